@@ -1,0 +1,46 @@
+//! What a client may ask of a register, and what it may be told.
+
+use crate::{Key, Record};
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub enum Operation {
+    Read {
+        key: Key,
+    },
+    /// A `version` of 0 makes a plain write, and a `value` of `None` a delete.
+    Write {
+        key: Key,
+        version: u64,
+        value: Option<Box<[u8]>>,
+    },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub enum Outcome {
+    /// The current record, which may be a tombstone; `None` if there has never been one.
+    Read(Option<Record>),
+    /// The write took effect, now or before. `existed` is whether it saw a value there.
+    Written {
+        existed: bool,
+    },
+    /// Nothing was written, because this version is in force.
+    Stale {
+        version: u64,
+    },
+    Failed(Failure),
+}
+
+/// After any of these but `Uncertain`, nothing was written and nothing will be.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Failure {
+    /// Too few replicas answered in time.
+    NoQuorum,
+    /// Too many requests are waiting already.
+    Overloaded,
+    /// Too few replicas remember the shard, so it waits for the operator.
+    Halted,
+    /// Too many replicas are at their memory quota.
+    OutOfMemory,
+    /// The write left this node, and may or may not take effect.
+    Uncertain,
+}

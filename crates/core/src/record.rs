@@ -1,0 +1,190 @@
+//! What a register holds: a key, a value or a tombstone, and the tag that orders it.
+
+use std::fmt;
+use std::io::{self, Read, Write};
+use std::iter::repeat_n;
+use std::ops::Deref;
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+pub const MAX_KEY_BYTES: usize = 512;
+pub const MAX_VALUE_BYTES: usize = 4096;
+pub const MAX_VERSION: u64 = i64::MAX as u64;
+
+/// Counts the operator's vouches for one shard. No replica ever serves in epoch 0.
+pub type Epoch = u32;
+
+/// Orders the writes of one register. The fields compare in the order written.
+///
+/// The epoch comes first so that a record which a vouch did not see can never outrank a write
+/// made after that vouch, should its disk turn up in a later salvage.
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    Default,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    Hash,
+    BorshSerialize,
+    BorshDeserialize,
+)]
+pub struct Tag {
+    pub epoch: Epoch,
+    /// Chosen by the client of a versioned write; 0 for a plain one.
+    pub version: u64,
+    pub counter: u64,
+    /// Never used twice, so a tag names exactly one record.
+    pub writer: u128,
+}
+
+impl Tag {
+    /// The tag of a register that has never been written.
+    pub const NONE: Tag = Tag { epoch: 0, version: 0, counter: 0, writer: 0 };
+    pub const MAX: Tag =
+        Tag { epoch: Epoch::MAX, version: u64::MAX, counter: u64::MAX, writer: u128::MAX };
+
+    pub fn of(record: Option<&Record>) -> Tag {
+        record.map_or(Tag::NONE, Record::tag)
+    }
+
+    pub(crate) fn to_bytes(self) -> [u8; TAG_BYTES] {
+        let mut bytes = [0; TAG_BYTES];
+        self.serialize(&mut &mut bytes[..]).expect("a tag fills TAG_BYTES exactly");
+        bytes
+    }
+}
+
+/// A register's name, cheap to clone.
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Key(Arc<[u8]>);
+
+impl Key {
+    /// # Panics
+    /// If the key is longer than [`MAX_KEY_BYTES`].
+    pub fn new(bytes: &[u8]) -> Key {
+        assert!(bytes.len() <= MAX_KEY_BYTES);
+        Key(bytes.into())
+    }
+}
+
+impl Deref for Key {
+    type Target = [u8];
+
+    fn deref(&self) -> &[u8] {
+        &self.0
+    }
+}
+
+/// One write of one register, immutable and cheap to clone.
+///
+/// It is a single allocation, laid out as it travels and as it is stored: the tag, a tombstone
+/// flag, the key's length, the key, the value.
+#[derive(Clone, PartialEq, Eq, Hash)]
+pub struct Record(Arc<[u8]>);
+
+const TAG_BYTES: usize = 36;
+const HEADER_BYTES: usize = TAG_BYTES + 3;
+
+impl Record {
+    /// A `value` of `None` makes a tombstone.
+    ///
+    /// # Panics
+    /// If the key or the value is over its limit.
+    pub fn new(key: &[u8], tag: Tag, value: Option<&[u8]>) -> Record {
+        let body = value.unwrap_or_default();
+        assert!(key.len() <= MAX_KEY_BYTES && body.len() <= MAX_VALUE_BYTES);
+        let key_length = (key.len() as u16).to_le_bytes();
+        let tombstone = [u8::from(value.is_none())];
+        Record([&tag.to_bytes()[..], &tombstone, &key_length, key, body].concat().into())
+    }
+
+    pub fn tag(&self) -> Tag {
+        Tag::deserialize(&mut &self.0[..TAG_BYTES]).expect("any TAG_BYTES bytes are a tag")
+    }
+
+    pub fn key(&self) -> &[u8] {
+        &self.0[HEADER_BYTES..self.key_end()]
+    }
+
+    /// `None` for a tombstone.
+    pub fn value(&self) -> Option<&[u8]> {
+        (self.0[TAG_BYTES] == 0).then(|| &self.0[self.key_end()..])
+    }
+
+    /// The size of the key, the value and the header together.
+    pub fn size_bytes(&self) -> usize {
+        self.0.len()
+    }
+
+    pub(crate) fn size_for(key: &[u8], value: Option<&[u8]>) -> usize {
+        HEADER_BYTES + key.len() + value.map_or(0, <[u8]>::len)
+    }
+
+    fn key_end(&self) -> usize {
+        HEADER_BYTES
+            + usize::from(u16::from_le_bytes([self.0[TAG_BYTES + 1], self.0[TAG_BYTES + 2]]))
+    }
+
+    fn is_well_formed(&self) -> bool {
+        self.0.len() >= HEADER_BYTES
+            && self.key_end() <= self.0.len().min(HEADER_BYTES + MAX_KEY_BYTES)
+            && self.0.len() - self.key_end() <= MAX_VALUE_BYTES
+    }
+}
+
+// Keys and values stay out of logs and panic messages.
+impl fmt::Debug for Key {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "Key({} bytes)", self.0.len())
+    }
+}
+
+impl fmt::Debug for Record {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "Record({:?})", self.tag())
+    }
+}
+
+impl BorshSerialize for Key {
+    fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
+        write_bytes(&self.0, writer)
+    }
+}
+
+impl BorshDeserialize for Key {
+    fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Key> {
+        read_bytes(reader, MAX_KEY_BYTES).map(Key)
+    }
+}
+
+impl BorshSerialize for Record {
+    fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
+        write_bytes(&self.0, writer)
+    }
+}
+
+impl BorshDeserialize for Record {
+    fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Record> {
+        let record = Record(read_bytes(reader, HEADER_BYTES + MAX_KEY_BYTES + MAX_VALUE_BYTES)?);
+        if record.is_well_formed() { Ok(record) } else { Err(io::ErrorKind::InvalidData.into()) }
+    }
+}
+
+fn write_bytes(bytes: &[u8], writer: &mut impl Write) -> io::Result<()> {
+    (bytes.len() as u16).serialize(writer)?;
+    writer.write_all(bytes)
+}
+
+fn read_bytes(reader: &mut impl Read, limit: usize) -> io::Result<Arc<[u8]>> {
+    let length = usize::from(u16::deserialize_reader(reader)?);
+    if length > limit {
+        return Err(io::ErrorKind::InvalidData.into());
+    }
+    let mut bytes: Arc<[u8]> = repeat_n(0, length).collect();
+    reader.read_exact(Arc::get_mut(&mut bytes).expect("not shared yet"))?;
+    Ok(bytes)
+}

@@ -1,5 +1,6 @@
 //! What clients asked and were told, in a form small enough to keep for every request.
 
+use std::fmt;
 use std::fs::File;
 use std::io::{BufRead, BufReader, BufWriter, Read, Write};
 use std::path::Path;
@@ -119,5 +120,24 @@ impl History {
             );
         }
         whole
+    }
+}
+
+impl Op {
+    pub(crate) fn may_have_written(&self) -> bool {
+        self.kind == Kind::Write && matches!(self.outcome, Outcome::Ok | Outcome::Uncertain)
+    }
+}
+
+impl fmt::Display for Op {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Op { version, outcome, .. } = self;
+        let value = if self.value == NIL { "nil".into() } else { format!("#{:x}", self.value) };
+        match (self.kind, version) {
+            (Kind::Read, _) => write!(f, "read -> {value}"),
+            (Kind::VersionedRead, _) => write!(f, "read -> {value} at version {version}"),
+            (Kind::Write, 0) => write!(f, "write {value} -> {outcome:?}"),
+            (Kind::Write, _) => write!(f, "write {value} at version {version} -> {outcome:?}"),
+        }
     }
 }

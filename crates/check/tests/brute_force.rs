@@ -1,0 +1,163 @@
+//! Holds the checker against a search of every order, on small random histories.
+
+use std::collections::BTreeSet;
+
+use pawl_check::{History, Initial, Kind, NIL, Op, Outcome, check};
+use rand::rngs::StdRng;
+use rand::seq::IndexedRandom;
+use rand::{RngExt, SeedableRng};
+use rayon::prelude::*;
+
+const HISTORIES: u64 = 100_000;
+const TOP_VERSION: u64 = 3;
+/// A value that no generated write carries.
+const INHERITED: u64 = 99;
+
+#[test]
+fn agrees_on_registers_that_start_empty() {
+    agree(Initial::Empty);
+}
+
+#[test]
+fn agrees_on_registers_of_unknown_contents() {
+    agree(Initial::Unknown);
+}
+
+fn agree(initial: Initial) {
+    let accepted = (0..HISTORIES).into_par_iter().filter(|&seed| {
+        let ops = generate(&mut StdRng::seed_from_u64(seed), initial);
+        let verdict = check(History { initial, ops: ops.clone() });
+        assert_eq!(verdict.is_linearizable(), search(&ops, initial), "seed {seed}: {ops:#?}");
+        verdict.is_linearizable()
+    });
+    let accepted = accepted.count() as u64;
+    assert!((HISTORIES / 5..HISTORIES * 4 / 5).contains(&accepted), "one-sided: {accepted}");
+}
+
+/// Runs a true register, with overlapping operations, and then falsifies some of the answers.
+fn generate(rng: &mut StdRng, initial: Initial) -> Vec<Op> {
+    let top_version = *[0, 1, TOP_VERSION].choose(rng).unwrap();
+    let mut state = match initial {
+        Initial::Empty => (0, NIL),
+        Initial::Unknown => (rng.random_range(0..=top_version), INHERITED),
+    };
+    let mut states = vec![state];
+    let slack = rng.random_range(1..10);
+    let mut ops = Vec::new();
+    for step in 0..rng.random_range(2..10) {
+        let lies = rng.random_bool(0.3);
+        let mut outcome = Outcome::Ok;
+        let kind =
+            *[Kind::Read, Kind::VersionedRead, Kind::Write, Kind::Write].choose(rng).unwrap();
+        let (version, value) = if kind == Kind::Write {
+            let version = rng.random_range(0..=top_version);
+            let value = match version {
+                _ if rng.random_bool(0.35) => NIL,
+                0 => 100 + step,
+                _ => 10 * version + rng.random_range(0..2),
+            };
+            states.push((version, value));
+            if version > state.0 || state.0 == 0 || state == (version, value) {
+                state = (version, value);
+            } else {
+                outcome = Outcome::Stale;
+            }
+            if lies {
+                outcome = *[Outcome::Ok, Outcome::Stale, Outcome::Refused].choose(rng).unwrap();
+            } else if rng.random_bool(0.25) {
+                outcome = Outcome::Uncertain;
+            }
+            (version, value)
+        } else {
+            let (version, value) = if lies { *states.choose(rng).unwrap() } else { state };
+            (if kind == Kind::Read { 0 } else { version }, value)
+        };
+        let invoked_ns = (2 * step).saturating_sub(rng.random_range(0..slack));
+        let completed_ns = 2 * step + rng.random_range(0..slack);
+        ops.push(Op { key: 0, kind, outcome, version, value, invoked_ns, completed_ns });
+    }
+    ops
+}
+
+fn search(ops: &[Op], initial: Initial) -> bool {
+    let shifted = ops.iter().filter(|op| op.outcome != Outcome::Refused).map(|op| {
+        let never = op.outcome == Outcome::Uncertain;
+        let completed_ns = if never { u64::MAX } else { op.completed_ns + 1 };
+        Op { invoked_ns: op.invoked_ns + 1, completed_ns, ..*op }
+    });
+    let ops: Vec<Op> = shifted.collect();
+    let from = |ops: &[Op]| extend(ops, 0, 0, &BTreeSet::from([NIL]));
+    if initial == Initial::Empty {
+        return from(&ops);
+    }
+    let values: BTreeSet<u64> = ops.iter().map(|op| op.value).chain([NIL, 1]).collect();
+    (0..=TOP_VERSION + 1).any(|version| {
+        values.iter().any(|&value| {
+            let (kind, outcome) = (Kind::Write, Outcome::Ok);
+            let seed = Op { key: 0, kind, outcome, version, value, invoked_ns: 0, completed_ns: 0 };
+            let reused =
+                |op| may_write(op) && op.value == value && (op.version != version || version == 0);
+            (value == NIL || !ops.iter().any(reused)) && from(&[&ops[..], &[seed]].concat())
+        })
+    })
+}
+
+/// Tries each operation that could come next, on a register that has `in_force` at `version`.
+fn extend(ops: &[Op], placed: u32, version: u64, in_force: &BTreeSet<u64>) -> bool {
+    let left = || ops.iter().enumerate().filter(|(index, _)| placed & 1 << index == 0);
+    let deadline = left().map(|(_, op)| op.completed_ns).min().unwrap_or(u64::MAX);
+    if deadline == u64::MAX {
+        return true;
+    }
+    let contest = Contest::of(ops, version);
+    left().filter(|(_, op)| op.invoked_ns <= deadline).any(|(index, op)| {
+        let then = |version, values: &_| extend(ops, placed | 1 << index, version, values);
+        let visible = in_force.contains(&op.value) && contest.may_show(op);
+        match (op.kind, op.outcome) {
+            (Kind::Read, _) => visible && then(version, in_force),
+            (Kind::VersionedRead, _) => visible && op.version == version && then(version, in_force),
+            (_, Outcome::Stale) => {
+                let rival = op.version > 0 && in_force.iter().any(|&value| value != op.value);
+                (op.version < version || op.version == version && rival) && then(version, in_force)
+            }
+            _ if op.version < version => false,
+            _ if op.version > version || version == 0 => {
+                (op.version == 0 || op.invoked_ns <= Contest::of(ops, op.version).shown)
+                    && then(op.version, &BTreeSet::from([op.value]))
+            }
+            _ if op.invoked_ns <= contest.shown => then(version, &(in_force | &[op.value].into())),
+            _ => visible && then(version, in_force),
+        }
+    })
+}
+
+/// The allowance for overlapping writes of one version.
+struct Contest {
+    shown: u64,
+    end: u64,
+    winner: Option<u64>,
+}
+
+impl Contest {
+    fn of(ops: &[Op], version: u64) -> Self {
+        let writes = || ops.iter().filter(|op| may_write(op) && op.version == version);
+        let answers = || {
+            ops.iter().filter(|op| op.outcome == Outcome::Ok).filter(|op| match op.kind {
+                Kind::Read => op.value != NIL && writes().any(|write| write.value == op.value),
+                _ => op.version == version,
+            })
+        };
+        let shown = answers().map(|op| op.completed_ns).min().unwrap_or(u64::MAX);
+        let contenders = writes().filter(|op| version > 0 && op.invoked_ns <= shown);
+        let end = contenders.map(|op| op.completed_ns).max().unwrap_or(u64::MAX);
+        Self { shown, end, winner: answers().find(|op| op.invoked_ns > end).map(|op| op.value) }
+    }
+
+    fn may_show(&self, op: &Op) -> bool {
+        op.invoked_ns <= self.end || self.winner.is_none_or(|value| value == op.value)
+    }
+}
+
+fn may_write(op: &Op) -> bool {
+    op.kind == Kind::Write && matches!(op.outcome, Outcome::Ok | Outcome::Uncertain)
+}

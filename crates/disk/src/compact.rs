@@ -1,0 +1,225 @@
+//! Keeps the log within about twice the live data, by moving what is still needed from the oldest
+//! segment to the newest and deleting the oldest.
+//!
+//! Strictly oldest first: a `Replace` may be forgotten only after every record that it overrode.
+
+use std::sync::Arc;
+use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender};
+use std::thread::{self, JoinHandle};
+use std::time::{Duration, Instant};
+
+use pawl_core::{Entry, ShardId, Tag};
+
+use crate::catalog::Closed;
+use crate::folder::{open_segment, remove};
+use crate::format::{ITEM_OVERHEAD_BYTES, size_bytes};
+use crate::log::Shared;
+use crate::reader::Reader;
+use crate::{DiskLog, Error};
+
+/// Compaction starts gently when the log is this many times the live data, and doubles its speed
+/// with each step beyond. So it settles at whatever speed the writes call for.
+const START_RATIO: f64 = 1.6;
+const DOUBLING_STEP: f64 = 0.06;
+const GENTLEST_BYTES_PER_SECOND: f64 = 16e6;
+/// Below this, waste is not worth a thought.
+const FLOOR_BYTES: u64 = 512 << 10;
+/// Live writes queue behind compaction's, so it adds none while this much is waiting.
+const MAX_BACKLOG_BYTES: u64 = 512 << 10;
+
+const CHECK_INTERVAL: Duration = Duration::from_millis(500);
+/// Foreign segments may be another node's only copy, in the wrong folder by mistake. They stay
+/// where they are for this long, so that the mistake can be undone.
+const KEEP_FOREIGN: Duration = Duration::from_secs(24 * 60 * 60);
+
+/// The records in the node's memory, which are what the log must hold.
+pub trait Live: Send + Sync {
+    /// The sum of `Record::size_bytes` over the live records of all shards.
+    fn bytes(&self) -> u64;
+
+    fn records(&self) -> u64;
+
+    /// Appends this record again, under its shard's lock, if it is still the highest held for its
+    /// key. Says whether it did.
+    fn rewrite(&self, shard: ShardId, key: &[u8], tag: Tag) -> bool;
+
+    /// Appends every live record of every shard again. Calls `pace`, with no lock held, after
+    /// every few hundred.
+    fn rewrite_all(&self, pace: &mut dyn FnMut());
+}
+
+/// Compacts a log on a thread of its own, until it is dropped.
+pub struct Compactor {
+    /// Dropping the sender is the signal to stop.
+    running: Option<(Sender<()>, JoinHandle<()>)>,
+}
+
+impl Compactor {
+    /// `live` must already hold all that was loaded: the rest is taken for garbage.
+    pub fn start(log: &DiskLog, live: Arc<dyn Live>) -> Result<Compactor, Error> {
+        let (stop, stopped) = mpsc::channel();
+        let task = Task { shared: Arc::clone(&log.shared), live, stopped };
+        let thread = thread::Builder::new().name("log-compactor".into()).spawn(move || {
+            let Err(Stopped) = task.run();
+        });
+        Ok(Compactor { running: Some((stop, thread.map_err(Error::Thread)?)) })
+    }
+}
+
+impl Drop for Compactor {
+    fn drop(&mut self) {
+        if let Some((stop, thread)) = self.running.take() {
+            drop(stop);
+            // A panic there has been printed already.
+            let _ = thread.join();
+        }
+    }
+}
+
+struct Stopped;
+
+struct Task {
+    shared: Arc<Shared>,
+    live: Arc<dyn Live>,
+    stopped: Receiver<()>,
+}
+
+/// One pass over the segments that there were when it began.
+#[derive(Default)]
+struct Lap {
+    segments_left: usize,
+    records_moved: u64,
+}
+
+impl Task {
+    fn run(&self) -> Result<std::convert::Infallible, Stopped> {
+        let started = Instant::now();
+        let mut lap = Lap::default();
+        loop {
+            if !self.closed().iter().all(|segment| segment.path.is_file()) {
+                self.rebuild("a segment is missing", &mut lap)?;
+            }
+            while self.ratio() > START_RATIO {
+                let Some(oldest) = self.shared.catalog.lock().closed.front().cloned() else {
+                    break;
+                };
+                self.compact(&oldest, &mut lap)?;
+            }
+            if started.elapsed() > KEEP_FOREIGN {
+                self.remove_foreign();
+            }
+            self.sleep(CHECK_INTERVAL)?;
+        }
+    }
+
+    fn compact(&self, oldest: &Closed, lap: &mut Lap) -> Result<(), Stopped> {
+        if lap.segments_left == 0 {
+            *lap = Lap { segments_left: self.closed().len(), records_moved: 0 };
+        }
+        if self.move_live_records(oldest, lap)? < oldest.entries {
+            return self.rebuild("a segment is damaged", lap);
+        }
+        self.delete_oldest(1)?;
+        lap.segments_left -= 1;
+        // A crash in mid-compaction or a mix of snapshots leaves two copies of a record. Both
+        // look live, so moving them would go on for ever and free nothing.
+        let records = self.live.records();
+        if lap.records_moved > records + records / 4 {
+            self.rebuild("many records are on disk twice", lap)?;
+        }
+        Ok(())
+    }
+
+    /// Returns how many entries the segment still holds, live or not.
+    fn move_live_records(&self, segment: &Closed, lap: &mut Lap) -> Result<u64, Stopped> {
+        let Ok(Some(file)) = open_segment(&segment.path) else { return Ok(0) };
+        // Reading ahead would put megabytes in front of the next flush.
+        #[cfg(target_os = "linux")]
+        let _ = rustix::fs::fadvise(&file, 0, None, rustix::fs::Advice::Random);
+        let doublings = (self.ratio() - START_RATIO) / DOUBLING_STEP;
+        let bytes_per_second = GENTLEST_BYTES_PER_SECOND * doublings.max(0.0).exp2();
+        let mut due = Instant::now();
+        let mut entries = 0;
+        for frame in Reader::new(&self.shared.folder.key, file).into_iter().flatten() {
+            entries += frame.len() as u64;
+            let bytes: usize = frame.iter().map(|(_, entry)| size_bytes(entry)).sum();
+            for (shard, entry) in frame {
+                if let Entry::Keep(record) | Entry::Replace(_, Some(record)) = entry {
+                    let is_moved = self.live.rewrite(shard, record.key(), record.tag());
+                    lap.records_moved += u64::from(is_moved);
+                }
+            }
+            due += Duration::from_secs_f64(bytes as f64 / bytes_per_second);
+            self.sleep(due.saturating_duration_since(Instant::now()))?;
+            self.wait_for_room()?;
+        }
+        Ok(entries)
+    }
+
+    /// Replaces every closed segment by a fresh copy of what is in memory.
+    fn rebuild(&self, reason: &str, lap: &mut Lap) -> Result<(), Stopped> {
+        tracing::warn!(reason, "writing the log afresh from memory");
+        let replaced = self.closed().len();
+        // A stop lets the rest through unpaced, and is then seen by `delete_oldest`.
+        self.live.rewrite_all(&mut || drop(self.wait_for_room()));
+        *lap = Lap::default();
+        self.delete_oldest(replaced)
+    }
+
+    fn delete_oldest(&self, count: usize) -> Result<(), Stopped> {
+        // This covers the records that were moved, and also the newer ones that made others dead.
+        self.wait_for_flush()?;
+        for segment in &self.closed()[..count] {
+            let delete = || remove(&segment.path).and_then(|()| self.shared.folder.sync());
+            if let Err(error) = delete() {
+                tracing::error!(%error, "cannot delete a segment; compaction waits until it can");
+                while delete().is_err() {
+                    self.sleep(CHECK_INTERVAL)?;
+                }
+            }
+            self.shared.catalog.lock().closed.pop_front();
+        }
+        Ok(())
+    }
+
+    fn remove_foreign(&self) {
+        let foreign = std::mem::take(&mut self.shared.catalog.lock().foreign);
+        for path in foreign {
+            let outcome = remove(&path);
+            tracing::warn!(?path, ?outcome, "deleting a foreign segment that no one has claimed");
+        }
+    }
+
+    fn closed(&self) -> Vec<Closed> {
+        self.shared.catalog.lock().closed.iter().cloned().collect()
+    }
+
+    /// The size of the log over the size that it would have with no garbage.
+    fn ratio(&self) -> f64 {
+        let needed = self.live.bytes() + self.live.records() * ITEM_OVERHEAD_BYTES as u64;
+        self.shared.catalog.lock().bytes() as f64 / (needed + FLOOR_BYTES) as f64
+    }
+
+    fn wait_for_room(&self) -> Result<(), Stopped> {
+        if self.shared.queue.backlog_bytes() > MAX_BACKLOG_BYTES {
+            self.wait_for_flush()?;
+        }
+        Ok(())
+    }
+
+    fn wait_for_flush(&self) -> Result<(), Stopped> {
+        let queue = &self.shared.queue;
+        let position = queue.appended();
+        while !queue.wait_durable(position, Instant::now() + CHECK_INTERVAL) {
+            self.sleep(Duration::ZERO)?;
+        }
+        Ok(())
+    }
+
+    fn sleep(&self, time: Duration) -> Result<(), Stopped> {
+        match self.stopped.recv_timeout(time) {
+            Err(RecvTimeoutError::Timeout) => Ok(()),
+            _ => Err(Stopped),
+        }
+    }
+}

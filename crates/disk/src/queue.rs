@@ -1,0 +1,108 @@
+//! The entries between `append` and the disk, and how far the disk has come.
+
+use std::collections::VecDeque;
+use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
+use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::time::Instant;
+
+use parking_lot::{Condvar, Mutex};
+use pawl_core::Position;
+
+use crate::format::{Item, size_bytes};
+
+/// One flush takes about this much at most, so that `durable` keeps moving under a backlog.
+const FULL_BATCH_BYTES: u64 = 4 << 20;
+
+#[derive(Default)]
+pub(crate) struct Queue {
+    waiting: Mutex<Waiting>,
+    /// Signalled for the writer: there is work, or the queue has closed.
+    filled: Condvar,
+    /// Signalled by the writer: `durable` has moved.
+    flushed: Condvar,
+    durable: AtomicU64,
+    backlog_bytes: AtomicU64,
+    pub is_failing: AtomicBool,
+}
+
+/// Consecutive entries that are flushed together.
+#[derive(Default)]
+pub(crate) struct Batch {
+    pub items: Vec<Item>,
+    pub bytes: u64,
+    pub last: Position,
+}
+
+#[derive(Default)]
+struct Waiting {
+    batches: VecDeque<Batch>,
+    appended: Position,
+    is_closed: bool,
+}
+
+impl Queue {
+    pub fn push(&self, item: Item) -> Position {
+        let bytes = size_bytes(&item.1) as u64;
+        let mut waiting = self.waiting.lock();
+        let was_empty = waiting.batches.is_empty();
+        waiting.appended += 1;
+        let position = waiting.appended;
+        if waiting.batches.back().is_none_or(|batch| batch.bytes >= FULL_BATCH_BYTES) {
+            waiting.batches.push_back(Batch::default());
+        }
+        let batch = waiting.batches.back_mut().expect("there is a batch with room");
+        batch.items.push(item);
+        batch.bytes += bytes;
+        batch.last = position;
+        self.backlog_bytes.fetch_add(bytes, Relaxed);
+        drop(waiting);
+        if was_empty {
+            self.filled.notify_one();
+        }
+        position
+    }
+
+    /// Sleeps until there is a batch. Gives `None` once the queue is closed.
+    pub fn take(&self) -> Option<Batch> {
+        let mut waiting = self.waiting.lock();
+        self.filled.wait_while(&mut waiting, |w| w.batches.is_empty() && !w.is_closed);
+        if waiting.is_closed { None } else { waiting.batches.pop_front() }
+    }
+
+    pub fn mark_durable(&self, batch: &Batch) {
+        self.backlog_bytes.fetch_sub(batch.bytes, Relaxed);
+        // Under the lock, so that `wait_durable` cannot miss it between its test and its sleep.
+        let waiting = self.waiting.lock();
+        self.durable.store(batch.last, Release);
+        drop(waiting);
+        self.flushed.notify_all();
+    }
+
+    /// Whether `position` became durable before the deadline.
+    pub fn wait_durable(&self, position: Position, deadline: Instant) -> bool {
+        let mut waiting = self.waiting.lock();
+        self.flushed.wait_while_until(&mut waiting, |_| self.durable() < position, deadline);
+        self.durable() >= position
+    }
+
+    pub fn appended(&self) -> Position {
+        self.waiting.lock().appended
+    }
+
+    pub fn durable(&self) -> Position {
+        self.durable.load(Acquire)
+    }
+
+    pub fn backlog_bytes(&self) -> u64 {
+        self.backlog_bytes.load(Relaxed)
+    }
+
+    pub fn close(&self) {
+        self.waiting.lock().is_closed = true;
+        self.filled.notify_one();
+    }
+
+    pub fn is_closed(&self) -> bool {
+        self.waiting.lock().is_closed
+    }
+}

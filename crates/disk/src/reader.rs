@@ -1,0 +1,137 @@
+//! Reads a segment frame by frame, in bounded time and memory, stepping over damage.
+
+use std::io::{ErrorKind, Read, Take};
+
+use borsh::BorshDeserialize;
+use pawl_core::{Entry, ShardId};
+
+use crate::SealingKey;
+use crate::format::{
+    BadHeader, Cipher, FRAME_PREFIX_BYTES, HEADER_BYTES, Item, MARKER_BYTES, MAX_FRAME_BYTES,
+    MAX_SEGMENT_BYTES,
+};
+
+const READ_BYTES: usize = 256 << 10;
+/// Markers are visible, so a host could fill a file with them and have each one decrypted.
+const MAX_BAD_FRAMES: u32 = 1024;
+
+/// Every entry that can be salvaged from the bytes of one segment file.
+pub fn decode_segment(key: &SealingKey, bytes: &[u8]) -> Vec<(ShardId, Entry)> {
+    Reader::new(key, bytes).into_iter().flatten().flatten().collect()
+}
+
+/// Yields the entries of each intact frame.
+pub(crate) struct Reader<R> {
+    pub number: u64,
+    /// Bad bytes came before an intact frame, or the disk refused a read.
+    pub is_damaged: bool,
+    /// Bad bytes came after the last intact frame so far.
+    pub is_torn: bool,
+    cipher: Cipher,
+    source: Take<R>,
+    window: Vec<u8>,
+    /// How much of the window is behind us, and where in the file that is.
+    used: usize,
+    offset: u64,
+    /// Frames are opened in a copy: a failure wipes it, and a bad length may span good frames.
+    scratch: Vec<u8>,
+    bad_frames: u32,
+}
+
+impl<R: Read> Reader<R> {
+    pub fn new(key: &SealingKey, mut source: R) -> Result<Reader<R>, BadHeader> {
+        let mut header = [0; HEADER_BYTES];
+        source.read_exact(&mut header).map_err(|error| match error.kind() {
+            ErrorKind::UnexpectedEof => BadHeader::Short,
+            _ => BadHeader::Foreign,
+        })?;
+        let (cipher, number) = Cipher::from_header(key, header)?;
+        Ok(Reader {
+            number,
+            is_damaged: false,
+            is_torn: false,
+            cipher,
+            source: source.take(MAX_SEGMENT_BYTES),
+            window: Vec::new(),
+            used: 0,
+            offset: HEADER_BYTES as u64,
+            scratch: Vec::new(),
+            bad_frames: 0,
+        })
+    }
+
+    /// Makes at least `wanted` unused bytes available, unless the file ends first.
+    fn fill(&mut self, wanted: usize) -> Option<()> {
+        if self.window.len() - self.used < wanted {
+            self.window.drain(..self.used);
+            self.used = 0;
+            let kept = self.window.len();
+            self.window.resize(kept + READ_BYTES, 0);
+            let read = self.source.read(&mut self.window[kept..]);
+            self.is_damaged |= read.is_err();
+            self.window.truncate(kept + read.unwrap_or(0));
+        }
+        (self.window.len() - self.used >= wanted).then_some(())
+    }
+
+    fn advance(&mut self, bytes: usize) {
+        self.used += bytes;
+        self.offset += bytes as u64;
+    }
+
+    fn seek_marker(&mut self) -> Option<()> {
+        loop {
+            let has_more = self.fill(MARKER_BYTES).is_some();
+            let rest = &self.window[self.used..];
+            let found = memchr::memmem::find(rest, &self.cipher.marker);
+            // The window may end in the first part of a marker.
+            let undecided = if has_more { MARKER_BYTES - 1 } else { 0 };
+            let skipped = found.unwrap_or_else(|| rest.len() - undecided);
+            self.is_torn |= rest[..skipped].iter().any(|&byte| byte != 0);
+            self.advance(skipped);
+            if found.is_some() || !has_more {
+                return found.map(drop);
+            }
+        }
+    }
+
+    /// Opens the frame whose marker comes next, and moves past it if it is intact.
+    fn open_frame(&mut self) -> Option<Vec<Item>> {
+        self.fill(FRAME_PREFIX_BYTES)?;
+        let length = u32::deserialize(&mut &self.window[self.used + MARKER_BYTES..]).ok()? as usize;
+        if length > MAX_FRAME_BYTES {
+            return None;
+        }
+        self.fill(FRAME_PREFIX_BYTES + length)?;
+        self.scratch.clear();
+        self.scratch.extend(&self.window[self.used + FRAME_PREFIX_BYTES..][..length]);
+        let mut plain = self.cipher.open(self.offset, &mut self.scratch)?;
+        let mut items = Vec::new();
+        while !plain.is_empty() {
+            items.push(Item::deserialize(&mut plain).ok()?);
+        }
+        self.advance(FRAME_PREFIX_BYTES + length);
+        Some(items)
+    }
+}
+
+impl<R: Read> Iterator for Reader<R> {
+    type Item = Vec<Item>;
+
+    fn next(&mut self) -> Option<Vec<Item>> {
+        let expected = self.offset;
+        while self.bad_frames < MAX_BAD_FRAMES {
+            self.seek_marker()?;
+            let found = self.offset;
+            if let Some(items) = self.open_frame() {
+                self.is_damaged |= found != expected;
+                self.is_torn = false;
+                return Some(items);
+            }
+            self.bad_frames += 1;
+            self.is_torn = true;
+            self.advance(1);
+        }
+        None
+    }
+}

@@ -1,0 +1,110 @@
+//! The segment that is being written, and how to make one flush cheap.
+//!
+//! A flush that grows a file must also write the file's metadata. So a small write that reaches
+//! the end lays down zeros ahead of itself, and the next ones only overwrite. Writes bypass the
+//! page cache where the file system allows it. `journal/storage.md` has the measurements.
+
+use std::fs::File;
+use std::io;
+use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
+use std::path::PathBuf;
+
+use crate::catalog::Closed;
+use crate::folder::remove;
+use crate::format::{Cipher, Item};
+use crate::{FORMAT_VERSION, Folder};
+
+/// Direct writes must be aligned to this, in the file and in memory.
+const BLOCK_BYTES: usize = 4096;
+const ZEROS_AHEAD_BYTES: usize = 256 << 10;
+
+pub(crate) struct OpenSegment {
+    file: File,
+    path: PathBuf,
+    cipher: Cipher,
+    /// The last, partly filled block, and its offset. The next write begins with it again.
+    tail: Vec<u8>,
+    tail_offset: u64,
+    /// The length of the file, and the entries in it, as of the last flush.
+    file_bytes: u64,
+    entries: u64,
+}
+
+/// Memory for a write, kept from one to the next.
+#[derive(Default)]
+pub(crate) struct Buffer(Vec<u8>);
+
+impl OpenSegment {
+    pub fn create(folder: &Folder, number: u64) -> io::Result<OpenSegment> {
+        folder.restore()?;
+        let (cipher, header) = Cipher::create(&folder.key, FORMAT_VERSION, number)?;
+        let path = folder.segment_path(number, &header);
+        let file = File::options().write(true).create_new(true).mode(0o600).open(&path)?;
+        // A file system that refuses is written through the page cache, just as safely.
+        #[cfg(target_os = "linux")]
+        let _ = rustix::fs::fcntl_setfl(&file, rustix::fs::OFlags::DIRECT);
+        let (tail_offset, file_bytes, entries) = (0, 0, 0);
+        Ok(OpenSegment { file, path, cipher, tail: header, tail_offset, file_bytes, entries })
+    }
+
+    /// Seals, writes and flushes. After an error the segment must be closed, not written again:
+    /// that would reuse a nonce, and a second flush may claim success for pages that were lost.
+    pub fn write(
+        &mut self,
+        folder: &Folder,
+        items: &[Item],
+        buffer: &mut Buffer,
+    ) -> io::Result<()> {
+        let buffer = &mut buffer.0;
+        buffer.clear();
+        buffer.extend(&self.tail);
+        self.cipher.seal_frames(items, self.tail_offset, buffer);
+
+        let whole_blocks = buffer.len() - buffer.len() % BLOCK_BYTES;
+        let tail = buffer[whole_blocks..].to_vec();
+        let mut length = buffer.len().next_multiple_of(BLOCK_BYTES);
+        if self.tail_offset + length as u64 > self.file_bytes {
+            length = length.max(ZEROS_AHEAD_BYTES);
+        }
+        self.file.write_all_at(align(buffer, length), self.tail_offset)?;
+        self.file.sync_data()?;
+        if self.entries == 0 {
+            folder.sync()?;
+        }
+        // Writing to a deleted file succeeds, but saves nothing.
+        if self.file.metadata()?.nlink() == 0 {
+            return Err(io::Error::new(io::ErrorKind::NotFound, "the segment has been deleted"));
+        }
+
+        self.file_bytes = self.file_bytes.max(self.tail_offset + length as u64);
+        self.entries += items.len() as u64;
+        self.tail_offset += whole_blocks as u64;
+        self.tail = tail;
+        Ok(())
+    }
+
+    /// How much of the file holds frames.
+    pub fn used_bytes(&self) -> u64 {
+        self.tail_offset + self.tail.len() as u64
+    }
+
+    pub fn file_bytes(&self) -> u64 {
+        self.file_bytes
+    }
+
+    /// Gives `None`, and leaves no file behind, if nothing was ever flushed.
+    pub fn close(self) -> Option<Closed> {
+        if self.entries == 0 && remove(&self.path).is_ok() {
+            return None;
+        }
+        Some(Closed { path: self.path, bytes: self.file_bytes, entries: self.entries })
+    }
+}
+
+/// Pads the buffer's contents with zeros to `length`, and moves them to a block boundary.
+fn align(buffer: &mut Vec<u8>, length: usize) -> &[u8] {
+    buffer.resize(length + BLOCK_BYTES, 0);
+    let start = buffer.as_ptr().addr().wrapping_neg() % BLOCK_BYTES;
+    buffer.copy_within(..length, start);
+    &buffer[start..][..length]
+}

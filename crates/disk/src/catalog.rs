@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 use std::path::PathBuf;
+use std::thread::Thread;
 
 /// A segment that will not be written again.
 #[derive(Clone)]
@@ -20,6 +21,8 @@ pub(crate) struct Catalog {
     pub open_bytes: u64,
     /// Files named like segments that this node cannot read.
     pub foreign: Vec<PathBuf>,
+    /// Woken whenever a segment is closed.
+    pub compactor: Option<Thread>,
 }
 
 impl Catalog {

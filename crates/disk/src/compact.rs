@@ -3,8 +3,9 @@
 //!
 //! Strictly oldest first: a `Replace` may be forgotten only after every record that it overrode.
 
+use std::convert::Infallible;
 use std::sync::Arc;
-use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
@@ -27,7 +28,7 @@ const FLOOR_BYTES: u64 = 512 << 10;
 /// Live writes queue behind compaction's, so it adds none while this much is waiting.
 const MAX_BACKLOG_BYTES: u64 = 512 << 10;
 
-const CHECK_INTERVAL: Duration = Duration::from_millis(500);
+const CHECK_INTERVAL: Duration = Duration::from_secs(1);
 /// Foreign segments may be another node's only copy, in the wrong folder by mistake. They stay
 /// where they are for this long, so that the mistake can be undone.
 const KEEP_FOREIGN: Duration = Duration::from_secs(24 * 60 * 60);
@@ -50,26 +51,30 @@ pub trait Live: Send + Sync {
 
 /// Compacts a log on a thread of its own, until it is dropped.
 pub struct Compactor {
-    /// Dropping the sender is the signal to stop.
-    running: Option<(Sender<()>, JoinHandle<()>)>,
+    must_stop: Arc<AtomicBool>,
+    thread: Option<JoinHandle<()>>,
 }
 
 impl Compactor {
     /// `live` must already hold all that was loaded: the rest is taken for garbage.
     pub fn start(log: &DiskLog, live: Arc<dyn Live>) -> Result<Compactor, Error> {
-        let (stop, stopped) = mpsc::channel();
-        let task = Task { shared: Arc::clone(&log.shared), live, stopped };
+        let must_stop = Arc::default();
+        let task =
+            Task { shared: Arc::clone(&log.shared), live, must_stop: Arc::clone(&must_stop) };
         let thread = thread::Builder::new().name("log-compactor".into()).spawn(move || {
             let Err(Stopped) = task.run();
         });
-        Ok(Compactor { running: Some((stop, thread.map_err(Error::Thread)?)) })
+        let thread = thread.map_err(Error::Thread)?;
+        log.shared.catalog.lock().compactor = Some(thread.thread().clone());
+        Ok(Compactor { must_stop, thread: Some(thread) })
     }
 }
 
 impl Drop for Compactor {
     fn drop(&mut self) {
-        if let Some((stop, thread)) = self.running.take() {
-            drop(stop);
+        self.must_stop.store(true, Relaxed);
+        if let Some(thread) = self.thread.take() {
+            thread.thread().unpark();
             // A panic there has been printed already.
             let _ = thread.join();
         }
@@ -81,18 +86,19 @@ struct Stopped;
 struct Task {
     shared: Arc<Shared>,
     live: Arc<dyn Live>,
-    stopped: Receiver<()>,
+    must_stop: Arc<AtomicBool>,
 }
 
 /// One pass over the segments that there were when it began.
 #[derive(Default)]
 struct Lap {
     segments_left: usize,
-    records_moved: u64,
+    live_bytes: u64,
+    moved_bytes: u64,
 }
 
 impl Task {
-    fn run(&self) -> Result<std::convert::Infallible, Stopped> {
+    fn run(&self) -> Result<Infallible, Stopped> {
         let started = Instant::now();
         let mut lap = Lap::default();
         loop {
@@ -114,7 +120,8 @@ impl Task {
 
     fn compact(&self, oldest: &Closed, lap: &mut Lap) -> Result<(), Stopped> {
         if lap.segments_left == 0 {
-            *lap = Lap { segments_left: self.closed().len(), records_moved: 0 };
+            let (segments_left, live_bytes) = (self.closed().len(), self.live.bytes());
+            *lap = Lap { segments_left, live_bytes, moved_bytes: 0 };
         }
         if self.move_live_records(oldest, lap)? < oldest.entries {
             return self.rebuild("a segment is damaged", lap);
@@ -123,8 +130,8 @@ impl Task {
         lap.segments_left -= 1;
         // A crash in mid-compaction or a mix of snapshots leaves two copies of a record. Both
         // look live, so moving them would go on for ever and free nothing.
-        let records = self.live.records();
-        if lap.records_moved > records + records / 4 {
+        let live_bytes = lap.live_bytes.max(self.live.bytes());
+        if lap.moved_bytes > live_bytes + live_bytes / 4 {
             self.rebuild("many records are on disk twice", lap)?;
         }
         Ok(())
@@ -144,9 +151,10 @@ impl Task {
             entries += frame.len() as u64;
             let bytes: usize = frame.iter().map(|(_, entry)| size_bytes(entry)).sum();
             for (shard, entry) in frame {
-                if let Entry::Keep(record) | Entry::Replace(_, Some(record)) = entry {
-                    let is_moved = self.live.rewrite(shard, record.key(), record.tag());
-                    lap.records_moved += u64::from(is_moved);
+                if let Entry::Keep(record) | Entry::Replace(_, Some(record)) = entry
+                    && self.live.rewrite(shard, record.key(), record.tag())
+                {
+                    lap.moved_bytes += record.size_bytes() as u64;
                 }
             }
             due += Duration::from_secs_f64(bytes as f64 / bytes_per_second);
@@ -216,10 +224,9 @@ impl Task {
         Ok(())
     }
 
+    /// Ends early when a segment is closed, which may mean more work.
     fn sleep(&self, time: Duration) -> Result<(), Stopped> {
-        match self.stopped.recv_timeout(time) {
-            Err(RecvTimeoutError::Timeout) => Ok(()),
-            _ => Err(Stopped),
-        }
+        thread::park_timeout(time);
+        if self.must_stop.load(Relaxed) { Err(Stopped) } else { Ok(()) }
     }
 }

@@ -163,3 +163,22 @@ impl Decoded {
         Some(decoded)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::FORMAT_VERSION;
+    use crate::format::Cipher;
+
+    #[test]
+    fn another_version_is_an_error_only_when_it_is_authentic() {
+        let state = tempfile::tempdir().unwrap();
+        let (_, header) = Cipher::create(&[1; 32], FORMAT_VERSION + 1, 0).unwrap();
+        fs::write(state.path().join("future.seg"), header).unwrap();
+        let load = |key| Folder::lock(state.path(), key).unwrap().load(|_, _| ());
+
+        let error = load([1; 32]).err().unwrap();
+        assert!(matches!(error, Error::Version { found, .. } if found == FORMAT_VERSION + 1));
+        assert_eq!(load([2; 32]).unwrap().summary.foreign, 1);
+    }
+}

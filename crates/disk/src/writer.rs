@@ -99,5 +99,8 @@ impl Writer {
         let mut catalog = self.shared.catalog.lock();
         catalog.closed.extend(closed);
         catalog.open_bytes = 0;
+        if let Some(compactor) = &catalog.compactor {
+            compactor.unpark();
+        }
     }
 }

@@ -1,0 +1,130 @@
+//! Measures logs that share a disk: a bulk fill, steady Zipf writes with compaction, and a load.
+//!
+//! `cargo run --release -p pawl-disk --example measure -- FOLDER LOGS REGISTERS BYTES RATE SECONDS`
+
+use std::error::Error;
+use std::path::Path;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+use std::{env, fs, thread};
+
+use parking_lot::Mutex;
+use pawl_core::{Entry, Log, Record, ShardId, Tag};
+use pawl_disk::{Compactor, DiskLog, Folder, Live};
+use rand_distr::{Distribution, Zipf};
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+const SHARDS: usize = 200;
+
+fn main() -> Result<(), Box<dyn Error>> {
+    let arguments: Vec<String> = env::args().skip(1).collect();
+    let usage = "expected FOLDER LOGS REGISTERS BYTES RATE SECONDS";
+    let (folder, numbers) = arguments.split_first().ok_or(usage)?;
+    let numbers = numbers.iter().map(|number| number.parse()).collect::<Result<Vec<usize>, _>>()?;
+    let [logs, registers, bytes, rate, seconds] = numbers.try_into().or(Err(usage))?;
+    fs::create_dir(folder)?;
+    thread::scope(|scope| {
+        for log in 0..logs {
+            let path = Path::new(folder).join(log.to_string());
+            scope.spawn(move || {
+                let (report, flushes) = std::sync::mpsc::channel();
+                let loaded = lock(&path).load(|_, _| ()).unwrap();
+                let log = loaded.start(move |upto, _| report.send((upto, Instant::now())).unwrap());
+                let counters = (0..registers).map(|_| Mutex::new(0)).collect();
+                let store = Arc::new(Store { log: log.unwrap(), counters, value: vec![7; bytes] });
+                store.fill();
+                let sent = store.write_steadily(rate, seconds);
+                drop(store);
+                print_latency(&sent, &flushes.iter().collect::<Vec<_>>());
+                let started = Instant::now();
+                let summary = lock(&path).load(|_, _| ()).unwrap().summary;
+                println!("load: {summary} in {:.2?}", started.elapsed());
+            });
+        }
+    });
+    Ok(fs::remove_dir_all(folder)?)
+}
+
+fn lock(path: &Path) -> Folder {
+    Folder::lock(path, [1; 32]).unwrap()
+}
+
+fn print_latency(sent: &[(u64, Instant)], flushes: &[(u64, Instant)]) {
+    let flushed = |position| flushes[flushes.partition_point(|&(upto, _)| upto < position)].1;
+    let mut waits: Vec<_> = sent.iter().map(|&(position, at)| flushed(position) - at).collect();
+    waits.sort();
+    if !waits.is_empty() {
+        let [p50, p99, p999] = [500, 990, 999].map(|rank| waits[waits.len() * rank / 1000]);
+        println!("append to durable: p50 {p50:.2?}, p99 {p99:.2?}, p99.9 {p999:.2?}");
+    }
+}
+
+/// Holds only each register's counter, and makes up its record when that is needed.
+struct Store {
+    log: DiskLog,
+    counters: Vec<Mutex<u64>>,
+    value: Vec<u8>,
+}
+
+impl Store {
+    fn fill(&self) {
+        let started = Instant::now();
+        for register in 0..self.counters.len() {
+            self.append(register, 0);
+            while self.log.backlog_bytes() > 8 << 20 {
+                thread::sleep(Duration::from_micros(200));
+            }
+        }
+        assert!(self.log.flush(Duration::from_secs(60)));
+        println!("fill: {} MB in {:.2?}", self.bytes() / 1_000_000, started.elapsed());
+    }
+
+    /// Returns the position of each write, and when it was appended.
+    fn write_steadily(self: &Arc<Self>, rate: usize, seconds: usize) -> Vec<(u64, Instant)> {
+        let _compactor = Compactor::start(&self.log, self.clone()).unwrap();
+        let zipf = Zipf::new(self.counters.len() as f64, 0.99).unwrap();
+        let (started, mut sent, mut peak_bytes) = (Instant::now(), Vec::new(), 0);
+        for write in 0..rate * seconds {
+            let due = Duration::from_secs_f64(write as f64 / rate as f64);
+            thread::sleep(due.saturating_sub(started.elapsed()));
+            let register = zipf.sample(&mut rand::rng()) as usize - 1;
+            let (now, mut counter) = (Instant::now(), self.counters[register].lock());
+            *counter += 1;
+            sent.push((self.append(register, *counter), now));
+            peak_bytes = self.log.disk_bytes().max(peak_bytes);
+        }
+        assert!(self.log.flush(Duration::from_secs(60)));
+        println!("peak size: {:.2} times the live data", peak_bytes as f64 / self.bytes() as f64);
+        sent
+    }
+
+    fn append(&self, register: usize, counter: u64) -> u64 {
+        self.log.append((register % SHARDS) as ShardId, Entry::Keep(self.record(register, counter)))
+    }
+
+    fn record(&self, register: usize, counter: u64) -> Record {
+        Record::new(&register.to_le_bytes(), Tag { counter, ..Tag::NONE }, Some(&self.value))
+    }
+}
+
+impl Live for Store {
+    fn bytes(&self) -> u64 {
+        self.records() * self.record(0, 0).size_bytes() as u64
+    }
+
+    fn records(&self) -> u64 {
+        self.counters.len() as u64
+    }
+
+    fn rewrite(&self, _: ShardId, key: &[u8], tag: Tag) -> bool {
+        let register = usize::from_le_bytes(key.try_into().unwrap());
+        let counter = self.counters[register].lock();
+        (*counter == tag.counter).then(|| self.append(register, *counter)).is_some()
+    }
+
+    fn rewrite_all(&self, _: &mut dyn FnMut()) {
+        panic!("the folder was damaged during the measurement");
+    }
+}

@@ -1,0 +1,76 @@
+use std::fs;
+use std::path::Path;
+
+use pawl_core::{Entry, Key};
+use pawl_disk::Live;
+use tempfile::tempdir;
+
+use crate::store::{Store, edit, files, record, wait_until};
+
+fn wait_for_twice_the_live_data(store: &Store, path: &Path) {
+    let size = |file| fs::metadata(file).map_or(0, |metadata| metadata.len());
+    wait_until(|| files(path).into_iter().map(size).sum::<u64>() < 2 * store.bytes() + (1 << 20));
+}
+
+/// 2 MB that are written once, then 8 MB of writes to a few other registers.
+fn write_cold_then_hot(store: &Store) {
+    store.write(100..600, 1);
+    (1..=40).for_each(|counter| store.write(0..50, counter));
+}
+
+#[test]
+fn the_folder_shrinks_and_keeps_every_live_record() {
+    let state = tempdir().unwrap();
+    let store = Store::open(state.path());
+    let compactor = store.compact();
+    write_cold_then_hot(&store);
+    wait_for_twice_the_live_data(&store, state.path());
+    drop(compactor);
+    store.assert_survives_restart(state.path());
+}
+
+#[test]
+fn a_replaced_record_never_returns_as_its_segments_are_compacted() {
+    let state = tempdir().unwrap();
+    let mut store = Store::open(state.path());
+    store.write([1000, 1004], 9);
+    store.write(100..300, 1);
+    let lower = record(1000, 2);
+    store.append(0, Entry::Replace(Key::new(lower.key()), Some(lower)));
+    store.append(0, Entry::Replace(Key::new(record(1004, 9).key()), None));
+    store.write([1], 1);
+    let mut counters = 1..;
+    for segment in files(state.path()) {
+        while store.log.disk_bytes() < 2 * store.bytes() + (1 << 20) {
+            store.write(0..50, counters.next().unwrap());
+        }
+        let compactor = store.compact();
+        wait_until(|| !segment.exists());
+        drop(compactor);
+        store.assert_survives_restart(state.path());
+        store = Store::open(state.path());
+    }
+}
+
+#[test]
+fn a_segment_damaged_under_a_running_node_is_made_good_from_memory() {
+    let state = tempdir().unwrap();
+    let store = Store::open(state.path());
+    write_cold_then_hot(&store);
+    edit(&files(state.path())[0], |bytes| bytes[100] ^= 1);
+    let compactor = store.compact();
+    wait_for_twice_the_live_data(&store, state.path());
+    drop(compactor);
+    store.assert_survives_restart(state.path());
+}
+
+#[test]
+fn copies_of_live_records_are_garbage_too() {
+    let state = tempdir().unwrap();
+    let store = Store::open(state.path());
+    (0..5).for_each(|_| store.write(0..500, 1));
+    let compactor = store.compact();
+    wait_for_twice_the_live_data(&store, state.path());
+    drop(compactor);
+    store.assert_survives_restart(state.path());
+}

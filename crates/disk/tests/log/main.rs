@@ -1,0 +1,7 @@
+//! The log through its public interface, on real files.
+
+mod compaction;
+mod failing_disk;
+mod hostile_folder;
+mod store;
+mod writing;

@@ -1,0 +1,132 @@
+//! The least of a node: records in memory, over a log.
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+use pawl_core::{Entry, Log, Record, ShardId, Tag};
+use pawl_disk::{Compactor, DiskLog, Folder, Live, SealingKey, Summary};
+
+pub const KEY: SealingKey = [1; 32];
+pub const PATIENCE: Duration = Duration::from_secs(60);
+
+pub type Records = BTreeMap<(ShardId, Vec<u8>), Record>;
+
+pub struct Store {
+    pub log: DiskLog,
+    pub summary: Summary,
+    records: Mutex<Records>,
+}
+
+impl Store {
+    pub fn open(path: &Path) -> Arc<Store> {
+        Store::open_with_key(path, KEY)
+    }
+
+    pub fn open_with_key(path: &Path, key: SealingKey) -> Arc<Store> {
+        let records = Mutex::default();
+        let replay = |shard, entries: Vec<Entry>| {
+            entries.into_iter().for_each(|entry| apply(&mut records.lock(), shard, entry));
+        };
+        let loaded = Folder::lock(path, key).unwrap().load(replay).unwrap();
+        let summary = loaded.summary;
+        Arc::new(Store { log: loaded.start(|_, _| ()).unwrap(), summary, records })
+    }
+
+    pub fn compact(self: &Arc<Store>) -> Compactor {
+        Compactor::start(&self.log, self.clone()).unwrap()
+    }
+
+    pub fn append(&self, shard: ShardId, entry: Entry) {
+        let mut records = self.records.lock();
+        apply(&mut records, shard, entry.clone());
+        self.log.append(shard, entry);
+    }
+
+    /// Writes the registers, and waits for the disk.
+    pub fn write(&self, registers: impl IntoIterator<Item = u16>, counter: u64) {
+        for register in registers {
+            self.append(register % 4, Entry::Keep(record(register, counter)));
+        }
+        assert!(self.log.flush(PATIENCE));
+    }
+
+    pub fn records(&self) -> Records {
+        self.records.lock().clone()
+    }
+
+    /// Stops, and checks that the folder alone gives back all that was in memory.
+    pub fn assert_survives_restart(self: Arc<Store>, path: &Path) {
+        assert!(self.log.flush(PATIENCE));
+        let before = self.records();
+        drop(self);
+        assert!(Store::open(path).records() == before, "the records differ after a restart");
+    }
+}
+
+impl Live for Store {
+    fn bytes(&self) -> u64 {
+        self.records.lock().values().map(|record| record.size_bytes() as u64).sum()
+    }
+
+    fn records(&self) -> u64 {
+        self.records.lock().len() as u64
+    }
+
+    fn rewrite(&self, shard: ShardId, key: &[u8], tag: Tag) -> bool {
+        let records = self.records.lock();
+        let held = records.get(&(shard, key.to_vec())).filter(|held| held.tag() == tag);
+        held.map(|held| self.log.append(shard, Entry::Keep(held.clone()))).is_some()
+    }
+
+    fn rewrite_all(&self, pace: &mut dyn FnMut()) {
+        for ((shard, key), record) in Store::records(self) {
+            self.rewrite(shard, &key, record.tag());
+            pace();
+        }
+    }
+}
+
+/// About 4 KB.
+pub fn record(register: u16, counter: u64) -> Record {
+    let key = format!("register-{register}");
+    Record::new(key.as_bytes(), Tag { counter, ..Tag::NONE }, Some(&b"a secret".repeat(500)))
+}
+
+/// The files of a folder, oldest segment first.
+pub fn files(path: &Path) -> Vec<PathBuf> {
+    let mut files: Vec<_> = fs::read_dir(path).unwrap().map(|file| file.unwrap().path()).collect();
+    files.sort();
+    files
+}
+
+pub fn edit(path: &Path, change: impl FnOnce(&mut Vec<u8>)) {
+    let mut bytes = fs::read(path).unwrap();
+    change(&mut bytes);
+    fs::write(path, bytes).unwrap();
+}
+
+#[track_caller]
+pub fn wait_until(mut condition: impl FnMut() -> bool) {
+    let deadline = Instant::now() + PATIENCE;
+    while !condition() {
+        assert!(Instant::now() < deadline, "waited in vain");
+        std::thread::sleep(Duration::from_millis(5));
+    }
+}
+
+fn apply(records: &mut Records, shard: ShardId, entry: Entry) {
+    match entry {
+        Entry::Keep(record) => {
+            let name = (shard, record.key().to_vec());
+            if record.tag() > Tag::of(records.get(&name)) {
+                records.insert(name, record);
+            }
+        }
+        Entry::Replace(key, Some(record)) => drop(records.insert((shard, key.to_vec()), record)),
+        Entry::Replace(key, None) => drop(records.remove(&(shard, key.to_vec()))),
+    }
+}

@@ -1,0 +1,99 @@
+use std::sync::mpsc;
+use std::{fs, thread};
+
+use parking_lot::Mutex;
+use pawl_core::{Entry, Log};
+use pawl_disk::{Error, Folder};
+use tempfile::tempdir;
+
+use crate::store::{KEY, PATIENCE, Store, files, record};
+
+#[test]
+fn each_shard_is_loaded_in_the_order_appended_whatever_the_files_are_called() {
+    let state = tempdir().unwrap();
+    let entry = |counter| Entry::Keep(record(0, counter));
+    // More segments than are loaded at once.
+    for run in 0..40 {
+        let store = Store::open(state.path());
+        thread::scope(|scope| {
+            for shard in 0..3 {
+                let store = &store;
+                scope.spawn(move || (0..10).for_each(|n| store.append(shard, entry(run * 10 + n))));
+            }
+        });
+        assert!(store.log.flush(PATIENCE));
+    }
+    for (place, file) in files(state.path()).iter().rev().enumerate() {
+        fs::rename(file, state.path().join(format!("renamed-{place}.seg"))).unwrap();
+    }
+
+    let shards = Mutex::new(vec![Vec::new(); 3]);
+    let deliver = |shard, entries| shards.lock()[usize::from(shard)].extend(entries);
+    let summary = Folder::lock(state.path(), KEY).unwrap().load(deliver).unwrap().summary;
+    assert!(summary.is_clean() && summary.entries == 1200, "{summary}");
+    assert_eq!(shards.into_inner(), vec![(0..400).map(entry).collect::<Vec<_>>(); 3]);
+}
+
+#[test]
+fn an_entry_is_in_its_file_by_the_time_it_is_reported() {
+    let state = tempdir().unwrap();
+    let path = state.path().to_owned();
+    let (report, reports) = mpsc::channel();
+    let loaded = Folder::lock(&path, KEY).unwrap().load(|_, _| ()).unwrap();
+    let on_flush = move |position, _| {
+        let bytes = fs::read(&files(&path)[0]).unwrap();
+        report.send((position, pawl_disk::decode_segment(&KEY, &bytes).len())).unwrap();
+    };
+    let log = loaded.start(on_flush).unwrap();
+
+    assert_eq!(log.durable(), 0);
+    for position in 1..=5 {
+        assert_eq!(log.append(0, Entry::Keep(record(0, position))), position);
+        assert_eq!(reports.recv_timeout(PATIENCE), Ok((position, position as usize)));
+        assert_eq!((log.durable(), log.backlog_bytes()), (position, 0));
+    }
+}
+
+#[test]
+fn a_slow_disk_backlogs_the_log_until_it_catches_up() {
+    let state = tempdir().unwrap();
+    let (release, held) = mpsc::channel::<()>();
+    let loaded = Folder::lock(state.path(), KEY).unwrap().load(|_, _| ()).unwrap();
+    let log = loaded.start(move |_, _| held.recv().unwrap_or_default()).unwrap();
+
+    let entry = Entry::Keep(record(0, 1));
+    let is_bounded = (0..20_000).any(|_| {
+        log.append(0, entry.clone());
+        log.is_backlogged()
+    });
+    drop(release);
+    assert!(is_bounded && log.flush(PATIENCE) && !log.is_backlogged());
+
+    let appended = log.durable();
+    drop(log);
+    assert_eq!(Store::open(state.path()).summary.entries, appended);
+}
+
+#[test]
+fn nothing_is_readable_and_a_rollback_repeats_no_key_stream() {
+    let write_from_nothing = || {
+        let state = tempdir().unwrap();
+        Store::open(state.path()).write([0], 1);
+        fs::read(&files(state.path())[0]).unwrap()
+    };
+    let (first, second) = (write_from_nothing(), write_from_nothing());
+    for plain in [b"a secret", b"register"] {
+        assert!(memchr::memmem::find(&first, plain).is_none());
+    }
+    assert!(first[..4000].chunks(16).zip(second.chunks(16)).all(|(a, b)| a != b));
+}
+
+#[test]
+fn a_folder_is_created_and_has_one_user_at_a_time() {
+    let parent = tempdir().unwrap();
+    let path = parent.path().join("node/state");
+    let first = Store::open(&path);
+    assert!(matches!(Folder::lock(&path, KEY), Err(Error::Locked(_))));
+    drop(first);
+    assert!(Folder::lock(&path, KEY).is_ok());
+}

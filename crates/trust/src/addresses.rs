@@ -1,0 +1,125 @@
+//! Where nodes are. This is unsigned: a wrong address reaches a key that the dialler rejects.
+
+use std::{
+    fmt, io,
+    net::{SocketAddr, ToSocketAddrs},
+    path::Path,
+    str::FromStr,
+};
+
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Error,
+    files::{self, Header, Versioned, Visibility},
+};
+
+/// The content of `addresses.toml`, in the operator's folder or a node's.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Addresses {
+    /// Present only in a node's folder.
+    pub listen: Option<Listen>,
+    /// Indexed by node number.
+    pub nodes: Vec<NodeAddresses>,
+}
+
+/// The sockets that one node binds.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Listen {
+    pub client: SocketAddr,
+    pub peer: SocketAddr,
+    pub http: SocketAddr,
+}
+
+/// Where others find one node.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NodeAddresses {
+    pub client: Address,
+    pub peer: Address,
+    pub http: Address,
+}
+
+/// `HOST:PORT`. A name is looked up at each use, since its machine may come later or move.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(try_from = "String", into = "String")]
+pub struct Address {
+    pub host: String,
+    pub port: u16,
+}
+
+impl Addresses {
+    pub const FILE: &str = "addresses.toml";
+
+    pub fn load(dir: &Path) -> Result<Addresses, Error> {
+        let path = dir.join(Self::FILE);
+        let text = files::read(&path)?;
+        let malformed = |cause| Error::malformed(&path, cause);
+        toml::from_str::<Header>(&text).map_err(malformed)?.check(&path)?;
+        toml::from_str(&text).map_err(malformed)
+    }
+
+    pub fn save(&self, dir: &Path) -> Result<(), Error> {
+        let text = toml::to_string(&Versioned::new(self)).expect("plain data serialises");
+        let text = format!("# Safe to edit. Nodes are listed in order, from node 0.\n{text}");
+        files::write(&dir.join(Self::FILE), &text, Visibility::Public)
+    }
+
+    /// Loads a file that must list exactly this many nodes.
+    pub(crate) fn load_for(dir: &Path, nodes: usize) -> Result<Addresses, Error> {
+        let addresses = Addresses::load(dir)?;
+        if addresses.nodes.len() != nodes {
+            let reason = format!("it lists {} nodes, not {nodes}", addresses.nodes.len());
+            return Err(Error::malformed(dir.join(Self::FILE), reason));
+        }
+        Ok(addresses)
+    }
+}
+
+impl Address {
+    /// Blocks if the host is a name. Prefers IPv4, which is what such a node listens on.
+    pub fn resolve(&self) -> io::Result<SocketAddr> {
+        let found = (self.host.as_str(), self.port).to_socket_addrs()?;
+        let best = found.min_by_key(SocketAddr::is_ipv6);
+        best.ok_or_else(|| io::Error::other(format!("{} has no address", self.host)))
+    }
+}
+
+impl fmt::Display for Address {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Address { host, port } = self;
+        if host.contains(':') { write!(f, "[{host}]:{port}") } else { write!(f, "{host}:{port}") }
+    }
+}
+
+impl FromStr for Address {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Address, String> {
+        let parsed = text.rsplit_once(':').and_then(|(host, port)| {
+            let host = host.trim_matches(['[', ']']).to_owned();
+            Some(Address { host, port: port.parse().ok()? })
+        });
+        let parsed = parsed.filter(|address| !address.host.is_empty());
+        parsed.ok_or_else(|| format!("{text:?} is not HOST:PORT"))
+    }
+}
+
+impl From<SocketAddr> for Address {
+    fn from(socket: SocketAddr) -> Address {
+        Address { host: socket.ip().to_string(), port: socket.port() }
+    }
+}
+
+impl TryFrom<String> for Address {
+    type Error = String;
+
+    fn try_from(text: String) -> Result<Address, String> {
+        text.parse()
+    }
+}
+
+impl From<Address> for String {
+    fn from(address: Address) -> String {
+        address.to_string()
+    }
+}

@@ -1,0 +1,82 @@
+//! What a node needs from trusted hardware, and a file that stands in for it.
+
+use std::{path::Path, sync::Arc};
+
+use pawl_core::NodeId;
+use rustls::sign::SigningKey;
+use serde::{Deserialize, Serialize};
+
+use crate::{Authority, Error, files, keys::PrivateKey};
+
+/// Values that the host can neither read nor change, and that are the same at every start.
+/// There is no counter and no clock here: Pawl asks for neither.
+pub trait Enclave: Send + Sync {
+    fn node(&self) -> NodeId;
+    /// The cluster that this node belongs to, and its operator's public key.
+    fn authority(&self) -> Authority;
+    /// Proves this node's identity to peers and the operator.
+    fn peer_key(&self) -> Arc<dyn SigningKey>;
+    /// Proves this node's identity to clients.
+    fn client_key(&self) -> Arc<dyn SigningKey>;
+    /// Seals the state folder. Each node has its own.
+    fn sealing_key(&self) -> [u8; 32];
+    /// Keys the digests that replicas compare. All nodes have the same.
+    fn digest_key(&self) -> [u8; 32];
+}
+
+/// An [`Enclave`] whose only protection is a file's permissions.
+pub struct FileEnclave {
+    file: EnclaveFile,
+    peer_key: Arc<dyn SigningKey>,
+    client_key: Arc<dyn SigningKey>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct EnclaveFile {
+    pub node: NodeId,
+    pub authority: Authority,
+    pub peer_key: PrivateKey,
+    pub client_key: PrivateKey,
+    #[serde(with = "hex")]
+    pub sealing_key: [u8; 32],
+    #[serde(with = "hex")]
+    pub digest_key: [u8; 32],
+}
+
+impl FileEnclave {
+    pub fn open(path: &Path) -> Result<FileEnclave, Error> {
+        let file: EnclaveFile = files::read_json(path)?;
+        let load = |key: &PrivateKey| key.for_tls().map_err(|cause| Error::malformed(path, cause));
+        Ok(FileEnclave {
+            peer_key: load(&file.peer_key)?,
+            client_key: load(&file.client_key)?,
+            file,
+        })
+    }
+}
+
+impl Enclave for FileEnclave {
+    fn node(&self) -> NodeId {
+        self.file.node
+    }
+
+    fn authority(&self) -> Authority {
+        self.file.authority
+    }
+
+    fn peer_key(&self) -> Arc<dyn SigningKey> {
+        self.peer_key.clone()
+    }
+
+    fn client_key(&self) -> Arc<dyn SigningKey> {
+        self.client_key.clone()
+    }
+
+    fn sealing_key(&self) -> [u8; 32] {
+        self.file.sealing_key
+    }
+
+    fn digest_key(&self) -> [u8; 32] {
+        self.file.digest_key
+    }
+}

@@ -1,0 +1,105 @@
+//! Small files: read within a bound, replaced whole, and marked with a format number.
+
+use std::{
+    fs::{DirBuilder, File, Permissions},
+    io::{self, Read, Write},
+    os::unix::fs::{DirBuilderExt, PermissionsExt},
+    path::Path,
+};
+
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+
+use crate::Error;
+
+pub const FORMAT: u32 = 1;
+const MAX_FILE_BYTES: u64 = 16 << 20;
+
+#[derive(Clone, Copy)]
+pub enum Visibility {
+    Public,
+    Secret,
+}
+
+/// A file's content, with the format number beside its own fields.
+#[derive(Serialize)]
+pub struct Versioned<'a, T> {
+    format: u32,
+    #[serde(flatten)]
+    content: &'a T,
+}
+
+/// Parsed before the rest, so that a later format is reported as that and not as damage.
+#[derive(Deserialize)]
+pub struct Header {
+    format: u32,
+}
+
+impl<'a, T> Versioned<'a, T> {
+    pub fn new(content: &'a T) -> Self {
+        Versioned { format: FORMAT, content }
+    }
+}
+
+impl Header {
+    pub fn check(self, path: &Path) -> Result<(), Error> {
+        match self.format {
+            FORMAT => Ok(()),
+            found => Err(Error::Format { path: path.into(), found }),
+        }
+    }
+}
+
+pub fn read(path: &Path) -> Result<String, Error> {
+    let mut text = String::new();
+    File::open(path)
+        .and_then(|file| file.take(MAX_FILE_BYTES + 1).read_to_string(&mut text))
+        .map_err(failure_at(path))?;
+    if text.len() as u64 > MAX_FILE_BYTES {
+        return Err(Error::malformed(path, format!("it is over {MAX_FILE_BYTES} bytes long")));
+    }
+    Ok(text)
+}
+
+pub fn read_json<T: DeserializeOwned>(path: &Path) -> Result<T, Error> {
+    let text = read(path)?;
+    let malformed = |cause| Error::malformed(path, cause);
+    serde_json::from_str::<Header>(&text).map_err(malformed)?.check(path)?;
+    serde_json::from_str(&text).map_err(malformed)
+}
+
+pub fn to_json(content: &impl Serialize) -> String {
+    serde_json::to_string_pretty(&Versioned::new(content)).expect("plain data serialises") + "\n"
+}
+
+/// Replaces the file durably. A crash leaves the old content or the new.
+pub fn write(path: &Path, text: &str, visibility: Visibility) -> Result<(), Error> {
+    let dir = path.parent().filter(|dir| !dir.as_os_str().is_empty()).unwrap_or(Path::new("."));
+    let mode = match visibility {
+        Visibility::Public => 0o644,
+        Visibility::Secret => 0o600,
+    };
+    let replace = || {
+        let mut file =
+            tempfile::Builder::new().permissions(Permissions::from_mode(mode)).tempfile_in(dir)?;
+        file.write_all(text.as_bytes())?;
+        file.as_file().sync_all()?;
+        file.persist(path)?;
+        File::open(dir)?.sync_all()
+    };
+    replace().map_err(failure_at(path))
+}
+
+pub fn create_dir(path: &Path, visibility: Visibility) -> Result<(), Error> {
+    let mode = match visibility {
+        Visibility::Public => 0o755,
+        Visibility::Secret => 0o700,
+    };
+    DirBuilder::new().recursive(true).mode(mode).create(path).map_err(failure_at(path))
+}
+
+pub fn failure_at(path: &Path) -> impl Fn(io::Error) -> Error {
+    move |cause| match cause.kind() {
+        io::ErrorKind::NotFound => Error::Missing { path: path.into() },
+        _ => Error::Io { path: path.into(), cause },
+    }
+}

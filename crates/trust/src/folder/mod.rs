@@ -1,0 +1,42 @@
+//! The folders that a plan writes, as each of their three readers sees them.
+//!
+//! ```text
+//! D/manifest.json, access.json, addresses.toml
+//! D/operator/keys.json                    secret
+//! D/clients/ca.pem, USER.password         for clients
+//! D/node-I/manifest.json, access.json, addresses.toml, certificate.pem
+//! D/node-I/enclave.json                   secret; stands in for hardware
+//! D/node-I/state/                         all that the node writes
+//! ```
+
+mod client;
+mod node;
+mod operator;
+
+use std::path::{Path, PathBuf};
+
+use pawl_core::NodeId;
+
+pub use client::ClientSettings;
+pub use node::NodeFolder;
+pub use operator::OperatorFolder;
+pub(crate) use operator::OperatorKeys;
+
+pub(crate) const MANIFEST: &str = "manifest.json";
+pub(crate) const ACCESS: &str = "access.json";
+pub(crate) const OPERATOR: &str = "operator";
+pub(crate) const OPERATOR_KEYS: &str = "operator/keys.json";
+pub(crate) const CLIENTS: &str = "clients";
+pub(crate) const CLIENT_CA: &str = "clients/ca.pem";
+pub(crate) const CERTIFICATE: &str = "certificate.pem";
+pub(crate) const ENCLAVE: &str = "enclave.json";
+pub(crate) const STATE: &str = "state";
+
+/// Where a plan in `dir` puts this node's folder.
+pub fn node_dir(dir: &Path, node: NodeId) -> PathBuf {
+    dir.join(format!("node-{node}"))
+}
+
+pub(crate) fn password_file(dir: &Path, user: &str) -> PathBuf {
+    dir.join(CLIENTS).join(format!("{user}.password"))
+}

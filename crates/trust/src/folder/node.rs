@@ -1,0 +1,75 @@
+use std::{
+    path::{Path, PathBuf},
+    sync::Arc,
+};
+
+use pawl_core::NodeId;
+use rustls::ServerConfig;
+
+use super::{ACCESS, CERTIFICATE, ENCLAVE, MANIFEST, STATE};
+use crate::{
+    Access, Addresses, Enclave, Error, FileEnclave, Listen, Manifest, NodeAddresses, PeerTls,
+    Verified,
+    files::{self, Visibility},
+    tls,
+};
+
+/// All that a node starts from, checked against its enclave.
+#[derive(Clone)]
+pub struct NodeFolder {
+    pub node: NodeId,
+    pub enclave: Arc<dyn Enclave>,
+    pub manifest: Verified<Manifest>,
+    /// The newest genuine list in the folder. Peers may know a newer one.
+    pub access: Verified<Access>,
+    pub listen: Listen,
+    /// One for each node of the manifest.
+    pub addresses: Vec<NodeAddresses>,
+    pub peer_tls: PeerTls,
+    /// `None` exactly when the manifest allows insecure clients.
+    pub client_tls: Option<Arc<ServerConfig>>,
+    /// May not exist.
+    pub state_dir: PathBuf,
+}
+
+impl NodeFolder {
+    pub fn open(dir: &Path) -> Result<NodeFolder, Error> {
+        let enclave = Arc::new(FileEnclave::open(&dir.join(ENCLAVE))?);
+        let (node, authority) = (enclave.node(), enclave.authority());
+        let manifest = Verified::<Manifest>::load(&dir.join(MANIFEST), &authority)?;
+        let pinned = manifest.nodes.get(usize::from(node)).map(|member| member.key.spki());
+        if pinned.is_none() || pinned != enclave.peer_key().public_key() {
+            let reason = format!("its key is not the one that the manifest gives node {node}");
+            return Err(Error::malformed(dir.join(ENCLAVE), reason));
+        }
+
+        let state_dir = dir.join(STATE);
+        let planned = Verified::<Access>::load(&dir.join(ACCESS), &authority)?;
+        // A missing, damaged or foreign state folder is ordinary, and must not stop a start.
+        let remembered = files::read_json(&state_dir.join(ACCESS)).ok();
+        let access = remembered.and_then(|list| planned.successor(list, &authority));
+
+        let Addresses { listen, nodes } = Addresses::load_for(dir, manifest.nodes.len())?;
+        let no_listen = || Error::malformed(dir.join(Addresses::FILE), "it has no [listen] table");
+        let client_tls = (!manifest.insecure_clients)
+            .then(|| tls::clients::server_config(&dir.join(CERTIFICATE), enclave.client_key()));
+        Ok(NodeFolder {
+            node,
+            access: access.unwrap_or(planned),
+            listen: listen.ok_or_else(no_listen)?,
+            addresses: nodes,
+            peer_tls: PeerTls::new(&manifest, &authority, enclave.peer_key())?,
+            client_tls: client_tls.transpose()?,
+            enclave,
+            manifest,
+            state_dir,
+        })
+    }
+
+    /// Saves an adopted list for the next start, should the host be honest. Waits for the disk.
+    pub fn remember_access(&self, access: &Verified<Access>) -> Result<(), Error> {
+        files::create_dir(&self.state_dir, Visibility::Public)?;
+        let text = files::to_json(access.signed());
+        files::write(&self.state_dir.join(ACCESS), &text, Visibility::Public)
+    }
+}

@@ -1,0 +1,96 @@
+//! Makes a planned cluster's keys and writes its folders.
+
+use std::path::Path;
+
+use pawl_core::NodeId;
+use rayon::prelude::*;
+use ring::signature::Ed25519KeyPair;
+
+use super::Layout;
+use crate::{
+    Access, Addresses, Authority, ClusterId, Error, Manifest, Member, Role, Verified,
+    enclave::EnclaveFile,
+    files::{
+        self,
+        Visibility::{Public, Secret},
+    },
+    folder::{self, OperatorKeys, node_dir},
+    keys::{self, PrivateKey},
+    tls::clients::{self, CertificateAuthority},
+};
+
+pub(super) fn write(dir: &Path, layout: Layout) -> Result<Manifest, Error> {
+    let Layout { sites, quorums, placement, insecure_clients } = layout;
+    claim(dir)?;
+    let (signing_key, operator) = PrivateKey::generate_ed25519();
+    let signer = Ed25519KeyPair::from_pkcs8(&signing_key.0).expect("ring reads its own keys");
+    let (cluster, digest_key) = (ClusterId(keys::random()), keys::random());
+    let authority = Authority { cluster, operator };
+
+    let (mut enclaves, mut nodes, mut certified_keys) = (Vec::new(), Vec::new(), Vec::new());
+    for (node, site) in (0..NodeId::MAX).zip(&sites) {
+        let (peer_key, key) = PrivateKey::generate_ed25519();
+        let (client_key, certified_key) = clients::generate_key()?;
+        let sealing_key = keys::random();
+        enclaves.push(EnclaveFile {
+            node,
+            authority,
+            peer_key,
+            client_key,
+            sealing_key,
+            digest_key,
+        });
+        nodes.push(Member { key, rack: site.rack.clone() });
+        certified_keys.push(certified_key);
+    }
+    let manifest = Manifest { cluster, quorums, insecure_clients, nodes, placement };
+    let manifest = Verified::sign(manifest, cluster, &signer);
+
+    let (client_ca_key, _) = clients::generate_key()?;
+    let issuer = CertificateAuthority::new(cluster, &client_ca_key)?;
+    let access = Verified::sign(write_clients(dir, &issuer)?, cluster, &signer);
+
+    let (manifest_text, access_text) =
+        (files::to_json(manifest.signed()), files::to_json(access.signed()));
+    let addresses: Vec<_> = sites.iter().map(|site| site.addresses()).collect();
+    let write_shared = |dir: &Path, listen| {
+        Addresses { listen, nodes: addresses.clone() }.save(dir)?;
+        files::write(&dir.join(folder::ACCESS), &access_text, Public)?;
+        files::write(&dir.join(folder::MANIFEST), &manifest_text, Public)
+    };
+    // In parallel, so that the flushes of a thousand folders overlap.
+    (&enclaves, &sites, &certified_keys).into_par_iter().try_for_each(|(enclave, site, key)| {
+        let dir = node_dir(dir, enclave.node);
+        files::create_dir(&dir.join(folder::STATE), Public)?;
+        files::write(&dir.join(folder::ENCLAVE), &files::to_json(enclave), Secret)?;
+        files::write(&dir.join(folder::CERTIFICATE), &issuer.issue(key, &[&site.host])?, Public)?;
+        write_shared(&dir, Some(site.listen()))
+    })?;
+
+    let keys = OperatorKeys { cluster, signing_key, client_ca_key, certified_keys };
+    files::write(&dir.join(folder::OPERATOR_KEYS), &files::to_json(&keys), Secret)?;
+    write_shared(dir, None)?;
+    Ok(manifest.into_body())
+}
+
+/// Any part of an earlier plan may be the only copy of a key.
+fn claim(dir: &Path) -> Result<(), Error> {
+    let signs = [dir.join(folder::MANIFEST), dir.join(folder::OPERATOR), node_dir(dir, 0)];
+    if signs.iter().any(|path| path.exists()) {
+        return Err(Error::AlreadyPlanned { dir: dir.into() });
+    }
+    files::create_dir(dir, Public)?;
+    files::create_dir(&dir.join(folder::OPERATOR), Secret)
+}
+
+/// Writes what the first two users need in order to connect, and returns the list that has them.
+fn write_clients(dir: &Path, issuer: &CertificateAuthority) -> Result<Access, Error> {
+    files::create_dir(&dir.join(folder::CLIENTS), Public)?;
+    files::write(&dir.join(folder::CLIENT_CA), &issuer.root()?, Public)?;
+    let mut access = Access { serial: 1, users: Vec::new() };
+    for (name, role) in [("reader", Role::Reader), ("writer", Role::Writer)] {
+        let password = access.add(name, role, Vec::new())?;
+        files::write(&folder::password_file(dir, name), &password, Secret)?;
+    }
+    Ok(access)
+}

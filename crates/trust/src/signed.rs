@@ -1,0 +1,105 @@
+//! Statements signed by the operator. The body of one can be reached only by verifying it.
+
+use std::{ops::Deref, path::Path};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use ring::signature::Ed25519KeyPair;
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+
+use crate::{ClusterId, Error, PublicKey, files};
+
+/// Something that the operator can sign.
+pub trait Signable: BorshSerialize {
+    /// Unique to the type, so that a signature on one kind of statement is void on any other.
+    const PURPOSE: &'static str;
+}
+
+/// Whose signature counts: this operator's, for this cluster.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Authority {
+    pub cluster: ClusterId,
+    pub operator: PublicKey,
+}
+
+/// A statement as it travels or rests. A signature shows its origin, not that it is recent: a
+/// statement that must not be replayed has to name what it applies to.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct Signed<T> {
+    cluster: ClusterId,
+    body: T,
+    #[serde(with = "hex")]
+    signature: [u8; 64],
+}
+
+/// A statement whose signature has been checked.
+#[derive(Clone, Debug)]
+pub struct Verified<T>(Signed<T>);
+
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+pub enum BadSignature {
+    #[error("it belongs to cluster {found}, and this is cluster {expected}")]
+    ForeignCluster { found: ClusterId, expected: ClusterId },
+    #[error("it was edited, or was not signed by this cluster's operator")]
+    Forged,
+}
+
+impl<T: Signable> Signed<T> {
+    pub fn verify(self, authority: &Authority) -> Result<Verified<T>, BadSignature> {
+        let (found, expected) = (self.cluster, authority.cluster);
+        if found != expected {
+            Err(BadSignature::ForeignCluster { found, expected })
+        } else if authority.operator.signed(&message(expected, &self.body), &self.signature) {
+            Ok(Verified(self))
+        } else {
+            Err(BadSignature::Forged)
+        }
+    }
+
+    /// For reading the operator's own folder where the keys are not at hand.
+    pub(crate) fn into_unverified(self) -> T {
+        self.body
+    }
+}
+
+impl<T: Signable> Verified<T> {
+    /// The form to pass on to others.
+    pub fn signed(&self) -> &Signed<T> {
+        &self.0
+    }
+
+    pub fn into_signed(self) -> Signed<T> {
+        self.0
+    }
+
+    pub fn into_body(self) -> T {
+        self.0.body
+    }
+
+    pub(crate) fn sign(body: T, cluster: ClusterId, key: &Ed25519KeyPair) -> Verified<T> {
+        let signature = key.sign(&message(cluster, &body));
+        let signature = signature.as_ref().try_into().expect("an Ed25519 signature has 64 bytes");
+        Verified(Signed { cluster, body, signature })
+    }
+
+    pub(crate) fn load(path: &Path, authority: &Authority) -> Result<Verified<T>, Error>
+    where
+        T: DeserializeOwned,
+    {
+        let signed: Signed<T> = files::read_json(path)?;
+        signed.verify(authority).map_err(|cause| Error::Untrusted { path: path.into(), cause })
+    }
+}
+
+impl<T> Deref for Verified<T> {
+    type Target = T;
+
+    fn deref(&self) -> &T {
+        &self.0.body
+    }
+}
+
+/// Borsh has one encoding for each value, so the layout of a JSON file plays no part.
+pub(crate) fn message<T: Signable>(cluster: ClusterId, body: &T) -> Vec<u8> {
+    borsh::to_vec(&("pawl operator statement 1", T::PURPOSE, cluster, body))
+        .expect("plain data serialises")
+}

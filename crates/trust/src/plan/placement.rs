@@ -78,3 +78,66 @@ fn interleave<'a>(racks: impl Iterator<Item = &'a Vec<NodeId>>) -> Vec<NodeId> {
     ring.sort_by(|a, b| a.0.total_cmp(&b.0));
     ring.into_iter().map(|(_, node)| node).collect()
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Lists the nodes rack by rack, as a person would.
+    fn racks(sizes: &[usize]) -> Vec<&'static str> {
+        let names = ["a", "b", "c", "d", "e", "f"];
+        sizes.iter().zip(names).flat_map(|(&size, name)| vec![name; size]).collect()
+    }
+
+    fn spread(nodes: usize, held: impl Iterator<Item = NodeId>) -> usize {
+        let mut counts = vec![0; nodes];
+        held.for_each(|node| counts[usize::from(node)] += 1);
+        counts.iter().max().unwrap() - counts.iter().min().unwrap()
+    }
+
+    #[test]
+    fn equal_racks_give_even_load_and_few_peers() {
+        for sizes in [&[5][..], &[20], &[10; 2], &[7; 3], &[5; 4], &[4; 5], &[200; 5]] {
+            for shards in [1, 7, 200, 16384] {
+                let racks = racks(sizes);
+                let placement = on_ring(&racks, shards, 5);
+                assert!(spread(racks.len(), placement.iter().map(|shard| shard[0])) <= 1);
+                assert!(spread(racks.len(), placement.iter().flatten().copied()) <= 1);
+                let shared = placement.iter().filter(|shard| shard.contains(&0));
+                assert!(shared.flatten().collect::<BTreeSet<_>>().len() <= 9);
+            }
+        }
+    }
+
+    #[test]
+    fn no_rack_holds_more_of_a_shard_than_it_must() {
+        for (sizes, limit) in [
+            (&[4; 5][..], 1),
+            (&[9, 1, 2, 1, 3, 1], 1),
+            (&[7, 7, 6], 2),
+            (&[9, 2], 3),
+            (&[9, 1], 4),
+        ] {
+            let racks = racks(sizes);
+            for shard in on_ring(&racks, 200, 5) {
+                assert_eq!(shard.iter().collect::<BTreeSet<_>>().len(), 5);
+                let held: Vec<_> = shard.iter().map(|&node| racks[usize::from(node)]).collect();
+                assert!(held.iter().all(|a| held.iter().filter(|&b| a == b).count() <= limit));
+            }
+        }
+    }
+
+    #[test]
+    fn warnings_say_what_a_lost_rack_costs() {
+        let warned = |sizes, write| {
+            let racks = racks(sizes);
+            warnings(&on_ring(&racks, 200, 5), &racks, Quorums::new(5, write).unwrap()).join("\n")
+        };
+        assert_eq!(warned(&[4; 5], 4), "");
+        assert_eq!(warned(&[7; 3], 3), "");
+        assert!(warned(&[10; 2], 4).contains("reads but no writes"));
+        assert!(warned(&[10; 2], 3).contains("halts"));
+        assert!(warned(&[20], 4).contains("halts"));
+        assert!(warned(&[10, 10, 1], 4).contains("node 20 holds 200 replicas"));
+    }
+}

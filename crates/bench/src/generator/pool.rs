@@ -1,0 +1,263 @@
+//! A lane's connections: which are free, what each one owes, and reopening the broken ones.
+
+use std::collections::VecDeque;
+use std::net::SocketAddr;
+
+use mio::event::Event;
+use mio::{Registry, Token};
+use pawl_resp::client::{Reply, parse_reply};
+
+use super::link::Link;
+use super::recorder::Recorder;
+use super::request::{Encoder, Request, Sent};
+use crate::target::Dialer;
+use crate::{Ending, Options, clock};
+
+pub struct Pool<'a> {
+    connections: Vec<Connection>,
+    nodes: Vec<Node>,
+    dialer: &'a Dialer,
+    pipeline: usize,
+    timeout_ns: u64,
+    /// Connections with requests held back for [`Pool::flush`].
+    unflushed: Vec<usize>,
+    /// The next connection to examine for a timeout.
+    patrol: usize,
+    chunk: Vec<u8>,
+}
+
+struct Node {
+    address: SocketAddr,
+    /// Taken in turn, so that every connection sees traffic and each is mostly idle, as the
+    /// customer's are. May also list some that have broken since.
+    free: VecDeque<usize>,
+    broken: VecDeque<usize>,
+    greeting: usize,
+    open: usize,
+    next_probe_ns: u64,
+}
+
+struct Connection {
+    node: usize,
+    state: State,
+    /// A broken link is kept for a while, since closing thousands at once would stall the lane.
+    link: Option<Link>,
+    inbox: Vec<u8>,
+    unanswered: VecDeque<Sent>,
+    listed_free: bool,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum State {
+    Broken,
+    /// The kernel accepts connections for a frozen process too, so only a reply shows life.
+    Greeting {
+        since_ns: u64,
+    },
+    Open,
+}
+
+const PROBE_INTERVAL_NS: u64 = 50_000_000;
+const MAX_GREETINGS_PER_NODE: usize = 32;
+
+impl<'a> Pool<'a> {
+    /// The lane's share of the connections, spread evenly, with at least one for each node.
+    pub fn new(options: &Options, lane: usize, dialer: &'a Dialer) -> Self {
+        let share = (options.workload.connections + lane) / options.threads;
+        let new_node = |&address| Node {
+            address,
+            free: VecDeque::new(),
+            broken: VecDeque::new(),
+            greeting: 0,
+            open: 0,
+            next_probe_ns: 0,
+        };
+        let mut nodes: Vec<Node> = options.target.nodes.iter().map(new_node).collect();
+        let connections = (0..share.max(nodes.len())).map(|index| {
+            let node = (index + lane) % nodes.len();
+            nodes[node].broken.push_back(index);
+            Connection {
+                node,
+                state: State::Broken,
+                link: None,
+                inbox: Vec::new(),
+                unanswered: VecDeque::with_capacity(options.pipeline),
+                listed_free: false,
+            }
+        });
+        Self {
+            connections: connections.collect(),
+            nodes,
+            dialer,
+            pipeline: options.pipeline,
+            timeout_ns: options.timeout.as_nanos() as u64,
+            unflushed: Vec::new(),
+            patrol: 0,
+            chunk: vec![0; 1 << 16],
+        }
+    }
+
+    pub fn size(&self) -> usize {
+        self.connections.len()
+    }
+
+    pub fn open_connections(&self) -> usize {
+        self.nodes.iter().map(|node| node.open).sum()
+    }
+
+    pub fn is_up(&self, node: usize) -> bool {
+        self.nodes[node].open > 0
+    }
+
+    /// Sends the request to `node`, unless no connection to it is free.
+    pub fn send(
+        &mut self,
+        node: usize,
+        request: &Request,
+        encoder: &mut Encoder,
+        recorder: &mut Recorder,
+    ) -> bool {
+        let free = &mut self.nodes[node].free;
+        while let Some(&index) = free.front() {
+            let connection = &mut self.connections[index];
+            let (State::Open, Some(link)) = (connection.state, &mut connection.link) else {
+                connection.listed_free = false;
+                free.pop_front();
+                continue;
+            };
+            let sent_ns = clock::now_ns();
+            let id = encoder.encode(request, sent_ns, &mut link.outbox);
+            connection.unanswered.push_back(Sent { request: *request, node, sent_ns, id });
+            if connection.unanswered.len() == self.pipeline {
+                connection.listed_free = false;
+                free.pop_front();
+                self.flush_one(index, recorder);
+            } else if self.unflushed.last() != Some(&index) {
+                self.unflushed.push(index);
+            }
+            return true;
+        }
+        false
+    }
+
+    /// Sends off the pipelines that are not full.
+    pub fn flush(&mut self, recorder: &mut Recorder) {
+        while let Some(index) = self.unflushed.pop() {
+            let free = &mut self.nodes[self.connections[index].node].free;
+            if free.front() == Some(&index) {
+                free.rotate_left(1);
+            }
+            self.flush_one(index, recorder);
+        }
+    }
+
+    /// Takes in replies. Returns the connection's node, which may now have one free.
+    pub fn handle(&mut self, event: &Event, recorder: &mut Recorder) -> usize {
+        let index = event.token().0;
+        let connection = &self.connections[index];
+        let node = connection.node;
+        if connection.state == State::Broken {
+            return node;
+        }
+        let closed = event.is_read_closed() || event.is_error();
+        let worth_reading = event.is_readable() && !(closed && connection.unanswered.is_empty());
+        if (worth_reading && self.receive(index, recorder).is_none()) || closed {
+            self.discard(index, Ending::Disconnected, recorder);
+        } else {
+            self.flush_one(index, recorder);
+        }
+        node
+    }
+
+    /// Gives up on overdue replies, looking at a fiftieth of the connections in each call.
+    pub fn patrol(&mut self, now_ns: u64, recorder: &mut Recorder) {
+        for _ in 0..self.size().div_ceil(50) {
+            self.patrol = (self.patrol + 1) % self.size();
+            let connection = &self.connections[self.patrol];
+            let waiting_since_ns = match connection.state {
+                State::Greeting { since_ns } => Some(since_ns),
+                _ => connection.unanswered.front().map(|sent| sent.sent_ns),
+            };
+            if waiting_since_ns.is_some_and(|since_ns| since_ns + self.timeout_ns < now_ns) {
+                self.discard(self.patrol, Ending::Timeout, recorder);
+            }
+        }
+    }
+
+    /// Opens up to `budget` connections to each node. One that seems down gets only a probe.
+    pub fn dial(&mut self, registry: &Registry, budget: usize, now_ns: u64) {
+        for node in &mut self.nodes {
+            let allowed = if node.open > 0 {
+                budget.min(MAX_GREETINGS_PER_NODE.saturating_sub(node.greeting))
+            } else {
+                usize::from(node.greeting == 0 && node.next_probe_ns <= now_ns)
+            };
+            for _ in 0..allowed {
+                let Some(index) = node.broken.pop_front() else { break };
+                let connection = &mut self.connections[index];
+                node.next_probe_ns = now_ns + PROBE_INTERVAL_NS;
+                connection.link =
+                    Link::open(node.address, self.dialer, registry, Token(index)).ok();
+                if connection.link.is_some() {
+                    connection.state = State::Greeting { since_ns: now_ns };
+                    node.greeting += 1;
+                } else {
+                    node.broken.push_back(index);
+                }
+            }
+        }
+    }
+
+    /// `None` if the connection is of no more use.
+    fn receive(&mut self, index: usize, recorder: &mut Recorder) -> Option<()> {
+        let connection = &mut self.connections[index];
+        let node = &mut self.nodes[connection.node];
+        let received = connection.link.as_mut()?.receive(&mut connection.inbox, &mut self.chunk);
+        let now_ns = clock::now_ns();
+        let mut used = 0;
+        while let Some((reply, length)) = parse_reply(&connection.inbox[used..]).ok()? {
+            used += length;
+            if connection.state == State::Open {
+                recorder.answered(&connection.unanswered.pop_front()?, reply, now_ns);
+            } else {
+                let Reply::Simple(_) = reply else { return None };
+                connection.state = State::Open;
+                node.greeting -= 1;
+                node.open += 1;
+            }
+        }
+        connection.inbox.drain(..used);
+        if connection.inbox.is_empty() {
+            // Tens of thousands of idle buffers would only be cache misses.
+            connection.inbox = Vec::new();
+        }
+        if used > 0 && !std::mem::replace(&mut connection.listed_free, true) {
+            node.free.push_back(index);
+        }
+        received.ok()
+    }
+
+    fn flush_one(&mut self, index: usize, recorder: &mut Recorder) {
+        let connection = &mut self.connections[index];
+        if connection.state != State::Broken
+            && connection.link.as_mut().is_some_and(|link| link.flush().is_err())
+        {
+            self.discard(index, Ending::Disconnected, recorder);
+        }
+    }
+
+    /// Nothing that was sent on the connection is sent again.
+    fn discard(&mut self, index: usize, ending: Ending, recorder: &mut Recorder) {
+        let connection = &mut self.connections[index];
+        let node = &mut self.nodes[connection.node];
+        match std::mem::replace(&mut connection.state, State::Broken) {
+            State::Broken => return,
+            State::Greeting { .. } => node.greeting -= 1,
+            State::Open => node.open -= 1,
+        }
+        node.broken.push_back(index);
+        connection.inbox.clear();
+        let now_ns = clock::now_ns();
+        connection.unanswered.drain(..).for_each(|sent| recorder.end(&sent, ending, now_ns));
+    }
+}

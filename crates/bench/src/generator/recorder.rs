@@ -1,0 +1,162 @@
+//! Judges each reply, and writes down the sample and the history.
+
+use pawl_check::{History, Initial, Kind, NIL, Op, Outcome};
+use pawl_resp::client::Reply;
+
+use super::Counts;
+use super::request::{Action, Request, Sent};
+use crate::{Class, Ending, Recording, Sample, Workload, value};
+
+pub struct Recorder<'a> {
+    workload: &'a Workload,
+    samples: Chunks<Sample>,
+    ops: Chunks<Op>,
+    error_example: Option<String>,
+    scratch: Vec<u8>,
+    /// How many requests have ended, in all.
+    pub ended: usize,
+    /// Since the lane last passed them on.
+    pub counts: Counts,
+}
+
+impl<'a> Recorder<'a> {
+    pub fn new(workload: &'a Workload) -> Self {
+        Self {
+            workload,
+            samples: Chunks(Vec::new()),
+            ops: Chunks(Vec::new()),
+            error_example: None,
+            scratch: Vec::new(),
+            ended: 0,
+            counts: Counts::default(),
+        }
+    }
+
+    pub fn answered(&mut self, sent: &Sent, reply: Reply, now_ns: u64) {
+        let Request { action, key, .. } = sent.request;
+        let ending = match (action, reply) {
+            (_, Reply::Error(text)) => self.error(text),
+            (Action::Get, reply) => self.read(sent, key, reply, now_ns),
+            (Action::GetMerchant, Reply::Array(items))
+                if items.len() == self.workload.registers.len() =>
+            {
+                let endings =
+                    items.zip(key..).map(|(item, key)| self.read(sent, key, item, now_ns));
+                endings.fold(Ending::Ok, Ending::max)
+            }
+            (Action::Set { .. } | Action::Delete, Reply::Simple(b"OK"))
+            | (Action::Delete, Reply::Integer(0 | 1))
+            | (Action::Ping, Reply::Simple(b"PONG")) => Ending::Ok,
+            _ => Ending::Corrupt,
+        };
+        self.end(sent, ending, now_ns);
+    }
+
+    pub fn end(&mut self, sent: &Sent, ending: Ending, now_ns: u64) {
+        let Request { action, key, .. } = sent.request;
+        if action.class() == Class::Write {
+            self.ops.push(Op {
+                key,
+                kind: Kind::Write,
+                outcome: write_outcome(ending),
+                version: if self.workload.register(key).versioned { sent.id } else { 0 },
+                value: if action == Action::Delete { NIL } else { sent.id },
+                invoked_ns: sent.sent_ns,
+                completed_ns: now_ns,
+            });
+        }
+        self.sample(&sent.request, sent.node as u16, ending, now_ns);
+    }
+
+    pub fn unsent(&mut self, request: &Request, now_ns: u64) {
+        self.sample(request, Sample::NOWHERE, Ending::Unsent, now_ns);
+    }
+
+    pub fn finish(self, start_ns: u64, stop_ns: u64) -> Recording {
+        let history = History { initial: Initial::Unknown, ops: self.ops.0.concat() };
+        let samples = self.samples.0.concat();
+        Recording { start_ns, stop_ns, samples, history, error_example: self.error_example }
+    }
+
+    fn read(&mut self, sent: &Sent, key: u32, reply: Reply, now_ns: u64) -> Ending {
+        let value = match reply {
+            Reply::Nil => Some(NIL),
+            Reply::Bulk(bytes) => value::identify(key, bytes, &mut self.scratch),
+            Reply::Error(text) => return self.error(text),
+            _ => None,
+        };
+        let Some(value) = value else { return Ending::Corrupt };
+        self.ops.push(Op {
+            key,
+            kind: Kind::Read,
+            outcome: Outcome::Ok,
+            version: 0,
+            value,
+            invoked_ns: sent.sent_ns,
+            completed_ns: now_ns,
+        });
+        Ending::Ok
+    }
+
+    fn error(&mut self, text: &[u8]) -> Ending {
+        let ending = match text.split(|&byte| byte == b' ').next().unwrap_or_default() {
+            b"STALE" => return Ending::Stale,
+            b"TRYAGAIN" => Ending::TryAgain,
+            b"CLUSTERDOWN" => Ending::ClusterDown,
+            b"OOM" => Ending::Oom,
+            b"ERR" | b"NOAUTH" | b"NOPERM" | b"MOVED" => Ending::Err,
+            // A prefix that we do not know promises no more than `UNCERTAIN` does.
+            _ => Ending::Uncertain,
+        };
+        self.error_example.get_or_insert_with(|| String::from_utf8_lossy(text).into_owned());
+        ending
+    }
+
+    fn sample(&mut self, request: &Request, node: u16, ending: Ending, now_ns: u64) {
+        let Request { action, key, slot, due_ns, lateness_us } = *request;
+        let latency_us = ((now_ns - due_ns) / 1000).try_into().unwrap_or(u32::MAX);
+        let class = action.class();
+        self.samples.push(Sample {
+            due_ns,
+            latency_us,
+            lateness_us,
+            key,
+            slot,
+            node,
+            class,
+            ending,
+        });
+        self.ended += 1;
+        if ending.is_failure() {
+            self.counts.failed += 1;
+        } else {
+            self.counts.served += 1;
+        }
+    }
+}
+
+fn write_outcome(ending: Ending) -> Outcome {
+    match ending {
+        Ending::Ok => Outcome::Ok,
+        Ending::Stale => Outcome::Stale,
+        Ending::TryAgain | Ending::ClusterDown | Ending::Oom | Ending::Err | Ending::Unsent => {
+            Outcome::Refused
+        }
+        Ending::Uncertain | Ending::Timeout | Ending::Disconnected | Ending::Corrupt => {
+            Outcome::Uncertain
+        }
+    }
+}
+
+/// A list that grows without copying itself, which would stall the lane in mid-run.
+struct Chunks<T>(Vec<Vec<T>>);
+
+impl<T> Chunks<T> {
+    fn push(&mut self, item: T) {
+        const CHUNK_ITEMS: usize = 1 << 14;
+        match self.0.last_mut() {
+            Some(chunk) if chunk.len() < CHUNK_ITEMS => chunk.push(item),
+            _ => self.0.push_mut(Vec::with_capacity(CHUNK_ITEMS)).push(item),
+        }
+    }
+}

@@ -1,0 +1,158 @@
+//! What a run leaves behind: a sample of every request, and the history for the checker.
+
+use std::fs::File;
+use std::io::{BufReader, BufWriter, Write};
+use std::path::Path;
+use std::time::Duration;
+
+use anyhow::Context;
+use borsh::{BorshDeserialize, BorshSerialize};
+use pawl_check::{History, Initial};
+use serde::Serialize;
+
+use crate::stats::{Stats, Tally};
+
+#[derive(Clone, Debug)]
+pub struct Recording {
+    /// When the load began and ended, by [`crate::clock::now_ns`].
+    pub start_ns: u64,
+    pub stop_ns: u64,
+    pub samples: Vec<Sample>,
+    /// Starts from [`Initial::Unknown`]. Set it to `Empty` if you know better.
+    pub history: History,
+    /// One of the errors that the server sent, in full.
+    pub error_example: Option<String>,
+}
+
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+pub struct Sample {
+    /// When the schedule wanted the request sent.
+    pub due_ns: u64,
+    /// From `due_ns` to the end.
+    pub latency_us: u32,
+    /// The part of the latency that passed before the generator got round to the request.
+    pub lateness_us: u16,
+    /// The register, or the first of several.
+    pub key: u32,
+    pub slot: u16,
+    /// Where it was sent: an index into [`crate::Target::nodes`], or [`Sample::NOWHERE`].
+    pub node: u16,
+    pub class: Class,
+    pub ending: Ending,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Class {
+    Read,
+    Write,
+    Ping,
+}
+
+/// How a request ended. Capitals in the JSON mark the server's own error prefixes.
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, BorshSerialize, BorshDeserialize,
+)]
+#[serde(rename_all = "UPPERCASE")]
+pub enum Ending {
+    Ok,
+    /// A versioned write that a higher version overtook. That is an answer, and no failure.
+    Stale,
+    TryAgain,
+    ClusterDown,
+    Uncertain,
+    Oom,
+    /// `ERR`, `NOAUTH`, `NOPERM` or `MOVED`.
+    Err,
+    #[serde(rename = "timeout")]
+    Timeout,
+    #[serde(rename = "disconnected")]
+    Disconnected,
+    /// No connection came free in time.
+    #[serde(rename = "unsent")]
+    Unsent,
+    /// A value that nobody wrote, or a reply that does not fit the request: a wrong answer.
+    #[serde(rename = "corrupt")]
+    Corrupt,
+}
+
+impl Ending {
+    pub fn is_failure(self) -> bool {
+        !matches!(self, Self::Ok | Self::Stale)
+    }
+}
+
+impl Sample {
+    pub const NOWHERE: u16 = u16::MAX;
+
+    pub fn shard(&self, shards: usize) -> usize {
+        pawl_resp::shard_of(self.slot, shards).into()
+    }
+
+    pub fn ended_ns(&self) -> u64 {
+        self.due_ns + u64::from(self.latency_us) * 1000
+    }
+}
+
+impl Recording {
+    pub fn stats(&self, include: impl Fn(&Sample) -> bool) -> Stats {
+        let mut tally = Tally::default();
+        self.samples.iter().filter(|sample| include(sample)).for_each(|sample| tally.add(sample));
+        tally.finish()
+    }
+
+    /// One entry for each `tick` from `start_ns` on. A request counts in the tick it was due in.
+    pub fn timeline(&self, tick: Duration, include: impl Fn(&Sample) -> bool) -> Vec<Stats> {
+        let tick_ns = tick.as_nanos() as u64;
+        let ticks = self.stop_ns.saturating_sub(self.start_ns).div_ceil(tick_ns);
+        let mut tallies = vec![Tally::default(); ticks as usize];
+        for sample in self.samples.iter().filter(|sample| include(sample)) {
+            let index = sample.due_ns.saturating_sub(self.start_ns) / tick_ns;
+            if let Some(tally) = tallies.get_mut(index as usize) {
+                tally.add(sample);
+            }
+        }
+        tallies.into_iter().map(Tally::finish).collect()
+    }
+
+    /// Wrong answers of the kind that needs no history to spot.
+    pub fn corrupt_replies(&self) -> usize {
+        self.samples.iter().filter(|sample| sample.ending == Ending::Corrupt).count()
+    }
+
+    /// Joins recordings whose clocks differ by at most `skew`.
+    pub fn merge(parts: Vec<Self>, skew: Duration) -> Self {
+        let start_ns = parts.iter().map(|part| part.start_ns).min().unwrap_or(0);
+        let stop_ns = parts.iter().map(|part| part.stop_ns).max().unwrap_or(0);
+        let error_example = parts.iter().find_map(|part| part.error_example.clone());
+        let mut samples = Vec::with_capacity(parts.iter().map(|part| part.samples.len()).sum());
+        let histories = parts.into_iter().map(|part| {
+            samples.extend(part.samples);
+            part.history
+        });
+        let history = History::merge(histories, skew.as_nanos() as u64);
+        Self { start_ns, stop_ns, samples, history, error_example }
+    }
+
+    pub fn save(&self, path: &Path) -> anyhow::Result<()> {
+        let write = || self.write_to(&mut BufWriter::new(File::create(path)?));
+        write().with_context(|| format!("cannot write the recording {}", path.display()))
+    }
+
+    pub fn load(path: &Path) -> anyhow::Result<Self> {
+        let read = || Self::read_from(&mut BufReader::new(File::open(path)?));
+        read().with_context(|| format!("cannot read the recording {}", path.display()))
+    }
+
+    pub(crate) fn write_to(&self, out: &mut impl Write) -> std::io::Result<()> {
+        let Self { start_ns, stop_ns, samples, history, error_example } = self;
+        let fields = (start_ns, stop_ns, samples, history.initial, &history.ops, error_example);
+        borsh::to_writer(&mut *out, &fields)?;
+        out.flush()
+    }
+
+    pub(crate) fn read_from(input: &mut impl std::io::Read) -> std::io::Result<Self> {
+        let (start_ns, stop_ns, samples, initial, ops, error_example): (_, _, _, Initial, _, _) =
+            BorshDeserialize::deserialize_reader(input)?;
+        Ok(Self { start_ns, stop_ns, samples, history: History { initial, ops }, error_example })
+    }
+}

@@ -1,0 +1,78 @@
+//! The operator's commands, run as an operator would run them.
+
+use std::ffi::OsStr;
+use std::fs;
+use std::process::{Child, Command, ExitStatus, Stdio};
+
+use anyhow::{Context, ensure};
+use tempfile::NamedTempFile;
+
+use super::{Cluster, wait_for};
+
+/// A command under way. Dropping it kills the command.
+pub struct Running {
+    name: String,
+    child: Child,
+    stdout: NamedTempFile,
+    stderr: NamedTempFile,
+}
+
+#[derive(Debug)]
+pub struct Finished {
+    pub name: String,
+    pub status: ExitStatus,
+    pub stdout: String,
+    pub stderr: String,
+}
+
+impl Cluster {
+    /// Runs `pawl ARGS --dir D` to its end, whatever its exit code.
+    pub fn operate(&self, args: &[impl AsRef<OsStr>]) -> anyhow::Result<Finished> {
+        self.begin(args)?.finish()
+    }
+
+    /// Starts `pawl ARGS --dir D`.
+    pub fn begin(&self, args: &[impl AsRef<OsStr>]) -> anyhow::Result<Running> {
+        let stdout = NamedTempFile::new_in(&self.folder)?;
+        let stderr = NamedTempFile::new_in(&self.folder)?;
+        let child = Command::new(&self.plan.binary)
+            .args(args)
+            .arg("--dir")
+            .arg(self.dir())
+            .stdin(Stdio::null())
+            .stdout(stdout.reopen()?)
+            .stderr(stderr.reopen()?)
+            .spawn()
+            .with_context(|| format!("cannot run {}", self.plan.binary.display()))?;
+        let words: Vec<_> = args.iter().map(|arg| arg.as_ref().to_string_lossy()).collect();
+        Ok(Running { name: format!("`pawl {}`", words.join(" ")), child, stdout, stderr })
+    }
+}
+
+impl Running {
+    pub fn finish(mut self) -> anyhow::Result<Finished> {
+        let status = wait_for(&self.name, || Ok(self.child.try_wait()?))?;
+        let (stdout, stderr) =
+            (fs::read_to_string(&self.stdout)?, fs::read_to_string(&self.stderr)?);
+        Ok(Finished { name: self.name.clone(), status, stdout, stderr })
+    }
+
+    pub fn has_exited(&mut self) -> bool {
+        !matches!(self.child.try_wait(), Ok(None))
+    }
+}
+
+impl Drop for Running {
+    fn drop(&mut self) {
+        let _ = self.child.kill().and_then(|()| self.child.wait());
+    }
+}
+
+impl Finished {
+    /// Turns a failure into an error that quotes what the command said.
+    pub fn success(self) -> anyhow::Result<Self> {
+        let Self { name, status, stdout, stderr } = &self;
+        ensure!(status.success(), "{name} failed ({status}):\n{stdout}{stderr}");
+        Ok(self)
+    }
+}

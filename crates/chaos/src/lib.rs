@@ -1,0 +1,3 @@
+//! Plays the hostile host to real Pawl processes, and judges the promises.
+
+pub mod cluster;

@@ -1,11 +1,38 @@
-//! Pawl's protocol. It opens no socket or file, reads no clock and draws no random number.
+//! Pawl's protocol. It opens no socket or file, reads no clock and draws no random number:
+//! messages, the time and entropy go in, and messages and log entries come out. The server, the
+//! simulator and the model checker all drive this same code.
+//!
+//! - A [`Coordinator`] runs clients' operations against a shard's replicas.
+//! - A [`Replica`] holds one shard on one node, and rebuilds it from witnesses after a restart.
+//! - A [`Procedure`] is the operator's side of `init`, `stop`, `resume` and `salvage`.
+//!
+//! `docs/protocol.md` gives the safety argument that the comments here refer to.
 
+#![forbid(unsafe_code)]
+
+mod coordinator;
 mod log;
+mod message;
 mod operation;
+mod operator;
 mod quorum;
 mod record;
+mod register;
+mod replica;
+mod report;
+mod settings;
+mod table;
+mod unique;
 
+pub use coordinator::{Coordinator, ReadCounts, Ticket};
 pub use log::{Entry, Log, Position};
+pub use message::{Answer, Message, Outbox, Page, Pull, Refusal, Request, Source, Summary};
 pub use operation::{Failure, Operation, Outcome};
+pub use operator::{Action, Goal, Ledger, Obstacle, Order, Procedure, Step};
 pub use quorum::{MAX_REPLICAS, NodeId, Quorums, ShardId, UnsafeQuorums};
 pub use record::{Epoch, Key, MAX_KEY_BYTES, MAX_VALUE_BYTES, MAX_VERSION, Record, Tag};
+pub use replica::{Replica, Response};
+pub use report::{Report, ShardState, Standing, serving_peers};
+pub use settings::{BUCKETS, Micros, Settings};
+pub use table::{Digest, Usage};
+pub use unique::{Incarnation, RoundId};

@@ -13,6 +13,10 @@ pub enum Operation {
         version: u64,
         value: Option<Box<[u8]>>,
     },
+    /// Names the registers in one of a shard's [`BUCKETS`](crate::BUCKETS).
+    List {
+        bucket: u16,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -27,6 +31,8 @@ pub enum Outcome {
     Stale {
         version: u64,
     },
+    /// In order. It includes every key written before the listing began, even if deleted since.
+    Listed(Vec<Key>),
     Failed(Failure),
 }
 

@@ -1,0 +1,138 @@
+//! Which replicas to ask first, and how long to wait for them. Nothing here bears on safety.
+
+use smallvec::SmallVec;
+
+use crate::{Micros, NodeId, RoundId, Settings, ShardId};
+
+/// A peer that has owed a reply for this long is taken to be dead or frozen.
+const SILENCE: Micros = 200_000;
+/// How often a peer that reads avoid is timed again.
+const PROBE_INTERVAL: Micros = 200_000;
+/// How long a replica that has said it is not serving is left alone.
+const REFUSAL_MEMORY: Micros = 150_000;
+/// A peer is as good as the fastest if it is within half as much again, plus this.
+const TOLERANCE: Micros = 300;
+const SHORTEST_HEDGE: Micros = 1_000;
+const LONGEST_HEDGE: Micros = 50_000;
+
+#[derive(Clone)]
+pub(super) struct Latencies {
+    peers: Vec<Peer>,
+    /// For each seat of each shard, until when it is avoided.
+    refusing_until: Vec<Micros>,
+    seats: usize,
+}
+
+#[derive(Clone, Default)]
+struct Peer {
+    smoothed: Micros,
+    /// One request at a time is timed.
+    timing: Option<RoundId>,
+    timed_at: Micros,
+    silent: bool,
+}
+
+impl Peer {
+    /// An overdue reply counts at once, so reads leave a frozen peer before any of them hedges.
+    fn estimate(&self, now: Micros) -> Micros {
+        let owed = self.timing.map_or(0, |_| now.saturating_sub(self.timed_at));
+        if self.silent { SILENCE } else { self.smoothed.max(owed).min(SILENCE) }
+    }
+}
+
+impl Latencies {
+    pub fn new(settings: &Settings) -> Latencies {
+        let nodes =
+            settings.placement.iter().flatten().max().map_or(0, |&last| usize::from(last) + 1);
+        let seats = settings.quorums.replicas();
+        let refusing_until = vec![0; settings.placement.len() * seats];
+        Latencies { peers: vec![Peer::default(); nodes], refusing_until, seats }
+    }
+
+    pub fn on_request(&mut self, node: NodeId, round: RoundId, now: Micros) {
+        let peer = &mut self.peers[usize::from(node)];
+        let is_lost = peer.timing.is_some() && now.abs_diff(peer.timed_at) >= SILENCE;
+        if peer.timing.is_none() || is_lost {
+            *peer = Peer {
+                timing: Some(round),
+                timed_at: now,
+                silent: peer.silent || is_lost,
+                ..*peer
+            };
+        }
+    }
+
+    pub fn on_reply(&mut self, node: NodeId, round: RoundId, now: Micros) {
+        let Some(peer) = self.peers.get_mut(usize::from(node)) else { return };
+        if std::mem::take(&mut peer.silent) && peer.timing != Some(round) {
+            peer.timing = None;
+        }
+        if peer.timing.take_if(|timed| *timed == round).is_some() {
+            let sample = now.saturating_sub(peer.timed_at).min(SILENCE);
+            // Quick to forgive, since a peer that is avoided is seldom timed.
+            let weight = if sample < peer.smoothed { 2 } else { 16 };
+            peer.smoothed = (peer.smoothed * (weight - 1) + sample) / weight;
+        }
+    }
+
+    pub fn on_refusal(&mut self, shard: ShardId, seat: usize, now: Micros) {
+        self.refusing_until[usize::from(shard) * self.seats + seat] =
+            now.saturating_add(REFUSAL_MEMORY);
+    }
+
+    pub fn on_unreachable(&mut self, node: NodeId) {
+        if let Some(peer) = self.peers.get_mut(usize::from(node)) {
+            peer.silent = true;
+        }
+    }
+
+    /// The replicas, best first. Among those that are fast enough the order is fixed, starting
+    /// from `me`, so that a node's reads travel to the same peer and share packets.
+    pub fn rank(
+        &self,
+        shard: ShardId,
+        replicas: &[NodeId],
+        me: NodeId,
+        now: Micros,
+    ) -> SmallVec<[(Micros, NodeId); 8]> {
+        let first = replicas
+            .iter()
+            .position(|&node| node == me)
+            .unwrap_or(usize::from(me) % replicas.len());
+        let seats = (first..replicas.len()).chain(0..first);
+        let mut ranked: SmallVec<[_; 8]> = seats
+            .map(|seat| (self.estimate(shard, seat, replicas[seat], now), replicas[seat]))
+            .collect();
+        let fastest =
+            ranked.iter().filter(|&&(_, node)| node != me).map(|&(estimate, _)| estimate).min();
+        let good = (fastest.unwrap_or(0) * 3 / 2 + TOLERANCE).min(SILENCE - 1);
+        ranked.sort_by_key(
+            |&(estimate, node)| {
+                if node == me && estimate < SILENCE { 0 } else { estimate.max(good) }
+            },
+        );
+        ranked
+    }
+
+    pub fn is_due_for_probe(&self, node: NodeId, now: Micros) -> bool {
+        now.abs_diff(self.peers[usize::from(node)].timed_at) >= PROBE_INTERVAL
+    }
+
+    /// How long to wait for `node` before asking others.
+    pub fn hedge(&self, node: NodeId) -> Micros {
+        (self.peers[usize::from(node)].smoothed * 4).clamp(SHORTEST_HEDGE, LONGEST_HEDGE)
+    }
+
+    pub fn responsive(&self, shard: ShardId, replicas: &[NodeId], now: Micros) -> usize {
+        replicas
+            .iter()
+            .enumerate()
+            .filter(|&(seat, &node)| self.estimate(shard, seat, node, now) < SILENCE)
+            .count()
+    }
+
+    fn estimate(&self, shard: ShardId, seat: usize, node: NodeId, now: Micros) -> Micros {
+        let is_refusing = now < self.refusing_until[usize::from(shard) * self.seats + seat];
+        if is_refusing { SILENCE } else { self.peers[usize::from(node)].estimate(now) }
+    }
+}

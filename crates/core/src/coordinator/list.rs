@@ -1,0 +1,66 @@
+//! Listing a bucket. Every complete write is on some replica of any read quorum, so the union of a
+//! read quorum's keys misses none.
+
+use std::collections::BTreeSet;
+
+use super::round::{Context, EpochCheck, Reply};
+use crate::quorum::Voters;
+use crate::{Answer, Epoch, Key, Micros, Outcome, Request, RoundId};
+
+const LIST_RETRY: Micros = 100_000;
+
+#[derive(Clone, Hash)]
+pub(super) struct List {
+    bucket: u16,
+    round: RoundId,
+    epoch: Epoch,
+    keys: BTreeSet<Key>,
+    /// The replicas whose last page has come. Each page is asked for only after the one before.
+    finished: Voters,
+}
+
+impl List {
+    pub fn begin(bucket: u16, context: &mut Context) -> List {
+        let round = context.new_round();
+        let list =
+            List { bucket, round, epoch: 0, keys: BTreeSet::new(), finished: Voters::default() };
+        list.retry(context);
+        context.retry_in(LIST_RETRY);
+        list
+    }
+
+    pub fn awaits(&self, round: RoundId) -> bool {
+        round == self.round
+    }
+
+    pub fn on_reply(&mut self, reply: Reply, context: &mut Context) -> Option<Outcome> {
+        let Some((epoch, Answer::Keys { keys, more })) = reply.answer else { return None };
+        let is_first = self.epoch == 0;
+        match EpochCheck::advance(&mut self.epoch, epoch) {
+            EpochCheck::Older => return None,
+            // Pages of two epochs do not add up to either, so start again.
+            EpochCheck::Newer if !is_first => {
+                *self = List { epoch, ..List::begin(self.bucket, context) };
+                return None;
+            }
+            EpochCheck::Same | EpochCheck::Newer => {}
+        }
+        if more {
+            let request = Request::List { bucket: self.bucket, after: keys.last().cloned() };
+            context.ask(reply.from, self.round, request);
+        } else {
+            self.finished.insert(reply.from);
+        }
+        self.keys.extend(keys);
+        let is_done = self.finished.count() >= context.quorums().read();
+        is_done.then(|| Outcome::Listed(std::mem::take(&mut self.keys).into_iter().collect()))
+    }
+
+    pub fn retry(&self, context: &mut Context) {
+        context.ask_all_but(
+            &self.finished,
+            self.round,
+            &Request::List { bucket: self.bucket, after: None },
+        );
+    }
+}

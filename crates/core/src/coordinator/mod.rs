@@ -1,0 +1,341 @@
+//! Runs clients' operations against the replicas. Any node may coordinate any operation, even
+//! while its own replicas recover, and a node may run several coordinators at once.
+
+mod finish;
+mod latency;
+mod list;
+mod read;
+mod round;
+mod write;
+
+use std::hash::{Hash, Hasher};
+use std::sync::Arc;
+
+use slab::Slab;
+
+use self::finish::Finish;
+use self::latency::Latencies;
+use self::list::List;
+use self::read::Read;
+use self::round::{Context, Reply, Retry};
+use self::write::Write;
+use crate::quorum::Voters;
+use crate::unique::Unique;
+use crate::{
+    Answer, Epoch, Failure, Micros, NodeId, Operation, Outbox, Outcome, Record, Refusal, RoundId,
+    Settings, ShardId,
+};
+
+/// The caller's name for an operation.
+pub type Ticket = u64;
+
+/// How long an operation waits when too few replicas seem to be there. It outlasts a short outage,
+/// and ends before the shortest timeout of any stock client.
+const BRIEF_WAIT: Micros = 400_000;
+/// How long it waits when they are only slow.
+const LONGEST_WAIT: Micros = 1_800_000;
+
+/// A tick looks at every task, and in an outage thousands wait, each for its own moment.
+const SHORTEST_TICK: Micros = 500;
+
+const MAX_TASKS: usize = 32_768;
+/// A shard that is down fills up with waiting operations, and must leave room for the others.
+const MAX_TASKS_PER_SHARD: u32 = 8_192;
+
+#[derive(Clone)]
+pub struct Coordinator {
+    shared: Shared,
+    tasks: Slab<Task>,
+    tasks_per_shard: Vec<u32>,
+    outcomes: Vec<(Ticket, Outcome)>,
+    wake_at: Option<Micros>,
+}
+
+/// What all of a coordinator's tasks use.
+#[derive(Clone)]
+struct Shared {
+    settings: Arc<Settings>,
+    node: NodeId,
+    unique: Unique,
+    latencies: Latencies,
+    read_counts: ReadCounts,
+}
+
+/// How many reads have been answered in each way.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct ReadCounts {
+    pub one_round: u64,
+    /// Asked again, because a replica was slow or a write was about to settle.
+    pub repeated: u64,
+    /// Had to finish another client's write.
+    pub finishing: u64,
+}
+
+#[derive(Clone, Hash)]
+struct Task {
+    /// `None` when finishing an abandoned write, which nobody waits for.
+    ticket: Option<Ticket>,
+    shard: ShardId,
+    started: Micros,
+    retry: Retry,
+    stranded: Voters,
+    work: Work,
+}
+
+#[derive(Clone, Hash)]
+enum Work {
+    Read(Box<Read>),
+    Write(Box<Write>),
+    List(Box<List>),
+    Abandoned(Box<Finish>),
+}
+
+impl Coordinator {
+    /// `entropy` must be freshly drawn at random.
+    pub fn new(settings: &Arc<Settings>, node: NodeId, entropy: u128) -> Coordinator {
+        Coordinator {
+            shared: Shared {
+                settings: Arc::clone(settings),
+                node,
+                unique: Unique::new(entropy),
+                latencies: Latencies::new(settings),
+                read_counts: ReadCounts::default(),
+            },
+            tasks: Slab::new(),
+            tasks_per_shard: vec![0; settings.placement.len()],
+            outcomes: Vec::new(),
+            wake_at: None,
+        }
+    }
+
+    /// Begins an operation. Exactly one outcome will follow under `ticket`.
+    ///
+    /// `now` should be close to the Unix time, which orders abandoned plain writes sensibly.
+    pub fn submit(
+        &mut self,
+        ticket: Ticket,
+        shard: ShardId,
+        operation: Operation,
+        now: Micros,
+        out: &mut dyn Outbox,
+    ) {
+        self.begin(Some(ticket), shard, now, out, |context| match operation {
+            Operation::Read { key } => Work::Read(Box::new(Read::begin(key, context))),
+            Operation::Write { key, version, value } => {
+                Work::Write(Box::new(Write::begin(key, version, value, context)))
+            }
+            Operation::List { bucket } => Work::List(Box::new(List::begin(bucket, context))),
+        });
+    }
+
+    /// Completes a write that its own coordinator left half done, so that reads need not.
+    pub fn finish_abandoned(
+        &mut self,
+        shard: ShardId,
+        epoch: Epoch,
+        record: Record,
+        now: Micros,
+        out: &mut dyn Outbox,
+    ) {
+        self.begin(None, shard, now, out, |context| {
+            Work::Abandoned(Box::new(Finish::begin(epoch, record, context)))
+        });
+    }
+
+    pub fn on_reply(
+        &mut self,
+        from: NodeId,
+        round: RoundId,
+        reply: Result<(Epoch, Answer), Refusal>,
+        now: Micros,
+        out: &mut dyn Outbox,
+    ) {
+        self.shared.latencies.on_reply(from, round, now);
+        let slot = self.shared.unique.label(round) as usize;
+        let Some(task) = self.tasks.get_mut(slot).filter(|task| task.work.awaits(round)) else {
+            return;
+        };
+        let Some(seat) =
+            self.shared.settings.replicas(task.shard).iter().position(|&node| node == from)
+        else {
+            return;
+        };
+        if let Err(refusal @ (Refusal::Recovering | Refusal::Stranded)) = reply {
+            self.shared.latencies.on_refusal(task.shard, seat, now);
+            if refusal == Refusal::Stranded {
+                task.stranded.insert(from);
+            }
+        }
+        if task.stranded.count() >= self.shared.settings.quorums.halting() {
+            let failure = task.work.failure(Failure::Halted);
+            return self.advance(slot, Some(failure));
+        }
+        let context = &mut Context {
+            shared: &mut self.shared,
+            slot,
+            shard: task.shard,
+            retry: &mut task.retry,
+            now,
+            out,
+        };
+        let outcome = task.work.on_reply(Reply { from, round, answer: reply.ok() }, context);
+        self.advance(slot, outcome);
+    }
+
+    /// A hint that nothing sent to `node` will arrive for now, so that reads go elsewhere.
+    pub fn on_unreachable(&mut self, node: NodeId) {
+        self.shared.latencies.on_unreachable(node);
+    }
+
+    /// When [`Coordinator::tick`] next has something to do.
+    pub fn wake_at(&self) -> Option<Micros> {
+        self.wake_at
+    }
+
+    /// Hedges, retries and gives up, as each falls due.
+    pub fn tick(&mut self, now: Micros, out: &mut dyn Outbox) {
+        if self.wake_at.is_none_or(|wake_at| now < wake_at) {
+            return;
+        }
+        let is_due = |task: &Task| now >= task.retry.at;
+        let due: Vec<usize> =
+            self.tasks.iter().filter(|(_, task)| is_due(task)).map(|(slot, _)| slot).collect();
+        for slot in due {
+            let task = &mut self.tasks[slot];
+            let waited = now.saturating_sub(task.started);
+            let context = &mut Context {
+                shared: &mut self.shared,
+                slot,
+                shard: task.shard,
+                retry: &mut task.retry,
+                now,
+                out,
+            };
+            if waited >= LONGEST_WAIT
+                || (waited >= BRIEF_WAIT && context.responsive() < task.work.needs(context))
+            {
+                let failure = task.work.failure(Failure::NoQuorum);
+                self.advance(slot, Some(failure));
+            } else {
+                task.stranded = Voters::default();
+                context.retry.back_off(now, task.started.saturating_add(BRIEF_WAIT));
+                task.work.retry(context);
+            }
+        }
+        let next = self.tasks.iter().map(|(_, task)| task.retry.at).min();
+        self.wake_at = next.map(|next| next.max(now.saturating_add(SHORTEST_TICK)));
+    }
+
+    /// Moves the outcomes so far to the end of `into`.
+    pub fn take_outcomes(&mut self, into: &mut Vec<(Ticket, Outcome)>) {
+        into.append(&mut self.outcomes);
+    }
+
+    /// The counts since the last call.
+    pub fn take_read_counts(&mut self) -> ReadCounts {
+        std::mem::take(&mut self.shared.read_counts)
+    }
+
+    fn begin(
+        &mut self,
+        ticket: Option<Ticket>,
+        shard: ShardId,
+        now: Micros,
+        out: &mut dyn Outbox,
+        work: impl FnOnce(&mut Context) -> Work,
+    ) {
+        let of_shard = &mut self.tasks_per_shard[usize::from(shard)];
+        if self.tasks.len() >= MAX_TASKS || *of_shard >= MAX_TASKS_PER_SHARD {
+            return self
+                .outcomes
+                .extend(ticket.map(|ticket| (ticket, Outcome::Failed(Failure::Overloaded))));
+        }
+        *of_shard += 1;
+        let (slot, mut retry) = (self.tasks.vacant_key(), Retry::default());
+        let work = work(&mut Context {
+            shared: &mut self.shared,
+            slot,
+            shard,
+            retry: &mut retry,
+            now,
+            out,
+        });
+        self.tasks.insert(Task {
+            ticket,
+            shard,
+            started: now,
+            retry,
+            stranded: Voters::default(),
+            work,
+        });
+        self.advance(slot, None);
+    }
+
+    /// Ends a task if it has an outcome, and otherwise sees that it will be woken.
+    fn advance(&mut self, slot: usize, outcome: Option<Outcome>) {
+        let Some(outcome) = outcome else {
+            let at = self.tasks[slot].retry.at;
+            self.wake_at = Some(self.wake_at.map_or(at, |wake_at| wake_at.min(at)));
+            return;
+        };
+        let task = self.tasks.remove(slot);
+        self.tasks_per_shard[usize::from(task.shard)] -= 1;
+        self.outcomes.extend(task.ticket.map(|ticket| (ticket, outcome)));
+        if self.tasks.is_empty() {
+            self.wake_at = None;
+        }
+    }
+}
+
+impl Work {
+    fn awaits(&self, round: RoundId) -> bool {
+        match self {
+            Work::Read(read) => read.awaits(round),
+            Work::Write(write) => write.awaits(round),
+            Work::List(list) => list.awaits(round),
+            Work::Abandoned(finish) => finish.awaits(round),
+        }
+    }
+
+    fn on_reply(&mut self, reply: Reply, context: &mut Context) -> Option<Outcome> {
+        match self {
+            Work::Read(read) => read.on_reply(reply, context),
+            Work::Write(write) => write.on_reply(reply, context),
+            Work::List(list) => list.on_reply(reply, context),
+            Work::Abandoned(finish) => {
+                finish.on_reply(reply, context).map(|_| Outcome::Written { existed: false })
+            }
+        }
+    }
+
+    fn retry(&mut self, context: &mut Context) {
+        match self {
+            Work::Read(read) => read.retry(context),
+            Work::Write(write) => write.retry(context),
+            Work::List(list) => list.retry(context),
+            Work::Abandoned(finish) => finish.retry(context),
+        }
+    }
+
+    /// How many replicas it takes to go on.
+    fn needs(&self, context: &Context) -> usize {
+        match self {
+            Work::Read(read) if !read.is_finishing() => context.quorums().read(),
+            Work::List(_) => context.quorums().read(),
+            _ => context.quorums().write(),
+        }
+    }
+
+    fn failure(&self, cause: Failure) -> Outcome {
+        let uncertain = matches!(self, Work::Write(write) if write.may_take_effect());
+        Outcome::Failed(if uncertain { Failure::Uncertain } else { cause })
+    }
+}
+
+/// For the model checker, which must tell states apart. Latencies only steer, so are left out.
+impl Hash for Coordinator {
+    fn hash<H: Hasher>(&self, state: &mut H) {
+        self.tasks.iter().for_each(|task| task.hash(state));
+        (&self.shared.unique, &self.outcomes).hash(state);
+    }
+}

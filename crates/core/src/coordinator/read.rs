@@ -1,0 +1,194 @@
+//! A read: find a floor, then return a complete record that reaches it.
+//!
+//! Any read quorum includes a replica that confirmed each write which was complete when the read
+//! began, and that replica shows it as exposed. So the highest `exposed` of any read quorum is a
+//! floor below which the answer would be stale. Returning only a complete record is what stops a
+//! later read from going backwards. Nearly always the first replies hold such a record.
+
+use smallvec::SmallVec;
+
+use super::finish::Finish;
+use super::round::{Context, EpochCheck, Reply};
+use crate::quorum::Voters;
+use crate::{Answer, Epoch, Key, NodeId, Outcome, Record, Request, RoundId, Tag};
+
+/// A writer is usually one round trip from settling, and asking again is cheaper than finishing.
+const REPEATS_BEFORE_FINISHING: u8 = 3;
+
+#[derive(Clone, Hash)]
+pub(super) struct Read {
+    key: Key,
+    /// One round for the whole read: every reply to it was made after the read arrived.
+    round: RoundId,
+    epoch: Epoch,
+    asked: Voters,
+    /// Those asked that have not refused.
+    hopeful: u8,
+    /// The lowest `exposed` from each replica, in rising order.
+    exposed: SmallVec<[(Tag, NodeId); 2]>,
+    settled: Option<Record>,
+    unsettled: Option<Record>,
+    /// Replies still to come before it is worth asking again.
+    outstanding: u8,
+    repeats: u8,
+    hedged: bool,
+    finish: Option<Box<Finish>>,
+}
+
+impl Read {
+    pub fn begin(key: Key, context: &mut Context) -> Read {
+        let mut read = Read {
+            key,
+            round: context.new_round(),
+            epoch: 0,
+            asked: Voters::default(),
+            hopeful: 0,
+            exposed: SmallVec::new(),
+            settled: None,
+            unsettled: None,
+            outstanding: 0,
+            repeats: 0,
+            hedged: false,
+            finish: None,
+        };
+        read.recruit(context);
+        read
+    }
+
+    pub fn awaits(&self, round: RoundId) -> bool {
+        round == self.round || self.finish.as_ref().is_some_and(|finish| finish.awaits(round))
+    }
+
+    pub fn is_finishing(&self) -> bool {
+        self.finish.is_some()
+    }
+
+    pub fn on_reply(&mut self, reply: Reply, context: &mut Context) -> Option<Outcome> {
+        if reply.round != self.round {
+            let record = self.finish.as_mut()?.on_reply(reply, context)?;
+            context.shared.read_counts.finishing += 1;
+            return Some(Outcome::Read(Some(record)));
+        }
+        self.outstanding = self.outstanding.saturating_sub(1);
+        if !self.hear(reply) {
+            self.hopeful = self.hopeful.saturating_sub(1);
+        }
+        let Some(&(floor, _)) = self.exposed.get(context.quorums().read() - 1) else {
+            self.recruit(context);
+            return None;
+        };
+        if Tag::of(self.settled.as_ref()) >= floor {
+            let counts = &mut context.shared.read_counts;
+            *if self.repeats > 0 || self.hedged {
+                &mut counts.repeated
+            } else {
+                &mut counts.one_round
+            } += 1;
+            return Some(Outcome::Read(self.settled.take()));
+        }
+        if self.finish.is_none() && (self.outstanding == 0 || self.hedged) {
+            self.reach(floor, context);
+        }
+        None
+    }
+
+    /// Asks everyone. Even while finishing, some other read quorum may have a lower floor.
+    pub fn retry(&mut self, context: &mut Context) {
+        self.hedged = true;
+        for seat in 0..context.replicas().len() {
+            self.ask(context.replicas()[seat], Tag::of(self.settled.as_ref()), context);
+        }
+        if let Some(finish) = &mut self.finish {
+            finish.retry(context);
+        }
+    }
+
+    /// False if the reply is of no use.
+    fn hear(&mut self, reply: Reply) -> bool {
+        let Some((epoch, Answer::Read { exposed, settled, unsettled })) = reply.answer else {
+            return false;
+        };
+        match EpochCheck::advance(&mut self.epoch, epoch) {
+            EpochCheck::Older => return false,
+            EpochCheck::Same => {}
+            EpochCheck::Newer => {
+                self.hopeful = self.hopeful.saturating_sub(self.exposed.len() as u8);
+                self.exposed.clear();
+                (self.settled, self.unsettled, self.finish) = (None, None, None);
+            }
+        }
+        match self.exposed.iter_mut().find(|(_, node)| *node == reply.from) {
+            Some((lowest, _)) => *lowest = exposed.min(*lowest),
+            None => self.exposed.push((exposed, reply.from)),
+        }
+        self.exposed.sort_unstable();
+        for (held, offered) in [(&mut self.settled, settled), (&mut self.unsettled, unsettled)] {
+            if Tag::of(offered.as_ref()) > Tag::of(held.as_ref()) {
+                *held = offered;
+            }
+        }
+        true
+    }
+
+    /// Asks more replicas, the best first, until a read quorum may be expected to answer.
+    fn recruit(&mut self, context: &mut Context) {
+        let (me, needed) = (context.shared.node, context.quorums().read());
+        if usize::from(self.hopeful) >= needed {
+            return;
+        }
+        let ranked =
+            context.shared.latencies.rank(context.shard, context.replicas(), me, context.now);
+        let mut hedge = 0;
+        for (_, node) in ranked {
+            let is_needed = usize::from(self.hopeful) < needed;
+            if self.asked.contains(node)
+                || !(is_needed || context.shared.latencies.is_due_for_probe(node, context.now))
+            {
+                continue;
+            }
+            // One copy of the value is enough: if it is on its way, the others send tags alone.
+            let is_coming = self.exposed.is_empty() && self.hopeful > 0;
+            self.ask(
+                node,
+                if is_coming { Tag::MAX } else { Tag::of(self.settled.as_ref()) },
+                context,
+            );
+            if is_needed {
+                self.hopeful += 1;
+                hedge = hedge.max(context.shared.latencies.hedge(node));
+            } else {
+                self.outstanding -= 1;
+            }
+            // Our own replica answers at once, and then the others need send only what is newer.
+            if node == me && is_needed {
+                break;
+            }
+        }
+        if hedge > 0 {
+            context.retry_in(hedge);
+        }
+    }
+
+    /// No settled record reaches the floor: asks again, and in the end finishes one that does.
+    fn reach(&mut self, floor: Tag, context: &mut Context) {
+        let candidate = self.unsettled.as_ref().filter(|record| record.tag() >= floor);
+        match candidate {
+            Some(record) if self.repeats >= REPEATS_BEFORE_FINISHING || self.hedged => {
+                self.finish = Some(Box::new(Finish::begin(self.epoch, record.clone(), context)));
+            }
+            _ if self.repeats < REPEATS_BEFORE_FINISHING => {
+                self.repeats += 1;
+                for index in 0..self.exposed.len() {
+                    self.ask(self.exposed[index].1, Tag::of(self.settled.as_ref()), context);
+                }
+            }
+            _ => {}
+        }
+    }
+
+    fn ask(&mut self, node: NodeId, have: Tag, context: &mut Context) {
+        self.asked.insert(node);
+        self.outstanding = self.outstanding.min(u8::MAX - 1) + 1;
+        context.ask(node, self.round, Request::Read { key: self.key.clone(), have });
+    }
+}

@@ -1,0 +1,160 @@
+//! A write: learn the newest tag, choose a higher one, and finish the record.
+
+use super::finish::Finish;
+use super::round::{Context, EpochCheck, Reply};
+use crate::quorum::Voters;
+use crate::{Answer, Epoch, Failure, Key, Micros, Outcome, Record, Request, RoundId, Tag};
+
+const QUERY_RETRY: Micros = 25_000;
+
+/// However far the host moves the clock, it leaves most of the counter's range unused.
+const HIGHEST_CLOCK: Micros = 1 << 62;
+
+#[derive(Clone, Hash)]
+pub(super) enum Write {
+    Querying(Query),
+    /// The record is the client's own, or the one that stands in its way.
+    Finishing {
+        finish: Finish,
+        then: Outcome,
+    },
+}
+
+#[derive(Clone, Hash)]
+pub(super) struct Query {
+    key: Key,
+    version: u64,
+    value: Option<Box<[u8]>>,
+    round: RoundId,
+    epoch: Epoch,
+    seen: Seen,
+}
+
+#[derive(Clone, Default, Hash)]
+struct Seen {
+    heard: Voters,
+    without_room: Voters,
+    newest: Tag,
+    is_settled: bool,
+    has_value: bool,
+    blocker: Option<Record>,
+}
+
+impl Write {
+    pub fn begin(key: Key, version: u64, value: Option<Box<[u8]>>, context: &mut Context) -> Write {
+        let query = Query {
+            key,
+            version,
+            value,
+            round: context.new_round(),
+            epoch: 0,
+            seen: Seen::default(),
+        };
+        query.send(context);
+        context.retry_in(QUERY_RETRY);
+        Write::Querying(query)
+    }
+
+    pub fn awaits(&self, round: RoundId) -> bool {
+        match self {
+            Write::Querying(query) => query.round == round,
+            Write::Finishing { finish, .. } => finish.awaits(round),
+        }
+    }
+
+    /// Whether the client's value has left this node.
+    pub fn may_take_effect(&self) -> bool {
+        matches!(self, Write::Finishing { then: Outcome::Written { .. }, .. })
+    }
+
+    pub fn on_reply(&mut self, reply: Reply, context: &mut Context) -> Option<Outcome> {
+        let query = match self {
+            Write::Querying(query) => query,
+            Write::Finishing { finish, then } => {
+                return finish.on_reply(reply, context).map(|_| then.clone());
+            }
+        };
+        query.hear(reply);
+        let (quorums, seen) = (context.quorums(), &query.seen);
+        // A read quorum is enough to know the newest tag. But nothing is stored until a write quorum
+        // is seen to answer, so that an outage gives a clean refusal and not an uncertain write.
+        let (record, then) = match &seen.blocker {
+            Some(blocker) if seen.is_settled && seen.heard.count() >= quorums.read() => {
+                return Some(query.verdict(blocker));
+            }
+            // The client may act on the answer, so the record that it rests on must be complete.
+            Some(blocker) if seen.heard.count() >= quorums.write() => {
+                (blocker.clone(), query.verdict(blocker))
+            }
+            None if seen.without_room.count() > quorums.replicas() - quorums.write() => {
+                return Some(Outcome::Failed(Failure::OutOfMemory));
+            }
+            None if seen.heard.count() - seen.without_room.count() >= quorums.write() => {
+                (query.record(context), Outcome::Written { existed: seen.has_value })
+            }
+            _ => return None,
+        };
+        *self = Write::Finishing { finish: Finish::begin(query.epoch, record, context), then };
+        None
+    }
+
+    pub fn retry(&mut self, context: &mut Context) {
+        match self {
+            Write::Querying(query) => query.send(context),
+            Write::Finishing { finish, .. } => finish.retry(context),
+        }
+    }
+}
+
+impl Query {
+    fn send(&self, context: &mut Context) {
+        let size_bytes = Record::size_for(&self.key, self.value.as_deref()) as u32;
+        let request = Request::Query { key: self.key.clone(), version: self.version, size_bytes };
+        context.ask_all_but(&self.seen.heard, self.round, &request);
+    }
+
+    fn hear(&mut self, reply: Reply) {
+        let Some((epoch, Answer::Newest { tag, is_settled, has_value, no_room, blocker })) =
+            reply.answer
+        else {
+            return;
+        };
+        match EpochCheck::advance(&mut self.epoch, epoch) {
+            EpochCheck::Older => return,
+            EpochCheck::Same => {}
+            EpochCheck::Newer => self.seen = Seen::default(),
+        }
+        let seen = &mut self.seen;
+        seen.heard.insert(reply.from);
+        if no_room {
+            seen.without_room.insert(reply.from);
+        }
+        if (tag, is_settled) > (seen.newest, seen.is_settled) {
+            (seen.newest, seen.is_settled, seen.has_value, seen.blocker) =
+                (tag, is_settled, has_value, blocker);
+        }
+    }
+
+    /// The answer when `blocker`, whose version is at least this write's, is in force.
+    fn verdict(&self, blocker: &Record) -> Outcome {
+        let version = blocker.tag().version;
+        if version == self.version && blocker.value() == self.value.as_deref() {
+            Outcome::Written { existed: self.seen.has_value }
+        } else {
+            Outcome::Stale { version }
+        }
+    }
+
+    /// The clock's only part is to rank a later write above an earlier one that was abandoned.
+    fn record(&self, context: &mut Context) -> Record {
+        let counter = (self.seen.newest.counter + 1).max(context.now.min(HIGHEST_CLOCK));
+        let tag = Tag {
+            epoch: self.epoch,
+            version: self.version,
+            counter,
+            writer: context.shared.unique.draw(),
+        };
+        assert!(tag > self.seen.newest);
+        Record::new(&self.key, tag, self.value.as_deref())
+    }
+}

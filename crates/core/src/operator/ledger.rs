@@ -1,0 +1,54 @@
+//! The operator's orders, and the record of them that makes a retry safe.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+
+use crate::{Digest, Epoch, Incarnation, NodeId, ShardId};
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub struct Order {
+    pub shard: ShardId,
+    pub incarnation: Incarnation,
+    /// Names one attempt, and is the epoch that it opens if it ends in a vouch.
+    pub ballot: Epoch,
+    pub action: Action,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub enum Action {
+    /// Stop serving and recovering.
+    Fence,
+    /// Hold and flush the union of what these replicas hold, and nothing else.
+    Gather { sources: Vec<NodeId> },
+    /// Serve, if what you have gathered has this digest.
+    Vouch { digest: Digest },
+}
+
+/// What the operator's folder keeps for one shard. It must be on disk before any order from the
+/// step that changed it is sent.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Ledger {
+    /// The last ballot used.
+    pub(super) ballot: Epoch,
+    /// The state at a planned stop, until a vouch spends it.
+    pub(super) stopped: Option<Digest>,
+    pub(super) vouch: Option<Vouch>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(super) struct Vouch {
+    pub epoch: Epoch,
+    pub members: Vec<(NodeId, Incarnation)>,
+    pub digest: Digest,
+}
+
+impl Ledger {
+    pub fn is_initialised(&self) -> bool {
+        self.vouch.is_some()
+    }
+
+    /// The digest recorded by a planned stop that has not been resumed.
+    pub fn stopped(&self) -> Option<Digest> {
+        self.stopped
+    }
+}

@@ -1,0 +1,252 @@
+//! The operator's side of `init`, `stop`, `resume` and `salvage`, for one shard.
+//!
+//! All four are one procedure. *Fence* at least a write quorum. Have each member *gather* the same
+//! state; that they are still the incarnations that were fenced shows that there was an instant
+//! when all were, which ended the old epoch. Then record the digest, or *vouch* for it. The goals
+//! differ only in whose state is gathered.
+
+mod ledger;
+
+use self::ledger::Vouch;
+pub use self::ledger::{Action, Ledger, Order};
+use crate::{
+    Digest, Epoch, Incarnation, NodeId, Quorums, Report, ShardId, Standing, serving_peers,
+};
+
+/// An attempt is given up once one of its members has been missing for this many steps.
+const MOST_SILENT_STEPS: u32 = 10;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Goal {
+    /// Gathers nothing. Allowed once.
+    Init,
+    /// Gathers from replicas that remember everything, and records the digest.
+    Stop,
+    /// Gathers from one disk that matches the recorded digest. If a stop was cut short before it
+    /// recorded one, gathers as that stop would have.
+    Resume,
+    /// Gathers from every member, on the assumption that too few disks were rolled back to matter.
+    Salvage,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub enum Step {
+    /// Save the ledger, send these (there may be none), and step again with new reports.
+    Send(Vec<(NodeId, Order)>),
+    Done,
+    Blocked(Obstacle),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, thiserror::Error)]
+pub enum Obstacle {
+    #[error("only {reachable} of its replicas can be reached, and it takes {needed}")]
+    TooFewReplicas { reachable: usize, needed: usize },
+    #[error("it has been initialised already")]
+    AlreadyInitialised,
+    #[error("too few of its replicas remember its state, and no planned stop is on record")]
+    NotRemembered,
+    #[error("no disk matches the digest recorded at the planned stop")]
+    NoMatchingDisk,
+    #[error("its replicas restarted or went away part of the way through")]
+    Interrupted,
+}
+
+#[derive(Clone, Debug, Hash)]
+pub struct Procedure {
+    quorums: Quorums,
+    shard: ShardId,
+    goal: Goal,
+    attempt: Option<Attempt>,
+    /// Set once this run may begin no further attempt. After a vouch, clients may have written and
+    /// the host may have restored the old disks, so vouching again could erase those writes.
+    spent: bool,
+}
+
+#[derive(Clone, Debug, Hash)]
+struct Attempt {
+    ballot: Epoch,
+    members: Vec<(NodeId, Incarnation)>,
+    sources: Option<Vec<NodeId>>,
+    silent_steps: u32,
+}
+
+type Reports<'a> = &'a [(NodeId, Report)];
+
+impl Procedure {
+    pub fn new(quorums: Quorums, shard: ShardId, goal: Goal) -> Procedure {
+        Procedure { quorums, shard, goal, attempt: None, spent: false }
+    }
+
+    /// `reports` has one entry for each of the shard's replicas that can be reached. A salvage
+    /// uses exactly the replicas of its first step, so show those to the operator.
+    ///
+    /// Of the obstacles, only `TooFewReplicas` and `NoMatchingDisk` may pass as more nodes come up.
+    pub fn step(&mut self, ledger: &mut Ledger, reports: Reports) -> Step {
+        if self.attempt.is_some() {
+            self.advance(ledger, reports)
+        } else {
+            self.begin(ledger, reports)
+        }
+        .unwrap_or_else(Step::Blocked)
+    }
+
+    fn begin(&mut self, ledger: &mut Ledger, reports: Reports) -> Result<Step, Obstacle> {
+        let (epoch, serving) = serving_peers(reports);
+        let is_stopping = self.goal == Goal::Stop;
+        if if is_stopping {
+            ledger.stopped.is_some()
+        } else {
+            serving.len() >= self.quorums.write()
+        } {
+            return Ok(Step::Done);
+        }
+        let undelivered = self.undelivered(ledger, reports);
+        let is_healing = !is_stopping && serving.len() >= self.quorums.witnesses();
+        let is_loading = reports.iter().any(|(_, report)| report.standing == Standing::Loading);
+        if !undelivered.is_empty() || is_healing || is_loading {
+            return Ok(Step::Send(undelivered));
+        }
+        if reports.len() < self.quorums.write() {
+            return Err(Obstacle::TooFewReplicas {
+                reachable: reports.len(),
+                needed: self.quorums.write(),
+            });
+        }
+        if self.spent {
+            return Err(Obstacle::Interrupted);
+        }
+        self.sources(ledger, reports)?;
+
+        let fences = reports.iter().map(|(_, report)| match report.standing {
+            Standing::Fenced { ballot, .. } => ballot,
+            _ => report.highest_epoch,
+        });
+        ledger.ballot = fences.chain([ledger.ballot, epoch]).max().unwrap_or(0) + 1;
+        let members = reports.iter().map(|(node, report)| (*node, report.incarnation)).collect();
+        self.attempt =
+            Some(Attempt { ballot: ledger.ballot, members, sources: None, silent_steps: 0 });
+        self.spent = self.goal == Goal::Salvage;
+        self.advance(ledger, reports)
+    }
+
+    fn advance(&mut self, ledger: &mut Ledger, reports: Reports) -> Result<Step, Obstacle> {
+        let mut attempt = self.attempt.take().expect("an attempt is under way");
+        let is_member = |(node, _): &&(NodeId, Report)| {
+            attempt.members.iter().any(|(member, _)| member == node)
+        };
+        let present: Vec<_> = reports.iter().filter(is_member).copied().collect();
+        let is_whole = present.len() == attempt.members.len();
+        attempt.silent_steps = if is_whole { 0 } else { attempt.silent_steps + 1 };
+        let has_restarted = |(node, report): &(NodeId, Report)| {
+            !attempt.members.contains(&(*node, report.incarnation))
+        };
+        if present.iter().any(has_restarted) || attempt.silent_steps > MOST_SILENT_STEPS {
+            return Ok(Step::Send(Vec::new()));
+        }
+
+        let all = |wanted: fn(bool) -> bool| {
+            is_whole
+                && present.iter().all(|(_, report)| {
+                    matches!(report.standing, Standing::Fenced { ballot, gathered, .. } if ballot == attempt.ballot && wanted(gathered))
+                })
+        };
+        if all(|gathered| gathered) {
+            return self.conclude(attempt, ledger, &present);
+        }
+        if attempt.sources.is_none() && all(|_| true) {
+            attempt.sources = Some(self.sources(ledger, &present)?);
+        }
+        let action =
+            attempt.sources.clone().map_or(Action::Fence, |sources| Action::Gather { sources });
+        let orders = self.orders(&attempt.members, attempt.ballot, &action);
+        self.attempt = Some(attempt);
+        Ok(Step::Send(orders))
+    }
+
+    fn conclude(
+        &mut self,
+        attempt: Attempt,
+        ledger: &mut Ledger,
+        members: Reports,
+    ) -> Result<Step, Obstacle> {
+        let digest = members[0].1.digest;
+        let expected: Option<Digest> = ledger.stopped.filter(|_| self.goal == Goal::Resume);
+        if members.iter().any(|(_, report)| report.digest != expected.unwrap_or(digest)) {
+            return Err(Obstacle::Interrupted);
+        }
+        if self.goal == Goal::Stop {
+            ledger.stopped = Some(digest);
+            return Ok(Step::Done);
+        }
+        // The shard is about to move on, so from here an old digest would be a way to roll it back.
+        ledger.stopped = None;
+        ledger.vouch = Some(Vouch { epoch: attempt.ballot, members: attempt.members, digest });
+        self.spent = true;
+        Ok(Step::Send(self.undelivered(ledger, members)))
+    }
+
+    /// Whose state the members are to gather.
+    fn sources(&self, ledger: &Ledger, reports: Reports) -> Result<Vec<NodeId>, Obstacle> {
+        let nodes = |test: &dyn Fn(&Report) -> bool| -> Vec<NodeId> {
+            reports.iter().filter(|(_, report)| test(report)).map(|&(node, _)| node).collect()
+        };
+        match (self.goal, ledger.stopped) {
+            (Goal::Init, _) => {
+                let used = nodes(&|report| {
+                    report.usage.registers > 0 || remembered_epoch(report).is_some()
+                });
+                (!ledger.is_initialised() && used.is_empty())
+                    .then(Vec::new)
+                    .ok_or(Obstacle::AlreadyInitialised)
+            }
+            (Goal::Resume, Some(digest)) => {
+                let matching = nodes(&|report| report.digest == digest);
+                matching.first().map(|&node| vec![node]).ok_or(Obstacle::NoMatchingDisk)
+            }
+            // A read quorum that has never forgotten holds every complete write.
+            (Goal::Stop | Goal::Resume, _) => {
+                let latest =
+                    reports.iter().filter_map(|(_, report)| remembered_epoch(report)).max();
+                let intact =
+                    nodes(&|report| latest.is_some() && remembered_epoch(report) == latest);
+                (intact.len() >= self.quorums.read())
+                    .then_some(intact)
+                    .ok_or(Obstacle::NotRemembered)
+            }
+            (Goal::Salvage, _) => Ok(nodes(&|_| true)),
+        }
+    }
+
+    /// The recorded vouch, unchanged, for those of its members that still wait for it.
+    fn undelivered(&self, ledger: &Ledger, reports: Reports) -> Vec<(NodeId, Order)> {
+        let Some(vouch) = &ledger.vouch else { return Vec::new() };
+        let is_waiting = |report: &Report| matches!(report.standing, Standing::Fenced { ballot, .. } if ballot == vouch.epoch);
+        let waiting: Vec<_> = reports
+            .iter()
+            .filter(|(node, report)| {
+                is_waiting(report) && vouch.members.contains(&(*node, report.incarnation))
+            })
+            .map(|(node, report)| (*node, report.incarnation))
+            .collect();
+        self.orders(&waiting, vouch.epoch, &Action::Vouch { digest: vouch.digest })
+    }
+
+    fn orders(
+        &self,
+        to: &[(NodeId, Incarnation)],
+        ballot: Epoch,
+        action: &Action,
+    ) -> Vec<(NodeId, Order)> {
+        let order =
+            |incarnation| Order { shard: self.shard, incarnation, ballot, action: action.clone() };
+        to.iter().map(|&(node, incarnation)| (node, order(incarnation))).collect()
+    }
+}
+
+/// The epoch that a replica has served in without losing its memory since.
+fn remembered_epoch(report: &Report) -> Option<Epoch> {
+    match report.standing {
+        Standing::Fenced { intact, .. } => intact,
+        standing => standing.serving_epoch(),
+    }
+}

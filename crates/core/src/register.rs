@@ -1,0 +1,119 @@
+//! One replica's view of one register: `newest`, `exposed` and `settled`.
+
+use crate::{Position, Record, Tag};
+
+/// Overlapping writes kept beside the newest, so that each can be settled as it completes and
+/// readers of a hot register need not wait for the last of them.
+const MAX_UNSETTLED: usize = 16;
+
+/// Always holds at least one record. The three views differ only while a write is under way, so
+/// at rest a register is one pointer to its settled record.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub(crate) struct Register {
+    settled: Option<Record>,
+    pending: Option<Box<Pending>>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+struct Pending {
+    /// In rising order, all above the settled record, and never empty.
+    records: Vec<Record>,
+    exposed: Tag,
+    /// Where the newest record is in the log.
+    position: Position,
+    /// A sweep has passed since the newest record came.
+    swept: bool,
+}
+
+impl Register {
+    pub fn new(record: Record, is_settled: bool) -> Register {
+        if is_settled {
+            return Register { settled: Some(record), pending: None };
+        }
+        let pending = Pending { records: vec![record], ..Pending::default() };
+        Register { settled: None, pending: Some(Box::new(pending)) }
+    }
+
+    pub fn key(&self) -> &[u8] {
+        self.newest().key()
+    }
+
+    /// The highest record stored.
+    pub fn newest(&self) -> &Record {
+        self.unsettled().last().or(self.settled.as_ref()).expect("a register holds a record")
+    }
+
+    /// The highest record known to be complete.
+    pub fn settled(&self) -> Option<&Record> {
+        self.settled.as_ref()
+    }
+
+    /// The highest tag that this replica may have helped to complete.
+    pub fn exposed(&self) -> Tag {
+        let confirmed = self.pending.as_ref().map_or(Tag::NONE, |pending| pending.exposed);
+        confirmed.max(Tag::of(self.settled()))
+    }
+
+    pub fn unsettled(&self) -> &[Record] {
+        self.pending.as_ref().map_or(&[], |pending| &pending.records)
+    }
+
+    pub fn is_settled(&self) -> bool {
+        self.pending.is_none()
+    }
+
+    pub fn find(&self, tag: Tag) -> Option<&Record> {
+        self.settled.iter().chain(self.unsettled()).find(|record| record.tag() == tag)
+    }
+
+    /// What must be durable before a store of `tag` is acknowledged. A record at or below the
+    /// settled one needs nothing: a complete record is on a write quorum of disks already.
+    pub fn position_for(&self, tag: Tag) -> Position {
+        match &self.pending {
+            Some(pending) if tag > Tag::of(self.settled()) => pending.position,
+            _ => 0,
+        }
+    }
+
+    pub fn set_position(&mut self, position: Position) {
+        if let Some(pending) = &mut self.pending {
+            pending.position = position;
+            pending.swept = false;
+        }
+    }
+
+    pub fn store(&mut self, record: Record) {
+        if record.tag() <= Tag::of(self.settled()) {
+            return;
+        }
+        let records = &mut self.pending.get_or_insert_default().records;
+        if let Err(index) = records.binary_search_by_key(&record.tag(), Record::tag) {
+            records.insert(index, record);
+        }
+        if records.len() > MAX_UNSETTLED {
+            records.remove(0);
+        }
+    }
+
+    pub fn expose(&mut self, tag: Tag) {
+        assert!(tag <= self.newest().tag(), "only a stored record can be exposed");
+        if let Some(pending) = &mut self.pending {
+            pending.exposed = pending.exposed.max(tag);
+        }
+    }
+
+    /// Does nothing if the record is not held: the next catch-up will bring it.
+    pub fn settle(&mut self, tag: Tag) {
+        let Some(pending) = &mut self.pending else { return };
+        let Ok(index) = pending.records.binary_search_by_key(&tag, Record::tag) else { return };
+        self.settled = pending.records.drain(..=index).next_back();
+        if pending.records.is_empty() {
+            self.pending = None;
+        }
+    }
+
+    /// True from the second sweep that finds the same newest record unsettled.
+    pub fn sweep(&mut self) -> bool {
+        self.pending.as_mut().is_some_and(|pending| std::mem::replace(&mut pending.swept, true))
+    }
+}

@@ -1,0 +1,104 @@
+//! A replica that the operator holds still. It does not store, confirm or witness, so once a
+//! write quorum is fenced at one instant, the old epoch can never read, write or recover again.
+
+use super::Context;
+use super::rebuild::Rebuild;
+use super::serving::Serving;
+use super::transfer::{Arrival, Progress, Transfer};
+use crate::{Digest, Epoch, Micros, NodeId, Source, Standing};
+
+/// After this long, a fence around too few replicas to stop the shard is taken as abandoned.
+const FORGOTTEN_AFTER: Micros = 5_000_000;
+
+#[derive(Clone, Hash)]
+pub(super) struct Fenced {
+    pub rebuild: Rebuild,
+    ballot: Epoch,
+    intact: Option<Epoch>,
+    since: Micros,
+    stage: Stage,
+}
+
+#[derive(Clone, Hash)]
+enum Stage {
+    Idle,
+    Gathering { sources: Vec<NodeId>, transfer: Option<Transfer>, failures: u32 },
+    Flushing,
+    Gathered,
+}
+
+impl Fenced {
+    pub fn new(rebuild: Rebuild, ballot: Epoch, intact: Option<Epoch>, now: Micros) -> Fenced {
+        Fenced { rebuild, ballot, intact, since: now, stage: Stage::Idle }
+    }
+
+    pub fn ballot(&self) -> Epoch {
+        self.ballot
+    }
+
+    pub fn intact(&self) -> Option<Epoch> {
+        self.intact
+    }
+
+    pub fn is_forgotten(&self, now: Micros) -> bool {
+        now.saturating_sub(self.since) >= FORGOTTEN_AFTER
+    }
+
+    pub fn standing(&self) -> Standing {
+        let gathered = matches!(self.stage, Stage::Gathered);
+        Standing::Fenced { ballot: self.ballot, intact: self.intact, gathered }
+    }
+
+    /// Begins to replace this replica's state with the union of the sources'.
+    ///
+    /// A source that has finished offers the union in place of its own state. That changes nothing
+    /// for one that is still copying, which is bound for the same union.
+    pub fn gather(&mut self, me: NodeId, sources: &[NodeId]) {
+        if !matches!(self.stage, Stage::Idle) {
+            return;
+        }
+        if sources.contains(&me) {
+            self.rebuild.trust_cache();
+        } else {
+            self.intact = None;
+        }
+        let sources = sources.iter().copied().filter(|&source| source != me).collect();
+        self.stage = Stage::Gathering { sources, transfer: None, failures: 0 };
+    }
+
+    pub fn on_page(&mut self, arrival: Arrival) {
+        if let Stage::Gathering { transfer: Some(transfer), .. } = &mut self.stage {
+            transfer.on_page(arrival, &mut self.rebuild);
+        }
+    }
+
+    pub fn poll(&mut self, context: &mut Context) {
+        if let Stage::Gathering { sources, transfer, failures } = &mut self.stage {
+            while let Some(&peer) = sources.last() {
+                let (source, settings) =
+                    (Source::Fenced { ballot: self.ballot }, self.rebuild.cached().settings());
+                let current = transfer
+                    .get_or_insert_with(|| Transfer::new(peer, source, settings, *failures));
+                match current.poll(context) {
+                    Progress::Running => return,
+                    Progress::Failed => *failures = failures.saturating_add(1),
+                    Progress::Done => drop(sources.pop()),
+                }
+                *transfer = None;
+            }
+            self.rebuild.conclude(context.shard, context.log);
+            self.stage = Stage::Flushing;
+        }
+        if matches!(self.stage, Stage::Flushing) && self.rebuild.is_flushed(context.log) {
+            self.stage = Stage::Gathered;
+        }
+    }
+
+    /// Opens the new epoch, if this replica holds exactly what the operator has vouched for. Every
+    /// record counts as settled: the operator has seen a write quorum flush this same state.
+    pub fn vouch(&mut self, digest: Digest) -> Option<Serving> {
+        let holds_it =
+            matches!(self.stage, Stage::Gathered) && self.rebuild.cached().digest() == digest;
+        holds_it.then(|| Serving::new(self.ballot, self.rebuild.take_concluded()))
+    }
+}

@@ -1,0 +1,96 @@
+//! Building a table from what peers say, with the disk as no more than a cache.
+
+use super::transfer::Target;
+use crate::table::Table;
+use crate::{Digest, Entry, Key, Log, Position, Record, ShardId, Tag};
+
+/// The disk holds, for each register, the higher of its `cached` and `proven` records.
+#[derive(Clone, Hash)]
+pub(super) struct Rebuild {
+    /// Unverified. Every record is marked settled, which is the likeliest match for a peer's
+    /// digest; it reaches `proven` as settled only if a peer says so.
+    cached: Table,
+    proven: Table,
+    logged: Position,
+}
+
+impl Rebuild {
+    /// `table` is on disk once the log is durable up to `logged`.
+    pub fn new(mut table: Table, logged: Position) -> Rebuild {
+        for record in table.select_unsettled(|_| true) {
+            table.insert(&record, true);
+        }
+        Rebuild { proven: Table::new(table.settings()), cached: table, logged }
+    }
+
+    pub fn cached(&self) -> &Table {
+        &self.cached
+    }
+
+    pub fn proven(&self) -> &Table {
+        &self.proven
+    }
+
+    /// Moves everything into a new rebuild in which nothing is proven.
+    pub fn restart(&mut self) -> Rebuild {
+        self.cached.adopt(&self.proven);
+        Rebuild::new(self.cached.take(), self.logged)
+    }
+
+    /// Accepts the whole disk, on the operator's word.
+    pub fn trust_cache(&mut self) {
+        self.proven.adopt(&self.cached);
+    }
+
+    /// Makes what is proven the whole state, in memory and on disk.
+    pub fn conclude(&mut self, shard: ShardId, log: &dyn Log) {
+        let digests = (0..).zip(self.cached.digests().zip(self.proven.digests()));
+        for (bucket, _) in digests.filter(|(_, (cached, proven))| cached != proven) {
+            for register in self.cached.bucket(bucket) {
+                let proven = self.proven.newest(register.key());
+                if register.newest().tag() > Tag::of(proven) {
+                    let entry = Entry::Replace(Key::new(register.key()), proven.cloned());
+                    self.logged = log.append(shard, entry);
+                }
+            }
+        }
+        self.cached = self.proven.take();
+    }
+
+    pub fn is_flushed(&self, log: &dyn Log) -> bool {
+        log.durable() >= self.logged
+    }
+
+    /// The state, after [`Rebuild::conclude`].
+    pub fn take_concluded(&mut self) -> Table {
+        self.cached.take()
+    }
+}
+
+impl Target for Rebuild {
+    fn known(&self) -> &Table {
+        &self.proven
+    }
+
+    fn learn(&mut self, record: &Record, is_settled: bool, shard: ShardId, log: &dyn Log) {
+        let (_, is_newest) = self.proven.insert(record, is_settled);
+        if is_newest && record.tag() > Tag::of(self.cached.newest(record.key())) {
+            self.logged = log.append(shard, Entry::Keep(record.clone()));
+        }
+    }
+
+    fn reuse_bucket(&mut self, bucket: u16, digest: Digest) -> bool {
+        let matches = self.cached.digests().nth(bucket.into()) == Some(digest);
+        if matches {
+            self.proven.adopt_bucket(&self.cached, bucket);
+        }
+        matches
+    }
+
+    fn reusable(&self, key: &[u8], tag: Tag) -> Option<Record> {
+        [&self.proven, &self.cached]
+            .into_iter()
+            .find_map(|table| table.get(key)?.find(tag))
+            .cloned()
+    }
+}

@@ -1,0 +1,232 @@
+//! A shard's registers, in buckets whose digests let two replicas find where they differ.
+
+use std::hash::{Hash, Hasher};
+use std::sync::Arc;
+
+use hashbrown::HashTable;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use crate::register::Register;
+use crate::{Epoch, Record, Settings, Tag};
+
+/// The XOR of a keyed hash of each register's key, `newest` tag and `settled` tag. It can be kept
+/// up to date one register at a time, and only someone who knows the key can forge a match.
+pub type Digest = u128;
+
+/// The newest record of each register, counted.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, Hash, borsh::BorshSerialize, borsh::BorshDeserialize,
+)]
+pub struct Usage {
+    pub registers: u64,
+    pub bytes: u64,
+}
+
+#[derive(Clone)]
+pub(crate) struct Table {
+    settings: Arc<Settings>,
+    seed: u64,
+    buckets: Vec<Bucket>,
+    highest_epoch: Epoch,
+}
+
+/// Also the unit of growth: no insert ever has to move more than one bucket's registers.
+#[derive(Clone, Default)]
+struct Bucket {
+    registers: HashTable<Register>,
+    digest: Digest,
+    bytes: u64,
+    unsettled: u32,
+}
+
+impl Table {
+    pub fn new(settings: &Arc<Settings>) -> Table {
+        let seed = blake3::derive_key("pawl bucket seed", &settings.digest_key);
+        Table {
+            settings: Arc::clone(settings),
+            seed: u64::from_le_bytes(*seed.first_chunk().expect("32 bytes")),
+            buckets: vec![Bucket::default(); usize::from(settings.buckets)],
+            highest_epoch: 0,
+        }
+    }
+
+    pub fn settings(&self) -> &Arc<Settings> {
+        &self.settings
+    }
+
+    /// Moves the registers out, and leaves this table empty.
+    pub fn take(&mut self) -> Table {
+        std::mem::replace(self, Table::new(&self.settings))
+    }
+
+    pub fn get(&self, key: &[u8]) -> Option<&Register> {
+        let (hash, bucket) = self.locate(key);
+        self.buckets[bucket].registers.find(hash, |register| register.key() == key)
+    }
+
+    pub fn newest(&self, key: &[u8]) -> Option<&Record> {
+        self.get(key).map(Register::newest)
+    }
+
+    /// Empty for a bucket that does not exist.
+    pub fn bucket(&self, bucket: u16) -> impl Iterator<Item = &Register> {
+        self.buckets.get(usize::from(bucket)).into_iter().flat_map(|bucket| &bucket.registers)
+    }
+
+    /// The lowest `limit` registers above `after`, in order, and whether there are more.
+    pub fn page(&self, bucket: u16, after: Option<&[u8]>, limit: usize) -> (Vec<&Register>, bool) {
+        let is_wanted = |register: &&Register| after.is_none_or(|after| register.key() > after);
+        let mut page: Vec<_> = self.bucket(bucket).filter(is_wanted).collect();
+        let more = page.len() > limit;
+        if more {
+            page.select_nth_unstable_by_key(limit, |register| register.key());
+            page.truncate(limit);
+        }
+        page.sort_unstable_by_key(|register| register.key());
+        (page, more)
+    }
+
+    pub fn digests(&self) -> impl Iterator<Item = Digest> {
+        self.buckets.iter().map(|bucket| bucket.digest)
+    }
+
+    pub fn digest(&self) -> Digest {
+        self.digests().fold(0, |all, digest| all ^ digest)
+    }
+
+    pub fn usage(&self) -> Usage {
+        self.buckets.iter().fold(Usage::default(), |sum, bucket| Usage {
+            registers: sum.registers + bucket.registers.len() as u64,
+            bytes: sum.bytes + bucket.bytes,
+        })
+    }
+
+    pub fn highest_epoch(&self) -> Epoch {
+        self.highest_epoch
+    }
+
+    /// Adds a record, and returns its register as it now is and whether the record became its newest.
+    pub fn insert(&mut self, record: &Record, is_settled: bool) -> (&mut Register, bool) {
+        let (tag, key, seed) = (record.tag(), record.key(), self.seed);
+        self.highest_epoch = self.highest_epoch.max(tag.epoch);
+        let (hash, bucket) = self.locate(key);
+        let bucket = &mut self.buckets[bucket];
+        let secret = &self.settings.digest_key;
+        let rehash = |register: &Register| xxh3_64_with_seed(register.key(), seed);
+
+        let (before, register, is_newest) =
+            match bucket.registers.entry(hash, |register| register.key() == key, rehash) {
+                hashbrown::hash_table::Entry::Vacant(vacant) => {
+                    let register = Register::new(record.clone(), is_settled);
+                    (Share::default(), vacant.insert(register).into_mut(), true)
+                }
+                hashbrown::hash_table::Entry::Occupied(occupied) => {
+                    let register = occupied.into_mut();
+                    let before = Share::of(register, secret);
+                    let is_newest = tag > register.newest().tag();
+                    register.store(record.clone());
+                    if is_settled {
+                        register.settle(tag);
+                    }
+                    (before, register, is_newest)
+                }
+            };
+        let after = Share::of(register, secret);
+        bucket.digest ^= before.digest ^ after.digest;
+        bucket.bytes = bucket.bytes + after.bytes - before.bytes;
+        bucket.unsettled = bucket.unsettled + after.unsettled - before.unsettled;
+        (register, is_newest)
+    }
+
+    pub fn settle(&mut self, key: &[u8], tag: Tag) {
+        if let Some(record) = self.get(key).and_then(|register| register.find(tag)).cloned() {
+            self.insert(&record, true);
+        }
+    }
+
+    pub fn expose(&mut self, key: &[u8], tag: Tag) {
+        let (hash, bucket) = self.locate(key);
+        let register = self.buckets[bucket].registers.find_mut(hash, |held| held.key() == key);
+        register.expect("only a stored record can be exposed").expose(tag);
+    }
+
+    pub fn remove(&mut self, key: &[u8]) {
+        let (hash, bucket) = self.locate(key);
+        let bucket = &mut self.buckets[bucket];
+        if let Ok(entry) = bucket.registers.find_entry(hash, |register| register.key() == key) {
+            let share = Share::of(&entry.remove().0, &self.settings.digest_key);
+            bucket.digest ^= share.digest;
+            bucket.bytes -= share.bytes;
+            bucket.unsettled -= share.unsettled;
+        }
+    }
+
+    /// Adds the newest record of each register in one of `other`'s buckets, as settled.
+    pub fn adopt_bucket(&mut self, other: &Table, bucket: u16) {
+        let (ours, theirs) =
+            (&mut self.buckets[usize::from(bucket)], &other.buckets[usize::from(bucket)]);
+        if ours.registers.is_empty() && theirs.unsettled == 0 {
+            ours.clone_from(theirs);
+            self.highest_epoch = self.highest_epoch.max(other.highest_epoch);
+        } else if ours.digest != theirs.digest || theirs.unsettled > 0 {
+            for register in other.bucket(bucket) {
+                self.insert(register.newest(), true);
+            }
+        }
+    }
+
+    pub fn adopt(&mut self, other: &Table) {
+        (0..self.settings.buckets).for_each(|bucket| self.adopt_bucket(other, bucket));
+    }
+
+    /// The newest record of each register that has a write under way, if `select` accepts it.
+    /// `select` must leave the register's records as they are.
+    pub fn select_unsettled(
+        &mut self,
+        mut select: impl FnMut(&mut Register) -> bool,
+    ) -> Vec<Record> {
+        let busy = self.buckets.iter_mut().filter(|bucket| bucket.unsettled > 0);
+        busy.flat_map(|bucket| bucket.registers.iter_mut())
+            .filter(|register| !register.is_settled())
+            .filter_map(|register| select(register).then(|| register.newest().clone()))
+            .collect()
+    }
+
+    /// The bucket comes from bits that the hash table does not use.
+    fn locate(&self, key: &[u8]) -> (u64, usize) {
+        let hash = xxh3_64_with_seed(key, self.seed);
+        (hash, (usize::from((hash >> 32) as u16) * self.buckets.len()) >> 16)
+    }
+}
+
+/// For the model checker, which must tell states apart.
+impl Hash for Table {
+    fn hash<H: Hasher>(&self, state: &mut H) {
+        (0..self.settings.buckets)
+            .for_each(|bucket| self.page(bucket, None, usize::MAX).hash(state));
+    }
+}
+
+/// What one register adds to its bucket's totals.
+#[derive(Default)]
+struct Share {
+    digest: Digest,
+    bytes: u64,
+    unsettled: u32,
+}
+
+impl Share {
+    fn of(register: &Register, secret: &[u8; 32]) -> Share {
+        let mut hasher = blake3::Hasher::new_keyed(secret);
+        hasher.update(&register.newest().tag().to_bytes());
+        hasher.update(&Tag::of(register.settled()).to_bytes());
+        hasher.update(register.key());
+        Share {
+            digest: Digest::from_le_bytes(
+                *hasher.finalize().as_bytes().first_chunk().expect("32 bytes"),
+            ),
+            bytes: register.newest().size_bytes() as u64,
+            unsettled: u32::from(!register.is_settled()),
+        }
+    }
+}

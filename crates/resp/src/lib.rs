@@ -1,7 +1,29 @@
 //! The Redis protocol as Pawl speaks it. Bytes go in and bytes come out; no socket is opened here.
+//!
+//! A node keeps a [`Session`] for each client and lends it a [`Server`]. The [`client`] module is
+//! the other end, for Pawl's own tools.
 
 pub mod client;
+mod cluster;
+mod command;
+mod connection;
+mod info;
+mod inline;
+mod keyed;
+mod login;
+mod pipeline;
+mod refusal;
+mod reply;
+mod request;
+mod scan;
+mod server;
+mod session;
 mod slot;
 mod wire;
 
+pub use server::Server;
+pub use session::Session;
 pub use slot::{SLOTS, shard_of, slot, slots_of};
+
+/// The most keys that one command may name.
+pub const MAX_KEYS: usize = 1024;

@@ -1,0 +1,120 @@
+//! The `CLUSTER` command: Pawl's shards, told as Redis Cluster's slots.
+//!
+//! Any node serves any key, so the map is only advice on which node holds a copy, and no client
+//! is ever redirected. Every node appears as a primary and none as a replica, because the
+//! libraries keep one role for each address.
+
+use std::fmt::Write;
+
+use pawl_core::{NodeId, ShardId};
+
+use crate::refusal::Refusal;
+use crate::reply::Replies;
+use crate::{SLOTS, Server, slot, slots_of};
+
+pub fn answer(
+    arguments: &[&[u8]],
+    server: &impl Server,
+    replies: &mut Replies,
+) -> Result<(), Refusal> {
+    match (&arguments[0].to_ascii_uppercase()[..], &arguments[1..]) {
+        (b"SLOTS", []) => put_slots(&primaries(server), replies),
+        (b"SHARDS", []) => put_shards(&primaries(server), replies),
+        (b"NODES", []) => replies.text(&nodes(&primaries(server), server.this_node())),
+        (b"INFO", []) => replies.text(&info(primaries(server).len())),
+        (b"MYID", []) => _ = replies.bulk(name(server.this_node())),
+        (b"KEYSLOT", [key]) => _ = replies.integer(slot(key)),
+        (b"KEYSLOT", _) => return Err(Refusal::Arity("cluster|keyslot")),
+        _ => return Err(Refusal::unknown(&[b"CLUSTER", arguments[0]])),
+    }
+    Ok(())
+}
+
+/// A live node, and the first and last slot of each range that clients should bring to it.
+struct Primary {
+    node: NodeId,
+    name: String,
+    host: String,
+    port: u16,
+    ranges: Vec<(usize, usize)>,
+}
+
+/// Deals each shard's slots to whichever of its live replicas has fewest so far.
+fn primaries(server: &impl Server) -> Vec<Primary> {
+    let shards = server.shard_count();
+    // A client knows only the nodes in the map, and needs another to ask when one dies. So with
+    // fewer shards than nodes, a shard is dealt in pieces.
+    let pieces = server.node_count().div_ceil(shards);
+    let mut dealt = vec![Vec::new(); server.node_count()];
+    for shard in (0..shards).map(|shard| shard as ShardId) {
+        let slots = slots_of(shard, shards);
+        let edge = |piece: usize| usize::from(slots.start) + slots.len() * piece / pieces;
+        for piece in (0..pieces).filter(|&piece| edge(piece) < edge(piece + 1)) {
+            let live = server.replicas(shard).iter().copied().filter(|&node| server.is_live(node));
+            let node = live.min_by_key(|&node| dealt[usize::from(node)].len());
+            let node = node.unwrap_or(server.this_node());
+            dealt[usize::from(node)].push((edge(piece), edge(piece + 1) - 1));
+        }
+    }
+    (0..)
+        .zip(dealt)
+        .filter(|(node, ranges)| !ranges.is_empty() || *node == server.this_node())
+        .map(|(node, ranges)| {
+            let (host, port) = server.client_address(node);
+            Primary { node, name: name(node), host, port, ranges }
+        })
+        .collect()
+}
+
+/// Redis names a node by 40 hexadecimal digits.
+fn name(node: NodeId) -> String {
+    format!("{node:040x}")
+}
+
+fn put_slots(primaries: &[Primary], replies: &mut Replies) {
+    let mut ranges: Vec<_> = primaries
+        .iter()
+        .flat_map(|primary| primary.ranges.iter().map(move |&range| (range, primary)))
+        .collect();
+    ranges.sort_unstable_by_key(|&(range, _)| range);
+    replies.array(ranges.len());
+    for ((first, last), primary) in ranges {
+        replies.array(3).integer(first).integer(last);
+        replies.array(3).bulk(&primary.host).integer(primary.port).bulk(&primary.name);
+    }
+}
+
+fn put_shards(primaries: &[Primary], replies: &mut Replies) {
+    replies.array(primaries.len());
+    for primary in primaries {
+        replies.map(2).bulk("slots").array(2 * primary.ranges.len());
+        for &(first, last) in &primary.ranges {
+            replies.integer(first).integer(last);
+        }
+        replies.bulk("nodes").array(1).map(7).bulk("id").bulk(&primary.name);
+        replies.bulk("port").integer(primary.port).bulk("ip").bulk(&primary.host);
+        replies.bulk("endpoint").bulk(&primary.host).bulk("role").bulk("master");
+        replies.bulk("replication-offset").integer(0).bulk("health").bulk("online");
+    }
+}
+
+fn nodes(primaries: &[Primary], this_node: NodeId) -> String {
+    let mut text = String::new();
+    for Primary { node, name, host, port, ranges } in primaries {
+        let flags = if *node == this_node { "myself,master" } else { "master" };
+        _ = write!(text, "{name} {host}:{port}@0 {flags} - 0 0 {} connected", node + 1);
+        ranges.iter().for_each(|(first, last)| _ = write!(text, " {first}-{last}"));
+        text.push('\n');
+    }
+    text
+}
+
+/// The state is always `ok`: clients take `fail` to mean the whole cluster, and would stop asking
+/// the shards that are well.
+fn info(nodes: usize) -> String {
+    format!(
+        "cluster_state:ok\r\ncluster_slots_assigned:{SLOTS}\r\ncluster_slots_ok:{SLOTS}\r\n\
+         cluster_slots_pfail:0\r\ncluster_slots_fail:0\r\n\
+         cluster_known_nodes:{nodes}\r\ncluster_size:{nodes}\r\n"
+    )
+}

@@ -1,0 +1,186 @@
+//! The commands that Pawl knows, and what `COMMAND` tells cluster clients about them.
+
+use crate::refusal::Refusal;
+use crate::reply::Replies;
+
+pub struct Command {
+    pub name: &'static str,
+    pub verb: Verb,
+    /// As Redis counts: the name is included, and -n means at least n.
+    arity: isize,
+    summary: &'static str,
+}
+
+#[derive(Clone, Copy)]
+pub enum Verb {
+    /// Needs a quorum.
+    Keyed(Keyed),
+    Scan,
+    /// Answered by this node alone.
+    Local(Local),
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Keyed {
+    Get,
+    Mget,
+    Exists,
+    VersionedGet,
+    Set,
+    Del,
+    VersionedSet,
+    VersionedDel,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Local {
+    Hello,
+    Auth,
+    Quit,
+    Reset,
+    Ping,
+    Echo,
+    Select,
+    Client,
+    Info,
+    Config,
+    Cluster,
+    Command,
+    ReplicaReads,
+}
+
+impl Command {
+    pub fn named(name: &[u8]) -> Option<&'static Command> {
+        COMMANDS.iter().find(|command| is(name, command.name))
+    }
+
+    pub fn check_arity(&self, arguments: &[&[u8]]) -> Result<(), Refusal> {
+        let words = 1 + arguments.len() as isize;
+        let fits = if self.arity < 0 { words >= -self.arity } else { words == self.arity };
+        if fits { Ok(()) } else { Err(Refusal::Arity(self.name)) }
+    }
+
+    pub fn writes(&self) -> bool {
+        matches!(self.verb, Verb::Keyed(keyed) if keyed.writes())
+    }
+
+    pub fn needs_authentication(&self) -> bool {
+        !matches!(self.verb, Verb::Local(Local::Hello | Local::Auth | Local::Quit | Local::Reset))
+    }
+}
+
+impl Keyed {
+    pub fn writes(self) -> bool {
+        matches!(self, Keyed::Set | Keyed::Del | Keyed::VersionedSet | Keyed::VersionedDel)
+    }
+
+    pub fn keys<'a, 'b>(self, arguments: &'a [&'b [u8]]) -> &'a [&'b [u8]] {
+        if self.takes_many_keys() { arguments } else { &arguments[..1] }
+    }
+
+    fn takes_many_keys(self) -> bool {
+        matches!(self, Keyed::Mget | Keyed::Exists | Keyed::Del)
+    }
+}
+
+/// Whether a client's word is `keyword`, in either case.
+pub fn is(word: &[u8], keyword: &str) -> bool {
+    word.eq_ignore_ascii_case(keyword.as_bytes())
+}
+
+/// Answers `COMMAND`.
+pub fn describe(arguments: &[&[u8]], replies: &mut Replies) -> Result<(), Refusal> {
+    let (subcommand, names) = match arguments {
+        [] => (&b"INFO"[..], arguments),
+        [subcommand, names @ ..] => (*subcommand, names),
+    };
+    let commands: Vec<_> = match names {
+        [] => COMMANDS.iter().map(Some).collect(),
+        _ => names.iter().map(|name| Command::named(name)).collect(),
+    };
+    match &subcommand.to_ascii_uppercase()[..] {
+        b"COUNT" => _ = replies.integer(COMMANDS.len()),
+        b"INFO" => {
+            replies.array(commands.len());
+            for command in commands {
+                match command {
+                    Some(command) => put_entry(command, replies),
+                    None => replies.bulk_or_nil(None),
+                }
+            }
+        }
+        b"DOCS" => {
+            replies.map(commands.iter().flatten().count());
+            for command in commands.into_iter().flatten() {
+                let group = if let Verb::Local(_) = command.verb { "server" } else { "string" };
+                replies.bulk(command.name).map(3).bulk("summary").bulk(command.summary);
+                replies.bulk("since").bulk("0.1.0").bulk("group").bulk(group);
+            }
+        }
+        b"GETKEYS" => {
+            let ([_, arguments @ ..], Some(command @ Command { verb: Verb::Keyed(keyed), .. })) =
+                (names, commands[0])
+            else {
+                return Err(Refusal::Syntax("The command has no key arguments"));
+            };
+            command.check_arity(arguments)?;
+            let keys = keyed.keys(arguments);
+            keys.iter().fold(replies.array(keys.len()), Replies::bulk);
+        }
+        _ => return Err(Refusal::unknown(&[b"COMMAND", subcommand])),
+    }
+    Ok(())
+}
+
+fn put_entry(command: &Command, replies: &mut Replies) {
+    let (flag, first_key, last_key) = match command.verb {
+        Verb::Keyed(keyed) => {
+            let flag = if keyed.writes() { "write" } else { "readonly" };
+            (flag, 1, if keyed.takes_many_keys() { -1 } else { 1 })
+        }
+        Verb::Scan => ("readonly", 0, 0),
+        Verb::Local(_) => ("fast", 0, 0),
+    };
+    let step = first_key;
+    replies.array(10).bulk(command.name).integer(command.arity).array(1).status(flag);
+    replies.integer(first_key).integer(last_key).integer(step);
+    // ACL categories, tips, key specifications and subcommands.
+    replies.array(0).array(0).array(0).array(0);
+}
+
+/// Searched in order, so the busiest come first.
+#[rustfmt::skip]
+static COMMANDS: [Command; 23] = {
+    use Keyed::*;
+    const fn keyed(name: &'static str, keyed: Keyed, arity: isize, summary: &'static str) -> Command {
+        Command { name, verb: Verb::Keyed(keyed), arity, summary }
+    }
+    const fn local(name: &'static str, local: Local, arity: isize, summary: &'static str) -> Command {
+        Command { name, verb: Verb::Local(local), arity, summary }
+    }
+    [
+        keyed("get", Get, 2, "Reads a register."),
+        keyed("mget", Mget, -2, "Reads registers, each by itself: this is no snapshot."),
+        keyed("pawl.set", VersionedSet, 4, "key version value: writes, only ever forward."),
+        keyed("set", Set, -3, "Writes a register that has no version."),
+        keyed("pawl.get", VersionedGet, 2, "key: reads the version and the value."),
+        keyed("pawl.del", VersionedDel, 3, "key version: deletes, only ever forward."),
+        keyed("del", Del, -2, "Deletes registers that have no version."),
+        keyed("exists", Exists, -2, "Counts the registers that hold a value."),
+        Command { name: "pawl.scan", verb: Verb::Scan, arity: -2, summary: "cursor [COUNT buckets]: lists keys, deleted ones too." },
+        local("ping", Local::Ping, -1, "Checks the connection."),
+        local("echo", Local::Echo, 2, "Returns its argument."),
+        local("hello", Local::Hello, -1, "Chooses RESP2 or RESP3, and may log in."),
+        local("auth", Local::Auth, -2, "Logs in."),
+        local("quit", Local::Quit, -1, "Closes the connection."),
+        local("reset", Local::Reset, 1, "Makes the connection as new."),
+        local("select", Local::Select, 2, "Selects database 0, the only one."),
+        local("client", Local::Client, -2, "Names or describes this connection."),
+        local("info", Local::Info, -1, "Describes this node."),
+        local("config", Local::Config, -2, "Reads the settings that Redis tools ask for."),
+        local("cluster", Local::Cluster, -2, "Describes the slots and the nodes."),
+        local("command", Local::Command, -1, "Describes the commands."),
+        local("readonly", Local::ReplicaReads, 1, "Changes nothing: every read asks a quorum."),
+        local("readwrite", Local::ReplicaReads, 1, "Changes nothing: every node takes writes."),
+    ]
+};

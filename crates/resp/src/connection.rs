@@ -1,0 +1,134 @@
+//! What a connection has told us about itself, and the commands that need no quorum.
+
+use crate::command::{self, Local, is};
+use crate::login::Login;
+use crate::refusal::Refusal;
+use crate::reply::{Protocol, Replies};
+use crate::{Server, cluster, info};
+
+#[derive(Default)]
+pub struct Connection {
+    id: u64,
+    name: Option<Box<[u8]>>,
+    protocol: Protocol,
+    pub login: Login,
+    /// From a refused `MULTI` to its `EXEC` or `DISCARD`.
+    pub inside_multi: bool,
+    pub closing: bool,
+}
+
+const MAX_NAME_BYTES: usize = 256;
+
+impl Connection {
+    pub fn new(id: u64) -> Connection {
+        Connection { id, ..Connection::default() }
+    }
+
+    pub fn replies<'a>(&self, out: &'a mut Vec<u8>) -> Replies<'a> {
+        Replies { out, protocol: self.protocol }
+    }
+
+    pub fn answer(
+        &mut self,
+        command: Local,
+        arguments: &[&[u8]],
+        server: &impl Server,
+        out: &mut Vec<u8>,
+    ) -> Result<(), Refusal> {
+        let replies = &mut self.replies(out);
+        match (command, arguments) {
+            (Local::Ping, []) => replies.status("PONG"),
+            (Local::Ping | Local::Echo, [message]) => _ = replies.bulk(message),
+            (Local::Ping | Local::Echo, _) => return Err(Refusal::Arity("ping")),
+            (Local::Hello, _) => self.hello(arguments, server, replies)?,
+            (Local::Auth, _) => {
+                let (user, password) = match arguments {
+                    [password] => (None, password),
+                    [user, password] => (Some(*user), password),
+                    _ => return Err(Refusal::Arity("auth")),
+                };
+                self.login.attempt(server.access(), user, password)?;
+                replies.ok();
+            }
+            (Local::Quit, _) => {
+                self.closing = true;
+                replies.ok();
+            }
+            (Local::Reset, _) => {
+                *self = Connection::new(self.id);
+                replies.status("RESET");
+            }
+            (Local::Select, [b"0"]) | (Local::ReplicaReads, _) => replies.ok(),
+            (Local::Select, _) => return Err(Refusal::Database),
+            (Local::Client, _) => self.client(arguments, replies)?,
+            (Local::Info, _) => info::info(arguments, server, replies),
+            (Local::Config, _) => info::config(arguments, replies)?,
+            (Local::Cluster, _) => cluster::answer(arguments, server, replies)?,
+            (Local::Command, _) => command::describe(arguments, replies)?,
+        }
+        Ok(())
+    }
+
+    /// Nothing changes unless all of it is accepted.
+    fn hello(
+        &mut self,
+        arguments: &[&[u8]],
+        server: &impl Server,
+        replies: &mut Replies,
+    ) -> Result<(), Refusal> {
+        let (protocol, mut options) = match arguments {
+            [] => (self.protocol, arguments),
+            [b"2", options @ ..] => (Protocol::Resp2, options),
+            [b"3", options @ ..] => (Protocol::Resp3, options),
+            _ => return Err(Refusal::Protocol),
+        };
+        let (mut credentials, mut name) = (None, self.name.clone());
+        while !options.is_empty() {
+            options = match options {
+                [option, user, password, rest @ ..] if is(option, "AUTH") => {
+                    credentials = Some((user, password));
+                    rest
+                }
+                [option, given, rest @ ..] if is(option, "SETNAME") => {
+                    name = checked_name(given)?;
+                    rest
+                }
+                _ => return Err(Refusal::Syntax("HELLO takes AUTH and SETNAME")),
+            };
+        }
+        match credentials {
+            Some((user, password)) => self.login.attempt(server.access(), Some(user), password)?,
+            None => self.login.require()?,
+        }
+        (self.name, self.protocol, replies.protocol) = (name, protocol, protocol);
+        replies.map(7).bulk("server").bulk("pawl").bulk("version").bulk(info::REDIS_VERSION);
+        replies.bulk("proto").integer(protocol as u8).bulk("id").integer(self.id);
+        replies.bulk("mode").bulk("cluster").bulk("role").bulk("master").bulk("modules").array(0);
+        Ok(())
+    }
+
+    fn client(&mut self, arguments: &[&[u8]], replies: &mut Replies) -> Result<(), Refusal> {
+        match (&arguments[0].to_ascii_uppercase()[..], &arguments[1..]) {
+            (b"ID", []) => _ = replies.integer(self.id),
+            (b"GETNAME", []) => replies.bulk_or_nil(self.name.as_deref()),
+            (b"SETNAME", [name]) => {
+                self.name = checked_name(name)?;
+                replies.ok();
+            }
+            (b"SETINFO", [_, _]) => replies.ok(),
+            (b"INFO", []) => {
+                let name = String::from_utf8_lossy(self.name.as_deref().unwrap_or_default());
+                replies.text(&format!("id={} name={name} resp={}\n", self.id, self.protocol as u8));
+            }
+            _ => return Err(Refusal::unknown(&[b"CLIENT", arguments[0]])),
+        }
+        Ok(())
+    }
+}
+
+fn checked_name(name: &[u8]) -> Result<Option<Box<[u8]>>, Refusal> {
+    if name.len() > MAX_NAME_BYTES || !name.iter().all(u8::is_ascii_graphic) {
+        return Err(Refusal::Syntax("a client's name is short, printable and without spaces"));
+    }
+    Ok((!name.is_empty()).then(|| name.into()))
+}

@@ -1,0 +1,96 @@
+//! One connection's unanswered commands. They finish in any order and are answered in theirs.
+
+use std::collections::VecDeque;
+
+use pawl_core::{Operation, Outcome, ShardId};
+use smallvec::SmallVec;
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::Server;
+
+/// `T` is what the reply needs to know about a command, beyond its outcomes.
+pub struct Pipeline<T> {
+    /// Each command, with the number of steps that it has.
+    commands: VecDeque<(T, u32)>,
+    steps: VecDeque<Step>,
+    front_ticket: u32,
+    /// How many steps at the front are known to have their outcome.
+    finished: u32,
+}
+
+/// One operation of a command.
+pub struct Step {
+    pub shard: ShardId,
+    key_hash: Option<u64>,
+    outcome: Option<Outcome>,
+}
+
+/// With values of 4 KB, this holds a connection to about 1 MB under way.
+const MAX_STEPS: usize = 256;
+const IDLE_CAPACITY: usize = 4;
+
+impl<T> Pipeline<T> {
+    pub fn new() -> Self {
+        Pipeline { commands: VecDeque::new(), steps: VecDeque::new(), front_ticket: 0, finished: 0 }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.commands.is_empty()
+    }
+
+    /// Whether a command on `keys` may start now. It waits for any earlier one on the same key,
+    /// even if both only read: two overlapping reads may return the newer value first.
+    pub fn admits(&self, keys: &[&[u8]]) -> bool {
+        let is_busy = |key: &&[u8]| {
+            let hash = Some(xxh3_64(key));
+            self.steps.iter().any(|step| step.key_hash == hash && step.outcome.is_none())
+        };
+        self.is_empty() || (self.steps.len() + keys.len() <= MAX_STEPS && !keys.iter().any(is_busy))
+    }
+
+    pub fn start(
+        &mut self,
+        command: T,
+        operations: impl Iterator<Item = (ShardId, Operation)>,
+        server: &mut impl Server,
+    ) {
+        let before = self.steps.len();
+        for (shard, operation) in operations {
+            let key_hash = match &operation {
+                Operation::Read { key } | Operation::Write { key, .. } => Some(xxh3_64(key)),
+                Operation::List { .. } => None,
+            };
+            let ticket = self.front_ticket.wrapping_add(self.steps.len() as u32);
+            self.steps.push_back(Step { shard, key_hash, outcome: None });
+            server.submit(ticket, shard, operation);
+        }
+        self.commands.push_back((command, (self.steps.len() - before) as u32));
+    }
+
+    /// Records an outcome, and hands each command that can now be answered to `answer`.
+    pub fn finish(&mut self, ticket: u32, outcome: Outcome, mut answer: impl FnMut(T, &[Step])) {
+        let index = ticket.wrapping_sub(self.front_ticket) as usize;
+        self.steps.get_mut(index).expect("a ticket is completed once").outcome = Some(outcome);
+        while self.steps.get(self.finished as usize).is_some_and(|step| step.outcome.is_some()) {
+            self.finished += 1;
+        }
+        while let Some((command, count)) = self.commands.pop_front_if(|c| c.1 <= self.finished) {
+            let steps: SmallVec<[Step; 4]> = self.steps.drain(..count as usize).collect();
+            answer(command, &steps);
+            self.finished -= count;
+            self.front_ticket = self.front_ticket.wrapping_add(count);
+        }
+    }
+
+    /// Gives back what a burst made it allocate.
+    pub fn shrink(&mut self) {
+        self.commands.shrink_to(IDLE_CAPACITY);
+        self.steps.shrink_to(IDLE_CAPACITY);
+    }
+}
+
+impl Step {
+    pub fn outcome(&self) -> &Outcome {
+        self.outcome.as_ref().expect("only finished steps leave the pipeline")
+    }
+}

@@ -1,0 +1,98 @@
+//! Every error that a well-formed request can get. Clients act on the first word, so each one
+//! but `UNCERTAIN` is a promise that nothing was written and nothing will be.
+
+use pawl_core::{Failure, MAX_KEY_BYTES, MAX_VALUE_BYTES, MAX_VERSION, ShardId};
+
+use crate::MAX_KEYS;
+
+#[derive(Debug, thiserror::Error)]
+pub enum Refusal {
+    #[error("TRYAGAIN too few replicas of shard {0} answered in time; nothing was written")]
+    NoQuorum(ShardId),
+    #[error("TRYAGAIN too many requests are waiting; nothing was written")]
+    Overloaded,
+    #[error(
+        "CLUSTERDOWN shard {0} is halted or not initialised: too few of its replicas remember \
+         its state. The operator runs `pawl init` on a new cluster, `pawl resume` after a \
+         planned stop, or else `pawl salvage --shard {0}`"
+    )]
+    Halted(ShardId),
+    #[error("OOM the replicas of shard {0} are at their memory quota; nothing was written")]
+    OutOfMemory(ShardId),
+    #[error(
+        "STALE version {0} is in force; only PAWL.SET or PAWL.DEL with a higher one replaces it"
+    )]
+    Stale(u64),
+    #[error("UNCERTAIN the write may or may not take effect: shard {0} did not confirm it")]
+    Uncertain(ShardId),
+    #[error("UNCERTAIN only some of these keys were deleted; for another, the answer was: {0}")]
+    PartlyDeleted(Box<Refusal>),
+
+    #[error("NOAUTH Authentication required.")]
+    NotAuthenticated,
+    #[error("WRONGPASS invalid username-password pair")]
+    WrongPassword,
+    #[error("ERR this cluster takes no password: it was planned with --insecure-clients")]
+    NoPasswords,
+    #[error("NOPERM this user may only read")]
+    MayNotWrite,
+    #[error("NOPERM a key is outside this user's prefixes")]
+    OutsidePrefixes,
+
+    #[error("ERR key too large: {0} bytes, and the limit is {MAX_KEY_BYTES}")]
+    KeyTooLarge(usize),
+    #[error(
+        "ERR argument too large: {0} bytes, and the limit is {MAX_KEY_BYTES} for a key and \
+         {MAX_VALUE_BYTES} for a value"
+    )]
+    ArgumentTooLarge(usize),
+    #[error("ERR request too large: the limit is {0} bytes")]
+    RequestTooLarge(usize),
+    #[error("ERR too many arguments: a command takes up to {MAX_KEYS} keys")]
+    TooManyKeys,
+    #[error("ERR the version must be a whole number from 1 to {MAX_VERSION}")]
+    BadVersion,
+    #[error("ERR wrong number of arguments for '{0}' command")]
+    Arity(&'static str),
+    #[error("ERR syntax error: {0}")]
+    Syntax(&'static str),
+    #[error("NOPROTO unsupported protocol version")]
+    Protocol,
+    #[error("ERR DB index is out of range: there is only 0")]
+    Database,
+
+    #[error(
+        "ERR unknown command '{0}'. Pawl keeps plain registers: GET, SET, DEL, EXISTS, MGET, \
+         PAWL.GET, PAWL.SET, PAWL.DEL and PAWL.SCAN"
+    )]
+    Unknown(String),
+    #[error(
+        "ERR SET takes no options: a register has no conditions or expiry. \
+         PAWL.SET makes a write that only goes forward"
+    )]
+    SetOptions,
+    #[error("ERR unknown command 'MULTI'. Pawl has no transactions: send a plain pipeline")]
+    Multi,
+    #[error("ERR not run, since it follows MULTI and Pawl has no transactions; send DISCARD")]
+    InsideMulti,
+    #[error("EXECABORT Pawl has no transactions; nothing that followed MULTI was written")]
+    AfterMulti,
+}
+
+impl Refusal {
+    pub fn of(failure: Failure, shard: ShardId) -> Refusal {
+        match failure {
+            Failure::NoQuorum => Refusal::NoQuorum(shard),
+            Failure::Overloaded => Refusal::Overloaded,
+            Failure::Halted => Refusal::Halted(shard),
+            Failure::OutOfMemory => Refusal::OutOfMemory(shard),
+            Failure::Uncertain => Refusal::Uncertain(shard),
+        }
+    }
+
+    /// The words are escaped, since a line break among them would forge a second reply.
+    pub fn unknown(words: &[&[u8]]) -> Refusal {
+        let words = words.join(&b' ');
+        Refusal::Unknown(words[..words.len().min(64)].escape_ascii().to_string())
+    }
+}

@@ -1,0 +1,29 @@
+//! What a session needs from the node that runs it.
+
+use pawl_core::{NodeId, Operation, ShardId};
+use pawl_trust::Access;
+
+pub trait Server {
+    /// Starts an operation. Its one outcome comes later, through [`crate::Session::complete`].
+    fn submit(&mut self, ticket: u32, shard: ShardId, operation: Operation);
+
+    /// Who may connect now, or `None` if anyone may do anything.
+    fn access(&self) -> Option<&Access>;
+
+    fn shard_count(&self) -> usize;
+
+    fn node_count(&self) -> usize;
+
+    fn this_node(&self) -> NodeId;
+
+    fn replicas(&self, shard: ShardId) -> &[NodeId];
+
+    /// Whether clients should be sent to `node`.
+    fn is_live(&self, node: NodeId) -> bool;
+
+    /// The host and the port at which clients reach `node`.
+    fn client_address(&self, node: NodeId) -> (String, u16);
+
+    /// Names and values for the `pawl` section of `INFO`.
+    fn facts(&self) -> Vec<(&'static str, String)>;
+}

@@ -1,0 +1,275 @@
+//! One client's connection, from the bytes that it sends to the bytes that it is sent.
+//!
+//! Commands start in the order they came. One that must wait stays unread in the input, and so do
+//! all behind it. One that this node answers alone, an error included, waits for the pipeline to
+//! empty. So no reply is ever queued, and the protocol never changes under a running command.
+
+use std::mem;
+
+use pawl_core::Outcome;
+
+use crate::command::{Command, Keyed, Local, Verb, is};
+use crate::connection::Connection;
+use crate::pipeline::Pipeline;
+use crate::refusal::Refusal;
+use crate::request::{self, Malformed, Remainder, Request};
+use crate::{MAX_KEYS, Server, keyed, scan};
+
+/// In every call, `out` is the connection's unsent output, and replies are appended to it.
+pub struct Session {
+    connection: Connection,
+    pipeline: Pipeline<Running>,
+    /// Input that could not be used when it came, from `leftover_start` on.
+    leftover: Vec<u8>,
+    leftover_start: usize,
+    discarding: Remainder,
+    awaiting: Awaiting,
+}
+
+const MAX_REQUEST_BYTES: usize = 256 << 10;
+/// Room for any one write, so that a client that forgot to log in is told just that.
+const MAX_ANONYMOUS_REQUEST_BYTES: usize = 5 << 10;
+/// No command starts while this much output is unsent.
+const MAX_UNSENT_BYTES: usize = 64 << 10;
+
+enum Running {
+    Keyed(Keyed),
+    Scan { next_cursor: u32 },
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Awaiting {
+    Input,
+    Pipeline,
+    Output,
+}
+
+/// Why a command did not start.
+enum NotRun {
+    Yet,
+    Refused(Refusal),
+}
+
+impl Session {
+    /// The client sees `id` in `HELLO` and `CLIENT ID`.
+    pub fn new(id: u64) -> Session {
+        Session {
+            connection: Connection::new(id),
+            pipeline: Pipeline::new(),
+            leftover: Vec::new(),
+            leftover_start: 0,
+            discarding: Remainder::default(),
+            awaiting: Awaiting::Input,
+        }
+    }
+
+    /// Takes all of `bytes`. Memory is bounded if new ones come only while [`Self::wants_input`].
+    pub fn receive(&mut self, bytes: &[u8], server: &mut impl Server, out: &mut Vec<u8>) {
+        if self.leftover.is_empty() {
+            let used = self.run(bytes, server, out);
+            self.leftover.extend_from_slice(&bytes[used..]);
+        } else {
+            self.leftover.drain(..mem::take(&mut self.leftover_start));
+            self.leftover.extend_from_slice(bytes);
+            self.resume(server, out);
+        }
+    }
+
+    /// Takes the outcome of an operation that this session submitted.
+    pub fn complete(
+        &mut self,
+        ticket: u32,
+        outcome: Outcome,
+        server: &mut impl Server,
+        out: &mut Vec<u8>,
+    ) {
+        let replies = &mut self.connection.replies(out);
+        let mut answered = false;
+        self.pipeline.finish(ticket, outcome, |running, steps| {
+            answered = true;
+            let result = match running {
+                Running::Keyed(command) => keyed::answer(command, steps, replies),
+                Running::Scan { next_cursor } => {
+                    scan::answer(next_cursor, steps, &self.connection.login, replies)
+                }
+            };
+            result.unwrap_or_else(|refusal| replies.error(refusal));
+        });
+        if answered && self.awaiting == Awaiting::Pipeline {
+            self.resume(server, out);
+        }
+        if self.pipeline.is_empty() {
+            self.pipeline.shrink();
+        }
+    }
+
+    /// Whether commands are held back because `out` grew long. Once it has been sent, the caller
+    /// must call [`Self::resume`].
+    pub fn waits_for_output(&self) -> bool {
+        self.awaiting == Awaiting::Output
+    }
+
+    /// Goes on with the input that has been received already.
+    pub fn resume(&mut self, server: &mut impl Server, out: &mut Vec<u8>) {
+        let leftover = mem::take(&mut self.leftover);
+        self.leftover_start += self.run(&leftover[self.leftover_start..], server, out);
+        if self.leftover_start < leftover.len() {
+            self.leftover = leftover;
+        } else {
+            self.leftover_start = 0;
+        }
+    }
+
+    /// False while a command waits to start, and once the connection is to close.
+    pub fn wants_input(&self) -> bool {
+        self.awaiting == Awaiting::Input && !self.connection.closing
+    }
+
+    /// Whether every whole request so far has its reply in `out`.
+    pub fn is_idle(&self) -> bool {
+        self.awaiting == Awaiting::Input && self.pipeline.is_empty()
+    }
+
+    /// Whether to close the connection once `out` has been sent.
+    pub fn should_close(&self) -> bool {
+        self.connection.closing
+    }
+
+    /// Starts as many commands as it may, and returns how much of `input` they took.
+    fn run(&mut self, input: &[u8], server: &mut impl Server, out: &mut Vec<u8>) -> usize {
+        let mut used = 0;
+        let was_idle = self.is_idle();
+        self.awaiting = loop {
+            if self.connection.closing || used == input.len() {
+                used = input.len();
+                break Awaiting::Input;
+            } else if out.len() >= MAX_UNSENT_BYTES {
+                break Awaiting::Output;
+            }
+            match self.take_request(&input[used..], was_idle && used == 0, server, out) {
+                Ok(Ok(length)) => used += length,
+                Ok(Err(awaiting)) => break awaiting,
+                Err(_) if !self.pipeline.is_empty() => break Awaiting::Pipeline,
+                Err(malformed) => {
+                    self.connection.replies(out).error(malformed);
+                    self.connection.closing = true;
+                }
+            }
+        };
+        used
+    }
+
+    /// Deals with the first request in `input` and returns its length, or what it waits for.
+    fn take_request(
+        &mut self,
+        input: &[u8],
+        is_first: bool,
+        server: &mut impl Server,
+        out: &mut Vec<u8>,
+    ) -> Result<Result<usize, Awaiting>, Malformed> {
+        if !self.discarding.is_empty() {
+            let length = self.discarding.discard(input)?;
+            return Ok(if length > 0 { Ok(length) } else { Err(Awaiting::Input) });
+        }
+        self.connection.login.refresh(server.access());
+        let limit = match self.connection.login.require() {
+            Ok(()) => MAX_REQUEST_BYTES,
+            Err(_) => MAX_ANONYMOUS_REQUEST_BYTES,
+        };
+        let Some((request, length)) = request::parse(input, limit)? else {
+            return Ok(Err(Awaiting::Input));
+        };
+        let is_alone = is_first && length == input.len();
+        let (result, remainder) = match request {
+            Request::Array(words) => (self.start(&words, is_alone, server, out), None),
+            Request::Inline(words) => {
+                let words: Vec<&[u8]> = words.iter().map(Vec::as_slice).collect();
+                (self.start(&words, is_alone, server, out), None)
+            }
+            Request::Oversized(refusal, remainder) => (Err(refusal.into()), Some(remainder)),
+        };
+        match result {
+            Ok(()) => {}
+            Err(NotRun::Refused(refusal)) if self.pipeline.is_empty() => {
+                self.connection.replies(out).error(refusal);
+                self.discarding = remainder.unwrap_or_default();
+            }
+            Err(_) => return Ok(Err(Awaiting::Pipeline)),
+        }
+        Ok(Ok(length))
+    }
+
+    fn start(
+        &mut self,
+        words: &[&[u8]],
+        is_alone: bool,
+        server: &mut impl Server,
+        out: &mut Vec<u8>,
+    ) -> Result<(), NotRun> {
+        let [name, arguments @ ..] = words else { return Ok(()) };
+        let Some(command) = Command::named(name) else {
+            self.await_empty_pipeline()?;
+            return Err(self.refuse_unknown(name).into());
+        };
+        if command.needs_authentication() {
+            self.connection.login.require()?;
+        }
+        self.check_multi(command, is_alone)?;
+        command.check_arity(arguments)?;
+        let shards = server.shard_count();
+        match command.verb {
+            Verb::Keyed(_) if arguments.len() > MAX_KEYS => return Err(Refusal::TooManyKeys.into()),
+            Verb::Keyed(verb) if !self.pipeline.admits(verb.keys(arguments)) => {
+                return Err(NotRun::Yet);
+            }
+            Verb::Keyed(verb) => {
+                let operations = keyed::operations(verb, arguments, &self.connection.login, shards);
+                self.pipeline.start(Running::Keyed(verb), operations?, server);
+            }
+            Verb::Scan => {
+                self.await_empty_pipeline()?;
+                let (next_cursor, operations) = scan::operations(arguments, shards)?;
+                self.pipeline.start(Running::Scan { next_cursor }, operations, server);
+            }
+            Verb::Local(verb) => {
+                self.await_empty_pipeline()?;
+                self.connection.answer(verb, arguments, server, out)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn await_empty_pipeline(&self) -> Result<(), NotRun> {
+        if self.pipeline.is_empty() { Ok(()) } else { Err(NotRun::Yet) }
+    }
+
+    fn refuse_unknown(&mut self, name: &[u8]) -> Refusal {
+        if is(name, "MULTI") {
+            self.connection.inside_multi = true;
+            return Refusal::Multi;
+        }
+        let ends_multi = is(name, "EXEC") || is(name, "DISCARD");
+        if ends_multi && mem::take(&mut self.connection.inside_multi) {
+            return Refusal::AfterMulti;
+        }
+        Refusal::unknown(&[name])
+    }
+
+    /// Libraries send a whole transaction before they read that `MULTI` was refused, so what
+    /// follows it must not run. A client that did read the refusal may never send `EXEC`; it shows
+    /// itself by sending a command on its own, and is believed if that command writes nothing.
+    fn check_multi(&mut self, command: &Command, is_alone: bool) -> Result<(), Refusal> {
+        let leaves = matches!(command.verb, Verb::Local(Local::Quit | Local::Reset));
+        if self.connection.inside_multi && !leaves && (command.writes() || !is_alone) {
+            return Err(Refusal::InsideMulti);
+        }
+        self.connection.inside_multi = false;
+        Ok(())
+    }
+}
+
+impl From<Refusal> for NotRun {
+    fn from(refusal: Refusal) -> NotRun {
+        NotRun::Refused(refusal)
+    }
+}

@@ -1,0 +1,134 @@
+//! What each command answers.
+
+use pawl_core::{Failure, Outcome};
+
+use crate::node::{Client, encode};
+
+#[test]
+fn plain_registers() {
+    Client::new().expect(&[
+        ("GET a", "$-1\r\n"),
+        ("set a 1", "+OK\r\n"),
+        ("SET empty ", "+OK\r\n"),
+        ("MGET a b empty a", "*4\r\n$1\r\n1\r\n$-1\r\n$0\r\n\r\n$1\r\n1\r\n"),
+        ("EXISTS a a b", ":2\r\n"),
+        ("DEL a a b", ":1\r\n"),
+        ("EXISTS a", ":0\r\n"),
+    ]);
+}
+
+#[test]
+fn versioned_registers() {
+    Client::new().expect(&[
+        ("PAWL.GET k", "*2\r\n:0\r\n$-1\r\n"),
+        ("PAWL.SET k 8 new", "+OK"),
+        ("PAWL.SET k 7 old", "-STALE version 8 "),
+        ("SET k old", "-STALE version 8 "),
+        ("PAWL.GET k", "*2\r\n:8\r\n$3\r\nnew\r\n"),
+        ("PAWL.SET k 0 v", "-ERR the version"),
+        ("PAWL.SET k -1 v", "-ERR the version"),
+        ("PAWL.DEL k 9223372036854775808", "-ERR the version"),
+        ("PAWL.DEL k 9223372036854775807", "+OK"),
+        ("PAWL.GET k", "*2\r\n:9223372036854775807\r\n$-1\r\n"),
+    ]);
+}
+
+#[test]
+fn the_connection_commands() {
+    let mut client = Client::new();
+    client.expect(&[
+        ("HELLO 4", "-NOPROTO"),
+        ("HELLO 3 SETNAME", "-ERR syntax"),
+        ("GET a", "$-1\r\n"),
+        ("HELLO 3 SETNAME app", "%7\r\n"),
+        ("GET a", "_\r\n"),
+        ("CLIENT GETNAME", "$3\r\napp\r\n"),
+        ("CLIENT ID", ":7\r\n"),
+        ("CLIENT SETINFO LIB-NAME x", "+OK"),
+        ("CLIENT MAINT_NOTIFICATIONS ON", "-ERR unknown command"),
+        ("INFO persistence", "=32\r\ntxt:# Persistence\r\nloading:0\r\n\r\n\r\n"),
+        ("CONFIG GET save", "%1\r\n$4\r\nsave\r\n$0\r\n\r\n"),
+        ("RESET", "+RESET"),
+        ("CLIENT GETNAME", "$-1\r\n"),
+        ("SELECT 0;READONLY;PING;ECHO hi", "+OK\r\n+OK\r\n+PONG\r\n$2\r\nhi\r\n"),
+        ("SELECT 1", "-ERR"),
+        ("COMMAND INFO mget", "*1\r\n*10\r\n$4\r\nmget\r\n:-2\r\n*1\r\n+readonly\r\n:1\r\n:-1\r\n"),
+        ("COMMAND GETKEYS PAWL.SET k 1 v", "*1\r\n$1\r\nk\r\n"),
+    ]);
+    assert_eq!(client.ask("GET a;QUIT;SET a 1"), "$-1\r\n+OK\r\n");
+    assert!(client.session.should_close() && client.node.registers.is_empty());
+}
+
+#[test]
+fn inline_commands() {
+    let mut client = Client::new();
+    client.send("\r\nSET k \"a b\"\nGET k\r\n");
+    assert_eq!(client.settle(), "+OK\r\n$3\r\na b\r\n");
+}
+
+#[test]
+fn what_a_register_cannot_do_is_refused() {
+    let mut client = Client::new();
+    client.expect(&[
+        ("SET k v NX", "-ERR SET takes no options"),
+        ("SET k v EX 5", "-ERR SET takes no options"),
+        ("INCR k", "-ERR unknown command 'INCR'"),
+        ("x\r\n+OK", "-ERR unknown command 'x\\r\\n+OK'"),
+        ("SET k", "-ERR wrong number of arguments"),
+    ]);
+    assert!(client.node.registers.is_empty());
+}
+
+#[test]
+fn nothing_in_a_transaction_is_written() {
+    let mut client = Client::new();
+    let replies = client.ask("MULTI;GET a;SET a 1;EXEC");
+    assert!(replies.lines().all(|line| line.starts_with('-')), "{replies}");
+    client.expect(&[("MULTI", "-ERR"), ("SET a 1", "-ERR not run"), ("EXEC", "-EXECABORT")]);
+    assert!(client.node.registers.is_empty());
+    client.expect(&[("SET a 1", "+OK"), ("MULTI", "-ERR"), ("PING", "+PONG"), ("SET a 2", "+OK")]);
+}
+
+#[test]
+fn an_error_says_that_nothing_was_written_only_if_that_is_so() {
+    use Failure::*;
+    let written = || Outcome::Written { existed: false };
+    let failed = Outcome::Failed;
+    for (first, second, expected) in [
+        (failed(NoQuorum), failed(Halted), "-TRYAGAIN "),
+        (failed(Overloaded), failed(Overloaded), "-TRYAGAIN "),
+        (failed(Halted), failed(Halted), "-CLUSTERDOWN shard 3 "),
+        (failed(OutOfMemory), failed(NoQuorum), "-OOM "),
+        (Outcome::Stale { version: 3 }, failed(NoQuorum), "-STALE version 3 "),
+        (failed(NoQuorum), failed(Uncertain), "-UNCERTAIN "),
+        (failed(NoQuorum), written(), "-UNCERTAIN "),
+        (written(), Outcome::Stale { version: 3 }, "-UNCERTAIN "),
+    ] {
+        let mut client = Client::new();
+        client.send(encode("DEL a b"));
+        client.end(0, first);
+        assert!(client.out.is_empty(), "answered while a delete was under way");
+        client.end(0, second);
+        let reply = client.settle();
+        assert!(reply.starts_with(expected), "{reply}");
+    }
+}
+
+#[test]
+fn a_scan_lists_every_key_once() {
+    let mut client = Client::new();
+    let keys: Vec<_> = (100..400).map(|number| format!("key{number}")).collect();
+    keys.iter().for_each(|key| _ = client.ask(&format!("SET {key} v")));
+    let (mut cursor, mut listed) = ("0".to_owned(), Vec::new());
+    loop {
+        let reply = client.ask(&format!("PAWL.SCAN {cursor} COUNT 7"));
+        listed.extend(reply.lines().filter(|line| line.starts_with("key")).map(String::from));
+        cursor = reply.lines().nth(2).unwrap().to_owned();
+        if cursor == "0" {
+            break;
+        }
+    }
+    listed.sort();
+    assert_eq!(listed, keys);
+    client.expect(&[("PAWL.SCAN 99999999", "-ERR"), ("PAWL.SCAN 0 COUNT 0", "-ERR")]);
+}

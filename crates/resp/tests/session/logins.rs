@@ -1,0 +1,72 @@
+//! Passwords, roles and prefixes.
+
+use pawl_trust::{OperatorFolder, PlanArgs, Role, plan};
+use tempfile::TempDir;
+
+use crate::node::Client;
+
+/// A client of a cluster whose user `app` has this role under `m:`, and that user's password.
+fn secured(role: Role) -> (Client, String, OperatorFolder, TempDir) {
+    let temporary = TempDir::new().unwrap();
+    let dir = temporary.path().join("plan");
+    plan(&PlanArgs::loopback(&dir, 5, 1, 7000)).unwrap();
+    let mut operator = OperatorFolder::open(&dir).unwrap();
+    let password = operator.add_user("app", role, vec!["m:".into()]).unwrap();
+    let mut client = Client::new();
+    client.node.access = Some((*operator.access).clone());
+    (client, password, operator, temporary)
+}
+
+#[test]
+fn a_stranger_learns_nothing_and_is_given_little_room() {
+    let (mut client, password, ..) = secured(Role::Reader);
+    client.expect(&[
+        ("GET m:1", "-NOAUTH"),
+        (&format!("SET m:1 {}", "v".repeat(4096)), "-NOAUTH"),
+        ("CLUSTER SLOTS", "-NOAUTH"),
+        ("PAWL.SCAN 0", "-NOAUTH"),
+        ("HELLO 3", "-NOAUTH"),
+        ("HELLO 3 AUTH app wrong", "-WRONGPASS"),
+        (&format!("AUTH writer {password}"), "-WRONGPASS"),
+        (&format!("AUTH {0} {0}", "x".repeat(4000)), "-ERR request too large"),
+        (&format!("HELLO 3 AUTH app {password};GET m:1"), "%7"),
+        ("GET m:1", "_"),
+        ("SET m:1 v", "-NOPERM"),
+        ("PAWL.DEL m:1 1", "-NOPERM"),
+        ("RESET;GET m:1", "+RESET\r\n-NOAUTH"),
+    ]);
+}
+
+#[test]
+fn one_key_outside_the_prefixes_stops_the_whole_command() {
+    let (mut client, password, ..) = secured(Role::Writer);
+    client.expect(&[
+        (&format!("AUTH {password}"), "+OK"),
+        ("SET m:1 v", "+OK"),
+        ("DEL m:1 other", "-NOPERM"),
+        ("MGET m:1 other", "-NOPERM"),
+        ("EXISTS m:1", ":1"),
+    ]);
+}
+
+#[test]
+fn a_scan_shows_only_the_users_prefixes() {
+    let (mut client, password, ..) = secured(Role::Reader);
+    client.expect(&[(&format!("AUTH {password}"), "+OK")]);
+    client.send("PAWL.SCAN 0 COUNT 1\n");
+    let keys = [&b"m:1"[..], b"other"].map(pawl_core::Key::new);
+    client.end(0, pawl_core::Outcome::Listed(keys.into()));
+    assert_eq!(client.settle(), "*2\r\n$1\r\n1\r\n*1\r\n$3\r\nm:1\r\n");
+}
+
+#[test]
+fn an_open_connection_outlives_a_rotation_but_not_its_end() {
+    let (mut client, password, mut operator, _dir) = secured(Role::Writer);
+    client.expect(&[(&format!("AUTH app {password}"), "+OK")]);
+    operator.rotate_user("app").unwrap();
+    client.node.access = Some((*operator.access).clone());
+    client.expect(&[("SET m:1 v", "+OK")]);
+    operator.finish_rotation("app").unwrap();
+    client.node.access = Some((*operator.access).clone());
+    client.expect(&[("GET m:1", "-NOAUTH")]);
+}

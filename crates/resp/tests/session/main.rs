@@ -1,0 +1,8 @@
+//! Sessions driven through their public interface, against registers in a map.
+
+mod commands;
+mod hostile;
+mod logins;
+mod node;
+mod ordering;
+mod topology;

@@ -1,0 +1,152 @@
+//! A session and a node whose operations end when, and how, the test says.
+
+use std::collections::HashMap;
+
+use pawl_core::{Key, NodeId, Operation, Outcome, Record, ShardId, Tag};
+use pawl_resp::client::encode_command;
+use pawl_resp::{Server, Session, shard_of, slot};
+use pawl_trust::Access;
+
+pub struct Node {
+    pub running: Vec<(u32, ShardId, Operation)>,
+    pub registers: HashMap<Key, Record>,
+    pub access: Option<Access>,
+    pub placement: Vec<Vec<NodeId>>,
+    pub dead: Vec<NodeId>,
+}
+
+pub struct Client {
+    pub node: Node,
+    pub session: Session,
+    pub out: Vec<u8>,
+}
+
+impl Client {
+    pub fn new() -> Client {
+        let node = Node {
+            running: Vec::new(),
+            registers: HashMap::new(),
+            access: None,
+            placement: vec![(0..5).collect(); 4],
+            dead: Vec::new(),
+        };
+        Client { node, session: Session::new(7), out: Vec::new() }
+    }
+
+    pub fn send(&mut self, bytes: impl AsRef<[u8]>) {
+        self.session.receive(bytes.as_ref(), &mut self.node, &mut self.out);
+    }
+
+    /// Ends a running operation as a healthy shard would.
+    pub fn apply(&mut self, index: usize) {
+        let (_, shard, operation) = self.node.running[index].clone();
+        let outcome = self.node.apply(shard, operation);
+        self.end(index, outcome);
+    }
+
+    pub fn end(&mut self, index: usize, outcome: Outcome) {
+        let (ticket, ..) = self.node.running.remove(index);
+        self.session.complete(ticket, outcome, &mut self.node, &mut self.out);
+    }
+
+    /// Runs everything to its end, and takes the replies.
+    pub fn settle(&mut self) -> String {
+        let mut replies = Vec::new();
+        while !self.session.is_idle() {
+            if self.session.waits_for_output() {
+                replies.append(&mut self.out);
+                self.session.resume(&mut self.node, &mut self.out);
+            } else {
+                self.apply(0);
+            }
+        }
+        replies.append(&mut self.out);
+        String::from_utf8_lossy(&replies).into_owned()
+    }
+
+    pub fn ask(&mut self, command: &str) -> String {
+        self.send(encode(command));
+        self.settle()
+    }
+
+    /// Each command's reply must begin as given.
+    #[track_caller]
+    pub fn expect(&mut self, dialogue: &[(&str, &str)]) {
+        for (command, expected) in dialogue {
+            let reply = self.ask(command);
+            assert!(reply.starts_with(expected), "{command:.60} got {reply:?}, not {expected:?}");
+        }
+    }
+}
+
+/// Words are parted by spaces, and commands by semicolons.
+pub fn encode(commands: &str) -> Vec<u8> {
+    let mut bytes = Vec::new();
+    for command in commands.split(';') {
+        encode_command(&mut bytes, &command.split(' ').map(str::as_bytes).collect::<Vec<_>>());
+    }
+    bytes
+}
+
+impl Node {
+    fn apply(&mut self, shard: ShardId, operation: Operation) -> Outcome {
+        match operation {
+            Operation::Read { key } => Outcome::Read(self.registers.get(&key).cloned()),
+            Operation::Write { key, version, value } => {
+                let old = self.registers.get(&key);
+                let in_force = Tag::of(old).version;
+                if version < in_force {
+                    return Outcome::Stale { version: in_force };
+                }
+                let existed = old.and_then(Record::value).is_some();
+                let record = Record::new(&key, Tag { version, ..Tag::NONE }, value.as_deref());
+                self.registers.insert(key, record);
+                Outcome::Written { existed }
+            }
+            Operation::List { bucket } => {
+                let is_here = |key: &&Key| {
+                    shard_of(slot(key), self.shard_count()) == shard && slot(key) % 100 == bucket
+                };
+                Outcome::Listed(self.registers.keys().filter(is_here).cloned().collect())
+            }
+        }
+    }
+}
+
+impl Server for Node {
+    fn submit(&mut self, ticket: u32, shard: ShardId, operation: Operation) {
+        self.running.push((ticket, shard, operation));
+    }
+
+    fn access(&self) -> Option<&Access> {
+        self.access.as_ref()
+    }
+
+    fn shard_count(&self) -> usize {
+        self.placement.len()
+    }
+
+    fn node_count(&self) -> usize {
+        7
+    }
+
+    fn this_node(&self) -> NodeId {
+        6
+    }
+
+    fn replicas(&self, shard: ShardId) -> &[NodeId] {
+        &self.placement[usize::from(shard)]
+    }
+
+    fn is_live(&self, node: NodeId) -> bool {
+        !self.dead.contains(&node)
+    }
+
+    fn client_address(&self, node: NodeId) -> (String, u16) {
+        ("10.0.0.1".into(), 7000 + node)
+    }
+
+    fn facts(&self) -> Vec<(&'static str, String)> {
+        vec![("connected_clients", "1".into())]
+    }
+}

@@ -1,0 +1,54 @@
+//! The slot map that cluster clients follow.
+
+use std::collections::BTreeSet;
+
+use pawl_core::NodeId;
+use pawl_resp::client::{Items, Reply, parse_reply};
+use pawl_resp::{SLOTS, shard_of};
+
+use crate::node::Client;
+
+#[test]
+fn every_slot_is_given_to_a_live_replica_and_every_live_replica_gets_some() {
+    for shards in [1, 3, 200, SLOTS] {
+        let mut client = Client::new();
+        client.node.placement = (0..shards as u16).map(|s| vec![0, 1, 2, 3, 4 + s % 2]).collect();
+        client.node.dead = vec![1];
+        let owners = owners(&mut client);
+        for (slot, owner) in (0..).zip(&owners) {
+            assert!(client.node.placement[usize::from(shard_of(slot, shards))].contains(owner));
+        }
+        let named: BTreeSet<_> = owners.into_iter().collect();
+        assert!(named.is_superset(&[0, 2, 3, 4].into()) && !named.contains(&1));
+    }
+}
+
+#[test]
+fn a_shard_with_no_live_replica_is_given_to_the_node_that_was_asked() {
+    let mut client = Client::new();
+    client.node.dead = (0..5).collect();
+    assert_eq!(owners(&mut client), [6; SLOTS]);
+    assert!(client.ask("CLUSTER NODES").contains(" 10.0.0.1:7006@0 myself,master - 0 0 7 "));
+}
+
+/// The node of each slot, from a map that must have no gap or overlap.
+fn owners(client: &mut Client) -> Vec<NodeId> {
+    let reply = client.ask("CLUSTER SLOTS");
+    let mut owners = Vec::new();
+    for range in items(parse_reply(reply.as_bytes()).unwrap().unwrap().0) {
+        let [Reply::Integer(first), Reply::Integer(last), node] = &Vec::from_iter(items(range))[..]
+        else {
+            panic!("not a range")
+        };
+        let Some(Reply::Integer(port)) = items(node.clone()).nth(1) else { panic!("no port") };
+        assert_eq!(*first as usize, owners.len());
+        owners.resize(*last as usize + 1, port as NodeId - 7000);
+    }
+    assert_eq!(owners.len(), SLOTS);
+    owners
+}
+
+fn items(reply: Reply) -> Items {
+    let Reply::Array(items) = reply else { panic!("not an array") };
+    items
+}

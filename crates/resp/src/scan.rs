@@ -3,7 +3,7 @@
 //! The cursor numbers the buckets of all shards in turn, so it holds on any node and at any
 //! later time. Deleted keys are listed too, which is why this is not called `SCAN`.
 
-use pawl_core::{Operation, Outcome, ShardId};
+use pawl_core::{BUCKETS, Operation, Outcome, ShardId};
 
 use crate::command::is;
 use crate::login::Login;
@@ -12,7 +12,6 @@ use crate::refusal::Refusal;
 use crate::reply::Replies;
 use crate::{keyed, wire};
 
-const BUCKETS: usize = 256;
 const DEFAULT_BUCKETS: u64 = 8;
 const MAX_BUCKETS: u64 = 64;
 
@@ -21,7 +20,8 @@ pub fn operations(
     arguments: &[&[u8]],
     shards: usize,
 ) -> Result<(u32, impl Iterator<Item = (ShardId, Operation)> + use<>), Refusal> {
-    let total = (shards * BUCKETS) as u64;
+    let buckets = u64::from(BUCKETS);
+    let total = shards as u64 * buckets;
     let cursor = wire::number(arguments[0]).filter(|&cursor| cursor < total);
     let first = cursor.ok_or(Refusal::Syntax("invalid cursor"))?;
     let count = match &arguments[1..] {
@@ -31,8 +31,8 @@ pub fn operations(
     };
     let count = count.ok_or(Refusal::Syntax("expected PAWL.SCAN cursor [COUNT buckets]"))?;
     let end = total.min(first + count.min(MAX_BUCKETS));
-    let listings = (first as usize..end as usize).map(|position| {
-        ((position / BUCKETS) as ShardId, Operation::List { bucket: (position % BUCKETS) as u16 })
+    let listings = (first..end).map(move |position| {
+        ((position / buckets) as ShardId, Operation::List { bucket: (position % buckets) as u16 })
     });
     Ok(((end % total) as u32, listings))
 }

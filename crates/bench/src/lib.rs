@@ -25,6 +25,8 @@
 //! ```
 
 pub mod clock;
+mod command;
+mod dialer;
 mod generator;
 mod load;
 mod recording;
@@ -35,10 +37,10 @@ mod target;
 mod value;
 mod workload;
 
+pub use command::{Args, run};
 pub use load::{Load, Options};
 pub use recording::{Class, Ending, Recording, Sample};
 pub use stats::{Latency, Stats};
-pub use subprocess::serve_parent;
 pub use sweep::{preload, read_back};
 pub use target::{Credentials, Routing, Target, Tls};
 pub use workload::{Register, Workload};

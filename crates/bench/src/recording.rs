@@ -121,7 +121,7 @@ impl Recording {
 
     /// Joins recordings whose clocks differ by at most `skew`.
     pub fn merge(parts: Vec<Self>, skew: Duration) -> Self {
-        let start_ns = parts.iter().map(|part| part.start_ns).min().unwrap_or(0);
+        let start_ns = parts.iter().map(|part| part.start_ns).min().unwrap_or(u64::MAX);
         let stop_ns = parts.iter().map(|part| part.stop_ns).max().unwrap_or(0);
         let error_example = parts.iter().find_map(|part| part.error_example.clone());
         let mut samples = Vec::with_capacity(parts.iter().map(|part| part.samples.len()).sum());

@@ -15,7 +15,7 @@ use super::slot_map::SlotMap;
 use super::source::Source;
 use super::{Control, Counts, Job};
 use crate::clock::now_ns;
-use crate::target::Dialer;
+use crate::dialer::Dialer;
 use crate::{Options, Recording};
 
 pub struct Lane<'a> {

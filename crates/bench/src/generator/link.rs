@@ -7,7 +7,7 @@ use mio::net::TcpStream;
 use mio::{Interest, Registry, Token};
 use rustls::ClientConnection;
 
-use crate::target::Dialer;
+use crate::dialer::Dialer;
 
 pub struct Link {
     /// Bytes to send at the next [`Link::flush`].

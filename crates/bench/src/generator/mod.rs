@@ -21,7 +21,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
-use crate::target::Dialer;
+use crate::dialer::Dialer;
 use crate::{Options, Recording, Routing};
 use lane::Lane;
 use slot_map::SlotMap;

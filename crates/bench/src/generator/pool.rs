@@ -10,7 +10,7 @@ use pawl_resp::client::{Reply, parse_reply};
 use super::link::Link;
 use super::recorder::Recorder;
 use super::request::{Encoder, Request, Sent};
-use crate::target::Dialer;
+use crate::dialer::Dialer;
 use crate::{Ending, Options, clock};
 
 pub struct Pool<'a> {

@@ -9,7 +9,7 @@ use std::time::Duration;
 use pawl_resp::SLOTS;
 
 use crate::Sample;
-use crate::target::Dialer;
+use crate::dialer::Dialer;
 
 pub struct SlotMap {
     owners: Vec<AtomicU16>,

@@ -1,0 +1,122 @@
+//! Opens sessions with a target's nodes, and asks them for their slot maps.
+
+use std::collections::BTreeMap;
+use std::io::{Read, Write};
+use std::net::{SocketAddr, TcpStream, ToSocketAddrs};
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, bail, ensure};
+use pawl_resp::client::{Reply, encode_command, parse_reply};
+use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{CertificateDer, ServerName};
+use rustls::{ClientConfig, ClientConnection, RootCertStore, StreamOwned};
+
+use crate::{Credentials, Target};
+
+pub type SlotOwners = Vec<(RangeInclusive<usize>, SocketAddr)>;
+
+pub struct Dialer {
+    tls: Option<(Arc<ClientConfig>, BTreeMap<SocketAddr, String>)>,
+    /// Gets a simple string in reply from a node that is running and accepts us.
+    pub greeting: Vec<u8>,
+}
+
+impl Dialer {
+    pub fn new(target: &Target) -> anyhow::Result<Self> {
+        let mut greeting = Vec::new();
+        match &target.credentials {
+            Some(Credentials { user, password }) => {
+                encode_command(&mut greeting, &[b"AUTH", user.as_bytes(), password.as_bytes()]);
+            }
+            None => encode_command(&mut greeting, &[b"PING"]),
+        }
+        let Some(tls) = &target.tls else { return Ok(Self { tls: None, greeting }) };
+        let mut roots = RootCertStore::empty();
+        for certificate in CertificateDer::pem_slice_iter(tls.ca_pem.as_bytes()) {
+            roots.add(certificate?)?;
+        }
+        #[expect(deprecated, reason = "nodes use ring too, so no post-quantum exchange is lost")]
+        let provider = rustls::crypto::ring::default_provider();
+        let mut config = ClientConfig::builder_with_provider(provider.into())
+            .with_safe_default_protocol_versions()?
+            .with_root_certificates(roots)
+            .with_no_client_auth();
+        // The connections stand for separate clients, which could not resume each other's sessions.
+        config.resumption = rustls::client::Resumption::disabled();
+        Ok(Self { tls: Some((Arc::new(config), tls.host_names.clone())), greeting })
+    }
+
+    pub fn start_tls(&self, node: SocketAddr) -> std::io::Result<Option<ClientConnection>> {
+        let Some((config, host_names)) = &self.tls else { return Ok(None) };
+        let name = match host_names.get(&node) {
+            Some(host) => ServerName::try_from(host.clone()).map_err(std::io::Error::other)?,
+            None => node.ip().into(),
+        };
+        ClientConnection::new(config.clone(), name).map(Some).map_err(std::io::Error::other)
+    }
+
+    pub fn fetch_slots(&self, node: SocketAddr, patience: Duration) -> anyhow::Result<SlotOwners> {
+        self.call(node, patience, &[b"CLUSTER", b"SLOTS"], |reply| match reply {
+            Reply::Array(ranges) => ranges.map(slot_owner).collect(),
+            _ => None,
+        })
+    }
+
+    /// Sends one command on a blocking connection of its own.
+    pub fn call<T>(
+        &self,
+        node: SocketAddr,
+        patience: Duration,
+        command: &[&[u8]],
+        interpret: impl FnOnce(Reply) -> Option<T>,
+    ) -> anyhow::Result<T> {
+        const MAX_REPLY_BYTES: usize = 16 << 20;
+        trait Stream: Read + Write {}
+        impl<S: Read + Write> Stream for S {}
+
+        let socket = TcpStream::connect_timeout(&node, patience)?;
+        socket.set_read_timeout(Some(patience))?;
+        socket.set_nodelay(true)?;
+        let mut stream: Box<dyn Stream> = match self.start_tls(node)? {
+            Some(session) => Box::new(StreamOwned::new(session, socket)),
+            None => Box::new(socket),
+        };
+        let mut request = self.greeting.clone();
+        encode_command(&mut request, command);
+        stream.write_all(&request)?;
+
+        let (mut input, mut chunk, mut greeted) = (Vec::new(), vec![0; 1 << 16], false);
+        loop {
+            match parse_reply(&input)? {
+                Some((Reply::Error(text), _)) => bail!("it says {}", text.escape_ascii()),
+                Some((reply, _)) if greeted => return interpret(reply).context("unexpected reply"),
+                Some((_, length)) => {
+                    greeted = true;
+                    input.drain(..length);
+                }
+                None => {
+                    let length = stream.read(&mut chunk)?;
+                    ensure!(length > 0, "it closed the connection; does it want TLS?");
+                    ensure!(input.len() < MAX_REPLY_BYTES, "its reply is too long");
+                    input.extend(&chunk[..length]);
+                }
+            }
+        }
+    }
+}
+
+fn slot_owner(entry: Reply) -> Option<(RangeInclusive<usize>, SocketAddr)> {
+    let Reply::Array(mut entry) = entry else { return None };
+    let (Reply::Integer(first), Reply::Integer(last), Reply::Array(mut primary)) =
+        (entry.next()?, entry.next()?, entry.next()?)
+    else {
+        return None;
+    };
+    let (Reply::Bulk(host), Reply::Integer(port)) = (primary.next()?, primary.next()?) else {
+        return None;
+    };
+    let owner = (str::from_utf8(host).ok()?, u16::try_from(port).ok()?).to_socket_addrs().ok()?;
+    Some((first.try_into().ok()?..=last.try_into().ok()?, owner.min()?))
+}

@@ -3,6 +3,11 @@
 use std::collections::VecDeque;
 use std::path::PathBuf;
 use std::thread::Thread;
+use std::time::Duration;
+
+/// Foreign segments may be another node's only copy, in the wrong folder by mistake. They stay
+/// where they are for this long, so that the mistake can be undone.
+const KEEP_FOREIGN: Duration = Duration::from_hours(24);
 
 /// A segment that will not be written again.
 #[derive(Clone)]
@@ -28,5 +33,22 @@ pub(crate) struct Catalog {
 impl Catalog {
     pub fn bytes(&self) -> u64 {
         self.open_bytes + self.closed.iter().map(|segment| segment.bytes).sum::<u64>()
+    }
+
+    /// The foreign segments that may now be deleted.
+    pub fn take_unclaimed(&mut self, uptime: Duration) -> Vec<PathBuf> {
+        if uptime > KEEP_FOREIGN { std::mem::take(&mut self.foreign) } else { Vec::new() }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn foreign_segments_are_given_up_once_after_a_day() {
+        let mut catalog = Catalog { foreign: vec!["theirs.seg".into()], ..Catalog::default() };
+        let mut given_up = |hours| catalog.take_unclaimed(Duration::from_hours(hours)).len();
+        assert_eq!([given_up(23), given_up(25), given_up(26)], [0, 1, 0]);
     }
 }

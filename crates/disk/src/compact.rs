@@ -29,9 +29,6 @@ const FLOOR_BYTES: u64 = 512 << 10;
 const MAX_BACKLOG_BYTES: u64 = 512 << 10;
 
 const CHECK_INTERVAL: Duration = Duration::from_secs(1);
-/// Foreign segments may be another node's only copy, in the wrong folder by mistake. They stay
-/// where they are for this long, so that the mistake can be undone.
-const KEEP_FOREIGN: Duration = Duration::from_secs(24 * 60 * 60);
 
 /// The records in the node's memory, which are what the log must hold.
 pub trait Live: Send + Sync {
@@ -111,9 +108,7 @@ impl Task {
                 };
                 self.compact(&oldest, &mut lap)?;
             }
-            if started.elapsed() > KEEP_FOREIGN {
-                self.remove_foreign();
-            }
+            self.remove_foreign(started.elapsed());
             self.sleep(CHECK_INTERVAL)?;
         }
     }
@@ -190,8 +185,8 @@ impl Task {
         Ok(())
     }
 
-    fn remove_foreign(&self) {
-        let foreign = std::mem::take(&mut self.shared.catalog.lock().foreign);
+    fn remove_foreign(&self, uptime: Duration) {
+        let foreign = self.shared.catalog.lock().take_unclaimed(uptime);
         for path in foreign {
             let outcome = remove(&path);
             tracing::warn!(?path, ?outcome, "deleting a foreign segment that no one has claimed");

@@ -6,7 +6,7 @@
 
 use std::fs::File;
 use std::io;
-use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
+use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::PathBuf;
 
 use crate::catalog::Closed;
@@ -71,10 +71,9 @@ impl OpenSegment {
         if self.entries == 0 {
             folder.sync()?;
         }
-        // Writing to a deleted file succeeds, but saves nothing.
-        if self.file.metadata()?.nlink() == 0 {
-            return Err(io::Error::new(io::ErrorKind::NotFound, "the segment has been deleted"));
-        }
+        // Writing to a deleted file succeeds, but saves nothing. Not `stat`: once a file's times
+        // have been read, Linux updates its inode on the very next write.
+        rustix::fs::access(&self.path, rustix::fs::Access::EXISTS)?;
 
         self.file_bytes = self.file_bytes.max(self.tail_offset + length as u64);
         self.entries += items.len() as u64;

@@ -1,15 +1,18 @@
 use std::fs;
 use std::path::Path;
+use std::sync::Arc;
 
 use pawl_core::{Entry, Key};
-use pawl_disk::Live;
+use pawl_disk::{Compactor, Live};
 use tempfile::tempdir;
 
 use crate::store::{Store, edit, files, record, wait_until};
 
-fn wait_for_twice_the_live_data(store: &Store, path: &Path) {
+fn assert_shrinks_and_survives(compactor: Compactor, store: Arc<Store>, path: &Path) {
     let size = |file| fs::metadata(file).map_or(0, |metadata| metadata.len());
     wait_until(|| files(path).into_iter().map(size).sum::<u64>() < 2 * store.bytes() + (1 << 20));
+    drop(compactor);
+    store.assert_survives_restart(path);
 }
 
 /// 2 MB that are written once, then 8 MB of writes to a few other registers.
@@ -24,9 +27,7 @@ fn the_folder_shrinks_and_keeps_every_live_record() {
     let store = Store::open(state.path());
     let compactor = store.compact();
     write_cold_then_hot(&store);
-    wait_for_twice_the_live_data(&store, state.path());
-    drop(compactor);
-    store.assert_survives_restart(state.path());
+    assert_shrinks_and_survives(compactor, store, state.path());
 }
 
 #[test]
@@ -58,10 +59,7 @@ fn a_segment_damaged_under_a_running_node_is_made_good_from_memory() {
     let store = Store::open(state.path());
     write_cold_then_hot(&store);
     edit(&files(state.path())[0], |bytes| bytes[100] ^= 1);
-    let compactor = store.compact();
-    wait_for_twice_the_live_data(&store, state.path());
-    drop(compactor);
-    store.assert_survives_restart(state.path());
+    assert_shrinks_and_survives(store.compact(), store, state.path());
 }
 
 #[test]
@@ -69,8 +67,5 @@ fn copies_of_live_records_are_garbage_too() {
     let state = tempdir().unwrap();
     let store = Store::open(state.path());
     (0..5).for_each(|_| store.write(0..500, 1));
-    let compactor = store.compact();
-    wait_for_twice_the_live_data(&store, state.path());
-    drop(compactor);
-    store.assert_survives_restart(state.path());
+    assert_shrinks_and_survives(store.compact(), store, state.path());
 }

@@ -1,0 +1,235 @@
+"""Starts Pawl, Redis Cluster and etcd on loopback, each node on cores of its own."""
+
+import json
+import os
+import shutil
+import subprocess
+import time
+from dataclasses import dataclass
+from pathlib import Path
+
+import tools
+
+SHARDS = 200
+RACK_NODES = [0, 1, 2]
+RACK_SHARDS = range(60)
+
+
+@dataclass(frozen=True)
+class Shape:
+    """Cases of the same shape can share a cluster."""
+
+    nodes: int = 5
+    tls: bool = False
+    write_quorum: int = 4
+    rack: bool = False
+
+
+@dataclass(frozen=True)
+class Site:
+    """What one cluster may use of the machine."""
+
+    folder: Path
+    base_port: int
+    server_cores: list
+    load_cores: list
+
+
+def spawn(command, cores, **streams):
+    return subprocess.Popen(["taskset", "-c", joined(cores), *map(str, command)], **streams)
+
+
+def joined(items):
+    return ",".join(map(str, items))
+
+
+def wait_until(condition, what, seconds=60):
+    deadline = time.monotonic() + seconds
+    while not condition():
+        if time.monotonic() > deadline:
+            raise TimeoutError(f"gave up waiting for {what}")
+        time.sleep(0.1)
+
+
+def output_of(*command):
+    """What the command printed, or None if it failed."""
+    result = subprocess.run(list(map(str, command)), capture_output=True, text=True)
+    return result.stdout if result.returncode == 0 else None
+
+
+class Cluster:
+    """A subclass gives `command(node)`, `form()` and `bench_flags()`. Node I has three ports."""
+
+    def __init__(self, site, shape):
+        self.site = site
+        self.shape = shape
+        self.nodes = range(shape.nodes)
+        self.processes = {}
+
+    def __enter__(self):
+        self.site.folder.mkdir(parents=True)
+        try:
+            self.form()
+        except BaseException as error:
+            self.__exit__(type(error))
+            raise
+        return self
+
+    def __exit__(self, error, *_):
+        self.kill(*self.processes)
+        if error is None:
+            shutil.rmtree(self.site.folder)
+
+    def start(self, *nodes):
+        for node in nodes:
+            self.launch(node, self.command(node), self.cores(node))
+
+    def launch(self, name, command, cores):
+        with open(self.site.folder / f"{name}.log", "a") as log:
+            self.processes[name] = spawn(command, cores, stdout=log, stderr=log)
+
+    def kill(self, *names):
+        for name in names:
+            self.processes[name].kill()
+        for name in names:
+            self.processes.pop(name).wait()
+
+    def pids(self):
+        return [self.processes[node].pid for node in self.nodes]
+
+    def cores(self, node):
+        cores = self.site.server_cores
+        share = len(cores) // len(self.nodes)
+        return cores[node * share : (node + 1) * share] if share else cores
+
+    def port(self, node, offset=0):
+        return self.site.base_port + 3 * node + offset
+
+    def addresses(self):
+        return [f"127.0.0.1:{self.port(node)}" for node in self.nodes]
+
+
+class Pawl(Cluster):
+    def __init__(self, site, shape, binary, workers):
+        super().__init__(site, shape)
+        self.binary = binary
+        self.workers = workers
+        self.plan = site.folder / "plan"
+
+    def command(self, node):
+        workers = self.workers or len(self.cores(node))
+        return [self.binary, "node", "--dir", self.plan / f"node-{node}", "--workers", workers]
+
+    def form(self):
+        flags = ["--nodes", len(self.nodes), "--shards", SHARDS, "--base-port", self.port(0)]
+        flags += ["--write-quorum", self.shape.write_quorum]
+        if not self.shape.tls:
+            flags.append("--insecure-clients")
+        if self.shape.rack:
+            placement = self.site.folder / "placement.json"
+            placement.write_text(json.dumps(self._rack_placement()))
+            flags += ["--placement", placement]
+        self._operate("plan", *flags)
+        self.start(*self.nodes)
+        self._operate("init")
+
+    def bench_flags(self):
+        return ["--dir", self.plan]
+
+    def state(self, node):
+        return self.plan / f"node-{node}" / "state"
+
+    def is_whole(self):
+        status = output_of(self.binary, "status", "--dir", self.plan, "--json")
+        return status is not None and all(
+            replica["state"] == "serving"
+            for shard in json.loads(status)["shards"]
+            for replica in shard["replicas"]
+        )
+
+    def _operate(self, verb, *flags):
+        command = [self.binary, verb, "--dir", self.plan, *map(str, flags)]
+        subprocess.run(command, check=True, stdout=subprocess.DEVNULL)
+
+    def _rack_placement(self):
+        """The rack holds three replicas of each of its shards, and nothing else."""
+        others = [node for node in self.nodes if node not in RACK_NODES]
+        placement = []
+        for shard in range(SHARDS):
+            ring = [others[(shard + step) % len(others)] for step in range(5)]
+            replicas = RACK_NODES + ring[:2] if shard in RACK_SHARDS else ring
+            placement.append(replicas[shard % 5 :] + replicas[: shard % 5])
+        return placement
+
+
+class Redis(Cluster):
+    """No replicas and no persistence: the price of a cache."""
+
+    def command(self, node):
+        return [
+            *(tools.redis("redis-server"), "--bind", "127.0.0.1", "--port", self.port(node)),
+            *("--cluster-enabled", "yes", "--cluster-port", self.port(node, 1)),
+            *("--dir", self.site.folder, "--cluster-config-file", f"{node}.conf"),
+            *("--save", "", "--appendonly", "no", "--maxclients", 19_000, "--tcp-backlog", 4096),
+        ]
+
+    def form(self):
+        cli = tools.redis("redis-cli")
+
+        def all_say(word, *command):
+            answers = (output_of(cli, "-p", self.port(node), *command) for node in self.nodes)
+            return all(word in (answer or "") for answer in answers)
+
+        self.start(*self.nodes)
+        wait_until(lambda: all_say("PONG", "PING"), "Redis to start")
+        create = [cli, "--cluster", "create", *self.addresses(), "--cluster-yes"]
+        subprocess.run(create, check=True, stdout=subprocess.DEVNULL)
+        wait_until(lambda: all_say("cluster_state:ok", "CLUSTER", "INFO"), "Redis Cluster to form")
+
+    def bench_flags(self):
+        return ["--nodes", joined(self.addresses()), "--plain-writes"]
+
+
+class Etcd(Cluster):
+    """Default settings, but for a quota that the customer's data fits in."""
+
+    def command(self, node):
+        members = joined(f"member-{other}={self.url(other, 2)}" for other in self.nodes)
+        return [
+            *(tools.etcd("etcd"), "--name", f"member-{node}", "--data-dir", self.state(node)),
+            *("--listen-client-urls", self.url(node), "--advertise-client-urls", self.url(node)),
+            *("--listen-peer-urls", self.url(node, 2), "--initial-cluster", members),
+            *("--initial-advertise-peer-urls", self.url(node, 2)),
+            *("--quota-backend-bytes", 8 << 30),
+        ]
+
+    def form(self):
+        self.start(*self.nodes)
+        wait_until(lambda: all(self.ask(node, "endpoint", "health") is not None for node in self.nodes), "etcd")
+
+    def ask(self, node, *command):
+        return output_of(tools.etcd("etcdctl"), "--endpoints", self.url(node), *command)
+
+    def state(self, node):
+        return self.site.folder / f"member-{node}"
+
+    def url(self, node, offset=1):
+        return f"http://127.0.0.1:{self.port(node, offset)}"
+
+
+class EtcdWithGateways(Etcd):
+    def form(self):
+        for node, address in enumerate(self.addresses()):
+            command = [tools.etcd_gateway(), address, self.url(node)]
+            self.launch(f"gateway-{node}", command, self.site.load_cores)
+        super().form()
+
+    def bench_flags(self):
+        return ["--nodes", joined(self.addresses()), "--plain-writes", "--routing", "plain"]
+
+
+def split_cores():
+    """Five eighths for the servers, which on 32 cores is 4 for each of 5 nodes."""
+    cores = sorted(os.sched_getaffinity(0))
+    cut = max(1, len(cores) * 5 // 8)
+    return cores[:cut], cores[cut:] or cores

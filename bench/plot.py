@@ -1,0 +1,95 @@
+#!/usr/bin/env python3
+"""Draws results files: latency and cost for each case, and a timeline for each kind of fault."""
+
+import argparse
+import statistics
+import sys
+from pathlib import Path
+
+import summary
+import tools
+
+try:
+    import matplotlib
+except ImportError:
+    sys.path.insert(0, str(tools.from_pypi("matplotlib")))
+    import matplotlib
+from matplotlib.figure import Figure
+
+COLOURS = {"pawl": "#0072b2", "baseline": "#999999", "redis": "#d55e00", "etcd": "#009e73"}
+NAMES = {"pawl": "Pawl", "baseline": "Pawl, baseline", "redis": "Redis Cluster", "etcd": "etcd"}
+GROUPS = {"hit": "#d55e00", "other": "#0072b2", "all": "#0072b2"}
+
+# Latency in a closed loop only measures the queue that the generator keeps.
+CLOSED_LOOP = ["saturated", "pipelined"]
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("results", nargs="+", type=Path)
+    parser.add_argument("--to", type=Path, default=tools.ROOT / "out/bench", help="a folder")
+    options = parser.parse_args()
+    matplotlib.rcParams.update({"axes.spines.top": False, "axes.spines.right": False})
+    options.to.mkdir(parents=True, exist_ok=True)
+    for name, figure in draw(summary.load(options.results)):
+        figure.savefig(options.to / f"{name}.png", dpi=120)
+        print(options.to / f"{name}.png")
+
+
+def draw(records):
+    table = {key: values for key, values in summary.tabulate(records).items() if "k/s" in values}
+    closed = {key: values for key, values in table.items() if key[0] in CLOSED_LOOP}
+    paced = {key: values for key, values in table.items() if key not in closed}
+    cpu = {"CPU": "server CPU a request, µs"}
+    if paced:
+        yield "latency", bars(paced, {"p99": "read p99, µs", "write p99": "write p99, µs"} | cpu)
+    if closed:
+        yield "throughput", bars(closed, {"k/s": "thousand requests a second"} | cpu)
+    eventful = [r for r in records if r["system"] == "pawl" and (r["groups"] or r["storm"])]
+    eventful.sort(key=lambda record: summary.worst_p99(record["groups"].get("other", record)))
+    for case, worst_run in {record["case"]: record for record in eventful}.items():
+        yield case, timeline(worst_run)
+
+
+def bars(table, titles):
+    """Medians, with a line from the lowest run to the highest."""
+    figure = Figure(figsize=(11, 1.2 + 0.28 * len(table)), layout="constrained")
+    panels = figure.subplots(1, len(titles), sharey=True)
+    for panel, (name, title) in zip(panels, titles.items()):
+        for row, ((_, system), values) in enumerate(table.items()):
+            runs = values[name]
+            median = statistics.median(runs)
+            panel.barh(row, median, color=COLOURS[system])
+            panel.plot([min(runs), max(runs)], [row, row], color="black", linewidth=1)
+            panel.text(max(runs), row, f" {summary.short(median)}", va="center", fontsize=8)
+        panel.margins(x=0.15)
+        panel.set_title(title, fontsize=10)
+    panels[0].set_yticks(range(len(table)), [f"{case}: {NAMES[system]}" for case, system in table])
+    panels[0].invert_yaxis()
+    return figure
+
+
+def timeline(record):
+    figure = Figure(figsize=(9, 6.5), layout="constrained")
+    panels = reads, writes, latency = figure.subplots(3, sharex=True)
+    for name, group in (record["groups"] or {"all": record}).items():
+        style = dict(color=GROUPS[name], label=name, baseline=None, linewidth=1.5)
+        reads.stairs([second["served"] for second in group["read_timeline"]], **style)
+        writes.stairs([second["served"] for second in group["write_timeline"]], **style)
+        p99 = [second["p99_us"] or float("nan") for second in group["read_timeline"]]
+        latency.stairs(p99, **style)
+    for fault, at_s in record.get("faults", {}).items():
+        for panel in panels:
+            panel.axvline(at_s, color="grey", linestyle=":")
+        reads.text(at_s, 1.02, fault, transform=reads.get_xaxis_transform(), ha="center")
+    reads.set(ylabel="reads served", ylim=(0, None))
+    writes.set(ylabel="writes served", ylim=(0, None))
+    latency.set(ylabel="read p99, µs", yscale="log", xlabel="the second in which requests were due")
+    latency.yaxis.set_major_formatter("{x:,.0f}")
+    reads.legend(frameon=False)
+    figure.suptitle(f"{record['case']}: the worst run")
+    return figure
+
+
+if __name__ == "__main__":
+    main()

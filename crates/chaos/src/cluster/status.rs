@@ -71,6 +71,10 @@ impl Status {
         self.replicas().all(|replica| replica.state == ReplicaState::Serving)
     }
 
+    pub fn shards_in(&self, state: ShardState) -> Vec<usize> {
+        self.shards.iter().filter(|shard| shard.state == state).map(|shard| shard.shard).collect()
+    }
+
     pub fn replicas(&self) -> impl Iterator<Item = &ReplicaStatus> {
         self.shards.iter().flat_map(|shard| &shard.replicas)
     }

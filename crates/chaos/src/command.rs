@@ -1,0 +1,79 @@
+//! `pawl chaos`.
+
+use std::path::PathBuf;
+use std::process::ExitCode;
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+
+use anyhow::ensure;
+use clap::ValueEnum;
+use signal_hook::consts::{SIGINT, SIGTERM};
+
+use crate::layout::Size;
+use crate::scenario::Scenario;
+use crate::trial;
+
+/// Roll back, kill, pause and cut off real nodes under checked load, and judge the five promises
+#[derive(Debug, clap::Args)]
+pub struct Args {
+    /// Each runs on a cluster of its own [default: all of them]
+    pub(crate) scenarios: Vec<Scenario>,
+    #[arg(long, default_value = "small")]
+    pub(crate) size: Size,
+    /// Of 5 replicas
+    #[arg(long, default_value_t = 4, value_parser = clap::value_parser!(u8).range(3..=4))]
+    pub(crate) write_quorum: u8,
+    /// Fixes the faults and the load, though not how the processes interleave
+    #[arg(long, default_value_t = 1)]
+    pub(crate) seed: u64,
+    /// How long `random` goes on
+    #[arg(long, default_value_t = 30, value_name = "SECONDS")]
+    pub(crate) duration: u64,
+    /// A workload file, as for `pawl bench`, in place of the size's own
+    #[arg(long, value_name = "FILE")]
+    pub(crate) workload: Option<PathBuf>,
+    /// Where each scenario's HTML and JSON reports go, and after a failure its nodes' logs
+    #[arg(long, default_value = "chaos-reports", value_name = "DIR")]
+    pub(crate) out: PathBuf,
+    /// Where state folders and snapshots live meanwhile. Full size needs about 25 GB
+    #[arg(long, default_value_os_t = std::env::temp_dir(), value_name = "DIR")]
+    pub(crate) work_dir: PathBuf,
+    /// The `pawl` program to test [default: this one]
+    #[arg(long, value_name = "FILE")]
+    pub(crate) binary: Option<PathBuf>,
+    /// The first of three ports for each node [default: any that are free]
+    #[arg(long, value_name = "P")]
+    pub(crate) base_port: Option<u16>,
+    /// Print each report as a line of JSON
+    #[arg(long)]
+    pub(crate) json: bool,
+}
+
+pub fn run(args: Args) -> anyhow::Result<ExitCode> {
+    // The first signal lets the trial remove its nodes and folders. A second one does not wait.
+    let interrupted = Arc::new(AtomicBool::new(false));
+    for signal in [SIGINT, SIGTERM] {
+        signal_hook::flag::register_conditional_default(signal, interrupted.clone())?;
+        signal_hook::flag::register(signal, interrupted.clone())?;
+    }
+
+    let all = Scenario::value_variants();
+    let mut failed = Vec::new();
+    for &scenario in if args.scenarios.is_empty() { all } else { &args.scenarios } {
+        let report = trial::run(scenario, &args, &interrupted)?;
+        let page = report.save(&args.out)?;
+        if args.json {
+            println!("{}", serde_json::to_string(&report)?);
+        } else {
+            println!("\n{report}Report: {}\n", page.display());
+        }
+        ensure!(!interrupted.load(Relaxed), "interrupted");
+        failed.extend((!report.passed).then(|| scenario.name()));
+    }
+    if failed.is_empty() {
+        return Ok(ExitCode::SUCCESS);
+    }
+    eprintln!("Failed: {}", failed.join(", "));
+    Ok(ExitCode::FAILURE)
+}

@@ -1,0 +1,117 @@
+//! What a scenario can expect of the cluster. A miss is recorded, and the scenario goes on.
+
+use pawl_bench::clock::now_ns;
+
+use super::{Demand, Heal, Stage, Wanted};
+use crate::cluster::{Answer, ReplicaState, ShardState, Status, wait_for};
+use crate::findings::Promise;
+
+const HEALING_ALLOWED_S: f64 = 10.0;
+/// How long status may take to tell what has happened.
+const NEWS_ALLOWED_NS: u64 = 10_000_000_000;
+
+impl Stage<'_> {
+    /// Demands something of the load's requests to `shards`, from `since_ns` until now.
+    pub fn demand(&mut self, wanted: Wanted, shards: &[usize], since_ns: u64, when: &str) {
+        let (shards, when) = (shards.to_vec(), when.to_owned());
+        self.notes.demands.push(Demand { wanted, shards, during_ns: since_ns..now_ns(), when });
+    }
+
+    /// The faults ended at `since_ns`. Waits until every shard serves and every replica is back.
+    pub fn expect_healing(&mut self, since_ns: u64) -> anyhow::Result<()> {
+        let elapsed_s = || (now_ns() - since_ns) as f64 / 1e9;
+        let probed = self.canaries.wait_for_service();
+        let serving_after_s = elapsed_s();
+        let text = match &probed {
+            Ok(()) => format!("every shard read and wrote after {serving_after_s:.2} s"),
+            Err(error) => error.to_string(),
+        };
+        self.find(Promise::Heals, probed.is_ok() && serving_after_s <= HEALING_ALLOWED_S, text);
+        probed?;
+        self.mark("every shard reads and writes");
+        self.canaries.read_back()?;
+        self.cluster.wait_until_whole()?;
+        let at_s = self.seconds_at(since_ns);
+        self.notes.heals.push(Heal { at_s, serving_after_s, whole_after_s: elapsed_s() });
+        Ok(())
+    }
+
+    /// For a while `shards` must answer neither the load, nor reads and writes sent straight to
+    /// each of the `restarted` nodes. Returns the errors that those nodes gave.
+    ///
+    /// The caller has seen to it that those nodes have too few witnesses to recover from, so any
+    /// answer could have come only from a replica that had not.
+    pub fn expect_silence(
+        &mut self,
+        shards: &[usize],
+        restarted: &[usize],
+        when: &str,
+    ) -> anyhow::Result<Vec<String>> {
+        let since_ns = now_ns();
+        self.wait(1)?;
+        let mut errors = Vec::new();
+        let answers = self.canaries.tempt(shards, restarted)?;
+        let asked = answers.len();
+        let mut answered = 0;
+        for answer in answers.into_iter().flatten() {
+            match answer {
+                Answer::Error(text) if !text.starts_with("STALE") => errors.push(text),
+                _ => answered += 1,
+            }
+        }
+        let text = format!("restarted nodes answered {answered} of {asked} requests {when}");
+        self.find(Promise::SilentUntilRecovered, answered == 0, text);
+        self.demand(Wanted::Silence(Promise::SilentUntilRecovered), shards, since_ns, when);
+        Ok(errors)
+    }
+
+    /// So many of `restarted` have lost their memory together that some shards are past the bound.
+    /// Those and no others must be called halted, in status, errors and logs, and stay silent.
+    pub fn expect_halt(&mut self, restarted: &[usize], when: &str) -> anyhow::Result<()> {
+        let since_ns = now_ns();
+        let doomed = self.layout.losing(self.layout.write_quorum, restarted);
+        let halted = |status: &Status| status.shards_in(ShardState::Halted);
+        let status = self.await_news(|status| halted(status) == doomed)?;
+        let reported = halted(&status);
+        let explained = doomed.iter().all(|&shard| status.shards[shard].more["reason"].is_string());
+        let errors = self.expect_silence(&doomed, restarted, when)?;
+        let named = errors.iter().filter(|text| text.starts_with("CLUSTERDOWN")).count();
+        let logged = restarted.iter().any(|&node| self.cluster.log(node).contains("halted"));
+
+        let text = format!(
+            "status showed {} of {} shards halted, {} reasons; {named} of {} errors said \
+             CLUSTERDOWN; the logs {} it",
+            reported.len(),
+            doomed.len(),
+            if explained { "with" } else { "without" },
+            errors.len(),
+            if logged { "told of" } else { "did not mention" },
+        );
+        let told = reported == doomed && explained && named > 0 && logged;
+        self.find(Promise::RefusesPastTheBound, told, text);
+        self.demand(Wanted::Silence(Promise::RefusesPastTheBound), &doomed, since_ns, when);
+        Ok(())
+    }
+
+    /// The first status of which `holds` is true, or the last one if that takes too long.
+    pub fn await_news(&self, holds: impl Fn(&Status) -> bool) -> anyhow::Result<Status> {
+        let deadline_ns = now_ns() + NEWS_ALLOWED_NS;
+        wait_for("status", || {
+            Ok(Some(self.cluster.status()?).filter(|s| holds(s) || now_ns() > deadline_ns))
+        })
+    }
+
+    /// Waits until every node has started, and each shard has either healed or been found halted.
+    pub fn await_settled(&self) -> anyhow::Result<Status> {
+        self.await_news(|status| {
+            let settled = [ShardState::Serving, ShardState::Halted];
+            status.shards.iter().all(|shard| settled.contains(&shard.state))
+                && status.replicas().all(|replica| replica.state != ReplicaState::Unreachable)
+        })
+    }
+
+    /// Waits until some shard acknowledges a write.
+    pub fn await_any_write(&mut self) -> anyhow::Result<()> {
+        self.canaries.wait_for_any_write()
+    }
+}

@@ -1,0 +1,80 @@
+//! One request to a canary: its command, and its place in the history.
+
+use pawl_bench::clock::now_ns;
+use pawl_check::{Kind, NIL, Op, Outcome};
+
+use crate::cluster::Answer;
+
+/// Above the load's own key numbers.
+const FIRST_KEY: u32 = u32::MAX - (1 << 20);
+/// Stands for an answer that no write could explain.
+const GARBLED: u64 = u64::MAX;
+
+pub const WATCHED: [Canary; 3] = [Canary::Replaced, Canary::Deleted, Canary::Versioned];
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Canary {
+    Replaced,
+    Deleted,
+    /// Its values count upwards, and each is its own version.
+    Versioned,
+    /// Written to see whether a shard serves, so that doing so cannot cover up a lost write.
+    Probe,
+}
+
+#[derive(Clone, Copy)]
+pub struct Request {
+    pub shard: usize,
+    pub canary: Canary,
+    /// What to write, or `None` to read.
+    pub value: Option<u64>,
+}
+
+/// A read of each of these canaries in each of these shards.
+pub fn every(shards: &[usize], canaries: &[Canary]) -> Vec<Request> {
+    let of = |&shard| canaries.iter().map(move |&canary| Request { shard, canary, value: None });
+    shards.iter().flat_map(of).collect()
+}
+
+pub fn is_served(answer: &Option<Answer>) -> bool {
+    !matches!(answer, None | Some(Answer::Error(_)))
+}
+
+impl Request {
+    pub fn command(&self, tag: u32) -> Vec<String> {
+        let key = format!("canary:{{{tag}}}:{:?}", self.canary);
+        match (self.value, self.canary) {
+            (None, _) => vec!["GET".into(), key],
+            (Some(NIL), _) => vec!["DEL".into(), key],
+            (Some(value), Canary::Versioned) => {
+                vec!["PAWL.SET".into(), key, value.to_string(), value.to_string()]
+            }
+            (Some(value), _) => vec!["SET".into(), key, value.to_string()],
+        }
+    }
+
+    /// The operation, as it stands now that `answer` has come or the client has given up.
+    pub fn op(&self, invoked_ns: u64, answer: Option<&Answer>) -> Op {
+        let outcome = match answer {
+            None => Outcome::Uncertain,
+            Some(Answer::Error(text)) if text.starts_with("UNCERTAIN") => Outcome::Uncertain,
+            Some(Answer::Error(text)) if text.starts_with("STALE") => Outcome::Stale,
+            Some(Answer::Error(_)) => Outcome::Refused,
+            Some(_) => Outcome::Ok,
+        };
+        let read = || match answer {
+            Some(Answer::Nil) => NIL,
+            Some(Answer::Text(text)) => String::from_utf8_lossy(text).parse().unwrap_or(GARBLED),
+            _ => GARBLED,
+        };
+        Op {
+            key: FIRST_KEY + (self.shard as u32) * 4 + self.canary as u32,
+            kind: if self.value.is_some() { Kind::Write } else { Kind::Read },
+            outcome,
+            version: self.value.filter(|_| self.canary == Canary::Versioned).unwrap_or(0),
+            value: self.value.unwrap_or_else(read),
+            invoked_ns,
+            completed_ns: now_ns(),
+        }
+    }
+}

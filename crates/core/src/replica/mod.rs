@@ -240,10 +240,9 @@ impl Replica {
 
     /// For compaction: logs a record again if the disk still needs it. Until the shard serves,
     /// that includes records that no witness has named, since a salvage may yet want them.
-    pub fn rewrite(&self, key: &[u8], tag: Tag, log: &dyn Log) {
-        if let Some(record) = self.highest(key).filter(|record| record.tag() == tag) {
-            log.append(self.shard, Entry::Keep(record.clone()));
-        }
+    pub fn rewrite(&self, key: &[u8], tag: Tag, log: &dyn Log) -> bool {
+        let record = self.highest(key).filter(|record| record.tag() == tag);
+        record.map(|record| log.append(self.shard, Entry::Keep(record.clone()))).is_some()
     }
 
     /// For compaction, after damage: logs all that the disk should hold of one bucket.

@@ -1,0 +1,94 @@
+//! The node as a client's session sees it.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+
+use pawl_core::{NodeId, Operation, ShardId, Ticket};
+use pawl_trust::{Access, Verified};
+
+use crate::node::Node;
+use crate::peers::Exchange;
+
+pub(super) struct Desk {
+    node: Arc<Node>,
+    /// This worker's copy, so that checking a request takes no lock.
+    access: Arc<Verified<Access>>,
+}
+
+/// The desk, while it serves one client.
+pub(super) struct Serving<'a> {
+    desk: &'a Desk,
+    slot: usize,
+    exchange: &'a mut Exchange,
+}
+
+/// The client's slot and its session's own ticket.
+pub(super) fn split(ticket: Ticket) -> (usize, u32) {
+    ((ticket >> 32) as usize, ticket as u32)
+}
+
+impl Desk {
+    pub fn new(node: &Arc<Node>) -> Desk {
+        Desk { node: Arc::clone(node), access: node.access() }
+    }
+
+    pub fn refresh_access(&mut self) {
+        if self.node.access_serial() != self.access.serial {
+            self.access = self.node.access();
+        }
+    }
+
+    pub fn serve<'a>(&'a self, slot: usize, exchange: &'a mut Exchange) -> Serving<'a> {
+        Serving { desk: self, slot, exchange }
+    }
+}
+
+impl pawl_resp::Server for Serving<'_> {
+    fn submit(&mut self, ticket: u32, shard: ShardId, operation: Operation) {
+        let Exchange { coordinator, links, .. } = self.exchange;
+        let ticket = (self.slot as Ticket) << 32 | Ticket::from(ticket);
+        coordinator.submit(ticket, shard, operation, links.now, links);
+    }
+
+    fn access(&self) -> Option<&Access> {
+        (!self.desk.node.folder.manifest.insecure_clients).then_some(&**self.desk.access)
+    }
+
+    fn shard_count(&self) -> usize {
+        self.desk.node.settings.placement.len()
+    }
+
+    fn node_count(&self) -> usize {
+        self.desk.node.folder.addresses.len()
+    }
+
+    fn this_node(&self) -> NodeId {
+        self.desk.node.id
+    }
+
+    fn replicas(&self, shard: ShardId) -> &[NodeId] {
+        self.desk.node.settings.replicas(shard)
+    }
+
+    fn is_live(&self, node: NodeId) -> bool {
+        node == self.this_node() || self.desk.node.view.read().takes_clients(node)
+    }
+
+    fn client_address(&self, node: NodeId) -> (String, u16) {
+        let address = &self.desk.node.folder.addresses[usize::from(node)].client;
+        (address.host.clone(), address.port)
+    }
+
+    fn facts(&self) -> Vec<(&'static str, String)> {
+        let node = &self.desk.node;
+        let held = node.shards.held();
+        let serving = held.iter().filter(|&&shard| node.shards.is_serving(shard)).count();
+        vec![
+            ("node", node.id.to_string()),
+            ("replicas_held", held.len().to_string()),
+            ("replicas_serving", serving.to_string()),
+            ("write_quorum", node.settings.quorums.write().to_string()),
+            ("connected_clients", node.clients.load(Relaxed).to_string()),
+        ]
+    }
+}

@@ -1,0 +1,272 @@
+//! The event loop for all that can wait: recovery, catch-up, status, and the operator's orders.
+
+mod pacer;
+mod sightings;
+mod view;
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use mio::{Events, Poll};
+use pawl_core::{Message, Micros, NodeId, Replica, Report, ShardId, ShardState};
+use pawl_trust::{Identity, Signed};
+use pawl_wire::{Alarm, Frame, Lane, Orders, Status};
+
+use self::pacer::Pacer;
+pub(crate) use self::sightings::Sightings;
+pub(crate) use self::view::View;
+use crate::mailbox::{Mail, Subject};
+use crate::node::Node;
+use crate::peers::{Exchange, Route};
+
+/// How often the keeper looks at its replicas and asks its peers how they are.
+const CALM_TICK: Micros = 500_000;
+/// The same, while one of this node's replicas is not serving.
+const URGENT_TICK: Micros = 100_000;
+const UNREACHABLE_AFTER: Micros = 1_600_000;
+/// A write is abandoned once it has stayed unsettled from one sweep to the next.
+const SWEEP_INTERVAL: Micros = 1_000_000;
+/// In a larger cluster, a node watches only those that it shares a shard with.
+const MOST_NODES_TO_WATCH_ALL: usize = 128;
+/// What a register costs beyond its record.
+const REGISTER_OVERHEAD_BYTES: u64 = 64;
+
+pub(crate) struct Keeper {
+    node: Arc<Node>,
+    poll: Poll,
+    exchange: Exchange,
+    pacer: Pacer,
+    watched: Vec<NodeId>,
+    /// The shards whose replica here is not serving.
+    rebuilding: Vec<ShardId>,
+    /// The shards that were halted at the last tick.
+    halted: Vec<ShardId>,
+    quota_bytes: u64,
+    remembered_serial: u64,
+    ticked_at: Micros,
+    swept_at: Micros,
+}
+
+impl Keeper {
+    pub fn new(node: Arc<Node>, poll: Poll, quota_bytes: u64) -> anyhow::Result<Keeper> {
+        let manifest = &node.folder.manifest;
+        let is_neighbour =
+            |peer| node.shards.held().iter().any(|&shard| manifest.replicas(shard).contains(&peer));
+        let is_watched = |&peer: &NodeId| {
+            peer != node.id
+                && (manifest.nodes.len() <= MOST_NODES_TO_WATCH_ALL || is_neighbour(peer))
+        };
+        Ok(Keeper {
+            exchange: Exchange::new(&node, Lane::Keeper, poll.registry().try_clone()?),
+            poll,
+            pacer: Pacer::default(),
+            watched: manifest.node_ids().filter(is_watched).collect(),
+            rebuilding: node.shards.held().to_vec(),
+            halted: Vec::new(),
+            quota_bytes,
+            remembered_serial: node.access_serial(),
+            ticked_at: 0,
+            swept_at: 0,
+            node,
+        })
+    }
+
+    pub fn run(mut self) -> anyhow::Result<()> {
+        let (mut events, mut frames) = (Events::with_capacity(256), Vec::new());
+        loop {
+            let until_tick = Duration::from_micros(self.tick_at().saturating_sub(self.node.now()));
+            self.exchange.wait(&mut self.poll, &mut events, Some(until_tick))?;
+            for event in &events {
+                if let Subject::Link(slot) = event.token().into() {
+                    self.exchange.links.on_event(slot, event);
+                }
+            }
+            for mail in self.node.keeper.collect() {
+                match mail {
+                    Mail::Accepted(link) => self.exchange.links.on_accepted(*link),
+                    Mail::Dialled(peer, link) => {
+                        self.exchange.links.on_dialled(peer, link.map(|link| *link))
+                    }
+                    Mail::Client(_) | Mail::Drain(_) => unreachable!("only workers have clients"),
+                }
+            }
+            self.exchange.receive(|route, frame| frames.push((route, frame)));
+            frames.drain(..).for_each(|(route, frame)| self.handle(route, frame));
+            if self.exchange.links.now >= self.tick_at() {
+                self.tick();
+            }
+            self.rebuild();
+            self.exchange.links.flush();
+        }
+    }
+
+    fn handle(&mut self, route: Route, frame: Frame) {
+        match (route.from, frame) {
+            (Identity::Node(from), Frame::Message(message @ Message::Page { shard, .. })) => {
+                self.pacer.on_page(shard);
+                self.node.shards.receive(from, shard, message);
+                if self.node.shards.is_serving(shard) {
+                    self.pacer.poll(&self.node, shard, &mut self.exchange.links);
+                }
+            }
+            (Identity::Node(from), Frame::Status(status)) => {
+                self.node.view.write().record(from, status, self.exchange.links.now)
+            }
+            (from, Frame::Survey) => {
+                // Peers make do with the last tick's, which saves taking every lock for each.
+                let recent = self
+                    .node
+                    .view
+                    .read()
+                    .status(self.node.id)
+                    .filter(|_| from != Identity::Operator)
+                    .cloned();
+                let status = recent.unwrap_or_else(|| self.status());
+                self.exchange.links.reply(route, Frame::Status(Box::new(status)));
+            }
+            (Identity::Operator, Frame::Orders(orders)) => self.obey(*orders),
+            (from, _) => tracing::warn!(?from, "ignored a frame that its sender may not send"),
+        }
+    }
+
+    fn obey(&mut self, orders: Signed<Orders>) {
+        let Ok(orders) = orders.verify(&self.node.folder.enclave.authority()) else {
+            return tracing::warn!("ignored orders that the operator did not sign");
+        };
+        for order in &orders.replicas {
+            self.node
+                .shards
+                .with(order.shard, |replica| replica.obey(order, self.exchange.links.now));
+        }
+        if orders.exit == Some(self.node.incarnation) {
+            tracing::info!("the operator has ordered this node to exit");
+            self.node.stop.try_send(Ok(())).ok();
+        }
+        self.review();
+    }
+
+    fn tick_at(&self) -> Micros {
+        self.ticked_at + if self.rebuilding.is_empty() { CALM_TICK } else { URGENT_TICK }
+    }
+
+    fn tick(&mut self) {
+        let (node, links) = (&self.node, &mut self.exchange.links);
+        let is_first = std::mem::replace(&mut self.ticked_at, links.now) == 0;
+        for &peer in &self.watched {
+            if !is_first {
+                let since = if links.is_connected(peer) {
+                    links.now.saturating_sub(UNREACHABLE_AFTER)
+                } else {
+                    Micros::MAX
+                };
+                node.view.write().expire(peer, since);
+            }
+            links.send_frame(peer, Frame::Survey);
+        }
+        for &shard in node.shards.held() {
+            self.pacer.poll(node, shard, links);
+        }
+        self.review();
+        if self.ticked_at >= self.swept_at + SWEEP_INTERVAL {
+            self.swept_at = self.ticked_at;
+            self.finish_abandoned_writes();
+        }
+        self.remember_access();
+    }
+
+    /// Keeps recovery's pages flowing. Shards go in order, so the first are back soonest.
+    fn rebuild(&mut self) {
+        let (node, links) = (&self.node, &mut self.exchange.links);
+        for &shard in &self.rebuilding {
+            self.pacer.poll(node, shard, links);
+            if self.pacer.is_full(node, links.now) {
+                break;
+            }
+        }
+        if self.rebuilding.iter().any(|&shard| node.shards.is_serving(shard)) {
+            self.review();
+        }
+        if !self.rebuilding.is_empty()
+            && self.node.shards.log.0.get().is_some_and(|log| log.backlog_bytes() > 0)
+        {
+            self.exchange.await_next_flush();
+        }
+    }
+
+    /// Publishes this node's status, and logs what has changed.
+    fn review(&mut self) {
+        let (node, status) = (&self.node, self.status());
+        let at_quota = status.alarms.contains(&Alarm::AtMemoryQuota(node.id));
+        node.view.write().record(node.id, Box::new(status), self.exchange.links.now);
+
+        let was_rebuilding = !self.rebuilding.is_empty();
+        self.rebuilding.clear();
+        for &shard in node.shards.held() {
+            node.shards.with(shard, |replica| replica.set_at_quota(at_quota));
+            self.rebuilding.extend((!node.shards.is_serving(shard)).then_some(shard));
+        }
+        if was_rebuilding && self.rebuilding.is_empty() {
+            tracing::info!("every replica is serving");
+        }
+        let halted: Vec<_> = self
+            .rebuilding
+            .iter()
+            .copied()
+            .filter(|&shard| self.state(shard) == ShardState::Halted)
+            .collect();
+        if self.halted.is_empty() && !halted.is_empty() {
+            tracing::error!(
+                shards = ?halted,
+                "halted: too few replicas remember these shards to witness a recovery; `pawl status` says what to run"
+            );
+        }
+        self.halted = halted;
+    }
+
+    fn status(&self) -> Status {
+        let (node, reports) = (&self.node, self.node.shards.reports());
+        let cost =
+            |report: &Report| report.usage.bytes + report.usage.registers * REGISTER_OVERHEAD_BYTES;
+        let mut alarms: Vec<_> = node.sightings.lock().alarms(self.exchange.links.now).collect();
+        if reports.iter().map(cost).sum::<u64>() >= self.quota_bytes {
+            alarms.push(Alarm::AtMemoryQuota(node.id));
+        }
+        if node.shards.log.0.get().is_some_and(|log| log.is_failing()) {
+            alarms.push(Alarm::DiskFailing(node.id));
+        }
+        let (access_serial, is_stopping) = (node.access_serial(), node.is_stopping.load(Relaxed));
+        Status { incarnation: node.incarnation, reports, alarms, access_serial, is_stopping }
+    }
+
+    fn state(&self, shard: ShardId) -> ShardState {
+        let settings = &self.node.settings;
+        ShardState::of(
+            settings.quorums,
+            &self.node.view.read().reports(shard, settings.replicas(shard)),
+        )
+    }
+
+    fn finish_abandoned_writes(&mut self) {
+        for &shard in self.node.shards.held() {
+            if self.state(shard) != ShardState::Serving {
+                continue;
+            }
+            let Exchange { coordinator, links, .. } = &mut self.exchange;
+            for (epoch, record) in
+                self.node.shards.with(shard, Replica::abandoned).unwrap_or_default()
+            {
+                coordinator.finish_abandoned(shard, epoch, record, links.now, links);
+            }
+        }
+    }
+
+    fn remember_access(&mut self) {
+        let access = self.node.access();
+        if std::mem::replace(&mut self.remembered_serial, access.serial) != access.serial
+            && let Err(error) = self.node.folder.remember_access(&access)
+        {
+            tracing::warn!(%error, "cannot save the access list; peers will supply it after a restart");
+        }
+    }
+}

@@ -1,0 +1,70 @@
+//! What this node last heard from the others. It steers recovery and clients; it proves nothing.
+
+use pawl_core::{Micros, NodeId, Report, ShardId};
+use pawl_wire::Status;
+
+pub(crate) struct View {
+    /// Indexed by node, this one included.
+    nodes: Vec<Heard>,
+}
+
+#[derive(Clone)]
+enum Heard {
+    /// Not asked yet, or, in a large cluster, not asked at all.
+    Nothing,
+    Status {
+        status: Box<Status>,
+        at: Micros,
+    },
+    Unreachable,
+}
+
+impl View {
+    pub fn new(nodes: usize) -> View {
+        View { nodes: vec![Heard::Nothing; nodes] }
+    }
+
+    pub fn status(&self, node: NodeId) -> Option<&Status> {
+        match &self.nodes[usize::from(node)] {
+            Heard::Status { status, .. } => Some(status),
+            Heard::Nothing | Heard::Unreachable => None,
+        }
+    }
+
+    /// One for each of `replicas` that can be reached.
+    pub fn reports(&self, shard: ShardId, replicas: &[NodeId]) -> Vec<(NodeId, Report)> {
+        replicas
+            .iter()
+            .filter_map(|&node| Some((node, *self.status(node)?.report(shard)?)))
+            .collect()
+    }
+
+    pub fn takes_clients(&self, node: NodeId) -> bool {
+        match &self.nodes[usize::from(node)] {
+            Heard::Nothing => true,
+            Heard::Status { status, .. } => !status.is_stopping,
+            Heard::Unreachable => false,
+        }
+    }
+
+    pub(super) fn record(&mut self, node: NodeId, status: Box<Status>, now: Micros) {
+        let before = std::mem::replace(
+            &mut self.nodes[usize::from(node)],
+            Heard::Status { status, at: now },
+        );
+        if matches!(before, Heard::Unreachable) {
+            tracing::info!(peer = node, "a peer is reachable");
+        }
+    }
+
+    /// Marks a node unreachable unless it has been heard since `since`.
+    pub(super) fn expire(&mut self, node: NodeId, since: Micros) {
+        let heard = &mut self.nodes[usize::from(node)];
+        match heard {
+            Heard::Status { at, .. } if *at >= since => return,
+            Heard::Status { .. } => tracing::warn!(peer = node, "a peer is unreachable"),
+            Heard::Nothing | Heard::Unreachable => {}
+        }
+        *heard = Heard::Unreachable;
+    }
+}

@@ -1,0 +1,18 @@
+//! The server: one process that holds replicas of many shards.
+//!
+//! - Each *worker* thread has its own clients, its own coordinator and its own link to each peer,
+//!   so a request never crosses threads. Replicas are shared, each behind its own lock.
+//! - The *keeper* thread does what can wait: recovery, catch-up, status and the operator's orders.
+//! - The *doors* accept connections and do their handshakes, then hand them over.
+
+mod clients;
+mod keeper;
+mod mailbox;
+mod node;
+mod peers;
+mod shards;
+mod start;
+mod stream;
+mod worker;
+
+pub use start::{Args, run};

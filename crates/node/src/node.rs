@@ -1,0 +1,112 @@
+//! What all of a node's threads share.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::SeqCst};
+use std::sync::mpsc::SyncSender;
+use std::time::{Instant, SystemTime};
+
+use parking_lot::{Mutex, RwLock};
+use pawl_core::{Incarnation, Micros, NodeId, Settings};
+use pawl_trust::{Access, NodeFolder, Signed, Verified};
+use pawl_wire::{Hello, Lane};
+
+use crate::keeper::{Sightings, View};
+use crate::mailbox::Mailbox;
+use crate::shards::Shards;
+
+pub(crate) struct Node {
+    pub id: NodeId,
+    pub incarnation: Incarnation,
+    pub folder: NodeFolder,
+    pub settings: Arc<Settings>,
+    pub shards: Arc<Shards>,
+    pub workers: Vec<Mailbox>,
+    pub keeper: Mailbox,
+    pub view: RwLock<View>,
+    pub sightings: Mutex<Sightings>,
+    pub clients: AtomicUsize,
+    pub is_stopping: AtomicBool,
+    /// Tells the main thread to stop the node.
+    pub stop: SyncSender<anyhow::Result<()>>,
+    access: RwLock<Arc<Verified<Access>>>,
+    access_serial: AtomicU64,
+    started: Instant,
+    started_unix: Micros,
+}
+
+impl Node {
+    pub fn new(
+        folder: NodeFolder,
+        workers: Vec<Mailbox>,
+        keeper: Mailbox,
+        stop: SyncSender<anyhow::Result<()>>,
+    ) -> Node {
+        let (id, manifest) = (folder.node, &folder.manifest);
+        let settings = Settings::new(
+            manifest.quorums,
+            manifest.placement.clone(),
+            folder.enclave.digest_key(),
+        );
+        let settings = Arc::new(settings);
+        Node {
+            id,
+            incarnation: rand::random(),
+            shards: Arc::new(Shards::new(&settings, id)),
+            settings,
+            workers,
+            keeper,
+            view: RwLock::new(View::new(manifest.nodes.len())),
+            sightings: Mutex::default(),
+            clients: AtomicUsize::new(0),
+            is_stopping: AtomicBool::new(false),
+            stop,
+            access: RwLock::new(Arc::new(folder.access.clone())),
+            access_serial: AtomicU64::new(folder.access.serial),
+            started: Instant::now(),
+            started_unix: SystemTime::UNIX_EPOCH
+                .elapsed()
+                .map_or(0, |since| since.as_micros() as Micros),
+            folder,
+        }
+    }
+
+    /// Close to the Unix time, but it does not jump when the clock is set.
+    pub fn now(&self) -> Micros {
+        self.started_unix + self.started.elapsed().as_micros() as Micros
+    }
+
+    pub fn mailbox(&self, lane: Lane) -> &Mailbox {
+        match lane {
+            Lane::Worker(index) => &self.workers[usize::from(index) % self.workers.len()],
+            Lane::Keeper => &self.keeper,
+        }
+    }
+
+    pub fn hello(&self, lane: Lane) -> Hello {
+        let (manifest, access) =
+            (self.folder.manifest.fingerprint(), self.access().signed().clone());
+        Hello { manifest, incarnation: self.incarnation, lane, access }
+    }
+
+    pub fn access(&self) -> Arc<Verified<Access>> {
+        Arc::clone(&self.access.read())
+    }
+
+    pub fn access_serial(&self) -> u64 {
+        self.access_serial.load(SeqCst)
+    }
+
+    /// Adopts the list if it is genuine and newer. Every event loop then passes it on.
+    pub fn offer_access(&self, offered: Signed<Access>) {
+        let Some(newer) = self.access().successor(offered, &self.folder.enclave.authority()) else {
+            return;
+        };
+        let mut access = self.access.write();
+        if newer.serial > access.serial {
+            tracing::info!(serial = newer.serial, "adopted a newer access list");
+            self.access_serial.store(newer.serial, SeqCst);
+            *access = Arc::new(newer);
+            self.workers.iter().chain([&self.keeper]).for_each(Mailbox::wake);
+        }
+    }
+}

@@ -1,0 +1,76 @@
+//! One open connection to a peer or the operator.
+
+use std::io;
+
+use mio::net::TcpStream;
+use pawl_core::Micros;
+use pawl_trust::Identity;
+use pawl_wire::{Channel, Frame, Lane};
+
+use crate::stream::Stream;
+
+/// Past this, frames are dropped, as a network might drop them.
+const MAX_UNSENT_BYTES: usize = 16 << 20;
+/// What a buffer keeps of the room that a burst made it take.
+const RESTING_BYTES: usize = 128 << 10;
+
+pub(crate) struct Link {
+    pub peer: Identity,
+    /// As the peer's hello gave it.
+    pub lane: Lane,
+    pub(super) stream: Stream,
+    pub(super) output: Vec<u8>,
+    /// Since when the peer has owed a reply and sent nothing.
+    pub(super) owed_since: Option<Micros>,
+    /// The start of a frame whose end has not come.
+    partial: Vec<u8>,
+}
+
+impl Link {
+    pub fn new(channel: Channel, lane: Lane) -> io::Result<Link> {
+        channel.socket.set_nonblocking(true)?;
+        let stream = Stream::new(TcpStream::from_std(channel.socket), Some(Box::new(channel.tls)))?;
+        Ok(Link {
+            peer: channel.peer,
+            lane,
+            stream,
+            output: Vec::new(),
+            owed_since: None,
+            partial: Vec::new(),
+        })
+    }
+
+    pub(super) fn queue(&mut self, frame: &Frame) {
+        if self.output.len() < MAX_UNSENT_BYTES {
+            pawl_wire::encode(frame, &mut self.output);
+        }
+    }
+
+    pub(super) fn receive(
+        &mut self,
+        scratch: &mut [u8],
+        mut deliver: impl FnMut(Frame),
+    ) -> io::Result<()> {
+        self.stream.read(scratch, |plain| self.partial.extend_from_slice(plain))?;
+        let mut input = &self.partial[..];
+        while let Some(frame) = pawl_wire::decode(&mut input)? {
+            self.owed_since = None;
+            deliver(frame);
+        }
+        self.partial.drain(..self.partial.len() - input.len());
+        rest(&mut self.partial);
+        Ok(())
+    }
+
+    pub(super) fn flush(&mut self) -> io::Result<()> {
+        self.stream.write(&mut self.output)?;
+        rest(&mut self.output);
+        Ok(())
+    }
+}
+
+fn rest(buffer: &mut Vec<u8>) {
+    if buffer.is_empty() {
+        buffer.shrink_to(RESTING_BYTES);
+    }
+}

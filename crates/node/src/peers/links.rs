@@ -1,0 +1,248 @@
+//! One event loop's links. It dials a peer when it first has something to send, and replies go
+//! back on the link that the request came by.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use mio::Registry;
+use mio::event::Event;
+use pawl_core::{Message, Micros, NodeId, Outbox};
+use pawl_trust::Identity;
+use pawl_wire::{Frame, Lane};
+use slab::Slab;
+
+use super::{Link, door};
+use crate::mailbox::Subject;
+use crate::node::Node;
+
+const REDIAL_INTERVAL: Micros = 100_000;
+/// After a partition TCP may take minutes to try again, so a silent link is replaced.
+const LONGEST_SILENCE: Micros = 3_000_000;
+const MAX_BYTES_WHILE_DIALLING: usize = 256 << 10;
+const READ_BYTES: usize = 128 << 10;
+
+pub(crate) struct Links {
+    node: Arc<Node>,
+    lane: Lane,
+    registry: Registry,
+    open: Slab<Open>,
+    opened: u64,
+    /// Indexed by node.
+    outgoing: Vec<Outgoing>,
+    readable: Vec<usize>,
+    unflushed: Vec<usize>,
+    scratch: Box<[u8]>,
+    /// The time of this turn.
+    pub now: Micros,
+    /// Frames to be handled, those that this node has sent to itself among them.
+    pub(super) inbox: VecDeque<(Route, Frame)>,
+    /// Peers to which a link has just failed.
+    pub(super) lost: Vec<NodeId>,
+}
+
+/// Where a frame came from, and so where its reply goes.
+#[derive(Clone, Copy)]
+pub(crate) struct Route {
+    pub from: Identity,
+    /// The slot and the serial of the link, since slots are reused. `None` for this node itself.
+    link: Option<(usize, u64)>,
+}
+
+struct Open {
+    link: Link,
+    serial: u64,
+    is_dialled: bool,
+    is_unflushed: bool,
+}
+
+#[derive(Clone)]
+enum Outgoing {
+    Closed { redial_at: Micros },
+    Dialling { output: Vec<u8> },
+    Open { slot: usize },
+}
+
+impl Links {
+    pub(super) fn new(node: &Arc<Node>, lane: Lane, registry: Registry) -> Links {
+        Links {
+            node: Arc::clone(node),
+            lane,
+            registry,
+            open: Slab::new(),
+            opened: 0,
+            outgoing: vec![Outgoing::Closed { redial_at: 0 }; node.folder.addresses.len()],
+            readable: Vec::new(),
+            unflushed: Vec::new(),
+            scratch: vec![0; READ_BYTES].into(),
+            now: node.now(),
+            inbox: VecDeque::new(),
+            lost: Vec::new(),
+        }
+    }
+
+    pub fn lane(&self) -> Lane {
+        self.lane
+    }
+
+    pub fn is_connected(&self, peer: NodeId) -> bool {
+        matches!(self.outgoing[usize::from(peer)], Outgoing::Open { .. })
+    }
+
+    pub fn send_frame(&mut self, to: NodeId, frame: Frame) {
+        if to == self.node.id {
+            return self.inbox.push_back((Route { from: Identity::Node(to), link: None }, frame));
+        }
+        let outgoing = &mut self.outgoing[usize::from(to)];
+        if matches!(*outgoing, Outgoing::Closed { redial_at } if self.now >= redial_at)
+            && door::dial(&self.node, to, self.lane)
+        {
+            *outgoing = Outgoing::Dialling { output: Vec::new() };
+        }
+        match outgoing {
+            Outgoing::Dialling { output } if output.len() < MAX_BYTES_WHILE_DIALLING => {
+                pawl_wire::encode(&frame, output)
+            }
+            Outgoing::Dialling { .. } | Outgoing::Closed { .. } => {}
+            &mut Outgoing::Open { slot } => {
+                let owed_since = &mut self.open[slot].link.owed_since;
+                let expects_reply = !matches!(frame, Frame::Message(Message::Settle { .. }));
+                if expects_reply && self.now - *owed_since.get_or_insert(self.now) > LONGEST_SILENCE
+                {
+                    return self.close(slot, &"it has gone silent");
+                }
+                self.queue(slot, &frame);
+            }
+        }
+    }
+
+    pub fn reply(&mut self, route: Route, frame: Frame) {
+        match route.link {
+            None => self.inbox.push_back((route, frame)),
+            Some((slot, serial))
+                if self.open.get(slot).is_some_and(|open| open.serial == serial) =>
+            {
+                self.queue(slot, &frame)
+            }
+            Some(_) => {}
+        }
+    }
+
+    pub fn on_event(&mut self, slot: usize, event: &Event) {
+        let Some(open) = self.open.get_mut(slot) else { return };
+        let was_readable = open.link.stream.is_readable();
+        open.link.stream.on_event(event);
+        if !was_readable && open.link.stream.is_readable() {
+            self.readable.push(slot);
+        }
+        if event.is_writable() {
+            self.mark_unflushed(slot);
+        }
+    }
+
+    /// A peer dials again only when it has given up on its old link, which may never close.
+    pub fn on_accepted(&mut self, link: Link) {
+        let is_replaced = |open: &Open| {
+            !open.is_dialled && (open.link.peer, open.link.lane) == (link.peer, link.lane)
+        };
+        if link.peer != Identity::Operator
+            && let Some((slot, _)) = self.open.iter().find(|(_, open)| is_replaced(open))
+        {
+            self.close(slot, &"it was replaced");
+        }
+        self.add(link, false);
+    }
+
+    pub fn on_dialled(&mut self, peer: NodeId, link: Option<Link>) {
+        let closed = Outgoing::Closed { redial_at: self.now + REDIAL_INTERVAL };
+        let waiting = std::mem::replace(&mut self.outgoing[usize::from(peer)], closed);
+        match (link.and_then(|link| self.add(link, true)), waiting) {
+            (Some(slot), Outgoing::Dialling { output }) => {
+                self.open[slot].link.output.extend(output);
+                self.outgoing[usize::from(peer)] = Outgoing::Open { slot };
+            }
+            _ => self.lost.push(peer),
+        }
+    }
+
+    pub fn flush(&mut self) {
+        while let Some(slot) = self.unflushed.pop() {
+            let Some(open) = self.open.get_mut(slot) else { continue };
+            open.is_unflushed = false;
+            if let Err(error) = open.link.flush() {
+                self.close(slot, &error);
+            }
+        }
+    }
+
+    /// Reads each link once, into the inbox.
+    pub(super) fn read(&mut self) {
+        let mut readable = std::mem::take(&mut self.readable);
+        readable.retain(|&slot| {
+            let Some(Open { link, serial, .. }) = self.open.get_mut(slot) else { return false };
+            let route = Route { from: link.peer, link: Some((slot, *serial)) };
+            match link.receive(&mut self.scratch, |frame| self.inbox.push_back((route, frame))) {
+                Ok(()) => link.stream.is_readable(),
+                Err(error) => {
+                    self.close(slot, &error);
+                    false
+                }
+            }
+        });
+        self.readable = readable;
+    }
+
+    pub(super) fn has_work(&self) -> bool {
+        !(self.readable.is_empty() && self.inbox.is_empty() && self.unflushed.is_empty())
+    }
+
+    pub(super) fn announce_access(&mut self) {
+        let slots: Vec<usize> = self.open.iter().map(|(slot, _)| slot).collect();
+        slots.into_iter().for_each(|slot| self.send_access(slot));
+    }
+
+    fn send_access(&mut self, slot: usize) {
+        if self.open[slot].link.peer != Identity::Operator {
+            self.queue(slot, &Frame::Access(Box::new(self.node.access().signed().clone())));
+        }
+    }
+
+    fn add(&mut self, mut link: Link, is_dialled: bool) -> Option<usize> {
+        link.stream.register(&self.registry, Subject::Link(self.open.vacant_key())).ok()?;
+        self.opened += 1;
+        let slot =
+            self.open.insert(Open { link, serial: self.opened, is_dialled, is_unflushed: false });
+        self.readable.push(slot);
+        self.mark_unflushed(slot);
+        // The list may have changed since the hello.
+        if self.node.access_serial() > self.node.folder.access.serial {
+            self.send_access(slot);
+        }
+        Some(slot)
+    }
+
+    fn queue(&mut self, slot: usize, frame: &Frame) {
+        self.open[slot].link.queue(frame);
+        self.mark_unflushed(slot);
+    }
+
+    fn mark_unflushed(&mut self, slot: usize) {
+        if !std::mem::replace(&mut self.open[slot].is_unflushed, true) {
+            self.unflushed.push(slot);
+        }
+    }
+
+    fn close(&mut self, slot: usize, why: &dyn std::fmt::Display) {
+        let Open { link, is_dialled, .. } = self.open.remove(slot);
+        tracing::debug!(peer = ?link.peer, %why, "closed a link");
+        if let (Identity::Node(peer), true) = (link.peer, is_dialled) {
+            self.outgoing[usize::from(peer)] = Outgoing::Closed { redial_at: self.now };
+            self.lost.push(peer);
+        }
+    }
+}
+
+impl Outbox for Links {
+    fn send(&mut self, to: NodeId, message: Message) {
+        self.send_frame(to, Frame::Message(message));
+    }
+}

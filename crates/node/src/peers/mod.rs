@@ -1,0 +1,11 @@
+//! Talking to other nodes.
+
+mod door;
+mod exchange;
+mod link;
+mod links;
+
+pub(crate) use door::accept;
+pub(crate) use exchange::Exchange;
+pub(crate) use link::Link;
+pub(crate) use links::{Links, Route};

@@ -1,0 +1,167 @@
+//! A node's life: `pawl node`.
+
+use std::net::{SocketAddr, TcpListener};
+use std::num::NonZero;
+use std::path::PathBuf;
+use std::sync::atomic::Ordering::SeqCst;
+use std::sync::{Arc, mpsc};
+use std::time::{Duration, Instant};
+use std::{io, thread};
+
+use anyhow::Context;
+use mio::Poll;
+use pawl_core::Replica;
+use pawl_disk::{Compactor, Folder};
+use pawl_trust::NodeFolder;
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use signal_hook::consts::{SIGINT, SIGTERM};
+use signal_hook::iterator::Signals;
+use socket2::{Domain, Socket, Type};
+
+use crate::keeper::Keeper;
+use crate::mailbox::{Mail, Mailbox};
+use crate::node::Node;
+use crate::worker::Worker;
+use crate::{clients, peers};
+
+const DRAIN_TIMEOUT: Duration = Duration::from_secs(2);
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// The node's folder, from `pawl plan`
+    #[arg(long)]
+    pub dir: PathBuf,
+    /// Threads that serve requests [default: this node's share of the machine's cores]
+    #[arg(long)]
+    pub workers: Option<NonZero<u16>>,
+    /// Refuse writes that would grow the registers past this [default: no limit]
+    #[arg(long, value_name = "MIB")]
+    pub max_memory: Option<u64>,
+    /// Refuse connections beyond this many [default: as many as the open-file limit allows]
+    #[arg(long)]
+    pub max_clients: Option<usize>,
+}
+
+/// Returns after SIGTERM, SIGINT or the operator's order to exit.
+pub fn run(args: &Args) -> anyhow::Result<()> {
+    let folder = NodeFolder::open(&args.dir)?;
+    let state = Folder::lock(&folder.state_dir, folder.enclave.sealing_key())?;
+    let (client_listener, peer_listener) =
+        (listen(folder.listen.client)?, listen(folder.listen.peer)?);
+    let workers =
+        args.workers.map_or_else(|| share_of_cores(&folder), |workers| workers.get().into());
+    let max_clients =
+        args.max_clients.unwrap_or(usize::MAX).min(room_for_clients(&folder, workers));
+
+    let polls = (0..workers).map(|_| Poll::new()).collect::<io::Result<Vec<_>>>()?;
+    let mailboxes = polls.iter().map(Mailbox::new).collect::<io::Result<_>>()?;
+    let (keeper_poll, (stop, stopped)) = (Poll::new()?, mpsc::sync_channel(1));
+    let node = Arc::new(Node::new(folder, mailboxes, Mailbox::new(&keeper_poll)?, stop));
+    let (id, shards, clients) = (node.id, node.shards.held().len(), node.folder.listen.client);
+    tracing::info!(node = id, shards, workers, max_clients, %clients, "starting");
+
+    for (index, poll) in (0..).zip(polls) {
+        spawn(&node, "worker", move |node| Worker::new(node, index, poll)?.run())?;
+    }
+    let quota_bytes = args.max_memory.map_or(u64::MAX, |mib| mib.saturating_mul(1 << 20));
+    spawn(&node, "keeper", move |node| Keeper::new(node, keeper_poll, quota_bytes)?.run())?;
+    spawn(&node, "peer-door", move |node| peers::accept(&node, &peer_listener))?;
+    spawn(&node, "client-door", move |node| {
+        clients::Door::new(node, client_listener, max_clients)?.run()
+    })?;
+    spawn(&node, "loader", move |node| load(&node, state))?;
+    let mut signals = Signals::new([SIGTERM, SIGINT])?;
+    spawn(&node, "signals", move |_| {
+        signals.forever().next();
+        Ok(())
+    })?;
+
+    stopped.recv()??;
+    drain(&node);
+    Ok(())
+}
+
+/// The node stops when any of its threads ends.
+fn spawn(
+    node: &Arc<Node>,
+    name: &'static str,
+    body: impl FnOnce(Arc<Node>) -> anyhow::Result<()> + Send + 'static,
+) -> io::Result<()> {
+    let node = Arc::clone(node);
+    let thread = thread::Builder::new().name(name.into());
+    thread.spawn(move || node.stop.try_send(body(Arc::clone(&node)))).map(drop)
+}
+
+/// Reads the disk, starts the log and lets recovery begin. Then it stays, to own the compactor.
+fn load(node: &Arc<Node>, state: Folder) -> anyhow::Result<()> {
+    let (began, shards) = (Instant::now(), &node.shards);
+    let loaded = state.load(|shard, entries| {
+        shards.with(shard, |replica| replica.load(entries));
+    })?;
+    let (found, took_ms) = (loaded.summary, began.elapsed().as_millis());
+    if found.is_clean() {
+        tracing::info!(%found, took_ms, "read the disk; recovering from peers");
+    } else {
+        tracing::warn!(%found, took_ms, "the state folder is not whole; recovering from peers");
+    }
+    let flushed = Arc::clone(node);
+    let log = loaded.start(move |durable, _took| {
+        flushed
+            .workers
+            .iter()
+            .chain([&flushed.keeper])
+            .for_each(|mailbox| mailbox.on_flush(durable));
+    })?;
+    let _compactor = Compactor::start(shards.log.0.get_or_init(|| log), shards.clone())?;
+    for &shard in shards.held() {
+        shards.with(shard, Replica::finish_loading);
+    }
+    node.keeper.wake();
+    loop {
+        thread::park();
+    }
+}
+
+/// Answers what has been asked, so that a planned restart leaves no write uncertain.
+fn drain(node: &Node) {
+    tracing::info!("stopping");
+    node.is_stopping.store(true, SeqCst);
+    let (busy, idle) = mpsc::channel();
+    node.workers.iter().for_each(|worker| worker.post(Mail::Drain(busy.clone())));
+    drop(busy);
+    let is_drained = idle.recv_timeout(DRAIN_TIMEOUT) == Err(mpsc::RecvTimeoutError::Disconnected);
+    let is_flushed = node.shards.log.0.get().is_none_or(|log| log.flush(DRAIN_TIMEOUT));
+    tracing::info!(is_drained, is_flushed, "stopped");
+}
+
+fn listen(address: SocketAddr) -> anyhow::Result<TcpListener> {
+    let bind = || -> io::Result<TcpListener> {
+        let socket = Socket::new(Domain::for_address(address), Type::STREAM, None)?;
+        socket.set_reuse_address(true)?;
+        socket.bind(&address.into())?;
+        socket.listen(i32::MAX)?;
+        Ok(socket.into())
+    };
+    bind().with_context(|| {
+        format!("cannot listen on {address}; free the port, or change it in addresses.toml")
+    })
+}
+
+/// Nodes that were planned on one host divide its cores among themselves.
+fn share_of_cores(folder: &NodeFolder) -> usize {
+    let host = &folder.addresses[usize::from(folder.node)].client.host;
+    let neighbours = folder.addresses.iter().filter(|node| node.client.host == *host).count();
+    (thread::available_parallelism().map_or(1, NonZero::get) / neighbours).max(1)
+}
+
+/// Raises the open-file limit as far as is allowed, and keeps back what peers and the disk need,
+/// so that a flood of clients cannot cut the node off.
+fn room_for_clients(folder: &NodeFolder, workers: usize) -> usize {
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    if let Err(error) = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }) {
+        tracing::warn!(%error, "cannot raise the open-file limit");
+    }
+    let limit = getrlimit(Resource::Nofile).current.map_or(usize::MAX, |limit| limit as usize);
+    let reserved = 256 + 2 * folder.addresses.len() * (workers + 1);
+    limit.saturating_sub(reserved).max(limit / 2)
+}

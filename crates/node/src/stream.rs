@@ -1,0 +1,103 @@
+//! A socket that never blocks, with or without TLS, under edge-triggered polling.
+
+use std::io::{self, BufRead, ErrorKind, Read, Write};
+use std::time::Duration;
+
+use mio::event::Event;
+use mio::net::TcpStream;
+use mio::{Interest, Registry, Token};
+use rustls::Connection;
+use socket2::{SockRef, TcpKeepalive};
+
+/// How much is encrypted ahead of the socket. The rest stays with the caller, who bounds it.
+const TLS_CHUNK_BYTES: usize = 64 << 10;
+
+pub(crate) struct Stream {
+    socket: TcpStream,
+    tls: Option<Box<Connection>>,
+    readable: bool,
+    /// The other end has closed, so reading must go on until it meets that.
+    closing: bool,
+}
+
+impl Stream {
+    pub fn new(socket: TcpStream, mut tls: Option<Box<Connection>>) -> io::Result<Stream> {
+        socket.set_nodelay(true)?;
+        // Frees the connections of machines that lost power.
+        SockRef::from(&socket)
+            .set_tcp_keepalive(&TcpKeepalive::new().with_time(Duration::from_secs(300)))?;
+        if let Some(tls) = &mut tls {
+            tls.set_buffer_limit(None);
+        }
+        Ok(Stream { socket, tls, readable: true, closing: false })
+    }
+
+    pub fn register(&mut self, registry: &Registry, token: impl Into<Token>) -> io::Result<()> {
+        registry.register(&mut self.socket, token.into(), Interest::READABLE | Interest::WRITABLE)
+    }
+
+    pub fn on_event(&mut self, event: &Event) {
+        self.closing |= event.is_read_closed() || event.is_error();
+        self.readable |= event.is_readable() || self.closing;
+    }
+
+    /// Whether [`Stream::read`] may find something. No event will say so again.
+    pub fn is_readable(&self) -> bool {
+        self.readable
+    }
+
+    /// Reads once, at most `scratch.len()` bytes, and passes on the plaintext in pieces. The end of
+    /// the stream is an error.
+    pub fn read(&mut self, scratch: &mut [u8], mut consume: impl FnMut(&[u8])) -> io::Result<()> {
+        let length = match self.socket.read(scratch) {
+            Ok(0) => return Err(ErrorKind::UnexpectedEof.into()),
+            Ok(length) => length,
+            Err(error) if error.kind() == ErrorKind::WouldBlock => 0,
+            Err(error) => return Err(error),
+        };
+        // A short read has emptied the socket, which saves the call that would say so.
+        self.readable = length == scratch.len() || (self.closing && length > 0);
+        let mut received = &scratch[..length];
+        let Some(tls) = &mut self.tls else {
+            consume(received);
+            return Ok(());
+        };
+        loop {
+            // Plaintext may be left from the handshake, so this comes first.
+            let mut reader = tls.reader();
+            while let Ok(plain @ [_, ..]) = reader.fill_buf() {
+                let length = plain.len();
+                consume(plain);
+                reader.consume(length);
+            }
+            if received.is_empty() {
+                return Ok(());
+            }
+            if tls.read_tls(&mut received)? == 0 {
+                return Err(ErrorKind::UnexpectedEof.into());
+            }
+            tls.process_new_packets().map_err(io::Error::other)?;
+        }
+    }
+
+    /// Sends what the socket will take from the front of `output`, and says whether that was all.
+    pub fn write(&mut self, output: &mut Vec<u8>) -> io::Result<bool> {
+        let mut sent = 0;
+        let result = loop {
+            let rest = &output[sent..];
+            let step = match &mut self.tls {
+                Some(tls) if tls.wants_write() => tls.write_tls(&mut self.socket).map(|_| 0),
+                _ if rest.is_empty() => break Ok(true),
+                Some(tls) => tls.writer().write(&rest[..rest.len().min(TLS_CHUNK_BYTES)]),
+                None => self.socket.write(rest),
+            };
+            match step {
+                Ok(length) => sent += length,
+                Err(error) if error.kind() == ErrorKind::WouldBlock => break Ok(false),
+                Err(error) => break Err(error),
+            }
+        };
+        output.drain(..sent);
+        result
+    }
+}

@@ -1,0 +1,87 @@
+//! Frames: a four-byte length, then the Borsh encoding.
+
+use std::io;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use pawl_core::{Incarnation, Message, NodeId, Order, Report, ShardId};
+use pawl_trust::{Access, Signable, Signed};
+
+/// Above the largest page, and above the status of a node with the most shards there can be.
+pub const MAX_FRAME_BYTES: usize = 4 << 20;
+
+#[derive(BorshSerialize, BorshDeserialize)]
+pub enum Frame {
+    Message(Message),
+    /// Asks for a `Status`.
+    Survey,
+    Status(Box<Status>),
+    Orders(Box<Signed<Orders>>),
+    /// The sender's access list, which has changed since its hello.
+    Access(Box<Signed<Access>>),
+}
+
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct Status {
+    /// Of the process.
+    pub incarnation: Incarnation,
+    /// In order of shard.
+    pub reports: Vec<Report>,
+    pub alarms: Vec<Alarm>,
+    pub access_serial: u64,
+    /// The node is about to exit, so clients should go elsewhere.
+    pub is_stopping: bool,
+}
+
+/// Something that a node has noticed and the operator should hear of.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub enum Alarm {
+    /// Two copies of this node are running. That is outside the model, and can give stale reads.
+    Cloned(NodeId),
+    /// This node keeps restarting.
+    Flapping(NodeId),
+    DiskFailing(NodeId),
+    AtMemoryQuota(NodeId),
+}
+
+/// Each part names the incarnation that it is for, which is what makes a replay harmless.
+#[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
+pub struct Orders {
+    pub replicas: Vec<Order>,
+    /// The process that is to exit.
+    pub exit: Option<Incarnation>,
+}
+
+impl Signable for Orders {
+    const PURPOSE: &str = "orders";
+}
+
+impl Status {
+    pub fn report(&self, shard: ShardId) -> Option<&Report> {
+        let index = self.reports.binary_search_by_key(&shard, |report| report.shard).ok()?;
+        Some(&self.reports[index])
+    }
+}
+
+pub fn encode(body: &impl BorshSerialize, out: &mut Vec<u8>) {
+    let start = out.len();
+    out.extend_from_slice(&[0; 4]);
+    body.serialize(out).expect("writing to memory succeeds");
+    let length = (out.len() - start - 4) as u32;
+    out[start..start + 4].copy_from_slice(&length.to_le_bytes());
+}
+
+/// Takes one frame off the front of `input`, or nothing if it has not all come yet.
+pub fn decode<T: BorshDeserialize>(input: &mut &[u8]) -> io::Result<Option<T>> {
+    let Some((length, rest)) = input.split_first_chunk() else { return Ok(None) };
+    let Some((body, rest)) = rest.split_at_checked(body_length(*length)?) else { return Ok(None) };
+    *input = rest;
+    borsh::from_slice(body).map(Some)
+}
+
+pub(crate) fn body_length(prefix: [u8; 4]) -> io::Result<usize> {
+    let length = u32::from_le_bytes(prefix) as usize;
+    if length > MAX_FRAME_BYTES {
+        return Err(io::Error::new(io::ErrorKind::InvalidData, "the frame is too long"));
+    }
+    Ok(length)
+}

@@ -1,0 +1,9 @@
+//! What travels on the peer port: between nodes, and between the operator and a node.
+//!
+//! A connection is mutual TLS, then a [`Hello`] each way, then [`Frame`]s.
+
+mod frame;
+mod handshake;
+
+pub use frame::{Alarm, Frame, MAX_FRAME_BYTES, Orders, Status, decode, encode};
+pub use handshake::{Channel, Error, FORMAT_VERSION, Hello, Lane};

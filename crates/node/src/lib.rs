@@ -4,10 +4,13 @@
 //!   so a request never crosses threads. Replicas are shared, each behind its own lock.
 //! - The *keeper* thread does what can wait: recovery, catch-up, status and the operator's orders.
 //! - The *doors* accept connections and do their handshakes, then hand them over.
+//! - The *http* thread serves metrics, probes and the status page.
 
 mod clients;
+mod http;
 mod keeper;
 mod mailbox;
+mod meter;
 mod node;
 mod peers;
 mod shards;

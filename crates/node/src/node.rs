@@ -12,6 +12,7 @@ use pawl_wire::{Hello, Lane};
 
 use crate::keeper::{Sightings, View};
 use crate::mailbox::Mailbox;
+use crate::meter::{Durations, Meter};
 use crate::shards::Shards;
 
 pub(crate) struct Node {
@@ -24,14 +25,18 @@ pub(crate) struct Node {
     pub keeper: Mailbox,
     pub view: RwLock<View>,
     pub sightings: Mutex<Sightings>,
+    /// One for each worker, which alone writes to it.
+    pub meters: Vec<Meter>,
+    /// Written by the log's thread.
+    pub flushes: Durations,
     pub clients: AtomicUsize,
     pub is_stopping: AtomicBool,
     /// Tells the main thread to stop the node.
     pub stop: SyncSender<anyhow::Result<()>>,
+    pub started_unix: Micros,
     access: RwLock<Arc<Verified<Access>>>,
     access_serial: AtomicU64,
     started: Instant,
-    started_unix: Micros,
 }
 
 impl Node {
@@ -53,6 +58,8 @@ impl Node {
             incarnation: rand::random(),
             shards: Arc::new(Shards::new(&settings, id)),
             settings,
+            meters: workers.iter().map(|_| Meter::default()).collect(),
+            flushes: Durations::default(),
             workers,
             keeper,
             view: RwLock::new(View::new(manifest.nodes.len())),

@@ -10,7 +10,7 @@ use std::{io, thread};
 
 use anyhow::Context;
 use mio::Poll;
-use pawl_core::Replica;
+use pawl_core::{Micros, Replica};
 use pawl_disk::{Compactor, Folder};
 use pawl_trust::NodeFolder;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
@@ -22,7 +22,7 @@ use crate::keeper::Keeper;
 use crate::mailbox::{Mail, Mailbox};
 use crate::node::Node;
 use crate::worker::Worker;
-use crate::{clients, peers};
+use crate::{clients, http, peers};
 
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -48,6 +48,7 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
     let state = Folder::lock(&folder.state_dir, folder.enclave.sealing_key())?;
     let (client_listener, peer_listener) =
         (listen(folder.listen.client)?, listen(folder.listen.peer)?);
+    let http_listener = listen(folder.listen.http)?;
     let workers =
         args.workers.map_or_else(|| share_of_cores(&folder), |workers| workers.get().into());
     let max_clients =
@@ -69,6 +70,7 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
     spawn(&node, "client-door", move |node| {
         clients::Door::new(node, client_listener, max_clients)?.run()
     })?;
+    spawn(&node, "http", move |node| http::serve(node, http_listener))?;
     spawn(&node, "loader", move |node| load(&node, state))?;
     let mut signals = Signals::new([SIGTERM, SIGINT])?;
     spawn(&node, "signals", move |_| {
@@ -105,12 +107,13 @@ fn load(node: &Arc<Node>, state: Folder) -> anyhow::Result<()> {
         tracing::warn!(%found, took_ms, "the state folder is not whole; recovering from peers");
     }
     let flushed = Arc::clone(node);
-    let log = loaded.start(move |durable, _took| {
+    let log = loaded.start(move |durable, took| {
         flushed
             .workers
             .iter()
             .chain([&flushed.keeper])
             .for_each(|mailbox| mailbox.on_flush(durable));
+        flushed.flushes.observe(took.as_micros() as Micros);
     })?;
     let _compactor = Compactor::start(shards.log.0.get_or_init(|| log), shards.clone())?;
     for &shard in shards.held() {

@@ -51,7 +51,7 @@ impl Clients {
     pub fn new(node: &Arc<Node>, worker: u16) -> Clients {
         Clients {
             node: Arc::clone(node),
-            desk: Desk::new(node),
+            desk: Desk::new(node, worker),
             all: Slab::new(),
             next_id: u64::from(worker) << 40,
             ready: Vec::new(),
@@ -126,8 +126,11 @@ impl Clients {
         let mut outcomes = std::mem::take(&mut self.outcomes);
         exchange.coordinator.take_outcomes(&mut outcomes);
         let were_any = !outcomes.is_empty();
+        if were_any {
+            self.desk.meter().count_reads(exchange.coordinator.take_read_counts());
+        }
         for (ticket, outcome) in outcomes.drain(..) {
-            let (slot, ticket) = server::split(ticket);
+            let (slot, ticket) = self.desk.finish(ticket, &outcome, exchange.links.now);
             let client = &mut self.all[slot];
             client.session.complete(
                 ticket,

@@ -3,33 +3,44 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
-use pawl_core::{NodeId, Operation, ShardId, Ticket};
+use pawl_core::{Micros, NodeId, Operation, Outcome, ShardId, Ticket};
 use pawl_trust::{Access, Verified};
+use slab::Slab;
 
+use crate::meter::Meter;
 use crate::node::Node;
 use crate::peers::Exchange;
 
 pub(super) struct Desk {
     node: Arc<Node>,
+    worker: usize,
+    pending: Slab<Pending>,
     /// This worker's copy, so that checking a request takes no lock.
     access: Arc<Verified<Access>>,
 }
 
 /// The desk, while it serves one client.
 pub(super) struct Serving<'a> {
-    desk: &'a Desk,
+    desk: &'a mut Desk,
     slot: usize,
     exchange: &'a mut Exchange,
 }
 
-/// The client's slot and its session's own ticket.
-pub(super) fn split(ticket: Ticket) -> (usize, u32) {
-    ((ticket >> 32) as usize, ticket as u32)
+/// An operation under way. Its place in the desk's slab is the coordinator's ticket for it.
+struct Pending {
+    slot: usize,
+    ticket: u32,
+    began: Micros,
 }
 
 impl Desk {
-    pub fn new(node: &Arc<Node>) -> Desk {
-        Desk { node: Arc::clone(node), access: node.access() }
+    pub fn new(node: &Arc<Node>, worker: u16) -> Desk {
+        Desk {
+            node: Arc::clone(node),
+            worker: worker.into(),
+            pending: Slab::new(),
+            access: node.access(),
+        }
     }
 
     pub fn refresh_access(&mut self) {
@@ -38,7 +49,18 @@ impl Desk {
         }
     }
 
-    pub fn serve<'a>(&'a self, slot: usize, exchange: &'a mut Exchange) -> Serving<'a> {
+    pub fn meter(&self) -> &Meter {
+        &self.node.meters[self.worker]
+    }
+
+    /// Counts an outcome, and says whose it is: the client's slot and its session's own ticket.
+    pub fn finish(&mut self, ticket: Ticket, outcome: &Outcome, now: Micros) -> (usize, u32) {
+        let Pending { slot, ticket, began } = self.pending.remove(ticket as usize);
+        self.meter().count_outcome(outcome, now - began);
+        (slot, ticket)
+    }
+
+    pub fn serve<'a>(&'a mut self, slot: usize, exchange: &'a mut Exchange) -> Serving<'a> {
         Serving { desk: self, slot, exchange }
     }
 }
@@ -46,7 +68,8 @@ impl Desk {
 impl pawl_resp::Server for Serving<'_> {
     fn submit(&mut self, ticket: u32, shard: ShardId, operation: Operation) {
         let Exchange { coordinator, links, .. } = self.exchange;
-        let ticket = (self.slot as Ticket) << 32 | Ticket::from(ticket);
+        let pending = Pending { slot: self.slot, ticket, began: links.now };
+        let ticket = self.desk.pending.insert(pending) as Ticket;
         coordinator.submit(ticket, shard, operation, links.now, links);
     }
 

@@ -3,6 +3,7 @@
 mod pacer;
 mod sightings;
 mod view;
+mod watch;
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -16,6 +17,7 @@ use pawl_wire::{Alarm, Frame, Lane, Orders, Status};
 use self::pacer::Pacer;
 pub(crate) use self::sightings::Sightings;
 pub(crate) use self::view::View;
+use self::watch::Watch;
 use crate::mailbox::{Mail, Subject};
 use crate::node::Node;
 use crate::peers::{Exchange, Route};
@@ -40,8 +42,7 @@ pub(crate) struct Keeper {
     watched: Vec<NodeId>,
     /// The shards whose replica here is not serving.
     rebuilding: Vec<ShardId>,
-    /// The shards that were halted at the last tick.
-    halted: Vec<ShardId>,
+    watch: Watch,
     quota_bytes: u64,
     remembered_serial: u64,
     ticked_at: Micros,
@@ -63,7 +64,7 @@ impl Keeper {
             pacer: Pacer::default(),
             watched: manifest.node_ids().filter(is_watched).collect(),
             rebuilding: node.shards.held().to_vec(),
-            halted: Vec::new(),
+            watch: Watch::default(),
             quota_bytes,
             remembered_serial: node.access_serial(),
             ticked_at: 0,
@@ -168,6 +169,7 @@ impl Keeper {
             self.pacer.poll(node, shard, links);
         }
         self.review();
+        self.watch.log_changes(&self.node);
         if self.ticked_at >= self.swept_at + SWEEP_INTERVAL {
             self.swept_at = self.ticked_at;
             self.finish_abandoned_writes();
@@ -209,19 +211,6 @@ impl Keeper {
         if was_rebuilding && self.rebuilding.is_empty() {
             tracing::info!("every replica is serving");
         }
-        let halted: Vec<_> = self
-            .rebuilding
-            .iter()
-            .copied()
-            .filter(|&shard| self.state(shard) == ShardState::Halted)
-            .collect();
-        if self.halted.is_empty() && !halted.is_empty() {
-            tracing::error!(
-                shards = ?halted,
-                "halted: too few replicas remember these shards to witness a recovery; `pawl status` says what to run"
-            );
-        }
-        self.halted = halted;
     }
 
     fn status(&self) -> Status {

@@ -20,12 +20,14 @@ struct Lives {
     /// Each incarnation and when it was first met, oldest first.
     met: VecDeque<(Incarnation, Micros)>,
     cloned_at: Option<Micros>,
+    restarts: u64,
 }
 
 impl Sightings {
     pub fn record(&mut self, peer: NodeId, incarnation: Incarnation, now: Micros) {
         let lives = self.0.entry(peer).or_default();
         let Some(index) = lives.met.iter().position(|&(met, _)| met == incarnation) else {
+            lives.restarts += u64::from(!lives.met.is_empty());
             if lives.met.len() == REMEMBERED {
                 lives.met.pop_front();
             }
@@ -48,6 +50,10 @@ impl Sightings {
             }
             lives.cloned_at = Some(now);
         }
+    }
+
+    pub fn restarts(&self) -> impl Iterator<Item = (NodeId, u64)> {
+        self.0.iter().map(|(&peer, lives)| (peer, lives.restarts))
     }
 
     pub fn alarms(&self, now: Micros) -> impl Iterator<Item = Alarm> {

@@ -3,6 +3,7 @@
 use pawl_core::{Micros, NodeId, Report, ShardId};
 use pawl_wire::Status;
 
+#[derive(Clone)]
 pub(crate) struct View {
     /// Indexed by node, this one included.
     nodes: Vec<Heard>,
@@ -29,6 +30,10 @@ impl View {
             Heard::Status { status, .. } => Some(status),
             Heard::Nothing | Heard::Unreachable => None,
         }
+    }
+
+    pub fn has_asked(&self, node: NodeId) -> bool {
+        !matches!(self.nodes[usize::from(node)], Heard::Nothing)
     }
 
     /// One for each of `replicas` that can be reached.

@@ -1,0 +1,160 @@
+//! Every metric, gathered when it is scraped. `docs/monitoring.md` says how to read them.
+
+use std::fmt;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+
+use pawl_core::{Report, ShardState};
+use pawl_disk::DiskLog;
+use prometheus_client::collector::Collector;
+use prometheus_client::encoding::{DescriptorEncoder, text};
+use prometheus_client::registry::Registry;
+
+use super::exposition::{Exposition, seconds};
+use super::overview::{Notice, Shard, percent_recovered};
+use super::routes::why_not_ready;
+use crate::keeper::View;
+use crate::meter::{Count, Meter};
+use crate::node::Node;
+
+pub(super) struct Metrics(Registry);
+
+struct Source(Arc<Node>);
+
+impl Metrics {
+    pub const CONTENT_TYPE: &str = "text/plain; version=0.0.4; charset=utf-8";
+
+    pub fn new(node: &Arc<Node>) -> Metrics {
+        let mut registry = Registry::default();
+        registry.register_collector(Box::new(Source(Arc::clone(node))));
+        Metrics(registry)
+    }
+
+    pub fn to_text(&self) -> String {
+        let mut text = String::new();
+        text::encode_registry(&mut text, &self.0).expect("writing to memory succeeds");
+        text
+    }
+}
+
+impl Collector for Source {
+    fn encode(&self, encoder: DescriptorEncoder) -> fmt::Result {
+        let (node, out) = (&self.0, &mut Exposition(encoder));
+        let view = node.view.read().clone();
+        process(node, out)?;
+        requests(&node.meters, out)?;
+        shards(node, &view, out)?;
+        storage(node, own_reports(node, &view), out)?;
+        peers(node, &view, out)
+    }
+}
+
+impl fmt::Debug for Source {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "node {}", self.0.id)
+    }
+}
+
+fn process(node: &Node, out: &mut Exposition) -> fmt::Result {
+    let labels = [("node", &*node.id.to_string()), ("version", env!("CARGO_PKG_VERSION"))];
+    out.gauge("pawl_node_info", "This node's number and version.")?.sample(labels, 1)?;
+    out.gauge("process_start_time_seconds", "When this incarnation began, in Unix time.")?
+        .is(seconds(node.started_unix))?;
+    out.gauge("pawl_ready", "1 if /readyz succeeds.")?
+        .is(u32::from(why_not_ready(node).is_none()))?;
+    out.gauge("pawl_clients", "Open client connections.")?.is(node.clients.load(Relaxed))?;
+    out.gauge("pawl_access_serial", "The serial number of the access list in force.")?
+        .is(node.access_serial())
+}
+
+fn requests(meters: &[Meter], out: &mut Exposition) -> fmt::Result {
+    let sum = |count: fn(&Meter) -> &Count| meters.iter().map(count).map(Count::get).sum::<u64>();
+    out.histogram(
+        "pawl_read_duration_seconds",
+        "Time to answer a read of one register.",
+        meters.iter().map(|meter| &meter.reads),
+    )?;
+    out.histogram(
+        "pawl_write_duration_seconds",
+        "Time to acknowledge a write of one register.",
+        meters.iter().map(|meter| &meter.writes),
+    )?;
+    let paths = [
+        ("one-round", sum(|meter| &meter.one_round)),
+        ("repeated", sum(|meter| &meter.repeated)),
+        ("finishing", sum(|meter| &meter.finishing)),
+    ];
+    out.counter("pawl_reads_total", "Reads answered, by what it took.")?.by("path", paths)?;
+    let reasons = [
+        ("no-quorum", sum(|meter| &meter.no_quorum)),
+        ("overloaded", sum(|meter| &meter.overloaded)),
+        ("halted", sum(|meter| &meter.halted)),
+        ("out-of-memory", sum(|meter| &meter.out_of_memory)),
+        ("uncertain", sum(|meter| &meter.uncertain)),
+        ("stale", sum(|meter| &meter.stale)),
+    ];
+    out.counter("pawl_refusals_total", "Operations that ended in an error.")?.by("reason", reasons)
+}
+
+/// Only the shards that this node holds, so that each has as many reporters as replicas.
+fn shards(node: &Node, view: &View, out: &mut Exposition) -> fmt::Result {
+    const STATES: [(ShardState, &str); 4] = [
+        (ShardState::Serving, "serving"),
+        (ShardState::ReadOnly, "read-only"),
+        (ShardState::Unavailable, "unavailable"),
+        (ShardState::Halted, "halted"),
+    ];
+    let shards: Vec<_> = node.shards.held().iter().map(|&id| Shard::of(node, view, id)).collect();
+    out.gauge("pawl_witnesses_needed", "Serving replicas that a recovery must hear from.")?
+        .is(node.settings.quorums.witnesses())?;
+    out.gauge("pawl_shard_witnesses", "Serving replicas of the shard that this node can see.")?
+        .by("shard", shards.iter().map(|shard| (shard.shard, shard.witnesses)))?;
+    let progress =
+        |report: &Report| (report.shard, f64::from(percent_recovered(report.standing)) / 100.0);
+    out.gauge("pawl_recovery_progress_ratio", "How much of this node's replica is recovered.")?
+        .by("shard", own_reports(node, view).iter().map(progress))?;
+    let mut states = out.gauge("pawl_shard_state", "1 for the state that the shard is in.")?;
+    for shard in &shards {
+        for (state, name) in STATES {
+            let labels = [("shard", &*shard.shard.to_string()), ("state", name)];
+            states.sample(labels, u32::from(shard.state == state))?;
+        }
+    }
+    Ok(())
+}
+
+fn storage(node: &Node, reports: &[Report], out: &mut Exposition) -> fmt::Result {
+    let (usages, log) = (reports.iter().map(|report| report.usage), node.shards.log.0.get());
+    out.gauge("pawl_registers", "Registers in this node's replicas, deleted ones included.")?
+        .is(usages.clone().map(|usage| usage.registers).sum::<u64>())?;
+    out.gauge("pawl_register_bytes", "The size of those registers.")?
+        .is(usages.map(|usage| usage.bytes).sum::<u64>())?;
+    out.gauge("pawl_disk_bytes", "The size of the sealed log.")?
+        .is(log.map_or(0, DiskLog::disk_bytes))?;
+    out.gauge("pawl_disk_backlog_bytes", "Appended to the log and not yet flushed.")?
+        .is(log.map_or(0, DiskLog::backlog_bytes))?;
+    out.histogram(
+        "pawl_flush_duration_seconds",
+        "Time to seal, write and flush one batch of the log.",
+        [&node.flushes].into_iter(),
+    )
+}
+
+fn peers(node: &Node, view: &View, out: &mut Exposition) -> fmt::Result {
+    let asked = node.folder.manifest.node_ids().filter(|&peer| view.has_asked(peer));
+    out.gauge("pawl_unreachable_peers", "Nodes that this one watches and cannot reach.")?
+        .is(asked.filter(|&peer| view.status(peer).is_none()).count())?;
+    let restarts: Vec<_> = node.sightings.lock().restarts().collect();
+    out.counter("pawl_peer_restarts_total", "New incarnations of the peer that this node met.")?
+        .by("peer", restarts)?;
+    let mut alarms = out.gauge("pawl_alarm", "1 while this node raises the alarm about a node.")?;
+    for alarm in view.status(node.id).into_iter().flat_map(|status| &status.alarms) {
+        let Notice { alarm, node } = Notice::of(alarm);
+        alarms.sample([("alarm", alarm), ("node", &node.to_string())], 1)?;
+    }
+    Ok(())
+}
+
+fn own_reports<'a>(node: &Node, view: &'a View) -> &'a [Report] {
+    view.status(node.id).map_or(&[], |status| &status.reports)
+}

@@ -22,6 +22,7 @@ mod replica;
 mod report;
 mod settings;
 mod table;
+mod time;
 mod unique;
 
 pub use coordinator::{Coordinator, ReadCounts, Ticket};
@@ -33,6 +34,7 @@ pub use quorum::{MAX_REPLICAS, NodeId, Quorums, ShardId, UnsafeQuorums};
 pub use record::{Epoch, Key, MAX_KEY_BYTES, MAX_VALUE_BYTES, MAX_VERSION, Record, Tag};
 pub use replica::{Replica, Response};
 pub use report::{Report, ShardState, Standing, serving_peers};
-pub use settings::{BUCKETS, Micros, Settings};
+pub use settings::{BUCKETS, Settings};
 pub use table::{Digest, Usage};
+pub use time::Micros;
 pub use unique::{Incarnation, RoundId};

@@ -58,13 +58,17 @@ impl ShardState {
         let count = |test: &dyn Fn(Standing) -> bool| {
             reports.iter().filter(|(_, report)| test(report.standing)).count()
         };
+        // One that still serves in an older epoch needs witnesses as much as one that has restarted.
+        let is_stuck = |standing: Standing| {
+            standing.is_stranded() || standing.serving_epoch().is_some_and(|old| old < epoch)
+        };
         if count(&|standing| standing == Standing::Serving { epoch, writable: true })
             >= quorums.write()
         {
             ShardState::Serving
         } else if serving.len() >= quorums.read() {
             ShardState::ReadOnly
-        } else if count(&Standing::is_stranded) >= quorums.halting() {
+        } else if count(&is_stuck) >= quorums.halting() {
             ShardState::Halted
         } else {
             ShardState::Unavailable

@@ -2,10 +2,6 @@
 
 use crate::{NodeId, Quorums, ShardId};
 
-/// A reading of the host's clock. The host may lie, so time decides only when to try again and
-/// when to give up, never what to answer.
-pub type Micros = u64;
-
 /// How many parts a shard is cut into for comparing and listing.
 pub const BUCKETS: u16 = 256;
 

@@ -2,6 +2,7 @@
 
 use smallvec::SmallVec;
 
+use crate::time::is_due;
 use crate::{Micros, NodeId, RoundId, Settings, ShardId};
 
 /// A peer that has owed a reply for this long is taken to be dead or frozen.
@@ -132,7 +133,8 @@ impl Latencies {
     }
 
     fn estimate(&self, shard: ShardId, seat: usize, node: NodeId, now: Micros) -> Micros {
-        let is_refusing = now < self.refusing_until[usize::from(shard) * self.seats + seat];
+        let until = self.refusing_until[usize::from(shard) * self.seats + seat];
+        let is_refusing = !is_due(until, REFUSAL_MEMORY, now);
         if is_refusing { SILENCE } else { self.peers[usize::from(node)].estimate(now) }
     }
 }

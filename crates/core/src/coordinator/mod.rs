@@ -17,9 +17,10 @@ use self::finish::Finish;
 use self::latency::Latencies;
 use self::list::List;
 use self::read::Read;
-use self::round::{Context, Reply, Retry};
+use self::round::{Context, LONGEST_RETRY_INTERVAL, Reply, Retry};
 use self::write::Write;
 use crate::quorum::Voters;
+use crate::time::is_due;
 use crate::unique::Unique;
 use crate::{
     Answer, Epoch, Failure, Micros, NodeId, Operation, Outbox, Outcome, Record, Refusal, RoundId,
@@ -192,17 +193,22 @@ impl Coordinator {
         self.wake_at
     }
 
-    /// Hedges, retries and gives up, as each falls due.
+    /// Hedges, retries and gives up, as each falls due. If the clock can go back, call it now and
+    /// then even before [`Coordinator::wake_at`].
     pub fn tick(&mut self, now: Micros, out: &mut dyn Outbox) {
-        if self.wake_at.is_none_or(|wake_at| now < wake_at) {
+        let has_come = |deadline| is_due(deadline, LONGEST_RETRY_INTERVAL, now);
+        if !self.wake_at.is_some_and(has_come) {
             return;
         }
-        let is_due = |task: &Task| now >= task.retry.at;
-        let due: Vec<usize> =
-            self.tasks.iter().filter(|(_, task)| is_due(task)).map(|(slot, _)| slot).collect();
+        let due: Vec<usize> = self
+            .tasks
+            .iter()
+            .filter(|(_, task)| has_come(task.retry.at))
+            .map(|(slot, _)| slot)
+            .collect();
         for slot in due {
             let task = &mut self.tasks[slot];
-            let waited = now.saturating_sub(task.started);
+            let waited = now.abs_diff(task.started);
             let context = &mut Context {
                 shared: &mut self.shared,
                 slot,

@@ -4,7 +4,7 @@ use super::Shared;
 use crate::quorum::Voters;
 use crate::{Answer, Epoch, Message, Micros, NodeId, Outbox, Quorums, Request, RoundId, ShardId};
 
-const LONGEST_RETRY_INTERVAL: Micros = 100_000;
+pub(super) const LONGEST_RETRY_INTERVAL: Micros = 100_000;
 
 /// A reply from one of the shard's replicas, to a round that the task awaits.
 pub(super) struct Reply {

@@ -41,7 +41,7 @@ impl Fenced {
     }
 
     pub fn is_forgotten(&self, now: Micros) -> bool {
-        now.saturating_sub(self.since) >= FORGOTTEN_AFTER
+        now.abs_diff(self.since) >= FORGOTTEN_AFTER
     }
 
     pub fn standing(&self) -> Standing {

@@ -5,6 +5,7 @@ use super::rebuild::Rebuild;
 use super::transfer::{Arrival, Progress, Target, Transfer};
 use crate::register::Register;
 use crate::table::Table;
+use crate::time::is_due;
 use crate::{
     Answer, Entry, Epoch, Incarnation, Key, Log, Micros, NodeId, Position, Record, Refusal, Report,
     Request, ShardId, Source, Tag,
@@ -107,7 +108,7 @@ impl Serving {
         // Shards start at different points of the interval, so that they do not all go at once.
         let stagger = Micros::from(context.shard) * 37_000 % CATCH_UP_INTERVAL;
         let due = *self.catch_up_at.get_or_insert(context.now.saturating_add(stagger));
-        if self.catch_up.is_none() && context.now >= due {
+        if self.catch_up.is_none() && is_due(due, CATCH_UP_INTERVAL, context.now) {
             self.catch_up_at = Some(context.now.saturating_add(CATCH_UP_INTERVAL));
             self.catch_up = self.choose_peer(peers);
         }

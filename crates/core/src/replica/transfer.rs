@@ -7,6 +7,7 @@
 use super::Context;
 use crate::register::Register;
 use crate::table::Table;
+use crate::time::is_due;
 use crate::{
     Digest, Key, Log, Message, Micros, NodeId, Page, Pull, Record, RoundId, Settings, ShardId,
     Source, Summary, Tag,
@@ -82,7 +83,8 @@ impl Transfer {
     }
 
     pub fn poll(&mut self, context: &mut Context) -> Progress {
-        if self.refused || self.waiting.is_some_and(|(_, deadline)| context.now >= deadline) {
+        let is_overdue = |(_, deadline)| is_due(deadline, self.patience, context.now);
+        if self.refused || self.waiting.is_some_and(is_overdue) {
             return Progress::Failed;
         }
         if self.waiting.is_some() || context.log.is_backlogged() {

@@ -1,0 +1,86 @@
+//! Counts the hard states that runs reach, so that a simulator which has gone soft cannot pass.
+
+use std::collections::BTreeMap;
+use std::fmt;
+
+macro_rules! marks {
+    ($($(#[$doc:meta])* $mark:ident,)*) => {
+        #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+        pub enum Mark { $($(#[$doc])* $mark,)* }
+
+        const MARKS: &[Mark] = &[$(Mark::$mark,)*];
+    };
+}
+
+marks! {
+    Read,
+    ReadRepeated,
+    ReadFinishing,
+    /// Answered while too few replicas served for a write.
+    ReadInOutage,
+    Written,
+    Stale,
+    Listed,
+    Uncertain,
+    RefusedNoQuorum,
+    RefusedHalted,
+    RefusedOutOfMemory,
+    Backlogged,
+    /// A replica stored, restarted and recovered before its confirm came.
+    ConfirmAfterRecovery,
+    AbandonedWrite,
+    UnflushedLost,
+    Compacted,
+    RestartInRecovery,
+    RecoveredFromFalseDisk,
+    IndexPaged,
+    /// Recovery or gathering took a record off a disk.
+    RecordDropped,
+    /// A replica gave up an old epoch or a forgotten fence.
+    LeftBehind,
+    Stopped,
+    Resumed,
+    ResumedUnfinishedStop,
+    SalvagedWithinBound,
+    SalvagedBeyondBound,
+    SecondInitRefused,
+    NoMatchingDisk,
+    ProcedureInterrupted,
+    OrderReplayed,
+    HealedAlone,
+    HealedByOperator,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Coverage(BTreeMap<Mark, u64>);
+
+impl Coverage {
+    pub fn count(&self, mark: Mark) -> u64 {
+        self.0.get(&mark).copied().unwrap_or(0)
+    }
+
+    pub fn unreached(&self) -> Vec<Mark> {
+        MARKS.iter().copied().filter(|&mark| self.count(mark) == 0).collect()
+    }
+
+    pub(crate) fn hit(&mut self, mark: Mark) {
+        self.add(mark, 1);
+    }
+
+    pub(crate) fn add(&mut self, mark: Mark, times: u64) {
+        if times > 0 {
+            *self.0.entry(mark).or_default() += times;
+        }
+    }
+
+    pub(crate) fn merge(mut self, other: Coverage) -> Coverage {
+        other.0.into_iter().for_each(|(mark, times)| self.add(mark, times));
+        self
+    }
+}
+
+impl fmt::Display for Coverage {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        MARKS.iter().try_for_each(|&mark| writeln!(f, "{:>12}  {mark:?}", self.count(mark)))
+    }
+}

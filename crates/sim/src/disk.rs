@@ -1,0 +1,69 @@
+//! A node's log, with the gap between appending and flushing in which a power cut loses entries.
+
+use std::cell::RefCell;
+use std::hash::{Hash, Hasher};
+
+use pawl_core::{Entry, Log, Position, Record, ShardId};
+
+/// What a state folder holds, and what the host may hand back at a start.
+pub type Image = Vec<(ShardId, Entry)>;
+
+#[derive(Clone, Default)]
+pub struct Disk {
+    pub flushed: Image,
+    unflushed: RefCell<Image>,
+    durable: Position,
+    pub is_backlogged: bool,
+}
+
+impl Disk {
+    pub fn new(flushed: Image) -> Disk {
+        Disk { flushed, ..Disk::default() }
+    }
+
+    pub fn unflushed(&self) -> usize {
+        self.unflushed.borrow().len()
+    }
+
+    pub fn appended(&self) -> Position {
+        self.durable + self.unflushed() as Position
+    }
+
+    pub fn flush(&mut self, entries: usize) {
+        self.flushed.extend(self.unflushed.get_mut().drain(..entries));
+        self.durable += entries as Position;
+    }
+
+    /// What a start from the flushed entries would find. This reads the log independently of the
+    /// protocol's own loader.
+    pub fn record(&self, key: &[u8]) -> Option<&Record> {
+        self.flushed.iter().fold(None, |held: Option<&Record>, (_, entry)| match entry {
+            Entry::Keep(record) if record.key() == key => {
+                held.into_iter().chain([record]).max_by_key(|record| record.tag())
+            }
+            Entry::Replace(replaced, record) if **replaced == *key => record.as_ref(),
+            _ => held,
+        })
+    }
+}
+
+impl Log for Disk {
+    fn append(&self, shard: ShardId, entry: Entry) -> Position {
+        self.unflushed.borrow_mut().push((shard, entry));
+        self.appended()
+    }
+
+    fn durable(&self) -> Position {
+        self.durable
+    }
+
+    fn is_backlogged(&self) -> bool {
+        self.is_backlogged
+    }
+}
+
+impl Hash for Disk {
+    fn hash<H: Hasher>(&self, state: &mut H) {
+        (&self.flushed, &*self.unflushed.borrow(), self.durable).hash(state);
+    }
+}

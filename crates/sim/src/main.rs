@@ -1,0 +1,45 @@
+//! Runs the simulator and the model checker for longer than the tests do.
+
+use std::num::NonZero;
+use std::time::Instant;
+
+use clap::{Parser, Subcommand};
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+#[derive(Parser)]
+#[command(about)]
+struct Args {
+    #[command(subcommand)]
+    command: Command,
+    /// Defaults to one for each core
+    #[arg(long, global = true)]
+    threads: Option<NonZero<usize>>,
+}
+
+#[derive(Subcommand)]
+enum Command {
+    /// Run a range of seeds, and stop at the first that fails
+    Run {
+        #[arg(long, default_value_t = 0)]
+        from: u64,
+        #[arg(long, default_value_t = 10_000)]
+        seeds: u64,
+    },
+    /// Run one seed and print every event
+    Replay { seed: u64 },
+}
+
+fn main() {
+    let Args { command, threads } = Args::parse();
+    let threads = threads.or(std::thread::available_parallelism().ok()).map_or(1, NonZero::get);
+    let began = Instant::now();
+    match command {
+        Command::Run { from, seeds } => {
+            print!("{}", pawl_sim::sweep(from..from.saturating_add(seeds), threads));
+            println!("{seeds} seeds passed in {:.1?} on {threads} threads", began.elapsed());
+        }
+        Command::Replay { seed } => print!("{}", pawl_sim::simulate(seed, true)),
+    }
+}

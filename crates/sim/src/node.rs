@@ -1,0 +1,150 @@
+//! One life of one node: the protocol's parts, wired together as the server wires them.
+
+use std::sync::Arc;
+
+use pawl_core::{
+    Coordinator, Entry, Log, Message, Micros, NodeId, Position, Replica, Report, Response,
+    Settings, ShardId, Source,
+};
+
+use crate::Image;
+use crate::disk::Disk;
+
+/// Messages that a node has sent, each with its destination.
+pub type Sent = Vec<(NodeId, Message)>;
+
+#[derive(Clone, Hash)]
+pub struct Node {
+    pub coordinator: Coordinator,
+    /// By shard.
+    pub replicas: Vec<Option<Replica>>,
+    pub disk: Disk,
+    /// Replies that wait for a flush.
+    held: Vec<(NodeId, Response)>,
+    /// How many old entries to drop, once their rewritten records are durable.
+    compaction: Option<(usize, Position)>,
+    is_loading: bool,
+}
+
+impl Node {
+    /// `entropy` must differ between starts in its high 64 bits.
+    pub fn start(settings: &Arc<Settings>, id: NodeId, entropy: u128, image: Image) -> Node {
+        let replica = |shard: ShardId| {
+            let entropy = entropy.wrapping_add((u128::from(shard) + 1) << 60);
+            settings
+                .replicas(shard)
+                .contains(&id)
+                .then(|| Replica::new(settings, id, shard, entropy))
+        };
+        Node {
+            coordinator: Coordinator::new(settings, id, entropy),
+            replicas: (0..settings.placement.len() as ShardId).map(replica).collect(),
+            disk: Disk::new(image),
+            held: Vec::new(),
+            compaction: None,
+            is_loading: true,
+        }
+    }
+
+    pub fn load(&mut self) {
+        self.is_loading = false;
+        for (shard, replica) in (0..).zip(&mut self.replicas) {
+            let Some(replica) = replica else { continue };
+            let entries = self.disk.flushed.iter().filter(|(of, _)| *of == shard);
+            replica.load(entries.map(|(_, entry)| entry.clone()));
+            replica.finish_loading();
+        }
+    }
+
+    pub fn replica(&mut self, shard: ShardId) -> &mut Replica {
+        self.replicas[usize::from(shard)].as_mut().expect("only a replica's node is addressed")
+    }
+
+    pub fn report(&self, shard: ShardId) -> Report {
+        let replica = self.replicas[usize::from(shard)].as_ref();
+        replica.expect("only a replica's node is addressed").report(&self.disk)
+    }
+
+    pub fn is_serving(&self, shard: ShardId) -> bool {
+        self.replicas[usize::from(shard)].as_ref().is_some_and(Replica::is_serving)
+    }
+
+    pub fn receive(&mut self, from: NodeId, message: Message, now: Micros, out: &mut Sent) {
+        let shard = match message {
+            Message::Reply { round, reply } => {
+                return self.coordinator.on_reply(from, round, reply, now, out);
+            }
+            Message::Request { shard, .. }
+            | Message::Settle { shard, .. }
+            | Message::Pull { shard, .. }
+            | Message::Page { shard, .. } => shard,
+        };
+        let wants_witness = matches!(message, Message::Pull { source: Source::Serving { .. }, .. });
+        let Some(replica) = &mut self.replicas[usize::from(shard)] else {
+            panic!("a message for shard {shard} went to a node outside it");
+        };
+        let Some(response) = replica.receive(from, message, &self.disk) else { return };
+        let has_answered = match &response.message {
+            Message::Reply { reply, .. } => reply.is_ok(),
+            Message::Page { page, .. } => wants_witness && page.is_some(),
+            _ => false,
+        };
+        assert!(replica.is_serving() || !has_answered, "a replica answered while not serving");
+        self.held.push((from, response));
+        self.release(out);
+    }
+
+    pub fn poll(
+        &mut self,
+        shard: ShardId,
+        now: Micros,
+        peers: &[(NodeId, Report)],
+        out: &mut Sent,
+    ) {
+        if let Some(replica) = &mut self.replicas[usize::from(shard)] {
+            replica.poll(now, peers, &self.disk, out);
+        }
+    }
+
+    /// Hands the writes that seem abandoned to this node's coordinator, and counts them.
+    pub fn finish_abandoned(&mut self, now: Micros, out: &mut Sent) -> usize {
+        let mut count = 0;
+        for (shard, replica) in (0..).zip(&mut self.replicas) {
+            for (epoch, record) in replica.iter_mut().flat_map(Replica::abandoned) {
+                self.coordinator.finish_abandoned(shard, epoch, record, now, out);
+                count += 1;
+            }
+        }
+        count
+    }
+
+    pub fn flush(&mut self, entries: usize, out: &mut Sent) {
+        self.disk.flush(entries);
+        let durable = self.disk.durable();
+        if let Some((old, _)) = self.compaction.take_if(|(_, after)| *after <= durable) {
+            self.disk.flushed.drain(..old);
+        }
+        self.release(out);
+    }
+
+    /// Logs again what is still needed of all that has been flushed. A later flush drops the rest.
+    pub fn compact(&mut self) {
+        if self.is_loading || self.compaction.is_some() {
+            return;
+        }
+        for (shard, entry) in &self.disk.flushed {
+            if let (Entry::Keep(record) | Entry::Replace(_, Some(record)), Some(replica)) =
+                (entry, &self.replicas[usize::from(*shard)])
+            {
+                replica.rewrite(record.key(), record.tag(), &self.disk);
+            }
+        }
+        self.compaction = Some((self.disk.flushed.len(), self.disk.appended()));
+    }
+
+    fn release(&mut self, out: &mut Sent) {
+        let durable = self.disk.durable();
+        let ready = self.held.extract_if(.., |(_, response)| response.after <= durable);
+        out.extend(ready.map(|(to, response)| (to, response.message)));
+    }
+}

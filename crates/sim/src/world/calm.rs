@@ -1,0 +1,108 @@
+//! The end of a run: the faults stop, and the ten-second promise falls due.
+
+use pawl_core::{Micros, NodeId, ShardId, ShardState, serving_peers};
+
+use super::network::LONGEST_DELAY;
+use super::oracle::Intent;
+use super::{MILLISECOND, SECOND, World};
+use crate::Mark;
+
+const PROMISE: Micros = 10 * SECOND;
+const GLANCE: Micros = 100 * MILLISECOND;
+/// Catching up is not promised by any time. This allows each replica several turns with each peer.
+const CATCH_UP: Micros = 90 * SECOND;
+
+impl World {
+    /// Clocks are left as wrong as they are, and late messages still arrive.
+    pub fn demand_progress(&mut self) {
+        self.trace(format_args!("CALM"));
+        self.is_calm = true;
+        self.operator.walk_away();
+        self.operator.blind_until.fill(0);
+        for id in 0..self.plan.nodes as NodeId {
+            let machine = self.machine(id);
+            (machine.paused_until, machine.stalled_until, machine.full_until) = (0, 0, 0);
+            machine.deaf_until.fill(0);
+            self.start(id);
+        }
+        self.wait(LONGEST_DELAY + 3 * GLANCE);
+        self.wait_for("every shard to serve or halt", self.plan.calm_at + PROMISE, |world| {
+            world.shards().all(|shard| world.is_whole(shard) || world.is_halted(shard))
+        });
+
+        let halted: Vec<_> = self.shards().filter(|&shard| self.is_halted(shard)).collect();
+        let healing: Vec<_> = self.shards().filter(|shard| !halted.contains(shard)).collect();
+        self.demand_service(&healing, self.plan.calm_at);
+        self.coverage.add(Mark::HealedAlone, healing.len() as u64);
+
+        if !halted.is_empty() {
+            let hesitation = self.dice.span(PROMISE);
+            self.wait(hesitation);
+            assert!(halted.iter().all(|&shard| self.is_halted(shard)), "a halted shard came back");
+            let commanded = self.agenda.now();
+            self.wait_for("the operator's command to work", commanded + PROMISE, |world| {
+                for &shard in &halted {
+                    if world.is_halted(shard) && !world.operator.is_busy(shard) {
+                        world.remedy(shard);
+                    }
+                }
+                halted.iter().all(|&shard| world.is_whole(shard))
+            });
+            self.demand_service(&halted, commanded);
+            self.coverage.add(Mark::HealedByOperator, halted.len() as u64);
+        }
+        self.wait_for("requests to end", self.agenda.now() + PROMISE, |world| {
+            !world.oracle.has_open_requests()
+        });
+        self.wait_for("replicas to agree", self.agenda.now() + CATCH_UP, |world| {
+            world.shards().all(|shard| {
+                let reports = world.true_reports(shard);
+                reports.iter().all(|(_, report)| report.digest == reports[0].1.digest)
+            })
+        });
+    }
+
+    /// Every register of these shards must be read, and then written.
+    fn demand_service(&mut self, shards: &[ShardId], since: Micros) {
+        let count = self.plan.shards;
+        let keys = (0..self.plan.keys).filter(|key| shards.contains(&((key % count) as ShardId)));
+        for is_write in [false, true] {
+            let mut tickets: Vec<_> = keys.clone().map(|key| (key, None)).collect();
+            self.wait_for("requests to succeed", since + PROMISE, |world| {
+                tickets.retain_mut(|(key, ticket)| {
+                    let result = ticket.map_or(Some(false), |it| world.oracle.has_succeeded(it));
+                    if result == Some(false) {
+                        let write = world.oracle.new_write(1_000, false);
+                        let id = world.any_node();
+                        *ticket =
+                            world.submit(id, *key, if is_write { write } else { Intent::Read });
+                    }
+                    result != Some(true)
+                });
+                tickets.is_empty()
+            });
+        }
+    }
+
+    fn is_whole(&self, shard: ShardId) -> bool {
+        serving_peers(&self.true_reports(shard)).1.len() == self.plan.quorums.replicas()
+    }
+
+    fn is_halted(&self, shard: ShardId) -> bool {
+        ShardState::of(self.plan.quorums, &self.true_reports(shard)) == ShardState::Halted
+    }
+
+    fn wait(&mut self, time: Micros) {
+        self.run_until(self.agenda.now() + time);
+    }
+
+    fn wait_for(&mut self, what: &str, deadline: Micros, mut test: impl FnMut(&mut World) -> bool) {
+        while !test(self) {
+            if self.agenda.now() >= deadline {
+                let reports: Vec<_> = self.shards().map(|shard| self.true_reports(shard)).collect();
+                panic!("waited too long for {what}: {reports:x?}");
+            }
+            self.wait(GLANCE);
+        }
+    }
+}

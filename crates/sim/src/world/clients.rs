@@ -1,0 +1,76 @@
+//! Clients, who ask any node, in bursts so that their requests overlap.
+
+use pawl_core::{Failure, NodeId, Outcome, ShardState};
+
+use super::agenda::Event;
+use super::oracle::Intent;
+use super::{MILLISECOND, World};
+use crate::Mark;
+use crate::node::Sent;
+
+impl World {
+    pub fn make_requests(&mut self) {
+        let longest = if self.dice.chance(0.6) { 8 * MILLISECOND } else { self.plan.request_gap };
+        let gap = self.dice.span(longest);
+        self.agenda.add(gap, Event::Request);
+
+        let (id, key) = (self.any_node(), self.dice.below(self.plan.keys));
+        let intent = match self.dice.below(20) {
+            0 => Intent::List,
+            1..=10 => Intent::Read,
+            11 => self.oracle.last_versioned_write(key).unwrap_or(Intent::Read),
+            _ => {
+                // Versions rise slowly and unevenly, so that writes tie and come late.
+                let version = self.agenda.now() * 8 / self.plan.calm_at + self.dice.span(6);
+                let version = if self.dice.chance(self.plan.versioned) { version } else { 0 };
+                self.oracle.new_write(version, self.dice.chance(0.15))
+            }
+        };
+        self.submit(id, key, intent);
+    }
+
+    /// Returns the ticket, unless the node cannot take requests now.
+    pub fn submit(&mut self, id: NodeId, key: usize, intent: Intent) -> Option<u64> {
+        if !self.machine(id).is_on || self.agenda.now() < self.machine(id).paused_until {
+            return None;
+        }
+        let (ticket, shard, operation) = self.oracle.on_request(id, key, intent);
+        self.trace(format_args!("REQUEST {ticket} at {id}: key {key}, {intent:?}"));
+        let (clock, mut out) = (self.clock(id), Sent::new());
+        self.machine(id).node.coordinator.submit(ticket, shard, operation, clock, &mut out);
+        self.follow_up(id, out);
+        Some(ticket)
+    }
+
+    pub fn take_outcomes(&mut self, id: NodeId) {
+        let machine = self.machine(id);
+        let mut outcomes = Vec::new();
+        machine.node.coordinator.take_outcomes(&mut outcomes);
+        if outcomes.is_empty() || !machine.is_on {
+            return;
+        }
+        let counts = machine.node.coordinator.take_read_counts();
+        self.coverage.add(Mark::ReadRepeated, counts.repeated);
+        self.coverage.add(Mark::ReadFinishing, counts.finishing);
+        for (ticket, outcome) in outcomes {
+            self.trace(format_args!("OUTCOME {ticket}: {outcome:x?}"));
+            let shard = self.oracle.on_outcome(ticket, &outcome);
+            self.coverage.hit(match outcome {
+                Outcome::Read(_) => {
+                    match ShardState::of(self.plan.quorums, &self.true_reports(shard)) {
+                        ShardState::ReadOnly => Mark::ReadInOutage,
+                        _ => Mark::Read,
+                    }
+                }
+                Outcome::Written { .. } => Mark::Written,
+                Outcome::Stale { .. } => Mark::Stale,
+                Outcome::Listed(_) => Mark::Listed,
+                Outcome::Failed(Failure::Uncertain) => Mark::Uncertain,
+                Outcome::Failed(Failure::NoQuorum) => Mark::RefusedNoQuorum,
+                Outcome::Failed(Failure::Halted) => Mark::RefusedHalted,
+                Outcome::Failed(Failure::OutOfMemory) => Mark::RefusedOutOfMemory,
+                Outcome::Failed(Failure::Overloaded) => panic!("a few requests were too many"),
+            });
+        }
+    }
+}

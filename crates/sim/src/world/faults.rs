@@ -1,0 +1,145 @@
+//! What the host does to the machines.
+
+use pawl_core::{Goal, Micros, NodeId};
+
+use super::agenda::Event;
+use super::machine::SANE_CLOCK;
+use super::{MILLISECOND, SECOND, World};
+use crate::{Image, Mark};
+
+#[derive(Clone, Copy, Debug)]
+pub enum Fault {
+    Restart,
+    /// Any number of nodes at once, each from a disk of the host's choice.
+    RackEvent,
+    /// Every node, from copies taken at one moment.
+    ClusterRollback,
+    /// One way only.
+    Partition,
+    Isolation,
+    Pause,
+    ClockJump,
+    DiskStall,
+    MemoryFull,
+    Compaction,
+    /// Any command at all, whether or not it suits the shard's state.
+    Command,
+    PlannedStop,
+    ReplayOrders,
+    /// The operator's orders arrive, and no report comes back.
+    HideFromOperator,
+}
+
+impl Fault {
+    pub const ALL: [Fault; 14] = [
+        Fault::Restart,
+        Fault::RackEvent,
+        Fault::ClusterRollback,
+        Fault::Partition,
+        Fault::Isolation,
+        Fault::Pause,
+        Fault::ClockJump,
+        Fault::DiskStall,
+        Fault::MemoryFull,
+        Fault::Compaction,
+        Fault::Command,
+        Fault::PlannedStop,
+        Fault::ReplayOrders,
+        Fault::HideFromOperator,
+    ];
+}
+
+impl World {
+    pub fn inject_fault(&mut self) {
+        let gap = self.dice.span(self.plan.fault_gap);
+        self.agenda.add(gap, Event::Fault);
+        self.take_snapshot();
+
+        let (fault, id) = (self.dice.pick(&self.plan.faults), self.any_node());
+        let until = self.agenda.now() + self.dice.span(3 * SECOND);
+        let count = 1 + self.dice.below(self.plan.nodes);
+        let some = self.dice.nodes(count, self.plan.nodes);
+        self.trace(format_args!("FAULT {fault:?} at {id} or {some:?}, until {until}"));
+        match fault {
+            Fault::Restart => self.restart(id, self.plan.downtime),
+            Fault::RackEvent => some.iter().for_each(|&id| self.restart(id, self.plan.downtime)),
+            Fault::ClusterRollback => {
+                let moment = self.dice.below(self.snapshots.len());
+                for (id, image) in (0..).zip(self.snapshots[moment].clone()) {
+                    self.cut_power(id, MILLISECOND, Some(image));
+                }
+            }
+            Fault::Partition => {
+                some.iter()
+                    .for_each(|&from| self.machine(id).deaf_until[usize::from(from)] = until);
+            }
+            Fault::Isolation => {
+                for other in (0..self.plan.nodes as NodeId).filter(|&other| other != id) {
+                    self.machine(id).deaf_until[usize::from(other)] = until;
+                    self.machine(other).deaf_until[usize::from(id)] = until;
+                }
+                self.operator.blind_until[usize::from(id)] = until;
+            }
+            Fault::Pause => self.machine(id).paused_until = until,
+            Fault::ClockJump => {
+                let (jump, now) = (self.dice.span(3600 * SECOND), self.agenda.now());
+                let readings =
+                    [0, SANE_CLOCK, SANE_CLOCK - jump, SANE_CLOCK + jump, Micros::MAX - SECOND];
+                self.machine(id).clock_offset = self.dice.pick(&readings).wrapping_sub(now);
+            }
+            Fault::DiskStall => self.machine(id).stalled_until = until,
+            Fault::MemoryFull => some.iter().for_each(|&id| self.machine(id).full_until = until),
+            Fault::Compaction => some.iter().for_each(|&id| self.compact(id)),
+            Fault::Command => {
+                let goal = self.dice.pick(&[Goal::Init, Goal::Stop, Goal::Resume, Goal::Salvage]);
+                self.shards().for_each(|shard| self.command(shard, goal));
+            }
+            Fault::PlannedStop => self.shards().for_each(|shard| self.command(shard, Goal::Stop)),
+            Fault::ReplayOrders => self.replay_orders(),
+            Fault::HideFromOperator => self.operator.blind_until.fill(until),
+        }
+    }
+
+    /// Faults at random moments would seldom fall between two rounds of one write or procedure.
+    pub fn ambush(&mut self, id: NodeId, weight: f64) {
+        if self.misfortune(self.plan.ambush * weight) {
+            self.restart(id, MILLISECOND);
+        }
+    }
+
+    pub fn take_snapshot(&mut self) {
+        let images = self.machines.iter().map(|machine| machine.node.disk.flushed.clone());
+        self.snapshots.push(images.collect());
+    }
+
+    pub fn restart(&mut self, id: NodeId, longest_downtime: Micros) {
+        let downtime = self.dice.span(longest_downtime);
+        let next_disk = self.misfortune(self.plan.false_disk).then(|| self.false_disk(id));
+        self.cut_power(id, downtime, next_disk);
+    }
+
+    /// Entries are sealed, so the host can drop, repeat and reorder them but not make them up.
+    fn false_disk(&mut self, id: NodeId) -> Image {
+        let mut old_copy =
+            || self.snapshots[self.dice.below(self.snapshots.len())][usize::from(id)].clone();
+        let (mut image, other) = (old_copy(), old_copy());
+        match self.dice.below(5) {
+            0 => image.clear(),
+            1 => image.truncate(self.dice.below(image.len() + 1)),
+            2 => {
+                image.extend(other);
+                image.retain(|_| self.dice.chance(0.7));
+            }
+            _ => {}
+        }
+        image
+    }
+
+    fn compact(&mut self, id: NodeId) {
+        if self.machine(id).is_on {
+            self.machine(id).node.compact();
+            self.coverage.hit(Mark::Compacted);
+            self.follow_up(id, Vec::new());
+        }
+    }
+}

@@ -1,0 +1,218 @@
+//! A machine: the power, the clock and the timers around a node.
+
+use std::sync::Arc;
+
+use pawl_core::{Entry, Message, Micros, NodeId, Report, Settings};
+
+use super::agenda::{Event, Stimulus, Timer};
+use super::network::LONGEST_DELAY;
+use super::plan::Plan;
+use super::{MILLISECOND, SECOND, World};
+use crate::node::Sent;
+use crate::{Image, Mark, Node};
+
+const POLL_INTERVAL: Micros = 100 * MILLISECOND;
+const POLLS_PER_SWEEP: u32 = 5;
+pub const SANE_CLOCK: Micros = 1_000_000 * SECOND;
+
+pub struct Machine {
+    /// While the power is off, only its disk means anything.
+    pub node: Node,
+    pub is_on: bool,
+    /// What the host will hand back in place of the true disk.
+    pub next_disk: Option<Image>,
+    /// For each shard, whether the disk has been swapped since the replica last served.
+    pub is_false: Vec<bool>,
+    /// The clock's reading is the true time plus this, wrapping.
+    pub clock_offset: Micros,
+    pub paused_until: Micros,
+    pub stalled_until: Micros,
+    pub full_until: Micros,
+    /// For each sender, until when nothing from it arrives.
+    pub deaf_until: Vec<Micros>,
+    /// For each shard, the reports of the others as this node has them.
+    peers: Vec<Vec<(NodeId, Report)>>,
+    life: u32,
+    polls: u32,
+    tick_at: Option<Micros>,
+    is_flushing: bool,
+}
+
+impl Machine {
+    pub fn new(settings: &Arc<Settings>, id: NodeId, plan: &Plan) -> Machine {
+        Machine {
+            node: Node::start(settings, id, 0, Image::new()),
+            is_on: false,
+            next_disk: None,
+            is_false: vec![false; plan.shards],
+            clock_offset: SANE_CLOCK,
+            paused_until: 0,
+            stalled_until: 0,
+            full_until: 0,
+            deaf_until: vec![0; plan.nodes],
+            peers: vec![Vec::new(); plan.shards],
+            life: 0,
+            polls: 0,
+            tick_at: None,
+            is_flushing: false,
+        }
+    }
+}
+
+impl World {
+    pub fn clock(&self, id: NodeId) -> Micros {
+        self.agenda.now().wrapping_add(self.machines[usize::from(id)].clock_offset)
+    }
+
+    pub fn start(&mut self, id: NodeId) {
+        let machine = &mut self.machines[usize::from(id)];
+        if machine.is_on {
+            return;
+        }
+        let true_disk = std::mem::take(&mut machine.node.disk.flushed);
+        let false_disk = machine.next_disk.take().filter(|image| *image != true_disk);
+        let is_false = false_disk.is_some();
+        machine.is_false.iter_mut().for_each(|was_false| *was_false |= is_false);
+        let image = false_disk.unwrap_or(true_disk);
+        machine.node = Node::start(&self.settings, id, self.dice.entropy(), image);
+        machine.life += 1;
+        (machine.is_on, machine.tick_at, machine.is_flushing) = (true, None, false);
+        machine.peers.iter_mut().for_each(Vec::clear);
+        self.trace(format_args!("node {id} starts; false disk: {is_false}"));
+        let loading = self.dice.span(10 * MILLISECOND);
+        self.set_timer(id, loading, Timer::Loaded);
+    }
+
+    /// Some of what was waiting for a flush may have reached the disk all the same.
+    pub fn cut_power(&mut self, id: NodeId, downtime: Micros, next_disk: Option<Image>) {
+        let machine = &mut self.machines[usize::from(id)];
+        if !std::mem::take(&mut machine.is_on) {
+            return;
+        }
+        machine.next_disk = next_disk;
+        let Node { disk, replicas, .. } = &mut machine.node;
+        disk.flush(self.dice.below(disk.unflushed() + 1));
+        self.coverage.add(Mark::UnflushedLost, disk.unflushed() as u64);
+        let unready = replicas.iter().flatten().filter(|replica| !replica.is_serving());
+        self.coverage.add(Mark::RestartInRecovery, unready.count() as u64);
+        self.trace(format_args!("node {id} loses power"));
+        self.oracle.abandon_requests(id);
+        self.agenda.add(downtime, Event::Start(id));
+    }
+
+    pub fn stimulate(&mut self, id: NodeId, stimulus: Stimulus) {
+        let (now, clock, machine) = (self.agenda.now(), self.clock(id), self.machine(id));
+        if !machine.is_on || matches!(stimulus, Stimulus::Timer(life, _) if life != machine.life) {
+            return;
+        }
+        if now < machine.paused_until {
+            let delay = (machine.paused_until - now).min(LONGEST_DELAY);
+            return self.agenda.add(delay, Event::At(id, stimulus));
+        }
+        machine.node.disk.is_backlogged = now < machine.stalled_until;
+        let mut out = Sent::new();
+        match stimulus {
+            Stimulus::Message(from, message) => {
+                self.trace(format_args!("{from} -> {id} {message:x?}"));
+                let is_page = matches!(message, Message::Page { .. });
+                self.machine(id).node.receive(from, message, clock, &mut out);
+                if is_page {
+                    self.poll(id, &mut out);
+                }
+            }
+            Stimulus::Order(order) => {
+                self.trace(format_args!("operator -> {id} {order:x?}"));
+                self.machine(id).node.replica(order.shard).obey(&order, clock);
+                self.poll(id, &mut out);
+                self.ambush(id, 0.3);
+            }
+            Stimulus::Timer(_, timer) => self.on_timer(id, timer, &mut out),
+        }
+        self.follow_up(id, out);
+    }
+
+    /// Carries off what a node has produced, and sets the timers that it needs.
+    pub fn follow_up(&mut self, id: NodeId, out: Sent) {
+        self.send_all(id, out);
+        self.take_outcomes(id);
+        let (now, clock, machine) = (self.agenda.now(), self.clock(id), self.machine(id));
+        if let Some(wake_at) = machine.node.coordinator.wake_at() {
+            let delay = wake_at.saturating_sub(clock).clamp(1, SECOND);
+            if machine.tick_at.is_none_or(|tick_at| now + delay < tick_at) {
+                machine.tick_at = Some(now + delay);
+                self.set_timer(id, delay, Timer::Tick);
+            }
+        }
+        let machine = self.machine(id);
+        if machine.node.disk.unflushed() > 0 && !std::mem::replace(&mut machine.is_flushing, true) {
+            let delay = machine.stalled_until.saturating_sub(now);
+            let delay = delay + self.dice.span(self.plan.flush_time);
+            self.set_timer(id, delay, Timer::Flush);
+        }
+    }
+
+    fn on_timer(&mut self, id: NodeId, timer: Timer, out: &mut Sent) {
+        let (now, clock) = (self.agenda.now(), self.clock(id));
+        let machine = &mut self.machines[usize::from(id)];
+        match timer {
+            Timer::Loaded => {
+                machine.node.load();
+                self.on_timer(id, Timer::Poll, out);
+            }
+            Timer::Poll => {
+                machine.polls += 1;
+                if machine.polls.is_multiple_of(POLLS_PER_SWEEP) {
+                    let abandoned = machine.node.finish_abandoned(clock, out);
+                    self.coverage.add(Mark::AbandonedWrite, abandoned as u64);
+                }
+                for replica in machine.node.replicas.iter_mut().flatten() {
+                    replica.set_at_quota(now < machine.full_until);
+                }
+                for shard in self.shards() {
+                    if self.settings.replicas(shard).contains(&id) {
+                        self.machine(id).peers[usize::from(shard)] = self.reports(shard, Some(id));
+                    }
+                }
+                self.poll(id, out);
+                self.set_timer(id, POLL_INTERVAL, Timer::Poll);
+            }
+            Timer::Tick => {
+                machine.tick_at.take_if(|tick_at| *tick_at <= now);
+                machine.node.coordinator.tick(clock, out);
+            }
+            Timer::Flush => {
+                machine.is_flushing = false;
+                let waiting = machine.node.disk.unflushed();
+                let entries = if self.dice.chance(0.2) { waiting / 2 } else { waiting };
+                machine.node.flush(entries, out);
+                let flushed = machine.node.disk.flushed.iter().rev().take(entries);
+                let dropped = flushed.filter(|(_, entry)| matches!(entry, Entry::Replace(..)));
+                self.coverage.add(Mark::RecordDropped, dropped.count() as u64);
+                self.poll(id, out);
+            }
+        }
+    }
+
+    fn poll(&mut self, id: NodeId, out: &mut Sent) {
+        for shard in self.shards().filter(|&shard| self.settings.replicas(shard).contains(&id)) {
+            let clock = self.clock(id);
+            let Machine { node, peers, is_false, .. } = &mut self.machines[usize::from(id)];
+            let before = node.report(shard);
+            node.poll(shard, clock, &peers[usize::from(shard)], out);
+            if node.is_serving(shard) && std::mem::take(&mut is_false[usize::from(shard)]) {
+                self.coverage.hit(Mark::RecoveredFromFalseDisk);
+            }
+            let after = node.report(shard);
+            self.coverage.add(Mark::LeftBehind, (before.incarnation != after.incarnation).into());
+            if before.standing != after.standing {
+                self.old_reports[usize::from(shard)].push((id, before));
+                self.trace(format_args!("node {id} is now {after:x?}"));
+            }
+        }
+    }
+
+    fn set_timer(&mut self, id: NodeId, delay: Micros, timer: Timer) {
+        let life = self.machine(id).life;
+        self.agenda.add(delay, Event::At(id, Stimulus::Timer(life, timer)));
+    }
+}

@@ -1,0 +1,132 @@
+//! One seeded run: a cluster, its clients, its operator, and a host that is out to break it.
+
+mod agenda;
+mod calm;
+mod clients;
+mod faults;
+mod machine;
+mod network;
+mod operator;
+mod oracle;
+mod plan;
+
+use std::fmt;
+use std::sync::Arc;
+
+use pawl_core::{Micros, NodeId, Report, Settings, ShardId};
+
+use self::agenda::{Agenda, Event};
+use self::machine::Machine;
+use self::operator::Operator;
+use self::oracle::Oracle;
+use self::plan::Plan;
+use crate::dice::Dice;
+use crate::{Coverage, Image};
+
+const MILLISECOND: Micros = 1_000;
+const SECOND: Micros = 1_000_000;
+
+/// Runs one seed to its end, and returns the hard states that it reached.
+///
+/// # Panics
+/// If the protocol breaks a promise.
+pub fn simulate(seed: u64, is_traced: bool) -> Coverage {
+    let mut world = World::new(seed, is_traced);
+    world.trace(format_args!("{:#?} on {:?}", world.plan, world.settings.placement));
+    world.run_until(world.plan.calm_at);
+    world.demand_progress();
+    world.oracle.check_histories();
+    world.coverage
+}
+
+struct World {
+    plan: Plan,
+    settings: Arc<Settings>,
+    dice: Dice,
+    agenda: Agenda,
+    machines: Vec<Machine>,
+    /// Copies of every disk, each set taken at one moment.
+    snapshots: Vec<Vec<Image>>,
+    /// For each shard, every report that might yet be passed off as current.
+    old_reports: Vec<Vec<(NodeId, Report)>>,
+    operator: Operator,
+    oracle: Oracle,
+    coverage: Coverage,
+    is_calm: bool,
+    is_traced: bool,
+}
+
+impl World {
+    fn new(seed: u64, is_traced: bool) -> World {
+        let mut dice = Dice::new(seed);
+        let plan = Plan::draw(&mut dice);
+        let settings = plan.settings(&mut dice);
+        let mut world = World {
+            machines: (0..plan.nodes as NodeId)
+                .map(|id| Machine::new(&settings, id, &plan))
+                .collect(),
+            snapshots: vec![vec![Image::new(); plan.nodes]],
+            old_reports: vec![Vec::new(); plan.shards],
+            operator: Operator::new(&plan),
+            oracle: Oracle::new(&settings, plan.keys),
+            agenda: Agenda::default(),
+            coverage: Coverage::default(),
+            is_calm: false,
+            is_traced,
+            plan,
+            settings,
+            dice,
+        };
+        (0..world.plan.nodes as NodeId).for_each(|id| world.agenda.add(0, Event::Start(id)));
+        world.agenda.add(0, Event::OperatorStep);
+        world.agenda.add(50 * MILLISECOND, Event::Request);
+        let first_fault = world.dice.span(world.plan.calm_at);
+        world.agenda.add(first_fault, Event::Fault);
+        world
+    }
+
+    fn run_until(&mut self, limit: Micros) {
+        while let Some(event) = self.agenda.next_until(limit) {
+            match event {
+                Event::At(id, stimulus) => self.stimulate(id, stimulus),
+                Event::Start(id) => self.start(id),
+                Event::OperatorStep => self.step_operator(),
+                Event::Request | Event::Fault if self.is_calm => {}
+                Event::Request => self.make_requests(),
+                Event::Fault => self.inject_fault(),
+            }
+        }
+    }
+
+    /// Never, once the faults have stopped.
+    fn misfortune(&mut self, probability: f64) -> bool {
+        !self.is_calm && self.dice.chance(probability)
+    }
+
+    fn any_node(&mut self) -> NodeId {
+        self.dice.below(self.plan.nodes) as NodeId
+    }
+
+    fn shards(&self) -> std::ops::Range<ShardId> {
+        0..self.plan.shards as ShardId
+    }
+
+    fn machine(&mut self, id: NodeId) -> &mut Machine {
+        &mut self.machines[usize::from(id)]
+    }
+
+    /// What the running replicas of a shard would say of themselves at this moment.
+    fn true_reports(&self, shard: ShardId) -> Vec<(NodeId, Report)> {
+        let report = |&id: &NodeId| {
+            let machine = &self.machines[usize::from(id)];
+            machine.is_on.then(|| (id, machine.node.report(shard)))
+        };
+        self.settings.replicas(shard).iter().filter_map(report).collect()
+    }
+
+    fn trace(&self, what: fmt::Arguments) {
+        if self.is_traced {
+            println!("{:>10.6} {what}", self.agenda.now() as f64 / SECOND as f64);
+        }
+    }
+}

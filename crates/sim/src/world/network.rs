@@ -1,0 +1,90 @@
+//! The host's network, which loses, repeats and delays, even from a node to itself.
+
+use pawl_core::{Answer, Message, Micros, NodeId, Page, Refusal, Report, Request, ShardId};
+
+use super::agenda::{Event, Stimulus};
+use super::{MILLISECOND, SECOND, World};
+use crate::Mark;
+use crate::node::Sent;
+
+/// Longer than most restarts, so that messages outlive their senders and their receivers.
+pub const LONGEST_DELAY: Micros = SECOND;
+
+impl World {
+    pub fn send_all(&mut self, from: NodeId, out: Sent) {
+        for (to, message) in out {
+            self.observe(from, to, &message);
+            if self.agenda.now() < self.machine(to).deaf_until[usize::from(from)] {
+                continue;
+            }
+            if !self.machine(to).is_on && self.dice.chance(0.5) {
+                self.machine(from).node.coordinator.on_unreachable(to);
+            }
+            if self.misfortune(self.plan.duplication) {
+                let delay = self.dice.span(LONGEST_DELAY);
+                self.agenda.add(delay, Event::At(to, Stimulus::Message(from, message.clone())));
+            }
+            self.transmit(to, Stimulus::Message(from, message));
+        }
+    }
+
+    pub fn transmit(&mut self, to: NodeId, stimulus: Stimulus) {
+        if !self.misfortune(self.plan.loss) {
+            let is_late = self.misfortune(self.plan.lateness);
+            let delay = self.dice.span(if is_late { LONGEST_DELAY } else { MILLISECOND });
+            self.agenda.add(50 + delay, Event::At(to, stimulus));
+        }
+    }
+
+    /// The reports that reach a node, or the operator if `viewer` is `None`. Some are missing, and
+    /// some are from any time in the past.
+    pub fn reports(&mut self, shard: ShardId, viewer: Option<NodeId>) -> Vec<(NodeId, Report)> {
+        let now = self.agenda.now();
+        let mut reports = self.true_reports(shard);
+        reports.retain(|&(id, _)| {
+            let is_cut = viewer.is_some_and(|viewer| {
+                viewer == id || now < self.machine(viewer).deaf_until[usize::from(id)]
+            });
+            !is_cut
+                && now >= self.machine(id).paused_until
+                && !self.misfortune(self.plan.loss / 4.0)
+        });
+        let staleness = self.plan.stale_reports / if viewer.is_some() { 1.0 } else { 4.0 };
+        while self.misfortune(staleness) && !self.old_reports[usize::from(shard)].is_empty() {
+            let (id, report) = self.dice.pick(&self.old_reports[usize::from(shard)]);
+            if Some(id) != viewer {
+                reports.retain(|&(other, _)| other != id);
+                reports.push((id, report));
+            }
+        }
+        reports
+    }
+
+    fn observe(&mut self, from: NodeId, to: NodeId, message: &Message) {
+        match message {
+            Message::Settle { shard, epoch, key, tag }
+                if to == self.settings.replicas(*shard)[0] =>
+            {
+                self.oracle.on_complete(*epoch, key, *tag, &self.machines);
+            }
+            Message::Request { request: Request::Confirm { incarnation, .. }, shard, .. } => {
+                let node = &self.machines[usize::from(to)].node;
+                if node.is_serving(*shard) && node.report(*shard).incarnation != *incarnation {
+                    self.coverage.hit(Mark::ConfirmAfterRecovery);
+                }
+            }
+            Message::Reply {
+                reply: Ok((_, Answer::Stored { .. } | Answer::Confirmed)), ..
+            } => {
+                self.ambush(from, 1.0);
+            }
+            Message::Reply { reply: Err(Refusal::Backlogged), .. } => {
+                self.coverage.hit(Mark::Backlogged);
+            }
+            Message::Page { page: Some(Page::Index { after: Some(_), .. }), .. } => {
+                self.coverage.hit(Mark::IndexPaged);
+            }
+            _ => {}
+        }
+    }
+}

@@ -1,0 +1,171 @@
+//! The operator, who keeps the ledger faithfully but may give any command and walk away from it.
+
+use pawl_core::{
+    Action, Goal, Ledger, Micros, NodeId, Obstacle, Order, Procedure, Report, ShardId, ShardState,
+    Step,
+};
+
+use super::agenda::{Event, Stimulus};
+use super::plan::Plan;
+use super::{MILLISECOND, World};
+use crate::Mark;
+
+pub struct Operator {
+    /// For each node, until when its reports do not reach the operator.
+    pub blind_until: Vec<Micros>,
+    desks: Vec<Desk>,
+    /// The host keeps every order, to send it again.
+    sent: Vec<(NodeId, Order)>,
+}
+
+/// The operator's dealings with one shard.
+#[derive(Clone, Default)]
+struct Desk {
+    ledger: Ledger,
+    running: Option<(Goal, Procedure)>,
+    /// A resume was not enough.
+    needs_salvage: bool,
+    /// The last gathering that was ordered, and whether enough true disks took part in it.
+    gathering: Option<(u32, bool)>,
+    vouched: u32,
+}
+
+impl Operator {
+    pub fn new(plan: &Plan) -> Operator {
+        let desks = vec![Desk::default(); plan.shards];
+        Operator { blind_until: vec![0; plan.nodes], desks, sent: Vec::new() }
+    }
+
+    pub fn walk_away(&mut self) {
+        self.desks.iter_mut().for_each(|desk| desk.running = None);
+    }
+
+    pub fn is_busy(&self, shard: ShardId) -> bool {
+        self.desks[usize::from(shard)].running.is_some()
+    }
+}
+
+impl World {
+    pub fn command(&mut self, shard: ShardId, goal: Goal) {
+        self.trace(format_args!("COMMAND {goal:?} for shard {shard}"));
+        self.desk(shard).running = Some((goal, Procedure::new(self.plan.quorums, shard, goal)));
+    }
+
+    /// The mildest command that may bring a halted shard back.
+    pub fn remedy(&mut self, shard: ShardId) {
+        let desk = self.desk(shard);
+        let goal = match (desk.ledger.is_initialised(), std::mem::take(&mut desk.needs_salvage)) {
+            (false, _) => Goal::Init,
+            (true, false) => Goal::Resume,
+            (true, true) => Goal::Salvage,
+        };
+        self.command(shard, goal);
+    }
+
+    pub fn step_operator(&mut self) {
+        for shard in self.shards() {
+            let now = self.agenda.now();
+            let mut reports = self.reports(shard, None);
+            reports.retain(|&(id, _)| now >= self.operator.blind_until[usize::from(id)]);
+            if self.operator.is_busy(shard) {
+                self.step_procedure(shard, &reports);
+            } else if (!self.desk(shard).ledger.is_initialised()
+                || ShardState::of(self.plan.quorums, &reports) == ShardState::Halted)
+                && self.misfortune(0.5)
+            {
+                self.remedy(shard);
+            }
+        }
+        let is_busy = self.shards().any(|shard| self.operator.is_busy(shard));
+        let pause = self.dice.span(if is_busy { 100 } else { 400 } * MILLISECOND);
+        self.agenda.add(MILLISECOND + pause, Event::OperatorStep);
+    }
+
+    pub fn replay_orders(&mut self) {
+        let first = self.dice.below(self.operator.sent.len() + 1);
+        for index in (first..self.operator.sent.len()).take(40) {
+            let (to, order) = self.operator.sent[index].clone();
+            self.coverage.hit(Mark::OrderReplayed);
+            self.transmit(to, Stimulus::Order(order));
+        }
+    }
+
+    fn step_procedure(&mut self, shard: ShardId, reports: &[(NodeId, Report)]) {
+        let Desk { ledger, running, .. } = self.desk(shard);
+        let (goal, mut procedure) = running.take().expect("a command is under way");
+        let was_stopped = ledger.stopped().is_some();
+        let step = procedure.step(ledger, reports);
+        self.trace(format_args!("{goal:?} of shard {shard}: {step:x?}"));
+        match step {
+            Step::Send(orders) => {
+                self.note_orders(goal, was_stopped, &orders);
+                // The ledger is saved first, so a crash may fall between that and any order.
+                for (to, order) in orders {
+                    self.operator.sent.push((to, order.clone()));
+                    self.transmit(to, Stimulus::Order(order));
+                    if self.misfortune(self.plan.operator_crash / 4.0) {
+                        return;
+                    }
+                }
+                if !self.misfortune(self.plan.operator_crash / 4.0) {
+                    self.desk(shard).running = Some((goal, procedure));
+                }
+            }
+            Step::Done if goal == Goal::Stop && !was_stopped => {
+                self.coverage.hit(Mark::Stopped);
+                self.take_snapshot();
+                if self.misfortune(0.7) {
+                    (0..self.plan.nodes as NodeId)
+                        .for_each(|id| self.restart(id, self.plan.downtime));
+                }
+            }
+            Step::Done | Step::Blocked(Obstacle::TooFewReplicas { .. }) => {}
+            Step::Blocked(Obstacle::AlreadyInitialised) => {
+                self.coverage.hit(Mark::SecondInitRefused)
+            }
+            Step::Blocked(Obstacle::Interrupted) => self.coverage.hit(Mark::ProcedureInterrupted),
+            Step::Blocked(obstacle @ (Obstacle::NoMatchingDisk | Obstacle::NotRemembered)) => {
+                self.coverage
+                    .add(Mark::NoMatchingDisk, (obstacle == Obstacle::NoMatchingDisk).into());
+                self.desk(shard).needs_salvage = goal == Goal::Resume;
+            }
+        }
+    }
+
+    /// Works out what the operator cannot: whether a salvage is within the static bound.
+    fn note_orders(&mut self, goal: Goal, was_stopped: bool, orders: &[(NodeId, Order)]) {
+        let Some(&(_, Order { shard, ballot, ref action, .. })) = orders.first() else { return };
+        let Desk { gathering, vouched, .. } = *self.desk(shard);
+        match action {
+            Action::Gather { .. } if gathering.is_none_or(|(last, _)| last < ballot) => {
+                let is_true = |(id, _): &&(NodeId, Order)| {
+                    !self.machines[usize::from(*id)].is_false[usize::from(shard)]
+                };
+                let lacking = self.plan.quorums.replicas() - orders.iter().filter(is_true).count();
+                self.desk(shard).gathering = Some((ballot, lacking < self.plan.quorums.write()));
+            }
+            Action::Vouch { .. } if vouched < ballot => {
+                self.desk(shard).vouched = ballot;
+                self.take_snapshot();
+                match goal {
+                    Goal::Resume if was_stopped => self.coverage.hit(Mark::Resumed),
+                    Goal::Resume => self.coverage.hit(Mark::ResumedUnfinishedStop),
+                    Goal::Salvage if gathering == Some((ballot, true)) => {
+                        self.coverage.hit(Mark::SalvagedWithinBound);
+                    }
+                    Goal::Salvage => {
+                        self.trace(format_args!("shard {shard} is salvaged beyond the bound"));
+                        self.coverage.hit(Mark::SalvagedBeyondBound);
+                        self.oracle.on_salvage_beyond_bound(shard, ballot);
+                    }
+                    Goal::Init | Goal::Stop => {}
+                }
+            }
+            _ => {}
+        }
+    }
+
+    fn desk(&mut self, shard: ShardId) -> &mut Desk {
+        &mut self.operator.desks[usize::from(shard)]
+    }
+}

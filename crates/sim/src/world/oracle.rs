@@ -1,0 +1,240 @@
+//! Knows everything that clients were told, and judges it.
+//!
+//! The main judge is the history checker. A salvage beyond the static bound is allowed to lose
+//! writes, so it ends the shard's history and begins another, in which every earlier write counts
+//! as uncertain. Nothing else excuses a loss.
+
+use std::sync::Arc;
+
+use pawl_check::{History, Initial, Kind, NIL, Op};
+use pawl_core::{
+    Entry, Epoch, Failure, Key, NodeId, Operation, Outcome, Record, Replica, Settings, ShardId,
+    Tag, Ticket,
+};
+
+use super::machine::Machine;
+use crate::disk::Disk;
+
+#[derive(Clone, Copy, Debug)]
+pub enum Intent {
+    Read,
+    Write {
+        version: u64,
+        value: u64,
+    },
+    /// Of the bucket that the key is in.
+    List,
+}
+
+pub struct Oracle {
+    settings: Arc<Settings>,
+    registers: Vec<Register>,
+    /// By ticket.
+    requests: Vec<Request>,
+    /// Counts requests and outcomes, to give the checker their exact order.
+    moment: u64,
+    /// For each shard, the epoch in which its current history began.
+    first_epochs: Vec<Epoch>,
+}
+
+struct Register {
+    key: Key,
+    shard: ShardId,
+    bucket: u16,
+    /// The highest tag of a complete record.
+    complete: Tag,
+}
+
+struct Request {
+    node: NodeId,
+    intent: Intent,
+    /// Uncertain until an outcome says otherwise.
+    op: Op,
+    /// Each register's `complete` when the request was made.
+    floors: Vec<Tag>,
+    is_open: bool,
+    has_succeeded: bool,
+}
+
+impl Oracle {
+    /// Key `i` is `i` bytes long, since a key's length is all that a trace shows of it.
+    pub fn new(settings: &Arc<Settings>, keys: usize) -> Oracle {
+        let shards = settings.placement.len();
+        let register = |index: usize| {
+            let key = Key::new(&vec![b'k'; index]);
+            let (shard, bucket) = ((index % shards) as ShardId, bucket_of(settings, &key));
+            Register { key, shard, bucket, complete: Tag::NONE }
+        };
+        Oracle {
+            settings: Arc::clone(settings),
+            registers: (0..keys).map(register).collect(),
+            requests: Vec::new(),
+            moment: 0,
+            first_epochs: vec![0; shards],
+        }
+    }
+
+    pub fn new_write(&self, version: u64, is_delete: bool) -> Intent {
+        Intent::Write { version, value: if is_delete { NIL } else { self.moment + 1 } }
+    }
+
+    /// For a client to send again.
+    pub fn last_versioned_write(&self, key: usize) -> Option<Intent> {
+        let of_key = self.requests.iter().rev().filter(|request| request.op.key == key as u32);
+        of_key
+            .map(|request| request.intent)
+            .find(|it| matches!(it, Intent::Write { version: 1.., .. }))
+    }
+
+    /// `None` while the request is open.
+    pub fn has_succeeded(&self, ticket: Ticket) -> Option<bool> {
+        let request = &self.requests[ticket as usize];
+        (!request.is_open).then_some(request.has_succeeded)
+    }
+
+    pub fn has_open_requests(&self) -> bool {
+        self.requests.iter().any(|request| request.is_open)
+    }
+
+    pub fn on_request(
+        &mut self,
+        node: NodeId,
+        index: usize,
+        intent: Intent,
+    ) -> (Ticket, ShardId, Operation) {
+        self.moment += 1;
+        let Register { ref key, shard, bucket, .. } = self.registers[index];
+        let (kind, version, value, operation) = match intent {
+            Intent::Read => (Kind::VersionedRead, 0, NIL, Operation::Read { key: key.clone() }),
+            Intent::List => (Kind::Read, 0, NIL, Operation::List { bucket }),
+            Intent::Write { version, value } => {
+                let bytes = (value != NIL).then(|| value.to_le_bytes().into());
+                let write = Operation::Write { key: key.clone(), version, value: bytes };
+                (Kind::Write, version, value, write)
+            }
+        };
+        let op = Op {
+            key: index as u32,
+            kind,
+            outcome: pawl_check::Outcome::Uncertain,
+            version,
+            value,
+            invoked_ns: self.moment,
+            completed_ns: self.moment,
+        };
+        let floors = self.registers.iter().map(|register| register.complete).collect();
+        self.requests.push(Request {
+            node,
+            intent,
+            op,
+            floors,
+            is_open: true,
+            has_succeeded: false,
+        });
+        (self.requests.len() as Ticket - 1, shard, operation)
+    }
+
+    /// Returns the shard that the request was for.
+    pub fn on_outcome(&mut self, ticket: Ticket, outcome: &Outcome) -> ShardId {
+        self.moment += 1;
+        let request = &mut self.requests[ticket as usize];
+        let (register, op) = (&self.registers[request.op.key as usize], &mut request.op);
+        if !std::mem::take(&mut request.is_open) {
+            return register.shard;
+        }
+        request.has_succeeded = !matches!(outcome, Outcome::Failed(_));
+        op.completed_ns = self.moment;
+        op.outcome = match outcome {
+            Outcome::Read(record) => {
+                let (tag, floor) = (Tag::of(record.as_ref()), request.floors[op.key as usize]);
+                // To the checker, a write from an earlier history may take effect at any time.
+                assert!(
+                    tag >= floor && tag.epoch >= floor.epoch,
+                    "read {ticket} missed {floor:x?}"
+                );
+                let value = record.as_ref().and_then(Record::value);
+                op.value =
+                    value.map_or(NIL, |it| u64::from_le_bytes(it.try_into().expect("8 bytes")));
+                op.version = tag.version;
+                pawl_check::Outcome::Ok
+            }
+            Outcome::Listed(keys) => {
+                assert!(keys.is_sorted_by(|a, b| a < b), "listing {ticket} is out of order");
+                for (other, floor) in self.registers.iter().zip(&request.floors) {
+                    let belongs = (other.shard, other.bucket) == (register.shard, register.bucket);
+                    let is_listed = keys.contains(&other.key);
+                    let is_right =
+                        if belongs { is_listed || *floor == Tag::NONE } else { !is_listed };
+                    assert!(is_right, "listing {ticket} is wrong about {:?}", other.key);
+                }
+                pawl_check::Outcome::Refused
+            }
+            Outcome::Written { .. } => pawl_check::Outcome::Ok,
+            Outcome::Stale { version } => {
+                assert!(*version >= op.version.max(1), "write {ticket} yielded to a lower version");
+                pawl_check::Outcome::Stale
+            }
+            Outcome::Failed(Failure::Uncertain) => pawl_check::Outcome::Uncertain,
+            Outcome::Failed(_) => pawl_check::Outcome::Refused,
+        };
+        register.shard
+    }
+
+    /// The clients of a node that has lost power never hear back.
+    pub fn abandon_requests(&mut self, node: NodeId) {
+        let lost = self.requests.iter_mut().filter(|request| request.node == node);
+        lost.for_each(|request| request.is_open = false);
+    }
+
+    /// A coordinator holds a record to be complete. The static bound needs it to be on a write
+    /// quorum of disks, apart from those that the host has swapped.
+    pub fn on_complete(&mut self, epoch: Epoch, key: &Key, tag: Tag, machines: &[Machine]) {
+        let register = &mut self.registers[key.len()];
+        let shard = usize::from(register.shard);
+        if epoch < self.first_epochs[shard] {
+            return;
+        }
+        register.complete = register.complete.max(tag);
+        let holders = self.settings.replicas(register.shard).iter().filter(|&&id| {
+            let machine = &machines[usize::from(id)];
+            machine.is_false[shard] || Tag::of(machine.node.disk.record(key)) >= tag
+        });
+        assert!(holders.count() >= self.settings.quorums.write(), "{tag:x?} is on too few disks");
+    }
+
+    pub fn on_salvage_beyond_bound(&mut self, shard: ShardId, epoch: Epoch) {
+        self.check_histories();
+        self.first_epochs[usize::from(shard)] = epoch;
+        for request in &mut self.requests {
+            if self.registers[request.op.key as usize].shard == shard {
+                request.is_open = false;
+                if request.op.outcome == pawl_check::Outcome::Ok {
+                    request.op.outcome = pawl_check::Outcome::Uncertain;
+                } else if request.op.outcome == pawl_check::Outcome::Stale {
+                    request.op.outcome = pawl_check::Outcome::Refused;
+                }
+            }
+        }
+        let registers = self.registers.iter_mut().filter(|register| register.shard == shard);
+        registers.for_each(|register| register.complete = Tag::NONE);
+    }
+
+    /// Refused writes are in the history, so the checker objects if one is ever read.
+    pub fn check_histories(&self) {
+        let ops = self.requests.iter().map(|request| request.op);
+        let ops = ops.filter(|op| op.kind == Kind::Write || op.outcome == pawl_check::Outcome::Ok);
+        let verdict = pawl_check::check(History { initial: Initial::Empty, ops: ops.collect() });
+        assert!(verdict.is_linearizable(), "{verdict}");
+    }
+}
+
+/// The protocol keeps its hash to itself, but a replica will say which bucket it has filled.
+fn bucket_of(settings: &Arc<Settings>, key: &Key) -> u16 {
+    let (mut replica, disk) = (Replica::new(settings, 0, 0, 0), Disk::default());
+    replica.load([Entry::Keep(Record::new(key, Tag::MAX, None))]);
+    let holds_it = |&bucket: &u16| {
+        replica.rewrite_bucket(bucket, &disk);
+        disk.unflushed() > 0
+    };
+    (0..settings.buckets).find(holds_it).expect("every key is in a bucket")
+}

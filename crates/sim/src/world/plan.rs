@@ -1,0 +1,78 @@
+//! What a seed decides before its run begins. Each run leaves many kinds of fault out altogether:
+//! with all of them at once, a shard would seldom get far enough to be caught in a subtle one.
+
+use std::sync::Arc;
+
+use pawl_core::{Micros, Quorums, Settings};
+
+use super::faults::Fault;
+use super::{MILLISECOND, SECOND};
+use crate::dice::Dice;
+
+#[derive(Debug)]
+pub struct Plan {
+    pub quorums: Quorums,
+    pub nodes: usize,
+    pub shards: usize,
+    pub keys: usize,
+    /// When the faults stop.
+    pub calm_at: Micros,
+    pub request_gap: Micros,
+    pub versioned: f64,
+    pub faults: Vec<Fault>,
+    pub fault_gap: Micros,
+    pub downtime: Micros,
+    pub flush_time: Micros,
+    /// The chance that a start is from anything but the node's own latest disk.
+    pub false_disk: f64,
+    /// The chance that a node restarts just as it has stored, confirmed or obeyed.
+    pub ambush: f64,
+    pub loss: f64,
+    pub duplication: f64,
+    pub lateness: f64,
+    pub stale_reports: f64,
+    /// The chance that the operator gives up on a command at any one step.
+    pub operator_crash: f64,
+}
+
+impl Plan {
+    pub fn draw(dice: &mut Dice) -> Plan {
+        let sizes = [(5, 4), (5, 4), (5, 4), (5, 3), (5, 3), (3, 2), (3, 2), (4, 3), (7, 5)];
+        let (replicas, write) = dice.pick(&sizes);
+        let calm_at = dice.pick(&[1, 2, 4, 12]) * SECOND;
+        let mut faults = vec![Fault::Restart];
+        faults.extend(Fault::ALL.into_iter().filter(|_| dice.chance(0.5)));
+        Plan {
+            quorums: Quorums::new(replicas, write).expect("these sizes are safe"),
+            nodes: replicas + dice.pick(&[0, 0, 1, 2]),
+            shards: dice.pick(&[1, 1, 1, 2, 3]),
+            keys: dice.pick(&[1, 2, 3, 6, 12]),
+            calm_at,
+            request_gap: calm_at / dice.pick(&[4, 8, 16]),
+            versioned: dice.pick(&[0.0, 0.1, 0.9]),
+            faults,
+            fault_gap: calm_at / dice.pick(&[1, 2, 8]),
+            downtime: dice.pick(&[1, 20, 1000]) * MILLISECOND,
+            flush_time: dice.pick(&[1, 4, 60]) * MILLISECOND,
+            false_disk: dice.pick(&[0.0, 0.3, 0.9]),
+            ambush: dice.pick(&[0.0, 0.003, 0.02, 0.1]),
+            loss: dice.pick(&[0.0, 0.0, 0.02, 0.2]),
+            duplication: dice.pick(&[0.0, 0.02, 0.1]),
+            lateness: dice.pick(&[0.0, 0.02, 0.1, 0.3]),
+            stale_reports: dice.pick(&[0.0, 0.05, 0.3]),
+            operator_crash: dice.pick(&[0.0, 0.0, 0.1]),
+        }
+    }
+
+    /// Pages are tiny, so that a few keys fill several.
+    pub fn settings(&self, dice: &mut Dice) -> Arc<Settings> {
+        let placement = (0..self.shards).map(|_| dice.nodes(self.quorums.replicas(), self.nodes));
+        Arc::new(Settings {
+            placement: placement.collect(),
+            buckets: dice.pick(&[1, 2, 4]),
+            page_keys: dice.pick(&[1, 2, 512]),
+            page_values: dice.pick(&[1, 2, 96]),
+            ..Settings::new(self.quorums, Vec::new(), [dice.below(256) as u8; 32])
+        })
+    }
+}

@@ -1,0 +1,14 @@
+//! A few seconds of the simulator. `pawl-sim run` does the same for as many seeds as you like.
+
+#[test]
+fn seeded_runs_keep_every_promise_and_reach_every_hard_state() {
+    let coverage = pawl_sim::sweep(0..600, 2);
+    assert_eq!(coverage.unreached(), [], "\n{coverage}");
+}
+
+#[test]
+fn a_seed_decides_its_whole_run() {
+    for seed in 0..10 {
+        assert_eq!(pawl_sim::simulate(seed, false), pawl_sim::simulate(seed, false));
+    }
+}

@@ -95,7 +95,7 @@ def rack(run):
 
 
 def compaction(run):
-    """Writing everything a second time makes half the log waste. What is deleted proves the rest."""
+    """A second preload makes half of each log waste. Deleted files show compaction at work."""
 
     def files():
         folders = (run.cluster.state(node) for node in run.cluster.nodes)
@@ -113,7 +113,9 @@ def idle(run):
     rss = alone["server"]["rss_bytes"]
     merchants, registers = run.customer["merchants"], run.customer["registers"]
     key_bytes = sum(len(f"m:{{{merchant}}}:") for merchant in range(merchants)) * len(registers)
-    data_bytes = key_bytes + merchants * sum(len(r["name"]) + sum(r["bytes"]) / 2 for r in registers)
+    data_bytes = key_bytes + merchants * sum(
+        len(r["name"]) + sum(r["bytes"]) / 2 for r in registers
+    )
     copies = 1 if run.system == "redis" else 5
     budget = copies * (1.25 * data_bytes + 150 * merchants * len(registers))
     more_connections = crowded["connections"] - alone["connections"]
@@ -155,7 +157,9 @@ CASES = {
     "tls": Case("clients use TLS and a password", shape=Shape(tls=True)),
     "quorum-3": Case("a write quorum of 3", shape=Shape(write_quorum=3)),
     "twenty-nodes": Case("20 nodes", shape=Shape(nodes=20)),
-    "rack": Case("60 shards lose 3 replicas, which return rolled back", rack, shape=Shape(20, rack=True)),
+    "rack": Case(
+        "60 shards lose 3 replicas, which return rolled back", rack, shape=Shape(20, rack=True)
+    ),
     "compaction": Case("the logs are being compacted", compaction, fresh=True),
     "idle": Case("memory and CPU without requests", idle, TWO, fresh=True),
 }

@@ -205,7 +205,10 @@ class Etcd(Cluster):
 
     def form(self):
         self.start(*self.nodes)
-        wait_until(lambda: all(self.ask(node, "endpoint", "health") is not None for node in self.nodes), "etcd")
+        wait_until(
+            lambda: all(self.ask(node, "endpoint", "health") is not None for node in self.nodes),
+            "etcd",
+        )
 
     def ask(self, node, *command):
         return output_of(tools.etcd("etcdctl"), "--endpoints", self.url(node), *command)

@@ -14,6 +14,7 @@ import signal
 import subprocess
 import sys
 import tempfile
+import time
 from pathlib import Path
 
 import clusters
@@ -31,7 +32,10 @@ class Run:
         self.options = options
         self.system = system
         self.cluster = cluster
-        self.most_threads = min(len(cluster.site.load_cores), 60)
+        cores = len(cluster.site.load_cores)
+        # 40,000 connections take three processes, which get equally many threads.
+        self.most_threads = min(cores // 3 * 3 or 1, 60)
+        self.spin = cores >= 8 and not options.no_spin
         self.customer = workload_settings("customer")
         for setting in ["merchants", "connections"]:
             self.customer[setting] = math.ceil(self.customer[setting] * options.scale)
@@ -58,13 +62,16 @@ class Run:
             *("--workload", tools.ROOT / "workloads" / f"{workload}.toml", "--rate", rate),
             *("--merchants", self.customer["merchants"], "--pings", pings),
             *("--connections", connections or self.customer["connections"]),
-            *("--threads", threads or self.most_threads),
+            *("--threads", threads or min(self.most_threads, 3 * math.ceil(rate / 85_000) or 3)),
             *("--duration", self.options.seconds if seconds is None else seconds),
             *("--pids", clusters.joined(self.cluster.pids())),
-            *(["--spin"] if self.options.spin else []),
+            *(["--spin"] if self.spin and "--closed-loop" not in flags else []),
         ]
         pipes = dict(stdout=tempfile.TemporaryFile(), stderr=subprocess.PIPE, text=True)
-        with pipes["stdout"] as report, clusters.spawn(command, self.cluster.site.load_cores, **pipes) as load:
+        with (
+            pipes["stdout"] as report,
+            clusters.spawn(command, self.cluster.site.load_cores, **pipes) as load,
+        ):
             try:
                 for line in load.stderr:
                     if not line.startswith("measuring"):
@@ -118,7 +125,15 @@ def run_cases(options):
                         # Another system's dirty pages must not be written out during this run.
                         os.sync()
                         label = {"case": name, "system": system, "scale": options.scale}
-                        yield label | CASES[name].run(runs[system])
+                        stolen_before, began = stolen_seconds(), time.monotonic()
+                        report = CASES[name].run(runs[system])
+                        stolen = (stolen_seconds() - stolen_before) / (time.monotonic() - began)
+                        yield label | report | {"stolen_cores": stolen}
+
+
+def stolen_seconds():
+    """Time for which a hypervisor held our cores back. Much of it spoils any tail latency."""
+    return int(Path("/proc/stat").read_text().split()[8]) / os.sysconf("SC_CLK_TCK")
 
 
 def systems_for(options, case):
@@ -146,16 +161,23 @@ def parse_options():
     )
     add = parser.add_argument
     add("cases", nargs="+", choices=[*CASES, "all"], metavar="CASE", help="see below, or `all`")
-    add("--systems", type=lambda text: text.split(","), default="pawl,redis,etcd", help="only these")
+    add(
+        "--systems", type=lambda text: text.split(","), default="pawl,redis,etcd", help="only these"
+    )
     add("--repeats", type=int, default=3, help="runs of each case on each system (3)")
     add("--seconds", type=int, default=10, help="measured in each run (10)")
     add("--scale", type=float, default=1, help="multiplies merchants, connections and rates (1)")
     add("--workers", type=int, help="for each Pawl node (one for each of its cores)")
-    add("--spin", action="store_true", help="the generator never sleeps")
+    add("--no-spin", action="store_true", help="let the generator sleep between requests")
     add("--pawl", type=Path, help="a built binary to use (this tree's, built now)")
     add("--baseline", type=Path, help="another Pawl binary, which takes turns too")
     add("--base-port", type=int, default=11000, help="400 ports from here are used (11000)")
-    add("--results", type=Path, default=tools.ROOT / "out/bench/results.jsonl", help="clusters are kept beside it")
+    add(
+        "--results",
+        type=Path,
+        default=tools.ROOT / "out/bench/results.jsonl",
+        help="clusters are kept beside it",
+    )
     add("--quiet", action="store_true", help="print only the summary")
     options = parser.parse_args()
     options.cases = list(CASES) if "all" in options.cases else options.cases

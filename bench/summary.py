@@ -108,9 +108,13 @@ def render(records):
     lines = [" ".join(map(str.ljust, row, widths)).rstrip() for row in rows]
     operations = sum(record["check"]["operations"] for record in records)
     wrong = sum(map(is_wrong, records))
-    checked = f"{len(records)} runs, {operations:,} operations checked, {wrong} runs with wrong answers"
+    checked = (
+        f"{len(records)} runs, {operations:,} operations checked, {wrong} runs with wrong answers"
+    )
     if unread := sum(bool(record["read_back_error"]) for record in records):
         checked += f", {unread} not read back in full"
+    stolen = span([record["stolen_cores"] for record in records])
+    checked += f"; cores stolen by the hypervisor: {stolen}"
     return "\n".join([*lines, *notes, *verdicts(table), checked])
 
 

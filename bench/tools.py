@@ -20,7 +20,9 @@ def pawl():
 @functools.cache
 def etcd_gateway():
     manifest = "bench/etcd-gateway/Cargo.toml"
-    _run("cargo", "build", "--release", "--manifest-path", manifest, "--target-dir", TOOLS / "target")
+    _run(
+        "cargo", "build", "--release", "--manifest-path", manifest, "--target-dir", TOOLS / "target"
+    )
     return TOOLS / "target" / "release" / "etcd-gateway"
 
 

@@ -1,1 +1,80 @@
-fn main() {}
+//! The `pawl` program. Each command's arguments, help and work are in the module that it names.
+
+mod dev;
+mod logging;
+mod node;
+mod plan;
+
+use std::io;
+use std::process::ExitCode;
+use std::sync::LazyLock;
+
+use clap::{CommandFactory, Parser};
+use pawl_operator::{certificate, init, resume, salvage, status, stop, user};
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+static VERSION: LazyLock<String> = LazyLock::new(|| {
+    let (disk, peer) = (pawl_disk::FORMAT_VERSION, pawl_wire::FORMAT_VERSION);
+    format!("{} (disk format {disk}, peer format {peer})", env!("CARGO_PKG_VERSION"))
+});
+
+#[derive(Parser)]
+#[command(name = "pawl", about, version = VERSION.as_str())]
+#[command(after_help = "To try it, run `pawl dev`. For more on a command, `pawl help COMMAND`.")]
+enum Command {
+    Dev(dev::Args),
+    /// Make a new cluster's keys, its signed manifest, and a folder for each node
+    Plan(pawl_trust::PlanArgs),
+    Node(node::Args),
+    Init(init::Args),
+    Status(status::Args),
+    Stop(stop::Args),
+    Resume(resume::Args),
+    Salvage(salvage::Args),
+    #[command(subcommand)]
+    User(user::Command),
+    Certificate(certificate::Args),
+    Bench(Box<pawl_bench::Args>),
+    Check(pawl_check::Args),
+    Chaos(pawl_chaos::Args),
+    /// Print a script that lets a shell complete these commands
+    Completions {
+        shell: clap_complete::Shell,
+    },
+}
+
+fn main() -> ExitCode {
+    run(Command::parse()).unwrap_or_else(|error| {
+        eprintln!("error: {error:#}");
+        ExitCode::FAILURE
+    })
+}
+
+fn run(command: Command) -> anyhow::Result<ExitCode> {
+    match command {
+        Command::Dev(args) => dev::run(&args)?,
+        Command::Plan(args) => plan::run(&args)?,
+        Command::Node(args) => node::run(&args)?,
+        Command::Init(args) => init::run(&args)?,
+        Command::Status(args) => return status::run(&args),
+        Command::Stop(args) => stop::run(&args)?,
+        Command::Resume(args) => resume::run(&args)?,
+        Command::Salvage(args) => salvage::run(&args)?,
+        Command::User(command) => user::run(command)?,
+        Command::Certificate(args) => certificate::run(&args)?,
+        Command::Bench(args) => return pawl_bench::run(*args),
+        Command::Check(args) => return pawl_check::run(args),
+        Command::Chaos(args) => return pawl_chaos::run(args),
+        Command::Completions { shell } => {
+            clap_complete::generate(shell, &mut Command::command(), "pawl", &mut io::stdout())
+        }
+    }
+    Ok(ExitCode::SUCCESS)
+}
+
+#[test]
+fn the_command_line_is_well_formed() {
+    Command::command().debug_assert();
+}

@@ -6,7 +6,7 @@ use std::{
 use pawl_core::NodeId;
 use rayon::prelude::*;
 use ring::signature::Ed25519KeyPair;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use super::{ACCESS, CERTIFICATE, MANIFEST, OPERATOR, OPERATOR_KEYS, node_dir, password_file};
 use crate::{
@@ -67,6 +67,19 @@ impl OperatorFolder {
     /// The folder that holds the keys, and is the place for the operator's own records.
     pub fn private_dir(&self) -> PathBuf {
         self.dir.join(OPERATOR)
+    }
+
+    /// One of the operator's own records, or `None` if it has never been written.
+    pub fn read_record<T: DeserializeOwned>(&self, name: &str) -> Result<Option<T>, Error> {
+        match files::read_json(&self.private_dir().join(name)) {
+            Err(Error::Missing { .. }) => Ok(None),
+            other => other.map(Some),
+        }
+    }
+
+    /// Replaces a record whole, and returns once it is on disk.
+    pub fn write_record(&self, name: &str, record: &impl Serialize) -> Result<(), Error> {
+        files::write(&self.private_dir().join(name), &files::to_json(record), Visibility::Secret)
     }
 
     pub fn password_file(&self, user: &str) -> PathBuf {

@@ -1,0 +1,135 @@
+//! Runs one [`Procedure`] for each shard, all in step, so that a step costs one flush and one poll.
+
+use std::collections::BTreeMap;
+use std::thread;
+use std::time::{Duration, Instant};
+
+use anyhow::bail;
+use pawl_core::{Goal, NodeId, Obstacle, Procedure, Report, ShardId, Step};
+use pawl_wire::Orders;
+
+use crate::fleet::{Fleet, PACE};
+use crate::ledgers::Ledgers;
+use crate::survey::Survey;
+use crate::words;
+
+/// Long enough for the largest gather, during which a replica reports no progress.
+const MOST_TIME_WITHOUT_PROGRESS: Duration = Duration::from_secs(60);
+
+/// The first step is taken on the fleet's survey as it stands, so what was shown is what is used.
+pub(crate) fn drive(
+    fleet: &mut Fleet,
+    ledgers: &mut Ledgers,
+    goal: Goal,
+    shards: impl IntoIterator<Item = ShardId>,
+) -> anyhow::Result<()> {
+    let (quorums, shown) = (fleet.folder.manifest.quorums, fleet.survey.clone());
+    let mut running: BTreeMap<_, _> =
+        shards.into_iter().map(|shard| (shard, Procedure::new(quorums, shard, goal))).collect();
+    let (mut blocked, mut progressed_at) = (Vec::new(), Instant::now());
+    loop {
+        let (mut next, before) = (ledgers.shards().to_vec(), running.len());
+        let mut orders = BTreeMap::<NodeId, Orders>::new();
+        running.retain(|&shard, procedure| {
+            let mut reports = fleet.survey.reports(shard);
+            if goal == Goal::Salvage {
+                reports.retain(|(node, report)| was_agreed_to(&shown, *node, report));
+            }
+            let step = procedure.step(&mut next[usize::from(shard)], &reports);
+            let Step::Send(sends) = step else {
+                blocked.extend(obstacle(&step).map(|obstacle| (shard, obstacle)));
+                return false;
+            };
+            for (node, order) in sends {
+                orders.entry(node).or_default().replicas.push(order);
+            }
+            true
+        });
+        // A vouch that was sent but not recorded could be made a second time, over later writes.
+        ledgers.save(next)?;
+
+        if running.is_empty() {
+            return refuse_if_blocked(&fleet.survey, goal, blocked);
+        }
+        if running.len() < before {
+            progressed_at = Instant::now();
+        } else if progressed_at.elapsed() > MOST_TIME_WITHOUT_PROGRESS {
+            bail!(
+                "no progress on {}. See `{}`; it is safe to run this command again",
+                words::list("shard", running.into_keys()),
+                words::command("status", &fleet.folder)
+            );
+        }
+        fleet.send(orders);
+        thread::sleep(PACE);
+    }
+}
+
+/// The first step of each shard, with nothing saved or sent.
+pub(crate) fn rehearse(survey: &Survey, ledgers: &Ledgers, goal: Goal) -> Vec<(ShardId, Step)> {
+    let step = |(shard, mut ledger)| {
+        let mut procedure = Procedure::new(survey.folder.manifest.quorums, shard, goal);
+        (shard, procedure.step(&mut ledger, &survey.reports(shard)))
+    };
+    (0..).zip(ledgers.shards().iter().cloned()).map(step).collect()
+}
+
+/// Fails if any shard could not even begin.
+pub(crate) fn preflight(survey: &Survey, ledgers: &Ledgers, goal: Goal) -> anyhow::Result<()> {
+    let steps = rehearse(survey, ledgers, goal);
+    let blocked = steps.iter().filter_map(|(shard, step)| Some((*shard, obstacle(step)?)));
+    refuse_if_blocked(survey, goal, blocked.collect())
+}
+
+/// A yes covers the disks that were shown. A replica that has restarted since may hold another,
+/// and counts again only once it has recovered.
+fn was_agreed_to(shown: &Survey, node: NodeId, report: &Report) -> bool {
+    report.standing.serving_epoch().is_some()
+        || shown.report(node, report.shard).is_some_and(|was| was.incarnation == report.incarnation)
+}
+
+fn obstacle(step: &Step) -> Option<Obstacle> {
+    match step {
+        Step::Blocked(obstacle) => Some(*obstacle),
+        Step::Send(_) | Step::Done => None,
+    }
+}
+
+fn refuse_if_blocked(
+    survey: &Survey,
+    goal: Goal,
+    blocked: Vec<(ShardId, Obstacle)>,
+) -> anyhow::Result<()> {
+    if blocked.is_empty() {
+        return Ok(());
+    }
+    let verb = match goal {
+        Goal::Init => "initialise",
+        Goal::Stop => "stop",
+        Goal::Resume => "resume",
+        Goal::Salvage => "salvage",
+    };
+    let lines = words::group(blocked).into_iter().map(|(obstacle, shards)| {
+        let shards = words::list("shard", shards);
+        format!("cannot {verb} {shards}: {obstacle}.\n  {}", advice(survey, obstacle))
+    });
+    bail!(lines.collect::<Vec<_>>().join("\n"))
+}
+
+fn advice(survey: &Survey, obstacle: Obstacle) -> String {
+    let [status, salvage] = ["status", "salvage"].map(|name| words::command(name, &survey.folder));
+    match obstacle {
+        Obstacle::TooFewReplicas { .. } => {
+            format!("Start {}, and run this again.", words::list("node", survey.absent()))
+        }
+        Obstacle::AlreadyInitialised => {
+            format!("A second init would erase it. `{status}` says what it needs.")
+        }
+        Obstacle::NotRemembered => format!("`{salvage}` shows what the disks hold."),
+        Obstacle::NoMatchingDisk => format!(
+            "Start a node with the disk that it stopped with, and run this again. \
+             If there is none, `{salvage}` shows what the disks hold."
+        ),
+        Obstacle::Interrupted => "Once the nodes are steady, run this again.".to_owned(),
+    }
+}

@@ -1,0 +1,54 @@
+//! `pawl init`.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::ensure;
+use pawl_core::{Goal, Ledger, Step};
+
+use crate::drive::{drive, preflight, rehearse};
+use crate::fleet::Fleet;
+use crate::ledgers::Ledgers;
+use crate::words;
+
+const GRACE: Duration = Duration::from_secs(10);
+
+/// Open a new cluster for service, once in its life
+///
+/// A node cannot tell a first start from a wiped disk, so it serves nothing until the operator
+/// says which this is. Waits for all the nodes, but goes on without stragglers once every shard has
+/// a write quorum. If it is interrupted, run it again.
+#[derive(clap::Args)]
+pub struct Args {
+    /// The operator's folder, from `pawl plan`
+    #[arg(long, value_name = "D")]
+    pub dir: PathBuf,
+    /// How long to wait for a write quorum of every shard to start
+    #[arg(long, default_value_t = 120, value_name = "SECONDS")]
+    pub wait: u32,
+}
+
+pub fn run(args: &Args) -> anyhow::Result<()> {
+    let mut fleet = Fleet::connect(&args.dir)?;
+    let mut ledgers = Ledgers::lock(&fleet.folder)?;
+    if !ledgers.shards().iter().all(Ledger::is_initialised) {
+        fleet.muster(Duration::from_secs(args.wait.into()), GRACE);
+        preflight(&fleet.survey, &ledgers, Goal::Init)?;
+    }
+    let has_orders = |step: &Step| matches!(step, Step::Send(orders) if !orders.is_empty());
+    ensure!(
+        rehearse(&fleet.survey, &ledgers, Goal::Init).iter().any(|(_, step)| has_orders(step)),
+        "this cluster has been initialised already, and nothing was changed. \
+         If it does not serve, `{}` says what it needs",
+        words::command("status", &fleet.folder)
+    );
+
+    let shards = fleet.folder.manifest.shard_ids();
+    drive(&mut fleet, &mut ledgers, Goal::Init, shards)?;
+    println!("Initialised: every shard serves.");
+    if !fleet.survey.is_complete() {
+        let absent = words::list("node", fleet.survey.absent());
+        println!("Not reached: {absent}. A node that starts later recovers from the others.");
+    }
+    Ok(())
+}

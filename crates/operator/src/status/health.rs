@@ -1,0 +1,133 @@
+//! The state of a cluster at one moment. `status --json` prints exactly this.
+
+use pawl_core::{Ledger, NodeId, Report, ShardId, ShardState, Standing, serving_peers};
+use pawl_wire::Alarm;
+use serde::Serialize;
+
+use super::diagnosis::{self, Diagnosis};
+use crate::ledgers::Ledgers;
+use crate::survey::Survey;
+
+#[derive(Serialize)]
+pub struct Health {
+    pub(super) shards: Vec<Shard>,
+    pub(super) nodes: Vec<Node>,
+    pub(super) alarms: Vec<Raised>,
+}
+
+#[derive(Serialize)]
+pub(super) struct Shard {
+    pub shard: ShardId,
+    pub state: ShardState,
+    pub replicas: Vec<Replica>,
+    /// The most that any serving replica holds, deleted ones included.
+    pub registers: u64,
+    #[serde(flatten)]
+    pub diagnosis: Option<Diagnosis>,
+}
+
+#[derive(Serialize)]
+pub(super) struct Replica {
+    pub node: NodeId,
+    pub state: ReplicaState,
+    /// How far its recovery has come.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub percent: Option<u8>,
+}
+
+#[derive(Clone, Copy, PartialEq, Serialize)]
+#[serde(rename_all = "lowercase")]
+pub(super) enum ReplicaState {
+    Serving,
+    Recovering,
+    Unreachable,
+}
+
+#[derive(Serialize)]
+pub(super) struct Node {
+    pub node: NodeId,
+    pub address: String,
+    pub reachable: bool,
+    pub flapping: bool,
+    /// Why it cannot be reached.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub error: Option<String>,
+}
+
+#[derive(Serialize)]
+pub(super) struct Raised {
+    pub alarm: &'static str,
+    pub node: NodeId,
+    pub message: &'static str,
+}
+
+impl Health {
+    pub(crate) fn of(survey: &Survey) -> anyhow::Result<Health> {
+        let (folder, alarms) = (&survey.folder, survey.alarms());
+        let node = |node: NodeId| Node {
+            node,
+            address: folder.addresses[usize::from(node)].peer.to_string(),
+            reachable: survey.status(node).is_ok(),
+            flapping: alarms.contains(&Alarm::Flapping(node)),
+            error: survey.status(node).err().map(str::to_owned),
+        };
+        let ledgers = (0..).zip(Ledgers::read(folder)?);
+        Ok(Health {
+            shards: ledgers.map(|(shard, ledger)| Shard::of(survey, shard, &ledger)).collect(),
+            nodes: folder.manifest.node_ids().map(node).collect(),
+            alarms: alarms.iter().map(Raised::of).collect(),
+        })
+    }
+
+    /// Whether every shard serves reads and writes.
+    pub fn is_serving(&self) -> bool {
+        self.shards.iter().all(|shard| shard.state == ShardState::Serving)
+    }
+}
+
+impl Shard {
+    fn of(survey: &Survey, shard: ShardId, ledger: &Ledger) -> Shard {
+        let reports = survey.reports(shard);
+        // One that serves an older epoch is about to find out and recover.
+        let (_, serving) = serving_peers(&reports);
+        let replica = |&node: &NodeId| {
+            let (state, percent) = match survey.report(node, shard) {
+                None => (ReplicaState::Unreachable, None),
+                Some(_) if serving.contains(&node) => (ReplicaState::Serving, None),
+                Some(&Report { standing: Standing::Recovering { percent, .. }, .. }) => {
+                    (ReplicaState::Recovering, Some(percent))
+                }
+                Some(_) => (ReplicaState::Recovering, Some(0)),
+            };
+            Replica { node, state, percent }
+        };
+        let current = reports.iter().filter(|(node, _)| serving.contains(node));
+        Shard {
+            shard,
+            state: survey.state(shard),
+            replicas: survey.folder.manifest.replicas(shard).iter().map(replica).collect(),
+            registers: current.map(|(_, report)| report.usage.registers).max().unwrap_or(0),
+            diagnosis: diagnosis::of(survey, shard, ledger),
+        }
+    }
+}
+
+impl Raised {
+    fn of(alarm: &Alarm) -> Raised {
+        let (alarm, node, message) = match *alarm {
+            Alarm::Cloned(node) => {
+                ("cloned", node, "two copies are running, which can give stale reads: stop one now")
+            }
+            Alarm::Flapping(node) => {
+                ("flapping", node, "it keeps restarting, which uses up witnesses: read its log")
+            }
+            Alarm::DiskFailing(node) => {
+                ("disk-failing", node, "its disk is full or failing, so it acknowledges no write")
+            }
+            Alarm::AtMemoryQuota(node) => {
+                ("memory-quota", node, "it is at --max-memory, and refuses writes that need more")
+            }
+        };
+        Raised { alarm, node, message }
+    }
+}

@@ -1,0 +1,77 @@
+//! `pawl stop`.
+
+use std::collections::BTreeMap;
+use std::path::{Path, PathBuf};
+use std::thread;
+use std::time::{Duration, Instant};
+
+use anyhow::anyhow;
+use pawl_core::{Goal, NodeId};
+use pawl_wire::Orders;
+
+use crate::drive::{drive, preflight};
+use crate::fleet::{Fleet, PACE};
+use crate::ledgers::Ledgers;
+use crate::survey::Survey;
+use crate::words;
+
+/// Lets a node that is restarting, or is behind a slow link, take part.
+const GRACE: Duration = Duration::from_secs(2);
+const EXIT_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// Stop the whole cluster, so that `pawl resume` can prove that nothing was lost
+///
+/// Freezes each shard, records a digest of its state in the operator's folder, and tells the nodes
+/// to exit. It needs a write quorum of every shard. If it is interrupted, run it again, or run
+/// `pawl resume` to go back into service.
+#[derive(clap::Args)]
+pub struct Args {
+    /// The operator's folder, from `pawl plan`
+    #[arg(long, value_name = "D")]
+    pub dir: PathBuf,
+}
+
+pub fn run(args: &Args) -> anyhow::Result<()> {
+    let left = quietly(&args.dir)?;
+    println!("Stopped, with every shard's digest on record.");
+    if !left.is_empty() {
+        println!("Not seen to exit, and safe to kill: {}.", words::list("node", left));
+    }
+    println!("To carry on, start the nodes and run `pawl resume --dir {}`.", args.dir.display());
+    Ok(())
+}
+
+/// Returns the nodes that were not seen to exit.
+pub fn quietly(dir: &Path) -> anyhow::Result<Vec<NodeId>> {
+    let mut fleet = Fleet::connect(dir)?;
+    let mut ledgers = Ledgers::lock(&fleet.folder)?;
+    fleet.wait_until(GRACE, Survey::is_complete);
+    preflight(&fleet.survey, &ledgers, Goal::Stop)
+        .map_err(|refusal| anyhow!("{refusal}\nNothing was changed."))?;
+
+    let (shards, resume) =
+        (fleet.folder.manifest.shard_ids(), words::command("resume", &fleet.folder));
+    drive(&mut fleet, &mut ledgers, Goal::Stop, shards).map_err(|failure| {
+        anyhow!("{failure}\nShards may be frozen. `{resume}` puts them back into service.")
+    })?;
+
+    let mut left: Vec<_> = fleet.survey.absent().collect();
+    left.extend(dismiss(&mut fleet));
+    Ok(left)
+}
+
+/// Orders the running processes to exit, and returns the nodes of those that have not.
+fn dismiss(fleet: &mut Fleet) -> Vec<NodeId> {
+    let mut running: BTreeMap<_, _> =
+        fleet.survey.present().map(|(node, status)| (node, status.incarnation)).collect();
+    let deadline = Instant::now() + EXIT_TIMEOUT;
+    while !running.is_empty() && Instant::now() < deadline {
+        let exit = |process| Orders { exit: Some(process), ..Orders::default() };
+        fleet.send(running.iter().map(|(&node, &process)| (node, exit(process))).collect());
+        running.retain(|&node, process| {
+            fleet.survey.status(node).is_ok_and(|status| status.incarnation == *process)
+        });
+        thread::sleep(PACE);
+    }
+    running.into_keys().collect()
+}

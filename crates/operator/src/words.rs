@@ -1,0 +1,43 @@
+//! Phrases that several commands print.
+
+use pawl_trust::OperatorFolder;
+
+/// "shard 3", or "shards 0-59, 71".
+pub(crate) fn list(noun: &str, numbers: impl IntoIterator<Item = u16>) -> String {
+    let mut numbers = Vec::from_iter(numbers);
+    numbers.sort_unstable();
+    let runs = numbers.chunk_by(|low, high| low + 1 == *high).map(|run| match run {
+        [first, .., last] => format!("{first}-{last}"),
+        single => single[0].to_string(),
+    });
+    let plural = if numbers.len() == 1 { "" } else { "s" };
+    format!("{noun}{plural} {}", runs.collect::<Vec<_>>().join(", "))
+}
+
+/// A command line that the reader can paste.
+pub(crate) fn command(name: &str, folder: &OperatorFolder) -> String {
+    format!("pawl {name} --dir {}", folder.dir.display())
+}
+
+/// Gathers the shards or nodes of which the same is to be said, in order of first mention.
+pub(crate) fn group<T: PartialEq>(items: impl IntoIterator<Item = (u16, T)>) -> Vec<(T, Vec<u16>)> {
+    let mut groups: Vec<(T, Vec<u16>)> = Vec::new();
+    for (number, remark) in items {
+        match groups.iter_mut().find(|(known, _)| *known == remark) {
+            Some((_, numbers)) => numbers.push(number),
+            None => groups.push((remark, vec![number])),
+        }
+    }
+    groups
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn lists_are_sorted_and_runs_are_joined() {
+        assert_eq!(list("node", [4]), "node 4");
+        assert_eq!(list("shard", [9, 2, 0, 1, 7, 6]), "shards 0-2, 6-7, 9");
+    }
+}

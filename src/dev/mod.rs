@@ -1,0 +1,123 @@
+//! `pawl dev`: the operator's commands in their usual order, around five local nodes.
+
+mod nodes;
+
+use std::net::{Ipv4Addr, TcpListener};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::thread;
+use std::time::Duration;
+
+use anyhow::{Context, ensure};
+use pawl_operator::{init, resume, status, stop};
+use pawl_trust::{Addresses, OperatorFolder, PlanArgs};
+use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
+
+use self::nodes::Nodes;
+
+const NODES: u16 = 5;
+const SHARDS: usize = 20;
+const START_TIMEOUT_S: u32 = 20;
+const TICK: Duration = Duration::from_millis(100);
+
+/// Run a five-node cluster on this machine, to try things out
+///
+/// Clients need no TLS or password. Ctrl-C is a planned stop, and the next run carries on with the
+/// same data.
+#[derive(clap::Args)]
+pub struct Args {
+    /// Where the cluster's keys, data and logs are kept
+    #[arg(long, default_value = "pawl-dev", value_name = "D")]
+    dir: PathBuf,
+    /// The first of 15 ports. It applies when the folder is made
+    #[arg(long, default_value_t = 7000, value_name = "P")]
+    base_port: u16,
+}
+
+pub fn run(args: &Args) -> anyhow::Result<()> {
+    // The first signal asks for a planned stop. A second one does not wait for it.
+    let is_ending = Arc::new(AtomicBool::new(false));
+    for signal in [SIGINT, SIGTERM, SIGHUP] {
+        signal_hook::flag::register_conditional_default(signal, Arc::clone(&is_ending))?;
+        signal_hook::flag::register(signal, Arc::clone(&is_ending))?;
+    }
+
+    let folder = prepare(args)?;
+    let mut nodes = Nodes::start(&folder)?;
+    let (dir, wait) = (args.dir.clone(), START_TIMEOUT_S);
+    if !pawl_operator::is_initialised(&folder)? {
+        init::run(&init::Args { dir, wait }).with_context(|| nodes.where_to_look())?;
+    } else if let Err(refusal) = resume::run(&resume::Args { dir, wait }) {
+        ensure!(nodes.reap()? == folder.addresses.len(), nodes.where_to_look());
+        explain_the_choice(&args.dir, &refusal);
+    }
+
+    let mut has_served = false;
+    while !is_ending.load(SeqCst) {
+        if nodes.reap()? == 0 {
+            return Ok(());
+        }
+        if !has_served && status::health(&args.dir)?.is_serving() {
+            has_served = true;
+            suggest(&folder);
+        }
+        thread::sleep(TICK);
+    }
+    if has_served {
+        stop::quietly(&args.dir).context("the stop was not clean, so the next start will ask")?;
+        nodes.wait();
+        println!("\nStopped. The next `pawl dev` carries on with this data.");
+    }
+    Ok(())
+}
+
+/// Plans the cluster if it is new, and makes sure that its ports are free.
+fn prepare(args: &Args) -> anyhow::Result<OperatorFolder> {
+    let is_new = !args.dir.join(Addresses::FILE).exists();
+    if is_new {
+        check_free(args.base_port..args.base_port.saturating_add(3 * NODES))
+            .context("cannot use these ports; choose others with --base-port")?;
+        let plan = PlanArgs::loopback(&args.dir, NODES.into(), SHARDS, args.base_port);
+        pawl_trust::plan(&PlanArgs { insecure_clients: true, ..plan })?;
+    }
+    let folder = OperatorFolder::open(&args.dir)?;
+    let addresses = folder.addresses.iter().flat_map(|node| [&node.client, &node.peer, &node.http]);
+    check_free(addresses.map(|address| address.port)).context(
+        "is this cluster running already? If not, free its ports, or use a new --dir and --base-port",
+    )?;
+    Ok(folder)
+}
+
+fn check_free(ports: impl IntoIterator<Item = u16>) -> anyhow::Result<()> {
+    for port in ports {
+        TcpListener::bind((Ipv4Addr::LOCALHOST, port)).with_context(|| format!("port {port}"))?;
+    }
+    Ok(())
+}
+
+fn explain_the_choice(dir: &Path, refusal: &anyhow::Error) {
+    let dir = dir.display();
+    println!(
+        "{refusal}\n\n\
+         The last run left no stop that these disks match. With every node restarted, none can\n\
+         tell whether its disk is current or an old copy, so the shards are halted. Either:\n\n\
+         \x20 - trust the disks. Leave this running, and in another terminal run\n\
+         \x20     pawl salvage --dir {dir}\n\
+         \x20 - or start afresh. Press Ctrl-C, delete {dir}, and run this again.\n"
+    );
+}
+
+fn suggest(folder: &OperatorFolder) {
+    let (dir, first) = (folder.dir.display(), &folder.addresses[0]);
+    println!(
+        "\nPawl is ready. In another terminal, try:\n\n\
+         \x20 pawl set --dir {dir} greeting hello\n\
+         \x20 pawl get --dir {dir} greeting\n\
+         \x20 redis-cli -p {} PAWL.SET 'm:{{42}}:key-version' 7 key-seven\n\
+         \x20 pawl status --dir {dir}\n\n\
+         The status page is at http://{}/ and the logs are {dir}/node-I.log.\n\
+         Ctrl-C stops the cluster and keeps the data.",
+        first.client.port, first.http
+    );
+}

@@ -4,6 +4,7 @@ mod dev;
 mod logging;
 mod node;
 mod plan;
+mod registers;
 
 use std::io;
 use std::process::ExitCode;
@@ -25,6 +26,8 @@ static VERSION: LazyLock<String> = LazyLock::new(|| {
 #[command(after_help = "To try it, run `pawl dev`. For more on a command, `pawl help COMMAND`.")]
 enum Command {
     Dev(dev::Args),
+    #[command(flatten)]
+    Registers(registers::Command),
     /// Make a new cluster's keys, its signed manifest, and a folder for each node
     Plan(pawl_trust::PlanArgs),
     Node(node::Args),
@@ -55,6 +58,7 @@ fn main() -> ExitCode {
 fn run(command: Command) -> anyhow::Result<ExitCode> {
     match command {
         Command::Dev(args) => dev::run(&args)?,
+        Command::Registers(command) => command.run()?,
         Command::Plan(args) => plan::run(&args)?,
         Command::Node(args) => node::run(&args)?,
         Command::Init(args) => init::run(&args)?,

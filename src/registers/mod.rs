@@ -1,0 +1,43 @@
+//! The commands that read and write registers. They are ordinary clients, and need no operator key.
+
+mod connection;
+mod export;
+mod get;
+mod import;
+mod lanes;
+mod line;
+mod set;
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Print a register's value
+    Get(get::Args),
+    /// Write or delete a register
+    #[command(disable_version_flag = true)]
+    Set(set::Args),
+    /// Write registers from JSON lines
+    ///
+    /// Each line is like {"key": "m:{42}:fence", "version": 7, "value": "on"}. Without "version"
+    /// it is a plain write. For bytes that are not text, use "key_base64" or "value_base64"; for
+    /// a delete, "deleted": true.
+    ///
+    /// Importing an old export IS A ROLLBACK of every register that has no version. A versioned
+    /// register is left alone if it has moved on.
+    Import(import::Args),
+    /// Save every register as JSON lines
+    ///
+    /// Each register is read by itself, so the export is no snapshot. Versions are kept, and so
+    /// are the deletes of versioned registers. The output is not encrypted.
+    Export(export::Args),
+}
+
+impl Command {
+    pub fn run(self) -> anyhow::Result<()> {
+        match self {
+            Command::Get(args) => get::run(args),
+            Command::Set(args) => set::run(args),
+            Command::Import(args) => import::run(args),
+            Command::Export(args) => export::run(args),
+        }
+    }
+}

@@ -1,0 +1,36 @@
+//! `pawl set`
+
+use std::ffi::OsString;
+
+use anyhow::{Context, Result};
+use pawl_core::MAX_VERSION;
+
+use super::connection::Target;
+use super::line::{Register, write_reply};
+
+#[derive(clap::Args)]
+pub struct Args {
+    key: OsString,
+    #[arg(required_unless_present = "delete")]
+    value: Option<OsString>,
+    /// Write only if no higher version is in force. Such a write is safe to repeat
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u64).range(1..=MAX_VERSION))]
+    version: Option<u64>,
+    /// Delete the register. A versioned one needs a higher --version
+    #[arg(long, conflicts_with = "value")]
+    delete: bool,
+    #[command(flatten)]
+    target: Target,
+}
+
+pub fn run(args: Args) -> Result<()> {
+    let register = Register {
+        key: args.key.into_encoded_bytes(),
+        version: args.version.unwrap_or(0),
+        value: args.value.map(OsString::into_encoded_bytes),
+    };
+    let verdict = args.target.connect(0)?.call(&register.write_command(), |r| Ok(write_reply(r)));
+    verdict.context("UNCERTAIN the write may or may not take effect")??;
+    println!("OK");
+    Ok(())
+}

@@ -1,0 +1,66 @@
+"""Five real nodes on loopback, planned and started with the documented commands."""
+
+import os
+import random
+import socket
+import subprocess
+from contextlib import ExitStack
+from pathlib import Path
+
+ROOT = Path(__file__).parents[2]
+BUILD = Path(os.environ.get("CARGO_TARGET_DIR", ROOT / "target")) / "debug"
+NODES = 5
+SHARDS = 10
+
+
+class Cluster:
+    def __init__(self, folder, secure):
+        self.dir = folder / "plan"
+        self.ca = str(self.dir / "clients" / "ca.pem") if secure else None
+        base = free_ports(3 * NODES)
+        self.ports = [base + 3 * node for node in range(NODES)]
+        self.nodes = []
+        security = [] if secure else ["--insecure-clients"]
+        self.pawl("plan", "--nodes", NODES, "--shards", SHARDS, "--base-port", base, *security)
+
+    def __enter__(self):
+        with ExitStack() as on_failure:
+            on_failure.push(self)
+            for node in range(NODES):
+                command = [BUILD / "pawl", "node", "--dir", self.dir / f"node-{node}"]
+                with open(self.dir.parent / f"node-{node}.log", "w") as log:
+                    self.nodes.append(subprocess.Popen(command, stdout=log, stderr=log))
+            self.pawl("init")
+            on_failure.pop_all()
+        return self
+
+    def __exit__(self, *_):
+        for node in self.nodes:
+            node.kill()
+            node.wait()
+
+    def pawl(self, command, *arguments, **options):
+        return run(BUILD / "pawl", command, "--dir", self.dir, *arguments, **options)
+
+    def password(self, user):
+        return self.ca and (self.dir / "clients" / f"{user}.password").read_text().strip()
+
+
+def run(*command, input=None, fails=False):
+    """Returns what the command printed: on stdout, or on stderr if it is meant to fail."""
+    command = [str(word) for word in command]
+    result = subprocess.run(command, input=input, capture_output=True, text=True, timeout=90)
+    assert (result.returncode != 0) == fails, result.stdout + result.stderr
+    return result.stderr if fails else result.stdout
+
+
+def free_ports(count):
+    """The first of a run of unused ports, below those that the kernel hands out."""
+    while True:
+        base = random.randrange(10_000, 32_000)
+        try:
+            for port in range(base, base + count):
+                socket.create_server(("127.0.0.1", port)).close()
+            return base
+        except OSError:
+            continue

@@ -1,0 +1,18 @@
+// Drives ioredis, with the settings of docs/clients.md.
+
+import { Cluster, Redis } from "ioredis";
+import { ca, login, nodes, serve, target } from "./serve.mjs";
+
+const redisOptions = {
+  ...login,
+  ...(ca && { tls: { ca } }),
+  maxRetriesPerRequest: 0,
+  connectTimeout: 1000,
+  socketTimeout: 3000,
+};
+const client = target.cluster
+  ? new Cluster(nodes, { redisOptions })
+  : new Redis({ ...nodes[0], ...redisOptions });
+client.on("error", (error) => console.error(error.message));
+
+await serve(([name, ...args]) => client.call(name.toLowerCase(), ...args));

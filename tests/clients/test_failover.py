@@ -1,0 +1,65 @@
+"""A node is lost, and every library reaches every shard again within ten seconds."""
+
+import signal
+import time
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack, suppress
+from itertools import count, product
+
+import pytest
+from redis.crc import key_slot
+
+from cluster import SHARDS
+from driver import LIBRARIES, Driver, Refused
+
+PROMISE_SECONDS = 10
+
+
+# A killed node's machine resets its connections. A frozen one is silent, as after a power cut.
+@pytest.mark.parametrize("fault", [signal.SIGKILL, signal.SIGSTOP], ids=["killed", "frozen"])
+def test_every_shard_is_reached_again(fresh, fault):
+    # Cluster clients lose the node that they first asked. A plain client knows one address only,
+    # so there the question is whether it feels the loss of another.
+    ports = {"cluster": fresh.ports, "plain": fresh.ports[1:]}
+    with ExitStack() as stack, ThreadPoolExecutor(2 * len(LIBRARIES)) as threads:
+        drivers = {
+            f"{library} {mode}": stack.enter_context(Driver(library, fresh, mode, ports=ports[mode]))
+            for library, mode in product(LIBRARIES, ports)
+        }
+
+        def reach_all(version, patience_seconds):
+            deadline = time.monotonic() + patience_seconds
+            times = threads.map(lambda name: reach(drivers[name], name, version, deadline), drivers)
+            return dict(zip(drivers, times))
+
+        assert max(reach_all(1, 30).values()) < 30
+        fresh.nodes[0].send_signal(fault)
+        seconds = reach_all(2, PROMISE_SECONDS)
+
+    print(fault.name, {name: round(taken, 1) for name, taken in seconds.items()})
+    assert max(seconds.values()) < PROMISE_SECONDS, seconds
+
+
+def reach(send, name, version, deadline):
+    """The seconds that it took to write and read back a key of each shard."""
+    started = time.monotonic()
+    for shard in range(SHARDS):
+        key = key_in(shard, name)
+        while not writes_and_reads(send, key, version):
+            if time.monotonic() > deadline:
+                return float("inf")
+            time.sleep(0.05)
+    return time.monotonic() - started
+
+
+def writes_and_reads(send, key, version):
+    with suppress(Refused):
+        send("PAWL.SET", key, version, version)
+        assert send("GET", key) == str(version)
+        return True
+    return False
+
+
+def key_in(shard, name):
+    keys = (f"{name} {number}" for number in count())
+    return next(key for key in keys if key_slot(key.encode()) * SHARDS // 16384 == shard)

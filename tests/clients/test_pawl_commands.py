@@ -1,0 +1,70 @@
+"""`pawl get`, `set`, `import` and `export`, and the two examples."""
+
+import json
+import sys
+
+import pytest
+
+from cluster import BUILD, ROOT, run
+
+
+def test_get_and_set(cluster, key):
+    assert "no value" in cluster.pawl("get", key, fails=True)
+    cluster.pawl("set", key, "plain")
+    cluster.pawl("set", key, "second", "--version", 2)
+    assert "STALE version 2" in cluster.pawl("set", key, "first", "--version", 1, fails=True)
+    assert cluster.pawl("get", key) == "second\n"
+    cluster.pawl("set", key, "--delete", "--version", 3)
+    assert json.loads(cluster.pawl("get", key, "--json")) == dict(key=key, version=3, deleted=True)
+
+
+def test_an_export_holds_what_was_imported_even_with_a_node_down(fresh, tmp_path):
+    registers = [dict(key=f"m:{{{n}}}:fence", version=n, value=f"on {n}") for n in range(1, 5000)]
+    registers += [
+        dict(key_base64="/wA=", value_base64="AAEC"),
+        dict(key="retired", version=4, deleted=True),
+        dict(key="empty", value=""),
+    ]
+    superseded = [dict(key="empty", value="first"), dict(key="gone", value="soon")]
+    fresh.nodes[0].kill()
+    fresh.pawl("import", input=lines([*superseded, *registers, dict(key="gone", deleted=True)]))
+    fresh.pawl("export", tmp_path / "export.jsonl")
+    exported = map(json.loads, (tmp_path / "export.jsonl").read_text().splitlines())
+    assert sorted(exported, key=str) == sorted(registers, key=str)
+
+
+def test_an_old_export_rolls_back_only_registers_without_a_version(fresh):
+    def store(version):
+        fresh.pawl("set", "plain", version)
+        fresh.pawl("set", "versioned", version, "--version", version)
+
+    store(1)
+    old = fresh.pawl("export")
+    store(2)
+    fresh.pawl("import", input=old)
+    assert [fresh.pawl("get", key) for key in ("plain", "versioned")] == ["1\n", "2\n"]
+
+
+def test_a_bad_line_is_named_and_nothing_is_imported(insecure, tmp_path, key):
+    (tmp_path / "bad.jsonl").write_text(lines([dict(key=key, value="v")]) + '\n{"key": 3}\n')
+    assert "line 3" in insecure.pawl("import", tmp_path / "bad.jsonl", fails=True)
+    insecure.pawl("get", key, fails=True)
+
+
+@pytest.mark.parametrize(
+    "example",
+    [[sys.executable, ROOT / "examples" / "rotate_key.py"], [BUILD / "examples" / "rotate_key"]],
+    ids=["python", "rust"],
+)
+def test_example(insecure, example):
+    before = json.loads(insecure.pawl("get", "m:{42}:key-version", "--json")).get("version", 0)
+    assert run(*example, f"127.0.0.1:{insecure.ports[0]}").splitlines() == [
+        f"rotated to version {before + 1}",
+        f"rotated to version {before + 2}",
+        f"version {before + 1} is retired, and stays so",
+        f"merchant 42: signing-key-{before + 2} rules-1 instant-payouts",
+    ]
+
+
+def lines(registers):
+    return "".join(json.dumps(register) + "\n" for register in registers)

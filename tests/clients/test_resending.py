@@ -1,0 +1,74 @@
+"""Version 7 lands but its reply is lost. Another writer stores 8. The library sends 7 again."""
+
+import select
+import socket
+import threading
+from contextlib import contextmanager, suppress
+
+import pytest
+import redis
+
+from driver import LIBRARIES, Driver, Refused
+
+
+@pytest.fixture
+def rival(insecure):
+    with redis.Redis(port=insecure.ports[1]) as client:
+        yield client
+
+
+def test_a_resent_set_brings_back_the_retired_key(insecure, rival, key):
+    with losing_one_reply(insecure, meanwhile=lambda: rival.set(key, "key-8")) as port:
+        assert redis.Redis(port=port).set(key, "key-7")
+    assert rival.get(key) == b"key-7"
+
+
+def test_a_resent_versioned_write_does_not(insecure, rival, key):
+    def rotate():
+        rival.execute_command("PAWL.SET", key, 8, "key-8")
+
+    with losing_one_reply(insecure, meanwhile=rotate) as port:
+        with pytest.raises(redis.ResponseError, match="STALE version 8"):
+            redis.Redis(port=port).execute_command("PAWL.SET", key, 7, "key-7")
+    assert rival.get(key) == b"key-8"
+
+
+@pytest.mark.parametrize("library", LIBRARIES)
+def test_with_the_documented_settings_a_plain_client_does_not_resend(insecure, rival, library, key):
+    with losing_one_reply(insecure, meanwhile=lambda: rival.set(key, "key-8")) as port:
+        with Driver(library, insecure, "plain", ports=[port]) as send:
+            with pytest.raises(Refused):
+                send("SET", key, "key-7")
+            # Gives a library that holds the write back the occasion to send it.
+            with suppress(Refused):
+                send("GET", key)
+    assert rival.get(key) == b"key-8"
+
+
+@contextmanager
+def losing_one_reply(cluster, meanwhile):
+    """A proxy's port. In place of the first reply to key-7, it calls `meanwhile` and hangs up."""
+    lost = threading.Event()
+
+    def relay(client):
+        doomed = False
+        with client, socket.create_connection(("127.0.0.1", cluster.ports[0])) as node:
+            while True:
+                source = select.select([client, node], [], [])[0][0]
+                if not (data := source.recv(65536)):
+                    return
+                if source is node and doomed and not lost.is_set():
+                    meanwhile()
+                    return lost.set()
+                doomed |= b"key-7" in data
+                (node if source is client else client).sendall(data)
+
+    def accept(listener):
+        with suppress(OSError):
+            while True:
+                threading.Thread(target=relay, args=[listener.accept()[0]], daemon=True).start()
+
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        threading.Thread(target=accept, args=[listener], daemon=True).start()
+        yield listener.getsockname()[1]
+    assert lost.is_set()

@@ -5,7 +5,6 @@
 
 use std::sync::Arc;
 use std::sync::mpsc::Sender;
-use std::time::Duration;
 
 use mio::{Events, Poll};
 use pawl_wire::Lane;
@@ -36,8 +35,7 @@ impl Worker {
     pub fn run(mut self) -> anyhow::Result<()> {
         let mut events = Events::with_capacity(EVENTS_PER_TURN);
         loop {
-            let longest = self.clients.has_work().then_some(Duration::ZERO);
-            self.exchange.wait(&mut self.poll, &mut events, longest)?;
+            self.exchange.wait(&mut self.poll, &mut events, self.clients.longest_wait())?;
             for event in &events {
                 match event.token().into() {
                     Subject::Mail => self.read_mail(),
@@ -50,7 +48,7 @@ impl Worker {
             while self.clients.complete(&mut self.exchange) {}
             // Peers first: other nodes' clients are waiting for them, with a hop still to go.
             self.exchange.links.flush();
-            self.clients.flush();
+            self.clients.flush(self.exchange.links.now);
             if self.draining.is_some() && self.clients.are_idle() {
                 self.draining = None;
             }

@@ -130,6 +130,16 @@ impl Session {
         self.awaiting == Awaiting::Input && self.pipeline.is_empty()
     }
 
+    /// Whether no login is in force, as of the last request.
+    pub fn is_anonymous(&self) -> bool {
+        self.connection.login.require().is_err()
+    }
+
+    /// The memory held for input that has not been used yet.
+    pub fn buffered_bytes(&self) -> usize {
+        self.leftover.capacity()
+    }
+
     /// Whether to close the connection once `out` has been sent.
     pub fn should_close(&self) -> bool {
         self.connection.closing

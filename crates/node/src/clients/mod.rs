@@ -1,19 +1,22 @@
 //! One worker's clients.
 
 mod door;
+mod laggards;
 mod server;
 
 use std::io::ErrorKind;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
 use mio::Registry;
 use mio::event::Event;
-use pawl_core::{Outcome, Ticket};
+use pawl_core::{Micros, Outcome, Ticket};
 use pawl_resp::Session;
 use slab::Slab;
 
 pub(crate) use self::door::Door;
+use self::laggards::{Lag, Laggards};
 use self::server::Desk;
 use crate::mailbox::Subject;
 use crate::node::Node;
@@ -27,6 +30,7 @@ pub(crate) struct Clients {
     node: Arc<Node>,
     desk: Desk,
     all: Slab<Client>,
+    laggards: Laggards,
     next_id: u64,
     /// Those with input to take, and those with output to send or a state to review.
     ready: Vec<usize>,
@@ -41,6 +45,7 @@ struct Client {
     stream: Option<Stream>,
     session: Session,
     output: Vec<u8>,
+    lag: Option<Lag>,
     /// The client has sent all that it will, but may still be reading.
     is_finished: bool,
     is_ready: bool,
@@ -53,6 +58,7 @@ impl Clients {
             node: Arc::clone(node),
             desk: Desk::new(node, worker),
             all: Slab::new(),
+            laggards: Laggards::default(),
             next_id: u64::from(worker) << 40,
             ready: Vec::new(),
             touched: Vec::new(),
@@ -68,6 +74,7 @@ impl Clients {
             stream: registered.is_ok().then_some(stream),
             session: Session::new(self.next_id),
             output: Vec::new(),
+            lag: None,
             is_finished: false,
             is_ready: false,
             is_touched: false,
@@ -85,8 +92,12 @@ impl Clients {
         }
     }
 
-    pub fn has_work(&self) -> bool {
-        !self.ready.is_empty()
+    /// How long the worker may sleep, if no event comes.
+    pub fn longest_wait(&self) -> Option<Duration> {
+        if !(self.ready.is_empty() && self.touched.is_empty()) {
+            return Some(Duration::ZERO);
+        }
+        Some(Duration::from_micros(self.laggards.deadline()?.saturating_sub(self.node.now())))
     }
 
     pub fn are_idle(&self) -> bool {
@@ -145,20 +156,31 @@ impl Clients {
     }
 
     /// Sends replies, and decides what comes next for each client that this turn touched.
-    pub fn flush(&mut self) {
+    pub fn flush(&mut self, now: Micros) {
         for slot in self.touched.drain(..) {
             let client = &mut self.all[slot];
             client.is_touched = false;
+            let unsent = client.output.len();
             let is_sent = client.send();
+            let lag = client.lag(&self.node, is_sent, client.output.len() < unsent, now);
             let is_over =
                 client.stream.is_none() || client.is_finished || client.session.should_close();
-            if is_over && is_sent && client.session.is_idle() {
+            let is_gone = is_over && is_sent && client.session.is_idle();
+            self.laggards.update(slot, &mut client.lag, lag.filter(|_| !is_gone));
+            if is_gone {
                 self.all.remove(slot);
                 self.node.clients.fetch_sub(1, Relaxed);
             } else if !client.is_ready && (client.can_resume() || client.can_read(&self.node)) {
                 client.is_ready = true;
                 self.ready.push(slot);
             }
+        }
+        while let Some(slot) = self.laggards.overdue(now) {
+            tracing::debug!("dropped a client that did not log in, finish a request or read");
+            let client = &mut self.all[slot];
+            self.laggards.update(slot, &mut client.lag, None);
+            (client.stream, client.output) = (None, Vec::new());
+            self.touch(slot);
         }
     }
 
@@ -179,6 +201,17 @@ impl Client {
             && !self.is_finished
             && self.session.wants_input()
             && !node.is_stopping.load(Relaxed)
+    }
+
+    /// Only logging in ends a stranger's lag. Anyone else's starts again with each reply taken.
+    fn lag(&self, node: &Node, is_sent: bool, has_read: bool, now: Micros) -> Option<Lag> {
+        let is_stranger = !node.folder.manifest.insecure_clients && self.session.is_anonymous();
+        let input_bytes = self.session.buffered_bytes();
+        let is_mid_request = input_bytes > 0 && self.session.is_idle();
+        (self.stream.is_some() && (is_stranger || is_mid_request || !is_sent)).then(|| Lag {
+            since: self.lag.filter(|_| is_stranger || !has_read).map_or(now, |lag| lag.since),
+            held_bytes: input_bytes + self.output.capacity(),
+        })
     }
 
     /// True once nothing is left to send.

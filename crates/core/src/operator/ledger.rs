@@ -18,8 +18,9 @@ pub struct Order {
 pub enum Action {
     /// Stop serving and recovering.
     Fence,
-    /// Hold and flush the union of what these replicas hold, and nothing else.
-    Gather { sources: Vec<NodeId> },
+    /// Hold and flush the union of what these replicas hold, and nothing else. A salvage also names
+    /// the last epoch that was vouched for, and older versioned records are moved up into it.
+    Gather { sources: Vec<NodeId>, lift_to: Option<Epoch> },
     /// Serve, if what you have gathered has this digest.
     Vouch { digest: Digest },
 }

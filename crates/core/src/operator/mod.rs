@@ -156,8 +156,10 @@ impl Procedure {
         if attempt.sources.is_none() && all(|_| true) {
             attempt.sources = Some(self.sources(ledger, &present)?);
         }
-        let action =
-            attempt.sources.clone().map_or(Action::Fence, |sources| Action::Gather { sources });
+        let last_epoch = ledger.vouch.as_ref().map_or(0, |vouch| vouch.epoch);
+        let lift_to = (self.goal == Goal::Salvage).then_some(last_epoch);
+        let gather = |sources| Action::Gather { sources, lift_to };
+        let action = attempt.sources.clone().map_or(Action::Fence, gather);
         let orders = self.orders(&attempt.members, attempt.ballot, &action);
         self.attempt = Some(attempt);
         Ok(Step::Send(orders))

@@ -22,7 +22,12 @@ pub(super) struct Fenced {
 #[derive(Clone, Hash)]
 enum Stage {
     Idle,
-    Gathering { sources: Vec<NodeId>, transfer: Option<Transfer>, failures: u32 },
+    Gathering {
+        sources: Vec<NodeId>,
+        lift_to: Option<Epoch>,
+        transfer: Option<Transfer>,
+        failures: u32,
+    },
     Flushing,
     Gathered,
 }
@@ -53,17 +58,20 @@ impl Fenced {
     ///
     /// A source that has finished offers the union in place of its own state. That changes nothing
     /// for one that is still copying, which is bound for the same union.
-    pub fn gather(&mut self, me: NodeId, sources: &[NodeId]) {
+    pub fn gather(&mut self, me: NodeId, sources: &[NodeId], lift_to: Option<Epoch>) {
         if !matches!(self.stage, Stage::Idle) {
             return;
         }
-        if sources.contains(&me) {
+        let is_source = sources.contains(&me);
+        if is_source {
             self.rebuild.trust_cache();
-        } else {
+        }
+        // From here it may lose what it remembered, or mix it with what a salvage finds on disks.
+        if !is_source || lift_to.is_some() {
             self.intact = None;
         }
         let sources = sources.iter().copied().filter(|&source| source != me).collect();
-        self.stage = Stage::Gathering { sources, transfer: None, failures: 0 };
+        self.stage = Stage::Gathering { sources, lift_to, transfer: None, failures: 0 };
     }
 
     pub fn on_page(&mut self, arrival: Arrival) {
@@ -73,7 +81,7 @@ impl Fenced {
     }
 
     pub fn poll(&mut self, context: &mut Context) {
-        if let Stage::Gathering { sources, transfer, failures } = &mut self.stage {
+        if let Stage::Gathering { sources, lift_to, transfer, failures } = &mut self.stage {
             while let Some(&peer) = sources.last() {
                 let (source, settings) =
                     (Source::Fenced { ballot: self.ballot }, self.rebuild.cached().settings());
@@ -85,6 +93,9 @@ impl Fenced {
                     Progress::Done => drop(sources.pop()),
                 }
                 *transfer = None;
+            }
+            if let Some(epoch) = *lift_to {
+                self.rebuild.lift_versions(epoch, context.shard, context.log);
             }
             self.rebuild.conclude(context.shard, context.log);
             self.stage = Stage::Flushing;

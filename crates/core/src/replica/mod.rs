@@ -183,10 +183,10 @@ impl Replica {
                 self.state =
                     State::Fenced(Fenced::new(self.dismantle(), order.ballot, intact, now));
             }
-            (Action::Gather { sources }, State::Fenced(fenced))
+            (Action::Gather { sources, lift_to }, State::Fenced(fenced))
                 if fenced.ballot() == order.ballot =>
             {
-                fenced.gather(self.node, sources);
+                fenced.gather(self.node, sources, *lift_to);
             }
             (Action::Vouch { digest }, State::Fenced(fenced))
                 if fenced.ballot() == order.ballot =>

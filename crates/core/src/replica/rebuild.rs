@@ -2,7 +2,7 @@
 
 use super::transfer::Target;
 use crate::table::Table;
-use crate::{Digest, Entry, Key, Log, Position, Record, ShardId, Tag};
+use crate::{Digest, Entry, Epoch, Key, Log, Position, Record, ShardId, Tag};
 
 /// The disk holds, for each register, the higher of its `cached` and `proven` records.
 #[derive(Clone, Hash)]
@@ -40,6 +40,22 @@ impl Rebuild {
     /// Accepts the whole disk, on the operator's word.
     pub fn trust_cache(&mut self) {
         self.proven.adopt(&self.cached);
+    }
+
+    /// Moves the proven versioned records of earlier epochs up into `epoch`.
+    ///
+    /// A salvage can revive a record that later epochs never saw, and clients may then read it. If
+    /// it kept its old epoch, a lower version from one of those epochs could outrank it in the next
+    /// salvage, and a retired version would be back.
+    pub fn lift_versions(&mut self, epoch: Epoch, shard: ShardId, log: &dyn Log) {
+        for bucket in 0..self.proven.settings().buckets {
+            let records = self.proven.bucket(bucket).map(|register| register.newest());
+            let lifted: Vec<Record> = records
+                .filter(|record| record.tag().version > 0 && record.tag().epoch < epoch)
+                .map(|old| Record::new(old.key(), Tag { epoch, ..old.tag() }, old.value()))
+                .collect();
+            lifted.iter().for_each(|record| self.learn(record, true, shard, log));
+        }
     }
 
     /// Makes what is proven the whole state, in memory and on disk.

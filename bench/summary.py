@@ -85,9 +85,7 @@ def figures(record):
         found["other p99, worst second"] = worst_p99(groups["other"])
         found["hit reads failed"] = groups["hit"]["read"]["failed"]
     if restart := record.get("faults", {}).get("restart"):
-        # Rounded up to the end of the last second in which a write failed.
-        seconds = enumerate(groups["hit"]["write_timeline"], start=1)
-        back = max((end for end, second in seconds if second["failed"]), default=0)
+        back = groups["hit"]["last_write_failure_s"] or 0
         found["writes back after s"] = max(0, back - restart)
     return found
 

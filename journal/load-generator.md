@@ -32,3 +32,9 @@ cores. Compilers were running on the same machine. With a spinning generator, th
 a p99 of 0.72 to 99 ms at 26 to 30 µs a request. Redis's busiest node has so little room at this
 load that any neighbour tips it over. So each run now records the time that the hypervisor stole,
 and figures for comparison must come from a machine that does nothing else.
+
+## A bug in the measurement
+
+With one node frozen, reads "through other nodes" showed a p99 of 2 s. Those reads had queued in
+the generator for the frozen node's connections, and went elsewhere only when the slot map changed.
+A request now counts against the first node that it queued for. Its delay still shows in the totals.

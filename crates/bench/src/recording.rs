@@ -35,7 +35,8 @@ pub struct Sample {
     /// The register, or the first of several.
     pub key: u32,
     pub slot: u16,
-    /// Where it was sent: an index into [`crate::Target::nodes`], or [`Sample::NOWHERE`].
+    /// The node that it first queued for, or else was sent to: an index into
+    /// [`crate::Target::nodes`], or [`Sample::NOWHERE`].
     pub node: u16,
     pub class: Class,
     pub ending: Ending,

@@ -91,7 +91,7 @@ pub struct Args {
     /// Report the CPU time and memory of these server processes
     #[arg(long, value_delimiter = ',', help_heading = "Results")]
     pub pids: Vec<u32>,
-    /// Report requests sent to these nodes, by number, apart from the others
+    /// Report requests meant for these nodes, by number, apart from the others
     #[arg(long, value_delimiter = ',', value_name = "NODES", help_heading = "Results")]
     pub hit_nodes: Vec<u16>,
     /// Report requests for these shards apart from the others

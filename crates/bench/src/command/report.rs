@@ -56,6 +56,8 @@ struct Group {
     write: Stats,
     read_timeline: Vec<Stats>,
     write_timeline: Vec<Stats>,
+    /// When the last write to fail ended, which is about when writes came back.
+    last_write_failure_s: Option<f64>,
 }
 
 #[derive(Serialize)]
@@ -141,7 +143,10 @@ impl Group {
     fn new(recording: &Recording, member: impl Fn(&Sample) -> bool) -> Self {
         let read = |s: &Sample| s.class == Class::Read && member(s);
         let write = |s: &Sample| s.class == Class::Write && member(s);
+        let failed_writes = recording.samples.iter().filter(|s| s.ending.is_failure() && write(s));
+        let last_failure_ns = failed_writes.map(|s| s.ended_ns() - recording.start_ns).max();
         Self {
+            last_write_failure_s: last_failure_ns.map(|ns| ns as f64 / 1e9),
             read: recording.stats(read),
             write: recording.stats(write),
             read_timeline: recording.timeline(Duration::from_secs(1), read),

@@ -152,11 +152,11 @@ impl<'a> Lane<'a> {
         let lateness_us = ((now_ns() - due_ns) / 1000).try_into().unwrap_or(u16::MAX);
         let slot = self.encoder.slot(key);
         self.issued += 1;
-        self.route(Request { action, key, slot, due_ns, lateness_us });
+        self.route(Request { action, key, slot, due_ns, lateness_us, waited_for: None });
         true
     }
 
-    fn route(&mut self, request: Request) {
+    fn route(&mut self, mut request: Request) {
         let nodes = self.options.target.nodes.len();
         let owner = self.slot_map.owner(request.slot).filter(|&node| self.pool.is_up(node));
         let mut send = |node| self.pool.send(node, &request, &mut self.encoder, &mut self.recorder);
@@ -168,6 +168,7 @@ impl<'a> Lane<'a> {
             }),
         };
         if !sent {
+            request.waited_for = request.waited_for.or(owner.map(|node| node as u16));
             match &mut self.waiting[owner.unwrap_or(nodes)] {
                 queue if queue.len() < MAX_WAITING => queue.push_back(request),
                 _ => self.recorder.unsent(&request, now_ns()),

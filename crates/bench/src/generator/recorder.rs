@@ -113,7 +113,8 @@ impl<'a> Recorder<'a> {
     }
 
     fn sample(&mut self, request: &Request, node: u16, ending: Ending, now_ns: u64) {
-        let Request { action, key, slot, due_ns, lateness_us } = *request;
+        let Request { action, key, slot, due_ns, lateness_us, waited_for } = *request;
+        let node = waited_for.unwrap_or(node);
         let latency_us = ((now_ns - due_ns) / 1000).try_into().unwrap_or(u32::MAX);
         let class = action.class();
         self.samples.push(Sample {

@@ -26,6 +26,8 @@ pub struct Request {
     pub slot: u16,
     pub due_ns: u64,
     pub lateness_us: u16,
+    /// The first node that it queued for, which is to blame for the delay wherever it goes next.
+    pub waited_for: Option<u16>,
 }
 
 /// A request that the server may have seen.

@@ -57,3 +57,16 @@ may name 1,024 keys; above 256 it runs alone, and its reply can reach 4 MB.
 - **`PAWL.SCAN`, not `SCAN`.** A listing merges the keys of a read quorum, and only a read can say
   which of them hold a value. Redis promises that `SCAN` never returns a key that was absent
   throughout. Export wants the deleted keys anyway, so we offer the plain list under our own name.
+
+## What the stock clients taught us
+
+The handshakes all worked at the first try. Losing a node did not.
+
+- We expected every cluster client to reload the slot map when a node stopped answering. The
+  `redis` crate's blocking connection (1.8.6) does so only when the server redirects it, and a dead
+  node redirects nobody: it had not reached the shard after 10 s, and its source shows no path by
+  which it would. No reply of ours can help, so the documents say to take a new connection.
+- Killing a process is the easy case, since the kernel resets its connections. With a node frozen
+  instead, a request hung for over 20 s. node-redis has no reply timeout by default, and needs
+  three settings together: a socket timeout, pings so that idle connections do not trip it, and a
+  reconnect strategy, as the default one gives up after a timeout. Both faults are now tests.

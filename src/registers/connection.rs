@@ -176,7 +176,7 @@ fn exchange(
                 break;
             }
             let length = stream.read(&mut chunk).context("the node did not answer")?;
-            ensure!(length > 0, "the node closed the connection");
+            ensure!(length > 0, "the node closed the connection (if it wants TLS, give --dir)");
             ensure!(input.len() < MAX_REPLY_BYTES, "the node's reply has no end");
             input.extend_from_slice(&chunk[..length]);
         }

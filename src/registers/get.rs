@@ -10,6 +10,7 @@ use super::line::{Register, read_command, read_reply};
 
 #[derive(clap::Args)]
 pub struct Args {
+    /// The register's name
     key: OsString,
     /// Print the line that `pawl export` would, which shows the version and is safe for any bytes
     #[arg(long)]

@@ -10,7 +10,9 @@ use super::line::{Register, write_reply};
 
 #[derive(clap::Args)]
 pub struct Args {
+    /// The register's name, up to 512 bytes
     key: OsString,
+    /// Up to 4,096 bytes
     #[arg(required_unless_present = "delete")]
     value: Option<OsString>,
     /// Write only if no higher version is in force. Such a write is safe to repeat

@@ -1,11 +1,13 @@
 """`pawl get`, `set`, `import` and `export`, and the two examples."""
 
 import json
+import signal
 import sys
+import threading
 
 import pytest
 
-from cluster import BUILD, ROOT, run
+from cluster import BUILD, ROOT, Cluster, run
 
 
 def test_get_and_set(cluster, key):
@@ -51,11 +53,14 @@ def test_a_bad_line_is_named_and_nothing_is_imported(insecure, tmp_path, key):
     insecure.pawl("get", key, fails=True)
 
 
-@pytest.mark.parametrize(
+each_example = pytest.mark.parametrize(
     "example",
     [[sys.executable, ROOT / "examples" / "rotate_key.py"], [BUILD / "examples" / "rotate_key"]],
     ids=["python", "rust"],
 )
+
+
+@each_example
 def test_example(insecure, example):
     before = json.loads(insecure.pawl("get", "m:{42}:key-version", "--json")).get("version", 0)
     assert run(*example, f"127.0.0.1:{insecure.ports[0]}").splitlines() == [
@@ -64,6 +69,20 @@ def test_example(insecure, example):
         f"version {before + 1} is retired, and stays so",
         f"merchant 42: signing-key-{before + 2} rules-1 instant-payouts",
     ]
+
+
+@each_example
+def test_an_example_sits_out_the_loss_of_its_write_quorum(tmp_path, example):
+    with Cluster(tmp_path, secure=False) as cluster:
+
+        def tell_two_nodes(what):
+            for node in cluster.nodes[-2:]:
+                node.send_signal(what)
+
+        tell_two_nodes(signal.SIGSTOP)
+        assert "TRYAGAIN" in cluster.pawl("set", "probe", "value", fails=True)
+        threading.Timer(3, tell_two_nodes, [signal.SIGCONT]).start()
+        assert "merchant 42: signing-key-2" in run(*example, f"127.0.0.1:{cluster.ports[0]}")
 
 
 def lines(registers):

@@ -14,7 +14,7 @@ use pawl_core::{Micros, Replica};
 use pawl_disk::{Compactor, Folder};
 use pawl_trust::NodeFolder;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
-use signal_hook::consts::{SIGINT, SIGTERM};
+use signal_hook::consts::{SIGINT, SIGTERM, SIGXFSZ};
 use signal_hook::iterator::Signals;
 use socket2::{Domain, Socket, Type};
 
@@ -44,6 +44,8 @@ pub struct Args {
 
 /// Returns after SIGTERM, SIGINT or the operator's order to exit.
 pub fn run(args: &Args) -> anyhow::Result<()> {
+    // Past a limit on file size, a write should fail as on a full disk, not end the process.
+    signal_hook::flag::register(SIGXFSZ, Arc::default())?;
     let folder = NodeFolder::open(&args.dir)?;
     let state = Folder::lock(&folder.state_dir, folder.enclave.sealing_key())?;
     let (client_listener, peer_listener) =

@@ -18,6 +18,7 @@ use crate::words;
 pub(crate) const PACE: Duration = Duration::from_millis(30);
 /// A poll stops waiting once no node has answered for this long.
 const QUIET: Duration = Duration::from_secs(1);
+const LONGEST_LOAD: Duration = Duration::from_secs(600);
 
 pub(crate) struct Fleet {
     pub folder: Arc<OperatorFolder>,
@@ -105,11 +106,12 @@ impl Fleet {
         if !self.wait_until(QUIET.min(patience), Survey::is_complete) {
             eprintln!("Waiting for {} ...", words::list("node", self.survey.absent()));
         }
-        self.wait_until(patience, Survey::has_write_quorums);
-        while let missing @ 1.. = self.survey.absent().count()
+        let has_quorums = self.wait_until(patience, Survey::has_write_quorums);
+        while has_quorums
+            && let missing @ 1.. = self.survey.absent().count()
             && self.wait_until(grace, |survey| survey.absent().count() < missing)
         {}
-        self.wait_until(Duration::from_secs(600), |survey| !survey.is_loading());
+        self.wait_until(LONGEST_LOAD, |survey| !survey.is_loading());
     }
 
     fn take_answer(&mut self, timeout: Duration) -> Option<NodeId> {

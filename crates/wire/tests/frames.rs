@@ -1,0 +1,49 @@
+//! The frame decoder, on bytes that are cut short or damaged.
+
+use pawl_core::{Message, Page, Record, Tag};
+use pawl_wire::{Frame, MAX_FRAME_BYTES, decode, encode};
+use proptest::prelude::*;
+use proptest::sample::Index;
+
+#[test]
+fn a_frame_that_is_too_long_is_refused_before_its_body_comes() {
+    let refuses = |length: usize| decode::<Frame>(&mut &(length as u32).to_le_bytes()[..]).is_err();
+    assert!(refuses(MAX_FRAME_BYTES + 1) && !refuses(MAX_FRAME_BYTES));
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(2000))]
+
+    #[test]
+    fn a_frame_is_taken_whole_or_not_at_all(bytes in page(), cut: Index) {
+        let mut part = &bytes[..cut.index(bytes.len())];
+        let before = part.len();
+        prop_assert!(matches!(decode::<Frame>(&mut part), Ok(None)) && part.len() == before);
+
+        let twice = bytes.repeat(2);
+        let mut rest = &twice[..];
+        prop_assert!(matches!(decode(&mut rest), Ok(Some(Frame::Message(_)))) && rest == bytes);
+    }
+
+    #[test]
+    fn damage_gives_an_error_or_exactly_what_the_bytes_say(mut bytes in page(), damage: [(Index, u8); 2]) {
+        damage.iter().for_each(|(place, byte)| *place.get_mut(&mut bytes) = *byte);
+        if let Ok(Some(frame)) = decode::<Frame>(&mut &bytes[..]) {
+            let mut again = Vec::new();
+            encode(&frame, &mut again);
+            prop_assert!(bytes.starts_with(&again));
+        }
+    }
+}
+
+/// The frame with the most lengths nested inside it.
+fn page() -> impl Strategy<Value = Vec<u8>> {
+    let record = ("[a-z]{1,8}", proptest::option::of("[a-z]{0,8}")).prop_map(|(key, value)| {
+        (Record::new(key.as_bytes(), Tag::MAX, value.as_ref().map(String::as_bytes)), true)
+    });
+    proptest::collection::vec(record, 0..4).prop_map(|records| {
+        let (page, mut bytes) = (Some(Page::Records(records)), Vec::new());
+        encode(&Frame::Message(Message::Page { round: 1, shard: 2, page }), &mut bytes);
+        bytes
+    })
+}

@@ -1,0 +1,113 @@
+//! Clients of a cluster that was not planned with `--insecure-clients`.
+
+use std::fs;
+use std::io::{Read, Write};
+use std::net::TcpStream;
+
+use pawl_chaos::cluster::{Cluster, Disk, Plan};
+use pawl_trust::{CLIENT_CA, ClientSettings};
+use redis::{Client, Connection, TlsCertificates};
+
+use crate::support::*;
+
+#[test]
+fn a_client_needs_tls_a_password_a_role_and_a_prefix() {
+    let cluster = launch_secure();
+    let (mut plain, mut reply) =
+        (TcpStream::connect(cluster.client_address(0)).unwrap(), Vec::new());
+    plain.write_all(format!("AUTH {}\r\n", password(&cluster, "writer")).as_bytes()).unwrap();
+    plain.read_to_end(&mut reply).ok();
+    assert!(!reply.starts_with(b"+OK"));
+
+    let stranger = &mut open(&tls_client(&cluster, 0));
+    assert_eq!(ask(stranger, "GET key"), "NOAUTH");
+    assert_eq!(ask(stranger, "AUTH writer guess"), "WRONGPASS");
+    assert_eq!(ask(stranger, "SET key stranger"), "NOAUTH");
+
+    assert_eq!(ask(&mut log_in(&cluster, 0, "writer"), "SET key value"), "OK");
+    let reader = &mut log_in(&cluster, 1, "reader");
+    assert_eq!(ask(reader, "SET key reader"), "NOPERM");
+    assert_eq!(ask(reader, "GET key"), "value");
+
+    assert_says(&succeeds(&cluster, "user add fraud --role=writer --prefix=rules:"), "Every node");
+    assert_says(&succeeds(&cluster, "user list"), "keys that begin with rules:");
+    let fraud = &mut log_in(&cluster, 2, "fraud");
+    assert_eq!(ask(fraud, "SET rules:1 value"), "OK");
+    assert_eq!(ask(fraud, "GET key"), "NOPERM");
+    succeeds(&cluster, "user remove fraud");
+    assert_eq!(ask(fraud, "GET rules:1"), "NOAUTH");
+}
+
+#[test]
+fn a_retired_password_stays_retired_on_a_node_that_is_rolled_back() {
+    let cluster = launch_secure();
+    let old_login = format!("AUTH writer {}", password(&cluster, "writer"));
+    let list = cluster.node_dir(4).join("access.json");
+    let (old_list, old_disk) = (fs::read(&list).unwrap(), cluster.snapshot(4).unwrap());
+    let old_client = &mut log_in(&cluster, 0, "writer");
+
+    succeeds(&cluster, "user rotate writer");
+    let new_client = &mut log_in(&cluster, 0, "writer");
+    assert_eq!(ask(old_client, "SET key old"), "OK");
+    cluster.kill(&[4]);
+    assert_says(&succeeds(&cluster, "user rotate writer --finish"), "Not reached: node 4");
+    assert_eq!(ask(old_client, "SET key old"), "NOAUTH");
+    assert_eq!(ask(new_client, "SET key new"), "OK");
+
+    // From here the operator keeps away, so only its peers can tell node 4.
+    fs::write(&list, old_list).unwrap();
+    cluster.restart(4, &Disk::Old(old_disk)).unwrap();
+    let thief = &mut open(&tls_client(&cluster, 4));
+    eventually("the refusal", || {
+        let (login, read) = (ask(thief, &old_login), ask(thief, "GET key"));
+        assert!(matches!(&*read, "NOAUTH" | "TRYAGAIN"), "the old password got {read}");
+        login == "WRONGPASS"
+    });
+    heals(&mut log_in(&cluster, 4, "writer"), "GET key", "new");
+}
+
+#[test]
+fn a_client_that_never_logs_in_is_dropped_and_an_idle_user_is_not() {
+    let cluster = launch_secure();
+    let user = &mut log_in(&cluster, 0, "reader");
+    let stranger = &mut open(&tls_client(&cluster, 0));
+    assert_eq!(ask(stranger, "GET key"), "NOAUTH");
+    eventually("the stranger to be dropped", || ask(stranger, "GET key") == "disconnected");
+    assert_eq!(ask(user, "GET key"), "nil");
+}
+
+#[test]
+fn only_a_reissued_certificate_is_good_for_a_new_host() {
+    let cluster = launch_secure();
+    let settings = ClientSettings::load(&cluster.dir()).unwrap();
+    let shake_hands = || {
+        let mut tls = settings.start_tls(&"elsewhere.example:1".parse().unwrap()).unwrap().unwrap();
+        tls.complete_io(&mut TcpStream::connect(cluster.client_address(0)).unwrap())
+    };
+    assert_says(&shake_hands().unwrap_err().to_string(), "not valid for name");
+    succeeds(&cluster, "certificate --node=0 --host=elsewhere.example");
+    cluster.restart(0, &Disk::Empty).unwrap();
+    cluster.wait_until_whole().unwrap();
+    shake_hands().unwrap();
+}
+
+fn launch_secure() -> Cluster {
+    Cluster::launch(&Plan { insecure_clients: false, ..plan(&[]) }).unwrap()
+}
+
+fn password(cluster: &Cluster, user: &str) -> String {
+    fs::read_to_string(cluster.dir().join(format!("clients/{user}.password"))).unwrap()
+}
+
+fn tls_client(cluster: &Cluster, node: usize) -> Client {
+    let root_cert = Some(fs::read(cluster.dir().join(CLIENT_CA)).unwrap());
+    let url = format!("rediss://{}", cluster.client_address(node));
+    Client::build_with_tls(url, TlsCertificates { client_tls: None, root_cert }).unwrap()
+}
+
+#[track_caller]
+fn log_in(cluster: &Cluster, node: usize, user: &str) -> Connection {
+    let mut connection = open(&tls_client(cluster, node));
+    assert_eq!(ask(&mut connection, &format!("AUTH {user} {}", password(cluster, user))), "OK");
+    connection
+}

@@ -1,0 +1,9 @@
+//! The `pawl` program as real processes on loopback, with the `redis` crate as the client.
+
+mod dev;
+mod intruders;
+mod logins;
+mod operating;
+mod overload;
+mod rollback;
+mod support;

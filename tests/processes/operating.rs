@@ -1,0 +1,106 @@
+//! The operator's commands.
+
+use std::thread;
+
+use pawl_chaos::cluster::{Cluster, Disk, ReplicaState, ShardState};
+
+use crate::support::*;
+
+#[test]
+fn nothing_serves_before_init_and_a_second_init_is_refused() {
+    let cluster = Cluster::plan(&plan(&[])).unwrap();
+    start(&cluster, &ALL[..3]);
+    assert_says(&fails(&cluster, "init --wait=0"), "cannot initialise shards 0-3");
+    assert_says(&fails(&cluster, "status"), "pawl init");
+    assert_ne!(ask(&mut connect(&cluster, 0), "GET key"), "nil");
+
+    let waiting = cluster.begin(&["init"]).unwrap();
+    start(&cluster, &ALL[3..]);
+    waiting.finish().unwrap().success().unwrap();
+    assert_eq!(ask(&mut connect(&cluster, 0), "SET key value"), "OK");
+    cluster.wait_until_whole().unwrap();
+    assert_eq!(succeeds(&cluster, "status").lines().count(), 1);
+    assert_says(&fails(&cluster, "init"), "initialised already");
+    assert_eq!(ask(&mut connect(&cluster, 1), "GET key"), "value");
+
+    cluster.kill(&ALL);
+    ALL.iter().for_each(|&node| cluster.restart(node, &Disk::Empty).unwrap());
+    eventually("a halt", || cluster.status().unwrap().shards_in(ShardState::Halted).len() == 4);
+    assert_says(&fails(&cluster, "init"), "initialised already");
+    assert_ne!(ask(&mut connect(&cluster, 0), "GET key"), "nil");
+}
+
+#[test]
+fn a_stop_with_one_node_down_resumes_from_one_true_disk_and_only_once() {
+    let cluster = launch();
+    assert_eq!(ask(&mut connect(&cluster, 0), "SET key old"), "OK");
+    cluster.kill(&[4]);
+    assert_eq!(ask(&mut connect(&cluster, 0), "SET key stopped"), "OK");
+    assert_says(&succeeds(&cluster, "stop"), "node 4");
+    ALL.iter().for_each(|&node| cluster.wait_for_exit(node).unwrap());
+    assert_eq!(cluster.crashed(), [0; 0]);
+    let true_disk = Disk::Old(cluster.snapshot(0).unwrap());
+
+    (0..4).for_each(|node| cluster.restart(node, &Disk::Empty).unwrap());
+    start(&cluster, &[4]);
+    assert_says(&fails(&cluster, "resume"), "no disk matches");
+    cluster.restart(0, &true_disk).unwrap();
+    succeeds(&cluster, "resume");
+    assert_eq!(ask(&mut connect(&cluster, 4), "GET key"), "stopped");
+
+    heals(&mut connect(&cluster, 4), "SET key new", "OK");
+    cluster.kill(&ALL);
+    cluster.restore(0, &true_disk).unwrap();
+    start(&cluster, &ALL);
+    assert_says(&fails(&cluster, "resume"), "no planned stop is on record");
+}
+
+#[test]
+fn salvage_needs_a_yes_and_outweighs_three_old_disks() {
+    let cluster = launch();
+    assert_eq!(ask(&mut connect(&cluster, 0), "SET key old"), "OK");
+    let old = [0, 1, 2].map(|node| Disk::Old(cluster.snapshot(node).unwrap()));
+    assert_eq!(ask(&mut connect(&cluster, 0), "SET key new"), "OK");
+    assert_says(&succeeds(&cluster, "salvage --yes"), "nothing to salvage");
+    cluster.kill(&ALL);
+    (0..3).for_each(|node| cluster.restore(node, &old[node]).unwrap());
+    start(&cluster, &ALL);
+    eventually("a halt", || cluster.status().unwrap().shards_in(ShardState::Halted).len() == 4);
+
+    assert_says(&succeeds(&cluster, "salvage"), "ASSUMES that at most 3");
+    assert_says(&fails(&cluster, "stop"), "Nothing was changed");
+    succeeds(&cluster, "salvage --shard=2 --yes");
+    assert_eq!(cluster.status().unwrap().shards_in(ShardState::Halted), [0, 1, 3]);
+    succeeds(&cluster, "salvage --yes");
+    assert_eq!(ask(&mut connect(&cluster, 0), "GET key"), "new");
+}
+
+#[test]
+fn a_frozen_node_is_unreachable_and_then_no_other_can_stop() {
+    let cluster = launch();
+    succeeds(&cluster, "status --can-stop=1");
+    cluster.pause(2);
+    let status = cluster.status().unwrap();
+    assert!(status.replicas().all(|it| (it.node == 2) == (it.state == ReplicaState::Unreachable)));
+    assert_says(&succeeds(&cluster, "status"), "Unreachable, node 2");
+    assert_says(&fails(&cluster, "status --can-stop=1"), "shards 0-3");
+    succeeds(&cluster, "status --can-stop=2");
+}
+
+#[test]
+fn sigterm_answers_every_write_that_it_has_begun() {
+    let cluster = launch();
+    let mut writer = connect(&cluster, 0);
+    let writing = thread::spawn(move || {
+        let replies = (0..).map(|count| (count, ask(&mut writer, &format!("SET count {count}"))));
+        replies.into_iter().find(|(_, reply)| reply != "OK").unwrap()
+    });
+    let reader = &mut connect(&cluster, 1);
+    eventually("writes", || ask(reader, "GET count").parse().is_ok_and(|count: u64| count > 20));
+    cluster.terminate(0).unwrap();
+    assert_eq!(cluster.crashed(), [0; 0]);
+
+    let (unanswered, reply) = writing.join().unwrap();
+    assert_eq!(reply, "disconnected");
+    assert_eq!(ask(reader, "GET count"), (unanswered - 1_u64).to_string());
+}

@@ -1,0 +1,120 @@
+//! Too much is refused cleanly, and service is normal afterwards.
+
+use std::array;
+use std::io::{Read, Write};
+use std::net::TcpStream;
+
+use pawl_chaos::cluster::{Answer, Cluster, PATIENCE};
+use redis::Connection;
+
+use crate::support::*;
+
+#[test]
+fn clients_that_never_read_or_never_finish_are_dropped_and_hold_up_nobody() {
+    let cluster = launch();
+    let client = &mut connect(&cluster, 0);
+    assert_eq!(ask(client, &format!("SET big {}", "x".repeat(4096))), "OK");
+
+    // 32 MB of replies, which is more than the kernel will buffer.
+    let (deaf, stammering) =
+        (format!("MGET{}\r\n", " big".repeat(1000)).repeat(8), "*3\r\n$3\r\nSET");
+    let _laggards = [&deaf, &deaf, stammering].map(|input| {
+        let mut socket = TcpStream::connect(cluster.client_address(0)).unwrap();
+        socket.write_all(input.as_bytes()).unwrap();
+        socket
+    });
+    eventually("them to connect", || connected_clients(client) == 4);
+    eventually("them to be dropped", || {
+        assert_eq!(ask(client, "SET key value"), "OK");
+        connected_clients(client) == 1
+    });
+}
+
+#[test]
+fn a_flood_of_connections_is_turned_away_at_both_doors() {
+    let cluster = Cluster::launch(&plan(&["--max-clients=50"])).unwrap();
+    let client = &mut connect(&cluster, 0);
+    let flood = [cluster.client_address(0), cluster.peer_address(0)]
+        .map(|door| Vec::from_iter((0..200).map(|_| TcpStream::connect(door).unwrap())));
+
+    let (mut last, mut reply) = (flood[0].last().unwrap(), String::new());
+    last.set_read_timeout(Some(PATIENCE)).unwrap();
+    last.read_to_string(&mut reply).unwrap();
+    assert_eq!(reply, "-ERR max number of clients reached\r\n");
+    assert_eq!(connected_clients(client), 50);
+    assert_eq!(ask(client, "SET key during"), "OK");
+
+    drop(flood);
+    heals(client, "SET key after", "OK");
+    eventually("the flood to drain", || connected_clients(client) == 1);
+    assert_eq!(ask(&mut connect(&cluster, 0), "GET key"), "after");
+    cluster.wait_until_whole().unwrap();
+}
+
+/// One node is sent several times as many writes at once as it will take on for one shard.
+#[test]
+fn under_too_many_writes_each_gets_a_true_answer() {
+    const CLIENTS: usize = 256;
+    const WRITES: usize = 256;
+    let cluster = launch();
+    let key = |client, write| format!("{{hot}}:{client}:{write}");
+    let mut clients = Vec::from_iter((0..CLIENTS).map(|_| cluster.client(0).unwrap()));
+    // Held still, so that the whole burst is waiting however fast the machine is.
+    cluster.pause(0);
+    for (index, client) in clients.iter_mut().enumerate() {
+        (0..WRITES)
+            .for_each(|write| client.send(&[b"SET", key(index, write).as_bytes(), b"1"]).unwrap());
+    }
+    cluster.unpause(0);
+    let replies: Vec<[Answer; WRITES]> =
+        clients.iter_mut().map(|client| array::from_fn(|_| client.receive().unwrap())).collect();
+
+    let checker = &mut connect(&cluster, 1);
+    heals(&mut connect(&cluster, 0), "SET {hot}:after 1", "OK");
+    let mut refused = 0;
+    for (client, replies) in replies.iter().enumerate() {
+        let mut read = redis::cmd("MGET");
+        read.arg(Vec::from_iter((0..WRITES).map(|write| key(client, write))));
+        let values: Vec<Option<u8>> = read.query(checker).unwrap();
+        for (reply, value) in replies.iter().zip(values) {
+            match reply {
+                Answer::Text(text) if text == b"OK" => assert_eq!(value, Some(1)),
+                Answer::Error(error) if error.starts_with("UNCERTAIN") => {}
+                Answer::Error(error) if error.starts_with("TRYAGAIN") => {
+                    assert_eq!(value, None);
+                    refused += 1;
+                }
+                other => panic!("a write got {other:?}"),
+            }
+        }
+    }
+    assert!(refused > 0, "the node was never overloaded");
+}
+
+#[test]
+fn at_the_memory_quota_growth_is_refused_until_something_is_deleted() {
+    let cluster = Cluster::launch(&plan(&["--max-memory=1"])).unwrap();
+    let (client, value) = (&mut connect(&cluster, 0), "x".repeat(4096));
+    let mut written = 0;
+    eventually("a refusal", || {
+        (0..32).any(|_| {
+            let reply = ask(client, &format!("SET k{written} {value}"));
+            assert!(matches!(&*reply, "OK" | "OOM"), "{reply}");
+            written += usize::from(reply == "OK");
+            reply == "OOM"
+        })
+    });
+    assert!(written > 200, "refused after only {written} writes");
+    await_alarm(&cluster, "memory-quota", 0);
+    assert_eq!(ask(client, &format!("GET k{written}")), "nil");
+    assert_eq!(ask(client, "GET k0"), value);
+    assert_eq!(ask(client, &format!("SET k0 {value}")), "OK");
+
+    (0..written).for_each(|key| assert_eq!(ask(client, &format!("DEL k{key}")), "1"));
+    heals(client, &format!("SET k{written} {value}"), "OK");
+}
+
+fn connected_clients(client: &mut Connection) -> usize {
+    let info: redis::InfoDict = redis::cmd("INFO").query(client).unwrap();
+    info.get("connected_clients").unwrap()
+}

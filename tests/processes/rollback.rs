@@ -1,0 +1,99 @@
+//! No acknowledged write is lost, whatever happens to the disks.
+
+use pawl_chaos::cluster::{Disk, ShardState};
+use redis::Connection;
+
+use crate::support::*;
+
+const KEYS: usize = 60;
+
+#[test]
+fn three_are_killed_and_rolled_back_and_then_outlive_the_other_two() {
+    let (cluster, rack, survivors) = (launch(), [0, 1, 2], [3, 4]);
+    let client = &mut connect(&cluster, 0);
+    for key in 0..KEYS {
+        assert_eq!(ask(client, &format!("SET k{key} old")), "OK");
+    }
+    assert_eq!(ask(client, "PAWL.SET version 1 retired"), "OK");
+    assert_eq!(ask(client, "SET deleted old"), "OK");
+    let old = rack.map(|node| Disk::Old(cluster.snapshot(node).unwrap()));
+
+    for key in 0..2 * KEYS {
+        assert_eq!(ask(client, &format!("SET k{key} new")), "OK");
+    }
+    assert_eq!(ask(client, "PAWL.SET version 2 current"), "OK");
+    assert_eq!(ask(client, "DEL deleted"), "1");
+    // A write that is caught before its settling has spread can be read only with a write quorum.
+    survivors.iter().for_each(|&node| assert_has_it_all(&mut connect(&cluster, node)));
+
+    cluster.kill(&rack);
+    for node in survivors {
+        let client = &mut connect(&cluster, node);
+        assert_has_it_all(client);
+        assert_eq!(ask(client, "SET k0 refused"), "TRYAGAIN");
+    }
+    assert_eq!(cluster.status().unwrap().shards_in(ShardState::ReadOnly).len(), 4);
+
+    rack.iter().zip(&old).for_each(|(&node, disk)| cluster.restart(node, disk).unwrap());
+    heals(&mut connect(&cluster, 0), "SET healed yes", "OK");
+    cluster.wait_until_whole().unwrap();
+    ALL.iter().for_each(|&node| assert_has_it_all(&mut connect(&cluster, node)));
+
+    cluster.kill(&survivors);
+    rack.iter().for_each(|&node| assert_has_it_all(&mut connect(&cluster, node)));
+}
+
+#[test]
+fn five_matching_old_disks_give_no_answer() {
+    let cluster = launch();
+    assert_eq!(ask(&mut connect(&cluster, 0), "SET key old"), "OK");
+    let old = ALL.map(|node| Disk::Old(cluster.snapshot(node).unwrap()));
+    assert_eq!(ask(&mut connect(&cluster, 0), "SET key new"), "OK");
+    cluster.kill(&ALL);
+    ALL.iter().for_each(|&node| cluster.restart(node, &old[node]).unwrap());
+
+    eventually("a halt", || cluster.status().unwrap().shards_in(ShardState::Halted).len() == 4);
+    assert_says(&fails(&cluster, "status"), "pawl salvage");
+    assert_says(&fails(&cluster, "resume"), "no planned stop is on record");
+    for node in ALL {
+        let reply = ask(&mut connect(&cluster, node), "GET key");
+        assert!(matches!(&*reply, "CLUSTERDOWN" | "TRYAGAIN"), "{reply}");
+    }
+}
+
+/// The kernel refuses writes past a process's limit on file size, as it does on a full disk.
+#[cfg(target_os = "linux")]
+#[test]
+fn a_full_disk_gives_no_acknowledgement() {
+    use rustix::process::{Pid, Resource, Rlimit, getrlimit, prlimit};
+
+    let cluster = launch();
+    let limit_files = |node, current| {
+        let pid = Pid::from_raw(cluster.pid(node).unwrap() as i32);
+        prlimit(pid, Resource::Fsize, Rlimit { current, ..getrlimit(Resource::Fsize) }).unwrap();
+    };
+    let client = &mut connect(&cluster, 0);
+    limit_files(4, Some(0));
+    assert_eq!(ask(client, "SET kept 1"), "OK");
+    await_alarm(&cluster, "disk-failing", 4);
+
+    limit_files(3, Some(0));
+    for _ in 0..2 {
+        let reply = ask(client, "SET doubtful 1");
+        assert!(matches!(&*reply, "UNCERTAIN" | "TRYAGAIN"), "{reply}");
+    }
+    assert_eq!(ask(client, "GET kept"), "1");
+    assert_says(&fails(&cluster, "status"), "disk");
+
+    [3, 4].into_iter().for_each(|node| limit_files(node, getrlimit(Resource::Fsize).current));
+    heals(client, "SET kept 2", "OK");
+}
+
+#[track_caller]
+fn assert_has_it_all(client: &mut Connection) {
+    for key in 0..2 * KEYS {
+        assert_eq!(ask(client, &format!("GET k{key}")), "new", "k{key}");
+    }
+    assert_eq!(ask(client, "GET version"), "current");
+    assert_eq!(ask(client, "GET deleted"), "nil");
+}

@@ -1,0 +1,111 @@
+//! A small cluster, and short ways to talk to it.
+
+use std::thread::sleep;
+use std::time::{Duration, Instant};
+
+use pawl_chaos::cluster::{Cluster, Finished, PATIENCE, Plan};
+use pawl_trust::Addresses;
+use redis::{Connection, Value};
+
+pub const PAWL: &str = env!("CARGO_BIN_EXE_pawl");
+pub const ALL: [usize; 5] = [0, 1, 2, 3, 4];
+/// The promise: service is back this soon after a fault ends.
+const HEALING: Duration = Duration::from_secs(10);
+
+pub fn plan(node_args: &[&str]) -> Plan {
+    let node_args = ["--workers=2"].iter().chain(node_args).map(ToString::to_string).collect();
+    Plan { node_args, ..Plan::new(PAWL, 5, 4) }
+}
+
+pub fn launch() -> Cluster {
+    Cluster::launch(&plan(&[])).unwrap()
+}
+
+pub fn start(cluster: &Cluster, nodes: &[usize]) {
+    nodes.iter().for_each(|&node| cluster.start(node).unwrap());
+}
+
+/// Waits for the node to listen.
+pub fn connect(cluster: &Cluster, node: usize) -> Connection {
+    open(&redis::Client::open(format!("redis://{}", cluster.client_address(node))).unwrap())
+}
+
+pub fn open(client: &redis::Client) -> Connection {
+    let connection = within(PATIENCE, "a connection", || client.get_connection().ok());
+    connection.set_read_timeout(Some(PATIENCE)).unwrap();
+    connection
+}
+
+/// Sends words parted by spaces. Gives the reply's text, `nil`, or an error's prefix.
+pub fn ask(connection: &mut Connection, command: &str) -> String {
+    let words: Vec<_> = command.split(' ').collect();
+    match redis::cmd(words[0]).arg(&words[1..]).query(connection) {
+        Ok(Value::Nil) => "nil".to_owned(),
+        Ok(value) => redis::from_redis_value(value).unwrap(),
+        Err(error) => error.code().unwrap_or("disconnected").to_owned(),
+    }
+}
+
+/// Repeats the command until it has this reply, for as long as the promise allows.
+#[track_caller]
+pub fn heals(connection: &mut Connection, command: &str, reply: &str) {
+    let what = format!("{reply:.20} in reply to {command:.40}");
+    within(HEALING, &what, || (ask(connection, command) == reply).then_some(()));
+}
+
+/// For what must happen, with no promise of when.
+#[track_caller]
+pub fn eventually(what: &str, mut holds: impl FnMut() -> bool) {
+    within(PATIENCE, what, || holds().then_some(()));
+}
+
+/// Runs `pawl COMMAND --dir D`, and gives all that it printed.
+#[track_caller]
+pub fn succeeds(cluster: &Cluster, command: &str) -> String {
+    operate(cluster, command, true)
+}
+
+#[track_caller]
+pub fn fails(cluster: &Cluster, command: &str) -> String {
+    operate(cluster, command, false)
+}
+
+#[track_caller]
+pub fn assert_says(text: &str, phrase: &str) {
+    assert!(text.contains(phrase), "no {phrase:?} in:\n{text}");
+}
+
+pub fn await_alarm(cluster: &Cluster, alarm: &str, node: usize) {
+    eventually(alarm, || {
+        let status = cluster.status().unwrap();
+        let alarms = status.more["alarms"].as_array().unwrap();
+        alarms.iter().any(|raised| raised["alarm"] == alarm && raised["node"] == node)
+    });
+}
+
+/// Takes effect when the node next starts.
+pub fn edit_addresses(cluster: &Cluster, node: usize, edit: impl FnOnce(&mut Addresses)) {
+    let mut addresses = Addresses::load(&cluster.node_dir(node)).unwrap();
+    edit(&mut addresses);
+    addresses.save(&cluster.node_dir(node)).unwrap();
+}
+
+#[track_caller]
+fn operate(cluster: &Cluster, command: &str, should_succeed: bool) -> String {
+    let Finished { name, status, stdout, stderr } =
+        cluster.operate(&Vec::from_iter(command.split(' '))).unwrap();
+    assert_eq!(status.success(), should_succeed, "{name} ended with {status}:\n{stdout}{stderr}");
+    stdout + &stderr
+}
+
+#[track_caller]
+fn within<T>(limit: Duration, what: &str, mut attempt: impl FnMut() -> Option<T>) -> T {
+    let began = Instant::now();
+    loop {
+        if let Some(found) = attempt() {
+            return found;
+        }
+        assert!(began.elapsed() < limit, "waited {limit:?} for {what}");
+        sleep(Duration::from_millis(20));
+    }
+}

@@ -88,25 +88,32 @@ impl Shard {
     pub fn of(node: &Node, view: &View, shard: ShardId) -> Shard {
         let replicas = node.settings.replicas(shard);
         let reports = view.reports(shard, replicas);
+        let witnesses = serving_peers(&reports).1.len();
+        let can_recover = witnesses >= node.settings.quorums.witnesses();
         let replica = |&node: &NodeId| {
-            Replica::of(node, view.status(node).and_then(|status| status.report(shard)))
+            Replica::of(
+                node,
+                view.status(node).and_then(|status| status.report(shard)),
+                can_recover,
+            )
         };
         Shard {
             shard,
             state: ShardState::of(node.settings.quorums, &reports),
-            witnesses: serving_peers(&reports).1.len(),
+            witnesses,
             replicas: replicas.iter().map(replica).collect(),
         }
     }
 }
 
 impl Replica {
-    fn of(node: NodeId, report: Option<&Report>) -> Replica {
+    fn of(node: NodeId, report: Option<&Report>, can_recover: bool) -> Replica {
         let standing = report.map(|report| report.standing);
         let state = match standing {
             None => "unreachable",
             Some(Standing::Serving { .. }) => "serving",
-            Some(standing) if standing.is_stranded() => "stranded",
+            // One that has just started says that it lacks witnesses until it has met them.
+            Some(standing) if standing.is_stranded() && !can_recover => "stranded",
             Some(_) => "recovering",
         };
         Replica { node, state, percent: standing.map_or(0, percent_recovered) }

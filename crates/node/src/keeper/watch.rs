@@ -6,7 +6,7 @@ use pawl_core::{NodeId, Quorums, Report, ShardId, ShardState, Standing, serving_
 
 use crate::node::Node;
 
-/// What was last said about each shard. Of most, nothing ever is.
+/// Each shard's condition at the last look.
 #[derive(Default)]
 pub(super) struct Watch(BTreeMap<ShardId, Condition>);
 
@@ -14,6 +14,8 @@ pub(super) struct Watch(BTreeMap<ShardId, Condition>);
 enum Condition {
     HasSpareWitness,
     AtTheBound,
+    /// Its replicas reopen together, but their reports come one by one and would look like danger.
+    Reopening,
     Halted(Cause),
 }
 
@@ -31,7 +33,12 @@ impl Watch {
         for &shard in node.shards.held() {
             let reports = node.view.read().reports(shard, node.settings.replicas(shard));
             let Some(now) = Condition::of(node.settings.quorums, &reports) else { continue };
-            if self.0.insert(shard, now).unwrap_or(Condition::HasSpareWitness) != now {
+            let before = self.0.entry(shard).or_insert(Condition::HasSpareWitness);
+            let now = match (*before, now) {
+                (Condition::Halted(_), Condition::AtTheBound) => Condition::Reopening,
+                _ => now,
+            };
+            if std::mem::replace(before, now) != now {
                 changes.entry(now).or_default().push(shard);
             }
         }
@@ -43,6 +50,7 @@ impl Watch {
                 Condition::AtTheBound => {
                     tracing::warn!(?shards, "one more restart halts these shards")
                 }
+                Condition::Reopening => {}
                 Condition::Halted(cause) => {
                     tracing::error!(?shards, reason = cause.explain(), "these shards are halted")
                 }

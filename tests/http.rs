@@ -1,0 +1,151 @@
+//! The HTTP port of real nodes: probes, metrics, and callers who misbehave.
+
+use std::io::{Read, Write};
+use std::net::TcpStream;
+
+use anyhow::{Context, Result};
+use pawl_chaos::cluster::{Answer, Cluster, Disk, PATIENCE, Plan, wait_for};
+
+const SHARDS: usize = 4;
+
+#[test]
+fn a_node_is_alive_from_the_start_but_ready_only_once_it_serves() -> Result<()> {
+    let cluster = Cluster::plan(&plan())?;
+    cluster.nodes().try_for_each(|node| cluster.start(node))?;
+    await_status(&cluster, 0, "/healthz", 200)?;
+    assert_eq!(get(&cluster, 0, "/readyz")?, (503, "4 of 4 replicas are not serving\n".into()));
+    cluster.operate(&["init"])?.success()?;
+    await_status(&cluster, 0, "/readyz", 200)
+}
+
+#[test]
+fn a_rolling_restart_that_waits_for_readiness_keeps_the_data_without_any_disk() -> Result<()> {
+    let cluster = Cluster::launch(&plan())?;
+    cluster.client(0)?.call(&[b"SET", b"key", b"kept"])?;
+    for node in cluster.nodes() {
+        cluster.terminate(node)?;
+        cluster.restart(node, &Disk::Empty)?;
+        await_status(&cluster, node, "/readyz", 200)?;
+    }
+    cluster.wait_until_whole()?;
+    assert_eq!(cluster.client(0)?.call(&[b"GET", b"key"])?, Answer::Text(b"kept".into()));
+    Ok(())
+}
+
+#[test]
+fn requests_are_counted_and_their_keys_and_values_are_shown_nowhere() -> Result<()> {
+    let cluster = Cluster::launch(&plan())?;
+    let mut client = cluster.client(0)?;
+    client.call(&[b"PAWL.SET", b"secret-key", b"2", b"secret-value"])?;
+    client.call(&[b"PAWL.SET", b"secret-key", b"1", b"secret-value"])?;
+    client.call(&[b"MGET", b"secret-key", b"secret-other", b"secret-third"])?;
+
+    assert_eq!(metric(&cluster, 0, "pawl_write_duration_seconds_count")?, 1.0);
+    assert!(metric(&cluster, 0, "pawl_write_duration_seconds_sum")? > 0.0);
+    assert_eq!(metric(&cluster, 0, r#"pawl_refusals_total{reason="stale"}"#)?, 1.0);
+    assert_eq!(metric(&cluster, 0, "pawl_read_duration_seconds_count")?, 3.0);
+    assert_eq!(metric(&cluster, 0, "pawl_reads_total")?, 3.0);
+    assert_eq!(metric(&cluster, 0, "pawl_clients")?, 1.0);
+    await_metric(&cluster, 0, "pawl_registers", 1)?;
+    assert!(metric(&cluster, 0, "pawl_register_bytes")? > 0.0);
+    wait_for("a flush", || {
+        Ok((metric(&cluster, 0, "pawl_flush_duration_seconds_count")? > 0.0).then_some(()))
+    })?;
+
+    for path in ["/", "/overview.json", "/metrics", "/healthz", "/readyz"] {
+        let (status, body) = get(&cluster, 0, path)?;
+        assert!(status == 200 && !body.contains("secret"), "{path}: {status} {body}");
+    }
+    assert!(!cluster.log(0).contains("secret"));
+    Ok(())
+}
+
+#[test]
+fn metrics_and_logs_follow_a_shard_to_the_bound_and_past_it() -> Result<()> {
+    let cluster = Cluster::launch(&plan())?;
+    let witnesses = r#"pawl_shard_witnesses{shard="0"}"#;
+    await_metric(&cluster, 4, witnesses, 5)?;
+    cluster.client(0)?.call(&[b"SET", b"key", b"value"])?;
+    let logged_before = cluster.log(4).len();
+    let await_log =
+        |text| wait_for(text, || Ok(cluster.log(4)[logged_before..].contains(text).then_some(())));
+
+    cluster.kill(&[0, 1, 2]);
+    await_metric(&cluster, 4, witnesses, 2)?;
+    assert_eq!(metric(&cluster, 4, r#"pawl_shard_state{shard="0",state="read-only"}"#)?, 1.0);
+    assert_eq!(metric(&cluster, 4, "pawl_unreachable_peers")?, 3.0);
+    cluster.client(4)?.call(&[b"SET", b"key", b"refused"])?;
+    assert_eq!(metric(&cluster, 4, r#"pawl_refusals_total{reason="no-quorum"}"#)?, 1.0);
+    await_log("one more restart halts")?;
+
+    cluster.kill(&[3]);
+    (0..4).try_for_each(|node| cluster.start(node))?;
+    await_metric(&cluster, 4, r#"pawl_shard_state{shard="0",state="halted"}"#, 1)?;
+    assert_eq!(metric(&cluster, 4, "pawl_peer_restarts_total")?, 4.0);
+    await_log("too many replicas restarted together")?;
+    assert_eq!((get(&cluster, 0, "/healthz")?.0, get(&cluster, 0, "/readyz")?.0), (200, 503));
+    Ok(())
+}
+
+#[test]
+fn hostile_callers_are_refused_and_keep_nobody_out() -> Result<()> {
+    let cluster = Cluster::launch(&plan())?;
+    assert_eq!(get(&cluster, 0, "/../enclave.json")?.0, 404);
+    assert_eq!(send(&cluster, 0, b"POST /readyz HTTP/1.1\r\n\r\n")?.0, 405);
+    assert_eq!(send(&cluster, 0, b"\x16\x03\x01 not HTTP\r\n\r\n")?.0, 400);
+    // The node may hang up before the refusal can be read.
+    let huge = get(&cluster, 0, &format!("/healthz?{}", "x".repeat(60_000)));
+    assert!(huge.map_or(true, |(status, _)| status == 431));
+
+    let mut idlers = Vec::new();
+    for _ in 0..200 {
+        let mut idler = TcpStream::connect(cluster.http_address(0))?;
+        idler.set_read_timeout(Some(PATIENCE))?;
+        idler.write_all(b"GET /metrics HT")?;
+        idlers.push(idler);
+    }
+    assert_eq!(get(&cluster, 0, "/healthz")?.0, 200);
+    for mut idler in idlers {
+        let end = idler.read(&mut [0]).map_err(|error| error.kind());
+        assert!(matches!(end, Ok(0) | Err(std::io::ErrorKind::ConnectionReset)), "{end:?}");
+    }
+    Ok(())
+}
+
+fn plan() -> Plan {
+    Plan::new(env!("CARGO_BIN_EXE_pawl"), 5, SHARDS)
+}
+
+/// The status and body of the response.
+fn send(cluster: &Cluster, node: usize, request: &[u8]) -> Result<(u16, String)> {
+    let (mut stream, mut response) =
+        (TcpStream::connect(cluster.http_address(node))?, String::new());
+    stream.set_read_timeout(Some(PATIENCE))?;
+    stream.write_all(request)?;
+    stream.read_to_string(&mut response)?;
+    let (head, body) = response.split_once("\r\n\r\n").context("no response")?;
+    Ok((head.split(' ').nth(1).context("no status")?.parse()?, body.into()))
+}
+
+fn get(cluster: &Cluster, node: usize, path: &str) -> Result<(u16, String)> {
+    send(cluster, node, format!("GET {path} HTTP/1.1\r\nHost: pawl\r\n\r\n").as_bytes())
+}
+
+/// The sum of the samples that begin with `series`.
+fn metric(cluster: &Cluster, node: usize, series: &str) -> Result<f64> {
+    let (_, text) = get(cluster, node, "/metrics")?;
+    let values = text.lines().filter_map(|line| line.strip_prefix(series)?.rsplit_once(' '));
+    values.map(|(_, value)| Ok(value.parse::<f64>()?)).sum()
+}
+
+fn await_status(cluster: &Cluster, node: usize, path: &str, wanted: u16) -> Result<()> {
+    wait_for(&format!("{path} to give {wanted}"), || {
+        Ok(get(cluster, node, path).is_ok_and(|(status, _)| status == wanted).then_some(()))
+    })
+}
+
+fn await_metric(cluster: &Cluster, node: usize, series: &str, wanted: u32) -> Result<()> {
+    wait_for(&format!("{series} to be {wanted}"), || {
+        Ok((metric(cluster, node, series)? == f64::from(wanted)).then_some(()))
+    })
+}

@@ -1,0 +1,98 @@
+# Prometheus rules for one Pawl cluster, scraped as the job "pawl".
+#
+# Each replica reports on its shard. A node that is cut off sees too few of the others, so the rules
+# take the best view of a shard. Halting is the exception: a node reports it only on proof.
+groups:
+  - name: pawl-shards
+    rules:
+      - alert: PawlOneRestartFromHalt
+        expr: max by (shard) (pawl_shard_witnesses) == on () group_left max(pawl_witnesses_needed)
+        labels: {severity: critical}
+        annotations:
+          summary: One more restart halts shard {{ $labels.shard }}. Restart nothing that is serving.
+          runbook: docs/runbook.md#a-rack-loses-power
+
+      - alert: PawlShardHalted
+        expr: max by (shard) (pawl_shard_state{state="halted"}) == 1
+        labels: {severity: critical}
+        annotations:
+          summary: Shard {{ $labels.shard }} is halted, and waits for the operator.
+          runbook: docs/runbook.md#a-shard-is-halted
+
+      - alert: PawlShardUnavailable
+        expr: min by (shard) (pawl_shard_state{state="unavailable"}) == 1
+        for: 15s
+        labels: {severity: critical}
+        annotations:
+          summary: Shard {{ $labels.shard }} serves neither reads nor writes.
+          runbook: docs/runbook.md#a-shard-is-unavailable
+
+      - alert: PawlShardReadOnly
+        expr: |
+          max by (shard) (pawl_shard_state{state="read-only"}) == 1
+            unless max by (shard) (pawl_shard_state{state="serving"}) == 1
+        for: 15s
+        labels: {severity: critical}
+        annotations:
+          summary: Shard {{ $labels.shard }} refuses writes.
+          runbook: docs/runbook.md#a-rack-loses-power
+
+  - name: pawl-nodes
+    rules:
+      - alert: PawlNodeCloned
+        expr: max by (node) (pawl_alarm{alarm="cloned"})
+        labels: {severity: critical}
+        annotations:
+          summary: Two copies of node {{ $labels.node }} are running, which can give stale reads.
+          runbook: docs/runbook.md#alarms
+
+      - alert: PawlNodeAlarm
+        expr: max by (node, alarm) (pawl_alarm{alarm!="cloned"})
+        labels: {severity: warning}
+        annotations:
+          summary: "Node {{ $labels.node }}: {{ $labels.alarm }}."
+          runbook: docs/runbook.md#alarms
+
+      - alert: PawlNodeDown
+        expr: up{job="pawl"} == 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} does not answer."
+          runbook: docs/runbook.md#replacing-a-machine
+
+      # With no node to report on the shards, the rules above are silent.
+      - alert: PawlClusterDown
+        expr: absent(up{job="pawl"} == 1)
+        for: 15s
+        labels: {severity: critical}
+        annotations:
+          summary: No node answers.
+          runbook: docs/runbook.md#a-shard-is-unavailable
+
+      - alert: PawlRecoveryStuck
+        expr: pawl_ready == 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has replicas that are still not serving."
+          runbook: docs/runbook.md#a-rack-loses-power
+
+  - name: pawl-requests
+    rules:
+      # STALE is left out: it is the right answer to a late write.
+      - alert: PawlRefusingRequests
+        expr: sum by (reason) (rate(pawl_refusals_total{reason!="stale"}[1m])) > 1
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "Clients keep getting errors: {{ $labels.reason }}."
+          runbook: docs/runbook.md#slow-or-refused-requests
+
+      - alert: PawlSlowFlushes
+        expr: histogram_quantile(0.99, rate(pawl_flush_duration_seconds_bucket[1m])) > 0.25
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: The disk of {{ $labels.instance }} is slow, and writes may be waiting for it.
+          runbook: docs/runbook.md#slow-or-refused-requests

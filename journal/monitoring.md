@@ -1,0 +1,43 @@
+# Monitoring
+
+## Counting without slowing the requests
+
+At 120,000 reads a second, a library histogram would put one lock or one set of shared counters on every worker's path.
+Instead each worker has its own `Meter`, aligned to its own cache lines, with a single writer, so a count is a load and a
+store. A scrape adds them up. Durations use the clock reading that each turn of the event loop takes anyway. The price is
+that they leave out time in the socket and the rest of the last turn, which the manual says. The cost of the counting
+itself was not measured.
+
+Everything about shards comes from the statuses that the keeper already collects, so a visitor takes no replica's lock.
+With 20 nodes and 200 shards, `/metrics` was 20 KB and took 2.3 ms, and the page's data 56 KB and 1 ms (one request each,
+over loopback).
+
+`prometheus-client` writes OpenMetrics, where a counter is declared as `x` and sampled as `x_total`. `promtool check
+metrics` reads the older format, in which the two names must agree. So counters are declared under their full names.
+
+## The HTTP server
+
+The port has no password, so it needs limits on connections, request size and time. `hyper` on a one-thread `tokio`
+runtime gives all three in a few lines. At the limit the oldest connection goes: refusing the newest would let 64 idle
+sockets fail every health check.
+
+## What the probes mean
+
+`/healthz` ignores the shards. A supervisor answers a failed liveness probe with a restart, and a restart is the one thing
+that turns a read-only shard into a halted one. `/readyz` asks only about this node's replicas. If it asked about whole
+shards, a rack event would take the surviving nodes out of the load balancer while they could still answer reads.
+
+## Whose view an alert takes
+
+Five nodes report on each shard. The worst view would page for every node that is cut off, so the rules take the best. A
+halt is the exception, since a node reports one only when four replicas say that they lack witnesses.
+
+## Found by watching a rack event
+
+The run had 20 nodes, 200 shards and 1.2 million registers. Four nodes, holding three replicas of 60 shards, were killed
+and came back with empty disks. `docs/img/status-page.png` is from that run.
+
+- Just after `pawl init`, a node logged "one more restart halts these shards" for 38 healthy shards. Their replicas had
+  opened together, but their reports arrived one by one. The warning now waits one tick after a halt ends.
+- A node that had just started was drawn in red, as lacking witnesses, beside four serving replicas. It had not yet heard
+  from them. The page now draws that only if the shard really is short.

@@ -1,0 +1,125 @@
+# For `promtool test rules`. Each case lists all that fires, so it also shows what stays silent.
+rule_files: [../../deploy/alerts.yml]
+evaluation_interval: 10s
+
+tests:
+  - name: a rack event leaves shard 7 with just its witnesses, until a third replica is back
+    interval: 10s
+    input_series:
+      - {series: 'pawl_witnesses_needed{instance="a"}', values: 2x3}
+      - {series: 'pawl_witnesses_needed{instance="b"}', values: 2x3}
+      - {series: 'pawl_shard_witnesses{instance="a",shard="7"}', values: 5 2 3 5}
+      - {series: 'pawl_shard_witnesses{instance="b",shard="7"}', values: 5 2 2 5}
+      - {series: 'pawl_shard_witnesses{instance="b",shard="8"}', values: 5 3 3 5}
+    alert_rule_test:
+      - {alertname: PawlOneRestartFromHalt, eval_time: 0s}
+      - alertname: PawlOneRestartFromHalt
+        eval_time: 10s
+        exp_alerts:
+          - exp_labels: {severity: critical, shard: "7"}
+            exp_annotations:
+              summary: One more restart halts shard 7. Restart nothing that is serving.
+              runbook: docs/runbook.md#a-rack-loses-power
+      - {alertname: PawlOneRestartFromHalt, eval_time: 20s}
+
+  - name: with a write quorum of 3, three serving replicas are the bound
+    interval: 10s
+    input_series:
+      - {series: 'pawl_witnesses_needed{instance="a"}', values: 3 3}
+      - {series: 'pawl_shard_witnesses{instance="a",shard="7"}', values: 4 3}
+    promql_expr_test:
+      - {expr: &firing 'count by (alertname) (ALERTS{alertstate="firing"})', eval_time: 0s}
+      - expr: *firing
+        eval_time: 10s
+        exp_samples: [{labels: '{alertname="PawlOneRestartFromHalt"}', value: 1}]
+
+  - name: nodes that are cut off raise nothing about a shard that others see serving
+    interval: 10s
+    input_series:
+      - {series: &up 'up{job="pawl",instance="a"}', values: 1x6}
+      - {series: 'pawl_witnesses_needed{instance="a"}', values: 2x6}
+      - {series: 'pawl_shard_witnesses{instance="a",shard="7"}', values: 4x6}
+      - {series: 'pawl_shard_witnesses{instance="b",shard="7"}', values: 2x6}
+      - {series: 'pawl_shard_state{instance="a",shard="7",state="serving"}', values: 1x6}
+      - {series: 'pawl_shard_state{instance="a",shard="7",state="unavailable"}', values: 0x6}
+      - {series: 'pawl_shard_state{instance="b",shard="7",state="read-only"}', values: 1x6}
+      - {series: 'pawl_shard_state{instance="c",shard="7",state="unavailable"}', values: 1x6}
+    promql_expr_test:
+      - {expr: *firing, eval_time: 1m}
+
+  - name: one node's proof of a halt fires at once, and other outages only if they last
+    interval: 10s
+    input_series:
+      - {series: *up, values: 1x3}
+      - {series: 'pawl_shard_state{instance="a",shard="1",state="halted"}', values: 1x3}
+      - {series: 'pawl_shard_state{instance="b",shard="1",state="halted"}', values: 0x3}
+      - {series: 'pawl_shard_state{instance="a",shard="2",state="unavailable"}', values: 1x3}
+      - {series: 'pawl_shard_state{instance="a",shard="3",state="read-only"}', values: 1x3}
+      - {series: 'pawl_shard_state{instance="a",shard="4",state="read-only"}', values: 1 1 0 0}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 0s
+        exp_samples: [{labels: '{alertname="PawlShardHalted"}', value: 1}]
+      - expr: *firing
+        eval_time: 20s
+        exp_samples:
+          - {labels: '{alertname="PawlShardHalted"}', value: 1}
+          - {labels: '{alertname="PawlShardUnavailable"}', value: 1}
+          - {labels: '{alertname="PawlShardReadOnly"}', value: 1}
+
+  - name: an alarm fires once, however many nodes raise it
+    interval: 10s
+    input_series:
+      - {series: 'pawl_alarm{instance="a",alarm="cloned",node="3"}', values: "1"}
+      - {series: 'pawl_alarm{instance="b",alarm="cloned",node="3"}', values: "1"}
+      - {series: 'pawl_alarm{instance="a",alarm="flapping",node="4"}', values: "1"}
+      - {series: 'pawl_alarm{instance="b",alarm="flapping",node="4"}', values: "1"}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 0s
+        exp_samples:
+          - {labels: '{alertname="PawlNodeCloned"}', value: 1}
+          - {labels: '{alertname="PawlNodeAlarm"}', value: 1}
+
+  - name: a restart is quiet, but not a node that stays down or never recovers
+    interval: 1m
+    input_series:
+      - {series: *up, values: 0 1 1}
+      - {series: 'pawl_ready{instance="a"}', values: _ 0 1}
+      - {series: 'up{job="pawl",instance="b"}', values: 0 0 0}
+      - {series: 'up{job="pawl",instance="c"}', values: 1 1 1}
+      - {series: 'pawl_ready{instance="c"}', values: 0 0 0}
+    promql_expr_test:
+      - {expr: *firing, eval_time: 50s}
+      - expr: *firing
+        eval_time: 2m
+        exp_samples:
+          - {labels: '{alertname="PawlNodeDown"}', value: 1}
+          - {labels: '{alertname="PawlRecoveryStuck"}', value: 1}
+
+  - name: the silence of every node is an alert of its own
+    interval: 10s
+    input_series:
+      - {series: *up, values: 1 0 0 0}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 30s
+        exp_samples: [{labels: '{alertname="PawlClusterDown"}', value: 1}]
+
+  - name: lasting refusals and slow flushes fire, but late writes and quick flushes do not
+    interval: 10s
+    input_series:
+      - {series: *up, values: 1x40}
+      - {series: 'pawl_refusals_total{instance="a",reason="no-quorum"}', values: 0+50x40}
+      - {series: 'pawl_refusals_total{instance="a",reason="stale"}', values: 0+50x40}
+      - {series: 'pawl_flush_duration_seconds_bucket{instance="a",le="0.25"}', values: 0+90x40}
+      - {series: 'pawl_flush_duration_seconds_bucket{instance="a",le="1.0"}', values: 0+100x40}
+      - {series: 'pawl_flush_duration_seconds_bucket{instance="a",le="+Inf"}', values: 0+100x40}
+      - {series: 'pawl_flush_duration_seconds_bucket{instance="b",le="0.25"}', values: 0+100x40}
+      - {series: 'pawl_flush_duration_seconds_bucket{instance="b",le="+Inf"}', values: 0+100x40}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 6m
+        exp_samples:
+          - {labels: '{alertname="PawlRefusingRequests"}', value: 1}
+          - {labels: '{alertname="PawlSlowFlushes"}', value: 1}

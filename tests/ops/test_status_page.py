@@ -1,0 +1,89 @@
+"""The status page in headless Chromium. It is loaded once, and must follow the cluster by itself."""
+
+import os
+import shutil
+
+import pytest
+from cluster import NODES, SHARDS
+from playwright.sync_api import expect, sync_playwright
+
+RACK = [0, 1, 2]
+VIEWER = 4
+
+expect.set_options(timeout=60_000)
+
+
+def test_the_grid_follows_a_rack_event(cluster, page):
+    expect(page.locator("#shards .replica[data-state=serving]")).to_have_count(NODES * SHARDS)
+    expect(page.locator("#shards .bound:visible")).to_have_count(0)
+
+    cluster.cut_power(RACK)
+    expect(page.get_by_role("status")).to_contain_text(f"One more restart halts {SHARDS} shards")
+    expect(page.locator(".shard[data-state=read-only] .bound:visible")).to_have_count(SHARDS)
+    expect(page.locator(".node", has_text="down")).to_have_count(len(RACK))
+
+    cluster.restore_power(RACK)
+    expect(page.get_by_role("status")).to_contain_text("Every replica is serving")
+    expect(page.locator(".shard[data-state=serving]")).to_have_count(SHARDS)
+
+
+def test_a_halt_is_shown_with_what_to_do(cluster, page):
+    cluster.cut_power([*RACK, 3])
+    expect(page.get_by_role("status")).to_contain_text(f"{SHARDS} shards unavailable")
+    cluster.restore_power([*RACK, 3])
+    expect(page.get_by_role("status")).to_contain_text(f"{SHARDS} shards halted")
+    expect(page.get_by_role("status")).to_contain_text("pawl status")
+    expect(page.locator("#shards .replica[data-state=stranded]")).to_have_count(4 * SHARDS)
+
+
+def test_a_page_that_has_lost_its_node_does_not_look_healthy(cluster, page):
+    cluster.cut_power([VIEWER])
+    expect(page.get_by_role("status")).to_contain_text("This node does not answer")
+    cluster.restore_power([VIEWER])
+    expect(page.get_by_role("status")).to_contain_text("Every replica is serving")
+
+
+def test_a_replica_fills_as_it_recovers(page):
+    # A small shard recovers between two refreshes, so this one report is edited on its way.
+    def part_way(route):
+        overview = route.fetch().json()
+        overview["shards"][3]["replicas"][0].update(state="recovering", percent=40)
+        route.fulfill(json=overview)
+
+    page.route("**/overview.json", part_way)
+    bar = page.locator(".shard").nth(3).locator(".replica").first
+    expect(bar).to_have_css("--percent", "40%")
+    assert "40%" in bar.evaluate("bar => getComputedStyle(bar).backgroundImage")
+    page.unroute_all(behavior="wait")
+
+
+def test_pointing_at_a_node_picks_out_its_replicas(page):
+    page.locator("#node-2").hover()
+    expect(page.locator("#shards .replica:not(.dimmed)")).to_have_count(SHARDS)
+
+
+def test_it_fits_a_phone(page):
+    page.set_viewport_size({"width": 360, "height": 700})
+    assert page.evaluate("document.documentElement.scrollWidth") <= 360
+
+
+@pytest.fixture(scope="module")
+def browser():
+    with sync_playwright() as playwright:
+        # Chromium's sandbox cannot run as root.
+        yield playwright.chromium.launch(executable_path=shutil.which("chromium"), chromium_sandbox=os.geteuid() != 0)
+
+
+@pytest.fixture
+def page(cluster, browser):
+    """Every test also checks that the page throws nothing and asks nothing of any other host."""
+    origin = f"http://{cluster.http(VIEWER)}/"
+    errors, requests = [], []
+    with browser.new_page() as tab:
+        tab.on("pageerror", lambda error: errors.append(error))
+        tab.on("request", lambda request: requests.append(request.url))
+        tab.goto(origin)
+        expect(tab.get_by_role("status")).to_contain_text("Every replica is serving")
+        yield tab
+    assert errors == []
+    assert set(requests) == {origin, origin + "overview.json"}

@@ -1,19 +1,21 @@
 //! A node's log, with the gap between appending and flushing in which a power cut loses entries.
 
-use std::cell::RefCell;
 use std::hash::{Hash, Hasher};
 
+use parking_lot::Mutex;
 use pawl_core::{Entry, Log, Position, Record, ShardId};
 
 /// What a state folder holds, and what the host may hand back at a start.
 pub type Image = Vec<(ShardId, Entry)>;
 
-#[derive(Clone, Default)]
+#[derive(Default)]
 pub struct Disk {
     pub flushed: Image,
-    unflushed: RefCell<Image>,
+    unflushed: Mutex<Image>,
     durable: Position,
     pub is_backlogged: bool,
+    /// Whoever drives this disk is not to flush it.
+    pub is_stalled: bool,
 }
 
 impl Disk {
@@ -22,7 +24,7 @@ impl Disk {
     }
 
     pub fn unflushed(&self) -> usize {
-        self.unflushed.borrow().len()
+        self.unflushed.lock().len()
     }
 
     pub fn appended(&self) -> Position {
@@ -49,7 +51,7 @@ impl Disk {
 
 impl Log for Disk {
     fn append(&self, shard: ShardId, entry: Entry) -> Position {
-        self.unflushed.borrow_mut().push((shard, entry));
+        self.unflushed.lock().push((shard, entry));
         self.appended()
     }
 
@@ -62,8 +64,15 @@ impl Log for Disk {
     }
 }
 
+impl Clone for Disk {
+    fn clone(&self) -> Disk {
+        let unflushed = Mutex::new(self.unflushed.lock().clone());
+        Disk { flushed: self.flushed.clone(), unflushed, ..*self }
+    }
+}
+
 impl Hash for Disk {
     fn hash<H: Hasher>(&self, state: &mut H) {
-        (&self.flushed, &*self.unflushed.borrow(), self.durable).hash(state);
+        (&self.flushed, &*self.unflushed.lock(), self.durable).hash(state);
     }
 }

@@ -1,19 +1,24 @@
-//! Three ways to drive the real protocol with no real I/O. All are built on one simulated [`Node`].
+//! Three ways to drive the real protocol with no real I/O. All are built on one simulated node.
 //!
 //! - [`simulate`] runs a cluster through the faults that a seed chooses. It checks safety
 //!   throughout, then stops the faults and demands progress.
+//! - A [`Script`] moves only the messages that it is told to, so a test can spell out one run.
+//! - A [`Case`] has the model checker try every order of a script's steps.
 //!
 //! A broken promise is a panic, like a broken assertion in the protocol itself.
 
 mod coverage;
 mod dice;
 mod disk;
+mod model;
 mod node;
+pub mod script;
 mod sweep;
 mod world;
 
 pub use coverage::{Coverage, Mark};
 pub use disk::Image;
-pub use node::Node;
+pub use model::{Case, Explored};
+pub use script::Script;
 pub use sweep::sweep;
 pub use world::simulate;

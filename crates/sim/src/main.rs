@@ -29,6 +29,8 @@ enum Command {
     },
     /// Run one seed and print every event
     Replay { seed: u64 },
+    /// Explore every state of one write, some restarts and some reads
+    Model(pawl_sim::Case),
 }
 
 fn main() {
@@ -41,5 +43,9 @@ fn main() {
             println!("{seeds} seeds passed in {:.1?} on {threads} threads", began.elapsed());
         }
         Command::Replay { seed } => print!("{}", pawl_sim::simulate(seed, true)),
+        Command::Model(case) => {
+            let pawl_sim::Explored { states, depth } = case.check(threads);
+            println!("{states} states are safe, to depth {depth}, in {:.1?}", began.elapsed());
+        }
     }
 }

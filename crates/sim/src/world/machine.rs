@@ -2,14 +2,14 @@
 
 use std::sync::Arc;
 
-use pawl_core::{Entry, Message, Micros, NodeId, Report, Settings};
+use pawl_core::{Entry, Message, Micros, NodeId, Report, Settings, serving_peers};
 
 use super::agenda::{Event, Stimulus, Timer};
 use super::network::LONGEST_DELAY;
 use super::plan::Plan;
 use super::{MILLISECOND, SECOND, World};
-use crate::node::Sent;
-use crate::{Image, Mark, Node};
+use crate::node::{Node, Sent};
+use crate::{Image, Mark};
 
 const POLL_INTERVAL: Micros = 100 * MILLISECOND;
 const POLLS_PER_SWEEP: u32 = 5;
@@ -85,6 +85,13 @@ impl World {
 
     /// Some of what was waiting for a flush may have reached the disk all the same.
     pub fn cut_power(&mut self, id: NodeId, downtime: Micros, next_disk: Option<Image>) {
+        let is_needed = |shard| {
+            let (_, serving) = serving_peers(&self.true_reports(shard));
+            serving.contains(&id) && serving.len() <= self.plan.quorums.witnesses()
+        };
+        if self.plan.spares_witnesses && self.shards().any(is_needed) {
+            return;
+        }
         let machine = &mut self.machines[usize::from(id)];
         if !std::mem::take(&mut machine.is_on) {
             return;

@@ -22,6 +22,8 @@ pub struct Plan {
     pub faults: Vec<Fault>,
     pub fault_gap: Micros,
     pub downtime: Micros,
+    /// The host restarts nodes as often as it likes, but only within the dynamic bound.
+    pub spares_witnesses: bool,
     pub flush_time: Micros,
     /// The chance that a start is from anything but the node's own latest disk.
     pub false_disk: f64,
@@ -53,6 +55,7 @@ impl Plan {
             faults,
             fault_gap: calm_at / dice.pick(&[1, 2, 8]),
             downtime: dice.pick(&[1, 20, 1000]) * MILLISECOND,
+            spares_witnesses: dice.chance(0.5),
             flush_time: dice.pick(&[1, 4, 60]) * MILLISECOND,
             false_disk: dice.pick(&[0.0, 0.3, 0.9]),
             ambush: dice.pick(&[0.0, 0.003, 0.02, 0.1]),

@@ -1,0 +1,210 @@
+//! Every order of the steps of one write, some restarts and some reads, over the real protocol.
+//!
+//! A step delivers one request and its reply. A message that is never delivered is a lost one.
+//! A replica restarts from its own disk or an empty one, and recovers one page at a time from any
+//! set of witnesses.
+
+use std::fmt;
+use std::hash::{BuildHasher, RandomState};
+
+use pawl_core::{Key, NodeId, Operation, Outcome, Quorums, Record};
+use stateright::{Checker, Model, Property};
+
+use crate::script::{EMPTY, Job, KEY, Round, Script};
+
+#[derive(Clone, Copy, Debug, clap::Args)]
+pub struct Case {
+    #[arg(long, default_value_t = 3)]
+    pub replicas: usize,
+    #[arg(long, default_value_t = 2)]
+    pub write_quorum: usize,
+    #[arg(long, default_value_t = 1)]
+    pub restarts: u8,
+    /// Each begins after the one before has ended
+    #[arg(long, default_value_t = 1)]
+    pub reads: u8,
+    /// Let other steps fall between those of a read, which makes far more states
+    #[arg(long)]
+    pub overlap: bool,
+}
+
+pub struct Explored {
+    pub states: usize,
+    pub depth: usize,
+}
+
+#[derive(Clone, Hash)]
+pub struct State {
+    script: Script,
+    write: Job,
+    /// The read under way, and whether it is bound to return the new value.
+    read: Option<(Job, bool)>,
+    /// For each replica that has restarted, a bit for each peer that it is told serves.
+    witnesses: Vec<u16>,
+    restarts: u8,
+    reads: u8,
+    has_read_new: bool,
+    has_read_stale: bool,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub enum Step {
+    Deliver { index: usize, round: Round, from: NodeId, to: NodeId },
+    Restart { node: NodeId, keeps_disk: bool, witnesses: u16 },
+    BeginRead,
+}
+
+impl Case {
+    /// # Panics
+    /// With the shortest run that breaks a property, or if a hard state is never reached.
+    pub fn check(self, threads: usize) -> Explored {
+        let checker = self.checker().threads(threads).spawn_bfs().join();
+        checker.assert_properties();
+        Explored { states: checker.unique_state_count(), depth: checker.max_depth() }
+    }
+
+    fn nodes(self) -> impl Iterator<Item = NodeId> {
+        0..self.replicas as NodeId
+    }
+}
+
+impl Model for Case {
+    type State = State;
+    type Action = Step;
+
+    fn init_states(&self) -> Vec<State> {
+        let mut script = Script::serving(self.replicas, self.write_quorum);
+        let write = script.begin_write(0, "new", &self.nodes().collect::<Vec<_>>());
+        vec![State {
+            script,
+            write,
+            read: None,
+            witnesses: vec![0; self.replicas],
+            restarts: 0,
+            reads: 0,
+            has_read_new: false,
+            has_read_stale: false,
+        }]
+    }
+
+    fn actions(&self, state: &State, steps: &mut Vec<Step>) {
+        // Nothing after the last read could be seen.
+        if state.reads == self.reads && state.read.is_none() {
+            return;
+        }
+        let alone = state.read.filter(|_| !self.overlap).map(|(job, _)| job.0);
+        for (index, it) in state.script.in_flight.iter().enumerate() {
+            if alone.is_none_or(|reader| it.from == reader) {
+                steps.push(Step::Deliver { index, round: it.round(), from: it.from, to: it.to });
+            }
+        }
+        if alone.is_some() {
+            return;
+        }
+        if state.read.is_none() {
+            steps.push(Step::BeginRead);
+        }
+        let quorums = Quorums::new(self.replicas, self.write_quorum).expect("checked at the start");
+        for node in self.nodes().filter(|_| state.restarts < self.restarts) {
+            let is_enough = |set: &u16| set.count_ones() as usize == quorums.witnesses();
+            let sets = (0..1 << self.replicas).filter(|set| set & 1 << node == 0).filter(is_enough);
+            for witnesses in sets {
+                steps.extend([false, true].map(|keeps_disk| Step::Restart {
+                    node,
+                    keeps_disk,
+                    witnesses,
+                }));
+            }
+        }
+    }
+
+    fn next_state(&self, state: &State, step: Step) -> Option<State> {
+        let mut state = state.clone();
+        match step {
+            Step::Deliver { index, round: Round::Pull, from, to } => {
+                let is_refused = !state.script.is_serving(to);
+                let before = state.script.in_flight.len();
+                state.script.exchange(index);
+                state.poll(from);
+                // Asking for ever would make endless states, and none that waiting does not.
+                if is_refused {
+                    state.script.in_flight.truncate(before - 1);
+                }
+            }
+            Step::Deliver { index, .. } => state.script.exchange(index),
+            Step::Restart { node, keeps_disk, witnesses } => {
+                let disk = if keeps_disk { state.script.disk(node) } else { EMPTY };
+                state.script.restart(node, disk);
+                state.restarts += 1;
+                state.witnesses[usize::from(node)] = witnesses;
+                state.poll(node);
+            }
+            Step::BeginRead => state.begin_read(),
+        }
+        state.judge_read();
+        Some(state)
+    }
+
+    fn properties(&self) -> Vec<Property<Case>> {
+        vec![
+            Property::always("no read is stale", |_, state: &State| !state.has_read_stale),
+            Property::sometimes("a read returns the old value", |_, state: &State| {
+                state.reads > 0 && state.read.is_none() && !state.has_read_new
+            }),
+            Property::sometimes("a read finishes the write", |_, state: &State| {
+                state.has_read_new && !state.script.is_acknowledged(state.write)
+            }),
+            Property::sometimes("the write outlives every restart", |case, state: &State| {
+                state.script.is_acknowledged(state.write)
+                    && state.has_read_new
+                    && state.restarts == case.restarts
+                    && case.nodes().all(|node| state.script.is_serving(node))
+            }),
+        ]
+    }
+}
+
+impl State {
+    /// Its first requests are lost, so that it asks everyone and any read quorum may answer.
+    fn begin_read(&mut self) {
+        let job = self.script.submit(Operation::Read { key: Key::new(KEY) });
+        self.script.in_flight.retain(|envelope| envelope.from != job.0);
+        self.script.retry(job);
+        self.read = Some((job, self.has_read_new || self.script.is_acknowledged(self.write)));
+        self.reads += 1;
+    }
+
+    fn judge_read(&mut self) {
+        let Some((job, is_bound)) = self.read else { return };
+        let Some(outcome) = self.script.outcome(job) else { return };
+        if let Outcome::Read(record) = outcome {
+            let value = record.as_ref().and_then(Record::value);
+            self.has_read_new |= value == Some(b"new");
+            self.has_read_stale |= value != Some(b"new") && (is_bound || value != Some(b"old"));
+        }
+        self.script.in_flight.retain(|it| it.from != job.0 || it.round() != Round::Read);
+        self.read = None;
+    }
+
+    fn poll(&mut self, node: NodeId) {
+        let set = self.witnesses[usize::from(node)];
+        let peers: Vec<NodeId> = (0..16).filter(|peer| set & 1 << peer != 0).collect();
+        let hints = self.script.claim_serving(&peers);
+        self.script.poll(node, &hints);
+    }
+}
+
+/// The checker itself tells states apart by their hashes.
+impl PartialEq for State {
+    fn eq(&self, other: &State) -> bool {
+        let hasher = RandomState::new();
+        hasher.hash_one(self) == hasher.hash_one(other)
+    }
+}
+
+/// A counterexample is read from its steps, so a state need only say how far the run has come.
+impl fmt::Debug for State {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{} restarts, {} reads", self.restarts, self.reads)
+    }
+}

@@ -1,0 +1,99 @@
+//! A script's clients.
+
+use std::sync::Arc;
+
+use pawl_core::{Coordinator, Key, Message, NodeId, Operation, Outcome, Record};
+
+use super::{Round, Script, entropy};
+use crate::node::Sent;
+
+/// The register that a script reads and writes unless it names another.
+pub const KEY: &[u8] = b"key";
+
+/// A request that has been submitted.
+#[derive(Clone, Copy, Debug, Hash)]
+pub struct Job(pub(crate) NodeId);
+
+#[derive(Clone, Hash)]
+pub(super) struct Client {
+    coordinator: Coordinator,
+    outcome: Option<Outcome>,
+}
+
+impl Script {
+    /// The coordinator's clock reads 0 at this point, so clocks play no part in the order of tags.
+    pub fn submit(&mut self, operation: Operation) -> Job {
+        let job = Job((self.nodes.len() + self.clients.len()) as NodeId);
+        let coordinator = Coordinator::new(&self.settings, job.0, entropy(job.0, 0));
+        self.clients.push(Arc::new(Client { coordinator, outcome: None }));
+        self.drive(job, |coordinator, out| coordinator.submit(0, 0, operation, 0, out));
+        job
+    }
+
+    /// Lets `nodes` answer a write's first round, and leaves its stores in flight.
+    pub fn begin_write(&mut self, version: u64, value: &str, nodes: &[NodeId]) -> Job {
+        let value = Some(value.as_bytes().into());
+        let job = self.submit(Operation::Write { key: Key::new(KEY), version, value });
+        self.deliver(Round::Query, nodes);
+        self.in_flight.retain(|envelope| envelope.round() != Round::Query);
+        job
+    }
+
+    /// A whole write, which reaches `nodes` and no others.
+    pub fn write(&mut self, version: u64, value: &str, nodes: &[NodeId]) -> Outcome {
+        let job = self.begin_write(version, value, nodes);
+        self.finish(job, nodes)
+    }
+
+    /// A whole read, which reaches `nodes` and no others. `None` if it is refused.
+    pub fn read(&mut self, nodes: &[NodeId]) -> Option<String> {
+        let job = self.submit(Operation::Read { key: Key::new(KEY) });
+        let Outcome::Read(record) = self.finish(job, nodes) else { return None };
+        let value = record.as_ref().and_then(Record::value).unwrap_or(b"nil");
+        Some(String::from_utf8_lossy(value).into())
+    }
+
+    /// Runs a request to its end, retries and all. What it sends to other nodes is lost.
+    pub fn finish(&mut self, job: Job, nodes: &[NodeId]) -> Outcome {
+        for _ in 0..super::MOST_POLLS {
+            self.exchange_all(|envelope| envelope.from == job.0 && nodes.contains(&envelope.to));
+            self.in_flight.retain(|envelope| envelope.from != job.0);
+            if let Some(outcome) = self.outcome(job) {
+                return outcome.clone();
+            }
+            self.retry(job);
+        }
+        panic!("a request never ended");
+    }
+
+    /// Moves the coordinator's clock on to its next timeout.
+    pub fn retry(&mut self, job: Job) {
+        self.drive(job, |coordinator, out| {
+            coordinator.wake_at().into_iter().for_each(|now| coordinator.tick(now, out));
+        });
+    }
+
+    pub fn outcome(&self, job: Job) -> Option<&Outcome> {
+        self.clients[usize::from(job.0) - self.nodes.len()].outcome.as_ref()
+    }
+
+    pub fn is_acknowledged(&self, job: Job) -> bool {
+        matches!(self.outcome(job), Some(Outcome::Written { .. }))
+    }
+
+    pub(super) fn reply_to_client(&mut self, from: NodeId, to: NodeId, message: Message) {
+        let Message::Reply { round, reply } = message else { panic!("a client got {message:?}") };
+        self.drive(Job(to), |coordinator, out| coordinator.on_reply(from, round, reply, 0, out));
+    }
+
+    fn drive(&mut self, job: Job, step: impl FnOnce(&mut Coordinator, &mut Sent)) {
+        let client = Arc::make_mut(&mut self.clients[usize::from(job.0) - self.nodes.len()]);
+        let (mut out, mut outcomes) = (Sent::new(), Vec::new());
+        step(&mut client.coordinator, &mut out);
+        client.coordinator.take_outcomes(&mut outcomes);
+        if let Some((_, outcome)) = outcomes.pop() {
+            client.outcome = Some(outcome);
+        }
+        self.post(job.0, out);
+    }
+}

@@ -1,0 +1,255 @@
+//! One shard in which nothing happens unless a test says so.
+//!
+//! Every request has a coordinator of its own, outside the shard. What it sends stays in flight
+//! until the test delivers it; the replica then flushes, and its reply comes straight back.
+
+mod clients;
+mod operator;
+
+use std::hash::{Hash, Hasher};
+use std::sync::Arc;
+
+use pawl_core::{
+    Ledger, Message, Micros, NodeId, Quorums, Report, Request, Settings, ShardState, Standing,
+};
+
+use self::clients::Client;
+pub use self::clients::{Job, KEY};
+use crate::Image;
+use crate::node::{Node, Sent};
+
+pub const A: NodeId = 0;
+pub const B: NodeId = 1;
+pub const C: NodeId = 2;
+pub const D: NodeId = 3;
+pub const E: NodeId = 4;
+pub const ALL: [NodeId; 5] = [A, B, C, D, E];
+pub const EMPTY: Image = Image::new();
+
+/// Enough for any transfer of a script's few keys, with every witness tried.
+const MOST_POLLS: usize = 200;
+
+#[derive(Clone)]
+pub struct Script {
+    pub ledger: Ledger,
+    settings: Arc<Settings>,
+    /// Shared, so that the model checker copies only the node that a step changes.
+    nodes: Vec<Arc<Node>>,
+    lives: Vec<u8>,
+    clients: Vec<Arc<Client>>,
+    pub(crate) in_flight: Vec<Envelope>,
+    now: Micros,
+}
+
+#[derive(Clone, Debug, PartialEq, Hash)]
+pub(crate) struct Envelope {
+    pub from: NodeId,
+    pub to: NodeId,
+    pub message: Message,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Round {
+    Read,
+    Query,
+    Store,
+    Confirm,
+    Settle,
+    List,
+    Pull,
+}
+
+impl Script {
+    /// Replicas that have started with empty disks, and have not been initialised.
+    pub fn new(quorums: Quorums) -> Script {
+        let ids = 0..quorums.replicas() as NodeId;
+        let settings = Settings::new(quorums, vec![ids.clone().collect()], [7; 32]);
+        let settings = Arc::new(Settings { buckets: 1, page_keys: 2, page_values: 2, ..settings });
+        Script {
+            ledger: Ledger::default(),
+            nodes: ids.map(|id| boot(&settings, id, 0, EMPTY)).collect(),
+            lives: vec![0; quorums.replicas()],
+            clients: Vec::new(),
+            in_flight: Vec::new(),
+            now: 0,
+            settings,
+        }
+    }
+
+    /// Delivers to each of `nodes` in turn what is in flight to it for this round.
+    pub fn deliver(&mut self, round: Round, nodes: &[NodeId]) {
+        for &node in nodes {
+            self.exchange_all(|envelope| envelope.to == node && envelope.round() == round);
+        }
+    }
+
+    pub fn lose_messages(&mut self) {
+        self.in_flight.clear();
+    }
+
+    /// A copy of the node's state folder.
+    pub fn disk(&self, node: NodeId) -> Image {
+        self.nodes[usize::from(node)].disk.flushed.clone()
+    }
+
+    pub fn disks(&self) -> Vec<Image> {
+        self.settings.replicas(0).iter().map(|&node| self.disk(node)).collect()
+    }
+
+    pub fn restart(&mut self, node: NodeId, disk: Image) {
+        let life = &mut self.lives[usize::from(node)];
+        *life += 1;
+        self.nodes[usize::from(node)] = boot(&self.settings, node, *life, disk);
+        self.in_flight.retain(|envelope| envelope.from != node);
+    }
+
+    /// Restarts each of `nodes` from its own disk among `disks`.
+    pub fn roll_back(&mut self, nodes: &[NodeId], disks: &[Image]) {
+        nodes.iter().for_each(|&node| self.restart(node, disks[usize::from(node)].clone()));
+    }
+
+    /// Lets `node` copy all that it can from `peers`. It is told that they all serve, whether or
+    /// not they do, since safety must not rest on reports.
+    pub fn recover(&mut self, node: NodeId, peers: &[NodeId]) {
+        let hints = self.claim_serving(peers);
+        self.converse(node, &hints);
+    }
+
+    /// Lets `nodes` talk to each other, with true reports, until they have nothing left to do.
+    pub fn connect(&mut self, nodes: &[NodeId]) {
+        for &node in nodes.iter().chain(nodes) {
+            let mut peers = self.reports(nodes);
+            peers.retain(|&(peer, _)| peer != node);
+            self.converse(node, &peers);
+        }
+    }
+
+    pub fn wait(&mut self, time: Micros) {
+        self.now += time;
+    }
+
+    /// While a disk is stalled, nothing is flushed to it.
+    pub fn stall_disk(&mut self, node: NodeId) {
+        self.node(node).disk.is_stalled = true;
+    }
+
+    pub fn is_serving(&self, node: NodeId) -> bool {
+        self.nodes[usize::from(node)].is_serving(0)
+    }
+
+    pub fn reports(&self, nodes: &[NodeId]) -> Vec<(NodeId, Report)> {
+        nodes.iter().map(|&node| (node, self.nodes[usize::from(node)].report(0))).collect()
+    }
+
+    pub fn state(&self) -> ShardState {
+        ShardState::of(self.settings.quorums, &self.reports(self.settings.replicas(0)))
+    }
+
+    pub(crate) fn claim_serving(&self, peers: &[NodeId]) -> Vec<(NodeId, Report)> {
+        let mut reports = self.reports(peers);
+        let epoch = pawl_core::serving_peers(&reports).0.max(1);
+        for (_, report) in &mut reports {
+            report.standing = Standing::Serving { epoch, writable: true };
+        }
+        reports
+    }
+
+    pub(crate) fn poll(&mut self, id: NodeId, peers: &[(NodeId, Report)]) {
+        let (now, mut out) = (self.now, Sent::new());
+        let node = self.node(id);
+        node.poll(0, now, peers, &mut out);
+        if flush(node, &mut out) {
+            node.poll(0, now, peers, &mut out);
+        }
+        self.post(id, out);
+    }
+
+    /// Delivers one message in flight, and the reply to it.
+    pub(crate) fn exchange(&mut self, index: usize) {
+        let Envelope { from, to, message } = self.in_flight.remove(index);
+        let (now, mut replies) = (self.now, Sent::new());
+        let node = self.node(to);
+        node.receive(from, message, now, &mut replies);
+        flush(node, &mut replies);
+        for (asker, reply) in replies {
+            if usize::from(asker) < self.nodes.len() {
+                self.node(asker).receive(to, reply, now, &mut Sent::new());
+            } else {
+                self.reply_to_client(to, asker, reply);
+            }
+        }
+    }
+
+    /// Includes what is sent on the way. False if there was nothing to deliver.
+    fn exchange_all(&mut self, is_chosen: impl Fn(&Envelope) -> bool) -> bool {
+        let any = self.in_flight.iter().any(&is_chosen);
+        while let Some(index) = self.in_flight.iter().position(&is_chosen) {
+            self.exchange(index);
+        }
+        any
+    }
+
+    fn converse(&mut self, node: NodeId, peers: &[(NodeId, Report)]) {
+        let is_reachable = |to| peers.iter().any(|&(peer, _)| peer == to);
+        for _ in 0..MOST_POLLS {
+            self.poll(node, peers);
+            let is_next = |it: &Envelope| it.from == node && is_reachable(it.to);
+            let Some(index) = self.in_flight.iter().position(is_next) else { return };
+            self.exchange(index);
+        }
+    }
+
+    fn post(&mut self, from: NodeId, out: Sent) {
+        self.in_flight.extend(out.into_iter().map(|(to, message)| Envelope { from, to, message }));
+    }
+
+    fn node(&mut self, id: NodeId) -> &mut Node {
+        Arc::make_mut(&mut self.nodes[usize::from(id)])
+    }
+}
+
+impl Envelope {
+    pub fn round(&self) -> Round {
+        match &self.message {
+            Message::Request { request: Request::Read { .. }, .. } => Round::Read,
+            Message::Request { request: Request::Query { .. }, .. } => Round::Query,
+            Message::Request { request: Request::Store { .. }, .. } => Round::Store,
+            Message::Request { request: Request::Confirm { .. }, .. } => Round::Confirm,
+            Message::Request { request: Request::List { .. }, .. } => Round::List,
+            Message::Settle { .. } => Round::Settle,
+            Message::Pull { .. } => Round::Pull,
+            Message::Reply { .. } | Message::Page { .. } => unreachable!("replies never wait"),
+        }
+    }
+}
+
+/// For the model checker. The order of the messages in flight means nothing, so it is left out.
+impl Hash for Script {
+    fn hash<H: Hasher>(&self, state: &mut H) {
+        let fingerprint = |envelope: &Envelope| {
+            let mut hasher = std::hash::DefaultHasher::new();
+            envelope.hash(&mut hasher);
+            hasher.finish()
+        };
+        let in_flight = self.in_flight.iter().map(fingerprint).fold(0, u64::wrapping_add);
+        (&self.nodes, &self.clients, in_flight).hash(state);
+    }
+}
+
+fn boot(settings: &Arc<Settings>, id: NodeId, life: u8, disk: Image) -> Arc<Node> {
+    let mut node = Node::start(settings, id, entropy(id, life), disk);
+    node.load();
+    Arc::new(node)
+}
+
+/// Distinct for each life, and the same however a run came to it, so that equal states merge.
+fn entropy(id: NodeId, life: u8) -> u128 {
+    u128::from(id) << 96 | u128::from(life) << 64
+}
+
+/// False if nothing was flushed.
+fn flush(node: &mut Node, out: &mut Sent) -> bool {
+    let entries = if node.disk.is_stalled { 0 } else { node.disk.unflushed() };
+    node.flush(entries, out);
+    entries > 0
+}

@@ -1,0 +1,78 @@
+//! A script's operator.
+
+use pawl_core::{Action, Goal, NodeId, Order, Procedure, Quorums, Step};
+
+use super::Script;
+
+impl Script {
+    /// An initialised shard in which every replica holds the value "old".
+    pub fn serving(replicas: usize, write: usize) -> Script {
+        let mut script = Script::new(Quorums::new(replicas, write).expect("the sizes are safe"));
+        let all = script.settings.replicas(0).to_vec();
+        assert_eq!(script.operate(Goal::Init, &all), Step::Done);
+        script.write(0, "old", &all);
+        script
+    }
+
+    pub fn procedure(&self, goal: Goal) -> Procedure {
+        Procedure::new(self.settings.quorums, 0, goal)
+    }
+
+    /// A whole command, by an operator who can reach only `nodes`.
+    pub fn operate(&mut self, goal: Goal, nodes: &[NodeId]) -> Step {
+        self.carry_on(&mut self.procedure(goal), nodes)
+    }
+
+    /// Steps until the procedure is done or blocked, or is plainly getting nowhere.
+    pub fn carry_on(&mut self, procedure: &mut Procedure, nodes: &[NodeId]) -> Step {
+        for _ in 0..30 {
+            match self.step(procedure, nodes) {
+                Step::Send(orders) => self.obey(&orders, nodes),
+                end => return end,
+            }
+        }
+        self.step(procedure, nodes)
+    }
+
+    /// Steps until the procedure has recorded its vouch, and returns that undelivered.
+    pub fn withhold_vouch(
+        &mut self,
+        procedure: &mut Procedure,
+        nodes: &[NodeId],
+    ) -> Vec<(NodeId, Order)> {
+        for _ in 0..30 {
+            let orders = self.next_orders(procedure, nodes);
+            if orders.iter().any(|(_, order)| matches!(order.action, Action::Vouch { .. })) {
+                return orders;
+            }
+            self.obey(&orders, nodes);
+        }
+        panic!("the procedure never vouched");
+    }
+
+    /// One step, whose orders are not sent.
+    pub fn next_orders(
+        &mut self,
+        procedure: &mut Procedure,
+        nodes: &[NodeId],
+    ) -> Vec<(NodeId, Order)> {
+        match self.step(procedure, nodes) {
+            Step::Send(orders) => orders,
+            end => panic!("the procedure ended early: {end:?}"),
+        }
+    }
+
+    /// Delivers the orders that are for `nodes`, and lets those nodes act on them together.
+    pub fn obey(&mut self, orders: &[(NodeId, Order)], nodes: &[NodeId]) {
+        for (node, order) in orders.iter().filter(|(node, _)| nodes.contains(node)) {
+            let now = self.now;
+            self.node(*node).replica(0).obey(order, now);
+        }
+        self.connect(nodes);
+    }
+
+    fn step(&mut self, procedure: &mut Procedure, nodes: &[NodeId]) -> Step {
+        let reports = self.reports(nodes);
+        procedure.step(&mut self.ledger, &reports)
+    }
+}

@@ -1,0 +1,20 @@
+//! The smallest cases that hold each hazard. `pawl-sim model` runs larger ones.
+
+use pawl_sim::Case;
+
+const SMALLEST: Case = Case { replicas: 3, write_quorum: 2, restarts: 0, reads: 1, overlap: false };
+
+#[test]
+fn no_restart_during_a_write_makes_a_read_stale() {
+    Case { restarts: 1, ..SMALLEST }.check(2);
+}
+
+#[test]
+fn no_overlap_with_a_write_makes_a_read_stale() {
+    Case { overlap: true, ..SMALLEST }.check(2);
+}
+
+#[test]
+fn a_second_read_never_goes_back() {
+    Case { reads: 2, ..SMALLEST }.check(2);
+}

@@ -1,0 +1,124 @@
+//! What a vouch did not see must stay harmless, whenever it turns up.
+
+use pawl_core::Goal::{Resume, Salvage, Stop};
+use pawl_core::{ShardState, Step};
+use pawl_sim::script::Round::Store;
+use pawl_sim::script::*;
+
+use crate::{WRITTEN, value};
+
+#[test]
+fn an_unseen_record_never_replaces_a_write_made_after_the_vouch() {
+    let mut shard = Script::serving(5, 4);
+    let before = shard.disks();
+    shard.write(9, "lost", &ALL);
+    let hidden = shard.disks();
+    shard.roll_back(&ALL, &before);
+    shard.operate(Salvage, &ALL);
+    assert_eq!(shard.write(2, "new", &ALL), WRITTEN);
+
+    shard.roll_back(&[A, B, C], &hidden);
+    shard.roll_back(&[D, E], &shard.disks());
+    assert_eq!(shard.operate(Salvage, &ALL), Step::Done);
+    assert_eq!(shard.read(&ALL), value("new"));
+}
+
+/// Every salvage here is within the static bound.
+#[test]
+fn a_revived_version_is_not_undone_by_the_next_salvage() {
+    let mut shard = Script::serving(5, 4);
+    abandon_on(&mut shard, E, 5, "five");
+    shard.operate(Stop, &[A, B, C, D]);
+    shard.operate(Resume, &[A, B, C, D]);
+    abandon_on(&mut shard, A, 3, "three");
+
+    shard.roll_back(&ALL, &shard.disks());
+    shard.operate(Salvage, &[B, C, D, E]);
+    assert_eq!(shard.read(&[B, C]), value("five"));
+
+    shard.roll_back(&ALL, &shard.disks());
+    shard.operate(Salvage, &ALL);
+    assert_eq!(shard.read(&[B, C]), value("five"));
+}
+
+#[test]
+fn a_replica_left_in_an_old_epoch_does_not_make_up_a_read_quorum() {
+    // The read may meet the old epoch first or second.
+    for [first, second] in [[A, E], [E, A]] {
+        let mut shard = Script::serving(5, 4);
+        abandon_on(&mut shard, E, 0, "abandoned");
+        shard.operate(Stop, &[A, B, C, D]);
+        shard.operate(Resume, &[A, B, C, D]);
+        assert!(shard.is_serving(E));
+
+        let read = shard.submit(pawl_core::Operation::Read { key: pawl_core::Key::new(KEY) });
+        shard.retry(read);
+        shard.deliver(Round::Read, &[first, second]);
+        assert_eq!(shard.outcome(read), None);
+    }
+}
+
+#[test]
+fn a_replica_left_in_an_old_epoch_neither_stores_nor_witnesses_for_the_new() {
+    let mut shard = Script::serving(5, 4);
+    shard.operate(Stop, &[A, B, C, D]);
+    shard.operate(Resume, &[A, B, C, D]);
+
+    let write = shard.begin_write(0, "new", &[A, B, C, D]);
+    shard.finish(write, &[A, B, C, E]);
+    assert!(!shard.is_acknowledged(write));
+
+    shard.restart(A, EMPTY);
+    shard.recover(A, &[B, E]);
+    assert!(!shard.is_serving(A));
+
+    shard.wait(10_000_000);
+    shard.connect(&ALL);
+    assert_eq!(shard.write(0, "newer", &[A, B, C, E]), WRITTEN);
+}
+
+#[test]
+fn survivors_of_two_epochs_are_a_halted_shard() {
+    let mut shard = Script::serving(5, 4);
+    shard.operate(Stop, &[A, B, C, D]);
+    shard.operate(Resume, &[A, B, C, D]);
+    shard.roll_back(&[A, B, C], &shard.disks());
+    shard.connect(&ALL);
+
+    assert_eq!(shard.state(), ShardState::Halted);
+}
+
+#[test]
+fn a_stop_takes_off_a_disk_what_no_witness_has() {
+    let mut shard = Script::serving(5, 4);
+    abandon_on(&mut shard, A, 0, "abandoned");
+    shard.roll_back(&[A], &shard.disks());
+    shard.recover(A, &[B, C]);
+    shard.operate(Stop, &ALL);
+
+    // A's disk is the only one left, and must match the digest.
+    shard.roll_back(&[A], &shard.disks());
+    [B, C, D, E].into_iter().for_each(|node| shard.restart(node, EMPTY));
+    assert_eq!(shard.operate(Resume, &ALL), Step::Done);
+    assert_eq!(shard.read(&ALL), value("old"));
+}
+
+#[test]
+fn a_resume_rewrites_nothing() {
+    let mut shard = Script::serving(5, 4);
+    shard.write(1, "one", &ALL);
+    let disks = shard.disks();
+    for _ in 0..2 {
+        shard.operate(Stop, &ALL);
+        shard.roll_back(&ALL, &shard.disks());
+        assert_eq!(shard.operate(Resume, &ALL), Step::Done);
+    }
+    assert_eq!(shard.disks(), disks);
+}
+
+/// A write whose coordinator dies when one replica has stored it.
+fn abandon_on(shard: &mut Script, node: u16, version: u64, value: &str) {
+    shard.begin_write(version, value, &ALL);
+    shard.deliver(Store, &[node]);
+    shard.lose_messages();
+}

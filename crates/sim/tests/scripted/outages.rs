@@ -1,0 +1,120 @@
+//! The failures that Pawl was built for.
+
+use pawl_core::{Failure, Key, Operation, Outcome, ShardState};
+use pawl_sim::script::Round::{Confirm, Store};
+use pawl_sim::script::*;
+
+use crate::{WRITTEN, value};
+
+#[test]
+fn a_write_on_three_survives_two_rollbacks() {
+    let mut shard = Script::serving(5, 3);
+    let before = shard.disks();
+    assert_eq!(shard.write(0, "new", &[A, B, C]), WRITTEN);
+    shard.roll_back(&[A, B], &before);
+
+    // C, the one fresh replica, is paused. The other four all hold "old".
+    shard.connect(&[A, B, D, E]);
+    assert_eq!(shard.read(&[A, B, D, E]), None);
+
+    shard.connect(&ALL);
+    assert_eq!(shard.read(&[A, D, E]), value("new"));
+    assert_eq!(shard.read(&[B, D, E]), value("new"));
+}
+
+#[test]
+fn a_write_on_four_survives_three_rollbacks() {
+    let mut shard = Script::serving(5, 4);
+    let before = shard.disks();
+    assert_eq!(shard.write(0, "new", &[A, B, C, D]), WRITTEN);
+    shard.roll_back(&[A, B, C], &before);
+
+    // D, the one fresh replica, is paused. The other four all hold "old".
+    shard.connect(&[A, B, C, E]);
+    assert_eq!(shard.read(&[A, B, C, E]), None);
+
+    shard.connect(&ALL);
+    for rebuilt in [A, B, C] {
+        assert_eq!(shard.read(&[rebuilt, E]), value("new"));
+    }
+}
+
+#[test]
+fn two_survivors_of_a_rack_event_answer_reads_and_rebuild_the_rest() {
+    let mut shard = Script::serving(5, 4);
+    shard.write(0, "new", &[A, B, C, D]);
+    [A, B, C].into_iter().for_each(|node| shard.restart(node, EMPTY));
+
+    assert_eq!(shard.state(), ShardState::ReadOnly);
+    assert_eq!(shard.read(&ALL), value("new"));
+    assert_eq!(shard.write(0, "refused", &ALL), Outcome::Failed(Failure::NoQuorum));
+
+    shard.connect(&ALL);
+    assert_eq!(shard.state(), ShardState::Serving);
+    [D, E].into_iter().for_each(|node| shard.restart(node, EMPTY));
+    assert_eq!(shard.read(&[A, B]), value("new"));
+}
+
+#[test]
+fn in_a_rack_event_only_a_write_caught_between_confirm_and_settle_blocks_reads() {
+    let mut shard = Script::serving(5, 4);
+    shard.begin_write(0, "new", &ALL);
+    shard.deliver(Store, &ALL);
+    assert_eq!(shard.read(&[D, E]), value("old"));
+
+    shard.deliver(Confirm, &[A, B, C, D]);
+    shard.lose_messages();
+    assert_eq!(shard.read(&[D, E]), None);
+    assert_eq!(shard.read(&ALL), value("new"));
+}
+
+#[test]
+fn a_fourth_restart_during_recovery_halts_the_shard() {
+    let mut shard = Script::serving(5, 4);
+    let disks = shard.disks();
+    shard.roll_back(&[A, B, C], &disks);
+    shard.connect(&[A, B, C]);
+    assert_eq!(shard.state(), ShardState::ReadOnly);
+
+    shard.roll_back(&[D], &disks);
+    assert_eq!(shard.state(), ShardState::Unavailable);
+    shard.connect(&ALL);
+    assert_halted(&mut shard);
+}
+
+#[test]
+fn five_matching_old_disks_are_not_believed() {
+    let mut shard = Script::serving(5, 4);
+    let before = shard.disks();
+    shard.write(0, "new", &ALL);
+    shard.roll_back(&ALL, &before);
+    shard.connect(&ALL);
+    assert_halted(&mut shard);
+}
+
+#[test]
+fn five_empty_disks_are_not_a_new_shard() {
+    let mut shard = Script::serving(5, 4);
+    ALL.into_iter().for_each(|node| shard.restart(node, EMPTY));
+    shard.connect(&ALL);
+    assert_halted(&mut shard);
+}
+
+#[test]
+fn a_deleted_key_stays_deleted() {
+    let mut shard = Script::serving(5, 4);
+    let before = shard.disks();
+    let delete = shard.submit(Operation::Write { key: Key::new(KEY), version: 0, value: None });
+    assert_eq!(shard.finish(delete, &[A, B, C, D]), WRITTEN);
+    shard.roll_back(&[A, B, C], &before);
+    shard.connect(&ALL);
+    assert_eq!(shard.read(&[A, E]), value("nil"));
+}
+
+#[track_caller]
+fn assert_halted(shard: &mut Script) {
+    assert_eq!(shard.state(), ShardState::Halted);
+    let read = shard.submit(Operation::Read { key: Key::new(KEY) });
+    assert_eq!(shard.finish(read, &ALL), Outcome::Failed(Failure::Halted));
+    assert_eq!(shard.write(0, "refused", &ALL), Outcome::Failed(Failure::Halted));
+}

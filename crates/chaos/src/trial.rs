@@ -65,14 +65,11 @@ pub fn run(scenario: Scenario, args: &Args, interrupted: &AtomicBool) -> anyhow:
 
 fn plan(scenario: Scenario, args: &Args, layout: &Layout) -> anyhow::Result<Plan> {
     let binary = args.binary.clone().map_or_else(std::env::current_exe, Ok)?;
-    // The nodes share this machine, and would otherwise each start a worker on every core.
-    let workers = (thread::available_parallelism()?.get() / layout.nodes).max(2);
     Ok(Plan {
         work_dir: args.work_dir.clone(),
         write_quorum: layout.write_quorum,
         placement: Some(layout.placement.clone()),
         base_port: args.base_port,
-        node_args: vec![format!("--workers={workers}")],
         proxied: scenario.proxied(layout),
         ..Plan::new(binary, layout.nodes, layout.placement.len())
     })

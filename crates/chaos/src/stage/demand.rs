@@ -34,10 +34,10 @@ impl Demand {
         match wanted {
             Wanted::Silence(promise) => {
                 // A latency is rounded down to the microsecond.
-                let ended = stats(&|sample| sample.ended_ns() + 1_000 < during_ns.end);
-                let (served, failed) = (ended.served, ended.failed);
-                let text =
-                    format!("{count} shards served {served} requests and failed {failed} {when}");
+                let served = stats(&|sample| sample.ended_ns() + 1_000 < during_ns.end).served;
+                let due = stats(&|_| true);
+                let due = due.served + due.failed;
+                let text = format!("{count} shards served {served} of {due} requests {when}");
                 Finding::new(*promise, served == 0, text)
             }
             Wanted::Reads => {

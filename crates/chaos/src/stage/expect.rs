@@ -48,7 +48,7 @@ impl Stage<'_> {
         when: &str,
     ) -> anyhow::Result<Vec<String>> {
         let since_ns = now_ns();
-        self.wait(1)?;
+        self.wait(2)?;
         let mut errors = Vec::new();
         let answers = self.canaries.tempt(shards, restarted)?;
         let asked = answers.len();
@@ -71,12 +71,17 @@ impl Stage<'_> {
         let since_ns = now_ns();
         let doomed = self.layout.losing(self.layout.write_quorum, restarted);
         let halted = |status: &Status| status.shards_in(ShardState::Halted);
-        let status = self.await_news(|status| halted(status) == doomed)?;
+        // A first start logs a halt too, so only what follows the last start counts.
+        let logged = || {
+            let recent = |node| self.cluster.log(node).split_off(self.log_lengths[node]);
+            restarted.iter().any(|&node| recent(node).contains("halted"))
+        };
+        let status = self.await_news(|status| halted(status) == doomed && logged())?;
+        let logged = logged();
         let reported = halted(&status);
         let explained = doomed.iter().all(|&shard| status.shards[shard].more["reason"].is_string());
         let errors = self.expect_silence(&doomed, restarted, when)?;
         let named = errors.iter().filter(|text| text.starts_with("CLUSTERDOWN")).count();
-        let logged = restarted.iter().any(|&node| self.cluster.log(node).contains("halted"));
 
         let text = format!(
             "status showed {} of {} shards halted, {} reasons; {named} of {} errors said \

@@ -33,6 +33,8 @@ pub struct Stage<'a> {
     pub notes: Notes,
     beat: Duration,
     canaries: Canaries<'a>,
+    /// How long each node's log was when the node last started.
+    log_lengths: Vec<usize>,
     interrupted: &'a AtomicBool,
 }
 
@@ -79,6 +81,7 @@ impl<'a> Stage<'a> {
             notes: Notes::default(),
             beat: args.size.beat(),
             canaries: Canaries::new(cluster, layout.placement.len()),
+            log_lengths: vec![0; layout.nodes],
             interrupted,
         }
     }
@@ -162,6 +165,7 @@ impl<'a> Stage<'a> {
     pub fn power_on(&mut self, nodes: &[usize], disks: &[Disk]) -> anyhow::Result<u64> {
         assert_eq!(nodes.len(), disks.len());
         nodes.iter().zip(disks).try_for_each(|(&node, disk)| self.cluster.restore(node, disk))?;
+        nodes.iter().for_each(|&node| self.log_lengths[node] = self.cluster.log(node).len());
         let mut kinds: Vec<&str> = disks.iter().map(Disk::name).collect();
         kinds.sort_unstable();
         kinds.dedup();

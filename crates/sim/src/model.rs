@@ -34,6 +34,7 @@ pub struct Explored {
 }
 
 #[derive(Clone, Hash)]
+#[expect(clippy::derived_hash_with_manual_eq, reason = "equality is defined by the hash")]
 pub struct State {
     script: Script,
     write: Job,

@@ -98,6 +98,9 @@ impl Recovering {
         });
         self.lacks_witnesses = self.heard.count() + unheard.len() < self.witnesses();
         if self.lacks_witnesses {
+            // Credit from a witness that has since restarted could still bring this replica back,
+            // after its report had helped to declare the shard halted. The records are kept.
+            self.heard = Voters::default();
             return None;
         }
         // Spreads the work over the witnesses, and moves on from one that has failed.

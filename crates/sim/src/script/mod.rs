@@ -115,6 +115,15 @@ impl Script {
         self.converse(node, &hints);
     }
 
+    /// As [`Script::recover`], but only the first of `peers` is heard from.
+    pub fn recover_halfway(&mut self, node: NodeId, peers: &[NodeId]) {
+        let hints = self.claim_serving(peers);
+        self.poll(node, &hints);
+        while self.exchange_all(|envelope| (envelope.from, envelope.to) == (node, peers[0])) {
+            self.poll(node, &hints);
+        }
+    }
+
     /// Lets `nodes` talk to each other, with true reports, until they have nothing left to do.
     pub fn connect(&mut self, nodes: &[NodeId]) {
         for &node in nodes.iter().chain(nodes) {

@@ -83,6 +83,21 @@ fn a_fourth_restart_during_recovery_halts_the_shard() {
 }
 
 #[test]
+fn a_shard_that_is_reported_halted_stays_so() {
+    let mut shard = Script::serving(5, 4);
+    shard.restart(A, EMPTY);
+    shard.recover_halfway(A, &[B, C]);
+    [B, C, D].into_iter().for_each(|node| shard.restart(node, EMPTY));
+    shard.wait(10_000_000);
+    shard.connect(&[A, B, C, D]);
+    assert_eq!(shard.state(), ShardState::Halted);
+
+    // A has heard from B's last life, and E would make two.
+    shard.connect(&ALL);
+    assert_halted(&mut shard);
+}
+
+#[test]
 fn five_matching_old_disks_are_not_believed() {
     let mut shard = Script::serving(5, 4);
     let before = shard.disks();

@@ -1,8 +1,9 @@
 //! The operator's commands.
 
 use std::thread;
+use std::time::Duration;
 
-use pawl_chaos::cluster::{Cluster, Disk, ReplicaState, ShardState};
+use pawl_chaos::cluster::{Cluster, Disk, End, Link, Plan, ReplicaState, ShardState};
 
 use crate::support::*;
 
@@ -28,6 +29,23 @@ fn nothing_serves_before_init_and_a_second_init_is_refused() {
     eventually("a halt", || cluster.status().unwrap().shards_in(ShardState::Halted).len() == 4);
     assert_says(&fails(&cluster, "init"), "initialised already");
     assert_ne!(ask(&mut connect(&cluster, 0), "GET key"), "nil");
+}
+
+#[test]
+fn an_init_excludes_other_commands_and_can_be_run_again_if_killed() {
+    let cluster = Cluster::plan(&Plan { proxied: vec![End::Operator], ..plan(&[]) }).unwrap();
+    start(&cluster, &ALL);
+    cluster.network().set_incoming(End::Operator, Link::Slow(Duration::from_millis(200)));
+    let first = cluster.begin(&["init"]).unwrap();
+    eventually("its first step", || cluster.dir().join("operator/ledgers.json").exists());
+    // With no replies it can go no further.
+    cluster.network().set_incoming(End::Operator, Link::Cut);
+    assert_says(&fails(&cluster, "init"), "another init");
+    drop(first);
+
+    cluster.network().heal();
+    succeeds(&cluster, "init");
+    assert_eq!(ask(&mut connect(&cluster, 0), "SET key value"), "OK");
 }
 
 #[test]

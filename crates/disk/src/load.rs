@@ -65,11 +65,17 @@ impl Folder {
         let paths = loaded.survey()?;
 
         let threads = thread::available_parallelism().map_or(1, NonZero::get).min(MAX_THREADS);
-        let pool = rayon::ThreadPoolBuilder::new().num_threads(threads).build();
-        let pool = pool.map_err(|error| Error::Thread(io::Error::other(error)))?;
+        let mut helpers = Vec::new();
+        let pool = rayon::ThreadPoolBuilder::new().num_threads(threads).spawn_handler(|helper| {
+            thread::Builder::new().spawn(|| helper.run()).map(|handle| helpers.push(handle))
+        });
+        let pool = pool.build().map_err(|error| Error::Thread(io::Error::other(error)))?;
         for wave in paths.chunks(threads) {
             pool.install(|| loaded.load_wave(wave, &deliver));
         }
+        // Dropping a pool only asks its threads to end.
+        drop(pool);
+        helpers.into_iter().for_each(|helper| helper.join().expect("rayon passes panics on"));
 
         // The last run may have been killed between a write and its flush. What was loaded will
         // be taken as durable, so make it so. It flushed each earlier segment before moving on.

@@ -10,7 +10,7 @@ use std::thread;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
-use pawl_operator::{init, resume, status, stop};
+use pawl_operator::{Start, init, resume, status, stop};
 use pawl_trust::{Addresses, OperatorFolder, PlanArgs};
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 
@@ -45,10 +45,10 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
 
     let folder = prepare(args)?;
     let mut nodes = Nodes::start(&folder)?;
-    let (dir, wait) = (args.dir.clone(), START_TIMEOUT_S);
+    let start = Start { dir: args.dir.clone(), wait: START_TIMEOUT_S };
     if !pawl_operator::is_initialised(&folder)? {
-        init::run(&init::Args { dir, wait }).with_context(|| nodes.where_to_look())?;
-    } else if let Err(refusal) = resume::run(&resume::Args { dir, wait }) {
+        init::run(&init::Args { start }).with_context(|| nodes.where_to_look())?;
+    } else if let Err(refusal) = resume::run(&resume::Args { start }) {
         ensure!(nodes.reap()? == folder.addresses.len(), nodes.where_to_look());
         explain_the_choice(&args.dir, &refusal);
     }

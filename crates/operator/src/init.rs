@@ -1,6 +1,5 @@
 //! `pawl init`.
 
-use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::ensure;
@@ -9,7 +8,7 @@ use pawl_core::{Goal, Ledger, Step};
 use crate::drive::{drive, preflight, rehearse};
 use crate::fleet::Fleet;
 use crate::ledgers::Ledgers;
-use crate::words;
+use crate::{Start, words};
 
 const GRACE: Duration = Duration::from_secs(10);
 
@@ -20,19 +19,15 @@ const GRACE: Duration = Duration::from_secs(10);
 /// a write quorum. If it is interrupted, run it again.
 #[derive(clap::Args)]
 pub struct Args {
-    /// The operator's folder, from `pawl plan`
-    #[arg(long, value_name = "D")]
-    pub dir: PathBuf,
-    /// How long to wait for a write quorum of every shard to start
-    #[arg(long, default_value_t = 120, value_name = "SECONDS")]
-    pub wait: u32,
+    #[command(flatten)]
+    pub start: Start,
 }
 
-pub fn run(args: &Args) -> anyhow::Result<()> {
-    let mut fleet = Fleet::connect(&args.dir)?;
+pub fn run(Args { start }: &Args) -> anyhow::Result<()> {
+    let mut fleet = Fleet::connect(&start.dir)?;
     let mut ledgers = Ledgers::lock(&fleet.folder)?;
     if !ledgers.shards().iter().all(Ledger::is_initialised) {
-        fleet.muster(Duration::from_secs(args.wait.into()), GRACE);
+        fleet.muster(start.patience(), GRACE);
         preflight(&fleet.survey, &ledgers, Goal::Init)?;
     }
     let has_orders = |step: &Step| matches!(step, Step::Send(orders) if !orders.is_empty());

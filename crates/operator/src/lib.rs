@@ -11,6 +11,7 @@ pub mod init;
 mod ledgers;
 pub mod resume;
 pub mod salvage;
+mod start;
 pub mod status;
 pub mod stop;
 mod survey;
@@ -18,3 +19,4 @@ pub mod user;
 mod words;
 
 pub use ledgers::is_initialised;
+pub use start::Start;

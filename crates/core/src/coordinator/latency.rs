@@ -30,6 +30,8 @@ struct Peer {
     /// One request at a time is timed.
     timing: Option<RoundId>,
     timed_at: Micros,
+    /// When its last reply came, unless its link has failed since.
+    heard_at: Micros,
     silent: bool,
 }
 
@@ -65,6 +67,7 @@ impl Latencies {
 
     pub fn on_reply(&mut self, node: NodeId, round: RoundId, now: Micros) {
         let Some(peer) = self.peers.get_mut(usize::from(node)) else { return };
+        peer.heard_at = now;
         if std::mem::take(&mut peer.silent) && peer.timing != Some(round) {
             peer.timing = None;
         }
@@ -83,7 +86,7 @@ impl Latencies {
 
     pub fn on_unreachable(&mut self, node: NodeId) {
         if let Some(peer) = self.peers.get_mut(usize::from(node)) {
-            peer.silent = true;
+            (peer.silent, peer.heard_at) = (true, 0);
         }
     }
 
@@ -124,17 +127,52 @@ impl Latencies {
         (self.peers[usize::from(node)].smoothed * 4).clamp(SHORTEST_HEDGE, LONGEST_HEDGE)
     }
 
-    pub fn responsive(&self, shard: ShardId, replicas: &[NodeId], now: Micros) -> usize {
-        replicas
-            .iter()
-            .enumerate()
-            .filter(|&(seat, &node)| self.estimate(shard, seat, node, now) < SILENCE)
-            .count()
+    /// How many replicas may yet answer an operation begun at `since`. A peer that has answered
+    /// anything in that time is only slow, however much it still owes.
+    pub fn responsive(
+        &self,
+        shard: ShardId,
+        replicas: &[NodeId],
+        since: Micros,
+        now: Micros,
+    ) -> usize {
+        let may_answer = |&(seat, &node): &(usize, &NodeId)| {
+            let peer = &self.peers[usize::from(node)];
+            !self.is_refusing(shard, seat, now)
+                && (peer.heard_at > since || peer.estimate(now) < SILENCE)
+        };
+        replicas.iter().enumerate().filter(may_answer).count()
     }
 
     fn estimate(&self, shard: ShardId, seat: usize, node: NodeId, now: Micros) -> Micros {
-        let until = self.refusing_until[usize::from(shard) * self.seats + seat];
-        let is_refusing = !is_due(until, REFUSAL_MEMORY, now);
-        if is_refusing { SILENCE } else { self.peers[usize::from(node)].estimate(now) }
+        if self.is_refusing(shard, seat, now) {
+            SILENCE
+        } else {
+            self.peers[usize::from(node)].estimate(now)
+        }
+    }
+
+    fn is_refusing(&self, shard: ShardId, seat: usize, now: Micros) -> bool {
+        !is_due(self.refusing_until[usize::from(shard) * self.seats + seat], REFUSAL_MEMORY, now)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Quorums;
+    use crate::unique::Unique;
+
+    #[test]
+    fn a_peer_that_is_far_behind_but_still_answers_is_not_taken_for_dead() {
+        let (replicas, slow) = ([0, 1, 2], 0);
+        let settings = Settings::new(Quorums::new(3, 2).unwrap(), vec![replicas.into()], [0; 32]);
+        let (mut latencies, mut unique) = (Latencies::new(&settings), Unique::new(1));
+        let (old, new) = (unique.draw(), unique.draw());
+        replicas.iter().for_each(|&node| latencies.on_request(node, new, 0));
+        latencies.on_reply(slow, old, SILENCE);
+        assert_eq!(latencies.responsive(0, &replicas, 0, 2 * SILENCE), 1);
+        latencies.on_unreachable(slow);
+        assert_eq!(latencies.responsive(0, &replicas, 0, 2 * SILENCE), 0);
     }
 }

@@ -218,7 +218,8 @@ impl Coordinator {
                 out,
             };
             if waited >= LONGEST_WAIT
-                || (waited >= BRIEF_WAIT && context.responsive() < task.work.needs(context))
+                || (waited >= BRIEF_WAIT
+                    && context.responsive(task.started) < task.work.needs(context))
             {
                 let failure = task.work.failure(Failure::NoQuorum);
                 self.advance(slot, Some(failure));

@@ -76,8 +76,8 @@ impl Context<'_> {
     }
 
     /// How many of the shard's replicas seem to be alive and serving.
-    pub fn responsive(&self) -> usize {
-        self.shared.latencies.responsive(self.shard, self.replicas(), self.now)
+    pub fn responsive(&self, since: Micros) -> usize {
+        self.shared.latencies.responsive(self.shard, self.replicas(), since, self.now)
     }
 }
 

@@ -35,7 +35,7 @@ halt is the exception, since a node reports one only when four replicas say that
 ## Found by watching a rack event
 
 The run had 20 nodes, 200 shards and 1.2 million registers. Four nodes, holding three replicas of 60 shards, were killed
-and came back with empty disks. `docs/img/status-page.png` is from that run.
+and came back with empty disks. `docs/img/status-page.png` is from such a run.
 
 - Just after `pawl init`, a node logged "one more restart halts these shards" for 38 healthy shards. Their replicas had
   opened together, but their reports arrived one by one. The warning now waits one tick after a halt ends.

@@ -45,9 +45,10 @@ function chart(title, legend, height, draw) {
   for (let time = 0; time <= seconds; time += roundUp(Math.max(seconds / 14, 1))) {
     add(svg, "text", { x: x(time), y: height + 15, "text-anchor": time < seconds ? "middle" : "end" }, `${time} s`);
   }
-  if (report.marks.length > 10 * LABELLED_MARKS) return;
+  // Many events would hide the chart, so they shrink to ticks along its top.
+  const y2 = report.marks.length > LABELLED_MARKS ? -3 : height;
   for (const { at_s, text } of report.marks) {
-    add(add(svg, "line", { class: "mark", x1: x(at_s), x2: x(at_s), y1: -8, y2: height }), "title", {}, text);
+    add(add(svg, "line", { class: "mark", x1: x(at_s), x2: x(at_s), y1: -8, y2 }), "title", {}, text);
   }
 }
 
@@ -124,7 +125,9 @@ function heading() {
     `${count(workload.merchants * workload.registers.length)} registers`, `${count(workload.connections)} connections`,
     `${count(history.operations)} operations checked`, `seed ${report.seed}`,
   ].join(" · ");
-  for (const { verdict, text } of report.promises) item($("#promises"), "div", verdict, verdict, text);
+  for (const { verdict, text } of report.promises) {
+    item($("#promises"), "div", verdict, verdict === "untested" ? "not tested here" : verdict, text);
+  }
   for (const { passed, text } of report.findings.toSorted((a, b) => a.passed - b.passed)) {
     item($("#findings"), "li", passed ? "" : "failed", passed ? "✓" : "✗", text);
   }
@@ -152,9 +155,9 @@ function charts() {
     ...(hit_shards ? [perSecond(`reads of the ${hit_shards} hit shards`, "warn", p99(hit_reads))] : []),
     perSecond(hit_shards ? "reads of the others" : "reads", "blue", p99(other_reads)),
     perSecond("writes", "violet", p99(writes)),
-  ], (us) => `${count(us / 1000)} ms`, true);
+  ], (us) => (us < 1e6 ? `${us / 1e3} ms` : `${us / 1e6} s`), true);
   lines("Memory and disk of all nodes", [usage("memory", "blue", "memory_bytes"), usage("disk", "off", "disk_bytes")],
-    (mb) => (mb < 1000 ? `${mb} MB` : `${mb / 1000} GB`));
+    (mb) => (mb && mb < 1000 ? `${mb} MB` : `${mb / 1000} GB`));
 }
 
 heading();

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use pawl_bench::clock::now_ns;
 use rand::RngExt;
 
 use super::all;
@@ -26,9 +27,11 @@ pub fn with_faults(stage: &mut Stage) -> anyhow::Result<()> {
     stage.expect_halt(&nodes, "between stop and resume")?;
 
     let witness = stage.layout.target()[stage.layout.write_quorum];
-    disturb(stage, "resume", witness, &Disk::Honest)?;
-    stage.await_settled()?;
-    let given = stage.command(&["resume"])?;
+    let mut given = now_ns();
+    if !disturb(stage, "resume", witness, &Disk::Honest)? {
+        stage.await_settled()?;
+        given = stage.command(&["resume"])?;
+    }
     stage.expect_healing(given)
 }
 

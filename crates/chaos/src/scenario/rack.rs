@@ -10,7 +10,7 @@ pub fn with_old_disks(stage: &mut Stage) -> anyhow::Result<()> {
 }
 
 pub fn with_empty_disks(stage: &mut Stage) -> anyhow::Result<()> {
-    stage.old_disks(&[])?;
+    stage.snapshots(&[])?;
     play(stage, &all(Disk::Empty, &stage.layout.rack))
 }
 
@@ -29,6 +29,6 @@ fn play(stage: &mut Stage, disks: &[Disk]) -> anyhow::Result<()> {
     stage.demand(Wanted::Reads, &layout.shards(), on, "during recovery");
     stage.wait(1)?;
     let service = Wanted::Service { except_at: Vec::new() };
-    stage.demand(service, &spared, off, "outside the rack's share, from first to last");
+    stage.demand(service, &spared, off, "from the power cut to the end");
     Ok(())
 }

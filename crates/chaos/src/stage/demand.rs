@@ -53,7 +53,7 @@ impl Demand {
                 all.endings.remove(&Ending::Stale);
                 let (served, refused) = (all.served, all.failed - cut);
                 let mut text =
-                    format!("{count} shards served {served} requests and refused {refused} {when}");
+                    format!("{count} shards served {served} requests and failed {refused} {when}");
                 if refused > 0 {
                     text += &format!(": {:?}", all.endings);
                 }

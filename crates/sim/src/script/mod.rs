@@ -10,7 +10,7 @@ use std::hash::{Hash, Hasher};
 use std::sync::Arc;
 
 use pawl_core::{
-    Ledger, Message, Micros, NodeId, Quorums, Report, Request, Settings, ShardState, Standing,
+    Ledger, Message, Micros, NodeId, Pull, Quorums, Report, Request, Settings, ShardState, Standing,
 };
 
 use self::clients::Client;
@@ -32,6 +32,8 @@ const MOST_POLLS: usize = 200;
 #[derive(Clone)]
 pub struct Script {
     pub ledger: Ledger,
+    /// What replicas have asked of each other so far.
+    pub pulls: Vec<Pull>,
     settings: Arc<Settings>,
     /// Shared, so that the model checker copies only the node that a step changes.
     nodes: Vec<Arc<Node>>,
@@ -67,6 +69,7 @@ impl Script {
         let settings = Arc::new(Settings { buckets: 1, page_keys: 2, page_values: 2, ..settings });
         Script {
             ledger: Ledger::default(),
+            pulls: Vec::new(),
             nodes: ids.map(|id| boot(&settings, id, 0, EMPTY)).collect(),
             lives: vec![0; quorums.replicas()],
             clients: Vec::new(),
@@ -133,6 +136,14 @@ impl Script {
         }
     }
 
+    /// Has `node` look for abandoned writes, and returns how many it has begun to finish.
+    pub fn sweep(&mut self, node: NodeId) -> usize {
+        let (now, mut out) = (self.now, Sent::new());
+        let count = self.node(node).finish_abandoned(now, &mut out);
+        self.post(node, out);
+        count
+    }
+
     pub fn wait(&mut self, time: Micros) {
         self.now += time;
     }
@@ -176,13 +187,18 @@ impl Script {
     /// Delivers one message in flight, and the reply to it.
     pub(crate) fn exchange(&mut self, index: usize) {
         let Envelope { from, to, message } = self.in_flight.remove(index);
+        if let Message::Pull { pull, .. } = &message {
+            self.pulls.push(pull.clone());
+        }
         let (now, mut replies) = (self.now, Sent::new());
         let node = self.node(to);
         node.receive(from, message, now, &mut replies);
         flush(node, &mut replies);
         for (asker, reply) in replies {
             if usize::from(asker) < self.nodes.len() {
-                self.node(asker).receive(to, reply, now, &mut Sent::new());
+                let mut out = Sent::new();
+                self.node(asker).receive(to, reply, now, &mut out);
+                self.post(asker, out);
             } else {
                 self.reply_to_client(to, asker, reply);
             }

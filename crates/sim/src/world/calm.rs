@@ -32,7 +32,7 @@ impl World {
 
         let halted: Vec<_> = self.shards().filter(|&shard| self.is_halted(shard)).collect();
         let healing: Vec<_> = self.shards().filter(|shard| !halted.contains(shard)).collect();
-        self.demand_service(&healing, self.plan.calm_at);
+        self.demand_service(&healing, self.plan.shards, self.plan.calm_at);
         self.coverage.add(Mark::HealedAlone, healing.len() as u64);
 
         if !halted.is_empty() {
@@ -48,7 +48,7 @@ impl World {
                 }
                 halted.iter().all(|&shard| world.is_whole(shard))
             });
-            self.demand_service(&halted, commanded);
+            self.demand_service(&halted, self.plan.shards, commanded);
             self.coverage.add(Mark::HealedByOperator, halted.len() as u64);
         }
         self.wait_for("requests to end", self.agenda.now() + PROMISE, |world| {
@@ -60,19 +60,22 @@ impl World {
                 reports.iter().all(|(_, report)| report.digest == reports[0].1.digest)
             })
         });
+        // Only now is every register written, since that would have done the catching up.
+        self.demand_service(&self.shards().collect::<Vec<_>>(), self.plan.keys, self.agenda.now());
     }
 
-    /// Every register of these shards must be read, and then written.
-    fn demand_service(&mut self, shards: &[ShardId], since: Micros) {
+    /// Every register of these shards must be read, and then those among the first `writes` written.
+    fn demand_service(&mut self, shards: &[ShardId], writes: usize, since: Micros) {
         let count = self.plan.shards;
         let keys = (0..self.plan.keys).filter(|key| shards.contains(&((key % count) as ShardId)));
         for is_write in [false, true] {
-            let mut tickets: Vec<_> = keys.clone().map(|key| (key, None)).collect();
+            let keys = keys.clone().filter(|&key| !is_write || key < writes);
+            let mut tickets: Vec<_> = keys.map(|key| (key, None)).collect();
             self.wait_for("requests to succeed", since + PROMISE, |world| {
                 tickets.retain_mut(|(key, ticket)| {
                     let result = ticket.map_or(Some(false), |it| world.oracle.has_succeeded(it));
                     if result == Some(false) {
-                        let write = world.oracle.new_write(1_000, false);
+                        let write = world.oracle.new_write(world.agenda.now(), false);
                         let id = world.any_node();
                         *ticket =
                             world.submit(id, *key, if is_write { write } else { Intent::Read });

@@ -1,7 +1,7 @@
 //! What a vouch did not see must stay harmless, whenever it turns up.
 
 use pawl_core::Goal::{Resume, Salvage, Stop};
-use pawl_core::{ShardState, Step};
+use pawl_core::{Obstacle, ShardState, Step};
 use pawl_sim::script::Round::Store;
 use pawl_sim::script::*;
 
@@ -114,6 +114,52 @@ fn a_resume_rewrites_nothing() {
         assert_eq!(shard.operate(Resume, &ALL), Step::Done);
     }
     assert_eq!(shard.disks(), disks);
+}
+
+#[test]
+fn a_salvage_rewrites_only_versioned_records_of_earlier_epochs() {
+    for (version, is_resumed, rewritten) in [(1, false, 0), (0, true, 0), (1, true, 1)] {
+        let mut shard = Script::serving(5, 4);
+        shard.write(version, "new", &ALL);
+        if is_resumed {
+            shard.operate(Stop, &ALL);
+            shard.operate(Resume, &ALL);
+        }
+        let disks = shard.disks();
+        shard.roll_back(&ALL, &disks);
+        assert_eq!(shard.operate(Salvage, &ALL), Step::Done);
+        assert_eq!(shard.disk(A).len() - disks[0].len(), rewritten);
+    }
+}
+
+#[test]
+fn a_replica_that_has_begun_to_salvage_no_longer_counts_as_remembering() {
+    let mut shard = Script::serving(5, 4);
+    let fences = shard.next_orders(&mut shard.procedure(Stop), &ALL);
+    shard.obey(&fences, &ALL);
+    let mut salvage = shard.procedure(Salvage);
+    for _fence_and_gather in 0..2 {
+        let orders = shard.next_orders(&mut salvage, &ALL);
+        shard.obey(&orders, &ALL);
+    }
+
+    assert_eq!(shard.operate(Resume, &ALL), Step::Blocked(Obstacle::NotRemembered));
+}
+
+#[test]
+fn an_operator_who_has_lost_the_ledger_still_opens_a_higher_epoch() {
+    let mut shard = Script::serving(5, 4);
+    shard.operate(Stop, &ALL);
+    shard.operate(Resume, &ALL);
+    shard.write(0, "new", &ALL);
+    shard.roll_back(&ALL, &shard.disks());
+
+    for ballot in [4, 5] {
+        shard.ledger = Default::default();
+        let fences = shard.next_orders(&mut shard.procedure(Salvage), &ALL);
+        assert_eq!(fences[0].1.ballot, ballot);
+        shard.obey(&fences, &ALL);
+    }
 }
 
 /// A write whose coordinator dies when one replica has stored it.

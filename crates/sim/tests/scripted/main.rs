@@ -8,6 +8,7 @@ mod operator;
 mod outages;
 mod reads_and_writes;
 mod removed_rules;
+mod transfers;
 
 use pawl_core::Outcome;
 

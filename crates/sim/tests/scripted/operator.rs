@@ -1,7 +1,7 @@
 //! Ways in which a host might turn the operator's commands into a rollback.
 
 use pawl_core::Goal::{Init, Resume, Salvage, Stop};
-use pawl_core::{Obstacle, Quorums, ShardState, Step};
+use pawl_core::{Action, Obstacle, Order, Quorums, ShardState, Step};
 use pawl_sim::script::*;
 
 use crate::{WRITTEN, value};
@@ -144,11 +144,12 @@ fn orders_replayed_after_a_restart_do_nothing() {
     let mut shard = Script::new(Quorums::new(5, 4).unwrap());
     let mut init = shard.procedure(Init);
     let mut recording = Vec::new();
-    while !shard.is_serving(A) {
+    for _fence_gather_vouch in 0..3 {
         let orders = shard.next_orders(&mut init, &ALL);
         shard.obey(&orders, &ALL);
         recording.push(orders);
     }
+    assert!(shard.is_serving(A));
     shard.write(0, "new", &ALL);
 
     recording.iter().for_each(|orders| shard.obey(orders, &ALL));
@@ -191,4 +192,65 @@ fn a_forgotten_fence_around_one_replica_lapses() {
     shard.wait(5_000_000);
     shard.connect(&ALL);
     assert!(shard.is_serving(A));
+}
+
+#[test]
+fn a_salvage_that_loses_a_member_does_not_go_on_with_other_disks() {
+    let mut shard = Script::serving(5, 4);
+    shard.roll_back(&ALL, &shard.disks());
+    let mut salvage = shard.procedure(Salvage);
+    let fences = shard.next_orders(&mut salvage, &ALL);
+    shard.obey(&fences, &ALL);
+
+    let end = shard.carry_on(&mut salvage, &[A, B, C, D]);
+    assert_eq!(end, Step::Blocked(Obstacle::Interrupted));
+}
+
+#[test]
+fn a_stop_tries_again_when_a_member_restarts_or_goes_away() {
+    for reachable in [&ALL[..], &[A, B, C, D]] {
+        let mut shard = Script::serving(5, 4);
+        let mut stop = shard.procedure(Stop);
+        let fences = shard.next_orders(&mut stop, &ALL);
+        shard.obey(&fences, &ALL);
+        shard.restart(E, EMPTY);
+
+        assert_eq!(shard.carry_on(&mut stop, reachable), Step::Done);
+    }
+}
+
+#[test]
+fn a_replica_serves_only_what_it_has_gathered_and_the_vouch_names() {
+    let mut shard = Script::serving(5, 4);
+    let fences = shard.next_orders(&mut shard.procedure(Stop), &ALL);
+    let (fence, digest) = (&fences[0].1, shard.reports(&[A])[0].1.digest);
+    let mut order = |ballot, action| {
+        shard.obey(&[(A, Order { ballot, action, ..fence.clone() })], &[A]);
+        shard.is_serving(A)
+    };
+    let gather = Action::Gather { sources: vec![A], lift_to: None };
+
+    assert!(!order(3, Action::Fence));
+    assert!(!order(2, gather.clone()));
+    assert!(!order(3, Action::Vouch { digest }));
+    assert!(!order(3, gather));
+    assert!(!order(3, Action::Vouch { digest: !digest }));
+    assert!(!order(2, Action::Vouch { digest }));
+    assert!(order(3, Action::Vouch { digest }));
+    assert!(order(3, Action::Fence));
+}
+
+#[test]
+fn a_replica_does_not_gather_from_one_that_is_fenced_under_another_ballot() {
+    let mut shard = Script::serving(5, 4);
+    let mut stop = shard.procedure(Stop);
+    let fences = shard.next_orders(&mut stop, &ALL);
+    shard.obey(&fences, &ALL);
+    let gathers = shard.next_orders(&mut stop, &ALL);
+    let later_fences = shard.next_orders(&mut shard.procedure(Stop), &ALL);
+    shard.obey(&later_fences, &[E]);
+    shard.obey(&gathers, &ALL);
+
+    let standing = shard.reports(&[A])[0].1.standing;
+    assert!(matches!(standing, pawl_core::Standing::Fenced { gathered: false, .. }));
 }

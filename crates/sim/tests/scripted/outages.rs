@@ -83,6 +83,13 @@ fn a_fourth_restart_during_recovery_halts_the_shard() {
 }
 
 #[test]
+fn replicas_that_have_not_yet_looked_for_witnesses_do_not_say_halted() {
+    let mut shard = Script::serving(5, 4);
+    shard.roll_back(&ALL, &shard.disks());
+    assert_eq!(shard.write(0, "refused", &ALL), Outcome::Failed(Failure::NoQuorum));
+}
+
+#[test]
 fn a_shard_that_is_reported_halted_stays_so() {
     let mut shard = Script::serving(5, 4);
     shard.restart(A, EMPTY);

@@ -1,0 +1,55 @@
+use pawl_core::Failure;
+
+use super::*;
+
+#[test]
+fn an_operation_waits_briefly_for_replicas_that_are_gone_and_longer_for_slow_ones() {
+    let list = || Operation::List { bucket: 0 };
+    for (operation, quorum) in [(read(), 2), (list(), 2), (write(), 4)] {
+        assert_eq!(time_to_refusal(operation.clone(), quorum - 1), 400 * MILLISECOND);
+        let slow = time_to_refusal(operation, quorum);
+        assert!((1_800 * MILLISECOND..2_000 * MILLISECOND).contains(&slow));
+    }
+}
+
+#[test]
+fn a_shard_that_is_full_of_waiting_operations_leaves_room_for_others() {
+    let mut rig = Rig::new(OUTSIDER);
+    let fill = |rig: &mut Rig, shard| {
+        let is_admitted = |_: &u64| {
+            rig.coordinator.submit(0, shard, read(), rig.now, &mut Vec::new());
+            rig.outcome() != Some(Outcome::Failed(Failure::Overloaded))
+        };
+        (0..100_000).take_while(is_admitted).count()
+    };
+    let admitted = [0, 1, 2, 3, 4].map(|shard| fill(&mut rig, shard));
+    assert_eq!(admitted, [8_192, 8_192, 8_192, 8_192, 0]);
+
+    rig.now += 2_000 * MILLISECOND;
+    rig.coordinator.tick(rig.now, &mut Vec::new());
+    assert_eq!(rig.outcome(), Some(Outcome::Failed(Failure::NoQuorum)));
+    assert_eq!(fill(&mut rig, 0), 8_192);
+}
+
+#[test]
+fn an_operation_ends_though_the_clock_goes_back() {
+    let mut rig = Rig::new(OUTSIDER);
+    rig.submit(read());
+    rig.coordinator.tick(0, &mut Vec::new());
+    assert_eq!(rig.outcome(), Some(Outcome::Failed(Failure::NoQuorum)));
+}
+
+/// The first `alive` replicas answer every request, but never with anything of use.
+fn time_to_refusal(operation: Operation, alive: NodeId) -> Micros {
+    let mut rig = Rig::new(OUTSIDER);
+    rig.submit(operation);
+    for _ in 0..100 {
+        rig.wake();
+        if let Some(outcome) = rig.outcome() {
+            assert_eq!(outcome, Outcome::Failed(Failure::NoQuorum));
+            break;
+        }
+        (0..alive).for_each(|node| rig.reply(node, Err(Refusal::Backlogged)));
+    }
+    rig.now - START
+}

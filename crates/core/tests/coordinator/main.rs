@@ -1,0 +1,103 @@
+//! A coordinator alone, with the test playing the replicas: whom it asks, and when it gives up.
+//! Runs with real replicas are in `pawl-sim`.
+
+mod limits;
+mod reads;
+mod writes;
+
+use std::sync::Arc;
+
+use pawl_core::{
+    Answer, Coordinator, Epoch, Key, Message, Micros, NodeId, Operation, Outcome, Quorums, Record,
+    Refusal, Request, RoundId, Settings, Tag,
+};
+
+const MILLISECOND: Micros = 1_000;
+const START: Micros = 1_000_000_000;
+/// Holds no replica.
+const OUTSIDER: NodeId = 5;
+
+struct Rig {
+    coordinator: Coordinator,
+    now: Micros,
+    out: Vec<(NodeId, Message)>,
+    /// The requests that have not been answered, oldest first.
+    asked: Vec<(NodeId, RoundId, Request)>,
+}
+
+impl Rig {
+    /// Every shard is on nodes 0 to 4, with a write quorum of 4.
+    fn new(node: NodeId) -> Rig {
+        let placement = vec![vec![0, 1, 2, 3, 4]; 5];
+        let settings = Arc::new(Settings::new(Quorums::new(5, 4).unwrap(), placement, [0; 32]));
+        let coordinator = Coordinator::new(&settings, node, 1 << 100);
+        Rig { coordinator, now: START, out: Vec::new(), asked: Vec::new() }
+    }
+
+    /// Forgets any requests that earlier operations left unanswered.
+    fn submit(&mut self, operation: Operation) {
+        self.asked.clear();
+        self.coordinator.submit(0, 1, operation, self.now, &mut self.out);
+        self.collect();
+    }
+
+    fn waiting(&self) -> Vec<NodeId> {
+        self.asked.iter().map(|(node, ..)| *node).collect()
+    }
+
+    /// Replies to the latest request to `node`, and forgets any before it.
+    fn reply(&mut self, node: NodeId, reply: Result<(Epoch, Answer), Refusal>) {
+        let &(_, round, _) = self.asked.iter().rfind(|(to, ..)| *to == node).expect("it was asked");
+        self.asked.retain(|(to, ..)| *to != node);
+        self.coordinator.on_reply(node, round, reply, self.now, &mut self.out);
+        self.collect();
+    }
+
+    fn answer(&mut self, nodes: &[NodeId], answer: &Answer) {
+        nodes.iter().for_each(|&node| self.reply(node, Ok((1, answer.clone()))));
+    }
+
+    fn wake(&mut self) {
+        self.now = self.coordinator.wake_at().expect("an operation is under way");
+        self.coordinator.tick(self.now, &mut self.out);
+        self.collect();
+    }
+
+    fn outcome(&mut self) -> Option<Outcome> {
+        let mut outcomes = Vec::new();
+        self.coordinator.take_outcomes(&mut outcomes);
+        outcomes.pop().map(|(_, outcome)| outcome)
+    }
+
+    fn collect(&mut self) {
+        for (node, message) in self.out.drain(..) {
+            if let Message::Request { round, request, .. } = message {
+                self.asked.push((node, round, request));
+            }
+        }
+    }
+}
+
+fn read() -> Operation {
+    Operation::Read { key: Key::new(b"key") }
+}
+
+fn write() -> Operation {
+    Operation::Write { key: Key::new(b"key"), version: 0, value: Some([1; 10].into()) }
+}
+
+fn record(version: u64) -> Record {
+    Record::new(b"key", Tag { epoch: 1, version, counter: 1, writer: 1 }, Some(b"value"))
+}
+
+fn settled() -> Answer {
+    Answer::Read { exposed: record(1).tag(), settled: Some(record(1)), unsettled: None }
+}
+
+fn unsettled() -> Answer {
+    Answer::Read { exposed: record(2).tag(), settled: Some(record(1)), unsettled: Some(record(2)) }
+}
+
+fn unwritten(no_room: bool) -> Answer {
+    Answer::Newest { tag: Tag::NONE, is_settled: true, has_value: false, no_room, blocker: None }
+}

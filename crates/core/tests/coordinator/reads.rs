@@ -1,0 +1,142 @@
+use super::*;
+
+#[test]
+fn a_healthy_read_is_one_round_with_one_peer_and_moves_no_value() {
+    let mut rig = warmed_up(2, [100; 5]);
+    rig.submit(read());
+    assert_eq!(rig.waiting(), [2]);
+    rig.answer(&[2], &settled());
+    let [(3, _, Request::Read { have, .. })] = rig.asked[..] else { panic!("{:?}", rig.asked) };
+    assert_eq!(have, record(1).tag());
+
+    rig.answer(&[3], &Answer::Read { exposed: have, settled: None, unsettled: None });
+    assert_eq!(rig.outcome(), Some(Outcome::Read(Some(record(1)))));
+    let counts = rig.coordinator.take_read_counts();
+    assert_eq!((counts.one_round, counts.repeated), (1, 0));
+}
+
+#[test]
+fn an_outsider_asks_two_replicas_and_only_one_for_the_value() {
+    let mut rig = warmed_up(OUTSIDER, [100; 5]);
+    rig.submit(read());
+    let request = |have| Request::Read { key: Key::new(b"key"), have };
+    let requests: Vec<_> = rig.asked.into_iter().map(|(_, _, request)| request).collect();
+    assert_eq!(requests, [request(Tag::NONE), request(Tag::MAX)]);
+}
+
+#[test]
+fn a_refusal_brings_in_another_replica_at_once_and_is_remembered_for_a_while() {
+    let mut rig = warmed_up(OUTSIDER, [100; 5]);
+    rig.submit(read());
+    rig.reply(0, Err(Refusal::Recovering));
+    assert_eq!(rig.waiting(), [1, 2]);
+    rig.answer(&[1, 2], &settled());
+
+    rig.submit(read());
+    assert_eq!(rig.waiting(), [1, 2]);
+    rig.answer(&[1, 2], &settled());
+
+    rig.now += 160 * MILLISECOND;
+    rig.submit(read());
+    assert_eq!(rig.waiting(), [0, 1]);
+}
+
+#[test]
+fn an_unreachable_peer_is_avoided_until_it_answers_a_probe() {
+    let mut rig = warmed_up(OUTSIDER, [100; 5]);
+    rig.coordinator.on_unreachable(0);
+    rig.submit(read());
+    assert_eq!(rig.waiting(), [1, 2]);
+    rig.answer(&[1, 2], &settled());
+
+    rig.now += 300 * MILLISECOND;
+    rig.submit(read());
+    assert_eq!(rig.waiting(), [1, 2, 3, 4, 0]);
+    rig.answer(&[0, 1, 2, 3, 4], &settled());
+    rig.submit(read());
+    assert_eq!(rig.waiting(), [0, 1]);
+}
+
+#[test]
+fn a_slow_peer_is_avoided_but_a_slightly_slower_one_is_not() {
+    let mut rig = warmed_up(OUTSIDER, [4_000, 1_400, 1_000, 1_000, 1_000]);
+    rig.submit(read());
+    assert_eq!(rig.waiting(), [1, 2]);
+
+    rig.asked.clear();
+    let began = rig.now;
+    rig.wake();
+    assert!((4_000..8_000).contains(&(rig.now - began)), "the hedge waits a few round trips");
+    assert_eq!(rig.waiting(), [0, 1, 2, 3, 4]);
+}
+
+#[test]
+fn a_frozen_peer_costs_one_read_a_hedge_and_the_next_nothing() {
+    let mut rig = warmed_up(OUTSIDER, [100; 5]);
+    rig.submit(read());
+    rig.answer(&[1], &settled());
+    rig.wake();
+    rig.answer(&[2, 3, 4, 1], &settled());
+    assert_eq!(rig.coordinator.take_read_counts().repeated, 1);
+
+    rig.submit(read());
+    assert_eq!(rig.waiting(), [1, 2]);
+}
+
+#[test]
+fn a_read_asks_again_three_times_before_it_finishes_a_write() {
+    let mut rig = warmed_up(OUTSIDER, [100; 5]);
+    rig.submit(read());
+    for _ in 0..4 {
+        assert_eq!(rig.waiting(), [0, 1]);
+        rig.answer(&[0, 1], &unsettled());
+    }
+    assert!(matches!(rig.asked[0], (_, _, Request::Store { .. })));
+}
+
+#[test]
+fn a_late_reply_to_an_earlier_read_counts_for_nothing() {
+    let mut rig = warmed_up(OUTSIDER, [100; 5]);
+    rig.submit(read());
+    let earlier = rig.asked.clone();
+    rig.answer(&[0, 1], &settled());
+    assert!(rig.outcome().is_some());
+
+    rig.submit(read());
+    rig.asked = earlier;
+    rig.answer(&[0, 1], &settled());
+    assert_eq!(rig.outcome(), None);
+}
+
+#[test]
+fn a_listing_starts_again_in_a_newer_epoch() {
+    let keys = |key: &[u8]| Answer::Keys { keys: vec![Key::new(key)], more: false };
+    let mut rig = Rig::new(OUTSIDER);
+    rig.submit(Operation::List { bucket: 0 });
+    rig.reply(0, Ok((1, keys(b"old"))));
+    assert_eq!(rig.waiting(), [1, 2, 3, 4]);
+
+    rig.reply(1, Ok((2, keys(b"new"))));
+    rig.answer(&[0, 4], &keys(b"old"));
+    rig.reply(1, Ok((2, keys(b"new"))));
+    assert_eq!(rig.outcome(), None);
+    rig.reply(2, Ok((2, keys(b"new"))));
+    assert_eq!(rig.outcome(), Some(Outcome::Listed(vec![Key::new(b"new")])));
+}
+
+/// A coordinator that has timed each replica often. `round_trips` are by node.
+fn warmed_up(node: NodeId, round_trips: [Micros; 5]) -> Rig {
+    let mut rig = Rig::new(node);
+    let mut by_speed = [0, 1, 2, 3, 4];
+    by_speed.sort_by_key(|&peer| round_trips[usize::from(peer)]);
+    for _ in 0..100 {
+        let began = rig.now;
+        rig.submit(Operation::List { bucket: 0 });
+        for peer in by_speed {
+            rig.now = began + round_trips[usize::from(peer)];
+            rig.answer(&[peer], &Answer::Keys { keys: Vec::new(), more: false });
+        }
+    }
+    rig.outcome();
+    rig
+}

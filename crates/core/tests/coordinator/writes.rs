@@ -1,0 +1,77 @@
+use pawl_core::Failure;
+
+use super::*;
+
+#[test]
+fn the_counter_follows_the_clock_but_a_hostile_clock_cannot_use_it_up() {
+    for (now, counter) in [(START, START), (Micros::MAX, 1 << 62)] {
+        let mut rig = Rig { now, ..Rig::new(OUTSIDER) };
+        rig.submit(write());
+        let (_, _, Request::Query { size_bytes, .. }) = rig.asked[0] else { panic!() };
+        rig.answer(&[0, 1, 2, 3], &unwritten(false));
+
+        let Some((_, _, Request::Store { record, .. })) = rig.asked.last() else { panic!() };
+        assert_eq!(record.tag().counter, counter);
+        assert_eq!(record.size_bytes(), size_bytes as usize);
+    }
+}
+
+#[test]
+fn a_write_needs_room_on_a_write_quorum() {
+    let mut rig = Rig::new(OUTSIDER);
+    rig.submit(write());
+    rig.answer(&[0], &unwritten(true));
+    rig.answer(&[1, 2, 3], &unwritten(false));
+    assert_eq!((rig.waiting(), rig.outcome()), (vec![4], None));
+
+    rig.answer(&[4], &unwritten(true));
+    assert_eq!(rig.outcome(), Some(Outcome::Failed(Failure::OutOfMemory)));
+}
+
+#[test]
+fn a_settled_blocker_is_an_answer_only_once_a_read_quorum_has_replied() {
+    let blocker = |version| Answer::Newest {
+        tag: record(version).tag(),
+        is_settled: true,
+        has_value: true,
+        no_room: false,
+        blocker: Some(record(version)),
+    };
+    let mut rig = Rig::new(OUTSIDER);
+    rig.submit(write());
+    rig.answer(&[0], &blocker(1));
+    assert_eq!(rig.outcome(), None);
+    rig.answer(&[1], &blocker(2));
+    assert_eq!(rig.outcome(), Some(Outcome::Stale { version: 2 }));
+}
+
+#[test]
+fn a_refused_store_does_not_disturb_the_confirm_round() {
+    let mut rig = confirming();
+    rig.reply(4, Err(Refusal::Backlogged));
+    assert_eq!(rig.waiting(), [0, 1, 2, 3]);
+
+    // Nor does a retry, which asks only those that have not confirmed.
+    rig.answer(&[0, 1, 2], &Answer::Confirmed);
+    rig.wake();
+    rig.answer(&[3], &Answer::Confirmed);
+    assert_eq!(rig.outcome(), Some(Outcome::Written { existed: false }));
+}
+
+#[test]
+fn a_replica_that_refuses_to_confirm_is_sent_the_record_again() {
+    let mut rig = confirming();
+    rig.reply(0, Err(Refusal::Outdated));
+    rig.asked.clear();
+    rig.wake();
+    assert_eq!(rig.waiting(), [0, 4]);
+    assert!(rig.asked.iter().all(|(_, _, request)| matches!(request, Request::Store { .. })));
+}
+
+fn confirming() -> Rig {
+    let mut rig = Rig::new(OUTSIDER);
+    rig.submit(write());
+    rig.answer(&[0, 1, 2, 3], &unwritten(false));
+    rig.answer(&[0, 1, 2, 3], &Answer::Stored { incarnation: 1 });
+    rig
+}

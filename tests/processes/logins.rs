@@ -3,10 +3,12 @@
 use std::fs;
 use std::io::{Read, Write};
 use std::net::TcpStream;
+use std::thread::sleep;
+use std::time::Duration;
 
 use pawl_chaos::cluster::{Cluster, Disk, Plan};
 use pawl_trust::{CLIENT_CA, ClientSettings};
-use redis::{Client, Connection, TlsCertificates};
+use redis::{Client, Connection, TlsCertificates, Value};
 
 use crate::support::*;
 
@@ -64,6 +66,32 @@ fn a_retired_password_stays_retired_on_a_node_that_is_rolled_back() {
         login == "WRONGPASS"
     });
     heals(&mut log_in(&cluster, 4, "writer"), "GET key", "new");
+}
+
+#[test]
+fn a_request_that_waits_for_the_first_link_does_not_outlive_its_password() {
+    let cluster = launch_secure();
+    let old_login = format!("AUTH writer {}", password(&cluster, "writer"));
+    let list = cluster.node_dir(4).join("access.json");
+    let old_list = fs::read(&list).unwrap();
+    succeeds(&cluster, "user rotate writer");
+    succeeds(&cluster, "user rotate writer --finish");
+    let owner = &mut log_in(&cluster, 0, "writer");
+    assert_eq!(ask(owner, "SET key secret"), "OK");
+
+    // The host keeps node 4 from its peers until the thief's requests are under way.
+    fs::write(&list, old_list).unwrap();
+    (0..4).for_each(|node| cluster.pause(node));
+    cluster.restart(4, &Disk::Empty).unwrap();
+    let thief = &mut open(&tls_client(&cluster, 4));
+    assert_eq!(ask(thief, &old_login), "OK");
+    thief.send_packed_command(b"GET key\r\nSET planted value\r\n").unwrap();
+    sleep(Duration::from_millis(50));
+    (0..4).for_each(|node| cluster.unpause(node));
+
+    let replies = [(); 2].map(|()| thief.recv_response().and_then(Value::extract_error));
+    assert!(replies.iter().all(Result::is_err), "the old password got {replies:?}");
+    heals(owner, "GET planted", "nil");
 }
 
 #[test]

@@ -47,6 +47,8 @@ pub enum Failure {
     Halted,
     /// Too many replicas are at their memory quota.
     OutOfMemory,
+    /// This node called the write off, since its client may have lost the right to make it.
+    Withdrawn,
     /// The write left this node, and may or may not take effect.
     Uncertain,
 }

@@ -11,6 +11,8 @@ pub enum Refusal {
     NoQuorum(ShardId),
     #[error("TRYAGAIN too many requests are waiting; nothing was written")]
     Overloaded,
+    #[error("TRYAGAIN the list of users changed while the write waited; nothing was written")]
+    Withdrawn,
     #[error(
         "CLUSTERDOWN shard {0} is halted or not initialised: too few of its replicas remember \
          its state. The operator runs `pawl init` on a new cluster, `pawl resume` after a \
@@ -86,6 +88,7 @@ impl Refusal {
             Failure::Overloaded => Refusal::Overloaded,
             Failure::Halted => Refusal::Halted(shard),
             Failure::OutOfMemory => Refusal::OutOfMemory(shard),
+            Failure::Withdrawn => Refusal::Withdrawn,
             Failure::Uncertain => Refusal::Uncertain(shard),
         }
     }

@@ -83,14 +83,21 @@ impl Session {
         server: &mut impl Server,
         out: &mut Vec<u8>,
     ) {
-        let replies = &mut self.connection.replies(out);
+        // The quorum that answered may have brought the news that this login is revoked.
+        self.connection.login.refresh(server.access());
+        let (replies, login) = (&mut self.connection.replies(out), &self.connection.login);
         let mut answered = false;
         self.pipeline.finish(ticket, outcome, |running, steps| {
             answered = true;
             let result = match running {
-                Running::Keyed(command) => keyed::answer(command, steps, replies),
+                Running::Keyed(command) if command.writes() => {
+                    keyed::answer(command, steps, replies)
+                }
+                Running::Keyed(command) => {
+                    login.require().and_then(|()| keyed::answer(command, steps, replies))
+                }
                 Running::Scan { next_cursor } => {
-                    scan::answer(next_cursor, steps, &self.connection.login, replies)
+                    login.require().and_then(|()| scan::answer(next_cursor, steps, login, replies))
                 }
             };
             result.unwrap_or_else(|refusal| replies.error(refusal));

@@ -188,6 +188,17 @@ impl Coordinator {
         self.shared.latencies.on_unreachable(node);
     }
 
+    /// Refuses every write that has stored nothing yet.
+    pub fn withdraw_writes(&mut self) {
+        let is_unstored =
+            |task: &Task| matches!(&task.work, Work::Write(write) if !write.may_take_effect());
+        let slots: Vec<usize> =
+            self.tasks.iter().filter(|(_, task)| is_unstored(task)).map(|(slot, _)| slot).collect();
+        for slot in slots {
+            self.advance(slot, Some(Outcome::Failed(Failure::Withdrawn)));
+        }
+    }
+
     /// When [`Coordinator::tick`] next has something to do.
     pub fn wake_at(&self) -> Option<Micros> {
         self.wake_at

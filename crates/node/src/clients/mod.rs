@@ -134,6 +134,7 @@ impl Clients {
     /// Hands outcomes to their clients. True if there were any, since they may start more requests.
     pub fn complete(&mut self, exchange: &mut Exchange) -> bool {
         exchange.deliver();
+        self.desk.refresh_access();
         let mut outcomes = std::mem::take(&mut self.outcomes);
         exchange.coordinator.take_outcomes(&mut outcomes);
         let were_any = !outcomes.is_empty();

@@ -72,10 +72,7 @@ impl Exchange {
 
     /// Handles all that has arrived or fallen due, and passes on what is not a protocol message.
     pub fn receive(&mut self, mut other: impl FnMut(Route, Frame)) {
-        let serial = self.node.access_serial();
-        if std::mem::replace(&mut self.announced_serial, serial) != serial {
-            self.links.announce_access();
-        }
+        self.follow_access();
         self.release_durable();
         self.links.read();
         self.links.lost.drain(..).for_each(|peer| self.coordinator.on_unreachable(peer));
@@ -88,6 +85,7 @@ impl Exchange {
     /// Empties the inbox, which each message that this node sends to itself fills again.
     pub fn deliver(&mut self) {
         while let Some((route, frame)) = self.links.inbox.pop_front() {
+            self.follow_access();
             match (route.from, frame) {
                 (Identity::Node(from), Frame::Message(Message::Reply { round, reply })) => {
                     self.coordinator.on_reply(from, round, reply, self.links.now, &mut self.links);
@@ -107,6 +105,16 @@ impl Exchange {
                 (_, Frame::Access(access)) => self.node.offer_access(*access),
                 (_, frame) => self.others.push((route, frame)),
             }
+        }
+    }
+
+    /// Comes before each frame, so that no reply overtakes a newer access list, and none lets a
+    /// write go on that was admitted under an older one.
+    fn follow_access(&mut self) {
+        let serial = self.node.access_serial();
+        if std::mem::replace(&mut self.announced_serial, serial) != serial {
+            self.links.announce_access();
+            self.coordinator.withdraw_writes();
         }
     }
 

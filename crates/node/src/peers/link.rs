@@ -41,7 +41,8 @@ impl Link {
     }
 
     pub(super) fn queue(&mut self, frame: &Frame) {
-        if self.output.len() < MAX_UNSENT_BYTES {
+        // Nothing sends an access list again, and later replies must not arrive without it.
+        if self.output.len() < MAX_UNSENT_BYTES || matches!(frame, Frame::Access(_)) {
             pawl_wire::encode(frame, &mut self.output);
         }
     }

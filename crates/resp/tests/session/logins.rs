@@ -70,3 +70,13 @@ fn an_open_connection_outlives_a_rotation_but_not_its_end() {
     client.node.access = Some((*operator.access).clone());
     client.expect(&[("GET m:1", "-NOAUTH")]);
 }
+
+#[test]
+fn a_revocation_withholds_a_read_under_way_but_not_the_news_of_a_write() {
+    let (mut client, password, mut operator, _dir) = secured(Role::Writer);
+    client.expect(&[(&format!("AUTH app {password}"), "+OK"), ("SET m:1 secret", "+OK")]);
+    client.send("GET m:1\nSET m:2 v\n");
+    operator.remove_user("app").unwrap();
+    client.node.access = Some((*operator.access).clone());
+    assert_eq!(client.settle(), "-NOAUTH Authentication required.\r\n+OK\r\n");
+}

@@ -73,6 +73,10 @@ impl Script {
         });
     }
 
+    pub fn withdraw(&mut self, job: Job) {
+        self.drive(job, |coordinator, _| coordinator.withdraw_writes());
+    }
+
     pub fn outcome(&self, job: Job) -> Option<&Outcome> {
         self.clients[usize::from(job.0) - self.nodes.len()].outcome.as_ref()
     }

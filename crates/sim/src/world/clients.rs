@@ -70,6 +70,7 @@ impl World {
                 Outcome::Failed(Failure::Halted) => Mark::RefusedHalted,
                 Outcome::Failed(Failure::OutOfMemory) => Mark::RefusedOutOfMemory,
                 Outcome::Failed(Failure::Overloaded) => panic!("a few requests were too many"),
+                Outcome::Failed(Failure::Withdrawn) => panic!("nobody withdrew a write"),
             });
         }
     }

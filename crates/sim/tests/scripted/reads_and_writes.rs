@@ -82,3 +82,15 @@ fn a_replica_serves_only_once_what_it_recovered_is_flushed() {
     shard.connect(&ALL);
     assert!(!shard.is_serving(A));
 }
+
+#[test]
+fn a_write_is_withdrawn_only_if_it_has_stored_nothing() {
+    let mut shard = Script::serving(5, 4);
+    let asking = shard.begin_write(0, "asking", &[A, B, C]);
+    let storing = shard.begin_write(0, "storing", &ALL);
+    shard.withdraw(asking);
+    shard.withdraw(storing);
+
+    assert_eq!(shard.finish(asking, &ALL), Outcome::Failed(Failure::Withdrawn));
+    assert_eq!(shard.finish(storing, &ALL), WRITTEN);
+}

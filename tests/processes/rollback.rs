@@ -1,6 +1,9 @@
 //! No acknowledged write is lost, whatever happens to the disks.
 
-use pawl_chaos::cluster::{Disk, ShardState};
+use std::ffi::OsString;
+use std::fs;
+
+use pawl_chaos::cluster::{Cluster, Disk, Plan, ShardState};
 use redis::Connection;
 
 use crate::support::*;
@@ -96,4 +99,19 @@ fn assert_has_it_all(client: &mut Connection) {
     }
     assert_eq!(ask(client, "GET version"), "current");
     assert_eq!(ask(client, "GET deleted"), "nil");
+}
+
+#[test]
+fn a_recovery_from_an_empty_disk_is_not_compacted_as_garbage() {
+    let cluster = Cluster::launch(&Plan { shards: 1, ..plan(&[]) }).unwrap();
+    let (mut load, value) = (redis::pipe(), "v".repeat(4096));
+    (0..8000).for_each(|key| _ = load.set(key, &value).ignore());
+    load.exec(&mut connect(&cluster, 0)).unwrap();
+
+    cluster.restart(4, &Disk::Empty).unwrap();
+    cluster.wait_until_whole().unwrap();
+    let files = fs::read_dir(cluster.node_dir(4).join("state")).unwrap();
+    let names: Vec<_> = files.map(|file| file.unwrap().file_name()).collect();
+    let is_first = |name: &OsString| name.to_string_lossy().starts_with("0000000000-");
+    assert!(names.iter().any(is_first), "the first segment was rewritten: {names:?}");
 }

@@ -22,6 +22,15 @@ pub struct Usage {
     pub bytes: u64,
 }
 
+impl std::iter::Sum for Usage {
+    fn sum<I: Iterator<Item = Usage>>(parts: I) -> Usage {
+        parts.fold(Usage::default(), |sum, part| Usage {
+            registers: sum.registers + part.registers,
+            bytes: sum.bytes + part.bytes,
+        })
+    }
+}
+
 #[derive(Clone)]
 pub(crate) struct Table {
     settings: Arc<Settings>,
@@ -95,10 +104,11 @@ impl Table {
     }
 
     pub fn usage(&self) -> Usage {
-        self.buckets.iter().fold(Usage::default(), |sum, bucket| Usage {
-            registers: sum.registers + bucket.registers.len() as u64,
-            bytes: sum.bytes + bucket.bytes,
-        })
+        let usage = |bucket: &Bucket| Usage {
+            registers: bucket.registers.len() as u64,
+            bytes: bucket.bytes,
+        };
+        self.buckets.iter().map(usage).sum()
     }
 
     pub fn highest_epoch(&self) -> Epoch {

@@ -85,11 +85,8 @@ impl Shards {
             .collect()
     }
 
-    pub fn usage(&self) -> Usage {
-        self.reports().iter().fold(Usage::default(), |sum, report| Usage {
-            registers: sum.registers + report.usage.registers,
-            bytes: sum.bytes + report.usage.bytes,
-        })
+    fn live_usage(&self) -> Usage {
+        self.held.iter().filter_map(|&shard| self.with(shard, |replica| replica.live_usage())).sum()
     }
 
     fn slot(&self, shard: ShardId) -> Option<&Slot> {
@@ -99,11 +96,11 @@ impl Shards {
 
 impl Live for Shards {
     fn bytes(&self) -> u64 {
-        self.usage().bytes
+        self.live_usage().bytes
     }
 
     fn records(&self) -> u64 {
-        self.usage().registers
+        self.live_usage().registers
     }
 
     fn rewrite(&self, shard: ShardId, key: &[u8], tag: Tag) -> bool {

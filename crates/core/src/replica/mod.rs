@@ -25,7 +25,7 @@ use crate::table::Table;
 use crate::unique::Unique;
 use crate::{
     Action, Entry, Epoch, Incarnation, Log, Message, Micros, NodeId, Order, Outbox, Position,
-    Record, Refusal, Report, Settings, ShardId, Source, Standing, Tag, serving_peers,
+    Record, Refusal, Report, Settings, ShardId, Source, Standing, Tag, Usage, serving_peers,
 };
 
 #[derive(Clone, Hash)]
@@ -236,6 +236,13 @@ impl Replica {
             State::Serving(serving) => serving.abandoned(),
             _ => Vec::new(),
         }
+    }
+
+    /// For compaction: at least as much as the disk needs to hold. During a rebuild that includes
+    /// what has been copied so far, which a report leaves out.
+    pub fn live_usage(&self) -> Usage {
+        let (table, proven) = self.tables();
+        std::iter::once(table).chain(proven).map(Table::usage).sum()
     }
 
     /// For compaction: logs a record again if the disk still needs it. Until the shard serves,

@@ -89,7 +89,13 @@ impl Fenced {
                     .get_or_insert_with(|| Transfer::new(peer, source, settings, *failures));
                 match current.poll(context) {
                     Progress::Running => return,
-                    Progress::Failed => *failures = failures.saturating_add(1),
+                    // That source has left the ballot for good, and asking on would take the
+                    // turns of this node's other shards.
+                    Progress::Refused => {
+                        self.stage = Stage::Idle;
+                        return;
+                    }
+                    Progress::TimedOut => *failures = failures.saturating_add(1),
                     Progress::Done => drop(sources.pop()),
                 }
                 *transfer = None;

@@ -62,7 +62,9 @@ impl Recovering {
             let transfer = self.transfer.as_mut()?;
             match transfer.poll(context) {
                 Progress::Running => return None,
-                Progress::Failed => self.failures = self.failures.wrapping_add(1),
+                Progress::Refused | Progress::TimedOut => {
+                    self.failures = self.failures.wrapping_add(1)
+                }
                 Progress::Done => self.heard.insert(transfer.peer),
             }
             self.transfer = None;

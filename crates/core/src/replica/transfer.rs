@@ -45,7 +45,9 @@ pub(super) struct Arrival<'a> {
 pub(super) enum Progress {
     Running,
     Done,
-    Failed,
+    /// The peer is not the source that was asked for.
+    Refused,
+    TimedOut,
 }
 
 #[derive(Clone, Hash)]
@@ -84,8 +86,11 @@ impl Transfer {
 
     pub fn poll(&mut self, context: &mut Context) -> Progress {
         let is_overdue = |(_, deadline)| is_due(deadline, self.patience, context.now);
-        if self.refused || self.waiting.is_some_and(is_overdue) {
-            return Progress::Failed;
+        if self.refused {
+            return Progress::Refused;
+        }
+        if self.waiting.is_some_and(is_overdue) {
+            return Progress::TimedOut;
         }
         if self.waiting.is_some() || context.log.is_backlogged() {
             return Progress::Running;

@@ -86,6 +86,10 @@ impl Script {
         }
     }
 
+    pub fn is_quiet(&self) -> bool {
+        self.in_flight.is_empty()
+    }
+
     pub fn lose_messages(&mut self) {
         self.in_flight.clear();
     }

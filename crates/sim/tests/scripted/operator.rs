@@ -254,3 +254,20 @@ fn a_replica_does_not_gather_from_one_that_is_fenced_under_another_ballot() {
     let standing = shard.reports(&[A])[0].1.standing;
     assert!(matches!(standing, pawl_core::Standing::Fenced { gathered: false, .. }));
 }
+
+#[test]
+fn a_member_stops_asking_a_source_that_has_restarted() {
+    let mut shard = Script::serving(5, 4);
+    shard.roll_back(&ALL, &shard.disks());
+    let mut salvage = shard.procedure(Salvage);
+    let fences = shard.next_orders(&mut salvage, &ALL);
+    shard.obey(&fences, &ALL);
+    let gathers = shard.next_orders(&mut salvage, &ALL);
+    shard.restart(E, shard.disk(E));
+    shard.obey(&gathers, &ALL);
+
+    shard.connect(&[A]);
+    assert!(shard.is_quiet());
+    assert_eq!(shard.operate(Salvage, &ALL), Step::Done);
+    assert_eq!(shard.read(&ALL), value("old"));
+}

@@ -3,19 +3,15 @@
 //! Nodes stand in a ring on which racks take turns, and a shard takes a run of neighbours. A node
 //! then shares shards with only a few others, so its messages fall into few and large batches.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use pawl_core::{NodeId, Quorums};
 
 /// `racks` names each node's rack. There must be at least `replicas` nodes.
 pub fn on_ring(racks: &[&str], shards: usize, replicas: usize) -> Vec<Vec<NodeId>> {
-    let mut members: BTreeMap<&str, Vec<NodeId>> = BTreeMap::new();
-    for (node, rack) in (0..).zip(racks) {
-        members.entry(rack).or_default().push(node);
-    }
-    let room = |limit: usize| members.values().map(|rack| rack.len().min(limit)).sum::<usize>();
-    let rack_limit = (1..replicas).find(|&limit| room(limit) >= replicas).unwrap_or(replicas);
-    let ring = interleave(members.values());
+    let rack_limit =
+        (1..replicas).find(|&limit| room(racks, limit) >= replicas).unwrap_or(replicas);
+    let ring = interleave(members(racks).values());
 
     let place = |shard: usize| {
         // Evenly spaced starts balance both the first replicas and the rest.
@@ -42,11 +38,18 @@ pub fn warnings(placement: &[Vec<NodeId>], racks: &[&str], quorums: Quorums) -> 
     let mut warnings = Vec::new();
     let mut warn = |consequence: &str, tolerated: usize| {
         let shards = placement.iter().filter(|shard| crowding(shard) > tolerated).count();
+        // The ring uses all the room there is, so only a placement that was given can waste it.
+        let remedy = if room(racks, tolerated) >= replicas {
+            format!("make --placement put at most {tolerated} in any rack, or leave it out")
+        } else {
+            format!(
+                "add nodes in other racks: with at most {tolerated} in each, there is room for only {}",
+                room(racks, tolerated)
+            )
+        };
         warnings.push(format!(
             "{shards} shards have up to {worst} of their {replicas} replicas in one rack, so {consequence}. \
-             To avoid that, spread them over {} racks (there are {})",
-            replicas.div_ceil(tolerated),
-            racks.iter().collect::<BTreeSet<_>>().len(),
+             To avoid that, {remedy}"
         ));
     };
     if worst >= quorums.halting() {
@@ -62,10 +65,23 @@ pub fn warnings(placement: &[Vec<NodeId>], racks: &[&str], quorums: Quorums) -> 
         && 2 * most > 3 * fair
     {
         warnings.push(format!(
-            "node {node} holds {most} replicas where {fair} would be its share: racks of equal size balance best"
+            "node {node} holds {most} replicas where {fair} would be its share: racks of equal size and no --placement balance best"
         ));
     }
     warnings
+}
+
+fn members<'a>(racks: &[&'a str]) -> BTreeMap<&'a str, Vec<NodeId>> {
+    let mut members: BTreeMap<&str, Vec<NodeId>> = BTreeMap::new();
+    for (node, rack) in (0..).zip(racks) {
+        members.entry(rack).or_default().push(node);
+    }
+    members
+}
+
+/// How many replicas of one shard fit, with at most `limit` in each rack.
+fn room(racks: &[&str], limit: usize) -> usize {
+    members(racks).values().map(|rack| rack.len().min(limit)).sum()
 }
 
 /// Spaces each rack's nodes evenly around the ring.
@@ -81,6 +97,8 @@ fn interleave<'a>(racks: impl Iterator<Item = &'a Vec<NodeId>>) -> Vec<NodeId> {
 
 #[cfg(test)]
 mod tests {
+    use std::collections::BTreeSet;
+
     use super::*;
 
     /// Lists the nodes rack by rack, as a person would.
@@ -139,5 +157,14 @@ mod tests {
         assert!(warned(&[10; 2], 3).contains("halts"));
         assert!(warned(&[20], 4).contains("halts"));
         assert!(warned(&[10, 10, 1], 4).contains("node 20 holds 200 replicas"));
+    }
+
+    #[test]
+    fn the_advice_blames_the_racks_only_if_they_lack_room() {
+        let advice = |sizes, shard: [NodeId; 5]| {
+            warnings(&[shard.into()], &racks(sizes), Quorums::new(5, 4).unwrap()).remove(0)
+        };
+        assert!(advice(&[3; 5], [0, 1, 2, 3, 6]).contains("make --placement put at most 1"));
+        assert!(advice(&[3; 3], [0, 1, 2, 3, 6]).contains("room for only 3"));
     }
 }

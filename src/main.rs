@@ -6,10 +6,10 @@ mod node;
 mod plan;
 mod registers;
 
-use std::io;
 use std::process::ExitCode;
 use std::sync::LazyLock;
 
+use anstream::{eprintln, print};
 use clap::{CommandFactory, Parser};
 use pawl_operator::{certificate, init, resume, salvage, status, stop, user};
 
@@ -72,7 +72,9 @@ fn run(command: Command) -> anyhow::Result<ExitCode> {
         Command::Check(args) => return pawl_check::run(args),
         Command::Chaos(args) => return pawl_chaos::run(args),
         Command::Completions { shell } => {
-            clap_complete::generate(shell, &mut Command::command(), "pawl", &mut io::stdout())
+            let mut script = Vec::new();
+            clap_complete::generate(shell, &mut Command::command(), "pawl", &mut script);
+            print!("{}", String::from_utf8(script)?);
         }
     }
     Ok(ExitCode::SUCCESS)

@@ -1,5 +1,6 @@
 //! `pawl plan`.
 
+use anstream::{eprintln, println};
 use pawl_trust::{PlanArgs, Planned};
 
 pub fn run(args: &PlanArgs) -> anyhow::Result<()> {

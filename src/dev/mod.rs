@@ -9,6 +9,7 @@ use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::thread;
 use std::time::Duration;
 
+use anstream::println;
 use anyhow::{Context, ensure};
 use pawl_operator::{Start, init, resume, status, stop};
 use pawl_trust::{Addresses, OperatorFolder, PlanArgs};

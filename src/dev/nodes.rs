@@ -7,6 +7,7 @@ use std::process::{Child, Command, Stdio};
 use std::time::{Duration, Instant};
 use std::{env, io, thread};
 
+use anstream::println;
 use anyhow::Context;
 use pawl_trust::{OperatorFolder, node_dir};
 

@@ -2,6 +2,7 @@
 
 use std::ffi::OsString;
 
+use anstream::println;
 use anyhow::{Context, Result};
 use pawl_core::MAX_VERSION;
 

@@ -1,7 +1,8 @@
 //! The operator's commands.
 
-use std::thread;
+use std::process::Command;
 use std::time::Duration;
+use std::{io, thread};
 
 use pawl_chaos::cluster::{Cluster, Disk, End, Link, Plan, ReplicaState, ShardState};
 
@@ -121,4 +122,23 @@ fn sigterm_answers_every_write_that_it_has_begun() {
     let (unanswered, reply) = writing.join().unwrap();
     assert_eq!(reply, "disconnected");
     assert_eq!(ask(reader, "GET count"), (unanswered - 1_u64).to_string());
+}
+
+#[test]
+fn a_command_does_its_work_though_nobody_reads_its_output() {
+    let cluster = launch();
+    assert_eq!(ask(&mut connect(&cluster, 0), "SET key value"), "OK");
+    cluster.kill(&ALL);
+    start(&cluster, &ALL);
+    eventually("a halt", || cluster.status().unwrap().shards_in(ShardState::Halted).len() == 4);
+
+    let dir = format!("--dir={}", cluster.dir().display());
+    for words in
+        [&["salvage", "--yes", &dir][..], &["user", "list", &dir], &["completions", "bash"]]
+    {
+        let (_, closed) = io::pipe().unwrap();
+        let status = Command::new(PAWL).args(words).stdout(closed).status().unwrap();
+        assert!(status.success(), "{words:?} ended with {status}");
+    }
+    heals(&mut connect(&cluster, 0), "GET key", "value");
 }

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 
+use anstream::{eprintln, println};
 use anyhow::ensure;
 use clap::ValueEnum;
 use signal_hook::consts::{SIGINT, SIGTERM};

@@ -6,6 +6,7 @@ use std::sync::mpsc;
 use std::thread;
 use std::time::Duration;
 
+use anstream::eprintln;
 use pawl_bench::{Load, Options, Recording, Target, Workload, clock, preload, read_back};
 use pawl_check::{History, Initial};
 

@@ -3,6 +3,7 @@
 use std::path::PathBuf;
 use std::process::ExitCode;
 
+use anstream::println;
 use rayon::prelude::*;
 
 use crate::{History, check};

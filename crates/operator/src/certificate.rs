@@ -2,6 +2,7 @@
 
 use std::path::PathBuf;
 
+use anstream::println;
 use pawl_core::NodeId;
 use pawl_trust::OperatorFolder;
 

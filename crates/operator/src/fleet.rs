@@ -6,6 +6,7 @@ use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 use std::{io, thread};
 
+use anstream::eprintln;
 use pawl_core::NodeId;
 use pawl_trust::OperatorFolder;
 use pawl_wire::{Channel, Error, Frame, Hello, Lane, Orders, Status};

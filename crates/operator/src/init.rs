@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use anstream::println;
 use anyhow::ensure;
 use pawl_core::{Goal, Ledger, Step};
 

@@ -4,6 +4,7 @@ use std::io::{self, IsTerminal, Write};
 use std::path::PathBuf;
 use std::time::Duration;
 
+use anstream::{print, println};
 use anyhow::{bail, ensure};
 use pawl_core::{Goal, Report, ShardId, ShardState};
 

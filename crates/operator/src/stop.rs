@@ -5,6 +5,7 @@ use std::path::{Path, PathBuf};
 use std::thread;
 use std::time::{Duration, Instant};
 
+use anstream::println;
 use anyhow::anyhow;
 use pawl_core::{Goal, NodeId};
 use pawl_wire::Orders;

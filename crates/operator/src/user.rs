@@ -2,6 +2,7 @@
 
 use std::path::{Path, PathBuf};
 
+use anstream::println;
 use pawl_trust::{OperatorFolder, Role};
 
 use crate::fleet::Fleet;

@@ -8,6 +8,7 @@ use std::process::ExitCode;
 use std::thread;
 use std::time::{Duration, Instant};
 
+use anstream::{eprintln, print, println};
 use anyhow::{Context, anyhow, ensure};
 use indicatif::{HumanCount, ProgressBar, ProgressStyle};
 

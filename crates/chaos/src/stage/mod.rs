@@ -10,6 +10,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::thread;
 use std::time::Duration;
 
+use anstream::eprintln;
 use anyhow::ensure;
 use pawl_bench::clock::now_ns;
 use pawl_check::Op;

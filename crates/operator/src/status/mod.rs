@@ -10,6 +10,7 @@ use std::process::ExitCode;
 use std::thread;
 use std::time::Duration;
 
+use anstream::println;
 use anyhow::ensure;
 use pawl_core::{NodeId, ShardId, ShardState};
 

@@ -240,3 +240,34 @@ impl Share {
         }
     }
 }
+
+#[cfg(test)]
+pub(crate) mod tests {
+    use super::*;
+    use crate::Quorums;
+
+    pub fn filled(registers: u32) -> Table {
+        let settings = Settings::new(Quorums::new(5, 4).unwrap(), Vec::new(), [1; 32]);
+        let mut table = Table::new(&Arc::new(settings));
+        for key in 0..registers {
+            table.insert(&Record::new(&key.to_le_bytes(), Tag::MAX, None), true);
+        }
+        table
+    }
+
+    #[test]
+    fn keys_spread_over_every_bucket() {
+        let table = filled(10_000);
+        assert!((0..crate::BUCKETS).all(|bucket| (10..80).contains(&table.bucket(bucket).count())));
+    }
+
+    #[test]
+    fn one_register_among_many_shows_in_the_totals_until_it_is_removed() {
+        let mut table = filled(10_000);
+        let before = (table.digest(), table.usage());
+        table.insert(&Record::new(b"one more", Tag::MAX, None), false);
+        assert!(table.digest() != before.0 && table.usage() != before.1);
+        table.remove(b"one more");
+        assert_eq!((table.digest(), table.usage()), before);
+    }
+}

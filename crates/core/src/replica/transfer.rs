@@ -210,3 +210,17 @@ fn learn_locally(
     }
     true
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_index_page_holds_many_buckets_but_not_a_whole_shard() {
+        let table = crate::table::tests::filled(10_000);
+        let pull = Pull::Index { buckets: (0..crate::BUCKETS).collect(), after: None };
+        let Page::Index { summaries, .. } = serve(&table, pull) else { panic!("not an index") };
+        let limit = table.settings().page_keys;
+        assert!((limit..2 * limit).contains(&summaries.len()));
+    }
+}

@@ -109,6 +109,25 @@ fn a_late_reply_to_an_earlier_read_counts_for_nothing() {
 }
 
 #[test]
+fn confirmations_meant_for_an_earlier_read_do_not_finish_a_later_one() {
+    let mut rig = warmed_up(OUTSIDER, [100; 5]);
+    let reach_confirm_round = |rig: &mut Rig| {
+        rig.submit(read());
+        (0..4).for_each(|_| rig.answer(&[0, 1], &unsettled()));
+        rig.answer(&[0, 1, 2, 3], &Answer::Stored { incarnation: 1 });
+    };
+    reach_confirm_round(&mut rig);
+    let earlier = rig.asked.clone();
+    rig.answer(&[0, 1, 2, 3], &Answer::Confirmed);
+    assert_eq!(rig.outcome(), Some(Outcome::Read(Some(record(2)))));
+
+    reach_confirm_round(&mut rig);
+    rig.asked = earlier;
+    rig.answer(&[0, 1, 2, 3], &Answer::Confirmed);
+    assert_eq!(rig.outcome(), None);
+}
+
+#[test]
 fn a_listing_starts_again_in_a_newer_epoch() {
     let keys = |key: &[u8]| Answer::Keys { keys: vec![Key::new(key)], more: false };
     let mut rig = Rig::new(OUTSIDER);

@@ -87,13 +87,19 @@ fn a_stop_takes_its_state_from_a_read_quorum_that_remembers() {
 
 #[test]
 fn a_stop_that_was_cut_short_can_be_resumed() {
-    let mut shard = Script::serving(5, 4);
-    let fences = shard.next_orders(&mut shard.procedure(Stop), &ALL);
-    shard.obey(&fences, &ALL);
-    assert_eq!(shard.state(), ShardState::Halted);
+    // After the fences, and after the gathering.
+    for steps in [1, 2] {
+        let mut shard = Script::serving(5, 4);
+        let mut stop = shard.procedure(Stop);
+        for _ in 0..steps {
+            let orders = shard.next_orders(&mut stop, &ALL);
+            shard.obey(&orders, &ALL);
+        }
+        assert_eq!(shard.state(), ShardState::Halted);
 
-    assert_eq!(shard.operate(Resume, &ALL), Step::Done);
-    assert_eq!(shard.read(&[A, E]), value("old"));
+        assert_eq!(shard.operate(Resume, &ALL), Step::Done);
+        assert_eq!(shard.read(&[A, E]), value("old"));
+    }
 }
 
 #[test]
@@ -236,6 +242,7 @@ fn a_replica_serves_only_what_it_has_gathered_and_the_vouch_names() {
     assert!(!order(3, gather));
     assert!(!order(3, Action::Vouch { digest: !digest }));
     assert!(!order(2, Action::Vouch { digest }));
+    assert!(!order(3, Action::Fence));
     assert!(order(3, Action::Vouch { digest }));
     assert!(order(3, Action::Fence));
 }

@@ -1,0 +1,85 @@
+"""The promises about single commands, which need no faults."""
+
+import redis
+
+from client import FAILURES, connect
+from host import NODES
+
+SECRET = b"a value that no disk may show"
+REFUSED = [
+    ["SET", "limits", b"x" * 4097],
+    ["SET", b"k" * 513, "x"],
+    ["SET", "limits", "x", "NX"],
+    ["SET", "limits", "x", "XX"],
+    ["SET", "limits", "x", "EX", 100],
+    ["SETNX", "limits", "x"],
+    ["GETSET", "limits", "x"],
+    ["APPEND", "limits", "x"],
+    ["EXPIRE", "limits", 0],
+    ["INCR", "counter"],
+    ["MULTI"],
+    ["EVAL", "return 1", 0],
+    ["FLUSHALL"],
+    ["PAWL.SET", "limits", 0, "x"],
+    ["PAWL.SET", "limits", -1, "x"],
+    ["PAWL.SET", "limits", 2**63, "x"],
+    ["PAWL.SET", "limits", 1, b"x" * 4097],
+    ["PAWL.DEL", "limits", 0],
+    ["DEL", "limits", b"k" * 513],
+    ["MGET", *range(1025)],
+]
+
+
+def contract(trial, host):
+    """Limits, unsupported commands, versions, logins and sealing."""
+    target = trial.folder.target()
+    for protocol in (2, 3):
+        check_commands(trial, connect(target, 0, protocol=protocol), connect(target, 1, protocol=protocol), protocol)
+
+    reader = {"username": "reader", "password": (host.dir / "clients/reader.password").read_text().strip()}
+    trial.expect(connect(target, 2, **reader).get("limits") == SECRET, "a reader can read")
+    for who, settings in {
+        "a reader": reader,
+        "a wrong password": {"password": "guess"},
+        "no password": {"username": None, "password": None},
+        "no TLS": {"ssl": False},
+    }.items():
+        trial.expect(fails(connect(target, 2, **settings), "SET", "limits", "x"), f"{who} cannot write")
+    trial.expect(fails(connect(target, 2, username=None, password=None), "GET", "limits"), "a stranger cannot read")
+    trial.expect(connect(target, 3).get("limits") == SECRET, "refused logins wrote nothing")
+
+    disks = b"".join(path.read_bytes() for path in host.snapshot().glob("*/*"))
+    trial.expect(disks and SECRET not in disks and target["prefix"].encode() not in disks, "disks show no key or value")
+    trial.sweep(NODES)
+
+
+def check_commands(trial, one, other, protocol):
+    one.set("limits", SECRET)
+    for command in REFUSED:
+        trial.expect(fails(one, *command, error=redis.ResponseError), f"{command!r:.60} is refused")
+        trial.expect(other.mget("limits", "counter") == [SECRET, None], f"{command!r:.60} writes nothing")
+        one.connection_pool.disconnect()  # After MULTI, a connection refuses everything.
+
+    key, value = bytes(range(256)) * 2, bytes(range(256)) * 16
+    trial.expect(one.set(key, value) and other.get(key) == value, "the largest binary key and value fit")
+    trial.expect(one.set(key, b"") and other.get(key) == b"", "an empty value is not nil")
+    trial.expect(other.exists(key, key, "counter") == 2, "EXISTS counts as in Redis")
+    trial.expect([one.delete(key, "counter"), other.delete(key)] == [1, 0], "DEL counts what it saw")
+    trial.expect(len(other.mget(range(1024))) == 1024, "a command takes 1,024 keys")
+
+    key, top = f"versions{protocol}", 2**63 - 1
+    trial.expect(other.execute_command("PAWL.GET", key) == [0, None], "a new register has version 0")
+    for client in (one, other):
+        trial.expect(not fails(client, "PAWL.DEL", key, top), "the highest version can be written, and re-sent")
+    for command in (["SET", key, "x"], ["DEL", key], ["PAWL.SET", key, top, "x"], ["PAWL.SET", key, top - 1, "x"]):
+        error = str(fails(one, *command))
+        trial.expect(error.startswith("STALE") and str(top) in error, f"{command} gets STALE and the version")
+    trial.expect(other.execute_command("PAWL.GET", key) == [top, None], "a deleted register keeps its version")
+
+
+def fails(client, *command, error=FAILURES):
+    try:
+        client.execute_command(*command)
+    except error as failure:
+        return failure
+    return None

@@ -1,0 +1,93 @@
+"""What clients sent and got back, and what the faults led us to expect, as files in one folder.
+
+Every time is the recording machine's monotonic clock, in nanoseconds. No node's clock is used.
+"""
+
+import json
+from pathlib import Path
+from time import monotonic_ns as now
+from typing import NamedTuple
+
+from redis.crc import key_slot
+
+SECOND = 10**9
+WRITES = {"SET", "DEL", "PAWL.SET", "PAWL.DEL"}
+REFUSALS = {"TRYAGAIN", "CLUSTERDOWN", "OOM"}
+
+
+class Op(NamedTuple):
+    """One register's share of a command. An MGET or a pipeline makes several, with the same times."""
+
+    client: str
+    node: int | None  # None in cluster mode, where the library chooses
+    command: str
+    key: str
+    version: int  # offered by a write; 0 for a plain one
+    value: str | None  # the name of the value offered; None for a delete
+    start: int
+    end: int
+    outcome: str  # "ok", an error's prefix, "lost" for no reply, or "unexpected: ..."
+    seen_version: int = 0  # read, or named by STALE
+    seen: str | bool | None = None  # the name of the value read; True if only known to exist
+    pipelined: bool = False
+
+    @property
+    def writes(self):
+        return self.command in WRITES
+
+    @property
+    def answered(self):
+        return self.outcome in ("ok", "STALE")
+
+    @property
+    def uncertain(self):
+        return self.writes and self.outcome in ("UNCERTAIN", "lost")
+
+
+class Mark(NamedTuple):
+    """A span of time in which `kind` must hold, for some nodes and shards or, if None, for all."""
+
+    kind: str
+    start: int
+    end: int
+    nodes: list[int] | None = None
+    shards: list[int] | None = None
+
+
+class Folder:
+    def __init__(self, path):
+        self.path = Path(path)
+
+    def create(self, target):
+        self.path.mkdir(parents=True, exist_ok=True)
+        with open(self.path / "target.json", "x") as file:
+            json.dump(target, file)
+
+    def target(self):
+        return json.loads((self.path / "target.json").read_text())
+
+    def ops_file(self, client):
+        return open(self.path / f"{client}.ops", "a")
+
+    def ops(self):
+        return [Op(*row) for row in self._rows("*.ops")]
+
+    def mark(self, mark):
+        with open(self.path / "marks.jsonl", "a") as file:
+            print(json.dumps(mark), file=file)
+
+    def marks(self):
+        return [Mark(*row) for row in self._rows("marks.jsonl")]
+
+    def note(self, text):
+        with open(self.path / "faults.log", "a") as file:
+            print(now(), text, file=file)
+
+    def _rows(self, pattern):
+        for path in sorted(self.path.glob(pattern)):
+            with open(path) as file:
+                yield from map(json.loads, file)
+
+
+def shard_of(key, shards):
+    return key_slot(key.encode()) * shards // 16384

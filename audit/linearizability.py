@@ -1,0 +1,182 @@
+"""Decides whether one register's history is linearizable.
+
+Versions only rise, so the history falls in two. Between versions the order is forced, and one pass checks it.
+Within version 0, where plain writes and deletes live, the order has to be searched for.
+A refused write is left out of both, so any read of its value is a violation.
+"""
+
+from collections import defaultdict
+
+CALL, RETURN = 0, 1
+SOME_VALUE = True
+
+
+def violation(ops):
+    """Returns None, or the reason why `ops` cannot be put in order."""
+    if len({op.client for op in ops}) == 1:
+        # One client's commands on one key run in the order sent, even within a pipeline.
+        ops = [op._replace(start=2 * index, end=2 * index + 1) for index, op in enumerate(ops)]
+    if reason := version_violation(ops):
+        return reason
+    # Whatever saw version 0 took effect before anything that saw a higher one returned.
+    limit = min((op.end for op in ops if op.answered and version_in_force(op)), default=float("inf"))
+    plain = [
+        op._replace(end=min(op.end, limit))
+        for op in ops
+        if (op.outcome == "ok" or op.uncertain) and version_in_force(op) == 0 and op.start <= limit
+    ]
+    return None if PlainSearch(plain).succeeds() else "no order of the writes explains the reads"
+
+
+def minimise(ops):
+    """Drops operations while a violation remains, but never a write that could explain a read that is kept."""
+    size = len(ops)
+    while size > 1:
+        size = (size + 1) // 2
+        for start in reversed(range(0, len(ops), size)):
+            rest = ops[:start] + ops[start + size :]
+            needed = {explanation_needed(op) for op in rest if op.answered}
+            kept = [op for op in ops[start : start + size] if explanations_given(op) & needed]
+            fewer = ops[:start] + kept + ops[start + size :]
+            same_rules = (len({op.client for op in fewer}) == 1) == (len({op.client for op in ops}) == 1)
+            if same_rules and violation(fewer):
+                ops = fewer
+    return ops
+
+
+def explanation_needed(op):
+    if op.seen_version:
+        return "version", op.seen_version
+    return None if op.writes else ("value", op.seen)
+
+
+def explanations_given(op):
+    if not op.writes:
+        return set()
+    return {("version", op.version)} if op.version else {("value", op.value), ("value", op.value and SOME_VALUE)}
+
+
+def version_in_force(op):
+    return op.version if op.writes and op.outcome != "STALE" else op.seen_version
+
+
+def version_violation(ops):
+    offers = defaultdict(list)
+    for op in ops:
+        if op.writes and (op.outcome == "ok" or op.uncertain):
+            offers[op.version].append(op)
+    answered = [op for op in ops if op.answered]
+
+    values = {}
+    for op in answered:
+        version, value = version_in_force(op), op.value if op.writes else op.seen
+        sources = (offer for offer in offers[version] if offer.start <= op.end)
+        if op.outcome == "STALE":
+            if version < max(op.version, 1):
+                return "STALE names a version that does not block the write"
+            if not any(version > op.version or source.value != value for source in sources):
+                return "STALE, but no such write was in force"
+        elif version:
+            if not any(source.value == value for source in sources):
+                return "a read returned a version that was refused or not yet written"
+            if values.setdefault(version, value) != value:
+                return "one version had two values"
+
+    first_offer = {version: min(op.start for op in offers[version]) for version in offers if version}
+    events = []
+    for op in answered:
+        version = version_in_force(op)
+        events += [(max(op.start, first_offer.get(version, 0)), CALL, version), (op.end, RETURN, version)]
+    floor = 0
+    for _, event, version in sorted(events):
+        if event == RETURN:
+            floor = max(floor, version)
+        elif version < floor:
+            return "the version went back"
+    return None
+
+
+class PlainSearch:
+    """Sweeps through time with every possibility: (value, operations already placed, spare writes used).
+
+    An operation is placed only when one returns, and a read as soon as the value fits. Values are unique,
+    so an uncertain write that was read must come before that read. One that was never read is a *spare*:
+    it may stand in, once and at any time after it was sent, for a nil or for an EXISTS that said yes.
+    """
+
+    def __init__(self, ops):
+        self.ops, self.pending = ops, {}
+        self.spares = {None: 0, SOME_VALUE: 0}
+        self.first_end, self.last_start = {}, {}
+        for op in ops:
+            if not op.writes and op.seen is not None:
+                self.first_end[op.seen] = min(op.end, self.first_end.get(op.seen, op.end))
+                self.last_start[op.seen] = max(op.start, self.last_start.get(op.seen, op.start))
+        self.uses_exists = self.last_start.pop(SOME_VALUE, None) is not None
+
+    def succeeds(self):
+        possible = {(None, frozenset(), (0, 0))}
+        for time, event, index in sorted(self._events()):
+            op = self.ops[index]
+            if event == RETURN:
+                possible = self._place(index, possible, time)
+                del self.pending[index]
+                if not possible:
+                    return False
+            elif self._is_spare(op):
+                self.spares[op.value and SOME_VALUE] += 1
+            else:
+                self.pending[index] = op
+                possible = {
+                    (value, placed | {index} if fits(op, value) else placed, used) for value, placed, used in possible
+                }
+        return True
+
+    def _events(self):
+        for index, op in enumerate(self.ops):
+            yield op.start, CALL, index
+            if not self._is_spare(op):
+                yield max(op.start, self.first_end[op.value]) if op.uncertain else op.end, RETURN, index
+
+    def _is_spare(self, op):
+        return op.uncertain and op.value not in self.first_end
+
+    def _place(self, index, possible, time):
+        found, visited, stack = defaultdict(set), set(possible), list(possible)
+        while stack:
+            value, placed, used = state = stack.pop()
+            if index in placed:
+                found[value, placed - {index}].add(used)
+            elif self.last_start.get(value, time) <= time:  # Or else a read of this value is still to come.
+                fresh = set(self._successors(state)) - visited
+                visited |= fresh
+                stack += fresh
+        return {
+            (*state, used)
+            for state, uses in found.items()
+            for used in uses
+            if not any(other != used and other[0] <= used[0] and other[1] <= used[1] for other in uses)
+        }
+
+    def _successors(self, state):
+        _, placed, (nils, values) = state
+        waiting = {index: op for index, op in self.pending.items() if index not in placed}
+        # A write that nobody read is best placed just before another, where it can do no harm.
+        unread = {
+            i for i, op in waiting.items() if op.value and op.value not in self.first_end and not self.uses_exists
+        }
+
+        def readers(value):
+            return {index for index, op in waiting.items() if fits(op, value)}
+
+        for index, op in waiting.items():
+            if op.writes:
+                yield op.value, placed | {index} | unread | readers(op.value), (nils, values)
+        if nils < self.spares[None] and readers(None):
+            yield None, placed | unread | readers(None), (nils + 1, values)
+        if values < self.spares[SOME_VALUE] and readers(SOME_VALUE):
+            yield SOME_VALUE, placed | readers(SOME_VALUE), (nils, values + 1)
+
+
+def fits(op, value):
+    return not op.writes and (op.seen == value or (op.seen is SOME_VALUE and value is not None))

@@ -1,6 +1,8 @@
 """The faults. Each scenario starts with a whole cluster under load, and two old snapshots of its disks."""
 
 import time
+from contextlib import nullcontext
+from functools import partial
 
 from contract import contract
 from history import Mark, now
@@ -14,7 +16,7 @@ def bad_disks(trial, host):
         node = turn % len(NODES)
         host.snapshot()
         host.restart([node], disk)
-        trial.expect(wait_until(lambda: host.ready(node), 10), f"a node recovers from a disk that is {disk}")
+        trial.expect(wait_until(partial(host.ready, node), 10), f"a node recovers from a disk that is {disk}")
     trial.heal()
 
 
@@ -51,10 +53,10 @@ def rack(trial, host):
     first = trial.pick(trial.write_quorum - 1)
     for victims in (first, others(first)[:2]):
         host.kill(victims)
-        with trial.span("no-writes" if len(others(victims)) < trial.write_quorum else "reads", others(victims)):
-            time.sleep(1)
-            with trial.span("reads", others(victims)):
-                time.sleep(4)
+        survivors = others(victims)
+        too_few = trial.span("no-writes") if len(survivors) < trial.write_quorum else nullcontext()
+        with too_few, trial.span("reads", survivors):
+            time.sleep(5)
         host.spoil(victims, "old")
         host.start(victims)
         trial.heal()

@@ -1,0 +1,52 @@
+# The independent check
+
+The simulator, the harness and the history checker grew up with the server, and may share its blind spots. So `audit/`
+was written from the documents and the binary alone. [The results](../docs/verification.md) are for commit 698b523.
+
+## Choices
+
+- **Cold registers as well as hot ones.** A hot register is overwritten before a rollback can be seen. Half the requests
+  go to 4,000 cold ones, and all of those are read after every recovery.
+- **Few excuses.** An uncertain delete can explain any later nil, so half the registers are never deleted, and a client
+  connects before it records anything. A refused write is left out of the search, so reading it is a violation.
+- **Two checks, not one search.** Versions force their own order, which one pass verifies. Only plain writes are searched.
+- **A control.** A salvage of five old disks is documented to lose writes. The run fails unless the checker sees that.
+
+## Found in Pawl
+
+No stale read, lost write or false refusal prefix. Three lesser things:
+
+1. **A stalled survivor fails reads after 0.4 s.** `rack` failed with both write quorums: 9 reads of registers with no
+   write in flight got `TRYAGAIN`, each after 0.4 to 0.5 s. The machine's load average was in the hundreds, from other
+   work. To tell the cause from the noise, we killed three of five idle nodes, paused one survivor and read at the other.
+   Pauses of 0.2 and 0.3 s were ridden out. Pauses of 0.5, 0.7, 1 and 1.5 s each gave `TRYAGAIN` after 0.41 s. That is
+   safe, and within "up to 2 s", but a reader would expect more patience just when no other replica can answer.
+   The same scenario passed on 99081a3, and twice more on 698b523, when the machine was calmer.
+2. **A write caught in flight can block a hot register.** With write quorum 4 and only two nodes off, one of the eight hot
+   registers refused 13 reads in five seconds, over 1% of the 1,188 checked. The documents admit the case, but
+   their tables say just "reads". How much traffic is served in a rack event depends on which registers are caught.
+3. **A false alarm after `init`.** A node logged `ERROR these shards are halted` 0.4 s after `every replica is serving`,
+   and withdrew it 0.5 s later. No client got `CLUSTERDOWN`.
+
+Also, after `MULTI` a connection refuses every command until `DISCARD`. That is sound, and was not in the client guide.
+
+## Found in the check
+
+- Comparing the checker with trying every order showed 4 of 20,000 bad histories passing. A read cannot take effect
+  before the write that it returns was sent, and the pass over versions had ignored that.
+- `hidden-resume` first failed its own precondition: the operator learnt of the success. The proxy looked for a cut
+  before delaying bytes, and not after, so a reply slipped through. The proxy was mended, and the scenario left as it was.
+- After the recorded run, `rack` was made to mark reads once, from the moment of the kill. It had marked them twice with
+  write quorum 3, and a second late with 4. The table counts each read once.
+
+## Two replaced tests, reviewed
+
+Neither earlier version is in the history, so each was judged against its purpose.
+
+- `only_a_reissued_certificate_is_good_for_a_new_host` is strict enough: one handshake fails for the right reason before,
+  and succeeds after. It does not try a third name. By hand, a reissued certificate named only the new host and loopback.
+- `a_replaced_record_never_returns_as_its_segments_are_compacted` is weaker than its name. A replaced record returns if
+  the segment with the replacement goes while the older one stays. The test first looks when the oldest segment has gone,
+  and the old records with it, so it would pass a compactor that removed them in the wrong order. It does catch one
+  that copies a dead record forward. It also never asserts that the two are in different segments, or what the two
+  registers should hold. It should assert that segments go oldest first, or restart with the compactor held between them.

@@ -8,8 +8,8 @@ use mio::{Poll, Token, Waker};
 use parking_lot::Mutex;
 use pawl_core::{NodeId, Position};
 
+use crate::clients::Client;
 use crate::peers::Link;
-use crate::stream::Stream;
 
 /// Bounded by what it carries: each piece of mail is a connection, or comes once.
 pub(crate) struct Mailbox {
@@ -20,25 +20,25 @@ pub(crate) struct Mailbox {
 }
 
 pub(crate) enum Mail {
-    Client(Stream),
     Accepted(Box<Link>),
     /// The end of a dial that this loop asked for.
     Dialled(NodeId, Option<Box<Link>>),
+    Worker(WorkerMail),
+}
+
+pub(crate) enum WorkerMail {
+    /// From the door, or from another worker.
+    Client(Box<Client>),
     /// Take no more requests, and drop this once those under way have been answered.
     Drain(Sender<()>),
 }
 
-/// What an event is about, packed into its token.
-#[derive(Clone, Copy)]
-pub(crate) enum Subject {
-    Mail,
-    Link(usize),
-    Client(usize),
-}
+/// Every other token is the slot of a link.
+pub(crate) const MAIL: Token = Token(usize::MAX);
 
 impl Mailbox {
     pub fn new(poll: &Poll) -> io::Result<Mailbox> {
-        let waker = Waker::new(poll.registry(), Subject::Mail.into())?;
+        let waker = Waker::new(poll.registry(), MAIL)?;
         Ok(Mailbox { mail: Mutex::default(), waker, awaited: AtomicU64::new(Position::MAX) })
     }
 
@@ -66,26 +66,6 @@ impl Mailbox {
         fence(SeqCst);
         if self.awaited.load(SeqCst) <= durable {
             self.wake();
-        }
-    }
-}
-
-impl From<Subject> for Token {
-    fn from(subject: Subject) -> Token {
-        Token(match subject {
-            Subject::Mail => 0,
-            Subject::Link(slot) => slot << 2 | 1,
-            Subject::Client(slot) => slot << 2 | 2,
-        })
-    }
-}
-
-impl From<Token> for Subject {
-    fn from(Token(token): Token) -> Subject {
-        match token & 3 {
-            0 => Subject::Mail,
-            1 => Subject::Link(token >> 2),
-            _ => Subject::Client(token >> 2),
         }
     }
 }

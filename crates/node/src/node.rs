@@ -14,6 +14,7 @@ use crate::keeper::{Sightings, View};
 use crate::mailbox::Mailbox;
 use crate::meter::{Durations, Meter};
 use crate::shards::Shards;
+use crate::worker::Crew;
 
 pub(crate) struct Node {
     pub id: NodeId,
@@ -22,6 +23,7 @@ pub(crate) struct Node {
     pub settings: Arc<Settings>,
     pub shards: Arc<Shards>,
     pub workers: Vec<Mailbox>,
+    pub crew: Crew,
     pub keeper: Mailbox,
     pub view: RwLock<View>,
     pub sightings: Mutex<Sightings>,
@@ -60,6 +62,7 @@ impl Node {
             settings,
             meters: workers.iter().map(|_| Meter::default()).collect(),
             flushes: Durations::default(),
+            crew: Crew::new(workers.len()),
             workers,
             keeper,
             view: RwLock::new(View::new(manifest.nodes.len())),

@@ -19,7 +19,7 @@ use signal_hook::iterator::Signals;
 use socket2::{Domain, Socket, Type};
 
 use crate::keeper::Keeper;
-use crate::mailbox::{Mail, Mailbox};
+use crate::mailbox::{Mail, Mailbox, WorkerMail};
 use crate::node::Node;
 use crate::worker::Worker;
 use crate::{clients, http, peers};
@@ -34,6 +34,10 @@ pub struct Args {
     /// Threads that serve requests [default: this node's share of the machine's cores]
     #[arg(long)]
     pub workers: Option<NonZero<u16>>,
+    /// Under heavy traffic, how long a request may wait to share a packet. 0 gives the lowest
+    /// latency, at much more CPU
+    #[arg(long, value_name = "MICROSECONDS", default_value_t = 200, value_parser = clap::value_parser!(u64).range(..=10_000))]
+    pub batch_window: u64,
     /// Refuse writes that would grow the registers past this [default: no limit]
     #[arg(long, value_name = "MIB")]
     pub max_memory: Option<u64>,
@@ -63,8 +67,9 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
     let (id, shards, clients) = (node.id, node.shards.held().len(), node.folder.listen.client);
     tracing::info!(node = id, shards, workers, max_clients, %clients, "starting");
 
+    let window = args.batch_window;
     for (index, poll) in (0..).zip(polls) {
-        spawn(&node, "worker", move |node| Worker::new(node, index, poll)?.run())?;
+        spawn(&node, "worker", move |node| Worker::new(node, index, poll, window)?.run())?;
     }
     let quota_bytes = args.max_memory.map_or(u64::MAX, |mib| mib.saturating_mul(1 << 20));
     spawn(&node, "keeper", move |node| Keeper::new(node, keeper_poll, quota_bytes)?.run())?;
@@ -132,7 +137,9 @@ fn drain(node: &Node) {
     tracing::info!("stopping");
     node.is_stopping.store(true, SeqCst);
     let (busy, idle) = mpsc::channel();
-    node.workers.iter().for_each(|worker| worker.post(Mail::Drain(busy.clone())));
+    node.workers
+        .iter()
+        .for_each(|worker| worker.post(Mail::Worker(WorkerMail::Drain(busy.clone()))));
     drop(busy);
     let is_drained = idle.recv_timeout(DRAIN_TIMEOUT) == Err(mpsc::RecvTimeoutError::Disconnected);
     let is_flushed = node.shards.log.0.get().is_none_or(|log| log.flush(DRAIN_TIMEOUT));

@@ -32,8 +32,12 @@ impl Stream {
         Ok(Stream { socket, tls, readable: true, closing: false })
     }
 
-    pub fn register(&mut self, registry: &Registry, token: impl Into<Token>) -> io::Result<()> {
-        registry.register(&mut self.socket, token.into(), Interest::READABLE | Interest::WRITABLE)
+    pub fn register(&mut self, registry: &Registry, slot: usize) -> io::Result<()> {
+        registry.register(&mut self.socket, Token(slot), Interest::READABLE | Interest::WRITABLE)
+    }
+
+    pub fn deregister(&mut self, registry: &Registry) -> io::Result<()> {
+        registry.deregister(&mut self.socket)
     }
 
     pub fn on_event(&mut self, event: &Event) {

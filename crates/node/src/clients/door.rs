@@ -11,7 +11,7 @@ use mio::{Events, Interest, Poll, Token};
 use rustls::{Connection, ServerConnection};
 use slab::Slab;
 
-use crate::mailbox::Mail;
+use super::Client;
 use crate::node::Node;
 use crate::stream::Stream;
 
@@ -112,7 +112,9 @@ impl Door {
         let stream = Stream::new(socket, tls)?;
         self.node.clients.fetch_add(1, Relaxed);
         self.admitted += 1;
-        self.node.workers[self.admitted % self.node.workers.len()].post(Mail::Client(stream));
+        let active = self.node.crew.active();
+        Client::new(stream, self.admitted as u64, active)
+            .hand_to(&self.node, self.admitted % active);
         Ok(())
     }
 }

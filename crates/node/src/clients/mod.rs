@@ -1,27 +1,26 @@
 //! One worker's clients.
 
+mod client;
 mod door;
 mod laggards;
 mod server;
 
 use std::io::ErrorKind;
+use std::mem::replace;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::Duration;
 
 use mio::Registry;
 use mio::event::Event;
 use pawl_core::{Micros, Outcome, Ticket};
-use pawl_resp::Session;
 use slab::Slab;
 
+pub(crate) use self::client::Client;
 pub(crate) use self::door::Door;
-use self::laggards::{Lag, Laggards};
+use self::laggards::Laggards;
 use self::server::Desk;
-use crate::mailbox::Subject;
 use crate::node::Node;
 use crate::peers::Exchange;
-use crate::stream::Stream;
 
 /// The most that one client may send in one turn, so that a pipeline cannot starve the others.
 const READ_BYTES: usize = 16 << 10;
@@ -31,7 +30,10 @@ pub(crate) struct Clients {
     desk: Desk,
     all: Slab<Client>,
     laggards: Laggards,
-    next_id: u64,
+    worker: usize,
+    registry: Registry,
+    /// Counts the clients placed anew, to deal them out evenly.
+    dealt: usize,
     /// Those with input to take, and those with output to send or a state to review.
     ready: Vec<usize>,
     touched: Vec<usize>,
@@ -39,27 +41,16 @@ pub(crate) struct Clients {
     scratch: Box<[u8]>,
 }
 
-struct Client {
-    /// `None` once it has failed. The slot stays taken until its last operation ends, so that no
-    /// outcome can reach a later client.
-    stream: Option<Stream>,
-    session: Session,
-    output: Vec<u8>,
-    lag: Option<Lag>,
-    /// The client has sent all that it will, but may still be reading.
-    is_finished: bool,
-    is_ready: bool,
-    is_touched: bool,
-}
-
 impl Clients {
-    pub fn new(node: &Arc<Node>, worker: u16) -> Clients {
+    pub fn new(node: &Arc<Node>, worker: u16, registry: Registry) -> Clients {
         Clients {
             node: Arc::clone(node),
             desk: Desk::new(node, worker),
             all: Slab::new(),
             laggards: Laggards::default(),
-            next_id: u64::from(worker) << 40,
+            worker: worker.into(),
+            registry,
+            dealt: 0,
             ready: Vec::new(),
             touched: Vec::new(),
             outcomes: Vec::new(),
@@ -67,37 +58,35 @@ impl Clients {
         }
     }
 
-    pub fn add(&mut self, mut stream: Stream, registry: &Registry) {
-        let registered = stream.register(registry, Subject::Client(self.all.vacant_key()));
-        self.next_id += 1;
-        let slot = self.all.insert(Client {
-            stream: registered.is_ok().then_some(stream),
-            session: Session::new(self.next_id),
-            output: Vec::new(),
-            lag: None,
-            is_finished: false,
-            is_ready: false,
-            is_touched: false,
-        });
+    pub fn add(&mut self, mut client: Client) {
+        let slot = self.all.vacant_key();
+        client.stream.take_if(|stream| stream.register(&self.registry, slot).is_err());
+        (client.is_ready, client.moving_to) = (false, None);
+        self.all.insert(client);
         self.touch(slot);
     }
 
-    pub fn on_event(&mut self, slot: usize, event: &Event) {
+    pub fn count(&self) -> usize {
+        self.all.len()
+    }
+
+    pub fn on_event(&mut self, event: &Event) {
+        let slot = event.token().0;
         let Some(client) = self.all.get_mut(slot) else { return };
         if let Some(stream) = &mut client.stream {
             stream.on_event(event);
         }
-        if !std::mem::replace(&mut client.is_ready, true) {
+        if !replace(&mut client.is_ready, true) {
             self.ready.push(slot);
         }
     }
 
     /// How long the worker may sleep, if no event comes.
-    pub fn longest_wait(&self) -> Option<Duration> {
+    pub fn longest_wait(&self, now: Micros) -> Option<Micros> {
         if !(self.ready.is_empty() && self.touched.is_empty()) {
-            return Some(Duration::ZERO);
+            return Some(0);
         }
-        Some(Duration::from_micros(self.laggards.deadline()?.saturating_sub(self.node.now())))
+        Some(self.laggards.deadline()?.saturating_sub(now))
     }
 
     pub fn are_idle(&self) -> bool {
@@ -158,19 +147,34 @@ impl Clients {
 
     /// Sends replies, and decides what comes next for each client that this turn touched.
     pub fn flush(&mut self, now: Micros) {
+        let active = self.node.crew.active();
         for slot in self.touched.drain(..) {
             let client = &mut self.all[slot];
+            // When the crew changes, a client moves only to a newcomer or from one stood down.
+            if client.placed_among != active {
+                self.dealt += 1;
+                let (worker, before) =
+                    (self.dealt % active, replace(&mut client.placed_among, active));
+                client.moving_to = (worker >= before || self.worker >= active).then_some(worker);
+            }
             client.is_touched = false;
             let unsent = client.output.len();
             let is_sent = client.send();
             let lag = client.lag(&self.node, is_sent, client.output.len() < unsent, now);
             let is_over =
                 client.stream.is_none() || client.is_finished || client.session.should_close();
-            let is_gone = is_over && is_sent && client.session.is_idle();
-            self.laggards.update(slot, &mut client.lag, lag.filter(|_| !is_gone));
+            let can_leave = is_sent && client.session.is_idle();
+            let is_gone = is_over && can_leave;
+            let destination = client.moving_to.filter(|_| can_leave);
+            let is_staying = !is_gone && destination.is_none();
+            self.laggards.update(slot, &mut client.lag, lag.filter(|_| is_staying));
             if is_gone {
                 self.all.remove(slot);
                 self.node.clients.fetch_sub(1, Relaxed);
+            } else if let Some(worker) = destination {
+                let mut client = self.all.remove(slot);
+                client.stream.take_if(|stream| stream.deregister(&self.registry).is_err());
+                client.hand_to(&self.node, worker);
             } else if !client.is_ready && (client.can_resume() || client.can_read(&self.node)) {
                 client.is_ready = true;
                 self.ready.push(slot);
@@ -186,44 +190,8 @@ impl Clients {
     }
 
     fn touch(&mut self, slot: usize) {
-        if !std::mem::replace(&mut self.all[slot].is_touched, true) {
+        if !replace(&mut self.all[slot].is_touched, true) {
             self.touched.push(slot);
         }
-    }
-}
-
-impl Client {
-    fn can_resume(&self) -> bool {
-        self.session.waits_for_output() && self.output.is_empty()
-    }
-
-    fn can_read(&self, node: &Node) -> bool {
-        self.stream.as_ref().is_some_and(Stream::is_readable)
-            && !self.is_finished
-            && self.session.wants_input()
-            && !node.is_stopping.load(Relaxed)
-    }
-
-    /// Only logging in ends a stranger's lag. Anyone else's starts again with each reply taken.
-    fn lag(&self, node: &Node, is_sent: bool, has_read: bool, now: Micros) -> Option<Lag> {
-        let is_stranger = !node.folder.manifest.insecure_clients && self.session.is_anonymous();
-        let input_bytes = self.session.buffered_bytes();
-        let is_mid_request = input_bytes > 0 && self.session.is_idle();
-        (self.stream.is_some() && (is_stranger || is_mid_request || !is_sent)).then(|| Lag {
-            since: self.lag.filter(|_| is_stranger || !has_read).map_or(now, |lag| lag.since),
-            held_bytes: input_bytes + self.output.capacity(),
-        })
-    }
-
-    /// True once nothing is left to send.
-    fn send(&mut self) -> bool {
-        match self.stream.as_mut().map(|stream| stream.write(&mut self.output)) {
-            Some(Ok(false)) => return false,
-            Some(Ok(true)) | None => {}
-            Some(Err(_)) => self.stream = None,
-        }
-        // Nearly all connections are idle, and should hold no buffer.
-        self.output = Vec::new();
-        true
     }
 }

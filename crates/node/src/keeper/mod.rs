@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use mio::{Events, Poll};
+use mio::Poll;
 use pawl_core::{Message, Micros, NodeId, Replica, Report, ShardId, ShardState};
 use pawl_trust::{Identity, Signed};
 use pawl_wire::{Alarm, Frame, Lane, Orders, Status};
@@ -18,7 +18,6 @@ use self::pacer::Pacer;
 pub(crate) use self::sightings::Sightings;
 pub(crate) use self::view::View;
 use self::watch::Watch;
-use crate::mailbox::{Mail, Subject};
 use crate::node::Node;
 use crate::peers::{Exchange, Route};
 
@@ -36,7 +35,6 @@ const REGISTER_OVERHEAD_BYTES: u64 = 64;
 
 pub(crate) struct Keeper {
     node: Arc<Node>,
-    poll: Poll,
     exchange: Exchange,
     pacer: Pacer,
     watched: Vec<NodeId>,
@@ -59,8 +57,7 @@ impl Keeper {
                 && (manifest.nodes.len() <= MOST_NODES_TO_WATCH_ALL || is_neighbour(peer))
         };
         Ok(Keeper {
-            exchange: Exchange::new(&node, Lane::Keeper, poll.registry().try_clone()?),
-            poll,
+            exchange: Exchange::new(&node, Lane::Keeper, poll)?,
             pacer: Pacer::default(),
             watched: manifest.node_ids().filter(is_watched).collect(),
             rebuilding: node.shards.held().to_vec(),
@@ -74,24 +71,13 @@ impl Keeper {
     }
 
     pub fn run(mut self) -> anyhow::Result<()> {
-        let (mut events, mut frames) = (Events::with_capacity(256), Vec::new());
+        let mut frames = Vec::new();
         loop {
-            let until_tick = Duration::from_micros(self.tick_at().saturating_sub(self.node.now()));
-            self.exchange.wait(&mut self.poll, &mut events, Some(until_tick))?;
-            for event in &events {
-                if let Subject::Link(slot) = event.token().into() {
-                    self.exchange.links.on_event(slot, event);
-                }
-            }
-            for mail in self.node.keeper.collect() {
-                match mail {
-                    Mail::Accepted(link) => self.exchange.links.on_accepted(*link),
-                    Mail::Dialled(peer, link) => {
-                        self.exchange.links.on_dialled(peer, link.map(|link| *link))
-                    }
-                    Mail::Client(_) | Mail::Drain(_) => unreachable!("only workers have clients"),
-                }
-            }
+            let now = self.node.now();
+            let until_tick = self.tick_at().saturating_sub(now);
+            let wait =
+                self.exchange.longest_wait(now).map_or(until_tick, |wait| wait.min(until_tick));
+            self.exchange.begin_turn(Some(Duration::from_micros(wait)))?;
             self.exchange.receive(|route, frame| frames.push((route, frame)));
             frames.drain(..).for_each(|(route, frame)| self.handle(route, frame));
             if self.exchange.links.now >= self.tick_at() {
@@ -175,6 +161,7 @@ impl Keeper {
             self.finish_abandoned_writes();
         }
         self.remember_access();
+        self.node.crew.review(self.ticked_at);
     }
 
     /// Keeps recovery's pages flowing. Shards go in order, so the first are back soonest.

@@ -4,12 +4,13 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use mio::{Events, Poll, Registry};
-use pawl_core::{Coordinator, Log, Message, Position, Response};
+use mio::{Events, Poll};
+use pawl_core::{Coordinator, Log, Message, Micros, Position, Response};
 use pawl_trust::Identity;
 use pawl_wire::{Frame, Lane};
 
 use super::{Links, Route};
+use crate::mailbox::{MAIL, Mail, WorkerMail};
 use crate::node::Node;
 
 /// With a disk that hangs, resent stores would pile up without end.
@@ -17,6 +18,8 @@ const MAX_HELD: usize = 65_536;
 
 pub(crate) struct Exchange {
     node: Arc<Node>,
+    pub poll: Poll,
+    events: Events,
     pub links: Links,
     pub coordinator: Coordinator,
     /// Store replies that wait for the disk.
@@ -29,40 +32,59 @@ pub(crate) struct Exchange {
 }
 
 impl Exchange {
-    pub fn new(node: &Arc<Node>, lane: Lane, registry: Registry) -> Exchange {
-        Exchange {
+    /// `poll` is the one that the lane's mailbox wakes.
+    pub fn new(node: &Arc<Node>, lane: Lane, poll: Poll) -> io::Result<Exchange> {
+        Ok(Exchange {
             node: Arc::clone(node),
-            links: Links::new(node, lane, registry),
+            links: Links::new(node, lane, poll.registry().try_clone()?),
+            poll,
+            events: Events::with_capacity(256),
             coordinator: Coordinator::new(&node.settings, node.id, rand::random()),
             held: Vec::new(),
             awaited: Position::MAX,
             others: Vec::new(),
             announced_serial: node.access_serial(),
-        }
+        })
     }
 
-    /// Sleeps until there is something to do, or for `longest`, and starts a turn.
-    pub fn wait(
-        &mut self,
-        poll: &mut Poll,
-        events: &mut Events,
-        longest: Option<Duration>,
-    ) -> io::Result<()> {
+    /// How long the loop may sleep, if no event comes.
+    pub fn longest_wait(&self, now: Micros) -> Option<Micros> {
         self.node.mailbox(self.links.lane()).await_flush(self.awaited);
-        let timeout = if self.links.has_work() || self.node.shards.log.durable() >= self.awaited {
-            Some(Duration::ZERO)
-        } else {
-            let until_tick = self
-                .coordinator
-                .wake_at()
-                .map(|at| Duration::from_micros(at.saturating_sub(self.links.now)));
-            until_tick.into_iter().chain(longest).min()
-        };
-        let polled = poll.poll(events, timeout);
+        if self.links.has_work() || self.node.shards.log.durable() >= self.awaited {
+            return Some(0);
+        }
+        let deadlines = [self.coordinator.wake_at(), self.links.unhurried_due];
+        deadlines.into_iter().flatten().min().map(|at| at.saturating_sub(now))
+    }
+
+    /// Takes in events, waiting for them for `timeout`, or not even looking if that is `None`.
+    /// Returns the mail that is not about links.
+    pub fn begin_turn(&mut self, timeout: Option<Duration>) -> io::Result<Vec<WorkerMail>> {
+        self.events.clear();
+        if timeout.is_some()
+            && let Err(error) = self.poll.poll(&mut self.events, timeout)
+            && error.kind() != io::ErrorKind::Interrupted
+        {
+            return Err(error);
+        }
         self.links.now = self.node.now();
-        polled.or_else(
-            |error| if error.kind() == io::ErrorKind::Interrupted { Ok(()) } else { Err(error) },
-        )
+        let mut others = Vec::new();
+        for event in &self.events {
+            if event.token() != MAIL {
+                self.links.on_event(event);
+                continue;
+            }
+            for mail in self.node.mailbox(self.links.lane()).collect() {
+                match mail {
+                    Mail::Accepted(link) => self.links.on_accepted(*link),
+                    Mail::Dialled(peer, link) => {
+                        self.links.on_dialled(peer, link.map(|link| *link))
+                    }
+                    Mail::Worker(mail) => others.push(mail),
+                }
+            }
+        }
+        Ok(others)
     }
 
     /// Wakes the loop at the next flush.

@@ -12,12 +12,12 @@ use pawl_wire::{Frame, Lane};
 use slab::Slab;
 
 use super::{Link, door};
-use crate::mailbox::Subject;
 use crate::node::Node;
 
 const REDIAL_INTERVAL: Micros = 100_000;
 /// After a partition TCP may take minutes to try again, so a silent link is replaced.
 const LONGEST_SILENCE: Micros = 3_000_000;
+const UNHURRIED_DELAY: Micros = 2_000;
 const MAX_BYTES_WHILE_DIALLING: usize = 256 << 10;
 const READ_BYTES: usize = 128 << 10;
 
@@ -31,6 +31,8 @@ pub(crate) struct Links {
     outgoing: Vec<Outgoing>,
     readable: Vec<usize>,
     unflushed: Vec<usize>,
+    /// When to send what is in no hurry, if nothing has carried it along by then.
+    pub(super) unhurried_due: Option<Micros>,
     scratch: Box<[u8]>,
     /// The time of this turn.
     pub now: Micros,
@@ -73,6 +75,7 @@ impl Links {
             outgoing: vec![Outgoing::Closed { redial_at: 0 }; node.folder.addresses.len()],
             readable: Vec::new(),
             unflushed: Vec::new(),
+            unhurried_due: None,
             scratch: vec![0; READ_BYTES].into(),
             now: node.now(),
             inbox: VecDeque::new(),
@@ -80,7 +83,7 @@ impl Links {
         }
     }
 
-    pub fn lane(&self) -> Lane {
+    pub(super) fn lane(&self) -> Lane {
         self.lane
     }
 
@@ -104,10 +107,15 @@ impl Links {
             }
             Outgoing::Dialling { .. } | Outgoing::Closed { .. } => {}
             &mut Outgoing::Open { slot } => {
-                let owed_since = &mut self.open[slot].link.owed_since;
-                let expects_reply = !matches!(frame, Frame::Message(Message::Settle { .. }));
-                if expects_reply && self.now - *owed_since.get_or_insert(self.now) > LONGEST_SILENCE
-                {
+                let link = &mut self.open[slot].link;
+                if let Frame::Message(Message::Settle { shard, .. }) = frame {
+                    // Clients that follow the slot map read where they write, and this node has
+                    // settled already. For them the news can wait to share a packet.
+                    if self.node.settings.replicas(shard)[0] == self.node.id {
+                        self.unhurried_due.get_or_insert(self.now + UNHURRIED_DELAY);
+                        return link.queue(&frame);
+                    }
+                } else if self.now - *link.owed_since.get_or_insert(self.now) > LONGEST_SILENCE {
                     return self.close(slot, &"it has gone silent");
                 }
                 self.queue(slot, &frame);
@@ -127,7 +135,8 @@ impl Links {
         }
     }
 
-    pub fn on_event(&mut self, slot: usize, event: &Event) {
+    pub(super) fn on_event(&mut self, event: &Event) {
+        let slot = event.token().0;
         let Some(open) = self.open.get_mut(slot) else { return };
         let was_readable = open.link.stream.is_readable();
         open.link.stream.on_event(event);
@@ -140,7 +149,7 @@ impl Links {
     }
 
     /// A peer dials again only when it has given up on its old link, which may never close.
-    pub fn on_accepted(&mut self, link: Link) {
+    pub(super) fn on_accepted(&mut self, link: Link) {
         let is_replaced = |open: &Open| {
             !open.is_dialled && (open.link.peer, open.link.lane) == (link.peer, link.lane)
         };
@@ -152,7 +161,7 @@ impl Links {
         self.add(link, false);
     }
 
-    pub fn on_dialled(&mut self, peer: NodeId, link: Option<Link>) {
+    pub(super) fn on_dialled(&mut self, peer: NodeId, link: Option<Link>) {
         let closed = Outgoing::Closed { redial_at: self.now + REDIAL_INTERVAL };
         let waiting = std::mem::replace(&mut self.outgoing[usize::from(peer)], closed);
         match (link.and_then(|link| self.add(link, true)), waiting) {
@@ -165,6 +174,10 @@ impl Links {
     }
 
     pub fn flush(&mut self) {
+        if self.unhurried_due.take_if(|due| self.now >= *due).is_some() {
+            let waiting = self.open.iter().filter(|(_, open)| !open.link.output.is_empty());
+            self.unflushed.extend(waiting.map(|(slot, _)| slot));
+        }
         while let Some(slot) = self.unflushed.pop() {
             let Some(open) = self.open.get_mut(slot) else { continue };
             open.is_unflushed = false;
@@ -207,7 +220,7 @@ impl Links {
     }
 
     fn add(&mut self, mut link: Link, is_dialled: bool) -> Option<usize> {
-        link.stream.register(&self.registry, Subject::Link(self.open.vacant_key())).ok()?;
+        link.stream.register(&self.registry, self.open.vacant_key()).ok()?;
         self.opened += 1;
         let slot =
             self.open.insert(Open { link, serial: self.opened, is_dialled, is_unflushed: false });

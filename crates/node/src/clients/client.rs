@@ -1,0 +1,89 @@
+//! One client's connection.
+
+use std::sync::atomic::Ordering::Relaxed;
+
+use pawl_core::Micros;
+use pawl_resp::Session;
+
+use super::laggards::Lag;
+use crate::mailbox::{Mail, WorkerMail};
+use crate::node::Node;
+use crate::stream::Stream;
+
+pub(crate) struct Client {
+    /// `None` once it has failed. The slot stays taken until its last operation ends, so that no
+    /// outcome can reach a later client.
+    pub(super) stream: Option<Stream>,
+    pub(super) session: Session,
+    pub(super) output: Vec<u8>,
+    pub(super) lag: Option<Lag>,
+    /// The client has sent all that it will, but may still be reading.
+    pub(super) is_finished: bool,
+    /// How many workers took clients when this one was last placed.
+    pub(super) placed_among: usize,
+    /// The worker that it goes to, once its requests under way have been answered.
+    pub(super) moving_to: Option<usize>,
+    pub(super) is_ready: bool,
+    pub(super) is_touched: bool,
+}
+
+impl Client {
+    pub(super) fn new(stream: Stream, id: u64, placed_among: usize) -> Client {
+        Client {
+            stream: Some(stream),
+            session: Session::new(id),
+            output: Vec::new(),
+            lag: None,
+            is_finished: false,
+            placed_among,
+            moving_to: None,
+            is_ready: false,
+            is_touched: false,
+        }
+    }
+
+    pub(super) fn hand_to(self, node: &Node, worker: usize) {
+        node.workers[worker].post(Mail::Worker(WorkerMail::Client(Box::new(self))));
+    }
+
+    pub(super) fn can_resume(&self) -> bool {
+        self.session.waits_for_output() && self.output.is_empty()
+    }
+
+    pub(super) fn can_read(&self, node: &Node) -> bool {
+        self.stream.as_ref().is_some_and(Stream::is_readable)
+            && !self.is_finished
+            && self.moving_to.is_none()
+            && self.session.wants_input()
+            && !node.is_stopping.load(Relaxed)
+    }
+
+    /// Only logging in ends a stranger's lag. Anyone else's starts again with each reply taken.
+    pub(super) fn lag(
+        &self,
+        node: &Node,
+        is_sent: bool,
+        has_read: bool,
+        now: Micros,
+    ) -> Option<Lag> {
+        let is_stranger = !node.folder.manifest.insecure_clients && self.session.is_anonymous();
+        let input_bytes = self.session.buffered_bytes();
+        let is_mid_request = input_bytes > 0 && self.session.is_idle();
+        (self.stream.is_some() && (is_stranger || is_mid_request || !is_sent)).then(|| Lag {
+            since: self.lag.filter(|_| is_stranger || !has_read).map_or(now, |lag| lag.since),
+            held_bytes: input_bytes + self.output.capacity(),
+        })
+    }
+
+    /// True once nothing is left to send.
+    pub(super) fn send(&mut self) -> bool {
+        match self.stream.as_mut().map(|stream| stream.write(&mut self.output)) {
+            Some(Ok(false)) => return false,
+            Some(Ok(true)) | None => {}
+            Some(Err(_)) => self.stream = None,
+        }
+        // Nearly all connections are idle, and should hold no buffer.
+        self.output = Vec::new();
+        true
+    }
+}

@@ -117,8 +117,8 @@ class Pawl(Cluster):
         self.plan = site.folder / "plan"
 
     def command(self, node):
-        workers = self.workers or len(self.cores(node))
-        return [self.binary, "node", "--dir", self.plan / f"node-{node}", "--workers", workers]
+        workers = ["--workers", self.workers] if self.workers else []
+        return [self.binary, "node", "--dir", self.plan / f"node-{node}", *workers]
 
     def form(self):
         flags = ["--nodes", len(self.nodes), "--shards", SHARDS, "--base-port", self.port(0)]

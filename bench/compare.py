@@ -149,8 +149,11 @@ def new_cluster(options, system, shape):
         return clusters.Redis(site, shape)
     if system == "etcd":
         return clusters.EtcdWithGateways(site, shape)
-    binary = options.baseline if system == "baseline" else options.pawl
-    return clusters.Pawl(site, shape, binary, options.workers)
+    if system == "baseline":
+        # The first version does not see that it is pinned, and would use one worker.
+        cores = max(1, len(site.server_cores) // shape.nodes)
+        return clusters.Pawl(site, shape, options.baseline, options.workers or cores)
+    return clusters.Pawl(site, shape, options.pawl, options.workers)
 
 
 def parse_options():
@@ -167,7 +170,7 @@ def parse_options():
     add("--repeats", type=int, default=3, help="runs of each case on each system (3)")
     add("--seconds", type=int, default=10, help="measured in each run (10)")
     add("--scale", type=float, default=1, help="multiplies merchants, connections and rates (1)")
-    add("--workers", type=int, help="for each Pawl node (one for each of its cores)")
+    add("--workers", type=int, help="for each Pawl node (its own choice)")
     add("--no-spin", action="store_true", help="let the generator sleep between requests")
     add("--pawl", type=Path, help="a built binary to use (this tree's, built now)")
     add("--baseline", type=Path, help="another Pawl binary, which takes turns too")

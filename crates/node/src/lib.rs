@@ -1,7 +1,8 @@
 //! The server: one process that holds replicas of many shards.
 //!
 //! - Each *worker* thread has its own clients, its own coordinator and its own link to each peer,
-//!   so a request never crosses threads. Replicas are shared, each behind its own lock.
+//!   so a read never crosses threads. Replicas are shared, each behind its own lock.
+//! - The *scribe* thread does the same for all writes.
 //! - The *keeper* thread does what can wait: recovery, catch-up, status and the operator's orders.
 //! - The *doors* accept connections and do their handshakes, then hand them over.
 //! - The *http* thread serves metrics, probes and the status page.
@@ -13,6 +14,7 @@ mod mailbox;
 mod meter;
 mod node;
 mod peers;
+mod scribe;
 mod shards;
 mod start;
 mod stream;

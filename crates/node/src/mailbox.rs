@@ -2,16 +2,16 @@
 
 use std::io;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst, fence};
-use std::sync::mpsc::Sender;
 
 use mio::{Poll, Token, Waker};
 use parking_lot::Mutex;
 use pawl_core::{NodeId, Position};
 
-use crate::clients::Client;
 use crate::peers::Link;
 
-/// Bounded by what it carries: each piece of mail is a connection, or comes once.
+pub(crate) const MAIL: Token = Token(usize::MAX);
+
+/// What every event loop can be told: of new links, and of flushes.
 pub(crate) struct Mailbox {
     mail: Mutex<Vec<Mail>>,
     waker: Waker,
@@ -23,18 +23,33 @@ pub(crate) enum Mail {
     Accepted(Box<Link>),
     /// The end of a dial that this loop asked for.
     Dialled(NodeId, Option<Box<Link>>),
-    Worker(WorkerMail),
 }
 
-pub(crate) enum WorkerMail {
-    /// From the door, or from another worker.
-    Client(Box<Client>),
-    /// Take no more requests, and drop this once those under way have been answered.
-    Drain(Sender<()>),
+/// A mailbox, with a tray for work of the loop's own kind.
+pub(crate) struct Tray<T> {
+    pub mailbox: Mailbox,
+    work: Mutex<Vec<T>>,
 }
 
-/// Every other token is the slot of a link.
-pub(crate) const MAIL: Token = Token(usize::MAX);
+impl<T> Tray<T> {
+    pub fn new(poll: &Poll) -> io::Result<Tray<T>> {
+        Ok(Tray { mailbox: Mailbox::new(poll)?, work: Mutex::default() })
+    }
+
+    pub fn post(&self, more: impl IntoIterator<Item = T>) {
+        let mut work = self.work.lock();
+        let was_empty = work.is_empty();
+        work.extend(more);
+        drop(work);
+        if was_empty {
+            self.mailbox.wake();
+        }
+    }
+
+    pub fn collect(&self) -> Vec<T> {
+        std::mem::take(&mut self.work.lock())
+    }
+}
 
 impl Mailbox {
     pub fn new(poll: &Poll) -> io::Result<Mailbox> {

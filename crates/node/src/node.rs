@@ -11,10 +11,11 @@ use pawl_trust::{Access, NodeFolder, Signed, Verified};
 use pawl_wire::{Hello, Lane};
 
 use crate::keeper::{Sightings, View};
-use crate::mailbox::Mailbox;
+use crate::mailbox::{Mailbox, Tray};
 use crate::meter::{Durations, Meter};
+use crate::scribe::Write;
 use crate::shards::Shards;
-use crate::worker::Crew;
+use crate::worker::{Crew, Errand};
 
 pub(crate) struct Node {
     pub id: NodeId,
@@ -22,8 +23,9 @@ pub(crate) struct Node {
     pub folder: NodeFolder,
     pub settings: Arc<Settings>,
     pub shards: Arc<Shards>,
-    pub workers: Vec<Mailbox>,
+    pub workers: Vec<Tray<Errand>>,
     pub crew: Crew,
+    pub scribe: Tray<Write>,
     pub keeper: Mailbox,
     pub view: RwLock<View>,
     pub sightings: Mutex<Sightings>,
@@ -44,7 +46,9 @@ pub(crate) struct Node {
 impl Node {
     pub fn new(
         folder: NodeFolder,
-        workers: Vec<Mailbox>,
+        workers: Vec<Tray<Errand>>,
+        crew: Crew,
+        scribe: Tray<Write>,
         keeper: Mailbox,
         stop: SyncSender<anyhow::Result<()>>,
     ) -> Node {
@@ -62,8 +66,9 @@ impl Node {
             settings,
             meters: workers.iter().map(|_| Meter::default()).collect(),
             flushes: Durations::default(),
-            crew: Crew::new(workers.len()),
+            crew,
             workers,
+            scribe,
             keeper,
             view: RwLock::new(View::new(manifest.nodes.len())),
             sightings: Mutex::default(),
@@ -87,9 +92,16 @@ impl Node {
 
     pub fn mailbox(&self, lane: Lane) -> &Mailbox {
         match lane {
-            Lane::Worker(index) => &self.workers[usize::from(index) % self.workers.len()],
+            Lane::Worker(index) => &self.workers[usize::from(index) % self.workers.len()].mailbox,
+            Lane::Scribe => &self.scribe.mailbox,
             Lane::Keeper => &self.keeper,
         }
+    }
+
+    pub fn mailboxes(&self) -> impl Iterator<Item = &Mailbox> {
+        [&self.scribe.mailbox, &self.keeper]
+            .into_iter()
+            .chain(self.workers.iter().map(|tray| &tray.mailbox))
     }
 
     pub fn hello(&self, lane: Lane) -> Hello {
@@ -116,7 +128,7 @@ impl Node {
             tracing::info!(serial = newer.serial, "adopted a newer access list");
             self.access_serial.store(newer.serial, SeqCst);
             *access = Arc::new(newer);
-            self.workers.iter().chain([&self.keeper]).for_each(Mailbox::wake);
+            self.mailboxes().for_each(Mailbox::wake);
         }
     }
 }

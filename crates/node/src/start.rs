@@ -19,9 +19,10 @@ use signal_hook::iterator::Signals;
 use socket2::{Domain, Socket, Type};
 
 use crate::keeper::Keeper;
-use crate::mailbox::{Mail, Mailbox, WorkerMail};
+use crate::mailbox::{Mailbox, Tray};
 use crate::node::Node;
-use crate::worker::Worker;
+use crate::scribe::Scribe;
+use crate::worker::{Crew, Errand, Worker};
 use crate::{clients, http, peers};
 
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(2);
@@ -31,13 +32,12 @@ pub struct Args {
     /// The node's folder, from `pawl plan`
     #[arg(long)]
     pub dir: PathBuf,
-    /// Threads that serve requests [default: this node's share of the machine's cores]
+    /// The most threads that serve clients [default: this node's share of the cores, less one]
     #[arg(long)]
     pub workers: Option<NonZero<u16>>,
-    /// Under heavy traffic, how long a request may wait to share a packet. 0 gives the lowest
-    /// latency, at much more CPU
-    #[arg(long, value_name = "MICROSECONDS", default_value_t = 200, value_parser = clap::value_parser!(u64).range(..=10_000))]
-    pub batch_window: u64,
+    /// The fewest. A node uses as few as keep up; more buy a lower p99 with more CPU
+    #[arg(long, default_value = "1")]
+    pub min_workers: NonZero<usize>,
     /// Refuse writes that would grow the registers past this [default: no limit]
     #[arg(long, value_name = "MIB")]
     pub max_memory: Option<u64>,
@@ -55,22 +55,26 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
     let (client_listener, peer_listener) =
         (listen(folder.listen.client)?, listen(folder.listen.peer)?);
     let http_listener = listen(folder.listen.http)?;
-    let workers =
-        args.workers.map_or_else(|| share_of_cores(&folder), |workers| workers.get().into());
+    let cores = share_of_cores(&folder);
+    // The scribe and the log's writer need a core between them.
+    let workers = args.workers.map_or((cores - 1).max(1), |workers| workers.get().into());
+    let crew = Crew::new(cores, args.min_workers.get(), workers);
     let max_clients =
         args.max_clients.unwrap_or(usize::MAX).min(room_for_clients(&folder, workers));
 
     let polls = (0..workers).map(|_| Poll::new()).collect::<io::Result<Vec<_>>>()?;
-    let mailboxes = polls.iter().map(Mailbox::new).collect::<io::Result<_>>()?;
-    let (keeper_poll, (stop, stopped)) = (Poll::new()?, mpsc::sync_channel(1));
-    let node = Arc::new(Node::new(folder, mailboxes, Mailbox::new(&keeper_poll)?, stop));
+    let trays = polls.iter().map(Tray::new).collect::<io::Result<_>>()?;
+    let (scribe_poll, keeper_poll) = (Poll::new()?, Poll::new()?);
+    let (scribe, keeper) = (Tray::new(&scribe_poll)?, Mailbox::new(&keeper_poll)?);
+    let (stop, stopped) = mpsc::sync_channel(1);
+    let node = Arc::new(Node::new(folder, trays, crew, scribe, keeper, stop));
     let (id, shards, clients) = (node.id, node.shards.held().len(), node.folder.listen.client);
     tracing::info!(node = id, shards, workers, max_clients, %clients, "starting");
 
-    let window = args.batch_window;
     for (index, poll) in (0..).zip(polls) {
-        spawn(&node, "worker", move |node| Worker::new(node, index, poll, window)?.run())?;
+        spawn(&node, "worker", move |node| Worker::new(node, index, poll)?.run())?;
     }
+    spawn(&node, "scribe", move |node| Scribe::new(node, scribe_poll)?.run())?;
     let quota_bytes = args.max_memory.map_or(u64::MAX, |mib| mib.saturating_mul(1 << 20));
     spawn(&node, "keeper", move |node| Keeper::new(node, keeper_poll, quota_bytes)?.run())?;
     spawn(&node, "peer-door", move |node| peers::accept(&node, &peer_listener))?;
@@ -115,11 +119,7 @@ fn load(node: &Arc<Node>, state: Folder) -> anyhow::Result<()> {
     }
     let flushed = Arc::clone(node);
     let log = loaded.start(move |durable, took| {
-        flushed
-            .workers
-            .iter()
-            .chain([&flushed.keeper])
-            .for_each(|mailbox| mailbox.on_flush(durable));
+        flushed.mailboxes().for_each(|mailbox| mailbox.on_flush(durable));
         flushed.flushes.observe(took.as_micros() as Micros);
     })?;
     let _compactor = Compactor::start(shards.log.0.get_or_init(|| log), shards.clone())?;
@@ -137,9 +137,7 @@ fn drain(node: &Node) {
     tracing::info!("stopping");
     node.is_stopping.store(true, SeqCst);
     let (busy, idle) = mpsc::channel();
-    node.workers
-        .iter()
-        .for_each(|worker| worker.post(Mail::Worker(WorkerMail::Drain(busy.clone()))));
+    node.workers.iter().for_each(|worker| worker.post([Errand::Drain(busy.clone())]));
     drop(busy);
     let is_drained = idle.recv_timeout(DRAIN_TIMEOUT) == Err(mpsc::RecvTimeoutError::Disconnected);
     let is_flushed = node.shards.log.0.get().is_none_or(|log| log.flush(DRAIN_TIMEOUT));
@@ -159,11 +157,15 @@ fn listen(address: SocketAddr) -> anyhow::Result<TcpListener> {
     })
 }
 
-/// Nodes that were planned on one host divide its cores among themselves.
+/// Nodes that were planned on one host divide its cores among themselves, unless this one has been
+/// confined to fewer still.
 fn share_of_cores(folder: &NodeFolder) -> usize {
     let host = &folder.addresses[usize::from(folder.node)].client.host;
     let neighbours = folder.addresses.iter().filter(|node| node.client.host == *host).count();
-    (thread::available_parallelism().map_or(1, NonZero::get) / neighbours).max(1)
+    let allowed = thread::available_parallelism().map_or(1, NonZero::get);
+    let present = std::fs::read_to_string("/proc/cpuinfo")
+        .map_or(0, |cpus| cpus.matches("processor\t").count());
+    (present.max(allowed) / neighbours).clamp(1, allowed)
 }
 
 /// Raises the open-file limit as far as is allowed, and keeps back what peers and the disk need,
@@ -174,6 +176,6 @@ fn room_for_clients(folder: &NodeFolder, workers: usize) -> usize {
         tracing::warn!(%error, "cannot raise the open-file limit");
     }
     let limit = getrlimit(Resource::Nofile).current.map_or(usize::MAX, |limit| limit as usize);
-    let reserved = 256 + 2 * folder.addresses.len() * (workers + 1);
+    let reserved = 256 + 2 * folder.addresses.len() * (workers + 2);
     limit.saturating_sub(reserved).max(limit / 2)
 }

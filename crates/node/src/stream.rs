@@ -32,8 +32,8 @@ impl Stream {
         Ok(Stream { socket, tls, readable: true, closing: false })
     }
 
-    pub fn register(&mut self, registry: &Registry, slot: usize) -> io::Result<()> {
-        registry.register(&mut self.socket, Token(slot), Interest::READABLE | Interest::WRITABLE)
+    pub fn register(&mut self, registry: &Registry, token: usize) -> io::Result<()> {
+        registry.register(&mut self.socket, Token(token), Interest::READABLE | Interest::WRITABLE)
     }
 
     pub fn deregister(&mut self, registry: &Registry) -> io::Result<()> {

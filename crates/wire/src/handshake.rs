@@ -31,11 +31,14 @@ pub struct Hello {
     pub access: Signed<Access>,
 }
 
-/// Which thread a connection is for. Bulk transfers have their own, so that no client's request
-/// ever queues behind one.
+/// Which thread a connection is for. Reads have their own, so that none ever queues behind a
+/// write or a bulk transfer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Lane {
+    /// Reads.
     Worker(u16),
+    /// Writes.
+    Scribe,
     /// Recovery, status and the operator's orders.
     Keeper,
 }

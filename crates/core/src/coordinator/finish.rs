@@ -4,6 +4,10 @@
 //! that the record has not reached yet. So once a write quorum has replied, each is asked whether
 //! it is still the incarnation that did. If they all are, then at the instant that round began they
 //! were all alive and all held the record, and any that restarts later must recover it.
+//!
+//! Which quorum confirms, and in what order, is free. A replica that has confirmed makes readers
+//! wait until it settles, so a write first tries to *spare* the ones that this node reads from: it
+//! leaves its reading partners out, and asks its own replica last.
 
 use super::round::{Context, Reply};
 use crate::quorum::Voters;
@@ -11,6 +15,8 @@ use crate::{Answer, Epoch, Incarnation, Key, Message, Micros, NodeId, Record, Re
 
 /// Long enough for a flush, so that a store is sent twice only when something is wrong.
 const STORE_RETRY: Micros = 25_000;
+/// How long a write that has a quorum of stores waits for one that would spare readers.
+const SPARING_GRACE: Micros = 2_000;
 
 #[derive(Clone, Hash)]
 pub(super) struct Finish {
@@ -20,6 +26,8 @@ pub(super) struct Finish {
     /// The store replies in hand, in order of node, one for each.
     stored: Vec<(NodeId, Incarnation)>,
     confirm: Option<Confirm>,
+    /// Until the first retry.
+    is_sparing: bool,
 }
 
 #[derive(Clone, Hash)]
@@ -31,6 +39,7 @@ struct Confirm {
 }
 
 impl Finish {
+    /// For a record that readers are waiting for already, or that has waited long.
     pub fn begin(epoch: Epoch, record: Record, context: &mut Context) -> Finish {
         let finish = Finish {
             epoch,
@@ -38,10 +47,15 @@ impl Finish {
             store_round: context.new_round(),
             stored: Vec::new(),
             confirm: None,
+            is_sparing: false,
         };
         finish.send_stores(context);
         context.retry_in(STORE_RETRY);
         finish
+    }
+
+    pub fn sparing_readers(self, context: &Context) -> Finish {
+        Finish { is_sparing: context.replicas().contains(&context.shared.node), ..self }
     }
 
     pub fn awaits(&self, round: RoundId) -> bool {
@@ -66,6 +80,9 @@ impl Finish {
                     self.send_settles(context);
                     return Some(self.record.clone());
                 }
+                if self.is_sparing && confirmed.count() + 1 == quorum {
+                    self.send_confirms(context);
+                }
             }
             _ if round == self.store_round => {}
             // It has restarted since it stored, so its store reply is worth nothing.
@@ -75,24 +92,48 @@ impl Finish {
             }
         }
         if self.confirm.is_none() && self.stored.len() >= quorum {
-            self.begin_confirm(context);
-            let hedges = self.stored.iter().map(|&(node, _)| context.shared.latencies.hedge(node));
-            context.retry_in(2 * hedges.max().unwrap_or(STORE_RETRY));
+            self.choose_members(context);
         }
         None
     }
 
     pub fn retry(&mut self, context: &mut Context) {
-        self.send_stores(context);
-        match &self.confirm {
-            // A replica that stored late can stand in for one that has since gone quiet.
-            Some(confirm) if confirm.members != self.stored => self.begin_confirm(context),
-            _ => self.send_confirms(context),
+        // The end of the grace is no sign that a store was lost.
+        if !(std::mem::take(&mut self.is_sparing) && self.has_quorum(context)) {
+            self.send_stores(context);
+        }
+        // A replica that stored late, or was spared, can stand in for one that has gone quiet.
+        if self.has_quorum(context)
+            && self.confirm.as_ref().is_none_or(|confirm| confirm.members != self.stored)
+        {
+            self.begin_confirm(self.stored.clone(), context);
+        } else {
+            self.send_confirms(context);
         }
     }
 
-    fn begin_confirm(&mut self, context: &mut Context) {
-        let (round, members) = (context.new_round(), self.stored.clone());
+    fn has_quorum(&self, context: &Context) -> bool {
+        self.stored.len() >= context.quorums().write()
+    }
+
+    fn choose_members(&mut self, context: &mut Context) {
+        let mut members = self.stored.clone();
+        if self.is_sparing {
+            members.retain(|&(node, _)| !context.is_reading_partner(node));
+            if members.len() < context.quorums().write() {
+                if context.responsive(context.now) == context.quorums().replicas() {
+                    return context.retry_in(SPARING_GRACE);
+                }
+                (members, self.is_sparing) = (self.stored.clone(), false);
+            }
+        }
+        let hedges = members.iter().map(|&(node, _)| context.shared.latencies.hedge(node));
+        context.retry_in(2 * hedges.max().unwrap_or(STORE_RETRY));
+        self.begin_confirm(members, context);
+    }
+
+    fn begin_confirm(&mut self, members: Vec<(NodeId, Incarnation)>, context: &mut Context) {
+        let round = context.new_round();
         self.confirm = Some(Confirm { round, members, confirmed: Voters::default() });
         self.send_confirms(context);
     }
@@ -107,9 +148,11 @@ impl Finish {
     fn send_confirms(&self, context: &mut Context) {
         let Some(confirm) = &self.confirm else { return };
         let (epoch, key, tag) = (self.epoch, Key::new(self.record.key()), self.record.tag());
-        for &(node, incarnation) in
-            confirm.members.iter().filter(|(node, _)| !confirm.confirmed.contains(*node))
-        {
+        let me = context.shared.node;
+        let is_own_turn =
+            !self.is_sparing || confirm.confirmed.count() + 1 >= confirm.members.len();
+        let is_due = |node| !confirm.confirmed.contains(node) && (node != me || is_own_turn);
+        for &(node, incarnation) in confirm.members.iter().filter(|&&(node, _)| is_due(node)) {
             context.ask(
                 node,
                 confirm.round,

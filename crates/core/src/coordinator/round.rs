@@ -75,6 +75,14 @@ impl Context<'_> {
         }
     }
 
+    /// Whether this node's reads go to `node` when all is well: it is one of those that follow this
+    /// node in the shard's list, and make up a read quorum with it.
+    pub fn is_reading_partner(&self, node: NodeId) -> bool {
+        let ring = self.replicas().iter().chain(self.replicas());
+        let following = ring.skip_while(|&&replica| replica != self.shared.node).skip(1);
+        following.take(self.quorums().read() - 1).any(|&replica| replica == node)
+    }
+
     /// How many of the shard's replicas seem to be alive and serving.
     pub fn responsive(&self, since: Micros) -> usize {
         self.shared.latencies.responsive(self.shard, self.replicas(), since, self.now)

@@ -94,7 +94,8 @@ impl Write {
             }
             _ => return None,
         };
-        *self = Write::Finishing { finish: Finish::begin(query.epoch, record, context), then };
+        let finish = Finish::begin(query.epoch, record, context).sparing_readers(context);
+        *self = Write::Finishing { finish, then };
         None
     }
 

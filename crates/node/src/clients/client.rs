@@ -6,9 +6,9 @@ use pawl_core::Micros;
 use pawl_resp::Session;
 
 use super::laggards::Lag;
-use crate::mailbox::{Mail, WorkerMail};
 use crate::node::Node;
 use crate::stream::Stream;
+use crate::worker::Errand;
 
 pub(crate) struct Client {
     /// `None` once it has failed. The slot stays taken until its last operation ends, so that no
@@ -43,7 +43,7 @@ impl Client {
     }
 
     pub(super) fn hand_to(self, node: &Node, worker: usize) {
-        node.workers[worker].post(Mail::Worker(WorkerMail::Client(Box::new(self))));
+        node.workers[worker].post([Errand::Serve(Box::new(self))]);
     }
 
     pub(super) fn can_resume(&self) -> bool {

@@ -66,10 +66,6 @@ impl Clients {
         self.touch(slot);
     }
 
-    pub fn count(&self) -> usize {
-        self.all.len()
-    }
-
     pub fn on_event(&mut self, event: &Event) {
         let slot = event.token().0;
         let Some(client) = self.all.get_mut(slot) else { return };
@@ -81,9 +77,17 @@ impl Clients {
         }
     }
 
+    pub fn on_written(&mut self, ticket: u32, outcome: Outcome) {
+        self.outcomes.push((ticket.into(), outcome));
+    }
+
+    pub fn has_work(&self) -> bool {
+        !(self.ready.is_empty() && self.touched.is_empty())
+    }
+
     /// How long the worker may sleep, if no event comes.
     pub fn longest_wait(&self, now: Micros) -> Option<Micros> {
-        if !(self.ready.is_empty() && self.touched.is_empty()) {
+        if self.has_work() {
             return Some(0);
         }
         Some(self.laggards.deadline()?.saturating_sub(now))
@@ -180,6 +184,7 @@ impl Clients {
                 self.ready.push(slot);
             }
         }
+        self.desk.send_writes();
         while let Some(slot) = self.laggards.overdue(now) {
             tracing::debug!("dropped a client that did not log in, finish a request or read");
             let client = &mut self.all[slot];

@@ -10,10 +10,13 @@ use slab::Slab;
 use crate::meter::Meter;
 use crate::node::Node;
 use crate::peers::Exchange;
+use crate::scribe::Write;
 
 pub(super) struct Desk {
     node: Arc<Node>,
-    worker: usize,
+    worker: u16,
+    /// This turn's, for the scribe.
+    writes: Vec<Write>,
     pending: Slab<Pending>,
     /// This worker's copy, so that checking a request takes no lock.
     access: Arc<Verified<Access>>,
@@ -37,7 +40,8 @@ impl Desk {
     pub fn new(node: &Arc<Node>, worker: u16) -> Desk {
         Desk {
             node: Arc::clone(node),
-            worker: worker.into(),
+            worker,
+            writes: Vec::new(),
             pending: Slab::new(),
             access: node.access(),
         }
@@ -49,8 +53,14 @@ impl Desk {
         }
     }
 
+    pub fn send_writes(&mut self) {
+        if !self.writes.is_empty() {
+            self.node.scribe.post(self.writes.drain(..));
+        }
+    }
+
     pub fn meter(&self) -> &Meter {
-        &self.node.meters[self.worker]
+        &self.node.meters[usize::from(self.worker)]
     }
 
     /// Counts an outcome, and says whose it is: the client's slot and its session's own ticket.
@@ -69,8 +79,13 @@ impl pawl_resp::Server for Serving<'_> {
     fn submit(&mut self, ticket: u32, shard: ShardId, operation: Operation) {
         let Exchange { coordinator, links, .. } = self.exchange;
         let pending = Pending { slot: self.slot, ticket, began: links.now };
-        let ticket = self.desk.pending.insert(pending) as Ticket;
-        coordinator.submit(ticket, shard, operation, links.now, links);
+        let ticket = self.desk.pending.insert(pending) as u32;
+        if matches!(operation, Operation::Write { .. }) {
+            let (worker, access_serial) = (self.desk.worker, self.desk.access.serial);
+            self.desk.writes.push(Write { worker, ticket, access_serial, shard, operation });
+        } else {
+            coordinator.submit(ticket.into(), shard, operation, links.now, links);
+        }
     }
 
     fn access(&self) -> Option<&Access> {

@@ -7,7 +7,6 @@ mod watch;
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::Duration;
 
 use mio::Poll;
 use pawl_core::{Message, Micros, NodeId, Replica, Report, ShardId, ShardState};
@@ -73,11 +72,8 @@ impl Keeper {
     pub fn run(mut self) -> anyhow::Result<()> {
         let mut frames = Vec::new();
         loop {
-            let now = self.node.now();
-            let until_tick = self.tick_at().saturating_sub(now);
-            let wait =
-                self.exchange.longest_wait(now).map_or(until_tick, |wait| wait.min(until_tick));
-            self.exchange.begin_turn(Some(Duration::from_micros(wait)))?;
+            let until_tick = self.tick_at().saturating_sub(self.node.now());
+            self.exchange.begin_turn(Some(until_tick), |_| {})?;
             self.exchange.receive(|route, frame| frames.push((route, frame)));
             frames.drain(..).for_each(|(route, frame)| self.handle(route, frame));
             if self.exchange.links.now >= self.tick_at() {

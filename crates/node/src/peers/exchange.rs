@@ -4,24 +4,30 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use mio::{Events, Poll};
+use mio::event::Event;
+use mio::{Events, Poll, Token};
 use pawl_core::{Coordinator, Log, Message, Micros, Position, Response};
 use pawl_trust::Identity;
 use pawl_wire::{Frame, Lane};
 
+use super::links::FIRST_LINK_TOKEN;
 use super::{Links, Route};
-use crate::mailbox::{MAIL, Mail, WorkerMail};
+use crate::mailbox::{MAIL, Mail};
 use crate::node::Node;
 
+/// Bounds how long a turn's first request waits for its last.
+const EVENTS_PER_TURN: usize = 256;
 /// With a disk that hangs, resent stores would pile up without end.
 const MAX_HELD: usize = 65_536;
 
 pub(crate) struct Exchange {
     node: Arc<Node>,
-    pub poll: Poll,
+    poll: Poll,
     events: Events,
     pub links: Links,
     pub coordinator: Coordinator,
+    /// Counts frames, for an owner that wants to know how busy it is.
+    pub handled: u64,
     /// Store replies that wait for the disk.
     held: Vec<(Route, Response)>,
     /// The earliest position that one of them waits for.
@@ -38,8 +44,9 @@ impl Exchange {
             node: Arc::clone(node),
             links: Links::new(node, lane, poll.registry().try_clone()?),
             poll,
-            events: Events::with_capacity(256),
+            events: Events::with_capacity(EVENTS_PER_TURN),
             coordinator: Coordinator::new(&node.settings, node.id, rand::random()),
+            handled: 0,
             held: Vec::new(),
             awaited: Position::MAX,
             others: Vec::new(),
@@ -47,44 +54,35 @@ impl Exchange {
         })
     }
 
-    /// How long the loop may sleep, if no event comes.
-    pub fn longest_wait(&self, now: Micros) -> Option<Micros> {
-        self.node.mailbox(self.links.lane()).await_flush(self.awaited);
-        if self.links.has_work() || self.node.shards.log.durable() >= self.awaited {
-            return Some(0);
+    /// Sleeps until there is something to do, or for `longest`, and takes in the events. Those of
+    /// the owner's own sockets go to `other`. Returns whether another thread called.
+    pub fn begin_turn(
+        &mut self,
+        longest: Option<Micros>,
+        mut other: impl FnMut(&Event),
+    ) -> io::Result<bool> {
+        let timeout =
+            self.longest_wait().into_iter().chain(longest).min().map(Duration::from_micros);
+        match self.poll.poll(&mut self.events, timeout) {
+            Err(error) if error.kind() != io::ErrorKind::Interrupted => return Err(error),
+            _ => self.links.now = self.node.now(),
         }
-        let deadlines = [self.coordinator.wake_at(), self.links.unhurried_due];
-        deadlines.into_iter().flatten().min().map(|at| at.saturating_sub(now))
+        let mut was_called = false;
+        for event in &self.events {
+            match event.token() {
+                MAIL => was_called = true,
+                Token(token) if token >= FIRST_LINK_TOKEN => self.links.on_event(event),
+                Token(_) => other(event),
+            }
+        }
+        if was_called {
+            self.read_mail();
+        }
+        Ok(was_called)
     }
 
-    /// Takes in events, waiting for them for `timeout`, or not even looking if that is `None`.
-    /// Returns the mail that is not about links.
-    pub fn begin_turn(&mut self, timeout: Option<Duration>) -> io::Result<Vec<WorkerMail>> {
-        self.events.clear();
-        if timeout.is_some()
-            && let Err(error) = self.poll.poll(&mut self.events, timeout)
-            && error.kind() != io::ErrorKind::Interrupted
-        {
-            return Err(error);
-        }
-        self.links.now = self.node.now();
-        let mut others = Vec::new();
-        for event in &self.events {
-            if event.token() != MAIL {
-                self.links.on_event(event);
-                continue;
-            }
-            for mail in self.node.mailbox(self.links.lane()).collect() {
-                match mail {
-                    Mail::Accepted(link) => self.links.on_accepted(*link),
-                    Mail::Dialled(peer, link) => {
-                        self.links.on_dialled(peer, link.map(|link| *link))
-                    }
-                    Mail::Worker(mail) => others.push(mail),
-                }
-            }
-        }
-        Ok(others)
+    pub fn had_events(&self) -> bool {
+        !self.events.is_empty()
     }
 
     /// Wakes the loop at the next flush.
@@ -108,6 +106,7 @@ impl Exchange {
     pub fn deliver(&mut self) {
         while let Some((route, frame)) = self.links.inbox.pop_front() {
             self.follow_access();
+            self.handled += 1;
             match (route.from, frame) {
                 (Identity::Node(from), Frame::Message(Message::Reply { round, reply })) => {
                     self.coordinator.on_reply(from, round, reply, self.links.now, &mut self.links);
@@ -137,6 +136,23 @@ impl Exchange {
         if std::mem::replace(&mut self.announced_serial, serial) != serial {
             self.links.announce_access();
             self.coordinator.withdraw_writes();
+        }
+    }
+
+    fn longest_wait(&self) -> Option<Micros> {
+        self.node.mailbox(self.links.lane()).await_flush(self.awaited);
+        if self.links.has_work() || self.node.shards.log.durable() >= self.awaited {
+            return Some(0);
+        }
+        self.coordinator.wake_at().map(|at| at.saturating_sub(self.links.now))
+    }
+
+    fn read_mail(&mut self) {
+        for mail in self.node.mailbox(self.links.lane()).collect() {
+            match mail {
+                Mail::Accepted(link) => self.links.on_accepted(*link),
+                Mail::Dialled(peer, link) => self.links.on_dialled(peer, link.map(|link| *link)),
+            }
         }
     }
 

@@ -14,10 +14,12 @@ use slab::Slab;
 use super::{Link, door};
 use crate::node::Node;
 
+/// The tokens below this are left to the event loop's other sockets.
+pub(super) const FIRST_LINK_TOKEN: usize = 1 << 30;
+
 const REDIAL_INTERVAL: Micros = 100_000;
 /// After a partition TCP may take minutes to try again, so a silent link is replaced.
 const LONGEST_SILENCE: Micros = 3_000_000;
-const UNHURRIED_DELAY: Micros = 2_000;
 const MAX_BYTES_WHILE_DIALLING: usize = 256 << 10;
 const READ_BYTES: usize = 128 << 10;
 
@@ -31,8 +33,6 @@ pub(crate) struct Links {
     outgoing: Vec<Outgoing>,
     readable: Vec<usize>,
     unflushed: Vec<usize>,
-    /// When to send what is in no hurry, if nothing has carried it along by then.
-    pub(super) unhurried_due: Option<Micros>,
     scratch: Box<[u8]>,
     /// The time of this turn.
     pub now: Micros,
@@ -75,7 +75,6 @@ impl Links {
             outgoing: vec![Outgoing::Closed { redial_at: 0 }; node.folder.addresses.len()],
             readable: Vec::new(),
             unflushed: Vec::new(),
-            unhurried_due: None,
             scratch: vec![0; READ_BYTES].into(),
             now: node.now(),
             inbox: VecDeque::new(),
@@ -107,15 +106,10 @@ impl Links {
             }
             Outgoing::Dialling { .. } | Outgoing::Closed { .. } => {}
             &mut Outgoing::Open { slot } => {
-                let link = &mut self.open[slot].link;
-                if let Frame::Message(Message::Settle { shard, .. }) = frame {
-                    // Clients that follow the slot map read where they write, and this node has
-                    // settled already. For them the news can wait to share a packet.
-                    if self.node.settings.replicas(shard)[0] == self.node.id {
-                        self.unhurried_due.get_or_insert(self.now + UNHURRIED_DELAY);
-                        return link.queue(&frame);
-                    }
-                } else if self.now - *link.owed_since.get_or_insert(self.now) > LONGEST_SILENCE {
+                let owed_since = &mut self.open[slot].link.owed_since;
+                let expects_reply = !matches!(frame, Frame::Message(Message::Settle { .. }));
+                if expects_reply && self.now - *owed_since.get_or_insert(self.now) > LONGEST_SILENCE
+                {
                     return self.close(slot, &"it has gone silent");
                 }
                 self.queue(slot, &frame);
@@ -136,7 +130,7 @@ impl Links {
     }
 
     pub(super) fn on_event(&mut self, event: &Event) {
-        let slot = event.token().0;
+        let slot = event.token().0 - FIRST_LINK_TOKEN;
         let Some(open) = self.open.get_mut(slot) else { return };
         let was_readable = open.link.stream.is_readable();
         open.link.stream.on_event(event);
@@ -174,10 +168,6 @@ impl Links {
     }
 
     pub fn flush(&mut self) {
-        if self.unhurried_due.take_if(|due| self.now >= *due).is_some() {
-            let waiting = self.open.iter().filter(|(_, open)| !open.link.output.is_empty());
-            self.unflushed.extend(waiting.map(|(slot, _)| slot));
-        }
         while let Some(slot) = self.unflushed.pop() {
             let Some(open) = self.open.get_mut(slot) else { continue };
             open.is_unflushed = false;
@@ -220,7 +210,7 @@ impl Links {
     }
 
     fn add(&mut self, mut link: Link, is_dialled: bool) -> Option<usize> {
-        link.stream.register(&self.registry, self.open.vacant_key()).ok()?;
+        link.stream.register(&self.registry, FIRST_LINK_TOKEN + self.open.vacant_key()).ok()?;
         self.opened += 1;
         let slot =
             self.open.insert(Open { link, serial: self.opened, is_dialled, is_unflushed: false });

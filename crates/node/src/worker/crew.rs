@@ -2,6 +2,9 @@
 //!
 //! Waking a thread and sending a packet cost far more than answering a read. One busy worker shares
 //! those costs among several requests, where four idle ones would each pay them in full.
+//!
+//! Load is the time spent on clients' own requests. Time awake would not do: the rest of a turn
+//! shrinks as batches grow, so a worker is awake nearly always, long before it is full.
 
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 
@@ -9,17 +12,19 @@ use pawl_core::Micros;
 
 /// How long a worker measures itself before it judges.
 const PERIOD: Micros = 20_000;
-/// A worker that is this busy for two periods running calls in more.
-const BUSIEST_PERCENT: u64 = 80;
-/// One is stood down if the rest would then be less busy than this.
-const COMFORTABLE_PERCENT: u64 = 70;
-const REVIEW_INTERVAL: Micros = 2_000_000;
+/// A worker that is this loaded for two periods running calls in more.
+const FULL_PERCENT: u64 = 66;
+/// Workers are stood down for as long as the rest would be no more loaded than this.
+const COMFORTABLE_PERCENT: u64 = 56;
+const REVIEW_INTERVAL: Micros = 1_000_000;
 
 pub(crate) struct Crew {
-    workers: usize,
+    cores: usize,
+    fewest: usize,
+    most: usize,
     active: AtomicUsize,
-    /// The time that all workers have spent awake since the last review.
-    busy: AtomicU64,
+    /// Of all workers together, since the last review.
+    load: AtomicU64,
     changed_at: AtomicU64,
     reviewed_at: AtomicU64,
 }
@@ -28,20 +33,15 @@ pub(crate) struct Crew {
 #[derive(Default)]
 pub(super) struct Timesheet {
     began: Micros,
-    busy: Micros,
-    was_overworked: bool,
+    load: Micros,
+    was_full: bool,
 }
 
 impl Crew {
-    pub fn new(workers: usize) -> Crew {
-        let zero = || AtomicU64::new(0);
-        Crew {
-            workers,
-            active: AtomicUsize::new(1),
-            busy: zero(),
-            changed_at: zero(),
-            reviewed_at: zero(),
-        }
+    pub fn new(cores: usize, fewest: usize, most: usize) -> Crew {
+        let (fewest, zero) = (fewest.min(most), || AtomicU64::new(0));
+        let active = AtomicUsize::new(fewest);
+        Crew { cores, fewest, most, active, load: zero(), changed_at: zero(), reviewed_at: zero() }
     }
 
     /// Workers with an index below this take clients. The others still answer peers.
@@ -49,49 +49,54 @@ impl Crew {
         self.active.load(Relaxed)
     }
 
-    /// Stands a worker down if it can be spared. Call it regularly, from one thread.
+    /// Whether the node's other threads would still have a core if this worker never slept.
+    pub fn has_core_for(&self, worker: usize) -> bool {
+        worker < self.active() && self.active() < self.cores
+    }
+
+    /// Stands down the workers that can be spared. Call it regularly, from one thread.
     pub fn review(&self, now: Micros) {
-        let elapsed = now.saturating_sub(self.reviewed_at.load(Relaxed));
-        if elapsed < REVIEW_INTERVAL {
+        let last_review = self.reviewed_at.load(Relaxed);
+        if now - last_review < REVIEW_INTERVAL {
             return;
         }
         self.reviewed_at.store(now, Relaxed);
-        let (active, busy) = (self.active(), self.busy.swap(0, Relaxed));
-        let is_steady = now.saturating_sub(self.changed_at.load(Relaxed)) >= elapsed;
-        if is_steady && busy * 100 < COMFORTABLE_PERCENT * elapsed * (active as u64 - 1) {
-            self.resize(active - 1, now);
+        let capacity = (now - last_review) / 100 * COMFORTABLE_PERCENT;
+        let load = self.load.swap(0, Relaxed);
+        let needed = (load.div_ceil(capacity) as usize).max(self.fewest);
+        if needed < self.active() && self.changed_at.load(Relaxed) <= last_review {
+            self.resize(needed, now);
         }
     }
 
     /// Grows by half, since a crew that is too small costs latency and one too large only CPU.
     fn reinforce(&self, now: Micros) {
+        let active = self.active();
         // The last to be called in need time to take their share.
-        if now.saturating_sub(self.changed_at.load(Relaxed)) >= 2 * PERIOD {
-            let active = self.active();
-            self.resize((active + active.div_ceil(2)).min(self.workers), now);
+        if active < self.most && now >= self.changed_at.load(Relaxed) + 2 * PERIOD {
+            self.resize((active + active.div_ceil(2)).min(self.most), now);
         }
     }
 
     fn resize(&self, active: usize, now: Micros) {
         self.changed_at.store(now, Relaxed);
-        if self.active.swap(active, Relaxed) != active {
-            tracing::debug!(active, "changed the number of workers that take clients");
-        }
+        self.active.store(active, Relaxed);
+        tracing::debug!(active, "changed the number of workers that take clients");
     }
 }
 
 impl Timesheet {
-    pub fn record_turn(&mut self, woke: Micros, now: Micros, crew: &Crew) {
-        self.busy += now - woke;
+    pub fn record(&mut self, load: Micros, now: Micros, crew: &Crew) {
+        self.load += load;
         if now - self.began < PERIOD {
             return;
         }
-        let is_overworked = self.busy * 100 >= BUSIEST_PERCENT * (now - self.began);
-        if is_overworked && self.was_overworked {
+        let is_full = self.load >= (now - self.began) / 100 * FULL_PERCENT;
+        if is_full && self.was_full {
             crew.reinforce(now);
         }
-        crew.busy.fetch_add(self.busy, Relaxed);
-        *self = Timesheet { began: now, busy: 0, was_overworked: is_overworked };
+        crew.load.fetch_add(self.load, Relaxed);
+        *self = Timesheet { began: now, load: 0, was_full: is_full };
     }
 }
 
@@ -101,23 +106,23 @@ mod tests {
 
     /// Shares out `load`, in percent of one worker, for a while.
     fn work(crew: &Crew, load: u64, seconds: std::ops::Range<u64>) {
-        let mut sheets: Vec<_> = (0..crew.workers).map(|_| Timesheet::default()).collect();
+        let mut sheets: Vec<_> = (0..crew.most).map(|_| Timesheet::default()).collect();
         for now in (seconds.start * 1_000_000..seconds.end * 1_000_000).step_by(1_000) {
             let active = crew.active();
             let busy = (load * 10 / active as u64).min(1_000);
-            sheets[..active].iter_mut().for_each(|sheet| sheet.record_turn(now - busy, now, crew));
+            sheets[..active].iter_mut().for_each(|sheet| sheet.record(busy, now, crew));
             crew.review(now);
         }
     }
 
     #[test]
     fn the_crew_follows_the_load_up_and_down() {
-        let crew = Crew::new(8);
+        let crew = Crew::new(9, 1, 8);
         work(&crew, 60, 1..5);
         assert_eq!(crew.active(), 1);
         work(&crew, 2_000, 5..6);
         assert_eq!(crew.active(), 8);
-        work(&crew, 180, 6..40);
+        work(&crew, 160, 6..40);
         assert_eq!(crew.active(), 3);
         work(&crew, 0, 40..50);
         assert_eq!(crew.active(), 1);

@@ -1,119 +1,104 @@
-//! The event loop that serves requests, from clients and from peers.
+//! The event loop that serves clients, and other nodes' reads.
 //!
-//! Each turn reads all that has arrived and then writes once to each socket, so the busier a worker
-//! is, the more requests share a packet.
+//! Each turn reads all that has arrived and then writes once to each socket. So the busier a worker
+//! is, the more reads share a packet, and none ever waits for a batch to fill.
 
 mod crew;
-mod intake;
+mod vigil;
 
 use std::io;
-use std::num::NonZero;
 use std::sync::Arc;
 use std::sync::mpsc::Sender;
-use std::time::Duration;
 
-use mio::{Events, Poll};
-use pawl_core::Micros;
+use mio::Poll;
+use pawl_core::Outcome;
 use pawl_wire::Lane;
-use rustix::event::{PollFd, PollFlags, Timespec};
 
 pub(crate) use self::crew::Crew;
 use self::crew::Timesheet;
-use self::intake::Intake;
-use crate::clients::Clients;
-use crate::mailbox::WorkerMail;
+use self::vigil::Vigil;
+use crate::clients::{Client, Clients};
 use crate::node::Node;
 use crate::peers::Exchange;
 
-/// Bounds how long a turn's first request waits for its last.
-const EVENTS_PER_TURN: usize = 128;
-/// The kernel's default is 50 µs, a good part of a window.
-const TIMER_SLACK_NS: Option<NonZero<u64>> = NonZero::new(5_000);
+/// What other threads ask of a worker. Each is a connection or an operation, and those are bounded.
+pub(crate) enum Errand {
+    /// From the door, or from another worker.
+    Serve(Box<Client>),
+    /// From the scribe.
+    Written(u32, Outcome),
+    /// Take no more requests, and drop this once those under way have been answered.
+    Drain(Sender<()>),
+}
 
 pub(crate) struct Worker {
     node: Arc<Node>,
+    index: usize,
     exchange: Exchange,
     clients: Clients,
-    /// Clients are polled apart from peers, so that they can be ignored for a moment.
-    client_poll: Poll,
-    events: Events,
-    intake: Intake,
     timesheet: Timesheet,
+    vigil: Vigil,
     draining: Option<Sender<()>>,
 }
 
 impl Worker {
-    pub fn new(node: Arc<Node>, index: u16, poll: Poll, window: Micros) -> io::Result<Worker> {
-        let client_poll = Poll::new()?;
+    pub fn new(node: Arc<Node>, index: u16, poll: Poll) -> io::Result<Worker> {
         Ok(Worker {
+            clients: Clients::new(&node, index, poll.registry().try_clone()?),
             exchange: Exchange::new(&node, Lane::Worker(index), poll)?,
-            clients: Clients::new(&node, index, client_poll.registry().try_clone()?),
-            client_poll,
-            events: Events::with_capacity(EVENTS_PER_TURN),
-            intake: Intake::new(window),
+            index: index.into(),
             timesheet: Timesheet::default(),
+            vigil: Vigil::default(),
             draining: None,
             node,
         })
     }
 
     pub fn run(mut self) -> anyhow::Result<()> {
-        rustix::thread::set_current_timer_slack(TIMER_SLACK_NS)?;
         loop {
-            let (peers_called, clients_may_have) = self.sleep()?;
-            let mail = self.exchange.begin_turn(peers_called.then_some(Duration::ZERO))?;
-            mail.into_iter().for_each(|mail| self.read_mail(mail));
-            self.exchange.receive(|_, _| {});
-            // Other nodes' clients wait for these answers, and have a hop still to go.
-            self.exchange.links.flush();
-            if clients_may_have && self.intake.closed_for(self.exchange.links.now).is_none() {
-                self.poll_clients()?;
+            let began = self.node.now();
+            let is_watching =
+                self.vigil.is_watching(began) && self.node.crew.has_core_for(self.index);
+            let longest = if is_watching { Some(0) } else { self.clients.longest_wait(began) };
+            if self.exchange.begin_turn(longest, |event| self.clients.on_event(event))? {
+                self.run_errands();
             }
-            self.clients.receive(&mut self.exchange);
-            while self.clients.complete(&mut self.exchange) {}
-            self.exchange.links.flush();
-            self.clients.flush(self.exchange.links.now);
-            if self.draining.is_some() && self.clients.are_idle() {
-                self.draining = None;
+            if is_watching {
+                self.vigil.on_poll(began, self.exchange.links.now);
             }
+            self.take_turn();
         }
     }
 
-    /// Returns whether peers, and whether clients, may have events.
-    fn sleep(&mut self) -> io::Result<(bool, bool)> {
-        let now = self.node.now();
-        self.timesheet.record_turn(self.exchange.links.now, now, &self.node.crew);
-        let closed_for = self.intake.closed_for(now);
-        let waits = [self.exchange.longest_wait(now), self.clients.longest_wait(now), closed_for];
-        let timeout = waits.into_iter().flatten().min().map(Duration::from_micros);
-        let timeout = timeout.and_then(|timeout| Timespec::try_from(timeout).ok());
+    fn take_turn(&mut self) {
+        self.exchange.receive(|_, _| {});
+        let peers_heard = self.node.now();
+        self.clients.receive(&mut self.exchange);
+        while self.clients.complete(&mut self.exchange) {}
+        let clients_heard = self.node.now();
+        // Peers first: other nodes' clients are waiting for them, with a hop still to go.
+        self.exchange.links.flush();
+        let peers_told = self.node.now();
+        self.clients.flush(self.exchange.links.now);
 
-        // The polls' own timeouts are in whole milliseconds, so this waits on both from outside.
-        let mut polls = [&self.exchange.poll, &self.client_poll]
-            .map(|poll| PollFd::new(poll.registry(), PollFlags::IN));
-        let watched = if closed_for.is_some() { 1 } else { 2 };
-        match rustix::event::poll(&mut polls[..watched], timeout.as_ref()) {
-            Ok(_) | Err(rustix::io::Errno::INTR) => {}
-            Err(error) => return Err(error.into()),
+        if self.exchange.had_events() || self.clients.has_work() {
+            let now = self.node.now();
+            self.vigil.on_events_handled(now);
+            let for_clients = (clients_heard - peers_heard) + (now - peers_told);
+            self.timesheet.record(for_clients, now, &self.node.crew);
         }
-        let [peers, clients] = polls.map(|poll| !poll.revents().is_empty());
-        Ok((peers, clients || closed_for.is_some()))
+        if self.draining.is_some() && self.clients.are_idle() {
+            self.draining = None;
+        }
     }
 
-    fn poll_clients(&mut self) -> io::Result<()> {
-        self.client_poll.poll(&mut self.events, Some(Duration::ZERO))?;
-        let arrivals = self.events.iter().map(|event| self.clients.on_event(event)).count();
-        // A full batch means that more are waiting already.
-        if arrivals < EVENTS_PER_TURN {
-            self.intake.record(arrivals, self.clients.count(), self.exchange.links.now);
-        }
-        Ok(())
-    }
-
-    fn read_mail(&mut self, mail: WorkerMail) {
-        match mail {
-            WorkerMail::Client(client) => self.clients.add(*client),
-            WorkerMail::Drain(busy) => self.draining = Some(busy),
+    fn run_errands(&mut self) {
+        for errand in self.node.workers[self.index].collect() {
+            match errand {
+                Errand::Serve(client) => self.clients.add(*client),
+                Errand::Written(ticket, outcome) => self.clients.on_written(ticket, outcome),
+                Errand::Drain(busy) => self.draining = Some(busy),
+            }
         }
     }
 }

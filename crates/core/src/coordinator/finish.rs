@@ -121,7 +121,7 @@ impl Finish {
         if self.is_sparing {
             members.retain(|&(node, _)| !context.is_reading_partner(node));
             if members.len() < context.quorums().write() {
-                if context.responsive(context.now) == context.quorums().replicas() {
+                if context.are_all_answering() {
                     return context.retry_in(SPARING_GRACE);
                 }
                 (members, self.is_sparing) = (self.stored.clone(), false);

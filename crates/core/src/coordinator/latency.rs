@@ -30,8 +30,8 @@ struct Peer {
     /// One request at a time is timed.
     timing: Option<RoundId>,
     timed_at: Micros,
-    /// When its last reply came, unless its link has failed since.
-    heard_at: Micros,
+    /// Its link has failed since its last reply.
+    is_cut_off: bool,
     silent: bool,
 }
 
@@ -67,7 +67,7 @@ impl Latencies {
 
     pub fn on_reply(&mut self, node: NodeId, round: RoundId, now: Micros) {
         let Some(peer) = self.peers.get_mut(usize::from(node)) else { return };
-        peer.heard_at = now;
+        peer.is_cut_off = false;
         if std::mem::take(&mut peer.silent) && peer.timing != Some(round) {
             peer.timing = None;
         }
@@ -86,7 +86,7 @@ impl Latencies {
 
     pub fn on_unreachable(&mut self, node: NodeId) {
         if let Some(peer) = self.peers.get_mut(usize::from(node)) {
-            (peer.silent, peer.heard_at) = (true, 0);
+            (peer.silent, peer.is_cut_off) = (true, true);
         }
     }
 
@@ -127,21 +127,19 @@ impl Latencies {
         (self.peers[usize::from(node)].smoothed * 4).clamp(SHORTEST_HEDGE, LONGEST_HEDGE)
     }
 
-    /// How many replicas may yet answer an operation begun at `since`. A peer that has answered
-    /// anything in that time is only slow, however much it still owes.
-    pub fn responsive(
-        &self,
-        shard: ShardId,
-        replicas: &[NodeId],
-        since: Micros,
-        now: Micros,
-    ) -> usize {
+    /// How many replicas may yet answer. Silence rules none out, since it may be only a stall.
+    pub fn possible(&self, shard: ShardId, replicas: &[NodeId], now: Micros) -> usize {
         let may_answer = |&(seat, &node): &(usize, &NodeId)| {
-            let peer = &self.peers[usize::from(node)];
-            !self.is_refusing(shard, seat, now)
-                && (peer.heard_at > since || peer.estimate(now) < SILENCE)
+            !self.is_refusing(shard, seat, now) && !self.peers[usize::from(node)].is_cut_off
         };
         replicas.iter().enumerate().filter(may_answer).count()
+    }
+
+    pub fn are_all_answering(&self, shard: ShardId, replicas: &[NodeId], now: Micros) -> bool {
+        replicas
+            .iter()
+            .enumerate()
+            .all(|(seat, &node)| self.estimate(shard, seat, node, now) < SILENCE)
     }
 
     fn estimate(&self, shard: ShardId, seat: usize, node: NodeId, now: Micros) -> Micros {
@@ -164,15 +162,19 @@ mod tests {
     use crate::unique::Unique;
 
     #[test]
-    fn a_peer_that_is_far_behind_but_still_answers_is_not_taken_for_dead() {
+    fn only_a_failed_link_or_a_refusal_rules_a_replica_out() {
         let (replicas, slow) = ([0, 1, 2], 0);
         let settings = Settings::new(Quorums::new(3, 2).unwrap(), vec![replicas.into()], [0; 32]);
         let (mut latencies, mut unique) = (Latencies::new(&settings), Unique::new(1));
         let (old, new) = (unique.draw(), unique.draw());
         replicas.iter().for_each(|&node| latencies.on_request(node, new, 0));
         latencies.on_reply(slow, old, SILENCE);
-        assert_eq!(latencies.responsive(0, &replicas, 0, 2 * SILENCE), 1);
+        assert_eq!(latencies.possible(0, &replicas, 2 * SILENCE), 3);
         latencies.on_unreachable(slow);
-        assert_eq!(latencies.responsive(0, &replicas, 0, 2 * SILENCE), 0);
+        assert_eq!(latencies.possible(0, &replicas, 2 * SILENCE), 2);
+        latencies.on_refusal(0, 1, 2 * SILENCE);
+        assert_eq!(latencies.possible(0, &replicas, 2 * SILENCE), 1);
+        latencies.on_reply(slow, new, 3 * SILENCE);
+        assert_eq!(latencies.possible(0, &replicas, 3 * SILENCE), 3);
     }
 }

@@ -30,10 +30,10 @@ use crate::{
 /// The caller's name for an operation.
 pub type Ticket = u64;
 
-/// How long an operation waits when too few replicas seem to be there. It outlasts a short outage,
+/// How long an operation waits when too many replicas are known to be gone. It outlasts a short outage,
 /// and ends before the shortest timeout of any stock client.
 const BRIEF_WAIT: Micros = 400_000;
-/// How long it waits when they are only slow.
+/// How long it waits when they are only slow or silent.
 const LONGEST_WAIT: Micros = 1_800_000;
 
 /// A tick looks at every task, and in an outage thousands wait, each for its own moment.
@@ -229,8 +229,7 @@ impl Coordinator {
                 out,
             };
             if waited >= LONGEST_WAIT
-                || (waited >= BRIEF_WAIT
-                    && context.responsive(task.started) < task.work.needs(context))
+                || (waited >= BRIEF_WAIT && context.possible_replicas() < task.work.needs(context))
             {
                 let failure = task.work.failure(Failure::NoQuorum);
                 self.advance(slot, Some(failure));

@@ -83,9 +83,12 @@ impl Context<'_> {
         following.take(self.quorums().read() - 1).any(|&replica| replica == node)
     }
 
-    /// How many of the shard's replicas seem to be alive and serving.
-    pub fn responsive(&self, since: Micros) -> usize {
-        self.shared.latencies.responsive(self.shard, self.replicas(), since, self.now)
+    pub fn possible_replicas(&self) -> usize {
+        self.shared.latencies.possible(self.shard, self.replicas(), self.now)
+    }
+
+    pub fn are_all_answering(&self) -> bool {
+        self.shared.latencies.are_all_answering(self.shard, self.replicas(), self.now)
     }
 }
 

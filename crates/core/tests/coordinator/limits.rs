@@ -6,9 +6,11 @@ use super::*;
 fn an_operation_waits_briefly_for_replicas_that_are_gone_and_longer_for_slow_ones() {
     let list = || Operation::List { bucket: 0 };
     for (operation, quorum) in [(read(), 2), (list(), 2), (write(), 4)] {
-        assert_eq!(time_to_refusal(operation.clone(), quorum - 1), 400 * MILLISECOND);
-        let slow = time_to_refusal(operation, quorum);
-        assert!((1_800 * MILLISECOND..2_000 * MILLISECOND).contains(&slow));
+        assert_eq!(time_to_refusal(operation.clone(), quorum - 1, true), 400 * MILLISECOND);
+        for (alive, are_others_cut_off) in [(quorum, true), (quorum - 1, false)] {
+            let slow = time_to_refusal(operation.clone(), alive, are_others_cut_off);
+            assert!((1_800 * MILLISECOND..2_000 * MILLISECOND).contains(&slow));
+        }
     }
 }
 
@@ -40,8 +42,9 @@ fn an_operation_ends_though_the_clock_goes_back() {
 }
 
 /// The first `alive` replicas answer every request, but never with anything of use.
-fn time_to_refusal(operation: Operation, alive: NodeId) -> Micros {
+fn time_to_refusal(operation: Operation, alive: NodeId, are_others_cut_off: bool) -> Micros {
     let mut rig = Rig::new(OUTSIDER);
+    (alive..5).filter(|_| are_others_cut_off).for_each(|node| rig.coordinator.on_unreachable(node));
     rig.submit(operation);
     for _ in 0..100 {
         rig.wake();

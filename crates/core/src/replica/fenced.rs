@@ -100,10 +100,13 @@ impl Fenced {
                 }
                 *transfer = None;
             }
+            self.rebuild.conclude(context.shard, context.log);
+            // The union stays on offer as it is, and a copy is lifted. Members that are still
+            // copying would otherwise fetch every record that they are about to lift themselves.
+            self.rebuild.trust_cache();
             if let Some(epoch) = *lift_to {
                 self.rebuild.lift_versions(epoch, context.shard, context.log);
             }
-            self.rebuild.conclude(context.shard, context.log);
             self.stage = Stage::Flushing;
         }
         if matches!(self.stage, Stage::Flushing) && self.rebuild.is_flushed(context.log) {
@@ -113,9 +116,10 @@ impl Fenced {
 
     /// Opens the new epoch, if this replica holds exactly what the operator has vouched for. Every
     /// record counts as settled: the operator has seen a write quorum flush this same state.
+    /// The digest is of the union before any lift, which is the same for every member.
     pub fn vouch(&mut self, digest: Digest) -> Option<Serving> {
         let holds_it =
             matches!(self.stage, Stage::Gathered) && self.rebuild.cached().digest() == digest;
-        holds_it.then(|| Serving::new(self.ballot, self.rebuild.take_concluded()))
+        holds_it.then(|| Serving::new(self.ballot, self.rebuild.take_proven()))
     }
 }

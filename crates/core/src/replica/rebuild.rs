@@ -81,6 +81,10 @@ impl Rebuild {
     pub fn take_concluded(&mut self) -> Table {
         self.cached.take()
     }
+
+    pub fn take_proven(&mut self) -> Table {
+        self.proven.take()
+    }
 }
 
 impl Target for Rebuild {

@@ -168,3 +168,21 @@ fn abandon_on(shard: &mut Script, node: u16, version: u64, value: &str) {
     shard.deliver(Store, &[node]);
     shard.lose_messages();
 }
+
+#[test]
+fn a_member_that_has_lifted_still_matches_those_that_have_not() {
+    let mut shard = Script::serving(5, 4);
+    shard.write(1, "one", &ALL);
+    shard.operate(Stop, &ALL);
+    shard.operate(Resume, &ALL);
+    shard.roll_back(&ALL, &shard.disks());
+    let mut salvage = shard.procedure(Salvage);
+    let fences = shard.next_orders(&mut salvage, &ALL);
+    shard.obey(&fences, &ALL);
+
+    let gathers = shard.next_orders(&mut salvage, &ALL);
+    shard.obey(&gathers[..1], &ALL);
+    assert_ne!(shard.disk(A), shard.disk(B));
+    let reports = shard.reports(&[A, B]);
+    assert_eq!(reports[0].1.digest, reports[1].1.digest);
+}

@@ -24,7 +24,7 @@ The mend is that a salvage *lifts* the versioned records that it keeps into the 
 vouched for. Plain records need nothing: either order of two uncertain writes is linearizable. We
 lift to that epoch, not to the new ballot, so that a salvage with no resume or salvage before it
 still rewrites nothing. Any later one rewrites each versioned record that has not been written in
-the last epoch. We have not timed that at full size.
+the last epoch. [The review](code-review.md) timed that.
 
 We thought of skipping the lift when all the disks agree. But an interrupted salvage can leave the
 revived record on every member, unlifted, so agreement proves nothing.

@@ -1,8 +1,8 @@
 # An independent reading of the code
 
 A reader who had written none of it went through `core`, `node`, `disk`, `resp`, `operator`, `wire` and `trust`, beside the
-protocol and the threat model, looking for a run that breaks a promise. The code read was that of 99081a3. Later work on
-the node's threads is not covered.
+protocol and the threat model, looking for a run that breaks a promise. The code read was that of 99081a3. The writes' own thread,
+the crew of workers and the sparing confirm round came later, and had a shorter reading at d57c460, which found nothing.
 
 No stale read or lost write was found within the stated bounds. Five other things were. Findings 1 to 4 each have a test
 that was seen to fail before the mend.
@@ -65,6 +65,9 @@ already, and nothing said that a client which never reads its pipeline is droppe
 | A hedged or late reply counts twice, or for the next task in its slot | Quorums are sets of nodes, and a round's id is never drawn again |
 | A reply or an outcome reaches whoever has the slot next | A route has the link's serial. A client keeps its slot until its last outcome |
 | Two pipelined reads of one key go backwards | The second waits for the first |
+| A client moves to another worker, and an outcome follows it late | It moves only when it has no request under way |
+| A write passes its login check, then waits for the scribe past a revocation | It carries the serial of the list that allowed it |
+| The coordinator's own replica confirms last | The round's members are still fixed after `W` stores, before any confirm leaves |
 | A held store reply leaves after a fence or a new recovery | The confirm checks the epoch and the incarnation |
 | A repeated or lower store is acknowledged before a flush | It waits for the newest record's position |
 | A refusal follows a store | From the first store on, every failure is uncertain. So is a `DEL` that partly ran |

@@ -33,7 +33,7 @@ sittings ran from 0.29 to 1.07 ms, so differences under about 100 µs mean littl
 | 2 | Scribe, beat, and 50 µs of polling before sleep | 115 | 300 | 5,139 | 86 |
 | **1** | **Scribe, beat, and 50 µs of polling before sleep** | **135** | **499** | **5,031** | **56** |
 
-The timed window and the unhurried settles are commit `5c87b24`, removed by the next.
+The timed window and the unhurried settles are commit `c9da21f`, removed by the next.
 
 ## The choice
 

@@ -7,7 +7,8 @@
 //!
 //! Which quorum confirms, and in what order, is free. A replica that has confirmed makes readers
 //! wait until it settles, so a write first tries to *spare* the ones that this node reads from: it
-//! leaves its reading partners out, and asks its own replica last.
+//! leaves its reading partners out, and asks its own replica last. That also keeps those replicas
+//! readable if an outage catches the write in flight.
 
 use super::round::{Context, Reply};
 use crate::quorum::Voters;
@@ -80,7 +81,7 @@ impl Finish {
                     self.send_settles(context);
                     return Some(self.record.clone());
                 }
-                if self.is_sparing && confirmed.count() + 1 == quorum {
+                if confirmed.count() + 1 == quorum {
                     self.send_confirms(context);
                 }
             }
@@ -102,14 +103,24 @@ impl Finish {
         if !(std::mem::take(&mut self.is_sparing) && self.has_quorum(context)) {
             self.send_stores(context);
         }
-        // A replica that stored late, or was spared, can stand in for one that has gone quiet.
-        if self.has_quorum(context)
-            && self.confirm.as_ref().is_none_or(|confirm| confirm.members != self.stored)
-        {
+        if self.is_new_round_promising(context) {
             self.begin_confirm(self.stored.clone(), context);
         } else {
             self.send_confirms(context);
         }
+    }
+
+    /// A replica that stored late, or was spared, can stand in for one that has gone quiet. If the
+    /// stand-ins are too few, a new round would only expose the record on them too.
+    fn is_new_round_promising(&self, context: &Context) -> bool {
+        let Some(confirm) = &self.confirm else { return self.has_quorum(context) };
+        let is_likely = |store: &&(NodeId, Incarnation)| {
+            store.0 == context.shared.node
+                || confirm.confirmed.contains(store.0)
+                || !confirm.members.contains(store)
+        };
+        confirm.members != self.stored
+            && self.stored.iter().filter(is_likely).count() >= context.quorums().write()
     }
 
     fn has_quorum(&self, context: &Context) -> bool {
@@ -149,8 +160,7 @@ impl Finish {
         let Some(confirm) = &self.confirm else { return };
         let (epoch, key, tag) = (self.epoch, Key::new(self.record.key()), self.record.tag());
         let me = context.shared.node;
-        let is_own_turn =
-            !self.is_sparing || confirm.confirmed.count() + 1 >= confirm.members.len();
+        let is_own_turn = confirm.confirmed.count() + 1 >= context.quorums().write();
         let is_due = |node| !confirm.confirmed.contains(node) && (node != me || is_own_turn);
         for &(node, incarnation) in confirm.members.iter().filter(|&&(node, _)| is_due(node)) {
             context.ask(

@@ -1,6 +1,6 @@
 //! What this node last heard from the others. It steers recovery and clients; it proves nothing.
 
-use pawl_core::{Micros, NodeId, Report, ShardId};
+use pawl_core::{Micros, NodeId, Report, ShardId, Standing};
 use pawl_wire::Status;
 
 #[derive(Clone)]
@@ -47,7 +47,9 @@ impl View {
     pub fn takes_clients(&self, node: NodeId) -> bool {
         match &self.nodes[usize::from(node)] {
             Heard::Nothing => true,
-            Heard::Status { status, .. } => !status.is_stopping,
+            Heard::Status { status, .. } => {
+                !status.is_stopping && !status.reports.iter().any(is_rebuilding)
+            }
             Heard::Unreachable => false,
         }
     }
@@ -72,4 +74,12 @@ impl View {
         }
         *heard = Heard::Unreachable;
     }
+}
+
+/// Such a node could serve clients, but it is busy, and would ask two peers for each read.
+fn is_rebuilding(report: &Report) -> bool {
+    matches!(
+        report.standing,
+        Standing::Loading | Standing::Recovering { lacks_witnesses: false, .. }
+    )
 }

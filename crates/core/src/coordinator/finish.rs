@@ -27,8 +27,9 @@ pub(super) struct Finish {
     /// The store replies in hand, in order of node, one for each.
     stored: Vec<(NodeId, Incarnation)>,
     confirm: Option<Confirm>,
+    asks_self_last: bool,
     /// Until the first retry.
-    is_sparing: bool,
+    spares_partners: bool,
 }
 
 #[derive(Clone, Hash)]
@@ -48,7 +49,8 @@ impl Finish {
             store_round: context.new_round(),
             stored: Vec::new(),
             confirm: None,
-            is_sparing: false,
+            asks_self_last: false,
+            spares_partners: false,
         };
         finish.send_stores(context);
         context.retry_in(STORE_RETRY);
@@ -56,7 +58,8 @@ impl Finish {
     }
 
     pub fn sparing_readers(self, context: &Context) -> Finish {
-        Finish { is_sparing: context.replicas().contains(&context.shared.node), ..self }
+        let is_replica = context.replicas().contains(&context.shared.node);
+        Finish { asks_self_last: is_replica, spares_partners: is_replica, ..self }
     }
 
     pub fn awaits(&self, round: RoundId) -> bool {
@@ -81,7 +84,7 @@ impl Finish {
                     self.send_settles(context);
                     return Some(self.record.clone());
                 }
-                if confirmed.count() + 1 == quorum {
+                if self.asks_self_last && confirmed.count() + 1 == quorum {
                     self.send_confirms(context);
                 }
             }
@@ -100,7 +103,7 @@ impl Finish {
 
     pub fn retry(&mut self, context: &mut Context) {
         // The end of the grace is no sign that a store was lost.
-        if !(std::mem::take(&mut self.is_sparing) && self.has_quorum(context)) {
+        if !(std::mem::take(&mut self.spares_partners) && self.has_quorum(context)) {
             self.send_stores(context);
         }
         if self.is_new_round_promising(context) {
@@ -129,13 +132,13 @@ impl Finish {
 
     fn choose_members(&mut self, context: &mut Context) {
         let mut members = self.stored.clone();
-        if self.is_sparing {
+        if self.spares_partners {
             members.retain(|&(node, _)| !context.is_reading_partner(node));
             if members.len() < context.quorums().write() {
                 if context.are_all_answering() {
                     return context.retry_in(SPARING_GRACE);
                 }
-                (members, self.is_sparing) = (self.stored.clone(), false);
+                (members, self.spares_partners) = (self.stored.clone(), false);
             }
         }
         let hedges = members.iter().map(|&(node, _)| context.shared.latencies.hedge(node));
@@ -160,7 +163,8 @@ impl Finish {
         let Some(confirm) = &self.confirm else { return };
         let (epoch, key, tag) = (self.epoch, Key::new(self.record.key()), self.record.tag());
         let me = context.shared.node;
-        let is_own_turn = confirm.confirmed.count() + 1 >= context.quorums().write();
+        let is_own_turn =
+            !self.asks_self_last || confirm.confirmed.count() + 1 >= context.quorums().write();
         let is_due = |node| !confirm.confirmed.contains(node) && (node != me || is_own_turn);
         for &(node, incarnation) in confirm.members.iter().filter(|&&(node, _)| is_due(node)) {
             context.ask(

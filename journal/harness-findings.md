@@ -1,0 +1,60 @@
+# What the rollback harness found
+
+No run has given a wrong answer, other than on the build that is made to trust its disk. What it
+found concerns availability, and the harness itself. `docs/fault-tests.md` has the figures.
+
+## A slow peer was taken for a dead one (fixed)
+
+`replace-machines`, on two contended cores, failed 13 of 16,000 requests: 4 `TRYAGAIN` and 9
+`UNCERTAIN`. Only one replica of any shard was ever out, so a write quorum was always there.
+
+An operation gives up after 0.4 s if too few replicas seem to be alive, and otherwise waits 1.8 s.
+"Alive" meant that the one request being timed was under 200 ms old. A peer with a long queue failed
+that test while it was sending replies all the time, and with one replica out, one such peer was
+enough. Now a peer also counts if it has answered anything since the operation began. The scenario
+is unchanged. The explanation comes from the timeline and the code; the unit test in
+`coordinator/latency.rs` pins the rule.
+
+## Hot keys caught in flight (by design)
+
+During a rack event the hit shards refused a steady 520 reads a second in one run and 3,400 in
+another, from the cut until the restart. A steady rate points to particular keys. If a survivor has
+confirmed a write but not heard it settled, two replicas can neither ignore that write nor finish
+it. The window is one round trip for each write, so the chance grows with a key's write rate and
+with latency, and under Zipf load the keys written most are also those read most.
+
+We see no safe way round it. The missing three may be only cut off, and two of them could then serve
+the old value to someone else.
+
+## Overload outlasts the ten seconds (open)
+
+Five full-size runs failed while other work left the nodes only a few cores: four rack events and
+one planned stop, which took 54 s to serve again. The load is open-loop, so its queues stayed full
+and requests timed out with or without a fault. Raising the harness's priority with `nice` in one
+of them won it no more of the machine.
+
+## The rack event at 4 KB fails on one machine (open)
+
+Both runs served under 99% of reads. The busiest node used 80 to 90% of a core, and it has one
+worker, since 20 nodes share 32 cores. In the first run median latency stayed under 10 ms during the
+outage while a tenth of the requests timed out, which points to one node and not to all. Copying
+2 GB to each empty node took 18 s in that run and 9 s in the other. More workers for each node, or
+separate machines, are the next things to try.
+
+## Recovery is felt by every shard (open)
+
+Read p99 rose from about 5 ms to 150, 420 and 100 ms in the three seconds after the rack came back,
+on a fairly quiet machine. Two suspects: four nodes load their disks on 16 threads each, on shared
+cores; and clients reconnect to those nodes and send them requests while they are still recovering.
+We built a version that lowers the loaders' priority, but the machine was too busy to finish either
+of its runs, so it was not kept.
+
+## Mistakes in the harness
+
+- It accepted any "halted" in a node's log as a report of the halt. Every node logs that before
+  `init`, so the check could not fail. Now only what follows the last restart counts.
+- `planned-stop` timed the healing from a second `resume` that had nothing left to do, and showed
+  0.05 s. Now it times the command that did the work.
+- Snapshots were to be hard links and lengths, which would have been instant. But the log writes
+  zeros ahead of itself and then overwrites them, so such a snapshot would have quietly kept up with
+  the node. They are real copies.

@@ -2,11 +2,10 @@ use std::fs;
 use std::path::Path;
 use std::sync::Arc;
 
-use pawl_core::{Entry, Key};
 use pawl_disk::{Compactor, Live};
 use tempfile::tempdir;
 
-use crate::store::{Store, edit, files, record, wait_until};
+use crate::store::{Store, edit, files, wait_until};
 
 fn assert_shrinks_and_survives(compactor: Compactor, store: Arc<Store>, path: &Path) {
     let size = |file| fs::metadata(file).map_or(0, |metadata| metadata.len());
@@ -28,29 +27,6 @@ fn the_folder_shrinks_and_keeps_every_live_record() {
     let compactor = store.compact();
     write_cold_then_hot(&store);
     assert_shrinks_and_survives(compactor, store, state.path());
-}
-
-#[test]
-fn a_replaced_record_never_returns_as_its_segments_are_compacted() {
-    let state = tempdir().unwrap();
-    let mut store = Store::open(state.path());
-    store.write([1000, 1004], 9);
-    store.write(100..300, 1);
-    let lower = record(1000, 2);
-    store.append(0, Entry::Replace(Key::new(lower.key()), Some(lower)));
-    store.append(0, Entry::Replace(Key::new(record(1004, 9).key()), None));
-    store.write([1], 1);
-    let mut counters = 1..;
-    for segment in files(state.path()) {
-        while store.log.disk_bytes() < 2 * store.bytes() + (1 << 20) {
-            store.write(0..50, counters.next().unwrap());
-        }
-        let compactor = store.compact();
-        wait_until(|| !segment.exists());
-        drop(compactor);
-        store.assert_survives_restart(state.path());
-        store = Store::open(state.path());
-    }
 }
 
 #[test]

@@ -3,5 +3,6 @@
 mod compaction;
 mod failing_disk;
 mod hostile_folder;
+mod replacement;
 mod store;
 mod writing;

@@ -151,7 +151,7 @@ impl Keeper {
             self.pacer.poll(node, shard, links);
         }
         self.review();
-        self.watch.log_changes(&self.node);
+        self.watch.log_changes(&self.node, self.ticked_at);
         if self.ticked_at >= self.swept_at + SWEEP_INTERVAL {
             self.swept_at = self.ticked_at;
             self.finish_abandoned_writes();

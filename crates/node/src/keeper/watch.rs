@@ -1,17 +1,29 @@
 //! Tells the log when one of this node's shards gets into danger, and when it is out again.
 
 use std::collections::BTreeMap;
+use std::mem::replace;
 
-use pawl_core::{NodeId, Quorums, Report, ShardId, ShardState, Standing, serving_peers};
+use pawl_core::{Micros, NodeId, Quorums, Report, ShardId, ShardState, Standing, serving_peers};
 
 use crate::node::Node;
 
-/// Each shard's condition at the last look.
-#[derive(Default)]
-pub(super) struct Watch(BTreeMap<ShardId, Condition>);
+/// A halt is told once it has lasted this long. Peers' reports are a tick old, and an operator's
+/// command passes through states that look halted, so a shorter one is no news.
+const HALT_GRACE: Micros = 1_000_000;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Default)]
+pub(super) struct Watch(BTreeMap<ShardId, History>);
+
+#[derive(Default)]
+struct History {
+    seen: Condition,
+    seen_since: Micros,
+    told: Condition,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 enum Condition {
+    #[default]
     HasSpareWitness,
     AtTheBound,
     /// Its replicas reopen together, but their reports come one by one and would look like danger.
@@ -28,18 +40,13 @@ enum Cause {
 
 impl Watch {
     /// One line for each kind of change, since a rack's worth of shards change together.
-    pub fn log_changes(&mut self, node: &Node) {
+    pub fn log_changes(&mut self, node: &Node, now: Micros) {
         let mut changes = BTreeMap::<Condition, Vec<ShardId>>::new();
         for &shard in node.shards.held() {
             let reports = node.view.read().reports(shard, node.settings.replicas(shard));
-            let Some(now) = Condition::of(node.settings.quorums, &reports) else { continue };
-            let before = self.0.entry(shard).or_insert(Condition::HasSpareWitness);
-            let now = match (*before, now) {
-                (Condition::Halted(_), Condition::AtTheBound) => Condition::Reopening,
-                _ => now,
-            };
-            if std::mem::replace(before, now) != now {
-                changes.entry(now).or_default().push(shard);
+            let Some(condition) = Condition::of(node.settings.quorums, &reports) else { continue };
+            if let Some(news) = self.0.entry(shard).or_default().look(condition, now) {
+                changes.entry(news).or_default().push(shard);
             }
         }
         for (condition, shards) in changes {
@@ -56,6 +63,25 @@ impl Watch {
                 }
             }
         }
+    }
+}
+
+impl History {
+    /// Takes what the reports say now, and gives what to tell the log.
+    fn look(&mut self, condition: Condition, now: Micros) -> Option<Condition> {
+        let condition = match (self.seen, condition) {
+            (Condition::Halted(_), Condition::AtTheBound) => Condition::Reopening,
+            _ => condition,
+        };
+        if replace(&mut self.seen, condition) != condition {
+            self.seen_since = now;
+        }
+        let is_ripe = match condition {
+            Condition::Halted(_) => now >= self.seen_since + HALT_GRACE,
+            Condition::Reopening => false,
+            Condition::HasSpareWitness | Condition::AtTheBound => true,
+        };
+        (is_ripe && replace(&mut self.told, condition) != condition).then_some(condition)
     }
 }
 
@@ -97,5 +123,33 @@ impl Cause {
                  after a planned stop, or else `pawl salvage`"
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::Condition::*;
+    use super::*;
+
+    /// What is told, and at which look, when the looks are half a second apart.
+    fn told(looks: &[Condition]) -> Vec<(u64, Condition)> {
+        let mut history = History::default();
+        let look = |(index, &seen)| Some((index, history.look(seen, index * 500_000)?));
+        (0..).zip(looks).filter_map(look).collect()
+    }
+
+    #[test]
+    fn an_init_is_passed_over_in_silence() {
+        let (empty, fenced) = (Halted(Cause::Empty), Halted(Cause::Fenced));
+        assert_eq!(told(&[empty, empty, fenced, fenced, empty, AtTheBound, HasSpareWitness]), []);
+    }
+
+    #[test]
+    fn danger_is_told_at_once_and_a_halt_after_a_second() {
+        let halted = Halted(Cause::Restarted);
+        assert_eq!(
+            told(&[AtTheBound, halted, halted, halted, halted, AtTheBound, HasSpareWitness]),
+            [(0, AtTheBound), (3, halted), (6, HasSpareWitness)]
+        );
     }
 }

@@ -6,4 +6,5 @@ mod logins;
 mod operating;
 mod overload;
 mod rollback;
+mod stalls;
 mod support;

@@ -1,8 +1,10 @@
 //! Too much is refused cleanly, and service is normal afterwards.
 
 use std::array;
-use std::io::{Read, Write};
+use std::io::{BufRead, BufReader, Read, Write};
 use std::net::TcpStream;
+use std::thread::sleep;
+use std::time::Duration;
 
 use pawl_chaos::cluster::{Answer, Cluster, PATIENCE};
 use redis::Connection;
@@ -92,6 +94,23 @@ fn under_too_many_writes_each_gets_a_true_answer() {
 }
 
 #[test]
+fn a_crowd_of_deep_pipelines_is_shed_but_not_a_few_nor_shallow_ones() {
+    let cluster = launch();
+    let client = &mut connect(&cluster, 0);
+    assert_eq!(ask(client, "SET key value"), "OK");
+    let (few, shallow, crowd) = ([256; 50], [16; 200], [256; 200]);
+
+    assert_eq!(shed_after_a_stall(&cluster, &[&few[..], &shallow].concat()), [0; 250]);
+
+    let shed = shed_after_a_stall(&cluster, &[&crowd[..], &shallow].concat());
+    let (of_crowd, of_shallow) = shed.split_at(crowd.len());
+    assert!(of_crowd.iter().sum::<usize>() > 200 * 256 / 2, "too few were shed: {of_crowd:?}");
+    assert!(of_crowd.iter().all(|&shed| shed <= 256 - 16), "one lost its share: {of_crowd:?}");
+    assert_eq!(of_shallow, [0; 200]);
+    assert_eq!(ask(client, "GET key"), "value");
+}
+
+#[test]
 fn at_the_memory_quota_growth_is_refused_until_something_is_deleted() {
     let cluster = Cluster::launch(&plan(&["--max-memory=1"])).unwrap();
     let (client, value) = (&mut connect(&cluster, 0), "x".repeat(4096));
@@ -112,6 +131,26 @@ fn at_the_memory_quota_growth_is_refused_until_something_is_deleted() {
 
     (0..written).for_each(|key| assert_eq!(ask(client, &format!("DEL k{key}")), "1"));
     heals(client, &format!("SET k{written} {value}"), "OK");
+}
+
+/// Sends a pipeline of each depth while node 0's peers are held still, and counts what each has
+/// shed. Reads of one key run one at a time, so these never fill the coordinator.
+fn shed_after_a_stall(cluster: &Cluster, depths: &[usize]) -> Vec<usize> {
+    let sockets = depths.iter().map(|_| TcpStream::connect(cluster.client_address(0)).unwrap());
+    let sockets = Vec::from_iter(sockets);
+    (1..5).for_each(|node| cluster.pause(node));
+    for (mut socket, &depth) in sockets.iter().zip(depths) {
+        socket.write_all("EXISTS key\r\n".repeat(depth).as_bytes()).unwrap();
+    }
+    sleep(Duration::from_millis(800));
+    (1..5).for_each(|node| cluster.unpause(node));
+    let count = |(socket, &depth): (&TcpStream, _)| {
+        socket.set_read_timeout(Some(PATIENCE)).unwrap();
+        let replies = BufReader::new(socket).lines().take(depth).map(Result::unwrap);
+        let refusals = replies.filter(|reply| reply != ":1");
+        refusals.inspect(|refusal| assert_says(refusal, "TRYAGAIN too many requests")).count()
+    };
+    sockets.iter().zip(depths).map(count).collect()
 }
 
 fn connected_clients(client: &mut Connection) -> usize {

@@ -38,14 +38,20 @@ impl<T> Pipeline<T> {
         self.commands.is_empty()
     }
 
+    pub fn step_count(&self) -> usize {
+        self.steps.len()
+    }
+
     /// Whether a command on `keys` may start now. It waits for any earlier one on the same key,
-    /// even if both only read: two overlapping reads may return the newer value first.
-    pub fn admits(&self, keys: &[&[u8]]) -> bool {
+    /// even if both only read: two overlapping reads may return the newer value first. One that
+    /// is to be shed needs only room, since it does nothing.
+    pub fn admits(&self, keys: &[&[u8]], is_shed: bool) -> bool {
         let is_busy = |key: &&[u8]| {
             let hash = Some(xxh3_64(key));
             self.steps.iter().any(|step| step.key_hash == hash && step.outcome.is_none())
         };
-        self.is_empty() || (self.steps.len() + keys.len() <= MAX_STEPS && !keys.iter().any(is_busy))
+        let has_room = self.steps.len() + keys.len() <= MAX_STEPS;
+        self.is_empty() || (has_room && (is_shed || !keys.iter().any(is_busy)))
     }
 
     pub fn start(

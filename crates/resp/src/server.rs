@@ -7,6 +7,11 @@ pub trait Server {
     /// Starts an operation. Its one outcome comes later, through [`crate::Session::complete`].
     fn submit(&mut self, ticket: u32, shard: ShardId, operation: Operation);
 
+    /// Whether all that the next command submits will fail as overloaded, having done nothing.
+    fn is_shedding(&self) -> bool {
+        false
+    }
+
     /// Who may connect now, or `None` if anyone may do anything.
     fn access(&self) -> Option<&Access>;
 

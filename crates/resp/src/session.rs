@@ -137,6 +137,11 @@ impl Session {
         self.awaiting == Awaiting::Input && self.pipeline.is_empty()
     }
 
+    /// How many operations have been submitted for commands that have no reply yet.
+    pub fn unanswered(&self) -> usize {
+        self.pipeline.step_count()
+    }
+
     /// Whether no login is in force, as of the last request.
     pub fn is_anonymous(&self) -> bool {
         self.connection.login.require().is_err()
@@ -236,7 +241,9 @@ impl Session {
         let shards = server.shard_count();
         match command.verb {
             Verb::Keyed(_) if arguments.len() > MAX_KEYS => return Err(Refusal::TooManyKeys.into()),
-            Verb::Keyed(verb) if !self.pipeline.admits(verb.keys(arguments)) => {
+            Verb::Keyed(verb)
+                if !self.pipeline.admits(verb.keys(arguments), server.is_shedding()) =>
+            {
                 return Err(NotRun::Yet);
             }
             Verb::Keyed(verb) => {

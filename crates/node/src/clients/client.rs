@@ -6,6 +6,7 @@ use pawl_core::Micros;
 use pawl_resp::Session;
 
 use super::laggards::Lag;
+use super::shedder::Backlog;
 use crate::node::Node;
 use crate::stream::Stream;
 use crate::worker::Errand;
@@ -17,6 +18,7 @@ pub(crate) struct Client {
     pub(super) session: Session,
     pub(super) output: Vec<u8>,
     pub(super) lag: Option<Lag>,
+    pub(super) backlog: Backlog,
     /// The client has sent all that it will, but may still be reading.
     pub(super) is_finished: bool,
     /// How many workers took clients when this one was last placed.
@@ -34,6 +36,7 @@ impl Client {
             session: Session::new(id),
             output: Vec::new(),
             lag: None,
+            backlog: Backlog::default(),
             is_finished: false,
             placed_among,
             moving_to: None,

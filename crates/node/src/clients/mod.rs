@@ -4,6 +4,7 @@ mod client;
 mod door;
 mod laggards;
 mod server;
+mod shedder;
 
 use std::io::ErrorKind;
 use std::mem::replace;
@@ -104,12 +105,14 @@ impl Clients {
         for slot in ready.drain(..) {
             let Some(client) = self.all.get_mut(slot) else { continue };
             client.is_ready = false;
-            let server = &mut self.desk.serve(slot, exchange);
             if client.can_resume() {
+                let server = &mut self.desk.serve(slot, &mut client.backlog, exchange);
                 client.session.resume(server, &mut client.output);
             } else if client.can_read(&self.node)
-                && let Client { stream: Some(stream), session, output, .. } = client
+                && let Client { stream: Some(stream), session, output, backlog, .. } = client
             {
+                backlog.on_read(session.unanswered(), exchange.links.now);
+                let server = &mut self.desk.serve(slot, backlog, exchange);
                 match stream.read(&mut self.scratch, |bytes| session.receive(bytes, server, output))
                 {
                     Ok(()) => {}
@@ -130,6 +133,7 @@ impl Clients {
         self.desk.refresh_access();
         let mut outcomes = std::mem::take(&mut self.outcomes);
         exchange.coordinator.take_outcomes(&mut outcomes);
+        outcomes.extend(self.desk.take_refusals());
         let were_any = !outcomes.is_empty();
         if were_any {
             self.desk.meter().count_reads(exchange.coordinator.take_read_counts());
@@ -137,12 +141,9 @@ impl Clients {
         for (ticket, outcome) in outcomes.drain(..) {
             let (slot, ticket) = self.desk.finish(ticket, &outcome, exchange.links.now);
             let client = &mut self.all[slot];
-            client.session.complete(
-                ticket,
-                outcome,
-                &mut self.desk.serve(slot, exchange),
-                &mut client.output,
-            );
+            self.desk.shedder.on_outcome(&client.backlog, exchange.links.now);
+            let server = &mut self.desk.serve(slot, &mut client.backlog, exchange);
+            client.session.complete(ticket, outcome, server, &mut client.output);
             self.touch(slot);
         }
         self.outcomes = outcomes;

@@ -3,10 +3,11 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
-use pawl_core::{Micros, NodeId, Operation, Outcome, ShardId, Ticket};
+use pawl_core::{Failure, Micros, NodeId, Operation, Outcome, ShardId, Ticket};
 use pawl_trust::{Access, Verified};
 use slab::Slab;
 
+use super::shedder::{Backlog, Shedder};
 use crate::meter::Meter;
 use crate::node::Node;
 use crate::peers::Exchange;
@@ -18,6 +19,9 @@ pub(super) struct Desk {
     /// This turn's, for the scribe.
     writes: Vec<Write>,
     pending: Slab<Pending>,
+    pub shedder: Shedder,
+    /// The operations that were shed, and have yet to be answered.
+    refused: Vec<u32>,
     /// This worker's copy, so that checking a request takes no lock.
     access: Arc<Verified<Access>>,
 }
@@ -26,6 +30,7 @@ pub(super) struct Desk {
 pub(super) struct Serving<'a> {
     desk: &'a mut Desk,
     slot: usize,
+    backlog: &'a mut Backlog,
     exchange: &'a mut Exchange,
 }
 
@@ -43,6 +48,8 @@ impl Desk {
             worker,
             writes: Vec::new(),
             pending: Slab::new(),
+            shedder: Shedder::default(),
+            refused: Vec::new(),
             access: node.access(),
         }
     }
@@ -59,6 +66,10 @@ impl Desk {
         }
     }
 
+    pub fn take_refusals(&mut self) -> impl Iterator<Item = (Ticket, Outcome)> {
+        self.refused.drain(..).map(|ticket| (ticket.into(), Outcome::Failed(Failure::Overloaded)))
+    }
+
     pub fn meter(&self) -> &Meter {
         &self.node.meters[usize::from(self.worker)]
     }
@@ -70,22 +81,35 @@ impl Desk {
         (slot, ticket)
     }
 
-    pub fn serve<'a>(&'a mut self, slot: usize, exchange: &'a mut Exchange) -> Serving<'a> {
-        Serving { desk: self, slot, exchange }
+    pub fn serve<'a>(
+        &'a mut self,
+        slot: usize,
+        backlog: &'a mut Backlog,
+        exchange: &'a mut Exchange,
+    ) -> Serving<'a> {
+        Serving { desk: self, slot, backlog, exchange }
     }
 }
 
 impl pawl_resp::Server for Serving<'_> {
     fn submit(&mut self, ticket: u32, shard: ShardId, operation: Operation) {
+        let is_refused = self.is_shedding();
         let Exchange { coordinator, links, .. } = self.exchange;
+        self.desk.shedder.on_operation(self.backlog, links.now);
         let pending = Pending { slot: self.slot, ticket, began: links.now };
         let ticket = self.desk.pending.insert(pending) as u32;
-        if matches!(operation, Operation::Write { .. }) {
+        if is_refused {
+            self.desk.refused.push(ticket);
+        } else if matches!(operation, Operation::Write { .. }) {
             let (worker, access_serial) = (self.desk.worker, self.desk.access.serial);
             self.desk.writes.push(Write { worker, ticket, access_serial, shard, operation });
         } else {
             coordinator.submit(ticket.into(), shard, operation, links.now, links);
         }
+    }
+
+    fn is_shedding(&self) -> bool {
+        self.desk.shedder.refuses(self.backlog, self.exchange.links.now)
     }
 
     fn access(&self) -> Option<&Access> {

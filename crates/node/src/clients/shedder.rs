@@ -1,0 +1,115 @@
+//! Refuses the excess when a crowd of deep pipelines offers more than the node can serve.
+//!
+//! Holding back suits a bulk loader, which sends no faster than it is answered. A crowd that sends
+//! regardless would only queue until its own timeouts. A node cannot see which kind a client is, so
+//! it goes by shape: neither a few deep pipelines nor any number of shallow ones are refused here.
+
+use pawl_core::Micros;
+
+/// How many unanswered operations a client may always have. With more, it is *deep*.
+const SHARE: usize = 16;
+/// More deep clients than this, on one worker and in one period, are a crowd. A count at one
+/// instant would miss them, since they tend to be answered together.
+const CROWD: usize = 64;
+const PERIOD: Micros = 1_000_000;
+/// A crowd is left alone until input waits this long for its outcome.
+const SLOW: Micros = 500_000;
+/// Shedding hides the slowness that began it, so it lasts this long and must then be earned again.
+const SPELL: Micros = 3_000_000;
+
+#[derive(Default)]
+pub(super) struct Shedder {
+    period_ends: Micros,
+    deep_clients: usize,
+    crowded_until: Micros,
+    slow_until: Micros,
+}
+
+/// What one client has asked for, as of the last time that its socket was read.
+#[derive(Default)]
+pub(super) struct Backlog {
+    read_at: Micros,
+    /// Those that were unanswered then, and all that have come of that input since.
+    operations: usize,
+    counted_until: Micros,
+}
+
+impl Shedder {
+    /// Whether this client's next operation is to be refused.
+    pub fn refuses(&self, backlog: &Backlog, now: Micros) -> bool {
+        backlog.operations >= SHARE && now < self.crowded_until.min(self.slow_until)
+    }
+
+    /// Counts an operation, refused or not.
+    pub fn on_operation(&mut self, backlog: &mut Backlog, now: Micros) {
+        backlog.operations += 1;
+        if backlog.operations <= SHARE || now < backlog.counted_until {
+            return;
+        }
+        if now >= self.period_ends {
+            (self.period_ends, self.deep_clients) = (now + PERIOD, 0);
+        }
+        backlog.counted_until = self.period_ends;
+        self.deep_clients += 1;
+        if self.deep_clients > CROWD {
+            self.crowded_until = self.period_ends + PERIOD;
+        }
+    }
+
+    pub fn on_outcome(&mut self, backlog: &Backlog, now: Micros) {
+        if now >= backlog.read_at + SLOW {
+            self.slow_until = now + SPELL;
+        }
+    }
+}
+
+impl Backlog {
+    pub fn on_read(&mut self, unanswered: usize, now: Micros) {
+        (self.operations, self.read_at) = (unanswered, now);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Each client sends `depth` operations at once. Gives how many were refused in all.
+    fn send(shedder: &mut Shedder, clients: usize, depth: usize, now: Micros) -> usize {
+        let mut refused = 0;
+        for _ in 0..clients {
+            let mut backlog = Backlog::default();
+            backlog.on_read(0, now);
+            for _ in 0..depth {
+                refused += usize::from(shedder.refuses(&backlog, now));
+                shedder.on_operation(&mut backlog, now);
+            }
+        }
+        refused
+    }
+
+    fn after(clients: usize, depth: usize, took: Micros) -> Shedder {
+        let mut shedder = Shedder::default();
+        assert_eq!(send(&mut shedder, clients, depth, 0), 0);
+        shedder.on_outcome(&Backlog::default(), took);
+        shedder
+    }
+
+    #[test]
+    fn only_a_crowd_that_is_both_deep_and_slow_is_held_to_its_share() {
+        let refused =
+            |clients, depth, took| send(&mut after(clients, depth, took), 1, SHARE + 1, took);
+        assert_eq!(refused(CROWD + 1, SHARE + 1, SLOW), 1);
+        assert_eq!(refused(CROWD - 1, 256, SLOW), 0);
+        assert_eq!(refused(40_000, SHARE, SLOW), 0);
+        assert_eq!(refused(CROWD + 1, 256, SLOW - 1), 0);
+    }
+
+    #[test]
+    fn shedding_ends_with_the_crowd_or_with_the_spell() {
+        let shedder = &mut after(CROWD + 1, 256, SLOW);
+        assert_eq!(send(shedder, 1, SHARE + 1, 2 * PERIOD - 1), 1);
+        assert_eq!(send(shedder, 1, SHARE + 1, 2 * PERIOD), 0);
+        assert!(send(shedder, 2 * CROWD, SHARE + 1, SLOW + SPELL - 1) > 0);
+        assert_eq!(send(shedder, 2 * CROWD, SHARE + 1, SLOW + SPELL), 0);
+    }
+}

@@ -26,13 +26,17 @@ use crate::worker::{Crew, Errand, Worker};
 use crate::{clients, http, peers};
 
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(2);
+/// On a crowded host, the node with the hottest keys may use this many, whatever its share.
+const CORES_TO_BORROW: usize = 4;
+/// Loading takes every core, and should give way to whatever is serving.
+const LOADING_NICENESS: i32 = 10;
 
 #[derive(clap::Args)]
 pub struct Args {
     /// The node's folder, from `pawl plan`
     #[arg(long)]
     pub dir: PathBuf,
-    /// The most threads that serve clients [default: this node's share of the cores, less one]
+    /// The most threads that serve clients [default: by this node's share of the cores]
     #[arg(long)]
     pub workers: Option<NonZero<u16>>,
     /// The fewest. A node uses as few as keep up; more buy a lower p99 with more CPU
@@ -55,9 +59,11 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
     let (client_listener, peer_listener) =
         (listen(folder.listen.client)?, listen(folder.listen.peer)?);
     let http_listener = listen(folder.listen.http)?;
-    let cores = share_of_cores(&folder);
+    let allowed = thread::available_parallelism().map_or(1, NonZero::get);
+    let cores = share_of_cores(&folder, allowed);
     // The scribe and the log's writer need a core between them.
-    let workers = args.workers.map_or((cores - 1).max(1), |workers| workers.get().into());
+    let usual = (cores.max(CORES_TO_BORROW).min(allowed) - 1).max(1);
+    let workers = args.workers.map_or(usual, |workers| workers.get().into());
     let crew = Crew::new(cores, args.min_workers.get(), workers);
     let max_clients =
         args.max_clients.unwrap_or(usize::MAX).min(room_for_clients(&folder, workers));
@@ -108,9 +114,14 @@ fn spawn(
 /// Reads the disk, starts the log and lets recovery begin. Then it stays, to own the compactor.
 fn load(node: &Arc<Node>, state: Folder) -> anyhow::Result<()> {
     let (began, shards) = (Instant::now(), &node.shards);
-    let loaded = state.load(|shard, entries| {
-        shards.with(shard, |replica| replica.load(entries));
-    })?;
+    let read = || {
+        rustix::process::nice(LOADING_NICENESS).ok();
+        state.load(|shard, entries| {
+            shards.with(shard, |replica| replica.load(entries));
+        })
+    };
+    // On a thread of its own, since niceness is inherited and cannot be taken back.
+    let loaded = thread::scope(|scope| scope.spawn(read).join()).expect("a panic aborts")?;
     let (found, took_ms) = (loaded.summary, began.elapsed().as_millis());
     if found.is_clean() {
         tracing::info!(%found, took_ms, "read the disk; recovering from peers");
@@ -159,10 +170,9 @@ fn listen(address: SocketAddr) -> anyhow::Result<TcpListener> {
 
 /// Nodes that were planned on one host divide its cores among themselves, unless this one has been
 /// confined to fewer still.
-fn share_of_cores(folder: &NodeFolder) -> usize {
+fn share_of_cores(folder: &NodeFolder, allowed: usize) -> usize {
     let host = &folder.addresses[usize::from(folder.node)].client.host;
     let neighbours = folder.addresses.iter().filter(|node| node.client.host == *host).count();
-    let allowed = thread::available_parallelism().map_or(1, NonZero::get);
     let present = std::fs::read_to_string("/proc/cpuinfo")
         .map_or(0, |cpus| cpus.matches("processor\t").count());
     (present.max(allowed) / neighbours).clamp(1, allowed)

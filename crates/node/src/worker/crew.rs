@@ -13,9 +13,9 @@ use pawl_core::Micros;
 /// How long a worker measures itself before it judges.
 const PERIOD: Micros = 20_000;
 /// A worker that is this loaded for two periods running calls in more.
-const FULL_PERCENT: u64 = 66;
+const FULL_PERCENT: u64 = 74;
 /// Workers are stood down for as long as the rest would be no more loaded than this.
-const COMFORTABLE_PERCENT: u64 = 56;
+const COMFORTABLE_PERCENT: u64 = 62;
 const REVIEW_INTERVAL: Micros = 1_000_000;
 
 pub(crate) struct Crew {

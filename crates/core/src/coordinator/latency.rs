@@ -35,17 +35,10 @@ struct Peer {
     silent: bool,
 }
 
-/// For comparing ways to pick a read's second replica: `rotate`, `all` or `timer`.
-fn routing() -> &'static str {
-    static ROUTING: std::sync::OnceLock<String> = std::sync::OnceLock::new();
-    ROUTING.get_or_init(|| std::env::var("PAWL_ROUTING").unwrap_or_default())
-}
-
 impl Peer {
     /// An overdue reply counts at once, so reads leave a frozen peer before any of them hedges.
     fn estimate(&self, now: Micros) -> Micros {
         let owed = self.timing.map_or(0, |_| now.saturating_sub(self.timed_at));
-        let owed = if routing() == "timer" { 0 } else { owed };
         if self.silent { SILENCE } else { self.smoothed.max(owed).min(SILENCE) }
     }
 }
@@ -110,8 +103,6 @@ impl Latencies {
             .iter()
             .position(|&node| node == me)
             .unwrap_or(usize::from(me) % replicas.len());
-        let turn = if routing() == "rotate" { now as usize % replicas.len() } else { 0 };
-        let first = (first + turn) % replicas.len();
         let seats = (first..replicas.len()).chain(0..first);
         let mut ranked: SmallVec<[_; 8]> = seats
             .map(|seat| (self.estimate(shard, seat, replicas[seat], now), replicas[seat]))
@@ -128,7 +119,7 @@ impl Latencies {
     }
 
     pub fn is_due_for_probe(&self, node: NodeId, now: Micros) -> bool {
-        routing() == "all" || now.abs_diff(self.peers[usize::from(node)].timed_at) >= PROBE_INTERVAL
+        now.abs_diff(self.peers[usize::from(node)].timed_at) >= PROBE_INTERVAL
     }
 
     /// How long to wait for `node` before asking others.

@@ -2,11 +2,12 @@
 //!
 //! - Each *worker* thread has its own clients, its own coordinator and its own link to each peer,
 //!   so a read never crosses threads. Replicas are shared, each behind its own lock.
-//! - The *scribe* thread does the same for all writes.
+//! - The *scribe* thread has a coordinator and links of its own for all writes, which workers hand to it.
 //! - The *keeper* thread does what can wait: recovery, catch-up, status and the operator's orders.
 //! - The *doors* accept connections and do their handshakes, then hand them over.
 //! - The *http* thread serves metrics, probes and the status page.
 
+mod capacity;
 mod clients;
 mod http;
 mod keeper;

@@ -13,11 +13,11 @@ use mio::Poll;
 use pawl_core::{Micros, Replica};
 use pawl_disk::{Compactor, Folder};
 use pawl_trust::NodeFolder;
-use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use signal_hook::consts::{SIGINT, SIGTERM, SIGXFSZ};
 use signal_hook::iterator::Signals;
 use socket2::{Domain, Socket, Type};
 
+use crate::capacity::{Cores, room_for_clients};
 use crate::keeper::Keeper;
 use crate::mailbox::{Mailbox, Tray};
 use crate::node::Node;
@@ -26,8 +26,6 @@ use crate::worker::{Crew, Errand, Worker};
 use crate::{clients, http, peers};
 
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(2);
-/// On a crowded host, the node with the hottest keys may use this many, whatever its share.
-const CORES_TO_BORROW: usize = 4;
 /// Loading takes every core, and should give way to whatever is serving.
 const LOADING_NICENESS: i32 = 10;
 
@@ -59,12 +57,9 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
     let (client_listener, peer_listener) =
         (listen(folder.listen.client)?, listen(folder.listen.peer)?);
     let http_listener = listen(folder.listen.http)?;
-    let allowed = thread::available_parallelism().map_or(1, NonZero::get);
-    let cores = share_of_cores(&folder, allowed);
-    // The scribe and the log's writer need a core between them.
-    let usual = (cores.max(CORES_TO_BORROW).min(allowed) - 1).max(1);
-    let workers = args.workers.map_or(usual, |workers| workers.get().into());
-    let crew = Crew::new(cores, args.min_workers.get(), workers);
+    let cores = Cores::of(&folder);
+    let workers = args.workers.map_or(cores.workers(), |workers| workers.get().into());
+    let crew = Crew::new(cores.share, args.min_workers.get(), workers);
     let max_clients =
         args.max_clients.unwrap_or(usize::MAX).min(room_for_clients(&folder, workers));
 
@@ -166,26 +161,4 @@ fn listen(address: SocketAddr) -> anyhow::Result<TcpListener> {
     bind().with_context(|| {
         format!("cannot listen on {address}; free the port, or change it in addresses.toml")
     })
-}
-
-/// Nodes that were planned on one host divide its cores among themselves, unless this one has been
-/// confined to fewer still.
-fn share_of_cores(folder: &NodeFolder, allowed: usize) -> usize {
-    let host = &folder.addresses[usize::from(folder.node)].client.host;
-    let neighbours = folder.addresses.iter().filter(|node| node.client.host == *host).count();
-    let present = std::fs::read_to_string("/proc/cpuinfo")
-        .map_or(0, |cpus| cpus.matches("processor\t").count());
-    (present.max(allowed) / neighbours).clamp(1, allowed)
-}
-
-/// Raises the open-file limit as far as is allowed, and keeps back what peers and the disk need,
-/// so that a flood of clients cannot cut the node off.
-fn room_for_clients(folder: &NodeFolder, workers: usize) -> usize {
-    let maximum = getrlimit(Resource::Nofile).maximum;
-    if let Err(error) = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }) {
-        tracing::warn!(%error, "cannot raise the open-file limit");
-    }
-    let limit = getrlimit(Resource::Nofile).current.map_or(usize::MAX, |limit| limit as usize);
-    let reserved = 256 + 2 * folder.addresses.len() * (workers + 2);
-    limit.saturating_sub(reserved).max(limit / 2)
 }

@@ -1,0 +1,45 @@
+//! How much of its machine a node may use: cores for workers, and open files for clients.
+
+use std::num::NonZero;
+use std::{fs, thread};
+
+use pawl_trust::NodeFolder;
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+
+/// On a crowded host, the node with the hottest keys may use this many, whatever its share.
+const CORES_TO_BORROW: usize = 4;
+
+pub(crate) struct Cores {
+    /// Nodes that were planned on one host divide its cores among themselves, unless this one has
+    /// been confined to fewer still.
+    pub share: usize,
+    allowed: usize,
+}
+
+impl Cores {
+    pub fn of(folder: &NodeFolder) -> Cores {
+        let allowed = thread::available_parallelism().map_or(1, NonZero::get);
+        let host = &folder.addresses[usize::from(folder.node)].client.host;
+        let neighbours = folder.addresses.iter().filter(|node| node.client.host == *host).count();
+        let present = fs::read_to_string("/proc/cpuinfo")
+            .map_or(0, |cpus| cpus.matches("processor\t").count());
+        Cores { share: (present.max(allowed) / neighbours).clamp(1, allowed), allowed }
+    }
+
+    /// The scribe and the log's writer need a core between them.
+    pub fn workers(&self) -> usize {
+        (self.share.max(CORES_TO_BORROW).min(self.allowed) - 1).max(1)
+    }
+}
+
+/// Raises the open-file limit as far as is allowed, and keeps back what peers and the disk need,
+/// so that a flood of clients cannot cut the node off.
+pub(crate) fn room_for_clients(folder: &NodeFolder, workers: usize) -> usize {
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    if let Err(error) = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }) {
+        tracing::warn!(%error, "cannot raise the open-file limit");
+    }
+    let limit = getrlimit(Resource::Nofile).current.map_or(usize::MAX, |limit| limit as usize);
+    let reserved = 256 + 2 * folder.addresses.len() * (workers + 2);
+    limit.saturating_sub(reserved).max(limit / 2)
+}

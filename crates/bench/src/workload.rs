@@ -67,12 +67,6 @@ impl Workload {
         self.merchants * self.keys_per_merchant()
     }
 
-    pub fn key_name(&self, key: u32) -> String {
-        let mut name = Vec::new();
-        self.put_key_name(key, &mut name);
-        String::from_utf8_lossy(&name).into_owned()
-    }
-
     pub(crate) fn put_key_name(&self, key: u32, out: &mut Vec<u8>) {
         write!(out, "m:{{{}}}:{}", key / self.keys_per_merchant(), self.register(key).name)
             .expect("a vector takes every write");
@@ -133,7 +127,9 @@ mod tests {
     fn a_file_changes_only_what_it_names() {
         let workload = Workload::parse("merchants = 50").unwrap();
         assert_eq!(workload, Workload { merchants: 50, ..Workload::default() });
-        assert_eq!(workload.key_name(42 * 3 + 2), "m:{42}:fence");
+        let mut name = Vec::new();
+        workload.put_key_name(42 * 3 + 2, &mut name);
+        assert_eq!(name, b"m:{42}:fence");
     }
 
     #[test]

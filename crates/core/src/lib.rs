@@ -30,7 +30,7 @@ pub use log::{Entry, Log, Position};
 pub use message::{Answer, Message, Outbox, Page, Pull, Refusal, Request, Source, Summary};
 pub use operation::{Failure, Operation, Outcome};
 pub use operator::{Action, Goal, Ledger, Obstacle, Order, Procedure, Step};
-pub use quorum::{MAX_REPLICAS, NodeId, Quorums, ShardId, UnsafeQuorums};
+pub use quorum::{NodeId, Quorums, ShardId, UnsafeQuorums};
 pub use record::{Epoch, Key, MAX_KEY_BYTES, MAX_VALUE_BYTES, MAX_VERSION, Record, Tag};
 pub use replica::{Replica, Response};
 pub use report::{Report, ShardState, Standing, serving_peers};

@@ -6,7 +6,7 @@ use smallvec::SmallVec;
 pub type NodeId = u16;
 pub type ShardId = u16;
 
-pub const MAX_REPLICAS: usize = 15;
+const MAX_REPLICAS: usize = 15;
 
 /// A replica count and a write quorum that are safe together.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]

@@ -21,7 +21,7 @@ pub struct DiskLog {
     writer: Option<JoinHandle<()>>,
 }
 
-/// What the node's workers, the writer and compaction have in common.
+/// What the node's threads, the writer and compaction have in common.
 pub(crate) struct Shared {
     pub folder: Folder,
     pub queue: Queue,

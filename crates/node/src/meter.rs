@@ -13,7 +13,7 @@ pub(crate) const BOUNDS: [Micros; 15] = [
     1_000_000, 2_500_000,
 ];
 
-/// The requests that one worker has coordinated.
+/// The requests of one worker's clients, with the writes that it handed to the scribe.
 #[derive(Default)]
 #[repr(align(128))]
 pub(crate) struct Meter {

@@ -10,7 +10,8 @@ use pawl_core::{NodeId, ShardId};
 
 use crate::refusal::Refusal;
 use crate::reply::Replies;
-use crate::{SLOTS, Server, slot, slots_of};
+use crate::slot::slots_of;
+use crate::{SLOTS, Server, slot};
 
 pub fn answer(
     arguments: &[&[u8]],

@@ -23,7 +23,7 @@ mod wire;
 
 pub use server::Server;
 pub use session::Session;
-pub use slot::{SLOTS, shard_of, slot, slots_of};
+pub use slot::{SLOTS, shard_of, slot};
 
 /// The most keys that one command may name.
 pub const MAX_KEYS: usize = 1024;

@@ -1,3 +1,5 @@
+//! What can go wrong with a plan or its folders.
+
 use std::{io, path::PathBuf};
 
 use crate::{BadSignature, files::FORMAT};

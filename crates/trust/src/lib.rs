@@ -23,7 +23,7 @@ pub use enclave::{Enclave, FileEnclave};
 pub use error::Error;
 pub use folder::{CLIENT_CA, ClientSettings, NodeFolder, OperatorFolder, node_dir};
 pub use keys::{ClusterId, PublicKey};
-pub use manifest::{MAX_SHARDS, Manifest, Member};
+pub use manifest::{Manifest, Member};
 pub use plan::{PlanArgs, Planned, plan};
 pub use signed::{Authority, BadSignature, Signable, Signed, Verified};
 pub use tls::{Identity, PeerTls};

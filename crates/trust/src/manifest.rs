@@ -54,10 +54,6 @@ impl Manifest {
     pub fn replicas(&self, shard: ShardId) -> &[NodeId] {
         self.placement.get(usize::from(shard)).map_or(&[], Vec::as_slice)
     }
-
-    pub fn shards_of(&self, node: NodeId) -> impl Iterator<Item = ShardId> {
-        self.shard_ids().filter(move |&shard| self.replicas(shard).contains(&node))
-    }
 }
 
 /// Quorums overlap only if each shard is on exactly the stated number of distinct nodes.

@@ -1,4 +1,4 @@
-//! Opening a connection. These calls block, so a node makes them off its workers' threads.
+//! Opening a connection. These calls block, so a node makes them off its event loops.
 
 use std::io::{self, Read, Write};
 use std::net::TcpStream;

@@ -1,4 +1,5 @@
-//! What `pawl status --json` says.
+//! What `pawl status --json` says. The types are the harness's own, so that a change to that
+//! output breaks them as it would break a user's script.
 
 use anyhow::Context;
 use serde::{Deserialize, Serialize};

@@ -1,3 +1,5 @@
+//! A plan's folder, as a client reads it.
+
 use std::{path::Path, sync::Arc};
 
 use rustls::{ClientConfig, ClientConnection, pki_types::ServerName};

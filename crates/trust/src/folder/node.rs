@@ -1,3 +1,5 @@
+//! A node's folder, read and verified.
+
 use std::{
     path::{Path, PathBuf},
     sync::Arc,

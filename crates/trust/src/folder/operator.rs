@@ -1,3 +1,5 @@
+//! A plan's folder, as the operator reads and changes it.
+
 use std::{
     fs::{self, File},
     path::{Path, PathBuf},

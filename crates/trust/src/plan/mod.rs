@@ -8,7 +8,10 @@ use std::path::{Path, PathBuf};
 
 use pawl_core::{NodeId, Quorums};
 
-use crate::{Error, MAX_SHARDS, Manifest, files, manifest::check_placement};
+use crate::{
+    Error, Manifest, files,
+    manifest::{MAX_SHARDS, check_placement},
+};
 use hosts::Site;
 
 const DEFAULT_SHARDS: usize = 20;

@@ -32,7 +32,7 @@ fn an_explicit_placement_is_kept_as_given() {
     });
     let manifest = cluster.node(0).manifest;
     assert_eq!(manifest.replicas(0), [5, 4, 3, 2, 1]);
-    assert_eq!(manifest.shards_of(0).collect::<Vec<_>>(), [1]);
+    assert!(manifest.shard_ids().filter(|&shard| manifest.replicas(shard).contains(&0)).eq([1]));
 }
 
 #[test]

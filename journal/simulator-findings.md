@@ -23,6 +23,10 @@ Nothing was found in the store, confirm, read and recovery rules themselves.
   A pause that began before the calm now ends within a second of it, as late messages do.
 - Its check that replicas come to agree could not fail, because it wrote every register just before.
   Mutation testing showed that: all of catching up could be deleted. The writes now come after.
+- Each of those two changes let something through. Any shard could pass by halting, and only one
+  register of each shard was written within the ten seconds. Now a shard that still has `R` serving
+  replicas after 1.3 s must heal alone, and every register is written in time wherever the replicas
+  already agree. Seeds 0 to 99,999 pass with both.
 - At first most requests met a halted shard. Now the host keeps to the dynamic bound in half the seeds.
 
 ## What has been run

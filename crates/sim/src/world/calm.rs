@@ -26,13 +26,15 @@ impl World {
             self.start(id);
         }
         self.wait(LONGEST_DELAY + 3 * GLANCE);
+        let witnessed: Vec<_> = self.shards().filter(|&shard| self.has_witnesses(shard)).collect();
         self.wait_for("every shard to serve or halt", self.plan.calm_at + PROMISE, |world| {
             world.shards().all(|shard| world.is_whole(shard) || world.is_halted(shard))
         });
 
         let halted: Vec<_> = self.shards().filter(|&shard| self.is_halted(shard)).collect();
+        assert!(!halted.iter().any(|it| witnessed.contains(it)), "a shard halted within the bound");
         let healing: Vec<_> = self.shards().filter(|shard| !halted.contains(shard)).collect();
-        self.demand_service(&healing, self.plan.shards, self.plan.calm_at);
+        self.demand_service(&healing, self.plan.calm_at);
         self.coverage.add(Mark::HealedAlone, healing.len() as u64);
 
         if !halted.is_empty() {
@@ -48,29 +50,27 @@ impl World {
                 }
                 halted.iter().all(|&shard| world.is_whole(shard))
             });
-            self.demand_service(&halted, self.plan.shards, commanded);
+            self.demand_service(&halted, commanded);
             self.coverage.add(Mark::HealedByOperator, halted.len() as u64);
         }
         self.wait_for("requests to end", self.agenda.now() + PROMISE, |world| {
             !world.oracle.has_open_requests()
         });
         self.wait_for("replicas to agree", self.agenda.now() + CATCH_UP, |world| {
-            world.shards().all(|shard| {
-                let reports = world.true_reports(shard);
-                reports.iter().all(|(_, report)| report.digest == reports[0].1.digest)
-            })
+            world.shards().all(|shard| world.is_agreed(shard))
         });
-        // Only now is every register written, since that would have done the catching up.
-        self.demand_service(&self.shards().collect::<Vec<_>>(), self.plan.keys, self.agenda.now());
+        self.demand_service(&self.shards().collect::<Vec<_>>(), self.agenda.now());
     }
 
-    /// Every register of these shards must be read, and then those among the first `writes` written.
-    fn demand_service(&mut self, shards: &[ShardId], writes: usize, since: Micros) {
+    /// Every register of these shards must be read, and then written. Where replicas still differ,
+    /// only one is written, since writing them all would do the catching up for them.
+    fn demand_service(&mut self, shards: &[ShardId], since: Micros) {
         let count = self.plan.shards;
-        let keys = (0..self.plan.keys).filter(|key| shards.contains(&((key % count) as ShardId)));
+        let shard_of = |key: usize| (key % count) as ShardId;
+        let keys = (0..self.plan.keys).filter(|&key| shards.contains(&shard_of(key)));
         for is_write in [false, true] {
-            let keys = keys.clone().filter(|&key| !is_write || key < writes);
-            let mut tickets: Vec<_> = keys.map(|key| (key, None)).collect();
+            let is_due = |&key: &usize| !is_write || key < count || self.is_agreed(shard_of(key));
+            let mut tickets: Vec<_> = keys.clone().filter(is_due).map(|key| (key, None)).collect();
             self.wait_for("requests to succeed", since + PROMISE, |world| {
                 tickets.retain_mut(|(key, ticket)| {
                     let result = ticket.map_or(Some(false), |it| world.oracle.has_succeeded(it));
@@ -89,6 +89,15 @@ impl World {
 
     fn is_whole(&self, shard: ShardId) -> bool {
         serving_peers(&self.true_reports(shard)).1.len() == self.plan.quorums.replicas()
+    }
+
+    fn has_witnesses(&self, shard: ShardId) -> bool {
+        serving_peers(&self.true_reports(shard)).1.len() >= self.plan.quorums.read()
+    }
+
+    fn is_agreed(&self, shard: ShardId) -> bool {
+        let reports = self.true_reports(shard);
+        reports.iter().all(|(_, report)| report.digest == reports[0].1.digest)
     }
 
     fn is_halted(&self, shard: ShardId) -> bool {

@@ -98,15 +98,15 @@ fn a_crowd_of_deep_pipelines_is_shed_but_not_a_few_nor_shallow_ones() {
     let cluster = launch();
     let client = &mut connect(&cluster, 0);
     assert_eq!(ask(client, "SET key value"), "OK");
-    let (few, shallow, crowd) = ([256; 50], [16; 200], [256; 200]);
+    let (few, shallow, crowd) = ([256; 100], [16; 300], [256; 300]);
 
-    assert_eq!(shed_after_a_stall(&cluster, &[&few[..], &shallow].concat()), [0; 250]);
+    assert_eq!(shed_after_a_stall(&cluster, &[&few[..], &shallow].concat()), [0; 400]);
 
     let shed = shed_after_a_stall(&cluster, &[&crowd[..], &shallow].concat());
     let (of_crowd, of_shallow) = shed.split_at(crowd.len());
-    assert!(of_crowd.iter().sum::<usize>() > 200 * 256 / 2, "too few were shed: {of_crowd:?}");
+    assert!(of_crowd.iter().sum::<usize>() > 300 * 256 / 2, "too few were shed: {of_crowd:?}");
     assert!(of_crowd.iter().all(|&shed| shed <= 256 - 16), "one lost its share: {of_crowd:?}");
-    assert_eq!(of_shallow, [0; 200]);
+    assert_eq!(of_shallow, [0; 300]);
     assert_eq!(ask(client, "GET key"), "value");
 }
 

@@ -173,6 +173,9 @@ impl Clients {
             let destination = client.moving_to.filter(|_| can_leave);
             let is_staying = !is_gone && destination.is_none();
             self.laggards.update(slot, &mut client.lag, lag.filter(|_| is_staying));
+            if !is_staying {
+                self.desk.shedder.forget(&mut client.backlog);
+            }
             if is_gone {
                 self.all.remove(slot);
                 self.node.clients.fetch_sub(1, Relaxed);

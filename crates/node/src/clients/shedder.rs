@@ -4,13 +4,15 @@
 //! regardless would only queue until its own timeouts. A node cannot see which kind a client is, so
 //! it goes by shape: neither a few deep pipelines nor any number of shallow ones are refused here.
 
+use std::collections::btree_map::{BTreeMap, Entry};
+
 use pawl_core::Micros;
 
 /// How many unanswered operations a client may always have. With more, it is *deep*.
 const SHARE: usize = 16;
-/// More deep clients than this, on one worker and in one period, are a crowd. A count at one
-/// instant would miss them, since they tend to be answered together.
-const CROWD: usize = 64;
+/// More deep clients than this, on one worker, are a crowd. Each counts until the end of the next
+/// period: a count at one instant would miss them, since they tend to be answered together.
+const CROWD: usize = 128;
 const PERIOD: Micros = 1_000_000;
 /// A crowd is left alone until input waits this long for its outcome.
 const SLOW: Micros = 500_000;
@@ -19,9 +21,8 @@ const SPELL: Micros = 3_000_000;
 
 #[derive(Default)]
 pub(super) struct Shedder {
-    period_ends: Micros,
-    deep_clients: usize,
-    crowded_until: Micros,
+    /// How many of the clients were last deep in each period.
+    deep_clients: BTreeMap<u64, usize>,
     slow_until: Micros,
 }
 
@@ -31,28 +32,37 @@ pub(super) struct Backlog {
     read_at: Micros,
     /// Those that were unanswered then, and all that have come of that input since.
     operations: usize,
-    counted_until: Micros,
+    deep_in: Option<u64>,
 }
 
 impl Shedder {
     /// Whether this client's next operation is to be refused.
     pub fn refuses(&self, backlog: &Backlog, now: Micros) -> bool {
-        backlog.operations >= SHARE && now < self.crowded_until.min(self.slow_until)
+        let recent = || self.deep_clients.range((now / PERIOD).saturating_sub(1)..);
+        backlog.operations >= SHARE
+            && now < self.slow_until
+            && recent().map(|(_, count)| count).sum::<usize>() > CROWD
     }
 
     /// Counts an operation, refused or not.
     pub fn on_operation(&mut self, backlog: &mut Backlog, now: Micros) {
         backlog.operations += 1;
-        if backlog.operations <= SHARE || now < backlog.counted_until {
-            return;
+        if backlog.operations > SHARE && backlog.deep_in != Some(now / PERIOD) {
+            self.forget(backlog);
+            backlog.deep_in = Some(now / PERIOD);
+            *self.deep_clients.entry(now / PERIOD).or_default() += 1;
         }
-        if now >= self.period_ends {
-            (self.period_ends, self.deep_clients) = (now + PERIOD, 0);
-        }
-        backlog.counted_until = self.period_ends;
-        self.deep_clients += 1;
-        if self.deep_clients > CROWD {
-            self.crowded_until = self.period_ends + PERIOD;
+    }
+
+    /// For a client that leaves this worker.
+    pub fn forget(&mut self, backlog: &mut Backlog) {
+        if let Some(period) = backlog.deep_in.take()
+            && let Entry::Occupied(mut count) = self.deep_clients.entry(period)
+        {
+            *count.get_mut() -= 1;
+            if *count.get() == 0 {
+                count.remove();
+            }
         }
     }
 
@@ -102,6 +112,17 @@ mod tests {
         assert_eq!(refused(CROWD - 1, 256, SLOW), 0);
         assert_eq!(refused(40_000, SHARE, SLOW), 0);
         assert_eq!(refused(CROWD + 1, 256, SLOW - 1), 0);
+    }
+
+    #[test]
+    fn a_client_counts_once_and_only_while_it_is_here() {
+        let shedder = &mut after(CROWD, 256, SLOW);
+        let (other, now) = (&mut Backlog { operations: SHARE, ..Backlog::default() }, PERIOD);
+        shedder.on_operation(other, SLOW);
+        shedder.on_operation(other, now);
+        assert!(shedder.refuses(other, now));
+        shedder.forget(other);
+        assert!(!shedder.refuses(other, now));
     }
 
     #[test]

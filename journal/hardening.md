@@ -31,10 +31,48 @@ offered 1,137,000 for 3 s, over 2,000 connections with up to 256 requests pipeli
 | During | 624,525 | 13,259 | 4,030 | 979,106 | 1,789,835 | linearizable |
 | Straight after, at 10,000 a second | 29,994 | 0 | 0 | 0 | 0 | linearizable |
 
-No node passed 260 MB. **This falls short of a clean refusal.** Most of the excess waits in socket
-buffers, where a node cannot see its age, so clients meet their own timeouts far more often than
-`TRYAGAIN`. A burst that the node does take in beyond its bounds is refused, and a test checks that
-each refused write left nothing behind.
+No node passed 260 MB, but that is no clean refusal: most of the excess waited in socket buffers. A
+burst beyond the coordinator's bounds was refused, and a test checks that each refused write left
+nothing behind.
+
+### Shedding
+
+A limit on waiting time would also refuse `redis-cli --pipe`, whose input is always old. A node
+cannot see whether a client backs off, so `clients/shedder.rs` goes by shape. It acts when more than
+128 of a worker's clients each have over 16 operations outstanding, and some input has waited 0.5 s.
+Each client then keeps 16, and the rest get `TRYAGAIN`. A few deep pipelines, or any number of
+shallow ones, never meet that test.
+
+Five nodes of one worker, 90,000 registers, and the same 2,000 connections. Latencies are of served
+reads, from when they were due.
+
+| | Shedding | Served | `TRYAGAIN` | No reply in 5 s | Never sent | p50 | p99 |
+|---|---|---|---|---|---|---|---|
+| 5 cores, 2,000,000 a second for 3 s | off | 1,971,197 | 0 | 1,536 | 4,025,817 | 5.1 s | 8.2 s |
+| | on | 526,702 | 5,475,271 | 0 | 0 | 0.36 s | 1.3 s |
+| 2 cores, 1,000,000 a second for 5 s | off | 221,016 | 57,702 | 1,023,123 | 3,700,881 | 2.1 s | 6.0 s |
+| | on | 257,849 | 3,410,300 | 22,528 | 1,307,971 | 1.5 s | 6.7 s |
+
+The first load is 7.5 times what five cores can hold. At 2,200,000 the generator itself fell 11 s
+behind. The second is 7 to 12 times, on cores shared with other work, and was run with a crowd of 64.
+Every history was linearizable. Straight after, a light load met no error, except on two cores with
+shedding off, where nearly all of it failed.
+
+Refusing is not free: while the load lasted, five cores served 142,000 a second, against 184,000
+with no shedding. The first row served more in all only because its queues took seconds to drain.
+The ordinary path shows no cost: 2,000 closed-loop connections, 16 deep, got 261,000 a second before
+and 273,000 after, with no refusal. Nor was there one for `redis-benchmark -P 1000`,
+`redis-cli --pipe`, `pawl import` or a preload.
+
+Two tries failed. The first counted operations under way, and refused under a tenth of the excess:
+popular keys make a pipeline wait after a few commands, so the backlog was in unparsed input. Now it
+counts what each read of the socket yields, and a shed command does not wait for its key. The second
+had a crowd of 64 and went on counting clients that had left, so `redis-benchmark` was refused as its
+50 writers gave way to 50 readers.
+
+**What is left.** Overload from 128 connections a worker or fewer, or from shallow ones, still meets
+only back-pressure and the coordinator's bounds. A larger crowd of deep pipelines is shed when it is
+slow, even if it would have backed off.
 
 ## Floods and quotas
 

@@ -30,6 +30,10 @@ No stale read, lost write or false refusal prefix. Three lesser things:
 
 Also, after `MULTI` a connection refuses every command until `DISCARD`. That is sound, and was not in the client guide.
 
+Since then: a node refuses early only when replicas are known to be gone, and `tests/processes/stalls.rs` repeats the
+pause of 0.7 s, which fails if silence counts as absence. A halt is logged once it has lasted a second. The tables carry
+the exception, and the client guide covers `MULTI`.
+
 ## Found in the check
 
 - Comparing the checker with trying every order showed 4 of 20,000 bad histories passing. A read cannot take effect
@@ -50,3 +54,4 @@ Neither earlier version is in the history, so each was judged against its purpos
   and the old records with it, so it would pass a compactor that removed them in the wrong order. It does catch one
   that copies a dead record forward. It also never asserts that the two are in different segments, or what the two
   registers should hold. It should assert that segments go oldest first, or restart with the compactor held between them.
+  It now does both, and fails for a compactor that takes the second segment first.

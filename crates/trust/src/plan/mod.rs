@@ -24,7 +24,7 @@ pub struct PlanArgs {
     /// How many nodes, all on loopback [default: as many as --replicas]
     #[arg(long, value_name = "N", conflicts_with = "hosts")]
     pub nodes: Option<usize>,
-    /// A file with a line for each node: HOST [RACK]
+    /// A file with a line for each node: its host, and optionally its rack
     #[arg(long, value_name = "FILE")]
     pub hosts: Option<PathBuf>,
     /// How many shards, up to 16384 [default: 20, or as many as --placement lists]

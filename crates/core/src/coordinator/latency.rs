@@ -36,10 +36,16 @@ struct Peer {
 }
 
 impl Peer {
-    /// An overdue reply counts at once, so reads leave a frozen peer before any of them hedges.
+    /// A reply counts from when it is overdue, so that only a frozen peer's first reads must hedge.
+    /// Leaving any sooner would scatter reads over cold peers at every hiccup.
     fn estimate(&self, now: Micros) -> Micros {
         let owed = self.timing.map_or(0, |_| now.saturating_sub(self.timed_at));
-        if self.silent { SILENCE } else { self.smoothed.max(owed).min(SILENCE) }
+        let overdue = if owed >= self.hedge() { owed } else { 0 };
+        if self.silent { SILENCE } else { self.smoothed.max(overdue).min(SILENCE) }
+    }
+
+    fn hedge(&self) -> Micros {
+        (self.smoothed * 4).clamp(SHORTEST_HEDGE, LONGEST_HEDGE)
     }
 }
 
@@ -124,7 +130,7 @@ impl Latencies {
 
     /// How long to wait for `node` before asking others.
     pub fn hedge(&self, node: NodeId) -> Micros {
-        (self.peers[usize::from(node)].smoothed * 4).clamp(SHORTEST_HEDGE, LONGEST_HEDGE)
+        self.peers[usize::from(node)].hedge()
     }
 
     /// How many replicas may yet answer. Silence rules none out, since it may be only a stall.

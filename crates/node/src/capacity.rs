@@ -8,6 +8,8 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 /// On a crowded host, the node with the hottest keys may use this many, whatever its share.
 const CORES_TO_BORROW: usize = 4;
+/// Enough to keep the log's one writer busy.
+const MOST_PORTERS: usize = 3;
 
 pub(crate) struct Cores {
     /// Nodes that were planned on one host divide its cores among themselves, unless this one has
@@ -26,6 +28,10 @@ impl Cores {
         Cores { share: (present.max(allowed) / neighbours).clamp(1, allowed), allowed }
     }
 
+    pub fn porters(&self) -> usize {
+        self.allowed.min(MOST_PORTERS)
+    }
+
     /// The scribe and the log's writer need a core between them.
     pub fn workers(&self) -> usize {
         (self.share.max(CORES_TO_BORROW).min(self.allowed) - 1).max(1)
@@ -40,6 +46,6 @@ pub(crate) fn room_for_clients(folder: &NodeFolder, workers: usize) -> usize {
         tracing::warn!(%error, "cannot raise the open-file limit");
     }
     let limit = getrlimit(Resource::Nofile).current.map_or(usize::MAX, |limit| limit as usize);
-    let reserved = 256 + 2 * folder.addresses.len() * (workers + 2);
+    let reserved = 256 + 2 * folder.addresses.len() * (workers + MOST_PORTERS + 2);
     limit.saturating_sub(reserved).max(limit / 2)
 }

@@ -3,7 +3,8 @@
 //! - Each *worker* thread has its own clients, its own coordinator and its own link to each peer,
 //!   so a read never crosses threads. Replicas are shared, each behind its own lock.
 //! - The *scribe* thread has a coordinator and links of its own for all writes, which workers hand to it.
-//! - The *keeper* thread does what can wait: recovery, catch-up, status and the operator's orders.
+//! - The *porters* carry recovery and catch-up.
+//! - The *keeper* thread watches the cluster, and takes the operator's orders.
 //! - The *doors* accept connections and do their handshakes, then hand them over.
 //! - The *http* thread serves metrics, probes and the status page.
 
@@ -15,6 +16,7 @@ mod mailbox;
 mod meter;
 mod node;
 mod peers;
+mod porter;
 mod scribe;
 mod shards;
 mod start;

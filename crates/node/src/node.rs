@@ -27,6 +27,7 @@ pub(crate) struct Node {
     pub crew: Crew,
     pub scribe: Tray<Write>,
     pub keeper: Mailbox,
+    pub porters: Vec<Mailbox>,
     pub view: RwLock<View>,
     pub sightings: Mutex<Sightings>,
     /// One for each worker, which alone writes to it.
@@ -50,6 +51,7 @@ impl Node {
         crew: Crew,
         scribe: Tray<Write>,
         keeper: Mailbox,
+        porters: Vec<Mailbox>,
         stop: SyncSender<anyhow::Result<()>>,
     ) -> Node {
         let (id, manifest) = (folder.node, &folder.manifest);
@@ -70,6 +72,7 @@ impl Node {
             workers,
             scribe,
             keeper,
+            porters,
             view: RwLock::new(View::new(manifest.nodes.len())),
             sightings: Mutex::default(),
             clients: AtomicUsize::new(0),
@@ -95,12 +98,14 @@ impl Node {
             Lane::Worker(index) => &self.workers[usize::from(index) % self.workers.len()].mailbox,
             Lane::Scribe => &self.scribe.mailbox,
             Lane::Keeper => &self.keeper,
+            Lane::Porter(index) => &self.porters[usize::from(index) % self.porters.len()],
         }
     }
 
     pub fn mailboxes(&self) -> impl Iterator<Item = &Mailbox> {
         [&self.scribe.mailbox, &self.keeper]
             .into_iter()
+            .chain(&self.porters)
             .chain(self.workers.iter().map(|tray| &tray.mailbox))
     }
 

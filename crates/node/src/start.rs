@@ -21,6 +21,7 @@ use crate::capacity::{Cores, room_for_clients};
 use crate::keeper::Keeper;
 use crate::mailbox::{Mailbox, Tray};
 use crate::node::Node;
+use crate::porter::Porter;
 use crate::scribe::Scribe;
 use crate::worker::{Crew, Errand, Worker};
 use crate::{clients, http, peers};
@@ -63,17 +64,22 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
     let max_clients =
         args.max_clients.unwrap_or(usize::MAX).min(room_for_clients(&folder, workers));
 
-    let polls = (0..workers).map(|_| Poll::new()).collect::<io::Result<Vec<_>>>()?;
+    let polls = new_polls(workers)?;
     let trays = polls.iter().map(Tray::new).collect::<io::Result<_>>()?;
     let (scribe_poll, keeper_poll) = (Poll::new()?, Poll::new()?);
     let (scribe, keeper) = (Tray::new(&scribe_poll)?, Mailbox::new(&keeper_poll)?);
+    let porter_polls = new_polls(cores.porters())?;
+    let porters = porter_polls.iter().map(Mailbox::new).collect::<io::Result<_>>()?;
     let (stop, stopped) = mpsc::sync_channel(1);
-    let node = Arc::new(Node::new(folder, trays, crew, scribe, keeper, stop));
+    let node = Arc::new(Node::new(folder, trays, crew, scribe, keeper, porters, stop));
     let (id, shards, clients) = (node.id, node.shards.held().len(), node.folder.listen.client);
     tracing::info!(node = id, shards, workers, max_clients, %clients, "starting");
 
     for (index, poll) in (0..).zip(polls) {
         spawn(&node, "worker", move |node| Worker::new(node, index, poll)?.run())?;
+    }
+    for (index, poll) in (0..).zip(porter_polls) {
+        spawn(&node, "porter", move |node| Porter::new(node, index, poll)?.run())?;
     }
     spawn(&node, "scribe", move |node| Scribe::new(node, scribe_poll)?.run())?;
     let quota_bytes = args.max_memory.map_or(u64::MAX, |mib| mib.saturating_mul(1 << 20));
@@ -93,6 +99,10 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
     stopped.recv()??;
     drain(&node);
     Ok(())
+}
+
+fn new_polls(count: usize) -> io::Result<Vec<Poll>> {
+    (0..count).map(|_| Poll::new()).collect()
 }
 
 /// The node stops when any of its threads ends.

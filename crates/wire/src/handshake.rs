@@ -39,8 +39,10 @@ pub enum Lane {
     Worker(u16),
     /// Writes.
     Scribe,
-    /// Recovery, status and the operator's orders.
+    /// Status and the operator's orders.
     Keeper,
+    /// Recovery and catch-up.
+    Porter(u16),
 }
 
 #[derive(Debug, thiserror::Error)]

@@ -1,6 +1,6 @@
-//! The event loop for all that can wait: recovery, catch-up, status, and the operator's orders.
+//! The event loop that watches the cluster: status, alarms, abandoned writes and the operator's
+//! orders.
 
-mod pacer;
 mod sightings;
 mod view;
 mod watch;
@@ -9,14 +9,14 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use mio::Poll;
-use pawl_core::{Message, Micros, NodeId, Replica, Report, ShardId, ShardState};
+use pawl_core::{Micros, NodeId, Replica, Report, ShardId, ShardState};
 use pawl_trust::{Identity, Signed};
 use pawl_wire::{Alarm, Frame, Lane, Orders, Status};
 
-use self::pacer::Pacer;
 pub(crate) use self::sightings::Sightings;
 pub(crate) use self::view::View;
 use self::watch::Watch;
+use crate::mailbox::Mailbox;
 use crate::node::Node;
 use crate::peers::{Exchange, Route};
 
@@ -35,7 +35,6 @@ const REGISTER_OVERHEAD_BYTES: u64 = 64;
 pub(crate) struct Keeper {
     node: Arc<Node>,
     exchange: Exchange,
-    pacer: Pacer,
     watched: Vec<NodeId>,
     /// The shards whose replica here is not serving.
     rebuilding: Vec<ShardId>,
@@ -57,7 +56,6 @@ impl Keeper {
         };
         Ok(Keeper {
             exchange: Exchange::new(&node, Lane::Keeper, poll)?,
-            pacer: Pacer::default(),
             watched: manifest.node_ids().filter(is_watched).collect(),
             rebuilding: node.shards.held().to_vec(),
             watch: Watch::default(),
@@ -79,20 +77,19 @@ impl Keeper {
             if self.exchange.links.now >= self.tick_at() {
                 self.tick();
             }
-            self.rebuild();
+            if self.rebuilding.iter().any(|&shard| self.node.shards.is_serving(shard)) {
+                self.review();
+            }
+            // This turn may have brought a witness or an order.
+            if !self.rebuilding.is_empty() {
+                self.node.porters.iter().for_each(Mailbox::wake);
+            }
             self.exchange.links.flush();
         }
     }
 
     fn handle(&mut self, route: Route, frame: Frame) {
         match (route.from, frame) {
-            (Identity::Node(from), Frame::Message(message @ Message::Page { shard, .. })) => {
-                self.pacer.on_page(shard);
-                self.node.shards.receive(from, shard, message);
-                if self.node.shards.is_serving(shard) {
-                    self.pacer.poll(&self.node, shard, &mut self.exchange.links);
-                }
-            }
             (Identity::Node(from), Frame::Status(status)) => {
                 self.node.view.write().record(from, status, self.exchange.links.now)
             }
@@ -147,9 +144,6 @@ impl Keeper {
             }
             links.send_frame(peer, Frame::Survey);
         }
-        for &shard in node.shards.held() {
-            self.pacer.poll(node, shard, links);
-        }
         self.review();
         self.watch.log_changes(&self.node, self.ticked_at);
         if self.ticked_at >= self.swept_at + SWEEP_INTERVAL {
@@ -158,25 +152,6 @@ impl Keeper {
         }
         self.remember_access();
         self.node.crew.review(self.ticked_at);
-    }
-
-    /// Keeps recovery's pages flowing. Shards go in order, so the first are back soonest.
-    fn rebuild(&mut self) {
-        let (node, links) = (&self.node, &mut self.exchange.links);
-        for &shard in &self.rebuilding {
-            self.pacer.poll(node, shard, links);
-            if self.pacer.is_full(node, links.now) {
-                break;
-            }
-        }
-        if self.rebuilding.iter().any(|&shard| node.shards.is_serving(shard)) {
-            self.review();
-        }
-        if !self.rebuilding.is_empty()
-            && self.node.shards.log.0.get().is_some_and(|log| log.backlog_bytes() > 0)
-        {
-            self.exchange.await_next_flush();
-        }
     }
 
     /// Publishes this node's status, and logs what has changed.

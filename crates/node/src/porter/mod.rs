@@ -1,0 +1,88 @@
+//! The event loops that carry state in bulk: recovery, catch-up and the operator's gathering.
+//!
+//! Filling an empty node is mostly decrypting and touching new memory, which one core cannot do
+//! within the ten seconds promised. So a few porters divide the shards among themselves.
+
+mod pacer;
+
+use std::io;
+use std::sync::Arc;
+
+use mio::Poll;
+use pawl_core::{Message, Micros, ShardId};
+use pawl_trust::Identity;
+use pawl_wire::{Frame, Lane};
+
+use self::pacer::Pacer;
+use crate::node::Node;
+use crate::peers::Exchange;
+
+/// How often every replica is polled. While one is not serving, the keeper calls far more often.
+const ROUNDS_INTERVAL: Micros = 500_000;
+
+pub(crate) struct Porter {
+    node: Arc<Node>,
+    exchange: Exchange,
+    pacer: Pacer,
+    shards: Vec<ShardId>,
+    rounds_at: Micros,
+}
+
+impl Porter {
+    pub fn new(node: Arc<Node>, index: u16, poll: Poll) -> io::Result<Porter> {
+        let shards = node.shards.held().iter().skip(index.into()).step_by(node.porters.len());
+        Ok(Porter {
+            exchange: Exchange::new(&node, Lane::Porter(index), poll)?,
+            pacer: Pacer::default(),
+            shards: shards.copied().collect(),
+            rounds_at: 0,
+            node,
+        })
+    }
+
+    pub fn run(mut self) -> anyhow::Result<()> {
+        let mut frames = Vec::new();
+        loop {
+            let until_rounds = self.rounds_at.saturating_sub(self.node.now());
+            self.exchange.begin_turn(Some(until_rounds), |_| {})?;
+            self.exchange.receive(|route, frame| frames.push((route.from, frame)));
+            frames.drain(..).for_each(|(from, frame)| self.handle(from, frame));
+            self.rebuild();
+            if self.exchange.links.now >= self.rounds_at {
+                self.rounds_at = self.exchange.links.now + ROUNDS_INTERVAL;
+                for &shard in &self.shards {
+                    self.pacer.poll(&self.node, shard, &mut self.exchange.links);
+                }
+            }
+            self.exchange.links.flush();
+        }
+    }
+
+    fn handle(&mut self, from: Identity, frame: Frame) {
+        if let (Identity::Node(from), Frame::Message(page @ Message::Page { shard, .. })) =
+            (from, frame)
+        {
+            self.pacer.on_page(shard);
+            self.node.shards.receive(from, shard, page);
+            if self.node.shards.is_serving(shard) {
+                self.pacer.poll(&self.node, shard, &mut self.exchange.links);
+            }
+        }
+    }
+
+    /// Keeps recovery's pages flowing. Shards go in order, so the first are back soonest.
+    fn rebuild(&mut self) {
+        let node = &self.node;
+        for &shard in self.shards.iter().filter(|&&shard| !node.shards.is_serving(shard)) {
+            // The next flush may be the one that makes room, or that ends this recovery.
+            self.exchange.await_next_flush();
+            self.pacer.poll(node, shard, &mut self.exchange.links);
+            if node.shards.is_serving(shard) {
+                node.keeper.wake();
+            }
+            if self.pacer.is_full(node, self.exchange.links.now) {
+                break;
+            }
+        }
+    }
+}

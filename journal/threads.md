@@ -41,8 +41,14 @@ The timed window and the unhurried settles are commit `c9da21f`, removed by the 
   and not for each packet, which writes can afford and reads cannot. It doubled write p99, and it limits a node's writes to one core.
 - **A worker polls for 50 µs before it sleeps.** That halved both p50 and p99 for 3 µs a request, because the sleep it avoids costs as
   much as the polling. It is off when the node has no core to spare, or when it finds itself preempted.
-- **As few workers as keep up.** Clients move between workers as the load changes. One worker gives 499 µs at 56 µs a request and two
-  give 300 at 86. The default takes the first, and `--min-workers 2` the second.
+- **As few workers as keep the tail short.** Clients move between workers as the load changes. One worker gives 499 µs at 56 µs a request
+  and two give 300 at 86, so the first rule kept one for as long as it could. On a slower machine of the same type, one worker gave
+  1,751 µs and two a steady 494, and that rule, changing between them, gave 844. The p99 comes first, so a second worker is now called in
+  when clients take 56% of the first one's time. `--workers 1` buys the CPU back.
+- **Recovery has three threads, the *porters*.** With one, 60 empty shards of 4 KB registers took 11.3 s at full size. It was
+  at a whole core, 40% of it in the kernel clearing new pages. With three they took 5.7 s.
+
+io_uring was not built. Entering the kernel was 1% of the profile. The cost is TCP and wake-ups, which it does not remove.
 
 ## Wrong guesses
 
@@ -51,3 +57,4 @@ The timed window and the unhurried settles are commit `c9da21f`, removed by the 
   number, and that rule always ran to the maximum. Time spent on clients' own requests does not inflate.
 - *BBR's pacing delays small packets.* No difference.
 - *Polling is free on a pinned core.* With 20 nodes on one core each it kept out the node's own scribe, and p99 was 4.7 ms.
+- *A shorter scheduler slice for workers will help nodes that share a core.* 1,659 µs against 1,804, and it needed `unsafe`. Left out.

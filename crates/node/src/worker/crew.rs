@@ -13,10 +13,13 @@ use pawl_core::Micros;
 /// How long a worker measures itself before it judges.
 const PERIOD: Micros = 20_000;
 /// A worker that is this loaded for two periods running calls in more.
-const FULL_PERCENT: u64 = 74;
+const FULL_PERCENT: u64 = 56;
 /// Workers are stood down for as long as the rest would be no more loaded than this.
-const COMFORTABLE_PERCENT: u64 = 62;
-const REVIEW_INTERVAL: Micros = 1_000_000;
+const COMFORTABLE_PERCENT: u64 = 42;
+/// Long, because every change moves clients, and that shows in the tail.
+const REVIEW_INTERVAL: Micros = 5_000_000;
+/// A client moves with its next request, so newcomers take about this long to feel their share.
+const SETTLING_TIME: Micros = 150_000;
 
 pub(crate) struct Crew {
     cores: usize,
@@ -72,8 +75,7 @@ impl Crew {
     /// Grows by half, since a crew that is too small costs latency and one too large only CPU.
     fn reinforce(&self, now: Micros) {
         let active = self.active();
-        // The last to be called in need time to take their share.
-        if active < self.most && now >= self.changed_at.load(Relaxed) + 2 * PERIOD {
+        if active < self.most && now >= self.changed_at.load(Relaxed) + SETTLING_TIME {
             self.resize((active + active.div_ceil(2)).min(self.most), now);
         }
     }
@@ -118,13 +120,13 @@ mod tests {
     #[test]
     fn the_crew_follows_the_load_up_and_down() {
         let crew = Crew::new(9, 1, 8);
-        work(&crew, 60, 1..5);
+        work(&crew, 50, 1..5);
         assert_eq!(crew.active(), 1);
         work(&crew, 2_000, 5..6);
         assert_eq!(crew.active(), 8);
-        work(&crew, 160, 6..40);
+        work(&crew, 110, 6..40);
         assert_eq!(crew.active(), 3);
-        work(&crew, 0, 40..50);
+        work(&crew, 0, 40..60);
         assert_eq!(crew.active(), 1);
     }
 }

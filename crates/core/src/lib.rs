@@ -24,10 +24,11 @@ mod settings;
 mod table;
 mod time;
 mod unique;
+mod vector;
 
 pub use coordinator::{Coordinator, ReadCounts, Ticket};
 pub use log::{Entry, Log, Position};
-pub use message::{Answer, Message, Outbox, Page, Pull, Refusal, Request, Source, Summary};
+pub use message::{Answer, Echo, Message, Outbox, Page, Pull, Refusal, Request, Source, Summary};
 pub use operation::{Failure, Operation, Outcome};
 pub use operator::{Action, Goal, Ledger, Obstacle, Order, Procedure, Step};
 pub use quorum::{MAX_REPLICAS, NodeId, Quorums, ShardId, UnsafeQuorums};
@@ -38,3 +39,4 @@ pub use settings::{BUCKETS, Settings};
 pub use table::{Digest, Usage};
 pub use time::Micros;
 pub use unique::{Incarnation, RoundId};
+pub use vector::{CrashVector, Generation, Vectors};

@@ -2,7 +2,10 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::{Digest, Epoch, Incarnation, Key, NodeId, Record, RoundId, ShardId, Tag};
+use crate::{
+    CrashVector, Digest, Epoch, Generation, Incarnation, Key, NodeId, Record, RoundId, ShardId,
+    Tag, Vectors,
+};
 
 /// Where messages go. A node sends to itself as it does to any other.
 pub trait Outbox {
@@ -27,6 +30,17 @@ pub enum Message {
     Pull { round: RoundId, shard: ShardId, source: Source, pull: Pull },
     /// The reply to a `Pull`; `None` if the replica is not the source that was asked for.
     Page { round: RoundId, shard: ShardId, page: Option<Page> },
+    /// From a recovering replica to the others, which remember it even if they are recovering too.
+    Announce { round: RoundId, shard: ShardId, epoch: Epoch, vectors: Box<Vectors> },
+    /// The reply to an `Announce`; `None` if the replica is not in that epoch.
+    Echo { round: RoundId, shard: ShardId, echo: Option<Box<Echo>> },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub struct Echo {
+    pub incarnation: Incarnation,
+    pub is_serving: bool,
+    pub vectors: Vectors,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
@@ -45,13 +59,6 @@ pub enum Request {
     Store {
         epoch: Epoch,
         record: Record,
-    },
-    /// "Are you still the incarnation that stored this?"
-    Confirm {
-        epoch: Epoch,
-        key: Key,
-        tag: Tag,
-        incarnation: Incarnation,
     },
     List {
         bucket: u16,
@@ -77,9 +84,8 @@ pub enum Answer {
         blocker: Option<Record>,
     },
     Stored {
-        incarnation: Incarnation,
+        vector: CrashVector,
     },
-    Confirmed,
     /// In order; if `more`, the rest follow the last.
     Keys {
         keys: Vec<Key>,
@@ -92,7 +98,7 @@ pub enum Refusal {
     Recovering,
     /// Not serving, and unable to get there without more witnesses or the operator.
     Stranded,
-    /// The request was meant for another epoch or another incarnation.
+    /// The request was meant for another epoch.
     Outdated,
     /// The disk is not keeping up.
     Backlogged,
@@ -101,8 +107,14 @@ pub enum Refusal {
 /// What a replica must be for its state to be worth copying.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub enum Source {
-    Serving { epoch: Epoch },
-    Fenced { ballot: Epoch },
+    /// `asker` is the generation of the replica that copies, which the source must remember.
+    Serving {
+        epoch: Epoch,
+        asker: Generation,
+    },
+    Fenced {
+        ballot: Epoch,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]

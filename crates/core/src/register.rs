@@ -19,6 +19,8 @@ struct Pending {
     /// In rising order, all above the settled record, and never empty.
     records: Vec<Record>,
     exposed: Tag,
+    /// Store replies that leave once the log is durable this far, and count as exposed from then.
+    replies: Vec<(Position, Tag)>,
     /// Where the newest record is in the log.
     position: Position,
     /// A sweep has passed since the newest record came.
@@ -49,9 +51,11 @@ impl Register {
     }
 
     /// The highest tag that this replica may have helped to complete.
-    pub fn exposed(&self) -> Tag {
-        let confirmed = self.pending.as_ref().map_or(Tag::NONE, |pending| pending.exposed);
-        confirmed.max(Tag::of(self.settled()))
+    pub fn exposed(&self, durable: Position) -> Tag {
+        let settled = Tag::of(self.settled());
+        let Some(pending) = &self.pending else { return settled };
+        let sent = pending.replies.iter().filter(|&&(after, _)| after <= durable);
+        sent.map(|&(_, tag)| tag).fold(settled.max(pending.exposed), Tag::max)
     }
 
     pub fn unsettled(&self) -> &[Record] {
@@ -95,10 +99,13 @@ impl Register {
         }
     }
 
-    pub fn expose(&mut self, tag: Tag) {
+    /// Exposes `tag` from when the log is durable up to `after`, or sooner if too many are waiting.
+    pub fn expose(&mut self, tag: Tag, after: Position) {
         assert!(tag <= self.newest().tag(), "only a stored record can be exposed");
-        if let Some(pending) = &mut self.pending {
-            pending.exposed = pending.exposed.max(tag);
+        let Some(pending) = &mut self.pending else { return };
+        pending.replies.push((after, tag));
+        if pending.replies.len() > MAX_UNSETTLED {
+            pending.exposed = pending.exposed.max(pending.replies.remove(0).1);
         }
     }
 

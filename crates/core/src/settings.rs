@@ -31,6 +31,11 @@ impl Settings {
         }
     }
 
+    /// A node's place among a shard's replicas.
+    pub fn seat(&self, shard: ShardId, node: NodeId) -> Option<usize> {
+        self.replicas(shard).iter().position(|&replica| replica == node)
+    }
+
     pub fn replicas(&self, shard: ShardId) -> &[NodeId] {
         &self.placement[usize::from(shard)]
     }

@@ -147,7 +147,7 @@ impl Table {
     pub fn expose(&mut self, key: &[u8], tag: Tag) {
         let (hash, bucket) = self.locate(key);
         let register = self.buckets[bucket].registers.find_mut(hash, |held| held.key() == key);
-        register.expect("only a stored record can be exposed").expose(tag);
+        register.expect("only a stored record can be exposed").expose(tag, 0);
     }
 
     pub fn remove(&mut self, key: &[u8]) {

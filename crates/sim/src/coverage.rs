@@ -26,8 +26,10 @@ marks! {
     RefusedHalted,
     RefusedOutOfMemory,
     Backlogged,
-    /// A replica stored, restarted and recovered before its confirm came.
-    ConfirmAfterRecovery,
+    /// A store reply told of a restart.
+    StoredAfterRestart,
+    /// A replica that was itself recovering took note of another's generation.
+    EchoInRecovery,
     AbandonedWrite,
     UnflushedLost,
     Compacted,

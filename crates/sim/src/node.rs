@@ -77,6 +77,8 @@ impl Node {
             Message::Request { shard, .. }
             | Message::Settle { shard, .. }
             | Message::Pull { shard, .. }
+            | Message::Announce { shard, .. }
+            | Message::Echo { shard, .. }
             | Message::Page { shard, .. } => shard,
         };
         let wants_witness = matches!(message, Message::Pull { source: Source::Serving { .. }, .. });

@@ -1,6 +1,6 @@
 //! A read: find a floor, then return a complete record that reaches it.
 //!
-//! Any read quorum includes a replica that confirmed each write which was complete when the read
+//! Any read quorum includes a replica that acknowledged each write which was complete when the read
 //! began, and that replica shows it as exposed. So the highest `exposed` of any read quorum is a
 //! floor below which the answer would be stale. Returning only a complete record is what stops a
 //! later read from going backwards. Nearly always the first replies hold such a record.

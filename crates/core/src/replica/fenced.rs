@@ -1,11 +1,11 @@
-//! A replica that the operator holds still. It does not store, confirm or witness, so once a
+//! A replica that the operator holds still. It does not store or witness, so once a
 //! write quorum is fenced at one instant, the old epoch can never read, write or recover again.
 
 use super::Context;
 use super::rebuild::Rebuild;
 use super::serving::Serving;
 use super::transfer::{Arrival, Progress, Transfer};
-use crate::{Digest, Epoch, Micros, NodeId, Source, Standing};
+use crate::{Digest, Epoch, Micros, NodeId, Source, Standing, Vectors};
 
 /// After this long, a fence around too few replicas to stop the shard is taken as abandoned.
 const FORGOTTEN_AFTER: Micros = 5_000_000;
@@ -110,6 +110,7 @@ impl Fenced {
     pub fn vouch(&mut self, digest: Digest) -> Option<Serving> {
         let holds_it =
             matches!(self.stage, Stage::Gathered) && self.rebuild.cached().digest() == digest;
-        holds_it.then(|| Serving::new(self.ballot, self.rebuild.take_concluded()))
+        holds_it
+            .then(|| Serving::new(self.ballot, self.rebuild.take_concluded(), Vectors::default()))
     }
 }

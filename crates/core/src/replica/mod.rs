@@ -9,6 +9,7 @@
 //!
 //! Each state is its own type, and only [`Serving`] has a way to answer a request.
 
+mod announcement;
 mod fenced;
 mod rebuild;
 mod recovering;
@@ -24,8 +25,8 @@ use self::serving::Serving;
 use crate::table::Table;
 use crate::unique::Unique;
 use crate::{
-    Action, Entry, Epoch, Incarnation, Log, Message, Micros, NodeId, Order, Outbox, Position,
-    Record, Refusal, Report, Settings, ShardId, Source, Standing, Tag, serving_peers,
+    Action, Echo, Entry, Epoch, Incarnation, Log, Message, Micros, NodeId, Order, Outbox, Position,
+    Record, Refusal, Report, Settings, ShardId, Source, Standing, Tag, Vectors, serving_peers,
 };
 
 #[derive(Clone, Hash)]
@@ -98,9 +99,7 @@ impl Replica {
         match message {
             Message::Request { round, request, .. } => {
                 let result = match &mut self.state {
-                    State::Serving(serving) => {
-                        serving.answer(request, self.shard, self.incarnation, log)
-                    }
+                    State::Serving(serving) => serving.answer(request, self.shard, log),
                     State::Recovering(recovering) if recovering.lacks_witnesses() => {
                         Err(Refusal::Stranded)
                     }
@@ -112,7 +111,7 @@ impl Replica {
                 Some(Response { message: Message::Reply { round, reply }, after })
             }
             Message::Pull { round, shard, source, pull } => {
-                let page = self.offer(source).map(|table| transfer::serve(table, pull));
+                let page = self.offer(from, source).map(|table| transfer::serve(table, pull));
                 Some(Response { message: Message::Page { round, shard, page }, after: 0 })
             }
             Message::Page { round, page, .. } => {
@@ -122,6 +121,16 @@ impl Replica {
                     State::Recovering(recovering) => recovering.on_page(arrival),
                     State::Serving(serving) => serving.on_page(arrival),
                     State::Fenced(fenced) => fenced.on_page(arrival),
+                }
+                None
+            }
+            Message::Announce { round, shard, epoch, vectors } => {
+                let echo = self.remember(epoch, &vectors).map(Box::new);
+                Some(Response { message: Message::Echo { round, shard, echo }, after: 0 })
+            }
+            Message::Echo { round, echo, .. } => {
+                if let (State::Recovering(recovering), Some(echo)) = (&mut self.state, echo) {
+                    recovering.announcement.on_echo(from, round, &echo);
                 }
                 None
             }
@@ -255,10 +264,28 @@ impl Replica {
         }
     }
 
+    fn remember(&mut self, epoch: Epoch, news: &Vectors) -> Option<Echo> {
+        let (incarnation, is_serving) = (self.incarnation, self.is_serving());
+        let vectors = match &mut self.state {
+            State::Serving(serving) if serving.epoch() == epoch => &mut serving.vectors,
+            State::Recovering(recovering) if recovering.epoch() == epoch => {
+                &mut recovering.announcement.vectors
+            }
+            _ => return None,
+        };
+        vectors.merge(news);
+        Some(Echo { incarnation, is_serving, vectors: *vectors })
+    }
+
     /// Only a serving replica is a witness, and a fenced one speaks only within its own ballot.
-    fn offer(&self, source: Source) -> Option<&Table> {
-        match (&self.state, source) {
-            (State::Serving(serving), Source::Serving { epoch }) if serving.epoch() == epoch => {
+    fn offer(&mut self, to: NodeId, source: Source) -> Option<&Table> {
+        match (&mut self.state, source) {
+            (State::Serving(serving), Source::Serving { epoch, asker })
+                if serving.epoch() == epoch =>
+            {
+                // The announcement may have passed this witness by.
+                let seat = serving.table().settings().seat(self.shard, to)?;
+                serving.vectors.announced.raise(seat, asker);
                 Some(serving.table())
             }
             (State::Fenced(fenced), Source::Fenced { ballot }) if fenced.ballot() == ballot => {

@@ -1,10 +1,12 @@
 //! A replica that has restarted, and knows nothing until enough witnesses have told it.
 //!
-//! Whatever an earlier incarnation helped to complete was held at one instant by a write quorum.
-//! Any `witnesses()` other replicas include one of that quorum, and it holds the record whenever
-//! it serves. A recovering replica may have forgotten, so it is never a witness.
+//! Whatever an earlier incarnation helps to complete is stored by a write quorum, and any
+//! `witnesses()` other replicas include one of it. Either that one stores before it is read, and
+//! passes the record on, or after, and its reply voids the earlier incarnation's. A recovering
+//! replica may have forgotten, so it is never a witness.
 
 use super::Context;
+use super::announcement::Announcement;
 use super::rebuild::Rebuild;
 use super::serving::Serving;
 use super::transfer::{Arrival, Progress, Transfer};
@@ -14,6 +16,7 @@ use crate::{Epoch, NodeId, Report, Source, Standing, serving_peers};
 #[derive(Clone, Hash)]
 pub(super) struct Recovering {
     pub rebuild: Rebuild,
+    pub announcement: Announcement,
     /// The epoch that all of `heard` serve in.
     epoch: Epoch,
     /// The witnesses whose whole state has been copied.
@@ -27,12 +30,17 @@ impl Recovering {
     pub fn new(rebuild: Rebuild) -> Recovering {
         Recovering {
             rebuild,
+            announcement: Announcement::default(),
             epoch: 0,
             heard: Voters::default(),
             transfer: None,
             failures: 0,
             lacks_witnesses: false,
         }
+    }
+
+    pub fn epoch(&self) -> Epoch {
+        self.epoch
     }
 
     pub fn lacks_witnesses(&self) -> bool {
@@ -75,11 +83,11 @@ impl Recovering {
             return None;
         }
         let mut table = self.rebuild.take_concluded();
-        // An earlier incarnation may have confirmed any record that is not settled yet.
+        // An earlier incarnation may have acknowledged any record that is not settled yet.
         for record in table.select_unsettled(|_| true) {
             table.expose(record.key(), record.tag());
         }
-        Some(Serving::new(self.epoch, table))
+        Some(Serving::new(self.epoch, table, self.announcement.vectors))
     }
 
     /// Starts only when the end is in sight, so that a disk which the operator may need as it is
@@ -87,7 +95,7 @@ impl Recovering {
     fn choose_witness(
         &mut self,
         peers: &[(NodeId, Report)],
-        context: &Context,
+        context: &mut Context,
     ) -> Option<Transfer> {
         let (epoch, mut unheard) = serving_peers(peers);
         if epoch > self.epoch {
@@ -100,10 +108,11 @@ impl Recovering {
         if self.lacks_witnesses {
             return None;
         }
+        let asker = self.announcement.poll(epoch, self.rebuild.cached().settings(), context)?;
         // Spreads the work over the witnesses, and moves on from one that has failed.
         let turn = usize::from(context.shard) + usize::from(context.node) + self.failures as usize;
         let (peer, settings) = (unheard[turn % unheard.len()], self.rebuild.cached().settings());
-        Some(Transfer::new(peer, Source::Serving { epoch }, settings, self.failures))
+        Some(Transfer::new(peer, Source::Serving { epoch, asker }, settings, self.failures))
     }
 
     fn witnesses(&self) -> usize {

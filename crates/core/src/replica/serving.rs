@@ -7,8 +7,8 @@ use crate::register::Register;
 use crate::table::Table;
 use crate::time::is_due;
 use crate::{
-    Answer, Entry, Epoch, Incarnation, Key, Log, Micros, NodeId, Position, Record, Refusal, Report,
-    Request, ShardId, Source, Tag,
+    Answer, Entry, Epoch, Key, Log, Micros, NodeId, Position, Record, Refusal, Report, Request,
+    ShardId, Source, Tag, Vectors,
 };
 
 /// How often a replica compares itself with one of the others, to pick up writes that it missed.
@@ -18,6 +18,7 @@ const CATCH_UP_INTERVAL: Micros = 5_000_000;
 pub(super) struct Serving {
     epoch: Epoch,
     table: Table,
+    pub vectors: Vectors,
     /// The last position that this replica appended at.
     logged: Position,
     pub at_quota: bool,
@@ -28,10 +29,11 @@ pub(super) struct Serving {
 
 impl Serving {
     /// All of `table` must be on disk.
-    pub fn new(epoch: Epoch, table: Table) -> Serving {
+    pub fn new(epoch: Epoch, table: Table, vectors: Vectors) -> Serving {
         Serving {
             epoch,
             table,
+            vectors,
             logged: 0,
             at_quota: false,
             catch_up: None,
@@ -53,32 +55,21 @@ impl Serving {
         &mut self,
         request: Request,
         shard: ShardId,
-        me: Incarnation,
         log: &dyn Log,
     ) -> Result<(Epoch, Answer, Position), Refusal> {
         let mut after = 0;
         let answer = match request {
-            Request::Store { epoch, .. } | Request::Confirm { epoch, .. }
-                if epoch != self.epoch =>
-            {
-                return Err(Refusal::Outdated);
-            }
-            // An earlier incarnation's store may have been lost with its memory.
-            Request::Confirm { incarnation, .. } if incarnation != me => {
-                return Err(Refusal::Outdated);
-            }
+            Request::Store { epoch, .. } if epoch != self.epoch => return Err(Refusal::Outdated),
             Request::Query { .. } | Request::Store { .. } if log.is_backlogged() => {
                 return Err(Refusal::Backlogged);
             }
-            Request::Read { key, have } => self.read(&key, have),
+            Request::Read { key, have } => self.read(&key, have, log.durable()),
             Request::Query { key, version, size_bytes } => self.query(&key, version, size_bytes),
             Request::Store { record, .. } => {
-                after = self.keep(&record, false, shard, log).position_for(record.tag());
-                Answer::Stored { incarnation: me }
-            }
-            Request::Confirm { key, tag, .. } => {
-                self.table.expose(&key, tag);
-                Answer::Confirmed
+                let register = self.keep(&record, false, shard, log);
+                after = register.position_for(record.tag());
+                register.expose(record.tag(), after);
+                Answer::Stored { vector: self.vectors.announced }
             }
             Request::List { bucket, after } => {
                 let (page, more) =
@@ -132,11 +123,11 @@ impl Serving {
         Rebuild::new(self.table.take(), self.logged)
     }
 
-    fn read(&self, key: &[u8], have: Tag) -> Answer {
+    fn read(&self, key: &[u8], have: Tag, durable: Position) -> Answer {
         let Some(register) = self.table.get(key) else {
             return Answer::Read { exposed: Tag::NONE, settled: None, unsettled: None };
         };
-        let exposed = register.exposed();
+        let exposed = register.exposed(durable);
         let settled = register.settled().filter(|record| record.tag() > have).cloned();
         let is_needed = exposed > have && exposed > Tag::of(register.settled());
         let unsettled =
@@ -162,7 +153,7 @@ impl Serving {
         is_settled: bool,
         shard: ShardId,
         log: &dyn Log,
-    ) -> &Register {
+    ) -> &mut Register {
         let (register, is_newest) = self.table.insert(record, is_settled);
         if is_newest {
             self.logged = log.append(shard, Entry::Keep(record.clone()));
@@ -179,7 +170,7 @@ impl Serving {
         let differing: Vec<_> = peers.iter().filter(|(_, report)| differs(report)).collect();
         self.catch_ups += 1;
         let (peer, _) = differing[self.catch_ups.checked_rem(differing.len())?];
-        Some(Transfer::new(*peer, Source::Serving { epoch }, self.table.settings(), 2))
+        Some(Transfer::new(*peer, Source::Serving { epoch, asker: 0 }, self.table.settings(), 2))
     }
 }
 

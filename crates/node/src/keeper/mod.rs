@@ -111,6 +111,9 @@ impl Keeper {
                     self.pacer.poll(&self.node, shard, &mut self.exchange.links);
                 }
             }
+            (Identity::Node(from), Frame::Message(message @ Message::Echo { shard, .. })) => {
+                self.node.shards.receive(from, shard, message);
+            }
             (Identity::Node(from), Frame::Status(status)) => {
                 self.node.view.write().record(from, status, self.exchange.links.now)
             }

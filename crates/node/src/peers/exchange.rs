@@ -97,6 +97,7 @@ impl Exchange {
                     Frame::Message(
                         message @ (Message::Request { shard, .. }
                         | Message::Settle { shard, .. }
+                        | Message::Announce { shard, .. }
                         | Message::Pull { shard, .. }),
                     ),
                 ) => {

@@ -114,7 +114,7 @@ impl World {
         match stimulus {
             Stimulus::Message(from, message) => {
                 self.trace(format_args!("{from} -> {id} {message:x?}"));
-                let is_page = matches!(message, Message::Page { .. });
+                let is_page = matches!(message, Message::Page { .. } | Message::Echo { .. });
                 self.machine(id).node.receive(from, message, clock, &mut out);
                 if is_page {
                     self.poll(id, &mut out);

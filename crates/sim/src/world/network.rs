@@ -1,6 +1,6 @@
 //! The host's network, which loses, repeats and delays, even from a node to itself.
 
-use pawl_core::{Answer, Message, Micros, NodeId, Page, Refusal, Report, Request, ShardId};
+use pawl_core::{Answer, CrashVector, Message, Micros, NodeId, Page, Refusal, Report, ShardId};
 
 use super::agenda::{Event, Stimulus};
 use super::{MILLISECOND, SECOND, World};
@@ -67,16 +67,15 @@ impl World {
             {
                 self.oracle.on_complete(*epoch, key, *tag, &self.machines);
             }
-            Message::Request { request: Request::Confirm { incarnation, .. }, shard, .. } => {
-                let node = &self.machines[usize::from(to)].node;
-                if node.is_serving(*shard) && node.report(*shard).incarnation != *incarnation {
-                    self.coverage.hit(Mark::ConfirmAfterRecovery);
-                }
-            }
-            Message::Reply {
-                reply: Ok((_, Answer::Stored { .. } | Answer::Confirmed)), ..
-            } => {
+            Message::Reply { reply: Ok((_, Answer::Stored { vector })), .. } => {
+                let has_news = *vector != CrashVector::default();
+                self.coverage.add(Mark::StoredAfterRestart, has_news.into());
                 self.ambush(from, 1.0);
+            }
+            Message::Echo { echo: Some(echo), .. } => {
+                self.coverage.add(Mark::EchoInRecovery, (!echo.is_serving).into());
+                // One restart brings some twenty echoes, and must not bring more restarts than one.
+                self.ambush(from, 0.1);
             }
             Message::Reply { reply: Err(Refusal::Backlogged), .. } => {
                 self.coverage.hit(Mark::Backlogged);

@@ -25,7 +25,7 @@ pub struct Plan {
     pub flush_time: Micros,
     /// The chance that a start is from anything but the node's own latest disk.
     pub false_disk: f64,
-    /// The chance that a node restarts just as it has stored, confirmed or obeyed.
+    /// The chance that a node restarts just as it has stored, echoed or obeyed.
     pub ambush: f64,
     pub loss: f64,
     pub duplication: f64,

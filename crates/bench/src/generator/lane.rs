@@ -132,7 +132,7 @@ impl<'a> Lane<'a> {
         control: &Control,
         events: &mut Events,
     ) -> std::io::Result<()> {
-        let window = self.pool.size() * self.options.pipeline;
+        let window = self.pool.share() * self.options.pipeline;
         while now_ns() < control.stop_ns.load(Relaxed) {
             if now_ns() >= start_ns {
                 for _ in self.issued - self.recorder.ended..window {

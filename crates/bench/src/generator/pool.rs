@@ -15,6 +15,7 @@ use crate::{Ending, Options, clock};
 
 pub struct Pool<'a> {
     connections: Vec<Connection>,
+    share: usize,
     nodes: Vec<Node>,
     dialer: &'a Dialer,
     pipeline: usize,
@@ -87,6 +88,7 @@ impl<'a> Pool<'a> {
         });
         Self {
             connections: connections.collect(),
+            share: share.max(1),
             nodes,
             dialer,
             pipeline: options.pipeline,
@@ -99,6 +101,11 @@ impl<'a> Pool<'a> {
 
     pub fn size(&self) -> usize {
         self.connections.len()
+    }
+
+    /// The connections that were asked for, without those added only to reach every node.
+    pub fn share(&self) -> usize {
+        self.share
     }
 
     pub fn open_connections(&self) -> usize {

@@ -46,13 +46,15 @@ fn primaries(server: &impl Server) -> Vec<Primary> {
     // A client knows only the nodes in the map, and needs another to ask when one dies. So with
     // fewer shards than nodes, a shard is dealt in pieces.
     let pieces = server.node_count().div_ceil(shards);
+    let live = (0..server.node_count()).filter(|&node| server.is_live(node as NodeId)).count();
+    let is_outnumbered = 2 * live < server.node_count();
     let mut dealt = vec![Vec::new(); server.node_count()];
     for shard in (0..shards).map(|shard| shard as ShardId) {
         let slots = slots_of(shard, shards);
         let edge = |piece: usize| usize::from(slots.start) + slots.len() * piece / pieces;
         for piece in (0..pieces).filter(|&piece| edge(piece) < edge(piece + 1)) {
-            let live = server.replicas(shard).iter().copied().filter(|&node| server.is_live(node));
-            let node = live.min_by_key(|&node| dealt[usize::from(node)].len());
+            let node = candidates(server, shard, is_outnumbered)
+                .min_by_key(|&node| dealt[usize::from(node)].len());
             let node = node.unwrap_or(server.this_node());
             dealt[usize::from(node)].push((edge(piece), edge(piece + 1) - 1));
         }
@@ -65,6 +67,19 @@ fn primaries(server: &impl Server) -> Vec<Primary> {
             Primary { node, name: name(node), host, port, ranges }
         })
         .collect()
+}
+
+/// The shard's live replicas, as a rule. But a node that hears from a minority is likely the one that
+/// is cut off, so for a shard that it cannot read, it names the replicas that it cannot reach.
+fn candidates(
+    server: &impl Server,
+    shard: ShardId,
+    is_outnumbered: bool,
+) -> impl Iterator<Item = NodeId> {
+    let replicas = server.replicas(shard).iter().copied();
+    let live = replicas.clone().filter(|&node| server.is_live(node)).count();
+    let is_cut_off = is_outnumbered && live < server.read_quorum();
+    replicas.filter(move |&node| server.is_live(node) != is_cut_off)
 }
 
 /// Redis names a node by 40 hexadecimal digits.

@@ -23,6 +23,8 @@ pub trait Server {
 
     fn replicas(&self, shard: ShardId) -> &[NodeId];
 
+    fn read_quorum(&self) -> usize;
+
     /// Whether clients should be sent to `node`.
     fn is_live(&self, node: NodeId) -> bool;
 

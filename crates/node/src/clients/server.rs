@@ -132,6 +132,10 @@ impl pawl_resp::Server for Serving<'_> {
         self.desk.node.settings.replicas(shard)
     }
 
+    fn read_quorum(&self) -> usize {
+        self.desk.node.settings.quorums.read()
+    }
+
     fn is_live(&self, node: NodeId) -> bool {
         node == self.this_node() || self.desk.node.view.read().takes_clients(node)
     }

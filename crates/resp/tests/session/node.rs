@@ -138,6 +138,10 @@ impl Server for Node {
         &self.placement[usize::from(shard)]
     }
 
+    fn read_quorum(&self) -> usize {
+        2
+    }
+
     fn is_live(&self, node: NodeId) -> bool {
         !self.dead.contains(&node)
     }

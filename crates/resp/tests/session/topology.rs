@@ -26,9 +26,20 @@ fn every_slot_is_given_to_a_live_replica_and_every_live_replica_gets_some() {
 #[test]
 fn a_shard_with_no_live_replica_is_given_to_the_node_that_was_asked() {
     let mut client = Client::new();
-    client.node.dead = (0..5).collect();
+    client.node.placement = vec![vec![0, 1, 2]];
+    client.node.dead = vec![0, 1, 2];
     assert_eq!(owners(&mut client), [6; SLOTS]);
     assert!(client.ask("CLUSTER NODES").contains(" 10.0.0.1:7006@0 myself,master - 0 0 7 "));
+}
+
+#[test]
+fn a_node_that_is_cut_off_keeps_only_the_shards_that_its_side_can_read() {
+    let mut client = Client::new();
+    client.node.placement = vec![vec![0, 1, 2, 3, 4], vec![0, 1, 2, 3, 6], vec![0, 1, 2, 5, 6]];
+    client.node.dead = (0..5).collect();
+    for (slot, owner) in (0..).zip(owners(&mut client)) {
+        assert_eq!(owner >= 5, shard_of(slot, 3) == 2);
+    }
 }
 
 /// The node of each slot, from a map that must have no gap or overlap.

@@ -39,6 +39,26 @@ fn ctrl_c_keeps_the_data_and_a_kill_is_explained() {
     dev.press_ctrl_c();
 }
 
+/// The README's other commands are `dev` itself, `./test`, and a scenario that `tests/chaos.rs` runs.
+#[test]
+fn the_session_in_the_readme_is_true() {
+    let (home, ports) = (tempfile::tempdir().unwrap(), Ports::find(15).unwrap());
+    let built = home.path().join("target/release");
+    std::fs::create_dir_all(&built).unwrap();
+    std::os::unix::fs::symlink(env!("CARGO_BIN_EXE_pawl"), built.join("pawl")).unwrap();
+    let mut dev = Dev::start(home.path(), &ports);
+    dev.await_line("Pawl is ready");
+
+    let (_, session) = include_str!("../../README.md").split_once("```console\n$ ").unwrap();
+    for exchange in session.split_once("```").unwrap().0.split("$ ") {
+        let (command, shown) = exchange.split_once('\n').unwrap();
+        let mut shell = Command::new("sh");
+        let output = shell.args(["-c", &format!("{command} 2>&1")]).current_dir(&home).output();
+        assert_eq!(String::from_utf8_lossy(&output.unwrap().stdout), shown, "{command}");
+    }
+    dev.press_ctrl_c();
+}
+
 #[test]
 fn a_busy_port_is_named_and_nothing_is_made() {
     let (home, ports) = (tempfile::tempdir().unwrap(), Ports::find(15).unwrap());

@@ -1,6 +1,7 @@
 //! `pawl plan`.
 
 use anstream::{eprintln, println};
+use pawl_operator::command_line;
 use pawl_trust::{PlanArgs, Planned};
 
 pub fn run(args: &PlanArgs) -> anyhow::Result<()> {
@@ -19,7 +20,8 @@ pub fn run(args: &PlanArgs) -> anyhow::Result<()> {
     if !manifest.insecure_clients {
         println!("Clients need TLS and a password; both are in {dir}/clients.");
     }
-    println!("\nNext:\n  pawl node --dir {dir}/node-I    for each I from 0 to {}", nodes - 1);
-    println!("  pawl init --dir {dir}");
+    let node = command_line("node", &args.dir.join("node-I"));
+    println!("\nNext:\n  {node}    for each I from 0 to {}", nodes - 1);
+    println!("  {}", command_line("init", &args.dir));
     Ok(())
 }

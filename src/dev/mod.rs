@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use anstream::println;
 use anyhow::{Context, ensure};
-use pawl_operator::{Start, init, resume, status, stop};
+use pawl_operator::{Start, command_line, init, resume, status, stop};
 use pawl_trust::{Addresses, OperatorFolder, PlanArgs};
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 
@@ -98,25 +98,28 @@ fn check_free(ports: impl IntoIterator<Item = u16>) -> anyhow::Result<()> {
 }
 
 fn explain_the_choice(dir: &Path, refusal: &anyhow::Error) {
-    let dir = dir.display();
+    let (salvage, dir) = (command_line("salvage", dir), dir.display());
     println!(
         "{refusal}\n\n\
          The last run left no stop that these disks match. With every node restarted, none can\n\
          tell whether its disk is current or an old copy, so the shards are halted. Either:\n\n\
          \x20 - trust the disks. Leave this running, and in another terminal run\n\
-         \x20     pawl salvage --dir {dir}\n\
+         \x20     {salvage}\n\
          \x20 - or start afresh. Press Ctrl-C, delete {dir}, and run this again.\n"
     );
 }
 
 fn suggest(folder: &OperatorFolder) {
     let (dir, first) = (folder.dir.display(), &folder.addresses[0]);
+    let [set, get, status, bench] =
+        ["set", "get", "status", "bench"].map(|name| command_line(name, &folder.dir));
     println!(
         "\nPawl is ready. In another terminal, try:\n\n\
-         \x20 pawl set --dir {dir} greeting hello\n\
-         \x20 pawl get --dir {dir} greeting\n\
-         \x20 redis-cli -p {} PAWL.SET 'm:{{42}}:key-version' 7 key-seven\n\
-         \x20 pawl status --dir {dir}\n\n\
+         \x20 {set} greeting hello\n\
+         \x20 {get} greeting\n\
+         \x20 redis-cli -p {} GET greeting\n\
+         \x20 {status}\n\
+         \x20 {bench} --merchants 1000 --connections 100 --rate 2000\n\n\
          The status page is at http://{}/ and the logs are {dir}/node-I.log.\n\
          Ctrl-C stops the cluster and keeps the data.",
         first.client.port, first.http

@@ -9,6 +9,7 @@ use std::{env, io, thread};
 
 use anstream::println;
 use anyhow::Context;
+use pawl_operator::command_line;
 use pawl_trust::{OperatorFolder, node_dir};
 
 const EXIT_TIMEOUT: Duration = Duration::from_secs(5);
@@ -45,8 +46,8 @@ impl Nodes {
         for index in (0..self.running.len()).rev() {
             if let Some(status) = self.running[index].1.try_wait()? {
                 let dir = self.running.remove(index).0;
-                let dir = dir.display();
-                println!("{dir} has ended ({status}). To restart it: pawl node --dir {dir}");
+                let restart = command_line("node", &dir);
+                println!("{} has ended ({status}). To restart it: {restart}", dir.display());
             }
         }
         Ok(self.running.len())

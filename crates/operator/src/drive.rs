@@ -57,7 +57,7 @@ pub(crate) fn drive(
             bail!(
                 "no progress on {}. See `{}`; it is safe to run this command again",
                 words::list("shard", running.into_keys()),
-                words::command("status", &fleet.folder)
+                words::command("status", &fleet.folder.dir)
             );
         }
         fleet.send(orders);
@@ -117,7 +117,8 @@ fn refuse_if_blocked(
 }
 
 fn advice(survey: &Survey, obstacle: Obstacle) -> String {
-    let [status, salvage] = ["status", "salvage"].map(|name| words::command(name, &survey.folder));
+    let [status, salvage] =
+        ["status", "salvage"].map(|name| words::command(name, &survey.folder.dir));
     match obstacle {
         Obstacle::TooFewReplicas { .. } => {
             format!("Start {}, and run this again.", words::list("node", survey.absent()))

@@ -36,7 +36,7 @@ pub fn run(Args { start }: &Args) -> anyhow::Result<()> {
         rehearse(&fleet.survey, &ledgers, Goal::Init).iter().any(|(_, step)| has_orders(step)),
         "this cluster has been initialised already, and nothing was changed. \
          If it does not serve, `{}` says what it needs",
-        words::command("status", &fleet.folder)
+        words::command("status", &fleet.folder.dir)
     );
 
     let shards = fleet.folder.manifest.shard_ids();

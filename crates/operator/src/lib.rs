@@ -20,3 +20,4 @@ mod words;
 
 pub use ledgers::is_initialised;
 pub use start::Start;
+pub use words::command as command_line;

@@ -29,7 +29,7 @@ pub fn run(Args { start }: &Args) -> anyhow::Result<()> {
     ensure!(
         ledgers.shards().iter().any(Ledger::is_initialised),
         "this cluster has never served: run `{}`",
-        words::command("init", &fleet.folder)
+        words::command("init", &fleet.folder.dir)
     );
     fleet.muster(start.patience(), GRACE);
     let shards = fleet.folder.manifest.shard_ids();

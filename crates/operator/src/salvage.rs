@@ -27,8 +27,8 @@ const SETTLING: Duration = Duration::from_secs(1);
 /// and changes nothing until you agree.
 #[derive(clap::Args)]
 pub struct Args {
-    /// The operator's folder, from `pawl plan`
-    #[arg(long, value_name = "D")]
+    /// The operator's folder, from `pawl plan` or `pawl dev`
+    #[arg(long, default_value = "pawl-dev", value_name = "D")]
     pub dir: PathBuf,
     /// Salvage this shard; may be repeated [default: every halted shard]
     #[arg(long = "shard", value_name = "K")]
@@ -118,7 +118,7 @@ fn show(survey: &Survey, ledgers: &Ledgers, shards: &[ShardId]) {
         println!(
             "A planned stop is on record for {}. Try `{}` first: it assumes nothing.",
             words::list("shard", stopped),
-            words::command("resume", &survey.folder)
+            words::command("resume", &survey.folder.dir)
         );
     }
 }

@@ -38,7 +38,7 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
     if !left.is_empty() {
         println!("Not seen to exit, and safe to kill: {}.", words::list("node", left));
     }
-    println!("To carry on, start the nodes and run `pawl resume --dir {}`.", args.dir.display());
+    println!("To carry on, start the nodes and run `{}`.", words::command("resume", &args.dir));
     Ok(())
 }
 
@@ -51,7 +51,7 @@ pub fn quietly(dir: &Path) -> anyhow::Result<Vec<NodeId>> {
         .map_err(|refusal| anyhow!("{refusal}\nNothing was changed."))?;
 
     let (shards, resume) =
-        (fleet.folder.manifest.shard_ids(), words::command("resume", &fleet.folder));
+        (fleet.folder.manifest.shard_ids(), words::command("resume", &fleet.folder.dir));
     drive(&mut fleet, &mut ledgers, Goal::Stop, shards).map_err(|failure| {
         anyhow!("{failure}\nShards may be frozen. `{resume}` puts them back into service.")
     })?;

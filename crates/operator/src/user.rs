@@ -62,7 +62,7 @@ pub fn run(command: Command) -> anyhow::Result<()> {
             Ok(format!(
                 "The new password is in {}. Once every client has it, run `{}`",
                 folder.password_file(name).display(),
-                words::command(&format!("user rotate {name} --finish"), folder)
+                words::command(&format!("user rotate {name} --finish"), &folder.dir)
             ))
         }),
         Command::Rotate { user, finish: true } => change(&user, |folder, name| {

@@ -1,6 +1,14 @@
 //! Phrases that several commands print.
 
-use pawl_trust::OperatorFolder;
+use std::env;
+use std::path::Path;
+
+/// A command line that the reader can paste. It names the program as the reader did, since it may
+/// not be on the `PATH`.
+pub fn command(name: &str, dir: &Path) -> String {
+    let program = env::args_os().next().unwrap_or("pawl".into());
+    format!("{} {name} --dir {}", program.display(), dir.display())
+}
 
 /// "shard 3", or "shards 0-59, 71".
 pub(crate) fn list(noun: &str, numbers: impl IntoIterator<Item = u16>) -> String {
@@ -12,11 +20,6 @@ pub(crate) fn list(noun: &str, numbers: impl IntoIterator<Item = u16>) -> String
     });
     let plural = if numbers.len() == 1 { "" } else { "s" };
     format!("{noun}{plural} {}", runs.collect::<Vec<_>>().join(", "))
-}
-
-/// A command line that the reader can paste.
-pub(crate) fn command(name: &str, folder: &OperatorFolder) -> String {
-    format!("pawl {name} --dir {}", folder.dir.display())
 }
 
 /// Gathers the shards or nodes of which the same is to be said, in order of first mention.

@@ -22,7 +22,7 @@ pub(super) fn of(survey: &Survey, shard: ShardId, ledger: &Ledger) -> Option<Dia
         .filter(|(_, report)| matches!(report.standing, Standing::Fenced { intact: Some(_), .. }));
 
     let run = |name| {
-        let command = words::command(name, &survey.folder);
+        let command = words::command(name, &survey.folder.dir);
         if survey.has_write_quorum(shard) {
             format!("Run `{command}`.")
         } else {

@@ -27,8 +27,8 @@ const CLEAR_SCREEN: &str = "\x1b[H\x1b[2J";
 /// Exits 0 only if every shard serves reads and writes.
 #[derive(clap::Args)]
 pub struct Args {
-    /// The operator's folder, from `pawl plan`
-    #[arg(long, value_name = "D")]
+    /// The operator's folder, from `pawl plan` or `pawl dev`
+    #[arg(long, default_value = "pawl-dev", value_name = "D")]
     dir: PathBuf,
     /// Print every shard, replica, node and alarm, as one line of JSON
     #[arg(long)]
@@ -92,7 +92,7 @@ fn can_stop(survey: &Survey, node: NodeId) -> anyhow::Result<bool> {
     println!(
         "No: without node {node} there is no write quorum for {}. See `{}`.",
         words::list("shard", needy),
-        words::command("status", &survey.folder)
+        words::command("status", &survey.folder.dir)
     );
     Ok(false)
 }

@@ -18,7 +18,7 @@ def main(address="127.0.0.1:7000"):
     # Left to itself the library re-sends after a broken connection, which is unsafe for a SET.
     pawl = redis.Redis(host, int(port), retry=Retry(NoBackoff(), 0), decode_responses=True)
     # The braces put one merchant's registers in one shard.
-    key, rules, fence = (f"m:{{42}}:{name}" for name in ("key-version", "fraud-rules", "fence"))
+    key, rules, fence = (f"m:{{acme}}:{name}" for name in ("key-version", "fraud-rules", "fence"))
 
     advance(pawl, rules, 1, "rules-1")
     advance(pawl, fence, 1, "instant-payouts")
@@ -33,7 +33,7 @@ def main(address="127.0.0.1:7000"):
         print(f"version {retired + 1} is retired, and stays so")
 
     # Each value is current. The three together are not a snapshot.
-    print("merchant 42:", *persist(pawl, "MGET", key, rules, fence))
+    print("merchant acme:", *persist(pawl, "MGET", key, rules, fence))
 
 
 def advance(pawl, key, version, value):

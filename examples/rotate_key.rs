@@ -8,9 +8,9 @@ use std::time::{Duration, Instant};
 use redis::{Client, Cmd, Connection, FromRedisValue, RedisError, RedisResult, cmd};
 
 // Keys with the same text in braces share a shard.
-const KEY_VERSION: &str = "m:{42}:key-version";
-const FRAUD_RULES: &str = "m:{42}:fraud-rules";
-const FENCE: &str = "m:{42}:fence";
+const KEY_VERSION: &str = "m:{acme}:key-version";
+const FRAUD_RULES: &str = "m:{acme}:fraud-rules";
+const FENCE: &str = "m:{acme}:fence";
 
 const TIMEOUT: Duration = Duration::from_secs(5);
 const PATIENCE: Duration = Duration::from_secs(15);
@@ -35,7 +35,7 @@ fn main() -> RedisResult<()> {
     // Three current values, each read by itself.
     let merchant: [String; 3] =
         pawl.persist(cmd("MGET").arg(&[KEY_VERSION, FRAUD_RULES, FENCE]))?;
-    println!("merchant 42: {}", merchant.join(" "));
+    println!("merchant acme: {}", merchant.join(" "));
     Ok(())
 }
 

@@ -62,12 +62,12 @@ each_example = pytest.mark.parametrize(
 
 @each_example
 def test_example(insecure, example):
-    before = json.loads(insecure.pawl("get", "m:{42}:key-version", "--json")).get("version", 0)
+    before = json.loads(insecure.pawl("get", "m:{acme}:key-version", "--json")).get("version", 0)
     assert run(*example, f"127.0.0.1:{insecure.ports[0]}").splitlines() == [
         f"rotated to version {before + 1}",
         f"rotated to version {before + 2}",
         f"version {before + 1} is retired, and stays so",
-        f"merchant 42: signing-key-{before + 2} rules-1 instant-payouts",
+        f"merchant acme: signing-key-{before + 2} rules-1 instant-payouts",
     ]
 
 
@@ -82,7 +82,7 @@ def test_an_example_sits_out_the_loss_of_its_write_quorum(tmp_path, example):
         tell_two_nodes(signal.SIGSTOP)
         assert "TRYAGAIN" in cluster.pawl("set", "probe", "value", fails=True)
         threading.Timer(3, tell_two_nodes, [signal.SIGCONT]).start()
-        assert "merchant 42: signing-key-2" in run(*example, f"127.0.0.1:{cluster.ports[0]}")
+        assert "merchant acme: signing-key-2" in run(*example, f"127.0.0.1:{cluster.ports[0]}")
 
 
 def lines(registers):

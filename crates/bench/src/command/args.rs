@@ -8,6 +8,10 @@ use anyhow::Context;
 use crate::{Credentials, Options, Routing, Target, Workload};
 
 /// Put load on a cluster, measure it, and check every answer; exit 1 on a wrong one
+///
+/// The default load is the customer's, and needs a large machine: lower --merchants, --connections
+/// and --rate for a small one. It overwrites the registers m:{0}:*, m:{1}:* and so on, and a value
+/// that something else left there is reported as corrupt.
 #[derive(Debug, clap::Args)]
 #[command(next_help_heading = "Cluster")]
 pub struct Args {

@@ -178,6 +178,7 @@ impl fmt::Display for Report {
         }
         if self.corrupt_replies > 0 {
             writeln!(f, "CORRUPT: {} replies that no write explains", self.corrupt_replies)?;
+            writeln!(f, "  (a false alarm if another program has written the workload's keys)")?;
         }
         match &self.check {
             Some(verdict) => writeln!(f, "{verdict}"),

@@ -1,0 +1,36 @@
+# Journal
+
+One page for each decision or finding: the problem, the options, the numbers and the wrong guesses.
+A page tells what was known when it was written. [The documents](../docs) tell what is true now.
+
+## The protocol
+
+- [etcd under rollback](etcd-rollback.md): an ordinary store does serve the retired key.
+- [Quorum sizes](quorum-sizes.md): a write quorum of four against one of three.
+- [The confirm round](confirm-round.md): we built crash vectors too, and why they were dropped.
+- [Epochs](epochs.md): one procedure for init, stop, resume and salvage.
+
+## The server
+
+- [Baseline](baseline.md): the first measurements, against which later changes are judged.
+- [Threads](threads.md): where the CPU went, and why more workers made reads slower.
+- [Read routing](read-routing.md): which second replica a read asks, and how long it waits.
+- [Storage](storage.md): one sealed log for each node, and what a flush costs.
+- [Hardening](hardening.md): overload, floods and clients that hold on.
+
+## Using and running it
+
+- [The client protocol](client-protocol.md): why Redis's, and what stock clients taught us.
+- [Identity and placement](identity-and-placement.md): pinned keys for peers, certificates for clients, shards over racks.
+- [The operator's commands](operator.md): the choices around the procedure.
+- [Monitoring](monitoring.md): counting without slowing the requests.
+
+## Looking for bugs
+
+- [The simulator's findings](simulator-findings.md): bugs in the protocol, and in the simulator.
+- [Mutation testing](mutation-testing.md): whether the tests notice a wrong protocol.
+- [The harness's findings](harness-findings.md): what rolling back real nodes showed, and what is still open.
+- [The load generator](load-generator.md): timing 40,000 connections while checking every answer.
+- [The history checker](history-checker.md): deciding linearizability without a search.
+- [The independent check](independent-check.md): a second harness, written from the documents and the binary alone.
+- [A reading of the code](code-review.md): five findings, and what remains unproven.

@@ -1,7 +1,8 @@
 # The independent check
 
 The simulator, the harness and the history checker grew up with the server, and may share its blind spots. So `audit/`
-was written from the documents and the binary alone. [The results](../docs/verification.md) are for commit 698b523.
+was written from the documents and the binary alone. It was run on commit 698b523, and
+[again](#the-second-run) after the speed work. [The results](../docs/verification.md) have the counts.
 
 ## Choices
 
@@ -55,3 +56,21 @@ Neither earlier version is in the history, so each was judged against its purpos
   that copies a dead record forward. It also never asserts that the two are in different segments, or what the two
   registers should hold. It should assert that segments go oldest first, or restart with the compactor held between them.
   It now does both, and fails for a compactor that takes the second segment first.
+
+## The second run
+
+The threads and the confirm round had been reworked, so `audit/run` was repeated, unchanged, on f2a0db7. All 28 runs passed,
+`rack` included. Then the recorder watched five machines whose power losses dropped unflushed writes.
+
+- **A plain power cut is a weak test of flushing.** Five disks that flush in a millisecond cover for each other. So two
+  rounds left one slow disk as the only true holder. A control with flushing disabled showed that a loss would be seen.
+- **Marks by rule.** Faults came from another machine, too late for `mark reads`. So reads were demanded from half a second
+  after the last acknowledged plain write, if that was earlier. The rule was fixed before the run.
+- **Found: a node trusts segments that nobody flushed.** Writing the rollback step raised the question of whether it needed
+  a `sync`. By the protocol it should not, since a replica makes its disk match before it serves. So one test left it out,
+  and copied each node's current folder, to keep rollback out of it. After a power loss of all five, the copied segments
+  were empty but for the newest, and a salvage left 1,018 registers with a broken history. `strace` shows the cause on
+  one machine: a node that loaded 17 segments flushed one. [The log's design](storage.md) allows for a killed process's
+  last segment, and not for a copy. Flushing every segment at load should close it. No test with `SIGKILL` can see this.
+- **Writes caught in flight still cost reads.** In `rack`, 56 of 353 reads met one, against 13 of 1,188. Each refusal
+  holds up a reader, so the sample is small, and one run cannot tell a change from luck. On five machines it was 97 of 9,242.

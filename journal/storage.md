@@ -82,8 +82,11 @@ missing, the node writes everything afresh from memory and drops all earlier seg
   stays in place, so that swapping the folders back undoes the mistake, and is deleted once the
   node has run for a day. A full disk does not shorten that.
 - A segment too short for a header is deleted at once. Anything else is counted and left alone.
-- The newest segment is flushed at load: a killed process may have written it without flushing,
-  and recovery takes loaded records as being on disk.
+- Every segment is flushed at load, and the folder too, because recovery takes loaded records as
+  being on disk. At first only the newest was, on the argument that the last run had flushed the
+  others. But a folder that was just copied into place has been flushed by nobody. The independent
+  check copied the folders back, let the nodes recover, cut the power and salvaged, and lost
+  acknowledged writes in 1,018 registers. A restart from a fresh copy now waits for that flush.
 - A full disk stops compaction too, since it must write before it deletes. The node acknowledges
   no writes until space is freed.
 

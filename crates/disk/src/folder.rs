@@ -81,8 +81,9 @@ fn create_and_lock(path: &Path) -> Result<File, TryLockError> {
     let create = || {
         if !path.is_dir() {
             fs::create_dir_all(path)?;
-            open_directory(&path.join(".."))?.sync_all()?;
         }
+        // Whoever put the folder there may not have flushed its name.
+        open_directory(&path.join(".."))?.sync_all()?;
         open_directory(path)
     };
     let directory = create().map_err(TryLockError::Error)?;

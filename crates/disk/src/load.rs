@@ -77,13 +77,9 @@ impl Folder {
         drop(pool);
         helpers.into_iter().for_each(|helper| helper.join().expect("rayon passes panics on"));
 
-        // The last run may have been killed between a write and its flush. What was loaded will
-        // be taken as durable, so make it so. It flushed each earlier segment before moving on.
-        if let Some(Ok(Some(newest))) = paths.last().map(|path| open_segment(path))
-            && let Err(error) = newest.sync_data()
-        {
-            tracing::warn!(%error, "cannot flush the newest segment");
-        }
+        // The segments' names must outlast a power cut, as their contents will.
+        let path = loaded.folder.path().to_owned();
+        loaded.folder.sync().map_err(|cause| Error::Folder { path, cause })?;
         Ok(loaded)
     }
 }
@@ -157,6 +153,10 @@ struct Decoded {
 impl Decoded {
     fn read(folder: &Folder, path: &Path) -> Option<Decoded> {
         let file = open_segment(path).ok()??;
+        // What is loaded is taken as durable, so make it so: the last run may have been killed
+        // before a flush, or the folder may be a fresh copy. One that cannot be counts as damaged.
+        let flushed = file.sync_data();
+        flushed.inspect_err(|error| tracing::warn!(%error, "cannot flush a segment")).ok()?;
         let bytes = file.metadata().ok()?.len();
         let mut reader = Reader::new(&folder.key, file).ok()?;
         let mut decoded = Decoded { bytes: bytes.min(MAX_SEGMENT_BYTES), ..Decoded::default() };

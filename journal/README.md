@@ -24,6 +24,7 @@ A page tells what was known when it was written. [The documents](../docs) tell w
 - [Identity and placement](identity-and-placement.md): pinned keys for peers, certificates for clients, shards over racks.
 - [The operator's commands](operator.md): the choices around the procedure.
 - [Monitoring](monitoring.md): counting without slowing the requests.
+- [Separate machines](separate-machines.md): what showed only once the nodes had a real network between them.
 
 ## Looking for bugs
 

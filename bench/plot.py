@@ -28,10 +28,13 @@ def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("results", nargs="+", type=Path)
     parser.add_argument("--to", type=Path, default=tools.ROOT / "out/bench", help="a folder")
+    parser.add_argument("--cases", type=lambda text: text.split(","), help="only these")
     options = parser.parse_args()
     matplotlib.rcParams.update({"axes.spines.top": False, "axes.spines.right": False})
     options.to.mkdir(parents=True, exist_ok=True)
-    for name, figure in draw(summary.load(options.results)):
+    records = summary.load(options.results)
+    chosen = [record for record in records if not options.cases or record["case"] in options.cases]
+    for name, figure in draw(chosen):
         figure.savefig(options.to / f"{name}.png", dpi=120)
         print(options.to / f"{name}.png")
 
@@ -56,13 +59,16 @@ def bars(table, titles):
     figure = Figure(figsize=(11, 1.2 + 0.28 * len(table)), layout="constrained")
     panels = figure.subplots(1, len(titles), sharey=True)
     for panel, (name, title) in zip(panels, titles.items()):
+        # One wild run must not squash every bar, so its line is cut and its figure written out.
+        edge = 3 * max(statistics.median(values[name]) for values in table.values())
         for row, ((_, system), values) in enumerate(table.items()):
             runs = values[name]
-            median = statistics.median(runs)
+            median, end = statistics.median(runs), min(max(runs), edge)
+            worst = f"\n worst {summary.short(max(runs))}" if max(runs) > edge else ""
             panel.barh(row, median, color=COLOURS[system])
-            panel.plot([min(runs), max(runs)], [row, row], color="black", linewidth=1)
-            panel.text(max(runs), row, f" {summary.short(median)}", va="center", fontsize=8)
-        panel.margins(x=0.15)
+            panel.plot([min(runs), end], [row, row], color="black", linewidth=1)
+            panel.text(end, row, f" {summary.short(median)}{worst}", va="center", fontsize=8)
+        panel.margins(x=0.25)
         panel.set_title(title, fontsize=10)
     panels[0].set_yticks(range(len(table)), [f"{case}: {NAMES[system]}" for case, system in table])
     panels[0].invert_yaxis()

@@ -74,7 +74,7 @@ def figures(record):
             "late p99": record["lateness"]["p99_us"],
             "CPU": record["server"]["cpu_us_per_request"],
         }
-    if record["ping"]["served"]:
+    if record["ping"]["p99_us"]:
         found["ping p99"] = record["ping"]["p99_us"]
     if storm := record["storm"]:
         found["connected"] = storm["connections"]

@@ -3,7 +3,7 @@
 A replica can acknowledge a store, restart, and recover from peers that the record has not reached.
 If its old reply still counts, the write ends up on too few replicas and a read can miss it.
 There are two known cures. We built both: the confirm round at `86e36b3`, and crash vectors as the one
-commit on top of it, `1766211`, on the branch `crash-vectors`.
+commit on top of it, `1766211`. That commit is in the history, undone by the merge that follows it.
 
 ## The options
 
@@ -28,7 +28,7 @@ leaves. Reads still meet writes that wait for the *other* replicas' flushes.
 
 ## In the simulator
 
-`cargo run --release -p pawl-sim --example costs` on the branch; for the left column, copy
+`cargo run --release -p pawl-sim --example costs` at `1766211`; for the left column, copy
 `examples/costs.rs` and `tests/testbed` to its parent. One shard, W = 4, 100 to 300 µs a message, no
 CPU cost. The load is 20,000 requests/s, 5% writes, Zipf 0.99 over 1,000 registers. That is some 30
 times the customer's mean for a shard, so the read figures are those of a hot one.
@@ -60,7 +60,7 @@ off. A write takes 31 messages against 25, and at a 20 ms flush 0.9% of reads re
 
 It passed 300,000 seeds, of which three in nine draw W = 4 of 5 and two in nine W = 3. On real
 processes, the customer's load at a tenth of its size gave a clean history of 155,406 operations.
-We also removed each rule in turn. The scripts are the branch's `crates/sim/tests/crash_vectors.rs`.
+We also removed each rule in turn. The scripts are that commit's `crates/sim/tests/crash_vectors.rs`.
 
 | Rule removed | Script | Up to 40,000 seeds |
 |---|---|---|

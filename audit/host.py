@@ -35,11 +35,11 @@ class Host:
         self._end(list(self.processes))
         self.network.close()
 
-    def start(self, nodes):
+    def start(self, nodes, under=()):
         for node in nodes:
             self.folder.note(f"start {node}")
             with open(self.folder.path / f"node-{node}.log", "a") as log:
-                command = [self.options.pawl, "node", f"--dir={self.dir}/node-{node}", "--workers=2"]
+                command = [*under, self.options.pawl, "node", f"--dir={self.dir}/node-{node}", "--workers=2"]
                 self.processes[node] = subprocess.Popen(command, stdout=log, stderr=log)
 
     def kill(self, nodes):

@@ -5,6 +5,7 @@ from contextlib import nullcontext
 from functools import partial
 
 from contract import contract
+from flushes import copied_disk
 from history import Mark, now
 from host import BAD_DISKS, NODES, OPERATOR, others, wait_until
 from network import DROPPED, HELD
@@ -242,6 +243,7 @@ SCENARIOS = {
     for scenario in (
         contract,
         bad_disks,
+        copied_disk,
         lone_restart,
         stale_majority,
         rack,

@@ -1,8 +1,9 @@
 # The independent check
 
 The simulator, the harness and the history checker grew up with the server, and may share its blind spots. So `audit/`
-was written from the documents and the binary alone. It was run on commit 698b523, and
-[again](#the-second-run) after the speed work. [The results](../docs/verification.md) have the counts.
+was written from the documents and the binary alone. It was run on commit 698b523,
+[again](#the-second-run) after the speed work, and [a third time](#the-third-run) after the fix that this called for.
+[The results](../docs/verification.md) have the counts.
 
 ## Choices
 
@@ -74,3 +75,26 @@ The threads and the confirm round had been reworked, so `audit/run` was repeated
   last segment, and not for a copy. Flushing every segment at load should close it. No test with `SIGKILL` can see this.
 - **Writes caught in flight still cost reads.** In `rack`, 56 of 353 reads met one, against 13 of 1,188. Each refusal
   holds up a reader, so the sample is small, and one run cannot tell a change from luck. On five machines it was 97 of 9,242.
+
+## The third run
+
+Commit 2c265cc flushes every segment at load. All 28 runs of `audit/run` passed on it, unchanged. On five machines the
+test that had failed passed three times out of three, and so did one run each of random faults and of total power loss.
+
+- **A pass needs a control.** The failing test was rebuilt from its logs, with the same steps and the power cut two to five
+  seconds after the copies. A slower replay could pass because the kernel had written them back. So the nodes were then
+  put on f2a0db7, which lost 60 of 78 segments and broke 904 registers. The random faults were a new draw.
+- **A guard on one machine.** Dropping the page cache of a live file system needs a virtual disk. `copied-disk` instead
+  restarts a node on a copy under `strace`, and demands a flush of each segment and of the folder by the time it is ready.
+  That shows the calls, and leaves their effect to the test with power loss. It fails on f2a0db7 with both write quorums.
+- **Its first version failed the fix, wrongly**, for 1 segment of 11. The trace held all 11 flushes, but `strace` had split
+  one over two lines, which the pattern missed. With the pattern mended, that same trace passes. Both commits were then run again.
+
+### A third replaced test, reviewed
+
+Commit 54c8bbb changed `a_shard_with_no_live_replica_is_given_to_the_node_that_was_asked` from five dead nodes of seven to
+three. Its assertions are the same, and it is as strict: it still fails if the shard goes to a dead replica. The old input
+now has a different answer on purpose, and a new test covers it. Of six faults put into the slot map, the tests caught four.
+The two that they missed are in the new rule: the threshold for being outnumbered moved by one, since three live nodes of
+seven is never tried, and a cut-off node naming an unreachable node that holds no replica. Either could misdirect a client,
+and neither could give a wrong answer.

@@ -82,3 +82,24 @@ We also removed each rule in turn. The scripts are that commit's `crates/sim/tes
 
 Not tried: letting a read wait for the writer's settle instead of finishing the write itself. It would
 save messages at slow flushes, but not the wait.
+
+## On real processes
+
+Five nodes with two workers each on one quiet 32-core machine, 2 million registers, 126,000 requests a second.
+The two commits took turns, three runs of 5 s each, and every history was clean. Times are in µs: the median, and the range.
+Both predate the work in `threads.md`, so compare them only with each other.
+
+| | Read p50 | Read p99 | Read p99.9 | Write p99 | `PING` p99 | CPU a request |
+|---|---|---|---|---|---|---|
+| Customer's load, confirm round | 221 | 580 (548–925) | 833 (792–1,569) | 2,549 (2,417–2,999) | 308 | 71 (70–73) |
+| crash vectors | 218 | 649 (575–685) | 1,118 (1,018–1,282) | 2,279 (2,199–2,305) | 309 | 69 (69–71) |
+| Hot merchant, confirm round | 264 | 970 (842–1,016) | 1,427 (1,177–1,554) | 2,905 (2,755–3,095) | 447 | 69 (68–70) |
+| crash vectors | 272 | 1,443 (1,220–1,451) | 2,269 (2,019–2,473) | 2,637 (2,401–2,707) | 560 | 67 |
+
+To repeat it, build both and give them to `bench/compare.py --workers 2` as `--pawl` and `--baseline`, with the cases `customer hot-merchant`.
+
+## The choice
+
+**The confirm round stays.** Crash vectors take a tenth off a write and 2% off the CPU. Ordinary reads cannot tell the
+two apart, but with a hot merchant their read p99 is half as high again, as the simulator foretold. Reads
+are 95% of the load, and the confirm round also recovers in cases where crash vectors wait or halt.

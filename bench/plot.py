@@ -92,6 +92,8 @@ def timeline(record):
     writes.set(ylabel="writes served", ylim=(0, None))
     latency.set(ylabel="read p99, µs", yscale="log", xlabel="the second in which requests were due")
     latency.yaxis.set_major_formatter("{x:,.0f}")
+    latency.yaxis.set_minor_formatter("")
+    latency.set_ylim(bottom=100)
     reads.legend(frameon=False)
     figure.suptitle(f"{record['case']}: the worst run")
     return figure

@@ -37,8 +37,9 @@ Times are from a shared machine that was heavily loaded.
 |---|---|
 | Seeds 0 to 999,999, at `cd5cd78` | All pass; 488 s on 12 threads |
 | Seeds 1,000,000 to 1,399,999, at `febfa5e` | All pass; 170 s on 8 threads |
+| Seeds 0 to 999,999, at `28bd787`, after the last change to the core | All pass; 825 s on 8 threads |
 
-That million seeds held 59 million answered reads and 26 million acknowledged writes. Among the hard
+The first million seeds held 59 million answered reads and 26 million acknowledged writes. Among the hard
 states were 1.1 million confirms sent to a replica that had restarted and recovered, 1.0 million
 reads that finished a write, 243,000 resumes, 582,000 salvages within the static bound and 623,000
 beyond it.

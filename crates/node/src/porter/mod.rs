@@ -4,6 +4,7 @@
 //! within the ten seconds promised. So a few porters divide the shards among themselves.
 
 mod pacer;
+mod triage;
 
 use std::io;
 use std::sync::Arc;
@@ -70,10 +71,16 @@ impl Porter {
         }
     }
 
-    /// Keeps recovery's pages flowing. Shards go in order, so the first are back soonest.
+    /// Keeps recovery's pages flowing. Shards go in order, those that wait for this node first.
     fn rebuild(&mut self) {
         let node = &self.node;
-        for &shard in self.shards.iter().filter(|&&shard| !node.shards.is_serving(shard)) {
+        let mut rebuilding = self.shards.clone();
+        rebuilding.retain(|&shard| !node.shards.is_serving(shard));
+        rebuilding.sort_by_cached_key(|&shard| {
+            let reports = node.view.read().reports(shard, node.settings.replicas(shard));
+            triage::can_wait(node.settings.quorums, shard, node.id, &reports)
+        });
+        for shard in rebuilding {
             // The next flush may be the one that makes room, or that ends this recovery.
             self.exchange.await_next_flush();
             self.pacer.poll(node, shard, &mut self.exchange.links);

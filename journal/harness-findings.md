@@ -67,3 +67,13 @@ what it would in a 10 s outage. The limit and the timing are unchanged.
 - Snapshots were to be hard links and lengths, which would have been instant. But the log writes
   zeros ahead of itself and then overwrites them, so such a snapshot would have quietly kept up with
   the node. They are real copies.
+
+## Empty disks at full size do not always meet the targets (open)
+
+With three porters, `rack-event-empty` healed in 5.7, 10.7, 7.1 and 7.3 s on four runs, so one missed the 10 s. Another served only
+97.5% of reads while the power was off. That would fit a popular register caught in mid-write, but we did not confirm it. The twenty
+nodes and the load share one machine and one disk here, and we have not found which of CPU, fresh memory and disk sets the time.
+
+A shard writes again once two of its three replicas are back, so we tried having each node leave till last the shards for which it is
+the third (`3ce2831`, dropped by the merge that follows it). We expected a third off the time. Run alternately, it took 9.4 and 7.3 s
+against 7.1 and 7.3 without, and in its first run the load left 497 requests for other shards unsent.

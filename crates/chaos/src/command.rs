@@ -28,6 +28,9 @@ pub struct Args {
     /// Fixes the faults and the load, though not how the processes interleave
     #[arg(long, default_value_t = 1)]
     pub(crate) seed: u64,
+    /// How many times each scenario is played on its cluster. Every one must pass
+    #[arg(long, default_value_t = 1, value_name = "N")]
+    pub(crate) repeat: u32,
     /// How long `random` goes on
     #[arg(long, default_value_t = 30, value_name = "SECONDS")]
     pub(crate) duration: u64,

@@ -92,7 +92,8 @@ fn play(
     let (cluster, (watching, stop)) = (stage.cluster, mpsc::channel());
     thread::scope(|scope| {
         let monitor = scope.spawn(move || monitor::watch(cluster, origin_ns, interval, stop));
-        let played = stage.wait(1).and_then(|()| scenario.play(&mut stage, args));
+        let played = (0..args.repeat)
+            .try_for_each(|_| stage.wait(1).and_then(|()| scenario.play(&mut stage, args)));
         if let Err(error) = played.and_then(|()| stage.close()) {
             stage.find(None, false, format!("the scenario could not go on: {error:#}"));
         }

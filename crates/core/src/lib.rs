@@ -11,6 +11,7 @@
 #![forbid(unsafe_code)]
 
 mod coordinator;
+mod exposure;
 mod log;
 mod message;
 mod operation;
@@ -26,6 +27,7 @@ mod time;
 mod unique;
 
 pub use coordinator::{Coordinator, ReadCounts, Ticket};
+pub use exposure::Exposure;
 pub use log::{Entry, Log, Position};
 pub use message::{Answer, Message, Outbox, Page, Pull, Refusal, Request, Source, Summary};
 pub use operation::{Failure, Operation, Outcome};

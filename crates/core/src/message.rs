@@ -2,7 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::{Digest, Epoch, Incarnation, Key, NodeId, Record, RoundId, ShardId, Tag};
+use crate::{Digest, Epoch, Exposure, Incarnation, Key, NodeId, Record, RoundId, ShardId, Tag};
 
 /// Where messages go. A node sends to itself as it does to any other.
 pub trait Outbox {
@@ -51,7 +51,10 @@ pub enum Request {
         epoch: Epoch,
         key: Key,
         tag: Tag,
-        incarnation: Incarnation,
+        /// `None` for a decider that has not flushed, which need only hold the record.
+        incarnation: Option<Incarnation>,
+        /// The node whose replica must confirm too, if the round is to succeed.
+        decider: Option<NodeId>,
     },
     List {
         bucket: u16,
@@ -62,9 +65,9 @@ pub enum Request {
 #[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub enum Answer {
     Read {
-        exposed: Tag,
+        exposed: Exposure,
         settled: Option<Record>,
-        /// A record at least as high as `exposed`, if `settled` is not.
+        /// A record at least as high as all of `exposed`, if `settled` is not.
         unsettled: Option<Record>,
     },
     Newest {

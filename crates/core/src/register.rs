@@ -1,6 +1,6 @@
 //! One replica's view of one register: `newest`, `exposed` and `settled`.
 
-use crate::{Position, Record, Tag};
+use crate::{Exposure, NodeId, Position, Record, Tag};
 
 /// Overlapping writes kept beside the newest, so that each can be settled as it completes and
 /// readers of a hot register need not wait for the last of them.
@@ -18,7 +18,7 @@ pub(crate) struct Register {
 struct Pending {
     /// In rising order, all above the settled record, and never empty.
     records: Vec<Record>,
-    exposed: Tag,
+    exposed: Exposure,
     /// Where the newest record is in the log.
     position: Position,
     /// A sweep has passed since the newest record came.
@@ -48,10 +48,9 @@ impl Register {
         self.settled.as_ref()
     }
 
-    /// The highest tag that this replica may have helped to complete.
-    pub fn exposed(&self) -> Tag {
-        let confirmed = self.pending.as_ref().map_or(Tag::NONE, |pending| pending.exposed);
-        confirmed.max(Tag::of(self.settled()))
+    pub fn exposed(&self) -> Exposure {
+        let confirmed = self.pending.as_ref().map(|pending| pending.exposed);
+        confirmed.unwrap_or_default().with(Tag::of(self.settled()), None)
     }
 
     pub fn unsettled(&self) -> &[Record] {
@@ -95,11 +94,13 @@ impl Register {
         }
     }
 
-    pub fn expose(&mut self, tag: Tag) {
-        assert!(tag <= self.newest().tag(), "only a stored record can be exposed");
-        if let Some(pending) = &mut self.pending {
-            pending.exposed = pending.exposed.max(tag);
+    /// False unless this record or a higher one is held.
+    pub fn expose(&mut self, tag: Tag, decider: Option<NodeId>) -> bool {
+        let is_held = tag <= self.newest().tag();
+        if let Some(pending) = self.pending.as_mut().filter(|_| is_held) {
+            pending.exposed = pending.exposed.with(tag, decider);
         }
+        is_held
     }
 
     /// Does nothing if the record is not held: the next catch-up will bring it.

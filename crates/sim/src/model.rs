@@ -26,6 +26,9 @@ pub struct Case {
     /// Let other steps fall between those of a read, which makes far more states
     #[arg(long)]
     pub overlap: bool,
+    /// Coordinate the write on a node that has a replica, which then decides its confirm round
+    #[arg(long)]
+    pub decider: bool,
 }
 
 pub struct Explored {
@@ -75,6 +78,7 @@ impl Model for Case {
 
     fn init_states(&self) -> Vec<State> {
         let mut script = Script::serving(self.replicas, self.write_quorum);
+        script.home = self.decider.then_some(0);
         let write = script.begin_write(0, "new", &self.nodes().collect::<Vec<_>>());
         vec![State {
             script,

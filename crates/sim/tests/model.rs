@@ -2,19 +2,25 @@
 
 use pawl_sim::Case;
 
-const SMALLEST: Case = Case { replicas: 3, write_quorum: 2, restarts: 0, reads: 1, overlap: false };
+const SMALLEST: Case = Case { replicas: 3, write_quorum: 2, restarts: 0, reads: 1, overlap: false, decider: false };
 
 #[test]
 fn no_restart_during_a_write_makes_a_read_stale() {
-    Case { restarts: 1, ..SMALLEST }.check(2);
+    check(Case { restarts: 1, ..SMALLEST });
 }
 
 #[test]
 fn no_overlap_with_a_write_makes_a_read_stale() {
-    Case { overlap: true, ..SMALLEST }.check(2);
+    check(Case { overlap: true, ..SMALLEST });
 }
 
 #[test]
 fn a_second_read_never_goes_back() {
-    Case { reads: 2, ..SMALLEST }.check(2);
+    check(Case { reads: 2, ..SMALLEST });
+}
+
+fn check(case: Case) {
+    for decider in [false, true] {
+        Case { decider, ..case }.check(2);
+    }
 }

@@ -5,10 +5,10 @@
 //! it is still the incarnation that did. If they all are, then at the instant that round began they
 //! were all alive and all held the record, and any that restarts later must recover it.
 //!
-//! Which quorum confirms, and in what order, is free. A replica that has confirmed makes readers
-//! wait until it settles, so a write first tries to *spare* the ones that this node reads from: it
-//! leaves its reading partners out, and asks its own replica last. That also keeps those replicas
-//! readable if an outage catches the write in flight.
+//! A replica that has confirmed cannot tell whether the round succeeded, and holds readers up until
+//! it hears. So a node that has a replica makes it the round's *decider*: it is asked last, and the
+//! round fails without it. Its word that it has not exposed the record then outweighs every other
+//! confirmation, and reads that include it never wait for this node's writes, even in an outage.
 
 use super::round::{Context, Reply};
 use crate::quorum::Voters;
@@ -16,8 +16,6 @@ use crate::{Answer, Epoch, Incarnation, Key, Message, Micros, NodeId, Record, Re
 
 /// Long enough for a flush, so that a store is sent twice only when something is wrong.
 const STORE_RETRY: Micros = 25_000;
-/// How long a write that has a quorum of stores waits for one that would spare readers.
-const SPARING_GRACE: Micros = 2_000;
 
 #[derive(Clone, Hash)]
 pub(super) struct Finish {
@@ -27,21 +25,22 @@ pub(super) struct Finish {
     /// The store replies in hand, in order of node, one for each.
     stored: Vec<(NodeId, Incarnation)>,
     confirm: Option<Confirm>,
-    asks_self_last: bool,
-    /// Until the first retry.
-    spares_partners: bool,
+    /// For rounds to come: this node, if it has a replica that has not refused.
+    decider: Option<NodeId>,
 }
 
+/// All but `confirmed` is fixed when the round begins.
 #[derive(Clone, Hash)]
 struct Confirm {
     round: RoundId,
-    /// Fixed when the round begins: a store reply that comes later cannot join it.
+    /// A store reply that comes later cannot join.
     members: Vec<(NodeId, Incarnation)>,
+    /// It need not be a member, so that no write waits for one particular disk.
+    decider: Option<NodeId>,
     confirmed: Voters,
 }
 
 impl Finish {
-    /// For a record that readers are waiting for already, or that has waited long.
     pub fn begin(epoch: Epoch, record: Record, context: &mut Context) -> Finish {
         let finish = Finish {
             epoch,
@@ -49,17 +48,11 @@ impl Finish {
             store_round: context.new_round(),
             stored: Vec::new(),
             confirm: None,
-            asks_self_last: false,
-            spares_partners: false,
+            decider: Some(context.shared.node).filter(|me| context.replicas().contains(me)),
         };
         finish.send_stores(context);
         context.retry_in(STORE_RETRY);
         finish
-    }
-
-    pub fn sparing_readers(self, context: &Context) -> Finish {
-        let is_replica = context.replicas().contains(&context.shared.node);
-        Finish { asks_self_last: is_replica, spares_partners: is_replica, ..self }
     }
 
     pub fn awaits(&self, round: RoundId) -> bool {
@@ -78,78 +71,60 @@ impl Finish {
                 self.stored.sort_unstable();
             }
             Some((_, Answer::Confirmed)) => {
-                let confirmed = &mut self.confirm.as_mut()?.confirmed;
-                confirmed.insert(from);
-                if confirmed.count() >= quorum {
+                let confirm = self.confirm.as_mut()?;
+                confirm.confirmed.insert(from);
+                if confirm.has_succeeded(quorum) {
                     self.send_settles(context);
                     return Some(self.record.clone());
                 }
-                if self.asks_self_last && confirmed.count() + 1 == quorum {
-                    self.send_confirms(context);
-                }
+                self.ask_decider(context);
             }
-            _ if round == self.store_round => {}
-            // It has restarted since it stored, so its store reply is worth nothing.
             _ => {
-                self.stored.retain(|&(node, _)| node != from);
-                self.confirm = None;
+                self.decider.take_if(|decider| *decider == from);
+                // It has restarted since it stored, so its store reply is worth nothing.
+                if round != self.store_round {
+                    self.stored.retain(|&(node, _)| node != from);
+                    self.confirm = None;
+                }
             }
         }
         if self.confirm.is_none() && self.stored.len() >= quorum {
-            self.choose_members(context);
+            let hedges = self.stored.iter().map(|&(node, _)| context.shared.latencies.hedge(node));
+            context.retry_in(2 * hedges.max().unwrap_or(STORE_RETRY));
+            self.begin_confirm(context);
         }
         None
     }
 
     pub fn retry(&mut self, context: &mut Context) {
-        // The end of the grace is no sign that a store was lost.
-        if !(std::mem::take(&mut self.spares_partners) && self.has_quorum(context)) {
-            self.send_stores(context);
-        }
+        self.send_stores(context);
         if self.is_new_round_promising(context) {
-            self.begin_confirm(self.stored.clone(), context);
+            self.begin_confirm(context);
         } else {
-            self.send_confirms(context);
+            self.ask_members(context);
+            self.ask_decider(context);
         }
     }
 
-    /// A replica that stored late, or was spared, can stand in for one that has gone quiet. If the
-    /// stand-ins are too few, a new round would only expose the record on them too.
+    /// A replica that stored late can stand in for one that has gone quiet. If the stand-ins are
+    /// too few, a new round would only expose the record on them too.
     fn is_new_round_promising(&self, context: &Context) -> bool {
-        let Some(confirm) = &self.confirm else { return self.has_quorum(context) };
+        let Some(confirm) = &self.confirm else { return false };
         let is_likely = |store: &&(NodeId, Incarnation)| {
-            store.0 == context.shared.node
-                || confirm.confirmed.contains(store.0)
-                || !confirm.members.contains(store)
+            confirm.counts_on(store.0) || !confirm.members.contains(store)
         };
         confirm.members != self.stored
             && self.stored.iter().filter(is_likely).count() >= context.quorums().write()
     }
 
-    fn has_quorum(&self, context: &Context) -> bool {
-        self.stored.len() >= context.quorums().write()
-    }
-
-    fn choose_members(&mut self, context: &mut Context) {
-        let mut members = self.stored.clone();
-        if self.spares_partners {
-            members.retain(|&(node, _)| !context.is_reading_partner(node));
-            if members.len() < context.quorums().write() {
-                if context.are_all_answering() {
-                    return context.retry_in(SPARING_GRACE);
-                }
-                (members, self.spares_partners) = (self.stored.clone(), false);
-            }
-        }
-        let hedges = members.iter().map(|&(node, _)| context.shared.latencies.hedge(node));
-        context.retry_in(2 * hedges.max().unwrap_or(STORE_RETRY));
-        self.begin_confirm(members, context);
-    }
-
-    fn begin_confirm(&mut self, members: Vec<(NodeId, Incarnation)>, context: &mut Context) {
-        let round = context.new_round();
-        self.confirm = Some(Confirm { round, members, confirmed: Voters::default() });
-        self.send_confirms(context);
+    fn begin_confirm(&mut self, context: &mut Context) {
+        self.confirm = Some(Confirm {
+            round: context.new_round(),
+            members: self.stored.clone(),
+            decider: self.decider,
+            confirmed: Voters::default(),
+        });
+        self.ask_members(context);
     }
 
     fn send_stores(&self, context: &mut Context) {
@@ -159,20 +134,35 @@ impl Finish {
         context.ask_all_but(&stored, self.store_round, &request);
     }
 
-    fn send_confirms(&self, context: &mut Context) {
+    fn ask_members(&self, context: &mut Context) {
         let Some(confirm) = &self.confirm else { return };
-        let (epoch, key, tag) = (self.epoch, Key::new(self.record.key()), self.record.tag());
-        let me = context.shared.node;
-        let is_own_turn =
-            !self.asks_self_last || confirm.confirmed.count() + 1 >= context.quorums().write();
-        let is_due = |node| !confirm.confirmed.contains(node) && (node != me || is_own_turn);
-        for &(node, incarnation) in confirm.members.iter().filter(|&&(node, _)| is_due(node)) {
-            context.ask(
-                node,
-                confirm.round,
-                Request::Confirm { epoch, key: key.clone(), tag, incarnation },
-            );
+        let key = Key::new(self.record.key());
+        for &(node, _) in confirm.members.iter().filter(|&&(node, _)| !confirm.counts_on(node)) {
+            self.ask(confirm, node, key.clone(), context);
         }
+    }
+
+    /// Only when its word is all that the round still needs.
+    fn ask_decider(&self, context: &mut Context) {
+        let Some(confirm @ &Confirm { decider: Some(decider), .. }) = self.confirm.as_ref() else {
+            return;
+        };
+        let assured = confirm.members.iter().filter(|&&(node, _)| confirm.counts_on(node));
+        if assured.count() >= context.quorums().write() {
+            self.ask(confirm, decider, Key::new(self.record.key()), context);
+        }
+    }
+
+    fn ask(&self, confirm: &Confirm, node: NodeId, key: Key, context: &mut Context) {
+        let membership = confirm.members.iter().find(|&&(member, _)| member == node);
+        let request = Request::Confirm {
+            epoch: self.epoch,
+            key,
+            tag: self.record.tag(),
+            incarnation: membership.map(|&(_, incarnation)| incarnation),
+            decider: confirm.decider.filter(|&decider| decider != node),
+        };
+        context.ask(node, confirm.round, request);
     }
 
     fn send_settles(&self, context: &mut Context) {
@@ -181,5 +171,17 @@ impl Finish {
         for &node in context.shared.settings.replicas(shard) {
             context.out.send(node, settle.clone());
         }
+    }
+}
+
+impl Confirm {
+    fn has_succeeded(&self, quorum: usize) -> bool {
+        let confirmed = self.members.iter().filter(|&&(node, _)| self.confirmed.contains(node));
+        confirmed.count() >= quorum && self.decider.is_none_or(|it| self.confirmed.contains(it))
+    }
+
+    /// Whether `node` has confirmed, or is this node's own and will when it is asked.
+    fn counts_on(&self, node: NodeId) -> bool {
+        self.confirmed.contains(node) || self.decider == Some(node)
     }
 }

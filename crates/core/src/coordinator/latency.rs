@@ -141,13 +141,6 @@ impl Latencies {
         replicas.iter().enumerate().filter(may_answer).count()
     }
 
-    pub fn are_all_answering(&self, shard: ShardId, replicas: &[NodeId], now: Micros) -> bool {
-        replicas
-            .iter()
-            .enumerate()
-            .all(|(seat, &node)| self.estimate(shard, seat, node, now) < SILENCE)
-    }
-
     fn estimate(&self, shard: ShardId, seat: usize, node: NodeId, now: Micros) -> Micros {
         if self.is_refusing(shard, seat, now) {
             SILENCE

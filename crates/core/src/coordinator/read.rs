@@ -5,10 +5,9 @@
 //! floor below which the answer would be stale. Returning only a complete record is what stops a
 //! later read from going backwards. Nearly always the first replies hold such a record.
 
-use smallvec::SmallVec;
-
 use super::finish::Finish;
 use super::round::{Context, EpochCheck, Reply};
+use crate::exposure::Exposures;
 use crate::quorum::Voters;
 use crate::{Answer, Epoch, Key, NodeId, Outcome, Record, Request, RoundId, Tag};
 
@@ -24,8 +23,7 @@ pub(super) struct Read {
     asked: Voters,
     /// Those asked that have not refused.
     hopeful: u8,
-    /// The lowest `exposed` from each replica, in rising order.
-    exposed: SmallVec<[(Tag, NodeId); 2]>,
+    exposed: Exposures,
     settled: Option<Record>,
     unsettled: Option<Record>,
     /// Replies still to come before it is worth asking again.
@@ -43,7 +41,7 @@ impl Read {
             epoch: 0,
             asked: Voters::default(),
             hopeful: 0,
-            exposed: SmallVec::new(),
+            exposed: Exposures::default(),
             settled: None,
             unsettled: None,
             outstanding: 0,
@@ -73,7 +71,7 @@ impl Read {
         if !self.hear(reply) {
             self.hopeful = self.hopeful.saturating_sub(1);
         }
-        let Some(&(floor, _)) = self.exposed.get(context.quorums().read() - 1) else {
+        let Some(floor) = self.exposed.floor(context.quorums().read()) else {
             self.recruit(context);
             return None;
         };
@@ -112,16 +110,12 @@ impl Read {
             EpochCheck::Older => return false,
             EpochCheck::Same => {}
             EpochCheck::Newer => {
-                self.hopeful = self.hopeful.saturating_sub(self.exposed.len() as u8);
-                self.exposed.clear();
+                self.hopeful = self.hopeful.saturating_sub(self.exposed.nodes().len() as u8);
+                self.exposed = Exposures::default();
                 (self.settled, self.unsettled, self.finish) = (None, None, None);
             }
         }
-        match self.exposed.iter_mut().find(|(_, node)| *node == reply.from) {
-            Some((lowest, _)) => *lowest = exposed.min(*lowest),
-            None => self.exposed.push((exposed, reply.from)),
-        }
-        self.exposed.sort_unstable();
+        self.exposed.insert(reply.from, exposed);
         for (held, offered) in [(&mut self.settled, settled), (&mut self.unsettled, unsettled)] {
             if Tag::of(offered.as_ref()) > Tag::of(held.as_ref()) {
                 *held = offered;
@@ -147,7 +141,7 @@ impl Read {
                 continue;
             }
             // One copy of the value is enough: if it is on its way, the others send tags alone.
-            let is_coming = self.exposed.is_empty() && self.hopeful > 0;
+            let is_coming = self.exposed.nodes().len() == 0 && self.hopeful > 0;
             self.ask(
                 node,
                 if is_coming { Tag::MAX } else { Tag::of(self.settled.as_ref()) },
@@ -178,8 +172,8 @@ impl Read {
             }
             _ if self.repeats < REPEATS_BEFORE_FINISHING => {
                 self.repeats += 1;
-                for index in 0..self.exposed.len() {
-                    self.ask(self.exposed[index].1, Tag::of(self.settled.as_ref()), context);
+                for node in self.exposed.nodes() {
+                    self.ask(node, Tag::of(self.settled.as_ref()), context);
                 }
             }
             _ => {}

@@ -75,20 +75,8 @@ impl Context<'_> {
         }
     }
 
-    /// Whether this node's reads go to `node` when all is well: it is one of those that follow this
-    /// node in the shard's list, and make up a read quorum with it.
-    pub fn is_reading_partner(&self, node: NodeId) -> bool {
-        let ring = self.replicas().iter().chain(self.replicas());
-        let following = ring.skip_while(|&&replica| replica != self.shared.node).skip(1);
-        following.take(self.quorums().read() - 1).any(|&replica| replica == node)
-    }
-
     pub fn possible_replicas(&self) -> usize {
         self.shared.latencies.possible(self.shard, self.replicas(), self.now)
-    }
-
-    pub fn are_all_answering(&self) -> bool {
-        self.shared.latencies.are_all_answering(self.shard, self.replicas(), self.now)
     }
 }
 

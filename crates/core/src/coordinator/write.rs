@@ -94,7 +94,7 @@ impl Write {
             }
             _ => return None,
         };
-        let finish = Finish::begin(query.epoch, record, context).sparing_readers(context);
+        let finish = Finish::begin(query.epoch, record, context);
         *self = Write::Finishing { finish, then };
         None
     }

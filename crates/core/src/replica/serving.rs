@@ -7,8 +7,8 @@ use crate::register::Register;
 use crate::table::Table;
 use crate::time::is_due;
 use crate::{
-    Answer, Entry, Epoch, Incarnation, Key, Log, Micros, NodeId, Position, Record, Refusal, Report,
-    Request, ShardId, Source, Tag,
+    Answer, Entry, Epoch, Exposure, Incarnation, Key, Log, Micros, NodeId, Position, Record,
+    Refusal, Report, Request, ShardId, Source, Tag,
 };
 
 /// How often a replica compares itself with one of the others, to pick up writes that it missed.
@@ -64,7 +64,7 @@ impl Serving {
                 return Err(Refusal::Outdated);
             }
             // An earlier incarnation's store may have been lost with its memory.
-            Request::Confirm { incarnation, .. } if incarnation != me => {
+            Request::Confirm { incarnation: Some(stored), .. } if stored != me => {
                 return Err(Refusal::Outdated);
             }
             Request::Query { .. } | Request::Store { .. } if log.is_backlogged() => {
@@ -76,8 +76,10 @@ impl Serving {
                 after = self.keep(&record, false, shard, log).position_for(record.tag());
                 Answer::Stored { incarnation: me }
             }
-            Request::Confirm { key, tag, .. } => {
-                self.table.expose(&key, tag);
+            Request::Confirm { key, tag, decider, .. } => {
+                if !self.table.expose(&key, tag, decider) {
+                    return Err(Refusal::Outdated);
+                }
                 Answer::Confirmed
             }
             Request::List { bucket, after } => {
@@ -134,13 +136,14 @@ impl Serving {
 
     fn read(&self, key: &[u8], have: Tag) -> Answer {
         let Some(register) = self.table.get(key) else {
-            return Answer::Read { exposed: Tag::NONE, settled: None, unsettled: None };
+            return Answer::Read { exposed: Exposure::default(), settled: None, unsettled: None };
         };
         let exposed = register.exposed();
         let settled = register.settled().filter(|record| record.tag() > have).cloned();
-        let is_needed = exposed > have && exposed > Tag::of(register.settled());
+        let highest = exposed.highest();
+        let is_needed = highest > have && highest > Tag::of(register.settled());
         let unsettled =
-            register.unsettled().iter().find(|record| is_needed && record.tag() >= exposed);
+            register.unsettled().iter().find(|record| is_needed && record.tag() >= highest);
         Answer::Read { exposed, settled, unsettled: unsettled.cloned() }
     }
 

@@ -8,8 +8,8 @@ mod writes;
 use std::sync::Arc;
 
 use pawl_core::{
-    Answer, Coordinator, Epoch, Key, Message, Micros, NodeId, Operation, Outcome, Quorums, Record,
-    Refusal, Request, RoundId, Settings, Tag,
+    Answer, Coordinator, Epoch, Exposure, Key, Message, Micros, NodeId, Operation, Outcome,
+    Quorums, Record, Refusal, Request, RoundId, Settings, Tag,
 };
 
 const MILLISECOND: Micros = 1_000;
@@ -90,12 +90,20 @@ fn record(version: u64) -> Record {
     Record::new(b"key", Tag { epoch: 1, version, counter: 1, writer: 1 }, Some(b"value"))
 }
 
+fn firm(tag: Tag) -> Exposure {
+    Exposure { firm: tag, conditional: None }
+}
+
 fn settled() -> Answer {
-    Answer::Read { exposed: record(1).tag(), settled: Some(record(1)), unsettled: None }
+    Answer::Read { exposed: firm(record(1).tag()), settled: Some(record(1)), unsettled: None }
 }
 
 fn unsettled() -> Answer {
-    Answer::Read { exposed: record(2).tag(), settled: Some(record(1)), unsettled: Some(record(2)) }
+    Answer::Read {
+        exposed: firm(record(2).tag()),
+        settled: Some(record(1)),
+        unsettled: Some(record(2)),
+    }
 }
 
 fn unwritten(no_room: bool) -> Answer {

@@ -24,7 +24,8 @@ impl Script {
     /// The coordinator's clock reads 0 at this point, so clocks play no part in the order of tags.
     pub fn submit(&mut self, operation: Operation) -> Job {
         let job = Job((self.nodes.len() + self.clients.len()) as NodeId);
-        let coordinator = Coordinator::new(&self.settings, job.0, entropy(job.0, 0));
+        let home = self.home.take().unwrap_or(job.0);
+        let coordinator = Coordinator::new(&self.settings, home, entropy(job.0, 0));
         self.clients.push(Arc::new(Client { coordinator, outcome: None }));
         self.drive(job, |coordinator, out| coordinator.submit(0, 0, operation, 0, out));
         job

@@ -1,7 +1,8 @@
 //! One shard in which nothing happens unless a test says so.
 //!
-//! Every request has a coordinator of its own, outside the shard. What it sends stays in flight
-//! until the test delivers it; the replica then flushes, and its reply comes straight back.
+//! Every request has a coordinator of its own, outside the shard unless the test gives it a home.
+//! What it sends stays in flight until the test delivers it; the replica then flushes, and its reply
+//! comes straight back.
 
 mod clients;
 mod operator;
@@ -34,6 +35,8 @@ pub struct Script {
     pub ledger: Ledger,
     /// What replicas have asked of each other so far.
     pub pulls: Vec<Pull>,
+    /// The next request is coordinated as if on this node, though it outlives the node's restarts.
+    pub home: Option<NodeId>,
     settings: Arc<Settings>,
     /// Shared, so that the model checker copies only the node that a step changes.
     nodes: Vec<Arc<Node>>,
@@ -70,6 +73,7 @@ impl Script {
         Script {
             ledger: Ledger::default(),
             pulls: Vec::new(),
+            home: None,
             nodes: ids.map(|id| boot(&settings, id, 0, EMPTY)).collect(),
             lives: vec![0; quorums.replicas()],
             clients: Vec::new(),

@@ -67,7 +67,11 @@ impl World {
             {
                 self.oracle.on_complete(*epoch, key, *tag, &self.machines);
             }
-            Message::Request { request: Request::Confirm { incarnation, .. }, shard, .. } => {
+            Message::Request {
+                request: Request::Confirm { incarnation: Some(incarnation), .. },
+                shard,
+                ..
+            } => {
                 let node = &self.machines[usize::from(to)].node;
                 if node.is_serving(*shard) && node.report(*shard).incarnation != *incarnation {
                     self.coverage.hit(Mark::ConfirmAfterRecovery);

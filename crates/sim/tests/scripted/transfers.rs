@@ -76,7 +76,7 @@ fn an_abandoned_write_is_finished_at_the_second_sweep() {
     shard.lose_messages();
 
     assert_eq!([shard.sweep(A), shard.sweep(A)], [0, 1]);
-    [Store, Confirm, Settle].into_iter().for_each(|round| shard.deliver(round, &ALL));
+    [Store, Confirm, Settle].into_iter().for_each(|round| shard.deliver(round, &[B, C, D, E, A]));
     assert_eq!(shard.read(&[D, E]), value("new"));
     assert_eq!(shard.sweep(A), 0);
 }

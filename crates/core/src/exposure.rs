@@ -1,0 +1,113 @@
+//! What a replica may have helped to complete, and what a reader can conclude from that.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use smallvec::SmallVec;
+
+use crate::{NodeId, Tag};
+
+/// Every complete record that a replica has confirmed is at or below one of these two tags.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub struct Exposure {
+    pub firm: Tag,
+    /// Above `firm`, and confirmed only in rounds that fail unless this node's replica exposes
+    /// their record firmly.
+    pub conditional: Option<(Tag, NodeId)>,
+}
+
+/// The exposures that one read has heard, one for each replica.
+#[derive(Clone, Default, Hash)]
+pub(crate) struct Exposures(SmallVec<[(NodeId, Exposure); 2]>);
+
+impl Exposure {
+    pub fn highest(self) -> Tag {
+        self.conditional.map_or(self.firm, |(tag, _)| tag)
+    }
+
+    /// There is room for one decider. Where two meet, the lower tag becomes firm, which can only
+    /// make a reader wait.
+    #[must_use]
+    pub fn with(self, tag: Tag, decider: Option<NodeId>) -> Exposure {
+        let (firm, conditional) = match (self.conditional, decider) {
+            (held, None) => (tag, held),
+            (None, Some(decider)) => (Tag::NONE, Some((tag, decider))),
+            (Some(held), Some(decider)) => {
+                let firm = if held.1 == decider { Tag::NONE } else { tag.min(held.0) };
+                (firm, Some(held.max((tag, decider))))
+            }
+        };
+        let firm = firm.max(self.firm);
+        Exposure { firm, conditional: conditional.filter(|&(tag, _)| tag > firm) }
+    }
+}
+
+impl Exposures {
+    /// Any reply that was made after the read began will do, so the lowest is kept.
+    pub fn insert(&mut self, node: NodeId, exposure: Exposure) {
+        let height = |exposure: Exposure| (exposure.firm, exposure.highest());
+        match self.0.iter_mut().find(|(held, _)| *held == node) {
+            Some((_, held)) if height(exposure) < height(*held) => *held = exposure,
+            Some(_) => {}
+            None => self.0.push((node, exposure)),
+        }
+    }
+
+    pub fn nodes(&self) -> impl ExactSizeIterator<Item = NodeId> + use<> {
+        self.0.clone().into_iter().map(|(node, _)| node)
+    }
+
+    /// No record that was complete when the read began is above this: any `quorum` of replicas
+    /// includes one that confirmed it, so the most favourable will do.
+    pub fn floor(&self, quorum: usize) -> Option<Tag> {
+        let mut ceilings: SmallVec<[Tag; 5]> =
+            self.0.iter().map(|&(_, exposure)| self.ceiling(exposure)).collect();
+        ceilings.sort_unstable();
+        ceilings.get(quorum - 1).copied()
+    }
+
+    /// A round that its decider has not reached has completed nothing.
+    fn ceiling(&self, exposure: Exposure) -> Tag {
+        let Some((tag, decider)) = exposure.conditional else { return exposure.firm };
+        let decided = self.0.iter().find(|&&(node, _)| node == decider);
+        exposure.firm.max(decided.map_or(tag, |(_, decided)| tag.min(decided.firm)))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn tag(counter: u64) -> Tag {
+        Tag { counter, ..Tag::NONE }
+    }
+
+    fn exposure(confirms: &[(u64, Option<NodeId>)]) -> Exposure {
+        let with = |held: Exposure, &(counter, decider)| held.with(tag(counter), decider);
+        confirms.iter().fold(Exposure::default(), with)
+    }
+
+    fn floor(replies: &[(NodeId, Exposure)]) -> Option<u64> {
+        let mut heard = Exposures::default();
+        replies.iter().for_each(|&(node, exposure)| heard.insert(node, exposure));
+        heard.floor(2).map(|floor| floor.counter)
+    }
+
+    #[test]
+    fn only_the_decider_can_discount_a_confirmation() {
+        let (old, confirmed) = (exposure(&[(1, None)]), exposure(&[(1, None), (3, Some(0))]));
+        assert_eq!(floor(&[(0, old), (1, confirmed)]), Some(1));
+        assert_eq!(floor(&[(2, old), (1, confirmed)]), Some(3));
+        assert_eq!(floor(&[(0, exposure(&[(2, None)])), (1, confirmed)]), Some(2));
+        assert_eq!(floor(&[(1, confirmed), (1, old)]), None);
+    }
+
+    #[test]
+    fn a_decider_does_not_speak_for_the_rounds_of_another() {
+        for confirms in [[(2, Some(1)), (3, Some(0))], [(3, Some(0)), (2, Some(1))]] {
+            assert_eq!(floor(&[(0, exposure(&[])), (2, exposure(&confirms))]), Some(2));
+        }
+        let both = exposure(&[(3, Some(0)), (3, Some(1))]);
+        assert_eq!(both, exposure(&[(3, None)]));
+        let own = exposure(&[(3, Some(0)), (2, Some(0))]);
+        assert_eq!(own, Exposure { firm: Tag::NONE, conditional: Some((tag(3), 0)) });
+    }
+}

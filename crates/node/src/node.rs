@@ -6,7 +6,7 @@ use std::sync::mpsc::SyncSender;
 use std::time::{Instant, SystemTime};
 
 use parking_lot::{Mutex, RwLock};
-use pawl_core::{Incarnation, Micros, NodeId, Settings};
+use pawl_core::{Incarnation, Micros, NodeId, Settings, ShardId};
 use pawl_trust::{Access, NodeFolder, Signed, Verified};
 use pawl_wire::{Hello, Lane};
 
@@ -29,6 +29,8 @@ pub(crate) struct Node {
     pub keeper: Mailbox,
     pub porters: Vec<Mailbox>,
     pub view: RwLock<View>,
+    /// The replicas that the porters are to rebuild now, as the keeper has chosen them.
+    pub agenda: RwLock<Vec<ShardId>>,
     pub sightings: Mutex<Sightings>,
     /// One for each worker, which alone writes to it.
     pub meters: Vec<Meter>,
@@ -74,6 +76,7 @@ impl Node {
             keeper,
             porters,
             view: RwLock::new(View::new(manifest.nodes.len())),
+            agenda: RwLock::default(),
             sightings: Mutex::default(),
             clients: AtomicUsize::new(0),
             is_stopping: AtomicBool::new(false),

@@ -2,6 +2,7 @@
 //! orders.
 
 mod sightings;
+mod triage;
 mod view;
 mod watch;
 
@@ -14,6 +15,7 @@ use pawl_trust::{Identity, Signed};
 use pawl_wire::{Alarm, Frame, Lane, Orders, Status};
 
 pub(crate) use self::sightings::Sightings;
+use self::triage::Need;
 pub(crate) use self::view::View;
 use self::watch::Watch;
 use crate::mailbox::Mailbox;
@@ -166,9 +168,19 @@ impl Keeper {
             node.shards.with(shard, |replica| replica.set_at_quota(at_quota));
             self.rebuilding.extend((!node.shards.is_serving(shard)).then_some(shard));
         }
+        *node.agenda.write() = self.agenda();
         if was_rebuilding && self.rebuilding.is_empty() {
             tracing::info!("every replica is serving");
         }
+    }
+
+    fn agenda(&self) -> Vec<ShardId> {
+        let (node, view) = (&self.node, self.node.view.read());
+        let need = |&shard: &ShardId| {
+            let reports = view.reports(shard, node.settings.replicas(shard));
+            (shard, Need::of(node.settings.quorums, node.id, &reports))
+        };
+        triage::agenda(&self.rebuilding.iter().map(need).collect::<Vec<_>>())
     }
 
     fn status(&self) -> Status {

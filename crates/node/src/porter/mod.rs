@@ -24,17 +24,16 @@ pub(crate) struct Porter {
     node: Arc<Node>,
     exchange: Exchange,
     pacer: Pacer,
-    shards: Vec<ShardId>,
+    index: usize,
     rounds_at: Micros,
 }
 
 impl Porter {
     pub fn new(node: Arc<Node>, index: u16, poll: Poll) -> io::Result<Porter> {
-        let shards = node.shards.held().iter().skip(index.into()).step_by(node.porters.len());
         Ok(Porter {
             exchange: Exchange::new(&node, Lane::Porter(index), poll)?,
             pacer: Pacer::default(),
-            shards: shards.copied().collect(),
+            index: index.into(),
             rounds_at: 0,
             node,
         })
@@ -50,7 +49,7 @@ impl Porter {
             self.rebuild();
             if self.exchange.links.now >= self.rounds_at {
                 self.rounds_at = self.exchange.links.now + ROUNDS_INTERVAL;
-                for &shard in &self.shards {
+                for shard in self.share_of(self.node.shards.held()) {
                     self.pacer.poll(&self.node, shard, &mut self.exchange.links);
                 }
             }
@@ -70,10 +69,16 @@ impl Porter {
         }
     }
 
+    /// A page returns to the porter that asked, so a shard may change hands at any time.
+    fn share_of(&self, shards: &[ShardId]) -> Vec<ShardId> {
+        shards.iter().skip(self.index).step_by(self.node.porters.len()).copied().collect()
+    }
+
     /// Keeps recovery's pages flowing. Shards go in order, so the first are back soonest.
     fn rebuild(&mut self) {
         let node = &self.node;
-        for &shard in self.shards.iter().filter(|&&shard| !node.shards.is_serving(shard)) {
+        let shards = self.share_of(&node.agenda.read());
+        for shard in shards.into_iter().filter(|&shard| !node.shards.is_serving(shard)) {
             // The next flush may be the one that makes room, or that ends this recovery.
             self.exchange.await_next_flush();
             self.pacer.poll(node, shard, &mut self.exchange.links);

@@ -3,7 +3,8 @@
 use std::array;
 use std::io::{BufRead, BufReader, Read, Write};
 use std::net::TcpStream;
-use std::thread::sleep;
+use std::sync::mpsc::{self, RecvTimeoutError};
+use std::thread::{self, sleep};
 use std::time::Duration;
 
 use pawl_chaos::cluster::{Answer, Cluster, PATIENCE};
@@ -50,6 +51,26 @@ fn a_flood_of_connections_is_turned_away_at_both_doors() {
     heals(client, "SET key after", "OK");
     eventually("the flood to drain", || connected_clients(client) == 1);
     assert_eq!(ask(&mut connect(&cluster, 0), "GET key"), "after");
+    cluster.wait_until_whole().unwrap();
+}
+
+/// Each begins a long TLS record and sends it a byte at a time, so that no timeout ends it.
+#[test]
+fn a_node_rejoins_while_strangers_hold_every_peer_port() {
+    let cluster = launch();
+    cluster.kill(&[4]);
+    let doors = (0..4).flat_map(|node| [cluster.peer_address(node); 128]);
+    let strangers = Vec::from_iter(doors.map(|door| TcpStream::connect(door).unwrap()));
+    let say = move |bytes: &[u8]| strangers.iter().for_each(|mut it| drop(it.write(bytes)));
+    say(&[22, 3, 1, 60, 0]);
+    let (_until_the_end, ended) = mpsc::channel::<()>();
+    thread::spawn(move || {
+        while ended.recv_timeout(Duration::from_millis(200)) == Err(RecvTimeoutError::Timeout) {
+            say(&[0]);
+        }
+    });
+
+    cluster.start(4).unwrap();
     cluster.wait_until_whole().unwrap();
 }
 

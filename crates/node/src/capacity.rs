@@ -46,6 +46,6 @@ pub(crate) fn room_for_clients(folder: &NodeFolder, workers: usize) -> usize {
         tracing::warn!(%error, "cannot raise the open-file limit");
     }
     let limit = getrlimit(Resource::Nofile).current.map_or(usize::MAX, |limit| limit as usize);
-    let reserved = 256 + 2 * folder.addresses.len() * (workers + MOST_PORTERS + 2);
+    let reserved = 384 + 2 * folder.addresses.len() * (workers + MOST_PORTERS + 2);
     limit.saturating_sub(reserved).max(limit / 2)
 }

@@ -2,7 +2,8 @@
 
 use pawl_sim::Case;
 
-const SMALLEST: Case = Case { replicas: 3, write_quorum: 2, restarts: 0, reads: 1, overlap: false, decider: false };
+const SMALLEST: Case =
+    Case { replicas: 3, write_quorum: 2, restarts: 0, reads: 1, overlap: false, decider: false };
 
 #[test]
 fn no_restart_during_a_write_makes_a_read_stale() {

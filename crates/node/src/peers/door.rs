@@ -7,36 +7,37 @@ use std::sync::Arc;
 use std::thread;
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use pawl_core::NodeId;
 use pawl_trust::Identity;
 use pawl_wire::{Channel, Error, Hello, Lane};
 
 use super::Link;
+use super::lobby::Lobby;
 use crate::mailbox::Mail;
 use crate::node::Node;
 
-const MAX_HANDSHAKES: usize = 128;
-
 /// Accepts peers and the operator, for ever.
 pub(crate) fn accept(node: &Arc<Node>, listener: &TcpListener) -> anyhow::Result<()> {
-    let handshakes = Arc::new(());
+    let lobby = Arc::new(Mutex::new(Lobby::default()));
     loop {
         let Ok((socket, from)) = listener.accept() else {
             thread::sleep(Duration::from_millis(50));
             continue;
         };
-        if Arc::strong_count(&handshakes) > MAX_HANDSHAKES {
-            continue;
-        }
-        let (node, handshake) = (Arc::clone(node), Arc::clone(&handshakes));
-        spawn(move || {
-            let _handshake = handshake;
+        let Some(number) = lobby.lock().enter(&socket, from.ip(), node.now()) else { continue };
+        let (node, inside) = (Arc::clone(node), Arc::clone(&lobby));
+        let has_begun = spawn(move || {
             let opened = Channel::accept(&node.folder.peer_tls, socket, &node.hello(Lane::Keeper));
+            inside.lock().leave(number);
             match opened.and_then(|(channel, hello)| admit(&node, channel, hello)) {
                 Ok(link) => node.mailbox(link.lane).post(Mail::Accepted(link)),
                 Err(error) => log_failure(&from.ip(), &error),
             }
         });
+        if !has_begun {
+            lobby.lock().leave(number);
+        }
     }
 }
 

@@ -4,6 +4,7 @@ mod door;
 mod exchange;
 mod link;
 mod links;
+mod lobby;
 
 pub(crate) use door::accept;
 pub(crate) use exchange::Exchange;

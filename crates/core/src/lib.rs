@@ -27,7 +27,7 @@ mod time;
 mod unique;
 
 pub use coordinator::{Coordinator, ReadCounts, Ticket};
-pub use exposure::Exposure;
+pub use exposure::{Confirmation, Exposure};
 pub use log::{Entry, Log, Position};
 pub use message::{Answer, Message, Outbox, Page, Pull, Refusal, Request, Source, Summary};
 pub use operation::{Failure, Operation, Outcome};

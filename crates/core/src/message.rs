@@ -2,7 +2,9 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::{Digest, Epoch, Exposure, Incarnation, Key, NodeId, Record, RoundId, ShardId, Tag};
+use crate::{
+    Confirmation, Digest, Epoch, Exposure, Incarnation, Key, NodeId, Record, RoundId, ShardId, Tag,
+};
 
 /// Where messages go. A node sends to itself as it does to any other.
 pub trait Outbox {
@@ -23,6 +25,8 @@ pub enum Message {
     Reply { round: RoundId, reply: Result<(Epoch, Answer), Refusal> },
     /// The record with this tag is complete. There is no reply.
     Settle { shard: ShardId, epoch: Epoch, key: Key, tag: Tag },
+    /// This attempt to finish a record has failed, and will never succeed. There is no reply.
+    Retract { shard: ShardId, key: Key, attempt: RoundId },
     /// From a replica that copies state to the one that it copies from.
     Pull { round: RoundId, shard: ShardId, source: Source, pull: Pull },
     /// The reply to a `Pull`; `None` if the replica is not the source that was asked for.
@@ -50,11 +54,9 @@ pub enum Request {
     Confirm {
         epoch: Epoch,
         key: Key,
-        tag: Tag,
         /// `None` for a decider that has not flushed, which need only hold the record.
         incarnation: Option<Incarnation>,
-        /// The node whose replica must confirm too, if the round is to succeed.
-        decider: Option<NodeId>,
+        confirmation: Confirmation,
     },
     List {
         bucket: u16,

@@ -1,6 +1,7 @@
 //! One replica's view of one register: `newest`, `exposed` and `settled`.
 
-use crate::{Exposure, NodeId, Position, Record, Tag};
+use crate::exposure::Confirmations;
+use crate::{Exposure, Position, Record, Tag};
 
 /// Overlapping writes kept beside the newest, so that each can be settled as it completes and
 /// readers of a hot register need not wait for the last of them.
@@ -18,7 +19,7 @@ pub(crate) struct Register {
 struct Pending {
     /// In rising order, all above the settled record, and never empty.
     records: Vec<Record>,
-    exposed: Exposure,
+    confirmations: Confirmations,
     /// Where the newest record is in the log.
     position: Position,
     /// A sweep has passed since the newest record came.
@@ -49,8 +50,9 @@ impl Register {
     }
 
     pub fn exposed(&self) -> Exposure {
-        let confirmed = self.pending.as_ref().map(|pending| pending.exposed);
-        confirmed.unwrap_or_default().with(Tag::of(self.settled()), None)
+        let settled = Tag::of(self.settled());
+        let pending = self.pending.as_ref();
+        pending.map_or(Exposure::firm(settled), |pending| pending.confirmations.exposure(settled))
     }
 
     pub fn unsettled(&self) -> &[Record] {
@@ -94,13 +96,9 @@ impl Register {
         }
     }
 
-    /// False unless this record or a higher one is held.
-    pub fn expose(&mut self, tag: Tag, decider: Option<NodeId>) -> bool {
-        let is_held = tag <= self.newest().tag();
-        if let Some(pending) = self.pending.as_mut().filter(|_| is_held) {
-            pending.exposed = pending.exposed.with(tag, decider);
-        }
-        is_held
+    /// `None` at rest, when the settled record says all that there is to say.
+    pub fn confirmations(&mut self) -> Option<&mut Confirmations> {
+        self.pending.as_mut().map(|pending| &mut pending.confirmations)
     }
 
     /// Does nothing if the record is not held: the next catch-up will bring it.
@@ -108,6 +106,7 @@ impl Register {
         let Some(pending) = &mut self.pending else { return };
         let Ok(index) = pending.records.binary_search_by_key(&tag, Record::tag) else { return };
         self.settled = pending.records.drain(..=index).next_back();
+        pending.confirmations.on_settled(tag);
         if pending.records.is_empty() {
             self.pending = None;
         }

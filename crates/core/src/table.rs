@@ -6,8 +6,9 @@ use std::sync::Arc;
 use hashbrown::HashTable;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+use crate::exposure::Confirmations;
 use crate::register::Register;
-use crate::{Epoch, NodeId, Record, Settings, Tag};
+use crate::{Epoch, Record, Settings, Tag};
 
 /// The XOR of a keyed hash of each register's key, `newest` tag and `settled` tag. It can be kept
 /// up to date one register at a time, and only someone who knows the key can forge a match.
@@ -154,11 +155,10 @@ impl Table {
         }
     }
 
-    /// False unless this record or a higher one is held.
-    pub fn expose(&mut self, key: &[u8], tag: Tag, decider: Option<NodeId>) -> bool {
+    /// `None` unless a write is under way.
+    pub fn confirmations(&mut self, key: &[u8]) -> Option<&mut Confirmations> {
         let (hash, bucket) = self.locate(key);
-        let register = self.buckets[bucket].registers.find_mut(hash, |held| held.key() == key);
-        register.is_some_and(|register| register.expose(tag, decider))
+        self.buckets[bucket].registers.find_mut(hash, |held| held.key() == key)?.confirmations()
     }
 
     pub fn remove(&mut self, key: &[u8]) {

@@ -29,6 +29,7 @@ marks! {
     /// A replica stored, restarted and recovered before its confirm came.
     ConfirmAfterRecovery,
     AbandonedWrite,
+    Retracted,
     UnflushedLost,
     Compacted,
     RestartInRecovery,

@@ -29,6 +29,9 @@ pub struct Case {
     /// Coordinate the write on a node that has a replica, which then decides its confirm round
     #[arg(long)]
     pub decider: bool,
+    /// Let the write's coordinator give up at any step, and retract its attempt
+    #[arg(long)]
+    pub gives_up: bool,
 }
 
 pub struct Explored {
@@ -56,6 +59,7 @@ pub enum Step {
     Deliver { index: usize, round: Round, from: NodeId, to: NodeId },
     Restart { node: NodeId, keeps_disk: bool, witnesses: u16 },
     BeginRead,
+    GiveUp,
 }
 
 impl Case {
@@ -109,6 +113,9 @@ impl Model for Case {
         if state.read.is_none() {
             steps.push(Step::BeginRead);
         }
+        if self.gives_up && state.script.outcome(state.write).is_none() {
+            steps.push(Step::GiveUp);
+        }
         let quorums = Quorums::new(self.replicas, self.write_quorum).expect("checked at the start");
         for node in self.nodes().filter(|_| state.restarts < self.restarts) {
             let is_enough = |set: &u16| set.count_ones() as usize == quorums.witnesses();
@@ -145,6 +152,7 @@ impl Model for Case {
                 state.poll(node);
             }
             Step::BeginRead => state.begin_read(),
+            Step::GiveUp => state.script.give_up(state.write),
         }
         state.judge_read();
         Some(state)

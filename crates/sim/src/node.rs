@@ -76,6 +76,7 @@ impl Node {
             }
             Message::Request { shard, .. }
             | Message::Settle { shard, .. }
+            | Message::Retract { shard, .. }
             | Message::Pull { shard, .. }
             | Message::Page { shard, .. } => shard,
         };

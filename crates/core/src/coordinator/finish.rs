@@ -9,10 +9,14 @@
 //! it hears. So a node that has a replica makes it the round's *decider*: it is asked last, and the
 //! round fails without it. Its word that it has not exposed the record then outweighs every other
 //! confirmation, and reads that include it never wait for this node's writes, even in an outage.
+//! Any coordinator that gives up also says so, which frees the readers of the replicas that are left.
 
 use super::round::{Context, Reply};
 use crate::quorum::Voters;
-use crate::{Answer, Epoch, Incarnation, Key, Message, Micros, NodeId, Record, Request, RoundId};
+use crate::{
+    Answer, Confirmation, Epoch, Incarnation, Key, Message, Micros, NodeId, Record, Request,
+    RoundId,
+};
 
 /// Long enough for a flush, so that a store is sent twice only when something is wrong.
 const STORE_RETRY: Micros = 25_000;
@@ -21,12 +25,14 @@ const STORE_RETRY: Micros = 25_000;
 pub(super) struct Finish {
     epoch: Epoch,
     record: Record,
+    /// Also names the whole attempt, however many confirm rounds it takes.
     store_round: RoundId,
     /// The store replies in hand, in order of node, one for each.
     stored: Vec<(NodeId, Incarnation)>,
     confirm: Option<Confirm>,
     /// For rounds to come: this node, if it has a replica that has not refused.
     decider: Option<NodeId>,
+    has_sought_confirmation: bool,
 }
 
 /// All but `confirmed` is fixed when the round begins.
@@ -49,6 +55,7 @@ impl Finish {
             stored: Vec::new(),
             confirm: None,
             decider: Some(context.shared.node).filter(|me| context.replicas().contains(me)),
+            has_sought_confirmation: false,
         };
         finish.send_stores(context);
         context.retry_in(STORE_RETRY);
@@ -106,6 +113,14 @@ impl Finish {
         }
     }
 
+    /// Takes `self`, since no reply may complete the record after this.
+    pub fn retract(self, context: &mut Context) {
+        if self.has_sought_confirmation {
+            let (shard, key) = (context.shard, Key::new(self.record.key()));
+            context.tell_all(&Message::Retract { shard, key, attempt: self.store_round });
+        }
+    }
+
     /// A replica that stored late can stand in for one that has gone quiet. If the stand-ins are
     /// too few, a new round would only expose the record on them too.
     fn is_new_round_promising(&self, context: &Context) -> bool {
@@ -118,6 +133,7 @@ impl Finish {
     }
 
     fn begin_confirm(&mut self, context: &mut Context) {
+        self.has_sought_confirmation = true;
         self.confirm = Some(Confirm {
             round: context.new_round(),
             members: self.stored.clone(),
@@ -158,19 +174,24 @@ impl Finish {
         let request = Request::Confirm {
             epoch: self.epoch,
             key,
-            tag: self.record.tag(),
             incarnation: membership.map(|&(_, incarnation)| incarnation),
-            decider: confirm.decider.filter(|&decider| decider != node),
+            confirmation: Confirmation {
+                tag: self.record.tag(),
+                attempt: self.store_round,
+                decider: confirm.decider.filter(|&decider| decider != node),
+            },
         };
         context.ask(node, confirm.round, request);
     }
 
     fn send_settles(&self, context: &mut Context) {
         let (shard, key) = (context.shard, Key::new(self.record.key()));
-        let settle = Message::Settle { shard, epoch: self.epoch, key, tag: self.record.tag() };
-        for &node in context.shared.settings.replicas(shard) {
-            context.out.send(node, settle.clone());
-        }
+        context.tell_all(&Message::Settle {
+            shard,
+            epoch: self.epoch,
+            key,
+            tag: self.record.tag(),
+        });
     }
 }
 

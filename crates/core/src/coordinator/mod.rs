@@ -6,6 +6,7 @@ mod latency;
 mod list;
 mod read;
 mod round;
+mod work;
 mod write;
 
 use std::hash::{Hash, Hasher};
@@ -18,6 +19,7 @@ use self::latency::Latencies;
 use self::list::List;
 use self::read::Read;
 use self::round::{Context, LONGEST_RETRY_INTERVAL, Reply, Retry};
+use self::work::Work;
 use self::write::Write;
 use crate::quorum::Voters;
 use crate::time::is_due;
@@ -81,14 +83,6 @@ struct Task {
     retry: Retry,
     stranded: Voters,
     work: Work,
-}
-
-#[derive(Clone, Hash)]
-enum Work {
-    Read(Box<Read>),
-    Write(Box<Write>),
-    List(Box<List>),
-    Abandoned(Box<Finish>),
 }
 
 impl Coordinator {
@@ -169,16 +163,10 @@ impl Coordinator {
         }
         if task.stranded.count() >= self.shared.settings.quorums.halting() {
             let failure = task.work.failure(Failure::Halted);
-            return self.advance(slot, Some(failure));
+            self.end(slot, failure);
+            return;
         }
-        let context = &mut Context {
-            shared: &mut self.shared,
-            slot,
-            shard: task.shard,
-            retry: &mut task.retry,
-            now,
-            out,
-        };
+        let context = &mut self.shared.context(slot, task.shard, &mut task.retry, now, out);
         let outcome = task.work.on_reply(Reply { from, round, answer: reply.ok() }, context);
         self.advance(slot, outcome);
     }
@@ -195,7 +183,7 @@ impl Coordinator {
         let slots: Vec<usize> =
             self.tasks.iter().filter(|(_, task)| is_unstored(task)).map(|(slot, _)| slot).collect();
         for slot in slots {
-            self.advance(slot, Some(Outcome::Failed(Failure::Withdrawn)));
+            self.end(slot, Outcome::Failed(Failure::Withdrawn));
         }
     }
 
@@ -220,19 +208,11 @@ impl Coordinator {
         for slot in due {
             let task = &mut self.tasks[slot];
             let waited = now.abs_diff(task.started);
-            let context = &mut Context {
-                shared: &mut self.shared,
-                slot,
-                shard: task.shard,
-                retry: &mut task.retry,
-                now,
-                out,
-            };
+            let context = &mut self.shared.context(slot, task.shard, &mut task.retry, now, out);
             if waited >= LONGEST_WAIT
                 || (waited >= BRIEF_WAIT && context.possible_replicas() < task.work.needs(context))
             {
-                let failure = task.work.failure(Failure::NoQuorum);
-                self.advance(slot, Some(failure));
+                self.give_up(slot, now, out);
             } else {
                 task.stranded = Voters::default();
                 context.retry.back_off(now, task.started.saturating_add(BRIEF_WAIT));
@@ -269,14 +249,7 @@ impl Coordinator {
         }
         *of_shard += 1;
         let (slot, mut retry) = (self.tasks.vacant_key(), Retry::default());
-        let work = work(&mut Context {
-            shared: &mut self.shared,
-            slot,
-            shard,
-            retry: &mut retry,
-            now,
-            out,
-        });
+        let work = work(&mut self.shared.context(slot, shard, &mut retry, now, out));
         self.tasks.insert(Task {
             ticket,
             shard,
@@ -290,62 +263,43 @@ impl Coordinator {
 
     /// Ends a task if it has an outcome, and otherwise sees that it will be woken.
     fn advance(&mut self, slot: usize, outcome: Option<Outcome>) {
-        let Some(outcome) = outcome else {
+        if let Some(outcome) = outcome {
+            self.end(slot, outcome);
+        } else {
             let at = self.tasks[slot].retry.at;
             self.wake_at = Some(self.wake_at.map_or(at, |wake_at| wake_at.min(at)));
-            return;
-        };
+        }
+    }
+
+    fn give_up(&mut self, slot: usize, now: Micros, out: &mut dyn Outbox) {
+        let failure = self.tasks[slot].work.failure(Failure::NoQuorum);
+        let Task { shard, mut retry, work, .. } = self.end(slot, failure);
+        if let Some(finish) = work.into_finish() {
+            finish.retract(&mut self.shared.context(slot, shard, &mut retry, now, out));
+        }
+    }
+
+    fn end(&mut self, slot: usize, outcome: Outcome) -> Task {
         let task = self.tasks.remove(slot);
         self.tasks_per_shard[usize::from(task.shard)] -= 1;
         self.outcomes.extend(task.ticket.map(|ticket| (ticket, outcome)));
         if self.tasks.is_empty() {
             self.wake_at = None;
         }
+        task
     }
 }
 
-impl Work {
-    fn awaits(&self, round: RoundId) -> bool {
-        match self {
-            Work::Read(read) => read.awaits(round),
-            Work::Write(write) => write.awaits(round),
-            Work::List(list) => list.awaits(round),
-            Work::Abandoned(finish) => finish.awaits(round),
-        }
-    }
-
-    fn on_reply(&mut self, reply: Reply, context: &mut Context) -> Option<Outcome> {
-        match self {
-            Work::Read(read) => read.on_reply(reply, context),
-            Work::Write(write) => write.on_reply(reply, context),
-            Work::List(list) => list.on_reply(reply, context),
-            Work::Abandoned(finish) => {
-                finish.on_reply(reply, context).map(|_| Outcome::Written { existed: false })
-            }
-        }
-    }
-
-    fn retry(&mut self, context: &mut Context) {
-        match self {
-            Work::Read(read) => read.retry(context),
-            Work::Write(write) => write.retry(context),
-            Work::List(list) => list.retry(context),
-            Work::Abandoned(finish) => finish.retry(context),
-        }
-    }
-
-    /// How many replicas it takes to go on.
-    fn needs(&self, context: &Context) -> usize {
-        match self {
-            Work::Read(read) if !read.is_finishing() => context.quorums().read(),
-            Work::List(_) => context.quorums().read(),
-            _ => context.quorums().write(),
-        }
-    }
-
-    fn failure(&self, cause: Failure) -> Outcome {
-        let uncertain = matches!(self, Work::Write(write) if write.may_take_effect());
-        Outcome::Failed(if uncertain { Failure::Uncertain } else { cause })
+impl Shared {
+    fn context<'a>(
+        &'a mut self,
+        slot: usize,
+        shard: ShardId,
+        retry: &'a mut Retry,
+        now: Micros,
+        out: &'a mut dyn Outbox,
+    ) -> Context<'a> {
+        Context { shared: self, slot, shard, retry, now, out }
     }
 }
 

@@ -61,6 +61,10 @@ impl Read {
         self.finish.is_some()
     }
 
+    pub fn into_finish(self) -> Option<Finish> {
+        self.finish.map(|finish| *finish)
+    }
+
     pub fn on_reply(&mut self, reply: Reply, context: &mut Context) -> Option<Outcome> {
         if reply.round != self.round {
             let record = self.finish.as_mut()?.on_reply(reply, context)?;

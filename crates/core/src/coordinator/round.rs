@@ -75,6 +75,12 @@ impl Context<'_> {
         }
     }
 
+    pub fn tell_all(&mut self, message: &Message) {
+        for &node in self.shared.settings.replicas(self.shard) {
+            self.out.send(node, message.clone());
+        }
+    }
+
     pub fn possible_replicas(&self) -> usize {
         self.shared.latencies.possible(self.shard, self.replicas(), self.now)
     }

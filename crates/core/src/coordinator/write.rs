@@ -67,6 +67,13 @@ impl Write {
         matches!(self, Write::Finishing { then: Outcome::Written { .. }, .. })
     }
 
+    pub fn into_finish(self) -> Option<Finish> {
+        match self {
+            Write::Querying(_) => None,
+            Write::Finishing { finish, .. } => Some(finish),
+        }
+    }
+
     pub fn on_reply(&mut self, reply: Reply, context: &mut Context) -> Option<Outcome> {
         let query = match self {
             Write::Querying(query) => query,

@@ -131,6 +131,12 @@ impl Replica {
                 }
                 None
             }
+            Message::Retract { key, attempt, .. } => {
+                if let State::Serving(serving) = &mut self.state {
+                    serving.retract(&key, attempt);
+                }
+                None
+            }
             Message::Reply { .. } => None,
         }
     }

@@ -79,7 +79,7 @@ impl Recovering {
         let mut table = self.rebuild.take_concluded();
         // An earlier incarnation may have confirmed any record that is not settled yet.
         for record in table.select_unsettled(|_| true) {
-            table.expose(record.key(), record.tag(), None);
+            table.confirmations(record.key()).expect("it is unsettled").add_firm(record.tag());
         }
         Some(Serving::new(self.epoch, table))
     }

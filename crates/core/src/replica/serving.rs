@@ -8,7 +8,7 @@ use crate::table::Table;
 use crate::time::is_due;
 use crate::{
     Answer, Entry, Epoch, Exposure, Incarnation, Key, Log, Micros, NodeId, Position, Record,
-    Refusal, Report, Request, ShardId, Source, Tag,
+    Refusal, Report, Request, RoundId, ShardId, Source, Tag,
 };
 
 /// How often a replica compares itself with one of the others, to pick up writes that it missed.
@@ -76,9 +76,12 @@ impl Serving {
                 after = self.keep(&record, false, shard, log).position_for(record.tag());
                 Answer::Stored { incarnation: me }
             }
-            Request::Confirm { key, tag, decider, .. } => {
-                if !self.table.expose(&key, tag, decider) {
+            Request::Confirm { key, confirmation, .. } => {
+                if Tag::of(self.table.newest(&key)) < confirmation.tag {
                     return Err(Refusal::Outdated);
+                }
+                if let Some(confirmations) = self.table.confirmations(&key) {
+                    confirmations.add(confirmation);
                 }
                 Answer::Confirmed
             }
@@ -97,6 +100,12 @@ impl Serving {
     pub fn settle(&mut self, epoch: Epoch, key: &[u8], tag: Tag) {
         if epoch == self.epoch {
             self.table.settle(key, tag);
+        }
+    }
+
+    pub fn retract(&mut self, key: &[u8], attempt: RoundId) {
+        if let Some(confirmations) = self.table.confirmations(key) {
+            confirmations.retract(attempt);
         }
     }
 

@@ -90,17 +90,17 @@ fn record(version: u64) -> Record {
     Record::new(b"key", Tag { epoch: 1, version, counter: 1, writer: 1 }, Some(b"value"))
 }
 
-fn firm(tag: Tag) -> Exposure {
-    Exposure { firm: tag, conditional: None }
-}
-
 fn settled() -> Answer {
-    Answer::Read { exposed: firm(record(1).tag()), settled: Some(record(1)), unsettled: None }
+    Answer::Read {
+        exposed: Exposure::firm(record(1).tag()),
+        settled: Some(record(1)),
+        unsettled: None,
+    }
 }
 
 fn unsettled() -> Answer {
     Answer::Read {
-        exposed: firm(record(2).tag()),
+        exposed: Exposure::firm(record(2).tag()),
         settled: Some(record(1)),
         unsettled: Some(record(2)),
     }

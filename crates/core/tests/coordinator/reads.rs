@@ -9,7 +9,10 @@ fn a_healthy_read_is_one_round_with_one_peer_and_moves_no_value() {
     let [(3, _, Request::Read { have, .. })] = rig.asked[..] else { panic!("{:?}", rig.asked) };
     assert_eq!(have, record(1).tag());
 
-    rig.answer(&[3], &Answer::Read { exposed: firm(have), settled: None, unsettled: None });
+    rig.answer(
+        &[3],
+        &Answer::Read { exposed: Exposure::firm(have), settled: None, unsettled: None },
+    );
     assert_eq!(rig.outcome(), Some(Outcome::Read(Some(record(1)))));
     let counts = rig.coordinator.take_read_counts();
     assert_eq!((counts.one_round, counts.repeated), (1, 0));

@@ -116,6 +116,7 @@ impl Exchange {
                     Frame::Message(
                         message @ (Message::Request { shard, .. }
                         | Message::Settle { shard, .. }
+                        | Message::Retract { shard, .. }
                         | Message::Pull { shard, .. }),
                     ),
                 ) => {

@@ -107,7 +107,10 @@ impl Links {
             Outgoing::Dialling { .. } | Outgoing::Closed { .. } => {}
             &mut Outgoing::Open { slot } => {
                 let owed_since = &mut self.open[slot].link.owed_since;
-                let expects_reply = !matches!(frame, Frame::Message(Message::Settle { .. }));
+                let expects_reply = !matches!(
+                    frame,
+                    Frame::Message(Message::Settle { .. } | Message::Retract { .. })
+                );
                 if expects_reply && self.now - *owed_since.get_or_insert(self.now) > LONGEST_SILENCE
                 {
                     return self.close(slot, &"it has gone silent");

@@ -74,6 +74,11 @@ impl Script {
         });
     }
 
+    /// Moves the coordinator's clock on until it has waited as long as it ever will.
+    pub fn give_up(&mut self, job: Job) {
+        self.drive(job, |coordinator, out| coordinator.tick(10_000_000, out));
+    }
+
     pub fn withdraw(&mut self, job: Job) {
         self.drive(job, |coordinator, _| coordinator.withdraw_writes());
     }

@@ -60,6 +60,7 @@ pub enum Round {
     Store,
     Confirm,
     Settle,
+    Retract,
     List,
     Pull,
 }
@@ -250,6 +251,7 @@ impl Envelope {
             Message::Request { request: Request::Confirm { .. }, .. } => Round::Confirm,
             Message::Request { request: Request::List { .. }, .. } => Round::List,
             Message::Settle { .. } => Round::Settle,
+            Message::Retract { .. } => Round::Retract,
             Message::Pull { .. } => Round::Pull,
             Message::Reply { .. } | Message::Page { .. } => unreachable!("replies never wait"),
         }

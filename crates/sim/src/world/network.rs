@@ -82,6 +82,7 @@ impl World {
             } => {
                 self.ambush(from, 1.0);
             }
+            Message::Retract { .. } => self.coverage.hit(Mark::Retracted),
             Message::Reply { reply: Err(Refusal::Backlogged), .. } => {
                 self.coverage.hit(Mark::Backlogged);
             }

@@ -1,7 +1,7 @@
 //! The failures that Pawl was built for.
 
 use pawl_core::{Failure, Key, Operation, Outcome, ShardState};
-use pawl_sim::script::Round::{Confirm, Store};
+use pawl_sim::script::Round::{Confirm, Retract, Store};
 use pawl_sim::script::*;
 
 use crate::{WRITTEN, value};
@@ -65,6 +65,40 @@ fn in_a_rack_event_only_a_write_caught_between_confirm_and_settle_blocks_reads()
     shard.deliver(Confirm, &[A, B, C, D]);
     shard.lose_messages();
     assert_eq!(shard.read(&[D, E]), None);
+    assert_eq!(shard.read(&ALL), value("new"));
+}
+
+#[test]
+fn a_coordinator_that_outlives_the_rack_frees_the_register_when_it_gives_up() {
+    let mut shard = Script::serving(5, 4);
+    let write = shard.begin_write(0, "new", &ALL);
+    shard.deliver(Store, &[A, B, D, E]);
+    shard.deliver(Confirm, &[D, E]);
+    assert_eq!(shard.read(&[D, E]), None);
+
+    assert_eq!(shard.finish(write, &[D, E]), Outcome::Failed(Failure::Uncertain));
+    assert_eq!(shard.read(&[D, E]), value("old"));
+}
+
+#[test]
+fn a_retraction_leaves_alone_another_attempt_at_the_same_record() {
+    let mut shard = Script::serving(5, 4);
+    let write = shard.begin_write(0, "new", &ALL);
+    shard.deliver(Store, &[A, B, C, D]);
+    shard.deliver(Confirm, &[A, B]);
+    shard.lose_messages();
+
+    let read = shard.submit(Operation::Read { key: Key::new(KEY) });
+    shard.retry(read);
+    shard.deliver(Round::Read, &[A, B]);
+    shard.deliver(Store, &[A, B, C, D]);
+    shard.deliver(Confirm, &[A, B, C, D]);
+    assert!(matches!(shard.outcome(read), Some(Outcome::Read(_))));
+
+    shard.lose_messages();
+    shard.give_up(write);
+    shard.deliver(Retract, &ALL);
+    assert_eq!(shard.read(&[A, E]), None);
     assert_eq!(shard.read(&ALL), value("new"));
 }
 

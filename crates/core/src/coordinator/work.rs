@@ -1,0 +1,70 @@
+//! The kinds of work that a coordinator's task can be.
+
+use super::finish::Finish;
+use super::list::List;
+use super::read::Read;
+use super::round::{Context, Reply};
+use super::write::Write;
+use crate::{Failure, Outcome, RoundId};
+
+#[derive(Clone, Hash)]
+pub(super) enum Work {
+    Read(Box<Read>),
+    Write(Box<Write>),
+    List(Box<List>),
+    Abandoned(Box<Finish>),
+}
+
+impl Work {
+    pub fn awaits(&self, round: RoundId) -> bool {
+        match self {
+            Work::Read(read) => read.awaits(round),
+            Work::Write(write) => write.awaits(round),
+            Work::List(list) => list.awaits(round),
+            Work::Abandoned(finish) => finish.awaits(round),
+        }
+    }
+
+    pub fn on_reply(&mut self, reply: Reply, context: &mut Context) -> Option<Outcome> {
+        match self {
+            Work::Read(read) => read.on_reply(reply, context),
+            Work::Write(write) => write.on_reply(reply, context),
+            Work::List(list) => list.on_reply(reply, context),
+            Work::Abandoned(finish) => {
+                finish.on_reply(reply, context).map(|_| Outcome::Written { existed: false })
+            }
+        }
+    }
+
+    pub fn retry(&mut self, context: &mut Context) {
+        match self {
+            Work::Read(read) => read.retry(context),
+            Work::Write(write) => write.retry(context),
+            Work::List(list) => list.retry(context),
+            Work::Abandoned(finish) => finish.retry(context),
+        }
+    }
+
+    pub fn into_finish(self) -> Option<Finish> {
+        match self {
+            Work::Read(read) => read.into_finish(),
+            Work::Write(write) => write.into_finish(),
+            Work::List(_) => None,
+            Work::Abandoned(finish) => Some(*finish),
+        }
+    }
+
+    /// How many replicas it takes to go on.
+    pub fn needs(&self, context: &Context) -> usize {
+        match self {
+            Work::Read(read) if !read.is_finishing() => context.quorums().read(),
+            Work::List(_) => context.quorums().read(),
+            _ => context.quorums().write(),
+        }
+    }
+
+    pub fn failure(&self, cause: Failure) -> Outcome {
+        let uncertain = matches!(self, Work::Write(write) if write.may_take_effect());
+        Outcome::Failed(if uncertain { Failure::Uncertain } else { cause })
+    }
+}

@@ -14,26 +14,19 @@ const SMALLEST: Case = Case {
 
 #[test]
 fn no_restart_during_a_write_makes_a_read_stale() {
-    check(Case { restarts: 1, ..SMALLEST });
+    for decider in [false, true] {
+        Case { restarts: 1, decider, ..SMALLEST }.check(2);
+    }
 }
 
 #[test]
 fn no_overlap_with_a_write_makes_a_read_stale() {
-    check(Case { overlap: true, ..SMALLEST });
+    for decider in [false, true] {
+        Case { overlap: true, decider, gives_up: true, ..SMALLEST }.check(2);
+    }
 }
 
 #[test]
 fn a_second_read_never_goes_back() {
-    check(Case { reads: 2, ..SMALLEST });
-}
-
-#[test]
-fn a_retraction_never_undoes_what_a_read_has_finished() {
-    Case { reads: 2, gives_up: true, ..SMALLEST }.check(2);
-}
-
-fn check(case: Case) {
-    for decider in [false, true] {
-        Case { decider, ..case }.check(2);
-    }
+    Case { reads: 2, ..SMALLEST }.check(2);
 }

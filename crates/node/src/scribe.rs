@@ -55,7 +55,7 @@ impl Scribe {
         rustix::thread::set_current_timer_slack(TIMER_SLACK_NS)?;
         loop {
             self.keep_the_beat();
-            if self.exchange.begin_turn(None, |_| {})? {
+            if self.exchange.begin_turn(None, |_, _| {})? {
                 self.node.scribe.collect().into_iter().for_each(|write| self.begin(write));
             }
             self.exchange.receive(|_, _| {});

@@ -6,6 +6,7 @@ mod laggards;
 mod server;
 mod shedder;
 
+use std::collections::VecDeque;
 use std::io::ErrorKind;
 use std::mem::replace;
 use std::sync::Arc;
@@ -25,6 +26,10 @@ use crate::peers::Exchange;
 
 /// The most that one client may send in one turn, so that a pipeline cannot starve the others.
 const READ_BYTES: usize = 16 << 10;
+/// A turn takes on no more than this, so that work under way is finished before more is begun.
+/// Otherwise replies would be late only because this node is busy, and their retries would swamp it.
+const CLIENTS_PER_TURN: usize = 256;
+const OPERATIONS_PER_TURN: u64 = 1024;
 
 pub(crate) struct Clients {
     node: Arc<Node>,
@@ -35,8 +40,9 @@ pub(crate) struct Clients {
     registry: Registry,
     /// Counts the clients placed anew, to deal them out evenly.
     dealt: usize,
-    /// Those with input to take, and those with output to send or a state to review.
-    ready: Vec<usize>,
+    /// Those with input to take, and since when.
+    ready: VecDeque<(usize, Micros)>,
+    /// Those with output to send or a state to review.
     touched: Vec<usize>,
     outcomes: Vec<(Ticket, Outcome)>,
     scratch: Box<[u8]>,
@@ -52,7 +58,7 @@ impl Clients {
             worker: worker.into(),
             registry,
             dealt: 0,
-            ready: Vec::new(),
+            ready: VecDeque::new(),
             touched: Vec::new(),
             outcomes: Vec::new(),
             scratch: vec![0; READ_BYTES].into(),
@@ -67,14 +73,14 @@ impl Clients {
         self.touch(slot);
     }
 
-    pub fn on_event(&mut self, event: &Event) {
+    pub fn on_event(&mut self, event: &Event, now: Micros) {
         let slot = event.token().0;
         let Some(client) = self.all.get_mut(slot) else { return };
         if let Some(stream) = &mut client.stream {
             stream.on_event(event);
         }
         if !replace(&mut client.is_ready, true) {
-            self.ready.push(slot);
+            self.ready.push_back((slot, now));
         }
     }
 
@@ -98,11 +104,13 @@ impl Clients {
         self.all.iter().all(|(_, client)| client.session.is_idle() && client.output.is_empty())
     }
 
-    /// Reads each ready client once, and starts its requests.
+    /// Reads once each of the clients that have waited longest, and starts their requests.
     pub fn receive(&mut self, exchange: &mut Exchange) {
         self.desk.refresh_access();
-        let mut ready = std::mem::take(&mut self.ready);
-        for slot in ready.drain(..) {
+        let enough = self.desk.submitted + OPERATIONS_PER_TURN;
+        for _ in 0..CLIENTS_PER_TURN {
+            let next = self.ready.pop_front_if(|_| self.desk.submitted < enough);
+            let Some((slot, since)) = next else { break };
             let Some(client) = self.all.get_mut(slot) else { continue };
             client.is_ready = false;
             if client.can_resume() {
@@ -111,7 +119,7 @@ impl Clients {
             } else if client.can_read(&self.node)
                 && let Client { stream: Some(stream), session, output, backlog, .. } = client
             {
-                backlog.on_read(session.unanswered(), exchange.links.now);
+                backlog.on_read(session.unanswered(), since);
                 let server = &mut self.desk.serve(slot, backlog, exchange);
                 match stream.read(&mut self.scratch, |bytes| session.receive(bytes, server, output))
                 {
@@ -124,7 +132,6 @@ impl Clients {
             }
             self.touch(slot);
         }
-        self.ready = ready;
     }
 
     /// Hands outcomes to their clients. True if there were any, since they may start more requests.
@@ -185,7 +192,7 @@ impl Clients {
                 client.hand_to(&self.node, worker);
             } else if !client.is_ready && (client.can_resume() || client.can_read(&self.node)) {
                 client.is_ready = true;
-                self.ready.push(slot);
+                self.ready.push_back((slot, now));
             }
         }
         self.desk.send_writes();

@@ -19,6 +19,8 @@ pub(super) struct Desk {
     /// This turn's, for the scribe.
     writes: Vec<Write>,
     pending: Slab<Pending>,
+    /// Counts operations, refused ones too.
+    pub submitted: u64,
     pub shedder: Shedder,
     /// The operations that were shed, and have yet to be answered.
     refused: Vec<u32>,
@@ -48,6 +50,7 @@ impl Desk {
             worker,
             writes: Vec::new(),
             pending: Slab::new(),
+            submitted: 0,
             shedder: Shedder::default(),
             refused: Vec::new(),
             access: node.access(),
@@ -96,6 +99,7 @@ impl pawl_resp::Server for Serving<'_> {
         let is_refused = self.is_shedding();
         let Exchange { coordinator, links, .. } = self.exchange;
         self.desk.shedder.on_operation(self.backlog, links.now);
+        self.desk.submitted += 1;
         let pending = Pending { slot: self.slot, ticket, began: links.now };
         let ticket = self.desk.pending.insert(pending) as u32;
         if is_refused {

@@ -29,7 +29,7 @@ pub(super) struct Shedder {
 /// What one client has asked for, as of the last time that its socket was read.
 #[derive(Default)]
 pub(super) struct Backlog {
-    read_at: Micros,
+    came_at: Micros,
     /// Those that were unanswered then, and all that have come of that input since.
     operations: usize,
     deep_in: Option<u64>,
@@ -67,15 +67,15 @@ impl Shedder {
     }
 
     pub fn on_outcome(&mut self, backlog: &Backlog, now: Micros) {
-        if now >= backlog.read_at + SLOW {
+        if now >= backlog.came_at + SLOW {
             self.slow_until = now + SPELL;
         }
     }
 }
 
 impl Backlog {
-    pub fn on_read(&mut self, unanswered: usize, now: Micros) {
-        (self.operations, self.read_at) = (unanswered, now);
+    pub fn on_read(&mut self, unanswered: usize, came_at: Micros) {
+        (self.operations, self.came_at) = (unanswered, came_at);
     }
 }
 

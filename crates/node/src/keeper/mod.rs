@@ -73,7 +73,7 @@ impl Keeper {
         let mut frames = Vec::new();
         loop {
             let until_tick = self.tick_at().saturating_sub(self.node.now());
-            self.exchange.begin_turn(Some(until_tick), |_| {})?;
+            self.exchange.begin_turn(Some(until_tick), |_, _| {})?;
             self.exchange.receive(|route, frame| frames.push((route, frame)));
             frames.drain(..).for_each(|(route, frame)| self.handle(route, frame));
             if self.exchange.links.now >= self.tick_at() {

@@ -15,8 +15,9 @@ use super::{Links, Route};
 use crate::mailbox::{MAIL, Mail};
 use crate::node::Node;
 
-/// Bounds how long a turn's first request waits for its last.
-const EVENTS_PER_TURN: usize = 256;
+/// Far more than a turn serves, so that the queue of an overloaded node forms here and not in the
+/// kernel, where its peers' events would wait behind every client's.
+const EVENTS_PER_TURN: usize = 4096;
 /// With a disk that hangs, resent stores would pile up without end.
 const MAX_HELD: usize = 65_536;
 
@@ -59,7 +60,7 @@ impl Exchange {
     pub fn begin_turn(
         &mut self,
         longest: Option<Micros>,
-        mut other: impl FnMut(&Event),
+        mut other: impl FnMut(&Event, Micros),
     ) -> io::Result<bool> {
         let timeout =
             self.longest_wait().into_iter().chain(longest).min().map(Duration::from_micros);
@@ -72,7 +73,7 @@ impl Exchange {
             match event.token() {
                 MAIL => was_called = true,
                 Token(token) if token >= FIRST_LINK_TOKEN => self.links.on_event(event),
-                Token(_) => other(event),
+                Token(_) => other(event, self.links.now),
             }
         }
         if was_called {

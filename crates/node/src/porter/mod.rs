@@ -43,7 +43,7 @@ impl Porter {
         let mut frames = Vec::new();
         loop {
             let until_rounds = self.rounds_at.saturating_sub(self.node.now());
-            self.exchange.begin_turn(Some(until_rounds), |_| {})?;
+            self.exchange.begin_turn(Some(until_rounds), |_, _| {})?;
             self.exchange.receive(|route, frame| frames.push((route.from, frame)));
             frames.drain(..).for_each(|(from, frame)| self.handle(from, frame));
             self.rebuild();

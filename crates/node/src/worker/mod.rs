@@ -60,7 +60,7 @@ impl Worker {
             let is_watching =
                 self.vigil.is_watching(began) && self.node.crew.has_core_for(self.index);
             let longest = if is_watching { Some(0) } else { self.clients.longest_wait(began) };
-            if self.exchange.begin_turn(longest, |event| self.clients.on_event(event))? {
+            if self.exchange.begin_turn(longest, |event, now| self.clients.on_event(event, now))? {
                 self.run_errands();
             }
             if is_watching {

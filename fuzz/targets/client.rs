@@ -46,6 +46,10 @@ impl Server for Node {
         self.tickets.push((ticket, outcome));
     }
 
+    fn shed(&mut self) -> bool {
+        false
+    }
+
     fn access(&self) -> Option<&Access> {
         self.access.as_ref()
     }

@@ -27,6 +27,8 @@ pub struct Step {
 
 /// With values of 4 KB, this holds a connection to about 1 MB under way.
 const MAX_STEPS: usize = 256;
+/// Commands that were shed have no steps, and only keep their place among the replies.
+const MAX_COMMANDS: usize = 1024;
 const IDLE_CAPACITY: usize = 4;
 
 impl<T> Pipeline<T> {
@@ -38,20 +40,23 @@ impl<T> Pipeline<T> {
         self.commands.is_empty()
     }
 
+    pub fn is_full(&self) -> bool {
+        self.commands.len() >= MAX_COMMANDS
+    }
+
     pub fn step_count(&self) -> usize {
         self.steps.len()
     }
 
     /// Whether a command on `keys` may start now. It waits for any earlier one on the same key,
-    /// even if both only read: two overlapping reads may return the newer value first. One that
-    /// is to be shed needs only room, since it does nothing.
-    pub fn admits(&self, keys: &[&[u8]], is_shed: bool) -> bool {
+    /// even if both only read: two overlapping reads may return the newer value first.
+    pub fn admits(&self, keys: &[&[u8]]) -> bool {
         let is_busy = |key: &&[u8]| {
             let hash = Some(xxh3_64(key));
             self.steps.iter().any(|step| step.key_hash == hash && step.outcome.is_none())
         };
         let has_room = self.steps.len() + keys.len() <= MAX_STEPS;
-        self.is_empty() || (has_room && (is_shed || !keys.iter().any(is_busy)))
+        self.is_empty() || (has_room && !keys.iter().any(is_busy))
     }
 
     pub fn start(

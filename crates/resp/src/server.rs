@@ -7,10 +7,8 @@ pub trait Server {
     /// Starts an operation. Its one outcome comes later, through [`crate::Session::complete`].
     fn submit(&mut self, ticket: u32, shard: ShardId, operation: Operation);
 
-    /// Whether all that the next command submits will fail as overloaded, having done nothing.
-    fn is_shedding(&self) -> bool {
-        false
-    }
+    /// Whether the next command on registers is refused, since there is too much to do.
+    fn shed(&mut self) -> bool;
 
     /// Who may connect now, or `None` if anyone may do anything.
     fn access(&self) -> Option<&Access>;

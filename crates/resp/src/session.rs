@@ -2,9 +2,10 @@
 //!
 //! Commands start in the order they came. One that must wait stays unread in the input, and so do
 //! all behind it. One that this node answers alone, an error included, waits for the pipeline to
-//! empty. So no reply is ever queued, and the protocol never changes under a running command.
+//! empty. So no reply is ever queued, and the protocol never changes under a running command. Only
+//! a command that is shed does not wait, since an overloaded node must get through its input.
 
-use std::mem;
+use std::{iter, mem};
 
 use pawl_core::Outcome;
 
@@ -35,6 +36,7 @@ const MAX_UNSENT_BYTES: usize = 64 << 10;
 enum Running {
     Keyed(Keyed),
     Scan { next_cursor: u32 },
+    Shed,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -99,6 +101,7 @@ impl Session {
                 Running::Scan { next_cursor } => {
                     login.require().and_then(|()| scan::answer(next_cursor, steps, login, replies))
                 }
+                Running::Shed => Err(Refusal::Overloaded),
             };
             result.unwrap_or_else(|refusal| replies.error(refusal));
         });
@@ -241,9 +244,14 @@ impl Session {
         let shards = server.shard_count();
         match command.verb {
             Verb::Keyed(_) if arguments.len() > MAX_KEYS => return Err(Refusal::TooManyKeys.into()),
-            Verb::Keyed(verb)
-                if !self.pipeline.admits(verb.keys(arguments), server.is_shedding()) =>
-            {
+            Verb::Keyed(_) if self.pipeline.is_full() => return Err(NotRun::Yet),
+            Verb::Keyed(_) if server.shed() => {
+                if self.pipeline.is_empty() {
+                    return Err(Refusal::Overloaded.into());
+                }
+                self.pipeline.start(Running::Shed, iter::empty(), server);
+            }
+            Verb::Keyed(verb) if !self.pipeline.admits(verb.keys(arguments)) => {
                 return Err(NotRun::Yet);
             }
             Verb::Keyed(verb) => {

@@ -140,7 +140,6 @@ impl Clients {
         self.desk.refresh_access();
         let mut outcomes = std::mem::take(&mut self.outcomes);
         exchange.coordinator.take_outcomes(&mut outcomes);
-        outcomes.extend(self.desk.take_refusals());
         let were_any = !outcomes.is_empty();
         if were_any {
             self.desk.meter().count_reads(exchange.coordinator.take_read_counts());

@@ -19,11 +19,9 @@ pub(super) struct Desk {
     /// This turn's, for the scribe.
     writes: Vec<Write>,
     pending: Slab<Pending>,
-    /// Counts operations, refused ones too.
+    /// Counts operations.
     pub submitted: u64,
     pub shedder: Shedder,
-    /// The operations that were shed, and have yet to be answered.
-    refused: Vec<u32>,
     /// This worker's copy, so that checking a request takes no lock.
     access: Arc<Verified<Access>>,
 }
@@ -52,7 +50,6 @@ impl Desk {
             pending: Slab::new(),
             submitted: 0,
             shedder: Shedder::default(),
-            refused: Vec::new(),
             access: node.access(),
         }
     }
@@ -67,10 +64,6 @@ impl Desk {
         if !self.writes.is_empty() {
             self.node.scribe.post(self.writes.drain(..));
         }
-    }
-
-    pub fn take_refusals(&mut self) -> impl Iterator<Item = (Ticket, Outcome)> {
-        self.refused.drain(..).map(|ticket| (ticket.into(), Outcome::Failed(Failure::Overloaded)))
     }
 
     pub fn meter(&self) -> &Meter {
@@ -96,15 +89,12 @@ impl Desk {
 
 impl pawl_resp::Server for Serving<'_> {
     fn submit(&mut self, ticket: u32, shard: ShardId, operation: Operation) {
-        let is_refused = self.is_shedding();
         let Exchange { coordinator, links, .. } = self.exchange;
         self.desk.shedder.on_operation(self.backlog, links.now);
         self.desk.submitted += 1;
         let pending = Pending { slot: self.slot, ticket, began: links.now };
         let ticket = self.desk.pending.insert(pending) as u32;
-        if is_refused {
-            self.desk.refused.push(ticket);
-        } else if matches!(operation, Operation::Write { .. }) {
+        if matches!(operation, Operation::Write { .. }) {
             let (worker, access_serial) = (self.desk.worker, self.desk.access.serial);
             self.desk.writes.push(Write { worker, ticket, access_serial, shard, operation });
         } else {
@@ -112,8 +102,14 @@ impl pawl_resp::Server for Serving<'_> {
         }
     }
 
-    fn is_shedding(&self) -> bool {
-        self.desk.shedder.refuses(self.backlog, self.exchange.links.now)
+    fn shed(&mut self) -> bool {
+        let (shedder, now) = (&mut self.desk.shedder, self.exchange.links.now);
+        let is_shed = shedder.refuses(self.backlog, now);
+        if is_shed {
+            shedder.on_operation(self.backlog, now);
+            self.desk.meter().count_outcome(&Outcome::Failed(Failure::Overloaded), 0);
+        }
+        is_shed
     }
 
     fn access(&self) -> Option<&Access> {

@@ -13,6 +13,7 @@ pub struct Node {
     pub access: Option<Access>,
     pub placement: Vec<Vec<NodeId>>,
     pub dead: Vec<NodeId>,
+    pub is_shedding: bool,
 }
 
 pub struct Client {
@@ -29,6 +30,7 @@ impl Client {
             access: None,
             placement: vec![(0..5).collect(); 4],
             dead: Vec::new(),
+            is_shedding: false,
         };
         Client { node, session: Session::new(7), out: Vec::new() }
     }
@@ -116,6 +118,10 @@ impl Node {
 impl Server for Node {
     fn submit(&mut self, ticket: u32, shard: ShardId, operation: Operation) {
         self.running.push((ticket, shard, operation));
+    }
+
+    fn shed(&mut self) -> bool {
+        self.is_shedding
     }
 
     fn access(&self) -> Option<&Access> {

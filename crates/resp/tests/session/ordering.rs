@@ -46,6 +46,21 @@ fn an_idle_session_is_small() {
     assert!(size_of::<pawl_resp::Session>() <= 256);
 }
 
+#[test]
+fn shed_commands_do_nothing_keep_their_places_and_are_bounded() {
+    let mut client = Client::new();
+    client.send(encode("SET a 1"));
+    client.node.is_shedding = true;
+    client.send(encode(&["SET a 2"; 2000].join(";")));
+    assert!(client.out.is_empty() && !client.session.wants_input());
+
+    let replies = client.settle();
+    assert!(replies.starts_with("+OK\r\n"));
+    assert_eq!(replies.lines().filter(|line| line.starts_with("-TRYAGAIN")).count(), 2000);
+    client.node.is_shedding = false;
+    assert_eq!(client.ask("GET a"), "$1\r\n1\r\n");
+}
+
 fn command() -> impl Strategy<Value = String> {
     let pattern = "GET [a-d]|SET [a-d] [0-9]|(MGET|DEL|EXISTS)( [a-d]){1,3}|PAWL\\.GET [a-d]|\
                    PAWL\\.SET [a-d] [0-9] v|PING|HELLO [23]|INCR a";

@@ -30,6 +30,7 @@ struct Peer {
     /// One request at a time is timed.
     timing: Option<RoundId>,
     timed_at: Micros,
+    heard_at: Micros,
     /// Its link has failed since its last reply.
     is_cut_off: bool,
     silent: bool,
@@ -73,7 +74,7 @@ impl Latencies {
 
     pub fn on_reply(&mut self, node: NodeId, round: RoundId, now: Micros) {
         let Some(peer) = self.peers.get_mut(usize::from(node)) else { return };
-        peer.is_cut_off = false;
+        (peer.is_cut_off, peer.heard_at) = (false, now);
         if std::mem::take(&mut peer.silent) && peer.timing != Some(round) {
             peer.timing = None;
         }
@@ -131,6 +132,12 @@ impl Latencies {
     /// How long to wait for `node` before asking others.
     pub fn hedge(&self, node: NodeId) -> Micros {
         self.peers[usize::from(node)].hedge()
+    }
+
+    /// Whether replies from `node` are still coming in, however old their requests.
+    pub fn is_answering(&self, node: NodeId, now: Micros) -> bool {
+        let peer = &self.peers[usize::from(node)];
+        !peer.is_cut_off && now.abs_diff(peer.heard_at) < peer.hedge()
     }
 
     /// How many replicas may yet answer. Silence rules none out, since it may be only a stall.

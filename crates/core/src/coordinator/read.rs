@@ -13,6 +13,8 @@ use crate::{Answer, Epoch, Key, NodeId, Outcome, Record, Request, RoundId, Tag};
 
 /// A writer is usually one round trip from settling, and asking again is cheaper than finishing.
 const REPEATS_BEFORE_FINISHING: u8 = 3;
+/// After this many timeouts, a request is taken to be lost even by a peer that answers others.
+const TIMEOUTS_IN_A_QUEUE: u8 = 4;
 
 #[derive(Clone, Hash)]
 pub(super) struct Read {
@@ -21,6 +23,7 @@ pub(super) struct Read {
     round: RoundId,
     epoch: Epoch,
     asked: Voters,
+    heard: Voters,
     /// Those asked that have not refused.
     hopeful: u8,
     exposed: Exposures,
@@ -29,6 +32,7 @@ pub(super) struct Read {
     /// Replies still to come before it is worth asking again.
     outstanding: u8,
     repeats: u8,
+    timeouts: u8,
     hedged: bool,
     finish: Option<Box<Finish>>,
 }
@@ -40,12 +44,14 @@ impl Read {
             round: context.new_round(),
             epoch: 0,
             asked: Voters::default(),
+            heard: Voters::default(),
             hopeful: 0,
             exposed: Exposures::default(),
             settled: None,
             unsettled: None,
             outstanding: 0,
             repeats: 0,
+            timeouts: 0,
             hedged: false,
             finish: None,
         };
@@ -72,6 +78,7 @@ impl Read {
             return Some(Outcome::Read(Some(record)));
         }
         self.outstanding = self.outstanding.saturating_sub(1);
+        self.heard.insert(reply.from);
         if !self.hear(reply) {
             self.hopeful = self.hopeful.saturating_sub(1);
         }
@@ -96,6 +103,10 @@ impl Read {
 
     /// Asks everyone. Even while finishing, some other read quorum may have a lower floor.
     pub fn retry(&mut self, context: &mut Context) {
+        self.timeouts = self.timeouts.saturating_add(1);
+        if self.timeouts <= TIMEOUTS_IN_A_QUEUE && self.is_only_queued(context) {
+            return;
+        }
         self.hedged = true;
         for seat in 0..context.replicas().len() {
             self.ask(context.replicas()[seat], Tag::of(self.settled.as_ref()), context);
@@ -103,6 +114,17 @@ impl Read {
         if let Some(finish) = &mut self.finish {
             finish.retry(context);
         }
+    }
+
+    /// A link keeps its order, so a peer that is working through earlier requests will come to this
+    /// one. Asking everyone would multiply the load just when there is too much of it.
+    fn is_only_queued(&self, context: &Context) -> bool {
+        let is_awaited = |&&node: &&NodeId| self.asked.contains(node) && !self.heard.contains(node);
+        let is_answering =
+            |&&node: &&NodeId| context.shared.latencies.is_answering(node, context.now);
+        let coming = context.replicas().iter().filter(is_awaited).filter(is_answering).count();
+        let missing = context.quorums().read().saturating_sub(self.exposed.nodes().len());
+        (1..=coming).contains(&missing)
     }
 
     /// False if the reply is of no use.

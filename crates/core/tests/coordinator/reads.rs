@@ -87,6 +87,24 @@ fn a_frozen_peer_costs_one_read_a_hedge_and_the_next_nothing() {
 }
 
 #[test]
+fn a_peer_that_is_working_through_a_queue_is_waited_for_but_not_for_ever() {
+    let mut rig = warmed_up(OUTSIDER, [100; 5]);
+    rig.submit(read());
+    let (_, earlier, _) = rig.asked[0];
+    rig.answer(&[0, 1], &settled());
+
+    rig.submit(read());
+    rig.answer(&[1], &settled());
+    for _ in 0..5 {
+        assert_eq!(rig.waiting(), [0]);
+        let due = rig.coordinator.wake_at().unwrap();
+        rig.coordinator.on_reply(0, earlier, Ok((1, settled())), due - 1, &mut rig.out);
+        rig.wake();
+    }
+    assert_eq!(rig.waiting(), [0, 0, 1, 2, 3, 4]);
+}
+
+#[test]
 fn a_read_asks_again_three_times_before_it_finishes_a_write() {
     let mut rig = warmed_up(OUTSIDER, [100; 5]);
     rig.submit(read());

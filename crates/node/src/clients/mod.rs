@@ -29,7 +29,7 @@ const READ_BYTES: usize = 16 << 10;
 /// A turn takes on no more than this, so that work under way is finished before more is begun.
 /// Otherwise replies would be late only because this node is busy, and their retries would swamp it.
 const CLIENTS_PER_TURN: usize = 256;
-const OPERATIONS_PER_TURN: u64 = 1024;
+const OPERATIONS_PER_TURN: u64 = 256;
 
 pub(crate) struct Clients {
     node: Arc<Node>,

@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use std::{env, fs, thread};
 
 use parking_lot::Mutex;
-use pawl_core::{Entry, Log, Record, ShardId, Tag};
+use pawl_core::{Entry, Log, Record, ShardId, Tag, Usage};
 use pawl_disk::{Compactor, DiskLog, Folder, Live};
 use rand_distr::{Distribution, Zipf};
 
@@ -78,7 +78,7 @@ impl Store {
             }
         }
         assert!(self.log.flush(Duration::from_secs(60)));
-        println!("fill: {} MB in {:.2?}", self.bytes() / 1_000_000, started.elapsed());
+        println!("fill: {} MB in {:.2?}", self.usage().bytes / 1_000_000, started.elapsed());
     }
 
     /// Returns the position of each write, and when it was appended.
@@ -96,7 +96,10 @@ impl Store {
             peak_bytes = self.log.disk_bytes().max(peak_bytes);
         }
         assert!(self.log.flush(Duration::from_secs(60)));
-        println!("peak size: {:.2} times the live data", peak_bytes as f64 / self.bytes() as f64);
+        println!(
+            "peak size: {:.2} times the live data",
+            peak_bytes as f64 / self.usage().bytes as f64
+        );
         sent
     }
 
@@ -110,12 +113,9 @@ impl Store {
 }
 
 impl Live for Store {
-    fn bytes(&self) -> u64 {
-        self.records() * self.record(0, 0).size_bytes() as u64
-    }
-
-    fn records(&self) -> u64 {
-        self.counters.len() as u64
+    fn usage(&self) -> Usage {
+        let registers = self.counters.len() as u64;
+        Usage { registers, bytes: registers * self.record(0, 0).size_bytes() as u64 }
     }
 
     fn rewrite(&self, _: ShardId, key: &[u8], tag: Tag) -> bool {

@@ -9,7 +9,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
-use pawl_core::{Entry, ShardId, Tag};
+use pawl_core::{Entry, ShardId, Tag, Usage};
 
 use crate::catalog::Closed;
 use crate::folder::{open_segment, remove};
@@ -32,10 +32,8 @@ const CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
 /// The records in the node's memory, which are what the log must hold.
 pub trait Live: Send + Sync {
-    /// The sum of `Record::size_bytes` over the live records of all shards.
-    fn bytes(&self) -> u64;
-
-    fn records(&self) -> u64;
+    /// Of the live records of all shards.
+    fn usage(&self) -> Usage;
 
     /// Appends this record again, under its shard's lock, if it is still the highest held for its
     /// key. Says whether it did.
@@ -115,7 +113,7 @@ impl Task {
 
     fn compact(&self, oldest: &Closed, lap: &mut Lap) -> Result<(), Stopped> {
         if lap.segments_left == 0 {
-            let (segments_left, live_bytes) = (self.closed().len(), self.live.bytes());
+            let (segments_left, live_bytes) = (self.closed().len(), self.live.usage().bytes);
             *lap = Lap { segments_left, live_bytes, moved_bytes: 0 };
         }
         if self.move_live_records(oldest, lap)? < oldest.entries {
@@ -125,7 +123,7 @@ impl Task {
         lap.segments_left -= 1;
         // A crash in mid-compaction or a mix of snapshots leaves two copies of a record. Both
         // look live, so moving them would go on for ever and free nothing.
-        let live_bytes = lap.live_bytes.max(self.live.bytes());
+        let live_bytes = lap.live_bytes.max(self.live.usage().bytes);
         if lap.moved_bytes > live_bytes + live_bytes / 4 {
             self.rebuild("many records are on disk twice", lap)?;
         }
@@ -199,7 +197,8 @@ impl Task {
 
     /// The size of the log over the size that it would have with no garbage.
     fn ratio(&self) -> f64 {
-        let needed = self.live.bytes() + self.live.records() * ITEM_OVERHEAD_BYTES as u64;
+        let live = self.live.usage();
+        let needed = live.bytes + live.registers * ITEM_OVERHEAD_BYTES as u64;
         self.shared.catalog.lock().bytes() as f64 / (needed + FLOOR_BYTES) as f64
     }
 

@@ -58,7 +58,7 @@ impl Scribe {
             if self.exchange.begin_turn(None, |_, _| {})? {
                 self.node.scribe.collect().into_iter().for_each(|write| self.begin(write));
             }
-            self.exchange.receive(|_, _| {});
+            self.exchange.receive();
             self.exchange.links.flush();
             self.return_outcomes();
         }

@@ -85,22 +85,14 @@ impl Shards {
             .collect()
     }
 
-    fn live_usage(&self) -> Usage {
-        self.held.iter().filter_map(|&shard| self.with(shard, |replica| replica.live_usage())).sum()
-    }
-
     fn slot(&self, shard: ShardId) -> Option<&Slot> {
         self.slots.get(usize::from(shard))?.as_ref()
     }
 }
 
 impl Live for Shards {
-    fn bytes(&self) -> u64 {
-        self.live_usage().bytes
-    }
-
-    fn records(&self) -> u64 {
-        self.live_usage().registers
+    fn usage(&self) -> Usage {
+        self.held.iter().filter_map(|&shard| self.with(shard, |replica| replica.live_usage())).sum()
     }
 
     fn rewrite(&self, shard: ShardId, key: &[u8], tag: Tag) -> bool {

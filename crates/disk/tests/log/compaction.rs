@@ -9,7 +9,9 @@ use crate::store::{Store, edit, files, wait_until};
 
 fn assert_shrinks_and_survives(compactor: Compactor, store: Arc<Store>, path: &Path) {
     let size = |file| fs::metadata(file).map_or(0, |metadata| metadata.len());
-    wait_until(|| files(path).into_iter().map(size).sum::<u64>() < 2 * store.bytes() + (1 << 20));
+    wait_until(|| {
+        files(path).into_iter().map(size).sum::<u64>() < 2 * store.usage().bytes + (1 << 20)
+    });
     drop(compactor);
     store.assert_survives_restart(path);
 }

@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use pawl_core::{Entry, Key, Record, ShardId, Tag};
+use pawl_core::{Entry, Key, Record, ShardId, Tag, Usage};
 use pawl_disk::{Compactor, Live};
 use tempfile::{TempDir, tempdir};
 
@@ -58,17 +58,13 @@ struct Camera {
 }
 
 impl Live for Camera {
-    fn bytes(&self) -> u64 {
+    fn usage(&self) -> Usage {
         let left = Vec::from_iter(self.segments.iter().filter(|file| file.exists()).cloned());
         let mut stills = self.stills.lock();
         if stills.last().is_none_or(|(before, _)| *before != left) {
             stills.push((left, copy(&files(&self.path))));
         }
-        self.store.bytes()
-    }
-
-    fn records(&self) -> u64 {
-        Live::records(&*self.store)
+        self.store.usage()
     }
 
     fn rewrite(&self, shard: ShardId, key: &[u8], tag: Tag) -> bool {

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
-use pawl_core::{Entry, Log, Record, ShardId, Tag};
+use pawl_core::{Entry, Log, Record, ShardId, Tag, Usage};
 use pawl_disk::{Compactor, DiskLog, Folder, Live, SealingKey, Summary};
 
 pub const KEY: SealingKey = [1; 32];
@@ -68,12 +68,9 @@ impl Store {
 }
 
 impl Live for Store {
-    fn bytes(&self) -> u64 {
-        self.records.lock().values().map(|record| record.size_bytes() as u64).sum()
-    }
-
-    fn records(&self) -> u64 {
-        self.records.lock().len() as u64
+    fn usage(&self) -> Usage {
+        let usage = |record: &Record| Usage { registers: 1, bytes: record.size_bytes() as u64 };
+        self.records.lock().values().map(usage).sum()
     }
 
     fn rewrite(&self, shard: ShardId, key: &[u8], tag: Tag) -> bool {

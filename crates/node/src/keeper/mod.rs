@@ -70,12 +70,12 @@ impl Keeper {
     }
 
     pub fn run(mut self) -> anyhow::Result<()> {
-        let mut frames = Vec::new();
         loop {
             let until_tick = self.tick_at().saturating_sub(self.node.now());
             self.exchange.begin_turn(Some(until_tick), |_, _| {})?;
-            self.exchange.receive(|route, frame| frames.push((route, frame)));
-            frames.drain(..).for_each(|(route, frame)| self.handle(route, frame));
+            for (route, frame) in self.exchange.receive() {
+                self.handle(route, frame);
+            }
             if self.exchange.links.now >= self.tick_at() {
                 self.tick();
             }

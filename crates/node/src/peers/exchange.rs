@@ -91,8 +91,8 @@ impl Exchange {
         self.awaited = self.awaited.min(self.node.shards.log.durable() + 1);
     }
 
-    /// Handles all that has arrived or fallen due, and passes on what is not a protocol message.
-    pub fn receive(&mut self, mut other: impl FnMut(Route, Frame)) {
+    /// Handles all that has arrived or fallen due, and returns the frames that are the owner's.
+    pub fn receive(&mut self) -> Vec<(Route, Frame)> {
         self.follow_access();
         self.release_durable();
         self.links.read();
@@ -100,7 +100,7 @@ impl Exchange {
         self.deliver();
         // Only now, so that a pause of this process is not taken for the silence of others.
         self.coordinator.tick(self.links.now, &mut self.links);
-        self.others.drain(..).for_each(|(route, frame)| other(route, frame));
+        std::mem::take(&mut self.others)
     }
 
     /// Empties the inbox, which each message that this node sends to itself fills again.

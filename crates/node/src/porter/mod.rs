@@ -40,12 +40,12 @@ impl Porter {
     }
 
     pub fn run(mut self) -> anyhow::Result<()> {
-        let mut frames = Vec::new();
         loop {
             let until_rounds = self.rounds_at.saturating_sub(self.node.now());
             self.exchange.begin_turn(Some(until_rounds), |_, _| {})?;
-            self.exchange.receive(|route, frame| frames.push((route.from, frame)));
-            frames.drain(..).for_each(|(from, frame)| self.handle(from, frame));
+            for (route, frame) in self.exchange.receive() {
+                self.handle(route.from, frame);
+            }
             self.rebuild();
             if self.exchange.links.now >= self.rounds_at {
                 self.rounds_at = self.exchange.links.now + ROUNDS_INTERVAL;

@@ -71,7 +71,7 @@ impl Worker {
     }
 
     fn take_turn(&mut self) {
-        self.exchange.receive(|_, _| {});
+        self.exchange.receive();
         let peers_heard = self.node.now();
         self.clients.receive(&mut self.exchange);
         while self.clients.complete(&mut self.exchange) {}

@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use pawl_core::{Message, Micros, NodeId, Order};
 
 #[derive(Debug)]
+#[expect(clippy::large_enum_variant, reason = "nearly every event is the large one")]
 pub enum Event {
     At(NodeId, Stimulus),
     Start(NodeId),

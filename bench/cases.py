@@ -4,10 +4,12 @@ import shutil
 import signal
 import time
 import tomllib
+from collections import Counter
 from dataclasses import dataclass
 from typing import Callable
 
 from clusters import RACK_NODES, RACK_SHARDS, SHARDS, Shape, joined, wait_until
+from summary import is_wrong
 from tools import ROOT
 
 FAULT_AT_S = 3
@@ -41,6 +43,30 @@ def light(run):
 
 def storm(run):
     return run.bench("--storm", run.customer["connections"])
+
+
+def overload(run, pipeline=1):
+    """Finds what one node can serve, offers it ten times that, and at once goes back to a third."""
+    usual = dict(only_node=0, connections=2000, threads=run.most_threads, pings=0)
+    flags = ["--closed-loop", "--pipeline", pipeline, *["--spin"] * run.spin]
+    capacity = run.bench(*flags, seconds=3, **usual)["served_per_s"]
+    full = capacity / (run.customer["reads_per_s"] + run.customer["writes_per_s"])
+    full /= run.options.scale
+    flood = run.bench("--pipeline", 256, "--warmup", 0, rate_factor=10 * full, **usual)
+    after = run.bench("--warmup", 0, rate_factor=full / 3, seconds=3, **usual)
+
+    endings = Counter(flood["read"]["endings"]) + Counter(flood["write"]["endings"])
+    refused = endings["TRYAGAIN"]
+    figures = {
+        "capacity k/s": capacity / 1000,
+        "refused": refused,
+        "failed otherwise": flood["read"]["failed"] + flood["write"]["failed"] - refused,
+        "failed afterwards": after["read"]["failed"] + after["write"]["failed"],
+        "p99 afterwards": after["read"]["p99_us"],
+    }
+    if is_wrong(after):
+        return after
+    return flood | {"figures": figures}
 
 
 def kill(run):
@@ -140,6 +166,7 @@ class Case:
 
 TWO = ("pawl", "redis")
 THREE = ("pawl", "redis", "etcd")
+ONE_CORE = Shape(cores_each=1)
 
 CASES = {
     "customer": Case("126,000 requests a second over 40,000 connections", systems=TWO),
@@ -152,6 +179,10 @@ CASES = {
     "saturated": Case("2,000 connections that never rest", saturated(1), THREE),
     "pipelined": Case("the same, 16 requests deep", saturated(16), TWO),
     "storm": Case("40,000 more clients connect half-way through", storm, TWO),
+    "overload": Case("ten times what a node of one core holds", overload, shape=ONE_CORE),
+    "overload-deep": Case(
+        "ten times what it holds 16 requests deep", lambda run: overload(run, 16), shape=ONE_CORE
+    ),
     "kill": Case("one node is killed", kill),
     "freeze": Case("one node stops without closing its connections", freeze),
     "tls": Case("clients use TLS and a password", shape=Shape(tls=True)),

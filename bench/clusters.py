@@ -23,6 +23,8 @@ class Shape:
     tls: bool = False
     write_quorum: int = 4
     rack: bool = False
+    # By default, an equal share of the servers' cores.
+    cores_each: int = 0
 
 
 @dataclass(frozen=True)
@@ -99,7 +101,7 @@ class Cluster:
 
     def cores(self, node):
         cores = self.site.server_cores
-        share = len(cores) // len(self.nodes)
+        share = min(self.shape.cores_each or len(cores), len(cores) // len(self.nodes))
         return cores[node * share : (node + 1) * share] if share else cores
 
     def port(self, node, offset=0):

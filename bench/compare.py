@@ -53,12 +53,16 @@ class Run:
         pings=1000,
         seconds=None,
         meanwhile=None,
+        only_node=None,
     ):
         """Returns the report. `meanwhile` is called when the warm-up is over."""
         settings = workload_settings(workload)
         rate = sum(settings[name] for name in RATES) * rate_factor * self.options.scale
+        target = self.cluster.bench_flags()
+        if only_node is not None:
+            target = ["--nodes", self.cluster.addresses()[only_node], "--routing", "plain"]
         command = [
-            *(self.options.pawl, "bench", "--json", *self.cluster.bench_flags(), *flags),
+            *(self.options.pawl, "bench", "--json", *target, *flags),
             *("--workload", tools.ROOT / "workloads" / f"{workload}.toml", "--rate", rate),
             *("--merchants", self.customer["merchants"], "--pings", pings),
             *("--connections", connections or self.customer["connections"]),

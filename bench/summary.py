@@ -28,6 +28,8 @@ TARGETS = [
     ("triple", "p99", 12, REDIS_P99),
     ("hot-merchant", "p99", 3, HEALTHY_P99),
     ("mass-rotation", "p99", 3, HEALTHY_P99),
+    ("overload", "failed otherwise", 0, None),
+    ("overload", "failed afterwards", 0, None),
     ("kill", "other reads failed", 0, None),
     ("kill", "other p99, worst second", 5, HEALTHY_P99),
     ("freeze", "other reads failed", 0, None),

@@ -154,6 +154,14 @@ mod tests {
     }
 
     #[test]
+    fn of_two_replies_from_one_replica_the_lower_counts() {
+        let [low, high] = [1, 2].map(|counter| exposure(&[(counter, None)]));
+        for [first, second] in [[low, high], [high, low]] {
+            assert_eq!(floor(&[(0, low), (1, first), (1, second)]), Some(1));
+        }
+    }
+
+    #[test]
     fn a_confirmation_that_is_crowded_out_can_no_longer_be_retracted() {
         let (mut confirmations, mut unique) = (Confirmations::default(), Unique::new(1));
         let attempts = Vec::from_iter((0..=MAX_RETRACTABLE).map(|_| unique.draw()));

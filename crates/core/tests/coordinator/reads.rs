@@ -105,6 +105,23 @@ fn a_peer_that_is_working_through_a_queue_is_waited_for_but_not_for_ever() {
 }
 
 #[test]
+fn replies_from_peers_that_a_read_is_not_waiting_for_do_not_put_off_its_hedge() {
+    let mut rig = warmed_up(OUTSIDER, [100; 5]);
+    rig.submit(read());
+    let (_, earlier, _) = rig.asked[0];
+    rig.answer(&[0, 1], &settled());
+
+    rig.submit(read());
+    rig.answer(&[1], &settled());
+    let due = rig.coordinator.wake_at().unwrap();
+    for node in 1..5 {
+        rig.coordinator.on_reply(node, earlier, Ok((1, settled())), due - 1, &mut rig.out);
+    }
+    rig.wake();
+    assert_eq!(rig.waiting(), [0, 0, 1, 2, 3, 4]);
+}
+
+#[test]
 fn a_read_asks_again_three_times_before_it_finishes_a_write() {
     let mut rig = warmed_up(OUTSIDER, [100; 5]);
     rig.submit(read());

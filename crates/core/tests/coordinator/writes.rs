@@ -68,6 +68,21 @@ fn a_replica_that_refuses_to_confirm_is_sent_the_record_again() {
     assert!(rig.asked.iter().all(|(_, _, request)| matches!(request, Request::Store { .. })));
 }
 
+#[test]
+fn a_late_store_joins_a_new_round_only_if_that_round_is_likely_to_succeed() {
+    let mut rig = confirming();
+    rig.answer(&[4], &Answer::Stored { incarnation: 1 });
+    rig.answer(&[0, 1], &Answer::Confirmed);
+    rig.asked.clear();
+    rig.wake();
+    assert_eq!(rig.waiting(), [2, 3]);
+
+    rig.answer(&[2], &Answer::Confirmed);
+    rig.wake();
+    rig.answer(&[0, 1, 2, 4], &Answer::Confirmed);
+    assert_eq!(rig.outcome(), Some(Outcome::Written { existed: false }));
+}
+
 fn confirming() -> Rig {
     let mut rig = Rig::new(OUTSIDER);
     rig.submit(write());

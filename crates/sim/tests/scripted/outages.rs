@@ -81,6 +81,26 @@ fn a_coordinator_that_outlives_the_rack_frees_the_register_when_it_gives_up() {
 }
 
 #[test]
+fn a_read_that_gives_up_finishing_a_write_frees_the_replicas_that_it_reached() {
+    let mut shard = Script::serving(5, 4);
+    shard.begin_write(0, "new", &ALL);
+    shard.deliver(Store, &[A, B, C, D]);
+    shard.deliver(Confirm, &[A]);
+    shard.lose_messages();
+
+    let read = shard.submit(Operation::Read { key: Key::new(KEY) });
+    shard.retry(read);
+    shard.deliver(Round::Read, &[A, B]);
+    shard.deliver(Store, &[A, B, D, E]);
+    shard.deliver(Confirm, &[D, E]);
+    assert_eq!(shard.read(&[D, E]), None);
+
+    shard.give_up(read);
+    shard.deliver(Retract, &[D, E]);
+    assert_eq!(shard.read(&[D, E]), value("old"));
+}
+
+#[test]
 fn a_retraction_leaves_alone_another_attempt_at_the_same_record() {
     let mut shard = Script::serving(5, 4);
     let write = shard.begin_write(0, "new", &ALL);

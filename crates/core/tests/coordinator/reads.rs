@@ -88,13 +88,7 @@ fn a_frozen_peer_costs_one_read_a_hedge_and_the_next_nothing() {
 
 #[test]
 fn a_peer_that_is_working_through_a_queue_is_waited_for_but_not_for_ever() {
-    let mut rig = warmed_up(OUTSIDER, [100; 5]);
-    rig.submit(read());
-    let (_, earlier, _) = rig.asked[0];
-    rig.answer(&[0, 1], &settled());
-
-    rig.submit(read());
-    rig.answer(&[1], &settled());
+    let (mut rig, earlier) = waiting_for_node_0();
     for _ in 0..5 {
         assert_eq!(rig.waiting(), [0]);
         let due = rig.coordinator.wake_at().unwrap();
@@ -106,13 +100,7 @@ fn a_peer_that_is_working_through_a_queue_is_waited_for_but_not_for_ever() {
 
 #[test]
 fn replies_from_peers_that_a_read_is_not_waiting_for_do_not_put_off_its_hedge() {
-    let mut rig = warmed_up(OUTSIDER, [100; 5]);
-    rig.submit(read());
-    let (_, earlier, _) = rig.asked[0];
-    rig.answer(&[0, 1], &settled());
-
-    rig.submit(read());
-    rig.answer(&[1], &settled());
+    let (mut rig, earlier) = waiting_for_node_0();
     let due = rig.coordinator.wake_at().unwrap();
     for node in 1..5 {
         rig.coordinator.on_reply(node, earlier, Ok((1, settled())), due - 1, &mut rig.out);
@@ -196,4 +184,16 @@ fn warmed_up(node: NodeId, round_trips: [Micros; 5]) -> Rig {
     }
     rig.outcome();
     rig
+}
+
+/// Also gives the round of a read that has ended.
+fn waiting_for_node_0() -> (Rig, RoundId) {
+    let mut rig = warmed_up(OUTSIDER, [100; 5]);
+    rig.submit(read());
+    let (_, earlier, _) = rig.asked[0];
+    rig.answer(&[0, 1], &settled());
+
+    rig.submit(read());
+    rig.answer(&[1], &settled());
+    (rig, earlier)
 }

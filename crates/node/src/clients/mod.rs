@@ -111,7 +111,10 @@ impl Clients {
         for _ in 0..CLIENTS_PER_TURN {
             let next = self.ready.pop_front_if(|_| self.desk.submitted < enough);
             let Some((slot, since)) = next else { break };
-            let Some(client) = self.all.get_mut(slot) else { continue };
+            // A client that has left since it was queued may have passed its slot on.
+            let Some(client) = self.all.get_mut(slot).filter(|client| client.is_ready) else {
+                continue;
+            };
             client.is_ready = false;
             if client.can_resume() {
                 let server = &mut self.desk.serve(slot, &mut client.backlog, exchange);

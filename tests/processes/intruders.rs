@@ -63,7 +63,7 @@ fn an_order_works_once_and_only_if_the_operator_signed_it() {
         shard: report.shard,
         incarnation: report.incarnation,
         ballot: 99,
-        action: Action::Fence,
+        action: Action::Fence { abandoned: Vec::new() },
     };
     let replicas = status.reports.iter().map(fence).collect();
     let orders = Orders { replicas, exit: Some(status.incarnation) };

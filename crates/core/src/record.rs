@@ -81,13 +81,17 @@ impl Deref for Key {
 
 /// One write of one register, immutable and cheap to clone.
 ///
-/// It is a single allocation, laid out as it travels and as it is stored: the tag, a tombstone
-/// flag, the key's length, the key, the value.
+/// It is a single allocation, laid out as it travels and as it is stored: the tag, flags, the key's
+/// length, the key, the value and, if a salvage has lifted it, the epoch that it came from.
 #[derive(Clone, PartialEq, Eq, Hash)]
 pub struct Record(Arc<[u8]>);
 
 const TAG_BYTES: usize = 36;
 const HEADER_BYTES: usize = TAG_BYTES + 3;
+const ORIGIN_BYTES: usize = size_of::<Epoch>();
+
+const TOMBSTONE: u8 = 1;
+const LIFTED: u8 = 2;
 
 impl Record {
     /// A `value` of `None` makes a tombstone.
@@ -95,11 +99,19 @@ impl Record {
     /// # Panics
     /// If the key or the value is over its limit.
     pub fn new(key: &[u8], tag: Tag, value: Option<&[u8]>) -> Record {
-        let body = value.unwrap_or_default();
-        assert!(key.len() <= MAX_KEY_BYTES && body.len() <= MAX_VALUE_BYTES);
-        let key_length = (key.len() as u16).to_le_bytes();
-        let tombstone = [u8::from(value.is_none())];
-        Record([&tag.to_bytes()[..], &tombstone, &key_length, key, body].concat().into())
+        Record::with_origin(key, tag, value, None)
+    }
+
+    /// The same write, ranked as if it had been made in `epoch`.
+    pub(crate) fn lifted(&self, epoch: Epoch) -> Record {
+        let tag = self.tag();
+        Record::with_origin(self.key(), Tag { epoch, ..tag }, self.value(), Some(tag.epoch))
+    }
+
+    /// Undoes [`Record::lifted`]. `None` if this record was never lifted.
+    pub(crate) fn lowered(&self) -> Option<Record> {
+        let epoch = Epoch::from_le_bytes(self.0[self.value_end()..].try_into().ok()?);
+        Some(Record::new(self.key(), Tag { epoch, ..self.tag() }, self.value()))
     }
 
     pub fn tag(&self) -> Tag {
@@ -112,7 +124,7 @@ impl Record {
 
     /// `None` for a tombstone.
     pub fn value(&self) -> Option<&[u8]> {
-        (self.0[TAG_BYTES] == 0).then(|| &self.0[self.key_end()..])
+        (!self.has(TOMBSTONE)).then(|| &self.0[self.key_end()..self.value_end()])
     }
 
     /// The size of the key, the value and the header together.
@@ -124,6 +136,24 @@ impl Record {
         HEADER_BYTES + key.len() + value.map_or(0, <[u8]>::len)
     }
 
+    fn with_origin(key: &[u8], tag: Tag, value: Option<&[u8]>, origin: Option<Epoch>) -> Record {
+        let body = value.unwrap_or_default();
+        assert!(key.len() <= MAX_KEY_BYTES && body.len() <= MAX_VALUE_BYTES);
+        let key_length = (key.len() as u16).to_le_bytes();
+        let flags = [value.map_or(TOMBSTONE, |_| 0) | origin.map_or(0, |_| LIFTED)];
+        let origin = origin.map(Epoch::to_le_bytes);
+        let origin = origin.as_slice().as_flattened();
+        Record([&tag.to_bytes()[..], &flags, &key_length, key, body, origin].concat().into())
+    }
+
+    fn has(&self, flag: u8) -> bool {
+        self.0[TAG_BYTES] & flag != 0
+    }
+
+    fn value_end(&self) -> usize {
+        self.0.len() - if self.has(LIFTED) { ORIGIN_BYTES } else { 0 }
+    }
+
     fn key_end(&self) -> usize {
         HEADER_BYTES
             + usize::from(u16::from_le_bytes([self.0[TAG_BYTES + 1], self.0[TAG_BYTES + 2]]))
@@ -131,8 +161,8 @@ impl Record {
 
     fn is_well_formed(&self) -> bool {
         self.0.len() >= HEADER_BYTES
-            && self.key_end() <= self.0.len().min(HEADER_BYTES + MAX_KEY_BYTES)
-            && self.0.len() - self.key_end() <= MAX_VALUE_BYTES
+            && self.key_end() <= self.value_end().min(HEADER_BYTES + MAX_KEY_BYTES)
+            && self.value_end() - self.key_end() <= MAX_VALUE_BYTES
     }
 }
 
@@ -169,7 +199,8 @@ impl BorshSerialize for Record {
 
 impl BorshDeserialize for Record {
     fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Record> {
-        let record = Record(read_bytes(reader, HEADER_BYTES + MAX_KEY_BYTES + MAX_VALUE_BYTES)?);
+        let limit = HEADER_BYTES + MAX_KEY_BYTES + MAX_VALUE_BYTES + ORIGIN_BYTES;
+        let record = Record(read_bytes(reader, limit)?);
         if record.is_well_formed() { Ok(record) } else { Err(io::ErrorKind::InvalidData.into()) }
     }
 }
@@ -187,4 +218,29 @@ fn read_bytes(reader: &mut impl Read, limit: usize) -> io::Result<Arc<[u8]>> {
     let mut bytes: Arc<[u8]> = repeat_n(0, length).collect();
     reader.read_exact(Arc::get_mut(&mut bytes).expect("not shared yet"))?;
     Ok(bytes)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_lifted_record_travels_whole_and_can_be_lowered_once() {
+        let tag = Tag { epoch: 3, version: 1, ..Tag::NONE };
+        for value in [None, Some(&[][..]), Some(&[2; MAX_VALUE_BYTES])] {
+            let record = Record::new(&[1; MAX_KEY_BYTES], tag, value);
+            let lifted: Record =
+                borsh::from_slice(&borsh::to_vec(&record.lifted(7)).unwrap()).unwrap();
+            assert_eq!((lifted.tag(), lifted.value()), (Tag { epoch: 7, ..tag }, value));
+            assert_eq!(record.lowered(), None);
+            assert_eq!(lifted.lowered(), Some(record));
+        }
+    }
+
+    #[test]
+    fn a_lifted_record_with_no_room_for_its_origin_is_refused() {
+        let mut bytes = borsh::to_vec(&Record::new(b"key", Tag::NONE, Some(b"abc"))).unwrap();
+        bytes[2 + TAG_BYTES] = LIFTED;
+        assert!(borsh::from_slice::<Record>(&bytes).is_err());
+    }
 }

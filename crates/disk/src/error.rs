@@ -10,7 +10,7 @@ pub enum Error {
     #[error("{} is in use by another process; stop that node first", .0.display())]
     Locked(PathBuf),
     #[error(
-        "{} has disk format {found}, but this build reads format {FORMAT_VERSION}; run the \
+        "{} has disk format {found}, but this build reads up to format {FORMAT_VERSION}; run the \
          release that wrote it, or empty the folder and let the node recover from its peers",
         path.display()
     )]

@@ -17,7 +17,8 @@ use pawl_core::{Entry, ShardId};
 use ring::aead::{AES_256_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
 use ring::rand::{SecureRandom, SystemRandom};
 
-pub const FORMAT_VERSION: u32 = 1;
+/// Format 1 is read too. It differs only in that no record says where it was lifted from.
+pub const FORMAT_VERSION: u32 = 2;
 
 /// The secret of one node in one cluster.
 pub type SealingKey = [u8; 32];
@@ -75,7 +76,7 @@ impl Cipher {
         let (salt, sealed) = header.split_at_mut(SALT_BYTES);
         let cipher = Cipher::derive(key, salt);
         match cipher.open(0, sealed).and_then(|plain| borsh::from_slice(plain).ok()) {
-            Some((FORMAT_VERSION, number)) => Ok((cipher, number)),
+            Some((1..=FORMAT_VERSION, number)) => Ok((cipher, number)),
             Some((version, _)) => Err(BadHeader::Version(version)),
             None => Err(BadHeader::Foreign),
         }

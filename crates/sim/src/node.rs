@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use pawl_core::{
-    Coordinator, Entry, Log, Message, Micros, NodeId, Position, Replica, Report, Response,
+    Coordinator, Entry, Log, Message, Micros, NodeId, Order, Position, Replica, Report, Response,
     Settings, ShardId, Source,
 };
 
@@ -56,8 +56,9 @@ impl Node {
         }
     }
 
-    pub fn replica(&mut self, shard: ShardId) -> &mut Replica {
-        self.replicas[usize::from(shard)].as_mut().expect("only a replica's node is addressed")
+    pub fn obey(&mut self, order: &Order, now: Micros) {
+        let replica = self.replicas[usize::from(order.shard)].as_mut();
+        replica.expect("only a replica's node is addressed").obey(order, now, &self.disk);
     }
 
     pub fn report(&self, shard: ShardId) -> Report {

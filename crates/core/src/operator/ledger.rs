@@ -16,11 +16,11 @@ pub struct Order {
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub enum Action {
-    /// Stop serving and recovering.
-    Fence,
+    /// Stop serving and recovering, and undo what the salvages with these ballots have lifted.
+    Fence { abandoned: Vec<Epoch> },
     /// Hold and flush the union of what these replicas hold, and nothing else. A salvage also names
-    /// the last epoch that was vouched for, and older versioned records are moved up into it.
-    Gather { sources: Vec<NodeId>, lift_to: Option<Epoch> },
+    /// the last epoch that was vouched for, and older versioned records are lifted into this ballot.
+    Gather { sources: Vec<NodeId>, lift_below: Option<Epoch> },
     /// Serve, if what you have gathered has this digest.
     Vouch { digest: Digest },
 }
@@ -34,6 +34,9 @@ pub struct Ledger {
     /// The state at a planned stop, until a vouch spends it.
     pub(super) stopped: Option<Digest>,
     pub(super) vouch: Option<Vouch>,
+    /// The ballots of salvages that ordered a gathering, and have not been vouched for.
+    #[serde(default)]
+    pub(super) unvouched: Vec<Epoch>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

@@ -155,11 +155,13 @@ impl Procedure {
         }
         if attempt.sources.is_none() && all(|_| true) {
             attempt.sources = Some(self.sources(ledger, &present)?);
+            ledger.unvouched.extend((self.goal == Goal::Salvage).then_some(attempt.ballot));
         }
         let last_epoch = ledger.vouch.as_ref().map_or(0, |vouch| vouch.epoch);
-        let lift_to = (self.goal == Goal::Salvage).then_some(last_epoch);
-        let gather = |sources| Action::Gather { sources, lift_to };
-        let action = attempt.sources.clone().map_or(Action::Fence, gather);
+        let lift_below = (self.goal == Goal::Salvage).then_some(last_epoch);
+        let gather = |sources| Action::Gather { sources, lift_below };
+        let fence = || Action::Fence { abandoned: ledger.unvouched.clone() };
+        let action = attempt.sources.clone().map_or_else(fence, gather);
         let orders = self.orders(&attempt.members, attempt.ballot, &action);
         self.attempt = Some(attempt);
         Ok(Step::Send(orders))
@@ -182,6 +184,7 @@ impl Procedure {
         }
         // The shard is about to move on, so from here an old digest would be a way to roll it back.
         ledger.stopped = None;
+        ledger.unvouched.retain(|&ballot| ballot != attempt.ballot);
         ledger.vouch = Some(Vouch { epoch: attempt.ballot, members: attempt.members, digest });
         self.spent = true;
         Ok(Step::Send(self.undelivered(ledger, members)))

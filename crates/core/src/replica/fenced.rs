@@ -24,7 +24,7 @@ enum Stage {
     Idle,
     Gathering {
         sources: Vec<NodeId>,
-        lift_to: Option<Epoch>,
+        lift_below: Option<Epoch>,
         transfer: Option<Transfer>,
         failures: u32,
     },
@@ -58,7 +58,7 @@ impl Fenced {
     ///
     /// A source that has finished offers the union in place of its own state. That changes nothing
     /// for one that is still copying, which is bound for the same union.
-    pub fn gather(&mut self, me: NodeId, sources: &[NodeId], lift_to: Option<Epoch>) {
+    pub fn gather(&mut self, me: NodeId, sources: &[NodeId], lift_below: Option<Epoch>) {
         if !matches!(self.stage, Stage::Idle) {
             return;
         }
@@ -67,11 +67,11 @@ impl Fenced {
             self.rebuild.trust_cache();
         }
         // From here it may lose what it remembered, or mix it with what a salvage finds on disks.
-        if !is_source || lift_to.is_some() {
+        if !is_source || lift_below.is_some() {
             self.intact = None;
         }
         let sources = sources.iter().copied().filter(|&source| source != me).collect();
-        self.stage = Stage::Gathering { sources, lift_to, transfer: None, failures: 0 };
+        self.stage = Stage::Gathering { sources, lift_below, transfer: None, failures: 0 };
     }
 
     pub fn on_page(&mut self, arrival: Arrival) {
@@ -81,7 +81,7 @@ impl Fenced {
     }
 
     pub fn poll(&mut self, context: &mut Context) {
-        if let Stage::Gathering { sources, lift_to, transfer, failures } = &mut self.stage {
+        if let Stage::Gathering { sources, lift_below, transfer, failures } = &mut self.stage {
             while let Some(&peer) = sources.last() {
                 let (source, settings) =
                     (Source::Fenced { ballot: self.ballot }, self.rebuild.cached().settings());
@@ -104,8 +104,8 @@ impl Fenced {
             // The union stays on offer as it is, and a copy is lifted. Members that are still
             // copying would otherwise fetch every record that they are about to lift themselves.
             self.rebuild.trust_cache();
-            if let Some(epoch) = *lift_to {
-                self.rebuild.lift_versions(epoch, context.shard, context.log);
+            if let Some(below) = *lift_below {
+                self.rebuild.lift_versions(below, self.ballot, context.shard, context.log);
             }
             self.stage = Stage::Flushing;
         }

@@ -172,12 +172,12 @@ impl Replica {
 
     /// Carries out an order, whose signature the caller has checked. An order names the one
     /// incarnation that it is for, so replaying it after a restart does nothing.
-    pub fn obey(&mut self, order: &Order, now: Micros) {
+    pub fn obey(&mut self, order: &Order, now: Micros, log: &dyn Log) {
         if order.shard != self.shard || order.incarnation != self.incarnation {
             return;
         }
         match (&order.action, &mut self.state) {
-            (Action::Fence, state) => {
+            (Action::Fence { abandoned }, state) => {
                 let intact = match state {
                     State::Recovering(_) => None,
                     State::Serving(serving) if serving.epoch() < order.ballot => {
@@ -186,13 +186,15 @@ impl Replica {
                     State::Fenced(fenced) if fenced.ballot() < order.ballot => fenced.intact(),
                     _ => return,
                 };
-                self.state =
-                    State::Fenced(Fenced::new(self.dismantle(), order.ballot, intact, now));
+                // Before this ballot's other members can copy anything from here.
+                let mut rebuild = self.dismantle();
+                rebuild.lower_versions(abandoned, self.shard, log);
+                self.state = State::Fenced(Fenced::new(rebuild, order.ballot, intact, now));
             }
-            (Action::Gather { sources, lift_to }, State::Fenced(fenced))
+            (Action::Gather { sources, lift_below }, State::Fenced(fenced))
                 if fenced.ballot() == order.ballot =>
             {
-                fenced.gather(self.node, sources, *lift_to);
+                fenced.gather(self.node, sources, *lift_below);
             }
             (Action::Vouch { digest }, State::Fenced(fenced))
                 if fenced.ballot() == order.ballot =>

@@ -42,19 +42,40 @@ impl Rebuild {
         self.proven.adopt(&self.cached);
     }
 
-    /// Moves the proven versioned records of earlier epochs up into `epoch`.
+    /// Moves the proven versioned records of epochs before `below` up into `ballot`.
     ///
     /// A salvage can revive a record that later epochs never saw, and clients may then read it. If
     /// it kept its old epoch, a lower version from one of those epochs could outrank it in the next
     /// salvage, and a retired version would be back.
-    pub fn lift_versions(&mut self, epoch: Epoch, shard: ShardId, log: &dyn Log) {
+    pub fn lift_versions(&mut self, below: Epoch, ballot: Epoch, shard: ShardId, log: &dyn Log) {
         for bucket in 0..self.proven.settings().buckets {
             let records = self.proven.bucket(bucket).map(|register| register.newest());
             let lifted: Vec<Record> = records
-                .filter(|record| record.tag().version > 0 && record.tag().epoch < epoch)
-                .map(|old| Record::new(old.key(), Tag { epoch, ..old.tag() }, old.value()))
+                .filter(|record| record.tag().version > 0 && record.tag().epoch < below)
+                .map(|record| record.lifted(ballot))
                 .collect();
             lifted.iter().for_each(|record| self.learn(record, true, shard, log));
+        }
+    }
+
+    /// Undoes the lifts of salvages that were never vouched for. Nobody has read those records,
+    /// and one may stand above a complete record that its salvage did not see.
+    pub fn lower_versions(&mut self, abandoned: &[Epoch], shard: ShardId, log: &dyn Log) {
+        if abandoned.is_empty() {
+            return;
+        }
+        for bucket in 0..self.cached.settings().buckets {
+            let records = self.cached.bucket(bucket).map(|register| register.newest());
+            let lowered: Vec<Record> = records
+                .filter(|record| abandoned.contains(&record.tag().epoch))
+                .filter_map(Record::lowered)
+                .collect();
+            for record in lowered {
+                self.cached.remove(record.key());
+                self.cached.insert(&record, true);
+                self.logged =
+                    log.append(shard, Entry::Replace(Key::new(record.key()), Some(record)));
+            }
         }
     }
 

@@ -117,9 +117,8 @@ impl Keeper {
             return tracing::warn!("ignored orders that the operator did not sign");
         };
         for order in &orders.replicas {
-            self.node
-                .shards
-                .with(order.shard, |replica| replica.obey(order, self.exchange.links.now));
+            let (shards, now) = (&self.node.shards, self.exchange.links.now);
+            shards.with(order.shard, |replica| replica.obey(order, now, &shards.log));
         }
         if orders.exit == Some(self.node.incarnation) {
             tracing::info!("the operator has ordered this node to exit");

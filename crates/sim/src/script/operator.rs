@@ -66,7 +66,7 @@ impl Script {
     pub fn obey(&mut self, orders: &[(NodeId, Order)], nodes: &[NodeId]) {
         for (node, order) in orders.iter().filter(|(node, _)| nodes.contains(node)) {
             let now = self.now;
-            self.node(*node).replica(0).obey(order, now);
+            self.node(*node).obey(order, now);
         }
         self.connect(nodes);
     }

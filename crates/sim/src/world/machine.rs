@@ -129,7 +129,7 @@ impl World {
             }
             Stimulus::Order(order) => {
                 self.trace(format_args!("operator -> {id} {order:x?}"));
-                self.machine(id).node.replica(order.shard).obey(&order, clock);
+                self.machine(id).node.obey(&order, clock);
                 self.poll(id, &mut out);
                 self.ambush(id, 0.3);
             }

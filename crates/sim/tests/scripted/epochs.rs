@@ -42,6 +42,59 @@ fn a_revived_version_is_not_undone_by_the_next_salvage() {
 }
 
 #[test]
+fn a_salvage_that_was_abandoned_past_the_bound_does_not_spoil_the_next() {
+    for lifted in [&[A][..], &[A, B, C]] {
+        let mut shard = Script::serving(5, 4);
+        shard.write(2, "two", &ALL);
+        let old = shard.disks();
+        shard.write(3, "three", &[A, B, C, D]);
+        shard.operate(Stop, &[A, B, C, D]);
+        shard.operate(Resume, &[A, B, C, D]);
+        let current = shard.disks();
+
+        shard.roll_back(&ALL, &old);
+        abandon_salvage(&mut shard);
+        let spoilt = shard.disks();
+        shard.roll_back(&ALL, &current);
+        shard.roll_back(lifted, &spoilt);
+        assert_eq!(shard.operate(Salvage, &ALL), Step::Done);
+        assert_eq!(shard.read(&[A, B]), value("three"));
+    }
+}
+
+#[test]
+fn a_lift_that_was_vouched_for_stands_though_another_salvage_is_abandoned() {
+    let mut shard = Script::serving(5, 4);
+    abandon_on(&mut shard, E, 5, "five");
+    shard.operate(Stop, &[A, B, C, D]);
+    shard.operate(Resume, &[A, B, C, D]);
+    abandon_on(&mut shard, A, 3, "three");
+    let stray = shard.disks();
+
+    shard.roll_back(&ALL, &shard.disks());
+    shard.operate(Salvage, &[B, C, D, E]);
+    shard.operate(Stop, &[B, C, D, E]);
+    shard.operate(Resume, &[B, C, D, E]);
+    assert_eq!(shard.read(&[B, C]), value("five"));
+
+    shard.roll_back(&ALL, &shard.disks());
+    abandon_salvage(&mut shard);
+    shard.roll_back(&ALL, &shard.disks());
+    shard.roll_back(&[A], &stray);
+    assert_eq!(shard.operate(Salvage, &ALL), Step::Done);
+    assert_eq!(shard.read(&[A, B]), value("five"));
+}
+
+/// Every replica gathers and lifts, and the operator never takes the step that would vouch.
+fn abandon_salvage(shard: &mut Script) {
+    let mut salvage = shard.procedure(Salvage);
+    for _fence_and_gather in 0..2 {
+        let orders = shard.next_orders(&mut salvage, &ALL);
+        shard.obey(&orders, &ALL);
+    }
+}
+
+#[test]
 fn a_replica_left_in_an_old_epoch_does_not_make_up_a_read_quorum() {
     // The read may meet the old epoch first or second.
     for [first, second] in [[A, E], [E, A]] {
@@ -137,11 +190,7 @@ fn a_replica_that_has_begun_to_salvage_no_longer_counts_as_remembering() {
     let mut shard = Script::serving(5, 4);
     let fences = shard.next_orders(&mut shard.procedure(Stop), &ALL);
     shard.obey(&fences, &ALL);
-    let mut salvage = shard.procedure(Salvage);
-    for _fence_and_gather in 0..2 {
-        let orders = shard.next_orders(&mut salvage, &ALL);
-        shard.obey(&orders, &ALL);
-    }
+    abandon_salvage(&mut shard);
 
     assert_eq!(shard.operate(Resume, &ALL), Step::Blocked(Obstacle::NotRemembered));
 }

@@ -234,17 +234,17 @@ fn a_replica_serves_only_what_it_has_gathered_and_the_vouch_names() {
         shard.obey(&[(A, Order { ballot, action, ..fence.clone() })], &[A]);
         shard.is_serving(A)
     };
-    let gather = Action::Gather { sources: vec![A], lift_to: None };
+    let gather = Action::Gather { sources: vec![A], lift_below: None };
 
-    assert!(!order(3, Action::Fence));
+    assert!(!order(3, Action::Fence { abandoned: Vec::new() }));
     assert!(!order(2, gather.clone()));
     assert!(!order(3, Action::Vouch { digest }));
     assert!(!order(3, gather));
     assert!(!order(3, Action::Vouch { digest: !digest }));
     assert!(!order(2, Action::Vouch { digest }));
-    assert!(!order(3, Action::Fence));
+    assert!(!order(3, Action::Fence { abandoned: Vec::new() }));
     assert!(order(3, Action::Vouch { digest }));
-    assert!(order(3, Action::Fence));
+    assert!(order(3, Action::Fence { abandoned: Vec::new() }));
 }
 
 #[test]

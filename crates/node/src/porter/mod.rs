@@ -13,7 +13,7 @@ use pawl_core::{Message, Micros, ShardId};
 use pawl_trust::Identity;
 use pawl_wire::{Frame, Lane};
 
-use self::pacer::Pacer;
+use self::pacer::{MAX_PAGES_IN_FLIGHT, Pacer};
 use crate::node::Node;
 use crate::peers::Exchange;
 
@@ -25,6 +25,8 @@ pub(crate) struct Porter {
     exchange: Exchange,
     pacer: Pacer,
     index: usize,
+    /// Counts the pages that have come, to give each of the last shards its turn.
+    pages: usize,
     rounds_at: Micros,
 }
 
@@ -34,6 +36,7 @@ impl Porter {
             exchange: Exchange::new(&node, Lane::Porter(index), poll)?,
             pacer: Pacer::default(),
             index: index.into(),
+            pages: 0,
             rounds_at: 0,
             node,
         })
@@ -61,6 +64,7 @@ impl Porter {
         if let (Identity::Node(from), Frame::Message(page @ Message::Page { shard, .. })) =
             (from, frame)
         {
+            self.pages += 1;
             self.pacer.on_page(shard);
             self.node.shards.receive(from, shard, page);
             if self.node.shards.is_serving(shard) {
@@ -74,11 +78,19 @@ impl Porter {
         shards.iter().skip(self.index).step_by(self.node.porters.len()).copied().collect()
     }
 
-    /// Keeps recovery's pages flowing. Shards go in order, so the first are back soonest.
+    /// Keeps recovery's pages flowing. Shards go in order, so the first are back soonest. But a
+    /// shard has one page in flight, and a few that were left till last would crawl. So the last
+    /// ones take turns, and end together.
     fn rebuild(&mut self) {
         let node = &self.node;
-        let shards = self.share_of(&node.agenda.read());
-        for shard in shards.into_iter().filter(|&shard| !node.shards.is_serving(shard)) {
+        let mut shards = self.share_of(&node.agenda.read());
+        shards.retain(|&shard| !node.shards.is_serving(shard));
+        if let count @ 1.. = shards.len()
+            && count <= 2 * MAX_PAGES_IN_FLIGHT
+        {
+            shards.rotate_left(self.pages % count);
+        }
+        for shard in shards {
             // The next flush may be the one that makes room, or that ends this recovery.
             self.exchange.await_next_flush();
             self.pacer.poll(node, shard, &mut self.exchange.links);

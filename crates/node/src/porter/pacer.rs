@@ -8,7 +8,7 @@ use crate::node::Node;
 use crate::peers::Links;
 use crate::shards::LateLog;
 
-const MAX_PAGES_IN_FLIGHT: usize = 8;
+pub(super) const MAX_PAGES_IN_FLIGHT: usize = 8;
 /// Live writes queue behind whatever recovery has put in the log.
 const MAX_BACKLOG_BYTES: u64 = 16 << 20;
 /// A page that is this late no longer holds up those from other witnesses.

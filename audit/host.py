@@ -1,4 +1,4 @@
-"""The hostile host: runs five real nodes, and owns their processes, disks and links."""
+"""The hostile host: runs real nodes, and owns their processes, disks and links."""
 
 import json
 import shutil
@@ -12,23 +12,30 @@ from http.client import HTTPConnection, HTTPException
 from network import DROPPED, HELD, OPEN, Network
 
 NODES = [0, 1, 2, 3, 4]
-OPERATOR = 5
+OUTSIDER = 5  # A sixth node, with no replica, for the scenarios that ask for one.
+OPERATOR = 6
+PARTIES = [*NODES, OUTSIDER, OPERATOR]
 SHARDS = 8
 BAD_DISKS = ["old", "empty", "damaged", "torn", "mixed", "foreign"]
 
 
 class Host:
-    def __init__(self, folder, options, write_quorum, random):
+    def __init__(self, folder, options, write_quorum, random, outsider):
         self.folder, self.options, self.random = folder, options, random
         self.dir = folder.path / "cluster"
         self.processes, self.snapshots = {}, []
         self.faults, self.crashes = Counter(), []
-        plan = ["--nodes=5", f"--shards={SHARDS}", f"--base-port={options.base_port}", f"--write-quorum={write_quorum}"]
-        if not self.operate("plan", *plan):
+        self.nodes = [*NODES, OUTSIDER] if outsider else NODES
+        plan = [f"--shards={SHARDS}", f"--base-port={options.base_port}", f"--write-quorum={write_quorum}"]
+        if outsider:
+            placement = folder.path / "placement.json"
+            placement.write_text(json.dumps([random.sample(NODES, len(NODES)) for _ in range(SHARDS)]))
+            plan.append(f"--placement={placement}")
+        if not self.operate("plan", f"--nodes={len(self.nodes)}", *plan):
             raise RuntimeError(f"pawl plan failed; see {folder.path}/operator.log")
-        self.addresses = [("127.0.0.1", options.base_port + 3 * node) for node in NODES]
-        self.network = Network([port + 1 for _, port in self.addresses], options.base_port + 20)
-        for party in [*NODES, OPERATOR]:
+        self.addresses = [("127.0.0.1", options.base_port + 3 * node) for node in self.nodes]
+        self.network = Network([port + 1 for _, port in self.addresses], len(PARTIES), options.base_port + 20)
+        for party in [*self.nodes, OPERATOR]:
             self._route_through_proxies(party)
 
     def close(self):
@@ -77,7 +84,7 @@ class Host:
 
     def mend_links(self):
         self.folder.note("mend links")
-        self.network.set([*NODES, OPERATOR], [*NODES, OPERATOR], OPEN)
+        self.network.set(PARTIES, PARTIES, OPEN)
 
     def wake(self):
         self.folder.note("wake")
@@ -106,6 +113,10 @@ class Host:
 
     def state(self, node):
         return self.dir / f"node-{node}/state"
+
+    def bytes_written(self, node):
+        """Not the files' sizes, since they end in unused zeros."""
+        return sum(len(path.read_bytes().rstrip(b"\0")) for path in self.state(node).glob("*.seg"))
 
     def ready(self, node):
         host, port = self.addresses[node]

@@ -34,7 +34,7 @@ def local(options):
     for write_quorum in options.write_quorum:
         for name in options.scenario:
             folder = Folder(options.out.resolve() / f"w{write_quorum}-{name}")
-            result = Trial(folder, options, write_quorum).run(SCENARIOS[name])
+            result = Trial(folder, options, write_quorum, outsider=name == "outside-writer").run(SCENARIOS[name])
             result["passed"] = (
                 result["registers_not_linearizable"] > 0 if name == "control" else not result["violations"]
             )
@@ -104,7 +104,7 @@ def parse():
     top.add_argument("--seed", type=int, default=1, help="chooses victims and faults, but not the timing (1)")
     top.add_argument("--pawl", type=Path, help="the binary to test (builds this tree)")
     top.add_argument("--cores", type=int, default=8, help="cores for nodes and load together (8)")
-    top.add_argument("--base-port", type=int, default=20000, help="first of 60 ports (20000)")
+    top.add_argument("--base-port", type=int, default=20000, help="first of 70 ports (20000)")
     top.add_argument("--out", type=Path, default=ROOT / time.strftime("out/audit-%Y%m%d-%H%M%S"), help="a new folder")
     commands = top.add_subparsers()
 

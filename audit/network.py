@@ -12,9 +12,8 @@ OPEN, HELD, DROPPED = 0.0, -1.0, -2.0  # A positive state is a delay, in seconds
 class Network:
     """The parties are the nodes and then the operator. Each direction of each link has its own state."""
 
-    def __init__(self, peer_ports, first_port):
-        self.peer_ports, self.first_port = peer_ports, first_port
-        self.parties = len(peer_ports) + 1
+    def __init__(self, peer_ports, parties, first_port):
+        self.peer_ports, self.parties, self.first_port = peer_ports, parties, first_port
         self.states = multiprocessing.RawArray("d", self.parties**2)
         self.processes = [
             multiprocessing.Process(target=self._serve, args=(party,), daemon=True) for party in range(self.parties)

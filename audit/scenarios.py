@@ -5,10 +5,12 @@ from contextlib import nullcontext
 from functools import partial
 
 from contract import contract
+from floods import floods
 from flushes import copied_disk
 from history import Mark, now
 from host import BAD_DISKS, NODES, OPERATOR, others, wait_until
 from network import DROPPED, HELD
+from survivors import outside_writer, surviving_writer
 
 
 def bad_disks(trial, host):
@@ -199,6 +201,37 @@ def broken_salvage(trial, host):
         trial.heal("salvage", "--yes")
 
 
+def mistaken_salvage(trial, host):
+    """A salvage of five old disks is killed between its gather and its vouch. The next one has W - 1 of those disks."""
+    old = host.snapshots[0]
+    time.sleep(2)
+    with trial.span("may-halt"):
+        stop(trial, host)  # Only records from before the last vouch are lifted, and only those can be outranked.
+        host.start(NODES)
+        trial.heal("resume")
+        host.kill(NODES)
+        true = host.snapshot()
+        with trial.span("silent"):
+            host.restore(NODES, old)
+            host.start(NODES)
+            trial.stays_halted()
+            before = [host.bytes_written(node) for node in NODES]
+            host.slow(NODES, [OPERATOR], 0.5)
+            salvage = host.begin_operating("salvage", "--yes")
+            # The disks are nearly alike, so there is little to copy, and this much writing is the lift.
+            lifted = wait_until(lambda: all(host.bytes_written(node) > 1.2 * before[node] for node in NODES), 30)
+            salvage.kill()
+            trial.require(lifted, "the first salvage rewrites every disk")
+            time.sleep(1)
+            trial.require(not any(map(host.ready, NODES)), "the first salvage is killed before it vouches")
+            host.kill(NODES)
+        host.mend_links()
+        host.restore(trial.pick(trial.read_quorum), true)
+        host.start(NODES)
+        trial.stays_halted()
+        trial.heal("salvage", "--yes")
+
+
 def control(trial, host):
     """A salvage of five old disks, which is documented to lose writes. The check must catch it."""
     time.sleep(1)
@@ -247,6 +280,9 @@ SCENARIOS = {
         lone_restart,
         stale_majority,
         rack,
+        surviving_writer,
+        outside_writer,
+        floods,
         restart_loop,
         random_faults,
         no_bound,
@@ -255,6 +291,7 @@ SCENARIOS = {
         stop_and_resume,
         hidden_resume,
         broken_salvage,
+        mistaken_salvage,
         control,
     )
 }

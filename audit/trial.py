@@ -17,19 +17,19 @@ class Broken(Exception):
 
 
 class Trial:
-    def __init__(self, folder, options, write_quorum):
+    def __init__(self, folder, options, write_quorum, outsider):
         self.folder, self.options = folder, options
         self.write_quorum, self.read_quorum = write_quorum, len(NODES) - write_quorum + 1
         self.random = random.Random(f"{options.seed} {folder.path.name}")
         self.failures, self.expectations = [], 0
         folder.path.mkdir(parents=True)
-        self.host = Host(folder, options, write_quorum, self.random)
+        self.host = Host(folder, options, write_quorum, self.random, outsider)
         folder.create(describe_target(self.host.addresses, SHARDS, str(self.host.dir / "clients"), options.registers))
         self.recorder = Recorder(folder, options.processes)
 
     def run(self, scenario):
         try:
-            self.host.start(NODES)
+            self.host.start(self.host.nodes)
             self.require(self.host.operate("init"), "init succeeds")
             self.require(wait_until(self._whole, 30), "every replica serves after init")
             self.recorder.start()
@@ -98,4 +98,4 @@ class Trial:
                 time.sleep(1.5)
 
     def _whole(self):
-        return all(map(self.host.ready, NODES))
+        return all(map(self.host.ready, self.host.nodes))

@@ -2,7 +2,8 @@
 
 The simulator, the harness and the history checker grew up with the server, and may share its blind spots. So `audit/`
 was written from the documents and the binary alone. It was run on commit 698b523,
-[again](#the-second-run) after the speed work, and [a third time](#the-third-run) after the fix that this called for.
+[again](#the-second-run) after the speed work, [a third time](#the-third-run) after the fix that this called for, and
+[a fourth](#the-fourth-run) after the protocol changed.
 [The results](../docs/verification.md) have the counts.
 
 ## Choices
@@ -98,3 +99,22 @@ now has a different answer on purpose, and a new test covers it. Of six faults p
 The two that they missed are in the new rule: the threshold for being outnumbered moved by one, since three live nodes of
 seven is never tried, and a cut-off node naming an unreachable node that holds no replica. Either could misdirect a client,
 and neither could give a wrong answer.
+
+## The fourth run
+
+Deciders, retractions and the undoing of lifts changed the protocol, so everything was run on 9486c95, with four new
+scenarios. All 38 runs passed, and so did three on five machines. Each new scenario was also tried on an earlier build.
+
+- **Deciders and retractions each do their part.** With neither, registers stayed unreadable in 3 of 4 outages of
+  `surviving-writer`, and 4 of 4 of `outside-writer`. With deciders alone it was 0 and 3. With both it is none.
+- **`mistaken-salvage` first passed on a build that has the bug.** Its old disks were those of the stop, so every newer
+  version was in a later epoch, where a lift could not outrank it. With disks from before the stop, that build breaks 386 registers.
+- **`floods` was too weak twice.** It crowded one peer port, which left the restarted node witnesses enough; an earlier build
+  fails now that it crowds all four. And it took any `TRYAGAIN` for shedding, but the count was exactly half in every run:
+  the links were so slow that no write succeeded. It now demands that a pipeline's first 16 do. With 60 clients nothing
+  is shed, and it fails. That was mended after the full run, so `floods` was run again with both quorums.
+- **Other runs of this commit**, all passes and not in the totals: a first trial of each new scenario, one of `floods` to see
+  its replies, and one of single writes over slow links.
+- **An acknowledged write can block its register too, it seems.** In one rack event, a blocked register had no uncertain
+  write. A lost node had acknowledged one in the last milliseconds before the cut, and presumably its settle never left.
+  The README's "just completing" covers that. The protocol's "within the round trip in which that write is confirmed" is a little narrow.

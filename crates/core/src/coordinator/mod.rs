@@ -209,7 +209,10 @@ impl Coordinator {
             let task = &mut self.tasks[slot];
             let waited = now.abs_diff(task.started);
             let context = &mut self.shared.context(slot, task.shard, &mut task.retry, now, out);
-            if waited >= LONGEST_WAIT
+            // If this process was itself held up, the time has gone and the replicas are not to
+            // blame. A write that was moving gets a few more tries before it is called uncertain.
+            let is_moving = task.work.may_take_effect() && !context.retry.is_at_slowest();
+            if (waited >= LONGEST_WAIT && !is_moving)
                 || (waited >= BRIEF_WAIT && context.possible_replicas() < task.work.needs(context))
             {
                 self.give_up(slot, now, out);

@@ -22,6 +22,10 @@ pub(super) struct Retry {
 }
 
 impl Retry {
+    pub fn is_at_slowest(&self) -> bool {
+        self.interval >= LONGEST_RETRY_INTERVAL
+    }
+
     /// Waits longer than last time, but not past `checkpoint` if that is still to come.
     pub fn back_off(&mut self, now: Micros, checkpoint: Micros) {
         self.interval = (self.interval * 4).min(LONGEST_RETRY_INTERVAL);

@@ -63,8 +63,11 @@ impl Work {
         }
     }
 
+    pub fn may_take_effect(&self) -> bool {
+        matches!(self, Work::Write(write) if write.may_take_effect())
+    }
+
     pub fn failure(&self, cause: Failure) -> Outcome {
-        let uncertain = matches!(self, Work::Write(write) if write.may_take_effect());
-        Outcome::Failed(if uncertain { Failure::Uncertain } else { cause })
+        Outcome::Failed(if self.may_take_effect() { Failure::Uncertain } else { cause })
     }
 }

@@ -83,6 +83,24 @@ fn a_late_store_joins_a_new_round_only_if_that_round_is_likely_to_succeed() {
     assert_eq!(rig.outcome(), Some(Outcome::Written { existed: false }));
 }
 
+#[test]
+fn a_write_whose_own_coordinator_was_paused_gets_a_little_longer() {
+    for is_answered in [true, false] {
+        let mut rig = confirming();
+        rig.now += 3_000 * MILLISECOND;
+        rig.coordinator.tick(rig.now, &mut rig.out);
+        assert_eq!(rig.outcome(), None);
+
+        if is_answered {
+            rig.answer(&[0, 1, 2, 3], &Answer::Confirmed);
+            assert_eq!(rig.outcome(), Some(Outcome::Written { existed: false }));
+        } else {
+            (0..3).for_each(|_| rig.wake());
+            assert_eq!(rig.outcome(), Some(Outcome::Failed(Failure::Uncertain)));
+        }
+    }
+}
+
 fn confirming() -> Rig {
     let mut rig = Rig::new(OUTSIDER);
     rig.submit(write());

@@ -74,9 +74,16 @@ impl Script {
         });
     }
 
-    /// Moves the coordinator's clock on until it has waited as long as it ever will.
+    /// Lets the coordinator time out. Of what it sends meanwhile, only its retraction is not lost.
     pub fn give_up(&mut self, job: Job) {
-        self.drive(job, |coordinator, out| coordinator.tick(10_000_000, out));
+        let mut now = 0;
+        while self.outcome(job).is_none() {
+            now += 10_000_000;
+            self.drive(job, |coordinator, out| {
+                coordinator.tick(now, out);
+                out.retain(|(_, message)| matches!(message, Message::Retract { .. }));
+            });
+        }
     }
 
     pub fn withdraw(&mut self, job: Job) {

@@ -8,6 +8,7 @@ A page tells what was known when it was written. [The documents](../docs) tell w
 - [etcd under rollback](etcd-rollback.md): an ordinary store does serve the retired key.
 - [Quorum sizes](quorum-sizes.md): a write quorum of four against one of three.
 - [The confirm round](confirm-round.md): we built crash vectors too, and why they were dropped.
+- [Writes that an outage catches](caught-writes.md): why hot registers blocked, and the two rules that free most of them.
 - [Epochs](epochs.md): one procedure for init, stop, resume and salvage.
 
 ## The server
@@ -16,6 +17,7 @@ A page tells what was known when it was written. [The documents](../docs) tell w
 - [Threads](threads.md): where the CPU went, and why more workers made reads slower.
 - [Read routing](read-routing.md): which second replica a read asks, and how long it waits.
 - [Storage](storage.md): one sealed log for each node, and what a flush costs.
+- [Empty disks](empty-disks.md): what sets the time to refill a rack, and how to need less of it.
 - [Hardening](hardening.md): overload, floods and clients that hold on.
 
 ## Using and running it

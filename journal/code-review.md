@@ -44,7 +44,7 @@ That is five nodes and 200 shards on eight cores of a heavily loaded machine. Th
 compare neighbours: 8.5 and 7.6 s against 3.3 and 4.7 s, then 4.9 and 5.3 s against 2.5 and 3.8 s. The cost still grows
 with the versioned data, so the ten seconds will not hold at every size. The simulator passed 200,000 seeds after this mend.
 
-**5. An abandoned salvage past the static bound can spoil one within it. This is not mended.**
+**5. An abandoned salvage past the static bound can spoil one within it.** This was [mended later](epochs.md#an-abandoned-lift-is-undone).
 
 1. Versions 2 and 3 are acknowledged in epoch 1. A stop and a resume open epoch 2.
 2. All five return with disks that hold only version 2. A salvage lifts it into epoch 2, and is given up before its vouch.
@@ -81,7 +81,7 @@ already, and nothing said that a client which never reads its pipeline is droppe
 ## What remains unproven
 
 - The table is argument. No test tears a write on a real device, and it is assumed that a sector is written whole.
-- Anyone who can reach a peer port can fill its 128 handshakes and keep new links out. Keep that port from clients.
+- A fast enough [flood](hardening.md#floods-and-quotas) on a peer port can keep new links out. Keep that port from clients.
 - A node that takes more than about three seconds over one shard's lift looks gone to the operator, who then gives up. We
   did not try a shard that large.
 - The use of TLS and of the ciphers was read for mistakes, which is not a cryptographic review.

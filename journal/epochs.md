@@ -29,6 +29,27 @@ the last epoch. [The review](code-review.md) timed that.
 We thought of skipping the lift when all the disks agree. But an interrupted salvage can leave the
 revived record on every member, unlifted, so agreement proves nothing.
 
+## An abandoned lift is undone
+
+The lift had a flaw, which [the review](code-review.md) found and we chose to document. A salvage begun past the static bound lifts an
+old version, and is given up. One such disk then outranks the true ones in a later salvage that is within the bound. After deciders
+shifted the simulator's schedules, seed 141637 met it, and a read went backwards. A failing seed is not mended by a warning.
+
+| Option | |
+|---|---|
+| Lift only after the operator has recorded its decision | That only renames the abandoned salvage as a finished one |
+| Drop the lift, and rank by version first | An unseen version 9 would replace an acknowledged version 2 |
+| Discard what an abandoned salvage lifted | It may be the only copy left |
+| **Remember where a record came from, and put it back** | Chosen. Four bytes on lifted records only |
+
+A lift now goes into the salvage's own ballot, so that each attempt's records can be told apart. The ledger lists the ballots that were
+never vouched for, and every fence carries that list. It lists the abandoned and not the vouched, so that a lost ledger undoes nothing.
+The undoing is done at the fence, since another member may copy from a replica before that one has its order to gather.
+
+Seeds 0 to 3,999,999 pass at `5448185`. A review found that we had changed the messages without raising the peer format, so that an
+older node took a lifted record for a tombstone. One thing is left: a resume compares digests before its fence, so after an abandoned
+salvage and a restart of every node it may find no matching disk. A salvage then finishes without loss.
+
 ## One procedure for four commands
 
 `init`, `stop`, `resume` and `salvage` all fence, gather, and then record a digest or vouch for it.

@@ -74,11 +74,39 @@ had a crowd of 64 and went on counting clients that had left, so `redis-benchmar
 only back-pressure and the coordinator's bounds. A larger crowd of deep pipelines is shed when it is
 slow, even if it would have backed off.
 
+### The node was swamping itself
+
+To offer ten times a node's capacity we first had to measure it, and it fell as clients were added: one core served 200,000 a second
+to 64 connections of 16 requests each, and 40,000 to 2,000 of them. Over half of the reads had been repeated.
+
+A worker took 256 events from the kernel on each turn, in order of arrival. So a peer's replies waited behind every ready client, were
+taken for late, and were asked for again from all five replicas. Three changes followed:
+
+- A worker takes all its events, hears all its peers, and then admits at most 256 clients or operations. The queue is now at the door.
+  Alone, this was not enough: it still fell into the same state in some runs, with 24,000 reads under way.
+- A read does not hedge while its peer is answering earlier requests, since a link keeps its order. With this, 0.4% were repeated.
+- A shed command is refused as soon as it is parsed, where it used to become an operation first.
+
+`bench/compare.py overload overload-deep --scale 0.1` finds what one node of one core serves to 2,000 connections, offers it ten times
+that for 10 s, and at once goes back to a third. Three alternating runs of each:
+
+| | Capacity, a second | Served meanwhile | Their p99 | Neither served nor refused | Failed afterwards |
+|---|---|---|---|---|---|
+| One request at a time, `645da7a` | 64,000 to 71,000 | 28,000 to 31,000 | 5.4 to 6.4 s | 768, 256, 400,527 | 0 |
+| `99b1ee5` | 60,000 to 67,000 | 87,000 to 102,000 | 0.60 to 0.64 s | **0** | 0 |
+| 16 deep, `645da7a` | 38,000 to 45,000 | 22,000 to 28,000 | 2.6 to 3.2 s | 256, 0, 2,816 | 0 |
+| `99b1ee5` | 180,000 to 218,000 | 116,000 to 125,000 | 2.4 to 5.2 s | **0** | 0 |
+
+The last row is 2 million requests a second at one core, and about its limit: a longer flood would have met the 5 s timeout, and the
+3 s that followed had a p99 of 10 to 460 ms. Clients that send one request at a time are still never refused. They cannot ask for more
+than they are given, and refusing one costs nearly as much as serving it.
+
 ## Floods and quotas
 
 - Past `--max-clients`, a connection gets Redis's error and is closed. Open ones carry on.
-- The peer port allows 128 handshakes at once. A flood there leaves open links alone, but keeps new
-  ones out while it lasts, the operator's too. Only a firewall prevents that.
+- The peer port allows 128 handshakes at once. At first it turned the newest away, so 128 connections that trickled bytes kept every
+  new link out. Now the address that holds the most gives up its oldest. A flood from 128 addresses, or from a peer's own, that renews
+  itself twice a second can still do it, and only a firewall prevents that.
 - At `--max-memory`, writes that grow a register get `OOM`; reads, overwrites and deletes go on.
   The quota is reviewed twice a second, so a node can overshoot by that much traffic.
 - The test for a full disk lowers a node's file-size limit. The default for `SIGXFSZ` would have

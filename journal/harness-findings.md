@@ -15,7 +15,7 @@ enough. Now a peer also counts if it has answered anything since the operation b
 is unchanged. The explanation comes from the timeline and the code; the unit test in
 `coordinator/latency.rs` pins the rule.
 
-## Hot keys caught in flight (by design)
+## Hot keys caught in flight (mostly mended)
 
 During a rack event the hit shards refused a steady 520 reads a second in one run and 3,400 in
 another, from the cut until the restart. A steady rate points to particular keys. If a survivor has
@@ -26,14 +26,16 @@ with latency, and under Zipf load the keys written most are also those read most
 We see no safe way round it. The missing three may be only cut off, and two of them could then serve
 the old value to someone else.
 
+Later we found that most such writes had a coordinator that survived, and [that it can free them](caught-writes.md).
+
 ## Overload outlasts the ten seconds (open)
 
 Five full-size runs failed while other work left the nodes only a few cores: four rack events and
 one planned stop, which took 54 s to serve again. The load is open-loop, so its queues stayed full
 and requests timed out with or without a fault. Raising the harness's priority with `nice` in one
-of them won it no more of the machine.
+of them won it no more of the machine. Part of this may have been [a storm of retries](hardening.md#the-node-was-swamping-itself), since mended.
 
-## The rack event at 4 KB fails on one machine (open)
+## The rack event at 4 KB failed on a busy machine
 
 Both runs served under 99% of reads. The busiest node used 80 to 90% of a core, and it has one
 worker, since 20 nodes share 32 cores. In the first run median latency stayed under 10 ms during the
@@ -68,7 +70,7 @@ what it would in a 10 s outage. The limit and the timing are unchanged.
   zeros ahead of itself and then overwrites them, so such a snapshot would have quietly kept up with
   the node. They are real copies.
 
-## Empty disks at full size do not always meet the targets (open)
+## Empty disks at full size did not always meet the targets
 
 With three porters, `rack-event-empty` healed in 5.7, 10.7, 7.1 and 7.3 s on four runs, so one missed the 10 s. Another served only
 97.5% of reads while the power was off. That would fit a popular register caught in mid-write, but we did not confirm it. The twenty
@@ -77,3 +79,19 @@ nodes and the load share one machine and one disk here, and we have not found wh
 A shard writes again once two of its three replicas are back, so we tried having each node leave till last the shards for which it is
 the third (`3ce2831`, dropped by the merge that follows it). We expected a third off the time. Run alternately, it took 9.4 and 7.3 s
 against 7.1 and 7.3 without, and in its first run the load left 497 requests for other shards unsent.
+
+Both causes were found afterwards: [caught writes](caught-writes.md), and [the disk and the order of copying](empty-disks.md).
+
+## Two failures that did not come back (cause unproven)
+
+At `9486c95`, `restart-loop` failed for one `UNCERTAIN` write among 1.36 million requests to shards that kept four replicas. The next
+scenario but one, `total-rollback`, failed too. Its history was linearizable and its halted shards were silent, but we had kept only
+the head of its report, so we do not know whether it healed late or failed a request elsewhere.
+
+We logged every operation that gave up on such a shard, and every flush over 0.7 s, and played the two scenarios 13 and 5 more times,
+some straight after 16 GB of other writes. Nothing gave up, and no flush was slow. So it was not our first guess, a stalled disk,
+which would also have failed many writes and not one.
+
+One fits a coordinator whose own thread was held up for 1.8 s: it has about one write under way, and those that queue behind it begin
+afterwards. On waking it counted its own pause against the replicas, and gave up on a write that was a round from done. That flaw was
+real, and a test now shows it. A write that is still moving gets up to 0.2 s more. We cannot show that it was the cause.

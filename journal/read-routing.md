@@ -36,6 +36,8 @@ the same turn that settles it. A client that follows the slot map then reads fro
 Read p99 was 454 µs with this and 535 without; write p99 was 5.5 ms and 4.9, since the write waits up to 2 ms for particular disks.
 Before writes had their own thread it was a loss (773 against 574, one run each). Clients that ignore the slot map gain nothing.
 
+This was later replaced by [deciders](caught-writes.md), which wait for no particular disk.
+
 ## When to give up
 
 A request was at first refused after 0.4 s if too few replicas had answered. Two fault tests, run on a starved machine, showed the

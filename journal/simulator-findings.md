@@ -11,8 +11,9 @@ simulator has changed since, so each bug also has a test of its own.
 | Seed 24311 and others | One replica served in a new epoch and one in the old. Neither could ever make a quorum, but the shard was only "unavailable", so nobody would have salvaged it | A replica in an outdated epoch counts towards "halted" | `survivors_of_two_epochs_are_a_halted_shard` |
 | 1 in 96,000, seed 84742 | **Not linearizable.** A salvage revived a version, a client read it, and the next salvage preferred a lower version from a later epoch. It can happen within the static bound | A salvage lifts versioned records; see [epochs](epochs.md) | `a_revived_version_is_not_undone_by_the_next_salvage` |
 | 1 in about 430,000, seed 428938 | A shard was reported halted and then came back. A replica that said it lacked witnesses still had credit from one that had since restarted. No data was at risk, but the operator was told to salvage for nothing | Such a replica counts its witnesses afresh | `a_shard_that_is_reported_halted_stays_so` |
+| 1 in 2 million, seed 141637 | **Not linearizable.** An abandoned salvage past the static bound had lifted an old version, which won in the next, within the bound | [Its lifts are undone](epochs.md#an-abandoned-lift-is-undone) | `a_salvage_that_was_abandoned_past_the_bound_does_not_spoil_the_next` |
 
-All four were suspected from reading the code, and each was mended only once a seed had shown it.
+All five were suspected from reading the code, and each was mended only once a seed had shown it.
 Nothing was found in the store, confirm, read and recovery rules themselves.
 
 ## Mistakes in the simulator
@@ -37,7 +38,9 @@ Times are from a shared machine that was heavily loaded.
 |---|---|
 | Seeds 0 to 999,999, at `cd5cd78` | All pass; 488 s on 12 threads |
 | Seeds 1,000,000 to 1,399,999, at `febfa5e` | All pass; 170 s on 8 threads |
-| Seeds 0 to 999,999, at `28bd787`, after the last change to the core | All pass; 825 s on 8 threads |
+| Seeds 0 to 999,999, at `28bd787` | All pass; 825 s on 8 threads |
+| Seeds 0 to 1,999,999, at `0102f77` | One fails: 141637, above |
+| Seeds 0 to 3,999,999, at `5448185` | All pass; 372 s on 32 threads |
 
 The first million seeds held 59 million answered reads and 26 million acknowledged writes. Among the hard
 states were 1.1 million confirms sent to a replica that had restarted and recovered, 1.0 million

@@ -29,9 +29,13 @@ Now the keeper holds the third replicas back altogether while a shard waits for 
 ## Let the last ones take turns
 
 On [separate machines](../docs/separate-machines.md#the-rack-event-with-every-register-at-4-kb) that took 7.4 to 9.4 s, and each node's
-rate sagged half-way. A shard has one page in flight, so over a loaded network it moves at about 10 MB/s whatever the disk can do.
-Thirty shards in 24 places are two waves, and the second, of six, took as long as the first. So a porter's last 16 shards now share its
-8 places by turns, and end together. That page has the result.
+rate sagged half-way. A shard has one page in flight, which at those rates is about 10 MB/s, whatever the disk can do.
+Thirty shards in 24 places are two waves, and we guessed that the second, of six, took as long as the first. So a porter's last 16
+shards now share its 8 places by turns, and end together.
+
+The test of that was inconclusive. The next set of machines was faster, and neither version sagged. Run alternately, every shard wrote
+after 3.8, 4.2 and 4.3 s with turns, and 4.3, 4.2 and 4.6 without. Every replica served 0.3 to 0.9 s sooner, and the median shard wrote
+0.7 s later. We kept it, since the worst shard is what counts.
 
 ## What did not help
 

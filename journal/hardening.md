@@ -128,3 +128,6 @@ The first run of `state` reported 64 leaked bytes from the C library's thread-ex
 returned while its pool's threads were still ending; now it joins them. That target is too slow to
 go deep, which is why `segment` exists. Decoded peer messages are not fed to a replica: a peer that
 has authenticated is trusted.
+
+At `99b1ee5` a minute of each found nothing: 149,702, 1,010,022, 104,063 and 6,378 inputs. The `client` target had stopped compiling some
+time before, unnoticed, since nothing built it. CI now does.

@@ -41,6 +41,7 @@ Times are from a shared machine that was heavily loaded.
 | Seeds 0 to 999,999, at `28bd787` | All pass; 825 s on 8 threads |
 | Seeds 0 to 1,999,999, at `0102f77` | One fails: 141637, above |
 | Seeds 0 to 3,999,999, at `5448185` | All pass; 372 s on 32 threads |
+| Seeds 0 to 999,999, at `99b1ee5` | All pass; 144 s on 18 threads |
 
 The first million seeds held 59 million answered reads and 26 million acknowledged writes. Among the hard
 states were 1.1 million confirms sent to a replica that had restarted and recovered, 1.0 million

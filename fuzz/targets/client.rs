@@ -47,7 +47,7 @@ impl Server for Node {
     }
 
     fn shed(&mut self) -> bool {
-        false
+        self.tickets.len() >= 8
     }
 
     fn access(&self) -> Option<&Access> {
@@ -68,6 +68,10 @@ impl Server for Node {
 
     fn replicas(&self, _: ShardId) -> &[NodeId] {
         &[0, 1, 2]
+    }
+
+    fn read_quorum(&self) -> usize {
+        2
     }
 
     fn is_live(&self, node: NodeId) -> bool {

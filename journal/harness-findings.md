@@ -95,3 +95,10 @@ which would also have failed many writes and not one.
 One fits a coordinator whose own thread was held up for 1.8 s: it has about one write under way, and those that queue behind it begin
 afterwards. On waking it counted its own pause against the replicas, and gave up on a write that was a round from done. That flaw was
 real, and a test now shows it. A write that is still moving gets up to 0.2 s more. We cannot show that it was the cause.
+
+## A node that "died by itself" (not Pawl's doing)
+
+`random --seed 11`, left running in the background, failed after two minutes: a paused node vanished while three others were restarting,
+so one shard passed the bound, halted as it should, and never healed. The history was linearizable. The node died in the same second as
+the shell that had started the harness exited. Two `sleep` processes started in the same way showed why: the stopped one got `SIGHUP`,
+and the running one lived. The same seed, run in the foreground, passed.

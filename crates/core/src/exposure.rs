@@ -103,8 +103,12 @@ impl Exposures {
         }
     }
 
-    pub fn nodes(&self) -> impl ExactSizeIterator<Item = NodeId> + use<> {
-        self.0.clone().into_iter().map(|(node, _)| node)
+    pub fn count(&self) -> usize {
+        self.0.len()
+    }
+
+    pub fn nodes(&self) -> SmallVec<[NodeId; 8]> {
+        self.0.iter().map(|&(node, _)| node).collect()
     }
 
     /// No record that was complete when the read began is above this: any `quorum` of replicas

@@ -123,7 +123,7 @@ impl Read {
         let is_answering =
             |&&node: &&NodeId| context.shared.latencies.is_answering(node, context.now);
         let coming = context.replicas().iter().filter(is_awaited).filter(is_answering).count();
-        let missing = context.quorums().read().saturating_sub(self.exposed.nodes().len());
+        let missing = context.quorums().read().saturating_sub(self.exposed.count());
         (1..=coming).contains(&missing)
     }
 
@@ -136,7 +136,7 @@ impl Read {
             EpochCheck::Older => return false,
             EpochCheck::Same => {}
             EpochCheck::Newer => {
-                self.hopeful = self.hopeful.saturating_sub(self.exposed.nodes().len() as u8);
+                self.hopeful = self.hopeful.saturating_sub(self.exposed.count() as u8);
                 self.exposed = Exposures::default();
                 (self.settled, self.unsettled, self.finish) = (None, None, None);
             }
@@ -167,7 +167,7 @@ impl Read {
                 continue;
             }
             // One copy of the value is enough: if it is on its way, the others send tags alone.
-            let is_coming = self.exposed.nodes().len() == 0 && self.hopeful > 0;
+            let is_coming = self.exposed.count() == 0 && self.hopeful > 0;
             self.ask(
                 node,
                 if is_coming { Tag::MAX } else { Tag::of(self.settled.as_ref()) },

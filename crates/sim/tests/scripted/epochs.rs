@@ -26,11 +26,7 @@ fn an_unseen_record_never_replaces_a_write_made_after_the_vouch() {
 /// Every salvage here is within the static bound.
 #[test]
 fn a_revived_version_is_not_undone_by_the_next_salvage() {
-    let mut shard = Script::serving(5, 4);
-    abandon_on(&mut shard, E, 5, "five");
-    shard.operate(Stop, &[A, B, C, D]);
-    shard.operate(Resume, &[A, B, C, D]);
-    abandon_on(&mut shard, A, 3, "three");
+    let mut shard = strays_in_two_epochs();
 
     shard.roll_back(&ALL, &shard.disks());
     shard.operate(Salvage, &[B, C, D, E]);
@@ -64,11 +60,7 @@ fn a_salvage_that_was_abandoned_past_the_bound_does_not_spoil_the_next() {
 
 #[test]
 fn a_lift_that_was_vouched_for_stands_though_another_salvage_is_abandoned() {
-    let mut shard = Script::serving(5, 4);
-    abandon_on(&mut shard, E, 5, "five");
-    shard.operate(Stop, &[A, B, C, D]);
-    shard.operate(Resume, &[A, B, C, D]);
-    abandon_on(&mut shard, A, 3, "three");
+    let mut shard = strays_in_two_epochs();
     let stray = shard.disks();
 
     shard.roll_back(&ALL, &shard.disks());
@@ -83,6 +75,16 @@ fn a_lift_that_was_vouched_for_stands_though_another_salvage_is_abandoned() {
     shard.roll_back(&[A], &stray);
     assert_eq!(shard.operate(Salvage, &ALL), Step::Done);
     assert_eq!(shard.read(&[A, B]), value("five"));
+}
+
+/// Only E holds version 5, of the first epoch, and only A version 3, of the second.
+fn strays_in_two_epochs() -> Script {
+    let mut shard = Script::serving(5, 4);
+    abandon_on(&mut shard, E, 5, "five");
+    shard.operate(Stop, &[A, B, C, D]);
+    shard.operate(Resume, &[A, B, C, D]);
+    abandon_on(&mut shard, A, 3, "three");
+    shard
 }
 
 /// Every replica gathers and lifts, and the operator never takes the step that would vouch.

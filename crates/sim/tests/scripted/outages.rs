@@ -88,9 +88,7 @@ fn a_read_that_gives_up_finishing_a_write_frees_the_replicas_that_it_reached() {
     shard.deliver(Confirm, &[A]);
     shard.lose_messages();
 
-    let read = shard.submit(Operation::Read { key: Key::new(KEY) });
-    shard.retry(read);
-    shard.deliver(Round::Read, &[A, B]);
+    let read = begin_finishing_read(&mut shard);
     shard.deliver(Store, &[A, B, D, E]);
     shard.deliver(Confirm, &[D, E]);
     assert_eq!(shard.read(&[D, E]), None);
@@ -108,9 +106,7 @@ fn a_retraction_leaves_alone_another_attempt_at_the_same_record() {
     shard.deliver(Confirm, &[A, B]);
     shard.lose_messages();
 
-    let read = shard.submit(Operation::Read { key: Key::new(KEY) });
-    shard.retry(read);
-    shard.deliver(Round::Read, &[A, B]);
+    let read = begin_finishing_read(&mut shard);
     shard.deliver(Store, &[A, B, C, D]);
     shard.deliver(Confirm, &[A, B, C, D]);
     assert!(matches!(shard.outcome(read), Some(Outcome::Read(_))));
@@ -185,6 +181,14 @@ fn a_deleted_key_stays_deleted() {
     shard.roll_back(&[A, B, C], &before);
     shard.connect(&ALL);
     assert_eq!(shard.read(&[A, E]), value("nil"));
+}
+
+/// A read that hears from A and B, finds a write exposed, and leaves its own stores in flight.
+fn begin_finishing_read(shard: &mut Script) -> Job {
+    let read = shard.submit(Operation::Read { key: Key::new(KEY) });
+    shard.retry(read);
+    shard.deliver(Round::Read, &[A, B]);
+    read
 }
 
 #[track_caller]

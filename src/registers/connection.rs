@@ -48,7 +48,7 @@ impl Target {
         let (addresses, settings) = if let (None, Some(address)) = (&self.dir, &self.address) {
             (vec![address.clone()], None)
         } else {
-            let dir = self.dir.as_deref().unwrap_or(Path::new("pawl-dev"));
+            let dir = self.dir.as_deref().unwrap_or(Path::new(pawl_trust::DEFAULT_DIR));
             let settings = ClientSettings::load_as(dir, &self.user)
                 .context("name a cluster with --dir or --address, or start one with `pawl dev`")?;
             let only = self.address.clone().map(|address| vec![address]);

@@ -1,6 +1,7 @@
 //! The commands that read and write registers. They are ordinary clients, and need no operator key.
 
 mod connection;
+mod del;
 mod export;
 mod get;
 mod import;
@@ -12,9 +13,12 @@ mod set;
 pub enum Command {
     /// Print a register's value
     Get(get::Args),
-    /// Write or delete a register
+    /// Write a register
     #[command(disable_version_flag = true)]
     Set(set::Args),
+    /// Delete a register
+    #[command(disable_version_flag = true)]
+    Del(del::Args),
     /// Write registers from JSON lines
     ///
     /// Each line is like {"key": "m:{42}:fence", "version": 7, "value": "on"}. Without "version"
@@ -36,6 +40,7 @@ impl Command {
         match self {
             Command::Get(args) => get::run(args),
             Command::Set(args) => set::run(args),
+            Command::Del(args) => del::run(args),
             Command::Import(args) => import::run(args),
             Command::Export(args) => export::run(args),
         }

@@ -19,7 +19,7 @@ pub struct Args {
     /// Write only if no higher version is in force. Such a write is safe to repeat
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u64).range(1..=MAX_VERSION))]
     version: Option<u64>,
-    /// Delete the register. A versioned one needs a higher --version
+    /// Delete the register, as `pawl del` does
     #[arg(long, conflicts_with = "value")]
     delete: bool,
     #[command(flatten)]
@@ -27,12 +27,22 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> Result<()> {
+    write(&args.target, args.key, args.version, args.value)
+}
+
+/// Sends the write once and prints its outcome. With no value, it is a delete.
+pub fn write(
+    target: &Target,
+    key: OsString,
+    version: Option<u64>,
+    value: Option<OsString>,
+) -> Result<()> {
     let register = Register {
-        key: args.key.into_encoded_bytes(),
-        version: args.version.unwrap_or(0),
-        value: args.value.map(OsString::into_encoded_bytes),
+        key: key.into_encoded_bytes(),
+        version: version.unwrap_or(0),
+        value: value.map(OsString::into_encoded_bytes),
     };
-    let verdict = args.target.connect(0)?.call(&register.write_command(), |r| Ok(write_reply(r)));
+    let verdict = target.connect(0)?.call(&register.write_command(), |r| Ok(write_reply(r)));
     verdict.context("UNCERTAIN the write may or may not take effect")??;
     println!("OK");
     Ok(())

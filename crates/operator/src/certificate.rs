@@ -12,8 +12,8 @@ use pawl_trust::OperatorFolder;
 /// before the new one starts: two running copies of one node can give stale reads.
 #[derive(clap::Args)]
 pub struct Args {
-    /// The operator's folder, from `pawl plan`
-    #[arg(long, value_name = "D")]
+    /// The operator's folder, from `pawl plan` or `pawl dev`
+    #[arg(long, default_value = pawl_trust::DEFAULT_DIR, value_name = "D")]
     dir: PathBuf,
     /// The node's number
     #[arg(long, value_name = "I")]

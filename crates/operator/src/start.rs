@@ -5,8 +5,8 @@ use std::time::Duration;
 
 #[derive(clap::Args)]
 pub struct Start {
-    /// The operator's folder, from `pawl plan`
-    #[arg(long, value_name = "D")]
+    /// The operator's folder, from `pawl plan` or `pawl dev`
+    #[arg(long, default_value = pawl_trust::DEFAULT_DIR, value_name = "D")]
     pub dir: PathBuf,
     /// How long to wait for a write quorum of every shard to start
     #[arg(long, default_value_t = 120, value_name = "SECONDS")]

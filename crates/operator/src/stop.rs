@@ -27,8 +27,8 @@ const EXIT_TIMEOUT: Duration = Duration::from_secs(10);
 /// `pawl resume` to go back into service.
 #[derive(clap::Args)]
 pub struct Args {
-    /// The operator's folder, from `pawl plan`
-    #[arg(long, value_name = "D")]
+    /// The operator's folder, from `pawl plan` or `pawl dev`
+    #[arg(long, default_value = pawl_trust::DEFAULT_DIR, value_name = "D")]
     pub dir: PathBuf,
 }
 

@@ -36,8 +36,8 @@ pub enum Command {
     Remove(Named),
     /// Show the users and what each may do
     List {
-        /// The operator's folder, from `pawl plan`
-        #[arg(long, value_name = "D")]
+        /// The operator's folder, from `pawl plan` or `pawl dev`
+        #[arg(long, default_value = pawl_trust::DEFAULT_DIR, value_name = "D")]
         dir: PathBuf,
     },
 }
@@ -46,8 +46,8 @@ pub enum Command {
 pub struct Named {
     /// The user's name
     name: String,
-    /// The operator's folder, from `pawl plan`
-    #[arg(long, value_name = "D")]
+    /// The operator's folder, from `pawl plan` or `pawl dev`
+    #[arg(long, default_value = pawl_trust::DEFAULT_DIR, value_name = "D")]
     dir: PathBuf,
 }
 

@@ -21,7 +21,7 @@ pub use access::{Access, Grant, Role, User};
 pub use addresses::{Address, Addresses, Listen, NodeAddresses};
 pub use enclave::{Enclave, FileEnclave};
 pub use error::Error;
-pub use folder::{CLIENT_CA, ClientSettings, NodeFolder, OperatorFolder, node_dir};
+pub use folder::{CLIENT_CA, ClientSettings, DEFAULT_DIR, NodeFolder, OperatorFolder, node_dir};
 pub use keys::{ClusterId, PublicKey};
 pub use manifest::{Manifest, Member};
 pub use plan::{PlanArgs, Planned, plan};

@@ -28,7 +28,7 @@ const CLEAR_SCREEN: &str = "\x1b[H\x1b[2J";
 #[derive(clap::Args)]
 pub struct Args {
     /// The operator's folder, from `pawl plan` or `pawl dev`
-    #[arg(long, default_value = "pawl-dev", value_name = "D")]
+    #[arg(long, default_value = pawl_trust::DEFAULT_DIR, value_name = "D")]
     dir: PathBuf,
     /// Print every shard, replica, node and alarm, as one line of JSON
     #[arg(long)]

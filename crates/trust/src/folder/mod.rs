@@ -20,6 +20,9 @@ use pawl_core::NodeId;
 pub use client::ClientSettings;
 pub use node::NodeFolder;
 pub use operator::OperatorFolder;
+
+/// Where `pawl dev` keeps its cluster, and so where commands look if they are given no `--dir`.
+pub const DEFAULT_DIR: &str = "pawl-dev";
 pub(crate) use operator::OperatorKeys;
 
 pub(crate) const MANIFEST: &str = "manifest.json";

@@ -138,7 +138,7 @@ def idle(run):
     crowded = run.bench(rate_factor=0, pings=0)
     rss = alone["server"]["rss_bytes"]
     merchants, registers = run.customer["merchants"], run.customer["registers"]
-    key_bytes = sum(len(f"m:{{{merchant}}}:") for merchant in range(merchants)) * len(registers)
+    key_bytes = sum(len(f"bench:{{{merchant}}}:") for merchant in range(merchants)) * len(registers)
     data_bytes = key_bytes + merchants * sum(
         len(r["name"]) + sum(r["bytes"]) / 2 for r in registers
     )

@@ -3,6 +3,7 @@
 import json
 import os
 import shutil
+import socket
 import subprocess
 import time
 from dataclasses import dataclass
@@ -69,6 +70,11 @@ class Cluster:
         self.processes = {}
 
     def __enter__(self):
+        # This is what lets the scripts say --yes: whatever answers later is new, and their own.
+        for port in range(self.port(0), self.port(len(self.nodes))):
+            with socket.socket() as probe:
+                if probe.connect_ex(("127.0.0.1", port)) == 0:
+                    raise RuntimeError(f"port {port} is in use; choose others with --base-port")
         self.site.folder.mkdir(parents=True)
         try:
             self.form()

@@ -62,7 +62,7 @@ class Run:
         if only_node is not None:
             target = ["--nodes", self.cluster.addresses()[only_node], "--routing", "plain"]
         command = [
-            *(self.options.pawl, "bench", "--json", *target, *flags),
+            *(self.options.pawl, "bench", "--json", "--yes", *target, *flags),
             *("--workload", tools.ROOT / "workloads" / f"{workload}.toml", "--rate", rate),
             *("--merchants", self.customer["merchants"], "--pings", pings),
             *("--connections", connections or self.customer["connections"]),

@@ -14,7 +14,7 @@ from pathlib import Path
 import tools
 from clusters import Etcd, Shape, Site, output_of, split_cores, wait_until
 
-KEY = "m:{42}:key-version"
+KEY = "bench:{42}:key-version"
 ROLLED_BACK, FRESH, LAGGING = [0, 1], 2, [3, 4]
 
 

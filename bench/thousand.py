@@ -55,7 +55,7 @@ def main():
 
 
 def bench(cluster, *flags):
-    command = [cluster.binary, "bench", *cluster.bench_flags(), *flags]
+    command = [cluster.binary, "bench", "--yes", *cluster.bench_flags(), *flags]
     if clusters.spawn(command, cluster.site.load_cores).wait() != 0:
         raise RuntimeError("the load failed, or got a wrong answer")
 

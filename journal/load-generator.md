@@ -38,3 +38,17 @@ and figures for comparison must come from a machine that does nothing else.
 With one node frozen, reads "through other nodes" showed a p99 of 2 s. Those reads had queued in
 the generator for the frozen node's connections, and went elsewhere only when the slot map changed.
 A request now counts against the first node that it queued for. Its delay still shows in the totals.
+
+## It overwrote real registers
+
+The load used the customer's own key names, such as `m:{42}:key-version`. Its versions come from
+the clock and are near 4 × 10^17, so after one run a real register of that name answered `STALE` to
+every rotation. Its keys now begin with `bench:`, which is not a setting. The hash tag is still the
+merchant's number, so every key keeps its slot, and each is 4 bytes longer.
+
+Load still slows other clients, so the generator also asks before it loads a cluster with other data.
+A marker key would show only that it had been there before, and a sample would miss a few real
+registers among its own. So it lists every key. With 2 million registers of 16 bytes, and five nodes
+sharing ten cores, `pawl bench --duration 0` took 2.5 to 2.6 s against Pawl with TLS and 200 shards,
+and 2.5 to 2.8 s against Redis Cluster, in three runs each. etcd keeps its keys in order, so the
+gateway looks only on either side of the prefix. That took 0.05 s or less at 9,000 registers.

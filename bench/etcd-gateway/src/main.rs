@@ -51,14 +51,22 @@ async fn answer(etcd: &mut Grpc<Channel>, command: &[&[u8]]) -> anyhow::Result<V
     Ok(match command {
         [b"PING"] => b"+PONG\r\n".into(),
         [b"GET", key] => {
-            let request = RangeRequest { key: key.to_vec() };
-            let found: RangeResponse = call(etcd, "/etcdserverpb.KV/Range", request).await?;
-            match found.pairs.first() {
-                Some(Pair { value }) => {
-                    [format!("${}\r\n", value.len()).as_bytes(), value, b"\r\n"].concat()
-                }
-                None => b"$-1\r\n".into(),
+            let request = RangeRequest { key: key.to_vec(), ..RangeRequest::default() };
+            first(etcd, request).await?.map_or_else(|| b"$-1\r\n".into(), |pair| bulk(&pair.value))
+        }
+        [b"EXISTS", key] => {
+            let request = RangeRequest { key: key.to_vec(), ..RangeRequest::default() };
+            format!(":{}\r\n", u8::from(first(etcd, request).await?.is_some())).into()
+        }
+        // `pawl bench` lists keys only to find one that is not its own. etcd keeps its keys in
+        // order, so it is enough to list the first one on either side of the load's.
+        [b"SCAN", ..] => {
+            let mut keys = Vec::new();
+            for (from, to) in [("\0", "bench:{0"), ("bench:{:", "\0")] {
+                let request = RangeRequest { key: from.into(), range_end: to.into(), limit: 1 };
+                keys.extend(first(etcd, request).await?.map(|pair| bulk(&pair.key)));
             }
+            [format!("*2\r\n$1\r\n0\r\n*{}\r\n", keys.len()).into_bytes(), keys.concat()].concat()
         }
         [b"SET", key, value] => {
             let request = PutRequest { key: key.to_vec(), value: value.to_vec() };
@@ -67,6 +75,15 @@ async fn answer(etcd: &mut Grpc<Channel>, command: &[&[u8]]) -> anyhow::Result<V
         }
         _ => b"-ERR unknown command\r\n".into(),
     })
+}
+
+fn bulk(bytes: &[u8]) -> Vec<u8> {
+    [format!("${}\r\n", bytes.len()).as_bytes(), bytes, b"\r\n"].concat()
+}
+
+async fn first(etcd: &mut Grpc<Channel>, request: RangeRequest) -> anyhow::Result<Option<Pair>> {
+    let found: RangeResponse = call(etcd, "/etcdserverpb.KV/Range", request).await?;
+    Ok(found.pairs.into_iter().next())
 }
 
 async fn call<Q: prost::Message + 'static, A: prost::Message + Default + 'static>(
@@ -85,6 +102,11 @@ async fn call<Q: prost::Message + 'static, A: prost::Message + Default + 'static
 struct RangeRequest {
     #[prost(bytes = "vec", tag = "1")]
     key: Vec<u8>,
+    /// Empty for the one key, and a zero byte for every key from it onwards.
+    #[prost(bytes = "vec", tag = "2")]
+    range_end: Vec<u8>,
+    #[prost(int64, tag = "3")]
+    limit: i64,
 }
 
 #[derive(prost::Message)]
@@ -95,6 +117,8 @@ struct RangeResponse {
 
 #[derive(prost::Message)]
 struct Pair {
+    #[prost(bytes = "vec", tag = "1")]
+    key: Vec<u8>,
     #[prost(bytes = "vec", tag = "5")]
     value: Vec<u8>,
 }

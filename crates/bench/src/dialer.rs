@@ -23,6 +23,17 @@ pub struct Dialer {
     pub greeting: Vec<u8>,
 }
 
+/// A blocking connection that has one command in flight at a time.
+pub struct Session(Box<dyn Stream>);
+
+trait Stream: Read + Write {}
+impl<S: Read + Write> Stream for S {}
+
+/// An error reply.
+#[derive(Debug, thiserror::Error)]
+#[error("it says {0}")]
+pub struct Refused(String);
+
 impl Dialer {
     pub fn new(target: &Target) -> anyhow::Result<Self> {
         let mut greeting = Vec::new();
@@ -72,38 +83,60 @@ impl Dialer {
         command: &[&[u8]],
         interpret: impl FnOnce(Reply) -> Option<T>,
     ) -> anyhow::Result<T> {
-        const MAX_REPLY_BYTES: usize = 16 << 20;
-        trait Stream: Read + Write {}
-        impl<S: Read + Write> Stream for S {}
+        self.open(node, patience)?.call(command, interpret)
+    }
 
+    /// Connects and is let in. `patience` also bounds each later wait for the node.
+    pub fn open(&self, node: SocketAddr, patience: Duration) -> anyhow::Result<Session> {
         let socket = TcpStream::connect_timeout(&node, patience)?;
         socket.set_read_timeout(Some(patience))?;
         socket.set_nodelay(true)?;
-        let mut stream: Box<dyn Stream> = match self.start_tls(node)? {
-            Some(session) => Box::new(StreamOwned::new(session, socket)),
+        let mut session = Session(match self.start_tls(node)? {
+            Some(tls) => Box::new(StreamOwned::new(tls, socket)),
             None => Box::new(socket),
-        };
-        let mut request = self.greeting.clone();
-        encode_command(&mut request, command);
-        stream.write_all(&request)?;
+        });
+        session.exchange(&self.greeting, |_| Some(()))?;
+        Ok(session)
+    }
+}
 
-        let (mut input, mut chunk, mut greeted) = (Vec::new(), vec![0; 1 << 16], false);
+impl Session {
+    pub fn call<T>(
+        &mut self,
+        command: &[&[u8]],
+        interpret: impl FnOnce(Reply) -> Option<T>,
+    ) -> anyhow::Result<T> {
+        let mut request = Vec::new();
+        encode_command(&mut request, command);
+        self.exchange(&request, interpret)
+    }
+
+    fn exchange<T>(
+        &mut self,
+        request: &[u8],
+        interpret: impl FnOnce(Reply) -> Option<T>,
+    ) -> anyhow::Result<T> {
+        const MAX_REPLY_BYTES: usize = 64 << 20;
+        self.0.write_all(request)?;
+        let (mut input, mut chunk) = (Vec::new(), vec![0; 1 << 16]);
         loop {
             match parse_reply(&input)? {
-                Some((Reply::Error(text), _)) => bail!("it says {}", text.escape_ascii()),
-                Some((reply, _)) if greeted => return interpret(reply).context("unexpected reply"),
-                Some((_, length)) => {
-                    greeted = true;
-                    input.drain(..length);
-                }
+                Some((Reply::Error(text), _)) => bail!(Refused(text.escape_ascii().to_string())),
+                Some((reply, _)) => return interpret(reply).context("unexpected reply"),
                 None => {
-                    let length = stream.read(&mut chunk)?;
+                    let length = self.0.read(&mut chunk)?;
                     ensure!(length > 0, "it closed the connection; does it want TLS?");
                     ensure!(input.len() < MAX_REPLY_BYTES, "its reply is too long");
                     input.extend(&chunk[..length]);
                 }
             }
         }
+    }
+}
+
+impl Refused {
+    pub fn is_unknown_command(&self) -> bool {
+        self.0.starts_with("ERR unknown command")
     }
 }
 

@@ -29,6 +29,7 @@ mod command;
 mod dialer;
 mod generator;
 mod load;
+mod other_data;
 mod recording;
 mod stats;
 mod subprocess;

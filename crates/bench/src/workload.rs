@@ -8,6 +8,10 @@ use serde::{Deserialize, Serialize};
 
 use crate::value;
 
+/// Every key begins with this and a merchant's number in braces. It is not a setting, because the
+/// load's versions are so high that a real register could never be written again after one.
+pub(crate) const KEY_PREFIX: &str = "bench:";
+
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Workload {
@@ -68,7 +72,8 @@ impl Workload {
     }
 
     pub(crate) fn put_key_name(&self, key: u32, out: &mut Vec<u8>) {
-        write!(out, "m:{{{}}}:{}", key / self.keys_per_merchant(), self.register(key).name)
+        let merchant = key / self.keys_per_merchant();
+        write!(out, "{KEY_PREFIX}{{{merchant}}}:{}", self.register(key).name)
             .expect("a vector takes every write");
     }
 
@@ -111,6 +116,13 @@ impl Workload {
     }
 }
 
+/// Whether some workload could have written this key.
+pub(crate) fn is_own_key(key: &[u8]) -> bool {
+    let Some([b'{', rest @ ..]) = key.strip_prefix(KEY_PREFIX.as_bytes()) else { return false };
+    let digits = rest.iter().take_while(|byte| byte.is_ascii_digit()).count();
+    digits > 0 && rest[digits..].starts_with(b"}:")
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -129,7 +141,22 @@ mod tests {
         assert_eq!(workload, Workload { merchants: 50, ..Workload::default() });
         let mut name = Vec::new();
         workload.put_key_name(42 * 3 + 2, &mut name);
-        assert_eq!(name, b"m:{42}:fence");
+        assert_eq!(name, b"bench:{42}:fence");
+    }
+
+    #[test]
+    fn no_register_name_leads_out_of_the_loads_keys_or_the_merchants_slot() {
+        let mut workload = Workload::default();
+        for name in ["", "{acme}", "\r\nm:{42}:fence"] {
+            workload.registers[0].name = name.into();
+            let mut key = Vec::new();
+            workload.put_key_name(42 * 3, &mut key);
+            assert!(is_own_key(&key));
+            assert_eq!(pawl_resp::slot(&key), pawl_resp::slot(b"m:{42}:fence"));
+        }
+        for other in ["m:{42}:fence", "bench:", "bench:press", "bench:{}:a", "bench:{4a}:a"] {
+            assert!(!is_own_key(other.as_bytes()), "{other}");
+        }
     }
 
     #[test]

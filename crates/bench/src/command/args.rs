@@ -10,13 +10,13 @@ use crate::{Credentials, Options, Routing, Target, Workload};
 /// Put load on a cluster, measure it, and check every answer; exit 1 on a wrong one
 ///
 /// The default load is the customer's, and needs a large machine: lower --merchants, --connections
-/// and --rate for a small one. It overwrites the registers m:{0}:*, m:{1}:* and so on, and a value
-/// that something else left there is reported as corrupt.
+/// and --rate for a small one. It uses only the registers bench:{0}:*, bench:{1}:* and so on, and
+/// leaves them behind. If the cluster holds any other data, it asks before it begins.
 #[derive(Debug, clap::Args)]
 #[command(next_help_heading = "Cluster")]
 pub struct Args {
     /// The folder of `pawl plan` or `pawl dev`, for addresses, CA and password
-    #[arg(long, default_value = "pawl-dev")]
+    #[arg(long, default_value = pawl_trust::DEFAULT_DIR)]
     pub dir: PathBuf,
     /// Client addresses, in place of --dir
     #[arg(long, value_delimiter = ',', value_name = "HOST:PORT", conflicts_with = "dir")]
@@ -33,6 +33,9 @@ pub struct Args {
     /// How a request finds its node
     #[arg(long, value_enum, default_value_t = Routing::Cluster)]
     pub routing: Routing,
+    /// Load the cluster even if it holds other data, without looking or asking
+    #[arg(long)]
+    pub yes: bool,
 
     /// A file of changes to the built-in workload; see workloads/customer.toml
     #[arg(long, value_name = "FILE", help_heading = "Load")]

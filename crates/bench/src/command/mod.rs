@@ -1,6 +1,7 @@
-//! `pawl bench`: preload, connect, measure, read back, check, report.
+//! `pawl bench`: ask, preload, connect, measure, read back, check, report.
 
 mod args;
+mod consent;
 mod report;
 mod usage;
 
@@ -26,7 +27,11 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         return Ok(ExitCode::SUCCESS);
     }
     let (mut recording, observed) = if args.merge.is_empty() {
-        let (recording, observed) = record(&args, &args.options()?)?;
+        let options = args.options()?;
+        if !args.yes {
+            consent::obtain(&options.target)?;
+        }
+        let (recording, observed) = record(&args, &options)?;
         (recording, Some(observed))
     } else {
         let parts = args.merge.iter().map(|path| Recording::load(path));

@@ -1,6 +1,7 @@
 //! `pawl dev`: the operator's commands in their usual order, around five local nodes.
 
 mod nodes;
+mod shutdown;
 
 use std::net::{Ipv4Addr, TcpListener};
 use std::path::{Path, PathBuf};
@@ -11,7 +12,7 @@ use std::time::Duration;
 
 use anstream::println;
 use anyhow::{Context, ensure};
-use pawl_operator::{Start, command_line, init, resume, status, stop};
+use pawl_operator::{Start, command_line, init, resume, status};
 use pawl_trust::{Addresses, OperatorFolder, PlanArgs};
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 
@@ -25,11 +26,11 @@ const TICK: Duration = Duration::from_millis(100);
 /// Run a five-node cluster on this machine, to try things out
 ///
 /// Clients need no TLS or password. Ctrl-C is a planned stop, and the next run carries on with the
-/// same data.
+/// same data. If too few nodes are running for that, it first starts the others again.
 #[derive(clap::Args)]
 pub struct Args {
     /// Where the cluster's keys, data and logs are kept
-    #[arg(long, default_value = "pawl-dev", value_name = "D")]
+    #[arg(long, default_value = pawl_trust::DEFAULT_DIR, value_name = "D")]
     dir: PathBuf,
     /// The first of 15 ports. It applies when the folder is made
     #[arg(long, default_value_t = 7000, value_name = "P")]
@@ -65,10 +66,9 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
         }
         thread::sleep(TICK);
     }
-    if has_served {
-        stop::quietly(&args.dir).context("the stop was not clean, so the next start will ask")?;
-        nodes.wait();
-        println!("\nStopped. The next `pawl dev` carries on with this data.");
+    // Shards that opened just before the signal hold as much as any others.
+    if has_served || status::health(&args.dir)?.is_serving() {
+        shutdown::run(nodes, &args.dir)?;
     }
     Ok(())
 }
@@ -119,7 +119,8 @@ fn suggest(folder: &OperatorFolder) {
          \x20 {get} greeting\n\
          \x20 redis-cli -p {} GET greeting\n\
          \x20 {status}\n\
-         \x20 {bench} --merchants 1000 --connections 100 --rate 2000\n\n\
+         \x20 {bench} --merchants 1000 --connections 100 --rate 2000 --yes\n\n\
+         The last one keeps to keys of its own. Its --yes lets it load a cluster that holds yours.\n\
          The status page is at http://{}/ and the logs are {dir}/node-I.log.\n\
          Ctrl-C stops the cluster and keeps the data.",
         first.client.port, first.http

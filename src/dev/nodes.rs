@@ -12,33 +12,42 @@ use anyhow::Context;
 use pawl_operator::command_line;
 use pawl_trust::{OperatorFolder, node_dir};
 
+use super::check_free;
+
 const EXIT_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Dropping it kills whichever nodes still run.
-pub struct Nodes {
-    dir: PathBuf,
+pub struct Nodes<'a> {
+    folder: &'a OperatorFolder,
+    /// Found once, because the answer is no longer a usable path after a rebuild.
+    program: PathBuf,
     running: Vec<(PathBuf, Child)>,
 }
 
-impl Nodes {
-    pub fn start(folder: &OperatorFolder) -> anyhow::Result<Nodes> {
-        let mut nodes = Nodes { dir: folder.dir.clone(), running: Vec::new() };
+impl<'a> Nodes<'a> {
+    pub fn start(folder: &'a OperatorFolder) -> anyhow::Result<Self> {
+        let mut nodes = Nodes { folder, program: env::current_exe()?, running: Vec::new() };
         for node in folder.manifest.node_ids() {
             let dir = node_dir(&folder.dir, node);
             let log = File::create(dir.with_extension("log"))?;
-            let child = Command::new(env::current_exe()?)
-                .args(["node", "--tethered", "--dir"])
-                .arg(&dir)
-                .stdin(Stdio::piped())
-                .stdout(Stdio::null())
-                .stderr(log)
-                // Out of reach of the terminal's Ctrl-C, since a planned stop needs them alive.
-                .process_group(0)
-                .spawn()
-                .context("cannot start a node")?;
-            nodes.running.push((dir, child));
+            nodes.spawn(dir, log)?;
         }
         Ok(nodes)
+    }
+
+    /// Starts the nodes that have ended, except those that the user has started again by hand.
+    pub fn restart_missing(&mut self) -> anyhow::Result<()> {
+        self.reap()?;
+        for (node, addresses) in self.folder.manifest.node_ids().zip(self.folder.addresses.iter()) {
+            let dir = node_dir(&self.folder.dir, node);
+            let is_running = self.running.iter().any(|(running, _)| *running == dir);
+            if !is_running && check_free([addresses.peer.port]).is_ok() {
+                println!("Starting {} again.", dir.display());
+                let log = File::options().append(true).create(true).open(dir.with_extension("log"));
+                self.spawn(dir, log?)?;
+            }
+        }
+        Ok(())
     }
 
     /// Reports the nodes that have exited, and returns how many are left.
@@ -64,11 +73,26 @@ impl Nodes {
     }
 
     pub fn where_to_look(&self) -> String {
-        format!("the cluster did not start; see {}/node-*.log", self.dir.display())
+        format!("the cluster did not start; see {}/node-*.log", self.folder.dir.display())
+    }
+
+    fn spawn(&mut self, dir: PathBuf, log: File) -> anyhow::Result<()> {
+        let child = Command::new(&self.program)
+            .args(["node", "--tethered", "--dir"])
+            .arg(&dir)
+            .stdin(Stdio::piped())
+            .stdout(Stdio::null())
+            .stderr(log)
+            // Out of reach of the terminal's Ctrl-C, since a planned stop needs them alive.
+            .process_group(0)
+            .spawn()
+            .context("cannot start a node")?;
+        self.running.push((dir, child));
+        Ok(())
     }
 }
 
-impl Drop for Nodes {
+impl Drop for Nodes<'_> {
     fn drop(&mut self) {
         for (_, child) in &mut self.running {
             child.kill().and_then(|()| child.wait()).ok();

@@ -7,7 +7,7 @@ use std::path::Path;
 use std::process::{Child, ChildStdout, Command, Stdio};
 
 use pawl_chaos::cluster::Ports;
-use rustix::process::{Pid, Signal, kill_process_group};
+use rustix::process::{Pid, Signal, kill_process, kill_process_group};
 
 use crate::support::*;
 
@@ -60,6 +60,80 @@ fn the_session_in_the_readme_is_true() {
 }
 
 #[test]
+fn the_suggested_commands_work_in_their_order() {
+    let (home, ports) = (tempfile::tempdir().unwrap(), Ports::find(15).unwrap());
+    let mut dev = Dev::start(home.path(), &ports);
+    dev.await_line("Pawl is ready");
+    let lines = (&mut dev.output).lines().map(Result::unwrap);
+    let lines: Vec<_> = lines.take_while(|line| !line.contains("status page")).collect();
+    let commands: Vec<_> = lines.iter().filter_map(|line| line.trim().strip_prefix(PAWL)).collect();
+    assert!(commands.iter().any(|command| command.contains("bench")));
+    commands.iter().for_each(|command| drop(run(home.path(), command).unwrap()));
+    dev.press_ctrl_c();
+}
+
+#[test]
+fn del_deletes_and_keeps_to_versions() {
+    let (home, ports) = (tempfile::tempdir().unwrap(), Ports::find(15).unwrap());
+    let mut dev = Dev::start(home.path(), &ports);
+    dev.await_line("Pawl is ready");
+    let run = |command| run(home.path(), command);
+    run("set plain on").unwrap();
+    run("set versioned on --version 7").unwrap();
+
+    assert_eq!(run("del plain").unwrap(), "OK\n");
+    assert_says(&run("del versioned").unwrap_err(), "STALE version 7");
+    assert_says(&run("del versioned --version 6").unwrap_err(), "STALE version 7");
+    assert_eq!(run("del versioned --version 8").unwrap(), "OK\n");
+    assert_says(&run("get plain").unwrap_err(), "holds no value");
+    assert_says(&run("get versioned").unwrap_err(), "holds no value");
+    assert_says(&run("set versioned on --version 7").unwrap_err(), "STALE version 8");
+}
+
+#[test]
+fn every_operator_command_finds_the_folder_of_dev() {
+    let (home, ports) = (tempfile::tempdir().unwrap(), Ports::find(15).unwrap());
+    let mut dev = Dev::start(home.path(), &ports);
+    dev.await_line("Pawl is ready");
+    let run = |command| run(home.path(), command);
+    assert_says(&run("init").unwrap_err(), "initialised already");
+    for command in ["user list", "user remove reader", "certificate --node 0 --host localhost"] {
+        let (Ok(said) | Err(said)) = run(command);
+        assert!(!said.contains("required arguments"), "{said}");
+    }
+    for command in ["status", "salvage", "resume", "stop"] {
+        run(command).unwrap();
+    }
+}
+
+#[test]
+fn ctrl_c_with_three_nodes_down_keeps_the_data() {
+    let (home, ports) = (tempfile::tempdir().unwrap(), Ports::find(15).unwrap());
+    let mut dev = Dev::start(home.path(), &ports);
+    dev.await_line("Pawl is ready");
+    run(home.path(), "set key remembered").unwrap();
+    dev.kill_nodes(3);
+    dev.press_ctrl_c();
+
+    let mut dev = Dev::start(home.path(), &ports);
+    dev.await_line("Resumed");
+    assert_eq!(run(home.path(), "get key").unwrap(), "remembered\n");
+}
+
+#[test]
+fn ctrl_c_with_four_nodes_down_says_that_a_salvage_is_needed() {
+    let (home, ports) = (tempfile::tempdir().unwrap(), Ports::find(15).unwrap());
+    let mut dev = Dev::spawn(dev_command(home.path(), &ports).stderr(Stdio::piped()));
+    dev.await_line("Pawl is ready");
+    dev.kill_nodes(4);
+    dev.interrupt();
+    let said = std::io::read_to_string(dev.process.stderr.take().unwrap()).unwrap();
+    assert!(!dev.process.wait().unwrap().success() && !said.contains("Nothing was changed"));
+    assert_says(&said, "killed");
+    assert_says(&said, "salvage");
+}
+
+#[test]
 fn a_busy_port_is_named_and_nothing_is_made() {
     let (home, ports) = (tempfile::tempdir().unwrap(), Ports::find(15).unwrap());
     let _squatter = TcpListener::bind(ports.address(7)).unwrap();
@@ -77,8 +151,11 @@ struct Dev {
 
 impl Dev {
     fn start(home: &Path, ports: &Ports) -> Dev {
-        let mut process =
-            dev_command(home, ports).stdout(Stdio::piped()).process_group(0).spawn().unwrap();
+        Dev::spawn(&mut dev_command(home, ports))
+    }
+
+    fn spawn(command: &mut Command) -> Dev {
+        let mut process = command.stdout(Stdio::piped()).process_group(0).spawn().unwrap();
         Dev { output: BufReader::new(process.stdout.take().unwrap()), process }
     }
 
@@ -87,9 +164,21 @@ impl Dev {
         assert!(lines.any(|line| line.unwrap().contains(phrase)), "it never said {phrase:?}");
     }
 
+    fn kill_nodes(&mut self, count: usize) {
+        let children = format!("/proc/{0}/task/{0}/children", self.process.id());
+        for child in std::fs::read_to_string(children).unwrap().split(' ').take(count) {
+            kill_process(Pid::from_raw(child.parse().unwrap()).unwrap(), Signal::KILL).unwrap();
+            self.await_line("has ended");
+        }
+    }
+
     /// A terminal signals the whole foreground group.
-    fn press_ctrl_c(mut self) {
+    fn interrupt(&self) {
         kill_process_group(Pid::from_child(&self.process), Signal::INT).unwrap();
+    }
+
+    fn press_ctrl_c(mut self) {
+        self.interrupt();
         self.await_line("Stopped");
         assert!(self.process.wait().unwrap().success());
     }
@@ -105,6 +194,13 @@ fn pawl(home: &Path) -> Command {
     let mut command = Command::new(PAWL);
     command.current_dir(home);
     command
+}
+
+/// Gives what the command printed, or its error.
+fn run(home: &Path, command: &str) -> Result<String, String> {
+    let output = pawl(home).args(command.split_whitespace()).output().unwrap();
+    let text = |bytes| String::from_utf8(bytes).unwrap();
+    if output.status.success() { Ok(text(output.stdout)) } else { Err(text(output.stderr)) }
 }
 
 fn dev_command(home: &Path, ports: &Ports) -> Command {

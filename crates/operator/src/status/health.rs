@@ -83,6 +83,11 @@ impl Health {
     pub fn is_serving(&self) -> bool {
         self.shards.iter().all(|shard| shard.state == ShardState::Serving)
     }
+
+    /// Whether some shard will not serve again without the operator.
+    pub fn is_halted(&self) -> bool {
+        self.shards.iter().any(|shard| shard.state == ShardState::Halted)
+    }
 }
 
 impl Shard {

@@ -1,0 +1,56 @@
+//! What `pawl dev` does on Ctrl-C.
+
+use std::path::Path;
+use std::thread;
+use std::time::{Duration, Instant};
+
+use anstream::println;
+use anyhow::bail;
+use pawl_operator::{command_line, status, stop};
+
+use super::TICK;
+use super::nodes::Nodes;
+
+const RECOVERY_TIMEOUT: Duration = Duration::from_secs(60);
+
+/// Makes a planned stop. If that fails, the nodes are killed, and the error says what that means.
+pub fn run(mut nodes: Nodes, dir: &Path) -> anyhow::Result<()> {
+    if let Err(failure) = regain_write_quorums(&mut nodes, dir).and_then(|()| stop::quietly(dir)) {
+        // The later lines advise on a cluster that keeps running, which this one does not.
+        let failure = failure.to_string();
+        let cause = failure.lines().next().unwrap_or_default().trim_end_matches('.');
+        drop(nodes);
+        bail!(
+            "the planned stop failed: {cause}.\n\
+             The nodes that `pawl dev` started have been killed. Their disks are kept, but nothing\n\
+             proves that they are current. To serve that data, run `pawl dev` again and then\n\
+             `{}`.",
+            command_line("salvage", dir)
+        );
+    }
+    nodes.wait();
+    println!("\nStopped. The next `pawl dev` carries on with this data.");
+    Ok(())
+}
+
+/// A planned stop needs a write quorum, and the nodes that are left may be the only ones that
+/// remember the data. So the others are started again to recover from them, until the shards
+/// serve or that proves hopeless.
+fn regain_write_quorums(nodes: &mut Nodes, dir: &Path) -> anyhow::Result<()> {
+    let is_settled = || status::health(dir).map(|health| health.is_serving() || health.is_halted());
+    if is_settled()? {
+        return Ok(());
+    }
+    println!(
+        "\nToo few nodes serve for a planned stop. Waiting up to {} seconds for them to recover.\n\
+         A second Ctrl-C kills all the nodes, and the data will then need a salvage.",
+        RECOVERY_TIMEOUT.as_secs()
+    );
+    let deadline = Instant::now() + RECOVERY_TIMEOUT;
+    nodes.restart_missing()?;
+    while !is_settled()? && Instant::now() < deadline {
+        nodes.reap()?;
+        thread::sleep(TICK);
+    }
+    Ok(())
+}

@@ -7,6 +7,7 @@ use std::path::{Path, PathBuf};
 
 use parking_lot::Mutex;
 use rustix::fs::{Mode, OFlags};
+use rustix::io::Errno;
 
 use crate::{Error, SealingKey};
 
@@ -83,7 +84,11 @@ fn create_and_lock(path: &Path) -> Result<File, TryLockError> {
             fs::create_dir_all(path)?;
         }
         // Whoever put the folder there may not have flushed its name.
-        open_directory(&path.join(".."))?.sync_all()?;
+        match rustix::fs::fsync(open_directory(&path.join(".."))?) {
+            // It may be mounted on a read-only file system, which has nothing to flush.
+            Err(Errno::INVAL | Errno::ROFS) => {}
+            flushed => flushed?,
+        }
         open_directory(path)
     };
     let directory = create().map_err(TryLockError::Error)?;

@@ -54,6 +54,9 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
     // Past a limit on file size, a write should fail as on a full disk, not end the process.
     signal_hook::flag::register(SIGXFSZ, Arc::default())?;
     let folder = NodeFolder::open(&args.dir)?;
+    for error in NodeFolder::flush(&args.dir) {
+        tracing::warn!(%error, "cannot flush part of the node's folder; run `sync` if it is new");
+    }
     let state = Folder::lock(&folder.state_dir, folder.enclave.sealing_key())?;
     let (client_listener, peer_listener) =
         (listen(folder.listen.client)?, listen(folder.listen.peer)?);

@@ -2,7 +2,11 @@
 
 use std::{
     fs::{DirBuilder, File, Permissions},
-    io::{self, Read, Write},
+    io::{
+        self,
+        ErrorKind::{InvalidInput, ReadOnlyFilesystem},
+        Read, Write,
+    },
     os::unix::fs::{DirBuilderExt, PermissionsExt},
     path::Path,
 };
@@ -87,6 +91,15 @@ pub fn write(path: &Path, text: &str, visibility: Visibility) -> Result<(), Erro
         File::open(dir)?.sync_all()
     };
     replace().map_err(failure_at(path))
+}
+
+/// Makes a file or the names in a folder durable, whoever wrote them.
+pub fn flush(path: &Path) -> Result<(), Error> {
+    match File::open(path).and_then(|file| file.sync_all()) {
+        // Read-only file systems answer so, and have nothing to flush.
+        Err(cause) if matches!(cause.kind(), InvalidInput | ReadOnlyFilesystem) => Ok(()),
+        other => other.map_err(failure_at(path)),
+    }
 }
 
 pub fn create_dir(path: &Path, visibility: Visibility) -> Result<(), Error> {

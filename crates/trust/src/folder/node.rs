@@ -1,6 +1,7 @@
 //! A node's folder, read and verified.
 
 use std::{
+    collections::BTreeSet,
     path::{Path, PathBuf},
     sync::Arc,
 };
@@ -66,6 +67,20 @@ impl NodeFolder {
             manifest,
             state_dir,
         })
+    }
+
+    /// Flushes the files that [`Self::open`] reads, and every folder above them. Whoever copied
+    /// them into place may not have, and a power cut would then take the node's keys.
+    /// Goes on after a failure, and returns them all.
+    pub fn flush(dir: &Path) -> Vec<Error> {
+        let names = [ENCLAVE, MANIFEST, ACCESS, CERTIFICATE, Addresses::FILE];
+        let files =
+            names.map(|name| dir.join(name)).into_iter().chain([dir.join(STATE).join(ACCESS)]);
+        // A file may be a link to another place, and then both places matter.
+        let found: Vec<_> =
+            files.chain([dir.into()]).flat_map(|path| path.canonicalize()).collect();
+        let paths: BTreeSet<_> = found.iter().flat_map(|path| path.ancestors()).collect();
+        paths.into_iter().rev().filter_map(|path| files::flush(path).err()).collect()
     }
 
     /// Saves an adopted list for the next start, should the host be honest. Waits for the disk.

@@ -95,6 +95,24 @@ fn salvage_needs_a_yes_and_outweighs_three_old_disks() {
 }
 
 #[test]
+fn a_slow_salvage_that_succeeds_logs_no_error() {
+    let cluster = Cluster::launch(&Plan { proxied: vec![End::Operator], ..plan(&[]) }).unwrap();
+    cluster.kill(&ALL);
+    let before = ALL.map(|node| cluster.log(node).len());
+    let errors = || ALL.map(|node| cluster.log(node)[before[node]..].matches("ERROR").count());
+    start(&cluster, &ALL);
+    eventually("every node to log the halt", || !errors().contains(&0));
+    cluster.network().set_incoming(End::Operator, Link::Slow(Duration::from_millis(500)));
+    assert_says(&succeeds(&cluster, "salvage"), "Nothing was changed");
+
+    let errors_of_the_halt = errors();
+    assert_says(&succeeds(&cluster, "salvage --yes"), "Salvaged");
+    let has_healed = |node| cluster.log(node)[before[node]..].contains("a witness to spare");
+    eventually("every node to log the end of the halt", || ALL.into_iter().all(has_healed));
+    assert_eq!(errors(), errors_of_the_halt, "{}", cluster.log(0));
+}
+
+#[test]
 fn a_frozen_node_is_unreachable_and_then_no_other_can_stop() {
     let cluster = launch();
     succeeds(&cluster, "status --can-stop=1");

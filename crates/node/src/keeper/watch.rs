@@ -3,7 +3,9 @@
 use std::collections::BTreeMap;
 use std::mem::replace;
 
-use pawl_core::{Micros, NodeId, Quorums, Report, ShardId, ShardState, Standing, serving_peers};
+use pawl_core::{
+    Epoch, Micros, NodeId, Quorums, Report, ShardId, ShardState, Standing, serving_peers,
+};
 
 use crate::node::Node;
 
@@ -17,6 +19,8 @@ pub(super) struct Watch(BTreeMap<ShardId, History>);
 #[derive(Default)]
 struct History {
     seen: Condition,
+    /// The highest in which a replica was seen to serve.
+    epoch: Epoch,
     seen_since: Micros,
     told: Condition,
 }
@@ -45,7 +49,8 @@ impl Watch {
         for &shard in node.shards.held() {
             let reports = node.view.read().reports(shard, node.settings.replicas(shard));
             let Some(condition) = Condition::of(node.settings.quorums, &reports) else { continue };
-            if let Some(news) = self.0.entry(shard).or_default().look(condition, now) {
+            let (epoch, _) = serving_peers(&reports);
+            if let Some(news) = self.0.entry(shard).or_default().look(condition, epoch, now) {
                 changes.entry(news).or_default().push(shard);
             }
         }
@@ -58,22 +63,40 @@ impl Watch {
                     tracing::warn!(?shards, "one more restart halts these shards")
                 }
                 Condition::Reopening => {}
-                Condition::Halted(cause) => {
-                    tracing::error!(?shards, reason = cause.explain(), "these shards are halted")
-                }
+                Condition::Halted(Cause::Fenced) => tracing::warn!(
+                    ?shards,
+                    "these shards wait for the operator's command to finish; if it has failed, \
+                     run it again"
+                ),
+                Condition::Halted(Cause::Empty) => log_halt(
+                    &shards,
+                    "too few replicas remember them, and none holds a register; run `pawl init` \
+                     if the cluster is new, or else see `pawl status`",
+                ),
+                Condition::Halted(Cause::Restarted) => log_halt(
+                    &shards,
+                    "too many replicas restarted together to witness a recovery; run \
+                     `pawl resume` after a planned stop, or else `pawl salvage`",
+                ),
             }
         }
     }
 }
 
+fn log_halt(shards: &[ShardId], reason: &str) {
+    tracing::error!(?shards, reason, "these shards are halted")
+}
+
 impl History {
     /// Takes what the reports say now, and gives what to tell the log.
-    fn look(&mut self, condition: Condition, now: Micros) -> Option<Condition> {
+    fn look(&mut self, condition: Condition, epoch: Epoch, now: Micros) -> Option<Condition> {
         let condition = match (self.seen, condition) {
             (Condition::Halted(_), Condition::AtTheBound) => Condition::Reopening,
             _ => condition,
         };
-        if replace(&mut self.seen, condition) != condition {
+        // The first replica to serve a new epoch still has its peers' reports from before it.
+        let is_new_epoch = replace(&mut self.epoch, epoch) < epoch;
+        if replace(&mut self.seen, condition) != condition || is_new_epoch {
             self.seen_since = now;
         }
         let is_ripe = match condition {
@@ -110,20 +133,6 @@ impl Cause {
             Cause::Restarted
         }
     }
-
-    fn explain(self) -> &'static str {
-        match self {
-            Cause::Fenced => "the operator has fenced them; if that command failed, run it again",
-            Cause::Empty => {
-                "too few replicas remember them, and none holds a register; run `pawl init` if \
-                 the cluster is new, or else see `pawl status`"
-            }
-            Cause::Restarted => {
-                "too many replicas restarted together to witness a recovery; run `pawl resume` \
-                 after a planned stop, or else `pawl salvage`"
-            }
-        }
-    }
 }
 
 #[cfg(test)]
@@ -134,7 +143,7 @@ mod tests {
     /// What is told, and at which look, when the looks are half a second apart.
     fn told(looks: &[Condition]) -> Vec<(u64, Condition)> {
         let mut history = History::default();
-        let look = |(index, &seen)| Some((index, history.look(seen, index * 500_000)?));
+        let look = |(index, &seen)| Some((index, history.look(seen, 0, index * 500_000)?));
         (0..).zip(looks).filter_map(look).collect()
     }
 
@@ -142,6 +151,15 @@ mod tests {
     fn an_init_is_passed_over_in_silence() {
         let (empty, fenced) = (Halted(Cause::Empty), Halted(Cause::Fenced));
         assert_eq!(told(&[empty, empty, fenced, fenced, empty, AtTheBound, HasSpareWitness]), []);
+    }
+
+    #[test]
+    fn reports_from_before_a_quick_salvage_are_not_told_after_it() {
+        let (mut history, halted) = (History::default(), Halted(Cause::Restarted));
+        let looks =
+            [(halted, 0, 0), (halted, 2, 900), (halted, 2, 1400), (HasSpareWitness, 2, 1900)];
+        let told = looks.map(|(seen, epoch, millis)| history.look(seen, epoch, millis * 1000));
+        assert_eq!(told, [None; 4]);
     }
 
     #[test]

@@ -89,6 +89,13 @@ groups:
           summary: "Clients keep getting errors: {{ $labels.reason }}."
           runbook: docs/runbook.md#slow-or-refused-requests
 
+      - alert: PawlWrongPasswords
+        expr: sum(increase(pawl_wrong_passwords_total[5m])) > 20
+        labels: {severity: warning}
+        annotations:
+          summary: Clients keep trying to log in with wrong passwords.
+          runbook: docs/runbook.md#wrong-passwords
+
       - alert: PawlSlowFlushes
         expr: histogram_quantile(0.99, rate(pawl_flush_duration_seconds_bucket[1m])) > 0.25
         for: 5m

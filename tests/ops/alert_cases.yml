@@ -123,3 +123,16 @@ tests:
         exp_samples:
           - {labels: '{alertname="PawlRefusingRequests"}', value: 1}
           - {labels: '{alertname="PawlSlowFlushes"}', value: 1}
+
+  - name: a burst of wrong passwords fires, though spread over nodes, and a few slips do not
+    interval: 1m
+    input_series:
+      - {series: *up, values: 1x12}
+      - {series: 'pawl_wrong_passwords_total{instance="a"}', values: 0 1 2 3 3 3 18x6}
+      - {series: 'pawl_wrong_passwords_total{instance="b"}', values: 0 0 0 0 0 0 15x6}
+    promql_expr_test:
+      - {expr: *firing, eval_time: 5m}
+      - expr: *firing
+        eval_time: 6m
+        exp_samples: [{labels: '{alertname="PawlWrongPasswords"}', value: 1}]
+      - {expr: *firing, eval_time: 12m}

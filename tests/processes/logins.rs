@@ -105,6 +105,22 @@ fn a_client_that_never_logs_in_is_dropped_and_an_idle_user_is_not() {
 }
 
 #[test]
+fn wrong_passwords_are_counted_and_logged_sparingly_and_without_secrets() {
+    let cluster = launch_secure();
+    log_in(&cluster, 0, "reader");
+    for attempt in ["AUTH secret-name secret-guess", "HELLO 2 AUTH writer secret-guess"] {
+        let guesser = &mut open(&tls_client(&cluster, 0));
+        (0..100).for_each(|_| assert_eq!(ask(guesser, attempt), "WRONGPASS"));
+        eventually("a log line", || cluster.log(0).contains("wrong passwords"));
+    }
+    assert_says(&http_get(&cluster, 0, "/metrics"), "\npawl_wrong_passwords_total 200\n");
+    // Time for a line that should not come.
+    sleep(Duration::from_secs(1));
+    assert_eq!(cluster.log(0).matches("wrong passwords").count(), 1);
+    assert!(!cluster.log(0).contains("secret"));
+}
+
+#[test]
 fn only_a_reissued_certificate_is_good_for_a_new_host() {
     let cluster = launch_secure();
     let settings = ClientSettings::load(&cluster.dir()).unwrap();
@@ -123,11 +139,11 @@ fn launch_secure() -> Cluster {
     Cluster::launch(&Plan { insecure_clients: false, ..plan(&[]) }).unwrap()
 }
 
-fn password(cluster: &Cluster, user: &str) -> String {
+pub fn password(cluster: &Cluster, user: &str) -> String {
     fs::read_to_string(cluster.dir().join(format!("clients/{user}.password"))).unwrap()
 }
 
-fn tls_client(cluster: &Cluster, node: usize) -> Client {
+pub fn tls_client(cluster: &Cluster, node: usize) -> Client {
     let root_cert = Some(fs::read(cluster.dir().join(CLIENT_CA)).unwrap());
     let url = format!("rediss://{}", cluster.client_address(node));
     Client::build_with_tls(url, TlsCertificates { client_tls: None, root_cert }).unwrap()

@@ -28,6 +28,7 @@ pub(crate) struct Meter {
     pub halted: Count,
     pub out_of_memory: Count,
     pub uncertain: Count,
+    pub wrong_passwords: Count,
 }
 
 #[derive(Default)]
@@ -74,7 +75,7 @@ impl Count {
         self.0.load(Relaxed)
     }
 
-    fn add(&self, amount: u64) {
+    pub fn add(&self, amount: u64) {
         self.0.store(self.get() + amount, Relaxed);
     }
 }

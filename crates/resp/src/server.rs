@@ -13,6 +13,9 @@ pub trait Server {
     /// Who may connect now, or `None` if anyone may do anything.
     fn access(&self) -> Option<&Access>;
 
+    /// Counts a login that was refused.
+    fn on_wrong_password(&mut self);
+
     fn shard_count(&self) -> usize;
 
     fn node_count(&self) -> usize;

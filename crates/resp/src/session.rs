@@ -265,7 +265,11 @@ impl Session {
             }
             Verb::Local(verb) => {
                 self.await_empty_pipeline()?;
-                self.connection.answer(verb, arguments, server, out)?;
+                let answered = self.connection.answer(verb, arguments, server, out);
+                if let Err(Refusal::WrongPassword) = answered {
+                    server.on_wrong_password();
+                }
+                answered?;
             }
         }
         Ok(())

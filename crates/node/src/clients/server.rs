@@ -116,6 +116,10 @@ impl pawl_resp::Server for Serving<'_> {
         (!self.desk.node.folder.manifest.insecure_clients).then_some(&**self.desk.access)
     }
 
+    fn on_wrong_password(&mut self) {
+        self.desk.meter().wrong_passwords.add(1);
+    }
+
     fn shard_count(&self) -> usize {
         self.desk.node.settings.placement.len()
     }

@@ -85,6 +85,8 @@ fn requests(meters: &[Meter], out: &mut Exposition) -> fmt::Result {
         ("finishing", sum(|meter| &meter.finishing)),
     ];
     out.counter("pawl_reads_total", "Reads answered, by what it took.")?.by("path", paths)?;
+    out.counter("pawl_wrong_passwords_total", "Logins refused for a wrong name or password.")?
+        .is(sum(|meter| &meter.wrong_passwords))?;
     let reasons = [
         ("no-quorum", sum(|meter| &meter.no_quorum)),
         ("overloaded", sum(|meter| &meter.overloaded)),

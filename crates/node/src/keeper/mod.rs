@@ -5,6 +5,7 @@ mod sightings;
 mod triage;
 mod view;
 mod watch;
+mod wrong_passwords;
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -18,6 +19,7 @@ pub(crate) use self::sightings::Sightings;
 use self::triage::Need;
 pub(crate) use self::view::View;
 use self::watch::Watch;
+use self::wrong_passwords::WrongPasswords;
 use crate::mailbox::Mailbox;
 use crate::node::Node;
 use crate::peers::{Exchange, Route};
@@ -41,6 +43,7 @@ pub(crate) struct Keeper {
     /// The shards whose replica here is not serving.
     rebuilding: Vec<ShardId>,
     watch: Watch,
+    wrong_passwords: WrongPasswords,
     quota_bytes: u64,
     remembered_serial: u64,
     ticked_at: Micros,
@@ -61,6 +64,7 @@ impl Keeper {
             watched: manifest.node_ids().filter(is_watched).collect(),
             rebuilding: node.shards.held().to_vec(),
             watch: Watch::default(),
+            wrong_passwords: WrongPasswords::default(),
             quota_bytes,
             remembered_serial: node.access_serial(),
             ticked_at: 0,
@@ -151,6 +155,7 @@ impl Keeper {
             self.swept_at = self.ticked_at;
             self.finish_abandoned_writes();
         }
+        self.log_wrong_passwords();
         self.remember_access();
         self.node.crew.review(self.ticked_at);
     }
@@ -216,6 +221,14 @@ impl Keeper {
             {
                 coordinator.finish_abandoned(shard, epoch, record, links.now, links);
             }
+        }
+    }
+
+    /// Without the name that was tried, which may be a password in the wrong place.
+    fn log_wrong_passwords(&mut self) {
+        let total = self.node.meters.iter().map(|meter| meter.wrong_passwords.get()).sum();
+        if let Some(count) = self.wrong_passwords.due(total, self.ticked_at) {
+            tracing::warn!(count, "refused logins with wrong passwords");
         }
     }
 

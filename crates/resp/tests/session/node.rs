@@ -128,6 +128,8 @@ impl Server for Node {
         self.access.as_ref()
     }
 
+    fn on_wrong_password(&mut self) {}
+
     fn shard_count(&self) -> usize {
         self.placement.len()
     }

@@ -6,6 +6,7 @@ mod intruders;
 mod logins;
 mod operating;
 mod overload;
+mod revocation;
 mod rollback;
 mod stalls;
 mod support;

@@ -150,6 +150,9 @@ impl Caller {
             None => Channel::dial(&self.folder.peer_tls, self.node, address, &self.hello)?.0,
         };
         if let Some(orders) = orders {
+            // A password may have been revoked since this command began, and an order can put a
+            // replica into service without a witness to tell it so.
+            channel.send(&Frame::Access(Box::new(self.folder.read_access()?.into_signed())))?;
             channel.send(&Frame::Orders(Box::new(self.folder.sign(orders))))?;
         }
         channel.send(&Frame::Survey)?;

@@ -10,6 +10,7 @@ mod fleet;
 pub mod init;
 mod ledgers;
 pub mod resume;
+mod revocation;
 pub mod salvage;
 mod start;
 pub mod status;

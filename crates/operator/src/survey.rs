@@ -79,15 +79,27 @@ impl Survey {
     }
 
     pub fn has_write_quorum(&self, shard: ShardId) -> bool {
-        self.reports(shard).len() >= self.folder.manifest.quorums.write()
+        self.is_write_quorum(shard, |node| self.report(node, shard).is_some())
     }
 
     pub fn has_write_quorums(&self) -> bool {
         self.folder.manifest.shard_ids().all(|shard| self.has_write_quorum(shard))
     }
 
+    /// The shards of which the nodes that count are not a write quorum.
+    pub fn shards_without_write_quorum(&self, counts: impl Fn(NodeId) -> bool) -> Vec<ShardId> {
+        let shards = self.folder.manifest.shard_ids();
+        shards.filter(|&shard| !self.is_write_quorum(shard, &counts)).collect()
+    }
+
     pub fn is_loading(&self) -> bool {
         let mut reports = self.present().flat_map(|(_, status)| &status.reports);
         reports.any(|report| report.standing == Standing::Loading)
+    }
+
+    fn is_write_quorum(&self, shard: ShardId, counts: impl Fn(NodeId) -> bool) -> bool {
+        let manifest = &self.folder.manifest;
+        let members = manifest.replicas(shard).iter().filter(|&&node| counts(node));
+        members.count() >= manifest.quorums.write()
     }
 }

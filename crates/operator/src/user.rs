@@ -3,15 +3,18 @@
 use std::path::{Path, PathBuf};
 
 use anstream::println;
+use anyhow::{Context, ensure};
 use pawl_trust::{OperatorFolder, Role};
 
 use crate::fleet::Fleet;
+use crate::revocation::{self, Confirmation};
 use crate::words;
 
 /// Add, rotate, remove and list the users that clients log in as
 ///
 /// A change is signed, saved in the operator's folder and sent to the running nodes, which pass it
-/// on to each other. No restart is needed.
+/// on to each other. No restart is needed. `remove` and `rotate --finish` succeed only once a write
+/// quorum of every shard has confirmed the change. If one fails, run it again.
 #[derive(clap::Subcommand)]
 pub enum Command {
     /// Add a user, with a random password
@@ -53,49 +56,88 @@ pub struct Named {
 
 pub fn run(command: Command) -> anyhow::Result<()> {
     match command {
-        Command::Add { user, role, prefixes } => change(&user, |folder, name| {
+        Command::Add { user, role, prefixes } => grant(&change(&user, |folder, name| {
             folder.add_user(name, role, prefixes)?;
             Ok(format!("Added {name}. Its password is in {}", folder.password_file(name).display()))
-        }),
-        Command::Rotate { user, finish: false } => change(&user, |folder, name| {
+        })?),
+        Command::Rotate { user, finish: false } => grant(&change(&user, |folder, name| {
             folder.rotate_user(name)?;
             Ok(format!(
                 "The new password is in {}. Once every client has it, run `{}`",
                 folder.password_file(name).display(),
                 words::command(&format!("user rotate {name} --finish"), &folder.dir)
             ))
-        }),
-        Command::Rotate { user, finish: true } => change(&user, |folder, name| {
-            folder.finish_rotation(name).map(|()| format!("Retired the old password of {name}"))
-        }),
-        Command::Remove(user) => change(&user, |folder, name| {
-            folder.remove_user(name).map(|()| format!("Removed {name}"))
-        }),
+        })?),
+        Command::Rotate { user, finish: true } => {
+            let folder = change(&user, |folder, name| {
+                folder.finish_rotation(name)?;
+                Ok(format!("The operator's list no longer has the old password of {name}"))
+            })?;
+            revoke(&folder, &format!("user rotate {} --finish", user.name))
+        }
+        Command::Remove(user) => {
+            let folder = change(&user, |folder, name| {
+                folder.remove_user(name)?;
+                Ok(format!("The operator's list no longer has {name}"))
+            })?;
+            revoke(&folder, &format!("user remove {}", user.name))
+        }
         Command::List { dir } => list(&dir),
     }
 }
 
+/// Changes the list in the operator's folder. The nodes have yet to be told.
 fn change(
     user: &Named,
     edit: impl FnOnce(&mut OperatorFolder, &str) -> Result<String, pawl_trust::Error>,
-) -> anyhow::Result<()> {
+) -> anyhow::Result<OperatorFolder> {
     let mut folder = OperatorFolder::open(&user.dir)?;
     println!("{}.", edit(&mut folder, &user.name)?);
     if folder.manifest.insecure_clients {
         println!("This cluster was planned with --insecure-clients, so it asks nobody to log in.");
     }
+    Ok(folder)
+}
 
-    let survey = Fleet::connect(&user.dir)?.survey;
+/// Sends a list that only adds rights. Undoing that could only deny service, so it needs no proof.
+fn grant(folder: &OperatorFolder) -> anyhow::Result<()> {
+    let survey = Fleet::connect(&folder.dir)?.survey;
     let is_behind = |&node: &_| {
         !survey.status(node).is_ok_and(|status| status.access_serial >= folder.access.serial)
     };
     let behind: Vec<_> = folder.manifest.node_ids().filter(is_behind).collect();
     if behind.is_empty() {
-        println!("Every node has the change.");
+        println!("Every node has been told.");
     } else {
         println!(
             "Not reached: {}. A node learns of the change when it next meets a peer or the operator.",
             words::list("node", behind)
+        );
+    }
+    Ok(())
+}
+
+/// Sends a list that takes a right away, and fails unless the host can no longer give it back.
+fn revoke(folder: &OperatorFolder, command: &str) -> anyhow::Result<()> {
+    let (warning, again) =
+        ("the old password may still work", words::command(command, &folder.dir));
+    let Confirmation { unconfirmed_shards, unconfirmed_nodes } = revocation::confirm(folder)
+        .with_context(|| format!("{warning}. Mend what follows, and run `{again}` again"))?;
+    let nodes = words::list("node", unconfirmed_nodes.iter().copied());
+    ensure!(
+        unconfirmed_shards.is_empty(),
+        "{warning}: no write quorum of {} confirmed the change, because {nodes} did not answer, or \
+         restarted meanwhile.\n  Start or reconnect the missing nodes, and run `{again}` again \
+         until it succeeds.",
+        words::list("shard", unconfirmed_shards)
+    );
+    println!(
+        "The old password is revoked for good: a write quorum of every shard has confirmed it."
+    );
+    if !unconfirmed_nodes.is_empty() {
+        println!(
+            "Not reached: {nodes}. Such a node may accept the old password at login, but learns of \
+             the change before it reads or writes a register."
         );
     }
     Ok(())

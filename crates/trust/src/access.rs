@@ -93,10 +93,15 @@ impl Access {
         Ok(text)
     }
 
-    /// Returns a new password. The current one stays valid, and any before that does not.
+    /// Returns a new password. The current one stays valid, so this takes no right away.
     pub(crate) fn rotate(&mut self, name: &str) -> Result<String, Error> {
         let index = self.index_of(name)?;
         let user = &mut self.users[index];
+        if user.is_rotating() {
+            return Err(Error::Request(format!(
+                "{name} has two passwords already: retire the older one first, with --finish"
+            )));
+        }
         let (text, password) = PasswordHash::generate();
         user.previous_password = Some(std::mem::replace(&mut user.password, password));
         Ok(text)

@@ -5,6 +5,7 @@ use std::fs;
 use std::process::{Child, Command, ExitStatus, Stdio};
 
 use anyhow::{Context, ensure};
+use rustix::process::{Pid, Signal, kill_process};
 use tempfile::NamedTempFile;
 
 use super::{Cluster, wait_for};
@@ -57,8 +58,27 @@ impl Running {
         Ok(Finished { name: self.name.clone(), status, stdout, stderr })
     }
 
+    /// What it has printed to standard error so far.
+    pub fn stderr(&self) -> String {
+        fs::read_to_string(&self.stderr).unwrap_or_default()
+    }
+
+    pub fn pause(&mut self) {
+        self.signal(Signal::STOP);
+    }
+
+    pub fn unpause(&mut self) {
+        self.signal(Signal::CONT);
+    }
+
     pub fn has_exited(&mut self) -> bool {
         !matches!(self.child.try_wait(), Ok(None))
+    }
+
+    fn signal(&mut self, signal: Signal) {
+        if !self.has_exited() {
+            kill_process(Pid::from_child(&self.child), signal).expect("it is our own child");
+        }
     }
 }
 

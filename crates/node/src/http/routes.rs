@@ -57,7 +57,7 @@ impl Routes {
     }
 }
 
-/// A ready node is a witness for all of its shards, so the next node may be restarted.
+/// A ready node has recovered all of its shards. It says nothing of the other nodes.
 pub(super) fn why_not_ready(node: &Node) -> Option<String> {
     let held = node.shards.held();
     let waiting = held.iter().filter(|&&shard| !node.shards.is_serving(shard)).count();

@@ -122,6 +122,9 @@ impl Exchange {
                     ),
                 ) => {
                     if let Some(response) = self.node.shards.receive(from, shard, message) {
+                        // Since the check above, another thread may have learnt a newer list from
+                        // a witness and put this replica into service.
+                        self.follow_access();
                         self.respond(route, response);
                     }
                 }

@@ -1,6 +1,7 @@
 //! A plan's folder, as the operator reads and changes it.
 
 use std::{
+    collections::BTreeSet,
     fs::{self, File},
     path::{Path, PathBuf},
 };
@@ -18,6 +19,8 @@ use crate::{
     keys::{self, PrivateKey},
     tls::clients::{CertificateAuthority, SubjectKey},
 };
+
+const REMOVED_USERS: &str = "removed-users.json";
 
 /// The top of a plan, with the keys that command the cluster.
 pub struct OperatorFolder {
@@ -40,6 +43,12 @@ pub(crate) struct OperatorKeys {
     pub client_ca_key: PrivateKey,
     /// By node, so that a certificate can be reissued without that node's secrets.
     pub certified_keys: Vec<SubjectKey>,
+}
+
+/// Tells a removal that is run again from one whose name is misspelt.
+#[derive(Default, Serialize, Deserialize)]
+struct RemovedUsers {
+    names: BTreeSet<String>,
 }
 
 impl OperatorFolder {
@@ -84,6 +93,11 @@ impl OperatorFolder {
         files::write(&self.private_dir().join(name), &files::to_json(record), Visibility::Secret)
     }
 
+    /// The list of users as it is now. Another command may have changed it since `open`.
+    pub fn read_access(&self) -> Result<Verified<Access>, Error> {
+        Verified::load(&self.dir.join(ACCESS), &self.authority)
+    }
+
     pub fn password_file(&self, user: &str) -> PathBuf {
         password_file(&self.dir, user)
     }
@@ -95,22 +109,30 @@ impl OperatorFolder {
         role: Role,
         prefixes: Vec<String>,
     ) -> Result<String, Error> {
-        let password = self.change_access(|access| access.add(name, role, prefixes))?;
+        let password = self.change_access(|_, access| access.add(name, role, prefixes))?;
         self.save_password(name, password)
     }
 
     /// Returns a new password. The one before it works until [`Self::finish_rotation`].
     pub fn rotate_user(&mut self, name: &str) -> Result<String, Error> {
-        let password = self.change_access(|access| access.rotate(name))?;
+        let password = self.change_access(|_, access| access.rotate(name))?;
         self.save_password(name, password)
     }
 
     pub fn finish_rotation(&mut self, name: &str) -> Result<(), Error> {
-        self.change_access(|access| access.finish_rotation(name))
+        self.change_access(|_, access| access.finish_rotation(name))
     }
 
+    /// May be repeated, since the nodes may not have confirmed it the first time.
     pub fn remove_user(&mut self, name: &str) -> Result<(), Error> {
-        self.change_access(|access| access.remove(name))?;
+        self.change_access(|folder, access| {
+            let mut removed: RemovedUsers = folder.read_record(REMOVED_USERS)?.unwrap_or_default();
+            let is_repeated = !removed.names.insert(name.to_owned());
+            access
+                .remove(name)
+                .or_else(|unknown| if is_repeated { Ok(()) } else { Err(unknown) })?;
+            folder.write_record(REMOVED_USERS, &removed)
+        })?;
         let path = self.password_file(name);
         if path.exists() {
             fs::remove_file(&path).map_err(files::failure_at(&path))?;
@@ -132,20 +154,19 @@ impl OperatorFolder {
 
     fn change_access<T>(
         &mut self,
-        change: impl FnOnce(&mut Access) -> Result<T, Error>,
+        change: impl FnOnce(&Self, &mut Access) -> Result<T, Error>,
     ) -> Result<T, Error> {
         // Nodes could never agree between two lists of one serial, so changes take turns.
         let keys = self.dir.join(OPERATOR_KEYS);
         let turn = File::open(&keys).map_err(files::failure_at(&keys))?;
         turn.lock().map_err(files::failure_at(&keys))?;
 
-        let path = self.dir.join(ACCESS);
-        let mut access = Verified::<Access>::load(&path, &self.authority)?.into_body();
-        let outcome = change(&mut access)?;
+        let mut access = self.read_access()?.into_body();
+        let outcome = change(self, &mut access)?;
         access.serial += 1;
         let access = Verified::sign(access, self.authority.cluster, &self.signer);
         let text = files::to_json(access.signed());
-        files::write(&path, &text, Visibility::Public)?;
+        files::write(&self.dir.join(ACCESS), &text, Visibility::Public)?;
         self.access = access;
 
         let copies = self.manifest.node_ids().map(|node| node_dir(&self.dir, node).join(ACCESS));

@@ -1,0 +1,56 @@
+//! Proof that the host can no longer undo a change to the list of users.
+//!
+//! A node can say that it has the list, restart with an old one, and recover from peers that were
+//! never told. So one survey proves nothing, even of every node. It takes an instant at which a
+//! write quorum of every shard had the list, and this is the confirm round that shows one.
+//! `docs/threat-model.md` has the argument.
+
+use std::time::Duration;
+
+use pawl_core::{NodeId, ShardId};
+use pawl_trust::OperatorFolder;
+
+use crate::fleet::Fleet;
+use crate::survey::Survey;
+
+/// For each of the two rounds.
+const PATIENCE: Duration = Duration::from_secs(5);
+
+pub(crate) struct Confirmation {
+    /// The shards on which an older list may still be used.
+    pub unconfirmed_shards: Vec<ShardId>,
+    pub unconfirmed_nodes: Vec<NodeId>,
+}
+
+/// Sends the folder's list to the nodes, and finds those that had it at one instant.
+pub(crate) fn confirm(folder: &OperatorFolder) -> anyhow::Result<Confirmation> {
+    let process_with_list = |survey: &Survey, node| {
+        let status = survey.status(node).ok()?;
+        (status.access_serial >= folder.access.serial).then_some(status.incarnation)
+    };
+    let first = round(folder, |survey, node| process_with_list(survey, node).is_some())?;
+    let has_kept_list = |second: &Survey, node| {
+        let process = process_with_list(&first, node);
+        process.is_some() && process_with_list(second, node) == process
+    };
+    let second = round(folder, has_kept_list)?;
+
+    let is_confirmed = |node| has_kept_list(&second, node);
+    Ok(Confirmation {
+        unconfirmed_shards: second.shards_without_write_quorum(is_confirmed),
+        unconfirmed_nodes: folder.manifest.node_ids().filter(|&node| !is_confirmed(node)).collect(),
+    })
+}
+
+/// Surveys until the nodes that count make a write quorum of every shard, or the time is up.
+/// Each round has connections of its own, so none of its replies answers an earlier request.
+fn round(
+    folder: &OperatorFolder,
+    counts: impl Fn(&Survey, NodeId) -> bool,
+) -> anyhow::Result<Survey> {
+    let mut fleet = Fleet::connect(&folder.dir)?;
+    fleet.wait_until(PATIENCE, |survey| {
+        survey.shards_without_write_quorum(|node| counts(survey, node)).is_empty()
+    });
+    Ok(fleet.survey)
+}

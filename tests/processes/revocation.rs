@@ -1,0 +1,150 @@
+//! A host that tries to bring a revoked password back.
+
+use std::fs;
+use std::thread::sleep;
+use std::time::Duration;
+
+use pawl_chaos::cluster::{Cluster, End, Link, Plan};
+
+use crate::logins::{password, tls_client};
+use crate::support::*;
+
+const FEW: [usize; 2] = [0, 1];
+const MANY: [usize; 3] = [2, 3, 4];
+
+#[test]
+fn a_removal_is_not_confirmed_by_nodes_that_have_since_forgotten_it() {
+    nodes_forget_while_the_command_runs(&Host::new(), "user remove writer");
+}
+
+#[test]
+fn a_finished_rotation_is_not_confirmed_by_nodes_that_have_since_forgotten_it() {
+    let mut host = Host::new();
+    succeeds(&host.cluster, "user rotate writer");
+    host.old_list = fs::read(host.cluster.dir().join("access.json")).unwrap();
+    nodes_forget_while_the_command_runs(&host, "user rotate writer --finish");
+}
+
+/// Every node says that it has the change, but no more than three have it at any one time.
+fn nodes_forget_while_the_command_runs(host: &Host, command: &str) {
+    let cluster = &host.cluster;
+    host.let_operator_reach_only(&FEW);
+    let running = cluster.begin(&Vec::from_iter(command.split(' '))).unwrap();
+    FEW.iter().for_each(|&node| eventually("the new list", || !host.can_log_in(node)));
+    // Time for their replies to reach the operator.
+    sleep(Duration::from_millis(200));
+
+    cluster.network().isolate(End::Operator);
+    cluster.kill(&FEW);
+    cluster.network().set(|from, to| from != End::Operator && to != End::Operator, Link::Open);
+    host.roll_back(&FEW);
+    host.await_recovery(&FEW);
+    host.let_operator_reach_only(&MANY);
+    let said = running.finish().unwrap();
+    assert!(!said.status.success(), "the command succeeded:\n{}", said.stdout);
+    assert_says(&said.stderr, "may still work");
+    assert_says(&said.stderr, command);
+
+    cluster.kill(&MANY);
+    cluster.network().heal();
+    host.roll_back(&MANY);
+    host.await_recovery(&MANY);
+    let thief = &mut open(&tls_client(cluster, 4));
+    assert_eq!(ask(thief, &host.old_login), "OK");
+    heals(thief, "SET key stolen", "OK");
+
+    succeeds(cluster, command);
+    for nodes in [&FEW[..], &MANY] {
+        host.roll_back(nodes);
+        host.await_recovery(nodes);
+    }
+    assert!(!ALL.iter().any(|&node| host.can_log_in(node)));
+}
+
+#[test]
+fn a_resume_that_began_before_a_removal_does_not_undo_it() {
+    let host = Host::new();
+    let cluster = &host.cluster;
+    succeeds(cluster, "stop");
+    ALL.iter().for_each(|&node| cluster.wait_for_exit(node).unwrap());
+    let mut resume = cluster.begin(&["resume"]).unwrap();
+    eventually("the resume to wait for nodes", || resume.stderr().contains("Waiting"));
+
+    // The network cannot tell two commands apart, so a pause stands in for a cut of this one's links.
+    resume.pause();
+    start(cluster, &ALL);
+    succeeds(cluster, "user remove writer");
+    host.roll_back(&ALL);
+    resume.unpause();
+    resume.finish().unwrap().success().unwrap();
+
+    let thief = &mut open(&tls_client(cluster, 0));
+    ask(thief, &host.old_login);
+    assert_eq!(ask(thief, "GET key"), "NOAUTH");
+}
+
+#[test]
+fn a_removal_needs_a_write_quorum_and_a_name_that_was_in_the_list() {
+    let cluster = Host::new().cluster;
+    assert_says(&fails(&cluster, "user remove wrtier"), "there is no user wrtier");
+    cluster.kill(&FEW);
+    assert_says(&fails(&cluster, "user remove writer"), "may still work");
+    start(&cluster, &[0]);
+    assert_says(&succeeds(&cluster, "user remove writer"), "Not reached: node 1");
+}
+
+#[test]
+fn a_second_rotation_does_not_quietly_retire_the_first_password() {
+    let host = Host::new();
+    succeeds(&host.cluster, "user rotate writer");
+    assert_says(&fails(&host.cluster, "user rotate writer"), "--finish");
+    assert!(host.can_log_in(0));
+}
+
+/// It has the password of `writer`, and a list in which that password works.
+struct Host {
+    cluster: Cluster,
+    old_list: Vec<u8>,
+    old_login: String,
+}
+
+impl Host {
+    fn new() -> Host {
+        let proxied = ALL.map(End::Node).into();
+        let cluster = Cluster::launch(&Plan { insecure_clients: false, proxied, ..plan(&[]) });
+        let cluster = cluster.unwrap();
+        let old_list = fs::read(cluster.dir().join("access.json")).unwrap();
+        let old_login = format!("AUTH writer {}", password(&cluster, "writer"));
+        Host { cluster, old_list, old_login }
+    }
+
+    /// Cuts these nodes and the operator off from the other nodes.
+    fn let_operator_reach_only(&self, nodes: &[usize]) {
+        let is_inside = |end| !matches!(end, End::Node(node) if !nodes.contains(&node));
+        self.cluster.network().set(|from, to| is_inside(from) != is_inside(to), Link::Cut);
+        self.cluster.network().set(|from, to| is_inside(from) == is_inside(to), Link::Open);
+    }
+
+    /// Restarts the nodes together with the old list, and leaves their registers alone.
+    fn roll_back(&self, nodes: &[usize]) {
+        self.cluster.kill(nodes);
+        for &node in nodes {
+            for dir in [self.cluster.node_dir(node), self.cluster.state_dir(node)] {
+                fs::write(dir.join("access.json"), &self.old_list).unwrap();
+            }
+        }
+        start(&self.cluster, nodes);
+    }
+
+    /// Not by `pawl status`, which would hand the nodes the new list.
+    fn await_recovery(&self, nodes: &[usize]) {
+        for &node in nodes {
+            let is_ready = || http_get(&self.cluster, node, "/readyz") == "ready\n";
+            eventually("a recovery", is_ready);
+        }
+    }
+
+    fn can_log_in(&self, node: usize) -> bool {
+        ask(&mut open(&tls_client(&self.cluster, node)), &self.old_login) == "OK"
+    }
+}

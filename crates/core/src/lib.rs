@@ -13,6 +13,7 @@
 mod coordinator;
 mod exposure;
 mod log;
+mod membership;
 mod message;
 mod operation;
 mod operator;
@@ -29,6 +30,7 @@ mod unique;
 pub use coordinator::{Coordinator, ReadCounts, Ticket};
 pub use exposure::{Confirmation, Exposure};
 pub use log::{Entry, Log, Position};
+pub use membership::{Membership, NOTARIES, QuorumRule, RackId, UnsoundMembership};
 pub use message::{Answer, Message, Outbox, Page, Pull, Refusal, Request, Source, Summary};
 pub use operation::{Failure, Operation, Outcome};
 pub use operator::{Action, Goal, Ledger, Obstacle, Order, Procedure, Step};

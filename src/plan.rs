@@ -1,21 +1,15 @@
 //! `pawl plan`.
 
-use anstream::{eprintln, println};
+use anstream::println;
 use pawl_operator::command_line;
 use pawl_trust::{PlanArgs, Planned};
 
 pub fn run(args: &PlanArgs) -> anyhow::Result<()> {
-    let Planned { manifest, warnings } = pawl_trust::plan(args)?;
-    warnings.iter().for_each(|warning| eprintln!("warning: {warning}"));
-
-    let (dir, nodes, quorums) = (args.dir.display(), manifest.nodes.len(), manifest.quorums);
-    println!(
-        "Planned in {dir}: {nodes} nodes, {} shards of {} replicas; writes need {} and reads {}.",
-        manifest.placement.len(),
-        quorums.replicas(),
-        quorums.write(),
-        quorums.read()
-    );
+    let Planned { manifest, summary } = pawl_trust::plan(args)?;
+    let (dir, nodes) = (args.dir.display(), manifest.nodes.len());
+    println!("Planned in {dir}: {nodes} nodes and {} shards.", manifest.memberships().len());
+    summary.iter().for_each(|line| println!("{line}"));
+    println!();
     println!("Keep {dir}/operator secret, and away from the nodes' hosts.");
     if !manifest.insecure_clients {
         println!("Clients need TLS and a password; both are in {dir}/clients.");

@@ -2,7 +2,7 @@
 
 use std::{io, path::PathBuf};
 
-use crate::{BadSignature, files::FORMAT};
+use crate::BadSignature;
 
 /// Each message is whole, cause included, and is written for the person at the terminal.
 #[derive(Debug, thiserror::Error)]
@@ -14,15 +14,13 @@ pub enum Error {
     #[error("{path} is not valid: {reason}. Correct it, or restore it from a copy")]
     Malformed { path: PathBuf, reason: String },
     #[error(
-        "{path} has format {found}, but this pawl reads format {FORMAT}: use the release that wrote it"
+        "{path} has format {found}, but this pawl reads only up to format {newest}: use the release that wrote it"
     )]
-    Format { path: PathBuf, found: u32 },
+    Format { path: PathBuf, found: u32, newest: u32 },
     #[error("{path} is refused: {cause}. Copy the original from the operator's folder")]
     Untrusted { path: PathBuf, cause: BadSignature },
     #[error("{dir} already holds a plan, and its keys cannot be made again: choose another --dir")]
     AlreadyPlanned { dir: PathBuf },
-    #[error(transparent)]
-    Quorums(#[from] pawl_core::UnsafeQuorums),
     /// The operator asked for something that cannot be done.
     #[error("{0}")]
     Request(String),

@@ -15,7 +15,8 @@ use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use crate::Error;
 
-pub const FORMAT: u32 = 1;
+/// Of every file but the manifest, which has a number of its own.
+const FORMAT: u32 = 1;
 const MAX_FILE_BYTES: u64 = 16 << 20;
 
 #[derive(Clone, Copy)]
@@ -46,9 +47,14 @@ impl<'a, T> Versioned<'a, T> {
 
 impl Header {
     pub fn check(self, path: &Path) -> Result<(), Error> {
+        self.check_up_to(FORMAT, path).map(drop)
+    }
+
+    /// Returns the format, if it is one that this release reads.
+    pub fn check_up_to(self, newest: u32, path: &Path) -> Result<u32, Error> {
         match self.format {
-            FORMAT => Ok(()),
-            found => Err(Error::Format { path: path.into(), found }),
+            found if (1..=newest).contains(&found) => Ok(found),
+            found => Err(Error::Format { path: path.into(), found, newest }),
         }
     }
 }
@@ -66,13 +72,21 @@ pub fn read(path: &Path) -> Result<String, Error> {
 
 pub fn read_json<T: DeserializeOwned>(path: &Path) -> Result<T, Error> {
     let text = read(path)?;
-    let malformed = |cause| Error::malformed(path, cause);
-    serde_json::from_str::<Header>(&text).map_err(malformed)?.check(path)?;
-    serde_json::from_str(&text).map_err(malformed)
+    parse_json::<Header>(path, &text)?.check(path)?;
+    parse_json(path, &text)
+}
+
+pub fn parse_json<T: DeserializeOwned>(path: &Path, text: &str) -> Result<T, Error> {
+    serde_json::from_str(text).map_err(|cause| Error::malformed(path, cause))
 }
 
 pub fn to_json(content: &impl Serialize) -> String {
-    serde_json::to_string_pretty(&Versioned::new(content)).expect("plain data serialises") + "\n"
+    to_json_in(FORMAT, content)
+}
+
+pub fn to_json_in(format: u32, content: &impl Serialize) -> String {
+    serde_json::to_string_pretty(&Versioned { format, content }).expect("plain data serialises")
+        + "\n"
 }
 
 /// Replaces the file durably. A crash leaves the old content or the new.

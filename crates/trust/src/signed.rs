@@ -81,6 +81,16 @@ impl<T: Signable> Verified<T> {
         Verified(Signed { cluster, body, signature })
     }
 
+    /// For a statement in an older format. The signature stays that of the old form, so the result
+    /// can be relied on here, but nobody else would accept it.
+    pub(crate) fn convert<U>(
+        self,
+        convert: impl FnOnce(T) -> Result<U, Error>,
+    ) -> Result<Verified<U>, Error> {
+        let Signed { cluster, body, signature } = self.0;
+        Ok(Verified(Signed { cluster, body: convert(body)?, signature }))
+    }
+
     pub(crate) fn load(path: &Path, authority: &Authority) -> Result<Verified<T>, Error>
     where
         T: DeserializeOwned,

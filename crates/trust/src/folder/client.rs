@@ -5,7 +5,7 @@ use std::{path::Path, sync::Arc};
 use rustls::{ClientConfig, ClientConnection, pki_types::ServerName};
 
 use super::{CLIENT_CA, MANIFEST, password_file};
-use crate::{Address, Addresses, Error, Manifest, Signed, files, tls};
+use crate::{Address, Addresses, Error, Manifest, files, tls};
 
 /// What Pawl's own tools need in order to connect as a client. It reads no operator key.
 #[derive(Clone)]
@@ -27,7 +27,7 @@ impl ClientSettings {
     }
 
     pub fn load_as(dir: &Path, user: &str) -> Result<ClientSettings, Error> {
-        let manifest = files::read_json::<Signed<Manifest>>(&dir.join(MANIFEST))?.into_unverified();
+        let manifest = Manifest::load_unverified(&dir.join(MANIFEST))?;
         let nodes = Addresses::load_for(dir, manifest.nodes.len())?.nodes;
         let addresses = nodes.into_iter().map(|node| node.client).collect();
         let (tls, password) = if manifest.insecure_clients {

@@ -6,7 +6,7 @@
 //! D/clients/ca.pem, USER.password         for clients
 //! D/node-I/manifest.json, access.json, addresses.toml, certificate.pem
 //! D/node-I/enclave.json                   secret; stands in for hardware
-//! D/node-I/state/                         all that the node writes
+//! D/node-I/state/                         all that the node writes; a notary-only node has none
 //! ```
 
 mod client;

@@ -31,7 +31,7 @@ pub struct NodeFolder {
     pub peer_tls: PeerTls,
     /// `None` exactly when the manifest allows insecure clients.
     pub client_tls: Option<Arc<ServerConfig>>,
-    /// May not exist.
+    /// May not exist. A node that is a notary only must not make it.
     pub state_dir: PathBuf,
 }
 
@@ -39,7 +39,7 @@ impl NodeFolder {
     pub fn open(dir: &Path) -> Result<NodeFolder, Error> {
         let enclave = Arc::new(FileEnclave::open(&dir.join(ENCLAVE))?);
         let (node, authority) = (enclave.node(), enclave.authority());
-        let manifest = Verified::<Manifest>::load(&dir.join(MANIFEST), &authority)?;
+        let manifest = Manifest::load(&dir.join(MANIFEST), &authority)?;
         let pinned = manifest.nodes.get(usize::from(node)).map(|member| member.key.spki());
         if pinned.is_none() || pinned != enclave.peer_key().public_key() {
             let reason = format!("its key is not the one that the manifest gives node {node}");
@@ -83,8 +83,17 @@ impl NodeFolder {
         paths.into_iter().rev().filter_map(|path| files::flush(path).err()).collect()
     }
 
+    /// Whether this node holds no replicas, and so writes nothing to its disk.
+    pub fn is_notary_only(&self) -> bool {
+        self.manifest.nodes[usize::from(self.node)].notary_only
+    }
+
     /// Saves an adopted list for the next start, should the host be honest. Waits for the disk.
+    /// A node that is a notary only learns the list from its peers again instead.
     pub fn remember_access(&self, access: &Verified<Access>) -> Result<(), Error> {
+        if self.is_notary_only() {
+            return Ok(());
+        }
         files::create_dir(&self.state_dir, Visibility::Public)?;
         let text = files::to_json(access.signed());
         files::write(&self.state_dir.join(ACCESS), &text, Visibility::Public)

@@ -58,7 +58,7 @@ impl OperatorFolder {
         let signer = Ed25519KeyPair::from_pkcs8(&keys.signing_key.0)
             .map_err(|cause| Error::malformed(&path, cause))?;
         let authority = Authority { cluster: keys.cluster, operator: keys::public_key(&signer) };
-        let manifest = Verified::<Manifest>::load(&dir.join(MANIFEST), &authority)?;
+        let manifest = Manifest::load(&dir.join(MANIFEST), &authority)?;
         Ok(OperatorFolder {
             dir: dir.into(),
             access: Verified::load(&dir.join(ACCESS), &authority)?,

@@ -10,53 +10,75 @@ use rustls::pki_types::ServerName;
 use crate::{Address, Error, Listen, NodeAddresses};
 
 const PORTS_PER_NODE: u16 = 3;
+const NOTARY: &str = "notary";
 
 pub struct Site {
     pub host: String,
-    pub rack: String,
+    pub named_rack: Option<String>,
+    pub notary_only: bool,
     interface: IpAddr,
     first_port: u16,
 }
 
-pub fn on_loopback(nodes: usize, base_port: u16) -> Result<Vec<Site>, Error> {
+/// `racks` is empty, or has a name for each node.
+pub fn on_loopback(nodes: usize, racks: &[String], base_port: u16) -> Result<Vec<Site>, Error> {
+    let named = racks.iter().filter(|rack| !rack.is_empty()).count();
+    if !racks.is_empty() && (racks.len() != nodes || named != nodes) {
+        return Err(Error::Request(format!(
+            "--racks needs a name for each of the {nodes} nodes, with commas between, and is {:?}",
+            racks.join(",")
+        )));
+    }
     let interface = IpAddr::from(Ipv4Addr::LOCALHOST);
-    let host = interface.to_string();
-    let site = |first_port| Site { host: host.clone(), rack: host.clone(), interface, first_port };
-    Ok(first_ports(nodes, base_port)?.map(site).collect())
+    let site = |(node, first_port): (usize, u16)| Site {
+        host: interface.to_string(),
+        named_rack: racks.get(node).cloned(),
+        notary_only: false,
+        interface,
+        first_port,
+    };
+    Ok(first_ports(nodes, base_port)?.enumerate().map(site).collect())
 }
 
-/// Reads lines of `HOST [RACK]`. Blank lines, and whatever follows a `#`, are skipped.
+/// Reads lines of `HOST [RACK] [notary]`. Blank lines, and whatever follows a `#`, are skipped.
 pub fn from_file(path: &Path, base_port: u16) -> Result<Vec<Site>, Error> {
     let text = super::read_argument(path)?;
     let mut machines = Vec::new();
     for (number, line) in (1..).zip(text.lines()) {
         let content = line.split_once('#').map_or(line, |(content, _)| content);
-        match content.split_whitespace().collect::<Vec<_>>()[..] {
+        let mut words: Vec<_> = content.split_whitespace().collect();
+        let notary_only = words.len() > 1 && words.pop_if(|word| *word == NOTARY).is_some();
+        match words[..] {
             [] => {}
-            // Nodes on one host fail together, so a host with no rack is its own.
-            [host @ rack] | [host, rack] if ServerName::try_from(host).is_ok() => {
-                machines.push((host, rack));
+            [host] | [host, _] if ServerName::try_from(host).is_ok() => {
+                machines.push((host, words.get(1).map(|&rack| rack.to_owned()), notary_only));
             }
             _ => {
                 return Err(Error::Request(format!(
-                    "line {number} of {} must be HOST [RACK], with no port, but is {line:?}",
+                    "line {number} of {} must be HOST [RACK] [{NOTARY}], with no port, but is {line:?}",
                     path.display()
                 )));
             }
         }
     }
     let ports = first_ports(machines.len(), base_port)?;
-    let sites = machines.into_iter().zip(ports).map(|((host, rack), first_port)| {
-        let interface = match host.parse::<Ipv6Addr>() {
-            Ok(_) => Ipv6Addr::UNSPECIFIED.into(),
-            Err(_) => Ipv4Addr::UNSPECIFIED.into(),
-        };
-        Site { host: host.into(), rack: rack.into(), interface, first_port }
-    });
+    let sites =
+        machines.into_iter().zip(ports).map(|((host, named_rack, notary_only), first_port)| {
+            let interface = match host.parse::<Ipv6Addr>() {
+                Ok(_) => Ipv6Addr::UNSPECIFIED.into(),
+                Err(_) => Ipv4Addr::UNSPECIFIED.into(),
+            };
+            Site { host: host.into(), named_rack, notary_only, interface, first_port }
+        });
     Ok(sites.collect())
 }
 
 impl Site {
+    /// Nodes on one host fail together, so a host with no rack is its own.
+    pub fn rack(&self) -> &str {
+        self.named_rack.as_deref().unwrap_or(&self.host)
+    }
+
     pub fn addresses(&self) -> NodeAddresses {
         let [client, peer, http] =
             self.ports().map(|port| Address { host: self.host.clone(), port });

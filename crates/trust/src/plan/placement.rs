@@ -5,7 +5,9 @@
 
 use std::collections::BTreeMap;
 
-use pawl_core::{NodeId, Quorums};
+use pawl_core::{NOTARIES, NodeId};
+
+use crate::manifest::Position;
 
 /// `racks` names each node's rack. There must be at least `replicas` nodes.
 pub fn on_ring(racks: &[&str], shards: usize, replicas: usize) -> Vec<Vec<NodeId>> {
@@ -27,48 +29,26 @@ pub fn on_ring(racks: &[&str], shards: usize, replicas: usize) -> Vec<Vec<NodeId
     (0..shards).map(place).collect()
 }
 
-pub fn warnings(placement: &[Vec<NodeId>], racks: &[&str], quorums: Quorums) -> Vec<String> {
-    let replicas = quorums.replicas();
-    let crowding = |shard: &Vec<NodeId>| {
-        let rack = |node: &NodeId| racks[usize::from(*node)];
-        let mates = |node| shard.iter().filter(|other| rack(other) == rack(node)).count();
-        shard.iter().map(mates).max().unwrap_or(0)
+pub fn place(
+    nodes: &[Position],
+    shards: usize,
+    replicas: usize,
+    with_notaries: bool,
+) -> Vec<(Vec<NodeId>, Vec<NodeId>)> {
+    let holders: Vec<NodeId> =
+        (0..).zip(nodes).filter(|(_, at)| !at.notary_only).map(|(node, _)| node).collect();
+    let racks: Vec<_> =
+        holders.iter().map(|&node| nodes[usize::from(node)].rack.to_string()).collect();
+    let racks: Vec<_> = racks.iter().map(String::as_str).collect();
+    let complete = |shard: Vec<NodeId>| {
+        let replicas: Vec<_> = shard.iter().map(|&index| holders[usize::from(index)]).collect();
+        let count = nodes.len() as NodeId;
+        let others =
+            (replicas[0]..count).chain(0..replicas[0]).filter(|node| !replicas.contains(node));
+        let notaries = others.take(if with_notaries { NOTARIES } else { 0 }).collect();
+        (replicas, notaries)
     };
-    let worst = placement.iter().map(crowding).max().unwrap_or(0);
-    let mut warnings = Vec::new();
-    let mut warn = |consequence: &str, tolerated: usize| {
-        let shards = placement.iter().filter(|shard| crowding(shard) > tolerated).count();
-        // The ring uses all the room there is, so only a placement that was given can waste it.
-        let remedy = if room(racks, tolerated) >= replicas {
-            format!("make --placement put at most {tolerated} in any rack, or leave it out")
-        } else {
-            format!(
-                "add nodes in other racks: with at most {tolerated} in each, there is room for only {}",
-                room(racks, tolerated)
-            )
-        };
-        warnings.push(format!(
-            "{shards} shards have up to {worst} of their {replicas} replicas in one rack, so {consequence}. \
-             To avoid that, {remedy}"
-        ));
-    };
-    if worst >= quorums.halting() {
-        warn("a power cut there halts them until `pawl salvage`", quorums.halting() - 1);
-    } else if worst > replicas - quorums.write() {
-        warn("they serve reads but no writes while it is off", replicas - quorums.write());
-    }
-
-    let mut load = vec![0_usize; racks.len()];
-    placement.iter().flatten().for_each(|&node| load[usize::from(node)] += 1);
-    let fair = (placement.len() * replicas).div_ceil(racks.len());
-    if let Some((node, most)) = load.iter().enumerate().max_by_key(|(_, load)| **load)
-        && 2 * most > 3 * fair
-    {
-        warnings.push(format!(
-            "node {node} holds {most} replicas where {fair} would be its share: racks of equal size and no --placement balance best"
-        ));
-    }
-    warnings
+    on_ring(&racks, shards, replicas).into_iter().map(complete).collect()
 }
 
 fn members<'a>(racks: &[&'a str]) -> BTreeMap<&'a str, Vec<NodeId>> {
@@ -143,28 +123,5 @@ mod tests {
                 assert!(held.iter().all(|a| held.iter().filter(|&b| a == b).count() <= limit));
             }
         }
-    }
-
-    #[test]
-    fn warnings_say_what_a_lost_rack_costs() {
-        let warned = |sizes, write| {
-            let racks = racks(sizes);
-            warnings(&on_ring(&racks, 200, 5), &racks, Quorums::new(5, write).unwrap()).join("\n")
-        };
-        assert_eq!(warned(&[4; 5], 4), "");
-        assert_eq!(warned(&[7; 3], 3), "");
-        assert!(warned(&[10; 2], 4).contains("reads but no writes"));
-        assert!(warned(&[10; 2], 3).contains("halts"));
-        assert!(warned(&[20], 4).contains("halts"));
-        assert!(warned(&[10, 10, 1], 4).contains("node 20 holds 200 replicas"));
-    }
-
-    #[test]
-    fn the_advice_blames_the_racks_only_if_they_lack_room() {
-        let advice = |sizes, shard: [NodeId; 5]| {
-            warnings(&[shard.into()], &racks(sizes), Quorums::new(5, 4).unwrap()).remove(0)
-        };
-        assert!(advice(&[3; 5], [0, 1, 2, 3, 6]).contains("make --placement put at most 1"));
-        assert!(advice(&[3; 3], [0, 1, 2, 3, 6]).contains("room for only 3"));
     }
 }

@@ -20,7 +20,7 @@ use crate::{
 };
 
 pub(super) fn write(dir: &Path, layout: Layout) -> Result<Manifest, Error> {
-    let Layout { sites, quorums, placement, insecure_clients } = layout;
+    let Layout { sites, shards, insecure_clients } = layout;
     claim(dir)?;
     let (signing_key, operator) = PrivateKey::generate_ed25519();
     let signer = Ed25519KeyPair::from_pkcs8(&signing_key.0).expect("ring reads its own keys");
@@ -40,10 +40,11 @@ pub(super) fn write(dir: &Path, layout: Layout) -> Result<Manifest, Error> {
             sealing_key,
             digest_key,
         });
-        nodes.push(Member { key, rack: site.rack.clone() });
+        nodes.push(Member { key, rack: site.rack().into(), notary_only: site.notary_only });
         certified_keys.push(certified_key);
     }
-    let manifest = Manifest { cluster, quorums, insecure_clients, nodes, placement };
+    let manifest =
+        Manifest::new(cluster, insecure_clients, nodes, &shards).map_err(Error::Request)?;
     let manifest = Verified::sign(manifest, cluster, &signer);
 
     let (client_ca_key, _) = clients::generate_key()?;
@@ -51,7 +52,7 @@ pub(super) fn write(dir: &Path, layout: Layout) -> Result<Manifest, Error> {
     let access = Verified::sign(write_clients(dir, &issuer)?, cluster, &signer);
 
     let (manifest_text, access_text) =
-        (files::to_json(manifest.signed()), files::to_json(access.signed()));
+        (Manifest::to_json(manifest.signed()), files::to_json(access.signed()));
     let addresses: Vec<_> = sites.iter().map(|site| site.addresses()).collect();
     let write_shared = |dir: &Path, listen| {
         Addresses { listen, nodes: addresses.clone() }.save(dir)?;
@@ -61,7 +62,10 @@ pub(super) fn write(dir: &Path, layout: Layout) -> Result<Manifest, Error> {
     // In parallel, so that the flushes of a thousand folders overlap.
     (&enclaves, &sites, &certified_keys).into_par_iter().try_for_each(|(enclave, site, key)| {
         let dir = node_dir(dir, enclave.node);
-        files::create_dir(&dir.join(folder::STATE), Public)?;
+        files::create_dir(&dir, Public)?;
+        if !site.notary_only {
+            files::create_dir(&dir.join(folder::STATE), Public)?;
+        }
         files::write(&dir.join(folder::ENCLAVE), &files::to_json(enclave), Secret)?;
         files::write(&dir.join(folder::CERTIFICATE), &issuer.issue(key, &[&site.host])?, Public)?;
         write_shared(&dir, Some(site.listen()))

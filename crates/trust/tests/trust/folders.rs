@@ -30,8 +30,8 @@ fn the_host_cannot_edit_the_manifest_or_the_users() {
     let cluster = Cluster::new();
     for (file, pointer, value) in [
         ("manifest.json", "/body/insecure_clients", json!(true)),
-        ("manifest.json", "/body/quorums/write", json!(3)),
-        ("manifest.json", "/body/placement/0/0", json!(1)),
+        ("manifest.json", "/body/shards/0/rule/counted/write", json!(3)),
+        ("manifest.json", "/body/shards/0/replicas", json!([4, 3, 2, 1, 0])),
         ("manifest.json", "/body/nodes/1/key", json!("ab".repeat(32))),
         ("access.json", "/body/users/0/role", json!("writer")),
         ("access.json", "/body/serial", json!(99)),
@@ -69,8 +69,8 @@ fn damaged_and_later_files_get_a_clear_error() {
             refusal(&cluster, file, &text[..text.len() / 2]),
             Error::Malformed { .. }
         ));
-        let later = if file.ends_with("toml") { "format = 2" } else { r#"{"format": 2}"# };
-        assert!(matches!(refusal(&cluster, file, later), Error::Format { found: 2, .. }));
+        let later = if file.ends_with("toml") { "format = 3" } else { r#"{"format": 3}"# };
+        assert!(matches!(refusal(&cluster, file, later), Error::Format { found: 3, .. }));
     }
 }
 

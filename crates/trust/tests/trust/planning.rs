@@ -54,14 +54,14 @@ fn unsound_arguments_are_refused_and_can_be_corrected() {
         let message = plan(&args).unwrap_err().to_string();
         assert!(message.contains(phrase), "{message}");
     };
-    refused("need not overlap", |args| args.write_quorum = 2);
+    refused("need not overlap", |args| args.write_quorum = Some(2));
     refused("add nodes", |args| args.nodes = Some(4));
     refused("--shards", |args| args.shards = Some(0));
     refused("--shards", |args| args.shards = Some(16385));
     refused("--base-port", |args| args.base_port += 1);
     refused("line 2", |args| use_hosts(args, "a\nb:7000\n"));
-    refused("5 different nodes", |args| use_placement(args, "[[0,1,2,3,3]]"));
-    refused("5 different nodes", |args| use_placement(args, "[[0,1,2,3]]"));
+    refused("node 3 is named twice", |args| use_placement(args, "[[0,1,2,3,3]]"));
+    refused("--replicas is 5", |args| use_placement(args, "[[0,1,2,3]]"));
     refused("names node 5", |args| use_placement(args, "[[1,2,3,4,5]]"));
     plan(&sound).unwrap();
 }

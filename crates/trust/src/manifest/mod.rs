@@ -1,0 +1,176 @@
+//! The facts that all nodes must agree on. They are fixed for the life of a cluster.
+
+mod format_1;
+mod written;
+
+use std::path::Path;
+
+use pawl_core::{Membership, NodeId, QuorumRule, RackId, ShardId};
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Authority, ClusterId, Error, PublicKey, Signable, Signed, Verified,
+    files::{self, Header},
+    signed,
+};
+use written::Written;
+
+/// One for each Redis Cluster slot.
+pub const MAX_SHARDS: usize = 16384;
+const FORMAT: u32 = 2;
+
+/// Made only from parts that have been checked, so every membership in it is sound.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(try_from = "Written", into = "Written")]
+pub struct Manifest {
+    pub cluster: ClusterId,
+    /// Whether clients may connect with neither TLS nor a password.
+    pub insecure_clients: bool,
+    /// Indexed by [`NodeId`].
+    pub nodes: Vec<Member>,
+    memberships: Vec<Membership>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, borsh::BorshSerialize, Serialize, Deserialize)]
+pub struct Member {
+    pub key: PublicKey,
+    /// The host's name, if the plan named no rack.
+    pub rack: String,
+    /// Such a node holds no replicas, and has no state folder.
+    pub notary_only: bool,
+}
+
+/// A shard's membership as it is written down. The racks come from the list of nodes.
+#[derive(Clone, borsh::BorshSerialize, Serialize, Deserialize)]
+pub(crate) struct ShardEntry {
+    pub replicas: Vec<NodeId>,
+    pub notaries: Vec<NodeId>,
+    pub rule: QuorumRule,
+}
+
+/// What a membership depends on in a node.
+#[derive(Clone, Copy)]
+pub(crate) struct Position {
+    pub rack: RackId,
+    pub notary_only: bool,
+}
+
+impl Signable for Manifest {
+    const PURPOSE: &'static str = "manifest 2";
+}
+
+impl Manifest {
+    pub(crate) fn new(
+        cluster: ClusterId,
+        insecure_clients: bool,
+        nodes: Vec<Member>,
+        shards: &[ShardEntry],
+    ) -> Result<Manifest, String> {
+        let positions = positions(nodes.iter().map(|node| (&*node.rack, node.notary_only)));
+        let memberships = memberships(shards, &positions)?;
+        Ok(Manifest { cluster, insecure_clients, nodes, memberships })
+    }
+
+    /// Equal exactly when the manifests are.
+    pub fn fingerprint(&self) -> [u8; 32] {
+        blake3::hash(&signed::message(self.cluster, self)).into()
+    }
+
+    pub fn node_ids(&self) -> impl Iterator<Item = NodeId> + use<> {
+        0..self.nodes.len() as NodeId
+    }
+
+    pub fn shard_ids(&self) -> impl Iterator<Item = ShardId> + use<> {
+        0..self.memberships.len() as ShardId
+    }
+
+    /// Indexed by [`ShardId`]. The first replica is the slot map's primary, and has no other role.
+    pub fn memberships(&self) -> &[Membership] {
+        &self.memberships
+    }
+
+    /// Panics if there is no such shard.
+    pub fn membership(&self, shard: ShardId) -> &Membership {
+        &self.memberships[usize::from(shard)]
+    }
+
+    /// Empty if there is no such shard.
+    pub fn replicas(&self, shard: ShardId) -> &[NodeId] {
+        self.memberships.get(usize::from(shard)).map_or(&[], Membership::replicas)
+    }
+
+    pub(crate) fn load(path: &Path, authority: &Authority) -> Result<Verified<Manifest>, Error> {
+        let untrusted = |cause| Error::Untrusted { path: path.into(), cause };
+        match read(path)? {
+            File::Current(signed) => signed.verify(authority).map_err(untrusted),
+            File::Format1(signed) => {
+                signed.verify(authority).map_err(untrusted)?.convert(|old| old.upgrade(path))
+            }
+        }
+    }
+
+    /// For reading the operator's own folder where the keys are not at hand.
+    pub(crate) fn load_unverified(path: &Path) -> Result<Manifest, Error> {
+        match read(path)? {
+            File::Current(signed) => Ok(signed.into_unverified()),
+            File::Format1(signed) => signed.into_unverified().upgrade(path),
+        }
+    }
+
+    pub(crate) fn to_json(signed: &Signed<Manifest>) -> String {
+        files::to_json_in(FORMAT, signed)
+    }
+}
+
+enum File {
+    Current(Signed<Manifest>),
+    Format1(Signed<format_1::Manifest>),
+}
+
+fn read(path: &Path) -> Result<File, Error> {
+    let text = files::read(path)?;
+    match files::parse_json::<Header>(path, &text)?.check_up_to(FORMAT, path)? {
+        1 => files::parse_json(path, &text).map(File::Format1),
+        _ => files::parse_json(path, &text).map(File::Current),
+    }
+}
+
+/// Takes each node's rack name, and whether it is a notary only. A rack's number is that of its
+/// first node, so adding nodes at the end changes no existing membership.
+pub(crate) fn positions<'a>(nodes: impl Iterator<Item = (&'a str, bool)>) -> Vec<Position> {
+    let mut numbers = std::collections::HashMap::new();
+    let position = |(node, (rack, notary_only))| Position {
+        rack: *numbers.entry(rack).or_insert(node),
+        notary_only,
+    };
+    (0..=NodeId::MAX).zip(nodes).map(position).collect()
+}
+
+/// Refuses, with the reason, a list in which any shard is unsound or does not fit these nodes.
+pub(crate) fn memberships(
+    shards: &[ShardEntry],
+    nodes: &[Position],
+) -> Result<Vec<Membership>, String> {
+    if !(1..=MAX_SHARDS).contains(&shards.len()) {
+        return Err(format!("it has {} shards, and needs 1 to {MAX_SHARDS}", shards.len()));
+    }
+    let check = |(shard, entry): (usize, &ShardEntry)| {
+        entry.membership(nodes).map_err(|reason| format!("shard {shard}: {reason}"))
+    };
+    shards.iter().enumerate().map(check).collect()
+}
+
+impl ShardEntry {
+    fn membership(&self, nodes: &[Position]) -> Result<Membership, String> {
+        let ShardEntry { replicas, notaries, rule } = self;
+        let is_unknown = |node: &&NodeId| usize::from(**node) >= nodes.len();
+        if let Some(node) = replicas.iter().chain(notaries).find(is_unknown) {
+            return Err(format!("it names node {node}, but there are only {} nodes", nodes.len()));
+        }
+        if let Some(node) = replicas.iter().find(|&&node| nodes[usize::from(node)].notary_only) {
+            return Err(format!("node {node} is a notary only, and cannot hold a replica"));
+        }
+        Membership::new(replicas, notaries, *rule, |node| nodes[usize::from(node)].rack)
+            .map_err(|cause| cause.to_string())
+    }
+}

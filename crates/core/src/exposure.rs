@@ -1,4 +1,4 @@
-//! What a replica may have helped to complete, and what a reader can conclude from that.
+//! What a replica may have helped to complete.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use smallvec::SmallVec;
@@ -32,10 +32,6 @@ pub(crate) struct Confirmations {
     firm: Tag,
     retractable: SmallVec<[Confirmation; 1]>,
 }
-
-/// The exposures that one read has heard, one for each replica.
-#[derive(Clone, Default, Hash)]
-pub(crate) struct Exposures(SmallVec<[(NodeId, Exposure); 2]>);
 
 impl Exposure {
     pub fn firm(tag: Tag) -> Exposure {
@@ -92,44 +88,8 @@ impl Confirmations {
     }
 }
 
-impl Exposures {
-    /// Any reply that was made after the read began will do, so the lowest is kept.
-    pub fn insert(&mut self, node: NodeId, exposure: Exposure) {
-        let height = |exposure: Exposure| (exposure.firm, exposure.highest());
-        match self.0.iter_mut().find(|(held, _)| *held == node) {
-            Some((_, held)) if height(exposure) < height(*held) => *held = exposure,
-            Some(_) => {}
-            None => self.0.push((node, exposure)),
-        }
-    }
-
-    pub fn count(&self) -> usize {
-        self.0.len()
-    }
-
-    pub fn nodes(&self) -> SmallVec<[NodeId; 8]> {
-        self.0.iter().map(|&(node, _)| node).collect()
-    }
-
-    /// No record that was complete when the read began is above this: any `quorum` of replicas
-    /// includes one that confirmed it, so the most favourable will do.
-    pub fn floor(&self, quorum: usize) -> Option<Tag> {
-        let mut ceilings: SmallVec<[Tag; 5]> =
-            self.0.iter().map(|&(_, exposure)| self.ceiling(exposure)).collect();
-        ceilings.sort_unstable();
-        ceilings.get(quorum - 1).copied()
-    }
-
-    /// A round that its decider has not reached has completed nothing.
-    fn ceiling(&self, exposure: Exposure) -> Tag {
-        let Some((tag, decider)) = exposure.conditional else { return exposure.firm };
-        let decided = self.0.iter().find(|&&(node, _)| node == decider);
-        exposure.firm.max(decided.map_or(tag, |(_, decided)| tag.min(decided.firm)))
-    }
-}
-
 #[cfg(test)]
-mod tests {
+pub(crate) mod tests {
     use super::*;
     use crate::unique::Unique;
 
@@ -137,32 +97,9 @@ mod tests {
         Tag { counter, ..Tag::NONE }
     }
 
-    fn exposure(confirms: &[(u64, Option<NodeId>)]) -> Exposure {
+    pub fn exposure(confirms: &[(u64, Option<NodeId>)]) -> Exposure {
         let with = |held: Exposure, &(counter, decider)| held.with(tag(counter), decider);
         confirms.iter().fold(Exposure::default(), with)
-    }
-
-    fn floor(replies: &[(NodeId, Exposure)]) -> Option<u64> {
-        let mut heard = Exposures::default();
-        replies.iter().for_each(|&(node, exposure)| heard.insert(node, exposure));
-        heard.floor(2).map(|floor| floor.counter)
-    }
-
-    #[test]
-    fn only_the_decider_can_discount_a_confirmation() {
-        let (old, confirmed) = (exposure(&[(1, None)]), exposure(&[(1, None), (3, Some(0))]));
-        assert_eq!(floor(&[(0, old), (1, confirmed)]), Some(1));
-        assert_eq!(floor(&[(2, old), (1, confirmed)]), Some(3));
-        assert_eq!(floor(&[(0, exposure(&[(2, None)])), (1, confirmed)]), Some(2));
-        assert_eq!(floor(&[(1, confirmed), (1, old)]), None);
-    }
-
-    #[test]
-    fn of_two_replies_from_one_replica_the_lower_counts() {
-        let [low, high] = [1, 2].map(|counter| exposure(&[(counter, None)]));
-        for [first, second] in [[low, high], [high, low]] {
-            assert_eq!(floor(&[(0, low), (1, first), (1, second)]), Some(1));
-        }
     }
 
     #[test]
@@ -177,10 +114,7 @@ mod tests {
     }
 
     #[test]
-    fn a_decider_does_not_speak_for_the_rounds_of_another() {
-        for confirms in [[(2, Some(1)), (3, Some(0))], [(3, Some(0)), (2, Some(1))]] {
-            assert_eq!(floor(&[(0, exposure(&[])), (2, exposure(&confirms))]), Some(2));
-        }
+    fn where_two_deciders_meet_the_lower_tag_is_firm() {
         let both = exposure(&[(3, Some(0)), (3, Some(1))]);
         assert_eq!(both, exposure(&[(3, None)]));
         let own = exposure(&[(3, Some(0)), (2, Some(0))]);

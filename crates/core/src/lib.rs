@@ -2,8 +2,10 @@
 //! messages, the time and entropy go in, and messages and log entries come out. The server, the
 //! simulator and the model checker all drive this same code.
 //!
-//! - A [`Coordinator`] runs clients' operations against a shard's replicas.
+//! - A [`Membership`] says who holds a shard, and which sets of them are quorums.
+//! - A [`Coordinator`] runs clients' operations against a shard's members.
 //! - A [`Replica`] holds one shard on one node, and rebuilds it from witnesses after a restart.
+//!   A notary is a `Replica` too: one with no disk, which forgets each value once it is safe.
 //! - A [`Procedure`] is the operator's side of `init`, `stop`, `resume` and `salvage`.
 //!
 //! `docs/protocol.md` gives the safety argument that the comments here refer to.
@@ -17,7 +19,7 @@ mod membership;
 mod message;
 mod operation;
 mod operator;
-mod quorum;
+mod read_rule;
 mod record;
 mod register;
 mod replica;
@@ -26,18 +28,23 @@ mod settings;
 mod table;
 mod time;
 mod unique;
+mod voters;
 
 pub use coordinator::{Coordinator, ReadCounts, Ticket};
 pub use exposure::{Confirmation, Exposure};
 pub use log::{Entry, Log, Position};
-pub use membership::{Membership, NOTARIES, QuorumRule, RackId, UnsoundMembership};
-pub use message::{Answer, Message, Outbox, Page, Pull, Refusal, Request, Source, Summary};
+pub use membership::{
+    Membership, NOTARIES, NodeId, QuorumRule, RackId, ShardId, UnsoundMembership,
+};
+pub use message::{
+    Answer, Content, Message, Outbox, Page, Pull, Refusal, Request, Source, Summary,
+};
 pub use operation::{Failure, Operation, Outcome};
 pub use operator::{Action, Goal, Ledger, Obstacle, Order, Procedure, Step};
-pub use quorum::{NodeId, Quorums, ShardId, UnsafeQuorums};
+pub use read_rule::{Reading, Readings, Verdict};
 pub use record::{Epoch, Key, MAX_KEY_BYTES, MAX_VALUE_BYTES, MAX_VERSION, Record, Tag};
 pub use replica::{Replica, Response};
-pub use report::{Report, ShardState, Standing, serving_peers};
+pub use report::{Report, ShardState, Standing, lost_registers, serving_peers};
 pub use settings::{BUCKETS, Settings};
 pub use table::{Digest, Usage};
 pub use time::Micros;

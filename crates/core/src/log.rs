@@ -11,7 +11,7 @@ pub type Position = u64;
 /// record of each register, and nothing about whether any of them is current.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub enum Entry {
-    /// Keep this record, unless a higher one is there.
+    /// Keep this record, unless a higher one is there. A whole record replaces its own bare tag.
     Keep(Record),
     /// Drop what is there, however high, for this record or for nothing. It removes a write that
     /// reached this disk but no witness, so that the disk comes to match the shard exactly.
@@ -29,4 +29,21 @@ pub trait Log {
     /// The queue is full, because the disk is slow, full or failing. Replicas then take on no new
     /// records, which is what bounds the queue.
     fn is_backlogged(&self) -> bool;
+}
+
+/// A notary's log. It keeps nothing, and nothing has to wait for it.
+pub(crate) struct NoDisk;
+
+impl Log for NoDisk {
+    fn append(&self, _: ShardId, _: Entry) -> Position {
+        0
+    }
+
+    fn durable(&self) -> Position {
+        0
+    }
+
+    fn is_backlogged(&self) -> bool {
+        false
+    }
 }

@@ -3,7 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
-    Confirmation, Digest, Epoch, Exposure, Incarnation, Key, NodeId, Record, RoundId, ShardId, Tag,
+    Confirmation, Digest, Epoch, Incarnation, Key, NodeId, Reading, Record, RoundId, ShardId, Tag,
 };
 
 /// Where messages go. A node sends to itself as it does to any other.
@@ -23,8 +23,9 @@ pub enum Message {
     Request { round: RoundId, shard: ShardId, request: Request },
     /// The reply to a `Request`, with the epoch that the replica serves in.
     Reply { round: RoundId, reply: Result<(Epoch, Answer), Refusal> },
-    /// The record with this tag is complete. There is no reply.
-    Settle { shard: ShardId, epoch: Epoch, key: Key, tag: Tag },
+    /// The record with this tag is complete. If it is `on_enough_disks`, a notary may forget its
+    /// value. There is no reply.
+    Settle { shard: ShardId, epoch: Epoch, key: Key, tag: Tag, on_enough_disks: bool },
     /// This attempt to finish a record has failed, and will never succeed. There is no reply.
     Retract { shard: ShardId, key: Key, attempt: RoundId },
     /// From a replica that copies state to the one that it copies from.
@@ -66,23 +67,20 @@ pub enum Request {
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub enum Answer {
-    Read {
-        exposed: Exposure,
-        settled: Option<Record>,
-        /// A record at least as high as all of `exposed`, if `settled` is not.
-        unsettled: Option<Record>,
-    },
+    Read(Reading),
     Newest {
         tag: Tag,
         is_settled: bool,
         has_value: bool,
         /// The write would grow a node that is at its memory quota.
         no_room: bool,
-        /// The record itself, if its version stands in the write's way.
+        /// The record itself or its bare tag, if its version stands in the write's way.
         blocker: Option<Record>,
     },
     Stored {
         incarnation: Incarnation,
+        /// The node is at its memory quota, so the next write should ask before it stores.
+        at_quota: bool,
     },
     Confirmed,
     /// In order; if `more`, the rest follow the last.
@@ -106,8 +104,14 @@ pub enum Refusal {
 /// What a replica must be for its state to be worth copying.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub enum Source {
-    Serving { epoch: Epoch },
-    Fenced { ballot: Epoch },
+    Serving {
+        epoch: Epoch,
+    },
+    Fenced {
+        ballot: Epoch,
+    },
+    /// Any member that has read its disk. What it holds is unverified.
+    Any,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
@@ -121,6 +125,10 @@ pub enum Pull {
     Fetch {
         keys: Vec<Key>,
     },
+    /// The records with these tags, or failing that higher ones.
+    Search(Vec<(Key, Tag)>),
+    /// Whether these records, or higher ones, are on the disk.
+    Flushed(Vec<(Key, Tag)>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
@@ -131,6 +139,10 @@ pub enum Page {
     Index { summaries: Vec<Summary>, finished: u16, after: Option<Key> },
     /// Each record with whether it is settled.
     Records(Vec<(Record, bool)>),
+    /// What there is of the first `covered` records that were searched for.
+    Found { covered: u16, records: Vec<Record> },
+    /// One for each record that was asked about.
+    Flushed(Vec<bool>),
 }
 
 /// A register without its values.
@@ -139,4 +151,33 @@ pub struct Summary {
     pub key: Key,
     pub newest: Tag,
     pub settled: Tag,
+    /// Of the settled record. An unsettled one is always whole.
+    pub content: Content,
+}
+
+/// What a record has beside its key and its tag.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub enum Content {
+    Value,
+    Tombstone,
+    /// Nothing: the write had a value, and it is not here.
+    Bare,
+}
+
+impl Message {
+    /// The shard whose replica or notary is to receive it. `None` if it is for a coordinator.
+    pub fn shard(&self) -> Option<ShardId> {
+        match *self {
+            Message::Reply { .. } => None,
+            Message::Request { shard, .. }
+            | Message::Settle { shard, .. }
+            | Message::Retract { shard, .. }
+            | Message::Pull { shard, .. }
+            | Message::Page { shard, .. } => Some(shard),
+        }
+    }
+
+    pub fn expects_reply(&self) -> bool {
+        matches!(self, Message::Request { .. } | Message::Pull { .. })
+    }
 }

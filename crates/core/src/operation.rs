@@ -45,7 +45,9 @@ pub enum Failure {
     Overloaded,
     /// Too few replicas remember the shard, so it waits for the operator.
     Halted,
-    /// Too many replicas are at their memory quota.
+    /// The register's current value is on no disk. A write that ranks above it mends it.
+    Lost,
+    /// Too many replicas or notaries are at their memory quota.
     OutOfMemory,
     /// This node called the write off, since its client may have lost the right to make it.
     Withdrawn,

@@ -8,6 +8,8 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
+use crate::Content;
+
 pub const MAX_KEY_BYTES: usize = 512;
 pub const MAX_VALUE_BYTES: usize = 4096;
 pub const MAX_VERSION: u64 = i64::MAX as u64;
@@ -83,6 +85,9 @@ impl Deref for Key {
 ///
 /// It is a single allocation, laid out as it travels and as it is stored: the tag, flags, the key's
 /// length, the key, the value and, if a salvage has lifted it, the epoch that it came from.
+///
+/// A *bare tag* is a record without its value: a notary has forgotten it, or a replica has lost it.
+/// Only a complete record is ever made bare, so a bare tag is always settled.
 #[derive(Clone, PartialEq, Eq, Hash)]
 pub struct Record(Arc<[u8]>);
 
@@ -92,6 +97,7 @@ const ORIGIN_BYTES: usize = size_of::<Epoch>();
 
 const TOMBSTONE: u8 = 1;
 const LIFTED: u8 = 2;
+const BARE: u8 = 4;
 
 impl Record {
     /// A `value` of `None` makes a tombstone.
@@ -99,19 +105,25 @@ impl Record {
     /// # Panics
     /// If the key or the value is over its limit.
     pub fn new(key: &[u8], tag: Tag, value: Option<&[u8]>) -> Record {
-        Record::with_origin(key, tag, value, None)
+        let content = value.map_or(Content::Tombstone, |_| Content::Value);
+        Record::assemble(key, tag, content, value.unwrap_or_default(), None)
+    }
+
+    /// What a notary keeps of a record with this content. A tombstone has nothing to lose.
+    pub fn without_value(key: &[u8], tag: Tag, content: Content) -> Record {
+        let content = if content == Content::Value { Content::Bare } else { content };
+        Record::assemble(key, tag, content, &[], None)
     }
 
     /// The same write, ranked as if it had been made in `epoch`.
     pub(crate) fn lifted(&self, epoch: Epoch) -> Record {
-        let tag = self.tag();
-        Record::with_origin(self.key(), Tag { epoch, ..tag }, self.value(), Some(tag.epoch))
+        self.in_epoch(epoch, Some(self.tag().epoch))
     }
 
     /// Undoes [`Record::lifted`]. `None` if this record was never lifted.
     pub(crate) fn lowered(&self) -> Option<Record> {
         let epoch = Epoch::from_le_bytes(self.0[self.value_end()..].try_into().ok()?);
-        Some(Record::new(self.key(), Tag { epoch, ..self.tag() }, self.value()))
+        Some(self.in_epoch(epoch, None))
     }
 
     pub fn tag(&self) -> Tag {
@@ -123,8 +135,33 @@ impl Record {
     }
 
     /// `None` for a tombstone.
+    ///
+    /// # Panics
+    /// For a bare tag, since either answer would be a wrong one.
     pub fn value(&self) -> Option<&[u8]> {
-        (!self.has(TOMBSTONE)).then(|| &self.0[self.key_end()..self.value_end()])
+        assert!(!self.is_bare(), "a bare tag was taken for a record");
+        (!self.has(TOMBSTONE)).then(|| self.body())
+    }
+
+    pub fn content(&self) -> Content {
+        match (self.has(BARE), self.has(TOMBSTONE)) {
+            (true, _) => Content::Bare,
+            (false, true) => Content::Tombstone,
+            (false, false) => Content::Value,
+        }
+    }
+
+    pub fn is_bare(&self) -> bool {
+        self.has(BARE)
+    }
+
+    /// Orders records by their tags, and puts a whole record above its own bare tag.
+    pub fn rank(&self) -> (Tag, bool) {
+        (self.tag(), !self.is_bare())
+    }
+
+    pub(crate) fn outranks(&self, other: Option<&Record>) -> bool {
+        other.is_none_or(|other| self.rank() > other.rank())
     }
 
     /// The size of the key, the value and the header together.
@@ -136,14 +173,33 @@ impl Record {
         HEADER_BYTES + key.len() + value.map_or(0, <[u8]>::len)
     }
 
-    fn with_origin(key: &[u8], tag: Tag, value: Option<&[u8]>, origin: Option<Epoch>) -> Record {
-        let body = value.unwrap_or_default();
+    fn in_epoch(&self, epoch: Epoch, origin: Option<Epoch>) -> Record {
+        let tag = Tag { epoch, ..self.tag() };
+        Record::assemble(self.key(), tag, self.content(), self.body(), origin)
+    }
+
+    fn assemble(
+        key: &[u8],
+        tag: Tag,
+        content: Content,
+        body: &[u8],
+        origin: Option<Epoch>,
+    ) -> Record {
         assert!(key.len() <= MAX_KEY_BYTES && body.len() <= MAX_VALUE_BYTES);
         let key_length = (key.len() as u16).to_le_bytes();
-        let flags = [value.map_or(TOMBSTONE, |_| 0) | origin.map_or(0, |_| LIFTED)];
+        let content = match content {
+            Content::Value => 0,
+            Content::Tombstone => TOMBSTONE,
+            Content::Bare => BARE,
+        };
+        let flags = [content | origin.map_or(0, |_| LIFTED)];
         let origin = origin.map(Epoch::to_le_bytes);
         let origin = origin.as_slice().as_flattened();
         Record([&tag.to_bytes()[..], &flags, &key_length, key, body, origin].concat().into())
+    }
+
+    fn body(&self) -> &[u8] {
+        &self.0[self.key_end()..self.value_end()]
     }
 
     fn has(&self, flag: u8) -> bool {
@@ -175,7 +231,7 @@ impl fmt::Debug for Key {
 
 impl fmt::Debug for Record {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "Record({:?})", self.tag())
+        write!(f, "{}({:?})", if self.is_bare() { "Bare" } else { "Record" }, self.tag())
     }
 }
 

@@ -1,7 +1,7 @@
 //! One replica's view of one register: `newest`, `exposed` and `settled`.
 
 use crate::exposure::Confirmations;
-use crate::{Exposure, Position, Record, Tag};
+use crate::{Exposure, Record, Tag};
 
 /// Overlapping writes kept beside the newest, so that each can be settled as it completes and
 /// readers of a hot register need not wait for the last of them.
@@ -17,11 +17,10 @@ pub(crate) struct Register {
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 struct Pending {
-    /// In rising order, all above the settled record, and never empty.
+    /// In rising order, all above the settled record, none of them bare, and never empty.
     records: Vec<Record>,
     confirmations: Confirmations,
-    /// Where the newest record is in the log.
-    position: Position,
+
     /// A sweep has passed since the newest record came.
     swept: bool,
 }
@@ -67,32 +66,27 @@ impl Register {
         self.settled.iter().chain(self.unsettled()).find(|record| record.tag() == tag)
     }
 
-    /// What must be durable before a store of `tag` is acknowledged. A record at or below the
-    /// settled one needs nothing: a complete record is on a write quorum of disks already.
-    pub fn position_for(&self, tag: Tag) -> Position {
-        match &self.pending {
-            Some(pending) if tag > Tag::of(self.settled()) => pending.position,
-            _ => 0,
-        }
-    }
-
-    pub fn set_position(&mut self, position: Position) {
-        if let Some(pending) = &mut self.pending {
-            pending.position = position;
-            pending.swept = false;
-        }
-    }
-
     pub fn store(&mut self, record: Record) {
         if record.tag() <= Tag::of(self.settled()) {
+            if record.outranks(self.settled()) {
+                self.settled = Some(record);
+            }
             return;
         }
-        let records = &mut self.pending.get_or_insert_default().records;
-        if let Err(index) = records.binary_search_by_key(&record.tag(), Record::tag) {
-            records.insert(index, record);
+        let pending = self.pending.get_or_insert_default();
+        if let Err(index) = pending.records.binary_search_by_key(&record.tag(), Record::tag) {
+            pending.swept &= index < pending.records.len();
+            pending.records.insert(index, record);
         }
-        if records.len() > MAX_UNSETTLED {
-            records.remove(0);
+        if pending.records.len() > MAX_UNSETTLED {
+            pending.records.remove(0);
+        }
+    }
+
+    /// Keeps only the key and the tag of the settled record, if it is still this one.
+    pub fn forget_value(&mut self, tag: Tag) {
+        if let Some(settled) = self.settled.as_mut().filter(|settled| settled.tag() == tag) {
+            *settled = Record::without_value(settled.key(), tag, settled.content());
         }
     }
 

@@ -1,11 +1,11 @@
-//! What replicas say about themselves, and what that adds up to for a shard.
+//! What replicas and notaries say about themselves, and what that adds up to for a shard.
 //!
 //! A report may be out of date by the time it is read. Nodes use reports as hints only: each step
 //! that safety rests on is checked again by the replica that it concerns.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::{Digest, Epoch, Incarnation, NodeId, Quorums, ShardId, Usage};
+use crate::{Digest, Epoch, Incarnation, Membership, NodeId, ShardId, Usage};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub struct Report {
@@ -17,6 +17,10 @@ pub struct Report {
     pub usage: Usage,
     /// The highest epoch in which any of its records was written.
     pub highest_epoch: Epoch,
+    /// How many registers a replica has only the bare tag of. A notary reports none.
+    pub lost: u64,
+    /// How many values a notary keeps because they are on too few disks. A replica reports none.
+    pub kept_values: u64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
@@ -52,26 +56,24 @@ pub enum ShardState {
 }
 
 impl ShardState {
-    /// `reports` has one entry for each replica that could be reached.
-    pub fn of(quorums: Quorums, reports: &[(NodeId, Report)]) -> ShardState {
+    /// `reports` has one entry for each member that could be reached.
+    pub fn of(membership: &Membership, reports: &[(NodeId, Report)]) -> ShardState {
         let (epoch, serving) = serving_peers(reports);
-        let count = |test: &dyn Fn(Standing) -> bool| {
-            reports.iter().filter(|(_, report)| test(report.standing)).count()
-        };
+        let standing = |node| reports.iter().find(|it| it.0 == node).map(|it| it.1.standing);
+        let is_writable =
+            |node| standing(node) == Some(Standing::Serving { epoch, writable: true });
         // One that still serves in an older epoch needs witnesses as much as one that has restarted.
         let is_stuck = |standing: Standing| {
             standing.is_stranded() || standing.serving_epoch().is_some_and(|old| old < epoch)
         };
-        if count(&|standing| standing == Standing::Serving { epoch, writable: true })
-            >= quorums.write()
-        {
+        if membership.is_write_quorum(is_writable) {
             ShardState::Serving
-        } else if serving.len() >= quorums.read() {
+        } else if membership.can_read(|node| serving.contains(&node)) {
             ShardState::ReadOnly
-        } else if count(&is_stuck) >= quorums.halting() {
-            ShardState::Halted
-        } else {
+        } else if membership.is_read_quorum(|node| !standing(node).is_some_and(is_stuck)) {
             ShardState::Unavailable
+        } else {
+            ShardState::Halted
         }
     }
 }
@@ -95,4 +97,12 @@ pub fn serving_peers(reports: &[(NodeId, Report)]) -> (Epoch, Vec<NodeId>) {
         reports.iter().filter_map(|(node, report)| Some((*node, report.standing.serving_epoch()?)));
     let highest = epochs.clone().map(|(_, epoch)| epoch).max().unwrap_or(0);
     (highest, epochs.filter(|&(_, epoch)| epoch == highest).map(|(node, _)| node).collect())
+}
+
+/// At most this many of a shard's registers have a value that no serving replica holds. The figure
+/// is exact once the replicas have searched each other, which takes them moments.
+pub fn lost_registers(membership: &Membership, reports: &[(NodeId, Report)]) -> u64 {
+    let (_, serving) = serving_peers(reports);
+    let counts = |node: &NodeId| serving.contains(node) && membership.is_replica(*node);
+    reports.iter().filter(|(node, _)| counts(node)).map(|(_, it)| it.lost).min().unwrap_or(0)
 }

@@ -1,15 +1,14 @@
 //! What all the nodes of a cluster agree on.
 
-use crate::{NodeId, Quorums, ShardId};
+use crate::{Membership, ShardId};
 
 /// How many parts a shard is cut into for comparing and listing.
 pub const BUCKETS: u16 = 256;
 
 #[derive(Clone, PartialEq, Eq, Hash)]
 pub struct Settings {
-    pub quorums: Quorums,
-    /// For each shard, the distinct nodes that hold its replicas.
-    pub placement: Vec<Vec<NodeId>>,
+    /// Indexed by shard.
+    pub memberships: Vec<Membership>,
     /// Secret, because the host chooses what is on a disk and must not be able to match a digest.
     pub digest_key: [u8; 32],
     pub buckets: u16,
@@ -20,18 +19,11 @@ pub struct Settings {
 }
 
 impl Settings {
-    pub fn new(quorums: Quorums, placement: Vec<Vec<NodeId>>, digest_key: [u8; 32]) -> Settings {
-        Settings {
-            quorums,
-            placement,
-            digest_key,
-            buckets: BUCKETS,
-            page_keys: 512,
-            page_values: 96,
-        }
+    pub fn new(memberships: Vec<Membership>, digest_key: [u8; 32]) -> Settings {
+        Settings { memberships, digest_key, buckets: BUCKETS, page_keys: 512, page_values: 96 }
     }
 
-    pub fn replicas(&self, shard: ShardId) -> &[NodeId] {
-        &self.placement[usize::from(shard)]
+    pub fn membership(&self, shard: ShardId) -> &Membership {
+        &self.memberships[usize::from(shard)]
     }
 }

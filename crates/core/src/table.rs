@@ -8,10 +8,11 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::exposure::Confirmations;
 use crate::register::Register;
-use crate::{Epoch, Record, Settings, Tag};
+use crate::{Content, Epoch, Record, Settings, Tag};
 
 /// The XOR of a keyed hash of each register's key, `newest` tag and `settled` tag. It can be kept
 /// up to date one register at a time, and only someone who knows the key can forge a match.
+/// Values play no part, so a notary's digests are the same as a replica's.
 pub type Digest = u128;
 
 /// The newest record of each register, counted.
@@ -45,8 +46,19 @@ pub(crate) struct Table {
 struct Bucket {
     registers: HashTable<Register>,
     digest: Digest,
+    counts: Counts,
+}
+
+/// What some registers add up to.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Counts {
+    /// Of the newest records.
     bytes: u64,
     unsettled: u32,
+    /// Those whose newest record is a bare tag.
+    pub bare: u32,
+    /// Those whose settled record has a value.
+    pub settled_values: u32,
 }
 
 impl Table {
@@ -78,6 +90,11 @@ impl Table {
         self.get(key).map(Register::newest)
     }
 
+    /// The record with this tag, unless it is bare.
+    pub fn whole_record(&self, key: &[u8], tag: Tag) -> Option<&Record> {
+        self.get(key)?.find(tag).filter(|record| !record.is_bare())
+    }
+
     /// Empty for a bucket that does not exist.
     pub fn bucket(&self, bucket: u16) -> impl Iterator<Item = &Register> {
         self.buckets.get(usize::from(bucket)).into_iter().flat_map(|bucket| &bucket.registers)
@@ -107,17 +124,37 @@ impl Table {
     pub fn usage(&self) -> Usage {
         let usage = |bucket: &Bucket| Usage {
             registers: bucket.registers.len() as u64,
-            bytes: bucket.bytes,
+            bytes: bucket.counts.bytes,
         };
         self.buckets.iter().map(usage).sum()
+    }
+
+    pub fn counts(&self) -> Counts {
+        let mut sum = Counts::default();
+        self.buckets.iter().for_each(|bucket| sum.replace(Counts::default(), bucket.counts));
+        sum
+    }
+
+    /// The newest records that are bare.
+    pub fn bare_tags(&self) -> impl Iterator<Item = &Record> {
+        let buckets = self.buckets.iter().filter(|bucket| bucket.counts.bare > 0);
+        let newest = buckets.flat_map(|bucket| &bucket.registers).map(Register::newest);
+        newest.filter(|record| record.is_bare())
+    }
+
+    /// The settled records of one bucket that have values.
+    pub fn settled_values(&self, bucket: u16) -> impl Iterator<Item = &Record> {
+        let count = self.buckets[usize::from(bucket)].counts.settled_values as usize;
+        let settled = self.bucket(bucket).filter_map(Register::settled);
+        settled.filter(|record| record.content() == Content::Value).take(count)
     }
 
     pub fn highest_epoch(&self) -> Epoch {
         self.highest_epoch
     }
 
-    /// Adds a record, and returns its register as it now is and whether the record became its newest.
-    pub fn insert(&mut self, record: &Record, is_settled: bool) -> (&mut Register, bool) {
+    /// Adds a record, and returns whether it became its register's newest.
+    pub fn insert(&mut self, record: &Record, is_settled: bool) -> bool {
         let (tag, key, seed) = (record.tag(), record.key(), self.seed);
         self.highest_epoch = self.highest_epoch.max(tag.epoch);
         let (hash, bucket) = self.locate(key);
@@ -129,12 +166,12 @@ impl Table {
             match bucket.registers.entry(hash, |register| register.key() == key, rehash) {
                 hashbrown::hash_table::Entry::Vacant(vacant) => {
                     let register = Register::new(record.clone(), is_settled);
-                    (Share::default(), vacant.insert(register).into_mut(), true)
+                    (Default::default(), vacant.insert(register).into_mut(), true)
                 }
                 hashbrown::hash_table::Entry::Occupied(occupied) => {
                     let register = occupied.into_mut();
-                    let before = Share::of(register, secret);
-                    let is_newest = tag > register.newest().tag();
+                    let before = (digest_of(register, secret), Counts::of(register));
+                    let is_newest = record.outranks(Some(register.newest()));
                     register.store(record.clone());
                     if is_settled {
                         register.settle(tag);
@@ -142,11 +179,19 @@ impl Table {
                     (before, register, is_newest)
                 }
             };
-        let after = Share::of(register, secret);
-        bucket.digest ^= before.digest ^ after.digest;
-        bucket.bytes = bucket.bytes + after.bytes - before.bytes;
-        bucket.unsettled = bucket.unsettled + after.unsettled - before.unsettled;
-        (register, is_newest)
+        bucket.digest ^= before.0 ^ digest_of(register, secret);
+        bucket.counts.replace(before.1, Counts::of(register));
+        is_newest
+    }
+
+    pub fn forget_value(&mut self, key: &[u8], tag: Tag) {
+        let (hash, bucket) = self.locate(key);
+        let bucket = &mut self.buckets[bucket];
+        if let Some(register) = bucket.registers.find_mut(hash, |held| held.key() == key) {
+            let before = Counts::of(register);
+            register.forget_value(tag);
+            bucket.counts.replace(before, Counts::of(register));
+        }
     }
 
     pub fn settle(&mut self, key: &[u8], tag: Tag) {
@@ -165,10 +210,9 @@ impl Table {
         let (hash, bucket) = self.locate(key);
         let bucket = &mut self.buckets[bucket];
         if let Ok(entry) = bucket.registers.find_entry(hash, |register| register.key() == key) {
-            let share = Share::of(&entry.remove().0, &self.settings.digest_key);
-            bucket.digest ^= share.digest;
-            bucket.bytes -= share.bytes;
-            bucket.unsettled -= share.unsettled;
+            let (register, _) = entry.remove();
+            bucket.digest ^= digest_of(&register, &self.settings.digest_key);
+            bucket.counts.replace(Counts::of(&register), Counts::default());
         }
     }
 
@@ -176,10 +220,13 @@ impl Table {
     pub fn adopt_bucket(&mut self, other: &Table, bucket: u16) {
         let (ours, theirs) =
             (&mut self.buckets[usize::from(bucket)], &other.buckets[usize::from(bucket)]);
-        if ours.registers.is_empty() && theirs.unsettled == 0 {
+        if ours.registers.is_empty() && theirs.counts.unsettled == 0 {
             ours.clone_from(theirs);
             self.highest_epoch = self.highest_epoch.max(other.highest_epoch);
-        } else if ours.digest != theirs.digest || theirs.unsettled > 0 {
+        } else if ours.digest != theirs.digest
+            || theirs.counts.unsettled > 0
+            || ours.counts.bare > 0
+        {
             for register in other.bucket(bucket) {
                 self.insert(register.newest(), true);
             }
@@ -196,7 +243,7 @@ impl Table {
         &mut self,
         mut select: impl FnMut(&mut Register) -> bool,
     ) -> Vec<Record> {
-        let busy = self.buckets.iter_mut().filter(|bucket| bucket.unsettled > 0);
+        let busy = self.buckets.iter_mut().filter(|bucket| bucket.counts.unsettled > 0);
         busy.flat_map(|bucket| bucket.registers.iter_mut())
             .filter(|register| !register.is_settled())
             .filter_map(|register| select(register).then(|| register.newest().clone()))
@@ -218,37 +265,39 @@ impl Hash for Table {
     }
 }
 
-/// What one register adds to its bucket's totals.
-#[derive(Default)]
-struct Share {
-    digest: Digest,
-    bytes: u64,
-    unsettled: u32,
-}
-
-impl Share {
-    fn of(register: &Register, secret: &[u8; 32]) -> Share {
-        let mut hasher = blake3::Hasher::new_keyed(secret);
-        hasher.update(&register.newest().tag().to_bytes());
-        hasher.update(&Tag::of(register.settled()).to_bytes());
-        hasher.update(register.key());
-        Share {
-            digest: Digest::from_le_bytes(
-                *hasher.finalize().as_bytes().first_chunk().expect("32 bytes"),
-            ),
+impl Counts {
+    fn of(register: &Register) -> Counts {
+        Counts {
             bytes: register.newest().size_bytes() as u64,
-            unsettled: u32::from(!register.is_settled()),
+            unsettled: (!register.is_settled()).into(),
+            bare: register.newest().is_bare().into(),
+            settled_values: (register.settled().map(Record::content) == Some(Content::Value))
+                .into(),
         }
     }
+
+    fn replace(&mut self, old: Counts, new: Counts) {
+        self.bytes = self.bytes + new.bytes - old.bytes;
+        self.unsettled = self.unsettled + new.unsettled - old.unsettled;
+        self.bare = self.bare + new.bare - old.bare;
+        self.settled_values = self.settled_values + new.settled_values - old.settled_values;
+    }
+}
+
+fn digest_of(register: &Register, secret: &[u8; 32]) -> Digest {
+    let mut hasher = blake3::Hasher::new_keyed(secret);
+    hasher.update(&register.newest().tag().to_bytes());
+    hasher.update(&Tag::of(register.settled()).to_bytes());
+    hasher.update(register.key());
+    Digest::from_le_bytes(*hasher.finalize().as_bytes().first_chunk().expect("32 bytes"))
 }
 
 #[cfg(test)]
 pub(crate) mod tests {
     use super::*;
-    use crate::Quorums;
 
     pub fn filled(registers: u32) -> Table {
-        let settings = Settings::new(Quorums::new(5, 4).unwrap(), Vec::new(), [1; 32]);
+        let settings = Settings::new(Vec::new(), [1; 32]);
         let mut table = Table::new(&Arc::new(settings));
         for key in 0..registers {
             table.insert(&Record::new(&key.to_le_bytes(), Tag::MAX, None), true);

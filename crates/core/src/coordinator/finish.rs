@@ -1,6 +1,6 @@
 //! Making a record complete: store, confirm, settle.
 //!
-//! Store replies alone prove nothing, because a replica may reply, restart, and recover from peers
+//! Store replies alone prove nothing, because a member may reply, restart, and recover from peers
 //! that the record has not reached yet. So once a write quorum has replied, each is asked whether
 //! it is still the incarnation that did. If they all are, then at the instant that round began they
 //! were all alive and all held the record, and any that restarts later must recover it.
@@ -12,10 +12,10 @@
 //! Any coordinator that gives up also says so, which frees the readers of the replicas that are left.
 
 use super::round::{Context, Reply};
-use crate::quorum::Voters;
+use crate::voters::Voters;
 use crate::{
-    Answer, Confirmation, Epoch, Incarnation, Key, Message, Micros, NodeId, Record, Request,
-    RoundId,
+    Answer, Confirmation, Epoch, Incarnation, Key, Membership, Message, Micros, NodeId, Record,
+    Request, RoundId,
 };
 
 /// Long enough for a flush, so that a store is sent twice only when something is wrong.
@@ -54,7 +54,7 @@ impl Finish {
             store_round: context.new_round(),
             stored: Vec::new(),
             confirm: None,
-            decider: Some(context.shared.node).filter(|me| context.replicas().contains(me)),
+            decider: Some(context.shared.node).filter(|&me| context.membership.is_replica(me)),
             has_sought_confirmation: false,
         };
         finish.send_stores(context);
@@ -70,9 +70,9 @@ impl Finish {
     /// Returns the record once it is complete.
     pub fn on_reply(&mut self, reply: Reply, context: &mut Context) -> Option<Record> {
         let Reply { from, round, answer } = reply;
-        let quorum = context.quorums().write();
+        let membership = context.membership;
         match answer {
-            Some((_, Answer::Stored { incarnation })) => {
+            Some((_, Answer::Stored { incarnation, .. })) => {
                 self.stored.retain(|&(node, _)| node != from);
                 self.stored.push((from, incarnation));
                 self.stored.sort_unstable();
@@ -80,7 +80,7 @@ impl Finish {
             Some((_, Answer::Confirmed)) => {
                 let confirm = self.confirm.as_mut()?;
                 confirm.confirmed.insert(from);
-                if confirm.has_succeeded(quorum) {
+                if confirm.has_succeeded(membership) {
                     self.send_settles(context);
                     return Some(self.record.clone());
                 }
@@ -95,7 +95,7 @@ impl Finish {
                 }
             }
         }
-        if self.confirm.is_none() && self.stored.len() >= quorum {
+        if self.confirm.is_none() && membership.is_write_quorum(|node| self.has_stored(node)) {
             let hedges = self.stored.iter().map(|&(node, _)| context.shared.latencies.hedge(node));
             context.retry_in(2 * hedges.max().unwrap_or(STORE_RETRY));
             self.begin_confirm(context);
@@ -128,8 +128,12 @@ impl Finish {
         let is_likely = |store: &&(NodeId, Incarnation)| {
             confirm.counts_on(store.0) || !confirm.members.contains(store)
         };
-        confirm.members != self.stored
-            && self.stored.iter().filter(is_likely).count() >= context.quorums().write()
+        let has = |node| self.stored.iter().filter(is_likely).any(|store| store.0 == node);
+        confirm.members != self.stored && context.membership.is_write_quorum(has)
+    }
+
+    fn has_stored(&self, node: NodeId) -> bool {
+        self.stored.iter().any(|store| store.0 == node)
     }
 
     fn begin_confirm(&mut self, context: &mut Context) {
@@ -163,18 +167,17 @@ impl Finish {
         let Some(confirm @ &Confirm { decider: Some(decider), .. }) = self.confirm.as_ref() else {
             return;
         };
-        let assured = confirm.members.iter().filter(|&&(node, _)| confirm.counts_on(node));
-        if assured.count() >= context.quorums().write() {
+        if context.membership.is_write_quorum(|node| confirm.has(node) && confirm.counts_on(node)) {
             self.ask(confirm, decider, Key::new(self.record.key()), context);
         }
     }
 
     fn ask(&self, confirm: &Confirm, node: NodeId, key: Key, context: &mut Context) {
-        let membership = confirm.members.iter().find(|&&(member, _)| member == node);
+        let store = confirm.members.iter().find(|&&(member, _)| member == node);
         let request = Request::Confirm {
             epoch: self.epoch,
             key,
-            incarnation: membership.map(|&(_, incarnation)| incarnation),
+            incarnation: store.map(|&(_, incarnation)| incarnation),
             confirmation: Confirmation {
                 tag: self.record.tag(),
                 attempt: self.store_round,
@@ -191,14 +194,19 @@ impl Finish {
             epoch: self.epoch,
             key,
             tag: self.record.tag(),
+            on_enough_disks: context.membership.has_enough_disks(|node| self.has_stored(node)),
         });
     }
 }
 
 impl Confirm {
-    fn has_succeeded(&self, quorum: usize) -> bool {
-        let confirmed = self.members.iter().filter(|&&(node, _)| self.confirmed.contains(node));
-        confirmed.count() >= quorum && self.decider.is_none_or(|it| self.confirmed.contains(it))
+    fn has_succeeded(&self, membership: &Membership) -> bool {
+        membership.is_write_quorum(|node| self.has(node) && self.confirmed.contains(node))
+            && self.decider.is_none_or(|it| self.confirmed.contains(it))
+    }
+
+    fn has(&self, node: NodeId) -> bool {
+        self.members.iter().any(|member| member.0 == node)
     }
 
     /// Whether `node` has confirmed, or is this node's own and will when it is asked.

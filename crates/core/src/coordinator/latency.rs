@@ -1,9 +1,9 @@
-//! Which replicas to ask first, and how long to wait for them. Nothing here bears on safety.
+//! Which members to ask first, and how long to wait for them. Nothing here bears on safety.
 
 use smallvec::SmallVec;
 
 use crate::time::is_due;
-use crate::{Micros, NodeId, RoundId, Settings, ShardId};
+use crate::{Membership, Micros, NodeId, RoundId, Settings, ShardId};
 
 /// A peer that has owed a reply for this long is taken to be dead or frozen.
 const SILENCE: Micros = 200_000;
@@ -11,6 +11,8 @@ const SILENCE: Micros = 200_000;
 const PROBE_INTERVAL: Micros = 200_000;
 /// How long a replica that has said it is not serving is left alone.
 const REFUSAL_MEMORY: Micros = 150_000;
+/// How recently a member must have been heard, for a write to count on it without asking.
+const READY_FOR: Micros = 1_000_000;
 /// A peer is as good as the fastest if it is within half as much again, plus this.
 const TOLERANCE: Micros = 300;
 const SHORTEST_HEDGE: Micros = 1_000;
@@ -19,9 +21,18 @@ const LONGEST_HEDGE: Micros = 50_000;
 #[derive(Clone)]
 pub(super) struct Latencies {
     peers: Vec<Peer>,
-    /// For each seat of each shard, until when it is avoided.
-    refusing_until: Vec<Micros>,
-    seats: usize,
+    /// For each shard, the members that have said anything of their part in it.
+    seats: Vec<Vec<(NodeId, Seat)>>,
+}
+
+/// The last that one member said about one shard.
+#[derive(Clone, Copy)]
+enum Seat {
+    /// It is not serving, and is avoided until this time.
+    Refusing(Micros),
+    /// It stored a record and had room for more, when its link had failed this many times.
+    Ready(u32),
+    Full,
 }
 
 #[derive(Clone, Default)]
@@ -33,6 +44,7 @@ struct Peer {
     heard_at: Micros,
     /// Its link has failed since its last reply.
     is_cut_off: bool,
+    link_failures: u32,
     silent: bool,
 }
 
@@ -52,11 +64,10 @@ impl Peer {
 
 impl Latencies {
     pub fn new(settings: &Settings) -> Latencies {
-        let nodes =
-            settings.placement.iter().flatten().max().map_or(0, |&last| usize::from(last) + 1);
-        let seats = settings.quorums.replicas();
-        let refusing_until = vec![0; settings.placement.len() * seats];
-        Latencies { peers: vec![Peer::default(); nodes], refusing_until, seats }
+        let members = settings.memberships.iter().flat_map(Membership::members);
+        let nodes = members.max().map_or(0, |&last| usize::from(last) + 1);
+        let seats = vec![Vec::new(); settings.memberships.len()];
+        Latencies { peers: vec![Peer::default(); nodes], seats }
     }
 
     pub fn on_request(&mut self, node: NodeId, round: RoundId, now: Micros) {
@@ -86,43 +97,47 @@ impl Latencies {
         }
     }
 
-    pub fn on_refusal(&mut self, shard: ShardId, seat: usize, now: Micros) {
-        self.refusing_until[usize::from(shard) * self.seats + seat] =
-            now.saturating_add(REFUSAL_MEMORY);
+    pub fn on_refusal(&mut self, shard: ShardId, node: NodeId, now: Micros) {
+        self.set_seat(shard, node, Seat::Refusing(now.saturating_add(REFUSAL_MEMORY)));
+    }
+
+    pub fn on_stored(&mut self, shard: ShardId, node: NodeId, at_quota: bool) {
+        let link_failures = self.peers[usize::from(node)].link_failures;
+        self.set_seat(shard, node, if at_quota { Seat::Full } else { Seat::Ready(link_failures) });
     }
 
     pub fn on_unreachable(&mut self, node: NodeId) {
         if let Some(peer) = self.peers.get_mut(usize::from(node)) {
             (peer.silent, peer.is_cut_off) = (true, true);
+            peer.link_failures = peer.link_failures.wrapping_add(1);
         }
     }
 
-    /// The replicas, best first. Among those that are fast enough the order is fixed, starting
-    /// from `me`, so that a node's reads travel to the same peer and share packets.
+    /// The members, best first for a read. Among the replicas that are fast enough the order is
+    /// fixed, starting from `me`, so that a node's reads travel to the same peer and share packets.
+    /// Notaries come after every replica that is not absent.
     pub fn rank(
         &self,
         shard: ShardId,
-        replicas: &[NodeId],
+        membership: &Membership,
         me: NodeId,
         now: Micros,
-    ) -> SmallVec<[(Micros, NodeId); 8]> {
-        let first = replicas
-            .iter()
-            .position(|&node| node == me)
-            .unwrap_or(usize::from(me) % replicas.len());
-        let seats = (first..replicas.len()).chain(0..first);
-        let mut ranked: SmallVec<[_; 8]> = seats
-            .map(|seat| (self.estimate(shard, seat, replicas[seat], now), replicas[seat]))
-            .collect();
+    ) -> SmallVec<[NodeId; 8]> {
+        let replicas = membership.replicas();
+        let own = replicas.iter().position(|&node| node == me);
+        let (before, after) = replicas.split_at(own.unwrap_or(usize::from(me) % replicas.len()));
+        let estimated = |&node: &NodeId| (self.estimate(shard, node, now), node);
+        let mut ranked: SmallVec<[_; 8]> = after.iter().chain(before).map(estimated).collect();
         let fastest =
             ranked.iter().filter(|&&(_, node)| node != me).map(|&(estimate, _)| estimate).min();
         let good = (fastest.unwrap_or(0) * 3 / 2 + TOLERANCE).min(SILENCE - 1);
-        ranked.sort_by_key(
-            |&(estimate, node)| {
-                if node == me && estimate < SILENCE { 0 } else { estimate.max(good) }
-            },
-        );
-        ranked
+        for (estimate, node) in &mut ranked {
+            *estimate = if *node == me && *estimate < SILENCE { 0 } else { good.max(*estimate) };
+        }
+        let notaries = membership.notaries().iter().map(estimated);
+        ranked.extend(notaries.map(|(estimate, node)| (estimate.max(SILENCE - 1), node)));
+        ranked.sort_by_key(|&(estimate, _)| estimate);
+        ranked.into_iter().map(|(_, node)| node).collect()
     }
 
     pub fn is_due_for_probe(&self, node: NodeId, now: Micros) -> bool {
@@ -140,47 +155,70 @@ impl Latencies {
         !peer.is_cut_off && now.abs_diff(peer.heard_at) < peer.hedge()
     }
 
-    /// How many replicas may yet answer. Silence rules none out, since it may be only a stall.
-    pub fn possible(&self, shard: ShardId, replicas: &[NodeId], now: Micros) -> usize {
-        let may_answer = |&(seat, &node): &(usize, &NodeId)| {
-            !self.is_refusing(shard, seat, now) && !self.peers[usize::from(node)].is_cut_off
-        };
-        replicas.iter().enumerate().filter(may_answer).count()
+    pub fn may_answer(&self, shard: ShardId, node: NodeId, now: Micros) -> bool {
+        !self.is_refusing(shard, node, now) && !self.peers[usize::from(node)].is_cut_off
     }
 
-    fn estimate(&self, shard: ShardId, seat: usize, node: NodeId, now: Micros) -> Micros {
-        if self.is_refusing(shard, seat, now) {
+    pub fn is_absent(&self, shard: ShardId, node: NodeId, now: Micros) -> bool {
+        self.estimate(shard, node, now) >= SILENCE
+    }
+
+    /// Whether there is good reason to think that this member would store a record. A restart
+    /// breaks the link, so what it last said of the shard stands for as long as the link does.
+    pub fn is_ready(&self, shard: ShardId, node: NodeId, now: Micros) -> bool {
+        let peer = &self.peers[usize::from(node)];
+        matches!(self.seat(shard, node), Some(Seat::Ready(then)) if then == peer.link_failures)
+            && now.abs_diff(peer.heard_at) < READY_FOR
+            && !self.is_absent(shard, node, now)
+    }
+
+    fn estimate(&self, shard: ShardId, node: NodeId, now: Micros) -> Micros {
+        if self.is_refusing(shard, node, now) {
             SILENCE
         } else {
             self.peers[usize::from(node)].estimate(now)
         }
     }
 
-    fn is_refusing(&self, shard: ShardId, seat: usize, now: Micros) -> bool {
-        !is_due(self.refusing_until[usize::from(shard) * self.seats + seat], REFUSAL_MEMORY, now)
+    fn is_refusing(&self, shard: ShardId, node: NodeId, now: Micros) -> bool {
+        matches!(self.seat(shard, node), Some(Seat::Refusing(until)) if !is_due(until, REFUSAL_MEMORY, now))
+    }
+
+    fn seat(&self, shard: ShardId, node: NodeId) -> Option<Seat> {
+        self.seats[usize::from(shard)].iter().find(|it| it.0 == node).map(|it| it.1)
+    }
+
+    fn set_seat(&mut self, shard: ShardId, node: NodeId, seat: Seat) {
+        let seats = &mut self.seats[usize::from(shard)];
+        match seats.iter_mut().find(|it| it.0 == node) {
+            Some((_, held)) => *held = seat,
+            None => seats.push((node, seat)),
+        }
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::Quorums;
     use crate::unique::Unique;
 
     #[test]
     fn only_a_failed_link_or_a_refusal_rules_a_replica_out() {
         let (replicas, slow) = ([0, 1, 2], 0);
-        let settings = Settings::new(Quorums::new(3, 2).unwrap(), vec![replicas.into()], [0; 32]);
+        let settings = Settings::new(vec![Membership::counted(&replicas, 2).unwrap()], [0; 32]);
+        let possible = |latencies: &Latencies, now| {
+            replicas.iter().filter(|&&node| latencies.may_answer(0, node, now)).count()
+        };
         let (mut latencies, mut unique) = (Latencies::new(&settings), Unique::new(1));
         let (old, new) = (unique.draw(), unique.draw());
         replicas.iter().for_each(|&node| latencies.on_request(node, new, 0));
         latencies.on_reply(slow, old, SILENCE);
-        assert_eq!(latencies.possible(0, &replicas, 2 * SILENCE), 3);
+        assert_eq!(possible(&latencies, 2 * SILENCE), 3);
         latencies.on_unreachable(slow);
-        assert_eq!(latencies.possible(0, &replicas, 2 * SILENCE), 2);
+        assert_eq!(possible(&latencies, 2 * SILENCE), 2);
         latencies.on_refusal(0, 1, 2 * SILENCE);
-        assert_eq!(latencies.possible(0, &replicas, 2 * SILENCE), 1);
+        assert_eq!(possible(&latencies, 2 * SILENCE), 1);
         latencies.on_reply(slow, new, 3 * SILENCE);
-        assert_eq!(latencies.possible(0, &replicas, 3 * SILENCE), 3);
+        assert_eq!(possible(&latencies, 3 * SILENCE), 3);
     }
 }

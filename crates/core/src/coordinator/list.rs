@@ -1,10 +1,10 @@
-//! Listing a bucket. Every complete write is on some replica of any read quorum, so the union of a
+//! Listing a bucket. Every complete write is on some member of any read quorum, so the union of a
 //! read quorum's keys misses none.
 
 use std::collections::BTreeSet;
 
 use super::round::{Context, EpochCheck, Reply};
-use crate::quorum::Voters;
+use crate::voters::Voters;
 use crate::{Answer, Epoch, Key, Micros, Outcome, Request, RoundId};
 
 const LIST_RETRY: Micros = 100_000;
@@ -15,7 +15,7 @@ pub(super) struct List {
     round: RoundId,
     epoch: Epoch,
     keys: BTreeSet<Key>,
-    /// The replicas whose last page has come. Each page is asked for only after the one before.
+    /// The members whose last page has come. Each page is asked for only after the one before.
     finished: Voters,
 }
 
@@ -24,7 +24,13 @@ impl List {
         let round = context.new_round();
         let list =
             List { bucket, round, epoch: 0, keys: BTreeSet::new(), finished: Voters::default() };
-        list.retry(context);
+        // Notaries know every key too, but are needed only when the replicas are too few.
+        let (membership, mut spared) = (context.membership, Voters::default());
+        if membership.is_read_quorum(|node| membership.is_replica(node) && !context.is_absent(node))
+        {
+            membership.notaries().iter().for_each(|&node| spared.insert(node));
+        }
+        context.ask_all_but(&spared, round, &Request::List { bucket, after: None });
         context.retry_in(LIST_RETRY);
         list
     }
@@ -52,7 +58,7 @@ impl List {
             self.finished.insert(reply.from);
         }
         self.keys.extend(keys);
-        let is_done = self.finished.count() >= context.quorums().read();
+        let is_done = context.membership.is_read_quorum(|node| self.finished.contains(node));
         is_done.then(|| Outcome::Listed(std::mem::take(&mut self.keys).into_iter().collect()))
     }
 

@@ -21,12 +21,12 @@ use self::read::Read;
 use self::round::{Context, LONGEST_RETRY_INTERVAL, Reply, Retry};
 use self::work::Work;
 use self::write::Write;
-use crate::quorum::Voters;
 use crate::time::is_due;
 use crate::unique::Unique;
+use crate::voters::Voters;
 use crate::{
-    Answer, Epoch, Failure, Micros, NodeId, Operation, Outbox, Outcome, Record, Refusal, RoundId,
-    Settings, ShardId,
+    Answer, Epoch, Failure, Membership, Micros, NodeId, Operation, Outbox, Outcome, Record,
+    Refusal, RoundId, Settings, ShardId,
 };
 
 /// The caller's name for an operation.
@@ -47,6 +47,7 @@ const MAX_TASKS_PER_SHARD: u32 = 8_192;
 
 #[derive(Clone)]
 pub struct Coordinator {
+    settings: Arc<Settings>,
     shared: Shared,
     tasks: Slab<Task>,
     tasks_per_shard: Vec<u32>,
@@ -57,7 +58,6 @@ pub struct Coordinator {
 /// What all of a coordinator's tasks use.
 #[derive(Clone)]
 struct Shared {
-    settings: Arc<Settings>,
     node: NodeId,
     unique: Unique,
     latencies: Latencies,
@@ -89,15 +89,15 @@ impl Coordinator {
     /// `entropy` must be freshly drawn at random.
     pub fn new(settings: &Arc<Settings>, node: NodeId, entropy: u128) -> Coordinator {
         Coordinator {
+            settings: Arc::clone(settings),
             shared: Shared {
-                settings: Arc::clone(settings),
                 node,
                 unique: Unique::new(entropy),
                 latencies: Latencies::new(settings),
                 read_counts: ReadCounts::default(),
             },
             tasks: Slab::new(),
-            tasks_per_shard: vec![0; settings.placement.len()],
+            tasks_per_shard: vec![0; settings.memberships.len()],
             outcomes: Vec::new(),
             wake_at: None,
         }
@@ -150,23 +150,26 @@ impl Coordinator {
         let Some(task) = self.tasks.get_mut(slot).filter(|task| task.work.awaits(round)) else {
             return;
         };
-        let Some(seat) =
-            self.shared.settings.replicas(task.shard).iter().position(|&node| node == from)
-        else {
+        let membership = self.settings.membership(task.shard);
+        if !membership.contains(from) {
             return;
-        };
-        if let Err(refusal @ (Refusal::Recovering | Refusal::Stranded)) = reply {
-            self.shared.latencies.on_refusal(task.shard, seat, now);
-            if refusal == Refusal::Stranded {
-                task.stranded.insert(from);
-            }
         }
-        if task.stranded.count() >= self.shared.settings.quorums.halting() {
+        match reply {
+            Ok((_, Answer::Stored { at_quota, .. })) if membership.is_notary(from) => {
+                self.shared.latencies.on_stored(task.shard, from, at_quota)
+            }
+            Err(Refusal::Recovering | Refusal::Stranded) => {
+                self.shared.latencies.on_refusal(task.shard, from, now)
+            }
+            _ => {}
+        }
+        if reply == Err(Refusal::Stranded) && task.is_halted_without(from, membership) {
             let failure = task.work.failure(Failure::Halted);
             self.end(slot, failure);
             return;
         }
-        let context = &mut self.shared.context(slot, task.shard, &mut task.retry, now, out);
+        let context =
+            &mut self.shared.context(&self.settings, slot, task.shard, &mut task.retry, now, out);
         let outcome = task.work.on_reply(Reply { from, round, answer: reply.ok() }, context);
         self.advance(slot, outcome);
     }
@@ -208,12 +211,19 @@ impl Coordinator {
         for slot in due {
             let task = &mut self.tasks[slot];
             let waited = now.abs_diff(task.started);
-            let context = &mut self.shared.context(slot, task.shard, &mut task.retry, now, out);
+            let context = &mut self.shared.context(
+                &self.settings,
+                slot,
+                task.shard,
+                &mut task.retry,
+                now,
+                out,
+            );
             // If this process was itself held up, the time has gone and the replicas are not to
             // blame. A write that was moving gets a few more tries before it is called uncertain.
             let is_moving = task.work.may_take_effect() && !context.retry.is_at_slowest();
             if (waited >= LONGEST_WAIT && !is_moving)
-                || (waited >= BRIEF_WAIT && context.possible_replicas() < task.work.needs(context))
+                || (waited >= BRIEF_WAIT && !task.work.could_succeed(context))
             {
                 self.give_up(slot, now, out);
             } else {
@@ -252,7 +262,8 @@ impl Coordinator {
         }
         *of_shard += 1;
         let (slot, mut retry) = (self.tasks.vacant_key(), Retry::default());
-        let work = work(&mut self.shared.context(slot, shard, &mut retry, now, out));
+        let work =
+            work(&mut self.shared.context(&self.settings, slot, shard, &mut retry, now, out));
         self.tasks.insert(Task {
             ticket,
             shard,
@@ -278,7 +289,14 @@ impl Coordinator {
         let failure = self.tasks[slot].work.failure(Failure::NoQuorum);
         let Task { shard, mut retry, work, .. } = self.end(slot, failure);
         if let Some(finish) = work.into_finish() {
-            finish.retract(&mut self.shared.context(slot, shard, &mut retry, now, out));
+            finish.retract(&mut self.shared.context(
+                &self.settings,
+                slot,
+                shard,
+                &mut retry,
+                now,
+                out,
+            ));
         }
     }
 
@@ -293,16 +311,26 @@ impl Coordinator {
     }
 }
 
+impl Task {
+    /// Notes that a member is stranded, and says whether the rest are too few to bring it back.
+    fn is_halted_without(&mut self, node: NodeId, membership: &Membership) -> bool {
+        self.stranded.insert(node);
+        !membership.is_read_quorum(|node| !self.stranded.contains(node))
+    }
+}
+
 impl Shared {
     fn context<'a>(
         &'a mut self,
+        settings: &'a Settings,
         slot: usize,
         shard: ShardId,
         retry: &'a mut Retry,
         now: Micros,
         out: &'a mut dyn Outbox,
     ) -> Context<'a> {
-        Context { shared: self, slot, shard, retry, now, out }
+        let membership = settings.membership(shard);
+        Context { shared: self, slot, shard, membership, retry, now, out }
     }
 }
 

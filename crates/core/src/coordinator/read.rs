@@ -1,15 +1,16 @@
-//! A read: find a floor, then return a complete record that reaches it.
+//! Whom a read asks, and when. [`Readings`] says what the replies mean.
 //!
-//! Any read quorum includes a replica that confirmed each write which was complete when the read
-//! began, and that replica shows it as exposed. So the highest `exposed` of any read quorum is a
-//! floor below which the answer would be stale. Returning only a complete record is what stops a
-//! later read from going backwards. Nearly always the first replies hold such a record.
+//! It begins with the fewest members that can answer it, asks the same ones again if a write is
+//! about to settle, and asks all the others if one is late. As a last resort it finishes a write.
+
+use smallvec::SmallVec;
 
 use super::finish::Finish;
-use super::round::{Context, EpochCheck, Reply};
-use crate::exposure::Exposures;
-use crate::quorum::Voters;
-use crate::{Answer, Epoch, Key, NodeId, Outcome, Record, Request, RoundId, Tag};
+use super::round::{Context, Reply};
+use crate::voters::Voters;
+use crate::{
+    Answer, Failure, Key, NodeId, Outcome, Readings, Record, Request, RoundId, Tag, Verdict,
+};
 
 /// A writer is usually one round trip from settling, and asking again is cheaper than finishing.
 const REPEATS_BEFORE_FINISHING: u8 = 3;
@@ -21,14 +22,10 @@ pub(super) struct Read {
     key: Key,
     /// One round for the whole read: every reply to it was made after the read arrived.
     round: RoundId,
-    epoch: Epoch,
+    readings: Readings,
     asked: Voters,
-    heard: Voters,
-    /// Those asked that have not refused.
-    hopeful: u8,
-    exposed: Exposures,
-    settled: Option<Record>,
-    unsettled: Option<Record>,
+    /// Those asked that the read is counting on: they have given a useful reply, or may yet.
+    hopeful: Voters,
     /// Replies still to come before it is worth asking again.
     outstanding: u8,
     repeats: u8,
@@ -42,13 +39,9 @@ impl Read {
         let mut read = Read {
             key,
             round: context.new_round(),
-            epoch: 0,
+            readings: Readings::default(),
             asked: Voters::default(),
-            heard: Voters::default(),
-            hopeful: 0,
-            exposed: Exposures::default(),
-            settled: None,
-            unsettled: None,
+            hopeful: Voters::default(),
             outstanding: 0,
             repeats: 0,
             timeouts: 0,
@@ -77,39 +70,40 @@ impl Read {
             context.shared.read_counts.finishing += 1;
             return Some(Outcome::Read(Some(record)));
         }
-        self.outstanding = self.outstanding.saturating_sub(1);
-        self.heard.insert(reply.from);
-        if !self.hear(reply) {
-            self.hopeful = self.hopeful.saturating_sub(1);
-        }
-        let Some(floor) = self.exposed.floor(context.quorums().read()) else {
-            self.recruit(context);
-            return None;
-        };
-        if Tag::of(self.settled.as_ref()) >= floor {
-            let counts = &mut context.shared.read_counts;
-            *if self.repeats > 0 || self.hedged {
-                &mut counts.repeated
-            } else {
-                &mut counts.one_round
-            } += 1;
-            return Some(Outcome::Read(self.settled.take()));
-        }
-        if self.finish.is_none() && (self.outstanding == 0 || self.hedged) {
-            self.reach(floor, context);
+        self.hear(reply, context);
+        let is_time_to_act = self.finish.is_none() && (self.outstanding == 0 || self.hedged);
+        match self.readings.verdict(context.membership) {
+            Verdict::Current(record) => {
+                let counts = &mut context.shared.read_counts;
+                let is_slow = self.repeats > 0 || self.hedged;
+                *if is_slow { &mut counts.repeated } else { &mut counts.one_round } += 1;
+                return Some(Outcome::Read(record.cloned()));
+            }
+            Verdict::Missing(floor) if self.is_lost(floor, context) => {
+                return Some(Outcome::Failed(Failure::Lost));
+            }
+            Verdict::Unsettled(record) if is_time_to_act => self.reach(record.clone(), context),
+            Verdict::Missing(_) if is_time_to_act && self.has_heard_a_replica(context) => {
+                self.repeat(context)
+            }
+            _ => self.recruit(context),
         }
         None
     }
 
-    /// Asks everyone. Even while finishing, some other read quorum may have a lower floor.
+    /// Asks every replica, and from the second time the notaries too. Even while finishing, some
+    /// other read quorum may have a lower floor.
     pub fn retry(&mut self, context: &mut Context) {
         self.timeouts = self.timeouts.saturating_add(1);
         if self.timeouts <= TIMEOUTS_IN_A_QUEUE && self.is_only_queued(context) {
             return;
         }
-        self.hedged = true;
-        for seat in 0..context.replicas().len() {
-            self.ask(context.replicas()[seat], Tag::of(self.settled.as_ref()), context);
+        let membership = context.membership;
+        let needs_only_a_value = !self.has_heard_a_replica(context)
+            && self.readings.verdict(membership) != Verdict::TooFew;
+        let wants_notaries = std::mem::replace(&mut self.hedged, true) && !needs_only_a_value;
+        for &node in if wants_notaries { membership.members() } else { membership.replicas() } {
+            self.ask(node, self.readings.settled_tag(), context);
         }
         if let Some(finish) = &mut self.finish {
             finish.retry(context);
@@ -119,62 +113,55 @@ impl Read {
     /// A link keeps its order, so a peer that is working through earlier requests will come to this
     /// one. Asking everyone would multiply the load just when there is too much of it.
     fn is_only_queued(&self, context: &Context) -> bool {
-        let is_awaited = |&&node: &&NodeId| self.asked.contains(node) && !self.heard.contains(node);
-        let is_answering =
-            |&&node: &&NodeId| context.shared.latencies.is_answering(node, context.now);
-        let coming = context.replicas().iter().filter(is_awaited).filter(is_answering).count();
-        let missing = context.quorums().read().saturating_sub(self.exposed.count());
-        (1..=coming).contains(&missing)
-    }
-
-    /// False if the reply is of no use.
-    fn hear(&mut self, reply: Reply) -> bool {
-        let Some((epoch, Answer::Read { exposed, settled, unsettled })) = reply.answer else {
-            return false;
+        let has_replied = |node| self.readings.includes(node);
+        let is_coming = |node| {
+            self.hopeful.contains(node) && context.shared.latencies.is_answering(node, context.now)
         };
-        match EpochCheck::advance(&mut self.epoch, epoch) {
-            EpochCheck::Older => return false,
-            EpochCheck::Same => {}
-            EpochCheck::Newer => {
-                self.hopeful = self.hopeful.saturating_sub(self.exposed.count() as u8);
-                self.exposed = Exposures::default();
-                (self.settled, self.unsettled, self.finish) = (None, None, None);
-            }
-        }
-        self.exposed.insert(reply.from, exposed);
-        for (held, offered) in [(&mut self.settled, settled), (&mut self.unsettled, unsettled)] {
-            if Tag::of(offered.as_ref()) > Tag::of(held.as_ref()) {
-                *held = offered;
-            }
-        }
-        true
+        !context.membership.can_read(has_replied)
+            && context.membership.can_read(|node| has_replied(node) || is_coming(node))
     }
 
-    /// Asks more replicas, the best first, until a read quorum may be expected to answer.
+    fn hear(&mut self, reply: Reply, context: &Context) {
+        self.outstanding = self.outstanding.saturating_sub(1);
+        if let Some((epoch, Answer::Read(reading))) = reply.answer {
+            if epoch > self.readings.epoch() {
+                let members = context.membership.members().iter().copied();
+                let outdated = members.filter(|&node| self.readings.includes(node));
+                outdated.for_each(|node| self.hopeful.remove(node));
+                self.finish = None;
+            }
+            self.readings.hear(reply.from, epoch, reading);
+        }
+        if self.readings.includes(reply.from) {
+            self.hopeful.insert(reply.from);
+        } else {
+            self.hopeful.remove(reply.from);
+        }
+    }
+
+    /// Asks more members, the best first, until those that may be expected to reply are enough.
     fn recruit(&mut self, context: &mut Context) {
-        let (me, needed) = (context.shared.node, context.quorums().read());
-        if usize::from(self.hopeful) >= needed {
+        let (membership, me) = (context.membership, context.shared.node);
+        if membership.can_read(|node| self.hopeful.contains(node)) {
             return;
         }
-        let ranked =
-            context.shared.latencies.rank(context.shard, context.replicas(), me, context.now);
+        let mut ranked = context.shared.latencies.rank(context.shard, membership, me, context.now);
+        ranked.retain(|node| !self.asked.contains(*node));
+        let needed = self.choose(&ranked, context);
         let mut hedge = 0;
-        for (_, node) in ranked {
-            let is_needed = usize::from(self.hopeful) < needed;
-            if self.asked.contains(node)
-                || !(is_needed || context.shared.latencies.is_due_for_probe(node, context.now))
-            {
+        for node in ranked {
+            let is_needed = needed.contains(&node);
+            let is_probe = membership.is_replica(node)
+                && context.shared.latencies.is_due_for_probe(node, context.now);
+            if !(is_needed || is_probe) {
                 continue;
             }
             // One copy of the value is enough: if it is on its way, the others send tags alone.
-            let is_coming = self.exposed.count() == 0 && self.hopeful > 0;
-            self.ask(
-                node,
-                if is_coming { Tag::MAX } else { Tag::of(self.settled.as_ref()) },
-                context,
-            );
+            let is_coming = !self.has_heard_a_replica(context)
+                && membership.replicas().iter().any(|&other| self.hopeful.contains(other));
+            self.ask(node, if is_coming { Tag::MAX } else { self.readings.settled_tag() }, context);
             if is_needed {
-                self.hopeful += 1;
+                self.hopeful.insert(node);
                 hedge = hedge.max(context.shared.latencies.hedge(node));
             } else {
                 self.outstanding -= 1;
@@ -189,21 +176,51 @@ impl Read {
         }
     }
 
-    /// No settled record reaches the floor: asks again, and in the end finishes one that does.
-    fn reach(&mut self, floor: Tag, context: &mut Context) {
-        let candidate = self.unsettled.as_ref().filter(|record| record.tag() >= floor);
-        match candidate {
-            Some(record) if self.repeats >= REPEATS_BEFORE_FINISHING || self.hedged => {
-                self.finish = Some(Box::new(Finish::begin(self.epoch, record.clone(), context)));
-            }
-            _ if self.repeats < REPEATS_BEFORE_FINISHING => {
-                self.repeats += 1;
-                for node in self.exposed.nodes() {
-                    self.ask(node, Tag::of(self.settled.as_ref()), context);
-                }
-            }
-            _ => {}
+    /// Those of `ranked` that would make up a read quorum, and a replica to supply the value.
+    fn choose(&self, ranked: &[NodeId], context: &Context) -> SmallVec<[NodeId; 8]> {
+        let (membership, is_hopeful) = (context.membership, |node| self.hopeful.contains(node));
+        let quorum = membership.complete_read_quorum(is_hopeful, ranked);
+        let mut chosen = quorum.unwrap_or_else(|| ranked.into());
+        if !membership.can_read(|node| is_hopeful(node) || chosen.contains(&node)) {
+            chosen.extend(ranked.iter().copied().find(|&node| membership.is_replica(node)));
         }
+        chosen
+    }
+
+    /// `record` reaches the floor, but is not known to be complete.
+    fn reach(&mut self, record: Record, context: &mut Context) {
+        if self.repeats >= REPEATS_BEFORE_FINISHING || self.hedged {
+            self.finish = Some(Box::new(Finish::begin(self.readings.epoch(), record, context)));
+        } else {
+            self.repeat(context);
+        }
+    }
+
+    /// Asks again those that have replied. If a replica has lost the value, asks everyone.
+    fn repeat(&mut self, context: &mut Context) {
+        if self.repeats >= REPEATS_BEFORE_FINISHING {
+            return;
+        }
+        self.repeats += 1;
+        let membership = context.membership;
+        let is_sought = membership.replicas().iter().any(|&node| self.readings.lacks_value(node));
+        for &node in membership.members() {
+            if is_sought || self.readings.includes(node) {
+                self.ask(node, self.readings.settled_tag(), context);
+            }
+        }
+    }
+
+    /// Every replica must say so, since one that is away may have the record on its disk. A notary
+    /// that is away is not waited for: it has probably forgotten the value.
+    fn is_lost(&self, floor: Tag, context: &Context) -> bool {
+        let is_excused = |node| context.membership.is_notary(node) && context.is_absent(node);
+        let mut members = context.membership.members().iter();
+        members.all(|&node| self.readings.cannot_supply(node, floor) || is_excused(node))
+    }
+
+    fn has_heard_a_replica(&self, context: &Context) -> bool {
+        context.membership.replicas().iter().any(|&node| self.readings.includes(node))
     }
 
     fn ask(&mut self, node: NodeId, have: Tag, context: &mut Context) {

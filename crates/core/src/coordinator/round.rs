@@ -1,12 +1,14 @@
 //! What every kind of task uses to talk to its shard.
 
 use super::Shared;
-use crate::quorum::Voters;
-use crate::{Answer, Epoch, Message, Micros, NodeId, Outbox, Quorums, Request, RoundId, ShardId};
+use crate::voters::Voters;
+use crate::{
+    Answer, Epoch, Membership, Message, Micros, NodeId, Outbox, Request, RoundId, ShardId,
+};
 
 pub(super) const LONGEST_RETRY_INTERVAL: Micros = 100_000;
 
-/// A reply from one of the shard's replicas, to a round that the task awaits.
+/// A reply from one of the shard's members, to a round that the task awaits.
 pub(super) struct Reply {
     pub from: NodeId,
     pub round: RoundId,
@@ -40,20 +42,13 @@ pub(super) struct Context<'a> {
     pub shared: &'a mut Shared,
     pub slot: usize,
     pub shard: ShardId,
+    pub membership: &'a Membership,
     pub retry: &'a mut Retry,
     pub now: Micros,
     pub out: &'a mut dyn Outbox,
 }
 
 impl Context<'_> {
-    pub fn quorums(&self) -> Quorums {
-        self.shared.settings.quorums
-    }
-
-    pub fn replicas(&self) -> &[NodeId] {
-        self.shared.settings.replicas(self.shard)
-    }
-
     pub fn new_round(&mut self) -> RoundId {
         self.shared.unique.draw_labelled(self.slot as u32)
     }
@@ -63,16 +58,15 @@ impl Context<'_> {
     }
 
     pub fn ask(&mut self, node: NodeId, round: RoundId, request: Request) {
-        // A store's reply waits for the disk, so it says nothing about the peer's speed at reads.
-        if !matches!(request, Request::Store { .. }) {
+        // A replica's reply to a store waits for the disk, so it says nothing of its speed at reads.
+        if !matches!(request, Request::Store { .. }) || self.membership.is_notary(node) {
             self.shared.latencies.on_request(node, round, self.now);
         }
         self.out.send(node, Message::Request { round, shard: self.shard, request });
     }
 
     pub fn ask_all_but(&mut self, except: &Voters, round: RoundId, request: &Request) {
-        for seat in 0..self.replicas().len() {
-            let node = self.replicas()[seat];
+        for &node in self.membership.members() {
             if !except.contains(node) {
                 self.ask(node, round, request.clone());
             }
@@ -80,13 +74,19 @@ impl Context<'_> {
     }
 
     pub fn tell_all(&mut self, message: &Message) {
-        for &node in self.shared.settings.replicas(self.shard) {
+        for &node in self.membership.members() {
             self.out.send(node, message.clone());
         }
     }
 
-    pub fn possible_replicas(&self) -> usize {
-        self.shared.latencies.possible(self.shard, self.replicas(), self.now)
+    /// Silence does not rule a member out, since it may be only a stall.
+    pub fn may_answer(&self, node: NodeId) -> bool {
+        self.shared.latencies.may_answer(self.shard, node, self.now)
+    }
+
+    /// Whether a member is cut off, is not serving, or has been silent for long.
+    pub fn is_absent(&self, node: NodeId) -> bool {
+        self.shared.latencies.is_absent(self.shard, node, self.now)
     }
 }
 

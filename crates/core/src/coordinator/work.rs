@@ -54,12 +54,13 @@ impl Work {
         }
     }
 
-    /// How many replicas it takes to go on.
-    pub fn needs(&self, context: &Context) -> usize {
+    /// Whether the members that may yet answer are enough to go on.
+    pub fn could_succeed(&self, context: &Context) -> bool {
+        let may_answer = |node| context.may_answer(node);
         match self {
-            Work::Read(read) if !read.is_finishing() => context.quorums().read(),
-            Work::List(_) => context.quorums().read(),
-            _ => context.quorums().write(),
+            Work::Read(read) if !read.is_finishing() => context.membership.can_read(may_answer),
+            Work::List(_) => context.membership.is_read_quorum(may_answer),
+            _ => context.membership.is_write_quorum(may_answer),
         }
     }
 

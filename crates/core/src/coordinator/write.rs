@@ -2,8 +2,10 @@
 
 use super::finish::Finish;
 use super::round::{Context, EpochCheck, Reply};
-use crate::quorum::Voters;
-use crate::{Answer, Epoch, Failure, Key, Micros, Outcome, Record, Request, RoundId, Tag};
+use crate::voters::Voters;
+use crate::{
+    Answer, Epoch, Failure, Key, Membership, Micros, Outcome, Record, Request, RoundId, Tag,
+};
 
 const QUERY_RETRY: Micros = 25_000;
 
@@ -28,6 +30,8 @@ pub(super) struct Query {
     round: RoundId,
     epoch: Epoch,
     seen: Seen,
+    /// Notaries that took a store just now. They are not asked, since they may be far away.
+    presumed: Voters,
 }
 
 #[derive(Clone, Default, Hash)]
@@ -42,7 +46,14 @@ struct Seen {
 
 impl Write {
     pub fn begin(key: Key, version: u64, value: Option<Box<[u8]>>, context: &mut Context) -> Write {
+        let (latencies, mut presumed) = (&context.shared.latencies, Voters::default());
+        for &notary in context.membership.notaries() {
+            if latencies.is_ready(context.shard, notary, context.now) {
+                presumed.insert(notary);
+            }
+        }
         let query = Query {
+            presumed,
             key,
             version,
             value,
@@ -50,7 +61,7 @@ impl Write {
             epoch: 0,
             seen: Seen::default(),
         };
-        query.send(context);
+        query.send(&query.presumed, context);
         context.retry_in(QUERY_RETRY);
         Write::Querying(query)
     }
@@ -81,22 +92,31 @@ impl Write {
                 return finish.on_reply(reply, context).map(|_| then.clone());
             }
         };
-        query.hear(reply);
-        let (quorums, seen) = (context.quorums(), &query.seen);
+        let membership = context.membership;
+        query.hear(reply, membership);
+        let seen = &query.seen;
+        let has_told = |node| seen.heard.contains(node) && membership.is_replica(node);
+        let is_up = |node| seen.heard.contains(node) || query.presumed.contains(node);
+        let has_room = |node| !seen.without_room.contains(node);
         // A read quorum is enough to know the newest tag. But nothing is stored until a write quorum
-        // is seen to answer, so that an outage gives a clean refusal and not an uncertain write.
+        // seems to be up, so that an outage gives a clean refusal and not an uncertain write.
         let (record, then) = match &seen.blocker {
-            Some(blocker) if seen.is_settled && seen.heard.count() >= quorums.read() => {
+            // Without the value there is no telling whether this write is the one in force.
+            Some(blocker) if blocker.is_bare() => {
+                let is_lost = membership.replicas().iter().all(|&node| has_told(node));
+                return is_lost.then_some(Outcome::Failed(Failure::Lost));
+            }
+            Some(blocker) if seen.is_settled && membership.is_read_quorum(has_told) => {
                 return Some(query.verdict(blocker));
             }
             // The client may act on the answer, so the record that it rests on must be complete.
-            Some(blocker) if seen.heard.count() >= quorums.write() => {
+            Some(blocker) if membership.is_write_quorum(is_up) => {
                 (blocker.clone(), query.verdict(blocker))
             }
-            None if seen.without_room.count() > quorums.replicas() - quorums.write() => {
+            None if !membership.is_write_quorum(has_room) => {
                 return Some(Outcome::Failed(Failure::OutOfMemory));
             }
-            None if seen.heard.count() - seen.without_room.count() >= quorums.write() => {
+            None if membership.is_write_quorum(|node| is_up(node) && has_room(node)) => {
                 (query.record(context), Outcome::Written { existed: seen.has_value })
             }
             _ => return None,
@@ -108,20 +128,23 @@ impl Write {
 
     pub fn retry(&mut self, context: &mut Context) {
         match self {
-            Write::Querying(query) => query.send(context),
+            Write::Querying(query) => {
+                query.presumed = Voters::default();
+                query.send(&query.seen.heard, context);
+            }
             Write::Finishing { finish, .. } => finish.retry(context),
         }
     }
 }
 
 impl Query {
-    fn send(&self, context: &mut Context) {
+    fn send(&self, except: &Voters, context: &mut Context) {
         let size_bytes = Record::size_for(&self.key, self.value.as_deref()) as u32;
         let request = Request::Query { key: self.key.clone(), version: self.version, size_bytes };
-        context.ask_all_but(&self.seen.heard, self.round, &request);
+        context.ask_all_but(except, self.round, &request);
     }
 
-    fn hear(&mut self, reply: Reply) {
+    fn hear(&mut self, reply: Reply, membership: &Membership) {
         let Some((epoch, Answer::Newest { tag, is_settled, has_value, no_room, blocker })) =
             reply.answer
         else {
@@ -137,7 +160,12 @@ impl Query {
         if no_room {
             seen.without_room.insert(reply.from);
         }
-        if (tag, is_settled) > (seen.newest, seen.is_settled) {
+        // A notary's tag is left out, since it would look like a lost value. The replicas will do.
+        let is_whole = |blocker: &Option<Record>| !blocker.as_ref().is_some_and(Record::is_bare);
+        if membership.is_replica(reply.from)
+            && (tag, is_whole(&blocker), is_settled)
+                > (seen.newest, is_whole(&seen.blocker), seen.is_settled)
+        {
             (seen.newest, seen.is_settled, seen.has_value, seen.blocker) =
                 (tag, is_settled, has_value, blocker);
         }

@@ -10,7 +10,7 @@ mod ledger;
 use self::ledger::Vouch;
 pub use self::ledger::{Action, Ledger, Order};
 use crate::{
-    Digest, Epoch, Incarnation, NodeId, Quorums, Report, ShardId, Standing, serving_peers,
+    Digest, Epoch, Incarnation, Membership, NodeId, Report, ShardId, Standing, serving_peers,
 };
 
 /// An attempt is given up once one of its members has been missing for this many steps.
@@ -39,12 +39,14 @@ pub enum Step {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, thiserror::Error)]
 pub enum Obstacle {
-    #[error("only {reachable} of its replicas can be reached, and it takes {needed}")]
-    TooFewReplicas { reachable: usize, needed: usize },
+    #[error("those of its replicas and notaries that can be reached are no write quorum")]
+    NoWriteQuorum,
     #[error("it has been initialised already")]
     AlreadyInitialised,
     #[error("too few of its replicas remember its state, and no planned stop is on record")]
     NotRemembered,
+    #[error("some of its registers are lost, and a replica that is away may have their values")]
+    LostRegisters,
     #[error("no disk matches the digest recorded at the planned stop")]
     NoMatchingDisk,
     #[error("its replicas restarted or went away part of the way through")]
@@ -53,7 +55,7 @@ pub enum Obstacle {
 
 #[derive(Clone, Debug, Hash)]
 pub struct Procedure {
-    quorums: Quorums,
+    membership: Membership,
     shard: ShardId,
     goal: Goal,
     attempt: Option<Attempt>,
@@ -73,14 +75,15 @@ struct Attempt {
 type Reports<'a> = &'a [(NodeId, Report)];
 
 impl Procedure {
-    pub fn new(quorums: Quorums, shard: ShardId, goal: Goal) -> Procedure {
-        Procedure { quorums, shard, goal, attempt: None, spent: false }
+    pub fn new(membership: &Membership, shard: ShardId, goal: Goal) -> Procedure {
+        Procedure { membership: membership.clone(), shard, goal, attempt: None, spent: false }
     }
 
-    /// `reports` has one entry for each of the shard's replicas that can be reached. A salvage
-    /// uses exactly the replicas of its first step, so show those to the operator.
+    /// `reports` has one entry for each of the shard's members that can be reached. A salvage
+    /// uses exactly the members of its first step, so show those to the operator.
     ///
-    /// Of the obstacles, only `TooFewReplicas` and `NoMatchingDisk` may pass as more nodes come up.
+    /// Of the obstacles, `NoWriteQuorum`, `LostRegisters` and `NoMatchingDisk` may pass as more
+    /// nodes come up.
     pub fn step(&mut self, ledger: &mut Ledger, reports: Reports) -> Step {
         if self.attempt.is_some() {
             self.advance(ledger, reports)
@@ -96,26 +99,34 @@ impl Procedure {
         if if is_stopping {
             ledger.stopped.is_some()
         } else {
-            serving.len() >= self.quorums.write()
+            self.membership.is_write_quorum(|node| serving.contains(&node))
         } {
             return Ok(Step::Done);
         }
         let undelivered = self.undelivered(ledger, reports);
-        let is_healing = !is_stopping && serving.len() >= self.quorums.witnesses();
+        let has_witnesses = self.membership.is_read_quorum(|node| serving.contains(&node));
+        let is_healing = has_witnesses && !is_stopping;
         let is_loading = reports.iter().any(|(_, report)| report.standing == Standing::Loading);
         if !undelivered.is_empty() || is_healing || is_loading {
             return Ok(Step::Send(undelivered));
         }
-        if reports.len() < self.quorums.write() {
-            return Err(Obstacle::TooFewReplicas {
-                reachable: reports.len(),
-                needed: self.quorums.write(),
-            });
+        if !self.membership.is_write_quorum(|node| reports.iter().any(|it| it.0 == node)) {
+            return Err(Obstacle::NoWriteQuorum);
         }
         if self.spent {
             return Err(Obstacle::Interrupted);
         }
-        self.sources(ledger, reports)?;
+        let is_recovering =
+            |(_, report): &(NodeId, Report)| matches!(report.standing, Standing::Recovering { .. });
+        match self.sources(ledger, reports) {
+            // The fence will undo a salvage's lifts, and a disk may match after that.
+            Err(Obstacle::NoMatchingDisk) if !ledger.unvouched.is_empty() => {}
+            // The replicas that a stop needs are on their way back.
+            Err(_) if has_witnesses && reports.iter().any(is_recovering) => {
+                return Ok(Step::Send(Vec::new()));
+            }
+            sources => drop(sources?),
+        }
 
         let fences = reports.iter().map(|(_, report)| match report.standing {
             Standing::Fenced { ballot, .. } => ballot,
@@ -190,14 +201,16 @@ impl Procedure {
         Ok(Step::Send(self.undelivered(ledger, members)))
     }
 
-    /// Whose state the members are to gather.
+    /// Whose state the members are to gather, in order. Replicas come first, since they have values.
     fn sources(&self, ledger: &Ledger, reports: Reports) -> Result<Vec<NodeId>, Obstacle> {
-        let nodes = |test: &dyn Fn(&Report) -> bool| -> Vec<NodeId> {
-            reports.iter().filter(|(_, report)| test(report)).map(|&(node, _)| node).collect()
+        let among = |members: &[NodeId], test: &dyn Fn(&Report) -> bool| -> Vec<NodeId> {
+            let passes = |node: &NodeId| reports.iter().any(|it| it.0 == *node && test(&it.1));
+            members.iter().copied().filter(passes).collect()
         };
+        let (members, replicas) = (self.membership.members(), self.membership.replicas());
         match (self.goal, ledger.stopped) {
             (Goal::Init, _) => {
-                let used = nodes(&|report| {
+                let used = among(members, &|report| {
                     report.usage.registers > 0 || remembered_epoch(report).is_some()
                 });
                 (!ledger.is_initialised() && used.is_empty())
@@ -205,20 +218,27 @@ impl Procedure {
                     .ok_or(Obstacle::AlreadyInitialised)
             }
             (Goal::Resume, Some(digest)) => {
-                let matching = nodes(&|report| report.digest == digest);
+                let matching = among(replicas, &|report| report.digest == digest);
                 matching.first().map(|&node| vec![node]).ok_or(Obstacle::NoMatchingDisk)
             }
             // A read quorum that has never forgotten holds every complete write.
             (Goal::Stop | Goal::Resume, _) => {
                 let latest =
                     reports.iter().filter_map(|(_, report)| remembered_epoch(report)).max();
-                let intact =
-                    nodes(&|report| latest.is_some() && remembered_epoch(report) == latest);
-                (intact.len() >= self.quorums.read())
-                    .then_some(intact)
-                    .ok_or(Obstacle::NotRemembered)
+                let is_intact = |it: &Report| latest.is_some() && remembered_epoch(it) == latest;
+                let intact = among(replicas, &is_intact);
+                let has_lost = !among(&intact, &|report| report.lost > 0).is_empty();
+                if !self.membership.is_read_quorum(|node| intact.contains(&node)) {
+                    Err(Obstacle::NotRemembered)
+                } else if has_lost && intact != replicas {
+                    // That disk may hold a higher record in a lost one's place, which would be of
+                    // no use in the next epoch.
+                    Err(Obstacle::LostRegisters)
+                } else {
+                    Ok(intact)
+                }
             }
-            (Goal::Salvage, _) => Ok(nodes(&|_| true)),
+            (Goal::Salvage, _) => Ok(among(members, &|_| true)),
         }
     }
 

@@ -1,10 +1,12 @@
-//! A replica that the operator holds still. It does not store, confirm or witness, so once a
+//! A member that the operator holds still. It does not store, confirm or witness, so once a
 //! write quorum is fenced at one instant, the old epoch can never read, write or recover again.
 
-use super::Context;
+use super::pull::{Arrival, Progress, Puller};
 use super::rebuild::Rebuild;
 use super::serving::Serving;
-use super::transfer::{Arrival, Progress, Transfer};
+use super::transfer::Transfer;
+use super::{Context, Me};
+use crate::table::Table;
 use crate::{Digest, Epoch, Micros, NodeId, Source, Standing};
 
 /// After this long, a fence around too few replicas to stop the shard is taken as abandoned.
@@ -17,6 +19,9 @@ pub(super) struct Fenced {
     intact: Option<Epoch>,
     since: Micros,
     stage: Stage,
+    /// What a notary held before it began to gather. It takes the sources' records as bare tags,
+    /// and until the vouch nobody knows that those are complete. So it passes none of them on.
+    before_gathering: Option<Table>,
 }
 
 #[derive(Clone, Hash)]
@@ -34,7 +39,7 @@ enum Stage {
 
 impl Fenced {
     pub fn new(rebuild: Rebuild, ballot: Epoch, intact: Option<Epoch>, now: Micros) -> Fenced {
-        Fenced { rebuild, ballot, intact, since: now, stage: Stage::Idle }
+        Fenced { rebuild, ballot, intact, since: now, stage: Stage::Idle, before_gathering: None }
     }
 
     pub fn ballot(&self) -> Epoch {
@@ -49,6 +54,18 @@ impl Fenced {
         now.abs_diff(self.since) >= FORGOTTEN_AFTER
     }
 
+    /// What the other members of this ballot may copy.
+    pub fn offer(&self) -> &Table {
+        self.before_gathering.as_ref().unwrap_or(self.rebuild.cached())
+    }
+
+    pub fn dismantle(&mut self) -> Rebuild {
+        match self.before_gathering.take() {
+            Some(table) => Rebuild::new(table, 0),
+            None => self.rebuild.restart(),
+        }
+    }
+
     pub fn standing(&self) -> Standing {
         let gathered = matches!(self.stage, Stage::Gathered);
         Standing::Fenced { ballot: self.ballot, intact: self.intact, gathered }
@@ -58,11 +75,14 @@ impl Fenced {
     ///
     /// A source that has finished offers the union in place of its own state. That changes nothing
     /// for one that is still copying, which is bound for the same union.
-    pub fn gather(&mut self, me: NodeId, sources: &[NodeId], lift_below: Option<Epoch>) {
+    pub fn gather(&mut self, me: Me, sources: &[NodeId], lift_below: Option<Epoch>) {
         if !matches!(self.stage, Stage::Idle) {
             return;
         }
-        let is_source = sources.contains(&me);
+        if me.is_notary {
+            self.before_gathering.get_or_insert_with(|| self.rebuild.cached().clone());
+        }
+        let is_source = sources.contains(&me.node);
         if is_source {
             self.rebuild.trust_cache();
         }
@@ -70,11 +90,11 @@ impl Fenced {
         if !is_source || lift_below.is_some() {
             self.intact = None;
         }
-        let sources = sources.iter().copied().filter(|&source| source != me).collect();
+        let sources = sources.iter().rev().copied().filter(|&source| source != me.node).collect();
         self.stage = Stage::Gathering { sources, lift_below, transfer: None, failures: 0 };
     }
 
-    pub fn on_page(&mut self, arrival: Arrival) {
+    pub fn on_page(&mut self, arrival: &mut Arrival) {
         if let Stage::Gathering { transfer: Some(transfer), .. } = &mut self.stage {
             transfer.on_page(arrival, &mut self.rebuild);
         }
@@ -83,10 +103,11 @@ impl Fenced {
     pub fn poll(&mut self, context: &mut Context) {
         if let Stage::Gathering { sources, lift_below, transfer, failures } = &mut self.stage {
             while let Some(&peer) = sources.last() {
-                let (source, settings) =
-                    (Source::Fenced { ballot: self.ballot }, self.rebuild.cached().settings());
-                let current = transfer
-                    .get_or_insert_with(|| Transfer::new(peer, source, settings, *failures));
+                let current = transfer.get_or_insert_with(|| {
+                    let puller =
+                        Puller::new(peer, Source::Fenced { ballot: self.ballot }, *failures);
+                    Transfer::new(puller, !context.me.is_notary, self.rebuild.cached().settings())
+                });
                 match current.poll(context) {
                     Progress::Running => return,
                     // That source has left the ballot for good, and asking on would take the
@@ -100,12 +121,12 @@ impl Fenced {
                 }
                 *transfer = None;
             }
-            self.rebuild.conclude(context.shard, context.log);
+            self.rebuild.conclude(context.me.shard, context.log);
             // The union stays on offer as it is, and a copy is lifted. Members that are still
             // copying would otherwise fetch every record that they are about to lift themselves.
             self.rebuild.trust_cache();
             if let Some(below) = *lift_below {
-                self.rebuild.lift_versions(below, self.ballot, context.shard, context.log);
+                self.rebuild.lift_versions(below, self.ballot, context.me.shard, context.log);
             }
             self.stage = Stage::Flushing;
         }

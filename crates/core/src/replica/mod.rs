@@ -8,10 +8,16 @@
 //! ```
 //!
 //! Each state is its own type, and only [`Serving`] has a way to answer a request.
+//!
+//! A *notary* goes through the same states by the same rules. It differs in two ways: its log keeps
+//! nothing, and once a record is settled and on enough disks it keeps only the bare tag.
 
 mod fenced;
+mod pull;
 mod rebuild;
 mod recovering;
+mod release;
+mod search;
 mod serving;
 mod transfer;
 
@@ -21,20 +27,29 @@ use self::fenced::Fenced;
 use self::rebuild::Rebuild;
 use self::recovering::Recovering;
 use self::serving::Serving;
+use crate::log::NoDisk;
 use crate::table::Table;
 use crate::unique::Unique;
 use crate::{
-    Action, Entry, Epoch, Incarnation, Log, Message, Micros, NodeId, Order, Outbox, Position,
-    Record, Refusal, Report, Settings, ShardId, Source, Standing, Tag, Usage, serving_peers,
+    Action, Entry, Epoch, Incarnation, Key, Log, Membership, Message, Micros, NodeId, Order,
+    Outbox, Page, Position, Pull, Record, Refusal, Report, Settings, ShardId, Source, Standing,
+    Usage, serving_peers,
 };
 
 #[derive(Clone, Hash)]
 pub struct Replica {
+    me: Me,
+    membership: Arc<Membership>,
+    unique: Unique,
+    state: State,
+}
+
+#[derive(Clone, Copy, Hash)]
+struct Me {
     node: NodeId,
     shard: ShardId,
     incarnation: Incarnation,
-    unique: Unique,
-    state: State,
+    is_notary: bool,
 }
 
 /// A reply to the sender, which must be held back until the log is durable up to `after`.
@@ -54,9 +69,11 @@ enum State {
 
 /// What a state needs in order to take a step of its own.
 struct Context<'a> {
-    node: NodeId,
-    shard: ShardId,
+    me: Me,
+    membership: &'a Membership,
     now: Micros,
+    /// No page may be asked for now.
+    must_wait: bool,
     unique: &'a mut Unique,
     log: &'a dyn Log,
     out: &'a mut dyn Outbox,
@@ -66,8 +83,21 @@ impl Replica {
     /// `entropy` must be freshly drawn at random.
     pub fn new(settings: &Arc<Settings>, node: NodeId, shard: ShardId, entropy: u128) -> Replica {
         let mut unique = Unique::new(entropy);
-        let state = State::Loading(Table::new(settings));
-        Replica { node, shard, incarnation: unique.draw(), unique, state }
+        let membership = Arc::new(settings.membership(shard).clone());
+        let me =
+            Me { node, shard, incarnation: unique.draw(), is_notary: membership.is_notary(node) };
+        let table = Table::new(settings);
+        let state = if me.is_notary {
+            State::Recovering(Recovering::new(Rebuild::new(table, 0)))
+        } else {
+            State::Loading(table)
+        };
+        Replica { me, membership, unique, state }
+    }
+
+    /// A notary has no disk, so it begins by recovering, and must not be loaded.
+    pub fn is_notary(&self) -> bool {
+        self.me.is_notary
     }
 
     /// Takes in entries from the disk, in the order in which they were logged.
@@ -95,12 +125,11 @@ impl Replica {
 
     /// Handles any message for this shard. A `Reply` belongs to a coordinator, and is ignored.
     pub fn receive(&mut self, from: NodeId, message: Message, log: &dyn Log) -> Option<Response> {
+        let log = self.own(log);
         match message {
             Message::Request { round, request, .. } => {
                 let result = match &mut self.state {
-                    State::Serving(serving) => {
-                        serving.answer(request, self.shard, self.incarnation, log)
-                    }
+                    State::Serving(serving) => serving.answer(request, self.me, log),
                     State::Recovering(recovering) if recovering.lacks_witnesses() => {
                         Err(Refusal::Stranded)
                     }
@@ -112,11 +141,15 @@ impl Replica {
                 Some(Response { message: Message::Reply { round, reply }, after })
             }
             Message::Pull { round, shard, source, pull } => {
-                let page = self.offer(source).map(|table| transfer::serve(table, pull));
-                Some(Response { message: Message::Page { round, shard, page }, after: 0 })
+                let page = self.offer(source).map(|table| serve(table, pull));
+                let after = match (&page, &self.state) {
+                    (Some(Page::Flushed(_)), State::Serving(serving)) => serving.logged(),
+                    _ => 0,
+                };
+                Some(Response { message: Message::Page { round, shard, page }, after })
             }
-            Message::Page { round, page, .. } => {
-                let arrival = transfer::Arrival { from, round, page, shard: self.shard, log };
+            Message::Page { round, page, shard } => {
+                let arrival = &mut pull::Arrival { from, round, page, shard, log };
                 match &mut self.state {
                     State::Loading(_) => {}
                     State::Recovering(recovering) => recovering.on_page(arrival),
@@ -125,9 +158,9 @@ impl Replica {
                 }
                 None
             }
-            Message::Settle { epoch, key, tag, .. } => {
+            Message::Settle { epoch, key, tag, on_enough_disks, .. } => {
                 if let State::Serving(serving) = &mut self.state {
-                    serving.settle(epoch, &key, tag);
+                    serving.settle(epoch, &key, tag, self.me.is_notary && on_enough_disks);
                 }
                 None
             }
@@ -142,22 +175,32 @@ impl Replica {
     }
 
     /// Takes the next step of recovery, catch-up or gathering, given the latest reports of the
-    /// other replicas that can be reached. Each call asks for at most one page, so the caller sets
-    /// the pace: call it after each page, after each flush, and several times a second.
+    /// other members that can be reached. Each call asks for a page or so, and for none if it
+    /// `must_wait`, so the caller sets the pace: call it after each page, after each flush, and
+    /// several times a second.
     pub fn poll(
         &mut self,
         now: Micros,
         peers: &[(NodeId, Report)],
+        must_wait: bool,
         log: &dyn Log,
         out: &mut dyn Outbox,
     ) {
         if self.is_left_behind(now, peers) {
             // As safe as a crash, which is all that this is. The memory now counts as a disk.
-            self.incarnation = self.unique.draw();
+            self.me.incarnation = self.unique.draw();
             self.state = State::Recovering(Recovering::new(self.dismantle()));
         }
-        let (node, shard) = (self.node, self.shard);
-        let context = &mut Context { node, shard, now, unique: &mut self.unique, log, out };
+        let log = self.own(log);
+        let context = &mut Context {
+            me: self.me,
+            membership: &self.membership,
+            now,
+            must_wait: must_wait || log.is_backlogged(),
+            unique: &mut self.unique,
+            log,
+            out,
+        };
         match &mut self.state {
             State::Loading(_) => {}
             State::Recovering(recovering) => {
@@ -173,9 +216,10 @@ impl Replica {
     /// Carries out an order, whose signature the caller has checked. An order names the one
     /// incarnation that it is for, so replaying it after a restart does nothing.
     pub fn obey(&mut self, order: &Order, now: Micros, log: &dyn Log) {
-        if order.shard != self.shard || order.incarnation != self.incarnation {
+        if order.shard != self.me.shard || order.incarnation != self.me.incarnation {
             return;
         }
+        let log = self.own(log);
         match (&order.action, &mut self.state) {
             (Action::Fence { abandoned }, state) => {
                 let intact = match state {
@@ -188,13 +232,13 @@ impl Replica {
                 };
                 // Before this ballot's other members can copy anything from here.
                 let mut rebuild = self.dismantle();
-                rebuild.lower_versions(abandoned, self.shard, log);
+                rebuild.lower_versions(abandoned, self.me.shard, log);
                 self.state = State::Fenced(Fenced::new(rebuild, order.ballot, intact, now));
             }
             (Action::Gather { sources, lift_below }, State::Fenced(fenced))
                 if fenced.ballot() == order.ballot =>
             {
-                fenced.gather(self.node, sources, *lift_below);
+                fenced.gather(self.me, sources, *lift_below);
             }
             (Action::Vouch { digest }, State::Fenced(fenced))
                 if fenced.ballot() == order.ballot =>
@@ -211,15 +255,21 @@ impl Replica {
         let standing = match &self.state {
             State::Loading(_) => Standing::Loading,
             State::Recovering(recovering) => recovering.standing(),
-            State::Serving(serving) => {
-                Standing::Serving { epoch: serving.epoch(), writable: !log.is_backlogged() }
-            }
+            State::Serving(serving) => Standing::Serving {
+                epoch: serving.epoch(),
+                writable: !self.own(log).is_backlogged(),
+            },
             State::Fenced(fenced) => fenced.standing(),
         };
         let (table, _) = self.tables();
+        let counts = table.counts();
+        let (lost, kept_values) =
+            if self.me.is_notary { (0, counts.settled_values) } else { (counts.bare, 0) };
         Report {
-            shard: self.shard,
-            incarnation: self.incarnation,
+            shard: self.me.shard,
+            incarnation: self.me.incarnation,
+            lost: lost.into(),
+            kept_values: kept_values.into(),
             standing,
             digest: table.digest(),
             usage: table.usage(),
@@ -229,6 +279,17 @@ impl Replica {
 
     pub fn is_serving(&self) -> bool {
         matches!(self.state, State::Serving(_))
+    }
+
+    /// In order, the first `limit` keys above `after` of which a serving replica has lost the value.
+    pub fn lost_keys(&self, after: Option<&[u8]>, limit: usize) -> Option<Vec<Key>> {
+        let (State::Serving(serving), false) = (&self.state, self.me.is_notary) else {
+            return None;
+        };
+        let keys = serving.table().bare_tags().map(Record::key);
+        let mut keys: Vec<_> = keys.filter(|&key| after.is_none_or(|after| key > after)).collect();
+        keys.sort_unstable();
+        Some(keys.into_iter().take(limit).map(Key::new).collect())
     }
 
     /// While set, writes that would take more memory are told that there is no room.
@@ -250,14 +311,16 @@ impl Replica {
     /// what has been copied so far, which a report leaves out.
     pub fn live_usage(&self) -> Usage {
         let (table, proven) = self.tables();
-        std::iter::once(table).chain(proven).map(Table::usage).sum()
+        let on_disk = std::iter::once(table).chain(proven).filter(|_| !self.me.is_notary);
+        on_disk.map(Table::usage).sum()
     }
 
     /// For compaction: logs a record again if the disk still needs it. Until the shard serves,
     /// that includes records that no witness has named, since a salvage may yet want them.
-    pub fn rewrite(&self, key: &[u8], tag: Tag, log: &dyn Log) -> bool {
-        let record = self.highest(key).filter(|record| record.tag() == tag);
-        record.map(|record| log.append(self.shard, Entry::Keep(record.clone()))).is_some()
+    pub fn rewrite(&self, logged: &Record, log: &dyn Log) -> bool {
+        let is_needed = |record: &&Record| record.rank() == logged.rank() && !self.me.is_notary;
+        let record = self.highest(logged.key()).filter(is_needed);
+        record.map(|record| log.append(self.me.shard, Entry::Keep(record.clone()))).is_some()
     }
 
     /// For compaction, after damage: logs all that the disk should hold of one bucket.
@@ -266,19 +329,25 @@ impl Replica {
         for register in
             table.bucket(bucket).chain(proven.into_iter().flat_map(|table| table.bucket(bucket)))
         {
-            self.rewrite(register.key(), register.newest().tag(), log);
+            self.rewrite(register.newest(), log);
         }
     }
 
-    /// Only a serving replica is a witness, and a fenced one speaks only within its own ballot.
+    fn own<'a>(&self, log: &'a dyn Log) -> &'a dyn Log {
+        if self.me.is_notary { &NoDisk } else { log }
+    }
+
+    /// Only a serving member is a witness, and a fenced one speaks only within its own ballot.
     fn offer(&self, source: Source) -> Option<&Table> {
         match (&self.state, source) {
             (State::Serving(serving), Source::Serving { epoch }) if serving.epoch() == epoch => {
                 Some(serving.table())
             }
             (State::Fenced(fenced), Source::Fenced { ballot }) if fenced.ballot() == ballot => {
-                Some(fenced.rebuild.cached())
+                Some(fenced.offer())
             }
+            (State::Loading(_), _) => None,
+            (_, Source::Any) => Some(self.tables().0),
             _ => None,
         }
     }
@@ -286,7 +355,7 @@ impl Replica {
     /// The shard carries on without this replica, and has the witnesses to bring it back.
     fn is_left_behind(&self, now: Micros, peers: &[(NodeId, Report)]) -> bool {
         let (epoch, witnesses) = serving_peers(peers);
-        witnesses.len() >= self.tables().0.settings().quorums.witnesses()
+        self.membership.is_read_quorum(|node| witnesses.contains(&node))
             && match &self.state {
                 State::Serving(serving) => serving.epoch() < epoch,
                 State::Fenced(fenced) => fenced.ballot() <= epoch || fenced.is_forgotten(now),
@@ -300,7 +369,7 @@ impl Replica {
             State::Loading(table) => Rebuild::new(table.take(), 0),
             State::Recovering(recovering) => recovering.rebuild.restart(),
             State::Serving(serving) => serving.dismantle(),
-            State::Fenced(fenced) => fenced.rebuild.restart(),
+            State::Fenced(fenced) => fenced.dismantle(),
         }
     }
 
@@ -308,7 +377,7 @@ impl Replica {
         let (table, proven) = self.tables();
         let candidates =
             table.newest(key).into_iter().chain(proven.and_then(|table| table.newest(key)));
-        candidates.max_by_key(|record| record.tag())
+        candidates.max_by_key(|record| record.rank())
     }
 
     /// The main table, and the one that is being built to replace it.
@@ -319,5 +388,27 @@ impl Replica {
             State::Recovering(Recovering { rebuild, .. })
             | State::Fenced(Fenced { rebuild, .. }) => (rebuild.cached(), Some(rebuild.proven())),
         }
+    }
+}
+
+impl Context<'_> {
+    /// Puts the preferred peers first. Within each group the order differs from one member and one
+    /// `attempt` to the next, which spreads the work and moves on from a peer that has failed.
+    fn prefer(&self, peers: &mut [NodeId], attempt: usize, is_preferred: impl Fn(NodeId) -> bool) {
+        peers.sort_by_key(|&peer| !is_preferred(peer));
+        let turn = usize::from(self.me.shard) + usize::from(self.me.node) + attempt;
+        for group in peers.chunk_by_mut(|&a, &b| is_preferred(a) == is_preferred(b)) {
+            group.rotate_left(turn % group.len());
+        }
+    }
+}
+
+fn serve(table: &Table, pull: Pull) -> Page {
+    match pull {
+        Pull::Digests => Page::Digests(table.digests().collect()),
+        Pull::Index { buckets, after } => transfer::index(table, &buckets, after),
+        Pull::Fetch { keys } => transfer::fetch(table, &keys),
+        Pull::Search(wanted) => search::serve(table, &wanted),
+        Pull::Flushed(records) => release::serve(table, &records),
     }
 }

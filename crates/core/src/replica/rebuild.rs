@@ -1,5 +1,6 @@
 //! Building a table from what peers say, with the disk as no more than a cache.
 
+use super::search::mend;
 use super::transfer::Target;
 use crate::table::Table;
 use crate::{Digest, Entry, Epoch, Key, Log, Position, Record, ShardId, Tag};
@@ -40,6 +41,14 @@ impl Rebuild {
     /// Accepts the whole disk, on the operator's word.
     pub fn trust_cache(&mut self) {
         self.proven.adopt(&self.cached);
+    }
+
+    /// Puts records from the disk in place of the bare tags that they will do for.
+    pub fn mend_from_cache(&mut self, epoch: Epoch, shard: ShardId, log: &dyn Log) {
+        let cached = self.proven.bare_tags().filter_map(|bare| self.cached.newest(bare.key()));
+        for record in &cached.cloned().collect::<Vec<_>>() {
+            mend(self, record, epoch, shard, log);
+        }
     }
 
     /// Moves the proven versioned records of epochs before `below` up into `ballot`.
@@ -114,8 +123,8 @@ impl Target for Rebuild {
     }
 
     fn learn(&mut self, record: &Record, is_settled: bool, shard: ShardId, log: &dyn Log) {
-        let (_, is_newest) = self.proven.insert(record, is_settled);
-        if is_newest && record.tag() > Tag::of(self.cached.newest(record.key())) {
+        let is_newest = self.proven.insert(record, is_settled);
+        if is_newest && record.outranks(self.cached.newest(record.key())) {
             self.logged = log.append(shard, Entry::Keep(record.clone()));
         }
     }
@@ -131,7 +140,7 @@ impl Target for Rebuild {
     fn reusable(&self, key: &[u8], tag: Tag) -> Option<Record> {
         [&self.proven, &self.cached]
             .into_iter()
-            .find_map(|table| table.get(key)?.find(tag))
+            .find_map(|table| table.whole_record(key, tag))
             .cloned()
     }
 }

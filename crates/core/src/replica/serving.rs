@@ -1,14 +1,17 @@
-//! A replica that is known to hold everything it has ever helped to complete.
+//! A member that is known to hold everything it has ever helped to complete.
 
-use super::Context;
+use super::pull::{Arrival, Progress, Puller};
 use super::rebuild::Rebuild;
-use super::transfer::{Arrival, Progress, Target, Transfer};
+use super::release::Release;
+use super::search::Search;
+use super::transfer::{Target, Transfer};
+use super::{Context, Me};
 use crate::register::Register;
 use crate::table::Table;
 use crate::time::is_due;
 use crate::{
-    Answer, Entry, Epoch, Exposure, Incarnation, Key, Log, Micros, NodeId, Position, Record,
-    Refusal, Report, Request, RoundId, ShardId, Source, Tag,
+    Answer, Content, Entry, Epoch, Incarnation, Key, Log, Micros, NodeId, Position, Reading,
+    Record, Refusal, Report, Request, RoundId, ShardId, Source, Standing, Tag,
 };
 
 /// How often a replica compares itself with one of the others, to pick up writes that it missed.
@@ -24,6 +27,10 @@ pub(super) struct Serving {
     catch_up: Option<Transfer>,
     catch_up_at: Option<Micros>,
     catch_ups: usize,
+    search: Option<Search>,
+    /// The lives of other members that have been searched for this replica's lost registers.
+    searched: Vec<Incarnation>,
+    release: Release,
 }
 
 impl Serving {
@@ -37,6 +44,9 @@ impl Serving {
             catch_up: None,
             catch_up_at: None,
             catch_ups: 0,
+            search: None,
+            searched: Vec::new(),
+            release: Release::default(),
         }
     }
 
@@ -48,12 +58,16 @@ impl Serving {
         &self.table
     }
 
+    /// Once the log is durable up to here, all of the table is on disk.
+    pub fn logged(&self) -> Position {
+        self.logged
+    }
+
     /// The answer may leave once the log is durable up to the position returned with it.
     pub fn answer(
         &mut self,
         request: Request,
-        shard: ShardId,
-        me: Incarnation,
+        me: Me,
         log: &dyn Log,
     ) -> Result<(Epoch, Answer, Position), Refusal> {
         let mut after = 0;
@@ -64,17 +78,20 @@ impl Serving {
                 return Err(Refusal::Outdated);
             }
             // An earlier incarnation's store may have been lost with its memory.
-            Request::Confirm { incarnation: Some(stored), .. } if stored != me => {
+            Request::Confirm { incarnation: Some(stored), .. } if stored != me.incarnation => {
                 return Err(Refusal::Outdated);
             }
             Request::Query { .. } | Request::Store { .. } if log.is_backlogged() => {
                 return Err(Refusal::Backlogged);
             }
-            Request::Read { key, have } => self.read(&key, have),
-            Request::Query { key, version, size_bytes } => self.query(&key, version, size_bytes),
+            Request::Read { key, have } => Answer::Read(self.read(&key, have)),
+            Request::Query { key, version, size_bytes } => {
+                self.query(&key, version, size_bytes as usize, me)
+            }
             Request::Store { record, .. } => {
-                after = self.keep(&record, false, shard, log).position_for(record.tag());
-                Answer::Stored { incarnation: me }
+                self.learn(&record, false, me.shard, log);
+                after = self.logged;
+                Answer::Stored { incarnation: me.incarnation, at_quota: self.at_quota }
             }
             Request::Confirm { key, confirmation, .. } => {
                 if Tag::of(self.table.newest(&key)) < confirmation.tag {
@@ -97,9 +114,12 @@ impl Serving {
         Ok((self.epoch, answer, after))
     }
 
-    pub fn settle(&mut self, epoch: Epoch, key: &[u8], tag: Tag) {
+    pub fn settle(&mut self, epoch: Epoch, key: &[u8], tag: Tag, forgets_value: bool) {
         if epoch == self.epoch {
             self.table.settle(key, tag);
+            if forgets_value {
+                self.table.forget_value(key, tag);
+            }
         }
     }
 
@@ -114,84 +134,109 @@ impl Serving {
         records.into_iter().map(|record| (self.epoch, record)).collect()
     }
 
-    /// Catches up in the background. Safety does not need it, but it keeps reads to one round.
+    /// Does the background work. Safety needs none of it.
     pub fn poll(&mut self, peers: &[(NodeId, Report)], context: &mut Context) {
-        // Shards start at different points of the interval, so that they do not all go at once.
-        let stagger = Micros::from(context.shard) * 37_000 % CATCH_UP_INTERVAL;
-        let due = *self.catch_up_at.get_or_insert(context.now.saturating_add(stagger));
-        if self.catch_up.is_none() && is_due(due, CATCH_UP_INTERVAL, context.now) {
-            self.catch_up_at = Some(context.now.saturating_add(CATCH_UP_INTERVAL));
-            self.catch_up = self.choose_peer(peers);
-        }
-        if self
-            .catch_up
-            .as_mut()
-            .is_some_and(|transfer| transfer.poll(context) != Progress::Running)
-        {
-            self.catch_up = None;
+        self.catch_up(peers, context);
+        if context.me.is_notary {
+            self.release.poll(&mut self.table, self.epoch, peers, context);
+        } else {
+            self.search(peers, context);
         }
     }
 
-    pub fn on_page(&mut self, arrival: Arrival) {
+    pub fn on_page(&mut self, arrival: &mut Arrival) {
         if let Some(mut transfer) = self.catch_up.take() {
             transfer.on_page(arrival, self);
             self.catch_up = Some(transfer);
         }
+        if let Some(mut search) = self.search.take() {
+            search.on_page(arrival, self);
+            self.search = Some(search);
+        }
+        self.release.on_page(arrival);
     }
 
     pub fn dismantle(&mut self) -> Rebuild {
         Rebuild::new(self.table.take(), self.logged)
     }
 
-    fn read(&self, key: &[u8], have: Tag) -> Answer {
-        let Some(register) = self.table.get(key) else {
-            return Answer::Read { exposed: Exposure::default(), settled: None, unsettled: None };
-        };
-        let exposed = register.exposed();
-        let settled = register.settled().filter(|record| record.tag() > have).cloned();
-        let highest = exposed.highest();
-        let is_needed = highest > have && highest > Tag::of(register.settled());
+    /// Records at or below `have` are left out.
+    pub fn read(&self, key: &[u8], have: Tag) -> Reading {
+        let Some(register) = self.table.get(key) else { return Reading::default() };
+        let (exposed, settled) = (register.exposed(), register.settled());
+        let (highest, settled) = (exposed.highest(), settled.filter(|record| !record.is_bare()));
+        let is_needed = highest > have && highest > Tag::of(settled);
         let unsettled =
             register.unsettled().iter().find(|record| is_needed && record.tag() >= highest);
-        Answer::Read { exposed, settled, unsettled: unsettled.cloned() }
+        Reading {
+            exposed,
+            settled: settled.filter(|record| record.tag() > have).cloned(),
+            unsettled: unsettled.cloned(),
+            lacks_value: register.newest().is_bare(),
+        }
     }
 
-    fn query(&self, key: &[u8], version: u64, size_bytes: u32) -> Answer {
+    fn query(&self, key: &[u8], version: u64, size_bytes: usize, me: Me) -> Answer {
         let register = self.table.get(key);
         let newest = register.map(Register::newest);
+        let is_soon_forgotten = me.is_notary && !self.release.is_in_outage;
+        let grows = newest.is_none_or(|it| size_bytes > it.size_bytes() && !is_soon_forgotten);
         Answer::Newest {
             tag: Tag::of(newest),
             is_settled: register.is_none_or(Register::is_settled),
-            has_value: newest.is_some_and(|record| record.value().is_some()),
-            no_room: self.at_quota && size_bytes as usize > newest.map_or(0, Record::size_bytes),
+            has_value: newest.is_some_and(|record| record.content() != Content::Tombstone),
+            no_room: self.at_quota && grows,
             blocker: newest.filter(|record| record.tag().version >= version.max(1)).cloned(),
         }
     }
 
-    fn keep(
-        &mut self,
-        record: &Record,
-        is_settled: bool,
-        shard: ShardId,
-        log: &dyn Log,
-    ) -> &Register {
-        let (register, is_newest) = self.table.insert(record, is_settled);
-        if is_newest {
-            self.logged = log.append(shard, Entry::Keep(record.clone()));
-            register.set_position(self.logged);
+    /// Picks up the writes that this member has missed, which keeps reads to one round.
+    fn catch_up(&mut self, peers: &[(NodeId, Report)], context: &mut Context) {
+        // Shards start at different points of the interval, so that they do not all go at once.
+        let stagger = Micros::from(context.me.shard) * 37_000 % CATCH_UP_INTERVAL;
+        let due = *self.catch_up_at.get_or_insert(context.now.saturating_add(stagger));
+        if self.catch_up.is_none() && is_due(due, CATCH_UP_INTERVAL, context.now) {
+            self.catch_up_at = Some(context.now.saturating_add(CATCH_UP_INTERVAL));
+            self.catch_up = self.choose_peer(peers, context);
+            // That search may have failed, or the member may have come by a record since.
+            self.searched.drain(..self.searched.len().min(1));
         }
-        register
+        self.catch_up.take_if(|transfer| transfer.poll(context) != Progress::Running);
     }
 
-    fn choose_peer(&mut self, peers: &[(NodeId, Report)]) -> Option<Transfer> {
-        let (epoch, digest) = (self.epoch, self.table.digest());
-        let differs = |report: &Report| {
-            report.standing.serving_epoch() == Some(epoch) && report.digest != digest
+    /// Looks for lost registers wherever it has not looked yet, as on a disk that has come back.
+    fn search(&mut self, peers: &[(NodeId, Report)], context: &mut Context) {
+        if self.table.counts().bare == 0 {
+            (self.search, self.searched) = (None, Vec::new());
+            return;
+        }
+        self.searched.retain(|&life| peers.iter().any(|(_, report)| report.incarnation == life));
+        while self.search.as_mut().is_none_or(|search| search.poll(context) != Progress::Running) {
+            let is_new = |report: &Report| {
+                report.standing != Standing::Loading && !self.searched.contains(&report.incarnation)
+            };
+            let Some((peer, report)) = peers.iter().find(|(_, report)| is_new(report)) else {
+                self.search = None;
+                return;
+            };
+            self.searched.push(report.incarnation);
+            self.search = Some(Search::new(*peer, self.epoch, &self.table));
+        }
+    }
+
+    /// A replica does not copy a notary, which would leave it with tags and no values.
+    fn choose_peer(&mut self, peers: &[(NodeId, Report)], context: &Context) -> Option<Transfer> {
+        let (epoch, digest, is_notary) = (self.epoch, self.table.digest(), context.me.is_notary);
+        let differs = |(peer, report): &&(NodeId, Report)| {
+            report.standing.serving_epoch() == Some(epoch)
+                && report.digest != digest
+                && (is_notary || context.membership.is_replica(*peer))
         };
-        let differing: Vec<_> = peers.iter().filter(|(_, report)| differs(report)).collect();
+        let differing: Vec<_> = peers.iter().filter(differs).collect();
         self.catch_ups += 1;
         let (peer, _) = differing[self.catch_ups.checked_rem(differing.len())?];
-        Some(Transfer::new(*peer, Source::Serving { epoch }, self.table.settings(), 2))
+        let puller = Puller::new(*peer, Source::Serving { epoch }, 2);
+        Some(Transfer::new(puller, !is_notary, self.table.settings()))
     }
 }
 
@@ -201,6 +246,8 @@ impl Target for Serving {
     }
 
     fn learn(&mut self, record: &Record, is_settled: bool, shard: ShardId, log: &dyn Log) {
-        self.keep(record, is_settled, shard, log);
+        if self.table.insert(record, is_settled) {
+            self.logged = log.append(shard, Entry::Keep(record.clone()));
+        }
     }
 }

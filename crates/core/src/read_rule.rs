@@ -1,0 +1,174 @@
+//! What the replies to one read add up to. Whom to ask, and when, is decided elsewhere.
+//!
+//! Any read quorum includes a member that confirmed each write which was complete when the read
+//! began, and that member shows it as exposed. So the highest `exposed` of any read quorum is a
+//! *floor* below which the answer would be stale. Returning only a complete record is what stops a
+//! later read from going backwards. Nearly always the first replies hold such a record.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use smallvec::SmallVec;
+
+use crate::{Epoch, Exposure, Membership, NodeId, Record, Tag};
+
+/// One member's reply to a read. Neither record is ever a bare tag.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub struct Reading {
+    pub exposed: Exposure,
+    pub settled: Option<Record>,
+    /// A record at least as high as all of `exposed`, if `settled` is not.
+    pub unsettled: Option<Record>,
+    /// The member's newest record is a bare tag.
+    pub lacks_value: bool,
+}
+
+/// The replies to one read. Each must have been made after the read began.
+#[derive(Clone, Default, Hash)]
+pub struct Readings {
+    epoch: Epoch,
+    heard: SmallVec<[Heard; 2]>,
+    settled: Option<Record>,
+    unsettled: Option<Record>,
+}
+
+#[derive(Clone, Copy, Hash)]
+struct Heard {
+    node: NodeId,
+    exposed: Exposure,
+    lacks_value: bool,
+}
+
+#[derive(Debug, PartialEq, Eq)]
+pub enum Verdict<'a> {
+    /// The replies hold no read quorum.
+    TooFew,
+    /// The answer. `None` if the register has never been written.
+    Current(Option<&'a Record>),
+    /// No settled record reaches the floor. This one does, and is the answer once it is complete.
+    Unsettled(&'a Record),
+    /// No record in hand reaches this floor.
+    Missing(Tag),
+}
+
+impl Readings {
+    /// A quorum is of one epoch, since a member that was left behind in an old epoch must not make
+    /// up the numbers in a new one. So a reply from an older epoch is dropped, and one from a newer
+    /// epoch voids all that came before it.
+    pub fn hear(&mut self, node: NodeId, epoch: Epoch, reading: Reading) {
+        if epoch < self.epoch {
+            return;
+        }
+        if epoch > self.epoch {
+            *self = Readings { epoch, ..Readings::default() };
+        }
+        let Reading { exposed, settled, unsettled, lacks_value } = reading;
+        // Any reply that was made after the read began will do, so the lowest is kept.
+        let height = |exposed: Exposure| (exposed.firm, exposed.highest());
+        match self.heard.iter_mut().find(|heard| heard.node == node) {
+            Some(heard) => {
+                heard.exposed = std::cmp::min_by_key(heard.exposed, exposed, |it| height(*it));
+                heard.lacks_value = lacks_value;
+            }
+            None => self.heard.push(Heard { node, exposed, lacks_value }),
+        }
+        for (held, offered) in [(&mut self.settled, settled), (&mut self.unsettled, unsettled)] {
+            if Tag::of(offered.as_ref()) > Tag::of(held.as_ref()) {
+                *held = offered;
+            }
+        }
+    }
+
+    pub fn verdict(&self, membership: &Membership) -> Verdict<'_> {
+        let Some(floor) = self.floor(membership) else { return Verdict::TooFew };
+        match &self.unsettled {
+            _ if self.settled_tag() >= floor => Verdict::Current(self.settled.as_ref()),
+            Some(record) if record.tag() >= floor => Verdict::Unsettled(record),
+            _ => Verdict::Missing(floor),
+        }
+    }
+
+    /// The epoch of the replies that count.
+    pub fn epoch(&self) -> Epoch {
+        self.epoch
+    }
+
+    /// Whether a reply from this node counts.
+    pub fn includes(&self, node: NodeId) -> bool {
+        self.of(node).is_some()
+    }
+
+    /// Records at or below this need not be sent again.
+    pub fn settled_tag(&self) -> Tag {
+        Tag::of(self.settled.as_ref())
+    }
+
+    /// Whether this node has shown that it holds no record which reaches `floor`.
+    pub(crate) fn cannot_supply(&self, node: NodeId, floor: Tag) -> bool {
+        self.of(node).is_some_and(|heard| heard.lacks_value || heard.exposed.highest() < floor)
+    }
+
+    pub(crate) fn lacks_value(&self, node: NodeId) -> bool {
+        self.of(node).is_some_and(|heard| heard.lacks_value)
+    }
+
+    /// No record that was complete when the read began is above this. Every read quorum includes
+    /// a member that confirmed it, so the most favourable one will do.
+    fn floor(&self, membership: &Membership) -> Option<Tag> {
+        let mut ceilings: SmallVec<[(Tag, NodeId); 4]> =
+            self.heard.iter().map(|heard| (self.ceiling(heard.exposed), heard.node)).collect();
+        ceilings.sort_unstable();
+        let is_quorum = |&last: &usize| {
+            membership.is_read_quorum(|node| ceilings[..=last].iter().any(|it| it.1 == node))
+        };
+        (0..ceilings.len()).find(is_quorum).map(|last| ceilings[last].0)
+    }
+
+    /// A round that its decider has not reached has completed nothing.
+    fn ceiling(&self, exposed: Exposure) -> Tag {
+        let Some((tag, decider)) = exposed.conditional else { return exposed.firm };
+        let decided = self.of(decider).map(|heard| heard.exposed.firm);
+        exposed.firm.max(decided.map_or(tag, |decided| tag.min(decided)))
+    }
+
+    fn of(&self, node: NodeId) -> Option<&Heard> {
+        self.heard.iter().find(|heard| heard.node == node)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::exposure::tests::exposure;
+
+    fn floor(replies: &[(NodeId, Exposure)]) -> Option<u64> {
+        let mut readings = Readings::default();
+        for &(node, exposed) in replies {
+            readings.hear(node, 1, Reading { exposed, ..Reading::default() });
+        }
+        let membership = Membership::counted(&[0, 1, 2], 2).unwrap();
+        readings.floor(&membership).map(|floor| floor.counter)
+    }
+
+    #[test]
+    fn only_the_decider_can_discount_a_confirmation() {
+        let (old, confirmed) = (exposure(&[(1, None)]), exposure(&[(1, None), (3, Some(0))]));
+        assert_eq!(floor(&[(0, old), (1, confirmed)]), Some(1));
+        assert_eq!(floor(&[(2, old), (1, confirmed)]), Some(3));
+        assert_eq!(floor(&[(0, exposure(&[(2, None)])), (1, confirmed)]), Some(2));
+        assert_eq!(floor(&[(1, confirmed), (1, old)]), None);
+    }
+
+    #[test]
+    fn of_two_replies_from_one_replica_the_lower_counts() {
+        let [low, high] = [1, 2].map(|counter| exposure(&[(counter, None)]));
+        for [first, second] in [[low, high], [high, low]] {
+            assert_eq!(floor(&[(0, low), (1, first), (1, second)]), Some(1));
+        }
+    }
+
+    #[test]
+    fn a_decider_does_not_speak_for_the_rounds_of_another() {
+        for confirms in [[(2, Some(1)), (3, Some(0))], [(3, Some(0)), (2, Some(1))]] {
+            assert_eq!(floor(&[(0, exposure(&[])), (2, exposure(&confirms))]), Some(2));
+        }
+    }
+}

@@ -1,0 +1,81 @@
+//! Looking for the records of which a replica has only the bare tags.
+//!
+//! The tag came from a witness, so the peer that is searched need not be one. It supplies only
+//! bytes, and may do so from a disk that nobody has verified: a tag names exactly one record.
+
+use super::Context;
+use super::pull::{Arrival, Progress, Puller};
+use super::transfer::Target;
+use crate::table::Table;
+use crate::{Epoch, Key, Log, NodeId, Page, Pull, Record, ShardId, Source, Tag};
+
+#[derive(Clone, Hash)]
+pub(super) struct Search {
+    puller: Puller,
+    epoch: Epoch,
+    wanted: Vec<(Key, Tag)>,
+    page_keys: usize,
+}
+
+impl Search {
+    /// For all the bare tags of `table`, which is of this epoch.
+    pub fn new(peer: NodeId, epoch: Epoch, table: &Table) -> Search {
+        Search {
+            puller: Puller::new(peer, Source::Any, 1),
+            epoch,
+            wanted: table.bare_tags().map(|bare| (Key::new(bare.key()), bare.tag())).collect(),
+            page_keys: table.settings().page_keys,
+        }
+    }
+
+    pub fn poll(&mut self, context: &mut Context) -> Progress {
+        let page = self.wanted.iter().rev().take(self.page_keys);
+        let is_left = !self.wanted.is_empty();
+        self.puller.poll(context, || is_left.then(|| Pull::Search(page.cloned().collect())))
+    }
+
+    pub fn on_page(&mut self, arrival: &mut Arrival, target: &mut impl Target) {
+        let Some(Page::Found { covered, records }) = self.puller.accept(arrival) else { return };
+        self.wanted.truncate(self.wanted.len().saturating_sub(covered.into()));
+        for record in &records {
+            mend(target, record, self.epoch, arrival.shard, arrival.log);
+        }
+    }
+}
+
+/// Keeps `record` if it will do in place of a bare tag.
+///
+/// A disk keeps only a register's highest record, so a higher one may be all that is left. It will
+/// do if it is of the current epoch, for then it is only a store that has come late. One of another
+/// epoch may be an old version that an abandoned salvage lifted. Either way the record is taken as
+/// unsettled: it is the bare tag that is known to be complete, and that passes to no other tag.
+pub(super) fn mend(
+    target: &mut impl Target,
+    record: &Record,
+    epoch: Epoch,
+    shard: ShardId,
+    log: &dyn Log,
+) {
+    let tag = record.tag();
+    let will_do = |bare: &Record| tag == bare.tag() || (tag > bare.tag() && tag.epoch == epoch);
+    let newest = target.known().newest(record.key());
+    if !record.is_bare() && newest.is_some_and(|newest| newest.is_bare() && will_do(newest)) {
+        target.learn(record, false, shard, log);
+    }
+}
+
+/// The peer's side of a search.
+pub(super) fn serve(table: &Table, wanted: &[(Key, Tag)]) -> Page {
+    let (mut records, mut covered) = (Vec::new(), 0);
+    for (key, tag) in wanted.iter().take(table.settings().page_keys) {
+        let register = table.get(key);
+        let candidates =
+            register.iter().flat_map(|it| it.settled().into_iter().chain(it.unsettled()));
+        records.extend(candidates.filter(|it| !it.is_bare()).find(|it| it.tag() >= *tag).cloned());
+        covered += 1;
+        if records.len() >= table.settings().page_values {
+            break;
+        }
+    }
+    Page::Found { covered, records }
+}

@@ -1,0 +1,28 @@
+//! A small set of nodes: those that have been asked, or have replied, or have refused.
+
+use smallvec::SmallVec;
+
+use crate::NodeId;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+pub(crate) struct Voters(SmallVec<[NodeId; 8]>);
+
+impl Voters {
+    pub fn insert(&mut self, node: NodeId) {
+        if let Err(index) = self.0.binary_search(&node) {
+            self.0.insert(index, node);
+        }
+    }
+
+    pub fn remove(&mut self, node: NodeId) {
+        self.0.retain(|other| *other != node);
+    }
+
+    pub fn contains(&self, node: NodeId) -> bool {
+        self.0.contains(&node)
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+}

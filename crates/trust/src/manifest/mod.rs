@@ -3,7 +3,7 @@
 mod format_1;
 mod written;
 
-use std::path::Path;
+use std::{collections::HashMap, path::Path};
 
 use pawl_core::{Membership, NodeId, QuorumRule, RackId, ShardId};
 use serde::{Deserialize, Serialize};
@@ -138,7 +138,7 @@ fn read(path: &Path) -> Result<File, Error> {
 /// Takes each node's rack name, and whether it is a notary only. A rack's number is that of its
 /// first node, so adding nodes at the end changes no existing membership.
 pub(crate) fn positions<'a>(nodes: impl Iterator<Item = (&'a str, bool)>) -> Vec<Position> {
-    let mut numbers = std::collections::HashMap::new();
+    let mut numbers = HashMap::new();
     let position = |(node, (rack, notary_only))| Position {
         rack: *numbers.entry(rack).or_insert(node),
         notary_only,
@@ -161,7 +161,7 @@ pub(crate) fn memberships(
 }
 
 impl ShardEntry {
-    fn membership(&self, nodes: &[Position]) -> Result<Membership, String> {
+    pub fn membership(&self, nodes: &[Position]) -> Result<Membership, String> {
         let ShardEntry { replicas, notaries, rule } = self;
         let is_unknown = |node: &&NodeId| usize::from(**node) >= nodes.len();
         if let Some(node) = replicas.iter().chain(notaries).find(is_unknown) {

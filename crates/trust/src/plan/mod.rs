@@ -4,6 +4,7 @@ mod explicit;
 mod hosts;
 mod placement;
 mod provision;
+mod summary;
 
 use std::{
     collections::HashSet,
@@ -100,7 +101,7 @@ pub fn plan(args: &PlanArgs) -> Result<Planned, Error> {
         .map_err(|reason| Error::Request(format!("this plan is refused. In {reason}")))?;
     let layout = Layout { sites, shards, insecure_clients: args.insecure_clients };
     let manifest = provision::write(&args.dir, layout)?;
-    Ok(Planned { summary: Vec::new(), manifest })
+    Ok(Planned { summary: summary::describe(&manifest), manifest })
 }
 
 /// A cluster that is decided, but has no keys yet.
@@ -133,12 +134,11 @@ fn place(args: &PlanArgs, sites: &[Site], nodes: &[Position]) -> Result<Vec<Shar
     if !(1..=MAX_SHARDS).contains(&shards) {
         return Err(Error::Request(format!("--shards must be from 1 to {MAX_SHARDS}")));
     }
-    let with_notaries = wants_notaries(args, nodes)?;
-    let placed = placement::place(nodes, shards, args.replicas, with_notaries);
-    Ok(placed
-        .into_iter()
-        .map(|(replicas, notaries)| entry(args, sites, replicas, notaries))
-        .collect())
+    let notaries = if wants_notaries(args, nodes)? { NOTARIES } else { 0 };
+    let wanted = placement::Wanted { shards, replicas: args.replicas, notaries };
+    Ok(placement::place(nodes, &wanted, |replicas, notaries| {
+        entry(args, sites, replicas, notaries)
+    }))
 }
 
 fn wants_notaries(args: &PlanArgs, nodes: &[Position]) -> Result<bool, Error> {

@@ -2,12 +2,12 @@ use std::{fs, os::unix::fs::PermissionsExt};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use pawl_trust::{
-    Addresses, Authority, BadSignature, ClientSettings, Error, NodeFolder, Signable, Signed,
-    node_dir,
+    Addresses, Authority, BadSignature, ClientSettings, Error, Manifest, Member, NodeFolder,
+    Signable, Signed, node_dir,
 };
 use serde_json::{Value, json};
 
-use crate::Cluster;
+use crate::{Cluster, use_racks};
 
 /// Why node 0 will not start with this text in one of its files.
 fn refusal(cluster: &Cluster, file: &str, text: &str) -> Error {
@@ -19,7 +19,7 @@ fn refusal(cluster: &Cluster, file: &str, text: &str) -> Error {
     outcome.err().unwrap_or_else(|| panic!("{file} was accepted:\n{text}"))
 }
 
-fn refusal_of_edit(cluster: &Cluster, file: &str, pointer: &str, value: Value) -> Error {
+pub fn refusal_of_edit(cluster: &Cluster, file: &str, pointer: &str, value: Value) -> Error {
     let mut json: Value = serde_json::from_str(&cluster.read(&format!("node-0/{file}"))).unwrap();
     *json.pointer_mut(pointer).unwrap() = value;
     refusal(cluster, file, &json.to_string())
@@ -27,11 +27,17 @@ fn refusal_of_edit(cluster: &Cluster, file: &str, pointer: &str, value: Value) -
 
 #[test]
 fn the_host_cannot_edit_the_manifest_or_the_users() {
-    let cluster = Cluster::new();
+    let cluster = Cluster::planned_with(|args| use_racks(args, "aaabbbcc"));
+    let manifest: Value = serde_json::from_str(&cluster.read("manifest.json")).unwrap();
+    let reversed = |list: &str| {
+        manifest["body"]["shards"][0][list].as_array().unwrap().iter().rev().cloned().collect()
+    };
     for (file, pointer, value) in [
         ("manifest.json", "/body/insecure_clients", json!(true)),
-        ("manifest.json", "/body/shards/0/rule/counted/write", json!(3)),
-        ("manifest.json", "/body/shards/0/replicas", json!([4, 3, 2, 1, 0])),
+        ("manifest.json", "/body/shards/0/rule", json!({"counted": {"write": 3}})),
+        ("manifest.json", "/body/shards/0/notaries", reversed("notaries")),
+        ("manifest.json", "/body/nodes/0/rack", json!("d")),
+        ("manifest.json", "/body/shards/0/replicas", reversed("replicas")),
         ("manifest.json", "/body/nodes/1/key", json!("ab".repeat(32))),
         ("access.json", "/body/users/0/role", json!("writer")),
         ("access.json", "/body/serial", json!(99)),
@@ -39,6 +45,29 @@ fn the_host_cannot_edit_the_manifest_or_the_users() {
         let error = refusal_of_edit(&cluster, file, pointer, value);
         assert!(matches!(error, Error::Untrusted { cause: BadSignature::Forged, .. }), "{error}");
     }
+}
+
+#[test]
+fn an_unsound_membership_does_not_load() {
+    let cluster = Cluster::new();
+    for (pointer, value, reason) in [
+        ("/body/shards/7/rule", json!("by-rack"), "shard 7: quorums by rack need"),
+        ("/body/shards/0/rule/counted/write", json!(2), "need not overlap"),
+        ("/body/shards/0/replicas/0", json!(5), "names node 5"),
+        ("/body/nodes/0/notary_only", json!(true), "cannot hold a replica"),
+    ] {
+        let error = refusal_of_edit(&cluster, "manifest.json", pointer, value);
+        assert!(error.to_string().contains(reason), "{error}");
+    }
+}
+
+#[test]
+fn adding_a_node_changes_no_membership() {
+    let manifest = Cluster::planned_with(|args| use_racks(args, "bbbcccdd")).node(0).manifest;
+    let mut grown = manifest.clone().into_body();
+    grown.nodes.push(Member { rack: "a".into(), ..grown.nodes[0].clone() });
+    let grown: Manifest = serde_json::from_value(json!(grown)).unwrap();
+    assert_eq!(grown.memberships(), manifest.memberships());
 }
 
 #[test]

@@ -2,7 +2,9 @@
 
 mod folders;
 mod planning;
+mod summaries;
 mod tls;
+mod upgrading;
 mod users;
 
 use std::{fs, path::Path};
@@ -51,4 +53,15 @@ fn use_hosts(args: &mut PlanArgs, lines: &str) {
     let path = args.dir.join("hosts");
     fs::write(&path, lines).unwrap();
     (args.nodes, args.hosts) = (None, Some(path));
+}
+
+fn use_placement(args: &mut PlanArgs, json: &str) {
+    let path = args.dir.join("placement");
+    fs::write(&path, json).unwrap();
+    (args.shards, args.placement) = (None, Some(path));
+}
+
+/// A letter for each node's rack.
+fn use_racks(args: &mut PlanArgs, letters: &str) {
+    (args.nodes, args.racks) = (None, letters.chars().map(String::from).collect());
 }

@@ -1,15 +1,12 @@
-use std::fs;
-
-use pawl_trust::{Error, PlanArgs, plan};
+use clap::Parser;
+use pawl_core::QuorumRule::{self, ByRack, Counted};
+use pawl_trust::{Error, PlanArgs, node_dir, plan};
 use tempfile::TempDir;
 
-use crate::{Cluster, use_hosts};
+use crate::{Cluster, use_hosts, use_placement, use_racks};
 
-fn use_placement(args: &mut PlanArgs, json: &str) {
-    let path = args.dir.join("placement");
-    fs::write(&path, json).unwrap();
-    (args.shards, args.placement) = (None, Some(path));
-}
+const SITE_AND_THREE_NOTARIES: &str =
+    "a r0\nb r0\nc r1\nd r1\ne r2\nfar0 notary\nfar1 s1 notary\nfar2 s2 notary # small\n";
 
 #[test]
 fn ports_and_interfaces_follow_the_node_number() {
@@ -63,5 +60,112 @@ fn unsound_arguments_are_refused_and_can_be_corrected() {
     refused("node 3 is named twice", |args| use_placement(args, "[[0,1,2,3,3]]"));
     refused("--replicas is 5", |args| use_placement(args, "[[0,1,2,3]]"));
     refused("names node 5", |args| use_placement(args, "[[1,2,3,4,5]]"));
+    refused("must look like", |args| {
+        use_placement(args, r#"[{"replicas": [0,1,2,3,4], "notary": []}]"#)
+    });
+    refused("one lost node stops all writes", |args| args.write_quorum = Some(5));
+    refused("from 3 to 15 replicas", |args| args.replicas = 0);
+    refused("from 3 to 15 replicas", |args| args.replicas = 2);
+    refused("0 or 3, not 2", |args| args.notaries = Some(2));
+    refused("3 notaries need a node each", |args| args.notaries = Some(3));
+    refused("each of the 5 nodes", |args| args.racks = vec!["a".into(); 4]);
+    refused("each of the 5 nodes", |args| args.racks = vec![String::new(); 5]);
+    refused("line 1", |args| use_hosts(args, "a notary r0\n"));
+    refused("can hold one, and there are 4", |args| use_hosts(args, "a\nb\nc\nd\ne notary"));
     plan(&sound).unwrap();
+}
+
+#[test]
+fn senseless_notaries_are_refused_and_nothing_is_written() {
+    let dir = TempDir::new().unwrap();
+    let refused = |phrase: &str, placement: Option<&str>, notaries| {
+        let mut args = PlanArgs { notaries, ..PlanArgs::loopback(dir.path(), 8, 1, 7000) };
+        use_hosts(&mut args, SITE_AND_THREE_NOTARIES);
+        if let Some(shard) = placement {
+            use_placement(&mut args, &format!("[{shard}]"));
+        }
+        args.dir.push("plan");
+        let message = plan(&args).unwrap_err().to_string();
+        assert!(message.contains(phrase), "{message}");
+        assert!(!args.dir.exists());
+    };
+    let with = |notaries| format!(r#"{{"replicas": [0,1,2,3,4], "notaries": {notaries}}}"#);
+    refused("node 5 is a notary only, so", None, Some(0));
+    refused("node 5 is a notary only, and cannot", Some("[0,1,2,3,5]"), None);
+    refused("but --notaries is 3", Some("[0,1,2,3,4]"), Some(3));
+    refused("3 notaries or none", Some(&with("[5,6]")), None);
+    refused("node 4 is named twice", Some(&with("[4,5,6]")), None);
+    refused("names node 8", Some(&with("[6,7,8]")), None);
+}
+
+#[test]
+fn quorums_go_by_rack_only_with_notaries_and_three_named_racks() {
+    let assert_gets = |notaries: usize, rule: QuorumRule, adjust: fn(&mut PlanArgs)| {
+        for shard in Cluster::planned_with(adjust).node(0).manifest.memberships() {
+            assert_eq!((shard.notaries().len(), shard.rule()), (notaries, rule));
+        }
+    };
+    let all_but_one = Counted { write: 4 };
+    assert_gets(3, ByRack, |args| use_racks(args, "aaabbbcc"));
+    assert_gets(3, ByRack, |args| use_hosts(args, SITE_AND_THREE_NOTARIES));
+    assert_gets(0, all_but_one, |args| use_racks(args, "aaabbcc"));
+    assert_gets(3, all_but_one, |args| use_racks(args, "aaaabbbb"));
+    assert_gets(3, all_but_one, |args| args.nodes = Some(8));
+    assert_gets(3, all_but_one, |args| use_hosts(args, "a\na\na\nb\nb\nb\nc\nc\nc"));
+    assert_gets(0, Counted { write: 2 }, |args| args.replicas = 3);
+    assert_gets(0, all_but_one, |args| {
+        use_racks(args, "aaabbbcc");
+        args.notaries = Some(0);
+    });
+    assert_gets(3, all_but_one, |args| {
+        use_racks(args, "aaabbbcc");
+        args.write_quorum = Some(4);
+    });
+}
+
+#[test]
+fn each_entry_of_a_placement_gets_its_own_rule() {
+    let cluster = Cluster::planned_with(|args| {
+        use_racks(args, "aaabcabc");
+        let entries = r#"[{"replicas": [0,1,2,3,4], "notaries": [7,5,6]}, [0,1,2,3,4],
+                          {"replicas": [0,1,2,3,6], "notaries": [4,5,7]}]"#;
+        use_placement(args, entries);
+    });
+    let manifest = cluster.node(0).manifest;
+    let rules = manifest.memberships().iter().map(|shard| shard.rule());
+    assert!(rules.eq([ByRack, Counted { write: 4 }, Counted { write: 4 }]));
+    assert_eq!(manifest.membership(0).notaries(), [7, 5, 6]);
+    assert!(manifest.membership(1).notaries().is_empty());
+    assert!(
+        manifest
+            .membership(0)
+            .is_write_quorum(|node| manifest.nodes[usize::from(node)].rack != "a")
+    );
+}
+
+#[test]
+fn a_notary_only_node_has_no_replicas_and_no_state_folder() {
+    let cluster = Cluster::planned_with(|args| use_hosts(args, SITE_AND_THREE_NOTARIES));
+    let notary = cluster.node(5);
+    assert!(notary.is_notary_only() && !cluster.node(4).is_notary_only());
+    assert_eq!([5, 6].map(|node| &*notary.manifest.nodes[node].rack), ["far0", "s1"]);
+    assert!(notary.manifest.memberships().iter().all(|shard| shard.is_notary(5)));
+    notary.remember_access(&notary.access).unwrap();
+    assert!(!notary.state_dir.exists() && node_dir(cluster.dir(), 4).join("state").exists());
+}
+
+#[test]
+fn loopback_has_the_defaults_of_the_command_line() {
+    #[derive(Parser)]
+    struct Command {
+        #[command(flatten)]
+        args: PlanArgs,
+    }
+    let parse = |line: &str| Command::parse_from(line.split(' ')).args;
+    let loopback = PlanArgs::loopback("d".as_ref(), 9, 4, 7000);
+    assert_eq!(
+        format!("{:?}", parse("plan --dir d --nodes 9 --shards 4")),
+        format!("{loopback:?}")
+    );
+    assert_eq!(parse("plan --dir d --racks a,b,a").racks, ["a", "b", "a"]);
 }

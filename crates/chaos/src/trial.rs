@@ -11,7 +11,7 @@ use pawl_bench::{Load, Options, Recording, Target, Workload, clock, preload, rea
 use pawl_check::{History, Initial};
 
 use crate::Args;
-use crate::cluster::{Cluster, Plan};
+use crate::cluster::{Cluster, Members, Plan};
 use crate::findings::{Finding, Promise};
 use crate::layout::Layout;
 use crate::monitor::{self, Glance};
@@ -68,8 +68,15 @@ fn plan(scenario: Scenario, args: &Args, layout: &Layout) -> anyhow::Result<Plan
     let binary = args.binary.clone().map_or_else(std::env::current_exe, Ok)?;
     Ok(Plan {
         work_dir: args.work_dir.clone(),
-        write_quorum: layout.write_quorum,
-        placement: Some(layout.placement.clone()),
+        write_quorum: Some(layout.write_quorum),
+        placement: Some(
+            layout
+                .placement
+                .iter()
+                .cloned()
+                .map(|replicas| Members { replicas, notaries: Vec::new() })
+                .collect(),
+        ),
         base_port: args.base_port,
         proxied: scenario.proxied(layout),
         ..Plan::new(binary, layout.nodes, layout.placement.len())

@@ -37,7 +37,7 @@ pub use self::client::{Answer, Client};
 pub use self::disk::{Disk, Snapshot};
 pub use self::network::{End, Link, Network};
 pub use self::operator::{Finished, Running};
-pub use self::plan::Plan;
+pub use self::plan::{Members, Plan};
 pub use self::ports::Ports;
 pub use self::status::{ReplicaState, ReplicaStatus, ShardState, ShardStatus, Status};
 
@@ -61,7 +61,7 @@ pub struct Usage {
 }
 
 impl Cluster {
-    /// Plans, starts and initialises a cluster, and waits until every replica serves.
+    /// Plans, starts and initialises a cluster, and waits until every member serves.
     pub fn launch(plan: &Plan) -> anyhow::Result<Self> {
         let cluster = Self::plan(plan)?;
         cluster.nodes().try_for_each(|node| cluster.start(node))?;

@@ -16,9 +16,14 @@ pub struct Plan {
     pub work_dir: PathBuf,
     pub nodes: usize,
     pub shards: usize,
-    pub write_quorum: usize,
+    /// The name of each node's rack, or none at all.
+    pub racks: Vec<String>,
+    /// Whether each shard has three notaries.
+    pub notaries: bool,
+    /// `None` leaves the quorum rule to `pawl plan`: by rack where it can be, and otherwise 4 of 5.
+    pub write_quorum: Option<usize>,
     /// The nodes of each shard. `None` leaves it to `pawl plan`.
-    pub placement: Option<Vec<Vec<usize>>>,
+    pub placement: Option<Vec<Members>>,
     /// `None` finds free ports.
     pub base_port: Option<u16>,
     /// [`super::Client`] speaks no TLS, and so needs this.
@@ -29,15 +34,24 @@ pub struct Plan {
     pub proxied: Vec<End>,
 }
 
+/// One shard's entry in a `--placement` file.
+#[derive(Clone, Debug, serde::Serialize)]
+pub struct Members {
+    pub replicas: Vec<usize>,
+    pub notaries: Vec<usize>,
+}
+
 impl Plan {
-    /// Five replicas, a write quorum of 4, clients without TLS, and no proxies.
+    /// Five replicas, no racks or notaries, clients without TLS, and no proxies.
     pub fn new(binary: impl Into<PathBuf>, nodes: usize, shards: usize) -> Self {
         Self {
             binary: binary.into(),
             work_dir: std::env::temp_dir(),
             nodes,
             shards,
-            write_quorum: 4,
+            racks: Vec::new(),
+            notaries: false,
+            write_quorum: None,
             placement: None,
             base_port: None,
             insecure_clients: true,
@@ -67,9 +81,11 @@ impl Cluster {
             "plan".to_owned(),
             format!("--nodes={}", plan.nodes),
             format!("--shards={}", plan.shards),
-            format!("--write-quorum={}", plan.write_quorum),
+            format!("--notaries={}", if plan.notaries { 3 } else { 0 }),
             format!("--base-port={}", cluster.ports.base()),
         ];
+        args.extend(plan.write_quorum.map(|count| format!("--write-quorum={count}")));
+        args.extend((!plan.racks.is_empty()).then(|| format!("--racks={}", plan.racks.join(","))));
         args.extend(plan.insecure_clients.then(|| "--insecure-clients".to_owned()));
         if let Some(placement) = &plan.placement {
             let path = cluster.folder.path().join("placement.json");

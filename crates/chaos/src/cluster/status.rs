@@ -19,6 +19,9 @@ pub struct ShardStatus {
     pub shard: usize,
     pub state: ShardState,
     pub replicas: Vec<ReplicaStatus>,
+    pub notaries: Vec<ReplicaStatus>,
+    /// How many of its registers are lost.
+    pub lost: usize,
     #[serde(flatten)]
     pub more: serde_json::Value,
 }
@@ -62,14 +65,14 @@ impl Cluster {
     }
 
     pub fn wait_until_whole(&self) -> anyhow::Result<()> {
-        self.wait_for_status("every replica to serve", Status::is_whole).map(drop)
+        self.wait_for_status("every replica and notary to serve", Status::is_whole).map(drop)
     }
 }
 
 impl Status {
-    /// Whether every replica of every shard serves.
+    /// Whether every replica and notary of every shard serves.
     pub fn is_whole(&self) -> bool {
-        self.replicas().all(|replica| replica.state == ReplicaState::Serving)
+        self.members().all(|member| member.state == ReplicaState::Serving)
     }
 
     pub fn shards_in(&self, state: ShardState) -> Vec<usize> {
@@ -78,5 +81,14 @@ impl Status {
 
     pub fn replicas(&self) -> impl Iterator<Item = &ReplicaStatus> {
         self.shards.iter().flat_map(|shard| &shard.replicas)
+    }
+
+    /// The replicas and the notaries.
+    pub fn members(&self) -> impl Iterator<Item = &ReplicaStatus> {
+        self.replicas().chain(self.shards.iter().flat_map(|shard| &shard.notaries))
+    }
+
+    pub fn lost(&self) -> usize {
+        self.shards.iter().map(|shard| shard.lost).sum()
     }
 }

@@ -62,6 +62,8 @@ pub enum Ending {
     ClusterDown,
     Uncertain,
     Oom,
+    /// The register's current value is on no disk.
+    Lost,
     /// `ERR`, `NOAUTH`, `NOPERM` or `MOVED`.
     Err,
     #[serde(rename = "timeout")]

@@ -23,9 +23,9 @@ pub(crate) fn drive(
     goal: Goal,
     shards: impl IntoIterator<Item = ShardId>,
 ) -> anyhow::Result<()> {
-    let (quorums, shown) = (fleet.folder.manifest.quorums, fleet.survey.clone());
-    let mut running: BTreeMap<_, _> =
-        shards.into_iter().map(|shard| (shard, Procedure::new(quorums, shard, goal))).collect();
+    let shown = fleet.survey.clone();
+    let begin = |shard| (shard, Procedure::new(shown.membership(shard), shard, goal));
+    let mut running: BTreeMap<_, _> = shards.into_iter().map(begin).collect();
     let (mut blocked, mut progressed_at) = (Vec::new(), Instant::now());
     loop {
         let (mut next, before) = (ledgers.shards().to_vec(), running.len());
@@ -68,7 +68,7 @@ pub(crate) fn drive(
 /// The first step of each shard, with nothing saved or sent.
 pub(crate) fn rehearse(survey: &Survey, ledgers: &Ledgers, goal: Goal) -> Vec<(ShardId, Step)> {
     let step = |(shard, mut ledger)| {
-        let mut procedure = Procedure::new(survey.folder.manifest.quorums, shard, goal);
+        let mut procedure = Procedure::new(survey.membership(shard), shard, goal);
         (shard, procedure.step(&mut ledger, &survey.reports(shard)))
     };
     (0..).zip(ledgers.shards().iter().cloned()).map(step).collect()
@@ -117,16 +117,20 @@ fn refuse_if_blocked(
 }
 
 fn advice(survey: &Survey, obstacle: Obstacle) -> String {
-    let [status, salvage] =
-        ["status", "salvage"].map(|name| words::command(name, &survey.folder.dir));
+    let [status, salvage, lost] =
+        ["status", "salvage", "lost"].map(|name| words::command(name, &survey.folder.dir));
     match obstacle {
-        Obstacle::TooFewReplicas { .. } => {
+        Obstacle::NoWriteQuorum => {
             format!("Start {}, and run this again.", words::list("node", survey.absent()))
         }
         Obstacle::AlreadyInitialised => {
             format!("A second init would erase it. `{status}` says what it needs.")
         }
         Obstacle::NotRemembered => format!("`{salvage}` shows what the disks hold."),
+        Obstacle::LostRegisters => format!(
+            "Bring all of its replicas back, or write anew the registers that `{lost}` lists. \
+             Then run this again."
+        ),
         Obstacle::NoMatchingDisk => format!(
             "Start a node with the disk that it stopped with, and run this again. \
              If there is none, `{salvage}` shows what the disks hold."

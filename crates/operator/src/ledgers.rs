@@ -45,7 +45,7 @@ impl Ledgers {
 
     /// For display only, since it takes no lock. Indexed by shard.
     pub fn read(folder: &OperatorFolder) -> anyhow::Result<Vec<Ledger>> {
-        let count = folder.manifest.placement.len();
+        let count = folder.manifest.memberships().len();
         let stored = folder.read_record::<Stored>(FILE)?;
         let shards = stored.map_or_else(|| vec![Ledger::default(); count], |stored| stored.shards);
         ensure!(

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anstream::{print, println};
 use anyhow::{bail, ensure};
-use pawl_core::{Goal, Report, ShardId, ShardState};
+use pawl_core::{Goal, NodeId, Report, ShardId, ShardState, Standing};
 
 use crate::drive::drive;
 use crate::fleet::Fleet;
@@ -19,12 +19,13 @@ const PATIENCE: Duration = Duration::from_secs(3);
 const GRACE: Duration = Duration::from_secs(2);
 /// A replica that has just read its disk takes a moment to find that it has no witnesses.
 const SETTLING: Duration = Duration::from_secs(1);
+const LEFT_OUT: &str = "unreachable, LEFT OUT";
 
 /// Reopen halted shards with the newest records on their disks, on your word
 ///
-/// Nobody can prove that a disk is current. A salvage loses no acknowledged write if fewer than a
-/// write quorum of a shard's disks are rolled back, damaged or left out. It shows what it found,
-/// and changes nothing until you agree.
+/// Nobody can prove that a disk is current. A salvage loses no acknowledged write if the replicas
+/// whose disks are neither rolled back, damaged nor left out are a read quorum. It shows what it
+/// found, and changes nothing until you agree.
 #[derive(clap::Args)]
 pub struct Args {
     /// The operator's folder, from `pawl plan` or `pawl dev`
@@ -43,8 +44,7 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
     let mut ledgers = Ledgers::lock(&fleet.folder)?;
     fleet.muster(PATIENCE, GRACE);
     fleet.wait_until(SETTLING, |survey| {
-        let undecided = survey.shards_in(ShardState::Unavailable);
-        !undecided.into_iter().any(|shard| survey.has_write_quorum(shard))
+        !doubtful(survey).into_iter().any(|shard| survey.has_write_quorum(shard))
     });
 
     let shards = choose(&fleet.survey, &args.shards)?;
@@ -62,10 +62,16 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
     Ok(())
 }
 
+/// The shards that have no witnesses in sight, but may have some among the nodes that are away.
+fn doubtful(survey: &Survey) -> Vec<ShardId> {
+    let mut shards = survey.shards_in(ShardState::Unavailable);
+    shards.retain(|&shard| !survey.has_witnesses(shard));
+    shards
+}
+
 /// A shard that is not proven halted may yet heal with nothing assumed, so it has to be named.
 fn choose(survey: &Survey, named: &[ShardId]) -> anyhow::Result<Vec<ShardId>> {
-    let (mut halted, doubtful) =
-        (survey.shards_in(ShardState::Halted), survey.shards_in(ShardState::Unavailable));
+    let (mut halted, doubtful) = (survey.shards_in(ShardState::Halted), doubtful(survey));
     if named.is_empty() {
         if !doubtful.is_empty() {
             let note = format!(
@@ -80,7 +86,7 @@ fn choose(survey: &Survey, named: &[ShardId]) -> anyhow::Result<Vec<ShardId>> {
     }
     halted.extend(doubtful);
     for shard in named.iter().filter(|shard| !halted.contains(shard)) {
-        match survey.folder.manifest.placement.len() {
+        match survey.folder.manifest.memberships().len() {
             count if usize::from(*shard) >= count => {
                 bail!("there is no shard {shard}: they run from 0 to {}", count - 1)
             }
@@ -92,26 +98,47 @@ fn choose(survey: &Survey, named: &[ShardId]) -> anyhow::Result<Vec<ShardId>> {
 }
 
 fn show(survey: &Survey, ledgers: &Ledgers, shards: &[ShardId]) {
-    let manifest = &survey.folder.manifest;
     println!("Found:");
     for &shard in shards {
-        let copies = manifest
-            .replicas(shard)
-            .iter()
-            .map(|&node| (node, holdings(survey.report(node, shard))));
-        let copies = words::group(copies)
-            .into_iter()
-            .map(|(holdings, nodes)| format!("{}: {holdings}", words::list("node", nodes)));
-        println!("  shard {shard:<4} {}", copies.collect::<Vec<_>>().join("; "));
+        let describe = |members: &[NodeId], holdings: fn(Option<&Report>) -> String| {
+            let copies = members.iter().map(|&node| (node, holdings(survey.report(node, shard))));
+            let copies = words::group(copies)
+                .into_iter()
+                .map(|(holdings, nodes)| format!("{}: {holdings}", words::list("node", nodes)));
+            copies.collect::<Vec<_>>().join("; ")
+        };
+        let membership = survey.membership(shard);
+        println!("  shard {shard:<4} {}", describe(membership.replicas(), replica_holdings));
+        if !membership.notaries().is_empty() {
+            println!("    notaries {}", describe(membership.notaries(), notary_holdings));
+        }
     }
-    let (replicas, write) = (manifest.quorums.replicas(), manifest.quorums.write());
+
+    println!("\nSalvage keeps the newest record of each register that is on any of these copies.");
+    let quorums = shards.iter().map(|&shard| (shard, words::read_quorum(survey.membership(shard))));
+    for (quorum, shards) in words::group(quorums) {
+        println!(
+            "It ASSUMES, for {}, that at least {quorum} have true disks:\n\
+             disks that are neither rolled back, damaged nor left out.",
+            words::list("shard", shards)
+        );
+    }
     println!(
-        "\nSalvage keeps the newest record of each register that is on any of these copies.\n\
-         It ASSUMES that at most {} of each shard's {replicas} copies are rolled back, damaged or left out.\n\
-         That cannot be checked, even where the copies agree. If it is false, acknowledged writes\n\
-         are lost for good, and retired values are served again.",
-        write - 1
+        "That cannot be checked, even where the copies agree. If it is false, acknowledged writes\n\
+         are lost for good, and retired values are served again."
     );
+    let has_notary_that_remembers = |&shard: &ShardId| {
+        let mut notaries = survey.membership(shard).notaries().iter();
+        notaries.any(|&node| survey.report(node, shard).is_some_and(remembers))
+    };
+    let guarded: Vec<_> = shards.iter().copied().filter(has_notary_that_remembers).collect();
+    if !guarded.is_empty() {
+        println!(
+            "A notary still remembers {}. If a write that it took part in is on no disk, that\n\
+             register is refused with LOST instead. One notary may have missed some writes.",
+            words::list("shard", guarded)
+        );
+    }
     let is_stopped = |&shard: &ShardId| ledgers.shards()[usize::from(shard)].stopped().is_some();
     let stopped: Vec<_> = shards.iter().copied().filter(is_stopped).collect();
     if !stopped.is_empty() {
@@ -123,13 +150,28 @@ fn show(survey: &Survey, ledgers: &Ledgers, shards: &[ShardId]) {
     }
 }
 
-fn holdings(report: Option<&Report>) -> String {
-    let Some(Report { usage, highest_epoch, digest, standing, .. }) = report else {
-        return "unreachable, LEFT OUT".to_owned();
+fn replica_holdings(report: Option<&Report>) -> String {
+    let Some(Report { usage, highest_epoch, digest, standing, lost, .. }) = report else {
+        return LEFT_OUT.to_owned();
     };
     let source = if standing.serving_epoch().is_some() { ", never restarted" } else { "" };
-    let (registers, digest) = (usage.registers, *digest as u32);
-    format!("{registers} registers, epoch {highest_epoch}, digest {digest:08x}{source}")
+    let lost = if *lost > 0 { format!(" ({lost} lost)") } else { String::new() };
+    let (registers, digest) = (words::registers(usage.registers), *digest as u32);
+    format!("{registers}{lost}, epoch {highest_epoch}, digest {digest:08x}{source}")
+}
+
+fn notary_holdings(report: Option<&Report>) -> String {
+    match report {
+        None => LEFT_OUT.to_owned(),
+        Some(report) if remembers(report) => {
+            format!("remembers {}", words::registers(report.usage.registers))
+        }
+        Some(_) => "restarted, or has forgotten".to_owned(),
+    }
+}
+
+fn remembers(report: &Report) -> bool {
+    matches!(report.standing, Standing::Serving { .. } | Standing::Fenced { intact: Some(_), .. })
 }
 
 fn agrees() -> io::Result<bool> {

@@ -3,7 +3,9 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use pawl_core::{NodeId, Report, ShardId, ShardState, Standing};
+use pawl_core::{
+    Membership, NodeId, Report, ShardId, ShardState, Standing, lost_registers, serving_peers,
+};
 use pawl_trust::OperatorFolder;
 use pawl_wire::{Alarm, Status};
 
@@ -56,14 +58,33 @@ impl Survey {
         self.status(node).ok()?.report(shard)
     }
 
-    /// One for each of the shard's replicas that can be reached.
+    pub fn membership(&self, shard: ShardId) -> &Membership {
+        self.folder.manifest.membership(shard)
+    }
+
+    /// One for each of the shard's replicas and notaries that can be reached.
     pub fn reports(&self, shard: ShardId) -> Vec<(NodeId, Report)> {
-        let replicas = self.folder.manifest.replicas(shard).iter();
-        replicas.filter_map(|&node| Some((node, *self.report(node, shard)?))).collect()
+        let members = self.membership(shard).members().iter();
+        members.filter_map(|&node| Some((node, *self.report(node, shard)?))).collect()
     }
 
     pub fn state(&self, shard: ShardId) -> ShardState {
-        ShardState::of(self.folder.manifest.quorums, &self.reports(shard))
+        ShardState::of(self.membership(shard), &self.reports(shard))
+    }
+
+    /// The members that serve in the latest epoch. One in an older epoch is about to find out.
+    pub fn serving(&self, shard: ShardId) -> Vec<NodeId> {
+        serving_peers(&self.reports(shard)).1
+    }
+
+    /// Whether those that serve are enough for the others to recover from.
+    pub fn has_witnesses(&self, shard: ShardId) -> bool {
+        let serving = self.serving(shard);
+        self.membership(shard).is_read_quorum(|node| serving.contains(&node))
+    }
+
+    pub fn lost_registers(&self, shard: ShardId) -> u64 {
+        lost_registers(self.membership(shard), &self.reports(shard))
     }
 
     pub fn shards_in(&self, state: ShardState) -> Vec<ShardId> {
@@ -79,7 +100,7 @@ impl Survey {
     }
 
     pub fn has_write_quorum(&self, shard: ShardId) -> bool {
-        self.is_write_quorum(shard, |node| self.report(node, shard).is_some())
+        self.membership(shard).is_write_quorum(|node| self.report(node, shard).is_some())
     }
 
     pub fn has_write_quorums(&self) -> bool {
@@ -89,17 +110,11 @@ impl Survey {
     /// The shards of which the nodes that count are not a write quorum.
     pub fn shards_without_write_quorum(&self, counts: impl Fn(NodeId) -> bool) -> Vec<ShardId> {
         let shards = self.folder.manifest.shard_ids();
-        shards.filter(|&shard| !self.is_write_quorum(shard, &counts)).collect()
+        shards.filter(|&shard| !self.membership(shard).is_write_quorum(&counts)).collect()
     }
 
     pub fn is_loading(&self) -> bool {
         let mut reports = self.present().flat_map(|(_, status)| &status.reports);
         reports.any(|report| report.standing == Standing::Loading)
-    }
-
-    fn is_write_quorum(&self, shard: ShardId, counts: impl Fn(NodeId) -> bool) -> bool {
-        let manifest = &self.folder.manifest;
-        let members = manifest.replicas(shard).iter().filter(|&&node| counts(node));
-        members.count() >= manifest.quorums.write()
     }
 }

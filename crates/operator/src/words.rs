@@ -3,6 +3,8 @@
 use std::env;
 use std::path::Path;
 
+use pawl_core::{Membership, QuorumRule};
+
 /// A command line that the reader can paste. It names the program as the reader did, since it may
 /// not be on the `PATH`.
 pub fn command(name: &str, dir: &Path) -> String {
@@ -20,6 +22,29 @@ pub(crate) fn list(noun: &str, numbers: impl IntoIterator<Item = u16>) -> String
     });
     let plural = if numbers.len() == 1 { "" } else { "s" };
     format!("{noun}{plural} {}", runs.collect::<Vec<_>>().join(", "))
+}
+
+/// "1 register", or "12 registers".
+pub(crate) fn registers(count: u64) -> String {
+    format!("{count} register{}", if count == 1 { "" } else { "s" })
+}
+
+/// The replicas that make a write quorum, as in "writes need ...".
+pub(crate) fn write_quorum(membership: &Membership) -> String {
+    match membership.rule() {
+        QuorumRule::Counted { write } => format!("{write} replicas"),
+        QuorumRule::ByRack => "all the replicas outside one rack".to_owned(),
+    }
+}
+
+/// The replicas that make a read quorum, as in "reads need ...".
+pub(crate) fn read_quorum(membership: &Membership) -> String {
+    let fewest = membership.complete_read_quorum(|_| false, membership.replicas());
+    let count = fewest.expect("all the replicas are a read quorum").len();
+    match membership.rule() {
+        QuorumRule::Counted { .. } => format!("{count} replicas"),
+        QuorumRule::ByRack => format!("{count} replicas in different racks"),
+    }
 }
 
 /// Gathers the shards or nodes of which the same is to be said, in order of first mention.

@@ -104,6 +104,7 @@ impl<'a> Recorder<'a> {
             b"TRYAGAIN" => Ending::TryAgain,
             b"CLUSTERDOWN" => Ending::ClusterDown,
             b"OOM" => Ending::Oom,
+            b"LOST" => Ending::Lost,
             b"ERR" | b"NOAUTH" | b"NOPERM" | b"MOVED" => Ending::Err,
             // A prefix that we do not know promises no more than `UNCERTAIN` does.
             _ => Ending::Uncertain,
@@ -140,9 +141,12 @@ fn write_outcome(ending: Ending) -> Outcome {
     match ending {
         Ending::Ok => Outcome::Ok,
         Ending::Stale => Outcome::Stale,
-        Ending::TryAgain | Ending::ClusterDown | Ending::Oom | Ending::Err | Ending::Unsent => {
-            Outcome::Refused
-        }
+        Ending::TryAgain
+        | Ending::ClusterDown
+        | Ending::Oom
+        | Ending::Lost
+        | Ending::Err
+        | Ending::Unsent => Outcome::Refused,
         Ending::Uncertain | Ending::Timeout | Ending::Disconnected | Ending::Corrupt => {
             Outcome::Uncertain
         }

@@ -1,10 +1,12 @@
 //! Why a shard does not serve, and what would bring it back.
 
-use pawl_core::{Ledger, ShardId, ShardState, Standing, serving_peers};
+use pawl_core::{Ledger, Membership, NodeId, ShardId, ShardState, Standing};
 use serde::Serialize;
 
 use crate::survey::Survey;
 use crate::words;
+
+const NOTARY_QUORUM: &str = "2 notaries";
 
 #[derive(PartialEq, Serialize)]
 pub(super) struct Diagnosis {
@@ -14,12 +16,12 @@ pub(super) struct Diagnosis {
 
 /// `None` for a shard that serves reads and writes.
 pub(super) fn of(survey: &Survey, shard: ShardId, ledger: &Ledger) -> Option<Diagnosis> {
-    let (quorums, reports) = (survey.folder.manifest.quorums, survey.reports(shard));
-    let (replicas, read, write) = (quorums.replicas(), quorums.read(), quorums.write());
-    let serving = serving_peers(&reports).1.len();
-    let frozen = reports
-        .iter()
-        .filter(|(_, report)| matches!(report.standing, Standing::Fenced { intact: Some(_), .. }));
+    let (membership, serving) = (survey.membership(shard), survey.serving(shard));
+    let is_frozen_replica = |node| {
+        let standing = survey.report(node, shard).map(|report| report.standing);
+        membership.is_replica(node)
+            && matches!(standing, Some(Standing::Fenced { intact: Some(_), .. }))
+    };
 
     let run = |name| {
         let command = words::command(name, &survey.folder.dir);
@@ -31,40 +33,83 @@ pub(super) fn of(survey: &Survey, shard: ShardId, ledger: &Ledger) -> Option<Dia
     };
     let wait = || {
         if survey.has_write_quorum(shard) {
-            "Replicas are recovering; there is nothing to do.".to_owned()
+            "Nodes are recovering; there is nothing to do.".to_owned()
         } else {
             "Start or reconnect the unreachable nodes.".to_owned()
         }
     };
     let (reason, remedy) = match survey.state(shard) {
         ShardState::Serving => return None,
-        ShardState::ReadOnly if serving >= write => (
-            format!("fewer than {write} replicas have a disk that keeps up with writes"),
+        ShardState::ReadOnly if membership.is_write_quorum(|node| serving.contains(&node)) => (
+            format!(
+                "too few disks keep up with writes, which need {}",
+                words::write_quorum(membership)
+            ),
             "Free or mend the disks, or lighten the load.".to_owned(),
         ),
-        ShardState::ReadOnly => {
-            let edge = if serving == read { "; one more restart halts it" } else { "" };
-            (
-                format!("{serving} of {replicas} replicas serve, and writes need {write}{edge}"),
-                wait(),
-            )
-        }
+        ShardState::ReadOnly => (why_no_writes(membership, &serving), wait()),
         _ if !ledger.is_initialised() => ("it has not been initialised".to_owned(), run("init")),
         _ if ledger.stopped().is_some() => ("it was stopped as planned".to_owned(), run("resume")),
-        _ if frozen.count() >= read => {
+        _ if membership.is_read_quorum(is_frozen_replica) => {
             ("a stop has frozen it, and has not finished".to_owned(), run("resume"))
         }
         ShardState::Halted => (
             format!(
-                "too many replicas restarted at once: {serving} of {replicas} can witness a \
-                 recovery, and it takes {}",
-                quorums.witnesses()
+                "too many nodes restarted at once: {} remember it, and a recovery needs {}",
+                tally(membership, &serving),
+                witnesses(membership)
             ),
             run("salvage"),
         ),
-        ShardState::Unavailable => {
-            (format!("{serving} of {replicas} replicas serve, and reads need {read}"), wait())
+        ShardState::Unavailable if survey.has_witnesses(shard) => {
+            ("its notaries remember it, but no replica serves the values".to_owned(), wait())
         }
+        ShardState::Unavailable => (
+            format!(
+                "{} serve, and reads need {}",
+                tally(membership, &serving),
+                witnesses(membership)
+            ),
+            wait(),
+        ),
     };
     Some(Diagnosis { reason, remedy })
+}
+
+/// Names only the part of a write quorum that is missing.
+fn why_no_writes(membership: &Membership, serving: &[NodeId]) -> String {
+    let is_short_with = |assumed: &[NodeId]| {
+        !membership.is_write_quorum(|node| serving.contains(&node) || assumed.contains(&node))
+    };
+    let mut needs = Vec::new();
+    needs.extend(is_short_with(membership.notaries()).then(|| words::write_quorum(membership)));
+    needs.extend(is_short_with(membership.replicas()).then(|| NOTARY_QUORUM.to_owned()));
+    let is_on_edge = membership.restarts_to_halt(|node| serving.contains(&node)) == 1;
+    format!(
+        "{} serve, and writes need {}{}",
+        tally(membership, serving),
+        needs.join(" and "),
+        if is_on_edge { "; one more restart may halt it" } else { "" }
+    )
+}
+
+/// "3 of 5 replicas", or "3 of 5 replicas and 1 of 3 notaries".
+fn tally(membership: &Membership, nodes: &[NodeId]) -> String {
+    let share = |all: &[NodeId], noun| {
+        let count = all.iter().filter(|node| nodes.contains(node)).count();
+        format!("{count} of {} {noun}", all.len())
+    };
+    let replicas = share(membership.replicas(), "replicas");
+    match membership.notaries() {
+        [] => replicas,
+        notaries => format!("{replicas} and {}", share(notaries, "notaries")),
+    }
+}
+
+fn witnesses(membership: &Membership) -> String {
+    let replicas = words::read_quorum(membership);
+    match membership.notaries() {
+        [] => replicas,
+        _ => format!("{replicas} or {NOTARY_QUORUM}"),
+    }
 }

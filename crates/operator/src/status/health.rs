@@ -1,35 +1,42 @@
 //! The state of a cluster at one moment. `status --json` prints exactly this.
 
-use pawl_core::{Ledger, NodeId, Report, ShardId, ShardState, Standing, serving_peers};
+use pawl_core::{Ledger, NodeId, Report, ShardId, ShardState, Standing};
 use pawl_wire::Alarm;
 use serde::Serialize;
 
 use super::diagnosis::{self, Diagnosis};
 use crate::ledgers::Ledgers;
 use crate::survey::Survey;
+use crate::words;
 
 #[derive(Serialize)]
 pub struct Health {
     pub(super) shards: Vec<Shard>,
     pub(super) nodes: Vec<Node>,
     pub(super) alarms: Vec<Raised>,
+    #[serde(skip)]
+    pub(super) lost_command: String,
 }
 
 #[derive(Serialize)]
 pub(super) struct Shard {
     pub shard: ShardId,
     pub state: ShardState,
-    pub replicas: Vec<Replica>,
+    pub replicas: Vec<Member>,
+    pub notaries: Vec<Member>,
+    /// How many registers have a value that no serving replica holds.
+    pub lost: u64,
     /// The most that any serving replica holds, deleted ones included.
     pub registers: u64,
     #[serde(flatten)]
     pub diagnosis: Option<Diagnosis>,
 }
 
+/// A replica or a notary.
 #[derive(Serialize)]
-pub(super) struct Replica {
+pub(super) struct Member {
     pub node: NodeId,
-    pub state: ReplicaState,
+    pub state: MemberState,
     /// How far its recovery has come.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub percent: Option<u8>,
@@ -37,7 +44,7 @@ pub(super) struct Replica {
 
 #[derive(Clone, Copy, PartialEq, Serialize)]
 #[serde(rename_all = "lowercase")]
-pub(super) enum ReplicaState {
+pub(super) enum MemberState {
     Serving,
     Recovering,
     Unreachable,
@@ -76,6 +83,7 @@ impl Health {
             shards: ledgers.map(|(shard, ledger)| Shard::of(survey, shard, &ledger)).collect(),
             nodes: folder.manifest.node_ids().map(node).collect(),
             alarms: alarms.iter().map(Raised::of).collect(),
+            lost_command: words::command("lost", &folder.dir),
         })
     }
 
@@ -92,26 +100,27 @@ impl Health {
 
 impl Shard {
     fn of(survey: &Survey, shard: ShardId, ledger: &Ledger) -> Shard {
-        let reports = survey.reports(shard);
-        // One that serves an older epoch is about to find out and recover.
-        let (_, serving) = serving_peers(&reports);
-        let replica = |&node: &NodeId| {
+        let (membership, serving) = (survey.membership(shard), survey.serving(shard));
+        let member = |&node: &NodeId| {
             let (state, percent) = match survey.report(node, shard) {
-                None => (ReplicaState::Unreachable, None),
-                Some(_) if serving.contains(&node) => (ReplicaState::Serving, None),
+                None => (MemberState::Unreachable, None),
+                Some(_) if serving.contains(&node) => (MemberState::Serving, None),
                 Some(&Report { standing: Standing::Recovering { percent, .. }, .. }) => {
-                    (ReplicaState::Recovering, Some(percent))
+                    (MemberState::Recovering, Some(percent))
                 }
-                Some(_) => (ReplicaState::Recovering, Some(0)),
+                Some(_) => (MemberState::Recovering, Some(0)),
             };
-            Replica { node, state, percent }
+            Member { node, state, percent }
         };
-        let current = reports.iter().filter(|(node, _)| serving.contains(node));
+        let current = serving.iter().filter(|&&node| membership.is_replica(node));
+        let current = current.filter_map(|&node| survey.report(node, shard));
         Shard {
             shard,
             state: survey.state(shard),
-            replicas: survey.folder.manifest.replicas(shard).iter().map(replica).collect(),
-            registers: current.map(|(_, report)| report.usage.registers).max().unwrap_or(0),
+            replicas: membership.replicas().iter().map(member).collect(),
+            notaries: membership.notaries().iter().map(member).collect(),
+            lost: survey.lost_registers(shard),
+            registers: current.map(|report| report.usage.registers).max().unwrap_or(0),
             diagnosis: diagnosis::of(survey, shard, ledger),
         }
     }

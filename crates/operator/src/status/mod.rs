@@ -24,13 +24,14 @@ const CLEAR_SCREEN: &str = "\x1b[H\x1b[2J";
 
 /// Show which shards serve, and for the others why not and what to run
 ///
-/// Exits 0 only if every shard serves reads and writes.
+/// Exits 0 only if every shard serves reads and writes. Lost registers are shown, but do not change
+/// that.
 #[derive(clap::Args)]
 pub struct Args {
     /// The operator's folder, from `pawl plan` or `pawl dev`
     #[arg(long, default_value = pawl_trust::DEFAULT_DIR, value_name = "D")]
     dir: PathBuf,
-    /// Print every shard, replica, node and alarm, as one line of JSON
+    /// Print every shard, replica, notary, node and alarm, as one line of JSON
     #[arg(long)]
     json: bool,
     /// Keep running, and print again whenever something changes
@@ -82,7 +83,7 @@ fn can_stop(survey: &Survey, node: NodeId) -> anyhow::Result<bool> {
     let needs_it = |&shard: &ShardId| {
         let mut reports = survey.reports(shard);
         reports.retain(|&(other, _)| stays(other));
-        ShardState::of(manifest.quorums, &reports) != ShardState::Serving
+        ShardState::of(manifest.membership(shard), &reports) != ShardState::Serving
     };
     let needy: Vec<_> = manifest.shard_ids().filter(needs_it).collect();
     if needy.is_empty() {

@@ -4,8 +4,8 @@ use std::fmt::{self, Display, Formatter};
 
 use pawl_core::ShardState;
 
-use super::health::{Health, Raised, ReplicaState};
-use crate::words::{group, list};
+use super::health::{Health, Member, MemberState, Raised, Shard};
+use crate::words::{group, list, registers};
 
 impl Display for Health {
     fn fmt(&self, f: &mut Formatter) -> fmt::Result {
@@ -21,6 +21,7 @@ impl Display for Health {
             write!(f, "\nALARM, node {node}: {message}.")?;
         }
         self.write_shards(f)?;
+        self.write_lost(f)?;
         self.write_nodes(f)
     }
 }
@@ -44,21 +45,48 @@ impl Health {
         Ok(())
     }
 
+    fn write_lost(&self, f: &mut Formatter) -> fmt::Result {
+        let shards = self.shards.iter().filter(|shard| shard.lost > 0);
+        match shards.clone().map(|shard| shard.lost).sum() {
+            0 => Ok(()),
+            count => write!(
+                f,
+                "\nLost, {}: no serving replica has the value of {}.\n  \
+                 `{}` lists the keys. Writing a register mends it.",
+                list("shard", shards.map(|shard| shard.shard)),
+                registers(count),
+                self.lost_command
+            ),
+        }
+    }
+
     fn write_nodes(&self, f: &mut Formatter) -> fmt::Result {
         let errors = self.nodes.iter().filter_map(|node| Some((node.node, node.error.as_ref()?)));
         for (error, nodes) in group(errors) {
             write!(f, "\nUnreachable, {}: {error}.", list("node", nodes))?;
         }
-        let replicas = self.shards.iter().flat_map(|shard| &shard.replicas);
         // Without witnesses nothing is really recovering, and the shard's line has said so.
-        let can_heal = self.shards.iter().any(|shard| shard.state != ShardState::Halted);
-        let recovering = replicas.filter(|it| can_heal && it.state == ReplicaState::Recovering);
-        let mut nodes: Vec<_> = recovering.map(|replica| replica.node).collect();
+        if self.shards.iter().any(|shard| shard.state != ShardState::Halted) {
+            self.write_recovering(f, "replicas", |shard| &shard.replicas)?;
+            self.write_recovering(f, "notaries", |shard| &shard.notaries)?;
+        }
+        Ok(())
+    }
+
+    fn write_recovering(
+        &self,
+        f: &mut Formatter,
+        noun: &str,
+        members: fn(&Shard) -> &[Member],
+    ) -> fmt::Result {
+        let members = self.shards.iter().flat_map(members);
+        let recovering = members.filter(|member| member.state == MemberState::Recovering);
+        let mut nodes: Vec<_> = recovering.map(|member| member.node).collect();
         let count = nodes.len();
         nodes.sort_unstable();
         nodes.dedup();
         if count > 0 {
-            write!(f, "\nRecovering, {}: {count} replicas to go.", list("node", nodes))?;
+            write!(f, "\nRecovering, {}: {count} {noun} to go.", list("node", nodes))?;
         }
         Ok(())
     }

@@ -3,7 +3,7 @@
 #![no_main]
 
 use libfuzzer_sys::fuzz_target;
-use pawl_core::{Failure, NodeId, Operation, Outcome, ShardId};
+use pawl_core::{Failure, Membership, NodeId, Operation, Outcome, ShardId};
 use pawl_resp::{Server, Session, client::parse_reply};
 use pawl_trust::Access;
 
@@ -11,8 +11,9 @@ fuzz_target!(|input: &[u8]| {
     let [setting, input @ ..] = input else { return };
     let access = (setting & 1 == 1).then(|| Access { serial: 1, users: Vec::new() });
     let is_locked = access.is_some();
+    let membership = Membership::counted(&[0, 1, 2], 2).unwrap();
     let (mut node, mut session, mut out) =
-        (Node { access, tickets: Vec::new() }, Session::new(1), Vec::new());
+        (Node { access, membership, tickets: Vec::new() }, Session::new(1), Vec::new());
 
     for piece in input.chunks(1 << (setting >> 4)) {
         session.receive(piece, &mut node, &mut out);
@@ -32,6 +33,7 @@ fuzz_target!(|input: &[u8]| {
 
 struct Node {
     access: Option<Access>,
+    membership: Membership,
     tickets: Vec<(u32, Outcome)>,
 }
 
@@ -39,6 +41,7 @@ impl Server for Node {
     fn submit(&mut self, ticket: u32, shard: ShardId, operation: Operation) {
         let outcome = match operation {
             _ if shard == 2 => Outcome::Failed(Failure::Overloaded),
+            Operation::Read { .. } if shard == 1 => Outcome::Failed(Failure::Lost),
             Operation::Read { .. } => Outcome::Read(None),
             Operation::Write { .. } => Outcome::Written { existed: true },
             Operation::List { .. } => Outcome::Listed(Vec::new()),
@@ -68,12 +71,8 @@ impl Server for Node {
         0
     }
 
-    fn replicas(&self, _: ShardId) -> &[NodeId] {
-        &[0, 1, 2]
-    }
-
-    fn read_quorum(&self) -> usize {
-        2
+    fn membership(&self, _: ShardId) -> &Membership {
+        &self.membership
     }
 
     fn is_live(&self, node: NodeId) -> bool {

@@ -4,7 +4,7 @@ use std::fs;
 use std::sync::LazyLock;
 use std::time::Duration;
 
-use pawl_core::{Entry, Log, Record, Tag};
+use pawl_core::{Content, Entry, Log, Record, Tag};
 use pawl_disk::{Folder, SealingKey};
 
 pub const KEY: SealingKey = [7; 32];
@@ -46,5 +46,8 @@ pub fn assert_genuine(found: &Entry) {
 }
 
 fn entry(number: u8) -> Entry {
-    Entry::Keep(Record::new(&[number], Tag::MAX, Some(&[number; 40])))
+    Entry::Keep(match number {
+        5 => Record::without_value(&[number], Tag::MAX, Content::Value),
+        _ => Record::new(&[number], Tag::MAX, Some(&[number; 40])),
+    })
 }

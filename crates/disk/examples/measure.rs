@@ -118,10 +118,10 @@ impl Live for Store {
         Usage { registers, bytes: registers * self.record(0, 0).size_bytes() as u64 }
     }
 
-    fn rewrite(&self, _: ShardId, key: &[u8], tag: Tag) -> bool {
-        let register = usize::from_le_bytes(key.try_into().unwrap());
+    fn rewrite(&self, _: ShardId, logged: &Record) -> bool {
+        let register = usize::from_le_bytes(logged.key().try_into().unwrap());
         let counter = self.counters[register].lock();
-        (*counter == tag.counter).then(|| self.append(register, *counter)).is_some()
+        (*counter == logged.tag().counter).then(|| self.append(register, *counter)).is_some()
     }
 
     fn rewrite_all(&self, _: &mut dyn FnMut()) {

@@ -9,7 +9,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
-use pawl_core::{Entry, ShardId, Tag, Usage};
+use pawl_core::{Entry, Record, ShardId, Usage};
 
 use crate::catalog::Closed;
 use crate::folder::{open_segment, remove};
@@ -37,7 +37,7 @@ pub trait Live: Send + Sync {
 
     /// Appends this record again, under its shard's lock, if it is still the highest held for its
     /// key. Says whether it did.
-    fn rewrite(&self, shard: ShardId, key: &[u8], tag: Tag) -> bool;
+    fn rewrite(&self, shard: ShardId, logged: &Record) -> bool;
 
     /// Appends every live record of every shard again. Calls `pace`, with no lock held, after
     /// every few hundred.
@@ -145,7 +145,7 @@ impl Task {
             let bytes: usize = frame.iter().map(|(_, entry)| size_bytes(entry)).sum();
             for (shard, entry) in frame {
                 if let Entry::Keep(record) | Entry::Replace(_, Some(record)) = entry
-                    && self.live.rewrite(shard, record.key(), record.tag())
+                    && self.live.rewrite(shard, &record)
                 {
                     lap.moved_bytes += record.size_bytes() as u64;
                 }

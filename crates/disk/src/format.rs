@@ -17,8 +17,9 @@ use pawl_core::{Entry, ShardId};
 use ring::aead::{AES_256_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
 use ring::rand::{SecureRandom, SystemRandom};
 
-/// Format 1 is read too. It differs only in that no record says where it was lifted from.
-pub const FORMAT_VERSION: u32 = 2;
+/// Earlier formats are read too. They differ only in what a record can be: never a bare tag before
+/// format 3, and never lifted before format 2.
+pub const FORMAT_VERSION: u32 = 3;
 
 /// The secret of one node in one cluster.
 pub type SealingKey = [u8; 32];

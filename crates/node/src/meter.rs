@@ -26,6 +26,7 @@ pub(crate) struct Meter {
     pub no_quorum: Count,
     pub overloaded: Count,
     pub halted: Count,
+    pub lost: Count,
     pub out_of_memory: Count,
     pub uncertain: Count,
     pub wrong_passwords: Count,
@@ -51,6 +52,7 @@ impl Meter {
             Outcome::Failed(Failure::NoQuorum) => self.no_quorum.add(1),
             Outcome::Failed(Failure::Overloaded) => self.overloaded.add(1),
             Outcome::Failed(Failure::Halted) => self.halted.add(1),
+            Outcome::Failed(Failure::Lost) => self.lost.add(1),
             Outcome::Failed(Failure::OutOfMemory) => self.out_of_memory.add(1),
             Outcome::Failed(Failure::Uncertain) => self.uncertain.add(1),
         }

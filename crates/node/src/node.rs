@@ -29,7 +29,7 @@ pub(crate) struct Node {
     pub keeper: Mailbox,
     pub porters: Vec<Mailbox>,
     pub view: RwLock<View>,
-    /// The replicas that the porters are to rebuild now, as the keeper has chosen them.
+    /// The replicas and notaries that the porters are to rebuild now, as the keeper has chosen them.
     pub agenda: RwLock<Vec<ShardId>>,
     pub sightings: Mutex<Sightings>,
     /// One for each worker, which alone writes to it.
@@ -57,11 +57,7 @@ impl Node {
         stop: SyncSender<anyhow::Result<()>>,
     ) -> Node {
         let (id, manifest) = (folder.node, &folder.manifest);
-        let settings = Settings::new(
-            manifest.quorums,
-            manifest.placement.clone(),
-            folder.enclave.digest_key(),
-        );
+        let settings = Settings::new(manifest.memberships().to_vec(), folder.enclave.digest_key());
         let settings = Arc::new(settings);
         Node {
             id,

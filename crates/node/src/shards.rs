@@ -1,19 +1,20 @@
-//! This node's replicas and the log that they share.
+//! This node's replicas and notaries, and the log that the replicas share.
 
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
 use pawl_core::{
-    Entry, Log, Message, NodeId, Position, Refusal, Replica, Report, Response, Settings, ShardId,
-    Tag, Usage,
+    Entry, Log, Message, NodeId, Position, Record, Refusal, Replica, Report, Response, Settings,
+    ShardId, Usage,
 };
 use pawl_disk::{DiskLog, Live};
 
 pub(crate) struct Shards {
-    /// Indexed by shard; `None` where this node has no replica.
+    /// Indexed by shard; `None` where this node has neither a replica nor a notary.
     slots: Vec<Option<Slot>>,
     held: Vec<ShardId>,
+    on_disk: Vec<ShardId>,
     buckets: u16,
     pub log: LateLog,
 }
@@ -24,36 +25,48 @@ struct Slot {
     is_serving: AtomicBool,
 }
 
-/// The node answers its peers while it reads its disk, before there is a log to append to.
+/// The node answers its peers while it reads its disk, before there is a log to append to. A node
+/// that is only a notary never has one.
 #[derive(Default)]
 pub(crate) struct LateLog(pub OnceLock<DiskLog>);
 
 impl Shards {
     pub fn new(settings: &Arc<Settings>, node: NodeId) -> Shards {
-        let all = 0..settings.placement.len() as ShardId;
-        let is_held = |shard: &ShardId| settings.replicas(*shard).contains(&node);
+        let all = 0..settings.memberships.len() as ShardId;
+        let is_held = |shard: &ShardId| settings.membership(*shard).contains(node);
+        let is_on_disk = |shard: &ShardId| settings.membership(*shard).is_replica(node);
         let slot = |shard| Slot {
             replica: Mutex::new(Replica::new(settings, node, shard, rand::random())),
             is_serving: AtomicBool::new(false),
         };
         Shards {
             slots: all.clone().map(|shard| is_held(&shard).then(|| slot(shard))).collect(),
-            held: all.filter(is_held).collect(),
+            held: all.clone().filter(is_held).collect(),
+            on_disk: all.filter(is_on_disk).collect(),
             buckets: settings.buckets,
             log: LateLog::default(),
         }
     }
 
-    /// In order.
+    /// The shards of which this node is a replica or a notary, in order.
     pub fn held(&self) -> &[ShardId] {
         &self.held
+    }
+
+    /// Those of which it is a replica, in order.
+    pub fn on_disk(&self) -> &[ShardId] {
+        &self.on_disk
+    }
+
+    pub fn is_on_disk(&self, shard: ShardId) -> bool {
+        self.on_disk.binary_search(&shard).is_ok()
     }
 
     pub fn is_serving(&self, shard: ShardId) -> bool {
         self.slot(shard).is_some_and(|slot| slot.is_serving.load(Relaxed))
     }
 
-    /// Runs `action` under the replica's lock, if this node has that replica.
+    /// Runs `action` under the lock of this node's replica or notary of the shard, if it has one.
     pub fn with<T>(&self, shard: ShardId, action: impl FnOnce(&mut Replica) -> T) -> Option<T> {
         let slot = self.slot(shard)?;
         let mut replica = slot.replica.lock();
@@ -92,15 +105,16 @@ impl Shards {
 
 impl Live for Shards {
     fn usage(&self) -> Usage {
-        self.held.iter().filter_map(|&shard| self.with(shard, |replica| replica.live_usage())).sum()
+        let usage = |&shard| self.with(shard, |replica| replica.live_usage());
+        self.on_disk.iter().filter_map(usage).sum()
     }
 
-    fn rewrite(&self, shard: ShardId, key: &[u8], tag: Tag) -> bool {
-        self.with(shard, |replica| replica.rewrite(key, tag, &self.log)).unwrap_or(false)
+    fn rewrite(&self, shard: ShardId, logged: &Record) -> bool {
+        self.with(shard, |replica| replica.rewrite(logged, &self.log)).unwrap_or(false)
     }
 
     fn rewrite_all(&self, pace: &mut dyn FnMut()) {
-        for &shard in &self.held {
+        for &shard in &self.on_disk {
             for bucket in 0..self.buckets {
                 self.with(shard, |replica| replica.rewrite_bucket(bucket, &self.log));
                 pace();

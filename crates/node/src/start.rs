@@ -57,7 +57,8 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
     for error in NodeFolder::flush(&args.dir) {
         tracing::warn!(%error, "cannot flush part of the node's folder; run `sync` if it is new");
     }
-    let state = Folder::lock(&folder.state_dir, folder.enclave.sealing_key())?;
+    let lock = || Folder::lock(&folder.state_dir, folder.enclave.sealing_key());
+    let state = (!folder.is_notary_only()).then(lock).transpose()?;
     let (client_listener, peer_listener) =
         (listen(folder.listen.client)?, listen(folder.listen.peer)?);
     let http_listener = listen(folder.listen.http)?;
@@ -75,8 +76,9 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
     let porters = porter_polls.iter().map(Mailbox::new).collect::<io::Result<_>>()?;
     let (stop, stopped) = mpsc::sync_channel(1);
     let node = Arc::new(Node::new(folder, trays, crew, scribe, keeper, porters, stop));
-    let (id, shards, clients) = (node.id, node.shards.held().len(), node.folder.listen.client);
-    tracing::info!(node = id, shards, workers, max_clients, %clients, "starting");
+    let (id, clients, replicas) = (node.id, node.folder.listen.client, node.shards.on_disk().len());
+    let notaries = node.shards.held().len() - replicas;
+    tracing::info!(node = id, replicas, notaries, workers, max_clients, %clients, "starting");
 
     for (index, poll) in (0..).zip(polls) {
         spawn(&node, "worker", move |node| Worker::new(node, index, poll)?.run())?;
@@ -92,7 +94,9 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
         clients::Door::new(node, client_listener, max_clients)?.run()
     })?;
     spawn(&node, "http", move |node| http::serve(node, http_listener))?;
-    spawn(&node, "loader", move |node| load(&node, state))?;
+    if let Some(state) = state {
+        spawn(&node, "loader", move |node| load(&node, state))?;
+    }
     let mut signals = Signals::new([SIGTERM, SIGINT])?;
     spawn(&node, "signals", move |_| {
         signals.forever().next();
@@ -119,13 +123,15 @@ fn spawn(
     thread.spawn(move || node.stop.try_send(body(Arc::clone(&node)))).map(drop)
 }
 
-/// Reads the disk, starts the log and lets recovery begin. Then it stays, to own the compactor.
+/// Reads the disk, starts the log and lets the replicas' recovery begin. Then it stays, to own the compactor.
 fn load(node: &Arc<Node>, state: Folder) -> anyhow::Result<()> {
     let (began, shards) = (Instant::now(), &node.shards);
     let read = || {
         rustix::process::nice(LOADING_NICENESS).ok();
         state.load(|shard, entries| {
-            shards.with(shard, |replica| replica.load(entries));
+            if shards.is_on_disk(shard) {
+                shards.with(shard, |replica| replica.load(entries));
+            }
         })
     };
     // On a thread of its own, since niceness is inherited and cannot be taken back.
@@ -142,7 +148,7 @@ fn load(node: &Arc<Node>, state: Folder) -> anyhow::Result<()> {
         flushed.flushes.observe(took.as_micros() as Micros);
     })?;
     let _compactor = Compactor::start(shards.log.0.get_or_init(|| log), shards.clone())?;
-    for &shard in shards.held() {
+    for &shard in shards.on_disk() {
         shards.with(shard, Replica::finish_loading);
     }
     node.keeper.wake();

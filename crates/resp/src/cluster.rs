@@ -76,9 +76,9 @@ fn candidates(
     shard: ShardId,
     is_outnumbered: bool,
 ) -> impl Iterator<Item = NodeId> {
-    let replicas = server.replicas(shard).iter().copied();
-    let live = replicas.clone().filter(|&node| server.is_live(node)).count();
-    let is_cut_off = is_outnumbered && live < server.read_quorum();
+    let membership = server.membership(shard);
+    let is_cut_off = is_outnumbered && !membership.can_read(|node| server.is_live(node));
+    let replicas = membership.replicas().iter().copied();
     replicas.filter(move |&node| server.is_live(node) != is_cut_off)
 }
 

@@ -7,7 +7,9 @@ use crate::MAX_KEYS;
 
 #[derive(Debug, thiserror::Error)]
 pub enum Refusal {
-    #[error("TRYAGAIN too few replicas of shard {0} answered in time; nothing was written")]
+    #[error(
+        "TRYAGAIN too few replicas or notaries of shard {0} answered in time; nothing was written"
+    )]
     NoQuorum(ShardId),
     #[error("TRYAGAIN too many requests are waiting; nothing was written")]
     Overloaded,
@@ -19,7 +21,12 @@ pub enum Refusal {
          planned stop, or else `pawl salvage --shard {0}`"
     )]
     Halted(ShardId),
-    #[error("OOM the replicas of shard {0} are at their memory quota; nothing was written")]
+    #[error(
+        "LOST the current value of a register in shard {0} is on no disk that Pawl has; nothing \
+         was written. Writing the register anew mends it, with a higher version if it has one"
+    )]
+    Lost(ShardId),
+    #[error("OOM the nodes of shard {0} are at their memory quota; nothing was written")]
     OutOfMemory(ShardId),
     #[error(
         "STALE version {0} is in force; only PAWL.SET or PAWL.DEL with a higher one replaces it"
@@ -87,6 +94,7 @@ impl Refusal {
             Failure::NoQuorum => Refusal::NoQuorum(shard),
             Failure::Overloaded => Refusal::Overloaded,
             Failure::Halted => Refusal::Halted(shard),
+            Failure::Lost => Refusal::Lost(shard),
             Failure::OutOfMemory => Refusal::OutOfMemory(shard),
             Failure::Withdrawn => Refusal::Withdrawn,
             Failure::Uncertain => Refusal::Uncertain(shard),

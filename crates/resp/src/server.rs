@@ -1,6 +1,6 @@
 //! What a session needs from the node that runs it.
 
-use pawl_core::{NodeId, Operation, ShardId};
+use pawl_core::{Membership, NodeId, Operation, ShardId};
 use pawl_trust::Access;
 
 pub trait Server {
@@ -22,9 +22,7 @@ pub trait Server {
 
     fn this_node(&self) -> NodeId;
 
-    fn replicas(&self, shard: ShardId) -> &[NodeId];
-
-    fn read_quorum(&self) -> usize;
+    fn membership(&self, shard: ShardId) -> &Membership;
 
     /// Whether clients should be sent to `node`.
     fn is_live(&self, node: NodeId) -> bool;

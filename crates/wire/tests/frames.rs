@@ -20,8 +20,15 @@ fn fences_and_lifted_records_are_those_of_this_format() {
     let lifted: Record = borsh::from_slice(&lifted).unwrap();
     assert_eq!(
         (FORMAT_VERSION, &fence[..], lifted.value()),
-        (3, &[0, 1, 0, 0, 0, 7, 0, 0, 0][..], Some(&b"v"[..]))
+        (4, &[0, 1, 0, 0, 0, 7, 0, 0, 0][..], Some(&b"v"[..]))
     );
+}
+
+/// Format 3 has no bare tags.
+#[test]
+fn bare_tags_are_those_of_this_format() {
+    let bare = [&[40, 0][..], &[0; 36], &[4, 1, 0], b"k"].concat();
+    assert!(borsh::from_slice::<Record>(&bare).unwrap().is_bare());
 }
 
 proptest! {

@@ -67,8 +67,8 @@ impl Live for Camera {
         self.store.usage()
     }
 
-    fn rewrite(&self, shard: ShardId, key: &[u8], tag: Tag) -> bool {
-        self.store.rewrite(shard, key, tag)
+    fn rewrite(&self, shard: ShardId, logged: &Record) -> bool {
+        self.store.rewrite(shard, logged)
     }
 
     fn rewrite_all(&self, pace: &mut dyn FnMut()) {

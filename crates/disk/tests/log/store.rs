@@ -73,15 +73,17 @@ impl Live for Store {
         self.records.lock().values().map(usage).sum()
     }
 
-    fn rewrite(&self, shard: ShardId, key: &[u8], tag: Tag) -> bool {
+    fn rewrite(&self, shard: ShardId, logged: &Record) -> bool {
         let records = self.records.lock();
-        let held = records.get(&(shard, key.to_vec())).filter(|held| held.tag() == tag);
+        let held = records
+            .get(&(shard, logged.key().to_vec()))
+            .filter(|held| held.rank() == logged.rank());
         held.map(|held| self.log.append(shard, Entry::Keep(held.clone()))).is_some()
     }
 
     fn rewrite_all(&self, pace: &mut dyn FnMut()) {
-        for ((shard, key), record) in Store::records(self) {
-            self.rewrite(shard, &key, record.tag());
+        for ((shard, _), record) in Store::records(self) {
+            self.rewrite(shard, &record);
             pace();
         }
     }
@@ -119,7 +121,7 @@ fn apply(records: &mut Records, shard: ShardId, entry: Entry) {
     match entry {
         Entry::Keep(record) => {
             let name = (shard, record.key().to_vec());
-            if record.tag() > Tag::of(records.get(&name)) {
+            if records.get(&name).is_none_or(|held| record.rank() > held.rank()) {
                 records.insert(name, record);
             }
         }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
-use pawl_core::{Failure, Micros, NodeId, Operation, Outcome, ShardId, Ticket};
+use pawl_core::{Failure, Membership, Micros, NodeId, Operation, Outcome, ShardId, Ticket};
 use pawl_trust::{Access, Verified};
 use slab::Slab;
 
@@ -121,7 +121,7 @@ impl pawl_resp::Server for Serving<'_> {
     }
 
     fn shard_count(&self) -> usize {
-        self.desk.node.settings.placement.len()
+        self.desk.node.settings.memberships.len()
     }
 
     fn node_count(&self) -> usize {
@@ -132,16 +132,13 @@ impl pawl_resp::Server for Serving<'_> {
         self.desk.node.id
     }
 
-    fn replicas(&self, shard: ShardId) -> &[NodeId] {
-        self.desk.node.settings.replicas(shard)
-    }
-
-    fn read_quorum(&self) -> usize {
-        self.desk.node.settings.quorums.read()
+    fn membership(&self, shard: ShardId) -> &Membership {
+        self.desk.node.settings.membership(shard)
     }
 
     fn is_live(&self, node: NodeId) -> bool {
-        node == self.this_node() || self.desk.node.view.read().takes_clients(node)
+        let Node { id, view, settings, .. } = &*self.desk.node;
+        node == *id || view.read().takes_clients(node, settings)
     }
 
     fn client_address(&self, node: NodeId) -> (String, u16) {
@@ -151,13 +148,16 @@ impl pawl_resp::Server for Serving<'_> {
 
     fn facts(&self) -> Vec<(&'static str, String)> {
         let node = &self.desk.node;
-        let held = node.shards.held();
-        let serving = held.iter().filter(|&&shard| node.shards.is_serving(shard)).count();
+        let (replicas, notaries): (Vec<_>, Vec<_>) =
+            node.shards.held().iter().partition(|&&shard| node.shards.is_on_disk(shard));
+        let serving =
+            |held: &[ShardId]| held.iter().filter(|&&shard| node.shards.is_serving(shard)).count();
         vec![
             ("node", node.id.to_string()),
-            ("replicas_held", held.len().to_string()),
-            ("replicas_serving", serving.to_string()),
-            ("write_quorum", node.settings.quorums.write().to_string()),
+            ("replicas_held", replicas.len().to_string()),
+            ("replicas_serving", serving(&replicas).to_string()),
+            ("notaries_held", notaries.len().to_string()),
+            ("notaries_serving", serving(&notaries).to_string()),
             ("connected_clients", node.clients.load(Relaxed).to_string()),
         ]
     }

@@ -4,7 +4,7 @@ use std::fmt;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
-use pawl_core::{Report, ShardState};
+use pawl_core::{Report, ShardState, Usage};
 use pawl_disk::DiskLog;
 use prometheus_client::collector::Collector;
 use prometheus_client::encoding::{DescriptorEncoder, text};
@@ -91,6 +91,7 @@ fn requests(meters: &[Meter], out: &mut Exposition) -> fmt::Result {
         ("no-quorum", sum(|meter| &meter.no_quorum)),
         ("overloaded", sum(|meter| &meter.overloaded)),
         ("halted", sum(|meter| &meter.halted)),
+        ("lost", sum(|meter| &meter.lost)),
         ("out-of-memory", sum(|meter| &meter.out_of_memory)),
         ("uncertain", sum(|meter| &meter.uncertain)),
         ("stale", sum(|meter| &meter.stale)),
@@ -98,7 +99,7 @@ fn requests(meters: &[Meter], out: &mut Exposition) -> fmt::Result {
     out.counter("pawl_refusals_total", "Operations that ended in an error.")?.by("reason", reasons)
 }
 
-/// Only the shards that this node holds, so that each has as many reporters as replicas.
+/// Only the shards that this node holds, so that each has as many reporters as members.
 fn shards(node: &Node, view: &View, out: &mut Exposition) -> fmt::Result {
     const STATES: [(ShardState, &str); 4] = [
         (ShardState::Serving, "serving"),
@@ -107,13 +108,20 @@ fn shards(node: &Node, view: &View, out: &mut Exposition) -> fmt::Result {
         (ShardState::Halted, "halted"),
     ];
     let shards: Vec<_> = node.shards.held().iter().map(|&id| Shard::of(node, view, id)).collect();
-    out.gauge("pawl_witnesses_needed", "Serving replicas that a recovery must hear from.")?
-        .is(node.settings.quorums.witnesses())?;
-    out.gauge("pawl_shard_witnesses", "Serving replicas of the shard that this node can see.")?
-        .by("shard", shards.iter().map(|shard| (shard.shard, shard.witnesses)))?;
+    out.gauge("pawl_shard_restarts_to_halt", "The fewest restarts that would halt the shard.")?
+        .by("shard", shards.iter().map(|shard| (shard.shard, shard.restarts_to_halt)))?;
+    out.gauge("pawl_shard_lost_registers", "Registers whose value no serving replica has.")?
+        .by("shard", shards.iter().map(|shard| (shard.shard, shard.lost)))?;
+    let mut absent = out.gauge("pawl_shard_absent_members", "Members not seen to be serving.")?;
+    for shard in &shards {
+        for (role, members) in [("replica", &shard.replicas), ("notary", &shard.notaries)] {
+            let count = members.iter().filter(|member| !member.is_serving()).count();
+            absent.sample([("shard", &*shard.shard.to_string()), ("role", role)], count)?;
+        }
+    }
     let progress =
         |report: &Report| (report.shard, f64::from(percent_recovered(report.standing)) / 100.0);
-    out.gauge("pawl_recovery_progress_ratio", "How much of this node's replica is recovered.")?
+    out.gauge("pawl_recovery_progress_ratio", "How far this node has recovered the shard.")?
         .by("shard", own_reports(node, view).iter().map(progress))?;
     let mut states = out.gauge("pawl_shard_state", "1 for the state that the shard is in.")?;
     for shard in &shards {
@@ -126,11 +134,19 @@ fn shards(node: &Node, view: &View, out: &mut Exposition) -> fmt::Result {
 }
 
 fn storage(node: &Node, reports: &[Report], out: &mut Exposition) -> fmt::Result {
-    let (usages, log) = (reports.iter().map(|report| report.usage), node.shards.log.0.get());
+    let (replicas, notaries): (Vec<&Report>, Vec<&Report>) =
+        reports.iter().partition(|report| node.shards.is_on_disk(report.shard));
+    let usage = |reports: &[&Report]| reports.iter().map(|report| report.usage).sum::<Usage>();
+    let (stored, noted, log) = (usage(&replicas), usage(&notaries), node.shards.log.0.get());
     out.gauge("pawl_registers", "Registers in this node's replicas, deleted ones included.")?
-        .is(usages.clone().map(|usage| usage.registers).sum::<u64>())?;
-    out.gauge("pawl_register_bytes", "The size of those registers.")?
-        .is(usages.map(|usage| usage.bytes).sum::<u64>())?;
+        .is(stored.registers)?;
+    out.gauge("pawl_register_bytes", "The size of those registers.")?.is(stored.bytes)?;
+    out.gauge("pawl_notary_registers", "Registers whose tags this node's notaries hold.")?
+        .is(noted.registers)?;
+    out.gauge("pawl_notary_bytes", "The size of their keys, tags and kept values.")?
+        .is(noted.bytes)?;
+    out.gauge("pawl_notary_kept_values", "Values kept because they are on too few disks.")?
+        .is(notaries.iter().map(|report| report.kept_values).sum::<u64>())?;
     out.gauge("pawl_disk_bytes", "The size of the sealed log.")?
         .is(log.map_or(0, DiskLog::disk_bytes))?;
     out.gauge("pawl_disk_backlog_bytes", "Appended to the log and not yet flushed.")?

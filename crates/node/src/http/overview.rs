@@ -2,7 +2,9 @@
 
 use std::collections::BTreeSet;
 
-use pawl_core::{NodeId, Report, ShardId, ShardState, Standing, serving_peers};
+use pawl_core::{
+    NodeId, QuorumRule, Report, ShardId, ShardState, Standing, lost_registers, serving_peers,
+};
 use pawl_wire::Alarm;
 use serde::Serialize;
 
@@ -13,19 +15,18 @@ use crate::node::Node;
 pub(super) struct Overview<'a> {
     node: NodeId,
     version: &'static str,
-    write_quorum: usize,
-    witnesses_needed: usize,
     shard_count: usize,
-    nodes: Vec<Member<'a>>,
-    /// In a large cluster, only those whose replicas this node watches.
+    nodes: Vec<Machine<'a>>,
+    /// In a large cluster, only those whose members this node watches.
     shards: Vec<Shard>,
     alarms: Vec<Notice>,
 }
 
 #[derive(Serialize)]
-struct Member<'a> {
+struct Machine<'a> {
     node: NodeId,
     rack: &'a str,
+    is_notary_only: bool,
     is_reachable: bool,
 }
 
@@ -33,13 +34,18 @@ struct Member<'a> {
 pub(super) struct Shard {
     pub shard: ShardId,
     pub state: ShardState,
-    /// The replicas that could witness a recovery now.
-    pub witnesses: usize,
-    replicas: Vec<Replica>,
+    /// The fewest serving members whose restart would leave too few to witness a recovery.
+    pub restarts_to_halt: usize,
+    pub lost: u64,
+    /// The most that any one of its notaries keeps.
+    kept_values: u64,
+    rule: QuorumRule,
+    pub replicas: Vec<Member>,
+    pub notaries: Vec<Member>,
 }
 
 #[derive(Serialize)]
-struct Replica {
+pub(super) struct Member {
     node: NodeId,
     state: &'static str,
     percent: u8,
@@ -56,12 +62,13 @@ impl Overview<'_> {
         // A copy, because the keeper must not wait for a visitor.
         let (view, manifest) = (node.view.read().clone(), &node.folder.manifest);
         let is_shown = |&shard: &ShardId| {
-            let replicas = manifest.replicas(shard);
-            replicas.contains(&node.id) || replicas.iter().all(|&peer| view.has_asked(peer))
+            let members = manifest.membership(shard).members();
+            members.contains(&node.id) || members.iter().all(|&peer| view.has_asked(peer))
         };
-        let member = |id: NodeId| Member {
+        let machine = |id: NodeId| Machine {
             node: id,
             rack: &manifest.nodes[usize::from(id)].rack,
+            is_notary_only: manifest.nodes[usize::from(id)].notary_only,
             is_reachable: view.status(id).is_some(),
         };
         let statuses = manifest.node_ids().filter_map(|id| view.status(id));
@@ -70,10 +77,8 @@ impl Overview<'_> {
         Overview {
             node: node.id,
             version: env!("CARGO_PKG_VERSION"),
-            write_quorum: manifest.quorums.write(),
-            witnesses_needed: manifest.quorums.witnesses(),
-            shard_count: manifest.placement.len(),
-            nodes: manifest.node_ids().filter(|&id| view.has_asked(id)).map(member).collect(),
+            shard_count: manifest.memberships().len(),
+            nodes: manifest.node_ids().filter(|&id| view.has_asked(id)).map(machine).collect(),
             shards: shards.map(|shard| Shard::of(node, &view, shard)).collect(),
             alarms: alarms.into_iter().map(Notice::of).collect(),
         }
@@ -86,28 +91,32 @@ impl Overview<'_> {
 
 impl Shard {
     pub fn of(node: &Node, view: &View, shard: ShardId) -> Shard {
-        let replicas = node.settings.replicas(shard);
-        let reports = view.reports(shard, replicas);
-        let witnesses = serving_peers(&reports).1.len();
-        let can_recover = witnesses >= node.settings.quorums.witnesses();
-        let replica = |&node: &NodeId| {
-            Replica::of(
-                node,
-                view.status(node).and_then(|status| status.report(shard)),
-                can_recover,
-            )
+        let membership = node.settings.membership(shard);
+        let reports = view.reports(shard, &node.settings);
+        let (_, serving) = serving_peers(&reports);
+        let can_recover = membership.is_read_quorum(|node| serving.contains(&node));
+        let member = |&node: &NodeId| {
+            Member::of(node, view.status(node).and_then(|it| it.report(shard)), can_recover)
         };
         Shard {
             shard,
-            state: ShardState::of(node.settings.quorums, &reports),
-            witnesses,
-            replicas: replicas.iter().map(replica).collect(),
+            state: ShardState::of(membership, &reports),
+            restarts_to_halt: membership.restarts_to_halt(|node| serving.contains(&node)),
+            lost: lost_registers(membership, &reports),
+            kept_values: reports.iter().map(|(_, report)| report.kept_values).max().unwrap_or(0),
+            rule: membership.rule(),
+            replicas: membership.replicas().iter().map(member).collect(),
+            notaries: membership.notaries().iter().map(member).collect(),
         }
     }
 }
 
-impl Replica {
-    fn of(node: NodeId, report: Option<&Report>, can_recover: bool) -> Replica {
+impl Member {
+    pub fn is_serving(&self) -> bool {
+        self.state == "serving"
+    }
+
+    fn of(node: NodeId, report: Option<&Report>, can_recover: bool) -> Member {
         let standing = report.map(|report| report.standing);
         let state = match standing {
             None => "unreachable",
@@ -116,7 +125,7 @@ impl Replica {
             Some(standing) if standing.is_stranded() && !can_recover => "stranded",
             Some(_) => "recovering",
         };
-        Replica { node, state, percent: standing.map_or(0, percent_recovered) }
+        Member { node, state, percent: standing.map_or(0, percent_recovered) }
     }
 }
 

@@ -57,14 +57,15 @@ impl Routes {
     }
 }
 
-/// A ready node has recovered all of its shards. It says nothing of the other nodes.
+/// A ready node has recovered all of its replicas and notaries. It says nothing of the other nodes.
 pub(super) fn why_not_ready(node: &Node) -> Option<String> {
     let held = node.shards.held();
     let waiting = held.iter().filter(|&&shard| !node.shards.is_serving(shard)).count();
     if node.is_stopping.load(Relaxed) {
         Some("stopping\n".into())
     } else {
-        (waiting > 0).then(|| format!("{waiting} of {} replicas are not serving\n", held.len()))
+        (waiting > 0)
+            .then(|| format!("{waiting} of {} replicas and notaries are not serving\n", held.len()))
     }
 }
 

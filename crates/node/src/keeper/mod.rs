@@ -16,7 +16,7 @@ use pawl_trust::{Identity, Signed};
 use pawl_wire::{Alarm, Frame, Lane, Orders, Status};
 
 pub(crate) use self::sightings::Sightings;
-use self::triage::Need;
+use self::triage::{Case, Need, Triage};
 pub(crate) use self::view::View;
 use self::watch::Watch;
 use self::wrong_passwords::WrongPasswords;
@@ -26,7 +26,7 @@ use crate::peers::{Exchange, Route};
 
 /// How often the keeper looks at its replicas and asks its peers how they are.
 const CALM_TICK: Micros = 500_000;
-/// The same, while one of this node's replicas is not serving.
+/// The same, while one of this node's replicas or notaries is not serving.
 const URGENT_TICK: Micros = 100_000;
 const UNREACHABLE_AFTER: Micros = 1_600_000;
 /// A write is abandoned once it has stayed unsettled from one sweep to the next.
@@ -40,8 +40,9 @@ pub(crate) struct Keeper {
     node: Arc<Node>,
     exchange: Exchange,
     watched: Vec<NodeId>,
-    /// The shards whose replica here is not serving.
+    /// The shards whose replica or notary here is not serving.
     rebuilding: Vec<ShardId>,
+    triage: Triage,
     watch: Watch,
     wrong_passwords: WrongPasswords,
     quota_bytes: u64,
@@ -53,8 +54,9 @@ pub(crate) struct Keeper {
 impl Keeper {
     pub fn new(node: Arc<Node>, poll: Poll, quota_bytes: u64) -> anyhow::Result<Keeper> {
         let manifest = &node.folder.manifest;
-        let is_neighbour =
-            |peer| node.shards.held().iter().any(|&shard| manifest.replicas(shard).contains(&peer));
+        let is_neighbour = |peer| {
+            node.shards.held().iter().any(|&shard| manifest.membership(shard).contains(peer))
+        };
         let is_watched = |&peer: &NodeId| {
             peer != node.id
                 && (manifest.nodes.len() <= MOST_NODES_TO_WATCH_ALL || is_neighbour(peer))
@@ -63,6 +65,7 @@ impl Keeper {
             exchange: Exchange::new(&node, Lane::Keeper, poll)?,
             watched: manifest.node_ids().filter(is_watched).collect(),
             rebuilding: node.shards.held().to_vec(),
+            triage: Triage::default(),
             watch: Watch::default(),
             wrong_passwords: WrongPasswords::default(),
             quota_bytes,
@@ -172,19 +175,21 @@ impl Keeper {
             node.shards.with(shard, |replica| replica.set_at_quota(at_quota));
             self.rebuilding.extend((!node.shards.is_serving(shard)).then_some(shard));
         }
-        *node.agenda.write() = self.agenda();
+        *node.agenda.write() = self.triage.agenda(&self.cases(), self.exchange.links.now);
         if was_rebuilding && self.rebuilding.is_empty() {
-            tracing::info!("every replica is serving");
+            tracing::info!("every replica and notary is serving");
         }
     }
 
-    fn agenda(&self) -> Vec<ShardId> {
+    fn cases(&self) -> Vec<Case> {
         let (node, view) = (&self.node, self.node.view.read());
-        let need = |&shard: &ShardId| {
-            let reports = view.reports(shard, node.settings.replicas(shard));
-            (shard, Need::of(node.settings.quorums, node.id, &reports))
+        let case = |&shard: &ShardId| {
+            let (membership, reports) =
+                (node.settings.membership(shard), view.reports(shard, &node.settings));
+            let need = Need::of(membership, node.id, &reports);
+            Case { shard, need, is_notary: membership.is_notary(node.id) }
         };
-        triage::agenda(&self.rebuilding.iter().map(need).collect::<Vec<_>>())
+        self.rebuilding.iter().map(case).collect()
     }
 
     fn status(&self) -> Status {
@@ -204,10 +209,7 @@ impl Keeper {
 
     fn state(&self, shard: ShardId) -> ShardState {
         let settings = &self.node.settings;
-        ShardState::of(
-            settings.quorums,
-            &self.node.view.read().reports(shard, settings.replicas(shard)),
-        )
+        ShardState::of(settings.membership(shard), &self.node.view.read().reports(shard, settings))
     }
 
     fn finish_abandoned_writes(&mut self) {

@@ -1,48 +1,98 @@
-//! Which of this node's replicas to rebuild now.
+//! Which of this node's replicas and notaries to rebuild now.
 //!
-//! After a rack event three replicas of a shard recover, but it writes again once two have. If each
-//! node holds back the shards for which it is the third, there is a third less to copy until then.
+//! After a rack event a shard writes again before all of its members have recovered. If each node
+//! holds back those that the shard can do without, there is that much less to copy until then.
 //! Putting them last in the queue is not enough: many are copied at once, and all end together.
 
 use std::hash::{DefaultHasher, Hash, Hasher};
 
-use pawl_core::{NodeId, Quorums, Report, ShardId, Standing, serving_peers};
+use pawl_core::{Membership, Micros, NodeId, Report, ShardId, Standing, serving_peers};
 
-#[derive(Clone, Copy, Debug, PartialEq)]
+/// A notary gives way to this node's replicas for no longer, since they may be waiting for the disk.
+const NOTARY_PATIENCE: Micros = 3_000_000;
+
+#[derive(Default)]
+pub(super) struct Triage {
+    /// Since when some shard has been waiting for this node.
+    awaited_since: Option<Micros>,
+}
+
+/// A replica or a notary of this node that is not serving.
+pub(super) struct Case {
+    pub shard: ShardId,
+    pub need: Need,
+    pub is_notary: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Need {
-    /// The shard takes no writes until this replica serves.
+    /// The shard takes no writes until this member serves.
     Awaited,
-    /// It serves already, or will once the replicas ahead of this one do.
-    Spare,
     /// Loading, fenced or short of witnesses: it neither holds others back nor is held back.
     Other,
+    /// The shard takes writes already, or will once other members serve.
+    Spare,
+}
+
+impl Triage {
+    /// The most urgent first.
+    pub fn agenda(&mut self, cases: &[Case], now: Micros) -> Vec<ShardId> {
+        let is_any_awaited = cases.iter().any(|case| case.need == Need::Awaited);
+        self.awaited_since = is_any_awaited.then(|| self.awaited_since.unwrap_or(now));
+        let gives_way = |case: &Case| {
+            let is_patient = |since| !case.is_notary || now < since + NOTARY_PATIENCE;
+            case.need == Need::Spare && self.awaited_since.is_some_and(is_patient)
+        };
+        let mut due: Vec<_> = cases.iter().filter(|case| !gives_way(case)).collect();
+        due.sort_by_key(|case| case.need);
+        due.iter().map(|case| case.shard).collect()
+    }
 }
 
 impl Need {
     /// `reports` are one shard's, this node's among them.
-    pub fn of(quorums: Quorums, me: NodeId, reports: &[(NodeId, Report)]) -> Need {
-        let copying = || reports.iter().filter(|(_, report)| is_copying(report));
-        let Some((_, own)) = copying().find(|&&(node, _)| node == me) else { return Need::Other };
-        let ahead = copying().filter(|&&(node, _)| place(own.shard, node) < place(own.shard, me));
-        match serving_peers(reports).1.len() {
-            serving if serving < quorums.witnesses() => Need::Other,
-            serving if serving + ahead.count() < quorums.write() => Need::Awaited,
-            _ => Need::Spare,
+    pub fn of(membership: &Membership, me: NodeId, reports: &[(NodeId, Report)]) -> Need {
+        let (_, serving) = serving_peers(reports);
+        let copying = reports.iter().filter(|(_, report)| is_copying(report));
+        let Some((_, own)) = copying.clone().find(|&&(node, _)| node == me) else {
+            return Need::Other;
+        };
+        if !membership.is_read_quorum(|node| serving.contains(&node)) {
+            return Need::Other;
         }
+        // A notary cannot stand in for a replica, nor the reverse, so each kind decides alone.
+        let is_my_kind = |node| membership.is_notary(node) == membership.is_notary(me);
+        let mut rivals: Vec<_> = copying.map(|it| it.0).filter(|&node| is_my_kind(node)).collect();
+        rivals.sort_by_key(|&node| place(own.shard, node));
+        let suffice = |chosen: &[NodeId]| {
+            let has = |node| !is_my_kind(node) || serving.contains(&node) || chosen.contains(&node);
+            membership.is_write_quorum(has)
+        };
+        if fewest(&rivals, suffice).contains(&me) { Need::Awaited } else { Need::Spare }
     }
 }
 
-pub(super) fn agenda(needs: &[(ShardId, Need)]) -> Vec<ShardId> {
-    let is_any_awaited = needs.iter().any(|&(_, need)| need == Need::Awaited);
-    let is_due = |need| need != Need::Spare || !is_any_awaited;
-    needs.iter().filter(|&&(_, need)| is_due(need)).map(|&(shard, _)| shard).collect()
+/// The fewest of `nodes` that `suffice`, or all of them if they do not. Under quorums by rack the
+/// first node to be left out decides which others can be, so each is tried in that place.
+fn fewest(nodes: &[NodeId], suffice: impl Fn(&[NodeId]) -> bool) -> Vec<NodeId> {
+    let leave_out_from = |first| {
+        let mut chosen = nodes.to_vec();
+        for &node in &nodes[first..] {
+            chosen.retain(|&other| other != node);
+            if !suffice(&chosen) {
+                chosen.push(node);
+            }
+        }
+        chosen
+    };
+    (0..nodes.len()).map(leave_out_from).min_by_key(Vec::len).unwrap_or_default()
 }
 
 fn is_copying(report: &Report) -> bool {
     matches!(report.standing, Standing::Recovering { lacks_witnesses: false, .. })
 }
 
-/// An order that all nodes compute alike, and that puts each last equally often.
+/// An order that all nodes compute alike, and that puts each first equally often.
 fn place(shard: ShardId, node: NodeId) -> u64 {
     let mut hasher = DefaultHasher::new();
     (shard, node).hash(&mut hasher);
@@ -51,42 +101,96 @@ fn place(shard: ShardId, node: NodeId) -> u64 {
 
 #[cfg(test)]
 mod tests {
+    use std::ops::Range;
+
+    use pawl_core::QuorumRule;
+
+    use super::Need::*;
     use super::*;
 
-    /// What each of the first `recovering` nodes makes of the shard. The last `down` are missing.
-    fn needs(shard: ShardId, recovering: NodeId, down: NodeId) -> Vec<Need> {
-        let report = |node| {
-            let standing = if node < recovering {
+    fn counted() -> Membership {
+        Membership::counted(&[0, 1, 2, 3, 4], 4).unwrap()
+    }
+
+    /// Replicas 0, 1 and 2 share a rack.
+    fn by_rack() -> Membership {
+        Membership::new(&[0, 1, 2, 3, 4], &[5, 6, 7], QuorumRule::ByRack, |node| node.max(2))
+            .unwrap()
+    }
+
+    /// What each of the `recovering` nodes makes of the shard.
+    fn needs(
+        membership: &Membership,
+        shard: ShardId,
+        recovering: &[NodeId],
+        down: Range<NodeId>,
+    ) -> Vec<Need> {
+        let report = |&node: &NodeId| {
+            let standing = if recovering.contains(&node) {
                 Standing::Recovering { percent: 0, lacks_witnesses: false }
             } else {
                 Standing::Serving { epoch: 1, writable: true }
             };
-            let usage = Default::default();
-            (node, Report { shard, incarnation: 0, standing, digest: 0, usage, highest_epoch: 0 })
+            let report = Report {
+                shard,
+                standing,
+                incarnation: 0,
+                digest: 0,
+                usage: Default::default(),
+                highest_epoch: 0,
+                lost: 0,
+                kept_values: 0,
+            };
+            (node, report)
         };
-        let reports: Vec<_> = (0..5 - down).map(report).collect();
-        (0..recovering).map(|me| Need::of(Quorums::new(5, 4).unwrap(), me, &reports)).collect()
+        let reachable = membership.members().iter().filter(|node| !down.contains(node));
+        let reports: Vec<_> = reachable.map(report).collect();
+        recovering.iter().map(|&me| Need::of(membership, me, &reports)).collect()
     }
 
     #[test]
     fn of_three_that_recover_one_is_spare_and_each_takes_its_turn() {
         let mut spared = [0; 3];
-        for needs in (0..300).map(|shard| needs(shard, 3, 0)) {
-            assert_eq!(needs.iter().filter(|&&need| need == Need::Awaited).count(), 2);
-            spared[needs.iter().position(|&need| need == Need::Spare).unwrap()] += 1;
+        for needs in (0..300).map(|shard| needs(&counted(), shard, &[0, 1, 2], 0..0)) {
+            assert_eq!(needs.iter().filter(|&&need| need == Awaited).count(), 2);
+            spared[needs.iter().position(|&need| need == Spare).unwrap()] += 1;
         }
         assert!(spared.iter().all(|&count| count > 70), "{spared:?}");
     }
 
     #[test]
     fn nobody_is_spare_in_place_of_a_node_that_is_down() {
-        assert_eq!(needs(0, 2, 1), [Need::Awaited; 2]);
-        assert_eq!(needs(0, 4, 0), [Need::Other; 4]);
+        assert_eq!(needs(&counted(), 0, &[0, 1], 4..5), [Awaited; 2]);
+        assert_eq!(needs(&counted(), 0, &[0, 1, 2, 3], 0..0), [Other; 4]);
     }
 
     #[test]
-    fn a_spare_replica_waits_only_for_one_that_is_awaited() {
-        assert_eq!(agenda(&[(0, Need::Spare), (1, Need::Awaited), (2, Need::Other)]), [1, 2]);
-        assert_eq!(agenda(&[(0, Need::Spare), (2, Need::Other)]), [0, 2]);
+    fn when_all_five_recover_from_notaries_the_smallest_write_quorum_goes_first() {
+        for shard in 0..50 {
+            let needs = needs(&by_rack(), shard, &[0, 1, 2, 3, 4], 0..0);
+            assert_eq!(needs, [Spare, Spare, Spare, Awaited, Awaited]);
+        }
+    }
+
+    #[test]
+    fn replicas_and_notaries_that_return_together_are_judged_apart() {
+        assert_eq!(needs(&by_rack(), 0, &[0, 1, 2, 5], 0..0), [Spare; 4]);
+        assert_eq!(needs(&by_rack(), 0, &[0, 1, 2, 5], 7..8), [Spare, Spare, Spare, Awaited]);
+        assert_eq!(needs(&by_rack(), 0, &[3, 5], 0..3), [Awaited, Spare]);
+    }
+
+    #[test]
+    fn the_spare_wait_only_for_the_awaited_and_a_notary_not_for_long() {
+        let case = |shard, need, is_notary| Case { shard, need, is_notary };
+        let cases = [
+            case(0, Spare, false),
+            case(1, Spare, true),
+            case(2, Other, false),
+            case(3, Awaited, false),
+        ];
+        let mut triage = Triage::default();
+        assert_eq!(triage.agenda(&cases, 0), [3, 2]);
+        assert_eq!(triage.agenda(&cases, NOTARY_PATIENCE), [3, 2, 1]);
+        assert_eq!(triage.agenda(&cases[..3], NOTARY_PATIENCE), [2, 0, 1]);
     }
 }

@@ -1,6 +1,6 @@
 //! What this node last heard from the others. It steers recovery and clients; it proves nothing.
 
-use pawl_core::{Micros, NodeId, Report, ShardId, Standing};
+use pawl_core::{Micros, NodeId, Report, Settings, ShardId, Standing};
 use pawl_wire::Status;
 
 #[derive(Clone)]
@@ -36,19 +36,21 @@ impl View {
         !matches!(self.nodes[usize::from(node)], Heard::Nothing)
     }
 
-    /// One for each of `replicas` that can be reached.
-    pub fn reports(&self, shard: ShardId, replicas: &[NodeId]) -> Vec<(NodeId, Report)> {
-        replicas
-            .iter()
-            .filter_map(|&node| Some((node, *self.status(node)?.report(shard)?)))
-            .collect()
+    /// One for each of the shard's members that can be reached.
+    pub fn reports(&self, shard: ShardId, settings: &Settings) -> Vec<(NodeId, Report)> {
+        let members = settings.membership(shard).members().iter();
+        members.filter_map(|&node| Some((node, *self.status(node)?.report(shard)?))).collect()
     }
 
-    pub fn takes_clients(&self, node: NodeId) -> bool {
+    pub fn takes_clients(&self, node: NodeId, settings: &Settings) -> bool {
         match &self.nodes[usize::from(node)] {
             Heard::Nothing => true,
             Heard::Status { status, .. } => {
-                !status.is_stopping && !status.reports.iter().any(is_rebuilding)
+                let is_replica = |report: &&Report| {
+                    let membership = settings.memberships.get(usize::from(report.shard));
+                    membership.is_some_and(|membership| membership.is_replica(node))
+                };
+                !status.is_stopping && !status.reports.iter().filter(is_replica).any(is_rebuilding)
             }
             Heard::Unreachable => false,
         }
@@ -76,7 +78,8 @@ impl View {
     }
 }
 
-/// Such a node could serve clients, but it is busy, and would ask two peers for each read.
+/// Such a node could serve clients, but it is busy, and would ask two peers for each read. Healthy
+/// reads do not use notaries, so the same is not true of a node that rebuilds only those.
 fn is_rebuilding(report: &Report) -> bool {
     matches!(
         report.standing,

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::mem::replace;
 
 use pawl_core::{
-    Epoch, Micros, NodeId, Quorums, Report, ShardId, ShardState, Standing, serving_peers,
+    Epoch, Membership, Micros, NodeId, Report, ShardId, ShardState, Standing, serving_peers,
 };
 
 use crate::node::Node;
@@ -19,7 +19,7 @@ pub(super) struct Watch(BTreeMap<ShardId, History>);
 #[derive(Default)]
 struct History {
     seen: Condition,
-    /// The highest in which a replica was seen to serve.
+    /// The highest in which a member was seen to serve.
     epoch: Epoch,
     seen_since: Micros,
     told: Condition,
@@ -30,7 +30,7 @@ enum Condition {
     #[default]
     HasSpareWitness,
     AtTheBound,
-    /// Its replicas reopen together, but their reports come one by one and would look like danger.
+    /// Its members reopen together, but their reports come one by one and would look like danger.
     Reopening,
     Halted(Cause),
 }
@@ -47,8 +47,9 @@ impl Watch {
     pub fn log_changes(&mut self, node: &Node, now: Micros) {
         let mut changes = BTreeMap::<Condition, Vec<ShardId>>::new();
         for &shard in node.shards.held() {
-            let reports = node.view.read().reports(shard, node.settings.replicas(shard));
-            let Some(condition) = Condition::of(node.settings.quorums, &reports) else { continue };
+            let reports = node.view.read().reports(shard, &node.settings);
+            let membership = node.settings.membership(shard);
+            let Some(condition) = Condition::of(membership, &reports) else { continue };
             let (epoch, _) = serving_peers(&reports);
             if let Some(news) = self.0.entry(shard).or_default().look(condition, epoch, now) {
                 changes.entry(news).or_default().push(shard);
@@ -70,12 +71,12 @@ impl Watch {
                 ),
                 Condition::Halted(Cause::Empty) => log_halt(
                     &shards,
-                    "too few replicas remember them, and none holds a register; run `pawl init` \
+                    "too few nodes remember them, and none holds a register; run `pawl init` \
                      if the cluster is new, or else see `pawl status`",
                 ),
                 Condition::Halted(Cause::Restarted) => log_halt(
                     &shards,
-                    "too many replicas restarted together to witness a recovery; run \
+                    "too many nodes restarted together to witness a recovery; run \
                      `pawl resume` after a planned stop, or else `pawl salvage`",
                 ),
             }
@@ -94,7 +95,7 @@ impl History {
             (Condition::Halted(_), Condition::AtTheBound) => Condition::Reopening,
             _ => condition,
         };
-        // The first replica to serve a new epoch still has its peers' reports from before it.
+        // The first member to serve a new epoch still has its peers' reports from before it.
         let is_new_epoch = replace(&mut self.epoch, epoch) < epoch;
         if replace(&mut self.seen, condition) != condition || is_new_epoch {
             self.seen_since = now;
@@ -109,12 +110,13 @@ impl History {
 }
 
 impl Condition {
-    /// `None` if too few replicas can be reached to say.
-    fn of(quorums: Quorums, reports: &[(NodeId, Report)]) -> Option<Condition> {
-        match ShardState::of(quorums, reports) {
+    /// `None` if too few members can be reached to say.
+    fn of(membership: &Membership, reports: &[(NodeId, Report)]) -> Option<Condition> {
+        let (_, serving) = serving_peers(reports);
+        match ShardState::of(membership, reports) {
             ShardState::Unavailable => None,
             ShardState::Halted => Some(Condition::Halted(Cause::of(reports))),
-            _ if serving_peers(reports).1.len() > quorums.witnesses() => {
+            _ if membership.restarts_to_halt(|node| serving.contains(&node)) > 1 => {
                 Some(Condition::HasSpareWitness)
             }
             _ => Some(Condition::AtTheBound),

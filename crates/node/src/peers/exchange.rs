@@ -112,15 +112,10 @@ impl Exchange {
                 (Identity::Node(from), Frame::Message(Message::Reply { round, reply })) => {
                     self.coordinator.on_reply(from, round, reply, self.links.now, &mut self.links);
                 }
-                (
-                    Identity::Node(from),
-                    Frame::Message(
-                        message @ (Message::Request { shard, .. }
-                        | Message::Settle { shard, .. }
-                        | Message::Retract { shard, .. }
-                        | Message::Pull { shard, .. }),
-                    ),
-                ) => {
+                (Identity::Node(from), Frame::Message(message))
+                    if !matches!(message, Message::Page { .. }) =>
+                {
+                    let Some(shard) = message.shard() else { continue };
                     if let Some(response) = self.node.shards.receive(from, shard, message) {
                         // Since the check above, another thread may have learnt a newer list from
                         // a witness and put this replica into service.

@@ -17,7 +17,7 @@ use self::pacer::{MAX_PAGES_IN_FLIGHT, Pacer};
 use crate::node::Node;
 use crate::peers::Exchange;
 
-/// How often every replica is polled. While one is not serving, the keeper calls far more often.
+/// How often every member is polled. While one is not serving, the keeper calls far more often.
 const ROUNDS_INTERVAL: Micros = 500_000;
 
 pub(crate) struct Porter {
@@ -50,6 +50,7 @@ impl Porter {
                 self.handle(route.from, frame);
             }
             self.rebuild();
+            self.pacer.poll_deferred(&self.node, &mut self.exchange.links);
             if self.exchange.links.now >= self.rounds_at {
                 self.rounds_at = self.exchange.links.now + ROUNDS_INTERVAL;
                 for shard in self.share_of(self.node.shards.held()) {
@@ -97,7 +98,7 @@ impl Porter {
             if node.shards.is_serving(shard) {
                 node.keeper.wake();
             }
-            if self.pacer.is_full(node, self.exchange.links.now) {
+            if self.pacer.is_full(self.exchange.links.now) {
                 break;
             }
         }

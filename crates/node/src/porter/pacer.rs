@@ -1,12 +1,12 @@
-//! Sets the pace of recovery and catch-up: a few pages in flight, and only while the disk keeps up.
+//! Sets the pace of recovery and catch-up: a few pages in flight, and for a replica only while the
+//! disk keeps up.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, VecDeque};
 
-use pawl_core::{Entry, Log, Message, Micros, NodeId, Outbox, Position, ShardId};
+use pawl_core::{Message, Micros, NodeId, Outbox, ShardId};
 
 use crate::node::Node;
 use crate::peers::Links;
-use crate::shards::LateLog;
 
 pub(super) const MAX_PAGES_IN_FLIGHT: usize = 8;
 /// Live writes queue behind whatever recovery has put in the log.
@@ -17,12 +17,9 @@ const OVERDUE: Micros = 100_000;
 #[derive(Default)]
 pub(super) struct Pacer {
     asked_at: HashMap<ShardId, Micros>,
-}
-
-/// A replica asks for no page while the log says that it is backlogged.
-struct PacedLog<'a> {
-    log: &'a LateLog,
-    must_wait: bool,
+    /// Serving members that were polled while too many pages were in flight. One may be searching
+    /// for lost registers or releasing values, which should not wait for the next round.
+    deferred: VecDeque<ShardId>,
 }
 
 struct CountingOutbox<'a> {
@@ -35,33 +32,36 @@ impl Pacer {
         self.asked_at.remove(&shard);
     }
 
-    pub fn is_full(&mut self, node: &Node, now: Micros) -> bool {
+    pub fn is_full(&mut self, now: Micros) -> bool {
         self.asked_at.retain(|_, asked_at| now < *asked_at + OVERDUE);
         self.asked_at.len() >= MAX_PAGES_IN_FLIGHT
-            || node.shards.log.0.get().is_none_or(|log| log.backlog_bytes() > MAX_BACKLOG_BYTES)
     }
 
     pub fn poll(&mut self, node: &Node, shard: ShardId, links: &mut Links) {
-        let mut peers = node.view.read().reports(shard, node.settings.replicas(shard));
+        let (shards, now) = (&node.shards, links.now);
+        let is_disk_behind = match shards.log.0.get() {
+            _ if !shards.is_on_disk(shard) => false,
+            Some(log) => log.backlog_bytes() > MAX_BACKLOG_BYTES,
+            // It has nothing to do yet, and notaries should not wait while the loader has its lock.
+            None => return,
+        };
+        let is_full = self.is_full(now);
+        if is_full && shards.is_serving(shard) && !self.deferred.contains(&shard) {
+            self.deferred.push_back(shard);
+        }
+        let mut peers = node.view.read().reports(shard, &node.settings);
         peers.retain(|&(peer, _)| peer != node.id);
-        let now = links.now;
-        let log = PacedLog { log: &node.shards.log, must_wait: self.is_full(node, now) };
-        let out = &mut CountingOutbox { links, pacer: self };
-        node.shards.with(shard, |replica| replica.poll(now, &peers, &log, out));
-    }
-}
-
-impl Log for PacedLog<'_> {
-    fn append(&self, shard: ShardId, entry: Entry) -> Position {
-        self.log.append(shard, entry)
+        let (must_wait, out) =
+            (is_full || is_disk_behind, &mut CountingOutbox { links, pacer: self });
+        shards.with(shard, |replica| replica.poll(now, &peers, must_wait, &shards.log, out));
     }
 
-    fn durable(&self) -> Position {
-        self.log.durable()
-    }
-
-    fn is_backlogged(&self) -> bool {
-        self.must_wait || self.log.is_backlogged()
+    pub fn poll_deferred(&mut self, node: &Node, links: &mut Links) {
+        while !self.is_full(links.now)
+            && let Some(shard) = self.deferred.pop_front()
+        {
+            self.poll(node, shard, links);
+        }
     }
 }
 

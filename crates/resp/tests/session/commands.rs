@@ -98,6 +98,8 @@ fn an_error_says_that_nothing_was_written_only_if_that_is_so() {
         (failed(NoQuorum), failed(Halted), "-TRYAGAIN "),
         (failed(Overloaded), failed(Overloaded), "-TRYAGAIN "),
         (failed(Halted), failed(Halted), "-CLUSTERDOWN shard 3 "),
+        (failed(Lost), failed(Lost), "-LOST "),
+        (failed(Lost), written(), "-UNCERTAIN "),
         (failed(OutOfMemory), failed(NoQuorum), "-OOM "),
         (Outcome::Stale { version: 3 }, failed(NoQuorum), "-STALE version 3 "),
         (failed(NoQuorum), failed(Uncertain), "-UNCERTAIN "),
@@ -111,6 +113,17 @@ fn an_error_says_that_nothing_was_written_only_if_that_is_so() {
         client.end(0, second);
         let reply = client.settle();
         assert!(reply.starts_with(expected), "{reply}");
+    }
+}
+
+#[test]
+fn a_lost_register_is_never_answered_as_missing() {
+    for command in ["GET a", "MGET a b", "EXISTS a b", "PAWL.GET a", "PAWL.SET a 1 v", "SET a v"] {
+        let mut client = Client::new();
+        client.send(encode(command));
+        client.end(0, Outcome::Failed(Failure::Lost));
+        let reply = client.settle();
+        assert!(reply.starts_with("-LOST ") && reply.lines().count() == 1, "{command}: {reply}");
     }
 }
 

@@ -2,7 +2,7 @@
 
 use std::collections::HashMap;
 
-use pawl_core::{Key, NodeId, Operation, Outcome, Record, ShardId, Tag};
+use pawl_core::{Key, Membership, NodeId, Operation, Outcome, Record, ShardId, Tag};
 use pawl_resp::client::encode_command;
 use pawl_resp::{Server, Session, shard_of, slot};
 use pawl_trust::Access;
@@ -11,7 +11,7 @@ pub struct Node {
     pub running: Vec<(u32, ShardId, Operation)>,
     pub registers: HashMap<Key, Record>,
     pub access: Option<Access>,
-    pub placement: Vec<Vec<NodeId>>,
+    pub memberships: Vec<Membership>,
     pub dead: Vec<NodeId>,
     pub is_shedding: bool,
 }
@@ -28,7 +28,7 @@ impl Client {
             running: Vec::new(),
             registers: HashMap::new(),
             access: None,
-            placement: vec![(0..5).collect(); 4],
+            memberships: vec![Membership::counted(&[0, 1, 2, 3, 4], 4).unwrap(); 4],
             dead: Vec::new(),
             is_shedding: false,
         };
@@ -131,7 +131,7 @@ impl Server for Node {
     fn on_wrong_password(&mut self) {}
 
     fn shard_count(&self) -> usize {
-        self.placement.len()
+        self.memberships.len()
     }
 
     fn node_count(&self) -> usize {
@@ -142,12 +142,8 @@ impl Server for Node {
         6
     }
 
-    fn replicas(&self, shard: ShardId) -> &[NodeId] {
-        &self.placement[usize::from(shard)]
-    }
-
-    fn read_quorum(&self) -> usize {
-        2
+    fn membership(&self, shard: ShardId) -> &Membership {
+        &self.memberships[usize::from(shard)]
     }
 
     fn is_live(&self, node: NodeId) -> bool {

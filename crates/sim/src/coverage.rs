@@ -18,13 +18,18 @@ marks! {
     ReadFinishing,
     /// Answered while too few replicas served for a write.
     ReadInOutage,
+    /// Answered while the serving replicas were no read quorum.
+    ReadThroughNotaries,
     Written,
+    /// Acknowledged while two or more of the shard's replicas were not serving.
+    WrittenWithoutARack,
     Stale,
     Listed,
     Uncertain,
     RefusedNoQuorum,
     RefusedHalted,
     RefusedOutOfMemory,
+    RefusedLost,
     Backlogged,
     /// A replica stored, restarted and recovered before its confirm came.
     ConfirmAfterRecovery,
@@ -35,6 +40,16 @@ marks! {
     RestartInRecovery,
     RecoveredFromFalseDisk,
     IndexPaged,
+    /// A replica began to serve while the others that served were no read quorum.
+    RecoveredFromNotaries,
+    /// A search was answered with a record.
+    RecordFound,
+    /// A search was answered with a record above the one that it was for.
+    HigherRecordFound,
+    /// A notary asked whether the values that it had kept were on enough disks.
+    ValuesReleased,
+    /// A stop, resume or salvage gathered a bare tag.
+    LostRegisterGathered,
     /// Recovery or gathering took a record off a disk.
     RecordDropped,
     /// A replica gave up an old epoch or a forgotten fence.

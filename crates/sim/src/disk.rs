@@ -41,7 +41,7 @@ impl Disk {
     pub fn record(&self, key: &[u8]) -> Option<&Record> {
         self.flushed.iter().fold(None, |held: Option<&Record>, (_, entry)| match entry {
             Entry::Keep(record) if record.key() == key => {
-                held.into_iter().chain([record]).max_by_key(|record| record.tag())
+                held.into_iter().chain([record]).max_by_key(|record| record.rank())
             }
             Entry::Replace(replaced, record) if **replaced == *key => record.as_ref(),
             _ => held,

@@ -1,13 +1,15 @@
 //! Every order of the steps of one write, some restarts and some reads, over the real protocol.
 //!
 //! A step delivers one request and its reply. A message that is never delivered is a lost one.
-//! A replica restarts from its own disk or an empty one, and recovers one page at a time from any
-//! set of witnesses.
+//! A member restarts from its own disk or an empty one, and recovers one page at a time from any
+//! read quorum of the others.
 
 use std::fmt;
 use std::hash::{BuildHasher, RandomState};
 
-use pawl_core::{Key, NodeId, Operation, Outcome, Quorums, Record};
+use pawl_core::{
+    Failure, Key, Membership, NOTARIES, NodeId, Operation, Outcome, QuorumRule, Record,
+};
 use stateright::{Checker, Model, Property};
 
 use crate::script::{EMPTY, Job, KEY, Round, Script};
@@ -15,9 +17,15 @@ use crate::script::{EMPTY, Job, KEY, Round, Script};
 #[derive(Clone, Copy, Debug, clap::Args)]
 pub struct Case {
     #[arg(long, default_value_t = 3)]
-    pub replicas: usize,
+    pub replicas: NodeId,
     #[arg(long, default_value_t = 2)]
     pub write_quorum: usize,
+    /// Give the shard three notaries
+    #[arg(long)]
+    pub notaries: bool,
+    /// Use quorums by rack, with this many replicas in one rack and each other in its own
+    #[arg(long, requires = "notaries", conflicts_with = "write_quorum")]
+    pub in_one_rack: Option<NodeId>,
     #[arg(long, default_value_t = 1)]
     pub restarts: u8,
     /// Each begins after the one before has ended
@@ -46,12 +54,14 @@ pub struct State {
     write: Job,
     /// The read under way, and whether it is bound to return the new value.
     read: Option<(Job, bool)>,
-    /// For each replica that has restarted, a bit for each peer that it is told serves.
+    /// For each member that has restarted, a bit for each peer that it is told serves.
     witnesses: Vec<u16>,
     restarts: u8,
     reads: u8,
     has_read_new: bool,
     has_read_stale: bool,
+    has_emptied_a_disk: bool,
+    has_lost_the_register: bool,
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -72,7 +82,16 @@ impl Case {
     }
 
     fn nodes(self) -> impl Iterator<Item = NodeId> {
-        0..self.replicas as NodeId
+        0..self.replicas + if self.notaries { NOTARIES as NodeId } else { 0 }
+    }
+
+    fn membership(self) -> Membership {
+        let nodes = Vec::from_iter(self.nodes());
+        let (replicas, notaries) = nodes.split_at(self.replicas.into());
+        let counted = QuorumRule::Counted { write: self.write_quorum };
+        let rule = self.in_one_rack.map_or(counted, |_| QuorumRule::ByRack);
+        let rack_of = |node: NodeId| (node + 1).max(self.in_one_rack.unwrap_or(0));
+        Membership::new(replicas, notaries, rule, rack_of).unwrap_or_else(|why| panic!("{why}"))
     }
 }
 
@@ -81,18 +100,20 @@ impl Model for Case {
     type Action = Step;
 
     fn init_states(&self) -> Vec<State> {
-        let mut script = Script::serving(self.replicas, self.write_quorum);
+        let mut script = Script::initialised(self.membership());
         script.home = self.decider.then_some(0);
         let write = script.begin_write(0, "new", &self.nodes().collect::<Vec<_>>());
         vec![State {
             script,
             write,
             read: None,
-            witnesses: vec![0; self.replicas],
+            witnesses: vec![0; self.nodes().count()],
             restarts: 0,
             reads: 0,
             has_read_new: false,
             has_read_stale: false,
+            has_emptied_a_disk: false,
+            has_lost_the_register: false,
         }]
     }
 
@@ -116,16 +137,18 @@ impl Model for Case {
         if self.gives_up && state.script.outcome(state.write).is_none() {
             steps.push(Step::GiveUp);
         }
-        let quorums = Quorums::new(self.replicas, self.write_quorum).expect("checked at the start");
+        let membership = state.script.membership();
+        let is_quorum = |set: u16| membership.is_read_quorum(|node| set & 1 << node != 0);
+        let is_least = |&set: &u16| {
+            is_quorum(set)
+                && self.nodes().all(|node| set & 1 << node == 0 || !is_quorum(set ^ 1 << node))
+        };
         for node in self.nodes().filter(|_| state.restarts < self.restarts) {
-            let is_enough = |set: &u16| set.count_ones() as usize == quorums.witnesses();
-            let sets = (0..1 << self.replicas).filter(|set| set & 1 << node == 0).filter(is_enough);
-            for witnesses in sets {
-                steps.extend([false, true].map(|keeps_disk| Step::Restart {
-                    node,
-                    keeps_disk,
-                    witnesses,
-                }));
+            let sets = (0..1 << self.nodes().count()).filter(|set| set & 1 << node == 0);
+            for witnesses in sets.filter(is_least) {
+                let restart = |keeps_disk| Step::Restart { node, keeps_disk, witnesses };
+                steps.push(restart(true));
+                steps.extend(membership.is_replica(node).then(|| restart(false)));
             }
         }
     }
@@ -148,6 +171,7 @@ impl Model for Case {
                 let disk = if keeps_disk { state.script.disk(node) } else { EMPTY };
                 state.script.restart(node, disk);
                 state.restarts += 1;
+                state.has_emptied_a_disk |= !keeps_disk;
                 state.witnesses[usize::from(node)] = witnesses;
                 state.poll(node);
             }
@@ -161,6 +185,9 @@ impl Model for Case {
     fn properties(&self) -> Vec<Property<Case>> {
         vec![
             Property::always("no read is stale", |_, state: &State| !state.has_read_stale),
+            Property::always("honest disks lose no register", |_, state: &State| {
+                state.has_emptied_a_disk || !state.has_lost_the_register
+            }),
             Property::sometimes("a read returns the old value", |_, state: &State| {
                 state.reads > 0 && state.read.is_none() && !state.has_read_new
             }),
@@ -190,6 +217,7 @@ impl State {
     fn judge_read(&mut self) {
         let Some((job, is_bound)) = self.read else { return };
         let Some(outcome) = self.script.outcome(job) else { return };
+        self.has_lost_the_register |= *outcome == Outcome::Failed(Failure::Lost);
         if let Outcome::Read(record) = outcome {
             let value = record.as_ref().and_then(Record::value);
             self.has_read_new |= value == Some(b"new");

@@ -32,13 +32,13 @@ impl Node {
         let replica = |shard: ShardId| {
             let entropy = entropy.wrapping_add((u128::from(shard) + 1) << 60);
             settings
-                .replicas(shard)
-                .contains(&id)
+                .membership(shard)
+                .contains(id)
                 .then(|| Replica::new(settings, id, shard, entropy))
         };
         Node {
             coordinator: Coordinator::new(settings, id, entropy),
-            replicas: (0..settings.placement.len() as ShardId).map(replica).collect(),
+            replicas: (0..settings.memberships.len() as ShardId).map(replica).collect(),
             disk: Disk::new(image),
             held: Vec::new(),
             compaction: None,
@@ -49,7 +49,7 @@ impl Node {
     pub fn load(&mut self) {
         self.is_loading = false;
         for (shard, replica) in (0..).zip(&mut self.replicas) {
-            let Some(replica) = replica else { continue };
+            let Some(replica) = replica.as_mut().filter(|it| !it.is_notary()) else { continue };
             let entries = self.disk.flushed.iter().filter(|(of, _)| *of == shard);
             replica.load(entries.map(|(_, entry)| entry.clone()));
             replica.finish_loading();
@@ -71,16 +71,10 @@ impl Node {
     }
 
     pub fn receive(&mut self, from: NodeId, message: Message, now: Micros, out: &mut Sent) {
-        let shard = match message {
-            Message::Reply { round, reply } => {
-                return self.coordinator.on_reply(from, round, reply, now, out);
-            }
-            Message::Request { shard, .. }
-            | Message::Settle { shard, .. }
-            | Message::Retract { shard, .. }
-            | Message::Pull { shard, .. }
-            | Message::Page { shard, .. } => shard,
-        };
+        if let Message::Reply { round, reply } = message {
+            return self.coordinator.on_reply(from, round, reply, now, out);
+        }
+        let shard = message.shard().expect("only a reply has no shard");
         let wants_witness = matches!(message, Message::Pull { source: Source::Serving { .. }, .. });
         let Some(replica) = &mut self.replicas[usize::from(shard)] else {
             panic!("a message for shard {shard} went to a node outside it");
@@ -104,7 +98,7 @@ impl Node {
         out: &mut Sent,
     ) {
         if let Some(replica) = &mut self.replicas[usize::from(shard)] {
-            replica.poll(now, peers, &self.disk, out);
+            replica.poll(now, peers, false, &self.disk, out);
         }
     }
 
@@ -138,7 +132,7 @@ impl Node {
             if let (Entry::Keep(record) | Entry::Replace(_, Some(record)), Some(replica)) =
                 (entry, &self.replicas[usize::from(*shard)])
             {
-                replica.rewrite(record.key(), record.tag(), &self.disk);
+                replica.rewrite(record, &self.disk);
             }
         }
         self.compaction = Some((self.disk.flushed.len(), self.disk.appended()));

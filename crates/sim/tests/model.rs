@@ -5,6 +5,8 @@ use pawl_sim::Case;
 const SMALLEST: Case = Case {
     replicas: 3,
     write_quorum: 2,
+    notaries: false,
+    in_one_rack: None,
     restarts: 0,
     reads: 1,
     overlap: false,

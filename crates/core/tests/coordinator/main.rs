@@ -8,14 +8,15 @@ mod writes;
 use std::sync::Arc;
 
 use pawl_core::{
-    Answer, Coordinator, Epoch, Exposure, Key, Message, Micros, NodeId, Operation, Outcome,
-    Quorums, Record, Refusal, Request, RoundId, Settings, Tag,
+    Answer, Coordinator, Epoch, Exposure, Key, Membership, Message, Micros, NodeId, Operation,
+    Outcome, Reading, Record, Refusal, Request, RoundId, Settings, Tag,
 };
 
 const MILLISECOND: Micros = 1_000;
 const START: Micros = 1_000_000_000;
 /// Holds no replica.
 const OUTSIDER: NodeId = 5;
+const STORED: Answer = Answer::Stored { incarnation: 1, at_quota: false };
 
 struct Rig {
     coordinator: Coordinator,
@@ -28,8 +29,11 @@ struct Rig {
 impl Rig {
     /// Every shard is on nodes 0 to 4, with a write quorum of 4.
     fn new(node: NodeId) -> Rig {
-        let placement = vec![vec![0, 1, 2, 3, 4]; 5];
-        let settings = Arc::new(Settings::new(Quorums::new(5, 4).unwrap(), placement, [0; 32]));
+        Rig::with(node, Membership::counted(&[0, 1, 2, 3, 4], 4).unwrap())
+    }
+
+    fn with(node: NodeId, membership: Membership) -> Rig {
+        let settings = Arc::new(Settings::new(vec![membership; 5], [0; 32]));
         let coordinator = Coordinator::new(&settings, node, 1 << 100);
         Rig { coordinator, now: START, out: Vec::new(), asked: Vec::new() }
     }
@@ -91,19 +95,20 @@ fn record(version: u64) -> Record {
 }
 
 fn settled() -> Answer {
-    Answer::Read {
+    Answer::Read(Reading {
         exposed: Exposure::firm(record(1).tag()),
         settled: Some(record(1)),
-        unsettled: None,
-    }
+        ..Reading::default()
+    })
 }
 
 fn unsettled() -> Answer {
-    Answer::Read {
+    Answer::Read(Reading {
         exposed: Exposure::firm(record(2).tag()),
         settled: Some(record(1)),
         unsettled: Some(record(2)),
-    }
+        lacks_value: false,
+    })
 }
 
 fn unwritten(no_room: bool) -> Answer {

@@ -11,7 +11,7 @@ fn a_healthy_read_is_one_round_with_one_peer_and_moves_no_value() {
 
     rig.answer(
         &[3],
-        &Answer::Read { exposed: Exposure::firm(have), settled: None, unsettled: None },
+        &Answer::Read(Reading { exposed: Exposure::firm(have), ..Reading::default() }),
     );
     assert_eq!(rig.outcome(), Some(Outcome::Read(Some(record(1)))));
     let counts = rig.coordinator.take_read_counts();
@@ -140,7 +140,7 @@ fn confirmations_meant_for_an_earlier_read_do_not_finish_a_later_one() {
     let reach_confirm_round = |rig: &mut Rig| {
         rig.submit(read());
         (0..4).for_each(|_| rig.answer(&[0, 1], &unsettled()));
-        rig.answer(&[0, 1, 2, 3], &Answer::Stored { incarnation: 1 });
+        rig.answer(&[0, 1, 2, 3], &STORED);
     };
     reach_confirm_round(&mut rig);
     let earlier = rig.asked.clone();

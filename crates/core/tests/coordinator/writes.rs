@@ -71,7 +71,7 @@ fn a_replica_that_refuses_to_confirm_is_sent_the_record_again() {
 #[test]
 fn a_late_store_joins_a_new_round_only_if_that_round_is_likely_to_succeed() {
     let mut rig = confirming();
-    rig.answer(&[4], &Answer::Stored { incarnation: 1 });
+    rig.answer(&[4], &STORED);
     rig.answer(&[0, 1], &Answer::Confirmed);
     rig.asked.clear();
     rig.wake();
@@ -105,6 +105,6 @@ fn confirming() -> Rig {
     let mut rig = Rig::new(OUTSIDER);
     rig.submit(write());
     rig.answer(&[0, 1, 2, 3], &unwritten(false));
-    rig.answer(&[0, 1, 2, 3], &Answer::Stored { incarnation: 1 });
+    rig.answer(&[0, 1, 2, 3], &STORED);
     rig
 }

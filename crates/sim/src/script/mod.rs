@@ -11,7 +11,8 @@ use std::hash::{Hash, Hasher};
 use std::sync::Arc;
 
 use pawl_core::{
-    Ledger, Message, Micros, NodeId, Pull, Quorums, Report, Request, Settings, ShardState, Standing,
+    Ledger, Membership, Message, Micros, NodeId, Pull, Report, Request, Settings, ShardState,
+    Standing,
 };
 
 use self::clients::Client;
@@ -24,7 +25,13 @@ pub const B: NodeId = 1;
 pub const C: NodeId = 2;
 pub const D: NodeId = 3;
 pub const E: NodeId = 4;
+pub const N1: NodeId = 5;
+pub const N2: NodeId = 6;
+pub const N3: NodeId = 7;
+/// The replicas.
 pub const ALL: [NodeId; 5] = [A, B, C, D, E];
+pub const NOTARIES: [NodeId; 3] = [N1, N2, N3];
+pub const EVERYONE: [NodeId; 8] = [A, B, C, D, E, N1, N2, N3];
 pub const EMPTY: Image = Image::new();
 
 /// Enough for any transfer of a script's few keys, with every witness tried.
@@ -66,17 +73,18 @@ pub enum Round {
 }
 
 impl Script {
-    /// Replicas that have started with empty disks, and have not been initialised.
-    pub fn new(quorums: Quorums) -> Script {
-        let ids = 0..quorums.replicas() as NodeId;
-        let settings = Settings::new(quorums, vec![ids.clone().collect()], [7; 32]);
+    /// Members that have started with empty disks, and have not been initialised. They must be
+    /// numbered from 0.
+    pub fn new(membership: Membership) -> Script {
+        let count = membership.members().len();
+        let (ids, settings) = (0..count as NodeId, Settings::new(vec![membership], [7; 32]));
         let settings = Arc::new(Settings { buckets: 1, page_keys: 2, page_values: 2, ..settings });
         Script {
             ledger: Ledger::default(),
             pulls: Vec::new(),
             home: None,
             nodes: ids.map(|id| boot(&settings, id, 0, EMPTY)).collect(),
-            lives: vec![0; quorums.replicas()],
+            lives: vec![0; count],
             clients: Vec::new(),
             in_flight: Vec::new(),
             now: 0,
@@ -105,7 +113,7 @@ impl Script {
     }
 
     pub fn disks(&self) -> Vec<Image> {
-        self.settings.replicas(0).iter().map(|&node| self.disk(node)).collect()
+        self.membership().members().iter().map(|&node| self.disk(node)).collect()
     }
 
     pub fn restart(&mut self, node: NodeId, disk: Image) {
@@ -171,7 +179,11 @@ impl Script {
     }
 
     pub fn state(&self) -> ShardState {
-        ShardState::of(self.settings.quorums, &self.reports(self.settings.replicas(0)))
+        ShardState::of(self.membership(), &self.reports(self.membership().members()))
+    }
+
+    pub fn membership(&self) -> &Membership {
+        self.settings.membership(0)
     }
 
     pub(crate) fn claim_serving(&self, peers: &[NodeId]) -> Vec<(NodeId, Report)> {

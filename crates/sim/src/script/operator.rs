@@ -1,21 +1,34 @@
 //! A script's operator.
 
-use pawl_core::{Action, Goal, NodeId, Order, Procedure, Quorums, Step};
+use pawl_core::{Action, Goal, Membership, NodeId, Order, Procedure, QuorumRule, RackId, Step};
 
-use super::Script;
+use super::{ALL, NOTARIES, Script};
 
 impl Script {
-    /// An initialised shard in which every replica holds the value "old".
-    pub fn serving(replicas: usize, write: usize) -> Script {
-        let mut script = Script::new(Quorums::new(replicas, write).expect("the sizes are safe"));
-        let all = script.settings.replicas(0).to_vec();
+    /// A shard with counted quorums and no notaries, as [`Script::initialised`] leaves it.
+    pub fn serving(replicas: NodeId, write: usize) -> Script {
+        let membership = Membership::counted(&Vec::from_iter(0..replicas), write);
+        Script::initialised(membership.expect("the sizes are safe"))
+    }
+
+    /// Five replicas in these racks, with quorums by rack and three notaries.
+    pub fn with_notaries(racks: [RackId; 5]) -> Script {
+        let rack_of = |node: NodeId| racks.get(usize::from(node)).copied().unwrap_or(node);
+        let membership = Membership::new(&ALL, &NOTARIES, QuorumRule::ByRack, rack_of);
+        Script::initialised(membership.expect("there are three racks"))
+    }
+
+    /// A shard that serves, and in which every member has settled the value "old".
+    pub fn initialised(membership: Membership) -> Script {
+        let all = membership.members().to_vec();
+        let mut script = Script::new(membership);
         assert_eq!(script.operate(Goal::Init, &all), Step::Done);
         script.write(0, "old", &all);
         script
     }
 
     pub fn procedure(&self, goal: Goal) -> Procedure {
-        Procedure::new(self.settings.quorums, 0, goal)
+        Procedure::new(self.membership(), 0, goal)
     }
 
     /// A whole command, by an operator who can reach only `nodes`.

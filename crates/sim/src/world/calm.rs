@@ -1,6 +1,6 @@
 //! The end of a run: the faults stop, and the ten-second promise falls due.
 
-use pawl_core::{Micros, NodeId, ShardId, ShardState, serving_peers};
+use pawl_core::{Micros, NodeId, ShardId, ShardState};
 
 use super::network::LONGEST_DELAY;
 use super::oracle::Intent;
@@ -59,6 +59,11 @@ impl World {
         self.wait_for("replicas to agree", self.agenda.now() + CATCH_UP, |world| {
             world.shards().all(|shard| world.is_agreed(shard))
         });
+        for shard in self.shards() {
+            if self.true_reports(shard).iter().any(|(_, report)| report.lost > 0) {
+                self.oracle.assert_loss_is_excused(shard);
+            }
+        }
         self.demand_service(&self.shards().collect::<Vec<_>>(), self.agenda.now());
     }
 
@@ -88,20 +93,26 @@ impl World {
     }
 
     fn is_whole(&self, shard: ShardId) -> bool {
-        serving_peers(&self.true_reports(shard)).1.len() == self.plan.quorums.replicas()
+        self.serving(shard).len() == self.membership(shard).members().len()
     }
 
     fn has_witnesses(&self, shard: ShardId) -> bool {
-        serving_peers(&self.true_reports(shard)).1.len() >= self.plan.quorums.read()
+        let serving = self.serving(shard);
+        self.membership(shard).is_read_quorum(|id| serving.contains(&id))
     }
 
+    /// The same tags everywhere, every value that any replica has on all, and none on a notary.
     fn is_agreed(&self, shard: ShardId) -> bool {
-        let reports = self.true_reports(shard);
-        reports.iter().all(|(_, report)| report.digest == reports[0].1.digest)
+        let (reports, membership) = (self.true_reports(shard), self.membership(shard));
+        let (_, first) = reports[0];
+        reports.iter().all(|&(id, report)| {
+            (report.digest, report.kept_values) == (first.digest, 0)
+                && (membership.is_notary(id) || report.lost == first.lost)
+        })
     }
 
     fn is_halted(&self, shard: ShardId) -> bool {
-        ShardState::of(self.plan.quorums, &self.true_reports(shard)) == ShardState::Halted
+        self.true_state(shard) == ShardState::Halted
     }
 
     fn wait(&mut self, time: Micros) {

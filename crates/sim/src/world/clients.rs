@@ -1,6 +1,6 @@
 //! Clients, who ask any node, in bursts so that their requests overlap.
 
-use pawl_core::{Failure, NodeId, Outcome, ShardState};
+use pawl_core::{Failure, NodeId, Outcome, QuorumRule, ShardState};
 
 use super::agenda::Event;
 use super::oracle::Intent;
@@ -56,19 +56,29 @@ impl World {
             self.trace(format_args!("OUTCOME {ticket}: {outcome:x?}"));
             let shard = self.oracle.on_outcome(ticket, &outcome);
             self.coverage.hit(match outcome {
-                Outcome::Read(_) => {
-                    match ShardState::of(self.plan.quorums, &self.true_reports(shard)) {
-                        ShardState::ReadOnly => Mark::ReadInOutage,
-                        _ => Mark::Read,
+                Outcome::Read(_) => match self.true_state(shard) {
+                    ShardState::ReadOnly if self.do_replicas_suffice(shard, None) => {
+                        Mark::ReadInOutage
+                    }
+                    ShardState::ReadOnly => Mark::ReadThroughNotaries,
+                    _ => Mark::Read,
+                },
+                Outcome::Written { .. } => {
+                    let (membership, serving) = (self.membership(shard), self.serving(shard));
+                    let is_whole = membership.has_enough_disks(|id| serving.contains(&id));
+                    if is_whole || membership.rule() != QuorumRule::ByRack {
+                        Mark::Written
+                    } else {
+                        Mark::WrittenWithoutARack
                     }
                 }
-                Outcome::Written { .. } => Mark::Written,
                 Outcome::Stale { .. } => Mark::Stale,
                 Outcome::Listed(_) => Mark::Listed,
                 Outcome::Failed(Failure::Uncertain) => Mark::Uncertain,
                 Outcome::Failed(Failure::NoQuorum) => Mark::RefusedNoQuorum,
                 Outcome::Failed(Failure::Halted) => Mark::RefusedHalted,
                 Outcome::Failed(Failure::OutOfMemory) => Mark::RefusedOutOfMemory,
+                Outcome::Failed(Failure::Lost) => Mark::RefusedLost,
                 Outcome::Failed(Failure::Overloaded) => panic!("a few requests were too many"),
                 Outcome::Failed(Failure::Withdrawn) => panic!("nobody withdrew a write"),
             });

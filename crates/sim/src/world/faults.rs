@@ -1,6 +1,6 @@
 //! What the host does to the machines.
 
-use pawl_core::{Goal, Micros, NodeId};
+use pawl_core::{Goal, Micros, NodeId, ShardId};
 
 use super::agenda::Event;
 use super::machine::SANE_CLOCK;
@@ -12,6 +12,12 @@ pub enum Fault {
     Restart,
     /// Any number of nodes at once, each from a disk of the host's choice.
     RackEvent,
+    /// Those of one shard's replicas that share a rack.
+    RackOutage,
+    /// Every replica of one shard, and none of its notaries.
+    ReplicasRestart,
+    /// The same, from copies taken at one moment.
+    ReplicasRollback,
     /// Every node, from copies taken at one moment.
     ClusterRollback,
     /// One way only.
@@ -31,9 +37,12 @@ pub enum Fault {
 }
 
 impl Fault {
-    pub const ALL: [Fault; 14] = [
+    pub const ALL: [Fault; 17] = [
         Fault::Restart,
         Fault::RackEvent,
+        Fault::RackOutage,
+        Fault::ReplicasRestart,
+        Fault::ReplicasRollback,
         Fault::ClusterRollback,
         Fault::Partition,
         Fault::Isolation,
@@ -59,16 +68,26 @@ impl World {
         let until = self.agenda.now() + self.dice.span(3 * SECOND);
         let count = 1 + self.dice.below(self.plan.nodes);
         let some = self.dice.nodes(count, self.plan.nodes);
-        self.trace(format_args!("FAULT {fault:?} at {id} or {some:?}, until {until}"));
+        let shard = self.dice.below(self.plan.shards) as ShardId;
+        let replicas = self.membership(shard).replicas().to_vec();
+        self.trace(format_args!(
+            "FAULT {fault:?} at {id}, {some:?} or shard {shard}, until {until}"
+        ));
         match fault {
             Fault::Restart => self.restart(id, self.plan.downtime),
             Fault::RackEvent => some.iter().for_each(|&id| self.restart(id, self.plan.downtime)),
-            Fault::ClusterRollback => {
-                let moment = self.dice.below(self.snapshots.len());
-                for (id, image) in (0..).zip(self.snapshots[moment].clone()) {
-                    self.cut_power(id, MILLISECOND, Some(image));
+            Fault::RackOutage => {
+                let (rack, downtime) = (self.dice.pick(self.plan.racks), until - self.agenda.now());
+                for (id, _) in replicas.into_iter().zip(self.plan.racks).filter(|it| *it.1 == rack)
+                {
+                    self.restart_after(id, downtime);
                 }
             }
+            Fault::ReplicasRestart => {
+                replicas.iter().for_each(|&id| self.restart(id, self.plan.downtime))
+            }
+            Fault::ReplicasRollback => self.roll_back(replicas),
+            Fault::ClusterRollback => self.roll_back((0..self.plan.nodes as NodeId).collect()),
             Fault::Partition => {
                 some.iter()
                     .for_each(|&from| self.machine(id).deaf_until[usize::from(from)] = until);
@@ -114,6 +133,18 @@ impl World {
 
     pub fn restart(&mut self, id: NodeId, longest_downtime: Micros) {
         let downtime = self.dice.span(longest_downtime);
+        self.restart_after(id, downtime);
+    }
+
+    fn roll_back(&mut self, nodes: Vec<NodeId>) {
+        let moment = self.dice.below(self.snapshots.len());
+        for id in nodes {
+            let image = self.snapshots[moment][usize::from(id)].clone();
+            self.cut_power(id, MILLISECOND, Some(image));
+        }
+    }
+
+    fn restart_after(&mut self, id: NodeId, downtime: Micros) {
         let next_disk = self.misfortune(self.plan.false_disk).then(|| self.false_disk(id));
         self.cut_power(id, downtime, next_disk);
     }

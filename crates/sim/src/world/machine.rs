@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use pawl_core::{Entry, Message, Micros, NodeId, Report, Settings, serving_peers};
+use pawl_core::{Entry, Message, Micros, NodeId, Report, Settings, Standing};
 
 use super::agenda::{Event, Stimulus, Timer};
 use super::network::LONGEST_DELAY;
@@ -73,6 +73,9 @@ impl World {
         let false_disk = machine.next_disk.take().filter(|image| *image != true_disk);
         let is_false = false_disk.is_some();
         machine.is_false.iter_mut().for_each(|was_false| *was_false |= is_false);
+        if machine.life > 0 {
+            self.oracle.on_restart(id, is_false);
+        }
         let image = false_disk.unwrap_or(true_disk);
         machine.node = Node::start(&self.settings, id, self.dice.entropy(), image);
         machine.life += 1;
@@ -86,10 +89,13 @@ impl World {
     /// Some of what was waiting for a flush may have reached the disk all the same.
     pub fn cut_power(&mut self, id: NodeId, downtime: Micros, next_disk: Option<Image>) {
         let is_needed = |shard| {
-            let (_, serving) = serving_peers(&self.true_reports(shard));
-            serving.contains(&id) && serving.len() <= self.plan.quorums.witnesses()
+            let (membership, serving) = (self.membership(shard), self.serving(shard));
+            let is_last_witness = serving.contains(&id)
+                && !membership.is_read_quorum(|other| other != id && serving.contains(&other));
+            (self.plan.spares_witnesses && is_last_witness)
+                || (self.plan.spares_notaries && membership.is_notary(id))
         };
-        if self.plan.spares_witnesses && self.shards().any(is_needed) {
+        if self.shards().any(is_needed) {
             return;
         }
         let machine = &mut self.machines[usize::from(id)];
@@ -176,7 +182,7 @@ impl World {
                     replica.set_at_quota(now < machine.full_until);
                 }
                 for shard in self.shards() {
-                    if self.settings.replicas(shard).contains(&id) {
+                    if self.membership(shard).contains(id) {
                         self.machine(id).peers[usize::from(shard)] = self.reports(shard, Some(id));
                     }
                 }
@@ -201,7 +207,8 @@ impl World {
     }
 
     fn poll(&mut self, id: NodeId, out: &mut Sent) {
-        for shard in self.shards().filter(|&shard| self.settings.replicas(shard).contains(&id)) {
+        let settings = Arc::clone(&self.settings);
+        for shard in self.shards().filter(|&shard| settings.membership(shard).contains(id)) {
             let clock = self.clock(id);
             let Machine { node, peers, is_false, .. } = &mut self.machines[usize::from(id)];
             let before = node.report(shard);
@@ -210,8 +217,23 @@ impl World {
                 self.coverage.hit(Mark::RecoveredFromFalseDisk);
             }
             let after = node.report(shard);
-            self.coverage.add(Mark::LeftBehind, (before.incarnation != after.incarnation).into());
+            if before.incarnation != after.incarnation {
+                self.coverage.hit(Mark::LeftBehind);
+                self.oracle.on_restart(id, false);
+            }
             if before.standing != after.standing {
+                match after.standing {
+                    Standing::Serving { .. } if !self.do_replicas_suffice(shard, Some(id)) => {
+                        self.coverage.add(
+                            Mark::RecoveredFromNotaries,
+                            settings.membership(shard).is_replica(id).into(),
+                        );
+                    }
+                    Standing::Fenced { gathered: true, .. } => {
+                        self.coverage.add(Mark::LostRegisterGathered, after.lost)
+                    }
+                    _ => {}
+                }
                 self.old_reports[usize::from(shard)].push((id, before));
                 self.trace(format_args!("node {id} is now {after:x?}"));
             }

@@ -13,7 +13,7 @@ mod plan;
 use std::fmt;
 use std::sync::Arc;
 
-use pawl_core::{Micros, NodeId, Report, Settings, ShardId};
+use pawl_core::{Membership, Micros, NodeId, Report, Settings, ShardId, ShardState, serving_peers};
 
 use self::agenda::{Agenda, Event};
 use self::machine::Machine;
@@ -32,7 +32,7 @@ const SECOND: Micros = 1_000_000;
 /// If the protocol breaks a promise.
 pub fn simulate(seed: u64, is_traced: bool) -> Coverage {
     let mut world = World::new(seed, is_traced);
-    world.trace(format_args!("{:#?} on {:?}", world.plan, world.settings.placement));
+    world.trace(format_args!("{:#?} on {:?}", world.plan, world.settings.memberships));
     world.run_until(world.plan.calm_at);
     world.demand_progress();
     world.oracle.check_histories();
@@ -115,13 +115,34 @@ impl World {
         &mut self.machines[usize::from(id)]
     }
 
-    /// What the running replicas of a shard would say of themselves at this moment.
+    /// What the running members of a shard would say of themselves at this moment.
     fn true_reports(&self, shard: ShardId) -> Vec<(NodeId, Report)> {
         let report = |&id: &NodeId| {
             let machine = &self.machines[usize::from(id)];
             machine.is_on.then(|| (id, machine.node.report(shard)))
         };
-        self.settings.replicas(shard).iter().filter_map(report).collect()
+        self.membership(shard).members().iter().filter_map(report).collect()
+    }
+
+    fn true_state(&self, shard: ShardId) -> ShardState {
+        ShardState::of(self.membership(shard), &self.true_reports(shard))
+    }
+
+    /// The members that serve in the shard's latest epoch.
+    fn serving(&self, shard: ShardId) -> Vec<NodeId> {
+        serving_peers(&self.true_reports(shard)).1
+    }
+
+    /// Whether the replicas that serve, apart from `except`, are a read quorum without notaries.
+    fn do_replicas_suffice(&self, shard: ShardId, except: Option<NodeId>) -> bool {
+        let (membership, serving) = (self.membership(shard), self.serving(shard));
+        membership.is_read_quorum(|id| {
+            serving.contains(&id) && membership.is_replica(id) && Some(id) != except
+        })
+    }
+
+    fn membership(&self, shard: ShardId) -> &Membership {
+        self.settings.membership(shard)
     }
 
     fn trace(&self, what: fmt::Arguments) {

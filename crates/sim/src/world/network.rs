@@ -1,6 +1,8 @@
 //! The host's network, which loses, repeats and delays, even from a node to itself.
 
-use pawl_core::{Answer, Message, Micros, NodeId, Page, Refusal, Report, Request, ShardId};
+use pawl_core::{
+    Answer, Message, Micros, NodeId, Page, Pull, Record, Refusal, Report, Request, ShardId,
+};
 
 use super::agenda::{Event, Stimulus};
 use super::{MILLISECOND, SECOND, World};
@@ -62,8 +64,8 @@ impl World {
 
     fn observe(&mut self, from: NodeId, to: NodeId, message: &Message) {
         match message {
-            Message::Settle { shard, epoch, key, tag }
-                if to == self.settings.replicas(*shard)[0] =>
+            Message::Settle { shard, epoch, key, tag, .. }
+                if to == self.membership(*shard).replicas()[0] =>
             {
                 self.oracle.on_complete(*epoch, key, *tag, &self.machines);
             }
@@ -83,6 +85,14 @@ impl World {
                 self.ambush(from, 1.0);
             }
             Message::Retract { .. } => self.coverage.hit(Mark::Retracted),
+            Message::Pull { pull: Pull::Flushed(_), .. } => self.coverage.hit(Mark::ValuesReleased),
+            Message::Page { page: Some(Page::Found { records, .. }), .. } => {
+                let is_higher =
+                    |record: &&Record| record.tag() > self.oracle.complete(record.key());
+                self.coverage.add(Mark::RecordFound, records.len() as u64);
+                self.coverage
+                    .add(Mark::HigherRecordFound, records.iter().filter(is_higher).count() as u64);
+            }
             Message::Reply { reply: Err(Refusal::Backlogged), .. } => {
                 self.coverage.hit(Mark::Backlogged);
             }

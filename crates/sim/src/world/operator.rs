@@ -48,7 +48,8 @@ impl Operator {
 impl World {
     pub fn command(&mut self, shard: ShardId, goal: Goal) {
         self.trace(format_args!("COMMAND {goal:?} for shard {shard}"));
-        self.desk(shard).running = Some((goal, Procedure::new(self.plan.quorums, shard, goal)));
+        self.desk(shard).running =
+            Some((goal, Procedure::new(self.membership(shard), shard, goal)));
     }
 
     /// The mildest command that may bring a halted shard back.
@@ -70,7 +71,7 @@ impl World {
             if self.operator.is_busy(shard) {
                 self.step_procedure(shard, &reports);
             } else if (!self.desk(shard).ledger.is_initialised()
-                || ShardState::of(self.plan.quorums, &reports) == ShardState::Halted)
+                || ShardState::of(self.membership(shard), &reports) == ShardState::Halted)
                 && self.misfortune(0.5)
             {
                 self.remedy(shard);
@@ -119,12 +120,16 @@ impl World {
                         .for_each(|id| self.restart(id, self.plan.downtime));
                 }
             }
-            Step::Done | Step::Blocked(Obstacle::TooFewReplicas { .. }) => {}
+            Step::Done | Step::Blocked(Obstacle::NoWriteQuorum) => {}
             Step::Blocked(Obstacle::AlreadyInitialised) => {
                 self.coverage.hit(Mark::SecondInitRefused)
             }
             Step::Blocked(Obstacle::Interrupted) => self.coverage.hit(Mark::ProcedureInterrupted),
-            Step::Blocked(obstacle @ (Obstacle::NoMatchingDisk | Obstacle::NotRemembered)) => {
+            Step::Blocked(
+                obstacle @ (Obstacle::NoMatchingDisk
+                | Obstacle::NotRemembered
+                | Obstacle::LostRegisters),
+            ) => {
                 self.coverage
                     .add(Mark::NoMatchingDisk, (obstacle == Obstacle::NoMatchingDisk).into());
                 self.desk(shard).needs_salvage = goal == Goal::Resume;
@@ -138,15 +143,20 @@ impl World {
         let Desk { gathering, vouched, .. } = *self.desk(shard);
         match action {
             Action::Gather { .. } if gathering.is_none_or(|(last, _)| last < ballot) => {
-                let is_true = |(id, _): &&(NodeId, Order)| {
-                    !self.machines[usize::from(*id)].is_false[usize::from(shard)]
+                let membership = self.membership(shard);
+                let is_true = |id: NodeId| {
+                    membership.is_replica(id)
+                        && orders.iter().any(|&(member, _)| member == id)
+                        && !self.machines[usize::from(id)].is_false[usize::from(shard)]
                 };
-                let lacking = self.plan.quorums.replicas() - orders.iter().filter(is_true).count();
-                self.desk(shard).gathering = Some((ballot, lacking < self.plan.quorums.write()));
+                self.desk(shard).gathering = Some((ballot, membership.is_read_quorum(is_true)));
             }
             Action::Vouch { .. } if vouched < ballot => {
                 self.desk(shard).vouched = ballot;
                 self.take_snapshot();
+                if goal != Goal::Init {
+                    self.oracle.on_vouch(shard);
+                }
                 match goal {
                     Goal::Resume if was_stopped => self.coverage.hit(Mark::Resumed),
                     Goal::Resume => self.coverage.hit(Mark::ResumedUnfinishedStop),

@@ -3,7 +3,10 @@
 //! The main judge is the history checker. A salvage beyond the static bound is allowed to lose
 //! writes, so it ends the shard's history and begins another, in which every earlier write counts
 //! as uncertain. Nothing else excuses a loss.
+//!
+//! A register that is refused as lost gives no wrong answer, but it needs an excuse too.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use pawl_check::{History, Initial, Kind, NIL, Op};
@@ -35,6 +38,17 @@ pub struct Oracle {
     moment: u64,
     /// For each shard, the epoch in which its current history began.
     first_epochs: Vec<Epoch>,
+    /// By shard.
+    excuses: Vec<Excuses>,
+}
+
+/// What has happened to a shard that could cost it a value.
+#[derive(Clone, Debug, Default)]
+struct Excuses {
+    /// The replicas that have ever started from a false disk.
+    false_disks: BTreeSet<NodeId>,
+    /// A notary may have given up a value that was on too few disks.
+    has_notary_forgotten: bool,
 }
 
 struct Register {
@@ -59,7 +73,7 @@ struct Request {
 impl Oracle {
     /// Key `i` is `i` bytes long, since a key's length is all that a trace shows of it.
     pub fn new(settings: &Arc<Settings>, keys: usize) -> Oracle {
-        let shards = settings.placement.len();
+        let shards = settings.memberships.len();
         let register = |index: usize| {
             let key = Key::new(&vec![b'k'; index]);
             let (shard, bucket) = ((index % shards) as ShardId, bucket_of(settings, &key));
@@ -71,6 +85,7 @@ impl Oracle {
             requests: Vec::new(),
             moment: 0,
             first_epochs: vec![0; shards],
+            excuses: vec![Excuses::default(); shards],
         }
     }
 
@@ -137,12 +152,19 @@ impl Oracle {
     /// Returns the shard that the request was for.
     pub fn on_outcome(&mut self, ticket: Ticket, outcome: &Outcome) -> ShardId {
         self.moment += 1;
+        let is_lost = *outcome == Outcome::Failed(Failure::Lost);
+        if is_lost {
+            let key = self.requests[ticket as usize].op.key;
+            self.assert_loss_is_excused(self.registers[key as usize].shard);
+        }
         let request = &mut self.requests[ticket as usize];
         let (register, op) = (&self.registers[request.op.key as usize], &mut request.op);
         if !std::mem::take(&mut request.is_open) {
             return register.shard;
         }
-        request.has_succeeded = !matches!(outcome, Outcome::Failed(_));
+        // A lost register must still take the write that mends it.
+        request.has_succeeded =
+            !matches!(outcome, Outcome::Failed(_)) || (is_lost && op.kind != Kind::Write);
         op.completed_ns = self.moment;
         op.outcome = match outcome {
             Outcome::Read(record) => {
@@ -180,6 +202,35 @@ impl Oracle {
         register.shard
     }
 
+    /// The highest tag of a complete record.
+    pub fn complete(&self, key: &[u8]) -> Tag {
+        self.registers[key.len()].complete
+    }
+
+    pub fn on_restart(&mut self, id: NodeId, is_disk_false: bool) {
+        for (excuses, membership) in self.excuses.iter_mut().zip(&self.settings.memberships) {
+            excuses.false_disks.extend((is_disk_false && membership.is_replica(id)).then_some(id));
+            excuses.has_notary_forgotten |= membership.is_notary(id);
+        }
+    }
+
+    /// Notaries take a gathered state without its values, however few replicas took part.
+    pub fn on_vouch(&mut self, shard: ShardId) {
+        self.excuses[usize::from(shard)].has_notary_forgotten = true;
+    }
+
+    /// Honest disks never lose a register. While the notaries remember, nor do any two of them.
+    pub fn assert_loss_is_excused(&self, shard: ShardId) {
+        let (excuses, membership) =
+            (&self.excuses[usize::from(shard)], self.settings.membership(shard));
+        let harmless =
+            if excuses.has_notary_forgotten { 0 } else { membership.replicas().len() - 2 };
+        assert!(
+            !membership.notaries().is_empty() && excuses.false_disks.len() > harmless,
+            "shard {shard} has lost a register, with only {excuses:?}"
+        );
+    }
+
     /// The clients of a node that has lost power never hear back.
     pub fn abandon_requests(&mut self, node: NodeId) {
         let lost = self.requests.iter_mut().filter(|request| request.node == node);
@@ -195,11 +246,14 @@ impl Oracle {
             return;
         }
         register.complete = register.complete.max(tag);
-        let holders = self.settings.replicas(register.shard).iter().filter(|&&id| {
+        let membership = self.settings.membership(register.shard);
+        let is_holder = |id: NodeId| {
             let machine = &machines[usize::from(id)];
-            machine.is_false[shard] || Tag::of(machine.node.disk.record(key)) >= tag
-        });
-        assert!(holders.count() >= self.settings.quorums.write(), "{tag:x?} is on too few disks");
+            membership.is_notary(id)
+                || machine.is_false[shard]
+                || Tag::of(machine.node.disk.record(key)) >= tag
+        };
+        assert!(membership.is_write_quorum(is_holder), "{tag:x?} is on too few disks");
     }
 
     pub fn on_salvage_beyond_bound(&mut self, shard: ShardId, epoch: Epoch) {
@@ -230,7 +284,8 @@ impl Oracle {
 
 /// The protocol keeps its hash to itself, but a replica will say which bucket it has filled.
 fn bucket_of(settings: &Arc<Settings>, key: &Key) -> u16 {
-    let (mut replica, disk) = (Replica::new(settings, 0, 0, 0), Disk::default());
+    let node = settings.membership(0).replicas()[0];
+    let (mut replica, disk) = (Replica::new(settings, node, 0, 0), Disk::default());
     replica.load([Entry::Keep(Record::new(key, Tag::MAX, None))]);
     let holds_it = |&bucket: &u16| {
         replica.rewrite_bucket(bucket, &disk);

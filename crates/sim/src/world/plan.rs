@@ -3,15 +3,28 @@
 
 use std::sync::Arc;
 
-use pawl_core::{Micros, Quorums, Settings};
+use pawl_core::{Membership, Micros, NOTARIES, NodeId, QuorumRule, RackId, Settings};
 
 use super::faults::Fault;
 use super::{MILLISECOND, SECOND};
 use crate::dice::Dice;
 
+const APART: &[RackId] = &[0, 1, 2, 3, 4, 5, 6];
+const RACK_LAYOUTS: [&[RackId]; 6] = [
+    &[0, 0, 0, 1, 2],
+    &[0, 0, 0, 1, 2],
+    &[0, 0, 1, 1, 2],
+    &[0, 0, 1, 1, 2],
+    &[0, 1, 2, 3, 4],
+    &[0, 1, 2],
+];
+
 #[derive(Debug)]
 pub struct Plan {
-    pub quorums: Quorums,
+    pub rule: QuorumRule,
+    /// The rack of each of a shard's replicas.
+    pub racks: &'static [RackId],
+    pub notaries: usize,
     pub nodes: usize,
     pub shards: usize,
     pub keys: usize,
@@ -24,6 +37,8 @@ pub struct Plan {
     pub downtime: Micros,
     /// The host restarts nodes as often as it likes, but only within the dynamic bound.
     pub spares_witnesses: bool,
+    /// No node that is a notary ever restarts.
+    pub spares_notaries: bool,
     pub flush_time: Micros,
     /// The chance that a start is from anything but the node's own latest disk.
     pub false_disk: f64,
@@ -41,12 +56,19 @@ impl Plan {
     pub fn draw(dice: &mut Dice) -> Plan {
         let sizes = [(5, 4), (5, 4), (5, 4), (5, 3), (5, 3), (3, 2), (3, 2), (4, 3), (7, 5)];
         let (replicas, write) = dice.pick(&sizes);
+        let (rule, racks, notaries) = match dice.below(5) {
+            0 | 1 => (QuorumRule::Counted { write }, &APART[..replicas], 0),
+            2 => (QuorumRule::Counted { write }, &APART[..replicas], NOTARIES),
+            _ => (QuorumRule::ByRack, dice.pick(&RACK_LAYOUTS), NOTARIES),
+        };
         let calm_at = dice.pick(&[1, 2, 4, 12]) * SECOND;
         let mut faults = vec![Fault::Restart];
         faults.extend(Fault::ALL.into_iter().filter(|_| dice.chance(0.5)));
         Plan {
-            quorums: Quorums::new(replicas, write).expect("these sizes are safe"),
-            nodes: replicas + dice.pick(&[0, 0, 1, 2]),
+            rule,
+            racks,
+            notaries,
+            nodes: racks.len() + notaries + dice.pick(&[0, 0, 1, 2]),
             shards: dice.pick(&[1, 1, 1, 2, 3]),
             keys: dice.pick(&[1, 2, 3, 6, 12]),
             calm_at,
@@ -56,6 +78,7 @@ impl Plan {
             fault_gap: calm_at / dice.pick(&[1, 2, 8]),
             downtime: dice.pick(&[1, 20, 1000]) * MILLISECOND,
             spares_witnesses: dice.chance(0.5),
+            spares_notaries: dice.chance(0.3),
             flush_time: dice.pick(&[1, 4, 60]) * MILLISECOND,
             false_disk: dice.pick(&[0.0, 0.3, 0.9]),
             ambush: dice.pick(&[0.0, 0.003, 0.02, 0.1]),
@@ -69,13 +92,21 @@ impl Plan {
 
     /// Pages are tiny, so that a few keys fill several.
     pub fn settings(&self, dice: &mut Dice) -> Arc<Settings> {
-        let placement = (0..self.shards).map(|_| dice.nodes(self.quorums.replicas(), self.nodes));
+        let memberships = (0..self.shards).map(|_| self.membership(dice));
         Arc::new(Settings {
-            placement: placement.collect(),
+            memberships: memberships.collect(),
             buckets: dice.pick(&[1, 2, 4]),
             page_keys: dice.pick(&[1, 2, 512]),
             page_values: dice.pick(&[1, 2, 96]),
-            ..Settings::new(self.quorums, Vec::new(), [dice.below(256) as u8; 32])
+            ..Settings::new(Vec::new(), [dice.below(256) as u8; 32])
         })
+    }
+
+    fn membership(&self, dice: &mut Dice) -> Membership {
+        let nodes = dice.nodes(self.racks.len() + self.notaries, self.nodes);
+        let (replicas, notaries) = nodes.split_at(self.racks.len());
+        let seat = |node: NodeId| replicas.iter().position(|&replica| replica == node);
+        let rack_of = |node| seat(node).map_or(RackId::MAX, |seat| self.racks[seat]);
+        Membership::new(replicas, notaries, self.rule, rack_of).expect("these layouts are sound")
     }
 }

@@ -1,7 +1,7 @@
 //! Ways in which a host might turn the operator's commands into a rollback.
 
 use pawl_core::Goal::{Init, Resume, Salvage, Stop};
-use pawl_core::{Action, Obstacle, Order, Quorums, ShardState, Step};
+use pawl_core::{Action, Membership, Obstacle, Order, ShardState, Step};
 use pawl_sim::script::*;
 
 use crate::{WRITTEN, value};
@@ -26,8 +26,8 @@ fn init_from_a_blank_ledger_spares_a_shard_with_data() {
 
 #[test]
 fn a_command_needs_a_write_quorum() {
-    let mut shard = Script::new(Quorums::new(5, 4).unwrap());
-    let obstacle = Obstacle::TooFewReplicas { reachable: 3, needed: 4 };
+    let mut shard = Script::new(Membership::counted(&ALL, 4).unwrap());
+    let obstacle = Obstacle::NoWriteQuorum;
     assert_eq!(shard.operate(Init, &[A, B, C]), Step::Blocked(obstacle));
 }
 
@@ -147,7 +147,7 @@ fn a_retry_delivers_the_vouch_that_was_recorded() {
 
 #[test]
 fn orders_replayed_after_a_restart_do_nothing() {
-    let mut shard = Script::new(Quorums::new(5, 4).unwrap());
+    let mut shard = Script::new(Membership::counted(&ALL, 4).unwrap());
     let mut init = shard.procedure(Init);
     let mut recording = Vec::new();
     for _fence_gather_vouch in 0..3 {

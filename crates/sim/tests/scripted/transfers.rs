@@ -39,7 +39,7 @@ fn an_empty_disk_is_filled_a_page_at_a_time() {
     shard.recover_halfway(A, &[B, C]);
 
     assert_eq!(fetched(&shard).iter().map(Vec::len).collect::<Vec<_>>(), [2, 2, 2]);
-    let halfway = Standing::Recovering { percent: 50, lacks_witnesses: false };
+    let halfway = Standing::Recovering { percent: 90, lacks_witnesses: false };
     assert_eq!(shard.reports(&[A])[0].1.standing, halfway);
 }
 

@@ -101,13 +101,9 @@ impl Readings {
         Tag::of(self.settled.as_ref())
     }
 
-    /// Whether this node has shown that it holds no record which reaches `floor`.
-    pub(crate) fn cannot_supply(&self, node: NodeId, floor: Tag) -> bool {
-        self.of(node).is_some_and(|heard| heard.lacks_value || heard.exposed.highest() < floor)
-    }
-
-    pub(crate) fn lacks_value(&self, node: NodeId) -> bool {
-        self.of(node).is_some_and(|heard| heard.lacks_value)
+    /// The bare tag that this node has in place of its newest record, if any.
+    pub(crate) fn bare_tag(&self, node: NodeId) -> Option<Tag> {
+        self.of(node).filter(|heard| heard.lacks_value).map(|heard| heard.exposed.firm)
     }
 
     /// No record that was complete when the read began is above this. Every read quorum includes

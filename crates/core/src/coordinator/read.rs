@@ -203,7 +203,8 @@ impl Read {
         }
         self.repeats += 1;
         let membership = context.membership;
-        let is_sought = membership.replicas().iter().any(|&node| self.readings.lacks_value(node));
+        let is_sought =
+            membership.replicas().iter().any(|&node| self.readings.bare_tag(node).is_some());
         for &node in membership.members() {
             if is_sought || self.readings.includes(node) {
                 self.ask(node, self.readings.settled_tag(), context);
@@ -211,12 +212,13 @@ impl Read {
         }
     }
 
-    /// Every replica must say so, since one that is away may have the record on its disk. A notary
-    /// that is away is not waited for: it has probably forgotten the value.
+    /// Every replica must say so, since one that is away may have the record on its disk. The
+    /// notaries that are there are waited for, in case one of them has kept the value.
     fn is_lost(&self, floor: Tag, context: &Context) -> bool {
-        let is_excused = |node| context.membership.is_notary(node) && context.is_absent(node);
-        let mut members = context.membership.members().iter();
-        members.all(|&node| self.readings.cannot_supply(node, floor) || is_excused(node))
+        let lacks_it = |&node: &NodeId| self.readings.bare_tag(node) >= Some(floor);
+        let is_done_with = |&node: &NodeId| self.readings.includes(node) || context.is_absent(node);
+        context.membership.replicas().iter().all(lacks_it)
+            && context.membership.notaries().iter().all(is_done_with)
     }
 
     fn has_heard_a_replica(&self, context: &Context) -> bool {

@@ -38,6 +38,8 @@ pub(super) struct Query {
 struct Seen {
     heard: Voters,
     without_room: Voters,
+    /// The replicas whose newest record is the bare tag of `newest`.
+    without_value: Voters,
     newest: Tag,
     is_settled: bool,
     has_value: bool,
@@ -103,7 +105,8 @@ impl Write {
         let (record, then) = match &seen.blocker {
             // Without the value there is no telling whether this write is the one in force.
             Some(blocker) if blocker.is_bare() => {
-                let is_lost = membership.replicas().iter().all(|&node| has_told(node));
+                let is_lost =
+                    membership.replicas().iter().all(|&node| seen.without_value.contains(node));
                 return is_lost.then_some(Outcome::Failed(Failure::Lost));
             }
             Some(blocker) if seen.is_settled && membership.is_read_quorum(has_told) => {
@@ -161,10 +164,18 @@ impl Query {
             seen.without_room.insert(reply.from);
         }
         // A notary's tag is left out, since it would look like a lost value. The replicas will do.
-        let is_whole = |blocker: &Option<Record>| !blocker.as_ref().is_some_and(Record::is_bare);
-        if membership.is_replica(reply.from)
-            && (tag, is_whole(&blocker), is_settled)
-                > (seen.newest, is_whole(&seen.blocker), seen.is_settled)
+        if membership.is_notary(reply.from) || tag < seen.newest {
+            return;
+        }
+        let is_bare = |blocker: &Option<Record>| blocker.as_ref().is_some_and(Record::is_bare);
+        if tag > seen.newest {
+            seen.without_value = Voters::default();
+        }
+        if is_bare(&blocker) {
+            seen.without_value.insert(reply.from);
+        }
+        if (tag, !is_bare(&blocker), is_settled)
+            > (seen.newest, !is_bare(&seen.blocker), seen.is_settled)
         {
             (seen.newest, seen.is_settled, seen.has_value, seen.blocker) =
                 (tag, is_settled, has_value, blocker);

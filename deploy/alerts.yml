@@ -1,12 +1,12 @@
 # Prometheus rules for one Pawl cluster, scraped as the job "pawl".
 #
-# Each replica reports on its shard. A node that is cut off sees too few of the others, so the rules
+# Each replica and notary reports on its shard. A node that is cut off sees too few of the others, so the rules
 # take the best view of a shard. Halting is the exception: a node reports it only on proof.
 groups:
   - name: pawl-shards
     rules:
       - alert: PawlOneRestartFromHalt
-        expr: max by (shard) (pawl_shard_witnesses) == on () group_left max(pawl_witnesses_needed)
+        expr: max by (shard) (pawl_shard_restarts_to_halt) == 1
         labels: {severity: critical}
         annotations:
           summary: One more restart halts shard {{ $labels.shard }}. Restart nothing that is serving.
@@ -36,6 +36,16 @@ groups:
         annotations:
           summary: Shard {{ $labels.shard }} refuses writes.
           runbook: docs/runbook.md#a-rack-loses-power
+
+      # A node that sees no serving replica reports none, so the best view would hide them. The
+      # wait lets replicas that have just recovered search each other's disks.
+      - alert: PawlRegistersLost
+        expr: max by (shard) (pawl_shard_lost_registers) > 0
+        for: 15s
+        labels: {severity: critical}
+        annotations:
+          summary: Shard {{ $labels.shard }} has lost the values of {{ $value }} registers.
+          runbook: docs/runbook.md#lost-registers
 
   - name: pawl-nodes
     rules:
@@ -75,7 +85,7 @@ groups:
         for: 2m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.instance }} has replicas that are still not serving."
+          summary: "{{ $labels.instance }} has replicas or notaries that are still not serving."
           runbook: docs/runbook.md#a-rack-loses-power
 
   - name: pawl-requests

@@ -4,16 +4,20 @@ use std::io::{Read, Write};
 use std::net::TcpStream;
 
 use anyhow::{Context, Result};
-use pawl_chaos::cluster::{Answer, Cluster, Disk, PATIENCE, Plan, wait_for};
+use pawl_chaos::cluster::{Answer, Cluster, Disk, Members, PATIENCE, Plan, wait_for};
 
 const SHARDS: usize = 4;
+const NOTARY: usize = 5;
 
 #[test]
 fn a_node_is_alive_from_the_start_but_ready_only_once_it_serves() -> Result<()> {
     let cluster = Cluster::plan(&plan())?;
     cluster.nodes().try_for_each(|node| cluster.start(node))?;
     await_status(&cluster, 0, "/healthz", 200)?;
-    assert_eq!(get(&cluster, 0, "/readyz")?, (503, "4 of 4 replicas are not serving\n".into()));
+    assert_eq!(
+        get(&cluster, 0, "/readyz")?,
+        (503, "4 of 4 replicas and notaries are not serving\n".into())
+    );
     cluster.operate(&["init"])?.success()?;
     await_status(&cluster, 0, "/readyz", 200)
 }
@@ -63,15 +67,15 @@ fn requests_are_counted_and_their_keys_and_values_are_shown_nowhere() -> Result<
 #[test]
 fn metrics_and_logs_follow_a_shard_to_the_bound_and_past_it() -> Result<()> {
     let cluster = Cluster::launch(&plan())?;
-    let witnesses = r#"pawl_shard_witnesses{shard="0"}"#;
-    await_metric(&cluster, 4, witnesses, 5)?;
+    let restarts = r#"pawl_shard_restarts_to_halt{shard="0"}"#;
+    await_metric(&cluster, 4, restarts, 4)?;
     cluster.client(0)?.call(&[b"SET", b"key", b"value"])?;
     let logged_before = cluster.log(4).len();
     let await_log =
         |text| wait_for(text, || Ok(cluster.log(4)[logged_before..].contains(text).then_some(())));
 
     cluster.kill(&[0, 1, 2]);
-    await_metric(&cluster, 4, witnesses, 2)?;
+    await_metric(&cluster, 4, restarts, 1)?;
     assert_eq!(metric(&cluster, 4, r#"pawl_shard_state{shard="0",state="read-only"}"#)?, 1.0);
     assert_eq!(metric(&cluster, 4, "pawl_unreachable_peers")?, 3.0);
     cluster.client(4)?.call(&[b"SET", b"key", b"refused"])?;
@@ -82,9 +86,77 @@ fn metrics_and_logs_follow_a_shard_to_the_bound_and_past_it() -> Result<()> {
     (0..4).try_for_each(|node| cluster.start(node))?;
     await_metric(&cluster, 4, r#"pawl_shard_state{shard="0",state="halted"}"#, 1)?;
     assert_eq!(metric(&cluster, 4, "pawl_peer_restarts_total")?, 4.0);
-    await_log("too many replicas restarted together")?;
+    await_log("too many nodes restarted together")?;
     assert_eq!((get(&cluster, 0, "/healthz")?.0, get(&cluster, 0, "/readyz")?.0), (200, 503));
     Ok(())
+}
+
+#[test]
+fn notaries_keep_values_through_a_rack_outage_and_release_them_after_it() -> Result<()> {
+    let cluster = Cluster::launch(&plan_with_notaries())?;
+    let restarts = r#"pawl_shard_restarts_to_halt{shard="0"}"#;
+    await_metric(&cluster, NOTARY, restarts, 4)?;
+    cluster.kill(&[0, 1, 2]);
+    await_metric(&cluster, NOTARY, r#"pawl_shard_absent_members{shard="0",role="replica"}"#, 3)?;
+    assert_eq!(metric(&cluster, NOTARY, restarts)?, 3.0);
+
+    assert_eq!(call(&cluster, "SET secret-key secret-value")?, "OK");
+    await_metric(&cluster, NOTARY, "pawl_notary_kept_values", 1)?;
+    assert!(!get(&cluster, NOTARY, "/overview.json")?.1.contains("secret"));
+    let bytes_with_value = metric(&cluster, NOTARY, "pawl_notary_bytes")?;
+
+    (0..3).try_for_each(|node| cluster.start(node))?;
+    await_metric(&cluster, NOTARY, "pawl_notary_kept_values", 0)?;
+    assert!(metric(&cluster, NOTARY, "pawl_notary_bytes")? < bytes_with_value);
+    assert_eq!(metric(&cluster, NOTARY, "pawl_notary_registers")?, 1.0);
+    assert_eq!(metric(&cluster, NOTARY, "pawl_registers")?, 0.0);
+    Ok(())
+}
+
+#[test]
+fn a_node_is_not_ready_while_its_notaries_cannot_recover() -> Result<()> {
+    let cluster = Cluster::launch(&plan_with_notaries())?;
+    let others = [0, 1, 2, 3, 4, 6];
+    others.into_iter().for_each(|node| cluster.pause(node));
+    cluster.restart(NOTARY, &Disk::Empty)?;
+    await_status(&cluster, NOTARY, "/readyz", 503)?;
+    others.into_iter().for_each(|node| cluster.unpause(node));
+    await_status(&cluster, NOTARY, "/readyz", 200)
+}
+
+#[test]
+fn lost_registers_are_counted_until_they_are_written_anew() -> Result<()> {
+    let cluster = Cluster::launch(&plan_with_notaries())?;
+    for command in ["SET set old", "SET deleted old", "PAWL.SET versioned 7 old"] {
+        assert_eq!(call(&cluster, command)?, "OK");
+    }
+    for notary in 5..8 {
+        await_metric(&cluster, notary, "pawl_notary_registers", 3)?;
+        // Three bare tags, each a key and a header of 39 bytes.
+        await_metric(&cluster, notary, "pawl_notary_bytes", 19 + 3 * 39)?;
+    }
+    cluster.kill(&[0, 1, 2, 3, 4]);
+    (0..5).try_for_each(|node| cluster.restart(node, &Disk::Empty))?;
+    cluster.wait_until_whole()?;
+    await_metric(&cluster, NOTARY, "pawl_shard_lost_registers", 3)?;
+
+    let refused = [
+        "GET set",
+        "MGET none set",
+        "EXISTS set",
+        "PAWL.GET versioned",
+        "PAWL.SET versioned 7 old",
+    ];
+    for command in refused {
+        assert_eq!(call(&cluster, command)?, "LOST", "{command}");
+    }
+    assert_eq!(metric(&cluster, NOTARY, r#"pawl_refusals_total{reason="lost"}"#)?, 5.0);
+
+    assert_eq!(call(&cluster, "SET set new")?, "OK");
+    assert_eq!(call(&cluster, "DEL deleted")?, "1");
+    assert_eq!(call(&cluster, "PAWL.SET versioned 8 new")?, "OK");
+    assert_eq!(call(&cluster, "EXISTS set deleted versioned")?, "2");
+    await_metric(&cluster, NOTARY, "pawl_shard_lost_registers", 0)
 }
 
 #[test]
@@ -114,6 +186,29 @@ fn hostile_callers_are_refused_and_keep_nobody_out() -> Result<()> {
 
 fn plan() -> Plan {
     Plan::new(env!("CARGO_BIN_EXE_pawl"), 5, SHARDS)
+}
+
+/// Replicas 0, 1 and 2 share a rack, and nodes 5, 6 and 7 are the notaries.
+fn plan_with_notaries() -> Plan {
+    let members = Members { replicas: (0..5).collect(), notaries: (5..8).collect() };
+    Plan {
+        nodes: 8,
+        racks: "aaabcdef".chars().map(String::from).collect(),
+        notaries: true,
+        placement: Some(vec![members; SHARDS]),
+        ..plan()
+    }
+}
+
+/// The first word of the notary's answer.
+fn call(cluster: &Cluster, command: &str) -> Result<String> {
+    let words: Vec<_> = command.split(' ').map(str::as_bytes).collect();
+    Ok(match cluster.client(NOTARY)?.call(&words)? {
+        Answer::Text(text) => String::from_utf8(text)?,
+        Answer::Error(error) => error.split(' ').take(1).collect(),
+        Answer::Integer(count) => count.to_string(),
+        other => format!("{other:?}"),
+    })
 }
 
 /// The status and body of the response.

@@ -6,11 +6,9 @@ tests:
   - name: a rack event leaves shard 7 with just its witnesses, until a third replica is back
     interval: 10s
     input_series:
-      - {series: 'pawl_witnesses_needed{instance="a"}', values: 2x3}
-      - {series: 'pawl_witnesses_needed{instance="b"}', values: 2x3}
-      - {series: 'pawl_shard_witnesses{instance="a",shard="7"}', values: 5 2 3 5}
-      - {series: 'pawl_shard_witnesses{instance="b",shard="7"}', values: 5 2 2 5}
-      - {series: 'pawl_shard_witnesses{instance="b",shard="8"}', values: 5 3 3 5}
+      - {series: 'pawl_shard_restarts_to_halt{instance="a",shard="7"}', values: 4 1 2 4}
+      - {series: 'pawl_shard_restarts_to_halt{instance="b",shard="7"}', values: 4 1 1 4}
+      - {series: 'pawl_shard_restarts_to_halt{instance="b",shard="8"}', values: 4 2 2 4}
     alert_rule_test:
       - {alertname: PawlOneRestartFromHalt, eval_time: 0s}
       - alertname: PawlOneRestartFromHalt
@@ -22,24 +20,31 @@ tests:
               runbook: docs/runbook.md#a-rack-loses-power
       - {alertname: PawlOneRestartFromHalt, eval_time: 20s}
 
-  - name: with a write quorum of 3, three serving replicas are the bound
+  - name: lost registers fire if they stay lost, though one node cannot see them
     interval: 10s
     input_series:
-      - {series: 'pawl_witnesses_needed{instance="a"}', values: 3 3}
-      - {series: 'pawl_shard_witnesses{instance="a",shard="7"}', values: 4 3}
+      - {series: &up 'up{job="pawl",instance="a"}', values: 1x4}
+      - {series: 'pawl_shard_lost_registers{instance="a",shard="7"}', values: 0 3 3 3 0}
+      - {series: 'pawl_shard_lost_registers{instance="b",shard="7"}', values: 0x4}
+      - {series: 'pawl_shard_lost_registers{instance="a",shard="8"}', values: 0 0 9 0 0}
     promql_expr_test:
-      - {expr: &firing 'count by (alertname) (ALERTS{alertstate="firing"})', eval_time: 0s}
-      - expr: *firing
-        eval_time: 10s
-        exp_samples: [{labels: '{alertname="PawlOneRestartFromHalt"}', value: 1}]
+      - {expr: &firing 'count by (alertname) (ALERTS{alertstate="firing"})', eval_time: 20s}
+      - {expr: *firing, eval_time: 40s}
+    alert_rule_test:
+      - alertname: PawlRegistersLost
+        eval_time: 30s
+        exp_alerts:
+          - exp_labels: {severity: critical, shard: "7"}
+            exp_annotations:
+              summary: Shard 7 has lost the values of 3 registers.
+              runbook: docs/runbook.md#lost-registers
 
   - name: nodes that are cut off raise nothing about a shard that others see serving
     interval: 10s
     input_series:
-      - {series: &up 'up{job="pawl",instance="a"}', values: 1x6}
-      - {series: 'pawl_witnesses_needed{instance="a"}', values: 2x6}
-      - {series: 'pawl_shard_witnesses{instance="a",shard="7"}', values: 4x6}
-      - {series: 'pawl_shard_witnesses{instance="b",shard="7"}', values: 2x6}
+      - {series: *up, values: 1x6}
+      - {series: 'pawl_shard_restarts_to_halt{instance="a",shard="7"}', values: 3x6}
+      - {series: 'pawl_shard_restarts_to_halt{instance="b",shard="7"}', values: 1x6}
       - {series: 'pawl_shard_state{instance="a",shard="7",state="serving"}', values: 1x6}
       - {series: 'pawl_shard_state{instance="a",shard="7",state="unavailable"}', values: 0x6}
       - {series: 'pawl_shard_state{instance="b",shard="7",state="read-only"}', values: 1x6}

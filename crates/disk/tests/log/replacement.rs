@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use pawl_core::{Entry, Key, Record, ShardId, Tag, Usage};
+use pawl_core::{Entry, Key, Record, ShardId, Usage};
 use pawl_disk::{Compactor, Live};
 use tempfile::{TempDir, tempdir};
 

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use pawl_core::NodeId;
+use pawl_core::{Membership, NodeId, QuorumRule};
 use pawl_resp::client::{Items, Reply, parse_reply};
 use pawl_resp::{SLOTS, shard_of};
 
@@ -12,11 +12,14 @@ use crate::node::Client;
 fn every_slot_is_given_to_a_live_replica_and_every_live_replica_gets_some() {
     for shards in [1, 3, 200, SLOTS] {
         let mut client = Client::new();
-        client.node.placement = (0..shards as u16).map(|s| vec![0, 1, 2, 3, 4 + s % 2]).collect();
+        client.node.memberships =
+            (0..shards as u16).map(|s| counted(&[0, 1, 2, 3, 4 + s % 2])).collect();
         client.node.dead = vec![1];
         let owners = owners(&mut client);
         for (slot, owner) in (0..).zip(&owners) {
-            assert!(client.node.placement[usize::from(shard_of(slot, shards))].contains(owner));
+            assert!(
+                client.node.memberships[usize::from(shard_of(slot, shards))].is_replica(*owner)
+            );
         }
         let named: BTreeSet<_> = owners.into_iter().collect();
         assert!(named.is_superset(&[0, 2, 3, 4].into()) && !named.contains(&1));
@@ -26,7 +29,7 @@ fn every_slot_is_given_to_a_live_replica_and_every_live_replica_gets_some() {
 #[test]
 fn a_shard_with_no_live_replica_is_given_to_the_node_that_was_asked() {
     let mut client = Client::new();
-    client.node.placement = vec![vec![0, 1, 2]];
+    client.node.memberships = vec![counted(&[0, 1, 2])];
     client.node.dead = vec![0, 1, 2];
     assert_eq!(owners(&mut client), [6; SLOTS]);
     assert!(client.ask("CLUSTER NODES").contains(" 10.0.0.1:7006@0 myself,master - 0 0 7 "));
@@ -35,11 +38,30 @@ fn a_shard_with_no_live_replica_is_given_to_the_node_that_was_asked() {
 #[test]
 fn a_node_that_is_cut_off_keeps_only_the_shards_that_its_side_can_read() {
     let mut client = Client::new();
-    client.node.placement = vec![vec![0, 1, 2, 3, 4], vec![0, 1, 2, 3, 6], vec![0, 1, 2, 5, 6]];
+    client.node.memberships =
+        [[0, 1, 2, 3, 4], [0, 1, 2, 3, 6], [0, 1, 2, 5, 6]].map(|it| counted(&it)).into();
     client.node.dead = (0..5).collect();
     for (slot, owner) in (0..).zip(owners(&mut client)) {
         assert_eq!(owner >= 5, shard_of(slot, 3) == 2);
     }
+}
+
+#[test]
+fn notaries_get_no_slots_but_keep_a_lone_replica_from_being_cut_off() {
+    let mut client = Client::new();
+    let membership = |notaries: [NodeId; 3]| {
+        Membership::new(&[0, 1, 4], &notaries, QuorumRule::ByRack, |node| node).unwrap()
+    };
+    client.node.memberships = vec![membership([3, 5, 6]), membership([2, 3, 6])];
+    assert_eq!(BTreeSet::from_iter(owners(&mut client)), [0, 1, 4].into());
+    client.node.dead = (0..4).collect();
+    for (slot, owner) in (0..).zip(owners(&mut client)) {
+        assert!(if shard_of(slot, 2) == 0 { owner == 4 } else { owner < 2 });
+    }
+}
+
+fn counted(replicas: &[NodeId]) -> Membership {
+    Membership::counted(replicas, replicas.len() - 1).unwrap()
 }
 
 /// The node of each slot, from a map that must have no gap or overlap.

@@ -11,7 +11,11 @@ const ALARMS = {
 };
 
 const byId = (id) => document.getElementById(id);
-const count = (n, noun) => `${n} ${noun}${n === 1 ? "" : "s"}`;
+const count = (n, noun, plural = `${noun}s`) => `${n} ${n === 1 ? noun : plural}`;
+const sum = (items, field) => items.reduce((total, item) => total + item[field], 0);
+const membersOf = (shard) => [...shard.replicas, ...shard.notaries];
+const isAtTheBound = (shard) => shard.restarts_to_halt === 1;
+const ruleOf = ({ rule }) => rule.counted ? `writes to ${rule.counted.write} replicas` : "quorums by rack";
 
 /** Children that are strings become text, never markup. */
 function element(tag, className, ...children) {
@@ -26,19 +30,21 @@ function paint(target, state, percent = 0) {
 }
 
 /** The worst that is true of the cluster: a state, a headline and what to do. */
-function verdict({ shards, witnesses_needed }) {
+function verdict({ shards }) {
   const shardsWhere = (test) => shards.filter(test).length;
   const [, readOnly, unavailable, halted] =
     SHARD_STATES.map((state) => shardsWhere((shard) => shard.state === state));
-  const atTheBound = shardsWhere((shard) => shard.witnesses === witnesses_needed);
-  const missing = shards.flatMap((shard) => shard.replicas).filter(({ state }) => state !== "serving");
+  const atTheBound = shardsWhere(isAtTheBound);
+  const lost = sum(shards, "lost");
+  const absent = (role) => shards.flatMap((shard) => shard[role]).filter(({ state }) => state !== "serving").length;
+  const missing = [[absent("replicas"), "replica"], [absent("notaries"), "notary", "notaries"]].filter(([n]) => n);
   if (halted) {
     return ["halted", `${count(halted, "shard")} halted`,
-      "Too few replicas remember them, so they wait for the operator. “pawl status” says what to run."];
+      "Too few nodes remember them, so they wait for the operator. “pawl status” says what to run."];
   }
   if (unavailable) {
     return ["unavailable", `${count(unavailable, "shard")} unavailable`,
-      "This node reaches too few of their serving replicas. Restart nothing: look at the network first."];
+      "This node reaches too few members that serve. Restart nothing. Unless they are recovering, look at the network."];
   }
   if (atTheBound) {
     return ["read-only", `One more restart halts ${count(atTheBound, "shard")}`,
@@ -48,11 +54,16 @@ function verdict({ shards, witnesses_needed }) {
     return ["read-only", `${count(readOnly, "shard")} read-only`,
       "Writes resume as soon as a write quorum is serving again."];
   }
+  if (lost) {
+    return ["lost", `${count(lost, "register")} lost`,
+      "No serving replica has their values. “pawl lost” lists them, and writing one anew mends it."];
+  }
   if (missing.length) {
     return ["recovering", "Every shard serves reads and writes",
-      `${count(missing.length, "replica")} down or recovering. Wait before restarting another node.`];
+      `${missing.map((part) => count(...part)).join(" and ")} down or recovering. Wait before restarting another node.`];
   }
-  return ["serving", "Every shard serves reads and writes", "Every replica is serving."];
+  const hasNotaries = shards.some((shard) => shard.notaries.length);
+  return ["serving", "Every shard serves reads and writes", `Every replica ${hasNotaries ? "and notary " : ""}is serving.`];
 }
 
 function showVerdict(state, headline, advice) {
@@ -64,62 +75,75 @@ function showVerdict(state, headline, advice) {
 }
 
 function showTotals({ shards }) {
-  byId("totals").replaceChildren(...SHARD_STATES.map((state) => {
-    const total = shards.filter((shard) => shard.state === state).length;
-    const tile = element("div", total ? "" : "none", element("dt", "", state), element("dd", "", total));
-    tile.dataset.state = state;
-    return tile;
-  }));
+  const tile = (state, label, total, isShown = true) => {
+    const made = element("div", total ? "" : "none", element("dt", "", label), element("dd", "", total.toLocaleString("en")));
+    made.dataset.state = state;
+    return isShown ? [made] : [];
+  };
+  const hasNotaries = shards.some((shard) => shard.notaries.length);
+  const margin = shards.reduce((least, shard) => Math.min(least, shard.restarts_to_halt), Infinity);
+  byId("totals").replaceChildren(
+    ...SHARD_STATES.flatMap((state) => tile(state, state, shards.filter((shard) => shard.state === state).length)),
+    ...tile(margin > 1 ? "serving" : "read-only", "restarts to halt", margin, shards.length > 0),
+    ...tile("recovering", "values kept", sum(shards, "kept_values"), hasNotaries),
+    ...tile("lost", "lost registers", sum(shards, "lost"), hasNotaries));
 }
 
 /** Builds the tiles once, so that a refresh disturbs neither a tooltip nor the pointer. */
 function layOut({ shards, nodes }) {
-  byId("shards").replaceChildren(...shards.map(({ shard, replicas }) => {
-    const bars = replicas.map(({ node }) => {
-      const bar = element("i", "replica");
-      bar.dataset.node = node;
-      return bar;
-    });
-    const label = element("p", "", shard, element("b", "bound", "!"));
-    return element("div", "shard", label, element("div", "", ...bars));
-  }));
+  const bar = (role) => ({ node }) => {
+    const made = element("i", role);
+    made.dataset.node = node;
+    return made;
+  };
+  byId("shards").replaceChildren(...shards.map(({ shard, replicas, notaries }) => element("div", "shard",
+    element("p", "", element("span", "", shard), element("b", "lost", "×"), element("b", "bound", "!")),
+    element("div", "replicas", ...replicas.map(bar("replica"))),
+    element("div", "notaries", ...notaries.map(bar("notary"))))));
   const racks = [...Map.groupBy(nodes, ({ rack }) => rack)];
   byId("racks").replaceChildren(...racks.map(([rack, members]) =>
     element("div", "rack", element("p", "", rack), element("div", "", ...members.map(nodeTile)))));
 }
 
-function nodeTile({ node }) {
+function nodeTile({ node, is_notary_only }) {
   const tile = element("span", "node", node, element("small", ""));
   tile.id = `node-${node}`;
-  tile.onpointerenter = () => dimReplicas((bar) => Number(bar.dataset.node) !== node);
-  tile.onpointerleave = () => dimReplicas(() => false);
+  tile.classList.toggle("notary-only", is_notary_only);
+  if (is_notary_only) tile.title = "This node is only a notary.";
+  tile.onpointerenter = () => dimMembers((bar) => Number(bar.dataset.node) !== node);
+  tile.onpointerleave = () => dimMembers(() => false);
   return tile;
 }
 
-function dimReplicas(test) {
-  for (const bar of byId("shards").querySelectorAll(".replica")) bar.classList.toggle("dimmed", test(bar));
+function dimMembers(test) {
+  for (const bar of byId("shards").querySelectorAll("i")) bar.classList.toggle("dimmed", test(bar));
 }
 
-function showShards({ shards, witnesses_needed }) {
-  shards.forEach(({ shard, state, witnesses, replicas }, index) => {
+function showShards({ shards }) {
+  shards.forEach((shard, index) => {
     const tile = byId("shards").children[index];
-    tile.dataset.state = state;
-    tile.classList.toggle("at-the-bound", witnesses === witnesses_needed);
-    const lines = replicas.map(({ node, state, percent }, seat) => {
-      paint(tile.lastChild.children[seat], state, percent);
-      return `node ${node}: ${state}${state === "recovering" ? `, ${percent}%` : ""}`;
+    const bars = tile.querySelectorAll("i");
+    tile.dataset.state = shard.state;
+    tile.classList.toggle("at-the-bound", isAtTheBound(shard));
+    tile.classList.toggle("has-lost", shard.lost > 0);
+    const lines = membersOf(shard).map(({ node, state, percent }, seat) => {
+      paint(bars[seat], state, percent);
+      const role = seat < shard.replicas.length ? "replica" : "notary";
+      return `${role} on node ${node}: ${state}${state === "recovering" ? `, ${percent}%` : ""}`;
     });
-    tile.title = [`Shard ${shard}: ${state}`, ...lines].join("\n");
+    if (shard.restarts_to_halt) lines.push(`${count(shard.restarts_to_halt, "more restart")} would halt it`);
+    if (shard.kept_values) lines.push(`its notaries keep ${count(shard.kept_values, "value")}`);
+    if (shard.lost) lines.push(`${count(shard.lost, "register")} lost`);
+    tile.title = [`Shard ${shard.shard}: ${shard.state}, ${ruleOf(shard)}`, ...lines].join("\n");
   });
 }
 
 function showNodes({ shards, nodes }) {
-  const held = Map.groupBy(shards.flatMap((shard) => shard.replicas), ({ node }) => node);
+  const held = Map.groupBy(shards.flatMap(membersOf), ({ node }) => node);
   for (const { node, is_reachable } of nodes) {
-    const replicas = held.get(node) ?? [];
-    const sum = replicas.reduce((sum, { percent }) => sum + percent, 0);
-    const percent = replicas.length ? Math.floor(sum / replicas.length) : 100;
-    const worst = ["stranded", "recovering"].find((bad) => replicas.some(({ state }) => state === bad));
+    const members = held.get(node) ?? [];
+    const percent = members.length ? Math.floor(sum(members, "percent") / members.length) : 100;
+    const worst = ["stranded", "recovering"].find((bad) => members.some(({ state }) => state === bad));
     const state = is_reachable ? worst ?? "serving" : "unreachable";
     const tile = byId(`node-${node}`);
     paint(tile, state, percent);
@@ -131,13 +155,13 @@ function showNodes({ shards, nodes }) {
 let layout = "";
 
 function show(overview) {
-  const { node, version, write_quorum, witnesses_needed, shard_count, nodes, shards, alarms } = overview;
+  const { node, version, shard_count, nodes, shards, alarms } = overview;
   const wanted = JSON.stringify([nodes.map(({ node }) => node), shards.map(({ shard }) => shard)]);
   if (layout !== wanted) layOut(overview);
   layout = wanted;
   const shown = shards.length < shard_count ? `${shards.length} of ` : "";
-  byId("source").textContent = `${shown}${count(shard_count, "shard")} as node ${node} sees them` +
-    ` · write to ${write_quorum}, read from ${witnesses_needed} · version ${version}`;
+  const source = `${shown}${count(shard_count, "shard")} as node ${node} sees them`;
+  byId("source").textContent = [source, ...new Set(shards.map(ruleOf)), `version ${version}`].join(" · ");
   byId("alarms").replaceChildren(
     ...alarms.map(({ alarm, node }) => element("li", "", `Node ${node} ${ALARMS[alarm]}`)));
   showVerdict(...verdict(overview));

@@ -1,4 +1,4 @@
-"""Five real nodes on loopback, planned and started with the documented commands."""
+"""Real nodes on loopback, planned and started with the documented commands."""
 
 import os
 import random
@@ -14,19 +14,19 @@ SHARDS = 10
 
 
 class Cluster:
-    def __init__(self, folder, secure):
+    def __init__(self, folder, secure, nodes=NODES, plan=()):
         self.dir = folder / "plan"
         self.ca = str(self.dir / "clients" / "ca.pem") if secure else None
-        base = free_ports(3 * NODES)
-        self.ports = [base + 3 * node for node in range(NODES)]
+        base = free_ports(3 * nodes)
+        self.ports = [base + 3 * node for node in range(nodes)]
         self.nodes = []
         security = [] if secure else ["--insecure-clients"]
-        self.pawl("plan", "--nodes", NODES, "--shards", SHARDS, "--base-port", base, *security)
+        self.pawl("plan", "--nodes", nodes, "--shards", SHARDS, "--base-port", base, *security, *plan)
 
     def __enter__(self):
         with ExitStack() as on_failure:
             on_failure.push(self)
-            for node in range(NODES):
+            for node in range(len(self.ports)):
                 command = [BUILD / "pawl", "node", "--dir", self.dir / f"node-{node}"]
                 with open(self.dir.parent / f"node-{node}.log", "w") as log:
                     self.nodes.append(subprocess.Popen(command, stdout=log, stderr=log))

@@ -19,6 +19,7 @@ class Monitored(Cluster):
 
 
 @pytest.fixture
-def cluster(tmp_path):
-    with Monitored(tmp_path, secure=False) as running:
+def cluster(request, tmp_path):
+    """A test can give it arguments by parametrizing it indirectly."""
+    with Monitored(tmp_path, secure=False, **getattr(request, "param", {})) as running:
         yield running

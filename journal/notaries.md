@@ -1,0 +1,67 @@
+# Quorums by rack, and notaries
+
+## The problem
+
+On 20 separate machines in three zones, losing one zone refused 42% of all writes for as long as it was off. And when restarts
+swept through four replicas of a shard within half a second, 30 shards halted until a person salvaged them.
+
+Both come from counting replicas. A write quorum of four cannot do without two, and a read quorum of two cannot be found among one.
+
+## What was built
+
+Quorums by rack let the replicas outside any one rack write. Notaries are members with no disk, which remember each register's tag
+and so can witness for replicas that have all restarted. [The protocol](../docs/protocol.md) has the rules. This page has the places
+where there was a choice.
+
+### A notary is the same type as a replica
+
+A separate type would have been shorter to read by itself, but it would have needed its own store, confirm, recovery, fence and
+gather, and its own proof. As a `Replica` with a log that keeps nothing, it adds three things: forgetting a value, asking whether it
+may (`release.rs`), and taking tags without values in a transfer.
+
+Digests cover tags and not values, so a notary's digest of a bucket equals a replica's. A replica with an honest disk therefore
+recovers from notaries by comparing 256 numbers, as it does from replicas, and takes each matching bucket as settled. Had it taken
+the records of its own disk as unsettled, every read would have had to finish an old write first.
+
+### A bare tag is always complete
+
+The design lets a bare tag be unsettled, and then needs a rule that it never stands in for a record in a store reply. We keep a
+stronger invariant instead: only a settled record is ever made bare. A replica that has a bare tag can then acknowledge a lower
+store, for the same reason as one that has a higher settled record. A store of the very record puts the value back, and waits for its flush.
+
+The invariant had one hole. In a salvage, a notary gathers the tags of records that may never have been complete, and that may not
+be flushed anywhere yet. If the salvage is cut short, the next one would take those tags as proof of a lost write, though every disk
+was honest. So a notary offers only what it held before it began to gather, and throws the rest away unless the vouch comes.
+
+A tombstone has no value to forget, so a notary keeps it whole. Deleted keys stay deleted even when all five disks come back empty.
+
+### One search, before and after serving
+
+A replica that lacks a value asks each member once before it serves, and goes on asking members that start later. We considered
+making it wait for peers that are still reading their disks. That needs a timeout, since a disk can hang, and gains nothing: a read
+gets its value from whichever replica has it.
+
+### A stop takes its state from replicas only
+
+Two notaries are a read quorum, so they could be a stop's sources. But a disk keeps only the highest record of a register, and a
+higher record stands in for a lost one only within its epoch. A stop that left such a disk out would make the loss permanent. So a
+stop waits for replicas that are recovering, and while any register is lost it needs all five.
+
+### A write does not ask the notaries first
+
+A write should store nothing unless it has reason to think that two notaries are up. Asking them in the first round is the plain
+way, and costs six messages and, for notaries on other sites, a third long round trip. Instead a coordinator counts on a notary that
+acknowledged its last store for that shard, over a link that has not broken since and was heard from in the last second. That reply
+also says if the notary is at its memory quota, and then the next write does ask.
+
+The price is that writes can be uncertain, and not cleanly refused, for the 200 ms that it takes to notice two notaries falling silent.
+
+## What the simulator found
+
+It now draws rack layouts and notaries, and demands an excuse for every lost register. With honest disks there is none. While no
+notary has forgotten anything, it takes false disks on four of the five replicas.
+
+- **`LOST` was said too early** (seed 7854 at the time). A write heard three replicas, they were rolled back, and its retry heard
+  the bare tag from the other two. It counted all five as heard, though the one with the true disk had answered before the record
+  existed. No answer was wrong, but an operator would have been told to give up on a value that was safe. Now every replica must
+  itself show the bare tag.

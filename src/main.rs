@@ -11,7 +11,7 @@ use std::sync::LazyLock;
 
 use anstream::{eprintln, print};
 use clap::{CommandFactory, Parser};
-use pawl_operator::{certificate, init, resume, salvage, status, stop, user};
+use pawl_operator::{certificate, init, lost, resume, salvage, status, stop, user};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -33,6 +33,7 @@ enum Command {
     Node(node::Args),
     Init(init::Args),
     Status(status::Args),
+    Lost(lost::Args),
     Stop(stop::Args),
     Resume(resume::Args),
     Salvage(salvage::Args),
@@ -63,6 +64,7 @@ fn run(command: Command) -> anyhow::Result<ExitCode> {
         Command::Node(args) => node::run(&args)?,
         Command::Init(args) => init::run(&args)?,
         Command::Status(args) => return status::run(&args),
+        Command::Lost(args) => lost::run(&args)?,
         Command::Stop(args) => stop::run(&args)?,
         Command::Resume(args) => resume::run(&args)?,
         Command::Salvage(args) => salvage::run(&args)?,

@@ -137,6 +137,10 @@ pub fn unexpected(reply: Reply) -> anyhow::Error {
     }
 }
 
+pub fn is_lost(reply: &Reply) -> bool {
+    matches!(reply, Reply::Error(text) if text.starts_with(b"LOST"))
+}
+
 fn is_passing(error: &[u8]) -> bool {
     error.starts_with(b"TRYAGAIN") || error.starts_with(b"UNCERTAIN")
 }

@@ -6,14 +6,14 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Instant;
 
 use anstream::eprintln;
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use indicatif::{ProgressBar, ProgressStyle};
 use parking_lot::Mutex;
 use pawl_core::BUCKETS;
 use pawl_resp::client::Reply;
 use tempfile::NamedTempFile;
 
-use super::connection::{Connection, Target, command, unexpected};
+use super::connection::{Connection, Target, command, is_lost, unexpected};
 use super::lanes::{self, Lanes};
 use super::line::{Register, read_command, read_reply};
 
@@ -21,45 +21,70 @@ use super::line::{Register, read_command, read_reply};
 pub struct Args {
     /// Appears only once it is complete, readable by you alone [default: standard output]
     file: Option<PathBuf>,
+    /// Leave out lost registers. Without this they fail the export, so that it does not replace an
+    /// earlier one that may hold their last values
+    #[arg(long)]
+    skip_lost: bool,
     #[command(flatten)]
     target: Target,
 }
 
+#[derive(Default)]
+struct Counts {
+    saved: AtomicUsize,
+    lost: AtomicUsize,
+}
+
 pub fn run(args: Args) -> Result<()> {
     let started = Instant::now();
-    let count = match &args.file {
-        None => export(&args.target, stdout())?,
+    let Counts { saved, lost } = match &args.file {
+        None => export(&args, stdout())?,
         Some(path) => {
             let writing = || format!("writing {}", path.display());
             let folder = path.parent().unwrap_or(Path::new("."));
             let draft = NamedTempFile::new_in(folder).with_context(writing)?;
-            let count = export(&args.target, draft.as_file())?;
+            let counts = export(&args, draft.as_file())?;
             draft.as_file().sync_all().with_context(writing)?;
             draft.persist(path).with_context(writing)?;
-            count
+            counts
         }
     };
-    eprintln!("Exported {count} registers in {:.1?}.", started.elapsed());
+    eprintln!("Exported {} registers in {:.1?}.", saved.into_inner(), started.elapsed());
+    if let lost @ 1.. = lost.into_inner() {
+        eprintln!("Left out {lost} that are lost. `pawl lost` lists them.");
+    }
     Ok(())
 }
 
-fn export(target: &Target, output: impl Write + Send) -> Result<usize> {
-    let (output, count) = (Mutex::new(output), AtomicUsize::new(0));
+fn export(Args { target, skip_lost, .. }: &Args, output: impl Write + Send) -> Result<Counts> {
+    let (output, counts) = (Mutex::new(output), Counts::default());
+    let read = |reply: Reply| {
+        if !is_lost(&reply) {
+            return read_reply(reply).map(Some);
+        }
+        ensure!(
+            skip_lost,
+            "a register is lost. Mend those that `pawl lost` lists, or use --skip-lost"
+        );
+        counts.lost.fetch_add(1, Relaxed);
+        Ok(None)
+    };
     let save = |connection: &mut Connection, keys: Vec<Vec<u8>>| {
         let commands: Vec<_> = keys.iter().map(|key| read_command(key)).collect();
-        let lines: Vec<_> = std::iter::zip(keys, connection.insist(&commands, read_reply)?)
+        let lines: Vec<_> = std::iter::zip(keys, connection.insist(&commands, read)?)
+            .filter_map(|(key, found)| Some((key, found?)))
             .map(|(key, (version, value))| Register { key, version, value })
             // A versioned delete is kept, since it is what holds back the versions before it.
             .filter(|register| register.value.is_some() || register.version > 0)
             .map(|register| register.to_line())
             .collect();
-        count.fetch_add(lines.len(), Relaxed);
+        counts.saved.fetch_add(lines.len(), Relaxed);
         Ok(output.lock().write_all(lines.concat().as_bytes())?)
     };
     let mut connection = target.connect(0)?;
     lanes::run(target, |lanes| scan(&mut connection, lanes), save)
         .context("the export is incomplete")?;
-    Ok(count.into_inner())
+    Ok(counts)
 }
 
 fn scan(connection: &mut Connection, lanes: &mut Lanes<Vec<u8>>) -> Result<()> {

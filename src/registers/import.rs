@@ -7,11 +7,11 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Instant;
 
 use anstream::eprintln;
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use pawl_resp::client::Reply;
 
-use super::connection::{Connection, Target};
+use super::connection::{Connection, Target, is_lost};
 use super::lanes::{self, Lanes};
 use super::line::{Register, write_reply};
 
@@ -38,7 +38,7 @@ pub fn run(args: Args) -> Result<()> {
         }
     };
 
-    let (written, stale) = (AtomicUsize::new(0), AtomicUsize::new(0));
+    let [written, stale, lost] = [0; 3].map(AtomicUsize::new);
     let produce = |lanes: &mut Lanes<_>| {
         each_register(progress("importing", size).wrap_read(input), |register| {
             lanes.push(&register.key, register.write_command())
@@ -48,6 +48,7 @@ pub fn run(args: Args) -> Result<()> {
         let counted = connection.insist(&commands, |reply| {
             let counter = match reply {
                 Reply::Error(text) if text.starts_with(b"STALE") => &stale,
+                _ if is_lost(&reply) => &lost,
                 _ => write_reply(reply).map(|()| &written)?,
             };
             counter.fetch_add(1, Relaxed);
@@ -62,6 +63,12 @@ pub fn run(args: Args) -> Result<()> {
     if let stale @ 1.. = stale.into_inner() {
         eprintln!("Left {stale} as they were: a higher version, or this one, is in force.");
     }
+    let lost = lost.into_inner();
+    ensure!(
+        lost == 0,
+        "{lost} were refused, and their registers are still lost: it takes a higher version than \
+         the lost one to mend them. `pawl lost` lists them"
+    );
     Ok(())
 }
 

@@ -26,7 +26,7 @@ pub enum Command {
     /// a delete, "deleted": true.
     ///
     /// Importing an old export IS A ROLLBACK of every register that has no version. A versioned
-    /// register is left alone if it has moved on.
+    /// register is left alone if it has moved on, even to a version that is now lost.
     Import(import::Args),
     /// Save every register as JSON lines
     ///

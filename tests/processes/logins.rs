@@ -150,7 +150,7 @@ pub fn tls_client(cluster: &Cluster, node: usize) -> Client {
 }
 
 #[track_caller]
-fn log_in(cluster: &Cluster, node: usize, user: &str) -> Connection {
+pub fn log_in(cluster: &Cluster, node: usize, user: &str) -> Connection {
     let mut connection = open(&tls_client(cluster, node));
     assert_eq!(ask(&mut connection, &format!("AUTH {user} {}", password(cluster, user))), "OK");
     connection

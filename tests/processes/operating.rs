@@ -86,7 +86,10 @@ fn salvage_needs_a_yes_and_outweighs_three_old_disks() {
     start(&cluster, &ALL);
     eventually("a halt", || cluster.status().unwrap().shards_in(ShardState::Halted).len() == 4);
 
-    assert_says(&succeeds(&cluster, "salvage"), "ASSUMES, for shards 0-3, that at least 2 replicas");
+    assert_says(
+        &succeeds(&cluster, "salvage"),
+        "ASSUMES, for shards 0-3, that at least 2 replicas",
+    );
     assert_says(&fails(&cluster, "stop"), "Nothing was changed");
     succeeds(&cluster, "salvage --shard=2 --yes");
     assert_eq!(cluster.status().unwrap().shards_in(ShardState::Halted), [0, 1, 3]);

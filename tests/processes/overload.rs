@@ -135,16 +135,7 @@ fn a_crowd_of_deep_pipelines_is_shed_but_not_a_few_nor_shallow_ones() {
 fn at_the_memory_quota_growth_is_refused_until_something_is_deleted() {
     let cluster = Cluster::launch(&plan(&["--max-memory=1"])).unwrap();
     let (client, value) = (&mut connect(&cluster, 0), "x".repeat(4096));
-    let mut written = 0;
-    eventually("a refusal", || {
-        (0..32).any(|_| {
-            let reply = ask(client, &format!("SET k{written} {value}"));
-            assert!(matches!(&*reply, "OK" | "OOM"), "{reply}");
-            written += usize::from(reply == "OK");
-            reply == "OOM"
-        })
-    });
-    assert!(written > 200, "refused after only {written} writes");
+    let written = write_until_out_of_memory(client, &value);
     await_alarm(&cluster, "memory-quota", 0);
     assert_eq!(ask(client, &format!("GET k{written}")), "nil");
     assert_eq!(ask(client, "GET k0"), value);

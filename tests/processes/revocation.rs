@@ -94,6 +94,21 @@ fn a_removal_needs_a_write_quorum_and_a_name_that_was_in_the_list() {
 }
 
 #[test]
+fn a_removal_needs_two_notaries_and_then_outlives_all_five_replicas() {
+    let host = Host::of(plan_with_notaries(&[]));
+    let cluster = &host.cluster;
+    cluster.kill(&NOTARIES[..2]);
+    assert_says(&fails(cluster, "user remove writer"), "may still work");
+    start(cluster, &NOTARIES[..1]);
+    host.await_recovery(&NOTARIES[..1]);
+    assert_says(&succeeds(cluster, "user remove writer"), "Not reached: node 6");
+
+    host.roll_back(&ALL);
+    host.await_recovery(&ALL);
+    assert!(!ALL.iter().any(|&node| host.can_log_in(node)));
+}
+
+#[test]
 fn a_second_rotation_does_not_quietly_retire_the_first_password() {
     let host = Host::new();
     succeeds(&host.cluster, "user rotate writer");
@@ -110,9 +125,11 @@ struct Host {
 
 impl Host {
     fn new() -> Host {
-        let proxied = ALL.map(End::Node).into();
-        let cluster = Cluster::launch(&Plan { insecure_clients: false, proxied, ..plan(&[]) });
-        let cluster = cluster.unwrap();
+        Host::of(Plan { proxied: ALL.map(End::Node).into(), ..plan(&[]) })
+    }
+
+    fn of(plan: Plan) -> Host {
+        let cluster = Cluster::launch(&Plan { insecure_clients: false, ..plan }).unwrap();
         let old_list = fs::read(cluster.dir().join("access.json")).unwrap();
         let old_login = format!("AUTH writer {}", password(&cluster, "writer"));
         Host { cluster, old_list, old_login }

@@ -5,12 +5,15 @@ use std::net::TcpStream;
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
-use pawl_chaos::cluster::{Cluster, Finished, PATIENCE, Plan};
+use pawl_chaos::cluster::{Cluster, Disk, Finished, Members, PATIENCE, Plan};
 use pawl_trust::Addresses;
 use redis::{Connection, Value};
 
 pub const PAWL: &str = env!("CARGO_BIN_EXE_pawl");
 pub const ALL: [usize; 5] = [0, 1, 2, 3, 4];
+pub const NOTARIES: [usize; 3] = [5, 6, 7];
+/// The replicas that share a rack in [`plan_with_notaries`].
+pub const RACK: [usize; 3] = [0, 1, 2];
 /// The promise: service is back this soon after a fault ends.
 const HEALING: Duration = Duration::from_secs(10);
 
@@ -19,12 +22,46 @@ pub fn plan(node_args: &[&str]) -> Plan {
     Plan { node_args, ..Plan::new(PAWL, 5, 4) }
 }
 
+/// Two shards with quorums by rack. Their replicas are on [`ALL`], in racks of 3, 1 and 1.
+pub fn plan_with_notaries(node_args: &[&str]) -> Plan {
+    let members = Members { replicas: ALL.into(), notaries: NOTARIES.into() };
+    Plan {
+        nodes: 8,
+        shards: 2,
+        racks: "aaabcdef".chars().map(String::from).collect(),
+        notaries: true,
+        placement: Some(vec![members; 2]),
+        ..plan(node_args)
+    }
+}
+
+pub fn launch_with_notaries() -> Cluster {
+    Cluster::launch(&plan_with_notaries(&[])).unwrap()
+}
+
 pub fn launch() -> Cluster {
     Cluster::launch(&plan(&[])).unwrap()
 }
 
 pub fn start(cluster: &Cluster, nodes: &[usize]) {
     nodes.iter().for_each(|&node| cluster.start(node).unwrap());
+}
+
+/// A planned stop, after which every node is started again.
+pub fn stop_and_start(cluster: &Cluster) {
+    succeeds(cluster, "stop");
+    cluster.nodes().for_each(|node| cluster.wait_for_exit(node).unwrap());
+    cluster.nodes().for_each(|node| cluster.start(node).unwrap());
+}
+
+/// Cuts the power of all five replicas at one moment, and starts them on these disks.
+pub fn restart_replicas(cluster: &Cluster, disks: &[Disk; 5]) {
+    cluster.kill(&ALL);
+    ALL.iter().for_each(|&node| cluster.restart(node, &disks[node]).unwrap());
+}
+
+pub fn snapshots(cluster: &Cluster) -> [Disk; 5] {
+    ALL.map(|node| Disk::Old(cluster.snapshot(node).unwrap()))
 }
 
 /// Waits for the node to listen.
@@ -94,6 +131,28 @@ pub fn await_alarm(cluster: &Cluster, alarm: &str, node: usize) {
         let alarms = status.more["alarms"].as_array().unwrap();
         alarms.iter().any(|raised| raised["alarm"] == alarm && raised["node"] == node)
     });
+}
+
+/// Waits until the notaries have forgotten every value. Until then they could mend a register.
+pub fn await_release(cluster: &Cluster) {
+    eventually("the notaries to forget the values", || {
+        cluster.status().unwrap().shards.iter().all(|shard| shard.more["kept_values"] == 0)
+    });
+}
+
+/// Writes `k0`, `k1` and so on against a quota of 1 MiB, and returns how many it took.
+pub fn write_until_out_of_memory(client: &mut Connection, value: &str) -> usize {
+    let mut written = 0;
+    eventually("a refusal", || {
+        (0..32).any(|_| {
+            let reply = ask(client, &format!("SET k{written} {value}"));
+            assert!(matches!(&*reply, "OK" | "OOM"), "{reply}");
+            written += usize::from(reply == "OK");
+            reply == "OOM"
+        })
+    });
+    assert!(written > 200, "refused after only {written} writes");
+    written
 }
 
 /// Takes effect when the node next starts.

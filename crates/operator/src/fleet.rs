@@ -9,9 +9,10 @@ use std::{io, thread};
 use anstream::eprintln;
 use pawl_core::NodeId;
 use pawl_trust::OperatorFolder;
-use pawl_wire::{Channel, Error, Frame, Hello, Lane, Orders, Status};
+use pawl_wire::Orders;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
+use crate::caller::Caller;
 use crate::survey::{Contact, Survey};
 use crate::words;
 
@@ -44,23 +45,17 @@ impl Fleet {
         let maximum = getrlimit(Resource::Nofile).maximum;
         setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }).ok();
 
-        let hello = Arc::new(Hello {
-            manifest: folder.manifest.fingerprint(),
-            incarnation: rand::random(),
-            lane: Lane::Keeper,
-            access: folder.access.signed().clone(),
-        });
         let (answer, answers) = mpsc::sync_channel(folder.addresses.len());
-        let open_line = |node| {
+        let open_line = |(node, mut caller): (NodeId, Caller)| {
             let (errands, inbox) = mpsc::sync_channel(1);
-            let (folder, hello, answer) = (Arc::clone(&folder), Arc::clone(&hello), answer.clone());
-            let mut caller = Caller { folder, hello, node, channel: None };
+            let answer = answer.clone();
             thread::Builder::new().spawn(move || {
-                inbox.iter().try_for_each(|orders| answer.send((node, caller.call(orders))))
+                inbox.iter().try_for_each(|orders| answer.send((node, caller.survey(orders))))
             })?;
             Ok(Line { errands, is_busy: false })
         };
-        let lines = folder.manifest.node_ids().map(open_line).collect::<io::Result<_>>()?;
+        let callers = folder.manifest.node_ids().zip(Caller::for_each_node(&folder));
+        let lines = callers.map(open_line).collect::<io::Result<_>>()?;
         let mut fleet = Fleet { survey: Survey::new(&folder), folder, lines, answers };
         fleet.poll();
         Ok(fleet)
@@ -120,46 +115,5 @@ impl Fleet {
         self.lines[usize::from(node)].is_busy = false;
         self.survey.record(node, contact);
         Some(node)
-    }
-}
-
-/// One node's thread.
-struct Caller {
-    folder: Arc<OperatorFolder>,
-    hello: Arc<Hello>,
-    node: NodeId,
-    channel: Option<Channel>,
-}
-
-impl Caller {
-    fn call(&mut self, orders: Option<Orders>) -> Contact {
-        match self.exchange(orders) {
-            Ok(status) => Contact::Answered(status),
-            Err(Error::Io(error)) if error.kind() == io::ErrorKind::WouldBlock => {
-                Contact::Failed("it does not answer".to_owned())
-            }
-            Err(error) => Contact::Failed(error.to_string()),
-        }
-    }
-
-    /// A node handles frames in order, so the status shows what the orders did.
-    fn exchange(&mut self, orders: Option<Orders>) -> Result<Box<Status>, Error> {
-        let address = &self.folder.addresses[usize::from(self.node)].peer;
-        let mut channel = match self.channel.take() {
-            Some(channel) => channel,
-            None => Channel::dial(&self.folder.peer_tls, self.node, address, &self.hello)?.0,
-        };
-        if let Some(orders) = orders {
-            // A password may have been revoked since this command began, and an order can put a
-            // replica into service without a witness to tell it so.
-            channel.send(&Frame::Access(Box::new(self.folder.read_access()?.into_signed())))?;
-            channel.send(&Frame::Orders(Box::new(self.folder.sign(orders))))?;
-        }
-        channel.send(&Frame::Survey)?;
-        let Frame::Status(status) = channel.receive()? else {
-            return Err(io::Error::other("it answered a survey with something else").into());
-        };
-        self.channel = Some(channel);
-        Ok(status)
     }
 }

@@ -4,11 +4,13 @@
 //! gives it a network (`fleet`), a disk (`ledgers`) and a loop (`drive`), and talks to the person.
 //! Each public module is one command.
 
+mod caller;
 pub mod certificate;
 mod drive;
 mod fleet;
 pub mod init;
 mod ledgers;
+pub mod lost;
 pub mod resume;
 mod revocation;
 pub mod salvage;

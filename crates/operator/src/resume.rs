@@ -9,7 +9,7 @@ use pawl_core::{Goal, Ledger};
 use crate::drive::drive;
 use crate::fleet::Fleet;
 use crate::ledgers::Ledgers;
-use crate::{Start, words};
+use crate::{Start, lost, words};
 
 const GRACE: Duration = Duration::from_secs(3);
 
@@ -35,5 +35,6 @@ pub fn run(Args { start }: &Args) -> anyhow::Result<()> {
     let shards = fleet.folder.manifest.shard_ids();
     drive(&mut fleet, &mut ledgers, Goal::Resume, shards)?;
     println!("Resumed: every shard serves.");
+    lost::mention(&fleet.survey);
     Ok(())
 }

@@ -12,7 +12,7 @@ use crate::drive::drive;
 use crate::fleet::Fleet;
 use crate::ledgers::Ledgers;
 use crate::survey::Survey;
-use crate::words;
+use crate::{lost, words};
 
 /// Short, since a shard is to serve within ten seconds of the command.
 const PATIENCE: Duration = Duration::from_secs(3);
@@ -59,6 +59,7 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
     }
     drive(&mut fleet, &mut ledgers, Goal::Salvage, shards.iter().copied())?;
     println!("Salvaged, and serving: {}.", words::list("shard", shards));
+    lost::mention(&fleet.survey);
     Ok(())
 }
 

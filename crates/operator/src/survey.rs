@@ -77,6 +77,12 @@ impl Survey {
         serving_peers(&self.reports(shard)).1
     }
 
+    pub fn serving_replicas(&self, shard: ShardId) -> Vec<NodeId> {
+        let mut serving = self.serving(shard);
+        serving.retain(|&node| self.membership(shard).is_replica(node));
+        serving
+    }
+
     /// Whether those that serve are enough for the others to recover from.
     pub fn has_witnesses(&self, shard: ShardId) -> bool {
         let serving = self.serving(shard);

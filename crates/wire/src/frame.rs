@@ -3,11 +3,13 @@
 use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use pawl_core::{Incarnation, Message, NodeId, Order, Report, ShardId};
+use pawl_core::{Incarnation, Key, Message, NodeId, Order, Report, ShardId};
 use pawl_trust::{Access, Signable, Signed};
 
 /// Above the largest page, and above the status of a node with the most shards there can be.
 pub const MAX_FRAME_BYTES: usize = 4 << 20;
+/// That many of the longest keys fill half a frame.
+pub const LOST_KEYS_PER_PAGE: usize = 4096;
 
 #[derive(BorshSerialize, BorshDeserialize)]
 pub enum Frame {
@@ -18,6 +20,14 @@ pub enum Frame {
     Orders(Box<Signed<Orders>>),
     /// The sender's access list, which has changed since its hello.
     Access(Box<Signed<Access>>),
+    /// Asks for `LostKeys`. Only the operator may, since it shows keys.
+    ListLost {
+        shard: ShardId,
+        after: Option<Key>,
+    },
+    /// The next keys in order, or `None` if no replica of that shard serves here. A page of fewer
+    /// than [`LOST_KEYS_PER_PAGE`] is the last.
+    LostKeys(Option<Vec<Key>>),
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]

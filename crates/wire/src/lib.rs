@@ -5,5 +5,7 @@
 mod frame;
 mod handshake;
 
-pub use frame::{Alarm, Frame, MAX_FRAME_BYTES, Orders, Status, decode, encode};
+pub use frame::{
+    Alarm, Frame, LOST_KEYS_PER_PAGE, MAX_FRAME_BYTES, Orders, Status, decode, encode,
+};
 pub use handshake::{Channel, Error, FORMAT_VERSION, Hello, Lane};

@@ -103,6 +103,11 @@ impl Cluster {
         &self.network
     }
 
+    /// Replaces the plan's `node_args`, for the nodes that are started from now on.
+    pub fn set_node_args(&mut self, args: &[&str]) {
+        self.plan.node_args = args.iter().map(ToString::to_string).collect();
+    }
+
     /// Starts the node's process and returns at once.
     pub fn start(&self, node: usize) -> anyhow::Result<()> {
         ensure!(self.pid(node).is_none(), "node {node} is running already");

@@ -13,7 +13,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use mio::Poll;
 use pawl_core::{Micros, NodeId, Replica, Report, ShardId, ShardState};
 use pawl_trust::{Identity, Signed};
-use pawl_wire::{Alarm, Frame, Lane, Orders, Status};
+use pawl_wire::{Alarm, Frame, LOST_KEYS_PER_PAGE, Lane, Orders, Status};
 
 pub(crate) use self::sightings::Sightings;
 use self::triage::{Case, Need, Triage};
@@ -115,6 +115,12 @@ impl Keeper {
                 self.exchange.links.reply(route, Frame::Status(Box::new(status)));
             }
             (Identity::Operator, Frame::Orders(orders)) => self.obey(*orders),
+            (Identity::Operator, Frame::ListLost { shard, after }) => {
+                let list =
+                    |replica: &mut Replica| replica.lost_keys(after.as_deref(), LOST_KEYS_PER_PAGE);
+                let keys = self.node.shards.with(shard, list).flatten();
+                self.exchange.links.reply(route, Frame::LostKeys(keys));
+            }
             (from, _) => tracing::warn!(?from, "ignored a frame that its sender may not send"),
         }
     }

@@ -26,6 +26,8 @@ pub(super) struct Shard {
     pub notaries: Vec<Member>,
     /// How many registers have a value that no serving replica holds.
     pub lost: u64,
+    /// The most values that any notary keeps in memory, because they are on too few disks.
+    pub kept_values: u64,
     /// The most that any serving replica holds, deleted ones included.
     pub registers: u64,
     #[serde(flatten)]
@@ -112,14 +114,17 @@ impl Shard {
             };
             Member { node, state, percent }
         };
-        let current = serving.iter().filter(|&&node| membership.is_replica(node));
-        let current = current.filter_map(|&node| survey.report(node, shard));
+        let current = survey
+            .serving_replicas(shard)
+            .into_iter()
+            .filter_map(|node| survey.report(node, shard));
         Shard {
             shard,
             state: survey.state(shard),
             replicas: membership.replicas().iter().map(member).collect(),
             notaries: membership.notaries().iter().map(member).collect(),
             lost: survey.lost_registers(shard),
+            kept_values: survey.reports(shard).iter().map(|it| it.1.kept_values).max().unwrap_or(0),
             registers: current.map(|report| report.usage.registers).max().unwrap_or(0),
             diagnosis: diagnosis::of(survey, shard, ledger),
         }

@@ -1,0 +1,138 @@
+//! Registers whose current value is on no disk.
+
+use std::fs;
+
+use pawl_chaos::cluster::{Cluster, Disk};
+use pawl_wire::LOST_KEYS_PER_PAGE;
+
+use crate::support::*;
+
+const LOST: [&str; 5] = ["created", "plain", "spare", "two\\x0alines", "versioned"];
+
+#[test]
+fn they_are_refused_and_listed_across_a_stop_until_they_are_written() {
+    let (cluster, _) = roll_back_every_disk();
+    assert_lost_as_they_were(&cluster);
+    stop_and_start(&cluster);
+    assert_says(&succeeds(&cluster, "resume"), "has the value of 5 registers.");
+    cluster.wait_until_whole().unwrap();
+    assert_lost_as_they_were(&cluster);
+
+    let client = &mut connect(&cluster, 0);
+    assert_eq!(ask(client, "PAWL.SET versioned 6 sixth"), "OK");
+    assert_eq!(ask(client, "GET versioned"), "sixth");
+    assert_eq!(ask(client, "SET plain mended"), "OK");
+    assert_eq!(ask(client, "GET plain"), "mended");
+    assert_eq!(ask(client, "DEL created"), "1");
+    assert_eq!(ask(client, "GET created"), "nil");
+    assert_eq!(listed(&cluster), ["spare", "two\\x0alines"]);
+}
+
+#[test]
+fn a_true_disk_that_returns_mends_them() {
+    let (cluster, true_disks) = roll_back_every_disk();
+    let client = &mut connect(&cluster, 0);
+    cluster.kill(&RACK[1..]);
+    assert_eq!(ask(client, "GET plain"), "TRYAGAIN");
+    assert_eq!(listed(&cluster), LOST);
+    assert_says(&succeeds(&cluster, "lost"), "may yet hold the values");
+    assert_says(&fails(&cluster, "stop"), "a replica that is away may have their values");
+
+    // Each write reached one of these two, since they are in different racks.
+    for node in [3, 4] {
+        cluster.restart(node, &true_disks[node]).unwrap();
+        eventually("a recovery", || http_get(&cluster, node, "/readyz") == "ready\n");
+    }
+    heals(client, "GET plain", "new");
+    heals(client, "GET versioned", "fifth");
+    eventually("an empty list", || succeeds(&cluster, "lost").is_empty());
+    assert_eq!(cluster.status().unwrap().lost(), 0);
+}
+
+#[test]
+fn an_export_and_an_import_do_not_pass_over_them_in_silence() {
+    let (cluster, _) = roll_back_every_disk();
+    let path = cluster.dir().join("registers.jsonl");
+    let (file, read) = (path.display(), || fs::read_to_string(&path).unwrap());
+    let backup = r#"{"key":"versioned","version":5,"value":"fifth"}
+                    {"key":"plain","value":"restored"}"#;
+    fs::write(&path, backup).unwrap();
+    assert_says(&fails(&cluster, &format!("export {file}")), "--skip-lost");
+    assert_eq!(read(), backup);
+
+    assert_says(&fails(&cluster, &format!("import {file}")), "1 were refused");
+    assert_says(&succeeds(&cluster, &format!("export {file} --skip-lost")), "Left out 4");
+    assert_eq!(
+        sorted_lines(&read()),
+        [r#"{"key":"plain","value":"restored"}"#, r#"{"key":"untouched","value":"old"}"#]
+    );
+}
+
+#[test]
+fn a_list_of_several_pages_is_whole() {
+    let cluster = launch_with_notaries();
+    let keys = Vec::from_iter((0..=LOST_KEYS_PER_PAGE).map(|key| format!("{{one}}{key:0500}")));
+    let lines = keys.iter().map(|key| format!("{{\"key\":\"{key}\",\"value\":\"v\"}}\n"));
+    let path = cluster.dir().join("registers.jsonl");
+    fs::write(&path, String::from_iter(lines)).unwrap();
+    succeeds(&cluster, &format!("import {}", path.display()));
+    await_release(&cluster);
+
+    restart_replicas(&cluster, &[const { Disk::Empty }; 5]);
+    cluster.wait_until_whole().unwrap();
+    assert!(listed(&cluster) == keys);
+}
+
+/// Loses the registers in [`LOST`], and returns the disks that had them.
+fn roll_back_every_disk() -> (Cluster, [Disk; 5]) {
+    let cluster = launch_with_notaries();
+    let client = &mut connect(&cluster, 0);
+    for key in ["untouched", "plain", "spare", "deleted"] {
+        assert_eq!(ask(client, &format!("SET {key} old")), "OK");
+    }
+    assert_eq!(ask(client, "PAWL.SET versioned 1 retired"), "OK");
+    let old = snapshots(&cluster);
+
+    for key in ["plain", "spare", "created", "two\nlines"] {
+        assert_eq!(ask(client, &format!("SET {key} new")), "OK");
+    }
+    assert_eq!(ask(client, "PAWL.SET versioned 5 fifth"), "OK");
+    assert_eq!(ask(client, "DEL deleted"), "1");
+    await_release(&cluster);
+    let true_disks = snapshots(&cluster);
+
+    restart_replicas(&cluster, &old);
+    cluster.wait_until_whole().unwrap();
+    (cluster, true_disks)
+}
+
+fn assert_lost_as_they_were(cluster: &Cluster) {
+    assert_eq!(cluster.status().unwrap().lost(), LOST.len());
+    assert_says(&succeeds(cluster, "status"), "has the value of 5 registers.");
+    assert_eq!(listed(cluster), LOST);
+
+    let client = &mut connect(cluster, 1);
+    assert_eq!(ask(client, "GET untouched"), "old");
+    assert_eq!(ask(client, "GET deleted"), "nil");
+    for command in [
+        "GET plain",
+        "GET created",
+        "GET versioned",
+        "PAWL.SET versioned 5 fifth",
+        "PAWL.SET versioned 4 fourth",
+        "SET versioned plain",
+        "DEL versioned",
+    ] {
+        assert_eq!(ask(client, command), "LOST", "{command}");
+    }
+}
+
+fn listed(cluster: &Cluster) -> Vec<String> {
+    sorted_lines(&cluster.operate(&["lost"]).unwrap().success().unwrap().stdout)
+}
+
+fn sorted_lines(text: &str) -> Vec<String> {
+    let mut lines = Vec::from_iter(text.lines().map(str::to_owned));
+    lines.sort();
+    lines
+}

@@ -167,7 +167,7 @@ fn notary_holdings(report: Option<&Report>) -> String {
         Some(report) if remembers(report) => {
             format!("remembers {}", words::registers(report.usage.registers))
         }
-        Some(_) => "restarted, or has forgotten".to_owned(),
+        Some(_) => "nothing to rely on".to_owned(),
     }
 }
 

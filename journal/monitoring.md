@@ -35,9 +35,28 @@ halt is the exception, since a node reports one only when four replicas say that
 ## Found by watching a rack event
 
 The run had 20 nodes, 200 shards and 1.2 million registers. Four nodes, holding three replicas of 60 shards, were killed
-and came back with empty disks. `docs/img/status-page.png` is from such a run.
+and came back with empty disks.
 
 - Just after `pawl init`, a node logged "one more restart halts these shards" for 38 healthy shards. Their replicas had
   opened together, but their reports arrived one by one. The warning now waits one tick after a halt ends.
 - A node that had just started was drawn in red, as lacking witnesses, beside four serving replicas. It had not yet heard
   from them. The page now draws that only if the shard really is short.
+
+## With notaries
+
+Serving replicas minus witnesses needed no longer says how safe a shard is: two replicas of one rack are no witnesses,
+and two notaries are. So nodes export the membership's own answer, `pawl_shard_restarts_to_halt`.
+
+The alert on lost registers takes the worst view, unlike the rest, because a node that sees no serving replica counts none.
+
+The memory quota charged each register its record and 64 bytes. That was too little for both kinds.
+These are the growth of resident memory from 150,000 to 750,000 of the customer's registers, for each
+register, on a node that held only that kind:
+
+| | Record | Beyond it, as written | Beyond it, after a restart | Now charged |
+|---|---|---|---|---|
+| Replica | 894 bytes | 216 | 267 | 229 |
+| Notary | 63 bytes | 95 | 77 | 90 |
+
+One rule fits both: 80 bytes and a sixth of the record. A notary's record is a key of 24 bytes and a header, so it needs
+134 bytes beyond the key.

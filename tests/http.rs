@@ -116,12 +116,37 @@ fn notaries_keep_values_through_a_rack_outage_and_release_them_after_it() -> Res
 #[test]
 fn a_node_is_not_ready_while_its_notaries_cannot_recover() -> Result<()> {
     let cluster = Cluster::launch(&plan_with_notaries())?;
-    let others = [0, 1, 2, 3, 4, 6];
-    others.into_iter().for_each(|node| cluster.pause(node));
-    cluster.restart(NOTARY, &Disk::Empty)?;
-    await_status(&cluster, NOTARY, "/readyz", 503)?;
-    others.into_iter().for_each(|node| cluster.unpause(node));
+    restart_notary_alone(&cluster, || await_status(&cluster, NOTARY, "/readyz", 503))?;
     await_status(&cluster, NOTARY, "/readyz", 200)
+}
+
+#[cfg(target_os = "linux")]
+#[test]
+fn a_notary_recovers_and_votes_while_a_full_disk_stops_the_replica_beside_it() -> Result<()> {
+    use rustix::process::{Pid, Resource, Rlimit, getrlimit, prlimit};
+
+    let placement = vec![
+        Members { replicas: (0..5).collect(), notaries: (5..8).collect() },
+        Members { replicas: (3..8).collect(), notaries: (0..3).collect() },
+    ];
+    let cluster =
+        Cluster::launch(&Plan { shards: 2, placement: Some(placement), ..plan_with_notaries() })?;
+    // Key `b` is in shard 0, and `a` in shard 1.
+    assert_eq!(call(&cluster, "SET a 1")?, "OK");
+    restart_notary_alone(&cluster, || {
+        await_status(&cluster, NOTARY, "/healthz", 200)?;
+        wait_for("the log", || Ok(cluster.log(NOTARY).matches("read the disk").nth(1).map(drop)))?;
+        let pid = Pid::from_raw(cluster.pid(NOTARY).context("no process")? as i32);
+        let limit = Rlimit { current: Some(0), ..getrlimit(Resource::Fsize) };
+        prlimit(pid, Resource::Fsize, limit)?;
+        Ok(())
+    })?;
+    await_metric(&cluster, NOTARY, r#"pawl_alarm{alarm="disk-failing""#, 1)?;
+    await_metric(&cluster, NOTARY, r#"pawl_recovery_progress_ratio{shard="0"}"#, 1)?;
+    cluster.kill(&[6]);
+    assert_eq!(call(&cluster, "SET b 1")?, "OK");
+    assert!(metric(&cluster, NOTARY, r#"pawl_recovery_progress_ratio{shard="1"}"#)? < 1.0);
+    Ok(())
 }
 
 #[test]
@@ -198,6 +223,16 @@ fn plan_with_notaries() -> Plan {
         placement: Some(vec![members; SHARDS]),
         ..plan()
     }
+}
+
+/// It has no witnesses until `meanwhile` has returned.
+fn restart_notary_alone(cluster: &Cluster, meanwhile: impl FnOnce() -> Result<()>) -> Result<()> {
+    let others = || cluster.nodes().filter(|&node| node != NOTARY);
+    others().for_each(|node| cluster.pause(node));
+    cluster.restart(NOTARY, &Disk::Empty)?;
+    meanwhile()?;
+    others().for_each(|node| cluster.unpause(node));
+    Ok(())
 }
 
 /// The first word of the notary's answer.

@@ -172,9 +172,27 @@ impl Decoded {
 
 #[cfg(test)]
 mod tests {
+    use pawl_core::{Record, Tag};
+
     use super::*;
     use crate::FORMAT_VERSION;
     use crate::format::Cipher;
+
+    #[test]
+    fn every_earlier_format_is_loaded() {
+        for version in 1..FORMAT_VERSION {
+            let state = tempfile::tempdir().unwrap();
+            let entry = Entry::Keep(Record::new(b"key", Tag::MAX, Some(b"value")));
+            let (cipher, mut bytes) = Cipher::create(&[1; 32], version, 0).unwrap();
+            cipher.seal_frames(&[(0, entry.clone())], 0, &mut bytes);
+            fs::write(state.path().join("old.seg"), bytes).unwrap();
+
+            let found = parking_lot::Mutex::new(Vec::new());
+            let folder = Folder::lock(state.path(), [1; 32]).unwrap();
+            folder.load(|_, entries| found.lock().extend(entries)).unwrap();
+            assert_eq!(found.into_inner(), [entry]);
+        }
+    }
 
     #[test]
     fn another_version_is_an_error_only_when_it_is_authentic() {

@@ -1,4 +1,4 @@
-//! The server: one process that holds replicas of many shards.
+//! The server: one process that holds replicas and notaries of many shards.
 //!
 //! - Each *worker* thread has its own clients, its own coordinator and its own link to each peer,
 //!   so a read never crosses threads. Replicas are shared, each behind its own lock.

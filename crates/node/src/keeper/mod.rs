@@ -11,7 +11,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use mio::Poll;
-use pawl_core::{Micros, NodeId, Replica, Report, ShardId, ShardState};
+use pawl_core::{Micros, NodeId, Replica, ShardId, ShardState, Usage};
 use pawl_trust::{Identity, Signed};
 use pawl_wire::{Alarm, Frame, LOST_KEYS_PER_PAGE, Lane, Orders, Status};
 
@@ -33,8 +33,10 @@ const UNREACHABLE_AFTER: Micros = 1_600_000;
 const SWEEP_INTERVAL: Micros = 1_000_000;
 /// In a larger cluster, a node watches only those that it shares a shard with.
 const MOST_NODES_TO_WATCH_ALL: usize = 128;
-/// What a register costs beyond its record.
-const REGISTER_OVERHEAD_BYTES: u64 = 64;
+/// What a register costs beyond its record, in a replica or a notary: a fixed part for its place in
+/// the table, and a share of its size for what the allocator wastes.
+const REGISTER_OVERHEAD_BYTES: u64 = 80;
+const BYTES_FOR_EACH_WASTED: u64 = 6;
 
 pub(crate) struct Keeper {
     node: Arc<Node>,
@@ -200,10 +202,10 @@ impl Keeper {
 
     fn status(&self) -> Status {
         let (node, reports) = (&self.node, self.node.shards.reports());
-        let cost =
-            |report: &Report| report.usage.bytes + report.usage.registers * REGISTER_OVERHEAD_BYTES;
+        let Usage { registers, bytes } = reports.iter().map(|report| report.usage).sum();
+        let cost = bytes + bytes / BYTES_FOR_EACH_WASTED + registers * REGISTER_OVERHEAD_BYTES;
         let mut alarms: Vec<_> = node.sightings.lock().alarms(self.exchange.links.now).collect();
-        if reports.iter().map(cost).sum::<u64>() >= self.quota_bytes {
+        if cost >= self.quota_bytes {
             alarms.push(Alarm::AtMemoryQuota(node.id));
         }
         if node.shards.log.0.get().is_some_and(|log| log.is_failing()) {

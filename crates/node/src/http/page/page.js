@@ -60,7 +60,7 @@ function verdict({ shards }) {
   }
   if (missing.length) {
     return ["recovering", "Every shard serves reads and writes",
-      `${missing.map((part) => count(...part)).join(" and ")} down or recovering. Wait before restarting another node.`];
+      `${missing.map((part) => count(...part)).join(" and ")} down or recovering. Restart no other node yet.`];
   }
   const hasNotaries = shards.some((shard) => shard.notaries.length);
   return ["serving", "Every shard serves reads and writes", `Every replica ${hasNotaries ? "and notary " : ""}is serving.`];

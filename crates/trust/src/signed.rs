@@ -54,11 +54,6 @@ impl<T: Signable> Signed<T> {
             Err(BadSignature::Forged)
         }
     }
-
-    /// For reading the operator's own folder where the keys are not at hand.
-    pub(crate) fn into_unverified(self) -> T {
-        self.body
-    }
 }
 
 impl<T: Signable> Verified<T> {

@@ -24,8 +24,8 @@ pub struct Args {
     /// Use TLS, trusting this PEM file
     #[arg(long, requires = "nodes", value_name = "FILE")]
     pub tls_ca: Option<PathBuf>,
-    /// Log in with the password in this file
-    #[arg(long, requires = "nodes", value_name = "FILE")]
+    /// Log in with the password in this file, which is sent only over TLS
+    #[arg(long, requires = "tls_ca", value_name = "FILE")]
     pub password_file: Option<PathBuf>,
     /// The user to log in as
     #[arg(long, default_value = "writer")]

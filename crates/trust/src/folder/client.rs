@@ -4,10 +4,10 @@ use std::{path::Path, sync::Arc};
 
 use rustls::{ClientConfig, ClientConnection, pki_types::ServerName};
 
-use super::{CLIENT_CA, MANIFEST, password_file};
-use crate::{Address, Addresses, Error, Manifest, Signed, files, tls};
+use super::{CLIENT_CA, CLIENT_OPERATOR, MANIFEST, password_file};
+use crate::{Address, Addresses, Error, Manifest, Verified, files, tls};
 
-/// What Pawl's own tools need in order to connect as a client. It reads no operator key.
+/// What Pawl's own tools need in order to connect as a client. It reads no private key.
 #[derive(Clone)]
 pub struct ClientSettings {
     pub manifest: Manifest,
@@ -27,7 +27,9 @@ impl ClientSettings {
     }
 
     pub fn load_as(dir: &Path, user: &str) -> Result<ClientSettings, Error> {
-        let manifest = files::read_json::<Signed<Manifest>>(&dir.join(MANIFEST))?.into_unverified();
+        // The manifest can turn TLS off, and every host has a copy that it could edit and pass on.
+        let authority = files::read_json(&dir.join(CLIENT_OPERATOR))?;
+        let manifest = Verified::<Manifest>::load(&dir.join(MANIFEST), &authority)?.into_body();
         let nodes = Addresses::load_for(dir, manifest.nodes.len())?.nodes;
         let addresses = nodes.into_iter().map(|node| node.client).collect();
         let (tls, password) = if manifest.insecure_clients {

@@ -4,6 +4,7 @@
 //! D/manifest.json, access.json, addresses.toml
 //! D/operator/keys.json                    secret
 //! D/clients/ca.pem, USER.password         for clients
+//! D/clients/operator.json                 the public key that signs the manifest
 //! D/node-I/manifest.json, access.json, addresses.toml, certificate.pem
 //! D/node-I/enclave.json                   secret; stands in for hardware
 //! D/node-I/state/                         all that the node writes
@@ -31,6 +32,7 @@ pub(crate) const OPERATOR: &str = "operator";
 pub(crate) const OPERATOR_KEYS: &str = "operator/keys.json";
 pub(crate) const CLIENTS: &str = "clients";
 pub const CLIENT_CA: &str = "clients/ca.pem";
+pub(crate) const CLIENT_OPERATOR: &str = "clients/operator.json";
 pub(crate) const CERTIFICATE: &str = "certificate.pem";
 pub(crate) const ENCLAVE: &str = "enclave.json";
 pub(crate) const STATE: &str = "state";

@@ -48,7 +48,7 @@ pub(super) fn write(dir: &Path, layout: Layout) -> Result<Manifest, Error> {
 
     let (client_ca_key, _) = clients::generate_key()?;
     let issuer = CertificateAuthority::new(cluster, &client_ca_key)?;
-    let access = Verified::sign(write_clients(dir, &issuer)?, cluster, &signer);
+    let access = Verified::sign(write_clients(dir, &authority, &issuer)?, cluster, &signer);
 
     let (manifest_text, access_text) =
         (files::to_json(manifest.signed()), files::to_json(access.signed()));
@@ -84,9 +84,14 @@ fn claim(dir: &Path) -> Result<(), Error> {
 }
 
 /// Writes what the first two users need in order to connect, and returns the list that has them.
-fn write_clients(dir: &Path, issuer: &CertificateAuthority) -> Result<Access, Error> {
+fn write_clients(
+    dir: &Path,
+    authority: &Authority,
+    issuer: &CertificateAuthority,
+) -> Result<Access, Error> {
     files::create_dir(&dir.join(folder::CLIENTS), Public)?;
     files::write(&dir.join(folder::CLIENT_CA), &issuer.root()?, Public)?;
+    files::write(&dir.join(folder::CLIENT_OPERATOR), &files::to_json(authority), Public)?;
     let mut access = Access { serial: 1, users: Vec::new() };
     for (name, role) in [("reader", Role::Reader), ("writer", Role::Writer)] {
         let password = access.add(name, role, Vec::new())?;

@@ -19,6 +19,7 @@ from redis.exceptions import (
 from redis.retry import Retry
 
 from history import Op, now
+from pawl_tls import trusting_only
 
 FAILURES = (redis.RedisError, RedisClusterException, OSError)
 NO_REPLY = (redis.ConnectionError, redis.TimeoutError, RedisClusterException, ClusterError, OSError)
@@ -107,11 +108,12 @@ def connect(target, node, **overrides):
     if target["credentials"]:
         with open(f"{target['credentials']}/writer.password") as file:
             settings |= {"username": "writer", "password": file.read().strip()}
-        settings |= {"ssl": True, "ssl_ca_certs": f"{target['credentials']}/ca.pem"}
+        settings |= {"connection_class": trusting_only(f"{target['credentials']}/ca.pem")}
     settings |= overrides
     if node is None:
         return RedisCluster(startup_nodes=[ClusterNode(*address) for address in target["addresses"]], **settings)
-    return redis.Redis(*target["addresses"][node], **settings)
+    host, port = target["addresses"][node]
+    return redis.Redis.from_pool(redis.ConnectionPool(host=host, port=port, **settings))
 
 
 def value_bytes(key, name):

@@ -42,7 +42,7 @@ def contract(trial, host):
         "a reader": reader,
         "a wrong password": {"password": "guess"},
         "no password": {"username": None, "password": None},
-        "no TLS": {"ssl": False},
+        "no TLS": {"connection_class": redis.Connection},
     }.items():
         trial.expect(fails(connect(target, 2, **settings), "SET", "limits", "x"), f"{who} cannot write")
     trial.expect(fails(connect(target, 2, username=None, password=None), "GET", "limits"), "a stranger cannot read")

@@ -1,22 +1,24 @@
 """Rotates a merchant's signing key, then reads the merchant as a service would.
 
 Start `pawl dev`, then: pip install redis && python examples/rotate_key.py [HOST:PORT]
+For any other cluster, follow the address with D/clients, which turns on TLS and the password.
 """
 
 import sys
 import time
+from pathlib import Path
 
 import redis
 from redis.backoff import NoBackoff
 from redis.retry import Retry
 
+from pawl_tls import trusting_only
+
 PATIENCE_SECONDS = 15
 
 
-def main(address="127.0.0.1:7000"):
-    host, port = address.rsplit(":", 1)
-    # Left to itself the library re-sends after a broken connection, which is unsafe for a SET.
-    pawl = redis.Redis(host, int(port), retry=Retry(NoBackoff(), 0), decode_responses=True)
+def main(address="127.0.0.1:7000", credentials=None):
+    pawl = connect(address, credentials)
     # The braces put one merchant's registers in one shard.
     key, rules, fence = (f"m:{{acme}}:{name}" for name in ("key-version", "fraud-rules", "fence"))
 
@@ -34,6 +36,17 @@ def main(address="127.0.0.1:7000"):
 
     # Each value is current. The three together are not a snapshot.
     print("merchant acme:", *persist(pawl, "MGET", key, rules, fence))
+
+
+def connect(address, credentials):
+    host, port = address.rsplit(":", 1)
+    # Left to itself the library re-sends after a broken connection, which is unsafe for a SET.
+    options = dict(retry=Retry(NoBackoff(), 0), decode_responses=True)
+    if credentials is not None:
+        password = Path(credentials, "writer.password").read_text().strip()
+        options.update(connection_class=trusting_only(Path(credentials, "ca.pem")))
+        options.update(username="writer", password=password)
+    return redis.Redis.from_pool(redis.ConnectionPool(host=host, port=int(port), **options))
 
 
 def advance(pawl, key, version, value):

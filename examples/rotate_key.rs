@@ -1,11 +1,15 @@
 //! A merchant's key rotation, and a service's read of that merchant, with the `redis` crate.
 //!
 //! Start `pawl dev`, then: `cargo run --example rotate_key [HOST:PORT]`
+//! For any other cluster, follow the address with `D/clients`, which turns on TLS and the password.
 
+use std::fs;
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
-use redis::{Client, Cmd, Connection, FromRedisValue, RedisError, RedisResult, cmd};
+use redis::{
+    Client, Cmd, Connection, FromRedisValue, RedisError, RedisResult, TlsCertificates, cmd,
+};
 
 // Keys with the same text in braces share a shard.
 const KEY_VERSION: &str = "m:{acme}:key-version";
@@ -17,7 +21,7 @@ const PATIENCE: Duration = Duration::from_secs(15);
 
 fn main() -> RedisResult<()> {
     let address = std::env::args().nth(1).unwrap_or("127.0.0.1:7000".into());
-    let mut pawl = Pawl { client: Client::open(format!("redis://{address}"))?, connection: None };
+    let mut pawl = Pawl { client: client(&address, std::env::args().nth(2))?, connection: None };
 
     pawl.advance(FRAUD_RULES, 1, "rules-1")?;
     pawl.advance(FENCE, 1, "instant-payouts")?;
@@ -37,6 +41,15 @@ fn main() -> RedisResult<()> {
         pawl.persist(cmd("MGET").arg(&[KEY_VERSION, FRAUD_RULES, FENCE]))?;
     println!("merchant acme: {}", merchant.join(" "));
     Ok(())
+}
+
+fn client(address: &str, credentials: Option<String>) -> RedisResult<Client> {
+    let Some(folder) = credentials else { return Client::open(format!("redis://{address}")) };
+    let password = fs::read_to_string(format!("{folder}/writer.password"))?;
+    // This takes the place of the system's authorities, any of which would certify the host.
+    let root_cert = Some(fs::read(format!("{folder}/ca.pem"))?);
+    let url = format!("rediss://writer:{}@{address}", password.trim());
+    Client::build_with_tls(url, TlsCertificates { root_cert, client_tls: None })
 }
 
 struct Pawl {

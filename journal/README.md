@@ -24,6 +24,7 @@ A page tells what was known when it was written. [The documents](../docs) tell w
 
 - [The client protocol](client-protocol.md): why Redis's, and what stock clients taught us.
 - [Identity and placement](identity-and-placement.md): pinned keys for peers, certificates for clients, shards over racks.
+- [Whom a client trusts](client-trust.md): how the host could pose as a node, and the settings that stop it.
 - [The operator's commands](operator.md): the choices around the procedure.
 - [Revoking a password](revocation.md): one survey proved nothing, and where else we looked for that mistake.
 - [Monitoring](monitoring.md): counting without slowing the requests.

@@ -4,11 +4,16 @@ import os
 import random
 import socket
 import subprocess
+import sys
 from contextlib import ExitStack
 from pathlib import Path
 
 ROOT = Path(__file__).parents[2]
 BUILD = Path(os.environ.get("CARGO_TARGET_DIR", ROOT / "target")) / "debug"
+EXAMPLES = {
+    "python": [sys.executable, ROOT / "examples" / "rotate_key.py"],
+    "rust": [BUILD / "examples" / "rotate_key"],
+}
 NODES = 5
 SHARDS = 10
 
@@ -41,6 +46,11 @@ class Cluster:
 
     def pawl(self, command, *arguments, **options):
         return run(BUILD / "pawl", command, "--dir", self.dir, *arguments, **options)
+
+    def login(self):
+        """The flags with which redis-cli and redis-benchmark get in."""
+        flags = ["--tls", "--cacert", self.ca, "--user", "writer", "-a", self.password("writer")]
+        return flags if self.ca else []
 
     def password(self, user):
         return self.ca and (self.dir / "clients" / f"{user}.password").read_text().strip()

@@ -27,13 +27,14 @@ class Refused(Exception):
 
 
 class Driver:
-    def __init__(self, library, cluster, mode, user="writer", ports=None):
+    def __init__(self, library, cluster, mode, user="writer", **overrides):
         target = {
             "cluster": mode == "cluster",
-            "ports": ports or cluster.ports,
+            "ports": cluster.ports,
             "ca": cluster.ca,
             "user": user,
             "password": cluster.password(user),
+            **overrides,
         }
         self.process = subprocess.Popen(
             [*LIBRARIES[library], json.dumps(target)],
@@ -42,8 +43,12 @@ class Driver:
             encoding="utf-8",
         )
 
-    def __call__(self, *command):
+    def submit(self, *command):
+        """Sends a command without waiting for the answer."""
         print(json.dumps([str(word) for word in command]), file=self.process.stdin, flush=True)
+
+    def __call__(self, *command):
+        self.submit(*command)
         assert select.select([self.process.stdout], [], [], 20)[0], "the library hangs"
         line = self.process.stdout.readline()
         assert line, "the driver has exited"

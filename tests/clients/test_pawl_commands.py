@@ -2,12 +2,11 @@
 
 import json
 import signal
-import sys
 import threading
 
 import pytest
 
-from cluster import BUILD, ROOT, Cluster, run
+from cluster import EXAMPLES, Cluster, run
 
 
 def test_get_and_set(cluster, key):
@@ -53,17 +52,14 @@ def test_a_bad_line_is_named_and_nothing_is_imported(insecure, tmp_path, key):
     insecure.pawl("get", key, fails=True)
 
 
-each_example = pytest.mark.parametrize(
-    "example",
-    [[sys.executable, ROOT / "examples" / "rotate_key.py"], [BUILD / "examples" / "rotate_key"]],
-    ids=["python", "rust"],
-)
+each_example = pytest.mark.parametrize("example", EXAMPLES.values(), ids=EXAMPLES)
 
 
 @each_example
-def test_example(insecure, example):
-    before = json.loads(insecure.pawl("get", "m:{acme}:key-version", "--json")).get("version", 0)
-    assert run(*example, f"127.0.0.1:{insecure.ports[0]}").splitlines() == [
+def test_example(cluster, example):
+    credentials = [cluster.dir / "clients"] if cluster.ca else []
+    before = json.loads(cluster.pawl("get", "m:{acme}:key-version", "--json")).get("version", 0)
+    assert run(*example, f"127.0.0.1:{cluster.ports[0]}", *credentials).splitlines() == [
         f"rotated to version {before + 1}",
         f"rotated to version {before + 2}",
         f"version {before + 1} is retired, and stays so",

@@ -8,11 +8,7 @@ from cluster import run
 
 
 def connection_flags(cluster):
-    flags = ["-p", cluster.ports[0]]
-    if cluster.ca:
-        flags += ["--tls", "--cacert", cluster.ca, "--user", "writer"]
-        flags += ["-a", cluster.password("writer")]
-    return flags
+    return ["-p", cluster.ports[0], *cluster.login()]
 
 
 @pytest.mark.parametrize("flag", ["-2", "-3", "-c"])

@@ -8,16 +8,19 @@ from redis.backoff import NoBackoff
 from redis.cluster import ClusterNode
 from redis.retry import Retry
 
+from pawl_tls import trusting_only
+
 target = json.loads(sys.argv[1])
 options = dict(retry=Retry(NoBackoff(), 0), socket_connect_timeout=1, socket_timeout=3)
 if target["ca"]:
-    options.update(ssl=True, ssl_ca_certs=target["ca"])
+    options.update(connection_class=trusting_only(target["ca"]))
     options.update(username=target["user"], password=target["password"])
 nodes = [ClusterNode("127.0.0.1", port) for port in target["ports"]]
 if target["cluster"]:
     client = redis.RedisCluster(startup_nodes=nodes, **options)
 else:
-    client = redis.Redis(nodes[0].host, nodes[0].port, **options)
+    pool = redis.ConnectionPool(host=nodes[0].host, port=nodes[0].port, **options)
+    client = redis.Redis.from_pool(pool)
 
 for line in sys.stdin:
     try:

@@ -1,16 +1,18 @@
-//! A plan's folder, as a client reads it.
+//! The `clients` folder of a plan, which is all that a client needs.
 
-use std::{path::Path, sync::Arc};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use rustls::{ClientConfig, ClientConnection, pki_types::ServerName};
+use serde::{Deserialize, Serialize};
 
-use super::{CLIENT_CA, MANIFEST, password_file};
-use crate::{Address, Addresses, Error, Manifest, files, tls};
+use super::{CLIENT_CA, CLIENT_CLUSTER, OperatorFolder, password_file};
+use crate::files::{self, Visibility};
+use crate::{Address, Addresses, Error, tls};
 
-/// What Pawl's own tools need in order to connect as a client. It reads no operator key.
+/// What Pawl's own tools need in order to connect as a client.
 #[derive(Clone)]
 pub struct ClientSettings {
-    pub manifest: Manifest,
     /// Each node's client port.
     pub addresses: Vec<Address>,
     /// `None` if the cluster takes insecure clients.
@@ -18,6 +20,15 @@ pub struct ClientSettings {
     pub user: String,
     /// `None` if the cluster takes insecure clients.
     pub password: Option<String>,
+    /// Where a new password will be after a rotation.
+    pub password_file: PathBuf,
+}
+
+/// It can turn TLS off, so it travels with the authority's certificate, and no host has a copy.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct ClusterFile {
+    pub insecure_clients: bool,
+    pub addresses: Vec<Address>,
 }
 
 impl ClientSettings {
@@ -26,17 +37,31 @@ impl ClientSettings {
         ClientSettings::load_as(dir, "writer")
     }
 
+    /// `dir` is the folder that holds `clients`. If it holds `addresses.toml` too, that is where the
+    /// operator keeps the addresses up to date, so they are taken from there.
     pub fn load_as(dir: &Path, user: &str) -> Result<ClientSettings, Error> {
-        let manifest = Manifest::load_unverified(&dir.join(MANIFEST))?;
-        let nodes = Addresses::load_for(dir, manifest.nodes.len())?.nodes;
-        let addresses = nodes.into_iter().map(|node| node.client).collect();
-        let (tls, password) = if manifest.insecure_clients {
-            (None, None)
-        } else {
-            let password = files::read(&password_file(dir, user))?.trim().to_owned();
-            (Some(tls::clients::client_config(&dir.join(CLIENT_CA))?), Some(password))
+        let edited = match Addresses::load(dir) {
+            Err(Error::Missing { .. }) => None,
+            loaded => Some(loaded?.nodes.into_iter().map(|node| node.client).collect()),
         };
-        Ok(ClientSettings { manifest, addresses, tls, user: user.to_owned(), password })
+        let (insecure_clients, addresses) =
+            match (files::read_json(&dir.join(CLIENT_CLUSTER)), edited) {
+                (Ok(ClusterFile { insecure_clients, addresses }), edited) => {
+                    (insecure_clients, edited.unwrap_or(addresses))
+                }
+                // Release 0.1 wrote no such file. Only the operator's own keys can then turn TLS off.
+                (Err(Error::Missing { .. }), Some(addresses)) => (
+                    OperatorFolder::open(dir).is_ok_and(|it| it.manifest.insecure_clients),
+                    addresses,
+                ),
+                (Err(error), _) => return Err(error),
+            };
+        let (password_file, mut tls, mut password) = (password_file(dir, user), None, None);
+        if !insecure_clients {
+            password = Some(files::read(&password_file)?.trim().to_owned());
+            tls = Some(tls::clients::client_config(&dir.join(CLIENT_CA))?);
+        }
+        Ok(ClientSettings { addresses, tls, user: user.to_owned(), password, password_file })
     }
 
     /// Begins a TLS session with the node at this address, if the cluster uses TLS.
@@ -45,5 +70,11 @@ impl ClientSettings {
         let name = ServerName::try_from(address.host.clone())
             .map_err(|_| Error::Request(format!("{:?} is not a host name", address.host)))?;
         Ok(Some(ClientConnection::new(config.clone(), name)?))
+    }
+}
+
+impl ClusterFile {
+    pub fn save(&self, dir: &Path) -> Result<(), Error> {
+        files::write(&dir.join(CLIENT_CLUSTER), &files::to_json(self), Visibility::Public)
     }
 }

@@ -4,6 +4,7 @@
 //! D/manifest.json, access.json, addresses.toml
 //! D/operator/keys.json                    secret
 //! D/clients/ca.pem, USER.password         for clients
+//! D/clients/cluster.json                  where the nodes are, and whether they use TLS
 //! D/node-I/manifest.json, access.json, addresses.toml, certificate.pem
 //! D/node-I/enclave.json                   secret; stands in for hardware
 //! D/node-I/state/                         all that the node writes; a notary-only node has none
@@ -18,6 +19,7 @@ use std::path::{Path, PathBuf};
 use pawl_core::NodeId;
 
 pub use client::ClientSettings;
+pub(crate) use client::ClusterFile;
 pub use node::NodeFolder;
 pub use operator::OperatorFolder;
 
@@ -31,6 +33,7 @@ pub(crate) const OPERATOR: &str = "operator";
 pub(crate) const OPERATOR_KEYS: &str = "operator/keys.json";
 pub(crate) const CLIENTS: &str = "clients";
 pub const CLIENT_CA: &str = "clients/ca.pem";
+pub(crate) const CLIENT_CLUSTER: &str = "clients/cluster.json";
 pub(crate) const CERTIFICATE: &str = "certificate.pem";
 pub(crate) const ENCLAVE: &str = "enclave.json";
 pub(crate) const STATE: &str = "state";

@@ -109,14 +109,6 @@ impl Manifest {
         }
     }
 
-    /// For reading the operator's own folder where the keys are not at hand.
-    pub(crate) fn load_unverified(path: &Path) -> Result<Manifest, Error> {
-        match read(path)? {
-            File::Current(signed) => Ok(signed.into_unverified()),
-            File::Format1(signed) => signed.into_unverified().upgrade(path),
-        }
-    }
-
     pub(crate) fn to_json(signed: &Signed<Manifest>) -> String {
         files::to_json_in(FORMAT, signed)
     }

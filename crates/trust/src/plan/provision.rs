@@ -54,6 +54,9 @@ pub(super) fn write(dir: &Path, layout: Layout) -> Result<Manifest, Error> {
     let (manifest_text, access_text) =
         (Manifest::to_json(manifest.signed()), files::to_json(access.signed()));
     let addresses: Vec<_> = sites.iter().map(|site| site.addresses()).collect();
+    let clients = addresses.iter().map(|node| node.client.clone()).collect();
+    folder::ClusterFile { insecure_clients: manifest.insecure_clients, addresses: clients }
+        .save(dir)?;
     let write_shared = |dir: &Path, listen| {
         Addresses { listen, nodes: addresses.clone() }.save(dir)?;
         files::write(&dir.join(folder::ACCESS), &access_text, Public)?;
@@ -91,6 +94,7 @@ fn claim(dir: &Path) -> Result<(), Error> {
 fn write_clients(dir: &Path, issuer: &CertificateAuthority) -> Result<Access, Error> {
     files::create_dir(&dir.join(folder::CLIENTS), Public)?;
     files::write(&dir.join(folder::CLIENT_CA), &issuer.root()?, Public)?;
+
     let mut access = Access { serial: 1, users: Vec::new() };
     for (name, role) in [("reader", Role::Reader), ("writer", Role::Writer)] {
         let password = access.add(name, role, Vec::new())?;

@@ -27,7 +27,7 @@ fn an_old_plan_keeps_its_replicas_and_counted_quorums() {
     assert!(manifest.nodes.iter().all(|node| !node.notary_only));
 
     assert_eq!(*OperatorFolder::open(dir).unwrap().manifest, manifest);
-    assert_eq!(ClientSettings::load(dir).unwrap().manifest, manifest);
+    assert_eq!(ClientSettings::load(dir).unwrap().tls.is_none(), manifest.insecure_clients);
 }
 
 #[test]

@@ -8,7 +8,7 @@ use std::{fs, io, thread};
 
 use pawl_chaos::cluster::{Cluster, Ports, ReplicaState};
 use pawl_core::{Action, Order};
-use pawl_trust::{Addresses, Listen, OperatorFolder};
+use pawl_trust::{Addresses, Listen, NodeFolder, OperatorFolder};
 use pawl_wire::{Channel, FORMAT_VERSION, Frame, Hello, Lane, Orders, Status};
 
 use crate::support::*;
@@ -158,11 +158,32 @@ fn assert_gets_nowhere_by(cluster: &Cluster, address_of: impl Fn(usize) -> Socke
     assert!(status.replicas().all(|it| (it.node == 0) == (it.state == ReplicaState::Recovering)));
 }
 
+#[test]
+fn only_the_operator_is_told_the_keys_of_lost_registers() {
+    let cluster = launch();
+    let request = Frame::ListLost { shard: 0, after: None };
+    let operator = OperatorFolder::open(&cluster.dir()).unwrap();
+    let mut channel = dial(&operator);
+    channel.send(&request).unwrap();
+    assert!(matches!(channel.receive().unwrap(), Frame::LostKeys(Some(_))));
+
+    cluster.kill(&[1]);
+    let peer = NodeFolder::open(&cluster.node_dir(1)).unwrap();
+    let address = &operator.addresses[0].peer;
+    let (mut channel, _) = Channel::dial(&peer.peer_tls, 0, address, &hello(&operator)).unwrap();
+    channel.send(&request).unwrap();
+    // Frames are answered in order, so this fails if the request was answered.
+    survey(&mut channel);
+}
+
 /// Connects to node 0 as the operator.
 fn dial(operator: &OperatorFolder) -> Channel {
+    Channel::dial(&operator.peer_tls, 0, &operator.addresses[0].peer, &hello(operator)).unwrap().0
+}
+
+fn hello(operator: &OperatorFolder) -> Hello {
     let (manifest, access) = (operator.manifest.fingerprint(), operator.access.signed().clone());
-    let hello = Hello { manifest, incarnation: 0, lane: Lane::Keeper, access };
-    Channel::dial(&operator.peer_tls, 0, &operator.addresses[0].peer, &hello).unwrap().0
+    Hello { manifest, incarnation: 0, lane: Lane::Keeper, access }
 }
 
 fn survey(channel: &mut Channel) -> Box<Status> {

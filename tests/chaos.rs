@@ -8,45 +8,60 @@ use serde_json::Value;
 const EVERY_TRIAL: [&str; 3] = ["writes-last", "linearizable", "heals"];
 const SILENCE: &[&str] = &["silent-until-recovered"];
 const HALT: &[&str] = &["silent-until-recovered", "refuses-past-the-bound"];
+const LOSS: &[&str] = &["refuses-past-the-bound"];
 
-/// Each line is a test: the scenario, the write quorum, and the further promises that it must reach.
+/// Each line is a test: the arguments of `pawl chaos`, and the further promises that it must reach.
 macro_rules! trials {
-    ($($test:ident: $scenario:literal, $write_quorum:literal, $promises:expr;)*) => {
+    ($($test:ident: $args:literal, $promises:expr;)*) => {
         $(#[test]
         fn $test() {
-            trial($scenario, $write_quorum, $promises);
+            trial($args, $promises);
         })*
     };
 }
 
 trials! {
-    reads_go_on_through_a_rack_event: "rack-event", 4, &[];
-    a_rack_recovers_onto_empty_disks: "rack-event-empty", 4, &[];
-    a_write_on_four_survives_three_rollbacks: "stale-majority", 4, SILENCE;
-    a_write_on_three_survives_two_rollbacks: "stale-majority", 3, SILENCE;
-    a_restart_loop_heals_while_witnesses_remain: "restart-loop", 4, &[];
-    a_restart_loop_halts_when_they_do_not: "restart-storm", 4, HALT;
-    five_old_or_empty_disks_halt_the_shard: "total-rollback", 4, HALT;
-    a_disturbed_stop_and_resume_lose_nothing: "planned-stop", 4, HALT;
-    a_dropped_reply_cannot_win_a_second_resume: "dropped-reply", 4, SILENCE;
-    salvage_from_honest_disks_loses_nothing: "power-cut", 4, HALT;
-    salvage_with_three_old_disks_loses_nothing: "power-cut-rollback", 4, HALT;
-    an_interrupted_salvage_can_be_run_again: "salvage-interrupted", 3, HALT;
-    machines_can_be_replaced_under_load: "replace-machines", 4, &[];
-    a_rolling_restart_refuses_nothing: "rolling-restart", 4, &[];
-    random_faults_with_a_write_quorum_of_four: "random", 4, &[];
-    random_faults_with_a_write_quorum_of_three: "random", 3, &[];
+    reads_go_on_through_a_rack_event: "rack-event", &[];
+    a_rack_recovers_onto_empty_disks: "rack-event-empty", &[];
+    a_write_on_four_survives_three_rollbacks: "stale-majority", SILENCE;
+    a_write_on_three_survives_two_rollbacks: "stale-majority --write-quorum=3", SILENCE;
+    a_restart_loop_heals_while_witnesses_remain: "restart-loop", &[];
+    a_restart_loop_halts_when_they_do_not: "restart-storm", HALT;
+    five_old_or_empty_disks_halt_the_shard: "total-rollback", HALT;
+    a_disturbed_stop_and_resume_lose_nothing: "planned-stop", HALT;
+    a_dropped_reply_cannot_win_a_second_resume: "dropped-reply", SILENCE;
+    salvage_from_honest_disks_loses_nothing: "power-cut", HALT;
+    salvage_with_three_old_disks_loses_nothing: "power-cut-rollback", HALT;
+    an_interrupted_salvage_can_be_run_again: "salvage-interrupted --write-quorum=3", HALT;
+    machines_can_be_replaced_under_load: "replace-machines", &[];
+    a_rolling_restart_refuses_nothing: "rolling-restart", &[];
+    random_faults_with_a_write_quorum_of_four: "random", &[];
+    random_faults_with_a_write_quorum_of_three: "random --write-quorum=3", &[];
+
+    a_declared_rack_can_go_and_nothing_is_refused: "declared-rack", &[];
+    a_zone_can_go_and_nothing_is_refused: "zone-outage", &[];
+    a_write_on_two_disks_survives_the_rollback_of_both: "write-in-outage", &[];
+    five_honest_disks_heal_with_no_operator: "all-five-honest", &[];
+    five_disks_heal_with_three_rolled_back: "all-five-three-old", &[];
+    a_restart_loop_through_all_five_heals: "all-five-loop", &[];
+    five_old_disks_lose_only_what_was_written_since: "all-five-old", LOSS;
+    five_empty_disks_lose_every_value_and_say_so: "all-five-empty", LOSS;
+    five_replicas_and_two_notaries_halt_until_salvage: "all-five-and-notaries", HALT;
+    a_disturbed_stop_with_notaries_loses_nothing: "planned-stop --layout=rack", HALT;
+    salvage_with_an_old_rack_loses_nothing: "power-cut-rollback --layout=rack", HALT;
+    a_rolling_restart_of_three_zones_refuses_nothing: "rolling-restart --layout=zones", &[];
+    random_faults_with_racks_and_notaries: "random --layout=rack", &[];
 }
 
-fn trial(scenario: &str, write_quorum: u8, promises: &[&str]) {
-    // A trial is ten nodes under load, which is enough for a small machine.
+fn trial(args: &str, promises: &[&str]) {
+    // A trial is ten or twelve nodes under load, which is enough for a small machine.
     static TURN: Mutex<()> = Mutex::new(());
     let _turn = TURN.lock().unwrap_or_else(PoisonError::into_inner);
 
     let reports = concat!(env!("CARGO_TARGET_TMPDIR"), "/chaos-reports");
     let output = Command::new(env!("CARGO_BIN_EXE_pawl"))
-        .args(["chaos", scenario, "--json", "--duration=8", "--out", reports])
-        .arg(format!("--write-quorum={write_quorum}"))
+        .args(["chaos", "--json", "--duration=8", "--out", reports])
+        .args(args.split(' '))
         .output()
         .unwrap();
     let events = String::from_utf8_lossy(&output.stderr);
@@ -57,6 +72,6 @@ fn trial(scenario: &str, write_quorum: u8, promises: &[&str]) {
     assert!(output.status.success(), "{misses:#?}\n{events}\nMore is in {reports}");
     for promise in EVERY_TRIAL.iter().chain(promises) {
         let is_kept = |judged: &Value| judged["promise"] == *promise && judged["verdict"] == "kept";
-        assert!(all("promises").any(is_kept), "{scenario} never tested {promise}");
+        assert!(all("promises").any(is_kept), "{args} never tested {promise}");
     }
 }

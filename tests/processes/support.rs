@@ -1,7 +1,5 @@
 //! A small cluster, and short ways to talk to it.
 
-use std::io::{Read, Write};
-use std::net::TcpStream;
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
@@ -87,13 +85,7 @@ pub fn ask(connection: &mut Connection, command: &str) -> String {
 
 /// Waits for the node to listen, and gives the body of its response.
 pub fn http_get(cluster: &Cluster, node: usize, path: &str) -> String {
-    within(PATIENCE, path, || {
-        let (mut stream, mut response) =
-            (TcpStream::connect(cluster.http_address(node)).ok()?, String::new());
-        write!(stream, "GET {path} HTTP/1.0\r\n\r\n").ok()?;
-        stream.read_to_string(&mut response).ok()?;
-        Some(response.split_once("\r\n\r\n")?.1.to_owned())
-    })
+    within(PATIENCE, path, || cluster.http_get(node, path).ok())
 }
 
 /// Repeats the command until it has this reply, for as long as the promise allows.

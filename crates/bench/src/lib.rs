@@ -42,6 +42,6 @@ pub use command::{Args, run};
 pub use load::{Load, Options};
 pub use recording::{Class, Ending, Recording, Sample};
 pub use stats::{Latency, Stats};
-pub use sweep::{preload, read_back};
+pub use sweep::{preload, read_back, read_once};
 pub use target::{Credentials, Routing, Target, Tls};
 pub use workload::{Register, Workload};

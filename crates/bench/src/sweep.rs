@@ -26,6 +26,19 @@ pub fn read_back(options: &Options, history: &History) -> anyhow::Result<Recordi
     sweep(options, "reading back", Task::Read, keys)
 }
 
+/// Tries to read each of the registers once.
+pub fn read_once(options: &Options, keys: Vec<u32>) -> anyhow::Result<Recording> {
+    begin(options, Task::Read(keys))?.join()
+}
+
+fn begin(options: &Options, task: Task) -> anyhow::Result<Load> {
+    let mut options = Options { pipeline: 16, spin: false, ..options.clone() };
+    options.workload.connections = 256;
+    let load = Load::launch(&options, task, Home::Here)?;
+    load.schedule(clock::now_ns(), u64::MAX);
+    Ok(load)
+}
+
 /// Goes over the registers that failed again, for as long as that helps. A second attempt at a
 /// write is a new write, with its own id.
 fn sweep(
@@ -34,15 +47,12 @@ fn sweep(
     task: fn(Vec<u32>) -> Task,
     mut keys: Vec<u32>,
 ) -> anyhow::Result<Recording> {
-    let mut options = Options { pipeline: 16, spin: false, ..options.clone() };
-    options.workload.connections = 256;
     let style = ProgressStyle::with_template("{msg} {wide_bar} {human_pos}/{human_len}")?;
     let bar = ProgressBar::new(keys.len() as u64).with_style(style).with_message(activity);
     let mut passes = Vec::new();
     while !keys.is_empty() {
         let (before, left) = (bar.position(), keys.len());
-        let load = Load::launch(&options, task(keys), Home::Here)?;
-        load.schedule(clock::now_ns(), u64::MAX);
+        let load = begin(options, task(keys))?;
         while !load.is_finished() {
             bar.set_position(before + load.progress().0);
             thread::sleep(Duration::from_millis(20));

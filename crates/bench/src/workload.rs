@@ -71,6 +71,12 @@ impl Workload {
         self.merchants * self.keys_per_merchant()
     }
 
+    pub fn key_name(&self, key: u32) -> String {
+        let mut name = Vec::new();
+        self.put_key_name(key, &mut name);
+        String::from_utf8(name).expect("it is made of strings")
+    }
+
     pub(crate) fn put_key_name(&self, key: u32, out: &mut Vec<u8>) {
         let merchant = key / self.keys_per_merchant();
         write!(out, "{KEY_PREFIX}{{{merchant}}}:{}", self.register(key).name)

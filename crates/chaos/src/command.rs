@@ -11,7 +11,7 @@ use anyhow::ensure;
 use clap::ValueEnum;
 use signal_hook::consts::{SIGINT, SIGTERM};
 
-use crate::layout::Size;
+use crate::layout::{Shape, Size};
 use crate::scenario::Scenario;
 use crate::trial;
 
@@ -22,7 +22,10 @@ pub struct Args {
     pub(crate) scenarios: Vec<Scenario>,
     #[arg(long, default_value = "small")]
     pub(crate) size: Size,
-    /// Of 5 replicas
+    /// For the scenarios that have no layout of their own
+    #[arg(long, default_value = "counted")]
+    pub(crate) layout: Shape,
+    /// Of 5 replicas, where no rack is declared
     #[arg(long, default_value_t = 4, value_parser = clap::value_parser!(u8).range(3..=4))]
     pub(crate) write_quorum: u8,
     /// Fixes the faults and the load, though not how the processes interleave
@@ -37,7 +40,7 @@ pub struct Args {
     /// A workload file, as for `pawl bench`, in place of the size's own
     #[arg(long, value_name = "FILE")]
     pub(crate) workload: Option<PathBuf>,
-    /// Where each scenario's HTML and JSON reports go, and after a failure its nodes' logs
+    /// Where each scenario's HTML and JSON reports go, and after a failure its logs and history
     #[arg(long, default_value = "chaos-reports", value_name = "DIR")]
     pub(crate) out: PathBuf,
     /// Where state folders and snapshots live meanwhile. Full size needs about 25 GB

@@ -6,6 +6,7 @@
 
 pub mod cluster;
 mod command;
+mod evidence;
 mod findings;
 mod layout;
 mod monitor;

@@ -10,76 +10,83 @@ use anstream::eprintln;
 use pawl_bench::{Load, Options, Recording, Target, Workload, clock, preload, read_back};
 use pawl_check::{History, Initial};
 
-use crate::Args;
-use crate::cluster::{Cluster, Members, Plan};
+use crate::cluster::{Cluster, Plan};
 use crate::findings::{Finding, Promise};
 use crate::layout::Layout;
 use crate::monitor::{self, Glance};
 use crate::report::{Report, Setting, Timeline};
 use crate::scenario::Scenario;
-use crate::stage::{Notes, Stage};
+use crate::stage::{Notes, Stage, loss, worst_cut};
+use crate::{Args, evidence};
 
-/// An error means that the trial could not begin. What goes wrong later is a finding.
+/// An error means that the trial could not begin, or its load broke. All else is a finding.
 pub fn run(scenario: Scenario, args: &Args, interrupted: &AtomicBool) -> anyhow::Result<Report> {
-    let layout = Layout::new(args.size, args.write_quorum.into());
+    let shape = scenario.shape().unwrap_or(args.layout);
+    let mut layout = Layout::new(shape, args.size, args.write_quorum.into());
     let workload = args.workload.as_deref().map_or(Ok(args.size.workload()), Workload::load)?;
     let workload = scenario.adapt(workload);
     let setting = Setting::new(scenario, args, &layout, &workload);
     eprintln!("{setting}");
 
     let cluster = Cluster::launch(&plan(scenario, args, &layout)?)?;
+    layout.adopt(&cluster.status()?);
+    let (shards, stem) = (layout.placement.len(), setting.file_stem());
+    let keep_logs = || evidence::keep_logs(&args.out, &stem, &cluster);
     let target = Target::new(cluster.nodes().map(|node| cluster.client_address(node)).collect());
     let options = Options { seed: args.seed, ..Options::new(target, workload) };
-    let preloaded = preload(&options)?.history;
+    let preloaded = preload(&options).inspect_err(|_| drop(keep_logs()))?;
 
-    let stage = Stage::new(&cluster, &layout, args, interrupted);
-    let (load, glances, mut notes) = play(scenario, stage, &options, args)?;
-    let mut findings = std::mem::take(&mut notes.findings);
-    findings.extend(notes.demands.iter().map(|demand| demand.judge(&load, layout.placement.len())));
+    let stage = Stage::new(&cluster, &layout, &options, args, interrupted);
+    let (load, glances, mut notes) =
+        play(scenario, stage, &options, args).inspect_err(|_| drop(keep_logs()))?;
+    let mut findings = Vec::from_iter(worst_cut(&notes.demands, &load, shards));
+    findings.append(&mut notes.findings);
+    findings.extend(notes.demands.iter().map(|demand| demand.judge(&load, shards)));
     findings.extend(monitor::growth(&glances));
-    let timeline = Timeline::new(&load, glances, &notes, layout.placement.len());
+    let timeline = Timeline::new(&load, glances, &notes, shards);
+    let failed_requests = evidence::failed_requests(&load, shards);
 
-    let mut corrupt_replies = load.corrupt_replies();
-    let mut history = History { initial: Initial::Empty, ..load.history };
-    history.ops.extend(preloaded.ops);
-    match read_back(&options, &history) {
-        Ok(sweep) => {
-            corrupt_replies += sweep.corrupt_replies();
-            history.ops.extend(sweep.history.ops);
-        }
+    let mut whole = Recording::merge(
+        [load, preloaded].into_iter().chain(notes.sweeps).collect(),
+        Duration::ZERO,
+    );
+    // Every scenario ends with its true disks back, so here no register may be lost.
+    match read_back(&options, &whole.history) {
+        Ok(sweep) => whole = Recording::merge(vec![whole, sweep], Duration::ZERO),
         Err(error) => findings.push(Finding::new(Promise::WritesLast, false, format!("{error:#}"))),
     }
+    let corrupt_replies = whole.corrupt_replies();
+    let mut refusals = notes.canary_refusals;
+    refusals.extend(whole.samples.into_iter().filter_map(|sample| loss::refusal(&sample)));
+    let mut history = History { initial: Initial::Empty, ..whole.history };
     history.ops.extend(notes.canary_ops);
+    findings.extend(loss::judge_refusals(&refusals, &notes.losses, &history.ops));
+    findings.extend(notes.audits.iter().map(|audit| audit.judge(&history.ops)));
     findings.extend(panics(&cluster));
 
-    let verdict = pawl_check::check(history);
+    let verdict = pawl_check::check(history.clone());
     findings.splice(..0, Finding::of_history(&verdict, corrupt_replies));
-    if findings.iter().any(|finding| !finding.passed) {
-        let evidence = args.out.join(setting.file_stem());
-        fs::create_dir_all(&evidence)?;
-        for node in cluster.nodes() {
-            fs::write(evidence.join(format!("node-{node}.log")), cluster.log(node))?;
-        }
+    let report = Report::new(setting, findings, verdict, timeline);
+    if !report.passed {
+        let folder = keep_logs()?;
+        report.save(&folder)?;
+        fs::write(folder.join("failed-requests.csv"), failed_requests)?;
+        history.save(&folder.join("history"))?;
     }
-    Ok(Report::new(setting, findings, verdict, timeline))
+    Ok(report)
 }
 
 fn plan(scenario: Scenario, args: &Args, layout: &Layout) -> anyhow::Result<Plan> {
     let binary = args.binary.clone().map_or_else(std::env::current_exe, Ok)?;
     Ok(Plan {
         work_dir: args.work_dir.clone(),
-        write_quorum: Some(layout.write_quorum),
-        placement: Some(
-            layout
-                .placement
-                .iter()
-                .cloned()
-                .map(|replicas| Members { replicas, notaries: Vec::new() })
-                .collect(),
-        ),
+        racks: layout.racks.iter().map(|rack| format!("rack-{rack}")).collect(),
+        notaries: layout.has_notaries(),
+        write_quorum: (!layout.is_by_rack()).then_some(layout.write_quorum),
+        placement: Some(layout.placement.clone()).filter(|placement| !placement.is_empty()),
         base_port: args.base_port,
         proxied: scenario.proxied(layout),
-        ..Plan::new(binary, layout.nodes, layout.placement.len())
+        ..Plan::new(binary, layout.nodes, args.size.shards())
     })
 }
 

@@ -15,6 +15,7 @@
 
 mod client;
 mod disk;
+mod http;
 mod network;
 mod operator;
 mod plan;
@@ -24,7 +25,7 @@ mod status;
 use std::fs::{self, File};
 use std::net::SocketAddr;
 use std::path::PathBuf;
-use std::process::{Child, Command, Stdio};
+use std::process::{Child, Command, ExitStatus, Stdio};
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -168,10 +169,13 @@ impl Cluster {
 
     /// Nodes that have exited though nobody killed them, and not with success.
     pub fn crashed(&self) -> Vec<usize> {
-        let failed = |child: &mut Child| matches!(child.try_wait(), Ok(Some(s)) if !s.success());
-        self.nodes()
-            .filter(|&node| self.processes[node].lock().as_mut().is_some_and(failed))
-            .collect()
+        self.nodes().filter(|&node| self.failure(node).is_some()).collect()
+    }
+
+    /// How a node that has crashed came to its end.
+    pub fn failure(&self, node: usize) -> Option<ExitStatus> {
+        let status = self.processes[node].lock().as_mut()?.try_wait().ok()?;
+        status.filter(|status| !status.success())
     }
 
     /// All that the node has printed, over all its starts.

@@ -121,7 +121,7 @@ function heading() {
   add($("h1"), "span", { class: outcome }, outcome);
   $("#summary").textContent = `${report.summary}.`;
   $("#setting").textContent = [
-    `${report.nodes} nodes`, `${report.shards} shards`, `write quorum ${report.write_quorum} of 5`,
+    `${report.nodes} nodes`, `${report.shards} shards`, report.quorums,
     `${count(workload.merchants * workload.registers.length)} registers`, `${count(workload.connections)} connections`,
     `${count(history.operations)} operations checked`, `seed ${report.seed}`,
   ].join(" · ");

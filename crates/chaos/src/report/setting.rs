@@ -6,7 +6,7 @@ use pawl_bench::Workload;
 use serde::Serialize;
 
 use crate::Args;
-use crate::layout::{Layout, Size};
+use crate::layout::{Layout, Shape, Size};
 use crate::scenario::Scenario;
 
 #[derive(Serialize)]
@@ -15,7 +15,11 @@ pub struct Setting {
     summary: String,
     size: Size,
     seed: u64,
-    write_quorum: usize,
+    layout: Shape,
+    /// `None` where quorums go by rack.
+    write_quorum: Option<usize>,
+    /// The rule in words.
+    quorums: String,
     nodes: usize,
     shards: usize,
     workload: Workload,
@@ -23,31 +27,37 @@ pub struct Setting {
 
 impl Setting {
     pub fn new(scenario: Scenario, args: &Args, layout: &Layout, workload: &Workload) -> Self {
+        let write_quorum = (!layout.is_by_rack()).then_some(layout.write_quorum);
+        let rule =
+            write_quorum.map_or("quorums by rack".into(), |w| format!("write quorum {w} of 5"));
         Self {
             scenario: scenario.name(),
             summary: scenario.summary(),
             size: args.size,
             seed: args.seed,
-            write_quorum: layout.write_quorum,
+            layout: layout.shape,
+            write_quorum,
+            quorums: if layout.has_notaries() { rule + " with notaries" } else { rule },
             nodes: layout.nodes,
-            shards: layout.placement.len(),
+            shards: args.size.shards(),
             workload: workload.clone(),
         }
     }
 
     pub fn file_stem(&self) -> String {
-        let Self { scenario, size, write_quorum, seed, .. } = self;
-        format!("{scenario}-{size:?}-w{write_quorum}-seed{seed}").to_lowercase()
+        let Self { scenario, size, layout, write_quorum, seed, .. } = self;
+        let rule = write_quorum.map_or(format!("{layout:?}"), |count| format!("w{count}"));
+        format!("{scenario}-{size:?}-{rule}-seed{seed}").to_lowercase()
     }
 }
 
 impl fmt::Display for Setting {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { scenario, seed, write_quorum, nodes, shards, workload, .. } = self;
+        let Self { scenario, seed, quorums, nodes, shards, workload, .. } = self;
         write!(
             f,
             "{scenario}: {nodes} nodes, {shards} shards, {} registers, {} requests/s, \
-             write quorum {write_quorum}, seed {seed}",
+             {quorums}, seed {seed}",
             workload.keys(),
             workload.requests_per_s(),
         )

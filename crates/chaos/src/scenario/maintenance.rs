@@ -32,8 +32,12 @@ pub fn rolling_restart(stage: &mut Stage) -> anyhow::Result<()> {
     // With every spare replica of a shard off, the next must not be given leave.
     let replicas = layout.target();
     let (needed, spare) = replicas.split_at(layout.write_quorum);
+    let is_one_too_many = |node: &&usize| {
+        !layout.spared_by(&[spare, &[**node]].concat()).contains(&layout.target_shard())
+    };
+    let next = *needed.iter().find(is_one_too_many).expect("the replicas are in several racks");
     let began = stage.power_off(spare);
-    let refused = !can_stop(needed[0])?;
+    let refused = !can_stop(next)?;
     let verb = if refused { "refused" } else { "ALLOWED" };
     stage.find(None, refused, format!("status {verb} a stop that would have cost a write quorum"));
     let mut last = stage.power_on(spare, &all(Disk::Honest, spare))?;

@@ -1,9 +1,10 @@
 //! The scenarios. Each begins and ends with a whole cluster under load.
 //!
-//! With a write quorum of W, a shard heals by itself if at most W - 1 replicas lose their memory
-//! at once, and salvage loses nothing if at most W - 1 disks are rolled back. Scenarios are
-//! written in those terms, so that they press on the bound for either quorum.
+//! With a write quorum of W and no notaries, a shard heals by itself if at most W - 1 replicas lose
+//! their memory at once, and salvage loses nothing if at most W - 1 disks are rolled back. Scenarios
+//! for counted quorums are written in those terms, so that they press on the bound for either W.
 
+mod all_five;
 mod maintenance;
 mod planned_stop;
 mod power_cut;
@@ -19,7 +20,7 @@ use pawl_bench::Workload;
 
 use crate::Args;
 use crate::cluster::{Disk, End};
-use crate::layout::Layout;
+use crate::layout::{Layout, Shape};
 use crate::stage::Stage;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
@@ -28,6 +29,26 @@ pub enum Scenario {
     RackEvent,
     /// The rack event with every register at 4 KB, and the disks come back empty
     RackEventEmpty,
+    /// The rack event with notaries, which were placed without knowing of the rack
+    UndeclaredRack,
+    /// The rack event with the rack declared, and the hottest merchants under it: nothing is refused
+    DeclaredRack,
+    /// One of three zones loses power and returns rolled back: nothing is refused
+    ZoneOutage,
+    /// Writes reach only two replicas while the rack is off, and both of those roll back
+    WriteInOutage,
+    /// All five replicas of 30% of the shards lose power, and heal from their notaries
+    AllFiveHonest,
+    /// All five replicas lose power, and three of them return rolled back
+    AllFiveThreeOld,
+    /// A restart loop sweeps through all five replicas, faster and faster
+    AllFiveLoop,
+    /// All five replicas return from old snapshots, so the registers written since are lost
+    AllFiveOld,
+    /// All five replicas return empty, so every register is lost until a true disk is back
+    AllFiveEmpty,
+    /// All five replicas and two notaries restart, so the shard must halt and be salvaged
+    AllFiveAndNotaries,
     /// A write reaches exactly a write quorum, and all but one of those replicas roll back
     StaleMajority,
     /// Replicas restart again and again in mid-recovery, while just enough witnesses remain
@@ -57,8 +78,16 @@ pub enum Scenario {
 impl Scenario {
     pub fn play(self, stage: &mut Stage, args: &Args) -> anyhow::Result<()> {
         match self {
-            Self::RackEvent => rack::with_old_disks(stage),
+            Self::RackEvent | Self::UndeclaredRack => rack::with_old_disks(stage),
             Self::RackEventEmpty => rack::with_empty_disks(stage),
+            Self::DeclaredRack | Self::ZoneOutage => rack::declared(stage),
+            Self::WriteInOutage => rack::write_in_outage(stage),
+            Self::AllFiveHonest => all_five::with_honest_disks(stage),
+            Self::AllFiveThreeOld => all_five::with_three_old_disks(stage),
+            Self::AllFiveLoop => all_five::in_a_restart_loop(stage),
+            Self::AllFiveOld => all_five::with_old_disks(stage),
+            Self::AllFiveEmpty => all_five::with_empty_disks(stage),
+            Self::AllFiveAndNotaries => all_five::with_two_notaries(stage),
             Self::StaleMajority => stale_majority::play(stage),
             Self::RestartLoop => restart_loop::within_the_bound(stage),
             Self::RestartStorm => restart_loop::past_the_bound(stage),
@@ -71,6 +100,35 @@ impl Scenario {
             Self::ReplaceMachines => maintenance::replace_machines(stage),
             Self::RollingRestart => maintenance::rolling_restart(stage),
             Self::Random => random::play(stage, Duration::from_secs(args.duration)),
+        }
+    }
+
+    /// The layout that the scenario is written for, if it cannot be played on others.
+    pub fn shape(self) -> Option<Shape> {
+        match self {
+            Self::RackEvent
+            | Self::RackEventEmpty
+            | Self::StaleMajority
+            | Self::RestartLoop
+            | Self::RestartStorm
+            | Self::TotalRollback => Some(Shape::Counted),
+            Self::UndeclaredRack => Some(Shape::Undeclared),
+            Self::DeclaredRack | Self::WriteInOutage => Some(Shape::Rack),
+            Self::ZoneOutage => Some(Shape::Zones),
+            Self::AllFiveHonest
+            | Self::AllFiveThreeOld
+            | Self::AllFiveLoop
+            | Self::AllFiveOld
+            | Self::AllFiveEmpty
+            | Self::AllFiveAndNotaries => Some(Shape::AllFive),
+            Self::PlannedStop
+            | Self::DroppedReply
+            | Self::PowerCut
+            | Self::PowerCutRollback
+            | Self::SalvageInterrupted
+            | Self::ReplaceMachines
+            | Self::RollingRestart
+            | Self::Random => None,
         }
     }
 

@@ -14,10 +14,7 @@ const SLOW: Link = Link::Slow(Duration::from_millis(150));
 
 pub fn with_faults(stage: &mut Stage) -> anyhow::Result<()> {
     let (nodes, rack) = (Vec::from_iter(stage.cluster.nodes()), &stage.layout.rack);
-    let mut disks = all(Disk::Honest, &nodes);
-    for (&node, old) in rack.iter().zip(stage.old_disks(rack)?) {
-        disks[node] = old;
-    }
+    let disks = stage.disks_with_old(&nodes, rack)?;
 
     if !disturb(stage, "stop", rack[0], &disks[rack[0]])? {
         stage.command(&["stop"])?;
@@ -40,8 +37,7 @@ pub fn with_faults(stage: &mut Stage) -> anyhow::Result<()> {
 pub fn with_a_dropped_reply(stage: &mut Stage) -> anyhow::Result<()> {
     let (cluster, nodes) = (stage.cluster, Vec::from_iter(stage.cluster.nodes()));
     stage.snapshots(&[])?;
-    stage.command(&["stop"])?;
-    nodes.iter().try_for_each(|&node| cluster.wait_for_exit(node))?;
+    stage.stop()?;
     let stopped_disks = stage.copy_disks(&nodes)?;
     stage.power_on(&nodes, &all(Disk::Honest, &nodes))?;
     stage.await_settled()?;

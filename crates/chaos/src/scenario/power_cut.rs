@@ -70,10 +70,7 @@ pub fn total_rollback(stage: &mut Stage) -> anyhow::Result<()> {
 /// Every node loses power under load, and those in `rolled_back` return with old disks.
 fn cut(stage: &mut Stage, rolled_back: &[usize]) -> anyhow::Result<()> {
     let nodes = Vec::from_iter(stage.cluster.nodes());
-    let mut disks = all(Disk::Honest, &nodes);
-    for (&node, old) in rolled_back.iter().zip(stage.old_disks(rolled_back)?) {
-        disks[node] = old;
-    }
+    let disks = stage.disks_with_old(&nodes, rolled_back)?;
     stage.restart(&nodes, &disks)?;
     stage.expect_halt(&nodes, "after the power cut")
 }

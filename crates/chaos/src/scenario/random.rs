@@ -8,6 +8,7 @@ use std::time::{Duration, Instant};
 use rand::RngExt;
 use rand::seq::{IndexedRandom, SliceRandom};
 
+use super::all;
 use crate::cluster::{Disk, End, Link, Snapshot};
 use crate::stage::Stage;
 
@@ -18,10 +19,8 @@ pub fn play(stage: &mut Stage, duration: Duration) -> anyhow::Result<()> {
     let end = Instant::now() + duration;
     let mut shelf: Shelf = vec![Vec::new(); stage.layout.nodes];
     while Instant::now() < end {
-        let mut replicas = stage.layout.placement.choose(&mut stage.rng).expect("shards").clone();
-        replicas.shuffle(&mut stage.rng);
-        let victims = &replicas[..stage.layout.write_quorum];
-        let forgetful = &victims[1..];
+        let victims = &draw_victims(stage);
+        let forgetful = &victims[1..stage.layout.write_quorum];
         for (&node, snapshot) in forgetful.iter().zip(stage.snapshots(forgetful)?) {
             shelf[node].truncate(1);
             shelf[node].push(snapshot);
@@ -35,8 +34,14 @@ pub fn play(stage: &mut Stage, duration: Duration) -> anyhow::Result<()> {
         let mut ended = lift(stage, &shelf)?;
 
         if stage.rng.random_ratio(1, 6) {
-            let mut disks = vec![Disk::Honest];
-            disks.extend(forgetful.iter().map(|&node| draw_disk(stage, &shelf, node)));
+            // Salvage needs a read quorum of true disks, so by rack only one rack's may be false.
+            let racks = &stage.layout.racks;
+            let mut disks = all(Disk::Honest, victims);
+            for (disk, &node) in disks[1..].iter_mut().zip(forgetful) {
+                if racks.get(node) == racks.get(forgetful[0]) {
+                    *disk = draw_disk(stage, &shelf, node);
+                }
+            }
             stage.restart(victims, &disks)?;
             stage.expect_halt(victims, "past the bound")?;
             ended = stage.command(&["salvage", "--yes"])?;
@@ -44,6 +49,18 @@ pub fn play(stage: &mut Stage, duration: Duration) -> anyhow::Result<()> {
         stage.expect_healing(ended)?;
     }
     Ok(())
+}
+
+/// Enough members of some shard to halt it, in any order.
+fn draw_victims(stage: &mut Stage) -> Vec<usize> {
+    let shard = stage.layout.placement.choose(&mut stage.rng).expect("there are shards");
+    let mut victims =
+        Vec::from_iter(shard.replicas.iter().chain(shard.notaries.iter().skip(1)).copied());
+    victims.shuffle(&mut stage.rng);
+    if !stage.layout.has_notaries() {
+        victims.truncate(stage.layout.write_quorum);
+    }
+    victims
 }
 
 fn inject(stage: &mut Stage, shelf: &Shelf, forgetful: &[usize]) -> anyhow::Result<()> {

@@ -3,16 +3,17 @@
 //! The load finds a rollback only if it happens to touch the right register at the right time.
 //! These leave nothing to chance, and their operations join the same checked history.
 
+use std::collections::BTreeSet;
 use std::thread;
 use std::time::Duration;
 
 use anyhow::ensure;
 use pawl_bench::clock::now_ns;
 use pawl_check::{NIL, Op};
-use pawl_resp::{shard_of, slot};
 
-use super::request::{Canary, Request, WATCHED, every, is_served};
+use super::request::{Canary, Request, WATCHED, every, is_lost, is_served};
 use crate::cluster::{Answer, Client, Cluster, wait_for};
+use crate::layout::shard_of_tag;
 
 const TIMEOUT: Duration = Duration::from_secs(3);
 /// How many silent shards are tried through each restarted node.
@@ -24,13 +25,16 @@ pub struct Canaries<'a> {
     tags: Vec<u32>,
     last_value: u64,
     ops: Vec<Op>,
+    /// The key and the beginning of each request that got `LOST`.
+    refusals: Vec<(u32, u64)>,
 }
 
 impl<'a> Canaries<'a> {
     pub fn new(cluster: &'a Cluster, shards: usize) -> Self {
-        let home = |tag: &u32| usize::from(shard_of(slot(tag.to_string().as_bytes()), shards));
-        let tags = (0..shards).filter_map(|shard| (0..).find(|tag| home(tag) == shard)).collect();
-        Self { cluster, tags, last_value: NIL, ops: Vec::new() }
+        let tags = (0..shards)
+            .filter_map(|shard| (0..).find(|tag| shard_of_tag(*tag, shards) == shard))
+            .collect();
+        Self { cluster, tags, last_value: NIL, ops: Vec::new(), refusals: Vec::new() }
     }
 
     /// Gives every watched canary a new value, or deletes the one that is meant for it.
@@ -55,6 +59,30 @@ impl<'a> Canaries<'a> {
 
     pub fn read_back(&mut self) -> anyhow::Result<()> {
         self.insist("the canaries to be read", every(&self.shards(), &WATCHED), |_, read| read)
+    }
+
+    /// Reads every canary of `shards`, and returns those that are lost.
+    pub fn survey(&mut self, shards: &[usize]) -> anyhow::Result<BTreeSet<u32>> {
+        let answers = self.read(every(shards, &[&WATCHED[..], &[Canary::Probe]].concat()))?;
+        Ok(answers.iter().filter(|(_, answer)| is_lost(answer)).map(|(it, _)| it.key()).collect())
+    }
+
+    /// How many of the canaries that were deleted in `shards` read as nil.
+    pub fn count_deleted(&mut self, shards: &[usize]) -> anyhow::Result<usize> {
+        let answers = self.read(every(shards, &[Canary::Deleted]))?;
+        Ok(answers.iter().filter(|(_, answer)| *answer == Some(Answer::Nil)).count())
+    }
+
+    /// Writes the plain and the versioned canary of `shards`, and returns their keys.
+    pub fn rewrite(&mut self, shards: &[usize]) -> anyhow::Result<BTreeSet<u32>> {
+        let requests = every(shards, &[Canary::Replaced, Canary::Versioned]);
+        self.insist("lost canaries to be written", requests.clone(), Self::write)?;
+        Ok(requests.iter().map(Request::key).collect())
+    }
+
+    pub fn names(&self, shards: &[usize]) -> impl Iterator<Item = (String, u32)> {
+        let all = every(shards, &[&WATCHED[..], &[Canary::Probe]].concat());
+        all.into_iter().map(|request| (request.name(self.tags[request.shard]), request.key()))
     }
 
     /// Returns once every shard has acknowledged a write and then answered a read.
@@ -99,8 +127,17 @@ impl<'a> Canaries<'a> {
         Ok(self.record(asked))
     }
 
-    pub fn into_ops(self) -> Vec<Op> {
-        self.ops
+    pub fn into_ops_and_refusals(self) -> (Vec<Op>, Vec<(u32, u64)>) {
+        (self.ops, self.refusals)
+    }
+
+    /// Repeats the reads until each is either served or refused with `LOST`.
+    fn read(&mut self, reads: Vec<Request>) -> anyhow::Result<Vec<(Request, Option<Answer>)>> {
+        wait_for("the canaries to be read or called lost", || {
+            let answers = self.exchange(self.cluster.nodes().end - 1, &reads);
+            let known = answers.iter().filter(|answer| is_served(answer) || is_lost(answer));
+            Ok((known.count() == reads.len()).then(|| reads.iter().copied().zip(answers).collect()))
+        })
     }
 
     /// Repeats each request, as `renew` makes it, until it is served. It begins at the last node,
@@ -131,6 +168,8 @@ impl<'a> Canaries<'a> {
 
     fn record(&mut self, asked: Vec<(Op, Option<Answer>)>) -> Vec<Option<Answer>> {
         self.ops.extend(asked.iter().map(|(op, _)| op));
+        let lost = asked.iter().filter(|(_, answer)| is_lost(answer));
+        self.refusals.extend(lost.map(|(op, _)| (op.key, op.invoked_ns)));
         asked.into_iter().map(|(_, answer)| answer).collect()
     }
 

@@ -1,8 +1,9 @@
 //! What a scenario demands of the load's requests, judged once the load has stopped.
 
+use std::fmt;
 use std::ops::Range;
 
-use pawl_bench::{Class, Ending, Recording, Sample};
+use pawl_bench::{Class, Ending, Recording, Sample, Stats};
 
 use crate::findings::{Finding, Promise};
 
@@ -21,15 +22,14 @@ pub enum Wanted {
     Reads,
     /// Every request was answered, unless its connection died under it or it went to one of these.
     Service { except_at: Vec<usize> },
+    /// Every request was answered, unless it was under way on one of the `lost` nodes as they went.
+    Unbroken { lost: Vec<usize>, back_ns: u64 },
 }
 
 impl Demand {
     pub fn judge(&self, load: &Recording, shard_count: usize) -> Finding {
         let Self { wanted, shards, during_ns, when } = self;
-        let chosen: Vec<bool> = (0..shard_count).map(|shard| shards.contains(&shard)).collect();
-        let stats = |also: &dyn Fn(&Sample) -> bool| {
-            load.stats(|s| during_ns.contains(&s.due_ns) && chosen[s.shard(shard_count)] && also(s))
-        };
+        let stats = |also: &dyn Fn(&Sample) -> bool| self.stats(load, shard_count, also);
         let count = shards.len();
         match wanted {
             Wanted::Silence(promise) => {
@@ -62,6 +62,69 @@ impl Demand {
                 }
                 Finding::new(None, served > 0 && refused == 0, text)
             }
+            Wanted::Unbroken { .. } => {
+                let cut = self.cut(load, shard_count).expect("it is this kind of demand");
+                Finding::new(None, cut.is_clean(), format!("{when}, {cut}"))
+            }
         }
+    }
+
+    fn cut(&self, load: &Recording, shard_count: usize) -> Option<Cut> {
+        let Wanted::Unbroken { lost, back_ns } = &self.wanted else { return None };
+        let was_under_way = |sample: &Sample| {
+            sample.ending == Ending::Disconnected
+                && lost.contains(&sample.node.into())
+                && sample.ended_ns() < *back_ns
+        };
+        let [reads, writes] = [Class::Read, Class::Write].map(|class| {
+            self.stats(load, shard_count, &|it| it.class == class && !was_under_way(it))
+        });
+        Some(Cut { reads, writes, under_way: self.stats(load, shard_count, &was_under_way).failed })
+    }
+
+    fn stats(&self, load: &Recording, shard_count: usize, also: &dyn Fn(&Sample) -> bool) -> Stats {
+        let chosen: Vec<bool> = (0..shard_count).map(|at| self.shards.contains(&at)).collect();
+        load.stats(|s| {
+            self.during_ns.contains(&s.due_ns) && chosen[s.shard(shard_count)] && also(s)
+        })
+    }
+}
+
+/// What one outage and its recovery did to the load.
+struct Cut {
+    reads: Stats,
+    writes: Stats,
+    under_way: u64,
+}
+
+/// Of several cuts, the one that failed most requests, or else made one wait longest.
+pub fn worst_cut(demands: &[Demand], load: &Recording, shard_count: usize) -> Option<Finding> {
+    let cuts: Vec<Cut> = demands.iter().filter_map(|it| it.cut(load, shard_count)).collect();
+    let harm = |Cut { reads, writes, .. }: &Cut| {
+        (reads.failed + writes.failed, reads.latency.max_us.max(writes.latency.max_us))
+    };
+    let (number, worst) = (1..).zip(&cuts).max_by_key(|(_, cut)| harm(cut))?;
+    let text = format!("the worst of {} cuts was number {number}: {worst}", cuts.len());
+    (cuts.len() > 1).then(|| Finding::new(None, worst.is_clean(), text))
+}
+
+impl Cut {
+    fn is_clean(&self) -> bool {
+        [&self.reads, &self.writes].iter().all(|stats| stats.served > 0 && stats.failed == 0)
+    }
+}
+
+impl fmt::Display for Cut {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        for (name, stats) in [("reads", &self.reads), ("writes", &self.writes)] {
+            let Stats { served, failed, endings, latency } = stats;
+            write!(f, "{failed} of {} {name} failed", served + failed)?;
+            if *failed > 0 {
+                write!(f, " {endings:?}")?;
+            }
+            let [p99, max] = [latency.p99_us, latency.max_us].map(|us| us as f64 / 1e3);
+            write!(f, " (p99 {p99:.1} ms, slowest {max:.0} ms); ")?;
+        }
+        write!(f, "{} more had been sent to the nodes that were lost", self.under_way)
     }
 }

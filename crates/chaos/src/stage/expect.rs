@@ -2,11 +2,11 @@
 
 use pawl_bench::clock::now_ns;
 
-use super::{Demand, Heal, Stage, Wanted};
+use super::{Demand, Heal, Stage, Wanted, seconds_since};
 use crate::cluster::{Answer, ReplicaState, ShardState, Status, wait_for};
 use crate::findings::Promise;
 
-const HEALING_ALLOWED_S: f64 = 10.0;
+pub const HEALING_ALLOWED_S: f64 = 10.0;
 /// How long status may take to tell what has happened.
 const NEWS_ALLOWED_NS: u64 = 10_000_000_000;
 
@@ -19,9 +19,15 @@ impl Stage<'_> {
 
     /// The faults ended at `since_ns`. Waits until every shard serves and every replica is back.
     pub fn expect_healing(&mut self, since_ns: u64) -> anyhow::Result<()> {
-        let elapsed_s = || (now_ns() - since_ns) as f64 / 1e9;
+        let serving_after_s = self.expect_service(since_ns)?;
+        self.read_canaries()?;
+        self.await_whole(since_ns, serving_after_s)
+    }
+
+    /// Waits until every shard serves, and returns how many seconds that was after `since_ns`.
+    pub fn expect_service(&mut self, since_ns: u64) -> anyhow::Result<f64> {
         let probed = self.canaries.wait_for_service();
-        let serving_after_s = elapsed_s();
+        let serving_after_s = seconds_since(since_ns);
         let text = match &probed {
             Ok(()) => format!("every shard read and wrote after {serving_after_s:.2} s"),
             Err(error) => error.to_string(),
@@ -29,10 +35,18 @@ impl Stage<'_> {
         self.find(Promise::Heals, probed.is_ok() && serving_after_s <= HEALING_ALLOWED_S, text);
         probed?;
         self.mark("every shard reads and writes");
-        self.canaries.read_back()?;
+        Ok(serving_after_s)
+    }
+
+    /// Waits until every member is back, and notes the healing on the timeline.
+    pub fn await_whole(&mut self, since_ns: u64, serving_after_s: f64) -> anyhow::Result<()> {
         self.cluster.wait_until_whole()?;
         let at_s = self.seconds_at(since_ns);
-        self.notes.heals.push(Heal { at_s, serving_after_s, whole_after_s: elapsed_s() });
+        self.notes.heals.push(Heal {
+            at_s,
+            serving_after_s,
+            whole_after_s: seconds_since(since_ns),
+        });
         Ok(())
     }
 
@@ -69,7 +83,7 @@ impl Stage<'_> {
     /// Those and no others must be called halted, in status, errors and logs, and stay silent.
     pub fn expect_halt(&mut self, restarted: &[usize], when: &str) -> anyhow::Result<()> {
         let since_ns = now_ns();
-        let doomed = self.layout.losing(self.layout.write_quorum, restarted);
+        let doomed = self.layout.halted_by(restarted);
         let halted = |status: &Status| status.shards_in(ShardState::Halted);
         // A first start logs a halt too, so only what follows the last start counts.
         let logged = || {
@@ -111,7 +125,7 @@ impl Stage<'_> {
         self.await_news(|status| {
             let settled = [ShardState::Serving, ShardState::Halted];
             status.shards.iter().all(|shard| settled.contains(&shard.state))
-                && status.replicas().all(|replica| replica.state != ReplicaState::Unreachable)
+                && status.members().all(|member| member.state != ReplicaState::Unreachable)
         })
     }
 

@@ -3,6 +3,9 @@
 mod canaries;
 mod demand;
 mod expect;
+mod finishing;
+pub mod loss;
+mod registers;
 mod request;
 
 use std::sync::atomic::AtomicBool;
@@ -13,13 +16,15 @@ use std::time::Duration;
 use anstream::eprintln;
 use anyhow::ensure;
 use pawl_bench::clock::now_ns;
+use pawl_bench::{Options, Recording};
 use pawl_check::Op;
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use serde::Serialize;
 
 use self::canaries::Canaries;
-pub use self::demand::{Demand, Wanted};
+pub use self::demand::{Demand, Wanted, worst_cut};
+use self::loss::{Audit, Loss};
 use crate::Args;
 use crate::cluster::{Cluster, Disk, Snapshot};
 use crate::findings::{Finding, Promise};
@@ -32,6 +37,9 @@ pub struct Stage<'a> {
     /// When the load began.
     pub origin_ns: u64,
     pub notes: Notes,
+    /// When the latest snapshots were begun.
+    pub snapshots_began_ns: u64,
+    load: &'a Options,
     beat: Duration,
     canaries: Canaries<'a>,
     /// How long each node's log was when the node last started.
@@ -48,7 +56,13 @@ pub struct Notes {
     pub heals: Vec<Heal>,
     pub findings: Vec<Finding>,
     pub demands: Vec<Demand>,
+    pub losses: Vec<Loss>,
+    pub audits: Vec<Audit>,
+    /// Reads of whole shards, made beside the load.
+    pub sweeps: Vec<Recording>,
     pub canary_ops: Vec<Op>,
+    /// The key and the beginning of each request to a canary that got `LOST`.
+    pub canary_refusals: Vec<(u32, u64)>,
 }
 
 #[derive(Clone, Serialize)]
@@ -71,6 +85,7 @@ impl<'a> Stage<'a> {
     pub fn new(
         cluster: &'a Cluster,
         layout: &'a Layout,
+        load: &'a Options,
         args: &Args,
         interrupted: &'a AtomicBool,
     ) -> Self {
@@ -80,6 +95,8 @@ impl<'a> Stage<'a> {
             rng: StdRng::seed_from_u64(args.seed),
             origin_ns: 0,
             notes: Notes::default(),
+            snapshots_began_ns: 0,
+            load,
             beat: args.size.beat(),
             canaries: Canaries::new(cluster, layout.placement.len()),
             log_lengths: vec![0; layout.nodes],
@@ -120,6 +137,7 @@ impl<'a> Stage<'a> {
     /// shard they hold a value since replaced, a version since retired and a key since deleted.
     pub fn snapshots(&mut self, nodes: &[usize]) -> anyhow::Result<Vec<Snapshot>> {
         self.canaries.advance(false)?;
+        self.snapshots_began_ns = now_ns();
         if !nodes.is_empty() {
             self.mark(format!("snapshot of {}", named(nodes)));
         }
@@ -131,6 +149,18 @@ impl<'a> Stage<'a> {
 
     pub fn old_disks(&mut self, nodes: &[usize]) -> anyhow::Result<Vec<Disk>> {
         Ok(self.snapshots(nodes)?.into_iter().map(Disk::Old).collect())
+    }
+
+    /// A disk for each of `nodes`: an old one if it is among `rolled_back`, and otherwise its own.
+    pub fn disks_with_old(
+        &mut self,
+        nodes: &[usize],
+        rolled_back: &[usize],
+    ) -> anyhow::Result<Vec<Disk>> {
+        let old = self.old_disks(rolled_back)?;
+        let disk =
+            |node| rolled_back.iter().position(|other| other == node).map(|at| old[at].clone());
+        Ok(nodes.iter().map(|node| disk(node).unwrap_or(Disk::Honest)).collect())
     }
 
     /// Copies the disks of nodes that are off, so that they can be handed back as they are now.
@@ -187,26 +217,47 @@ impl<'a> Stage<'a> {
         Ok(at_ns)
     }
 
+    /// Makes a planned stop, and waits until every node has exited.
+    pub fn stop(&mut self) -> anyhow::Result<()> {
+        self.command(&["stop"])?;
+        self.cluster.nodes().try_for_each(|node| self.cluster.wait_for_exit(node))
+    }
+
+    /// Waits until every canary has been read. The checker will say whether the answers were right.
+    pub fn read_canaries(&mut self) -> anyhow::Result<()> {
+        self.canaries.read_back()
+    }
+
     /// Ends a scenario that has left the cluster whole.
     pub fn close(&mut self) -> anyhow::Result<()> {
         self.wait(2)?;
         self.note_crashes();
-        self.canaries.read_back()
+        if self.layout.has_notaries() {
+            self.expect_nothing_lost("at the end")?;
+        }
+        self.read_canaries()
     }
 
     pub fn into_notes(self) -> Notes {
-        Notes { canary_ops: self.canaries.into_ops(), ..self.notes }
+        let (canary_ops, canary_refusals) = self.canaries.into_ops_and_refusals();
+        Notes { canary_ops, canary_refusals, ..self.notes }
     }
 
     fn note_crashes(&mut self) {
-        for node in self.cluster.crashed() {
-            self.find(None, false, format!("node {node} died by itself"));
+        for node in self.cluster.nodes() {
+            if let Some(status) = self.cluster.failure(node) {
+                self.find(None, false, format!("node {node} died by itself, with {status}"));
+            }
         }
     }
 
     fn seconds_at(&self, time_ns: u64) -> f64 {
         (time_ns - self.origin_ns) as f64 / 1e9
     }
+}
+
+fn seconds_since(time_ns: u64) -> f64 {
+    (now_ns() - time_ns) as f64 / 1e9
 }
 
 /// "node 3", "nodes 0, 1, 2" or "20 nodes".

@@ -40,9 +40,22 @@ pub fn is_served(answer: &Option<Answer>) -> bool {
     !matches!(answer, None | Some(Answer::Error(_)))
 }
 
+pub fn is_lost(answer: &Option<Answer>) -> bool {
+    matches!(answer, Some(Answer::Error(text)) if text.starts_with("LOST"))
+}
+
 impl Request {
+    /// The register's number in the history.
+    pub fn key(&self) -> u32 {
+        FIRST_KEY + (self.shard as u32) * 4 + self.canary as u32
+    }
+
+    pub fn name(&self, tag: u32) -> String {
+        format!("canary:{{{tag}}}:{:?}", self.canary)
+    }
+
     pub fn command(&self, tag: u32) -> Vec<String> {
-        let key = format!("canary:{{{tag}}}:{:?}", self.canary);
+        let key = self.name(tag);
         match (self.value, self.canary) {
             (None, _) => vec!["GET".into(), key],
             (Some(NIL), _) => vec!["DEL".into(), key],
@@ -68,7 +81,7 @@ impl Request {
             _ => GARBLED,
         };
         Op {
-            key: FIRST_KEY + (self.shard as u32) * 4 + self.canary as u32,
+            key: self.key(),
             kind: if self.value.is_some() { Kind::Write } else { Kind::Read },
             outcome,
             version: self.value.filter(|_| self.canary == Canary::Versioned).unwrap_or(0),

@@ -7,12 +7,10 @@
 use std::fmt;
 use std::hash::{BuildHasher, RandomState};
 
-use pawl_core::{
-    Failure, Key, Membership, NOTARIES, NodeId, Operation, Outcome, QuorumRule, Record,
-};
-use stateright::{Checker, Model, Property};
+use pawl_core::{Failure, Membership, NOTARIES, NodeId, Outcome, QuorumRule, Record};
+use stateright::{Checker, HasDiscoveries, Model, Property};
 
-use crate::script::{EMPTY, Job, KEY, Round, Script};
+use crate::script::{EMPTY, Job, Round, Script};
 
 #[derive(Clone, Copy, Debug, clap::Args)]
 pub struct Case {
@@ -34,12 +32,19 @@ pub struct Case {
     /// Let other steps fall between those of a read, which makes far more states
     #[arg(long)]
     pub overlap: bool,
+    /// Make each read one step, in which any read quorum answers first and the rest follow. With
+    /// notaries there are too many states otherwise
+    #[arg(long, conflicts_with = "overlap")]
+    pub whole_reads: bool,
     /// Coordinate the write on a node that has a replica, which then decides its confirm round
     #[arg(long)]
     pub decider: bool,
     /// Let the write's coordinator give up at any step, and retract its attempt
     #[arg(long)]
     pub gives_up: bool,
+    /// Use far less memory, though a run that breaks a property may then not be the shortest
+    #[arg(long)]
+    pub depth_first: bool,
 }
 
 pub struct Explored {
@@ -69,20 +74,28 @@ pub enum Step {
     Deliver { index: usize, round: Round, from: NodeId, to: NodeId },
     Restart { node: NodeId, keeps_disk: bool, witnesses: u16 },
     BeginRead,
+    WholeRead { first: u16 },
     GiveUp,
 }
 
 impl Case {
     /// # Panics
-    /// With the shortest run that breaks a property, or if a hard state is never reached.
+    /// With a run that breaks a property, or if a hard state is never reached.
     pub fn check(self, threads: usize) -> Explored {
-        let checker = self.checker().threads(threads).spawn_bfs().join();
-        checker.assert_properties();
-        Explored { states: checker.unique_state_count(), depth: checker.max_depth() }
+        // A broken protocol may have endless states, so the search ends at its first fault.
+        let search = self.checker().threads(threads).finish_when(HasDiscoveries::AnyFailures);
+        if self.depth_first { judge(search.spawn_dfs()) } else { judge(search.spawn_bfs()) }
     }
 
     fn nodes(self) -> impl Iterator<Item = NodeId> {
         0..self.replicas + if self.notaries { NOTARIES as NodeId } else { 0 }
+    }
+
+    /// The sets of members, with a bit for each, that pass `test` and have no member to spare.
+    fn least_sets(self, test: impl Fn(u16) -> bool) -> Vec<u16> {
+        let is_needed = |set: u16, node| !has(set, node) || !test(set ^ 1 << node);
+        let is_least = |&set: &u16| test(set) && self.nodes().all(|node| is_needed(set, node));
+        (0..1 << self.nodes().count()).filter(is_least).collect()
     }
 
     fn membership(self) -> Membership {
@@ -131,21 +144,22 @@ impl Model for Case {
         if alone.is_some() {
             return;
         }
-        if state.read.is_none() {
+        let membership = state.script.membership();
+        if self.whole_reads {
+            let sets = self.least_sets(|set| membership.can_read(|node| has(set, node)));
+            steps.extend(sets.into_iter().map(|first| Step::WholeRead { first }));
+        } else if state.read.is_none() {
             steps.push(Step::BeginRead);
         }
         if self.gives_up && state.script.outcome(state.write).is_none() {
             steps.push(Step::GiveUp);
         }
-        let membership = state.script.membership();
-        let is_quorum = |set: u16| membership.is_read_quorum(|node| set & 1 << node != 0);
-        let is_least = |&set: &u16| {
-            is_quorum(set)
-                && self.nodes().all(|node| set & 1 << node == 0 || !is_quorum(set ^ 1 << node))
-        };
-        for node in self.nodes().filter(|_| state.restarts < self.restarts) {
-            let sets = (0..1 << self.nodes().count()).filter(|set| set & 1 << node == 0);
-            for witnesses in sets.filter(is_least) {
+        if state.restarts == self.restarts {
+            return;
+        }
+        let quorums = self.least_sets(|set| membership.is_read_quorum(|node| has(set, node)));
+        for node in self.nodes() {
+            for &witnesses in quorums.iter().filter(|&&set| !has(set, node)) {
                 let restart = |keeps_disk| Step::Restart { node, keeps_disk, witnesses };
                 steps.push(restart(true));
                 steps.extend(membership.is_replica(node).then(|| restart(false)));
@@ -175,7 +189,8 @@ impl Model for Case {
                 state.witnesses[usize::from(node)] = witnesses;
                 state.poll(node);
             }
-            Step::BeginRead => state.begin_read(),
+            Step::BeginRead => _ = state.begin_read(),
+            Step::WholeRead { first } => state.whole_read(first),
             Step::GiveUp => state.script.give_up(state.write),
         }
         state.judge_read();
@@ -205,13 +220,26 @@ impl Model for Case {
 }
 
 impl State {
-    /// Its first requests are lost, so that it asks everyone and any read quorum may answer.
-    fn begin_read(&mut self) {
-        let job = self.script.submit(Operation::Read { key: Key::new(KEY) });
-        self.script.in_flight.retain(|envelope| envelope.from != job.0);
-        self.script.retry(job);
+    fn begin_read(&mut self) -> Job {
+        let job = self.script.begin_read();
         self.read = Some((job, self.has_read_new || self.script.is_acknowledged(self.write)));
         self.reads += 1;
+        job
+    }
+
+    /// The other members hear of the read only if it has a write to finish, or `first` leave it
+    /// without an answer. If `first` answer it, its settles are lost, which is harder on the next.
+    fn whole_read(&mut self, first: u16) {
+        let job = self.begin_read();
+        self.script.exchange_all(|it| {
+            let is_held_back = it.round() == Round::Read && !has(first, it.to);
+            it.from == job.0 && it.round() != Round::Settle && !is_held_back
+        });
+        if self.script.outcome(job).is_none() {
+            let members = self.script.membership().members().to_vec();
+            self.script.finish(job, &members);
+        }
+        self.script.in_flight.retain(|it| it.from != job.0);
     }
 
     fn judge_read(&mut self) {
@@ -229,10 +257,20 @@ impl State {
 
     fn poll(&mut self, node: NodeId) {
         let set = self.witnesses[usize::from(node)];
-        let peers: Vec<NodeId> = (0..16).filter(|peer| set & 1 << peer != 0).collect();
+        let peers: Vec<NodeId> = (0..16).filter(|&peer| has(set, peer)).collect();
         let hints = self.script.claim_serving(&peers);
         self.script.poll(node, &hints);
     }
+}
+
+fn judge(checker: impl Checker<Case>) -> Explored {
+    let checker = checker.join();
+    checker.assert_properties();
+    Explored { states: checker.unique_state_count(), depth: checker.max_depth() }
+}
+
+fn has(set: u16, node: NodeId) -> bool {
+    set & 1 << node != 0
 }
 
 /// The checker itself tells states apart by their hashes.

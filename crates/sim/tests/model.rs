@@ -10,8 +10,10 @@ const SMALLEST: Case = Case {
     restarts: 0,
     reads: 1,
     overlap: false,
+    whole_reads: false,
     decider: false,
     gives_up: false,
+    depth_first: false,
 };
 
 #[test]
@@ -31,4 +33,9 @@ fn no_overlap_with_a_write_makes_a_read_stale() {
 #[test]
 fn a_second_read_never_goes_back() {
     Case { reads: 2, ..SMALLEST }.check(2);
+}
+
+#[test]
+fn every_read_quorum_of_replicas_or_notaries_meets_a_write() {
+    Case { notaries: true, in_one_rack: Some(1), whole_reads: true, ..SMALLEST }.check(2);
 }

@@ -46,6 +46,17 @@ impl Script {
         self.finish(job, nodes)
     }
 
+    /// Leaves a read in flight to every member, so that any read quorum may answer it. Its first
+    /// requests are lost, since a read turns to the other replicas and then to the notaries.
+    pub fn begin_read(&mut self) -> Job {
+        let job = self.submit(Operation::Read { key: Key::new(KEY) });
+        for _ in 0..if self.membership().notaries().is_empty() { 1 } else { 2 } {
+            self.in_flight.retain(|envelope| envelope.from != job.0);
+            self.retry(job);
+        }
+        job
+    }
+
     /// A whole read, which reaches `nodes` and no others. `None` if it is refused.
     pub fn read(&mut self, nodes: &[NodeId]) -> Option<String> {
         let job = self.submit(Operation::Read { key: Key::new(KEY) });

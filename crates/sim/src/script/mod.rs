@@ -170,6 +170,18 @@ impl Script {
         self.node(node).disk.is_stalled = true;
     }
 
+    /// Drops from the node's disk all that its replica does not ask to keep.
+    pub fn compact(&mut self, node: NodeId) {
+        let node = self.node(node);
+        node.compact();
+        flush(node, &mut Sent::new());
+    }
+
+    /// Tells a member that serves that its node has reached its memory quota.
+    pub fn fill_memory(&mut self, node: NodeId) {
+        self.node(node).replicas.iter_mut().flatten().for_each(|it| it.set_at_quota(true));
+    }
+
     pub fn is_serving(&self, node: NodeId) -> bool {
         self.nodes[usize::from(node)].is_serving(0)
     }
@@ -227,7 +239,7 @@ impl Script {
     }
 
     /// Includes what is sent on the way. False if there was nothing to deliver.
-    fn exchange_all(&mut self, is_chosen: impl Fn(&Envelope) -> bool) -> bool {
+    pub(crate) fn exchange_all(&mut self, is_chosen: impl Fn(&Envelope) -> bool) -> bool {
         let any = self.in_flight.iter().any(&is_chosen);
         while let Some(index) = self.in_flight.iter().position(&is_chosen) {
             self.exchange(index);

@@ -110,7 +110,14 @@ impl Recovering {
                     let puller = Puller::new(peer, Source::Serving { epoch }, copying.failures);
                     // The values that another notary still keeps are on too few disks.
                     let copies_values = !context.me.is_notary || context.membership.is_notary(peer);
-                    Transfer::new(puller, copies_values, self.rebuild.cached().settings())
+                    let settings = self.rebuild.cached().settings();
+                    let mut transfer = Transfer::new(puller, copies_values, settings);
+                    // The first witness may have had only the tags of those values.
+                    let keeps_values = peers.iter().any(|it| it.0 == peer && it.1.kept_values > 0);
+                    if context.me.is_notary && keeps_values {
+                        transfer.ignore_digests(settings);
+                    }
+                    transfer
                 });
             }
             let Some(transfer) = &mut copying.transfer else { return };

@@ -54,6 +54,11 @@ impl Transfer {
         }
     }
 
+    /// Indexes even the buckets whose digests match, since a digest says nothing of values.
+    pub fn ignore_digests(&mut self, settings: &Settings) {
+        self.buckets = Some((0..settings.buckets).collect());
+    }
+
     pub fn peer(&self) -> NodeId {
         self.puller.peer
     }

@@ -2,6 +2,7 @@
 //! Runs with real replicas are in `pawl-sim`.
 
 mod limits;
+mod notaries;
 mod reads;
 mod writes;
 

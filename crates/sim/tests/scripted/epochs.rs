@@ -5,7 +5,7 @@ use pawl_core::{Obstacle, ShardState, Step};
 use pawl_sim::script::Round::Store;
 use pawl_sim::script::*;
 
-use crate::{WRITTEN, value};
+use crate::{WRITTEN, abandon_salvage, value};
 
 #[test]
 fn an_unseen_record_never_replaces_a_write_made_after_the_vouch() {
@@ -77,6 +77,21 @@ fn a_lift_that_was_vouched_for_stands_though_another_salvage_is_abandoned() {
     assert_eq!(shard.read(&[A, B]), value("five"));
 }
 
+#[test]
+fn a_planned_stop_can_be_resumed_after_a_salvage_was_abandoned() {
+    let mut shard = Script::serving(5, 4);
+    shard.write(2, "two", &ALL);
+    shard.operate(Stop, &ALL);
+    shard.operate(Resume, &ALL);
+    shard.operate(Stop, &ALL);
+
+    // The salvage lifts version 2 on every disk, so none matches until a fence has lowered it.
+    abandon_salvage(&mut shard);
+    shard.roll_back(&ALL, &shard.disks());
+    assert_eq!(shard.operate(Resume, &ALL), Step::Done);
+    assert_eq!(shard.read(&[A, E]), value("two"));
+}
+
 /// Only E holds version 5, of the first epoch, and only A version 3, of the second.
 fn strays_in_two_epochs() -> Script {
     let mut shard = Script::serving(5, 4);
@@ -85,15 +100,6 @@ fn strays_in_two_epochs() -> Script {
     shard.operate(Resume, &[A, B, C, D]);
     abandon_on(&mut shard, A, 3, "three");
     shard
-}
-
-/// Every replica gathers and lifts, and the operator never takes the step that would vouch.
-fn abandon_salvage(shard: &mut Script) {
-    let mut salvage = shard.procedure(Salvage);
-    for _fence_and_gather in 0..2 {
-        let orders = shard.next_orders(&mut salvage, &ALL);
-        shard.obey(&orders, &ALL);
-    }
 }
 
 #[test]

@@ -1,6 +1,6 @@
 //! The failures that Pawl was built for.
 
-use pawl_core::{Failure, Key, Operation, Outcome, ShardState};
+use pawl_core::{Failure, Key, NodeId, Operation, Outcome, ShardState};
 use pawl_sim::script::Round::{Confirm, Retract, Store};
 use pawl_sim::script::*;
 
@@ -66,6 +66,39 @@ fn in_a_rack_event_only_a_write_caught_between_confirm_and_settle_blocks_reads()
     shard.lose_messages();
     assert_eq!(shard.read(&[D, E]), None);
     assert_eq!(shard.read(&ALL), value("new"));
+}
+
+#[test]
+fn a_write_that_was_only_stored_blocks_reads_once_two_of_its_three_holders_have_recovered() {
+    let mut shard = Script::serving(5, 4);
+    shard.begin_write(0, "new", &ALL);
+    shard.deliver(Store, &[A, B, C]);
+    shard.lose_messages();
+
+    // D and E are down. For all that B and C know after a restart, they had confirmed the write.
+    restart_and_recover(&mut shard, B, &[A, C]);
+    assert_eq!(shard.read(&[A, B, C]), value("old"));
+    restart_and_recover(&mut shard, C, &[A, B]);
+    assert_eq!(shard.read(&[A, B, C]), None);
+    assert_eq!(shard.read(&[A, B, C, D]), value("old"));
+}
+
+#[test]
+fn with_notaries_a_write_that_was_only_stored_blocks_no_read_until_two_of_them_restart_too() {
+    let mut shard = Script::with_notaries([0, 1, 2, 3, 4]);
+    let survivors = [A, B, C, N1, N2, N3];
+    shard.begin_write(0, "new", &EVERYONE);
+    shard.deliver(Store, &survivors);
+    shard.lose_messages();
+
+    restart_and_recover(&mut shard, B, &[A, C]);
+    restart_and_recover(&mut shard, C, &[A, B]);
+    assert_eq!(shard.read(&survivors), value("old"));
+
+    restart_and_recover(&mut shard, N1, &[N2, N3]);
+    assert_eq!(shard.read(&survivors), value("old"));
+    restart_and_recover(&mut shard, N2, &[N1, N3]);
+    assert_eq!(shard.read(&survivors), None);
 }
 
 #[test]
@@ -183,10 +216,14 @@ fn a_deleted_key_stays_deleted() {
     assert_eq!(shard.read(&[A, E]), value("nil"));
 }
 
+fn restart_and_recover(shard: &mut Script, node: NodeId, witnesses: &[NodeId]) {
+    shard.restart(node, shard.disk(node));
+    shard.recover(node, witnesses);
+}
+
 /// A read that hears from A and B, finds a write exposed, and leaves its own stores in flight.
 fn begin_finishing_read(shard: &mut Script) -> Job {
-    let read = shard.submit(Operation::Read { key: Key::new(KEY) });
-    shard.retry(read);
+    let read = shard.begin_read();
     shard.deliver(Round::Read, &[A, B]);
     read
 }

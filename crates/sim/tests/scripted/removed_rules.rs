@@ -4,7 +4,7 @@
 use pawl_sim::script::Round::{Confirm, Store};
 use pawl_sim::script::*;
 
-use crate::value;
+use crate::assert_never_missed;
 
 #[test]
 fn a_store_reply_needs_a_confirm() {
@@ -14,7 +14,7 @@ fn a_store_reply_needs_a_confirm() {
     shard.recover(A, &[B, C]);
     shard.deliver(Store, &[B, C, D]);
 
-    assert_never_missed(shard, write);
+    assert_never_missed(shard, write, &[A, E]);
 }
 
 #[test]
@@ -26,7 +26,7 @@ fn a_confirm_names_the_incarnation_that_stored() {
     shard.deliver(Store, &[B, C, D]);
     shard.deliver(Confirm, &[B, C, D, A]);
 
-    assert_never_missed(shard, write);
+    assert_never_missed(shard, write, &[A, E]);
 }
 
 #[test]
@@ -39,7 +39,7 @@ fn no_confirm_leaves_before_a_write_quorum_has_stored() {
     shard.deliver(Store, &[B, C, D]);
     shard.deliver(Confirm, &[B, C, D]);
 
-    assert_never_missed(shard, write);
+    assert_never_missed(shard, write, &[A, E]);
 }
 
 #[test]
@@ -53,7 +53,7 @@ fn a_recovering_replica_is_no_witness() {
     shard.deliver(Confirm, &[C, D]);
 
     assert!(shard.is_acknowledged(write));
-    assert_never_missed(shard, write);
+    assert_never_missed(shard, write, &[A, E]);
 }
 
 #[test]
@@ -66,7 +66,7 @@ fn one_witness_is_too_few() {
     shard.deliver(Confirm, &[B, C, D]);
 
     assert!(shard.is_acknowledged(write));
-    assert_never_missed(shard, write);
+    assert_never_missed(shard, write, &[A, E]);
 }
 
 #[test]
@@ -79,7 +79,7 @@ fn recovery_exposes_what_it_finds() {
     shard.deliver(Confirm, &[B, C, D]);
 
     assert!(shard.is_acknowledged(write));
-    assert_never_missed(shard, write);
+    assert_never_missed(shard, write, &[A, E]);
 }
 
 #[test]
@@ -102,16 +102,4 @@ fn write_under_way() -> (Script, Job) {
     let mut shard = Script::serving(5, 4);
     let write = shard.begin_write(0, "new", &ALL);
     (shard, write)
-}
-
-/// Ends by letting the write through, which shows that the run left the shard able to work.
-#[track_caller]
-fn assert_never_missed(mut shard: Script, write: Job) {
-    let is_missed = shard.read(&[A, E]) == value("old");
-    assert!(!(is_missed && shard.is_acknowledged(write)), "a read missed an acknowledged write");
-
-    shard.wait(10_000_000);
-    shard.connect(&ALL);
-    assert_eq!(shard.finish(write, &ALL), crate::WRITTEN);
-    assert_eq!(shard.read(&[A, E]), value("new"));
 }

@@ -1,0 +1,74 @@
+//! Notaries may be far away, so they are asked only when they are needed.
+
+use pawl_core::QuorumRule;
+
+use super::*;
+
+const REPLICAS: [NodeId; 5] = [0, 1, 2, 3, 4];
+const NOTARIES: [NodeId; 3] = [5, 6, 7];
+const EVERYONE: [NodeId; 8] = [0, 1, 2, 3, 4, 5, 6, 7];
+
+#[test]
+fn a_healthy_read_asks_no_notary() {
+    // Not even a notary on the coordinator's own node.
+    for node in [0, 5] {
+        let mut rig = after_a_write(node, &STORED);
+        rig.submit(read());
+        while let Some(&asked) = rig.waiting().first() {
+            assert!(REPLICAS.contains(&asked), "node {node} asked notary {asked}");
+            rig.answer(&[asked], &settled());
+        }
+        assert_eq!(rig.outcome(), Some(Outcome::Read(Some(record(1)))));
+    }
+}
+
+#[test]
+fn a_write_does_not_query_notaries_that_have_just_stored() {
+    let mut rig = after_a_write(0, &STORED);
+    rig.submit(write());
+    assert_eq!(rig.waiting(), REPLICAS);
+
+    rig.answer(&[0, 1, 2, 3], &unwritten(false));
+    assert!(matches!(rig.asked.last(), Some((7, _, Request::Store { .. }))));
+}
+
+#[test]
+fn a_write_queries_a_notary_whose_link_has_failed_since_it_stored() {
+    let mut rig = after_a_write(0, &STORED);
+    rig.coordinator.on_unreachable(6);
+    // It is heard from again, perhaps about another shard, but it may have restarted.
+    let (_, round, _) = rig.asked[0];
+    rig.coordinator.on_reply(6, round, Ok((1, STORED)), rig.now, &mut rig.out);
+
+    rig.submit(write());
+    assert_eq!(rig.waiting(), [0, 1, 2, 3, 4, 6]);
+}
+
+#[test]
+fn a_write_queries_notaries_that_have_not_been_heard_for_a_second() {
+    let mut rig = after_a_write(0, &STORED);
+    rig.now += 1_000 * MILLISECOND;
+    rig.submit(write());
+    assert_eq!(rig.waiting(), EVERYONE);
+}
+
+#[test]
+fn a_write_queries_notaries_that_were_at_their_quota() {
+    let mut rig = after_a_write(0, &Answer::Stored { incarnation: 1, at_quota: true });
+    rig.submit(write());
+    assert_eq!(rig.waiting(), EVERYONE);
+}
+
+/// A coordinator that has made one write, which replica 4 has yet to answer.
+fn after_a_write(node: NodeId, notaries_reply: &Answer) -> Rig {
+    let membership = Membership::new(&REPLICAS, &NOTARIES, QuorumRule::ByRack, |node| node);
+    let mut rig = Rig::with(node, membership.unwrap());
+    rig.submit(write());
+    assert_eq!(rig.waiting(), EVERYONE);
+    rig.answer(&[5, 6, 7, 0, 1, 2, 3], &unwritten(false));
+    rig.answer(&NOTARIES, notaries_reply);
+    rig.answer(&[0, 1, 2, 3], &STORED);
+    rig.answer(&[5, 6, 7, 1, 2, 3, 0], &Answer::Confirmed);
+    assert_eq!(rig.outcome(), Some(Outcome::Written { existed: false }));
+    rig
+}

@@ -4,6 +4,7 @@
 //!
 //! - A [`Membership`] says who holds a shard, and which sets of them are quorums.
 //! - A [`Coordinator`] runs clients' operations against a shard's members.
+//! - A [`DirectClient`] is a client that reads from the replicas by itself.
 //! - A [`Replica`] holds one shard on one node, and rebuilds it from witnesses after a restart.
 //!   A notary is a `Replica` too: one with no disk, which forgets each value once it is safe.
 //! - A [`Procedure`] is the operator's side of `init`, `stop`, `resume` and `salvage`.
@@ -13,6 +14,7 @@
 #![forbid(unsafe_code)]
 
 mod coordinator;
+mod direct;
 mod exposure;
 mod log;
 mod membership;
@@ -31,6 +33,7 @@ mod unique;
 mod voters;
 
 pub use coordinator::{Coordinator, ReadCounts, Ticket};
+pub use direct::{Ask, Call, CallId, CallReply, Calls, DirectClient, DirectCounts, Peeked};
 pub use exposure::{Confirmation, Exposure};
 pub use log::{Entry, Log, Position};
 pub use membership::{

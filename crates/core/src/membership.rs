@@ -123,6 +123,12 @@ impl Membership {
         self.notaries().contains(&node)
     }
 
+    /// False unless both are members.
+    pub fn share_a_rack(&self, one: NodeId, other: NodeId) -> bool {
+        let rack = |node| self.members.iter().position(|&it| it == node).map(|at| self.racks[at]);
+        rack(one).is_some() && rack(one) == rack(other)
+    }
+
     /// A read quorum of the replicas, or two notaries. One of each is neither.
     pub fn is_read_quorum(&self, has: impl Fn(NodeId) -> bool) -> bool {
         let has_replicas = match self.rule {

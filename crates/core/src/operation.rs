@@ -1,8 +1,10 @@
 //! What a client may ask of a register, and what it may be told.
 
+use borsh::{BorshDeserialize, BorshSerialize};
+
 use crate::{Key, Record};
 
-#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub enum Operation {
     Read {
         key: Key,
@@ -19,7 +21,7 @@ pub enum Operation {
     },
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub enum Outcome {
     /// The current record, which may be a tombstone; `None` if there has never been one.
     Read(Option<Record>),
@@ -37,7 +39,7 @@ pub enum Outcome {
 }
 
 /// After any of these but `Uncertain`, nothing was written and nothing will be.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub enum Failure {
     /// Too few replicas answered in time.
     NoQuorum,
@@ -51,6 +53,14 @@ pub enum Failure {
     OutOfMemory,
     /// This node called the write off, since its client may have lost the right to make it.
     Withdrawn,
+    /// The client's user may not do this. Only a direct client is told so in this form.
+    Forbidden,
     /// The write left this node, and may or may not take effect.
     Uncertain,
+}
+
+impl Outcome {
+    pub fn is_success(&self) -> bool {
+        !matches!(self, Outcome::Stale { .. } | Outcome::Failed(_))
+    }
 }

@@ -108,7 +108,7 @@ impl Readings {
 
     /// No record that was complete when the read began is above this. Every read quorum includes
     /// a member that confirmed it, so the most favourable one will do.
-    fn floor(&self, membership: &Membership) -> Option<Tag> {
+    pub(crate) fn floor(&self, membership: &Membership) -> Option<Tag> {
         let mut ceilings: SmallVec<[(Tag, NodeId); 4]> =
             self.heard.iter().map(|heard| (self.ceiling(heard.exposed), heard.node)).collect();
         ceilings.sort_unstable();

@@ -39,7 +39,8 @@ pub struct Tag {
     /// Chosen by the client of a versioned write; 0 for a plain one.
     pub version: u64,
     pub counter: u64,
-    /// Never used twice, so a tag names exactly one record.
+    /// A number that is never drawn twice or, for a versioned write, a hash of the value. Either
+    /// way, a register's tag names exactly one record.
     pub writer: u128,
 }
 

@@ -22,6 +22,10 @@ impl Voters {
         self.0.contains(&node)
     }
 
+    pub fn iter(&self) -> impl Iterator<Item = NodeId> {
+        self.0.iter().copied()
+    }
+
     pub fn is_empty(&self) -> bool {
         self.0.is_empty()
     }

@@ -20,6 +20,12 @@ marks! {
     ReadInOutage,
     /// Answered while the serving replicas were no read quorum.
     ReadThroughNotaries,
+    DirectRead,
+    DirectReadRelayed,
+    DirectReadShared,
+    FollowedUp,
+    /// A direct client asked another node because one was late.
+    Hedged,
     Written,
     /// Acknowledged while two or more of the shard's replicas were not serving.
     WrittenWithoutARack,

@@ -330,7 +330,7 @@ impl Shared {
         out: &'a mut dyn Outbox,
     ) -> Context<'a> {
         let membership = settings.membership(shard);
-        Context { shared: self, slot, shard, membership, retry, now, out }
+        Context { shared: self, slot, settings, shard, membership, retry, now, out }
     }
 }
 

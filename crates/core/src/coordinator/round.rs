@@ -3,7 +3,7 @@
 use super::Shared;
 use crate::voters::Voters;
 use crate::{
-    Answer, Epoch, Membership, Message, Micros, NodeId, Outbox, Request, RoundId, ShardId,
+    Answer, Epoch, Membership, Message, Micros, NodeId, Outbox, Request, RoundId, Settings, ShardId,
 };
 
 pub(super) const LONGEST_RETRY_INTERVAL: Micros = 100_000;
@@ -41,6 +41,7 @@ impl Retry {
 pub(super) struct Context<'a> {
     pub shared: &'a mut Shared,
     pub slot: usize,
+    pub settings: &'a Settings,
     pub shard: ShardId,
     pub membership: &'a Membership,
     pub retry: &'a mut Retry,

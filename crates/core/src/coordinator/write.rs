@@ -4,7 +4,8 @@ use super::finish::Finish;
 use super::round::{Context, EpochCheck, Reply};
 use crate::voters::Voters;
 use crate::{
-    Answer, Epoch, Failure, Key, Membership, Micros, Outcome, Record, Request, RoundId, Tag,
+    Answer, Epoch, Failure, Key, Membership, Micros, Outcome, Record, Request, RoundId, Settings,
+    Tag,
 };
 
 const QUERY_RETRY: Micros = 25_000;
@@ -192,16 +193,27 @@ impl Query {
         }
     }
 
-    /// The clock's only part is to rank a later write above an earlier one that was abandoned.
     fn record(&self, context: &mut Context) -> Record {
-        let counter = (self.seen.newest.counter + 1).max(context.now.min(HIGHEST_CLOCK));
-        let tag = Tag {
-            epoch: self.epoch,
-            version: self.version,
-            counter,
-            writer: context.shared.unique.draw(),
+        let (counter, writer) = match self.version {
+            // The clock's only part is to rank a later write above an earlier one that was abandoned.
+            0 => {
+                let counter = (self.seen.newest.counter + 1).max(context.now.min(HIGHEST_CLOCK));
+                (counter, context.shared.unique.draw())
+            }
+            // Every copy of a versioned write makes the same record, so one that comes late can
+            // change nothing, not even the outcome of a contest between two values of one version.
+            _ => (0, fingerprint(self.value.as_deref(), context.settings)),
         };
+        let tag = Tag { epoch: self.epoch, version: self.version, counter, writer };
         assert!(tag > self.seen.newest);
         Record::new(&self.key, tag, self.value.as_deref())
     }
+}
+
+/// Keyed, so that nobody can find two values with one tag.
+fn fingerprint(value: Option<&[u8]>, settings: &Settings) -> u128 {
+    let mut hasher = blake3::Hasher::new_keyed(&settings.digest_key);
+    hasher.update(if value.is_some() { b"value" } else { b"tombstone" });
+    hasher.update(value.unwrap_or_default());
+    u128::from_le_bytes(*hasher.finalize().as_bytes().first_chunk().expect("32 bytes"))
 }

@@ -32,8 +32,8 @@ use crate::table::Table;
 use crate::unique::Unique;
 use crate::{
     Action, Entry, Epoch, Incarnation, Key, Log, Membership, Message, Micros, NodeId, Order,
-    Outbox, Page, Position, Pull, Record, Refusal, Report, Settings, ShardId, Source, Standing,
-    Usage, serving_peers,
+    Outbox, Page, Peeked, Position, Pull, Record, Refusal, Report, Settings, ShardId, Source,
+    Standing, Tag, Usage, serving_peers,
 };
 
 #[derive(Clone, Hash)]
@@ -172,6 +172,23 @@ impl Replica {
             }
             Message::Reply { .. } => None,
         }
+    }
+
+    /// The reply to a direct client's peek. `None` unless this is a serving replica.
+    pub fn peek(&self, key: &[u8], wants_value: bool) -> Option<Peeked> {
+        let (State::Serving(serving), false) = (&self.state, self.me.is_notary) else {
+            return None;
+        };
+        Some(serving.peek(key, wants_value))
+    }
+
+    /// The follow-up to a peek that found `tag` exposed, once that is settled or retracted. It is
+    /// only a second reply to the same read, so safety does not depend on when it is sent.
+    pub fn follow_up(&self, key: &[u8], tag: Tag) -> Option<Peeked> {
+        let peeked = self.peek(key, true)?;
+        let Peeked { reading, .. } = &peeked;
+        let has_ended = Tag::of(reading.settled.as_ref()) >= tag || reading.exposed.highest() < tag;
+        has_ended.then_some(Peeked { is_settling: false, ..peeked })
     }
 
     /// Takes the next step of recovery, catch-up or gathering, given the latest reports of the

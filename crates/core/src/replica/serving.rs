@@ -10,12 +10,16 @@ use crate::register::Register;
 use crate::table::Table;
 use crate::time::is_due;
 use crate::{
-    Answer, Content, Entry, Epoch, Incarnation, Key, Log, Micros, NodeId, Position, Reading,
-    Record, Refusal, Report, Request, RoundId, ShardId, Source, Standing, Tag,
+    Answer, Content, Entry, Epoch, Incarnation, Key, Log, Micros, NodeId, Peeked, Position,
+    Reading, Record, Refusal, Report, Request, RoundId, ShardId, Source, Standing, Tag,
 };
 
 /// How often a replica compares itself with one of the others, to pick up writes that it missed.
 const CATCH_UP_INTERVAL: Micros = 5_000_000;
+
+/// A record this small costs little to send unasked, and saves a round trip if the replica that was
+/// asked for it is behind.
+const SMALL_RECORD_BYTES: usize = 320;
 
 #[derive(Clone, Hash)]
 pub(super) struct Serving {
@@ -160,8 +164,17 @@ impl Serving {
         Rebuild::new(self.table.take(), self.logged)
     }
 
+    /// A direct client finishes no write, so it is sent no unsettled record.
+    pub fn peek(&self, key: &[u8], wants_value: bool) -> Peeked {
+        let Reading { exposed, settled, lacks_value, .. } = self.read(key, Tag::NONE);
+        let is_settling = exposed.highest() > Tag::of(settled.as_ref()) && !lacks_value;
+        let settled = settled.filter(|it| wants_value || it.size_bytes() <= SMALL_RECORD_BYTES);
+        let reading = Reading { exposed, settled, unsettled: None, lacks_value };
+        Peeked { epoch: self.epoch, reading, is_settling }
+    }
+
     /// Records at or below `have` are left out.
-    pub fn read(&self, key: &[u8], have: Tag) -> Reading {
+    fn read(&self, key: &[u8], have: Tag) -> Reading {
         let Some(register) = self.table.get(key) else { return Reading::default() };
         let (exposed, settled) = (register.exposed(), register.settled());
         let (highest, settled) = (exposed.highest(), settled.filter(|record| !record.is_bare()));

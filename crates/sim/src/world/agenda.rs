@@ -2,12 +2,15 @@
 
 use std::collections::BTreeMap;
 
-use pawl_core::{Message, Micros, NodeId, Order};
+use pawl_core::{Ask, Message, Micros, NodeId, Order};
+
+use super::direct::{Caller, ClientEvent};
 
 #[derive(Debug)]
-#[expect(clippy::large_enum_variant, reason = "nearly every event is the large one")]
+
 pub enum Event {
     At(NodeId, Stimulus),
+    AtClient(ClientEvent),
     Start(NodeId),
     Request,
     Fault,
@@ -19,6 +22,8 @@ pub enum Event {
 pub enum Stimulus {
     Message(NodeId, Message),
     Order(Order),
+    /// From a direct client, on a connection to the life with this number.
+    Call(u32, Caller, Ask),
     /// Set by the life with this number, and void in any other.
     Timer(u32, Timer),
 }

@@ -1,6 +1,6 @@
 //! Clients, who ask any node, in bursts so that their requests overlap.
 
-use pawl_core::{Failure, NodeId, Outcome, QuorumRule, ShardState};
+use pawl_core::{Failure, NodeId, Outcome, QuorumRule, ShardState, Ticket};
 
 use super::agenda::Event;
 use super::oracle::Intent;
@@ -31,10 +31,13 @@ impl World {
 
     /// Returns the ticket, unless the node cannot take requests now.
     pub fn submit(&mut self, id: NodeId, key: usize, intent: Intent) -> Option<u64> {
+        if !self.clients.is_empty() && self.dice.chance(0.5) {
+            return Some(self.submit_directly(usize::from(id) % self.clients.len(), key, intent));
+        }
         if !self.machine(id).is_on || self.agenda.now() < self.machine(id).paused_until {
             return None;
         }
-        let (ticket, shard, operation) = self.oracle.on_request(id, key, intent);
+        let (ticket, shard, operation) = self.oracle.on_request(Some(id), key, intent);
         self.trace(format_args!("REQUEST {ticket} at {id}: key {key}, {intent:?}"));
         let (clock, mut out) = (self.clock(id), Sent::new());
         self.machine(id).node.coordinator.submit(ticket, shard, operation, clock, &mut out);
@@ -53,35 +56,40 @@ impl World {
         self.coverage.add(Mark::ReadRepeated, counts.repeated);
         self.coverage.add(Mark::ReadFinishing, counts.finishing);
         for (ticket, outcome) in outcomes {
-            self.trace(format_args!("OUTCOME {ticket}: {outcome:x?}"));
-            let shard = self.oracle.on_outcome(ticket, &outcome);
-            self.coverage.hit(match outcome {
-                Outcome::Read(_) => match self.true_state(shard) {
-                    ShardState::ReadOnly if self.do_replicas_suffice(shard, None) => {
-                        Mark::ReadInOutage
-                    }
-                    ShardState::ReadOnly => Mark::ReadThroughNotaries,
-                    _ => Mark::Read,
-                },
-                Outcome::Written { .. } => {
-                    let (membership, serving) = (self.membership(shard), self.serving(shard));
-                    let is_whole = membership.has_enough_disks(|id| serving.contains(&id));
-                    if is_whole || membership.rule() != QuorumRule::ByRack {
-                        Mark::Written
-                    } else {
-                        Mark::WrittenWithoutARack
-                    }
-                }
-                Outcome::Stale { .. } => Mark::Stale,
-                Outcome::Listed(_) => Mark::Listed,
-                Outcome::Failed(Failure::Uncertain) => Mark::Uncertain,
-                Outcome::Failed(Failure::NoQuorum) => Mark::RefusedNoQuorum,
-                Outcome::Failed(Failure::Halted) => Mark::RefusedHalted,
-                Outcome::Failed(Failure::OutOfMemory) => Mark::RefusedOutOfMemory,
-                Outcome::Failed(Failure::Lost) => Mark::RefusedLost,
-                Outcome::Failed(Failure::Overloaded) => panic!("a few requests were too many"),
-                Outcome::Failed(Failure::Withdrawn) => panic!("nobody withdrew a write"),
-            });
+            if let Some(outcome) = self.return_outcome(id, ticket, outcome) {
+                self.judge(ticket, &outcome);
+            }
         }
+    }
+
+    pub fn judge(&mut self, ticket: Ticket, outcome: &Outcome) {
+        self.trace(format_args!("OUTCOME {ticket}: {outcome:x?}"));
+        let shard = self.oracle.on_outcome(ticket, outcome);
+        self.coverage.hit(match outcome {
+            Outcome::Read(_) => match self.true_state(shard) {
+                ShardState::ReadOnly if self.do_replicas_suffice(shard, None) => Mark::ReadInOutage,
+                ShardState::ReadOnly => Mark::ReadThroughNotaries,
+                _ => Mark::Read,
+            },
+            Outcome::Written { .. } => {
+                let (membership, serving) = (self.membership(shard), self.serving(shard));
+                let is_whole = membership.has_enough_disks(|id| serving.contains(&id));
+                if is_whole || membership.rule() != QuorumRule::ByRack {
+                    Mark::Written
+                } else {
+                    Mark::WrittenWithoutARack
+                }
+            }
+            Outcome::Stale { .. } => Mark::Stale,
+            Outcome::Listed(_) => Mark::Listed,
+            Outcome::Failed(Failure::Uncertain) => Mark::Uncertain,
+            Outcome::Failed(Failure::NoQuorum) => Mark::RefusedNoQuorum,
+            Outcome::Failed(Failure::Halted) => Mark::RefusedHalted,
+            Outcome::Failed(Failure::OutOfMemory) => Mark::RefusedOutOfMemory,
+            Outcome::Failed(Failure::Lost) => Mark::RefusedLost,
+            Outcome::Failed(Failure::Overloaded) => panic!("a few requests were too many"),
+            Outcome::Failed(Failure::Withdrawn) => panic!("nobody withdrew a write"),
+            Outcome::Failed(Failure::Forbidden) => panic!("there are no users here"),
+        });
     }
 }

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use pawl_core::{Entry, Message, Micros, NodeId, Report, Settings, Standing};
 
 use super::agenda::{Event, Stimulus, Timer};
+use super::direct::Watch;
 use super::network::LONGEST_DELAY;
 use super::plan::Plan;
 use super::{MILLISECOND, SECOND, World};
@@ -32,7 +33,8 @@ pub struct Machine {
     pub deaf_until: Vec<Micros>,
     /// For each shard, the reports of the others as this node has them.
     peers: Vec<Vec<(NodeId, Report)>>,
-    life: u32,
+    pub watches: Vec<Watch>,
+    pub life: u32,
     polls: u32,
     tick_at: Option<Micros>,
     is_flushing: bool,
@@ -51,6 +53,7 @@ impl Machine {
             full_until: 0,
             deaf_until: vec![0; plan.nodes],
             peers: vec![Vec::new(); plan.shards],
+            watches: Vec::new(),
             life: 0,
             polls: 0,
             tick_at: None,
@@ -79,6 +82,7 @@ impl World {
         let image = false_disk.unwrap_or(true_disk);
         machine.node = Node::start(&self.settings, id, self.dice.entropy(), image);
         machine.life += 1;
+        machine.watches.clear();
         (machine.is_on, machine.tick_at, machine.is_flushing) = (true, None, false);
         machine.peers.iter_mut().for_each(Vec::clear);
         self.trace(format_args!("node {id} starts; false disk: {is_false}"));
@@ -115,7 +119,9 @@ impl World {
 
     pub fn stimulate(&mut self, id: NodeId, stimulus: Stimulus) {
         let (now, clock, machine) = (self.agenda.now(), self.clock(id), self.machine(id));
-        if !machine.is_on || matches!(stimulus, Stimulus::Timer(life, _) if life != machine.life) {
+        if !machine.is_on
+            || matches!(stimulus, Stimulus::Timer(life, _) | Stimulus::Call(life, ..) if life != machine.life)
+        {
             return;
         }
         if now < machine.paused_until {
@@ -139,6 +145,7 @@ impl World {
                 self.poll(id, &mut out);
                 self.ambush(id, 0.3);
             }
+            Stimulus::Call(_, caller, ask) => self.answer_call(id, caller, ask, &mut out),
             Stimulus::Timer(_, timer) => self.on_timer(id, timer, &mut out),
         }
         self.follow_up(id, out);
@@ -148,6 +155,7 @@ impl World {
     pub fn follow_up(&mut self, id: NodeId, out: Sent) {
         self.send_all(id, out);
         self.take_outcomes(id);
+        self.send_follow_ups(id);
         let (now, clock, machine) = (self.agenda.now(), self.clock(id), self.machine(id));
         if let Some(wake_at) = machine.node.coordinator.wake_at() {
             let delay = wake_at.saturating_sub(clock).clamp(1, SECOND);

@@ -3,6 +3,7 @@
 mod agenda;
 mod calm;
 mod clients;
+mod direct;
 mod faults;
 mod machine;
 mod network;
@@ -16,6 +17,7 @@ use std::sync::Arc;
 use pawl_core::{Membership, Micros, NodeId, Report, Settings, ShardId, ShardState, serving_peers};
 
 use self::agenda::{Agenda, Event};
+use self::direct::{Caller, Client, ClientEvent};
 use self::machine::Machine;
 use self::operator::Operator;
 use self::oracle::Oracle;
@@ -36,6 +38,7 @@ pub fn simulate(seed: u64, is_traced: bool) -> Coverage {
     world.run_until(world.plan.calm_at);
     world.demand_progress();
     world.oracle.check_histories();
+    world.count_direct_marks();
     world.coverage
 }
 
@@ -45,6 +48,9 @@ struct World {
     dice: Dice,
     agenda: Agenda,
     machines: Vec<Machine>,
+    clients: Vec<Client>,
+    /// Those who have asked a coordinator to run an operation.
+    callers: Vec<Caller>,
     /// Copies of every disk, each set taken at one moment.
     snapshots: Vec<Vec<Image>>,
     /// For each shard, every report that might yet be passed off as current.
@@ -65,10 +71,14 @@ impl World {
             machines: (0..plan.nodes as NodeId)
                 .map(|id| Machine::new(&settings, id, &plan))
                 .collect(),
+            clients: (0..plan.direct_clients)
+                .map(|_| Client::new(&settings, plan.nodes, dice.entropy() as u64))
+                .collect(),
+            callers: Vec::new(),
             snapshots: vec![vec![Image::new(); plan.nodes]],
             old_reports: vec![Vec::new(); plan.shards],
             operator: Operator::new(&plan),
-            oracle: Oracle::new(&settings, plan.keys),
+            oracle: Oracle::new(&settings, plan.keys, plan.value_bytes),
             agenda: Agenda::default(),
             coverage: Coverage::default(),
             is_calm: false,
@@ -79,6 +89,9 @@ impl World {
         };
         (0..world.plan.nodes as NodeId).for_each(|id| world.agenda.add(0, Event::Start(id)));
         world.agenda.add(0, Event::OperatorStep);
+        for client in 0..world.clients.len() {
+            world.agenda.add(0, Event::AtClient(ClientEvent::Look(client)));
+        }
         world.agenda.add(50 * MILLISECOND, Event::Request);
         let first_fault = world.dice.span(world.plan.calm_at);
         world.agenda.add(first_fault, Event::Fault);
@@ -89,6 +102,7 @@ impl World {
         while let Some(event) = self.agenda.next_until(limit) {
             match event {
                 Event::At(id, stimulus) => self.stimulate(id, stimulus),
+                Event::AtClient(event) => self.on_client_event(event),
                 Event::Start(id) => self.start(id),
                 Event::OperatorStep => self.step_operator(),
                 Event::Request | Event::Fault if self.is_calm => {}

@@ -31,11 +31,18 @@ impl World {
     }
 
     pub fn transmit(&mut self, to: NodeId, stimulus: Stimulus) {
-        if !self.misfortune(self.plan.loss) {
-            let is_late = self.misfortune(self.plan.lateness);
-            let delay = self.dice.span(if is_late { LONGEST_DELAY } else { MILLISECOND });
-            self.agenda.add(50 + delay, Event::At(to, stimulus));
+        if let Some(delay) = self.delay() {
+            self.agenda.add(delay, Event::At(to, stimulus));
         }
+    }
+
+    /// How long one message takes. `None` if it is lost.
+    pub fn delay(&mut self) -> Option<Micros> {
+        if self.misfortune(self.plan.loss) {
+            return None;
+        }
+        let is_late = self.misfortune(self.plan.lateness);
+        Some(50 + self.dice.span(if is_late { LONGEST_DELAY } else { MILLISECOND }))
     }
 
     /// The reports that reach a node, or the operator if `viewer` is `None`. Some are missing, and

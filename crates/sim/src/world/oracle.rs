@@ -31,6 +31,7 @@ pub enum Intent {
 
 pub struct Oracle {
     settings: Arc<Settings>,
+    value_bytes: usize,
     registers: Vec<Register>,
     /// By ticket.
     requests: Vec<Request>,
@@ -60,7 +61,8 @@ struct Register {
 }
 
 struct Request {
-    node: NodeId,
+    /// `None` for a direct client's.
+    node: Option<NodeId>,
     intent: Intent,
     /// Uncertain until an outcome says otherwise.
     op: Op,
@@ -72,7 +74,7 @@ struct Request {
 
 impl Oracle {
     /// Key `i` is `i` bytes long, since a key's length is all that a trace shows of it.
-    pub fn new(settings: &Arc<Settings>, keys: usize) -> Oracle {
+    pub fn new(settings: &Arc<Settings>, keys: usize, value_bytes: usize) -> Oracle {
         let shards = settings.memberships.len();
         let register = |index: usize| {
             let key = Key::new(&vec![b'k'; index]);
@@ -81,6 +83,7 @@ impl Oracle {
         };
         Oracle {
             settings: Arc::clone(settings),
+            value_bytes,
             registers: (0..keys).map(register).collect(),
             requests: Vec::new(),
             moment: 0,
@@ -113,7 +116,7 @@ impl Oracle {
 
     pub fn on_request(
         &mut self,
-        node: NodeId,
+        node: Option<NodeId>,
         index: usize,
         intent: Intent,
     ) -> (Ticket, ShardId, Operation) {
@@ -123,7 +126,8 @@ impl Oracle {
             Intent::Read => (Kind::VersionedRead, 0, NIL, Operation::Read { key: key.clone() }),
             Intent::List => (Kind::Read, 0, NIL, Operation::List { bucket }),
             Intent::Write { version, value } => {
-                let bytes = (value != NIL).then(|| value.to_le_bytes().into());
+                let bytes =
+                    (value != NIL).then(|| value.to_le_bytes().repeat(self.value_bytes / 8).into());
                 let write = Operation::Write { key: key.clone(), version, value: bytes };
                 (Kind::Write, version, value, write)
             }
@@ -176,7 +180,7 @@ impl Oracle {
                 );
                 let value = record.as_ref().and_then(Record::value);
                 op.value =
-                    value.map_or(NIL, |it| u64::from_le_bytes(it.try_into().expect("8 bytes")));
+                    value.map_or(NIL, |it| u64::from_le_bytes(*it.first_chunk().expect("8 bytes")));
                 op.version = tag.version;
                 pawl_check::Outcome::Ok
             }
@@ -233,7 +237,7 @@ impl Oracle {
 
     /// The clients of a node that has lost power never hear back.
     pub fn abandon_requests(&mut self, node: NodeId) {
-        let lost = self.requests.iter_mut().filter(|request| request.node == node);
+        let lost = self.requests.iter_mut().filter(|request| request.node == Some(node));
         lost.for_each(|request| request.is_open = false);
     }
 

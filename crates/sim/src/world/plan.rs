@@ -28,6 +28,10 @@ pub struct Plan {
     pub nodes: usize,
     pub shards: usize,
     pub keys: usize,
+    /// If there are any, they make half of the requests.
+    pub direct_clients: usize,
+    /// Values are padded to this, since a replica sends a small one unasked.
+    pub value_bytes: usize,
     /// When the faults stop.
     pub calm_at: Micros,
     pub request_gap: Micros,
@@ -71,6 +75,8 @@ impl Plan {
             nodes: racks.len() + notaries + dice.pick(&[0, 0, 1, 2]),
             shards: dice.pick(&[1, 1, 1, 2, 3]),
             keys: dice.pick(&[1, 2, 3, 6, 12]),
+            direct_clients: dice.pick(&[0, 1, 3]),
+            value_bytes: dice.pick(&[8, 400]),
             calm_at,
             request_gap: calm_at / dice.pick(&[4, 8, 16]),
             versioned: dice.pick(&[0.0, 0.1, 0.9]),

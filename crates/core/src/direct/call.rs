@@ -1,0 +1,52 @@
+//! What a direct client and a node say to each other.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::{Epoch, Key, NodeId, Operation, Outcome, Reading, ShardId};
+
+/// Never used twice by one client. Replies repeat it, and may come in any order.
+pub type CallId = u64;
+
+/// Where a client's calls go. Each must reach its node at most once.
+pub trait Calls {
+    fn send(&mut self, to: NodeId, call: Call);
+}
+
+impl Calls for Vec<(NodeId, Call)> {
+    fn send(&mut self, to: NodeId, call: Call) {
+        self.push((to, call));
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub struct Call {
+    pub id: CallId,
+    pub shard: ShardId,
+    pub ask: Ask,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub enum Ask {
+    /// What the node's own replica says of a register. That alone proves nothing. A large value is
+    /// left out unless it is wanted.
+    Peek { key: Key, wants_value: bool },
+    /// The node is to coordinate this, as it would for a Redis client.
+    Run(Operation),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub enum CallReply {
+    /// `None` unless the node has a serving replica. A node answers its peeks in order.
+    Peeked(Option<Peeked>),
+    /// A second reply to a peek that met a write, once that write has ended.
+    FollowUp(Peeked),
+    Ran(Outcome),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub struct Peeked {
+    pub epoch: Epoch,
+    pub reading: Reading,
+    /// The replica has exposed a record that it does not know to be complete, and will follow up.
+    pub is_settling: bool,
+}

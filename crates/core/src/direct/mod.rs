@@ -1,0 +1,245 @@
+//! A client that reads in one round trip, by applying the read rule itself.
+//!
+//! It asks a read quorum of replicas at once, and another replica if one is late, so no node can
+//! hold it up. Only replies to that one read count, and nothing is cached. Whatever else there is
+//! to do, it hands to a node to coordinate.
+
+mod budget;
+mod call;
+mod nodes;
+mod peek;
+mod relay;
+mod task;
+
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
+
+use hashbrown::HashMap;
+use slab::Slab;
+
+use self::budget::Budget;
+pub use self::call::{Ask, Call, CallId, CallReply, Calls, Peeked};
+use self::nodes::Nodes;
+use self::task::Task;
+use crate::voters::Voters;
+use crate::{Failure, Key, Membership, Micros, NodeId, Operation, Outcome, ShardId, Ticket};
+
+const MAX_TASKS: usize = 1 << 16;
+
+/// Its clock must never go back.
+#[derive(Clone)]
+pub struct DirectClient {
+    memberships: Vec<Membership>,
+    nodes: Nodes,
+    budget: Budget,
+    counts: DirectCounts,
+    /// A call's id is a count of tasks, with the task's slot in its low bits.
+    tasks: Slab<(Task, Micros)>,
+    begun: u64,
+    /// An entry is void unless its time is the one that its task is stored with.
+    timers: BinaryHeap<Reverse<(Micros, CallId)>>,
+    /// The reads whose first calls have not left yet.
+    unsent: HashMap<Key, CallId>,
+    outcomes: Vec<(Ticket, Outcome)>,
+}
+
+/// What a client has done since it began.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct DirectCounts {
+    /// Rounds of reading that the replicas' own replies answered.
+    pub peeked: u64,
+    /// Rounds of reading that were handed to a node.
+    pub relayed: u64,
+    /// Reads that joined another read's round.
+    pub shared: u64,
+    /// Second replies from replicas that had met a write.
+    pub follow_ups: u64,
+    pub hedges: u64,
+    /// Hedges that the budget had no room for.
+    pub hedges_withheld: u64,
+}
+
+/// What a task uses to take a step.
+struct Context<'a> {
+    id: CallId,
+    shard: ShardId,
+    membership: &'a Membership,
+    nodes: &'a mut Nodes,
+    budget: &'a mut Budget,
+    counts: &'a mut DirectCounts,
+    now: Micros,
+    out: &'a mut dyn Calls,
+}
+
+impl DirectClient {
+    /// `memberships` is indexed by shard, and must come from a node. No node is connected yet.
+    pub fn new(memberships: Vec<Membership>, entropy: u64) -> DirectClient {
+        DirectClient {
+            memberships,
+            nodes: Nodes::new(entropy),
+            budget: Budget::default(),
+            counts: DirectCounts::default(),
+            tasks: Slab::new(),
+            begun: 0,
+            timers: BinaryHeap::new(),
+            unsent: HashMap::new(),
+            outcomes: Vec::new(),
+        }
+    }
+
+    pub fn memberships(&self) -> &[Membership] {
+        &self.memberships
+    }
+
+    /// Begins an operation. Exactly one outcome will follow under `ticket`.
+    pub fn submit(
+        &mut self,
+        ticket: Ticket,
+        shard: ShardId,
+        operation: Operation,
+        now: Micros,
+        out: &mut dyn Calls,
+    ) {
+        let read = if let Operation::Read { key } = &operation { Some(key.clone()) } else { None };
+        // No replica has been asked yet, so every reply will be made after this read began too.
+        if let Some(&id) = read.as_ref().and_then(|key| self.unsent.get(key))
+            && let Some(slot) = self.slot_of(id)
+        {
+            self.counts.shared += 1;
+            return self.tasks[slot].0.tickets.push(ticket);
+        }
+        if self.tasks.len() >= MAX_TASKS {
+            return self.outcomes.push((ticket, Outcome::Failed(Failure::Overloaded)));
+        }
+        self.begun += 1;
+        self.budget.on_request(now);
+        let id = self.begun * MAX_TASKS as u64 + self.tasks.vacant_key() as u64;
+        self.unsent.extend(read.map(|key| (key, id)));
+        let DirectClient { memberships, nodes, budget, counts, .. } = self;
+        let membership = &memberships[usize::from(shard)];
+        let context = &mut Context { id, shard, membership, nodes, budget, counts, now, out };
+        let slot = self.tasks.insert((Task::begin(ticket, operation, context), 0));
+        self.step(slot, now, out, |_, _| {});
+    }
+
+    /// Must be called before any of the calls made so far leaves. A read that begins later may not
+    /// share their replies, since those could be older than it is.
+    pub fn before_sending(&mut self) {
+        self.unsent.clear();
+    }
+
+    pub fn on_reply(
+        &mut self,
+        from: NodeId,
+        id: CallId,
+        reply: CallReply,
+        now: Micros,
+        out: &mut dyn Calls,
+    ) {
+        if !self.nodes.is_connected(from) {
+            return;
+        }
+        match &reply {
+            CallReply::Peeked(Some(_)) => self.nodes.on_peeked(from, now),
+            CallReply::Peeked(None) => {
+                self.nodes.on_peeked(from, now);
+                self.nodes.avoid(from, now);
+            }
+            CallReply::FollowUp(_) => self.counts.follow_ups += 1,
+            CallReply::Ran(_) => {}
+        }
+        if let Some(slot) = self.slot_of(id) {
+            self.step(slot, now, out, |task, context| task.on_reply(from, reply, context));
+        }
+    }
+
+    /// The node must have said, over an authenticated connection, that this is its number.
+    pub fn on_connected(&mut self, node: NodeId) {
+        self.nodes.set_connected(node, true);
+    }
+
+    /// Nothing more will come of the calls that were sent to `node`.
+    pub fn on_disconnected(&mut self, node: NodeId, now: Micros, out: &mut dyn Calls) {
+        self.nodes.set_connected(node, false);
+        for slot in self.tasks.iter().map(|(slot, _)| slot).collect::<Vec<_>>() {
+            self.step(slot, now, out, |task, context| task.on_disconnected(node, context));
+        }
+    }
+
+    /// For how long `node` has owed a reply and sent none.
+    pub fn silence(&self, node: NodeId, now: Micros) -> Micros {
+        self.nodes.silence(node, now)
+    }
+
+    /// When [`DirectClient::tick`] next has something to do.
+    pub fn wake_at(&mut self) -> Option<Micros> {
+        while let Some(&Reverse((at, id))) = self.timers.peek() {
+            if self.slot_of(id).is_some_and(|slot| self.tasks[slot].1 == at) {
+                return Some(at);
+            }
+            self.timers.pop();
+        }
+        None
+    }
+
+    /// Hedges, retries and gives up, as each falls due. Hand over the replies that have come first,
+    /// so that a pause of this process is not taken for the silence of the nodes.
+    pub fn tick(&mut self, now: Micros, out: &mut dyn Calls) {
+        while self.wake_at().is_some_and(|at| at <= now) {
+            let Reverse((_, id)) = self.timers.pop().expect("a timer is due");
+            let slot = self.slot_of(id).expect("its task is under way");
+            self.tasks[slot].1 = 0;
+            self.step(slot, now, out, Task::on_timeout);
+        }
+    }
+
+    /// Moves the outcomes so far to the end of `into`.
+    pub fn take_outcomes(&mut self, into: &mut Vec<(Ticket, Outcome)>) {
+        into.append(&mut self.outcomes);
+    }
+
+    pub fn counts(&self) -> DirectCounts {
+        self.counts
+    }
+
+    fn slot_of(&self, id: CallId) -> Option<usize> {
+        let slot = (id % MAX_TASKS as u64) as usize;
+        self.tasks.get(slot).is_some_and(|(task, _)| task.id == id).then_some(slot)
+    }
+
+    /// Gives a task an event, and then either ends it or sees that it will be woken.
+    fn step(
+        &mut self,
+        slot: usize,
+        now: Micros,
+        out: &mut dyn Calls,
+        event: impl FnOnce(&mut Task, &mut Context),
+    ) {
+        let DirectClient { memberships, nodes, budget, counts, tasks, .. } = self;
+        let (task, timer) = &mut tasks[slot];
+        let (id, shard) = (task.id, task.shard);
+        let membership = &memberships[usize::from(shard)];
+        let context = &mut Context { id, shard, membership, nodes, budget, counts, now, out };
+        event(task, context);
+        if let Some(outcome) = task.advance(context) {
+            let (task, _) = tasks.remove(slot);
+            self.outcomes.extend(task.tickets.into_iter().map(|ticket| (ticket, outcome.clone())));
+        } else if std::mem::replace(timer, task.due_at()) != *timer {
+            self.timers.push(Reverse((*timer, task.id)));
+        }
+    }
+}
+
+impl Context<'_> {
+    fn call(&mut self, node: NodeId, ask: Ask) {
+        self.out.send(node, Call { id: self.id, shard: self.shard, ask });
+    }
+
+    /// Asking another node in place of dead ones adds no load, so it is not charged to the budget.
+    fn may_hedge(&mut self, late: &Voters) -> bool {
+        let is_allowed =
+            late.iter().all(|node| self.nodes.is_silent(node, self.now)) || self.budget.spend();
+        *if is_allowed { &mut self.counts.hedges } else { &mut self.counts.hedges_withheld } += 1;
+        is_allowed
+    }
+}

@@ -1,0 +1,135 @@
+//! A read by the client itself: peek at a read quorum of replicas, and apply the read rule.
+
+use super::{Ask, Context, Peeked};
+use crate::voters::Voters;
+use crate::{Key, Micros, NodeId, Readings, Verdict};
+
+/// A follow-up waits for a write's last round, which may be to a notary on another site.
+const FOLLOW_UP_PATIENCE: Micros = 25_000;
+
+#[derive(Clone)]
+pub(super) struct Peek {
+    key: Key,
+    /// False if the floor alone is wanted.
+    needs_value: bool,
+    pub readings: Readings,
+    asked: Voters,
+    /// Those that owe a reply, and have not been hedged.
+    awaited: Voters,
+    /// Those that owed a reply for too long. It still counts if it comes.
+    late: Voters,
+    asked_for_value: Voters,
+    /// Those that will follow up.
+    settling: Voters,
+    /// When [`Peek::on_timeout`] is due. `None` once it is no use waiting for the replicas.
+    pub due_at: Option<Micros>,
+}
+
+impl Peek {
+    /// `first` is asked even if others would be better.
+    pub fn begin(
+        key: Key,
+        needs_value: bool,
+        first: Option<NodeId>,
+        context: &mut Context,
+    ) -> Peek {
+        let mut peek = Peek {
+            key,
+            needs_value,
+            readings: Readings::default(),
+            asked: Voters::default(),
+            awaited: Voters::default(),
+            late: Voters::default(),
+            asked_for_value: Voters::default(),
+            settling: Voters::default(),
+            due_at: None,
+        };
+        if let Some(node) = first.filter(|&node| context.membership.is_replica(node)) {
+            peek.ask(node, context);
+        }
+        peek.advance(context);
+        peek
+    }
+
+    pub fn awaits(&self, node: NodeId) -> bool {
+        self.awaited.contains(node) || self.settling.contains(node)
+    }
+
+    /// `peeked` is `None` if the node has refused, or its connection has failed.
+    pub fn on_reply(&mut self, from: NodeId, peeked: Option<Peeked>, context: &mut Context) {
+        for set in [&mut self.awaited, &mut self.late, &mut self.settling] {
+            set.remove(from);
+        }
+        if let Some(Peeked { epoch, reading, is_settling }) = peeked {
+            if is_settling {
+                self.settling.insert(from);
+            }
+            self.readings.hear(from, epoch, reading);
+        }
+        self.advance(context);
+    }
+
+    pub fn on_timeout(&mut self, context: &mut Context) {
+        if self.awaited.is_empty() {
+            self.settling = Voters::default();
+        } else if context.may_hedge(&self.awaited) {
+            std::mem::take(&mut self.awaited).iter().for_each(|node| self.late.insert(node));
+        } else {
+            let patience = self.awaited.iter().map(|node| context.nodes.patience(node)).max();
+            self.due_at = patience.map(|patience| context.now.saturating_add(4 * patience));
+            return;
+        }
+        self.advance(context);
+    }
+
+    /// Asks whoever else is needed, and sets the time to wait.
+    fn advance(&mut self, context: &mut Context) {
+        match self.readings.verdict(context.membership) {
+            Verdict::Current(_) => return,
+            Verdict::TooFew => self.recruit(context),
+            _ if !(self.needs_value && self.awaited.is_empty()) => {}
+            _ if !self.settling.is_empty() => {
+                self.due_at = Some(context.now.saturating_add(FOLLOW_UP_PATIENCE));
+                return;
+            }
+            // The replica that sent the value was behind one that sent only the tag.
+            _ => {
+                let replicas = context.membership.replicas().iter().copied();
+                let mut others = replicas.filter(|&node| !self.asked_for_value.contains(node));
+                let is_up = |node| self.readings.includes(node) && context.nodes.is_connected(node);
+                others.find(|&node| is_up(node)).into_iter().for_each(|it| self.ask(it, context));
+            }
+        }
+        self.due_at.take_if(|_| self.awaited.is_empty());
+    }
+
+    /// Nodes in one rack fail together, so a hedge goes to another rack if it can.
+    fn recruit(&mut self, context: &mut Context) {
+        let membership = context.membership;
+        let is_hopeful = |node| self.awaited.contains(node) || self.readings.includes(node);
+        if membership.is_read_quorum(is_hopeful) {
+            return;
+        }
+        let unasked = membership.replicas().iter().copied().filter(|&it| !self.asked.contains(it));
+        let is_doubtful = |node| self.late.iter().any(|late| membership.share_a_rack(late, node));
+        let ranked = context.nodes.rank(unasked, is_doubtful, context.now);
+        for node in membership.complete_read_quorum(is_hopeful, &ranked).unwrap_or_default() {
+            self.ask(node, context);
+        }
+    }
+
+    /// One copy of a large value is enough, so it is asked for only if none is on its way.
+    fn ask(&mut self, node: NodeId, context: &mut Context) {
+        let is_coming = self.asked_for_value.iter().any(|other| self.awaited.contains(other));
+        let wants_value = self.needs_value && !is_coming;
+        if wants_value {
+            self.asked_for_value.insert(node);
+        }
+        let due_at = context.now.saturating_add(context.nodes.patience(node));
+        self.due_at = Some(due_at).max(self.due_at.filter(|_| !self.awaited.is_empty()));
+        self.asked.insert(node);
+        self.awaited.insert(node);
+        context.nodes.on_peek(node, context.now);
+        context.call(node, Ask::Peek { key: self.key.clone(), wants_value });
+    }
+}

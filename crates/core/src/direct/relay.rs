@@ -1,0 +1,150 @@
+//! An operation that a node coordinates for the client, and when it may be sent to another.
+//!
+//! A read or a listing may be sent any number of times. So may a versioned write, but it is refused
+//! cleanly only if every copy was. A plain write is never sent twice: a late copy could put back a
+//! value that has been replaced.
+
+use super::{Ask, Context};
+use crate::voters::Voters;
+use crate::{Failure, Micros, NodeId, Operation, Outcome};
+
+/// Long enough for a flush and three round trips, so that a second copy means a fault.
+const HEDGE_AFTER: Micros = 100_000;
+/// The pause before another try, which doubles each time. The first follows at once.
+const FIRST_PAUSE: Micros = 10_000;
+
+#[derive(Clone)]
+pub(super) struct Relay {
+    operation: Operation,
+    /// The nodes that have a copy and have not replied.
+    awaited: Voters,
+    copies: u32,
+    /// A copy has ended with its outcome unknown.
+    is_in_doubt: bool,
+    /// A refusal that another try would not change.
+    verdict: Option<Outcome>,
+    /// No version as high as this write's was complete when it began.
+    began_ahead: bool,
+    /// When [`Relay::on_timeout`] is due.
+    pub due_at: Option<Micros>,
+}
+
+impl Relay {
+    pub fn begin(operation: Operation, context: &mut Context) -> Relay {
+        let mut relay = Relay {
+            operation,
+            awaited: Voters::default(),
+            copies: 0,
+            is_in_doubt: false,
+            verdict: None,
+            began_ahead: false,
+            due_at: None,
+        };
+        relay.send_copy(context);
+        relay
+    }
+
+    pub fn awaits(&self, node: NodeId) -> bool {
+        self.awaited.contains(node)
+    }
+
+    pub fn coordinator(&self) -> Option<NodeId> {
+        self.awaited.iter().next()
+    }
+
+    /// Takes the version of a floor that was found after this write began.
+    pub fn on_floor(&mut self, floor_version: u64) {
+        self.began_ahead = floor_version < self.version();
+    }
+
+    /// `outcome` is `None` if the node's connection has failed.
+    pub fn on_reply(&mut self, from: NodeId, outcome: Option<Outcome>, context: &mut Context) {
+        if !self.awaited.contains(from) {
+            return;
+        }
+        self.awaited.remove(from);
+        match outcome {
+            None | Some(Outcome::Failed(Failure::Uncertain)) => self.is_in_doubt = true,
+            Some(Outcome::Failed(Failure::NoQuorum | Failure::Withdrawn)) => {}
+            Some(outcome) => {
+                self.verdict
+                    .take_if(|held| matches!(held, Outcome::Failed(_)) || outcome.is_success());
+                self.verdict.get_or_insert(outcome);
+                self.due_at = None;
+                return;
+            }
+        }
+        context.nodes.avoid(from, context.now);
+        if self.awaited.is_empty() && self.verdict.is_none() {
+            let pause = self.copies.checked_sub(2).map_or(0, |tries| FIRST_PAUSE << tries.min(5));
+            self.due_at = Some(context.now.saturating_add(pause));
+        }
+    }
+
+    pub fn on_timeout(&mut self, context: &mut Context) {
+        self.awaited.iter().for_each(|node| context.nodes.avoid(node, context.now));
+        if self.awaited.is_empty() || (self.may_repeat() && context.may_hedge(&self.awaited)) {
+            self.send_copy(context);
+        } else {
+            self.due_at = Some(context.now.saturating_add(HEDGE_AFTER));
+        }
+    }
+
+    /// `None` while it is worth waiting. `may_learn_more` is whether a floor is still to come.
+    pub fn outcome(&self, may_learn_more: bool) -> Option<Outcome> {
+        let is_known = match &self.verdict {
+            Some(verdict) if verdict.is_success() || !self.may_have_written() => true,
+            // One copy met a higher version, and another may have been in force before that. It
+            // makes no difference: this write began first, so it took effect and was replaced.
+            Some(Outcome::Stale { version }) if self.began_ahead && *version > self.version() => {
+                return Some(Outcome::Written { existed: true });
+            }
+            Some(_) => self.awaited.is_empty() && !may_learn_more,
+            None => self.awaited.is_empty() && self.copies > 0 && !self.may_repeat(),
+        };
+        is_known.then(|| self.give_up())
+    }
+
+    /// The most that can be said now.
+    pub fn give_up(&self) -> Outcome {
+        match &self.verdict {
+            Some(verdict) if verdict.is_success() || !self.may_have_written() => verdict.clone(),
+            _ if self.may_have_written() => Outcome::Failed(Failure::Uncertain),
+            _ => Outcome::Failed(Failure::NoQuorum),
+        }
+    }
+
+    fn version(&self) -> u64 {
+        if let Operation::Write { version, .. } = self.operation { version } else { 0 }
+    }
+
+    fn may_repeat(&self) -> bool {
+        !matches!(self.operation, Operation::Write { version: 0, .. })
+    }
+
+    /// Whether some copy of a write has not been refused cleanly.
+    fn may_have_written(&self) -> bool {
+        matches!(self.operation, Operation::Write { .. })
+            && (self.is_in_doubt || !self.awaited.is_empty())
+    }
+
+    /// A replica makes the best coordinator, and the same one for all clients keeps the writes of a
+    /// register from meeting each other. But any node will do.
+    fn send_copy(&mut self, context: &mut Context) {
+        let (membership, nodes) = (context.membership, &*context.nodes);
+        let replicas = membership.replicas().iter().copied().filter(|&it| nodes.is_connected(it));
+        let is_doubtful = |node| self.awaited.iter().any(|it| membership.share_a_rack(it, node));
+        let standing = |&node: &NodeId| (nodes.suspicion(node, context.now), is_doubtful(node));
+        let is_free = |node: &NodeId| !self.awaited.contains(*node);
+        let best = replicas.filter(is_free).min_by_key(standing);
+        let best = best.or_else(|| nodes.connected().filter(is_free).min_by_key(standing));
+        let mut wait = FIRST_PAUSE;
+        if let Some(node) = best {
+            wait = HEDGE_AFTER << self.awaited.iter().count().min(3);
+            self.awaited.insert(node);
+            self.copies += 1;
+            context.call(node, Ask::Run(self.operation.clone()));
+        }
+        self.due_at = Some(context.now.saturating_add(wait));
+    }
+}

@@ -1,0 +1,117 @@
+//! One operation of a direct client, from its first calls to its outcome.
+//!
+//! A read peeks, and is relayed to a node only if that gives no answer. A write is relayed. A
+//! versioned write peeks as well: that shows at once if its coordinator is dead, and it tells what
+//! a refusal means if there has to be a second copy.
+
+use smallvec::SmallVec;
+
+use super::peek::Peek;
+use super::relay::Relay;
+use super::{CallId, CallReply, Context};
+use crate::{Failure, Key, Micros, NodeId, Operation, Outcome, ShardId, Ticket, Verdict};
+
+/// Ends before the shortest timeout of any stock client, for those that come through a proxy.
+pub(super) const LONGEST_WAIT: Micros = 1_800_000;
+
+#[derive(Clone)]
+pub(super) struct Task {
+    pub id: CallId,
+    pub shard: ShardId,
+    /// More than one if reads of a key were sent together.
+    pub tickets: SmallVec<[Ticket; 1]>,
+    pub started: Micros,
+    /// The key of a read.
+    read: Option<Key>,
+    peek: Option<Peek>,
+    relay: Option<Box<Relay>>,
+}
+
+impl Task {
+    pub fn begin(ticket: Ticket, operation: Operation, context: &mut Context) -> Task {
+        let (read, peek, relay) = match operation {
+            Operation::Read { key } => {
+                (Some(key.clone()), Some(Peek::begin(key, true, None, context)), None)
+            }
+            Operation::Write { ref key, version: 1.., .. } => {
+                let (key, relay) = (key.clone(), Relay::begin(operation, context));
+                (None, Some(Peek::begin(key, false, relay.coordinator(), context)), Some(relay))
+            }
+            _ => (None, None, Some(Relay::begin(operation, context))),
+        };
+        let (id, tickets, relay) = (context.id, [ticket].into(), relay.map(Box::new));
+        Task { id, shard: context.shard, tickets, started: context.now, read, peek, relay }
+    }
+
+    pub fn on_reply(&mut self, from: NodeId, reply: CallReply, context: &mut Context) {
+        match (reply, &mut self.peek, &mut self.relay) {
+            (CallReply::Peeked(peeked), Some(peek), _) => peek.on_reply(from, peeked, context),
+            (CallReply::FollowUp(peeked), Some(peek), _) => {
+                peek.on_reply(from, Some(peeked), context)
+            }
+            (CallReply::Ran(outcome), _, Some(relay)) => {
+                relay.on_reply(from, Some(outcome), context)
+            }
+            _ => {}
+        }
+    }
+
+    pub fn on_disconnected(&mut self, node: NodeId, context: &mut Context) {
+        if let Some(peek) = self.peek.as_mut().filter(|peek| peek.awaits(node)) {
+            peek.on_reply(node, None, context);
+        }
+        if let Some(relay) = self.relay.as_mut().filter(|relay| relay.awaits(node)) {
+            relay.on_reply(node, None, context);
+        }
+    }
+
+    pub fn on_timeout(&mut self, context: &mut Context) {
+        let (now, is_due) =
+            (context.now, |due_at: Option<Micros>, now| due_at.is_some_and(|at| at <= now));
+        if let Some(peek) = self.peek.as_mut().filter(|peek| is_due(peek.due_at, now)) {
+            peek.on_timeout(context);
+        }
+        if let Some(relay) = self.relay.as_mut().filter(|relay| is_due(relay.due_at, now)) {
+            relay.on_timeout(context);
+        }
+    }
+
+    /// Follows each of the events above. Gives the outcome if there is one now.
+    pub fn advance(&mut self, context: &mut Context) -> Option<Outcome> {
+        match (&self.read, &self.peek, &mut self.relay) {
+            (Some(key), Some(peek), relay) => {
+                if let Verdict::Current(record) = peek.readings.verdict(context.membership) {
+                    context.counts.peeked += 1;
+                    return Some(Outcome::Read(record.cloned()));
+                }
+                if peek.due_at.is_none() && relay.is_none() {
+                    context.counts.relayed += 1;
+                    let read = Operation::Read { key: key.clone() };
+                    *relay = Some(Box::new(Relay::begin(read, context)));
+                }
+            }
+            (None, Some(peek), Some(relay)) => {
+                if let Some(floor) = peek.readings.floor(context.membership) {
+                    relay.on_floor(floor.version);
+                    self.peek = None;
+                }
+            }
+            _ => {}
+        }
+        let is_peeking = self.peek.as_ref().is_some_and(|peek| peek.due_at.is_some());
+        let outcome = self.relay.as_ref().and_then(|relay| relay.outcome(is_peeking));
+        let is_over = context.now.abs_diff(self.started) >= LONGEST_WAIT;
+        let give_up =
+            || self.relay.as_ref().map_or(Outcome::Failed(Failure::NoQuorum), |it| it.give_up());
+        outcome.or_else(|| is_over.then(give_up))
+    }
+
+    pub fn due_at(&self) -> Micros {
+        let peek = self.peek.as_ref().and_then(|peek| peek.due_at);
+        let relay = self.relay.as_ref().and_then(|relay| relay.due_at);
+        [peek, relay]
+            .into_iter()
+            .flatten()
+            .fold(self.started.saturating_add(LONGEST_WAIT), Micros::min)
+    }
+}

@@ -1,0 +1,216 @@
+//! Direct clients, which read from the replicas by themselves, and their connections.
+//!
+//! A connection delays and reorders, but never repeats. Where it loses something, it breaks, and the
+//! client finds that out some time later.
+
+use pawl_core::{
+    Ask, Call, CallId, CallReply, DirectClient, Key, Micros, NodeId, Outcome, Settings, ShardId,
+    Tag, Ticket,
+};
+
+use super::agenda::{Event, Stimulus};
+use super::oracle::Intent;
+use super::{MILLISECOND, World};
+use crate::Mark;
+use crate::node::Sent;
+
+/// Tickets from here up are a coordinator's for the calls of direct clients.
+const FIRST_CALL_TICKET: Ticket = 1 << 32;
+const LOOK_INTERVAL: Micros = 400 * MILLISECOND;
+
+pub struct Client {
+    core: DirectClient,
+    /// By node: the number of the connection, and the life of the node that it is to.
+    connections: Vec<Option<(u32, Option<u32>)>>,
+    opened: u32,
+    tick_at: Option<Micros>,
+}
+
+/// Names one call, and the connection that its replies go back by.
+#[derive(Clone, Copy, Debug)]
+pub struct Caller {
+    client: usize,
+    connection: u32,
+    id: CallId,
+    shard: ShardId,
+}
+
+#[derive(Debug)]
+#[expect(clippy::large_enum_variant, reason = "nearly every event is the large one")]
+pub enum ClientEvent {
+    Reply(NodeId, Caller, CallReply),
+    Tick(usize),
+    /// The client finds which of its connections have broken, and opens others.
+    Look(usize),
+}
+
+/// A peek that is owed a follow-up.
+pub struct Watch(Caller, Key, Tag);
+
+type Out = Vec<(NodeId, Call)>;
+
+impl Client {
+    pub fn new(settings: &Settings, nodes: usize, entropy: u64) -> Client {
+        let core = DirectClient::new(settings.memberships.clone(), entropy);
+        Client { core, connections: vec![None; nodes], opened: 0, tick_at: None }
+    }
+}
+
+impl World {
+    /// Sometimes a read is made twice at once, so that the two share a round.
+    pub fn submit_directly(&mut self, client: usize, key: usize, intent: Intent) -> Ticket {
+        let copies = 1 + usize::from(matches!(intent, Intent::Read) && self.misfortune(0.2));
+        let (now, mut out, mut last) = (self.agenda.now(), Out::new(), 0);
+        for _ in 0..copies {
+            let (ticket, shard, operation) = self.oracle.on_request(None, key, intent);
+            self.trace(format_args!("REQUEST {ticket} by client {client}: key {key}, {intent:?}"));
+            self.clients[client].core.submit(ticket, shard, operation, now, &mut out);
+            last = ticket;
+        }
+        self.follow_up_client(client, out);
+        last
+    }
+
+    pub fn on_client_event(&mut self, event: ClientEvent) {
+        let (now, mut out) = (self.agenda.now(), Out::new());
+        let client = match event {
+            ClientEvent::Reply(from, Caller { client, connection, id, .. }, reply) => {
+                self.trace(format_args!("{from} -> client {client} {id:x} {reply:x?}"));
+                let Client { core, connections, .. } = &mut self.clients[client];
+                if connections[usize::from(from)].is_some_and(|(open, _)| open == connection) {
+                    core.on_reply(from, id, reply, now, &mut out);
+                }
+                client
+            }
+            ClientEvent::Tick(client) => {
+                self.clients[client].tick_at.take_if(|tick_at| *tick_at <= now);
+                self.clients[client].core.tick(now, &mut out);
+                client
+            }
+            ClientEvent::Look(client) => {
+                self.look(client, &mut out);
+                client
+            }
+        };
+        self.follow_up_client(client, out);
+    }
+
+    /// A node's side of a call.
+    pub fn answer_call(&mut self, id: NodeId, caller: Caller, ask: Ask, out: &mut Sent) {
+        self.trace(format_args!("client {} -> {id} {:x} {ask:x?}", caller.client, caller.id));
+        match ask {
+            Ask::Peek { key, wants_value } => {
+                let machine = self.machine(id);
+                let replica = machine.node.replicas[usize::from(caller.shard)].as_ref();
+                let peeked = replica.and_then(|replica| replica.peek(&key, wants_value));
+                if let Some(peeked) = peeked.as_ref().filter(|peeked| peeked.is_settling) {
+                    machine.watches.push(Watch(caller, key, peeked.reading.exposed.highest()));
+                }
+                self.reply_to(caller, id, CallReply::Peeked(peeked));
+            }
+            Ask::Run(operation) => {
+                let (ticket, clock) =
+                    (FIRST_CALL_TICKET + self.callers.len() as u64, self.clock(id));
+                self.callers.push(caller);
+                self.machine(id).node.coordinator.submit(
+                    ticket,
+                    caller.shard,
+                    operation,
+                    clock,
+                    out,
+                );
+            }
+        }
+    }
+
+    /// Gives the outcome back unless it was for a direct client's call.
+    pub fn return_outcome(
+        &mut self,
+        id: NodeId,
+        ticket: Ticket,
+        outcome: Outcome,
+    ) -> Option<Outcome> {
+        let Some(index) = ticket.checked_sub(FIRST_CALL_TICKET) else { return Some(outcome) };
+        self.reply_to(self.callers[index as usize], id, CallReply::Ran(outcome));
+        None
+    }
+
+    pub fn send_follow_ups(&mut self, id: NodeId) {
+        for watch in std::mem::take(&mut self.machine(id).watches) {
+            let Watch(caller, ref key, tag) = watch;
+            let replica = self.machine(id).node.replicas[usize::from(caller.shard)].as_ref();
+            match replica.and_then(|replica| replica.follow_up(key, tag)) {
+                Some(peeked) => self.reply_to(caller, id, CallReply::FollowUp(peeked)),
+                None => self.machine(id).watches.push(watch),
+            }
+        }
+    }
+
+    pub fn count_direct_marks(&mut self) {
+        for counts in self.clients.iter().map(|client| client.core.counts()) {
+            self.coverage.add(Mark::DirectRead, counts.peeked);
+            self.coverage.add(Mark::DirectReadRelayed, counts.relayed);
+            self.coverage.add(Mark::DirectReadShared, counts.shared);
+            self.coverage.add(Mark::FollowedUp, counts.follow_ups);
+            self.coverage.add(Mark::Hedged, counts.hedges);
+        }
+    }
+
+    fn look(&mut self, client: usize, out: &mut Out) {
+        let now = self.agenda.now();
+        let Client { core, connections, opened, .. } = &mut self.clients[client];
+        for ((id, connection), machine) in (0..).zip(connections).zip(&self.machines) {
+            let life = machine.is_on.then_some(machine.life);
+            if connection.take_if(|(_, to)| to.is_none() || *to != life).is_some() {
+                core.on_disconnected(id, now, out);
+            }
+            if connection.is_none() && machine.is_on {
+                *opened += 1;
+                *connection = Some((*opened, life));
+                core.on_connected(id);
+            }
+        }
+        let delay = self.dice.span(LOOK_INTERVAL);
+        self.agenda.add(10 * MILLISECOND + delay, Event::AtClient(ClientEvent::Look(client)));
+    }
+
+    fn follow_up_client(&mut self, client: usize, out: Out) {
+        self.clients[client].core.before_sending();
+        for (to, Call { id, shard, ask }) in out {
+            let Some((connection, Some(life))) = self.clients[client].connections[usize::from(to)]
+            else {
+                continue;
+            };
+            let caller = Caller { client, connection, id, shard };
+            if let Some(delay) = self.delay_on(caller, to) {
+                self.agenda.add(delay, Event::At(to, Stimulus::Call(life, caller, ask)));
+            }
+        }
+        let (now, mut outcomes) = (self.agenda.now(), Vec::new());
+        let Client { core, tick_at, .. } = &mut self.clients[client];
+        core.take_outcomes(&mut outcomes);
+        if let Some(wake_at) = core.wake_at().filter(|&at| tick_at.is_none_or(|set| at < set)) {
+            *tick_at = Some(wake_at);
+            self.agenda
+                .add(wake_at.saturating_sub(now), Event::AtClient(ClientEvent::Tick(client)));
+        }
+        outcomes.into_iter().for_each(|(ticket, outcome)| self.judge(ticket, &outcome));
+    }
+
+    fn reply_to(&mut self, caller: Caller, from: NodeId, reply: CallReply) {
+        if let Some(delay) = self.delay_on(caller, from) {
+            self.agenda.add(delay, Event::AtClient(ClientEvent::Reply(from, caller, reply)));
+        }
+    }
+
+    /// `None` if the message is lost.
+    fn delay_on(&mut self, caller: Caller, node: NodeId) -> Option<Micros> {
+        let delay = self.delay();
+        if let (None, Some((connection, life))) =
+            (delay, &mut self.clients[caller.client].connections[usize::from(node)])
+        {
+            life.take_if(|_| *connection == caller.connection);
+        }
+        delay
+    }
+}

@@ -19,6 +19,7 @@ pub(crate) const BOUNDS: [Micros; 15] = [
 pub(crate) struct Meter {
     pub reads: Durations,
     pub writes: Durations,
+    pub peeks: Count,
     pub one_round: Count,
     pub repeated: Count,
     pub finishing: Count,
@@ -47,7 +48,7 @@ impl Meter {
         match outcome {
             Outcome::Read(_) => self.reads.observe(took),
             Outcome::Written { .. } => self.writes.observe(took),
-            Outcome::Listed(_) | Outcome::Failed(Failure::Withdrawn) => {}
+            Outcome::Listed(_) | Outcome::Failed(Failure::Withdrawn | Failure::Forbidden) => {}
             Outcome::Stale { .. } => self.stale.add(1),
             Outcome::Failed(Failure::NoQuorum) => self.no_quorum.add(1),
             Outcome::Failed(Failure::Overloaded) => self.overloaded.add(1),

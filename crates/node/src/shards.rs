@@ -1,12 +1,12 @@
 //! This node's replicas and notaries, and the log that the replicas share.
 
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
 use pawl_core::{
-    Entry, Log, Message, NodeId, Position, Record, Refusal, Replica, Report, Response, Settings,
-    ShardId, Usage,
+    Entry, Log, Message, NodeId, Peeked, Position, Record, Refusal, Replica, Report, Response,
+    Settings, ShardId, Tag, Usage,
 };
 use pawl_disk::{DiskLog, Live};
 
@@ -23,6 +23,9 @@ struct Slot {
     replica: Mutex<Replica>,
     /// A hint that can be read without the lock.
     is_serving: AtomicBool,
+    /// A bit for each worker that waits for a write to end, by its index modulo 64. The replica's
+    /// lock orders the setting of a bit with the end of the write.
+    watchers: AtomicU64,
 }
 
 /// The node answers its peers while it reads its disk, before there is a log to append to. A node
@@ -38,6 +41,7 @@ impl Shards {
         let slot = |shard| Slot {
             replica: Mutex::new(Replica::new(settings, node, shard, rand::random())),
             is_serving: AtomicBool::new(false),
+            watchers: AtomicU64::new(0),
         };
         Shards {
             slots: all.clone().map(|shard| is_held(&shard).then(|| slot(shard))).collect(),
@@ -63,7 +67,7 @@ impl Shards {
     }
 
     pub fn is_serving(&self, shard: ShardId) -> bool {
-        self.slot(shard).is_some_and(|slot| slot.is_serving.load(Relaxed))
+        self.serving(shard).is_some()
     }
 
     /// Runs `action` under the lock of this node's replica or notary of the shard, if it has one.
@@ -91,11 +95,36 @@ impl Shards {
         replica.receive(from, message, &self.log)
     }
 
+    pub fn peek(&self, shard: ShardId, key: &[u8], wants_value: bool) -> Option<Peeked> {
+        self.serving(shard)?.replica.lock().peek(key, wants_value)
+    }
+
+    /// If there is no follow-up yet, `worker` becomes one of the shard's watchers.
+    pub fn follow_up(&self, shard: ShardId, key: &[u8], tag: Tag, worker: usize) -> Option<Peeked> {
+        let slot = self.serving(shard)?;
+        let replica = slot.replica.lock();
+        let peeked = replica.follow_up(key, tag);
+        if peeked.is_none() {
+            slot.watchers.fetch_or(1 << (worker % 64), Relaxed);
+        }
+        peeked
+    }
+
+    /// Tells which workers to wake, now that a write has ended.
+    pub fn take_watchers(&self, shard: ShardId) -> impl Fn(usize) -> bool + use<> {
+        let watchers = self.slot(shard).map_or(0, |slot| slot.watchers.swap(0, Relaxed));
+        move |worker| watchers >> (worker % 64) & 1 == 1
+    }
+
     pub fn reports(&self) -> Vec<Report> {
         self.held
             .iter()
             .filter_map(|&shard| self.with(shard, |replica| replica.report(&self.log)))
             .collect()
+    }
+
+    fn serving(&self, shard: ShardId) -> Option<&Slot> {
+        self.slot(shard).filter(|slot| slot.is_serving.load(Relaxed))
     }
 
     fn slot(&self, shard: ShardId) -> Option<&Slot> {

@@ -16,6 +16,8 @@ pub enum Verb {
     /// Needs a quorum.
     Keyed(Keyed),
     Scan,
+    /// Leaves RESP for the protocol of Pawl's own client.
+    Direct,
     /// Answered by this node alone.
     Local(Local),
 }
@@ -138,7 +140,7 @@ fn put_entry(command: &Command, replies: &mut Replies) {
             let flag = if keyed.writes() { "write" } else { "readonly" };
             (flag, 1, if keyed.takes_many_keys() { -1 } else { 1 })
         }
-        Verb::Scan => ("readonly", 0, 0),
+        Verb::Scan | Verb::Direct => ("readonly", 0, 0),
         Verb::Local(_) => ("fast", 0, 0),
     };
     let step = first_key;
@@ -150,7 +152,7 @@ fn put_entry(command: &Command, replies: &mut Replies) {
 
 /// Searched in order, so the busiest come first.
 #[rustfmt::skip]
-static COMMANDS: [Command; 23] = {
+static COMMANDS: [Command; 24] = {
     use Keyed::*;
     const fn keyed(name: &'static str, keyed: Keyed, arity: isize, summary: &'static str) -> Command {
         Command { name, verb: Verb::Keyed(keyed), arity, summary }
@@ -168,6 +170,7 @@ static COMMANDS: [Command; 23] = {
         keyed("del", Del, -2, "Deletes registers that have no version."),
         keyed("exists", Exists, -2, "Counts the registers that hold a value."),
         Command { name: "pawl.scan", verb: Verb::Scan, arity: -2, summary: "cursor [COUNT buckets]: lists keys, deleted ones too." },
+        Command { name: "pawl.direct", verb: Verb::Direct, arity: 2, summary: "format: for Pawl's own client library." },
         local("ping", Local::Ping, -1, "Checks the connection."),
         local("echo", Local::Echo, 2, "Returns its argument."),
         local("hello", Local::Hello, -1, "Chooses RESP2 or RESP3, and may log in."),

@@ -7,6 +7,7 @@ pub mod client;
 mod cluster;
 mod command;
 mod connection;
+mod direct;
 mod info;
 mod inline;
 mod keyed;
@@ -21,6 +22,7 @@ mod session;
 mod slot;
 mod wire;
 
+pub use direct::{DIRECT_FORMAT, Replicas, Welcome, decode_frame, encode_frame};
 pub use server::Server;
 pub use session::Session;
 pub use slot::{SLOTS, shard_of, slot};

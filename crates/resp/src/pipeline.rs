@@ -44,6 +44,10 @@ impl<T> Pipeline<T> {
         self.commands.len() >= MAX_COMMANDS
     }
 
+    pub fn last(&self) -> Option<&T> {
+        self.commands.back().map(|(command, _)| command)
+    }
+
     pub fn step_count(&self) -> usize {
         self.steps.len()
     }

@@ -3,7 +3,7 @@
 
 use pawl_core::{Failure, MAX_KEY_BYTES, MAX_VALUE_BYTES, MAX_VERSION, ShardId};
 
-use crate::MAX_KEYS;
+use crate::{DIRECT_FORMAT, MAX_KEYS};
 
 #[derive(Debug, thiserror::Error)]
 pub enum Refusal {
@@ -47,6 +47,8 @@ pub enum Refusal {
     MayNotWrite,
     #[error("NOPERM a key is outside this user's prefixes")]
     OutsidePrefixes,
+    #[error("NOPERM this user may not do that, or its password no longer works")]
+    Forbidden,
 
     #[error("ERR key too large: {0} bytes, and the limit is {MAX_KEY_BYTES}")]
     KeyTooLarge(usize),
@@ -67,6 +69,10 @@ pub enum Refusal {
     Syntax(&'static str),
     #[error("NOPROTO unsupported protocol version")]
     Protocol,
+    #[error(
+        "ERR PAWL.DIRECT needs a node, and a client library that speaks format {DIRECT_FORMAT}"
+    )]
+    DirectFormat,
     #[error("ERR DB index is out of range: there is only 0")]
     Database,
 
@@ -97,6 +103,7 @@ impl Refusal {
             Failure::Lost => Refusal::Lost(shard),
             Failure::OutOfMemory => Refusal::OutOfMemory(shard),
             Failure::Withdrawn => Refusal::Withdrawn,
+            Failure::Forbidden => Refusal::Forbidden,
             Failure::Uncertain => Refusal::Uncertain(shard),
         }
     }

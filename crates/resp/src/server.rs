@@ -3,12 +3,19 @@
 use pawl_core::{Membership, NodeId, Operation, ShardId};
 use pawl_trust::Access;
 
+use crate::Replicas;
+
 pub trait Server {
     /// Starts an operation. Its one outcome comes later, through [`crate::Session::complete`].
     fn submit(&mut self, ticket: u32, shard: ShardId, operation: Operation);
 
     /// Whether the next command on registers is refused, since there is too much to do.
     fn shed(&mut self) -> bool;
+
+    /// `None` for a server that takes no direct clients.
+    fn replicas(&mut self) -> Option<&mut dyn Replicas> {
+        None
+    }
 
     /// Who may connect now, or `None` if anyone may do anything.
     fn access(&self) -> Option<&Access>;

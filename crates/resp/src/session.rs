@@ -7,19 +7,22 @@
 
 use std::{iter, mem};
 
-use pawl_core::Outcome;
+use pawl_core::{CallReply, Failure, Key, Operation, Outcome, Peeked};
 
 use crate::command::{Command, Keyed, Local, Verb, is};
 use crate::connection::Connection;
+use crate::direct::Direct;
 use crate::pipeline::Pipeline;
 use crate::refusal::Refusal;
 use crate::request::{self, Malformed, Remainder, Request};
-use crate::{MAX_KEYS, Server, keyed, scan};
+use crate::{DIRECT_FORMAT, MAX_KEYS, Server, Welcome, keyed, scan};
 
 /// In every call, `out` is the connection's unsent output, and replies are appended to it.
 pub struct Session {
     connection: Connection,
     pipeline: Pipeline<Running>,
+    /// Set once the client has left RESP.
+    direct: Option<Box<Direct>>,
     /// Input that could not be used when it came, from `leftover_start` on.
     leftover: Vec<u8>,
     leftover_start: usize,
@@ -36,6 +39,7 @@ const MAX_UNSENT_BYTES: usize = 64 << 10;
 enum Running {
     Keyed(Keyed),
     Scan { next_cursor: u32 },
+    Welcome,
     Shed,
 }
 
@@ -58,6 +62,7 @@ impl Session {
         Session {
             connection: Connection::new(id),
             pipeline: Pipeline::new(),
+            direct: None,
             leftover: Vec::new(),
             leftover_start: 0,
             discarding: Remainder::default(),
@@ -87,6 +92,14 @@ impl Session {
     ) {
         // The quorum that answered may have brought the news that this login is revoked.
         self.connection.login.refresh(server.access());
+        if let Some(direct) = &mut self.direct {
+            return direct.complete(
+                ticket,
+                Some(CallReply::Ran(outcome)),
+                &self.connection.login,
+                out,
+            );
+        }
         let (replies, login) = (&mut self.connection.replies(out), &self.connection.login);
         let mut answered = false;
         self.pipeline.finish(ticket, outcome, |running, steps| {
@@ -101,6 +114,14 @@ impl Session {
                 Running::Scan { next_cursor } => {
                     login.require().and_then(|()| scan::answer(next_cursor, steps, login, replies))
                 }
+                Running::Welcome => login.require().and_then(|()| {
+                    if *steps[0].outcome() != Outcome::Failed(Failure::Lost) {
+                        keyed::check(steps)?;
+                    }
+                    replies.bulk(borsh::to_vec(&Welcome::of(server)).expect("it is plain data"));
+                    self.direct = Some(Box::default());
+                    Ok(())
+                }),
                 Running::Shed => Err(Refusal::Overloaded),
             };
             result.unwrap_or_else(|refusal| replies.error(refusal));
@@ -111,6 +132,19 @@ impl Session {
         if self.pipeline.is_empty() {
             self.pipeline.shrink();
         }
+    }
+
+    /// Ends a watch that this session asked for, with the replica's second reply if there is one.
+    pub fn follow_up(
+        &mut self,
+        ticket: u32,
+        peeked: Option<Peeked>,
+        server: &impl Server,
+        out: &mut Vec<u8>,
+    ) {
+        self.connection.login.refresh(server.access());
+        let direct = self.direct.as_mut().expect("only a direct client asks for a watch");
+        direct.complete(ticket, peeked.map(CallReply::FollowUp), &self.connection.login, out);
     }
 
     /// Whether commands are held back because `out` grew long. Once it has been sent, the caller
@@ -137,12 +171,12 @@ impl Session {
 
     /// Whether every whole request so far has its reply in `out`.
     pub fn is_idle(&self) -> bool {
-        self.awaiting == Awaiting::Input && self.pipeline.is_empty()
+        self.awaiting == Awaiting::Input && self.pipeline.is_empty() && self.unanswered() == 0
     }
 
     /// How many operations have been submitted for commands that have no reply yet.
     pub fn unanswered(&self) -> usize {
-        self.pipeline.step_count()
+        self.direct.as_ref().map_or(self.pipeline.step_count(), |direct| direct.unanswered())
     }
 
     /// Whether no login is in force, as of the last request.
@@ -197,6 +231,14 @@ impl Session {
             return Ok(if length > 0 { Ok(length) } else { Err(Awaiting::Input) });
         }
         self.connection.login.refresh(server.access());
+        if let Some(direct) = &mut self.direct {
+            let taken = direct.take_call(input, &self.connection.login, server, out);
+            self.connection.closing = taken.is_err();
+            return Ok(taken.unwrap_or(Some(input.len())).ok_or(Awaiting::Input));
+        }
+        if self.pipeline.last().is_some_and(|running| matches!(running, Running::Welcome)) {
+            return Ok(Err(Awaiting::Pipeline));
+        }
         let limit = match self.connection.login.require() {
             Ok(()) => MAX_REQUEST_BYTES,
             Err(_) => MAX_ANONYMOUS_REQUEST_BYTES,
@@ -262,6 +304,15 @@ impl Session {
                 self.await_empty_pipeline()?;
                 let (next_cursor, operations) = scan::operations(arguments, shards)?;
                 self.pipeline.start(Running::Scan { next_cursor }, operations, server);
+            }
+            // A peek asks no quorum, so it would not bring this node the news of a revocation. One
+            // read by a quorum, now, makes sure that the password was good when the client came.
+            Verb::Direct => {
+                self.await_empty_pipeline()?;
+                let replicas = server.replicas().filter(|_| is(arguments[0], DIRECT_FORMAT));
+                let shard = replicas.ok_or(Refusal::DirectFormat)?.readable_shard();
+                let read = Operation::Read { key: Key::new(b"") };
+                self.pipeline.start(Running::Welcome, iter::once((shard, read)), server);
             }
             Verb::Local(verb) => {
                 self.await_empty_pipeline()?;

@@ -2,6 +2,7 @@
 
 mod client;
 mod door;
+mod follow_ups;
 mod laggards;
 mod server;
 mod shedder;
@@ -97,7 +98,8 @@ impl Clients {
         if self.has_work() {
             return Some(0);
         }
-        Some(self.laggards.deadline()?.saturating_sub(now))
+        let deadlines = self.laggards.deadline().into_iter().chain(self.desk.follow_ups.deadline());
+        Some(deadlines.min()?.saturating_sub(now))
     }
 
     pub fn are_idle(&self) -> bool {
@@ -157,6 +159,20 @@ impl Clients {
         }
         self.outcomes = outcomes;
         were_any
+    }
+
+    /// Gives a second reply to the peeks whose writes have ended.
+    pub fn follow_up(&mut self, exchange: &mut Exchange) {
+        let due = self.desk.follow_ups.take_due(&self.node.shards, self.worker, exchange.links.now);
+        self.desk.refresh_access();
+        for (callers, peeked) in due {
+            for (slot, ticket) in callers {
+                let client = &mut self.all[slot];
+                let server = &self.desk.serve(slot, &mut client.backlog, exchange);
+                client.session.follow_up(ticket, peeked.clone(), server, &mut client.output);
+                self.touch(slot);
+            }
+        }
     }
 
     /// Sends replies, and decides what comes next for each client that this turn touched.

@@ -3,10 +3,14 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
-use pawl_core::{Failure, Membership, Micros, NodeId, Operation, Outcome, ShardId, Ticket};
+use pawl_core::{
+    Failure, Key, Membership, Micros, NodeId, Operation, Outcome, Peeked, ShardId, ShardState, Tag,
+    Ticket,
+};
 use pawl_trust::{Access, Verified};
 use slab::Slab;
 
+use super::follow_ups::FollowUps;
 use super::shedder::{Backlog, Shedder};
 use crate::meter::Meter;
 use crate::node::Node;
@@ -22,6 +26,7 @@ pub(super) struct Desk {
     /// Counts operations.
     pub submitted: u64,
     pub shedder: Shedder,
+    pub follow_ups: FollowUps,
     /// This worker's copy, so that checking a request takes no lock.
     access: Arc<Verified<Access>>,
 }
@@ -50,6 +55,7 @@ impl Desk {
             pending: Slab::new(),
             submitted: 0,
             shedder: Shedder::default(),
+            follow_ups: FollowUps::default(),
             access: node.access(),
         }
     }
@@ -87,7 +93,34 @@ impl Desk {
     }
 }
 
+impl pawl_resp::Replicas for Serving<'_> {
+    fn readable_shard(&self) -> ShardId {
+        let (node, view) = (&self.desk.node, self.desk.node.view.read());
+        let is_readable = |&shard: &ShardId| {
+            let reports = view.reports(shard, &node.settings);
+            let state = ShardState::of(node.settings.membership(shard), &reports);
+            matches!(state, ShardState::Serving | ShardState::ReadOnly)
+        };
+        let (held, all) =
+            (node.shards.held().iter().copied(), 0..node.settings.memberships.len() as ShardId);
+        held.clone().chain(all).find(is_readable).or(held.min()).unwrap_or(0)
+    }
+
+    fn peek(&mut self, shard: ShardId, key: &[u8], wants_value: bool) -> Option<Peeked> {
+        self.desk.meter().peeks.add(1);
+        self.desk.node.shards.peek(shard, key, wants_value)
+    }
+
+    fn watch(&mut self, ticket: u32, shard: ShardId, key: Key, tag: Tag) {
+        self.desk.follow_ups.add((self.slot, ticket), shard, key, tag, self.exchange.links.now);
+    }
+}
+
 impl pawl_resp::Server for Serving<'_> {
+    fn replicas(&mut self) -> Option<&mut dyn pawl_resp::Replicas> {
+        Some(self)
+    }
+
     fn submit(&mut self, ticket: u32, shard: ShardId, operation: Operation) {
         let Exchange { coordinator, links, .. } = self.exchange;
         self.desk.shedder.on_operation(self.backlog, links.now);

@@ -121,6 +121,10 @@ impl Exchange {
                         // a witness and put this replica into service.
                         self.follow_access();
                         self.respond(route, response);
+                    } else {
+                        let is_watcher = self.node.shards.take_watchers(shard);
+                        let workers = self.node.workers.iter().enumerate();
+                        workers.filter(|it| is_watcher(it.0)).for_each(|it| it.1.mailbox.wake());
                     }
                 }
                 (_, Frame::Access(access)) => self.node.offer_access(*access),

@@ -75,6 +75,7 @@ impl Worker {
         let peers_heard = self.node.now();
         self.clients.receive(&mut self.exchange);
         while self.clients.complete(&mut self.exchange) {}
+        self.clients.follow_up(&mut self.exchange);
         let clients_heard = self.node.now();
         // Peers first: other nodes' clients are waiting for them, with a hop still to go.
         self.exchange.links.flush();

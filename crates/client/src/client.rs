@@ -1,0 +1,201 @@
+//! What a program calls.
+
+use std::pin::Pin;
+use std::sync::Arc;
+use std::task::{Context, Poll, ready};
+
+use parking_lot::Mutex;
+use pawl_core::{
+    BUCKETS, DirectCounts, Failure, Key, MAX_KEY_BYTES, MAX_VALUE_BYTES, MAX_VERSION, Operation,
+    Outcome, Record, ShardId, Tag,
+};
+use pawl_resp::{shard_of, slot};
+use tokio::sync::{mpsc, oneshot};
+
+use crate::driver::{Driver, Request};
+use crate::{Config, ConnectError, Error};
+
+const MAX_QUEUED: usize = 1 << 16;
+
+/// One connection to each node, shared by all clones. They close when the last is dropped.
+///
+/// Every request ends within two seconds. Requests that overlap may take effect in any order.
+#[derive(Clone)]
+pub struct Client {
+    requests: mpsc::Sender<Request>,
+    shards: usize,
+    stats: Arc<Mutex<Stats>>,
+}
+
+/// What a register held at some moment while it was being read.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Register(Option<Record>);
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Stats {
+    pub counts: DirectCounts,
+    /// The nodes that hold replicas, and how many of them are connected.
+    pub nodes: usize,
+    pub connected: usize,
+}
+
+/// An operation that has begun. Dropping this does not call it off.
+pub struct Pending(Option<oneshot::Receiver<Outcome>>);
+
+impl Client {
+    /// Returns once one node has let it in and the others have had a moment to. From then on it
+    /// reconnects by itself.
+    pub async fn connect(config: Config) -> Result<Client, ConnectError> {
+        let (requests, inbox) = mpsc::channel(MAX_QUEUED);
+        let stats = Arc::default();
+        let driver = Driver::connect(config, inbox, Arc::clone(&stats)).await?;
+        let shards = driver.shard_count();
+        tokio::spawn(driver.run());
+        Ok(Client { requests, shards, stats })
+    }
+
+    /// Reads one register.
+    pub async fn get(&self, key: impl AsRef<[u8]>) -> Result<Register, Error> {
+        register(self.read(key.as_ref())?.await)
+    }
+
+    /// Reads several registers at once, such as all of one merchant's. Each is current by itself,
+    /// but together they are no snapshot.
+    pub async fn fetch(
+        &self,
+        keys: impl IntoIterator<Item = impl AsRef<[u8]>>,
+    ) -> Result<Vec<Register>, Error> {
+        let reads: Result<Vec<_>, _> =
+            keys.into_iter().map(|key| self.read(key.as_ref())).collect();
+        let mut registers = Vec::new();
+        for read in reads? {
+            registers.push(register(read.await)?);
+        }
+        Ok(registers)
+    }
+
+    /// Puts a new version in force, as `PAWL.SET` does. Once this has succeeded, nobody is served an
+    /// older one. It is safe to repeat, even after [`Error::Uncertain`]. Give each version one value.
+    pub async fn rotate(
+        &self,
+        key: impl AsRef<[u8]>,
+        version: u64,
+        value: impl AsRef<[u8]>,
+    ) -> Result<(), Error> {
+        self.write(key.as_ref(), Some(version), Some(value.as_ref())).await
+    }
+
+    /// Deletes a versioned register, as `PAWL.DEL` does. It is safe to repeat.
+    pub async fn delete(&self, key: impl AsRef<[u8]>, version: u64) -> Result<(), Error> {
+        self.write(key.as_ref(), Some(version), None).await
+    }
+
+    /// Writes a register that has no version, as `SET` does, or deletes it if `value` is `None`.
+    /// It is sent only once, so a node that fails at that moment makes it [`Error::Uncertain`].
+    pub async fn set(&self, key: impl AsRef<[u8]>, value: Option<&[u8]>) -> Result<(), Error> {
+        self.write(key.as_ref(), None, value).await
+    }
+
+    /// How many parts [`Client::list`] divides the keys into.
+    pub fn parts(&self) -> usize {
+        self.shards * usize::from(BUCKETS)
+    }
+
+    /// The keys in one part, deleted ones included.
+    ///
+    /// # Panics
+    /// Unless `part` is below [`Client::parts`].
+    pub async fn list(&self, part: usize) -> Result<Vec<Key>, Error> {
+        assert!(part < self.parts());
+        let (shard, bucket) = (part / usize::from(BUCKETS), part % usize::from(BUCKETS));
+        match self.begin(shard as ShardId, Operation::List { bucket: bucket as u16 }).await {
+            Outcome::Listed(keys) => Ok(keys),
+            other => Err(refusal(&other)),
+        }
+    }
+
+    pub fn shard_count(&self) -> usize {
+        self.shards
+    }
+
+    /// Begins an operation at once, for a program that passes on the requests of others. The
+    /// operation must be within Pawl's limits, and `shard` must be the one that its key belongs to.
+    pub fn begin(&self, shard: ShardId, operation: Operation) -> Pending {
+        let (reply, outcome) = oneshot::channel();
+        Pending(self.requests.try_send(Request { shard, operation, reply }).ok().map(|()| outcome))
+    }
+
+    pub fn stats(&self) -> Stats {
+        *self.stats.lock()
+    }
+
+    fn read(&self, key: &[u8]) -> Result<Pending, Error> {
+        let (shard, key) = self.locate(key)?;
+        Ok(self.begin(shard, Operation::Read { key }))
+    }
+
+    async fn write(
+        &self,
+        key: &[u8],
+        version: Option<u64>,
+        value: Option<&[u8]>,
+    ) -> Result<(), Error> {
+        if version.is_some_and(|version| !(1..=MAX_VERSION).contains(&version)) {
+            return Err(Error::BadVersion);
+        }
+        if value.is_some_and(|value| value.len() > MAX_VALUE_BYTES) {
+            return Err(Error::TooLarge);
+        }
+        let ((shard, key), version) = (self.locate(key)?, version.unwrap_or(0));
+        let write = Operation::Write { key, version, value: value.map(Box::from) };
+        match self.begin(shard, write).await {
+            Outcome::Written { .. } => Ok(()),
+            other => Err(refusal(&other)),
+        }
+    }
+
+    fn locate(&self, key: &[u8]) -> Result<(ShardId, Key), Error> {
+        let located = || (shard_of(slot(key), self.shards), Key::new(key));
+        (key.len() <= MAX_KEY_BYTES).then(located).ok_or(Error::TooLarge)
+    }
+}
+
+impl Register {
+    /// 0 if the register has never had a versioned write.
+    pub fn version(&self) -> u64 {
+        Tag::of(self.0.as_ref()).version
+    }
+
+    /// `None` if it has been deleted, or has never been written.
+    pub fn value(&self) -> Option<&[u8]> {
+        self.0.as_ref()?.value()
+    }
+}
+
+impl Future for Pending {
+    type Output = Outcome;
+
+    fn poll(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<Outcome> {
+        // The sender is dropped only if the runtime shuts down under the client.
+        Poll::Ready(match &mut self.0 {
+            None => Outcome::Failed(Failure::Overloaded),
+            Some(outcome) => ready!(Pin::new(outcome).poll(context))
+                .unwrap_or(Outcome::Failed(Failure::Uncertain)),
+        })
+    }
+}
+
+fn register(outcome: Outcome) -> Result<Register, Error> {
+    match outcome {
+        Outcome::Read(record) => Ok(Register(record)),
+        other => Err(refusal(&other)),
+    }
+}
+
+fn refusal(outcome: &Outcome) -> Error {
+    match *outcome {
+        Outcome::Stale { version } => Error::Stale { version },
+        Outcome::Failed(failure) => failure.into(),
+        _ => unreachable!("an operation ends as its own kind, or is refused"),
+    }
+}

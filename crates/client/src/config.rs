@@ -1,0 +1,50 @@
+//! Where a cluster is, and how to be let in.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use pawl_trust::{Address, ClientSettings};
+use rustls::ClientConfig;
+
+use crate::ConnectError;
+
+#[derive(Clone)]
+pub struct Config {
+    /// The client ports of some nodes. One that answers is enough, since it names the others.
+    pub addresses: Vec<Address>,
+    pub(crate) credentials: Option<Credentials>,
+}
+
+#[derive(Clone)]
+pub(crate) struct Credentials {
+    /// It trusts the cluster's own authority, and no other.
+    pub tls: Arc<ClientConfig>,
+    pub user: String,
+    password: String,
+    password_file: PathBuf,
+}
+
+impl Config {
+    /// Reads the `clients` folder that `pawl plan` wrote in `dir`, to log in as `user`.
+    pub fn from_folder(dir: impl AsRef<Path>, user: &str) -> Result<Config, ConnectError> {
+        let ClientSettings { addresses, tls, user, password, password_file } =
+            ClientSettings::load_as(dir.as_ref(), user)?;
+        let credentials = |(tls, password)| Credentials { tls, user, password, password_file };
+        Ok(Config { addresses, credentials: tls.zip(password).map(credentials) })
+    }
+
+    /// For a cluster that was planned with `--insecure-clients`. Nothing then stops the host from
+    /// posing as a node.
+    pub fn insecure(addresses: Vec<Address>) -> Config {
+        Config { addresses, credentials: None }
+    }
+}
+
+impl Credentials {
+    /// The file is read for each connection, so that a rotated password needs no restart.
+    pub fn password(&self) -> String {
+        let current = fs::read_to_string(&self.password_file);
+        current.map_or_else(|_| self.password.clone(), |text| text.trim().to_owned())
+    }
+}

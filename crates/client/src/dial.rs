@@ -1,0 +1,108 @@
+//! Opening a connection: TLS, the login, and the node's welcome.
+
+use std::io;
+use std::pin::Pin;
+use std::time::Duration;
+
+use pawl_resp::client::{Reply, encode_command, parse_reply};
+use pawl_resp::{DIRECT_FORMAT, Welcome};
+use pawl_trust::Address;
+use rustls::pki_types::ServerName;
+use socket2::{SockRef, TcpKeepalive};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufReader};
+use tokio::net::TcpStream;
+use tokio::task::JoinSet;
+use tokio::time::timeout;
+use tokio_rustls::TlsConnector;
+
+use crate::config::Credentials;
+use crate::{Config, ConnectError};
+
+/// Short, because the kernel resends a lost SYN ever more slowly.
+const CONNECT_TIMEOUT: Duration = Duration::from_millis(1_500);
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
+/// How long the first node has to itself, before the next is tried beside it.
+const HEAD_START: Duration = Duration::from_millis(50);
+/// Finds out about a machine that lost power while the connection was idle.
+const KEEPALIVE: Duration = Duration::from_secs(60);
+/// rustls would otherwise read from the socket 4 KB at a time.
+const TLS_READ_BYTES: usize = 32 << 10;
+const MAX_WELCOME_BYTES: usize = 16 << 20;
+
+pub(crate) trait Io: AsyncRead + AsyncWrite + Send {}
+impl<T: AsyncRead + AsyncWrite + Send> Io for T {}
+pub(crate) type Stream = Pin<Box<dyn Io>>;
+
+pub(crate) type Dialled = Result<(Stream, Welcome), ConnectError>;
+
+/// Connects to whichever node answers first.
+pub(crate) async fn any(config: &Config) -> Dialled {
+    let mut untried = config.addresses.clone();
+    let first = rand::random_range(0..untried.len().max(1));
+    untried.rotate_left(first);
+    let (mut attempts, mut failure) = (JoinSet::new(), ConnectError::NoAddress);
+    while !(untried.is_empty() && attempts.is_empty()) {
+        if let Some(address) = untried.pop() {
+            attempts.spawn(dial(address, config.credentials.clone()));
+        }
+        match timeout(HEAD_START, attempts.join_next()).await {
+            Ok(Some(Ok(Ok(connection)))) => return Ok(connection),
+            // A refusal says more than a node that is down does.
+            Ok(Some(Ok(Err(error)))) if !matches!(failure, ConnectError::Refused { .. }) => {
+                failure = error
+            }
+            _ => {}
+        }
+    }
+    Err(failure)
+}
+
+pub(crate) async fn dial(address: Address, credentials: Option<Credentials>) -> Dialled {
+    let opened = timeout(HANDSHAKE_TIMEOUT, open(&address, credentials)).await;
+    match opened.unwrap_or_else(|elapsed| Err(elapsed.into())) {
+        Ok(Ok(connection)) => Ok(connection),
+        Ok(Err(reason)) => Err(ConnectError::Refused { address, reason }),
+        Err(cause) => Err(ConnectError::Unreachable { address, cause }),
+    }
+}
+
+/// The inner error is the node's own.
+async fn open(
+    address: &Address,
+    credentials: Option<Credentials>,
+) -> io::Result<Result<(Stream, Welcome), String>> {
+    let socket =
+        timeout(CONNECT_TIMEOUT, TcpStream::connect((&*address.host, address.port))).await??;
+    socket.set_nodelay(true)?;
+    SockRef::from(&socket).set_tcp_keepalive(&TcpKeepalive::new().with_time(KEEPALIVE))?;
+    let mut greeting = Vec::new();
+    let mut stream: Stream = match credentials {
+        None => Box::pin(socket),
+        Some(credentials) => {
+            let (user, password) = (&credentials.user, credentials.password());
+            encode_command(&mut greeting, &[b"AUTH", user.as_bytes(), password.as_bytes()]);
+            let name = ServerName::try_from(address.host.clone()).map_err(io::Error::other)?;
+            let socket = BufReader::with_capacity(TLS_READ_BYTES, socket);
+            Box::pin(TlsConnector::from(credentials.tls).connect(name, socket).await?)
+        }
+    };
+    encode_command(&mut greeting, &[b"PAWL.DIRECT", DIRECT_FORMAT.as_bytes()]);
+    stream.write_all(&greeting).await?;
+    stream.flush().await?;
+
+    let mut input = Vec::new();
+    loop {
+        match parse_reply(&input).map_err(io::Error::other)? {
+            Some((Reply::Bulk(welcome), _)) => {
+                return Ok(Ok((stream, borsh::from_slice(welcome)?)));
+            }
+            Some((Reply::Error(text), _)) => return Ok(Err(String::from_utf8_lossy(text).into())),
+            Some((_, length)) => drop(input.drain(..length)),
+            None => {
+                if input.len() > MAX_WELCOME_BYTES || stream.read_buf(&mut input).await? == 0 {
+                    return Err(io::ErrorKind::UnexpectedEof.into());
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,255 @@
+//! The task behind a client. Each turn takes all the replies and requests that have come, and then
+//! writes once to each node. So the busier it is, the more reads share a packet.
+
+use std::collections::BTreeSet;
+use std::future::poll_fn;
+use std::io;
+use std::pin::Pin;
+use std::sync::Arc;
+use std::task::{Context, Poll};
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use pawl_core::{
+    CallId, CallReply, DirectClient, Failure, Membership, Micros, NodeId, Operation, Outcome,
+    ShardId, Ticket,
+};
+use pawl_resp::Welcome;
+use pawl_trust::Address;
+use slab::Slab;
+use tokio::sync::{mpsc, oneshot};
+use tokio::task::JoinSet;
+use tokio::time::{Instant, Sleep, sleep, timeout};
+
+use crate::dial::{self, Dialled, Stream};
+use crate::link::Links;
+use crate::{Config, ConnectError, Stats};
+
+/// How long `connect` waits for the other nodes, once one has answered.
+const GRACE: Duration = Duration::from_millis(500);
+const SHORTEST_REDIAL: Duration = Duration::from_millis(25);
+const LONGEST_REDIAL: Duration = Duration::from_secs(1);
+/// After a partition TCP may take minutes to try again, so a silent connection is replaced.
+const LONGEST_SILENCE: Micros = 3_000_000;
+const REVIEW_INTERVAL: Micros = 500_000;
+const REQUESTS_PER_TURN: usize = 1_024;
+const IDLE: Duration = Duration::from_secs(3_600);
+
+pub(crate) struct Request {
+    pub shard: ShardId,
+    pub operation: Operation,
+    pub reply: oneshot::Sender<Outcome>,
+}
+
+pub(crate) struct Driver {
+    core: DirectClient,
+    links: Links,
+    config: Config,
+    /// Indexed by node, as the last welcome gave them.
+    advertised: Vec<Address>,
+    /// Each gives its node, and how many dials to it had failed before.
+    dials: JoinSet<(NodeId, u32, Dialled)>,
+    /// The last dial that reached a node was refused for its password.
+    is_locked_out: bool,
+    inbox: mpsc::Receiver<Request>,
+    /// By ticket.
+    waiting: Slab<oneshot::Sender<Outcome>>,
+    timer: Pin<Box<Sleep>>,
+    began: Instant,
+    reviewed_at: Micros,
+    stats: Arc<Mutex<Stats>>,
+    requests: Vec<Request>,
+    replies: Vec<(NodeId, CallId, CallReply)>,
+    outcomes: Vec<(Ticket, Outcome)>,
+}
+
+impl Driver {
+    pub async fn connect(
+        config: Config,
+        inbox: mpsc::Receiver<Request>,
+        stats: Arc<Mutex<Stats>>,
+    ) -> Result<Driver, ConnectError> {
+        let (stream, welcome) = dial::any(&config).await?;
+        let replicas = welcome.memberships.iter().flat_map(Membership::replicas);
+        let mut others: BTreeSet<NodeId> = replicas.copied().collect();
+        stats.lock().nodes = others.len();
+        let mut driver = Driver {
+            core: DirectClient::new(welcome.memberships.clone(), rand::random()),
+            links: Links::default(),
+            config,
+            advertised: Vec::new(),
+            dials: JoinSet::new(),
+            is_locked_out: false,
+            inbox,
+            waiting: Slab::new(),
+            timer: Box::pin(sleep(IDLE)),
+            began: Instant::now(),
+            reviewed_at: 0,
+            stats,
+            requests: Vec::new(),
+            replies: Vec::new(),
+            outcomes: Vec::new(),
+        };
+        driver.learn_addresses(&welcome);
+        if others.remove(&welcome.node) {
+            driver.on_connected(welcome.node, stream);
+        }
+        others.iter().for_each(|&node| driver.dial(node, 0));
+        let first_attempts = async {
+            while !others.is_empty()
+                && let Some(Ok((node, failures, dialled))) = driver.dials.join_next().await
+            {
+                others.remove(&node);
+                driver.on_dialled(node, failures, dialled);
+            }
+        };
+        timeout(GRACE, first_attempts).await.ok();
+        Ok(driver)
+    }
+
+    pub fn shard_count(&self) -> usize {
+        self.core.memberships().len()
+    }
+
+    /// Ends when every client has been dropped, and every request answered.
+    pub async fn run(mut self) {
+        // A turn bounds its own work. If Tokio cut it short, replies in hand would seem late.
+        tokio::task::unconstrained(poll_fn(|context| self.take_turn(context))).await
+    }
+
+    fn take_turn(&mut self, context: &mut Context) -> Poll<()> {
+        while let Poll::Ready(Some(Ok((node, failures, dialled)))) =
+            self.dials.poll_join_next(context)
+        {
+            self.on_dialled(node, failures, dialled);
+        }
+        // The runtime looks at the sockets before it fires a timer, so a timer that has fired by
+        // now was not overtaken by any reply that is still unread.
+        let is_timer_due = self.timer.is_elapsed();
+        let mut failed = Vec::new();
+        self.links.receive(context, &mut self.replies, &mut failed);
+        let now = self.began.elapsed().as_micros() as Micros;
+        for (node, id, reply) in self.replies.drain(..) {
+            self.core.on_reply(node, id, reply, now, &mut self.links);
+        }
+        if is_timer_due {
+            self.core.tick(now, &mut self.links);
+        }
+        self.find_silent(now, &mut failed);
+        let is_open = self.take_requests(now, context);
+        loop {
+            failed.drain(..).for_each(|(node, error)| self.on_failed(node, &error, now));
+            self.core.before_sending();
+            self.links.flush(&mut failed);
+            if failed.is_empty() {
+                break;
+            }
+        }
+        self.return_outcomes();
+        self.set_timer(context);
+        if is_open || !self.waiting.is_empty() { Poll::Pending } else { Poll::Ready(()) }
+    }
+
+    /// False once no more can come.
+    fn take_requests(&mut self, now: Micros, context: &mut Context) -> bool {
+        let mut room = REQUESTS_PER_TURN;
+        while room > 0 {
+            match self.inbox.poll_recv_many(context, &mut self.requests, room) {
+                Poll::Pending => return true,
+                Poll::Ready(0) => return false,
+                Poll::Ready(count) => room -= count,
+            }
+            let is_refused = self.is_locked_out && self.links.connected().next().is_none();
+            for Request { shard, operation, reply } in self.requests.drain(..) {
+                if is_refused {
+                    reply.send(Outcome::Failed(Failure::Forbidden)).ok();
+                } else {
+                    let ticket = self.waiting.insert(reply) as Ticket;
+                    self.core.submit(ticket, shard, operation, now, &mut self.links);
+                }
+            }
+        }
+        context.waker().wake_by_ref();
+        true
+    }
+
+    fn return_outcomes(&mut self) {
+        self.stats.lock().counts = self.core.counts();
+        self.core.take_outcomes(&mut self.outcomes);
+        for (ticket, outcome) in self.outcomes.drain(..) {
+            self.waiting.remove(ticket as usize).send(outcome).ok();
+        }
+    }
+
+    fn set_timer(&mut self, context: &mut Context) {
+        let after = |at| self.began + Duration::from_micros(at);
+        let deadline = self.core.wake_at().map_or_else(|| Instant::now() + IDLE, after);
+        self.timer.as_mut().reset(deadline);
+        if self.timer.as_mut().poll(context).is_ready() {
+            context.waker().wake_by_ref();
+        }
+    }
+
+    fn find_silent(&mut self, now: Micros, failed: &mut Vec<(NodeId, io::Error)>) {
+        if now >= self.reviewed_at + REVIEW_INTERVAL {
+            self.reviewed_at = now;
+            let silent =
+                self.links.connected().filter(|&it| self.core.silence(it, now) > LONGEST_SILENCE);
+            failed.extend(silent.map(|node| (node, io::ErrorKind::TimedOut.into())));
+        }
+    }
+
+    fn on_failed(&mut self, node: NodeId, error: &io::Error, now: Micros) {
+        if self.links.connected().any(|open| open == node) {
+            tracing::warn!(node, %error, "lost the connection to a node");
+            self.links.close(node);
+            self.core.on_disconnected(node, now, &mut self.links);
+            self.stats.lock().connected -= 1;
+            self.dial(node, 0);
+        }
+    }
+
+    fn on_connected(&mut self, node: NodeId, stream: Stream) {
+        self.is_locked_out = false;
+        self.links.open(node, stream);
+        self.core.on_connected(node);
+        self.stats.lock().connected += 1;
+    }
+
+    fn on_dialled(&mut self, node: NodeId, failures: u32, dialled: Dialled) {
+        match dialled {
+            // An address may lead to the wrong node, which must not then be counted twice.
+            Ok((stream, welcome)) if welcome.node == node => {
+                self.learn_addresses(&welcome);
+                return self.on_connected(node, stream);
+            }
+            Ok((_, welcome)) => tracing::warn!(node, found = welcome.node, "an address is wrong"),
+            Err(error) => {
+                if let ConnectError::Refused { reason, .. } = &error {
+                    self.is_locked_out = reason.starts_with("WRONGPASS");
+                }
+                tracing::debug!(node, %error, "cannot connect to a node");
+            }
+        }
+        self.dial(node, failures.saturating_add(1));
+    }
+
+    fn learn_addresses(&mut self, welcome: &Welcome) {
+        let address = |(host, port): &(String, u16)| Address { host: host.clone(), port: *port };
+        self.advertised = welcome.addresses.iter().map(address).collect();
+    }
+
+    /// The nodes' hosts choose the advertised address, and the configured one may be out of date. So
+    /// the two take turns. The pause is uneven, so that many clients do not all come back at once.
+    fn dial(&mut self, node: NodeId, failures: u32) {
+        let lists = [&self.advertised, &self.config.addresses];
+        let known: Vec<_> = lists.iter().filter_map(|list| list.get(usize::from(node))).collect();
+        let Some(turn) = (failures as usize).checked_rem(known.len()) else { return };
+        let (address, credentials) = (known[turn].clone(), self.config.credentials.clone());
+        let pause = (SHORTEST_REDIAL * ((1 << failures.min(8)) - 1)).min(LONGEST_REDIAL);
+        self.dials.spawn(async move {
+            sleep(pause.mul_f32(rand::random_range(0.5..1.0))).await;
+            (node, failures, dial::dial(address, credentials).await)
+        });
+    }
+}

@@ -1,0 +1,56 @@
+//! What can go wrong.
+
+use pawl_core::{Failure, MAX_KEY_BYTES, MAX_VALUE_BYTES, MAX_VERSION};
+use pawl_trust::Address;
+
+/// Why a request has no result. After any of these but `Uncertain`, nothing was written.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[non_exhaustive]
+pub enum Error {
+    #[error("too few of the register's replicas answered in time, so try again")]
+    Unavailable,
+    #[error("too many requests are waiting, so try again later")]
+    Overloaded,
+    #[error("the shard is halted or not initialised, and `pawl status` says what it needs")]
+    Halted,
+    #[error("the register's value is on no disk that Pawl has, and writing it anew mends it")]
+    Lost,
+    #[error("the register's nodes are at their memory quota")]
+    OutOfMemory,
+    #[error("this user may not do that, or its password no longer works")]
+    Forbidden,
+    #[error("version {version} is in force, and only a higher one replaces it")]
+    Stale { version: u64 },
+    #[error("the write may or may not take effect")]
+    Uncertain,
+    #[error("a key has at most {MAX_KEY_BYTES} bytes, and a value at most {MAX_VALUE_BYTES}")]
+    TooLarge,
+    #[error("a version must be from 1 to {MAX_VERSION}")]
+    BadVersion,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum ConnectError {
+    #[error(transparent)]
+    Folder(#[from] pawl_trust::Error),
+    #[error("{address} refused the login: {reason}")]
+    Refused { address: Address, reason: String },
+    #[error("no node could be reached. For {address}, the cause was: {cause}")]
+    Unreachable { address: Address, cause: std::io::Error },
+    #[error("no node's address was given")]
+    NoAddress,
+}
+
+impl From<Failure> for Error {
+    fn from(failure: Failure) -> Error {
+        match failure {
+            Failure::NoQuorum | Failure::Withdrawn => Error::Unavailable,
+            Failure::Overloaded => Error::Overloaded,
+            Failure::Halted => Error::Halted,
+            Failure::Lost => Error::Lost,
+            Failure::OutOfMemory => Error::OutOfMemory,
+            Failure::Forbidden => Error::Forbidden,
+            Failure::Uncertain => Error::Uncertain,
+        }
+    }
+}

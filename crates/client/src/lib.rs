@@ -1,0 +1,30 @@
+//! Pawl's client. It reads from two replicas at once, in one round trip, and asks a third if one is
+//! late, so that a dead machine costs a few milliseconds and no error. It caches nothing.
+//!
+//! ```no_run
+//! # async fn example() -> Result<(), Box<dyn std::error::Error>> {
+//! use pawl_client::{Client, Config};
+//!
+//! let client = Client::connect(Config::from_folder("pawl-dev", "writer")?).await?;
+//! client.rotate("m:{acme}:key-version", 7, "key-seven").await?;
+//!
+//! let registers = client.fetch(["m:{acme}:key-version", "m:{acme}:fence"]).await?;
+//! assert_eq!(registers[0].version(), 7);
+//! assert_eq!(registers[0].value(), Some(&b"key-seven"[..]));
+//! # Ok(()) }
+//! ```
+//!
+//! It needs a Tokio runtime with I/O and timers enabled. Whom to ask, when, and what the replies
+//! mean is decided by [`pawl_core::DirectClient`], which the simulator drives too. This crate adds
+//! the connections.
+
+mod client;
+mod config;
+mod dial;
+mod driver;
+mod error;
+mod link;
+
+pub use client::{Client, Pending, Register, Stats};
+pub use config::Config;
+pub use error::{ConnectError, Error};

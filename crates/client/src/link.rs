@@ -1,0 +1,150 @@
+//! The connections to the nodes. One task serves them all, and looks only at those that are ready.
+
+use std::io;
+use std::sync::Arc;
+use std::task::{Context, Poll, Wake, Waker};
+
+use parking_lot::Mutex;
+use pawl_core::{Call, CallId, CallReply, Calls, NodeId};
+use pawl_resp::{decode_frame, encode_frame};
+use tokio::io::ReadBuf;
+
+use crate::dial::Stream;
+
+/// A connection that falls this far behind is closed.
+const MAX_UNSENT_BYTES: usize = 32 << 20;
+/// A listing is the longest reply.
+const MAX_REPLY_BYTES: usize = 64 << 20;
+const READ_BYTES: usize = 16 << 10;
+/// So that one busy connection does not hold up the others.
+const READS_PER_TURN: usize = 16;
+
+#[derive(Default)]
+pub(crate) struct Links {
+    /// Indexed by node.
+    all: Vec<Option<Link>>,
+    unflushed: Vec<NodeId>,
+    ready: Arc<Ready>,
+}
+
+struct Link {
+    stream: Stream,
+    waker: Waker,
+    /// The start of a frame whose end has not come.
+    input: Vec<u8>,
+    output: Vec<u8>,
+}
+
+/// The nodes whose sockets have had an event, and the task to wake for it.
+#[derive(Default)]
+struct Ready(Mutex<(Vec<NodeId>, Option<Waker>)>);
+
+struct LinkWaker(NodeId, Arc<Ready>);
+
+impl Links {
+    pub fn open(&mut self, node: NodeId, stream: Stream) {
+        let index = usize::from(node);
+        self.all.resize_with(self.all.len().max(index + 1), || None);
+        let waker = Waker::from(Arc::new(LinkWaker(node, Arc::clone(&self.ready))));
+        waker.wake_by_ref();
+        self.all[index] = Some(Link { stream, waker, input: Vec::new(), output: Vec::new() });
+    }
+
+    pub fn close(&mut self, node: NodeId) {
+        self.all[usize::from(node)] = None;
+    }
+
+    pub fn connected(&self) -> impl Iterator<Item = NodeId> {
+        (0..).zip(&self.all).filter_map(|(node, link)| link.is_some().then_some(node))
+    }
+
+    /// Adds what has come to `replies`, and the connections that have failed to `failed`.
+    pub fn receive(
+        &mut self,
+        context: &Context,
+        replies: &mut Vec<(NodeId, CallId, CallReply)>,
+        failed: &mut Vec<(NodeId, io::Error)>,
+    ) {
+        let ready = {
+            let (nodes, task) = &mut *self.ready.0.lock();
+            task.get_or_insert_with(|| context.waker().clone()).clone_from(context.waker());
+            std::mem::take(nodes)
+        };
+        for node in ready {
+            let Some(link) = &mut self.all[usize::from(node)] else { continue };
+            let received = link.receive(|id, reply| replies.push((node, id, reply)));
+            failed.extend(received.err().map(|error| (node, error)));
+            // The event may have been that there is room to write again.
+            self.unflushed.push(node);
+        }
+    }
+
+    pub fn flush(&mut self, failed: &mut Vec<(NodeId, io::Error)>) {
+        for node in self.unflushed.drain(..) {
+            let link = self.all[usize::from(node)].as_mut();
+            failed.extend(link.and_then(|link| link.flush().err()).map(|error| (node, error)));
+        }
+    }
+}
+
+impl Calls for Links {
+    fn send(&mut self, to: NodeId, call: Call) {
+        let link = self.all[usize::from(to)].as_mut().expect("calls go only to connected nodes");
+        if link.output.is_empty() || link.output.len() > MAX_UNSENT_BYTES {
+            self.unflushed.push(to);
+        }
+        encode_frame(&mut link.output, &call);
+    }
+}
+
+impl Link {
+    fn receive(&mut self, mut deliver: impl FnMut(CallId, CallReply)) -> io::Result<()> {
+        let mut space = [const { std::mem::MaybeUninit::uninit() }; READ_BYTES];
+        for _ in 0..READS_PER_TURN {
+            let (context, mut buffer) =
+                (&mut Context::from_waker(&self.waker), ReadBuf::uninit(&mut space));
+            match self.stream.as_mut().poll_read(context, &mut buffer)? {
+                Poll::Pending => return Ok(()),
+                Poll::Ready(()) if buffer.filled().is_empty() => {
+                    return Err(io::ErrorKind::UnexpectedEof.into());
+                }
+                Poll::Ready(()) => self.input.extend_from_slice(buffer.filled()),
+            }
+            let mut used = 0;
+            while let Some(((id, reply), length)) =
+                decode_frame(&self.input[used..], MAX_REPLY_BYTES)?
+            {
+                deliver(id, reply);
+                used += length;
+            }
+            self.input.drain(..used);
+        }
+        self.waker.wake_by_ref();
+        Ok(())
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        let (context, mut sent) = (&mut Context::from_waker(&self.waker), 0);
+        while sent < self.output.len()
+            && let Poll::Ready(length) =
+                self.stream.as_mut().poll_write(context, &self.output[sent..])?
+        {
+            sent += length;
+        }
+        self.output.drain(..sent);
+        if self.output.len() > MAX_UNSENT_BYTES {
+            return Err(io::Error::other("the node has stopped reading"));
+        }
+        // Whatever TLS cannot send now goes out at the socket's next event.
+        let _ = self.stream.as_mut().poll_flush(context)?;
+        Ok(())
+    }
+}
+
+impl Wake for LinkWaker {
+    fn wake(self: Arc<Self>) {
+        let (nodes, task) = &mut *self.1.0.lock();
+        nodes.push(self.0);
+        task.iter().for_each(Waker::wake_by_ref);
+    }
+}

@@ -1,0 +1,187 @@
+//! The protocol of Pawl's own client library, which a connection enters with `PAWL.DIRECT`.
+//!
+//! The node answers that command with a [`Welcome`]. From then on each side sends frames: a
+//! four-byte length, and a Borsh-encoded [`Call`] or reply. Unlike RESP, replies come in any order,
+//! so one connection carries reads that take microseconds beside writes that wait for a disk.
+
+use std::io;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use pawl_core::{
+    Ask, BUCKETS, Call, CallId, CallReply, Failure, Key, MAX_VALUE_BYTES, MAX_VERSION, Membership,
+    NodeId, Operation, Outcome, Peeked, ShardId, Tag,
+};
+use slab::Slab;
+
+use crate::login::Login;
+use crate::{Server, shard_of, slot};
+
+/// The argument of `PAWL.DIRECT`. It is raised with any change to the frames.
+pub const DIRECT_FORMAT: &str = "1";
+
+/// Room for the largest write.
+const MAX_CALL_BYTES: usize = 5 << 10;
+/// With values of 4 KB, this holds a connection to about 16 MB under way.
+const MAX_CALLS: usize = 4_096;
+
+/// What a node tells a client that has entered this protocol.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Welcome {
+    /// A client believes this, and not the address that it dialled.
+    pub node: NodeId,
+    /// Indexed by shard.
+    pub memberships: Vec<Membership>,
+    /// Each node's host and client port. The host may have changed these.
+    pub addresses: Vec<(String, u16)>,
+}
+
+/// What a session needs of a node, beyond [`Server`], to serve a direct client.
+pub trait Replicas {
+    /// A shard that this node expects to be able to read.
+    fn readable_shard(&self) -> ShardId;
+
+    /// What this node's replica says of a register, if it has one that serves.
+    fn peek(&mut self, shard: ShardId, key: &[u8], wants_value: bool) -> Option<Peeked>;
+
+    /// Asks for one call of [`crate::Session::follow_up`], once `tag` is settled or it is too late.
+    fn watch(&mut self, ticket: u32, shard: ShardId, key: Key, tag: Tag);
+}
+
+/// One direct client's calls that are still to be answered, by ticket.
+#[derive(Default)]
+pub(crate) struct Direct(Slab<(CallId, Pending)>);
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Pending {
+    Read,
+    Write,
+}
+
+pub fn encode_frame(out: &mut Vec<u8>, body: &impl BorshSerialize) {
+    let start = out.len();
+    out.extend_from_slice(&[0; 4]);
+    body.serialize(out).expect("writing to memory succeeds");
+    let length = (out.len() - start - 4) as u32;
+    out[start..start + 4].copy_from_slice(&length.to_le_bytes());
+}
+
+/// The first frame in `input` and its length, or `None` if it has not all come.
+pub fn decode_frame<T: BorshDeserialize>(
+    input: &[u8],
+    limit: usize,
+) -> io::Result<Option<(T, usize)>> {
+    let Some((length, rest)) = input.split_first_chunk() else { return Ok(None) };
+    let length = u32::from_le_bytes(*length) as usize;
+    if length > limit {
+        return Err(io::Error::new(io::ErrorKind::InvalidData, "the frame is too long"));
+    }
+    rest.get(..length).map(|body| Ok((borsh::from_slice(body)?, 4 + length))).transpose()
+}
+
+impl Welcome {
+    pub(crate) fn of(server: &impl Server) -> Welcome {
+        let (shards, nodes) =
+            (0..server.shard_count() as ShardId, 0..server.node_count() as NodeId);
+        Welcome {
+            node: server.this_node(),
+            memberships: shards.map(|shard| server.membership(shard).clone()).collect(),
+            addresses: nodes.map(|node| server.client_address(node)).collect(),
+        }
+    }
+}
+
+impl Direct {
+    pub fn unanswered(&self) -> usize {
+        self.0.len()
+    }
+
+    /// Deals with the first call in `input` and returns its length, if it has all come. After an
+    /// error the connection must close.
+    pub fn take_call(
+        &mut self,
+        input: &[u8],
+        login: &Login,
+        server: &mut impl Server,
+        out: &mut Vec<u8>,
+    ) -> io::Result<Option<usize>> {
+        let Some((call, length)) = decode_frame::<Call>(input, MAX_CALL_BYTES)? else {
+            return Ok(None);
+        };
+        if login.require().is_err() || !is_well_formed(&call, server.shard_count()) {
+            return Err(io::ErrorKind::InvalidData.into());
+        }
+        let Call { id, shard, ask } = call;
+        let has_room = self.0.len() < MAX_CALLS;
+        let refusal = |failure| CallReply::Ran(Outcome::Failed(failure));
+        let reply = match ask {
+            Ask::Peek { key, wants_value } => {
+                let replicas = server.replicas().expect("only a node welcomes a direct client");
+                let mut peeked =
+                    login.covers(&key).then(|| replicas.peek(shard, &key, wants_value));
+                if let Some(Some(Peeked { reading, is_settling, .. })) = &mut peeked {
+                    *is_settling &= has_room;
+                    if *is_settling {
+                        let ticket = self.0.insert((id, Pending::Read)) as u32;
+                        replicas.watch(ticket, shard, key, reading.exposed.highest());
+                    }
+                }
+                CallReply::Peeked(peeked.flatten())
+            }
+            Ask::Run(operation) if !is_permitted(&operation, login) => refusal(Failure::Forbidden),
+            Ask::Run(_) if !has_room => refusal(Failure::Overloaded),
+            Ask::Run(operation) => {
+                let is_write = matches!(operation, Operation::Write { .. });
+                let pending = if is_write { Pending::Write } else { Pending::Read };
+                server.submit(self.0.insert((id, pending)) as u32, shard, operation);
+                return Ok(Some(length));
+            }
+        };
+        encode_frame(out, &(id, reply));
+        Ok(Some(length))
+    }
+
+    /// `login` must be fresh, since a quorum may have brought the news that it is revoked.
+    pub fn complete(
+        &mut self,
+        ticket: u32,
+        reply: Option<CallReply>,
+        login: &Login,
+        out: &mut Vec<u8>,
+    ) {
+        let (id, pending) = self.0.remove(ticket as usize);
+        let reply = match reply {
+            None => return,
+            Some(_) if pending == Pending::Read && login.require().is_err() => {
+                CallReply::Ran(Outcome::Failed(Failure::Withdrawn))
+            }
+            Some(CallReply::Ran(Outcome::Listed(mut keys))) => {
+                keys.retain(|key| login.covers(key));
+                CallReply::Ran(Outcome::Listed(keys))
+            }
+            Some(reply) => reply,
+        };
+        encode_frame(out, &(id, reply));
+    }
+}
+
+/// A key in the wrong shard would be a second register of the same name.
+fn is_well_formed(Call { shard, ask, .. }: &Call, shards: usize) -> bool {
+    let is_home = |key: &Key| shard_of(slot(key), shards) == *shard;
+    match ask {
+        Ask::Peek { key, .. } | Ask::Run(Operation::Read { key }) => is_home(key),
+        Ask::Run(Operation::Write { key, version, value }) => {
+            is_home(key)
+                && *version <= MAX_VERSION
+                && value.as_ref().is_none_or(|value| value.len() <= MAX_VALUE_BYTES)
+        }
+        Ask::Run(Operation::List { bucket }) => usize::from(*shard) < shards && *bucket < BUCKETS,
+    }
+}
+
+fn is_permitted(operation: &Operation, login: &Login) -> bool {
+    match operation {
+        Operation::Read { key } => login.covers(key),
+        Operation::Write { key, .. } => login.may_write() && login.covers(key),
+        Operation::List { .. } => true,
+    }
+}

@@ -1,4 +1,4 @@
-//! A node's log, on standard error.
+//! The log of a node or a proxy, on standard error.
 
 use std::io::{self, IsTerminal};
 

@@ -4,6 +4,7 @@ mod dev;
 mod logging;
 mod node;
 mod plan;
+mod proxy;
 mod registers;
 
 use std::process::ExitCode;
@@ -31,6 +32,7 @@ enum Command {
     /// Make a new cluster's keys, its signed manifest, and a folder for each node
     Plan(pawl_trust::PlanArgs),
     Node(node::Args),
+    Proxy(proxy::Args),
     Init(init::Args),
     Status(status::Args),
     Lost(lost::Args),
@@ -62,6 +64,7 @@ fn run(command: Command) -> anyhow::Result<ExitCode> {
         Command::Registers(command) => command.run()?,
         Command::Plan(args) => plan::run(&args)?,
         Command::Node(args) => node::run(&args)?,
+        Command::Proxy(args) => proxy::run(&args)?,
         Command::Init(args) => init::run(&args)?,
         Command::Status(args) => return status::run(&args),
         Command::Lost(args) => lost::run(&args)?,

@@ -11,19 +11,28 @@ use pawl_core::{NodeId, ShardId};
 use crate::refusal::Refusal;
 use crate::reply::Replies;
 use crate::slot::slots_of;
-use crate::{SLOTS, Server, slot};
+use crate::{Identity, SLOTS, Server, Topology, slot};
 
 pub fn answer(
     arguments: &[&[u8]],
     server: &impl Server,
     replies: &mut Replies,
 ) -> Result<(), Refusal> {
+    let identity = server.identity();
+    let this_node = if let Identity::Node(node) = identity { node.this_node() } else { 0 };
+    let map = || match identity {
+        Identity::Node(node) => primaries(node),
+        Identity::Proxy { host, port } => {
+            let (host, ranges) = (host.to_owned(), vec![(0, SLOTS - 1)]);
+            vec![Primary { node: this_node, name: name(this_node), host, port, ranges }]
+        }
+    };
     match (&arguments[0].to_ascii_uppercase()[..], &arguments[1..]) {
-        (b"SLOTS", []) => put_slots(&primaries(server), replies),
-        (b"SHARDS", []) => put_shards(&primaries(server), replies),
-        (b"NODES", []) => replies.text(&nodes(&primaries(server), server.this_node())),
-        (b"INFO", []) => replies.text(&info(primaries(server).len())),
-        (b"MYID", []) => _ = replies.bulk(name(server.this_node())),
+        (b"SLOTS", []) => put_slots(&map(), replies),
+        (b"SHARDS", []) => put_shards(&map(), replies),
+        (b"NODES", []) => replies.text(&nodes(&map(), this_node)),
+        (b"INFO", []) => replies.text(&info(map().len())),
+        (b"MYID", []) => _ = replies.bulk(name(this_node)),
         (b"KEYSLOT", [key]) => _ = replies.integer(slot(key)),
         (b"KEYSLOT", _) => return Err(Refusal::Arity("cluster|keyslot")),
         _ => return Err(Refusal::unknown(&[b"CLUSTER", arguments[0]])),
@@ -41,7 +50,7 @@ struct Primary {
 }
 
 /// Deals each shard's slots to whichever of its live replicas has fewest so far.
-fn primaries(server: &impl Server) -> Vec<Primary> {
+fn primaries(server: &dyn Topology) -> Vec<Primary> {
     let shards = server.shard_count();
     // A client knows only the nodes in the map, and needs another to ask when one dies. So with
     // fewer shards than nodes, a shard is dealt in pieces.
@@ -72,7 +81,7 @@ fn primaries(server: &impl Server) -> Vec<Primary> {
 /// The shard's live replicas, as a rule. But a node that hears from a minority is likely the one that
 /// is cut off, so for a shard that it cannot read, it names the replicas that it cannot reach.
 fn candidates(
-    server: &impl Server,
+    server: &dyn Topology,
     shard: ShardId,
     is_outnumbered: bool,
 ) -> impl Iterator<Item = NodeId> {

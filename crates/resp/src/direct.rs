@@ -14,7 +14,7 @@ use pawl_core::{
 use slab::Slab;
 
 use crate::login::Login;
-use crate::{Server, shard_of, slot};
+use crate::{Server, Topology, shard_of, slot};
 
 /// The argument of `PAWL.DIRECT`. It is raised with any change to the frames.
 pub const DIRECT_FORMAT: &str = "1";
@@ -79,7 +79,7 @@ pub fn decode_frame<T: BorshDeserialize>(
 }
 
 impl Welcome {
-    pub(crate) fn of(server: &impl Server) -> Welcome {
+    pub(crate) fn of(server: &dyn Topology) -> Welcome {
         let (shards, nodes) =
             (0..server.shard_count() as ShardId, 0..server.node_count() as NodeId);
         Welcome {

@@ -2,22 +2,22 @@
 
 use std::fmt::Write;
 
-use crate::Server;
 use crate::command::is;
 use crate::refusal::Refusal;
 use crate::reply::Replies;
+use crate::{Identity, Server};
 
 /// The Redis release whose replies ours are shaped like. Libraries choose their features by it.
 pub const REDIS_VERSION: &str = "7.0.0";
 
 pub fn info(wanted: &[&[u8]], server: &impl Server, replies: &mut Replies) {
     let fact = |name, value: &str| (name, value.to_owned());
-    let mut pawl = vec![
-        fact("pawl_version", env!("CARGO_PKG_VERSION")),
-        fact("pawl_node", &server.this_node().to_string()),
-        fact("pawl_nodes", &server.node_count().to_string()),
-        fact("pawl_shards", &server.shard_count().to_string()),
-    ];
+    let mut pawl = vec![fact("pawl_version", env!("CARGO_PKG_VERSION"))];
+    if let Identity::Node(node) = server.identity() {
+        pawl.push(fact("pawl_node", &node.this_node().to_string()));
+        pawl.push(fact("pawl_nodes", &node.node_count().to_string()));
+    }
+    pawl.push(fact("pawl_shards", &server.shard_count().to_string()));
     pawl.extend(server.facts());
     let sections = [
         ("Server", vec![fact("redis_version", REDIS_VERSION), fact("redis_mode", "cluster")]),

@@ -1,6 +1,6 @@
 //! The Redis protocol as Pawl speaks it. Bytes go in and bytes come out; no socket is opened here.
 //!
-//! A node keeps a [`Session`] for each client and lends it a [`Server`]. The [`client`] module is
+//! A node or a proxy keeps a [`Session`] for each client and lends it a [`Server`]. The [`client`] module is
 //! the other end, for Pawl's own tools.
 
 pub mod client;
@@ -23,7 +23,7 @@ mod slot;
 mod wire;
 
 pub use direct::{DIRECT_FORMAT, Replicas, Welcome, decode_frame, encode_frame};
-pub use server::Server;
+pub use server::{Identity, Server, Topology};
 pub use session::Session;
 pub use slot::{SLOTS, shard_of, slot};
 

@@ -15,6 +15,8 @@ pub enum Refusal {
     Overloaded,
     #[error("TRYAGAIN the list of users changed while the write waited; nothing was written")]
     Withdrawn,
+    #[error("TRYAGAIN the proxy has not joined the cluster yet, so nothing was written: {0}")]
+    NotConnected(String),
     #[error(
         "CLUSTERDOWN shard {0} is halted or not initialised: too few of its replicas remember \
          its state. The operator runs `pawl init` on a new cluster, `pawl resume` after a \
@@ -41,7 +43,9 @@ pub enum Refusal {
     NotAuthenticated,
     #[error("WRONGPASS invalid username-password pair")]
     WrongPassword,
-    #[error("ERR this cluster takes no password: it was planned with --insecure-clients")]
+    #[error(
+        "ERR this port takes no password: it is a proxy, or was planned with --insecure-clients"
+    )]
     NoPasswords,
     #[error("NOPERM this user may only read")]
     MayNotWrite,

@@ -1,4 +1,4 @@
-//! What a session needs from the node that runs it.
+//! What a session needs from the node or the proxy that runs it.
 
 use pawl_core::{Membership, NodeId, Operation, ShardId};
 use pawl_trust::Access;
@@ -10,7 +10,14 @@ pub trait Server {
     fn submit(&mut self, ticket: u32, shard: ShardId, operation: Operation);
 
     /// Whether the next command on registers is refused, since there is too much to do.
-    fn shed(&mut self) -> bool;
+    fn shed(&mut self) -> bool {
+        false
+    }
+
+    /// Why no operation can be submitted yet, in one line.
+    fn why_not_connected(&self) -> Option<String> {
+        None
+    }
 
     /// `None` for a server that takes no direct clients.
     fn replicas(&mut self) -> Option<&mut dyn Replicas> {
@@ -18,13 +25,33 @@ pub trait Server {
     }
 
     /// Who may connect now, or `None` if anyone may do anything.
-    fn access(&self) -> Option<&Access>;
+    fn access(&self) -> Option<&Access> {
+        None
+    }
 
     /// Counts a login that was refused.
-    fn on_wrong_password(&mut self);
+    fn on_wrong_password(&mut self) {}
 
     fn shard_count(&self) -> usize;
 
+    fn identity(&self) -> Identity<'_>;
+
+    /// Names and values for the `pawl` section of `INFO`.
+    fn facts(&self) -> Vec<(&'static str, String)>;
+}
+
+/// What a server is, which decides the slot map that it hands out.
+pub enum Identity<'a> {
+    Node(&'a dyn Topology),
+    /// A proxy names only itself, at the address that this client reached it by.
+    Proxy {
+        host: &'a str,
+        port: u16,
+    },
+}
+
+/// The cluster as one of its nodes sees it.
+pub trait Topology: Server {
     fn node_count(&self) -> usize;
 
     fn this_node(&self) -> NodeId;
@@ -36,7 +63,4 @@ pub trait Server {
 
     /// The host and the port at which clients reach `node`.
     fn client_address(&self, node: NodeId) -> (String, u16);
-
-    /// Names and values for the `pawl` section of `INFO`.
-    fn facts(&self) -> Vec<(&'static str, String)>;
 }

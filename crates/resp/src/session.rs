@@ -15,7 +15,7 @@ use crate::direct::Direct;
 use crate::pipeline::Pipeline;
 use crate::refusal::Refusal;
 use crate::request::{self, Malformed, Remainder, Request};
-use crate::{DIRECT_FORMAT, MAX_KEYS, Server, Welcome, keyed, scan};
+use crate::{DIRECT_FORMAT, Identity, MAX_KEYS, Server, Welcome, keyed, scan};
 
 /// In every call, `out` is the connection's unsent output, and replies are appended to it.
 pub struct Session {
@@ -118,7 +118,10 @@ impl Session {
                     if *steps[0].outcome() != Outcome::Failed(Failure::Lost) {
                         keyed::check(steps)?;
                     }
-                    replies.bulk(borsh::to_vec(&Welcome::of(server)).expect("it is plain data"));
+                    let Identity::Node(node) = server.identity() else {
+                        return Err(Refusal::DirectFormat);
+                    };
+                    replies.bulk(borsh::to_vec(&Welcome::of(node)).expect("it is plain data"));
                     self.direct = Some(Box::default());
                     Ok(())
                 }),
@@ -285,6 +288,9 @@ impl Session {
         command.check_arity(arguments)?;
         let shards = server.shard_count();
         match command.verb {
+            Verb::Keyed(_) | Verb::Scan if let Some(cause) = server.why_not_connected() => {
+                return Err(Refusal::NotConnected(cause).into());
+            }
             Verb::Keyed(_) if arguments.len() > MAX_KEYS => return Err(Refusal::TooManyKeys.into()),
             Verb::Keyed(_) if self.pipeline.is_full() => return Err(NotRun::Yet),
             Verb::Keyed(_) if server.shed() => {

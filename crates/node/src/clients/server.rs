@@ -157,6 +157,28 @@ impl pawl_resp::Server for Serving<'_> {
         self.desk.node.settings.memberships.len()
     }
 
+    fn identity(&self) -> pawl_resp::Identity<'_> {
+        pawl_resp::Identity::Node(self)
+    }
+
+    fn facts(&self) -> Vec<(&'static str, String)> {
+        let node = &self.desk.node;
+        let (replicas, notaries): (Vec<_>, Vec<_>) =
+            node.shards.held().iter().partition(|&&shard| node.shards.is_on_disk(shard));
+        let serving =
+            |held: &[ShardId]| held.iter().filter(|&&shard| node.shards.is_serving(shard)).count();
+        vec![
+            ("node", node.id.to_string()),
+            ("replicas_held", replicas.len().to_string()),
+            ("replicas_serving", serving(&replicas).to_string()),
+            ("notaries_held", notaries.len().to_string()),
+            ("notaries_serving", serving(&notaries).to_string()),
+            ("connected_clients", node.clients.load(Relaxed).to_string()),
+        ]
+    }
+}
+
+impl pawl_resp::Topology for Serving<'_> {
     fn node_count(&self) -> usize {
         self.desk.node.folder.addresses.len()
     }
@@ -177,21 +199,5 @@ impl pawl_resp::Server for Serving<'_> {
     fn client_address(&self, node: NodeId) -> (String, u16) {
         let address = &self.desk.node.folder.addresses[usize::from(node)].client;
         (address.host.clone(), address.port)
-    }
-
-    fn facts(&self) -> Vec<(&'static str, String)> {
-        let node = &self.desk.node;
-        let (replicas, notaries): (Vec<_>, Vec<_>) =
-            node.shards.held().iter().partition(|&&shard| node.shards.is_on_disk(shard));
-        let serving =
-            |held: &[ShardId]| held.iter().filter(|&&shard| node.shards.is_serving(shard)).count();
-        vec![
-            ("node", node.id.to_string()),
-            ("replicas_held", replicas.len().to_string()),
-            ("replicas_serving", serving(&replicas).to_string()),
-            ("notaries_held", notaries.len().to_string()),
-            ("notaries_serving", serving(&notaries).to_string()),
-            ("connected_clients", node.clients.load(Relaxed).to_string()),
-        ]
     }
 }

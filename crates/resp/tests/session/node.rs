@@ -4,7 +4,7 @@ use std::collections::HashMap;
 
 use pawl_core::{Key, Membership, NodeId, Operation, Outcome, Record, ShardId, Tag};
 use pawl_resp::client::encode_command;
-use pawl_resp::{Server, Session, shard_of, slot};
+use pawl_resp::{Identity, Server, Session, Topology, shard_of, slot};
 use pawl_trust::Access;
 
 pub struct Node {
@@ -128,12 +128,20 @@ impl Server for Node {
         self.access.as_ref()
     }
 
-    fn on_wrong_password(&mut self) {}
-
     fn shard_count(&self) -> usize {
         self.memberships.len()
     }
 
+    fn identity(&self) -> Identity<'_> {
+        Identity::Node(self)
+    }
+
+    fn facts(&self) -> Vec<(&'static str, String)> {
+        vec![("connected_clients", "1".into())]
+    }
+}
+
+impl Topology for Node {
     fn node_count(&self) -> usize {
         7
     }
@@ -152,9 +160,5 @@ impl Server for Node {
 
     fn client_address(&self, node: NodeId) -> (String, u16) {
         ("10.0.0.1".into(), 7000 + node)
-    }
-
-    fn facts(&self) -> Vec<(&'static str, String)> {
-        vec![("connected_clients", "1".into())]
     }
 }

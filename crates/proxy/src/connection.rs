@@ -1,0 +1,177 @@
+//! One local client: its socket, its session, and its operations under way.
+
+use std::collections::VecDeque;
+use std::future::poll_fn;
+use std::io;
+use std::mem::{MaybeUninit, replace};
+use std::pin::Pin;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::task::{Context, Poll};
+
+use pawl_client::{Client, Pending};
+use pawl_core::{Operation, Outcome, ShardId};
+use pawl_resp::{Identity, Server, Session};
+use pawl_trust::Address;
+use tokio::io::ReadBuf;
+
+use crate::listener::{Socket, Stream};
+use crate::worker::Worker;
+
+const READ_BYTES: usize = 16 << 10;
+/// What a connection keeps between requests: enough for ordinary ones to allocate nothing here.
+const IDLE_OUTPUT_BYTES: usize = 2 << 10;
+const IDLE_OPERATIONS: usize = 16;
+
+pub(crate) struct Connection {
+    session: Session,
+    operations: Operations,
+    output: Vec<u8>,
+    /// The client has sent all that it will, but may still be reading.
+    is_finished: bool,
+    is_busy: bool,
+}
+
+/// The proxy as one session sees it. The session bounds how many operations it begins.
+struct Operations {
+    worker: Arc<Worker>,
+    /// Where the client reached the proxy.
+    address: Address,
+    /// Oldest first, each with the session's ticket. Replies go out in order, so only the first
+    /// is waited for.
+    running: VecDeque<(u32, Pending)>,
+}
+
+impl Connection {
+    /// It counts among the worker's connections until it is dropped.
+    pub fn new(worker: Arc<Worker>, id: u64, address: Address) -> Connection {
+        worker.connections.fetch_add(1, Relaxed);
+        Connection {
+            session: Session::new(id),
+            operations: Operations { worker, address, running: VecDeque::new() },
+            output: Vec::new(),
+            is_finished: false,
+            is_busy: false,
+        }
+    }
+
+    /// Must run on the worker's own thread.
+    pub async fn serve(mut self, socket: Socket) {
+        self.operations.worker.await_first_attempt().await;
+        let served = async {
+            let mut stream = socket.register()?;
+            poll_fn(|context| self.take_turn(&mut stream, context)).await
+        };
+        if let Err(error) = served.await {
+            tracing::debug!(%error, "a client's connection failed");
+        }
+    }
+
+    /// Takes all the outcomes and input that have come, and then writes once.
+    fn take_turn(&mut self, stream: &mut Stream, context: &mut Context) -> Poll<io::Result<()>> {
+        if self.can_resume() {
+            self.session.resume(&mut self.operations, &mut self.output);
+        }
+        loop {
+            while let Some((ticket, outcome)) = self.operations.next_outcome(context) {
+                self.session.complete(ticket, outcome, &mut self.operations, &mut self.output);
+            }
+            if !self.receive(stream, context)? {
+                break;
+            }
+        }
+        self.send(stream, context)?;
+        if self.can_resume() {
+            context.waker().wake_by_ref();
+        }
+        self.set_busy(!(self.session.is_idle() && self.output.is_empty()));
+        if self.is_busy {
+            return Poll::Pending;
+        }
+        self.output.shrink_to(IDLE_OUTPUT_BYTES);
+        self.operations.running.shrink_to(IDLE_OPERATIONS);
+        let is_over = self.is_finished || self.session.should_close();
+        if is_over { Poll::Ready(Ok(())) } else { Poll::Pending }
+    }
+
+    fn can_resume(&self) -> bool {
+        self.session.waits_for_output() && self.output.is_empty()
+    }
+
+    /// True if anything came.
+    fn receive(&mut self, stream: &mut Stream, context: &mut Context) -> io::Result<bool> {
+        let is_stopping = self.operations.worker.is_stopping.load(Relaxed);
+        if self.is_finished || is_stopping || !self.session.wants_input() {
+            return Ok(false);
+        }
+        let mut space = [const { MaybeUninit::uninit() }; READ_BYTES];
+        let mut input = ReadBuf::uninit(&mut space);
+        if stream.as_mut().poll_read(context, &mut input)?.is_pending() {
+            return Ok(false);
+        }
+        self.is_finished = input.filled().is_empty();
+        self.session.receive(input.filled(), &mut self.operations, &mut self.output);
+        Ok(true)
+    }
+
+    fn send(&mut self, stream: &mut Stream, context: &mut Context) -> io::Result<()> {
+        while !self.output.is_empty()
+            && let Poll::Ready(length) = stream.as_mut().poll_write(context, &self.output)?
+        {
+            self.output.drain(..length);
+        }
+        Ok(())
+    }
+
+    fn set_busy(&mut self, is_busy: bool) {
+        let busy = &self.operations.worker.busy;
+        match (replace(&mut self.is_busy, is_busy), is_busy) {
+            (false, true) => _ = busy.fetch_add(1, Relaxed),
+            (true, false) => _ = busy.fetch_sub(1, Relaxed),
+            _ => {}
+        }
+    }
+}
+
+impl Drop for Connection {
+    fn drop(&mut self) {
+        self.set_busy(false);
+        self.operations.worker.connections.fetch_sub(1, Relaxed);
+    }
+}
+
+impl Operations {
+    fn next_outcome(&mut self, context: &mut Context) -> Option<(u32, Outcome)> {
+        let (_, pending) = self.running.front_mut()?;
+        let Poll::Ready(outcome) = Pin::new(pending).poll(context) else { return None };
+        let (ticket, _) = self.running.pop_front()?;
+        Some((ticket, outcome))
+    }
+}
+
+impl Server for Operations {
+    fn submit(&mut self, ticket: u32, shard: ShardId, operation: Operation) {
+        let client = self.worker.client().expect("a session submits nothing until it is connected");
+        self.running.push_back((ticket, client.begin(shard, operation)));
+    }
+
+    fn why_not_connected(&self) -> Option<String> {
+        self.worker.client().is_none().then(|| self.worker.failure())
+    }
+
+    fn shard_count(&self) -> usize {
+        self.worker.client().map_or(0, Client::shard_count)
+    }
+
+    fn identity(&self) -> Identity<'_> {
+        Identity::Proxy { host: &self.address.host, port: self.address.port }
+    }
+
+    fn facts(&self) -> Vec<(&'static str, String)> {
+        let stats = self.worker.client().map(Client::stats).unwrap_or_default();
+        vec![
+            ("proxy_nodes", stats.nodes.to_string()),
+            ("proxy_nodes_connected", stats.connected.to_string()),
+        ]
+    }
+}

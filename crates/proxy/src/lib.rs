@@ -1,0 +1,12 @@
+//! `pawl proxy`: Pawl's client library behind a local Redis port or Unix socket.
+//!
+//! A worker is one thread with its own [`pawl_client::Client`]. Each local connection is a task on
+//! one worker, so a request never changes threads. The tasks that have input all run before the
+//! client's own does, so their requests leave for each node in one write.
+
+mod connection;
+mod listener;
+mod start;
+mod worker;
+
+pub use start::{Args, run};

@@ -1,0 +1,129 @@
+//! Starting, accepting connections, and stopping.
+
+use std::num::NonZero;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+use std::{future, io, thread};
+
+use pawl_client::Config;
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use tokio::runtime::{self, Handle, Runtime};
+use tokio::signal::unix::{SignalKind, signal};
+use tokio::time::{sleep, timeout};
+
+use crate::connection::Connection;
+use crate::listener::Listener;
+use crate::worker::Worker;
+
+/// Longer than the client library lets any operation take.
+const DRAIN_TIMEOUT: Duration = Duration::from_secs(3);
+const DRAIN_INTERVAL: Duration = Duration::from_millis(10);
+const ACCEPT_RETRY_INTERVAL: Duration = Duration::from_millis(10);
+
+#[derive(clap::Args)]
+#[group(skip)]
+pub struct Args {
+    /// The folder that holds the cluster's `clients` folder. Nothing else in it is needed
+    #[arg(long, default_value = pawl_trust::DEFAULT_DIR)]
+    dir: PathBuf,
+    /// HOST:PORT, or the path of a Unix socket, which must have a slash in it
+    #[arg(long, default_value = "127.0.0.1:6379", value_name = "ADDRESS")]
+    listen: String,
+    /// Listen beyond loopback, although the port has no password and no TLS
+    #[arg(long)]
+    allow_remote: bool,
+    /// The user to log in as. Its password is read from DIR/clients/USER.password
+    #[arg(long, default_value = "writer")]
+    user: String,
+    /// How many threads serve clients. Each has its own connection to every node
+    #[arg(long, default_value = "1", value_name = "COUNT")]
+    threads: NonZero<u16>,
+    /// Refuse connections beyond this many
+    #[arg(long, default_value = "10000", value_name = "COUNT")]
+    max_clients: NonZero<usize>,
+}
+
+/// Returns after SIGTERM or SIGINT.
+pub fn run(args: &Args) -> anyhow::Result<()> {
+    let config = Config::from_folder(&args.dir, &args.user)?;
+    new_runtime()?.block_on(async {
+        let (mut terminate, mut interrupt) =
+            (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
+        let listener = Listener::bind(&args.listen, args.allow_remote)?;
+        let threads = start_threads(args.threads.get())?;
+        let workers: Vec<Arc<Worker>> = threads.iter().map(|_| Arc::default()).collect();
+        for (thread, worker) in threads.iter().zip(&workers) {
+            thread.spawn(Arc::clone(worker).connect(config.clone()));
+        }
+        let room = room_for_clients(config.addresses.len() * workers.len());
+        let max_clients = args.max_clients.get().min(room);
+        tracing::info!(address = args.listen, max_clients, "listening");
+        tokio::select! {
+            () = accept(listener, &threads, &workers, max_clients) => {}
+            _ = terminate.recv() => {}
+            _ = interrupt.recv() => {}
+        }
+        drain(&workers).await;
+        Ok(())
+    })
+}
+
+fn new_runtime() -> io::Result<Runtime> {
+    runtime::Builder::new_current_thread().enable_all().build()
+}
+
+/// The first is the caller's own.
+fn start_threads(count: u16) -> io::Result<Vec<Handle>> {
+    let mut handles = vec![Handle::current()];
+    for index in 1..count {
+        let runtime = new_runtime()?;
+        handles.push(runtime.handle().clone());
+        let thread = thread::Builder::new().name(format!("worker-{index}"));
+        thread.spawn(move || runtime.block_on(future::pending::<()>()))?;
+    }
+    Ok(handles)
+}
+
+/// Keeps back the files that the connections to the nodes need, so that local clients cannot cut
+/// the proxy off.
+fn room_for_clients(links: usize) -> usize {
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }).ok();
+    let limit = getrlimit(Resource::Nofile).current.map_or(usize::MAX, |limit| limit as usize);
+    limit.saturating_sub(128 + 2 * links).max(limit / 2)
+}
+
+/// Gives each new connection to the worker that has fewest.
+async fn accept(listener: Listener, threads: &[Handle], workers: &[Arc<Worker>], limit: usize) {
+    let load = |worker: &Arc<Worker>| worker.connections.load(Relaxed);
+    for id in 1.. {
+        match listener.accept().await {
+            Ok((socket, _)) if workers.iter().map(load).sum::<usize>() >= limit => socket.refuse(),
+            Ok((socket, address)) => {
+                let idlest = threads.iter().zip(workers).min_by_key(|(_, worker)| load(worker));
+                let (thread, worker) = idlest.expect("there is at least one worker");
+                thread.spawn(Connection::new(Arc::clone(worker), id, address).serve(socket));
+            }
+            Err(error) => {
+                tracing::debug!(%error, "cannot accept a client");
+                sleep(ACCEPT_RETRY_INTERVAL).await;
+            }
+        }
+    }
+}
+
+/// Takes no more requests, and waits until those in hand have been answered.
+async fn drain(workers: &[Arc<Worker>]) {
+    workers.iter().for_each(|worker| worker.is_stopping.store(true, Relaxed));
+    let drained = async {
+        // The first pause lets other threads finish the turns that they are in.
+        sleep(DRAIN_INTERVAL).await;
+        while workers.iter().any(|worker| worker.busy.load(Relaxed) > 0) {
+            sleep(DRAIN_INTERVAL).await;
+        }
+    };
+    let is_drained = timeout(DRAIN_TIMEOUT, drained).await.is_ok();
+    tracing::info!(is_drained, "stopped");
+}

@@ -1,0 +1,62 @@
+//! One thread's way to the cluster, and what its local connections share.
+
+use std::sync::atomic::{AtomicBool, AtomicUsize};
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use pawl_client::{Client, Config};
+use tokio::sync::SetOnce;
+use tokio::time::{sleep, timeout};
+
+const RETRY_INTERVAL: Duration = Duration::from_millis(250);
+/// How long a connection that comes as the proxy starts may wait for the cluster.
+const FIRST_ATTEMPT_WAIT: Duration = Duration::from_millis(1_500);
+
+#[derive(Default)]
+pub(crate) struct Worker {
+    client: OnceLock<Client>,
+    /// Why the last attempt to make the client failed.
+    failure: Mutex<Option<String>>,
+    has_tried: SetOnce<()>,
+    pub connections: AtomicUsize,
+    /// How many of the connections are owed a reply.
+    pub busy: AtomicUsize,
+    pub is_stopping: AtomicBool,
+}
+
+impl Worker {
+    pub fn client(&self) -> Option<&Client> {
+        self.client.get()
+    }
+
+    pub fn failure(&self) -> String {
+        self.failure.lock().clone().unwrap_or_else(|| "no node has answered".into())
+    }
+
+    /// Tries until a node lets it in. From then on the client reconnects by itself.
+    pub async fn connect(self: Arc<Self>, config: Config) {
+        while self.client().is_none() {
+            match Client::connect(config.clone()).await {
+                Ok(client) => {
+                    let stats = self.client.get_or_init(|| client).stats();
+                    tracing::info!(stats.nodes, stats.connected, "joined the cluster");
+                }
+                Err(error) => {
+                    // It goes into replies, where a line break would forge another.
+                    let cause = error.to_string().replace(char::is_control, " ");
+                    if self.failure.lock().replace(cause).is_none() {
+                        tracing::warn!(%error, "cannot join the cluster yet, and will keep trying");
+                    }
+                }
+            }
+            self.has_tried.set(()).ok();
+            sleep(RETRY_INTERVAL).await;
+        }
+    }
+
+    /// So that a program which starts together with the proxy is not refused.
+    pub async fn await_first_attempt(&self) {
+        timeout(FIRST_ATTEMPT_WAIT, self.has_tried.wait()).await.ok();
+    }
+}

@@ -1,0 +1,22 @@
+//! `pawl proxy`.
+
+use crate::logging;
+
+/// Serve the Redis protocol to programs on this machine, through Pawl's own client
+///
+/// Any Redis client works with it, with no TLS, password or special settings. Reads take one round
+/// trip, and a dead node costs milliseconds and no error. Whoever can reach the port acts as the
+/// user that the proxy logs in as. SIGTERM and Ctrl-C make it answer the requests in hand and exit.
+#[derive(clap::Args)]
+#[group(skip)]
+pub struct Args {
+    #[command(flatten)]
+    proxy: pawl_proxy::Args,
+    #[command(flatten)]
+    logging: logging::Args,
+}
+
+pub fn run(args: &Args) -> anyhow::Result<()> {
+    logging::start(&args.logging);
+    pawl_proxy::run(&args.proxy)
+}

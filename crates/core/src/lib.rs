@@ -8,6 +8,7 @@
 //! - A [`Replica`] holds one shard on one node, and rebuilds it from witnesses after a restart.
 //!   A notary is a `Replica` too: one with no disk, which forgets each value once it is safe.
 //! - A [`Procedure`] is the operator's side of `init`, `stop`, `resume` and `salvage`.
+//! - A [`Mover`] is the operator's side of moving a shard to other nodes.
 //!
 //! `docs/protocol.md` gives the safety argument that the comments here refer to.
 
@@ -37,13 +38,14 @@ pub use direct::{Ask, Call, CallId, CallReply, Calls, DirectClient, DirectCounts
 pub use exposure::{Confirmation, Exposure};
 pub use log::{Entry, Log, Position};
 pub use membership::{
-    Membership, NOTARIES, NodeId, QuorumRule, RackId, ShardId, UnsoundMembership,
+    Membership, MembershipNumber, MoveStage, NOTARIES, NodeId, QuorumRule, RackId, ShardId, Side,
+    UnsoundMembership,
 };
 pub use message::{
     Answer, Content, Message, Outbox, Page, Pull, Refusal, Request, Source, Summary,
 };
 pub use operation::{Failure, Operation, Outcome};
-pub use operator::{Action, Goal, Ledger, Obstacle, Order, Procedure, Step};
+pub use operator::{Action, Goal, Ledger, MoveStep, Mover, Obstacle, Order, Procedure, Step};
 pub use read_rule::{Reading, Readings, Verdict};
 pub use record::{Epoch, Key, MAX_KEY_BYTES, MAX_VALUE_BYTES, MAX_VERSION, Record, Tag};
 pub use replica::{Replica, Response};

@@ -16,6 +16,8 @@ pub enum Entry {
     /// Drop what is there, however high, for this record or for nothing. It removes a write that
     /// reached this disk but no witness, so that the disk comes to match the shard exactly.
     Replace(Key, Option<Record>),
+    /// Drop every record. The shard has come to this node, which may have held it once before.
+    Clear,
 }
 
 /// The log that all of a node's replicas share.

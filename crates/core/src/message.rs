@@ -3,7 +3,8 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
-    Confirmation, Digest, Epoch, Incarnation, Key, NodeId, Reading, Record, RoundId, ShardId, Tag,
+    Confirmation, Digest, Epoch, Incarnation, Key, MembershipNumber, NodeId, Reading, Record,
+    RoundId, ShardId, Tag,
 };
 
 /// Where messages go. A node sends to itself as it does to any other.
@@ -19,8 +20,8 @@ impl Outbox for Vec<(NodeId, Message)> {
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub enum Message {
-    /// From a coordinator to a replica.
-    Request { round: RoundId, shard: ShardId, request: Request },
+    /// From a coordinator to a member, which answers only if it has the same membership.
+    Request { round: RoundId, shard: ShardId, membership: MembershipNumber, request: Request },
     /// The reply to a `Request`, with the epoch that the replica serves in.
     Reply { round: RoundId, reply: Result<(Epoch, Answer), Refusal> },
     /// The record with this tag is complete. If it is `on_enough_disks`, a notary may forget its
@@ -95,7 +96,7 @@ pub enum Refusal {
     Recovering,
     /// Not serving, and unable to get there without more witnesses or the operator.
     Stranded,
-    /// The request was meant for another epoch or another incarnation.
+    /// The request was meant for another epoch, membership or incarnation.
     Outdated,
     /// The disk is not keeping up.
     Backlogged,
@@ -106,6 +107,7 @@ pub enum Refusal {
 pub enum Source {
     Serving {
         epoch: Epoch,
+        membership: MembershipNumber,
     },
     Fenced {
         ballot: Epoch,

@@ -5,13 +5,16 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::{Digest, Epoch, Incarnation, Membership, NodeId, ShardId, Usage};
+use crate::{Digest, Epoch, Incarnation, Membership, MembershipNumber, NodeId, ShardId, Usage};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub struct Report {
     pub shard: ShardId,
     pub incarnation: Incarnation,
     pub standing: Standing,
+    pub membership: MembershipNumber,
+    /// The ballot of the last order of a move that this incarnation has carried out, or 0.
+    pub obeyed: Epoch,
     /// Of what the replica holds. Unless it is serving, that is unverified.
     pub digest: Digest,
     pub usage: Usage,
@@ -103,6 +106,6 @@ pub fn serving_peers(reports: &[(NodeId, Report)]) -> (Epoch, Vec<NodeId>) {
 /// is exact once the replicas have searched each other, which takes them moments.
 pub fn lost_registers(membership: &Membership, reports: &[(NodeId, Report)]) -> u64 {
     let (_, serving) = serving_peers(reports);
-    let counts = |node: &NodeId| serving.contains(node) && membership.is_replica(*node);
+    let counts = |node: &NodeId| serving.contains(node) && membership.replicas().contains(node);
     reports.iter().filter(|(node, _)| counts(node)).map(|(_, it)| it.lost).min().unwrap_or(0)
 }

@@ -206,6 +206,13 @@ impl Table {
         self.buckets[bucket].registers.find_mut(hash, |held| held.key() == key)?.confirmations()
     }
 
+    /// Makes readers wait for the newest record of every register that has a write under way.
+    pub fn expose_unsettled(&mut self) {
+        for record in self.select_unsettled(|_| true) {
+            self.confirmations(record.key()).expect("it is unsettled").add_firm(record.tag());
+        }
+    }
+
     pub fn remove(&mut self, key: &[u8]) {
         let (hash, bucket) = self.locate(key);
         let bucket = &mut self.buckets[bucket];

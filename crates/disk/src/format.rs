@@ -127,6 +127,7 @@ impl Cipher {
 /// What an entry takes on disk, or a few bytes more.
 pub(crate) fn size_bytes(entry: &Entry) -> usize {
     match entry {
+        Entry::Clear => ITEM_OVERHEAD_BYTES,
         Entry::Keep(record) => ITEM_OVERHEAD_BYTES + record.size_bytes(),
         Entry::Replace(key, record) => {
             2 * ITEM_OVERHEAD_BYTES + key.len() + record.as_ref().map_or(0, |r| r.size_bytes())

@@ -108,6 +108,7 @@ fn refuse_if_blocked(
         Goal::Stop => "stop",
         Goal::Resume => "resume",
         Goal::Salvage => "salvage",
+        Goal::Reset => "reset a register of",
     };
     let lines = words::group(blocked).into_iter().map(|(obstacle, shards)| {
         let shards = words::list("shard", shards);

@@ -110,7 +110,13 @@ impl Direct {
         if login.require().is_err() || !is_well_formed(&call, server.shard_count()) {
             return Err(io::ErrorKind::InvalidData.into());
         }
-        let Call { id, shard, ask } = call;
+        let Call { id, shard, membership, ask } = call;
+        if let crate::Identity::Node(node) = server.identity()
+            && node.membership(shard).number() > membership
+        {
+            let moved = CallReply::Moved(shard, Box::new(node.membership(shard).clone()));
+            encode_frame(out, &(id, moved));
+        }
         let has_room = self.0.len() < MAX_CALLS;
         let refusal = |failure| CallReply::Ran(Outcome::Failed(failure));
         let reply = match ask {

@@ -69,6 +69,14 @@ marks! {
     NoMatchingDisk,
     ProcedureInterrupted,
     OrderReplayed,
+    Moved,
+    MoveAbandoned,
+    /// Acknowledged under a membership that needs both sides.
+    WrittenInAMove,
+    /// The operator vouched for a shard that was in the middle of a move.
+    VouchedInAMove,
+    /// A node started with an older manifest than it had had.
+    OldManifest,
     HealedAlone,
     HealedByOperator,
 }

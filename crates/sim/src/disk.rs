@@ -38,14 +38,18 @@ impl Disk {
 
     /// What a start from the flushed entries would find. This reads the log independently of the
     /// protocol's own loader.
-    pub fn record(&self, key: &[u8]) -> Option<&Record> {
-        self.flushed.iter().fold(None, |held: Option<&Record>, (_, entry)| match entry {
-            Entry::Keep(record) if record.key() == key => {
-                held.into_iter().chain([record]).max_by_key(|record| record.rank())
-            }
-            Entry::Replace(replaced, record) if **replaced == *key => record.as_ref(),
-            _ => held,
-        })
+    pub fn record(&self, shard: ShardId, key: &[u8]) -> Option<&Record> {
+        self.flushed.iter().filter(|(of, _)| *of == shard).fold(
+            None,
+            |held: Option<&Record>, (_, entry)| match entry {
+                Entry::Keep(record) if record.key() == key => {
+                    held.into_iter().chain([record]).max_by_key(|record| record.rank())
+                }
+                Entry::Replace(replaced, record) if **replaced == *key => record.as_ref(),
+                Entry::Clear => None,
+                _ => held,
+            },
+        )
     }
 }
 

@@ -15,6 +15,7 @@ pub type Sent = Vec<(NodeId, Message)>;
 
 #[derive(Clone, Hash)]
 pub struct Node {
+    id: NodeId,
     pub coordinator: Coordinator,
     /// By shard.
     pub replicas: Vec<Option<Replica>>,
@@ -37,6 +38,7 @@ impl Node {
                 .then(|| Replica::new(settings, id, shard, entropy))
         };
         Node {
+            id,
             coordinator: Coordinator::new(settings, id, entropy),
             replicas: (0..settings.memberships.len() as ShardId).map(replica).collect(),
             disk: Disk::new(image),
@@ -56,14 +58,39 @@ impl Node {
         }
     }
 
-    pub fn obey(&mut self, order: &Order, now: Micros) {
-        let replica = self.replicas[usize::from(order.shard)].as_mut();
-        replica.expect("only a replica's node is addressed").obey(order, now, &self.disk);
+    /// Takes up newer memberships, and returns the shards whose replicas it has dropped.
+    pub fn adopt(
+        &mut self,
+        settings: &Arc<Settings>,
+        entropy: u128,
+        now: Micros,
+        out: &mut Sent,
+    ) -> Vec<ShardId> {
+        let mut dropped = Vec::new();
+        for ((shard, slot), membership) in (0..).zip(&mut self.replicas).zip(&settings.memberships)
+        {
+            dropped.extend(slot.take_if(|replica| !replica.adopt(membership)).map(|_| shard));
+            if slot.is_none() && membership.contains(self.id) {
+                let entropy = entropy.wrapping_add(u128::from(shard) << 60);
+                let replica = slot.insert(Replica::new(settings, self.id, shard, entropy));
+                if !(replica.is_notary() || self.is_loading) {
+                    replica.start_empty(&self.disk);
+                }
+            }
+        }
+        self.coordinator.adopt(settings, now, out);
+        dropped
     }
 
-    pub fn report(&self, shard: ShardId) -> Report {
-        let replica = self.replicas[usize::from(shard)].as_ref();
-        replica.expect("only a replica's node is addressed").report(&self.disk)
+    pub fn obey(&mut self, order: &Order, now: Micros) {
+        if let Some(replica) = &mut self.replicas[usize::from(order.shard)] {
+            replica.obey(order, now, &self.disk);
+        }
+    }
+
+    /// `None` if the node has no part in the shard.
+    pub fn report(&self, shard: ShardId) -> Option<Report> {
+        Some(self.replicas[usize::from(shard)].as_ref()?.report(&self.disk))
     }
 
     pub fn is_serving(&self, shard: ShardId) -> bool {
@@ -76,9 +103,7 @@ impl Node {
         }
         let shard = message.shard().expect("only a reply has no shard");
         let wants_witness = matches!(message, Message::Pull { source: Source::Serving { .. }, .. });
-        let Some(replica) = &mut self.replicas[usize::from(shard)] else {
-            panic!("a message for shard {shard} went to a node outside it");
-        };
+        let Some(replica) = &mut self.replicas[usize::from(shard)] else { return };
         let Some(response) = replica.receive(from, message, &self.disk) else { return };
         let has_answered = match &response.message {
             Message::Reply { reply, .. } => reply.is_ok(),

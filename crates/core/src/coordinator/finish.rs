@@ -33,6 +33,7 @@ pub(super) struct Finish {
     /// For rounds to come: this node, if it has a replica that has not refused.
     decider: Option<NodeId>,
     has_sought_confirmation: bool,
+    has_retried: bool,
 }
 
 /// All but `confirmed` is fixed when the round begins.
@@ -56,6 +57,7 @@ impl Finish {
             confirm: None,
             decider: Some(context.shared.node).filter(|&me| context.membership.is_replica(me)),
             has_sought_confirmation: false,
+            has_retried: false,
         };
         finish.send_stores(context);
         context.retry_in(STORE_RETRY);
@@ -104,6 +106,7 @@ impl Finish {
     }
 
     pub fn retry(&mut self, context: &mut Context) {
+        self.has_retried = true;
         self.send_stores(context);
         if self.is_new_round_promising(context) {
             self.begin_confirm(context);
@@ -111,6 +114,15 @@ impl Finish {
             self.ask_members(context);
             self.ask_decider(context);
         }
+    }
+
+    /// A confirm round is of one membership. The attempt keeps its name, so that a retraction covers
+    /// all of it, and a store reply from before is tested by the new round like any other.
+    pub fn begin_again(&mut self, context: &mut Context) {
+        (self.stored, self.confirm) = (Vec::new(), None);
+        self.decider.take_if(|&mut me| !context.membership.is_replica(me));
+        self.send_stores(context);
+        context.retry_in(STORE_RETRY);
     }
 
     /// Takes `self`, since no reply may complete the record after this.
@@ -194,7 +206,9 @@ impl Finish {
             epoch: self.epoch,
             key,
             tag: self.record.tag(),
-            on_enough_disks: context.membership.has_enough_disks(|node| self.has_stored(node)),
+            // After a delay, a replica that stored may have restarted and dropped the record.
+            on_enough_disks: !self.has_retried
+                && context.membership.has_enough_disks(|node| self.has_stored(node)),
         });
     }
 }

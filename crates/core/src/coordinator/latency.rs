@@ -64,10 +64,16 @@ impl Peer {
 
 impl Latencies {
     pub fn new(settings: &Settings) -> Latencies {
+        let seats = vec![Vec::new(); settings.memberships.len()];
+        let mut latencies = Latencies { peers: Vec::new(), seats };
+        latencies.make_room_for(settings);
+        latencies
+    }
+
+    pub fn make_room_for(&mut self, settings: &Settings) {
         let members = settings.memberships.iter().flat_map(Membership::members);
         let nodes = members.max().map_or(0, |&last| usize::from(last) + 1);
-        let seats = vec![Vec::new(); settings.memberships.len()];
-        Latencies { peers: vec![Peer::default(); nodes], seats }
+        self.peers.resize(nodes.max(self.peers.len()), Peer::default());
     }
 
     pub fn on_request(&mut self, node: NodeId, round: RoundId, now: Micros) {

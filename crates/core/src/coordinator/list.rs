@@ -35,6 +35,10 @@ impl List {
         list
     }
 
+    pub fn begin_again(&mut self, context: &mut Context) {
+        *self = List::begin(self.bucket, context);
+    }
+
     pub fn awaits(&self, round: RoundId) -> bool {
         round == self.round
     }

@@ -174,6 +174,23 @@ impl Coordinator {
         self.advance(slot, outcome);
     }
 
+    /// Takes up newer memberships. Work on a shard that has one begins its phase again, since a
+    /// quorum is of one membership. A record that is being finished keeps its tag.
+    pub fn adopt(&mut self, settings: &Arc<Settings>, now: Micros, out: &mut dyn Outbox) {
+        let before = std::mem::replace(&mut self.settings, Arc::clone(settings));
+        self.shared.latencies.make_room_for(settings);
+        for slot in self.tasks.iter().map(|(slot, _)| slot).collect::<Vec<_>>() {
+            let task = &mut self.tasks[slot];
+            if settings.membership(task.shard).number() != before.membership(task.shard).number() {
+                task.stranded = Voters::default();
+                let context =
+                    &mut self.shared.context(settings, slot, task.shard, &mut task.retry, now, out);
+                task.work.begin_again(context);
+                self.advance(slot, None);
+            }
+        }
+    }
+
     /// A hint that nothing sent to `node` will arrive for now, so that reads go elsewhere.
     pub fn on_unreachable(&mut self, node: NodeId) {
         self.shared.latencies.on_unreachable(node);

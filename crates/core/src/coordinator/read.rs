@@ -56,6 +56,11 @@ impl Read {
         round == self.round || self.finish.as_ref().is_some_and(|finish| finish.awaits(round))
     }
 
+    pub fn begin_again(&mut self, context: &mut Context) {
+        *self = Read { finish: self.finish.take(), ..Read::begin(self.key.clone(), context) };
+        self.finish.iter_mut().for_each(|finish| finish.begin_again(context));
+    }
+
     pub fn is_finishing(&self) -> bool {
         self.finish.is_some()
     }

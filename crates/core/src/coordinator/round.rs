@@ -63,7 +63,8 @@ impl Context<'_> {
         if !matches!(request, Request::Store { .. }) || self.membership.is_notary(node) {
             self.shared.latencies.on_request(node, round, self.now);
         }
-        self.out.send(node, Message::Request { round, shard: self.shard, request });
+        let (shard, membership) = (self.shard, self.membership.number());
+        self.out.send(node, Message::Request { round, shard, membership, request });
     }
 
     pub fn ask_all_but(&mut self, except: &Voters, round: RoundId, request: &Request) {

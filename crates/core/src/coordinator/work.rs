@@ -45,6 +45,15 @@ impl Work {
         }
     }
 
+    pub fn begin_again(&mut self, context: &mut Context) {
+        match self {
+            Work::Read(read) => read.begin_again(context),
+            Work::Write(write) => write.begin_again(context),
+            Work::List(list) => list.begin_again(context),
+            Work::Abandoned(finish) => finish.begin_again(context),
+        }
+    }
+
     pub fn into_finish(self) -> Option<Finish> {
         match self {
             Work::Read(read) => read.into_finish(),

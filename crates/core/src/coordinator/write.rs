@@ -50,9 +50,11 @@ struct Seen {
 impl Write {
     pub fn begin(key: Key, version: u64, value: Option<Box<[u8]>>, context: &mut Context) -> Write {
         let (latencies, mut presumed) = (&context.shared.latencies, Voters::default());
-        for &notary in context.membership.notaries() {
-            if latencies.is_ready(context.shard, notary, context.now) {
-                presumed.insert(notary);
+        for &node in context.membership.members() {
+            if context.membership.is_notary(node)
+                && latencies.is_ready(context.shard, node, context.now)
+            {
+                presumed.insert(node);
             }
         }
         let query = Query {
@@ -128,6 +130,15 @@ impl Write {
         let finish = Finish::begin(query.epoch, record, context);
         *self = Write::Finishing { finish, then };
         None
+    }
+
+    pub fn begin_again(&mut self, context: &mut Context) {
+        match self {
+            Write::Querying(Query { key, version, value, .. }) => {
+                *self = Write::begin(key.clone(), *version, value.take(), context)
+            }
+            Write::Finishing { finish, .. } => finish.begin_again(context),
+        }
     }
 
     pub fn retry(&mut self, context: &mut Context) {

@@ -2,7 +2,9 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::{Epoch, Key, NodeId, Operation, Outcome, Reading, ShardId};
+use crate::{
+    Epoch, Key, Membership, MembershipNumber, NodeId, Operation, Outcome, Reading, ShardId,
+};
 
 /// Never used twice by one client. Replies repeat it, and may come in any order.
 pub type CallId = u64;
@@ -22,6 +24,8 @@ impl Calls for Vec<(NodeId, Call)> {
 pub struct Call {
     pub id: CallId,
     pub shard: ShardId,
+    /// The one that the client has. A node that has a newer sends it, and then answers.
+    pub membership: MembershipNumber,
     pub ask: Ask,
 }
 
@@ -41,11 +45,14 @@ pub enum CallReply {
     /// A second reply to a peek that met a write, once that write has ended.
     FollowUp(Peeked),
     Ran(Outcome),
+    /// The shard's membership, ahead of the reply to a call that named an older one.
+    Moved(ShardId, Box<Membership>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub struct Peeked {
     pub epoch: Epoch,
+    pub membership: MembershipNumber,
     pub reading: Reading,
     /// The replica has exposed a record that it does not know to be complete, and will follow up.
     pub is_settling: bool,

@@ -147,9 +147,28 @@ impl DirectClient {
             }
             CallReply::FollowUp(_) => self.counts.follow_ups += 1,
             CallReply::Ran(_) => {}
+            CallReply::Moved(shard, membership) => return self.adopt(*shard, membership, now, out),
         }
         if let Some(slot) = self.slot_of(id) {
             self.step(slot, now, out, |task, context| task.on_reply(from, reply, context));
+        }
+    }
+
+    /// Takes up a membership that a node has given, unless it is older. The caller should then
+    /// connect to any replicas that are new.
+    pub fn adopt(
+        &mut self,
+        shard: ShardId,
+        membership: &Membership,
+        now: Micros,
+        out: &mut dyn Calls,
+    ) {
+        let held = self.memberships.get_mut(usize::from(shard));
+        let Some(held) = held.filter(|held| held.number() < membership.number()) else { return };
+        *held = membership.clone();
+        let of_shard = self.tasks.iter().filter(|(_, (task, _))| task.shard == shard);
+        for slot in of_shard.map(|(slot, _)| slot).collect::<Vec<_>>() {
+            self.step(slot, now, out, Task::on_new_membership);
         }
     }
 
@@ -232,7 +251,8 @@ impl DirectClient {
 
 impl Context<'_> {
     fn call(&mut self, node: NodeId, ask: Ask) {
-        self.out.send(node, Call { id: self.id, shard: self.shard, ask });
+        let membership = self.membership.number();
+        self.out.send(node, Call { id: self.id, shard: self.shard, membership, ask });
     }
 
     /// Asking another node in place of dead ones adds no load, so it is not charged to the budget.

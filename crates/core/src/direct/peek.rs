@@ -60,11 +60,25 @@ impl Peek {
         for set in [&mut self.awaited, &mut self.late, &mut self.settling] {
             set.remove(from);
         }
-        if let Some(Peeked { epoch, reading, is_settling }) = peeked {
+        let peeked = peeked.filter(|it| it.membership == context.membership.number());
+        if let Some(Peeked { epoch, reading, is_settling, .. }) = peeked {
             if is_settling {
                 self.settling.insert(from);
             }
             self.readings.hear(from, epoch, reading);
+        }
+        self.advance(context);
+    }
+
+    /// A quorum is of one membership, so the replies in hand are void. Those still to come count if
+    /// they are made under the new one.
+    pub fn on_new_membership(&mut self, context: &mut Context) {
+        (self.readings, self.settling) = Default::default();
+        for node in self.asked.clone().iter() {
+            if !(self.awaited.contains(node) || self.late.contains(node)) {
+                self.asked.remove(node);
+                self.asked_for_value.remove(node);
+            }
         }
         self.advance(context);
     }

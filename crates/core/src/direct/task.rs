@@ -56,6 +56,10 @@ impl Task {
         }
     }
 
+    pub fn on_new_membership(&mut self, context: &mut Context) {
+        self.peek.iter_mut().for_each(|peek| peek.on_new_membership(context));
+    }
+
     pub fn on_disconnected(&mut self, node: NodeId, context: &mut Context) {
         if let Some(peek) = self.peek.as_mut().filter(|peek| peek.awaits(node)) {
             peek.on_reply(node, None, context);

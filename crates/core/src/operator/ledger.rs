@@ -3,7 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-use crate::{Digest, Epoch, Incarnation, NodeId, ShardId};
+use crate::{Digest, Epoch, Incarnation, MembershipNumber, NodeId, Record, ShardId};
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub struct Order {
@@ -20,9 +20,14 @@ pub enum Action {
     Fence { abandoned: Vec<Epoch> },
     /// Hold and flush the union of what these replicas hold, and nothing else. A salvage also names
     /// the last epoch that was vouched for, and older versioned records are lifted into this ballot.
-    Gather { sources: Vec<NodeId>, lift_below: Option<Epoch> },
+    /// A reset adds a record of this ballot, which outranks any version of an earlier epoch.
+    Gather { sources: Vec<NodeId>, lift_below: Option<Epoch>, reset: Option<Record> },
     /// Serve, if what you have gathered has this digest.
     Vouch { digest: Digest },
+    /// Report that you serve, and have this membership.
+    Confirm { membership: MembershipNumber },
+    /// Under this membership, copy a read quorum afresh, flush and expose what you have, and report.
+    Copy { membership: MembershipNumber },
 }
 
 /// What the operator's folder keeps for one shard. It must be on disk before any order from the
@@ -49,6 +54,11 @@ pub(super) struct Vouch {
 impl Ledger {
     pub fn is_initialised(&self) -> bool {
         self.vouch.is_some()
+    }
+
+    pub(super) fn next_ballot(&mut self) -> Epoch {
+        self.ballot += 1;
+        self.ballot
     }
 
     /// The digest recorded by a planned stop that has not been resumed.

@@ -4,13 +4,19 @@
 //! state; that they are still the incarnations that were fenced shows that there was an instant
 //! when all were, which ended the old epoch. Then record the digest, or *vouch* for it. The goals
 //! differ only in whose state is gathered.
+//!
+//! During a move the membership stays as it is. Its write quorum meets every read quorum that could
+//! still be in use, and the move carries on in the new epoch.
 
 mod ledger;
+mod mover;
 
 use self::ledger::Vouch;
 pub use self::ledger::{Action, Ledger, Order};
+pub use self::mover::{MoveStep, Mover};
 use crate::{
-    Digest, Epoch, Incarnation, Membership, NodeId, Report, ShardId, Standing, serving_peers,
+    Digest, Epoch, Incarnation, Membership, NodeId, Record, Report, ShardId, Standing, Tag,
+    serving_peers,
 };
 
 /// An attempt is given up once one of its members has been missing for this many steps.
@@ -27,6 +33,8 @@ pub enum Goal {
     Resume,
     /// Gathers from every member, on the assumption that too few disks were rolled back to matter.
     Salvage,
+    /// Gathers as a stop does, replaces one register, and vouches. See [`Procedure::reset`].
+    Reset,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -58,6 +66,8 @@ pub struct Procedure {
     membership: Membership,
     shard: ShardId,
     goal: Goal,
+    /// What a reset is to put in force.
+    reset: Option<Record>,
     attempt: Option<Attempt>,
     /// Set once this run may begin no further attempt. After a vouch, clients may have written and
     /// the host may have restored the old disks, so vouching again could erase those writes.
@@ -76,7 +86,20 @@ type Reports<'a> = &'a [(NodeId, Report)];
 
 impl Procedure {
     pub fn new(membership: &Membership, shard: ShardId, goal: Goal) -> Procedure {
-        Procedure { membership: membership.clone(), shard, goal, attempt: None, spent: false }
+        Procedure {
+            membership: membership.clone(),
+            shard,
+            goal,
+            reset: None,
+            attempt: None,
+            spent: false,
+        }
+    }
+
+    /// Puts a register back to a lower version, which takes a new epoch. Only the key, the version
+    /// and the value of `record` are used. If it is cut short, it may or may not take effect.
+    pub fn reset(membership: &Membership, shard: ShardId, record: Record) -> Procedure {
+        Procedure { reset: Some(record), ..Procedure::new(membership, shard, Goal::Reset) }
     }
 
     /// `reports` has one entry for each of the shard's members that can be reached. A salvage
@@ -85,6 +108,9 @@ impl Procedure {
     /// Of the obstacles, `NoWriteQuorum`, `LostRegisters` and `NoMatchingDisk` may pass as more
     /// nodes come up.
     pub fn step(&mut self, ledger: &mut Ledger, reports: Reports) -> Step {
+        let is_current =
+            |(_, report): &&(NodeId, Report)| report.membership == self.membership.number();
+        let reports = &reports.iter().filter(is_current).copied().collect::<Vec<_>>();
         if self.attempt.is_some() {
             self.advance(ledger, reports)
         } else {
@@ -95,17 +121,17 @@ impl Procedure {
 
     fn begin(&mut self, ledger: &mut Ledger, reports: Reports) -> Result<Step, Obstacle> {
         let (epoch, serving) = serving_peers(reports);
-        let is_stopping = self.goal == Goal::Stop;
-        if if is_stopping {
-            ledger.stopped.is_some()
-        } else {
-            self.membership.is_write_quorum(|node| serving.contains(&node))
-        } {
+        let needs_fence = self.goal == Goal::Stop || (self.goal == Goal::Reset && !self.spent);
+        let is_outdated =
+            self.goal == Goal::Reset && ledger.vouch.as_ref().is_some_and(|it| epoch < it.epoch);
+        let is_open =
+            self.membership.is_write_quorum(|node| serving.contains(&node)) && !is_outdated;
+        if (self.goal == Goal::Stop && ledger.stopped.is_some()) || (is_open && !needs_fence) {
             return Ok(Step::Done);
         }
         let undelivered = self.undelivered(ledger, reports);
         let has_witnesses = self.membership.is_read_quorum(|node| serving.contains(&node));
-        let is_healing = has_witnesses && !is_stopping;
+        let is_healing = has_witnesses && !needs_fence;
         let is_loading = reports.iter().any(|(_, report)| report.standing == Standing::Loading);
         if !undelivered.is_empty() || is_healing || is_loading {
             return Ok(Step::Send(undelivered));
@@ -170,7 +196,11 @@ impl Procedure {
         }
         let last_epoch = ledger.vouch.as_ref().map_or(0, |vouch| vouch.epoch);
         let lift_below = (self.goal == Goal::Salvage).then_some(last_epoch);
-        let gather = |sources| Action::Gather { sources, lift_below };
+        let reset = self.reset.as_ref().map(|record| {
+            let tag = Tag { epoch: attempt.ballot, version: record.tag().version, ..Tag::NONE };
+            Record::new(record.key(), tag, record.value())
+        });
+        let gather = |sources| Action::Gather { sources, lift_below, reset };
         let fence = || Action::Fence { abandoned: ledger.unvouched.clone() };
         let action = attempt.sources.clone().map_or_else(fence, gather);
         let orders = self.orders(&attempt.members, attempt.ballot, &action);
@@ -218,11 +248,12 @@ impl Procedure {
                     .ok_or(Obstacle::AlreadyInitialised)
             }
             (Goal::Resume, Some(digest)) => {
-                let matching = among(replicas, &|report| report.digest == digest);
+                let mut matching = among(members, &|report| report.digest == digest);
+                matching.retain(|&node| self.membership.is_replica(node));
                 matching.first().map(|&node| vec![node]).ok_or(Obstacle::NoMatchingDisk)
             }
             // A read quorum that has never forgotten holds every complete write.
-            (Goal::Stop | Goal::Resume, _) => {
+            (Goal::Stop | Goal::Resume | Goal::Reset, _) => {
                 let latest =
                     reports.iter().filter_map(|(_, report)| remembered_epoch(report)).max();
                 let is_intact = |it: &Report| latest.is_some() && remembered_epoch(it) == latest;
@@ -238,7 +269,11 @@ impl Procedure {
                     Ok(intact)
                 }
             }
-            (Goal::Salvage, _) => Ok(among(members, &|_| true)),
+            (Goal::Salvage, _) => {
+                let mut all = among(members, &|_| true);
+                all.sort_by_key(|&node| self.membership.is_notary(node));
+                Ok(all)
+            }
         }
     }
 

@@ -4,10 +4,10 @@
 use super::pull::{Arrival, Progress, Puller};
 use super::rebuild::Rebuild;
 use super::serving::Serving;
-use super::transfer::Transfer;
+use super::transfer::{Target, Transfer};
 use super::{Context, Me};
 use crate::table::Table;
-use crate::{Digest, Epoch, Micros, NodeId, Source, Standing};
+use crate::{Digest, Epoch, Micros, NodeId, Record, Source, Standing};
 
 /// After this long, a fence around too few replicas to stop the shard is taken as abandoned.
 const FORGOTTEN_AFTER: Micros = 5_000_000;
@@ -25,11 +25,13 @@ pub(super) struct Fenced {
 }
 
 #[derive(Clone, Hash)]
+#[expect(clippy::large_enum_variant, reason = "a node has one for each shard, at most")]
 enum Stage {
     Idle,
     Gathering {
         sources: Vec<NodeId>,
         lift_below: Option<Epoch>,
+        reset: Option<Record>,
         transfer: Option<Transfer>,
         failures: u32,
     },
@@ -75,7 +77,13 @@ impl Fenced {
     ///
     /// A source that has finished offers the union in place of its own state. That changes nothing
     /// for one that is still copying, which is bound for the same union.
-    pub fn gather(&mut self, me: Me, sources: &[NodeId], lift_below: Option<Epoch>) {
+    pub fn gather(
+        &mut self,
+        me: Me,
+        sources: &[NodeId],
+        lift_below: Option<Epoch>,
+        reset: Option<Record>,
+    ) {
         if !matches!(self.stage, Stage::Idle) {
             return;
         }
@@ -91,7 +99,7 @@ impl Fenced {
             self.intact = None;
         }
         let sources = sources.iter().rev().copied().filter(|&source| source != me.node).collect();
-        self.stage = Stage::Gathering { sources, lift_below, transfer: None, failures: 0 };
+        self.stage = Stage::Gathering { sources, lift_below, reset, transfer: None, failures: 0 };
     }
 
     pub fn on_page(&mut self, arrival: &mut Arrival) {
@@ -101,7 +109,8 @@ impl Fenced {
     }
 
     pub fn poll(&mut self, context: &mut Context) {
-        if let Stage::Gathering { sources, lift_below, transfer, failures } = &mut self.stage {
+        if let Stage::Gathering { sources, lift_below, reset, transfer, failures } = &mut self.stage
+        {
             while let Some(&peer) = sources.last() {
                 let current = transfer.get_or_insert_with(|| {
                     let puller =
@@ -127,6 +136,9 @@ impl Fenced {
             self.rebuild.trust_cache();
             if let Some(below) = *lift_below {
                 self.rebuild.lift_versions(below, self.ballot, context.me.shard, context.log);
+            }
+            if let Some(record) = reset {
+                self.rebuild.learn(record, true, context.me.shard, context.log);
             }
             self.stage = Stage::Flushing;
         }

@@ -20,6 +20,7 @@ mod release;
 mod search;
 mod serving;
 mod transfer;
+mod witnesses;
 
 use std::sync::Arc;
 
@@ -110,6 +111,10 @@ impl Replica {
                     table.remove(&key);
                     record
                 }
+                Entry::Clear => {
+                    table.take();
+                    None
+                }
             };
             if let Some(record) = record {
                 table.insert(&record, true);
@@ -123,12 +128,38 @@ impl Replica {
         self.state = State::Recovering(Recovering::new(Rebuild::new(table.take(), 0)));
     }
 
+    /// In place of loading, for a replica that a move has brought to a running node. The node must
+    /// first have saved the membership: after a restart it keeps only the shards that it knows of.
+    pub fn start_empty(&mut self, log: &dyn Log) {
+        let State::Loading(table) = &mut self.state else { panic!("loading is over") };
+        let (empty, cleared) =
+            (Table::new(table.settings()), log.append(self.me.shard, Entry::Clear));
+        self.state = State::Recovering(Recovering::new(Rebuild::new(empty, cleared)));
+    }
+
+    /// Takes up a membership that the operator has signed, unless it is older. False if this node has
+    /// no part in it, or another part: the caller must then drop this, which is as safe as a crash.
+    #[must_use]
+    pub fn adopt(&mut self, membership: &Membership) -> bool {
+        if membership.number() <= self.membership.number() {
+            return true;
+        }
+        self.membership = Arc::new(membership.clone());
+        match &mut self.state {
+            State::Recovering(recovering) => recovering.on_new_membership(),
+            State::Serving(serving) => serving.on_new_membership(),
+            State::Loading(_) | State::Fenced(_) => {}
+        }
+        membership.contains(self.me.node) && membership.is_notary(self.me.node) == self.me.is_notary
+    }
+
     /// Handles any message for this shard. A `Reply` belongs to a coordinator, and is ignored.
     pub fn receive(&mut self, from: NodeId, message: Message, log: &dyn Log) -> Option<Response> {
         let log = self.own(log);
         match message {
-            Message::Request { round, request, .. } => {
+            Message::Request { round, membership, request, .. } => {
                 let result = match &mut self.state {
+                    _ if membership != self.membership.number() => Err(Refusal::Outdated),
                     State::Serving(serving) => serving.answer(request, self.me, log),
                     State::Recovering(recovering) if recovering.lacks_witnesses() => {
                         Err(Refusal::Stranded)
@@ -179,7 +210,7 @@ impl Replica {
         let (State::Serving(serving), false) = (&self.state, self.me.is_notary) else {
             return None;
         };
-        Some(serving.peek(key, wants_value))
+        Some(serving.peek(key, wants_value, self.membership.number()))
     }
 
     /// The follow-up to a peek that found `tag` exposed, once that is settled or retracted. It is
@@ -252,10 +283,10 @@ impl Replica {
                 rebuild.lower_versions(abandoned, self.me.shard, log);
                 self.state = State::Fenced(Fenced::new(rebuild, order.ballot, intact, now));
             }
-            (Action::Gather { sources, lift_below }, State::Fenced(fenced))
+            (Action::Gather { sources, lift_below, reset }, State::Fenced(fenced))
                 if fenced.ballot() == order.ballot =>
             {
-                fenced.gather(self.me, sources, *lift_below);
+                fenced.gather(self.me, sources, *lift_below, reset.clone());
             }
             (Action::Vouch { digest }, State::Fenced(fenced))
                 if fenced.ballot() == order.ballot =>
@@ -263,6 +294,16 @@ impl Replica {
                 if let Some(serving) = fenced.vouch(*digest) {
                     self.state = State::Serving(serving);
                 }
+            }
+            (&Action::Confirm { membership }, State::Serving(serving))
+                if membership == self.membership.number() =>
+            {
+                serving.obeyed = serving.obeyed.max(order.ballot);
+            }
+            (&Action::Copy { membership }, State::Serving(serving))
+                if membership == self.membership.number() =>
+            {
+                serving.begin_copy(order.ballot, self.me.node);
             }
             _ => {}
         }
@@ -285,6 +326,8 @@ impl Replica {
         Report {
             shard: self.me.shard,
             incarnation: self.me.incarnation,
+            membership: self.membership.number(),
+            obeyed: if let State::Serving(serving) = &self.state { serving.obeyed } else { 0 },
             lost: lost.into(),
             kept_values: kept_values.into(),
             standing,
@@ -292,6 +335,11 @@ impl Replica {
             usage: table.usage(),
             highest_epoch: table.highest_epoch(),
         }
+    }
+
+    /// Whether it serves, and is copying for a move. It then needs polling as if it were recovering.
+    pub fn is_copying(&self) -> bool {
+        matches!(&self.state, State::Serving(serving) if serving.is_copying())
     }
 
     pub fn is_serving(&self) -> bool {
@@ -357,7 +405,9 @@ impl Replica {
     /// Only a serving member is a witness, and a fenced one speaks only within its own ballot.
     fn offer(&self, source: Source) -> Option<&Table> {
         match (&self.state, source) {
-            (State::Serving(serving), Source::Serving { epoch }) if serving.epoch() == epoch => {
+            (State::Serving(serving), Source::Serving { epoch, membership })
+                if serving.epoch() == epoch && membership == self.membership.number() =>
+            {
                 Some(serving.table())
             }
             (State::Fenced(fenced), Source::Fenced { ballot }) if fenced.ballot() == ballot => {
@@ -409,6 +459,12 @@ impl Replica {
 }
 
 impl Context<'_> {
+    /// A witness must have this member's membership. One that has a newer may be all that stands
+    /// between it and a read quorum which the shard has left behind.
+    fn serving_in(&self, epoch: Epoch) -> Source {
+        Source::Serving { epoch, membership: self.membership.number() }
+    }
+
     /// Puts the preferred peers first. Within each group the order differs from one member and one
     /// `attempt` to the next, which spreads the work and moves on from a peer that has failed.
     fn prefer(&self, peers: &mut [NodeId], attempt: usize, is_preferred: impl Fn(NodeId) -> bool) {

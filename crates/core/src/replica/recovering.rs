@@ -5,16 +5,12 @@
 //! tag whenever it serves. A recovering member may have forgotten, so it is never a witness.
 
 use super::Context;
-use super::pull::{Arrival, Progress, Puller};
+use super::pull::{Arrival, Progress};
 use super::rebuild::Rebuild;
 use super::search::Search;
 use super::serving::Serving;
-use super::transfer::Transfer;
-use crate::voters::Voters;
-use crate::{Epoch, NodeId, Report, Source, Standing, serving_peers};
-
-/// After this many failed passes, a member tries witnesses of the other kind, and so on in turn.
-const FAILURES_WITH_ONE_KIND: u32 = 4;
+use super::witnesses::Witnesses;
+use crate::{Epoch, NodeId, Report, Standing, serving_peers};
 
 #[derive(Clone, Hash)]
 pub(super) struct Recovering {
@@ -26,7 +22,7 @@ pub(super) struct Recovering {
 
 #[derive(Clone, Hash)]
 enum Stage {
-    Copying(Copying),
+    Copying(Witnesses),
     /// The witnesses have named every record, but some only by its tag.
     Searching {
         unsearched: Vec<NodeId>,
@@ -35,33 +31,25 @@ enum Stage {
     Flushing,
 }
 
-#[derive(Clone, Default, Hash)]
-struct Copying {
-    /// The witnesses whose whole state has been copied.
-    heard: Voters,
-    transfer: Option<Transfer>,
-    failures: u32,
-    lacks_witnesses: bool,
-}
-
 impl Recovering {
     pub fn new(rebuild: Rebuild) -> Recovering {
-        Recovering { rebuild, epoch: 0, stage: Stage::Copying(Copying::default()) }
+        Recovering { rebuild, epoch: 0, stage: Stage::Copying(Witnesses::default()) }
     }
 
     pub fn lacks_witnesses(&self) -> bool {
-        matches!(self.stage, Stage::Copying(Copying { lacks_witnesses: true, .. }))
+        matches!(&self.stage, Stage::Copying(witnesses) if witnesses.are_too_few())
     }
 
-    /// Nearly all the work is in the pass over the first witness.
+    /// The witnesses so far answered under another membership, and may be no quorum of this one.
+    pub fn on_new_membership(&mut self) {
+        if let Stage::Copying(witnesses) = &mut self.stage {
+            *witnesses = Witnesses::default();
+        }
+    }
+
     pub fn standing(&self) -> Standing {
-        let buckets = usize::from(self.rebuild.cached().settings().buckets);
         let percent = match &self.stage {
-            Stage::Copying(Copying { heard, transfer, .. }) if heard.is_empty() => {
-                let left = transfer.as_ref().and_then(Transfer::buckets_left).unwrap_or(buckets);
-                (90 * (buckets - left) / buckets) as u8
-            }
-            Stage::Copying(_) => 90,
+            Stage::Copying(it) => (it.percent(self.rebuild.cached().settings()) * 9 / 10) as u8,
             Stage::Searching { .. } => 95,
             Stage::Flushing => 99,
         };
@@ -70,9 +58,7 @@ impl Recovering {
 
     pub fn on_page(&mut self, arrival: &mut Arrival) {
         match &mut self.stage {
-            Stage::Copying(Copying { transfer: Some(transfer), .. }) => {
-                transfer.on_page(arrival, &mut self.rebuild)
-            }
+            Stage::Copying(witnesses) => witnesses.on_page(arrival, &mut self.rebuild),
             Stage::Searching { search: Some(search), .. } => {
                 search.on_page(arrival, &mut self.rebuild)
             }
@@ -90,45 +76,20 @@ impl Recovering {
         }
         let mut table = self.rebuild.take_concluded();
         // An earlier incarnation may have confirmed any record that is not settled yet.
-        for record in table.select_unsettled(|_| true) {
-            table.confirmations(record.key()).expect("it is unsettled").add_firm(record.tag());
-        }
+        table.expose_unsettled();
         Some(Serving::new(self.epoch, table))
     }
 
     fn copy(&mut self, peers: &[(NodeId, Report)], context: &mut Context) {
-        let Stage::Copying(copying) = &mut self.stage else { return };
-        while !context.membership.is_read_quorum(|node| copying.heard.contains(node)) {
-            if copying.transfer.is_none() {
-                let (epoch, serving) = serving_peers(peers);
-                if epoch > self.epoch {
-                    (self.epoch, self.rebuild) = (epoch, self.rebuild.restart());
-                    *copying = Copying::default();
-                }
-                let serving = if epoch == self.epoch { serving } else { Vec::new() };
-                copying.transfer = copying.choose_witness(serving, context).map(|peer| {
-                    let puller = Puller::new(peer, Source::Serving { epoch }, copying.failures);
-                    // The values that another notary still keeps are on too few disks.
-                    let copies_values = !context.me.is_notary || context.membership.is_notary(peer);
-                    let settings = self.rebuild.cached().settings();
-                    let mut transfer = Transfer::new(puller, copies_values, settings);
-                    // The first witness may have had only the tags of those values.
-                    let keeps_values = peers.iter().any(|it| it.0 == peer && it.1.kept_values > 0);
-                    if context.me.is_notary && keeps_values {
-                        transfer.ignore_digests(settings);
-                    }
-                    transfer
-                });
-            }
-            let Some(transfer) = &mut copying.transfer else { return };
-            match transfer.poll(context) {
-                Progress::Running => return,
-                Progress::Refused | Progress::TimedOut => {
-                    copying.failures = copying.failures.wrapping_add(1)
-                }
-                Progress::Done => copying.heard.insert(transfer.peer()),
-            }
-            copying.transfer = None;
+        let Stage::Copying(witnesses) = &mut self.stage else { return };
+        let (epoch, _) = serving_peers(peers);
+        if epoch > self.epoch && witnesses.is_between_passes() {
+            (self.epoch, self.rebuild) = (epoch, self.rebuild.restart());
+            *witnesses = Witnesses::default();
+        }
+
+        if !witnesses.poll(self.epoch, peers, self.rebuild.cached().settings(), context) {
+            return;
         }
         let mut unsearched = Vec::new();
         if !context.me.is_notary {
@@ -153,27 +114,5 @@ impl Recovering {
         }
         self.rebuild.conclude(context.me.shard, context.log);
         self.stage = Stage::Flushing;
-    }
-}
-
-impl Copying {
-    /// Starts only when the end is in sight, so that a disk which the operator may need as it is
-    /// does not change while the shard is halted.
-    fn choose_witness(&mut self, mut serving: Vec<NodeId>, context: &Context) -> Option<NodeId> {
-        let Context { me, membership, .. } = context;
-        serving.retain(|&peer| peer != me.node && !self.heard.contains(peer));
-        // A member's own kind hold just the values that it needs.
-        let wants_notaries =
-            me.is_notary == (self.failures / FAILURES_WITH_ONE_KIND).is_multiple_of(2);
-        let is_preferred = |peer| membership.is_notary(peer) == wants_notaries;
-        context.prefer(&mut serving, self.failures as usize, is_preferred);
-        let needed = membership.complete_read_quorum(|node| self.heard.contains(node), &serving);
-        self.lacks_witnesses = needed.is_none();
-        if self.lacks_witnesses {
-            // Credit from a witness that has since restarted could still bring this member back,
-            // after its report had helped to declare the shard halted. The records are kept.
-            self.heard = Voters::default();
-        }
-        needed?.first().copied()
     }
 }

@@ -8,7 +8,7 @@ use super::pull::{Arrival, Progress, Puller};
 use crate::table::Table;
 use crate::time::is_due;
 use crate::voters::Voters;
-use crate::{Epoch, Key, Micros, NodeId, Page, Pull, Report, Source, Standing, Tag};
+use crate::{Epoch, Key, Micros, NodeId, Page, Pull, Report, Standing, Tag};
 
 /// The pause between one pass over the shard and the next.
 const INTERVAL: Micros = 1_000_000;
@@ -52,8 +52,9 @@ impl Release {
             self.choose_batch(table, context.now);
         }
         if !self.batch.is_empty() {
-            let replicas = membership.replicas().iter().filter(|&&node| is_up(node));
-            let puller = |&node| (Puller::new(node, Source::Serving { epoch }, 1), false);
+            let members = membership.members().iter();
+            let replicas = members.filter(|&&node| membership.is_replica(node) && is_up(node));
+            let puller = |&node| (Puller::new(node, context.serving_in(epoch), 1), false);
             self.pullers = replicas.map(puller).collect();
             self.poll_replicas(context);
         }

@@ -56,11 +56,16 @@ pub(super) fn mend(
     shard: ShardId,
     log: &dyn Log,
 ) {
-    let tag = record.tag();
-    let will_do = |bare: &Record| tag == bare.tag() || (tag > bare.tag() && tag.epoch == epoch);
     let newest = target.known().newest(record.key());
-    if !record.is_bare() && newest.is_some_and(|newest| newest.is_bare() && will_do(newest)) {
+    let Some(bare) = newest.filter(|it| it.is_bare() && !record.is_bare()).map(Record::tag) else {
+        return;
+    };
+    let tag = record.tag();
+    if tag == bare || (tag > bare && tag.epoch == epoch) {
         target.learn(record, false, shard, log);
+    } else if tag < bare && bare == (Tag { epoch: bare.epoch, ..tag }) {
+        // It is the same write, from a disk that was away when a salvage lifted the tag.
+        target.learn(&record.lifted(bare.epoch), false, shard, log);
     }
 }
 

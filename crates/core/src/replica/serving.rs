@@ -5,13 +5,14 @@ use super::rebuild::Rebuild;
 use super::release::Release;
 use super::search::Search;
 use super::transfer::{Target, Transfer};
+use super::witnesses::Witnesses;
 use super::{Context, Me};
 use crate::register::Register;
 use crate::table::Table;
 use crate::time::is_due;
 use crate::{
-    Answer, Content, Entry, Epoch, Incarnation, Key, Log, Micros, NodeId, Peeked, Position,
-    Reading, Record, Refusal, Report, Request, RoundId, ShardId, Source, Standing, Tag,
+    Answer, Content, Entry, Epoch, Incarnation, Key, Log, MembershipNumber, Micros, NodeId, Peeked,
+    Position, Reading, Record, Refusal, Report, Request, RoundId, ShardId, Standing, Tag,
 };
 
 /// How often a replica compares itself with one of the others, to pick up writes that it missed.
@@ -35,6 +36,18 @@ pub(super) struct Serving {
     /// The lives of other members that have been searched for this replica's lost registers.
     searched: Vec<Incarnation>,
     release: Release,
+    /// The ballot of the last order of a move that has been carried out.
+    pub obeyed: Epoch,
+    copy: Option<Box<Copying>>,
+}
+
+/// The step of a move in which the new side takes over what the old side alone completed.
+#[derive(Clone, Hash)]
+struct Copying {
+    ballot: Epoch,
+    witnesses: Witnesses,
+    /// Once the witnesses have been copied, the position that must be flushed.
+    logged: Option<Position>,
 }
 
 impl Serving {
@@ -51,6 +64,8 @@ impl Serving {
             search: None,
             searched: Vec::new(),
             release: Release::default(),
+            obeyed: 0,
+            copy: None,
         }
     }
 
@@ -138,8 +153,24 @@ impl Serving {
         records.into_iter().map(|record| (self.epoch, record)).collect()
     }
 
-    /// Does the background work. Safety needs none of it.
+    pub fn begin_copy(&mut self, ballot: Epoch, me: NodeId) {
+        if self.obeyed < ballot && self.copy.as_ref().is_none_or(|copy| copy.ballot < ballot) {
+            let witnesses = Witnesses::including(me);
+            self.copy = Some(Box::new(Copying { ballot, witnesses, logged: None }));
+        }
+    }
+
+    pub fn is_copying(&self) -> bool {
+        self.copy.is_some()
+    }
+
+    pub fn on_new_membership(&mut self) {
+        self.copy = None;
+    }
+
+    /// Does the background work.
     pub fn poll(&mut self, peers: &[(NodeId, Report)], context: &mut Context) {
+        self.carry_on_copying(peers, context);
         self.catch_up(peers, context);
         if context.me.is_notary {
             self.release.poll(&mut self.table, self.epoch, peers, context);
@@ -157,6 +188,10 @@ impl Serving {
             search.on_page(arrival, self);
             self.search = Some(search);
         }
+        if let Some(mut copy) = self.copy.take() {
+            copy.witnesses.on_page(arrival, self);
+            self.copy = Some(copy);
+        }
         self.release.on_page(arrival);
     }
 
@@ -165,12 +200,12 @@ impl Serving {
     }
 
     /// A direct client finishes no write, so it is sent no unsettled record.
-    pub fn peek(&self, key: &[u8], wants_value: bool) -> Peeked {
+    pub fn peek(&self, key: &[u8], wants_value: bool, membership: MembershipNumber) -> Peeked {
         let Reading { exposed, settled, lacks_value, .. } = self.read(key, Tag::NONE);
         let is_settling = exposed.highest() > Tag::of(settled.as_ref()) && !lacks_value;
         let settled = settled.filter(|it| wants_value || it.size_bytes() <= SMALL_RECORD_BYTES);
         let reading = Reading { exposed, settled, unsettled: None, lacks_value };
-        Peeked { epoch: self.epoch, reading, is_settling }
+        Peeked { epoch: self.epoch, membership, reading, is_settling }
     }
 
     /// Records at or below `have` are left out.
@@ -200,6 +235,21 @@ impl Serving {
             has_value: newest.is_some_and(|record| record.content() != Content::Tombstone),
             no_room: self.at_quota && grows,
             blocker: newest.filter(|record| record.tag().version >= version.max(1)).cloned(),
+        }
+    }
+
+    fn carry_on_copying(&mut self, peers: &[(NodeId, Report)], context: &mut Context) {
+        let Some(copy) = &mut self.copy else { return };
+        if copy.logged.is_none()
+            && copy.witnesses.poll(self.epoch, peers, self.table.settings(), context)
+        {
+            // This member will stand for the old side's holders, which exposed these records.
+            self.table.expose_unsettled();
+            copy.logged = Some(self.logged);
+        }
+        if copy.logged.is_some_and(|logged| logged <= context.log.durable()) {
+            self.obeyed = self.obeyed.max(copy.ballot);
+            self.copy = None;
         }
     }
 
@@ -248,7 +298,7 @@ impl Serving {
         let differing: Vec<_> = peers.iter().filter(differs).collect();
         self.catch_ups += 1;
         let (peer, _) = differing[self.catch_ups.checked_rem(differing.len())?];
-        let puller = Puller::new(*peer, Source::Serving { epoch }, 2);
+        let puller = Puller::new(*peer, context.serving_in(epoch), 2);
         Some(Transfer::new(puller, !is_notary, self.table.settings()))
     }
 }

@@ -132,6 +132,8 @@ mod tests {
                 Standing::Serving { epoch: 1, writable: true }
             };
             let report = Report {
+                membership: 0,
+                obeyed: 0,
                 shard,
                 standing,
                 incarnation: 0,

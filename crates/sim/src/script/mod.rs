@@ -187,7 +187,10 @@ impl Script {
     }
 
     pub fn reports(&self, nodes: &[NodeId]) -> Vec<(NodeId, Report)> {
-        nodes.iter().map(|&node| (node, self.nodes[usize::from(node)].report(0))).collect()
+        nodes
+            .iter()
+            .filter_map(|&node| Some((node, self.nodes[usize::from(node)].report(0)?)))
+            .collect()
     }
 
     pub fn state(&self) -> ShardState {

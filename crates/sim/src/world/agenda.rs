@@ -20,7 +20,9 @@ pub enum Event {
 /// Something for one node to handle, if it is running.
 #[derive(Debug)]
 pub enum Stimulus {
-    Message(NodeId, Message),
+    /// With the number of the sender's manifest, which a link would have delivered first.
+    Message(NodeId, usize, Message),
+    Manifest(usize),
     Order(Order),
     /// From a direct client, on a connection to the life with this number.
     Call(u32, Caller, Ask),

@@ -7,7 +7,7 @@ use super::oracle::Intent;
 use super::{MILLISECOND, SECOND, World};
 use crate::Mark;
 
-const PROMISE: Micros = 10 * SECOND;
+pub const PROMISE: Micros = 10 * SECOND;
 const GLANCE: Micros = 100 * MILLISECOND;
 /// Catching up is not promised by any time. This allows each replica several turns with each peer.
 const CATCH_UP: Micros = 90 * SECOND;
@@ -25,6 +25,8 @@ impl World {
             machine.deaf_until.fill(0);
             self.start(id);
         }
+        // As any of the operator's commands does, even one that only looks.
+        self.send_manifest();
         self.wait(LONGEST_DELAY + 3 * GLANCE);
         let witnessed: Vec<_> = self.shards().filter(|&shard| self.has_witnesses(shard)).collect();
         self.wait_for("every shard to serve or halt", self.plan.calm_at + PROMISE, |world| {
@@ -69,7 +71,7 @@ impl World {
 
     /// Every register of these shards must be read, and then written. Where replicas still differ,
     /// only one is written, since writing them all would do the catching up for them.
-    fn demand_service(&mut self, shards: &[ShardId], since: Micros) {
+    pub fn demand_service(&mut self, shards: &[ShardId], since: Micros) {
         let count = self.plan.shards;
         let shard_of = |key: usize| (key % count) as ShardId;
         let keys = (0..self.plan.keys).filter(|&key| shards.contains(&shard_of(key)));
@@ -119,7 +121,12 @@ impl World {
         self.run_until(self.agenda.now() + time);
     }
 
-    fn wait_for(&mut self, what: &str, deadline: Micros, mut test: impl FnMut(&mut World) -> bool) {
+    pub fn wait_for(
+        &mut self,
+        what: &str,
+        deadline: Micros,
+        mut test: impl FnMut(&mut World) -> bool,
+    ) {
         while !test(self) {
             if self.agenda.now() >= deadline {
                 let reports: Vec<_> = self.shards().map(|shard| self.true_reports(shard)).collect();

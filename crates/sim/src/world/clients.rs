@@ -1,6 +1,6 @@
 //! Clients, who ask any node, in bursts so that their requests overlap.
 
-use pawl_core::{Failure, NodeId, Outcome, QuorumRule, ShardState, Ticket};
+use pawl_core::{Failure, MoveStage, NodeId, Outcome, QuorumRule, ShardState, Ticket};
 
 use super::agenda::Event;
 use super::oracle::Intent;
@@ -71,6 +71,14 @@ impl World {
                 ShardState::ReadOnly => Mark::ReadThroughNotaries,
                 _ => Mark::Read,
             },
+            Outcome::Written { .. }
+                if self
+                    .membership(shard)
+                    .moving()
+                    .is_some_and(|(stage, _)| stage != MoveStage::Preparing) =>
+            {
+                Mark::WrittenInAMove
+            }
             Outcome::Written { .. } => {
                 let (membership, serving) = (self.membership(shard), self.serving(shard));
                 let is_whole = membership.has_enough_disks(|id| serving.contains(&id));

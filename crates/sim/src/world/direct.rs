@@ -4,8 +4,8 @@
 //! client finds that out some time later.
 
 use pawl_core::{
-    Ask, Call, CallId, CallReply, DirectClient, Key, Micros, NodeId, Outcome, Settings, ShardId,
-    Tag, Ticket,
+    Ask, Call, CallId, CallReply, DirectClient, Key, MembershipNumber, Micros, NodeId, Outcome,
+    Settings, ShardId, Tag, Ticket,
 };
 
 use super::agenda::{Event, Stimulus};
@@ -33,6 +33,7 @@ pub struct Caller {
     connection: u32,
     id: CallId,
     shard: ShardId,
+    membership: MembershipNumber,
 }
 
 #[derive(Debug)]
@@ -97,6 +98,10 @@ impl World {
 
     /// A node's side of a call.
     pub fn answer_call(&mut self, id: NodeId, caller: Caller, ask: Ask, out: &mut Sent) {
+        let membership = self.known_to(id).membership(caller.shard).clone();
+        if membership.number() > caller.membership {
+            self.reply_to(caller, id, CallReply::Moved(caller.shard, Box::new(membership)));
+        }
         self.trace(format_args!("client {} -> {id} {:x} {ask:x?}", caller.client, caller.id));
         match ask {
             Ask::Peek { key, wants_value } => {
@@ -176,12 +181,12 @@ impl World {
 
     fn follow_up_client(&mut self, client: usize, out: Out) {
         self.clients[client].core.before_sending();
-        for (to, Call { id, shard, ask }) in out {
+        for (to, Call { id, shard, membership, ask }) in out {
             let Some((connection, Some(life))) = self.clients[client].connections[usize::from(to)]
             else {
                 continue;
             };
-            let caller = Caller { client, connection, id, shard };
+            let caller = Caller { client, connection, id, shard, membership };
             if let Some(delay) = self.delay_on(caller, to) {
                 self.agenda.add(delay, Event::At(to, Stimulus::Call(life, caller, ask)));
             }

@@ -34,6 +34,8 @@ pub enum Fault {
     ReplayOrders,
     /// The operator's orders arrive, and no report comes back.
     HideFromOperator,
+    /// The operator begins a move, or carries on with one, or now and then abandons it.
+    Move,
 }
 
 impl Fault {
@@ -69,7 +71,7 @@ impl World {
         let count = 1 + self.dice.below(self.plan.nodes);
         let some = self.dice.nodes(count, self.plan.nodes);
         let shard = self.dice.below(self.plan.shards) as ShardId;
-        let replicas = self.membership(shard).replicas().to_vec();
+        let mut replicas = self.membership(shard).replicas().to_vec();
         self.trace(format_args!(
             "FAULT {fault:?} at {id}, {some:?} or shard {shard}, until {until}"
         ));
@@ -77,11 +79,9 @@ impl World {
             Fault::Restart => self.restart(id, self.plan.downtime),
             Fault::RackEvent => some.iter().for_each(|&id| self.restart(id, self.plan.downtime)),
             Fault::RackOutage => {
-                let (rack, downtime) = (self.dice.pick(self.plan.racks), until - self.agenda.now());
-                for (id, _) in replicas.into_iter().zip(self.plan.racks).filter(|it| *it.1 == rack)
-                {
-                    self.restart_after(id, downtime);
-                }
+                let (one, downtime) = (self.dice.pick(&replicas), until - self.agenda.now());
+                replicas.retain(|&other| self.membership(shard).share_a_rack(one, other));
+                replicas.iter().for_each(|&id| self.restart_after(id, downtime));
             }
             Fault::ReplicasRestart => {
                 replicas.iter().for_each(|&id| self.restart(id, self.plan.downtime))
@@ -115,6 +115,7 @@ impl World {
             }
             Fault::PlannedStop => self.shards().for_each(|shard| self.command(shard, Goal::Stop)),
             Fault::ReplayOrders => self.replay_orders(),
+            Fault::Move => self.command_move(shard),
             Fault::HideFromOperator => self.operator.blind_until.fill(until),
         }
     }

@@ -33,6 +33,8 @@ pub struct Machine {
     pub deaf_until: Vec<Micros>,
     /// For each shard, the reports of the others as this node has them.
     peers: Vec<Vec<(NodeId, Report)>>,
+    /// Its place among those that the operator has signed.
+    pub manifest: usize,
     pub watches: Vec<Watch>,
     pub life: u32,
     polls: u32,
@@ -53,6 +55,7 @@ impl Machine {
             full_until: 0,
             deaf_until: vec![0; plan.nodes],
             peers: vec![Vec::new(); plan.shards],
+            manifest: 0,
             watches: Vec::new(),
             life: 0,
             polls: 0,
@@ -75,12 +78,17 @@ impl World {
         let true_disk = std::mem::take(&mut machine.node.disk.flushed);
         let false_disk = machine.next_disk.take().filter(|image| *image != true_disk);
         let is_false = false_disk.is_some();
+        if is_false && machine.manifest > 0 && self.dice.chance(0.5) {
+            machine.manifest = self.dice.below(machine.manifest);
+            self.coverage.hit(Mark::OldManifest);
+        }
         machine.is_false.iter_mut().for_each(|was_false| *was_false |= is_false);
         if machine.life > 0 {
             self.oracle.on_restart(id, is_false);
         }
         let image = false_disk.unwrap_or(true_disk);
-        machine.node = Node::start(&self.settings, id, self.dice.entropy(), image);
+        machine.node =
+            Node::start(&self.manifests[machine.manifest], id, self.dice.entropy(), image);
         machine.life += 1;
         machine.watches.clear();
         (machine.is_on, machine.tick_at, machine.is_flushing) = (true, None, false);
@@ -131,7 +139,9 @@ impl World {
         machine.node.disk.is_backlogged = now < machine.stalled_until;
         let mut out = Sent::new();
         match stimulus {
-            Stimulus::Message(from, message) => {
+            Stimulus::Manifest(manifest) => self.adopt(id, manifest, &mut out),
+            Stimulus::Message(from, manifest, message) => {
+                self.adopt(id, manifest, &mut out);
                 self.trace(format_args!("{from} -> {id} {message:x?}"));
                 let is_page = matches!(message, Message::Page { .. });
                 self.machine(id).node.receive(from, message, clock, &mut out);
@@ -190,7 +200,7 @@ impl World {
                     replica.set_at_quota(now < machine.full_until);
                 }
                 for shard in self.shards() {
-                    if self.membership(shard).contains(id) {
+                    if self.known_to(id).membership(shard).contains(id) {
                         self.machine(id).peers[usize::from(shard)] = self.reports(shard, Some(id));
                     }
                 }
@@ -215,16 +225,16 @@ impl World {
     }
 
     fn poll(&mut self, id: NodeId, out: &mut Sent) {
-        let settings = Arc::clone(&self.settings);
+        let settings = self.known_to(id);
         for shard in self.shards().filter(|&shard| settings.membership(shard).contains(id)) {
             let clock = self.clock(id);
             let Machine { node, peers, is_false, .. } = &mut self.machines[usize::from(id)];
-            let before = node.report(shard);
+            let before = node.report(shard).expect("it is a member");
             node.poll(shard, clock, &peers[usize::from(shard)], out);
             if node.is_serving(shard) && std::mem::take(&mut is_false[usize::from(shard)]) {
                 self.coverage.hit(Mark::RecoveredFromFalseDisk);
             }
-            let after = node.report(shard);
+            let after = node.report(shard).expect("it is a member");
             if before.incarnation != after.incarnation {
                 self.coverage.hit(Mark::LeftBehind);
                 self.oracle.on_restart(id, false);

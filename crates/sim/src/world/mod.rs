@@ -6,6 +6,7 @@ mod clients;
 mod direct;
 mod faults;
 mod machine;
+mod moves;
 mod network;
 mod operator;
 mod oracle;
@@ -37,6 +38,7 @@ pub fn simulate(seed: u64, is_traced: bool) -> Coverage {
     world.trace(format_args!("{:#?} on {:?}", world.plan, world.settings.memberships));
     world.run_until(world.plan.calm_at);
     world.demand_progress();
+    world.finish_moves();
     world.oracle.check_histories();
     world.count_direct_marks();
     world.coverage
@@ -44,7 +46,10 @@ pub fn simulate(seed: u64, is_traced: bool) -> Coverage {
 
 struct World {
     plan: Plan,
+    /// The operator's latest.
     settings: Arc<Settings>,
+    /// All that the operator has signed, oldest first.
+    manifests: Vec<Arc<Settings>>,
     dice: Dice,
     agenda: Agenda,
     machines: Vec<Machine>,
@@ -84,6 +89,7 @@ impl World {
             is_calm: false,
             is_traced,
             plan,
+            manifests: vec![Arc::clone(&settings)],
             settings,
             dice,
         };
@@ -131,11 +137,15 @@ impl World {
 
     /// What the running members of a shard would say of themselves at this moment.
     fn true_reports(&self, shard: ShardId) -> Vec<(NodeId, Report)> {
+        self.reports_of(self.membership(shard), shard)
+    }
+
+    fn reports_of(&self, membership: &Membership, shard: ShardId) -> Vec<(NodeId, Report)> {
         let report = |&id: &NodeId| {
             let machine = &self.machines[usize::from(id)];
-            machine.is_on.then(|| (id, machine.node.report(shard)))
+            Some((id, machine.node.report(shard).filter(|_| machine.is_on)?))
         };
-        self.membership(shard).members().iter().filter_map(report).collect()
+        membership.members().iter().filter_map(report).collect()
     }
 
     fn true_state(&self, shard: ShardId) -> ShardState {

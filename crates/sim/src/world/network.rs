@@ -1,5 +1,7 @@
 //! The host's network, which loses, repeats and delays, even from a node to itself.
 
+use std::sync::Arc;
+
 use pawl_core::{
     Answer, Message, Micros, NodeId, Page, Pull, Record, Refusal, Report, Request, ShardId,
 };
@@ -14,6 +16,7 @@ pub const LONGEST_DELAY: Micros = SECOND;
 
 impl World {
     pub fn send_all(&mut self, from: NodeId, out: Sent) {
+        let manifest = if self.plan.gossips { self.machine(from).manifest } else { 0 };
         for (to, message) in out {
             self.observe(from, to, &message);
             if self.agenda.now() < self.machine(to).deaf_until[usize::from(from)] {
@@ -24,9 +27,10 @@ impl World {
             }
             if self.misfortune(self.plan.duplication) {
                 let delay = self.dice.span(LONGEST_DELAY);
-                self.agenda.add(delay, Event::At(to, Stimulus::Message(from, message.clone())));
+                self.agenda
+                    .add(delay, Event::At(to, Stimulus::Message(from, manifest, message.clone())));
             }
-            self.transmit(to, Stimulus::Message(from, message));
+            self.transmit(to, Stimulus::Message(from, manifest, message));
         }
     }
 
@@ -49,7 +53,8 @@ impl World {
     /// some are from any time in the past.
     pub fn reports(&mut self, shard: ShardId, viewer: Option<NodeId>) -> Vec<(NodeId, Report)> {
         let now = self.agenda.now();
-        let mut reports = self.true_reports(shard);
+        let settings = viewer.map_or_else(|| Arc::clone(&self.settings), |id| self.known_to(id));
+        let mut reports = self.reports_of(settings.membership(shard), shard);
         reports.retain(|&(id, _)| {
             let is_cut = viewer.is_some_and(|viewer| {
                 viewer == id || now < self.machine(viewer).deaf_until[usize::from(id)]
@@ -61,7 +66,7 @@ impl World {
         let staleness = self.plan.stale_reports / if viewer.is_some() { 1.0 } else { 4.0 };
         while self.misfortune(staleness) && !self.old_reports[usize::from(shard)].is_empty() {
             let (id, report) = self.dice.pick(&self.old_reports[usize::from(shard)]);
-            if Some(id) != viewer {
+            if Some(id) != viewer && settings.membership(shard).contains(id) {
                 reports.retain(|&(other, _)| other != id);
                 reports.push((id, report));
             }
@@ -72,9 +77,16 @@ impl World {
     fn observe(&mut self, from: NodeId, to: NodeId, message: &Message) {
         match message {
             Message::Settle { shard, epoch, key, tag, .. }
-                if to == self.membership(*shard).replicas()[0] =>
+                if to == self.known_to(from).membership(*shard).replicas()[0] =>
             {
-                self.oracle.on_complete(*epoch, key, *tag, &self.machines);
+                let settings = self.known_to(from);
+                self.oracle.on_complete(
+                    *epoch,
+                    key,
+                    *tag,
+                    settings.membership(*shard),
+                    &self.machines,
+                );
             }
             Message::Request {
                 request: Request::Confirm { incarnation: Some(incarnation), .. },
@@ -82,7 +94,9 @@ impl World {
                 ..
             } => {
                 let node = &self.machines[usize::from(to)].node;
-                if node.is_serving(*shard) && node.report(*shard).incarnation != *incarnation {
+                if node.is_serving(*shard)
+                    && node.report(*shard).is_some_and(|it| it.incarnation != *incarnation)
+                {
                     self.coverage.hit(Mark::ConfirmAfterRecovery);
                 }
             }

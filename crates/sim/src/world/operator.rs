@@ -1,8 +1,8 @@
 //! The operator, who keeps the ledger faithfully but may give any command and walk away from it.
 
 use pawl_core::{
-    Action, Goal, Ledger, Micros, NodeId, Obstacle, Order, Procedure, Report, ShardId, ShardState,
-    Step,
+    Action, Goal, Ledger, Micros, Mover, NodeId, Obstacle, Order, Procedure, Report, ShardId,
+    ShardState, Step,
 };
 
 use super::agenda::{Event, Stimulus};
@@ -20,14 +20,20 @@ pub struct Operator {
 
 /// The operator's dealings with one shard.
 #[derive(Clone, Default)]
-struct Desk {
-    ledger: Ledger,
-    running: Option<(Goal, Procedure)>,
+pub struct Desk {
+    pub ledger: Ledger,
+    pub running: Option<Command>,
     /// A resume was not enough.
     needs_salvage: bool,
     /// The last gathering that was ordered, and whether enough true disks took part in it.
     gathering: Option<(u32, bool)>,
     vouched: u32,
+}
+
+#[derive(Clone)]
+pub enum Command {
+    Procedure(Goal, Box<Procedure>),
+    Move(Mover),
 }
 
 impl Operator {
@@ -48,8 +54,10 @@ impl Operator {
 impl World {
     pub fn command(&mut self, shard: ShardId, goal: Goal) {
         self.trace(format_args!("COMMAND {goal:?} for shard {shard}"));
-        self.desk(shard).running =
-            Some((goal, Procedure::new(self.membership(shard), shard, goal)));
+        self.desk(shard).running = Some(Command::Procedure(
+            goal,
+            Box::new(Procedure::new(self.membership(shard), shard, goal)),
+        ));
     }
 
     /// The mildest command that may bring a halted shard back.
@@ -68,8 +76,14 @@ impl World {
             let now = self.agenda.now();
             let mut reports = self.reports(shard, None);
             reports.retain(|&(id, _)| now >= self.operator.blind_until[usize::from(id)]);
-            if self.operator.is_busy(shard) {
-                self.step_procedure(shard, &reports);
+            if let Some(command) = self.desk(shard).running.take() {
+                self.send_manifest();
+                match command {
+                    Command::Procedure(goal, procedure) => {
+                        self.step_procedure(shard, goal, procedure, &reports)
+                    }
+                    Command::Move(mover) => self.step_mover(shard, mover, &reports),
+                }
             } else if (!self.desk(shard).ledger.is_initialised()
                 || ShardState::of(self.membership(shard), &reports) == ShardState::Halted)
                 && self.misfortune(0.5)
@@ -91,26 +105,35 @@ impl World {
         }
     }
 
-    fn step_procedure(&mut self, shard: ShardId, reports: &[(NodeId, Report)]) {
-        let Desk { ledger, running, .. } = self.desk(shard);
-        let (goal, mut procedure) = running.take().expect("a command is under way");
+    /// The ledger is saved first, so a crash may fall between that and any order.
+    pub fn send_orders(&mut self, shard: ShardId, orders: Vec<(NodeId, Order)>, command: Command) {
+        for (to, order) in orders {
+            self.operator.sent.push((to, order.clone()));
+            self.transmit(to, Stimulus::Order(order));
+            if self.misfortune(self.plan.operator_crash / 4.0) {
+                return;
+            }
+        }
+        if !self.misfortune(self.plan.operator_crash / 4.0) {
+            self.desk(shard).running = Some(command);
+        }
+    }
+
+    fn step_procedure(
+        &mut self,
+        shard: ShardId,
+        goal: Goal,
+        mut procedure: Box<Procedure>,
+        reports: &[(NodeId, Report)],
+    ) {
+        let ledger = &mut self.desk(shard).ledger;
         let was_stopped = ledger.stopped().is_some();
         let step = procedure.step(ledger, reports);
         self.trace(format_args!("{goal:?} of shard {shard}: {step:x?}"));
         match step {
             Step::Send(orders) => {
                 self.note_orders(goal, was_stopped, &orders);
-                // The ledger is saved first, so a crash may fall between that and any order.
-                for (to, order) in orders {
-                    self.operator.sent.push((to, order.clone()));
-                    self.transmit(to, Stimulus::Order(order));
-                    if self.misfortune(self.plan.operator_crash / 4.0) {
-                        return;
-                    }
-                }
-                if !self.misfortune(self.plan.operator_crash / 4.0) {
-                    self.desk(shard).running = Some((goal, procedure));
-                }
+                self.send_orders(shard, orders, Command::Procedure(goal, procedure));
             }
             Step::Done if goal == Goal::Stop && !was_stopped => {
                 self.coverage.hit(Mark::Stopped);
@@ -154,6 +177,8 @@ impl World {
             Action::Vouch { .. } if vouched < ballot => {
                 self.desk(shard).vouched = ballot;
                 self.take_snapshot();
+                self.coverage
+                    .add(Mark::VouchedInAMove, self.membership(shard).moving().is_some().into());
                 if goal != Goal::Init {
                     self.oracle.on_vouch(shard);
                 }
@@ -168,14 +193,14 @@ impl World {
                         self.coverage.hit(Mark::SalvagedBeyondBound);
                         self.oracle.on_salvage_beyond_bound(shard, ballot);
                     }
-                    Goal::Init | Goal::Stop => {}
+                    Goal::Init | Goal::Stop | Goal::Reset => {}
                 }
             }
             _ => {}
         }
     }
 
-    fn desk(&mut self, shard: ShardId) -> &mut Desk {
+    pub fn desk(&mut self, shard: ShardId) -> &mut Desk {
         &mut self.operator.desks[usize::from(shard)]
     }
 }

@@ -11,8 +11,8 @@ use std::sync::Arc;
 
 use pawl_check::{History, Initial, Kind, NIL, Op};
 use pawl_core::{
-    Entry, Epoch, Failure, Key, NodeId, Operation, Outcome, Record, Replica, Settings, ShardId,
-    Tag, Ticket,
+    Entry, Epoch, Failure, Key, Membership, NodeId, Operation, Outcome, Record, Replica, Settings,
+    ShardId, Tag, Ticket,
 };
 
 use super::machine::Machine;
@@ -50,6 +50,8 @@ struct Excuses {
     false_disks: BTreeSet<NodeId>,
     /// A notary may have given up a value that was on too few disks.
     has_notary_forgotten: bool,
+    /// Any node may then have been a replica, and the shard may have had notaries.
+    has_moved: bool,
 }
 
 struct Register {
@@ -213,7 +215,9 @@ impl Oracle {
 
     pub fn on_restart(&mut self, id: NodeId, is_disk_false: bool) {
         for (excuses, membership) in self.excuses.iter_mut().zip(&self.settings.memberships) {
-            excuses.false_disks.extend((is_disk_false && membership.is_replica(id)).then_some(id));
+            excuses.false_disks.extend(
+                (is_disk_false && (excuses.has_moved || membership.is_replica(id))).then_some(id),
+            );
             excuses.has_notary_forgotten |= membership.is_notary(id);
         }
     }
@@ -223,6 +227,11 @@ impl Oracle {
         self.excuses[usize::from(shard)].has_notary_forgotten = true;
     }
 
+    pub fn on_move(&mut self, shard: ShardId) {
+        let excuses = &mut self.excuses[usize::from(shard)];
+        (excuses.has_moved, excuses.has_notary_forgotten) = (true, true);
+    }
+
     /// Honest disks never lose a register. While the notaries remember, nor do any two of them.
     pub fn assert_loss_is_excused(&self, shard: ShardId) {
         let (excuses, membership) =
@@ -230,7 +239,8 @@ impl Oracle {
         let harmless =
             if excuses.has_notary_forgotten { 0 } else { membership.replicas().len() - 2 };
         assert!(
-            !membership.notaries().is_empty() && excuses.false_disks.len() > harmless,
+            (excuses.has_moved || !membership.notaries().is_empty())
+                && excuses.false_disks.len() > harmless,
             "shard {shard} has lost a register, with only {excuses:?}"
         );
     }
@@ -243,19 +253,26 @@ impl Oracle {
 
     /// A coordinator holds a record to be complete. The static bound needs it to be on a write
     /// quorum of disks, apart from those that the host has swapped.
-    pub fn on_complete(&mut self, epoch: Epoch, key: &Key, tag: Tag, machines: &[Machine]) {
+    pub fn on_complete(
+        &mut self,
+        epoch: Epoch,
+        key: &Key,
+        tag: Tag,
+        membership: &Membership,
+        machines: &[Machine],
+    ) {
         let register = &mut self.registers[key.len()];
         let shard = usize::from(register.shard);
         if epoch < self.first_epochs[shard] {
             return;
         }
         register.complete = register.complete.max(tag);
-        let membership = self.settings.membership(register.shard);
+
         let is_holder = |id: NodeId| {
             let machine = &machines[usize::from(id)];
             membership.is_notary(id)
                 || machine.is_false[shard]
-                || Tag::of(machine.node.disk.record(key)) >= tag
+                || Tag::of(machine.node.disk.record(register.shard, key)) >= tag
         };
         assert!(membership.is_write_quorum(is_holder), "{tag:x?} is on too few disks");
     }

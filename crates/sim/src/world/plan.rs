@@ -3,7 +3,7 @@
 
 use std::sync::Arc;
 
-use pawl_core::{Membership, Micros, NOTARIES, NodeId, QuorumRule, RackId, Settings};
+use pawl_core::{Membership, Micros, NOTARIES, NodeId, QuorumRule, RackId, Settings, Side};
 
 use super::faults::Fault;
 use super::{MILLISECOND, SECOND};
@@ -21,10 +21,7 @@ const RACK_LAYOUTS: [&[RackId]; 6] = [
 
 #[derive(Debug)]
 pub struct Plan {
-    pub rule: QuorumRule,
-    /// The rack of each of a shard's replicas.
-    pub racks: &'static [RackId],
-    pub notaries: usize,
+    pub layout: Layout,
     pub nodes: usize,
     pub shards: usize,
     pub keys: usize,
@@ -52,12 +49,23 @@ pub struct Plan {
     pub duplication: f64,
     pub lateness: f64,
     pub stale_reports: f64,
+    /// Nodes pass manifests on to each other. Safety must not need that.
+    pub gossips: bool,
     /// The chance that the operator gives up on a command at any one step.
     pub operator_crash: f64,
 }
 
-impl Plan {
-    pub fn draw(dice: &mut Dice) -> Plan {
+/// The shape of one side of a shard.
+#[derive(Clone, Copy, Debug)]
+pub struct Layout {
+    rule: QuorumRule,
+    /// The rack of each replica.
+    racks: &'static [RackId],
+    notaries: usize,
+}
+
+impl Layout {
+    pub fn draw(dice: &mut Dice) -> Layout {
         let sizes = [(5, 4), (5, 4), (5, 4), (5, 3), (5, 3), (3, 2), (3, 2), (4, 3), (7, 5)];
         let (replicas, write) = dice.pick(&sizes);
         let (rule, racks, notaries) = match dice.below(5) {
@@ -65,14 +73,37 @@ impl Plan {
             2 => (QuorumRule::Counted { write }, &APART[..replicas], NOTARIES),
             _ => (QuorumRule::ByRack, dice.pick(&RACK_LAYOUTS), NOTARIES),
         };
+        Layout { rule, racks, notaries }
+    }
+
+    /// A side on some of the first `nodes`, to which `from` could move. `None` if they are too few.
+    pub fn place(self, nodes: usize, from: Option<&Side>, dice: &mut Dice) -> Option<Side> {
+        let mut free = dice.nodes(nodes, nodes);
+        let mut take = |count, other_kind: &[NodeId]| {
+            let taken = free.extract_if(.., |node| !other_kind.contains(node)).take(count);
+            Some(taken.collect::<Vec<_>>()).filter(|taken| taken.len() == count)
+        };
+        let notaries = take(self.notaries, from.map_or(&[], Side::replicas))?;
+        let replicas = take(self.racks.len(), from.map_or(&[], Side::notaries))?;
+        let seat = |node: NodeId| replicas.iter().position(|&replica| replica == node);
+        let rack_of = |node| seat(node).map_or(RackId::MAX, |seat| self.racks[seat]);
+        Some(Side::new(&replicas, &notaries, self.rule, rack_of).expect("these layouts are sound"))
+    }
+}
+
+impl Plan {
+    pub fn draw(dice: &mut Dice) -> Plan {
+        let layout = Layout::draw(dice);
         let calm_at = dice.pick(&[1, 2, 4, 12]) * SECOND;
         let mut faults = vec![Fault::Restart];
         faults.extend(Fault::ALL.into_iter().filter(|_| dice.chance(0.5)));
+        let has_moves = dice.chance(0.4);
+        faults.extend(vec![Fault::Move; if has_moves { 1 + faults.len() / 2 } else { 0 }]);
+        let spare_nodes = dice.pick(if has_moves { &[1, 3, 5, 8] } else { &[0, 0, 1, 2] });
         Plan {
-            rule,
-            racks,
-            notaries,
-            nodes: racks.len() + notaries + dice.pick(&[0, 0, 1, 2]),
+            layout,
+            nodes: layout.racks.len() + layout.notaries + spare_nodes,
+            gossips: dice.chance(0.7),
             shards: dice.pick(&[1, 1, 1, 2, 3]),
             keys: dice.pick(&[1, 2, 3, 6, 12]),
             direct_clients: dice.pick(&[0, 1, 3]),
@@ -109,10 +140,7 @@ impl Plan {
     }
 
     fn membership(&self, dice: &mut Dice) -> Membership {
-        let nodes = dice.nodes(self.racks.len() + self.notaries, self.nodes);
-        let (replicas, notaries) = nodes.split_at(self.racks.len());
-        let seat = |node: NodeId| replicas.iter().position(|&replica| replica == node);
-        let rack_of = |node| seat(node).map_or(RackId::MAX, |seat| self.racks[seat]);
-        Membership::new(replicas, notaries, self.rule, rack_of).expect("these layouts are sound")
+        let side = self.layout.place(self.nodes, None, dice).expect("there are nodes enough");
+        Membership::of(0, side, None).expect("it has one side")
     }
 }

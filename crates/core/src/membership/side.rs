@@ -1,21 +1,13 @@
-//! Who holds a shard, and which sets of them are quorums. Nothing else counts replies.
+//! One set of replicas and notaries, with its quorums.
 //!
 //! Safety needs one thing of this file: every write quorum shares a member with every read quorum,
 //! and with every other write quorum.
-//!
-//! A set of members is passed as a test, `has`. Each member is put to it once, so a repeated reply
-//! cannot count twice and an outsider cannot count at all.
 
 use std::io::{self, Read, Write};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use smallvec::SmallVec;
 
-/// A node's number in the manifest. Links authenticate it; an address never stands in for it.
-pub type NodeId = u16;
-pub type ShardId = u16;
-/// Equal for nodes that are expected to fail together.
-pub type RackId = u16;
+use super::{NodeId, RackId};
 
 const MAX_REPLICAS: usize = 15;
 /// How many notaries a shard has, if it has any.
@@ -46,7 +38,7 @@ pub enum QuorumRule {
 
 /// A shard's replicas and notaries, their racks, and its quorum rule. Only sound ones can be made.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
-pub struct Membership {
+pub struct Side {
     /// The replicas, and then the notaries.
     members: Vec<NodeId>,
     /// One for each member.
@@ -75,23 +67,26 @@ pub enum UnsoundMembership {
     TooFewRacks(usize),
     #[error("quorums by rack need notaries, because a write may be on as few as two disks")]
     NoNotaries,
+    #[error("node {0} cannot change between replica and notary within one move")]
+    ChangesKind(NodeId),
 }
 
-impl Membership {
+impl From<UnsoundMembership> for io::Error {
+    fn from(cause: UnsoundMembership) -> io::Error {
+        io::Error::new(io::ErrorKind::InvalidData, cause)
+    }
+}
+
+impl Side {
     pub fn new(
         replicas: &[NodeId],
         notaries: &[NodeId],
         rule: QuorumRule,
         rack_of: impl Fn(NodeId) -> RackId,
-    ) -> Result<Membership, UnsoundMembership> {
+    ) -> Result<Side, UnsoundMembership> {
         let members = [replicas, notaries].concat();
         let racks = members.iter().map(|&node| rack_of(node)).collect();
-        Membership { members, racks, replicas: replicas.len(), rule }.checked()
-    }
-
-    /// Counted quorums, with no notaries and no racks.
-    pub fn counted(replicas: &[NodeId], write: usize) -> Result<Membership, UnsoundMembership> {
-        Membership::new(replicas, &[], QuorumRule::Counted { write }, |_| 0)
+        Side { members, racks, replicas: replicas.len(), rule }.checked()
     }
 
     /// The replicas, and then the notaries.
@@ -111,22 +106,9 @@ impl Membership {
         self.rule
     }
 
-    pub fn contains(&self, node: NodeId) -> bool {
-        self.members.contains(&node)
-    }
-
-    pub fn is_replica(&self, node: NodeId) -> bool {
-        self.replicas().contains(&node)
-    }
-
-    pub fn is_notary(&self, node: NodeId) -> bool {
-        self.notaries().contains(&node)
-    }
-
-    /// False unless both are members.
-    pub fn share_a_rack(&self, one: NodeId, other: NodeId) -> bool {
-        let rack = |node| self.members.iter().position(|&it| it == node).map(|at| self.racks[at]);
-        rack(one).is_some() && rack(one) == rack(other)
+    /// `None` unless the node is a member.
+    pub fn rack(&self, node: NodeId) -> Option<RackId> {
+        self.members.iter().position(|&member| member == node).map(|seat| self.racks[seat])
     }
 
     /// A read quorum of the replicas, or two notaries. One of each is neither.
@@ -148,11 +130,6 @@ impl Membership {
             && (self.notaries().is_empty() || count(self.notaries(), &has) >= NOTARY_QUORUM)
     }
 
-    /// A read quorum says which record is current, but it takes a replica to supply the value.
-    pub fn can_read(&self, has: impl Fn(NodeId) -> bool) -> bool {
-        self.is_read_quorum(&has) && count(self.replicas(), &has) > 0
-    }
-
     /// Whether a record on the disks of these members is safe enough for notaries to forget its
     /// value. That takes all the replicas but one.
     pub fn has_enough_disks(&self, has: impl Fn(NodeId) -> bool) -> bool {
@@ -172,32 +149,12 @@ impl Membership {
             + count(self.notaries(), &has).saturating_sub(NOTARY_QUORUM - 1)
     }
 
-    /// Whom to add to `has` to make a read quorum, favouring the first of `candidates`. Each one
-    /// chosen is needed. `None` if all of them together are too few.
-    pub fn complete_read_quorum(
-        &self,
-        has: impl Fn(NodeId) -> bool,
-        candidates: &[NodeId],
-    ) -> Option<SmallVec<[NodeId; 8]>> {
-        let suffice =
-            |added: &[NodeId]| self.is_read_quorum(|node| has(node) || added.contains(&node));
-        let length = (0..=candidates.len()).find(|&length| suffice(&candidates[..length]))?;
-        let mut chosen = SmallVec::from_slice(&candidates[..length]);
-        for index in (0..length.saturating_sub(1)).rev() {
-            let candidate = chosen.remove(index);
-            if !suffice(&chosen) {
-                chosen.insert(index, candidate);
-            }
-        }
-        Some(chosen)
-    }
-
     fn replica_racks(&self, has: &impl Fn(NodeId) -> bool) -> impl Iterator<Item = RackId> {
         let replicas = self.replicas().iter().zip(&self.racks);
         replicas.filter(|&(&node, _)| has(node)).map(|(_, &rack)| rack)
     }
 
-    fn checked(self) -> Result<Membership, UnsoundMembership> {
+    fn checked(self) -> Result<Side, UnsoundMembership> {
         let (replicas, notaries) = (self.replicas, self.notaries().len());
         if !(3..=MAX_REPLICAS).contains(&replicas) {
             return Err(UnsoundMembership::Replicas(replicas));
@@ -239,7 +196,7 @@ fn spans_racks(mut racks: impl Iterator<Item = RackId>) -> bool {
 /// The replicas and the notaries, each with its rack, and the rule.
 type Encoded = (Vec<(NodeId, RackId)>, Vec<(NodeId, RackId)>, QuorumRule);
 
-impl BorshSerialize for Membership {
+impl BorshSerialize for Side {
     fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
         let mut replicas: Vec<_> = self.members.iter().copied().zip(self.racks.clone()).collect();
         let notaries = replicas.split_off(self.replicas);
@@ -247,11 +204,11 @@ impl BorshSerialize for Membership {
     }
 }
 
-impl BorshDeserialize for Membership {
-    fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Membership> {
+impl BorshDeserialize for Side {
+    fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Side> {
         let (replicas, notaries, rule) = Encoded::deserialize_reader(reader)?;
         let (members, racks) = replicas.iter().chain(&notaries).copied().unzip();
-        let membership = Membership { members, racks, replicas: replicas.len(), rule };
-        membership.checked().map_err(|cause| io::Error::new(io::ErrorKind::InvalidData, cause))
+        let side = Side { members, racks, replicas: replicas.len(), rule };
+        Ok(side.checked()?)
     }
 }

@@ -1,0 +1,256 @@
+//! Who holds a shard, and which sets of them are quorums. Nothing else counts replies.
+//!
+//! A set of members is passed as a test, `has`. Each member is put to it once, so a repeated reply
+//! cannot count twice and an outsider cannot count at all.
+//!
+//! A shard at rest has one [`Side`]. A move takes it to another through a series of memberships,
+//! in which each write quorum meets every read quorum of the membership before.
+//!
+//! | Stage     | Writes need a quorum of | Reads and recovery use |
+//! |-----------|-------------------------|------------------------|
+//! | Preparing | the old side            | the old side           |
+//! | Joint     | both                    | the old side           |
+//! | Handover  | both                    | the new side           |
+//! | Steady    | the new side            | the new side           |
+
+mod side;
+
+use std::io::{self, Read, Write};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use smallvec::SmallVec;
+
+pub use self::side::{NOTARIES, QuorumRule, Side, UnsoundMembership};
+
+/// A node's number in the manifest. Links authenticate it; an address never stands in for it.
+pub type NodeId = u16;
+pub type ShardId = u16;
+/// Equal for nodes that are expected to fail together.
+pub type RackId = u16;
+/// Counts a shard's memberships from 0. The operator never gives two of them the same number.
+pub type MembershipNumber = u32;
+
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    PartialEq,
+    Eq,
+    Hash,
+    BorshSerialize,
+    BorshDeserialize,
+    serde::Serialize,
+    serde::Deserialize,
+)]
+#[serde(rename_all = "kebab-case")]
+pub enum MoveStage {
+    /// The newcomers recover and are sent writes, but no quorum needs them yet.
+    Preparing,
+    Joint,
+    Handover,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Membership {
+    number: MembershipNumber,
+    /// The side that reads and recovery use.
+    side: Side,
+    /// During a move, its stage and the other side.
+    moving: Option<(MoveStage, Side)>,
+    /// Those of `side`, and then those of the other side alone.
+    members: Vec<NodeId>,
+}
+
+impl Membership {
+    /// A shard's first membership.
+    pub fn new(
+        replicas: &[NodeId],
+        notaries: &[NodeId],
+        rule: QuorumRule,
+        rack_of: impl Fn(NodeId) -> RackId,
+    ) -> Result<Membership, UnsoundMembership> {
+        Membership::of(0, Side::new(replicas, notaries, rule, rack_of)?, None)
+    }
+
+    /// A first membership with counted quorums, no notaries and no racks.
+    pub fn counted(replicas: &[NodeId], write: usize) -> Result<Membership, UnsoundMembership> {
+        Membership::new(replicas, &[], QuorumRule::Counted { write }, |_| 0)
+    }
+
+    /// Puts together again what [`Self::number`], [`Self::side`] and [`Self::moving`] gave.
+    pub fn of(
+        number: MembershipNumber,
+        side: Side,
+        moving: Option<(MoveStage, Side)>,
+    ) -> Result<Membership, UnsoundMembership> {
+        let mut members = side.members().to_vec();
+        if let Some((_, other)) = &moving {
+            for &node in other.members() {
+                if !members.contains(&node) {
+                    members.push(node);
+                } else if side.notaries().contains(&node) != other.notaries().contains(&node) {
+                    return Err(UnsoundMembership::ChangesKind(node));
+                }
+            }
+        }
+        Ok(Membership { number, side, moving, members })
+    }
+
+    pub fn number(&self) -> MembershipNumber {
+        self.number
+    }
+
+    /// The side that reads and recovery use.
+    pub fn side(&self) -> &Side {
+        &self.side
+    }
+
+    /// During a move, its stage and the side that reads do not use.
+    pub fn moving(&self) -> Option<(MoveStage, &Side)> {
+        self.moving.as_ref().map(|(stage, other)| (*stage, other))
+    }
+
+    /// Where the shard will be once the move under way, if any, has ended.
+    pub fn destination(&self) -> &Side {
+        match self.moving() {
+            Some((MoveStage::Preparing | MoveStage::Joint, new)) => new,
+            Some((MoveStage::Handover, _)) | None => &self.side,
+        }
+    }
+
+    /// The first step of a move. A move that is under way must be ended or abandoned first.
+    pub fn preparing_for(&self, new: &Side) -> Result<Membership, UnsoundMembership> {
+        assert!(self.moving.is_none(), "a shard makes one move at a time");
+        Membership::of(
+            self.number + 1,
+            self.side.clone(),
+            Some((MoveStage::Preparing, new.clone())),
+        )
+    }
+
+    /// Calls a move off. `None` unless one is under way and reads still use the old side. Until
+    /// then every write quorum includes one of the old side, so there is nothing to wait for.
+    pub fn abandoned(&self) -> Option<Membership> {
+        let is_early = matches!(self.moving(), Some((MoveStage::Preparing | MoveStage::Joint, _)));
+        is_early.then(|| self.next(self.side.clone(), None))
+    }
+
+    /// The next step of a move. Only [`crate::Mover`] knows when that is safe.
+    pub(crate) fn advanced(&self) -> Membership {
+        let (side, (stage, other)) =
+            (self.side.clone(), self.moving.clone().expect("it is moving"));
+        match stage {
+            MoveStage::Preparing => self.next(side, Some((MoveStage::Joint, other))),
+            MoveStage::Joint => self.next(other, Some((MoveStage::Handover, side))),
+            MoveStage::Handover => self.next(side, None),
+        }
+    }
+
+    /// Of both sides. Those of the side that reads come first, and its replicas first of all.
+    pub fn members(&self) -> &[NodeId] {
+        &self.members
+    }
+
+    /// Of the side that reads.
+    pub fn replicas(&self) -> &[NodeId] {
+        self.side.replicas()
+    }
+
+    /// Of the side that reads.
+    pub fn notaries(&self) -> &[NodeId] {
+        self.side.notaries()
+    }
+
+    /// Of the side that reads.
+    pub fn rule(&self) -> QuorumRule {
+        self.side.rule()
+    }
+
+    pub fn contains(&self, node: NodeId) -> bool {
+        self.members.contains(&node)
+    }
+
+    /// On either side.
+    pub fn is_replica(&self, node: NodeId) -> bool {
+        self.sides().any(|side| side.replicas().contains(&node))
+    }
+
+    /// On either side.
+    pub fn is_notary(&self, node: NodeId) -> bool {
+        self.sides().any(|side| side.notaries().contains(&node))
+    }
+
+    pub fn share_a_rack(&self, one: NodeId, other: NodeId) -> bool {
+        self.side.rack(one).is_some() && self.side.rack(one) == self.side.rack(other)
+    }
+
+    pub fn is_read_quorum(&self, has: impl Fn(NodeId) -> bool) -> bool {
+        self.side.is_read_quorum(has)
+    }
+
+    pub fn is_write_quorum(&self, has: impl Fn(NodeId) -> bool) -> bool {
+        self.writing_sides().all(|side| side.is_write_quorum(&has))
+    }
+
+    /// A read quorum says which record is current, but it takes a replica to supply the value.
+    pub fn can_read(&self, has: impl Fn(NodeId) -> bool) -> bool {
+        self.is_read_quorum(&has) && self.replicas().iter().any(|&node| has(node))
+    }
+
+    /// Whether a record on the disks of these members is safe enough for notaries to forget its
+    /// value.
+    pub fn has_enough_disks(&self, has: impl Fn(NodeId) -> bool) -> bool {
+        self.writing_sides().all(|side| side.has_enough_disks(&has))
+    }
+
+    /// The fewest of these members that would have to restart for the rest to be no read quorum.
+    pub fn restarts_to_halt(&self, has: impl Fn(NodeId) -> bool) -> usize {
+        self.side.restarts_to_halt(has)
+    }
+
+    /// Whom to add to `has` to make a read quorum, favouring the first of `candidates`. Each one
+    /// chosen is needed. `None` if all of them together are too few.
+    pub fn complete_read_quorum(
+        &self,
+        has: impl Fn(NodeId) -> bool,
+        candidates: &[NodeId],
+    ) -> Option<SmallVec<[NodeId; 8]>> {
+        let suffice =
+            |added: &[NodeId]| self.is_read_quorum(|node| has(node) || added.contains(&node));
+        let length = (0..=candidates.len()).find(|&length| suffice(&candidates[..length]))?;
+        let mut chosen = SmallVec::from_slice(&candidates[..length]);
+        for index in (0..length.saturating_sub(1)).rev() {
+            let candidate = chosen.remove(index);
+            if !suffice(&chosen) {
+                chosen.insert(index, candidate);
+            }
+        }
+        Some(chosen)
+    }
+
+    fn sides(&self) -> impl Iterator<Item = &Side> {
+        std::iter::once(&self.side).chain(self.moving().map(|(_, other)| other))
+    }
+
+    fn writing_sides(&self) -> impl Iterator<Item = &Side> {
+        let other = self.moving().filter(|&(stage, _)| stage != MoveStage::Preparing);
+        std::iter::once(&self.side).chain(other.map(|(_, other)| other))
+    }
+
+    fn next(&self, side: Side, moving: Option<(MoveStage, Side)>) -> Membership {
+        Membership::of(self.number + 1, side, moving).expect("these sides went together before")
+    }
+}
+
+impl BorshSerialize for Membership {
+    fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
+        BorshSerialize::serialize(&(&self.side, &self.moving, self.number), writer)
+    }
+}
+
+impl BorshDeserialize for Membership {
+    fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Membership> {
+        let (side, moving, number) = BorshDeserialize::deserialize_reader(reader)?;
+        Ok(Membership::of(number, side, moving)?)
+    }
+}

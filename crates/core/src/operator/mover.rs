@@ -1,0 +1,149 @@
+//! The operator's side of moving one shard, which serves throughout.
+//!
+//! A membership is made *complete* as a record is: a write quorum of its own has it, and is then
+//! seen to be the same incarnations. From then on every read quorum of the membership before it
+//! includes a member that refuses to act under that one.
+//!
+//! 1. *Preparing* lasts until the new side has recovered, so that the next step stalls no write.
+//! 2. Once *Joint* is complete, no write can complete on the old side alone. The new side then
+//!    copies an old read quorum, and so has all those that did.
+//! 3. Once *Handover* is complete, nobody reads or recovers from the old side, so it can go.
+//!
+//! Nothing but the membership itself is remembered, so a new run simply repeats the current step.
+
+use super::{Action, Ledger, Order, Reports};
+use crate::{
+    Epoch, Incarnation, Membership, MoveStage, NodeId, Report, ShardId, Standing, serving_peers,
+};
+
+/// A round begins again with other members if it has stood still for this many steps.
+const MOST_STEPS: u32 = 20;
+
+#[derive(Clone, Debug, Hash)]
+pub struct Mover {
+    shard: ShardId,
+    round: Option<Round>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub enum MoveStep {
+    /// Save the ledger, send these (there may be none), and step again with new reports.
+    Send(Vec<(NodeId, Order)>),
+    /// Record this as the shard's membership, then send it to the nodes and step again with it.
+    Issue(Membership),
+    /// No move is under way, and a write quorum serves.
+    Done,
+}
+
+#[derive(Clone, Debug, Hash)]
+enum Round {
+    Confirming { ballot: Epoch, members: Vec<(NodeId, Incarnation)>, steps: u32 },
+    Copying { ballot: Epoch },
+}
+
+impl Mover {
+    /// Carries on with whatever move the membership shows. [`Membership::preparing_for`] begins one.
+    pub fn new(shard: ShardId) -> Mover {
+        Mover { shard, round: None }
+    }
+
+    /// `membership` is the latest that the operator has recorded, and only this mover may change it.
+    pub fn step(
+        &mut self,
+        ledger: &mut Ledger,
+        membership: &Membership,
+        reports: Reports,
+    ) -> MoveStep {
+        let (_, serving) = serving_peers(reports);
+        let is_current = |(node, report): &&(NodeId, Report)| {
+            serving.contains(node) && report.membership == membership.number()
+        };
+        let current: Vec<_> = reports.iter().filter(is_current).copied().collect();
+        let is_up = |node| current.iter().any(|it| it.0 == node);
+        let is_time = match (membership.moving(), &mut self.round) {
+            (None, _) if membership.is_write_quorum(is_up) => return MoveStep::Done,
+            (None, _) => false,
+            (Some((MoveStage::Preparing, _)), _) => is_new_side_ready(membership, reports, &is_up),
+            (Some(_), None) if membership.is_write_quorum(is_up) => {
+                let members = current.iter().map(|(node, it)| (*node, it.incarnation)).collect();
+                self.round =
+                    Some(Round::Confirming { ballot: ledger.next_ballot(), members, steps: 0 });
+                false
+            }
+            (Some(_), None) => false,
+            (Some((stage, _)), Some(Round::Confirming { ballot, members, steps })) => {
+                let has_confirmed = |node| {
+                    let is_it = |report: &Report| members.contains(&(node, report.incarnation));
+                    current.iter().any(|it| it.0 == node && it.1.obeyed == *ballot && is_it(&it.1))
+                };
+                let is_complete = membership.is_write_quorum(has_confirmed);
+                *steps += 1;
+                if is_complete && stage == MoveStage::Joint {
+                    self.round = Some(Round::Copying { ballot: ledger.next_ballot() });
+                } else if *steps > MOST_STEPS {
+                    self.round = None;
+                }
+                is_complete && stage == MoveStage::Handover
+            }
+            // One that restarts after this recovers from the old side, which is as good as a copy.
+            (Some(_), Some(Round::Copying { ballot })) => {
+                let has_copied =
+                    |node| current.iter().any(|it| it.0 == node && it.1.obeyed == *ballot);
+                is_new_side_ready(membership, reports, &has_copied)
+                    && has_every_value(membership, &current, &has_copied)
+            }
+        };
+        if is_time {
+            self.round = None;
+            return MoveStep::Issue(membership.advanced());
+        }
+        MoveStep::Send(self.orders(membership, &current))
+    }
+
+    fn orders(&self, membership: &Membership, current: Reports) -> Vec<(NodeId, Order)> {
+        let (shard, number) = (self.shard, membership.number());
+        let order = |&(node, Report { incarnation, obeyed, .. }): &(NodeId, Report)| {
+            let (ballot, action) = match self.round.as_ref()? {
+                Round::Confirming { ballot, members, .. }
+                    if members.contains(&(node, incarnation)) =>
+                {
+                    (*ballot, Action::Confirm { membership: number })
+                }
+                Round::Copying { ballot } if membership.destination().members().contains(&node) => {
+                    (*ballot, Action::Copy { membership: number })
+                }
+                _ => return None,
+            };
+            (obeyed < ballot).then_some((node, Order { shard, incarnation, ballot, action }))
+        };
+        current.iter().filter_map(order).collect()
+    }
+}
+
+/// Safety needs a write quorum. The rest keeps the shard as durable as it was, and leaves behind no
+/// member that is there and could keep up.
+fn is_new_side_ready(
+    membership: &Membership,
+    reports: Reports,
+    has: &dyn Fn(NodeId) -> bool,
+) -> bool {
+    let new = membership.destination();
+    let is_on_its_way = |(node, report): &(NodeId, Report)| {
+        let is_able = !matches!(report.standing, Standing::Serving { writable: false, .. });
+        new.members().contains(node) && is_able && !report.standing.is_stranded() && !has(*node)
+    };
+    new.is_write_quorum(has) && new.has_enough_disks(has) && !reports.iter().any(is_on_its_way)
+}
+
+/// The leavers are about to drop their copies, which may be the only ones. So where registers are
+/// lost, every old replica must be there, and have lost as many as the new side has.
+fn has_every_value(
+    membership: &Membership,
+    current: Reports,
+    has_copied: &dyn Fn(NodeId) -> bool,
+) -> bool {
+    let lost = |node| current.iter().find(|it| it.0 == node).map(|(_, report)| report.lost);
+    let new = membership.destination().replicas().iter().copied().filter(|&node| has_copied(node));
+    let most = new.filter_map(lost).max().unwrap_or(0);
+    most == 0 || membership.replicas().iter().all(|&node| lost(node) == Some(most))
+}

@@ -1,0 +1,110 @@
+//! Copying a read quorum of the other members, one after another.
+
+use super::Context;
+use super::pull::{Arrival, Progress, Puller};
+use super::transfer::{Target, Transfer};
+use crate::voters::Voters;
+use crate::{Epoch, NodeId, Report, Settings};
+
+/// After this many failed passes, a member tries witnesses of the other kind, and so on in turn.
+const FAILURES_WITH_ONE_KIND: u32 = 4;
+
+#[derive(Clone, Default, Hash)]
+pub(super) struct Witnesses {
+    /// Those whose whole state has been copied.
+    heard: Voters,
+    transfer: Option<Transfer>,
+    failures: u32,
+    are_too_few: bool,
+}
+
+impl Witnesses {
+    /// For a member that serves, and so is a witness itself.
+    pub fn including(me: NodeId) -> Witnesses {
+        let mut witnesses = Witnesses::default();
+        witnesses.heard.insert(me);
+        witnesses
+    }
+
+    pub fn are_too_few(&self) -> bool {
+        self.are_too_few
+    }
+
+    pub fn is_between_passes(&self) -> bool {
+        self.transfer.is_none()
+    }
+
+    /// Of the first pass, which is nearly all the work.
+    pub fn percent(&self, settings: &Settings) -> usize {
+        let buckets = usize::from(settings.buckets);
+        let left = self.transfer.as_ref().and_then(Transfer::buckets_left).unwrap_or(buckets);
+        if self.heard.is_empty() { 100 * (buckets - left) / buckets } else { 100 }
+    }
+
+    pub fn on_page(&mut self, arrival: &mut Arrival, target: &mut impl Target) {
+        if let Some(transfer) = &mut self.transfer {
+            transfer.on_page(arrival, target);
+        }
+    }
+
+    /// True once a read quorum that serves in `epoch` has been copied.
+    pub fn poll(
+        &mut self,
+        epoch: Epoch,
+        peers: &[(NodeId, Report)],
+        settings: &Settings,
+        context: &mut Context,
+    ) -> bool {
+        while !context.membership.is_read_quorum(|node| self.heard.contains(node)) {
+            if self.transfer.is_none() {
+                let serving =
+                    peers.iter().filter(|it| it.1.standing.serving_epoch() == Some(epoch));
+                self.transfer =
+                    self.choose(serving.map(|it| it.0).collect(), context).map(|peer| {
+                        let puller = Puller::new(peer, context.serving_in(epoch), self.failures);
+                        // The values that another notary still keeps are on too few disks.
+                        let copies_values =
+                            !context.me.is_notary || context.membership.is_notary(peer);
+                        let mut transfer = Transfer::new(puller, copies_values, settings);
+                        // The first witness may have had only the tags of those values.
+                        let keeps_values =
+                            peers.iter().any(|it| it.0 == peer && it.1.kept_values > 0);
+                        if context.me.is_notary && keeps_values {
+                            transfer.ignore_digests(settings);
+                        }
+                        transfer
+                    });
+            }
+            let Some(transfer) = &mut self.transfer else { return false };
+            match transfer.poll(context) {
+                Progress::Running => return false,
+                Progress::Refused | Progress::TimedOut => {
+                    self.failures = self.failures.wrapping_add(1)
+                }
+                Progress::Done => self.heard.insert(transfer.peer()),
+            }
+            self.transfer = None;
+        }
+        true
+    }
+
+    /// Starts only when the end is in sight, so that a disk which the operator may need as it is
+    /// does not change while the shard is halted.
+    fn choose(&mut self, mut serving: Vec<NodeId>, context: &Context) -> Option<NodeId> {
+        let Context { me, membership, .. } = context;
+        serving.retain(|&peer| peer != me.node && !self.heard.contains(peer));
+        // A member's own kind hold just the values that it needs.
+        let wants_notaries =
+            me.is_notary == (self.failures / FAILURES_WITH_ONE_KIND).is_multiple_of(2);
+        let is_preferred = |peer| membership.is_notary(peer) == wants_notaries;
+        context.prefer(&mut serving, self.failures as usize, is_preferred);
+        let needed = membership.complete_read_quorum(|node| self.heard.contains(node), &serving);
+        self.are_too_few = needed.is_none();
+        if self.are_too_few {
+            // Credit from a witness that has since restarted could still bring this member back,
+            // after its report had helped to declare the shard halted. The records are kept.
+            self.heard = Voters::default();
+        }
+        needed?.first().copied()
+    }
+}

@@ -1,0 +1,105 @@
+//! Moving shards, and the manifests that carry their memberships to the nodes.
+
+use std::sync::Arc;
+
+use pawl_core::{Membership, MoveStep, Mover, NodeId, Report, Settings, ShardId};
+
+use super::World;
+use super::agenda::Stimulus;
+use super::calm::PROMISE;
+use super::operator::Command;
+use super::plan::Layout;
+use crate::Mark;
+use crate::node::Sent;
+
+impl World {
+    /// The manifest that a node has in force.
+    pub fn known_to(&self, id: NodeId) -> Arc<Settings> {
+        Arc::clone(&self.manifests[self.machines[usize::from(id)].manifest])
+    }
+
+    /// It takes the place of any other command, as it would take the operator's lock.
+    pub fn command_move(&mut self, shard: ShardId) {
+        let (membership, desk) = (self.membership(shard).clone(), self.desk(shard));
+        let is_running = matches!(desk.running, Some(Command::Move(_)));
+        if !desk.ledger.is_initialised() || (is_running && self.dice.chance(0.8)) {
+            return;
+        }
+        if membership.moving().is_none() {
+            let layout =
+                if self.dice.chance(0.7) { self.plan.layout } else { Layout::draw(&mut self.dice) };
+            let Some(side) = layout.place(self.plan.nodes, Some(membership.side()), &mut self.dice)
+            else {
+                return;
+            };
+            self.oracle.on_move(shard);
+            self.issue(shard, membership.preparing_for(&side).expect("no node changes its kind"));
+        } else if let Some(abandoned) = membership.abandoned().filter(|_| self.dice.chance(0.3)) {
+            self.coverage.hit(Mark::MoveAbandoned);
+            self.issue(shard, abandoned);
+        }
+        self.desk(shard).running = Some(Command::Move(Mover::new(shard)));
+    }
+
+    pub fn step_mover(&mut self, shard: ShardId, mut mover: Mover, reports: &[(NodeId, Report)]) {
+        let membership = self.membership(shard).clone();
+        let step = mover.step(&mut self.desk(shard).ledger, &membership, reports);
+        self.trace(format_args!("move of shard {shard}: {step:x?}"));
+        match step {
+            MoveStep::Send(orders) => self.send_orders(shard, orders, Command::Move(mover)),
+            MoveStep::Issue(next) => {
+                self.coverage.add(Mark::Moved, next.moving().is_none().into());
+                self.issue(shard, next);
+                self.send_orders(shard, Vec::new(), Command::Move(mover));
+            }
+            MoveStep::Done => {}
+        }
+    }
+
+    pub fn send_manifest(&mut self) {
+        let latest = self.manifests.len() - 1;
+        for id in 0..self.plan.nodes as NodeId {
+            let is_cut_off = self.agenda.now() < self.operator.blind_until[usize::from(id)];
+            if self.machine(id).manifest < latest && !is_cut_off {
+                self.transmit(id, Stimulus::Manifest(latest));
+            }
+        }
+    }
+
+    /// A node saves a manifest as it takes it up. What it has dropped no longer counts as a true disk.
+    pub fn adopt(&mut self, id: NodeId, manifest: usize, out: &mut Sent) {
+        if manifest <= self.machine(id).manifest {
+            return;
+        }
+        self.trace(format_args!("node {id} adopts manifest {manifest}"));
+        let (settings, clock) = (Arc::clone(&self.manifests[manifest]), self.clock(id));
+        let (entropy, machine) = (self.dice.entropy(), self.machine(id));
+        machine.manifest = manifest;
+        for shard in machine.node.adopt(&settings, entropy, clock, out) {
+            machine.is_false[usize::from(shard)] = true;
+        }
+        self.ambush(id, 0.3);
+    }
+
+    /// The shards have served in whatever stage the faults left them. Now each move must end.
+    pub fn finish_moves(&mut self) {
+        let is_moving = |world: &World, shard| world.membership(shard).moving().is_some();
+        let moving: Vec<_> = self.shards().filter(|&shard| is_moving(self, shard)).collect();
+        for &shard in &moving {
+            self.desk(shard).running = Some(Command::Move(Mover::new(shard)));
+        }
+        self.wait_for("moves to end", self.agenda.now() + 3 * PROMISE, |world| {
+            !moving.iter().any(|&shard| world.operator.is_busy(shard))
+        });
+        self.demand_service(&moving, self.agenda.now());
+    }
+
+    fn issue(&mut self, shard: ShardId, membership: Membership) {
+        self.trace(format_args!(
+            "MANIFEST {}: shard {shard} has {membership:?}",
+            self.manifests.len()
+        ));
+        Arc::make_mut(&mut self.settings).memberships[usize::from(shard)] = membership;
+        self.manifests.push(Arc::clone(&self.settings));
+    }
+}

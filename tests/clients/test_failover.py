@@ -9,8 +9,9 @@ from itertools import count, product
 import pytest
 from redis.crc import key_slot
 
-from cluster import SHARDS
+from cluster import SHARDS, Cluster
 from driver import LIBRARIES, Driver, Refused
+from links import Links
 
 PROMISE_SECONDS = 10
 
@@ -18,12 +19,22 @@ PROMISE_SECONDS = 10
 # A killed node's machine resets its connections. A frozen one is silent, as after a power cut.
 @pytest.mark.parametrize("fault", [signal.SIGKILL, signal.SIGSTOP], ids=["killed", "frozen"])
 def test_every_shard_is_reached_again(fresh, fault):
+    survive(fresh, fault.name, lambda: fresh.nodes[0].send_signal(fault))
+
+
+def test_clients_leave_a_node_that_is_cut_off_from_its_peers(tmp_path):
+    cluster = Cluster(tmp_path, secure=True)
+    with Links(cluster, 0) as links, cluster:
+        survive(cluster, "cut off", links.cut)
+
+
+def survive(cluster, fault_name, lose_node_0):
     # Cluster clients lose the node that they first asked. A plain client knows one address only,
     # so there the question is whether it feels the loss of another.
-    ports = {"cluster": fresh.ports, "plain": fresh.ports[1:]}
+    ports = {"cluster": cluster.ports, "plain": cluster.ports[1:]}
     with ExitStack() as stack, ThreadPoolExecutor(2 * len(LIBRARIES)) as threads:
         drivers = {
-            f"{library} {mode}": stack.enter_context(Driver(library, fresh, mode, ports=ports[mode]))
+            f"{library} {mode}": stack.enter_context(Driver(library, cluster, mode, ports=ports[mode]))
             for library, mode in product(LIBRARIES, ports)
         }
 
@@ -33,10 +44,10 @@ def test_every_shard_is_reached_again(fresh, fault):
             return dict(zip(drivers, times))
 
         assert max(reach_all(1, 30).values()) < 30
-        fresh.nodes[0].send_signal(fault)
+        lose_node_0()
         seconds = reach_all(2, PROMISE_SECONDS)
 
-    print(fault.name, {name: round(taken, 1) for name, taken in seconds.items()})
+    print(fault_name, {name: round(taken, 1) for name, taken in seconds.items()})
     assert max(seconds.values()) < PROMISE_SECONDS, seconds
 
 

@@ -1,6 +1,7 @@
 //! The `pawl` program as real processes on loopback, with the `redis` crate as the client.
 
 mod bench;
+mod cuts;
 mod dev;
 mod intruders;
 mod logins;

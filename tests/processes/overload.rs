@@ -119,6 +119,9 @@ fn a_crowd_of_deep_pipelines_is_shed_but_not_a_few_nor_shallow_ones() {
     let cluster = launch();
     let client = &mut connect(&cluster, 0);
     assert_eq!(ask(client, "SET key value"), "OK");
+    // If all four peers fell silent at once, node 0 would take itself to be cut off.
+    cluster.kill(&[2, 3, 4]);
+    heals(client, "GET key", "value");
     let (few, shallow, crowd) = ([256; 100], [16; 300], [256; 300]);
 
     assert_eq!(shed_after_a_stall(&cluster, &[&few[..], &shallow].concat()), [0; 400]);
@@ -145,17 +148,17 @@ fn at_the_memory_quota_growth_is_refused_until_something_is_deleted() {
     heals(client, &format!("SET k{written} {value}"), "OK");
 }
 
-/// Sends a pipeline of each depth while node 0's peers are held still, and counts what each has
+/// Sends a pipeline of each depth while node 0's last peer is held still, and counts what each has
 /// shed. Reads of one key run one at a time, so these never fill the coordinator.
 fn shed_after_a_stall(cluster: &Cluster, depths: &[usize]) -> Vec<usize> {
     let sockets = depths.iter().map(|_| TcpStream::connect(cluster.client_address(0)).unwrap());
     let sockets = Vec::from_iter(sockets);
-    (1..5).for_each(|node| cluster.pause(node));
+    cluster.pause(1);
     for (mut socket, &depth) in sockets.iter().zip(depths) {
         socket.write_all("EXISTS key\r\n".repeat(depth).as_bytes()).unwrap();
     }
     sleep(Duration::from_millis(800));
-    (1..5).for_each(|node| cluster.unpause(node));
+    cluster.unpause(1);
     let count = |(socket, &depth): (&TcpStream, _)| {
         socket.set_read_timeout(Some(PATIENCE)).unwrap();
         let replies = BufReader::new(socket).lines().take(depth).map(Result::unwrap);

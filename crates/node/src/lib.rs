@@ -17,6 +17,7 @@ mod meter;
 mod node;
 mod peers;
 mod porter;
+mod reach;
 mod scribe;
 mod shards;
 mod start;

@@ -11,7 +11,7 @@ use crate::peers::Link;
 
 pub(crate) const MAIL: Token = Token(usize::MAX);
 
-/// What every event loop can be told: of new links, and of flushes.
+/// What every event loop can be told: of new links, of peers that are lost, and of flushes.
 pub(crate) struct Mailbox {
     mail: Mutex<Vec<Mail>>,
     waker: Waker,
@@ -23,6 +23,12 @@ pub(crate) enum Mail {
     Accepted(Box<Link>),
     /// The end of a dial that this loop asked for.
     Dialled(NodeId, Option<Box<Link>>),
+    /// The peer has missed its heartbeats, and should not be counted on.
+    Silent(NodeId),
+    /// It has been silent for so long that the link to it is given up.
+    Gone(NodeId),
+    /// This node has been cut off from some shards.
+    CutOff,
 }
 
 /// A mailbox, with a tray for work of the loop's own kind.

@@ -13,6 +13,7 @@ use pawl_wire::{Hello, Lane};
 use crate::keeper::{Sightings, View};
 use crate::mailbox::{Mailbox, Tray};
 use crate::meter::{Durations, Meter};
+use crate::reach::Reach;
 use crate::scribe::Write;
 use crate::shards::Shards;
 use crate::worker::{Crew, Errand};
@@ -29,6 +30,7 @@ pub(crate) struct Node {
     pub keeper: Mailbox,
     pub porters: Vec<Mailbox>,
     pub view: RwLock<View>,
+    pub reach: Reach,
     /// The replicas and notaries that the porters are to rebuild now, as the keeper has chosen them.
     pub agenda: RwLock<Vec<ShardId>>,
     pub sightings: Mutex<Sightings>,
@@ -63,6 +65,7 @@ impl Node {
             id,
             incarnation: rand::random(),
             shards: Arc::new(Shards::new(&settings, id)),
+            reach: Reach::new(manifest.nodes.len(), settings.memberships.len()),
             settings,
             meters: workers.iter().map(|_| Meter::default()).collect(),
             flushes: Durations::default(),

@@ -69,8 +69,7 @@ impl Scribe {
         if write.access_serial < self.node.access_serial() {
             return self.outcomes.push((ticket, Outcome::Failed(Failure::Withdrawn)));
         }
-        let Exchange { coordinator, links, .. } = &mut self.exchange;
-        coordinator.submit(ticket, write.shard, write.operation, links.now, links);
+        self.exchange.submit(ticket, write.shard, write.operation);
     }
 
     fn keep_the_beat(&mut self) {
@@ -86,7 +85,7 @@ impl Scribe {
     }
 
     fn return_outcomes(&mut self) {
-        self.exchange.coordinator.take_outcomes(&mut self.outcomes);
+        self.exchange.take_outcomes(&mut self.outcomes);
         for (ticket, outcome) in self.outcomes.drain(..) {
             self.node.workers[(ticket >> 32) as usize]
                 .post([Errand::Written(ticket as u32, outcome)]);

@@ -11,7 +11,7 @@ use pawl_core::{NodeId, ShardId};
 use crate::refusal::Refusal;
 use crate::reply::Replies;
 use crate::slot::slots_of;
-use crate::{Identity, SLOTS, Server, Topology, slot};
+use crate::{Identity, Isolation, SLOTS, Server, Topology, slot};
 
 pub fn answer(
     arguments: &[&[u8]],
@@ -28,6 +28,9 @@ pub fn answer(
         }
     };
     match (&arguments[0].to_ascii_uppercase()[..], &arguments[1..]) {
+        (b"SLOTS" | b"SHARDS" | b"NODES", []) if server.isolation() != Isolation::None => {
+            return Err(Refusal::CutOff);
+        }
         (b"SLOTS", []) => put_slots(&map(), replies),
         (b"SHARDS", []) => put_shards(&map(), replies),
         (b"NODES", []) => replies.text(&nodes(&map(), this_node)),
@@ -55,15 +58,18 @@ fn primaries(server: &dyn Topology) -> Vec<Primary> {
     // A client knows only the nodes in the map, and needs another to ask when one dies. So with
     // fewer shards than nodes, a shard is dealt in pieces.
     let pieces = server.node_count().div_ceil(shards);
-    let live = (0..server.node_count()).filter(|&node| server.is_live(node as NodeId)).count();
-    let is_outnumbered = 2 * live < server.node_count();
+    let nodes = 0..server.node_count() as NodeId;
+    let live = Vec::from_iter(nodes.clone().map(|node| server.is_live(node)));
+    let rebuilding = Vec::from_iter(nodes.map(|node| server.is_rebuilding(node)));
     let mut dealt = vec![Vec::new(); server.node_count()];
     for shard in (0..shards).map(|shard| shard as ShardId) {
         let slots = slots_of(shard, shards);
         let edge = |piece: usize| usize::from(slots.start) + slots.len() * piece / pieces;
         for piece in (0..pieces).filter(|&piece| edge(piece) < edge(piece + 1)) {
-            let node = candidates(server, shard, is_outnumbered)
-                .min_by_key(|&node| dealt[usize::from(node)].len());
+            let replicas = server.membership(shard).replicas().iter().copied();
+            let node = replicas.filter(|&node| live[usize::from(node)]).min_by_key(|&node| {
+                (rebuilding[usize::from(node)], dealt[usize::from(node)].len())
+            });
             let node = node.unwrap_or(server.this_node());
             dealt[usize::from(node)].push((edge(piece), edge(piece + 1) - 1));
         }
@@ -76,19 +82,6 @@ fn primaries(server: &dyn Topology) -> Vec<Primary> {
             Primary { node, name: name(node), host, port, ranges }
         })
         .collect()
-}
-
-/// The shard's live replicas, as a rule. But a node that hears from a minority is likely the one that
-/// is cut off, so for a shard that it cannot read, it names the replicas that it cannot reach.
-fn candidates(
-    server: &dyn Topology,
-    shard: ShardId,
-    is_outnumbered: bool,
-) -> impl Iterator<Item = NodeId> {
-    let membership = server.membership(shard);
-    let is_cut_off = is_outnumbered && !membership.can_read(|node| server.is_live(node));
-    let replicas = membership.replicas().iter().copied();
-    replicas.filter(move |&node| server.is_live(node) != is_cut_off)
 }
 
 /// Redis names a node by 40 hexadecimal digits.

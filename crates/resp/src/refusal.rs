@@ -11,6 +11,11 @@ pub enum Refusal {
         "TRYAGAIN too few replicas or notaries of shard {0} answered in time; nothing was written"
     )]
     NoQuorum(ShardId),
+    #[error("TRYAGAIN this node is cut off from its peers, so ask another; nothing was written")]
+    CutOff,
+    /// In reply to a greeting, `LOADING` is the one error that redis-py takes for a failed node.
+    #[error("LOADING this node is cut off from its peers, so connect to another")]
+    CutOffAtGreeting,
     #[error("TRYAGAIN too many requests are waiting; nothing was written")]
     Overloaded,
     #[error("TRYAGAIN the list of users changed while the write waited; nothing was written")]

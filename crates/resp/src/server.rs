@@ -5,6 +5,16 @@ use pawl_trust::Access;
 
 use crate::Replicas;
 
+/// From how many shards a node is cut off, when it seems to be the one at fault and not its peers.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Isolation {
+    None,
+    /// It hands out no slot map.
+    Partial,
+    /// It is of no use to any client, and turns them all away.
+    Total,
+}
+
 pub trait Server {
     /// Starts an operation. Its one outcome comes later, through [`crate::Session::complete`].
     fn submit(&mut self, ticket: u32, shard: ShardId, operation: Operation);
@@ -31,6 +41,10 @@ pub trait Server {
 
     /// Counts a login that was refused.
     fn on_wrong_password(&mut self) {}
+
+    fn isolation(&self) -> Isolation {
+        Isolation::None
+    }
 
     fn shard_count(&self) -> usize;
 
@@ -60,6 +74,11 @@ pub trait Topology: Server {
 
     /// Whether clients should be sent to `node`.
     fn is_live(&self, node: NodeId) -> bool;
+
+    /// Whether `node` is busy recovering, and should be sent clients only for want of another.
+    fn is_rebuilding(&self, _node: NodeId) -> bool {
+        false
+    }
 
     /// The host and the port at which clients reach `node`.
     fn client_address(&self, node: NodeId) -> (String, u16);

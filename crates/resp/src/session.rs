@@ -15,7 +15,7 @@ use crate::direct::Direct;
 use crate::pipeline::Pipeline;
 use crate::refusal::Refusal;
 use crate::request::{self, Malformed, Remainder, Request};
-use crate::{DIRECT_FORMAT, Identity, MAX_KEYS, Server, Welcome, keyed, scan};
+use crate::{DIRECT_FORMAT, Identity, Isolation, MAX_KEYS, Server, Welcome, keyed, scan};
 
 /// In every call, `out` is the connection's unsent output, and replies are appended to it.
 pub struct Session {
@@ -28,6 +28,8 @@ pub struct Session {
     leftover_start: usize,
     discarding: Remainder,
     awaiting: Awaiting,
+    /// The connection closes as soon as the input that has come is answered.
+    is_turned_away: bool,
 }
 
 const MAX_REQUEST_BYTES: usize = 256 << 10;
@@ -67,6 +69,7 @@ impl Session {
             leftover_start: 0,
             discarding: Remainder::default(),
             awaiting: Awaiting::Input,
+            is_turned_away: false,
         }
     }
 
@@ -218,6 +221,7 @@ impl Session {
                 }
             }
         };
+        self.connection.closing |= self.is_turned_away && self.awaiting == Awaiting::Input;
         used
     }
 
@@ -281,6 +285,9 @@ impl Session {
             self.await_empty_pipeline()?;
             return Err(self.refuse_unknown(name).into());
         };
+        if server.isolation() == Isolation::Total {
+            self.turn_away(command)?;
+        }
         if command.needs_authentication() {
             self.connection.login.require()?;
         }
@@ -330,6 +337,21 @@ impl Session {
             }
         }
         Ok(())
+    }
+
+    /// Cluster clients stay with a node that says `TRYAGAIN`. They leave one whose connections close
+    /// and cannot be opened again. A person with `redis-cli` can still log in and ask for `INFO`.
+    fn turn_away(&mut self, command: &Command) -> Result<(), NotRun> {
+        let refusal = match command.verb {
+            Verb::Local(Local::Hello | Local::Ping | Local::Client | Local::Cluster) => {
+                Refusal::CutOffAtGreeting
+            }
+            Verb::Local(_) => return Ok(()),
+            Verb::Keyed(_) | Verb::Scan | Verb::Direct => Refusal::CutOff,
+        };
+        self.await_empty_pipeline()?;
+        self.is_turned_away = true;
+        Err(refusal.into())
     }
 
     fn await_empty_pipeline(&self) -> Result<(), NotRun> {

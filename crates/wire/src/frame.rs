@@ -28,6 +28,12 @@ pub enum Frame {
     /// The next keys in order, or `None` if no replica of that shard serves here. A page of fewer
     /// than [`LOST_KEYS_PER_PAGE`] is the last.
     LostKeys(Option<Vec<Key>>),
+    /// Asks for a `Pong`. If it `calls_roll`, some node is late, and the receiver should ping all
+    /// its own peers.
+    Ping {
+        calls_roll: bool,
+    },
+    Pong,
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]

@@ -12,7 +12,7 @@ use rustls::Connection;
 use crate::frame::{body_length, encode};
 
 /// Raised with any change to what is sent after it.
-pub const FORMAT_VERSION: u32 = 4;
+pub const FORMAT_VERSION: u32 = 5;
 
 /// Short, because the kernel resends a lost SYN ever more slowly, and a healed network must be
 /// noticed within seconds.

@@ -112,6 +112,12 @@ impl Latencies {
         self.set_seat(shard, node, if at_quota { Seat::Full } else { Seat::Ready(link_failures) });
     }
 
+    pub fn on_silent(&mut self, node: NodeId) {
+        if let Some(peer) = self.peers.get_mut(usize::from(node)) {
+            peer.silent = true;
+        }
+    }
+
     pub fn on_unreachable(&mut self, node: NodeId) {
         if let Some(peer) = self.peers.get_mut(usize::from(node)) {
             (peer.silent, peer.is_cut_off) = (true, true);

@@ -196,6 +196,24 @@ impl Coordinator {
         self.shared.latencies.on_unreachable(node);
     }
 
+    /// A hint that `node` has stopped answering. It is asked last, but it is not ruled out.
+    pub fn on_silent(&mut self, node: NodeId) {
+        self.shared.latencies.on_silent(node);
+    }
+
+    /// Gives up at once on the chosen shards' operations, except writes that may take effect.
+    pub fn refuse_waiting(
+        &mut self,
+        is_chosen: impl Fn(ShardId) -> bool,
+        now: Micros,
+        out: &mut dyn Outbox,
+    ) {
+        let is_refused = |task: &Task| is_chosen(task.shard) && !task.work.may_take_effect();
+        let slots: Vec<usize> =
+            self.tasks.iter().filter(|(_, task)| is_refused(task)).map(|(slot, _)| slot).collect();
+        slots.into_iter().for_each(|slot| self.give_up(slot, now, out));
+    }
+
     /// Refuses every write that has stored nothing yet.
     pub fn withdraw_writes(&mut self) {
         let is_unstored =

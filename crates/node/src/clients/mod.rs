@@ -144,7 +144,7 @@ impl Clients {
         exchange.deliver();
         self.desk.refresh_access();
         let mut outcomes = std::mem::take(&mut self.outcomes);
-        exchange.coordinator.take_outcomes(&mut outcomes);
+        exchange.take_outcomes(&mut outcomes);
         let were_any = !outcomes.is_empty();
         if were_any {
             self.desk.meter().count_reads(exchange.coordinator.take_read_counts());

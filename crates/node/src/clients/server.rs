@@ -7,6 +7,7 @@ use pawl_core::{
     Failure, Key, Membership, Micros, NodeId, Operation, Outcome, Peeked, ShardId, ShardState, Tag,
     Ticket,
 };
+use pawl_resp::Isolation;
 use pawl_trust::{Access, Verified};
 use slab::Slab;
 
@@ -108,6 +109,10 @@ impl pawl_resp::Replicas for Serving<'_> {
 
     fn peek(&mut self, shard: ShardId, key: &[u8], wants_value: bool) -> Option<Peeked> {
         self.desk.meter().peeks.add(1);
+        // Its copy is falling behind, and so may be its list of users.
+        if self.desk.node.reach.is_cut_off_from(shard) {
+            return None;
+        }
         self.desk.node.shards.peek(shard, key, wants_value)
     }
 
@@ -122,16 +127,16 @@ impl pawl_resp::Server for Serving<'_> {
     }
 
     fn submit(&mut self, ticket: u32, shard: ShardId, operation: Operation) {
-        let Exchange { coordinator, links, .. } = self.exchange;
-        self.desk.shedder.on_operation(self.backlog, links.now);
+        let now = self.exchange.links.now;
+        self.desk.shedder.on_operation(self.backlog, now);
         self.desk.submitted += 1;
-        let pending = Pending { slot: self.slot, ticket, began: links.now };
+        let pending = Pending { slot: self.slot, ticket, began: now };
         let ticket = self.desk.pending.insert(pending) as u32;
         if matches!(operation, Operation::Write { .. }) {
             let (worker, access_serial) = (self.desk.worker, self.desk.access.serial);
             self.desk.writes.push(Write { worker, ticket, access_serial, shard, operation });
         } else {
-            coordinator.submit(ticket.into(), shard, operation, links.now, links);
+            self.exchange.submit(ticket.into(), shard, operation);
         }
     }
 
@@ -151,6 +156,10 @@ impl pawl_resp::Server for Serving<'_> {
 
     fn on_wrong_password(&mut self) {
         self.desk.meter().wrong_passwords.add(1);
+    }
+
+    fn isolation(&self) -> Isolation {
+        self.desk.node.reach.isolation()
     }
 
     fn shard_count(&self) -> usize {
@@ -192,8 +201,13 @@ impl pawl_resp::Topology for Serving<'_> {
     }
 
     fn is_live(&self, node: NodeId) -> bool {
-        let Node { id, view, settings, .. } = &*self.desk.node;
-        node == *id || view.read().takes_clients(node, settings)
+        let Node { id, view, reach, .. } = &*self.desk.node;
+        node == *id || (!reach.is_absent(node) && view.read().takes_clients(node))
+    }
+
+    fn is_rebuilding(&self, node: NodeId) -> bool {
+        let Node { view, settings, .. } = &*self.desk.node;
+        view.read().is_rebuilding(node, settings)
     }
 
     fn client_address(&self, node: NodeId) -> (String, u16) {

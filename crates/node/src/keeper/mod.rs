@@ -1,26 +1,30 @@
 //! The event loop that watches the cluster: status, alarms, abandoned writes and the operator's
 //! orders.
 
+mod heartbeat;
 mod sightings;
 mod triage;
 mod view;
 mod watch;
 mod wrong_passwords;
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use mio::Poll;
 use pawl_core::{Micros, NodeId, Replica, ShardId, ShardState, Usage};
+use pawl_resp::Isolation;
 use pawl_trust::{Identity, Signed};
 use pawl_wire::{Alarm, Frame, LOST_KEYS_PER_PAGE, Lane, Orders, Status};
 
+use self::heartbeat::{BEAT, Heartbeat};
 pub(crate) use self::sightings::Sightings;
 use self::triage::{Case, Need, Triage};
 pub(crate) use self::view::View;
 use self::watch::Watch;
 use self::wrong_passwords::WrongPasswords;
-use crate::mailbox::Mailbox;
+use crate::mailbox::{Mail, Mailbox};
 use crate::node::Node;
 use crate::peers::{Exchange, Route};
 
@@ -42,6 +46,9 @@ pub(crate) struct Keeper {
     node: Arc<Node>,
     exchange: Exchange,
     watched: Vec<NodeId>,
+    heartbeat: Heartbeat,
+    /// The absent peers and whether this node is cut off, as the other threads have been told.
+    published: (Vec<NodeId>, bool),
     /// The shards whose replica or notary here is not serving.
     rebuilding: Vec<ShardId>,
     triage: Triage,
@@ -49,6 +56,7 @@ pub(crate) struct Keeper {
     wrong_passwords: WrongPasswords,
     quota_bytes: u64,
     remembered_serial: u64,
+    beat_at: Micros,
     ticked_at: Micros,
     swept_at: Micros,
 }
@@ -63,15 +71,20 @@ impl Keeper {
             peer != node.id
                 && (manifest.nodes.len() <= MOST_NODES_TO_WATCH_ALL || is_neighbour(peer))
         };
+        let watched: Vec<_> = manifest.node_ids().filter(is_watched).collect();
+        let near = near_nodes(&node);
         Ok(Keeper {
             exchange: Exchange::new(&node, Lane::Keeper, poll)?,
-            watched: manifest.node_ids().filter(is_watched).collect(),
+            heartbeat: Heartbeat::new(node.id, &watched, |peer| !near.contains(&peer)),
+            watched,
+            published: (Vec::new(), false),
             rebuilding: node.shards.held().to_vec(),
             triage: Triage::default(),
             watch: Watch::default(),
             wrong_passwords: WrongPasswords::default(),
             quota_bytes,
             remembered_serial: node.access_serial(),
+            beat_at: 0,
             ticked_at: 0,
             swept_at: 0,
             node,
@@ -80,11 +93,17 @@ impl Keeper {
 
     pub fn run(mut self) -> anyhow::Result<()> {
         loop {
-            let until_tick = self.tick_at().saturating_sub(self.node.now());
-            self.exchange.begin_turn(Some(until_tick), |_, _| {})?;
-            for (route, frame) in self.exchange.receive() {
+            let until_due = self.tick_at().min(self.beat_at).saturating_sub(self.node.now());
+            self.exchange.begin_turn(Some(until_due), |_, _| {})?;
+            let frames = self.exchange.receive_noting(|peer| self.heartbeat.on_link_failed(peer));
+            for (route, frame) in frames {
                 self.handle(route, frame);
             }
+            // After the frames, so that no answer that has come is counted as missing.
+            if self.exchange.links.now >= self.beat_at {
+                self.beat();
+            }
+            self.publish_reach();
             if self.exchange.links.now >= self.tick_at() {
                 self.tick();
             }
@@ -102,7 +121,15 @@ impl Keeper {
     fn handle(&mut self, route: Route, frame: Frame) {
         match (route.from, frame) {
             (Identity::Node(from), Frame::Status(status)) => {
+                self.heartbeat.on_answer(from);
                 self.node.view.write().record(from, status, self.exchange.links.now)
+            }
+            (Identity::Node(from), Frame::Pong) => self.heartbeat.on_answer(from),
+            (Identity::Node(_), Frame::Ping { calls_roll }) => {
+                self.exchange.links.reply(route, Frame::Pong);
+                if calls_roll {
+                    self.heartbeat.on_roll_call();
+                }
             }
             (from, Frame::Survey) => {
                 // Peers make do with the last tick's, which saves taking every lock for each.
@@ -142,6 +169,43 @@ impl Keeper {
         self.review();
     }
 
+    fn beat(&mut self) {
+        let (node, links) = (&self.node, &mut self.exchange.links);
+        // From the clock and not from the last beat, so that a pause is not made up for in a rush.
+        self.beat_at = node.now() + BEAT;
+        let beat = self.heartbeat.beat();
+        for peer in beat.pings {
+            links.send_frame(peer, Frame::Ping { calls_roll: beat.calls_roll });
+        }
+        for mailbox in node.mailboxes() {
+            beat.newly_silent.iter().for_each(|&peer| mailbox.post(Mail::Silent(peer)));
+            beat.newly_gone.iter().for_each(|&peer| mailbox.post(Mail::Gone(peer)));
+        }
+    }
+
+    fn publish_reach(&mut self) {
+        let (node, is_cut_off) = (&self.node, self.heartbeat.is_cut_off());
+        let found = (Vec::from_iter(self.heartbeat.absent()), is_cut_off);
+        if found == self.published {
+            return;
+        }
+        let (near, before) = (near_nodes(node), node.reach.isolation());
+        node.reach.publish(&found.0, is_cut_off, |peer| near.contains(&peer), &node.settings);
+        self.published = found;
+        if is_cut_off {
+            node.mailboxes().for_each(|mailbox| mailbox.post(Mail::CutOff));
+        }
+        match (before, node.reach.isolation()) {
+            (Isolation::None, Isolation::Partial | Isolation::Total) => tracing::warn!(
+                "this node seems to be cut off from its peers, and sends its clients elsewhere"
+            ),
+            (Isolation::Partial | Isolation::Total, Isolation::None) => {
+                tracing::info!("this node is no longer cut off")
+            }
+            _ => {}
+        }
+    }
+
     fn tick_at(&self) -> Micros {
         self.ticked_at + if self.rebuilding.is_empty() { CALM_TICK } else { URGENT_TICK }
     }
@@ -160,6 +224,7 @@ impl Keeper {
             }
             links.send_frame(peer, Frame::Survey);
         }
+        self.heartbeat.on_survey();
         self.review();
         self.watch.log_changes(&self.node, self.ticked_at);
         if self.ticked_at >= self.swept_at + SWEEP_INTERVAL {
@@ -250,4 +315,14 @@ impl Keeper {
             tracing::warn!(%error, "cannot save the access list; peers will supply it after a restart");
         }
     }
+}
+
+/// The nodes that may be cut off together with this one: its rack. But with fewer than three racks,
+/// the loss of one other rack would look the same, so then it is this node alone.
+fn near_nodes(node: &Node) -> BTreeSet<NodeId> {
+    let manifest = &node.folder.manifest;
+    let rack = |id: NodeId| &manifest.nodes[usize::from(id)].rack;
+    let has_three_racks = BTreeSet::from_iter(manifest.node_ids().map(rack)).len() >= 3;
+    let is_near = |&id: &NodeId| id == node.id || (has_three_racks && rack(id) == rack(node.id));
+    manifest.node_ids().filter(is_near).collect()
 }

@@ -42,18 +42,20 @@ impl View {
         members.filter_map(|&node| Some((node, *self.status(node)?.report(shard)?))).collect()
     }
 
-    pub fn takes_clients(&self, node: NodeId, settings: &Settings) -> bool {
+    pub fn takes_clients(&self, node: NodeId) -> bool {
         match &self.nodes[usize::from(node)] {
             Heard::Nothing => true,
-            Heard::Status { status, .. } => {
-                let is_replica = |report: &&Report| {
-                    let membership = settings.memberships.get(usize::from(report.shard));
-                    membership.is_some_and(|membership| membership.is_replica(node))
-                };
-                !status.is_stopping && !status.reports.iter().filter(is_replica).any(is_rebuilding)
-            }
+            Heard::Status { status, .. } => !status.is_stopping,
             Heard::Unreachable => false,
         }
+    }
+
+    pub fn is_rebuilding(&self, node: NodeId, settings: &Settings) -> bool {
+        let is_replica = |report: &&Report| {
+            let membership = settings.memberships.get(usize::from(report.shard));
+            membership.is_some_and(|membership| membership.is_replica(node))
+        };
+        self.status(node).is_some_and(|it| it.reports.iter().filter(is_replica).any(is_rebuilding))
     }
 
     pub(super) fn record(&mut self, node: NodeId, status: Box<Status>, now: Micros) {

@@ -6,7 +6,10 @@ use std::time::Duration;
 
 use mio::event::Event;
 use mio::{Events, Poll, Token};
-use pawl_core::{Coordinator, Log, Message, Micros, Position, Response};
+use pawl_core::{
+    Coordinator, Failure, Log, Message, Micros, NodeId, Operation, Outcome, Position, Response,
+    ShardId, Ticket,
+};
 use pawl_trust::Identity;
 use pawl_wire::{Frame, Lane};
 
@@ -35,6 +38,8 @@ pub(crate) struct Exchange {
     awaited: Position,
     /// Frames that are the owner's to handle.
     others: Vec<(Route, Frame)>,
+    /// Operations that were refused without being begun.
+    refused: Vec<(Ticket, Outcome)>,
     announced_serial: u64,
 }
 
@@ -51,6 +56,7 @@ impl Exchange {
             held: Vec::new(),
             awaited: Position::MAX,
             others: Vec::new(),
+            refused: Vec::new(),
             announced_serial: node.access_serial(),
         })
     }
@@ -91,12 +97,34 @@ impl Exchange {
         self.awaited = self.awaited.min(self.node.shards.log.durable() + 1);
     }
 
+    /// Begins an operation, or refuses it at once if this node is cut off from its shard.
+    pub fn submit(&mut self, ticket: Ticket, shard: ShardId, operation: Operation) {
+        if self.node.reach.is_cut_off_from(shard) {
+            return self.refused.push((ticket, Outcome::Failed(Failure::NoQuorum)));
+        }
+        self.coordinator.submit(ticket, shard, operation, self.links.now, &mut self.links);
+    }
+
+    /// Moves the outcomes so far to the end of `into`.
+    pub fn take_outcomes(&mut self, into: &mut Vec<(Ticket, Outcome)>) {
+        into.append(&mut self.refused);
+        self.coordinator.take_outcomes(into);
+    }
+
     /// Handles all that has arrived or fallen due, and returns the frames that are the owner's.
     pub fn receive(&mut self) -> Vec<(Route, Frame)> {
+        self.receive_noting(|_| {})
+    }
+
+    /// The same, and tells `on_lost` of each peer to which a link has failed.
+    pub fn receive_noting(&mut self, mut on_lost: impl FnMut(NodeId)) -> Vec<(Route, Frame)> {
         self.follow_access();
         self.release_durable();
         self.links.read();
-        self.links.lost.drain(..).for_each(|peer| self.coordinator.on_unreachable(peer));
+        for peer in self.links.lost.drain(..) {
+            self.coordinator.on_unreachable(peer);
+            on_lost(peer);
+        }
         self.deliver();
         // Only now, so that a pause of this process is not taken for the silence of others.
         self.coordinator.tick(self.links.now, &mut self.links);
@@ -156,6 +184,12 @@ impl Exchange {
             match mail {
                 Mail::Accepted(link) => self.links.on_accepted(*link),
                 Mail::Dialled(peer, link) => self.links.on_dialled(peer, link.map(|link| *link)),
+                Mail::Silent(peer) => self.coordinator.on_silent(peer),
+                Mail::Gone(peer) => self.links.give_up(peer),
+                Mail::CutOff => {
+                    let is_cut_off = |shard| self.node.reach.is_cut_off_from(shard);
+                    self.coordinator.refuse_waiting(is_cut_off, self.links.now, &mut self.links);
+                }
             }
         }
     }

@@ -18,7 +18,8 @@ use crate::node::Node;
 pub(super) const FIRST_LINK_TOKEN: usize = 1 << 30;
 
 const REDIAL_INTERVAL: Micros = 100_000;
-/// After a partition TCP may take minutes to try again, so a silent link is replaced.
+/// After a partition TCP may take minutes to try again, so a silent link is replaced. If the whole
+/// peer is silent, the keeper's heartbeat ends the link sooner.
 const LONGEST_SILENCE: Micros = 3_000_000;
 const MAX_BYTES_WHILE_DIALLING: usize = 256 << 10;
 const READ_BYTES: usize = 128 << 10;
@@ -167,6 +168,13 @@ impl Links {
                 self.outgoing[usize::from(peer)] = Outgoing::Open { slot };
             }
             _ => self.lost.push(peer),
+        }
+    }
+
+    pub(super) fn give_up(&mut self, peer: NodeId) {
+        match self.outgoing[usize::from(peer)] {
+            Outgoing::Open { slot } => self.close(slot, &"the peer has gone silent"),
+            Outgoing::Dialling { .. } | Outgoing::Closed { .. } => self.lost.push(peer),
         }
     }
 

@@ -4,7 +4,7 @@ use std::collections::HashMap;
 
 use pawl_core::{Key, Membership, NodeId, Operation, Outcome, Record, ShardId, Tag};
 use pawl_resp::client::encode_command;
-use pawl_resp::{Identity, Server, Session, Topology, shard_of, slot};
+use pawl_resp::{Identity, Isolation, Server, Session, Topology, shard_of, slot};
 use pawl_trust::Access;
 
 pub struct Node {
@@ -13,6 +13,8 @@ pub struct Node {
     pub access: Option<Access>,
     pub memberships: Vec<Membership>,
     pub dead: Vec<NodeId>,
+    pub rebuilding: Vec<NodeId>,
+    pub isolation: Isolation,
     pub is_shedding: bool,
 }
 
@@ -30,6 +32,8 @@ impl Client {
             access: None,
             memberships: vec![Membership::counted(&[0, 1, 2, 3, 4], 4).unwrap(); 4],
             dead: Vec::new(),
+            rebuilding: Vec::new(),
+            isolation: Isolation::None,
             is_shedding: false,
         };
         Client { node, session: Session::new(7), out: Vec::new() }
@@ -128,6 +132,10 @@ impl Server for Node {
         self.access.as_ref()
     }
 
+    fn isolation(&self) -> Isolation {
+        self.isolation
+    }
+
     fn shard_count(&self) -> usize {
         self.memberships.len()
     }
@@ -156,6 +164,10 @@ impl Topology for Node {
 
     fn is_live(&self, node: NodeId) -> bool {
         !self.dead.contains(&node)
+    }
+
+    fn is_rebuilding(&self, node: NodeId) -> bool {
+        self.rebuilding.contains(&node)
     }
 
     fn client_address(&self, node: NodeId) -> (String, u16) {

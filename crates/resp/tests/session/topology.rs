@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use pawl_core::{Membership, NodeId, QuorumRule};
 use pawl_resp::client::{Items, Reply, parse_reply};
-use pawl_resp::{SLOTS, shard_of};
+use pawl_resp::{Isolation, SLOTS, shard_of};
 
 use crate::node::Client;
 
@@ -36,28 +36,37 @@ fn a_shard_with_no_live_replica_is_given_to_the_node_that_was_asked() {
 }
 
 #[test]
-fn a_node_that_is_cut_off_keeps_only_the_shards_that_its_side_can_read() {
+fn a_node_that_is_cut_off_from_some_shards_hands_out_no_map_but_keeps_its_clients() {
     let mut client = Client::new();
-    client.node.memberships =
-        [[0, 1, 2, 3, 4], [0, 1, 2, 3, 6], [0, 1, 2, 5, 6]].map(|it| counted(&it)).into();
-    client.node.dead = (0..5).collect();
-    for (slot, owner) in (0..).zip(owners(&mut client)) {
-        assert_eq!(owner >= 5, shard_of(slot, 3) == 2);
+    client.node.isolation = Isolation::Partial;
+    for map in ["CLUSTER SLOTS", "CLUSTER SHARDS", "CLUSTER NODES"] {
+        client.expect(&[(map, "-TRYAGAIN"), ("SET key value", "+OK")]);
     }
+    assert!(!client.session.should_close());
 }
 
 #[test]
-fn notaries_get_no_slots_but_keep_a_lone_replica_from_being_cut_off() {
+fn a_node_that_is_cut_off_from_all_shards_answers_what_has_come_and_hangs_up() {
     let mut client = Client::new();
-    let membership = |notaries: [NodeId; 3]| {
-        Membership::new(&[0, 1, 4], &notaries, QuorumRule::ByRack, |node| node).unwrap()
-    };
-    client.node.memberships = vec![membership([3, 5, 6]), membership([2, 3, 6])];
+    client.node.isolation = Isolation::Total;
+    client.expect(&[("INFO", "$")]);
+    assert!(!client.session.should_close());
+    let replies = client.ask("SET key value;GET key;HELLO 3;CLUSTER SLOTS");
+    let prefixes = Vec::from_iter(replies.lines().filter_map(|line| line.split(' ').next()));
+    assert_eq!(prefixes, ["-TRYAGAIN", "-TRYAGAIN", "-LOADING", "-LOADING"]);
+    assert!(client.session.should_close() && client.node.registers.is_empty());
+}
+
+#[test]
+fn a_live_replica_comes_before_a_notary_or_a_dead_node_even_while_it_rebuilds() {
+    let mut client = Client::new();
+    let membership = Membership::new(&[0, 1, 4], &[2, 3, 6], QuorumRule::ByRack, |node| node);
+    client.node.memberships = vec![membership.unwrap()];
     assert_eq!(BTreeSet::from_iter(owners(&mut client)), [0, 1, 4].into());
+    client.node.rebuilding = vec![4];
+    assert_eq!(BTreeSet::from_iter(owners(&mut client)), [0, 1].into());
     client.node.dead = (0..4).collect();
-    for (slot, owner) in (0..).zip(owners(&mut client)) {
-        assert!(if shard_of(slot, 2) == 0 { owner == 4 } else { owner < 2 });
-    }
+    assert_eq!(owners(&mut client), [4; SLOTS]);
 }
 
 fn counted(replicas: &[NodeId]) -> Membership {

@@ -1,0 +1,57 @@
+//! Whom this node can reach, as the keeper's heartbeat last found. Every request looks here, so it
+//! takes no lock. A wrong or an old entry can cost a refusal, and nothing more.
+
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
+
+use pawl_core::{NodeId, Settings, ShardId};
+use pawl_resp::Isolation;
+
+pub(crate) struct Reach {
+    /// For each node, whether it is silent or down.
+    absent: Vec<AtomicBool>,
+    /// For each shard, whether this node cannot read it and is itself the one that is cut off.
+    cut_off: Vec<AtomicBool>,
+    cut_off_shards: AtomicUsize,
+}
+
+impl Reach {
+    pub fn new(nodes: usize, shards: usize) -> Reach {
+        let flags = |count| (0..count).map(|_| AtomicBool::new(false)).collect();
+        Reach { absent: flags(nodes), cut_off: flags(shards), cut_off_shards: AtomicUsize::new(0) }
+    }
+
+    pub fn is_absent(&self, node: NodeId) -> bool {
+        self.absent[usize::from(node)].load(Relaxed)
+    }
+
+    pub fn is_cut_off_from(&self, shard: ShardId) -> bool {
+        self.cut_off[usize::from(shard)].load(Relaxed)
+    }
+
+    pub fn isolation(&self) -> Isolation {
+        match self.cut_off_shards.load(Relaxed) {
+            0 => Isolation::None,
+            shards if shards < self.cut_off.len() => Isolation::Partial,
+            _ => Isolation::Total,
+        }
+    }
+
+    /// `is_near` picks the nodes that may be within reach even when this one is cut off.
+    pub fn publish(
+        &self,
+        absent: &[NodeId],
+        is_cut_off: bool,
+        is_near: impl Fn(NodeId) -> bool,
+        settings: &Settings,
+    ) {
+        (0..).zip(&self.absent).for_each(|(node, it)| it.store(absent.contains(&node), Relaxed));
+        let mut shards = 0;
+        for (flag, membership) in self.cut_off.iter().zip(&settings.memberships) {
+            let is_reached = |node| is_near(node) && !self.is_absent(node);
+            let is_lost = is_cut_off && !membership.can_read(is_reached);
+            flag.store(is_lost, Relaxed);
+            shards += usize::from(is_lost);
+        }
+        self.cut_off_shards.store(shards, Relaxed);
+    }
+}

@@ -1,0 +1,131 @@
+//! A node that is cut off sends its clients elsewhere, and one whose peers have failed does not.
+
+use std::io::{Read, Write};
+use std::net::TcpStream;
+use std::thread::sleep;
+use std::time::Duration;
+
+use pawl_chaos::cluster::{Answer, Client, Cluster, End, Link, Plan};
+use pawl_core::{Ask, Call, CallId, CallReply, Key};
+use pawl_resp::client::{encode_command, parse_reply};
+use pawl_resp::{DIRECT_FORMAT, decode_frame, encode_frame, shard_of, slot};
+
+use crate::support::*;
+
+/// Well past the time in which a node finds that it is cut off.
+const LONG_ENOUGH: Duration = Duration::from_secs(2);
+
+#[test]
+fn a_node_that_is_cut_off_refuses_leaves_the_map_and_comes_back() {
+    let cluster = Cluster::launch(&Plan { proxied: vec![End::Node(0)], ..plan(&[]) }).unwrap();
+    assert_eq!(ask(&mut connect(&cluster, 0), "SET key old"), "OK");
+    eventually("node 0 to be in the map", || names(&cluster, 1, 0));
+    let mut direct = Direct::connect(&cluster, 0);
+    eventually("a peek", || direct.can_peek(4));
+
+    cluster.network().isolate(End::Node(0));
+    assert_eq!(ask(&mut connect(&cluster, 0), "SET key refused"), "TRYAGAIN");
+    await_cut_off(&cluster, 0);
+    assert!(!direct.can_peek(4));
+    let mut client = cluster.client(0).unwrap();
+    assert_says(&refusal(&mut client, &[b"GET", b"key"]), "TRYAGAIN this node is cut off");
+    assert!(client.receive().is_err());
+    (1..5).for_each(|node| eventually("node 0 to leave the map", || !names(&cluster, node, 0)));
+
+    cluster.network().heal();
+    eventually("node 0 to serve", || ask(&mut connect(&cluster, 0), "GET key") == "old");
+    eventually("a peek", || direct.can_peek(4));
+    eventually("node 0 to be in the map again", || names(&cluster, 1, 0));
+}
+
+#[test]
+fn a_whole_rack_finds_that_it_is_cut_off_and_the_survivors_serve() {
+    let proxied = RACK.map(End::Node).into();
+    let cluster = Cluster::launch(&Plan { proxied, ..plan_with_notaries(&[]) }).unwrap();
+    let survivor = &mut connect(&cluster, 3);
+    assert_eq!(ask(survivor, "SET key old"), "OK");
+
+    let is_inside = |end| matches!(end, End::Node(node) if RACK.contains(&node));
+    cluster.network().set(|from, to| is_inside(from) != is_inside(to), Link::Cut);
+    RACK.iter().for_each(|&node| await_cut_off(&cluster, node));
+    heals(survivor, "SET key new", "OK");
+    eventually("the rack to leave the map", || !RACK.iter().any(|&node| names(&cluster, 3, node)));
+    assert!(!NOTARIES.iter().any(|&node| names(&cluster, 3, node)));
+}
+
+#[test]
+fn a_node_whose_peers_are_killed_is_not_cut_off() {
+    let cluster = launch();
+    cluster.kill(&[1, 2, 3, 4]);
+    sleep(LONG_ENOUGH);
+    assert_eq!(ask(&mut connect(&cluster, 0), "PING"), "PONG");
+    assert!(names(&cluster, 0, 0) && !names(&cluster, 0, 1));
+}
+
+#[test]
+fn a_node_that_was_paused_does_not_blame_the_network() {
+    let cluster = launch();
+    for paused in [&[0][..], &ALL] {
+        paused.iter().for_each(|&node| cluster.pause(node));
+        sleep(LONG_ENOUGH);
+        paused.iter().for_each(|&node| cluster.unpause(node));
+        heals(&mut connect(&cluster, 0), "SET key value", "OK");
+    }
+    assert!(!cluster.log(0).contains("cut off"), "{}", cluster.log(0));
+}
+
+fn await_cut_off(cluster: &Cluster, node: usize) {
+    eventually("a node to hand out no map", || {
+        let map = cluster.client(node).unwrap().call(&[b"CLUSTER", b"SLOTS"]).unwrap();
+        matches!(map, Answer::Error(error) if error.contains("cut off"))
+    });
+}
+
+/// Whether `informant`'s map gives any slot to `node`.
+fn names(cluster: &Cluster, informant: usize, node: usize) -> bool {
+    let map = ask(&mut connect(cluster, informant), "CLUSTER NODES");
+    assert_says(&map, "myself");
+    let address = format!(":{}@", cluster.client_address(node).port());
+    map.lines().any(|line| line.contains(&address) && !line.ends_with("connected"))
+}
+
+fn refusal(client: &mut Client, command: &[&[u8]]) -> String {
+    match client.call(command).unwrap() {
+        Answer::Error(error) => error,
+        other => panic!("not refused: {other:?}"),
+    }
+}
+
+/// The client library would hide one node's refusal, so this speaks its protocol by hand.
+struct Direct(TcpStream);
+
+impl Direct {
+    fn connect(cluster: &Cluster, node: usize) -> Direct {
+        let mut direct = Direct(TcpStream::connect(cluster.client_address(node)).unwrap());
+        let mut request = Vec::new();
+        encode_command(&mut request, &[b"PAWL.DIRECT", DIRECT_FORMAT.as_bytes()]);
+        direct.exchange(&request, |input| parse_reply(input).unwrap().map(drop));
+        direct
+    }
+
+    fn can_peek(&mut self, shards: usize) -> bool {
+        let (key, mut request) = (Key::new(b"unwritten"), Vec::new());
+        let (shard, ask) = (shard_of(slot(&key), shards), Ask::Peek { key, wants_value: true });
+        encode_frame(&mut request, &Call { id: CallId::default(), shard, ask });
+        let decode = |input: &[u8]| decode_frame::<(CallId, CallReply)>(input, 1 << 20).unwrap();
+        matches!(self.exchange(&request, decode), ((_, CallReply::Peeked(Some(_))), _))
+    }
+
+    fn exchange<T>(&mut self, request: &[u8], parse: impl Fn(&[u8]) -> Option<T>) -> T {
+        self.0.write_all(request).unwrap();
+        let (mut input, mut chunk) = (Vec::new(), [0; 4096]);
+        loop {
+            let length = self.0.read(&mut chunk).unwrap();
+            assert!(length > 0, "the node hung up");
+            input.extend(&chunk[..length]);
+            if let Some(reply) = parse(&input) {
+                return reply;
+            }
+        }
+    }
+}

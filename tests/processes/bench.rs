@@ -1,14 +1,74 @@
-//! `pawl bench` on clusters that hold other data, and on clusters that do not.
+//! `pawl bench` in each of its ways, and on clusters that hold other data.
 
 use std::fs::File;
 use std::io::Write;
 use std::process::Command;
 
+use pawl_chaos::cluster::{Cluster, Plan};
 use rustix::pty::{OpenptFlags, ioctl_tiocgptpeer, openpt, unlockpt};
+use serde_json::Value;
 
 use crate::support::*;
 
 const PRELOAD: &str = "bench --merchants 200 --preload --duration 0";
+
+/// Reads, fetches, writes and deletes that often meet on one register.
+const LOAD: &str = concat!(
+    "bench --json --preload --merchants 20 --rate 1000 --threads 2 --warmup 0.5 --duration 2 ",
+    "--workload ",
+    env!("CARGO_MANIFEST_DIR"),
+    "/workloads/deletes.toml"
+);
+
+#[test]
+fn stock_clients_yield_a_checked_history() {
+    let report = checked_report(&launch_with_tls(), &format!("{LOAD} --connections 40"));
+    assert!(report["costs"]["library"].is_null());
+}
+
+#[test]
+fn the_library_yields_a_checked_history() {
+    let cluster = launch_with_tls();
+    let open_loop = checked_report(&cluster, &format!("{LOAD} --instances 7"));
+    assert_eq!(open_loop["connections"], 7 * 5);
+    assert!(open_loop["costs"]["nodes"]["connections_of_each"][0].as_u64() >= Some(7));
+    assert!(open_loop["costs"]["library"]["peeked"].as_u64() > Some(0));
+    let rate = |report: &Value| report["served_per_s"].as_f64().unwrap();
+    assert!(rate(&open_loop) < 1_500.0);
+
+    // A closed loop pays no heed to the rate.
+    let slow = LOAD.replace("--rate 1000", "--rate 1");
+    let closed =
+        checked_report(&cluster, &format!("{slow} --instances 3 --closed-loop --pipeline 4"));
+    assert!(rate(&closed) > 20.0);
+}
+
+#[test]
+fn a_value_that_nobody_wrote_is_caught_in_a_fetch_through_the_library() {
+    let cluster = launch();
+    let workload = cluster.dir().join("fetches.toml");
+    std::fs::write(&workload, "merchants = 1\nwrites_per_s = 0\nwhole_merchant_share = 1.0")
+        .unwrap();
+    let flags = "--instances 1 --rate 100 --warmup 0 --duration 0.5";
+    let load = format!("bench {flags} --workload {}", workload.display());
+    succeeds(&cluster, &load);
+    assert_eq!(ask(&mut connect(&cluster, 0), "SET bench:{0}:fence forged"), "OK");
+    assert_says(&fails(&cluster, &load), "CORRUPT");
+}
+
+#[test]
+fn the_recordings_of_two_machines_add_up() {
+    let cluster = launch_with_tls();
+    let files = [0, 1].map(|machine| format!("{}/{machine}.rec", cluster.dir().display()));
+    let parts = [0, 1].map(|machine| {
+        let flags = format!("--instances 2 --machine {machine} --save {}", files[machine]);
+        report(&succeeds(&cluster, &format!("{LOAD} {flags}")))
+    });
+    let whole = checked_report(&cluster, &format!("bench --json --merge {}", files.join(" ")));
+    let peeked = |report: &Value| report["costs"]["library"]["peeked"].as_u64().unwrap();
+    assert_eq!(peeked(&whole), parts.iter().map(peeked).sum::<u64>());
+    assert_eq!(whole["costs"]["nodes"]["cores_of_each"].as_array().unwrap().len(), 8);
+}
 
 #[test]
 fn a_real_register_can_still_be_rotated_after_a_load() {
@@ -55,4 +115,28 @@ fn a_terminal_is_asked() {
         assert_says(&String::from_utf8_lossy(&output.stderr), "Type yes");
         assert_eq!(output.status.success(), goes_ahead);
     }
+}
+
+fn launch_with_tls() -> Cluster {
+    Cluster::launch(&Plan { insecure_clients: false, ..plan_with_notaries(&[]) }).unwrap()
+}
+
+fn report(output: &str) -> Value {
+    serde_json::from_str(output.lines().next().unwrap()).unwrap()
+}
+
+/// The command fails by itself if an answer is wrong. This makes sure that there was much to check.
+fn checked_report(cluster: &Cluster, command: &str) -> Value {
+    let report = report(&succeeds(cluster, command));
+    let count = |class: &str, field: &str| report[class][field].as_u64().unwrap();
+    for class in ["read", "versioned_write", "plain_write"] {
+        assert!(count(class, "served") > 0 && count(class, "failed") == 0, "{report}");
+    }
+    let requests = count("read", "served") + count("write", "served");
+    assert!(report["check"]["operations"].as_u64() > Some(requests), "{report}");
+    assert!(report["worst_read_second"]["p99_us"].as_u64() > Some(0), "{report}");
+    for spender in ["load", "nodes"] {
+        assert!(report["costs"][spender]["cores"].as_f64() > Some(0.0), "{report}");
+    }
+    report
 }

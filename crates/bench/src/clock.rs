@@ -31,6 +31,10 @@ pub(crate) fn to_monotonic(time_ns: u64) -> Timespec {
     Timespec { tv_sec: since_boot.as_secs() as _, tv_nsec: since_boot.subsec_nanos() as _ }
 }
 
+pub(crate) fn thread_cpu_ns() -> u64 {
+    read_ns(ClockId::ThreadCPUTime)
+}
+
 fn read_ns(clock: ClockId) -> u64 {
     let time = clock_gettime(clock);
     time.tv_sec as u64 * 1_000_000_000 + time.tv_nsec as u64

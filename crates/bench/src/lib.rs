@@ -1,5 +1,5 @@
-//! Puts load on anything that speaks the Redis protocol, and keeps what is needed to judge both
-//! its speed and its answers.
+//! Puts load on anything that speaks the Redis protocol, or on Pawl through its client library, and
+//! keeps what is needed to judge both its speed and its answers.
 //!
 //! Requests arrive on a Poisson schedule whatever the server does, and latency counts from the
 //! moment a request was due, so a stall shows in every request that it delayed. Each value names
@@ -26,6 +26,7 @@
 
 pub mod clock;
 mod command;
+mod costs;
 mod dialer;
 mod generator;
 mod load;
@@ -39,7 +40,8 @@ mod value;
 mod workload;
 
 pub use command::{Args, run};
-pub use load::{Load, Options};
+pub use costs::{Costs, LibraryCounts, ServerCost};
+pub use load::{Load, Options, Way};
 pub use recording::{Class, Ending, Recording, Sample};
 pub use stats::{Latency, Stats};
 pub use sweep::{preload, read_back, read_once};

@@ -1,5 +1,6 @@
 //! A load that runs in the background, on as many threads and processes as it needs.
 
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::thread::{self, JoinHandle};
@@ -9,18 +10,20 @@ use anyhow::{anyhow, ensure};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use serde::{Deserialize, Serialize};
 
-use crate::generator::{self, Control, Job, Task};
+use crate::generator::{self, Control, Counts, Job, Task};
 use crate::{Recording, Target, Workload, clock, subprocess};
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Options {
     pub target: Target,
+    pub way: Way,
     pub workload: Workload,
     pub seed: u64,
     /// Loads that write at the same time need different numbers, below [`Options::MAX_LOADS`].
     pub number: usize,
     pub threads: usize,
-    /// How many requests one connection may have unanswered.
+    /// How many requests one connection may have unanswered. In a closed loop through the library,
+    /// how many each instance has.
     pub pipeline: usize,
     /// Keep every connection busy, and take only the mix from the workload's rates.
     pub closed_loop: bool,
@@ -30,6 +33,18 @@ pub struct Options {
     pub timeout: Duration,
     /// Never sleep. This is more punctual, if every thread has a core to itself.
     pub spin: bool,
+}
+
+/// How the workload reaches the target. Preloading and reading back always go the stock way.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Way {
+    /// As a Redis client would, by [`Target::routing`].
+    Stock,
+    /// Through this many clients, each with its own connection to every node.
+    Library { instances: usize },
+    /// Over plain connections, spread evenly over these `pawl proxy` processes.
+    Proxy(Vec<SocketAddr>),
 }
 
 impl Options {
@@ -43,6 +58,7 @@ impl Options {
         let threads = (workload.requests_per_s() / EASY_REQUESTS_PER_S).ceil() as usize;
         Self {
             target,
+            way: Way::Stock,
             workload,
             seed: rand::random(),
             number: 0,
@@ -52,6 +68,13 @@ impl Options {
             pings_per_s: 0.0,
             timeout: Duration::from_secs(5),
             spin: false,
+        }
+    }
+
+    fn connections(&self) -> usize {
+        match self.way {
+            Way::Library { instances } => instances * self.target.nodes.len(),
+            _ => self.workload.connections,
         }
     }
 }
@@ -75,8 +98,7 @@ impl Load {
 
     /// Opens the connections and waits for [`Load::schedule`]. Nodes that are down are left for later.
     pub fn connect(options: &Options) -> anyhow::Result<Self> {
-        let fits = options.workload.connections <= connections_per_process();
-        Self::launch(options, Task::Workload, if fits { Home::Here } else { Home::Subprocesses })
+        Self::launch(options, Task::Workload, Home::HereIfItFits)
     }
 
     /// Sets the span in which requests fall due, by [`clock::now_ns`].
@@ -106,16 +128,26 @@ impl Load {
         options.workload.validate()?;
         ensure!(options.number < Options::MAX_LOADS, "the load's number is too high");
         ensure!(options.pipeline > 0, "the pipeline must hold a request");
-        let processes = options.workload.connections.div_ceil(connections_per_process());
+        let mut options = options.clone();
+        options.target = match &options.way {
+            Way::Proxy(addresses) => Target::proxies(addresses).discover()?,
+            _ => options.target.discover()?,
+        };
+        let processes = options.connections().div_ceil(connections_per_process());
         // Each process gets the same number of threads, and so of connections.
-        let threads = options.threads.max(1).next_multiple_of(processes);
+        let mut threads = options.threads.max(1).next_multiple_of(processes.max(1));
+        if let Way::Library { instances } = options.way {
+            ensure!(instances > 0, "there must be an instance");
+            ensure!(options.pings_per_s == 0.0, "the library cannot send pings");
+            threads = threads.min(instances);
+        }
         ensure!(threads <= Options::MAX_THREADS, "at most {} threads", Options::MAX_THREADS);
-        let options = Options { target: options.target.discover()?, threads, ..options.clone() };
+        options.threads = threads;
 
         let mut load = Self { control: Arc::default(), parts: Vec::new() };
         let (parts, run): (_, fn(&Job, &Control) -> _) = match home {
-            Home::Here => (1, generator::run),
-            Home::Subprocesses => (processes, subprocess::run),
+            Home::HereIfItFits if processes == 1 => (1, generator::run),
+            _ => (processes, subprocess::run),
         };
         for part in 0..parts {
             let lanes = part * threads / parts..(part + 1) * threads / parts;
@@ -131,6 +163,10 @@ impl Load {
         }
         ensure!(load.connections() > 0, "no connection could be opened");
         Ok(load)
+    }
+
+    pub(crate) fn counts(&self) -> Counts {
+        self.control.counts()
     }
 
     pub(crate) fn is_finished(&self) -> bool {
@@ -154,7 +190,7 @@ pub(crate) const NOTICE_NS: u64 = 50_000_000;
 
 #[derive(Clone, Copy)]
 pub(crate) enum Home {
-    Here,
+    HereIfItFits,
     Subprocesses,
 }
 

@@ -10,6 +10,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use pawl_check::{History, Initial};
 use serde::Serialize;
 
+use crate::Costs;
 use crate::stats::{Stats, Tally};
 
 #[derive(Clone, Debug)]
@@ -22,6 +23,8 @@ pub struct Recording {
     pub history: History,
     /// One of the errors that the server sent, in full.
     pub error_example: Option<String>,
+    /// Only `pawl bench` measures these.
+    pub costs: Costs,
 }
 
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
@@ -36,7 +39,7 @@ pub struct Sample {
     pub key: u32,
     pub slot: u16,
     /// The node that it first queued for, or else was sent to: an index into
-    /// [`crate::Target::nodes`], or [`Sample::NOWHERE`].
+    /// [`crate::Target::nodes`] or the proxies. Through the library it is [`Sample::NOWHERE`].
     pub node: u16,
     pub class: Class,
     pub ending: Ending,
@@ -45,7 +48,10 @@ pub struct Sample {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Class {
     Read,
-    Write,
+    /// `PAWL.SET` or `PAWL.DEL`, which are safe to repeat.
+    VersionedWrite,
+    /// `SET` or `DEL`.
+    PlainWrite,
     Ping,
 }
 
@@ -76,6 +82,12 @@ pub enum Ending {
     /// A value that nobody wrote, or a reply that does not fit the request: a wrong answer.
     #[serde(rename = "corrupt")]
     Corrupt,
+}
+
+impl Class {
+    pub fn is_write(self) -> bool {
+        matches!(self, Self::VersionedWrite | Self::PlainWrite)
+    }
 }
 
 impl Ending {
@@ -128,12 +140,14 @@ impl Recording {
         let stop_ns = parts.iter().map(|part| part.stop_ns).max().unwrap_or(0);
         let error_example = parts.iter().find_map(|part| part.error_example.clone());
         let mut samples = Vec::with_capacity(parts.iter().map(|part| part.samples.len()).sum());
+        let mut costs = Costs::default();
         let histories = parts.into_iter().map(|part| {
             samples.extend(part.samples);
+            costs.absorb(part.costs);
             part.history
         });
         let history = History::merge(histories, skew.as_nanos() as u64);
-        Self { start_ns, stop_ns, samples, history, error_example }
+        Self { start_ns, stop_ns, samples, history, error_example, costs }
     }
 
     pub fn save(&self, path: &Path) -> anyhow::Result<()> {
@@ -147,15 +161,30 @@ impl Recording {
     }
 
     pub(crate) fn write_to(&self, out: &mut impl Write) -> std::io::Result<()> {
-        let Self { start_ns, stop_ns, samples, history, error_example } = self;
-        let fields = (start_ns, stop_ns, samples, history.initial, &history.ops, error_example);
+        let Self { start_ns, stop_ns, samples, history, error_example, costs } = self;
+        let fields =
+            (start_ns, stop_ns, samples, history.initial, &history.ops, error_example, costs);
         borsh::to_writer(&mut *out, &fields)?;
         out.flush()
     }
 
     pub(crate) fn read_from(input: &mut impl std::io::Read) -> std::io::Result<Self> {
-        let (start_ns, stop_ns, samples, initial, ops, error_example): (_, _, _, Initial, _, _) =
-            BorshDeserialize::deserialize_reader(input)?;
-        Ok(Self { start_ns, stop_ns, samples, history: History { initial, ops }, error_example })
+        let (start_ns, stop_ns, samples, initial, ops, error_example, costs): (
+            _,
+            _,
+            _,
+            Initial,
+            _,
+            _,
+            _,
+        ) = BorshDeserialize::deserialize_reader(input)?;
+        Ok(Self {
+            start_ns,
+            stop_ns,
+            samples,
+            history: History { initial, ops },
+            error_example,
+            costs,
+        })
     }
 }

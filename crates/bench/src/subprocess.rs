@@ -30,7 +30,8 @@ pub fn serve_parent() -> anyhow::Result<()> {
     });
     loop {
         let (start_ns, stop_ns) = BorshDeserialize::deserialize_reader(&mut input)?;
-        control.stop_ns.store(stop_ns, Relaxed);
+        // A lane that has failed sets the stop to 0, and that must stand.
+        control.stop_ns.fetch_min(stop_ns, Relaxed);
         control.start_ns.store(start_ns, Relaxed);
         let finished = generator.is_finished();
         borsh::to_writer(&mut output, &(control.take_counts(), finished))?;

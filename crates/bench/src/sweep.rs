@@ -9,7 +9,7 @@ use pawl_check::{History, Kind};
 
 use crate::generator::Task;
 use crate::load::Home;
-use crate::{Ending, Load, Options, Recording, clock};
+use crate::{Ending, Load, Options, Recording, Way, clock};
 
 /// Writes every register of the workload. Fails unless each one is acknowledged in the end.
 pub fn preload(options: &Options) -> anyhow::Result<Recording> {
@@ -32,9 +32,9 @@ pub fn read_once(options: &Options, keys: Vec<u32>) -> anyhow::Result<Recording>
 }
 
 fn begin(options: &Options, task: Task) -> anyhow::Result<Load> {
-    let mut options = Options { pipeline: 16, spin: false, ..options.clone() };
+    let mut options = Options { way: Way::Stock, pipeline: 16, spin: false, ..options.clone() };
     options.workload.connections = 256;
-    let load = Load::launch(&options, task, Home::Here)?;
+    let load = Load::launch(&options, task, Home::HereIfItFits)?;
     load.schedule(clock::now_ns(), u64::MAX);
     Ok(load)
 }

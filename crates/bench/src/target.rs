@@ -2,10 +2,11 @@
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::Context;
+use pawl_client::Config;
 use pawl_trust::{Address, ClientSettings};
 use serde::{Deserialize, Serialize};
 
@@ -18,6 +19,8 @@ pub struct Target {
     pub routing: Routing,
     pub tls: Option<Tls>,
     pub credentials: Option<Credentials>,
+    /// The plan that all this was read from, if it was.
+    pub folder: Option<PathBuf>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, clap::ValueEnum)]
@@ -45,7 +48,7 @@ pub struct Credentials {
 impl Target {
     /// A cluster that asks for neither TLS nor a password.
     pub fn new(nodes: Vec<SocketAddr>) -> Self {
-        Self { nodes, routing: Routing::Cluster, tls: None, credentials: None }
+        Self { nodes, routing: Routing::Cluster, tls: None, credentials: None, folder: None }
     }
 
     /// The cluster that `pawl plan` wrote to `dir`, with its nodes in order.
@@ -54,7 +57,23 @@ impl Target {
             ClientSettings::load_as(dir, user)?;
         let ca_pem =
             tls.map(|_| std::fs::read_to_string(dir.join(pawl_trust::CLIENT_CA))).transpose()?;
-        Self::resolve(&addresses, ca_pem, password.map(|password| Credentials { user, password }))
+        let credentials = password.map(|password| Credentials { user, password });
+        Ok(Self { folder: Some(dir.into()), ..Self::resolve(&addresses, ca_pem, credentials)? })
+    }
+
+    pub(crate) fn client_config(&self) -> anyhow::Result<Config> {
+        if let (Some(folder), Some(credentials)) = (&self.folder, &self.credentials) {
+            return Ok(Config::from_folder(folder, &credentials.user)?);
+        }
+        anyhow::ensure!(self.tls.is_none(), "for TLS, the library needs the cluster's folder");
+        let address =
+            |node: &SocketAddr| Address { host: node.ip().to_string(), port: node.port() };
+        Ok(Config::insecure(self.nodes.iter().map(address).collect()))
+    }
+
+    /// Plain connections to each of these proxies.
+    pub(crate) fn proxies(addresses: &[SocketAddr]) -> Self {
+        Self { routing: Routing::Plain, ..Self::new(addresses.into()) }
     }
 
     pub(crate) fn resolve(

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use pawl_bench::{
-    Class, Ending, Load, Options, Recording, Routing, Target, Workload, clock, preload, read_back,
+    Ending, Load, Options, Recording, Routing, Target, Workload, clock, preload, read_back,
 };
 use pawl_check::{Initial, Kind, Outcome, check};
 use pawl_resp::client::{Reply, parse_reply};
@@ -60,7 +60,7 @@ fn a_write_whose_reply_is_lost_is_uncertain_and_is_not_sent_again() {
     assert!(writes.len() > options.workload.connections, "connections must be reopened");
     assert!(writes.iter().all(|op| op.outcome == Outcome::Uncertain));
     assert_eq!(writes.len(), server.lock().writes);
-    assert!(run.stats(|s| s.class == Class::Write).endings[&Ending::Disconnected] > 0);
+    assert!(run.stats(|s| s.class.is_write()).endings[&Ending::Disconnected] > 0);
 }
 
 #[test]

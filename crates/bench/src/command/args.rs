@@ -4,8 +4,9 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::Context;
+use pawl_trust::Address;
 
-use crate::{Credentials, Options, Routing, Target, Workload};
+use crate::{Credentials, Options, Routing, Target, Way, Workload};
 
 /// Put load on a cluster, measure it, and check every answer; exit 1 on a wrong one
 ///
@@ -37,6 +38,16 @@ pub struct Args {
     #[arg(long)]
     pub yes: bool,
 
+    /// Go through the client library, as this many instances that each connect to every node
+    #[arg(long, value_name = "COUNT", help_heading = "Other ways than a stock client's")]
+    #[arg(conflicts_with_all = ["routing", "connections", "pings", "hit_nodes", "tls_ca"])]
+    pub instances: Option<usize>,
+    /// Go through these `pawl proxy` processes, with the connections spread over them
+    #[arg(long, value_delimiter = ',', value_name = "HOST:PORT")]
+    #[arg(help_heading = "Other ways than a stock client's")]
+    #[arg(conflicts_with_all = ["instances", "routing", "hit_nodes"])]
+    pub proxies: Vec<Address>,
+
     /// A file of changes to the built-in workload; see workloads/customer.toml
     #[arg(long, value_name = "FILE", help_heading = "Load")]
     pub workload: Option<PathBuf>,
@@ -61,10 +72,10 @@ pub struct Args {
     /// Use SET in place of PAWL.SET, for servers that lack it
     #[arg(long, help_heading = "Load")]
     pub plain_writes: bool,
-    /// How many requests a connection may have unanswered
+    /// How many requests a connection may have unanswered, or an instance in a closed loop
     #[arg(long, default_value_t = 1, help_heading = "Load")]
     pub pipeline: usize,
-    /// Find the highest throughput, by keeping every connection busy
+    /// Find the highest throughput, by keeping every connection or instance busy
     #[arg(long, help_heading = "Load")]
     pub closed_loop: bool,
     /// Also send this many PINGs a second, to show the bare round trip
@@ -89,6 +100,9 @@ pub struct Args {
     /// Print the report as JSON, with a timeline by the second
     #[arg(long, help_heading = "Results")]
     pub json: bool,
+    /// Also print the reads' latency and all failures for each second
+    #[arg(long, help_heading = "Results")]
+    pub each_second: bool,
     /// Save the history, for `pawl check`
     #[arg(long, value_name = "FILE", help_heading = "Results")]
     pub history: Option<PathBuf>,
@@ -134,6 +148,7 @@ impl Args {
         let target = Target { routing: self.routing, ..self.target()? };
         let defaults = Options::new(target, self.workload()?);
         Ok(Options {
+            way: self.way()?,
             seed: self.seed.unwrap_or(defaults.seed),
             number: self.machine,
             threads: self.threads.unwrap_or(defaults.threads),
@@ -143,6 +158,14 @@ impl Args {
             timeout: self.timeout,
             spin: self.spin,
             ..defaults
+        })
+    }
+
+    fn way(&self) -> anyhow::Result<Way> {
+        Ok(match self.instances {
+            Some(instances) => Way::Library { instances },
+            None if self.proxies.is_empty() => Way::Stock,
+            None => Way::Proxy(Target::resolve(&self.proxies, None, None)?.nodes),
         })
     }
 

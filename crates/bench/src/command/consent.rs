@@ -10,7 +10,7 @@ use crate::{Target, other_data};
 
 /// Succeeds if the target is known to hold only the load's own keys, or if the user says yes.
 pub fn obtain(target: &Target) -> anyhow::Result<()> {
-    let doubt = match other_data::find(&target.discover()?) {
+    let doubt = match other_data::find(target) {
         Ok(None) => return Ok(()),
         Ok(Some(key)) => format!("holds other data, such as the key \"{}\"", key.escape_ascii()),
         Err(error) => format!("may hold other data, since its keys cannot be listed ({error:#})"),

@@ -1,10 +1,12 @@
 //! `pawl bench`: ask, preload, connect, measure, read back, check, report.
 
 mod args;
+mod bill;
 mod consent;
 mod report;
 mod usage;
 
+use std::ops::Range;
 use std::process::ExitCode;
 use std::thread;
 use std::time::{Duration, Instant};
@@ -16,7 +18,10 @@ use indicatif::{HumanCount, ProgressBar, ProgressStyle};
 use crate::clock::{now_ns, sleep_until};
 use crate::generator::Task;
 use crate::load::{Home, NOTICE_NS};
-use crate::{Ending, Load, Options, Recording, Workload, preload, read_back, subprocess};
+use crate::{
+    Costs, Ending, Load, Options, Recording, ServerCost, Target, Way, Workload, preload, read_back,
+    subprocess,
+};
 pub use args::Args;
 use report::{Observed, Report, Storm};
 use usage::Usage;
@@ -27,7 +32,8 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         return Ok(ExitCode::SUCCESS);
     }
     let (mut recording, observed) = if args.merge.is_empty() {
-        let options = args.options()?;
+        let mut options = args.options()?;
+        options.target = options.target.discover()?;
         if !args.yes {
             consent::obtain(&options.target)?;
         }
@@ -90,21 +96,43 @@ fn measure(args: &Args, options: &Options, observed: &mut Observed) -> anyhow::R
     let stop_ns = start_ns + args.duration.as_nanos() as u64;
     load.schedule(warmup_ns, stop_ns);
 
-    thread::scope(|scope| {
+    let costs = thread::scope(|scope| {
+        let servers = scope.spawn(move || watch_servers(options, &(start_ns..stop_ns)));
         let storm = args.storm.map(|connections| {
             scope.spawn(move || storm(options, connections, start_ns.midpoint(stop_ns), stop_ns))
         });
         show_progress(&load, "warming up", start_ns)?;
         eprintln!("measuring over {} connections", HumanCount(observed.connections));
-        let before = Usage::read(&args.pids)?;
+        let (counts_before, before) = (load.counts(), Usage::read(&args.pids)?);
         show_progress(&load, "measuring", stop_ns)?;
+        let counts = load.counts();
         observed.usage = (!args.pids.is_empty()).then_some(Usage::read(&args.pids)?.since(&before));
         if let Some(storm) = storm {
             observed.storm = Some(storm.join().map_err(|_| anyhow!("the storm panicked"))??);
         }
-        anyhow::Ok(())
+        let mut costs = servers.join().map_err(|_| anyhow!("asking the servers panicked"))??;
+        costs.load_cpu_ns = counts.cpu_ns - counts_before.cpu_ns;
+        costs.library += counts.library - counts_before.library;
+        anyhow::Ok(costs)
     })?;
-    Ok(Recording { start_ns, ..load.join()? })
+    Ok(Recording { start_ns, costs, ..load.join()? })
+}
+
+/// Each load machine asks its own proxies. They share the nodes, so only machine 0 asks those.
+fn watch_servers(options: &Options, span_ns: &Range<u64>) -> anyhow::Result<Costs> {
+    thread::scope(|scope| {
+        let ask_nodes = || ServerCost::watch(&options.target, span_ns);
+        let nodes = (options.number == 0).then(|| scope.spawn(ask_nodes));
+        let mut costs = Costs::default();
+        if let Way::Proxy(addresses) = &options.way {
+            costs.proxies = ServerCost::watch(&Target::proxies(addresses), span_ns)?;
+            costs.proxies.iter().for_each(|proxy| costs.library += proxy.library);
+        }
+        if let Some(nodes) = nodes {
+            costs.nodes = nodes.join().map_err(|_| anyhow!("asking the nodes panicked"))??;
+        }
+        Ok(costs)
+    })
 }
 
 /// Opens connections that send nothing but their greeting, and holds them until `stop_ns`.
@@ -115,7 +143,7 @@ fn storm(
     stop_ns: u64,
 ) -> anyhow::Result<Storm> {
     let workload = Workload { connections, ..options.workload.clone() };
-    let options = Options { workload, spin: false, ..options.clone() };
+    let options = Options { way: Way::Stock, workload, spin: false, ..options.clone() };
     sleep_until(start_ns);
     let load =
         Load::launch(&options, Task::Workload, Home::Subprocesses).context("in the storm")?;

@@ -9,8 +9,9 @@ use pawl_check::Verdict;
 use serde::Serialize;
 
 use super::Args;
+use super::bill::Bill;
 use super::usage::Usage;
-use crate::{Class, Latency, Options, Recording, Sample, Stats, Workload};
+use crate::{Class, Latency, Options, Recording, Sample, Stats, Way, Workload};
 
 #[derive(Serialize)]
 pub struct Report {
@@ -26,16 +27,20 @@ pub struct Report {
     lateness: Latency,
     /// `hit` and `other`, if the flags ask for them.
     groups: BTreeMap<&'static str, Group>,
+    costs: Bill,
     server: Option<Server>,
     error_example: Option<String>,
     corrupt_replies: usize,
     check: Option<Verdict>,
+    #[serde(skip)]
+    shows_each_second: bool,
 }
 
 /// What only the process that ran the load can know.
 #[derive(Serialize)]
 pub struct Observed {
     seed: u64,
+    way: Way,
     workload: Workload,
     pub connections: u64,
     pub storm: Option<Storm>,
@@ -54,10 +59,22 @@ pub struct Storm {
 struct Group {
     read: Stats,
     write: Stats,
+    versioned_write: Stats,
+    plain_write: Stats,
+    /// The second in which the served reads had the highest p99.
+    worst_read_second: Option<WorstSecond>,
     read_timeline: Vec<Stats>,
     write_timeline: Vec<Stats>,
     /// When the last write to fail ended, which is about when writes came back.
     last_write_failure_s: Option<f64>,
+}
+
+#[derive(Serialize)]
+struct WorstSecond {
+    second: usize,
+    p99_us: u64,
+    /// The median of every second's p99, to compare it with.
+    usual_p99_us: u64,
 }
 
 #[derive(Serialize)]
@@ -69,8 +86,16 @@ struct Server {
 
 impl Observed {
     pub fn new(options: &Options) -> Self {
-        let (seed, workload) = (options.seed, options.workload.clone());
-        Self { seed, workload, connections: 0, storm: None, read_back_error: None, usage: None }
+        let (seed, way, workload) = (options.seed, options.way.clone(), options.workload.clone());
+        Self {
+            seed,
+            way,
+            workload,
+            connections: 0,
+            storm: None,
+            read_back_error: None,
+            usage: None,
+        }
     }
 }
 
@@ -112,10 +137,12 @@ impl Report {
             ping: recording.stats(|s| measured(s) && s.class == Class::Ping),
             lateness: lateness.map(u64::from).collect(),
             groups,
+            costs: Bill::new(&recording.costs, seconds, served_per_s),
             server,
             error_example: recording.error_example.clone(),
             corrupt_replies: recording.corrupt_replies(),
             check,
+            shows_each_second: args.each_second,
         }
     }
 
@@ -129,29 +156,62 @@ impl Report {
         writeln!(f, "                 served   failed   p50 ms   p99 ms p99.9 ms   max ms")?;
         write_row(f, "read", &self.all.read)?;
         write_row(f, "write", &self.all.write)?;
+        write_row(f, "  PAWL.SET", &self.all.versioned_write)?;
+        write_row(f, "  SET", &self.all.plain_write)?;
         write_row(f, "ping", &self.ping)?;
         for (name, group) in &self.groups {
             write_row(f, &format!("{name} read"), &group.read)?;
             write_row(f, &format!("{name} write"), &group.write)?;
         }
+        if self.shows_each_second {
+            let seconds = self.all.read_timeline.iter().zip(&self.all.write_timeline);
+            for (second, (reads, writes)) in seconds.enumerate() {
+                write_row(f, &format!("{second} s read"), reads)?;
+                if writes.failed > 0 {
+                    write_row(f, &format!("{second} s write"), writes)?;
+                }
+            }
+        }
+        writeln!(f)?;
+        if let Some(WorstSecond { second, p99_us, usual_p99_us }) = self.all.worst_read_second {
+            writeln!(
+                f,
+                "read p99: {p99_us} µs in the worst second ({second}), {usual_p99_us} µs in the median one"
+            )?;
+        }
         let Latency { p50_us, p99_us, .. } = self.lateness;
-        writeln!(f, "\ngenerator late by: p50 {p50_us} µs, p99 {p99_us} µs (included above)")
+        writeln!(f, "generator late by: p50 {p50_us} µs, p99 {p99_us} µs (included above)")?;
+        write!(f, "{}", self.costs)
     }
 }
 
 impl Group {
     fn new(recording: &Recording, member: impl Fn(&Sample) -> bool) -> Self {
         let read = |s: &Sample| s.class == Class::Read && member(s);
-        let write = |s: &Sample| s.class == Class::Write && member(s);
+        let write = |s: &Sample| s.class.is_write() && member(s);
         let failed_writes = recording.samples.iter().filter(|s| s.ending.is_failure() && write(s));
         let last_failure_ns = failed_writes.map(|s| s.ended_ns() - recording.start_ns).max();
+        let read_timeline = recording.timeline(Duration::from_secs(1), read);
         Self {
             last_write_failure_s: last_failure_ns.map(|ns| ns as f64 / 1e9),
             read: recording.stats(read),
             write: recording.stats(write),
-            read_timeline: recording.timeline(Duration::from_secs(1), read),
+            versioned_write: recording.stats(|s| s.class == Class::VersionedWrite && member(s)),
+            plain_write: recording.stats(|s| s.class == Class::PlainWrite && member(s)),
+            worst_read_second: WorstSecond::of(&read_timeline),
+            read_timeline,
             write_timeline: recording.timeline(Duration::from_secs(1), write),
         }
+    }
+}
+
+impl WorstSecond {
+    fn of(timeline: &[Stats]) -> Option<Self> {
+        let served = timeline.iter().enumerate().filter(|(_, stats)| stats.served > 0);
+        let mut seconds: Vec<_> = served.map(|(at, stats)| (stats.latency.p99_us, at)).collect();
+        seconds.sort_unstable();
+        let &(p99_us, second) = seconds.last()?;
+        Some(Self { second, p99_us, usual_p99_us: seconds[(seconds.len() - 1) / 2].0 })
     }
 }
 

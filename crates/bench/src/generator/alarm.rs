@@ -1,11 +1,9 @@
-//! Wakes a poll at an exact time. The poll's own timeout counts whole milliseconds, which is
-//! several times the latency being measured.
+//! Wakes a poll at an exact time. The poll's own timeout and Tokio's timers count whole
+//! milliseconds, which is several times the latency being measured.
 
 use std::io;
-use std::os::fd::{AsRawFd, OwnedFd};
+use std::os::fd::{AsRawFd, OwnedFd, RawFd};
 
-use mio::unix::SourceFd;
-use mio::{Interest, Registry, Token};
 use rustix::time::{
     Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, Timespec, timerfd_create,
     timerfd_settime,
@@ -18,12 +16,15 @@ pub struct Alarm {
     set_for_ns: u64,
 }
 
-impl Alarm {
-    pub const TOKEN: Token = Token(usize::MAX);
+impl AsRawFd for Alarm {
+    fn as_raw_fd(&self) -> RawFd {
+        self.timer.as_raw_fd()
+    }
+}
 
-    pub fn new(registry: &Registry) -> io::Result<Self> {
+impl Alarm {
+    pub fn new() -> io::Result<Self> {
         let timer = timerfd_create(TimerfdClockId::Monotonic, TimerfdFlags::CLOEXEC)?;
-        registry.register(&mut SourceFd(&timer.as_raw_fd()), Self::TOKEN, Interest::READABLE)?;
         Ok(Self { timer, set_for_ns: 0 })
     }
 

@@ -2,10 +2,12 @@
 
 use std::collections::VecDeque;
 use std::io::ErrorKind;
+use std::os::fd::AsRawFd;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use mio::{Events, Poll};
+use mio::unix::SourceFd;
+use mio::{Events, Interest, Poll, Token};
 
 use super::alarm::Alarm;
 use super::pool::Pool;
@@ -13,7 +15,7 @@ use super::recorder::Recorder;
 use super::request::{Encoder, Request};
 use super::slot_map::SlotMap;
 use super::source::Source;
-use super::{Control, Counts, Job};
+use super::{CONNECT_PATIENCE_NS, Control, Counts, Job};
 use crate::clock::now_ns;
 use crate::dialer::Dialer;
 use crate::{Options, Recording};
@@ -40,8 +42,7 @@ pub struct Lane<'a> {
 const BATCH: usize = 32;
 const CHORES_INTERVAL_NS: u64 = 2_000_000;
 const MAX_WAITING: usize = 1 << 20;
-/// Connecting is over once no connection has opened for this long.
-const CONNECT_PATIENCE_NS: u64 = 2_000_000_000;
+const ALARM: Token = Token(usize::MAX);
 
 impl<'a> Lane<'a> {
     pub fn new(
@@ -51,14 +52,15 @@ impl<'a> Lane<'a> {
         slot_map: &'a SlotMap,
     ) -> anyhow::Result<Self> {
         let options = &job.options;
-        let poll = Poll::new()?;
+        let (poll, alarm) = (Poll::new()?, Alarm::new()?);
+        poll.registry().register(&mut SourceFd(&alarm.as_raw_fd()), ALARM, Interest::READABLE)?;
         Ok(Self {
             options,
             slot_map,
-            alarm: Alarm::new(poll.registry())?,
+            alarm,
             poll,
             source: Source::new(options, &job.task, lane)?,
-            encoder: Encoder::new(&options.workload, options.number * Options::MAX_THREADS + lane),
+            encoder: Encoder::new(options, lane),
             pool: Pool::new(options, lane, dialer),
             recorder: Recorder::new(&options.workload),
             waiting: vec![VecDeque::new(); options.target.nodes.len() + 1],
@@ -149,10 +151,9 @@ impl<'a> Lane<'a> {
     /// Returns false if the source has run dry.
     fn issue(&mut self, due_ns: u64) -> bool {
         let Some((action, key)) = self.source.next() else { return false };
-        let lateness_us = ((now_ns() - due_ns) / 1000).try_into().unwrap_or(u16::MAX);
         let slot = self.encoder.slot(key);
         self.issued += 1;
-        self.route(Request { action, key, slot, due_ns, lateness_us, waited_for: None });
+        self.route(Request::new(action, key, slot, due_ns));
         true
     }
 
@@ -196,7 +197,7 @@ impl<'a> Lane<'a> {
             Err(error) if error.kind() == ErrorKind::Interrupted => return Ok(()),
             result => result?,
         }
-        for event in events.iter().filter(|event| event.token() != Alarm::TOKEN) {
+        for event in events.iter().filter(|event| event.token() != ALARM) {
             let node = self.pool.handle(event, &mut self.recorder);
             for queue in [self.waiting.len() - 1, node] {
                 while let Some(request) = self.waiting[queue].front()
@@ -229,6 +230,6 @@ impl<'a> Lane<'a> {
                 std::mem::take(&mut self.waiting[node]).into_iter().for_each(|r| self.route(r));
             }
         }
-        control.add(std::mem::take(&mut self.recorder.counts));
+        control.add(self.recorder.take_counts());
     }
 }

@@ -2,6 +2,7 @@
 //! connections, schedule and records, so that no request waits for a lock.
 
 mod alarm;
+mod instances;
 mod lane;
 mod link;
 mod pool;
@@ -12,6 +13,7 @@ mod source;
 
 use std::ops::Range;
 use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::mpsc;
 use std::thread;
 use std::time::Duration;
@@ -22,7 +24,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use crate::dialer::Dialer;
-use crate::{Options, Recording, Routing};
+use crate::{LibraryCounts, Options, Recording, Routing, Way};
 use lane::Lane;
 use slot_map::SlotMap;
 
@@ -57,21 +59,42 @@ pub struct Counts {
     pub connections: u64,
     pub served: u64,
     pub failed: u64,
+    pub cpu_ns: u64,
+    pub library: LibraryCounts,
 }
 
+/// Connecting is over once no connection has opened for this long.
+const CONNECT_PATIENCE_NS: u64 = 2_000_000_000;
+
 pub fn run(job: &Job, control: &Control) -> anyhow::Result<Recording> {
+    if let Way::Library { instances } = job.options.way {
+        return run_lanes(job.lanes.clone(), control, |lane| {
+            instances::run(job, lane, instances, control)
+        });
+    }
     let target = &job.options.target;
     let (dialer, slot_map) = (&Dialer::new(target)?, &SlotMap::default());
-    let lanes = job.lanes.clone().map(|lane| Lane::new(job, lane, dialer, slot_map));
-    let lanes = lanes.collect::<anyhow::Result<Vec<_>>>()?;
-    let parts = thread::scope(|scope| {
+    thread::scope(|scope| {
         let (_running, ended) = mpsc::channel::<()>();
         if target.routing == Routing::Cluster {
             slot_map.fill(dialer, &target.nodes);
             scope.spawn(move || slot_map.follow(dialer, &target.nodes, &ended));
         }
-        let threads: Vec<_> =
-            lanes.into_iter().map(|lane| scope.spawn(move || lane.run(control))).collect();
+        run_lanes(job.lanes.clone(), control, |lane| {
+            Lane::new(job, lane, dialer, slot_map)?.run(control)
+        })
+    })
+}
+
+/// A lane that fails stops the others, which might otherwise wait for ever to begin.
+fn run_lanes(
+    lanes: Range<usize>,
+    control: &Control,
+    run: impl Fn(usize) -> anyhow::Result<Recording> + Sync,
+) -> anyhow::Result<Recording> {
+    let run = &|lane| run(lane).inspect_err(|_| control.stop_ns.store(0, Relaxed));
+    let parts = thread::scope(|scope| {
+        let threads: Vec<_> = lanes.map(|lane| scope.spawn(move || run(lane))).collect();
         let results = threads.into_iter().map(|thread| thread.join());
         results
             .map(|result| result.map_err(|_| anyhow!("a load thread panicked"))?)
@@ -101,5 +124,7 @@ impl Control {
         counts.connections += more.connections;
         counts.served += more.served;
         counts.failed += more.failed;
+        counts.cpu_ns += more.cpu_ns;
+        counts.library += more.library;
     }
 }

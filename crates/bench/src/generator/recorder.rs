@@ -1,11 +1,13 @@
 //! Judges each reply, and writes down the sample and the history.
 
 use pawl_check::{History, Initial, Kind, NIL, Op, Outcome};
+use pawl_client::{Error, Register};
 use pawl_resp::client::Reply;
 
 use super::Counts;
+use super::instances::Answer;
 use super::request::{Action, Request, Sent};
-use crate::{Class, Ending, Recording, Sample, Workload, value};
+use crate::{Class, Costs, Ending, Recording, Sample, Workload, clock, value};
 
 pub struct Recorder<'a> {
     workload: &'a Workload,
@@ -16,7 +18,8 @@ pub struct Recorder<'a> {
     /// How many requests have ended, in all.
     pub ended: usize,
     /// Since the lane last passed them on.
-    pub counts: Counts,
+    counts: Counts,
+    cpu_passed_on_ns: u64,
 }
 
 impl<'a> Recorder<'a> {
@@ -29,6 +32,7 @@ impl<'a> Recorder<'a> {
             scratch: Vec::new(),
             ended: 0,
             counts: Counts::default(),
+            cpu_passed_on_ns: 0,
         }
     }
 
@@ -52,9 +56,41 @@ impl<'a> Recorder<'a> {
         self.end(sent, ending, now_ns);
     }
 
+    /// Takes what the library returned.
+    pub fn returned(&mut self, sent: &Sent, answer: Answer, now_ns: u64) {
+        let ending = match answer {
+            Ok(registers) => {
+                let judge = |(register, key): (&Register, u32)| {
+                    self.found(sent, key, register.value(), now_ns)
+                };
+                registers.iter().zip(sent.request.key..).map(judge).fold(Ending::Ok, Ending::max)
+            }
+            Err(Error::Stale { .. }) => Ending::Stale,
+            Err(error) => {
+                self.error_example.get_or_insert_with(|| error.to_string());
+                match error {
+                    Error::Unavailable | Error::Overloaded => Ending::TryAgain,
+                    Error::Halted => Ending::ClusterDown,
+                    Error::OutOfMemory => Ending::Oom,
+                    Error::Lost => Ending::Lost,
+                    Error::Forbidden | Error::TooLarge | Error::BadVersion => Ending::Err,
+                    _ => Ending::Uncertain,
+                }
+            }
+        };
+        self.end(sent, ending, now_ns);
+    }
+
+    /// What has happened since the last call. Only the lane's own thread may call it.
+    pub fn take_counts(&mut self) -> Counts {
+        let total_ns = clock::thread_cpu_ns();
+        let cpu_ns = total_ns - std::mem::replace(&mut self.cpu_passed_on_ns, total_ns);
+        Counts { cpu_ns, ..std::mem::take(&mut self.counts) }
+    }
+
     pub fn end(&mut self, sent: &Sent, ending: Ending, now_ns: u64) {
         let Request { action, key, .. } = sent.request;
-        if action.class() == Class::Write {
+        if action.is_write() {
             self.ops.push(Op {
                 key,
                 kind: Kind::Write,
@@ -75,16 +111,21 @@ impl<'a> Recorder<'a> {
     pub fn finish(self, start_ns: u64, stop_ns: u64) -> Recording {
         let history = History { initial: Initial::Unknown, ops: self.ops.0.concat() };
         let samples = self.samples.0.concat();
-        Recording { start_ns, stop_ns, samples, history, error_example: self.error_example }
+        let (error_example, costs) = (self.error_example, Costs::default());
+        Recording { start_ns, stop_ns, samples, history, error_example, costs }
     }
 
     fn read(&mut self, sent: &Sent, key: u32, reply: Reply, now_ns: u64) -> Ending {
-        let value = match reply {
-            Reply::Nil => Some(NIL),
-            Reply::Bulk(bytes) => value::identify(key, bytes, &mut self.scratch),
-            Reply::Error(text) => return self.error(text),
-            _ => None,
-        };
+        match reply {
+            Reply::Nil => self.found(sent, key, None, now_ns),
+            Reply::Bulk(bytes) => self.found(sent, key, Some(bytes), now_ns),
+            Reply::Error(text) => self.error(text),
+            _ => Ending::Corrupt,
+        }
+    }
+
+    fn found(&mut self, sent: &Sent, key: u32, bytes: Option<&[u8]>, now_ns: u64) -> Ending {
+        let value = bytes.map_or(Some(NIL), |bytes| value::identify(key, bytes, &mut self.scratch));
         let Some(value) = value else { return Ending::Corrupt };
         self.ops.push(Op {
             key,
@@ -117,7 +158,12 @@ impl<'a> Recorder<'a> {
         let Request { action, key, slot, due_ns, lateness_us, waited_for } = *request;
         let node = waited_for.unwrap_or(node);
         let latency_us = ((now_ns - due_ns) / 1000).try_into().unwrap_or(u32::MAX);
-        let class = action.class();
+        let class = match action {
+            Action::Get | Action::GetMerchant => Class::Read,
+            Action::Ping => Class::Ping,
+            _ if self.workload.register(key).versioned => Class::VersionedWrite,
+            _ => Class::PlainWrite,
+        };
         self.samples.push(Sample {
             due_ns,
             latency_us,

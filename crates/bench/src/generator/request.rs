@@ -5,7 +5,7 @@ use std::io::Write;
 use pawl_resp::client::encode_command;
 
 use crate::value::{self, Ids};
-use crate::{Class, Workload};
+use crate::{Options, Workload, clock};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Action {
@@ -41,12 +41,16 @@ pub struct Sent {
 }
 
 impl Action {
-    pub fn class(self) -> Class {
-        match self {
-            Self::Get | Self::GetMerchant => Class::Read,
-            Self::Set { .. } | Self::Delete => Class::Write,
-            Self::Ping => Class::Ping,
-        }
+    pub fn is_write(self) -> bool {
+        matches!(self, Self::Set { .. } | Self::Delete)
+    }
+}
+
+impl Request {
+    /// Call it no earlier than `due_ns`.
+    pub fn new(action: Action, key: u32, slot: u16, due_ns: u64) -> Self {
+        let lateness_us = ((clock::now_ns() - due_ns) / 1000).try_into().unwrap_or(u16::MAX);
+        Self { action, key, slot, due_ns, lateness_us, waited_for: None }
     }
 }
 
@@ -59,7 +63,8 @@ pub struct Encoder<'a> {
 }
 
 impl<'a> Encoder<'a> {
-    pub fn new(workload: &'a Workload, writer: usize) -> Self {
+    pub fn new(options: &'a Options, lane: usize) -> Self {
+        let (workload, writer) = (&options.workload, options.number * Options::MAX_THREADS + lane);
         let names = vec![Vec::new(); workload.registers.len()];
         Self { workload, ids: Ids::new(writer), names, version: Vec::new(), value: Vec::new() }
     }
@@ -71,17 +76,30 @@ impl<'a> Encoder<'a> {
 
     /// Returns the id if it is a write. Ids are drawn this late so that a write which had to wait
     /// for a connection does not carry an outdated version.
+    pub fn prepare(&mut self, request: &Request, now_ns: u64) -> u64 {
+        let Request { action, key, .. } = *request;
+        self.name_keys(key, self.key_count(action));
+        let id = if action.is_write() { self.ids.next(now_ns) } else { 0 };
+        if let Action::Set { bytes } = action {
+            value::make(key, id, bytes, &mut self.value);
+        }
+        id
+    }
+
+    /// The keys and the value of the request that was prepared last.
+    pub fn copy(&self, action: Action) -> (Vec<Vec<u8>>, Option<Vec<u8>>) {
+        let value = matches!(action, Action::Set { .. }).then(|| self.value.clone());
+        (self.names[..self.key_count(action)].to_vec(), value)
+    }
+
+    /// Prepares the request, and appends it to `out` as a Redis command.
     pub fn encode(&mut self, request: &Request, now_ns: u64, out: &mut Vec<u8>) -> u64 {
         let Request { action, key, .. } = *request;
-        self.name_keys(key, if action == Action::GetMerchant { self.names.len() } else { 1 });
-        let id = if action.class() == Class::Write { self.ids.next(now_ns) } else { 0 };
+        let id = self.prepare(request, now_ns);
         let versioned = id != 0 && self.workload.register(key).versioned;
         if versioned {
             self.version.clear();
             write!(self.version, "{id}").expect("a vector takes every write");
-        }
-        if let Action::Set { bytes } = action {
-            value::make(key, id, bytes, &mut self.value);
         }
         let (name, version, value) = (&self.names[0], &self.version, &self.value);
         match action {
@@ -100,6 +118,10 @@ impl<'a> Encoder<'a> {
             Action::Ping => encode_command(out, &[b"PING"]),
         }
         id
+    }
+
+    fn key_count(&self, action: Action) -> usize {
+        if action == Action::GetMerchant { self.names.len() } else { 1 }
     }
 
     fn name_keys(&mut self, first: u32, count: usize) {

@@ -113,7 +113,7 @@ impl<'a> Source<'a> {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{Class, Target};
+    use crate::Target;
 
     #[test]
     fn the_default_is_the_customers_rate_and_mix() {
@@ -127,8 +127,8 @@ mod tests {
             2.0 * drawn.iter().filter(wanted).count() as f64 / seconds
         };
         let near = |found: f64, expected: f64| (found / expected - 1.0).abs() < 0.05;
-        assert!(near(per_s(|(action, _)| action.class() == Class::Read), 120_000.0));
-        assert!(near(per_s(|(action, _)| action.class() == Class::Write), 6_000.0));
+        assert!(near(per_s(|(action, _)| !action.is_write()), 120_000.0));
+        assert!(near(per_s(|(action, _)| action.is_write()), 6_000.0));
         assert!(near(per_s(|(_, key)| key % 3 == 0), 63_000.0));
         let harmonic: f64 = (1..=666_667).map(|rank| f64::from(rank).powf(-0.99)).sum();
         assert!(near(per_s(|(_, key)| *key < 3), 126_000.0 / harmonic));

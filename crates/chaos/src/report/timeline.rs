@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use pawl_bench::{Class, Recording, Stats};
+use pawl_bench::{Recording, Stats};
 use serde::Serialize;
 
 use crate::monitor::Glance;
@@ -24,9 +24,10 @@ impl Timeline {
     pub fn new(load: &Recording, glances: Vec<Glance>, notes: &Notes, shards: usize) -> Self {
         let is_hit: Vec<bool> = (0..shards).map(|shard| notes.hit.contains(&shard)).collect();
         let whole_seconds = Duration::from_nanos(load.stop_ns - load.start_ns).as_secs();
-        let series = |class, hit: Option<bool>| {
+        let series = |is_write, hit: Option<bool>| {
             let mut seconds = load.timeline(Duration::from_secs(1), |sample| {
-                sample.class == class && hit.is_none_or(|hit| hit == is_hit[sample.shard(shards)])
+                sample.class.is_write() == is_write
+                    && hit.is_none_or(|hit| hit == is_hit[sample.shard(shards)])
             });
             seconds.truncate(whole_seconds as usize);
             seconds
@@ -35,9 +36,9 @@ impl Timeline {
             hit_shards: notes.hit.len(),
             marks: notes.marks.clone(),
             heals: notes.heals.clone(),
-            hit_reads: series(Class::Read, Some(true)),
-            other_reads: series(Class::Read, Some(false)),
-            writes: series(Class::Write, None),
+            hit_reads: series(false, Some(true)),
+            other_reads: series(false, Some(false)),
+            writes: series(true, None),
             glances,
         }
     }

@@ -76,8 +76,10 @@ impl Demand {
                 && lost.contains(&sample.node.into())
                 && sample.ended_ns() < *back_ns
         };
-        let [reads, writes] = [Class::Read, Class::Write].map(|class| {
-            self.stats(load, shard_count, &|it| it.class == class && !was_under_way(it))
+        let [reads, writes] = [false, true].map(|is_write| {
+            self.stats(load, shard_count, &|it| {
+                it.class.is_write() == is_write && !was_under_way(it)
+            })
         });
         Some(Cut { reads, writes, under_way: self.stats(load, shard_count, &was_under_way).failed })
     }

@@ -9,6 +9,7 @@ use pawl_core::{
 };
 use pawl_resp::Isolation;
 use pawl_trust::{Access, Verified};
+use rustix::time::{ClockId, clock_gettime};
 use slab::Slab;
 
 use super::follow_ups::FollowUps;
@@ -176,6 +177,7 @@ impl pawl_resp::Server for Serving<'_> {
             node.shards.held().iter().partition(|&&shard| node.shards.is_on_disk(shard));
         let serving =
             |held: &[ShardId]| held.iter().filter(|&&shard| node.shards.is_serving(shard)).count();
+        let cpu = clock_gettime(ClockId::ProcessCPUTime);
         vec![
             ("node", node.id.to_string()),
             ("replicas_held", replicas.len().to_string()),
@@ -183,6 +185,7 @@ impl pawl_resp::Server for Serving<'_> {
             ("notaries_held", notaries.len().to_string()),
             ("notaries_serving", serving(&notaries).to_string()),
             ("connected_clients", node.clients.load(Relaxed).to_string()),
+            ("used_cpu", format!("{}.{:09}", cpu.tv_sec, cpu.tv_nsec)),
         ]
     }
 }

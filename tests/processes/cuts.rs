@@ -111,7 +111,7 @@ impl Direct {
     fn can_peek(&mut self, shards: usize) -> bool {
         let (key, mut request) = (Key::new(b"unwritten"), Vec::new());
         let (shard, ask) = (shard_of(slot(&key), shards), Ask::Peek { key, wants_value: true });
-        encode_frame(&mut request, &Call { id: CallId::default(), shard, ask });
+        encode_frame(&mut request, &Call { id: CallId::default(), shard, membership: 0, ask });
         let decode = |input: &[u8]| decode_frame::<(CallId, CallReply)>(input, 1 << 20).unwrap();
         matches!(self.exchange(&request, decode), ((_, CallReply::Peeked(Some(_))), _))
     }

@@ -9,7 +9,7 @@ use std::{fs, io, thread};
 use pawl_chaos::cluster::{Cluster, Ports, ReplicaState};
 use pawl_core::{Action, Order};
 use pawl_trust::{Addresses, Listen, NodeFolder, OperatorFolder};
-use pawl_wire::{Channel, FORMAT_VERSION, Frame, Hello, Lane, Orders, Status};
+use pawl_wire::{Channel, FORMAT_VERSION, Frame, Orders};
 
 use crate::support::*;
 
@@ -136,10 +136,11 @@ fn a_peer_of_another_format_is_refused_with_both_numbers() {
     let tls = OperatorFolder::open(&cluster.dir()).unwrap().peer_tls.dial(0).unwrap();
     let socket = TcpStream::connect(cluster.peer_address(0)).unwrap();
     let (mut stream, mut greeting) = (rustls::StreamOwned::new(tls, socket), Vec::new());
-    pawl_wire::encode(&(FORMAT_VERSION + 1), &mut greeting);
+    for format in [FORMAT_VERSION + 2, FORMAT_VERSION + 1] {
+        pawl_wire::encode(&format, &mut greeting);
+    }
     stream.write_all(&greeting).unwrap();
-    let complaint =
-        format!("peer format {}, and this build speaks {FORMAT_VERSION}", FORMAT_VERSION + 1);
+    let complaint = format!("it needs at least peer format {}", FORMAT_VERSION + 1);
     eventually("the refusal", || cluster.log(0).contains(&complaint));
 }
 
@@ -169,8 +170,7 @@ fn only_the_operator_is_told_the_keys_of_lost_registers() {
 
     cluster.kill(&[1]);
     let peer = NodeFolder::open(&cluster.node_dir(1)).unwrap();
-    let address = &operator.addresses[0].peer;
-    let (mut channel, _) = Channel::dial(&peer.peer_tls, 0, address, &hello(&operator)).unwrap();
+    let mut channel = link_to(&peer, 0).unwrap();
     channel.send(&request).unwrap();
     // Frames are answered in order, so this fails if the request was answered.
     survey(&mut channel);
@@ -178,18 +178,7 @@ fn only_the_operator_is_told_the_keys_of_lost_registers() {
 
 /// Connects to node 0 as the operator.
 fn dial(operator: &OperatorFolder) -> Channel {
-    Channel::dial(&operator.peer_tls, 0, &operator.addresses[0].peer, &hello(operator)).unwrap().0
-}
-
-fn hello(operator: &OperatorFolder) -> Hello {
-    let (manifest, access) = (operator.manifest.fingerprint(), operator.access.signed().clone());
-    Hello { manifest, incarnation: 0, lane: Lane::Keeper, access }
-}
-
-fn survey(channel: &mut Channel) -> Box<Status> {
-    channel.send(&Frame::Survey).unwrap();
-    let Frame::Status(status) = channel.receive().unwrap() else { panic!("not a status") };
-    status
+    link_to(operator, 0).unwrap()
 }
 
 /// Opens a proxy to `target` that keeps a copy of all that passes, either way.

@@ -4,7 +4,8 @@ use std::thread::sleep;
 use std::time::{Duration, Instant};
 
 use pawl_chaos::cluster::{Cluster, Disk, Finished, Members, PATIENCE, Plan};
-use pawl_trust::Addresses;
+use pawl_trust::{Addresses, Roster};
+use pawl_wire::{Channel, Frame, Hello, Lane, Status};
 use redis::{Connection, Value};
 
 pub const PAWL: &str = env!("CARGO_BIN_EXE_pawl");
@@ -145,6 +146,20 @@ pub fn write_until_out_of_memory(client: &mut Connection, value: &str) -> usize 
     });
     assert!(written > 200, "refused after only {written} writes");
     written
+}
+
+/// Dials a node's peer port with the roster's key.
+pub fn link_to(roster: &Roster, node: u16) -> Result<Channel, pawl_wire::Error> {
+    let manifest_serial = roster.manifest.serial;
+    let hello = Hello { manifest_serial, incarnation: 0, lane: Lane::Keeper, access: None };
+    Ok(Channel::dial(roster, node, &hello)?.0)
+}
+
+/// Fails if any other frame comes first.
+pub fn survey(channel: &mut Channel) -> Box<Status> {
+    channel.send(&Frame::Survey).unwrap();
+    let Frame::Status(status) = channel.receive().unwrap() else { panic!("not a status") };
+    status
 }
 
 /// Takes effect when the node next starts.

@@ -112,9 +112,9 @@ impl Node {
     }
 
     pub fn hello(&self, lane: Lane) -> Hello {
-        let (manifest, access) =
-            (self.folder.manifest.fingerprint(), self.access().signed().clone());
-        Hello { manifest, incarnation: self.incarnation, lane, access }
+        let (manifest_serial, access) =
+            (self.folder.manifest.serial, Some(self.access().signed().clone()));
+        Hello { manifest_serial, incarnation: self.incarnation, lane, access }
     }
 
     pub fn access(&self) -> Arc<Verified<Access>> {

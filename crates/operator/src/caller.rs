@@ -1,37 +1,42 @@
-//! The operator's link to one node. It is dialled on first use, and again after a failure.
+//! The operator's or the observer's link to one node. It is dialled on first use, and again after a failure.
 
 use std::io;
 use std::sync::Arc;
 
 use pawl_core::{Key, NodeId, ShardId};
-use pawl_trust::OperatorFolder;
+use pawl_trust::{Manifest, OperatorFolder, Roster, Signed};
 use pawl_wire::{Channel, Error, Frame, Hello, LOST_KEYS_PER_PAGE, Lane, Orders, Status};
 
 use crate::survey::Contact;
 
+/// Who is calling, and the newest manifest that they know.
+#[derive(Clone)]
+pub(crate) struct Credential {
+    pub roster: Arc<Roster>,
+    /// The observer has none.
+    pub folder: Option<Arc<OperatorFolder>>,
+}
+
 pub(crate) struct Caller {
-    folder: Arc<OperatorFolder>,
-    hello: Arc<Hello>,
+    pub credential: Credential,
+    /// A manifest that the node has sent, because it took it to be newer than the caller's.
+    pub offered: Option<Signed<Manifest>>,
     node: NodeId,
     channel: Option<Channel>,
+    /// The serial of a manifest that the process at the other end of the channel has.
+    known_serial: u64,
+}
+
+impl Credential {
+    pub fn operator(folder: OperatorFolder) -> Credential {
+        Credential { roster: Arc::clone(&folder.roster), folder: Some(Arc::new(folder)) }
+    }
 }
 
 impl Caller {
-    /// Indexed by node.
-    pub fn for_each_node(folder: &Arc<OperatorFolder>) -> Vec<Caller> {
-        let hello = Arc::new(Hello {
-            manifest: folder.manifest.fingerprint(),
-            incarnation: rand::random(),
-            lane: Lane::Keeper,
-            access: folder.access.signed().clone(),
-        });
-        let caller = |node| Caller {
-            folder: Arc::clone(folder),
-            hello: Arc::clone(&hello),
-            node,
-            channel: None,
-        };
-        folder.manifest.node_ids().map(caller).collect()
+    pub fn new(credential: &Credential, node: NodeId) -> Caller {
+        let credential = credential.clone();
+        Caller { credential, offered: None, node, channel: None, known_serial: 0 }
     }
 
     /// A node handles frames in order, so the status shows what the orders did.
@@ -50,7 +55,9 @@ impl Caller {
         let (mut channel, mut keys) = (self.take_channel()?, Vec::new());
         let keys = loop {
             channel.send(&Frame::ListLost { shard, after: keys.last().cloned() })?;
-            let Frame::LostKeys(page) = channel.receive()? else { return Err(wrong_frame()) };
+            let Frame::LostKeys(page) = self.receive(&mut channel)? else {
+                return Err(wrong_frame());
+            };
             let Some(page) = page else { break None };
             let is_last = page.len() < LOST_KEYS_PER_PAGE;
             keys.extend(page);
@@ -64,25 +71,50 @@ impl Caller {
 
     fn exchange(&mut self, orders: Option<Orders>) -> Result<Box<Status>, Error> {
         let mut channel = self.take_channel()?;
-        if let Some(orders) = orders {
+        if let (Some(orders), Some(folder)) = (orders, &self.credential.folder) {
             // A password may have been revoked since this command began, and an order can put a
             // replica into service without a witness to tell it so.
-            channel.send(&Frame::Access(Box::new(self.folder.read_access()?.into_signed())))?;
-            channel.send(&Frame::Orders(Box::new(self.folder.sign(orders))))?;
+            channel.send(&Frame::Access(Box::new(folder.read_access()?.into_signed())))?;
+            channel.send(&Frame::Orders(Box::new(folder.sign(orders))))?;
         }
         channel.send(&Frame::Survey)?;
-        let Frame::Status(status) = channel.receive()? else { return Err(wrong_frame()) };
+        let Frame::Status(status) = self.receive(&mut channel)? else { return Err(wrong_frame()) };
         self.channel = Some(channel);
         Ok(status)
     }
 
-    /// It is put back only after a whole exchange, so no reply can answer an earlier request.
-    fn take_channel(&mut self) -> Result<Channel, Error> {
-        if let Some(channel) = self.channel.take() {
-            return Ok(channel);
+    fn receive(&mut self, channel: &mut Channel) -> io::Result<Frame> {
+        loop {
+            match channel.receive()? {
+                Frame::Manifest(manifest) => self.offered = Some(*manifest),
+                frame => return Ok(frame),
+            }
         }
-        let address = &self.folder.addresses[usize::from(self.node)].peer;
-        Ok(Channel::dial(&self.folder.peer_tls, self.node, address, &self.hello)?.0)
+    }
+
+    /// It is put back only after a whole exchange, so no reply can answer an earlier request. The
+    /// node has the caller's manifest before it reads anything else that is sent on it.
+    fn take_channel(&mut self) -> Result<Channel, Error> {
+        let Credential { roster, folder } = &self.credential;
+        let mut channel = match self.channel.take() {
+            Some(channel) => channel,
+            None => {
+                let hello = Hello {
+                    manifest_serial: roster.manifest.serial,
+                    incarnation: 0,
+                    lane: Lane::Keeper,
+                    access: folder.as_ref().map(|folder| folder.access.signed().clone()),
+                };
+                let (channel, theirs) = Channel::dial(roster, self.node, &hello)?;
+                self.known_serial = theirs.manifest_serial;
+                channel
+            }
+        };
+        if folder.is_some() && self.known_serial < roster.manifest.serial {
+            channel.send(&Frame::Manifest(Box::new(roster.manifest.signed().clone())))?;
+            self.known_serial = roster.manifest.serial;
+        }
+        Ok(channel)
     }
 }
 

@@ -57,7 +57,7 @@ pub(crate) fn drive(
             bail!(
                 "no progress on {}. See `{}`; it is safe to run this command again",
                 words::list("shard", running.into_keys()),
-                words::command("status", &fleet.folder.dir)
+                words::command("status", &fleet.folder().dir)
             );
         }
         fleet.send(orders);
@@ -119,7 +119,7 @@ fn refuse_if_blocked(
 
 fn advice(survey: &Survey, obstacle: Obstacle) -> String {
     let [status, salvage, lost] =
-        ["status", "salvage", "lost"].map(|name| words::command(name, &survey.folder.dir));
+        ["status", "salvage", "lost"].map(|name| words::command(name, &survey.roster.dir));
     match obstacle {
         Obstacle::NoWriteQuorum => {
             format!("Start {}, and run this again.", words::list("node", survey.absent()))

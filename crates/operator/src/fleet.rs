@@ -8,11 +8,11 @@ use std::{io, thread};
 
 use anstream::eprintln;
 use pawl_core::NodeId;
-use pawl_trust::OperatorFolder;
+use pawl_trust::{Manifest, OperatorFolder, Roster, Signed};
 use pawl_wire::Orders;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
-use crate::caller::Caller;
+use crate::caller::{Caller, Credential};
 use crate::survey::{Contact, Survey};
 use crate::words;
 
@@ -23,56 +23,104 @@ const QUIET: Duration = Duration::from_secs(1);
 const LONGEST_LOAD: Duration = Duration::from_secs(600);
 
 pub(crate) struct Fleet {
-    pub folder: Arc<OperatorFolder>,
     /// The last word from each node. It stands until that node answers again or its link fails.
     pub survey: Survey,
+    credential: Credential,
+    /// Whether to adopt the newer manifests that nodes offer. A command that gives orders goes by
+    /// the operator's folder alone.
+    is_looking: bool,
+    /// Indexed by node.
     lines: Vec<Line>,
-    answers: mpsc::Receiver<(NodeId, Contact)>,
+    answer: mpsc::Sender<Answer>,
+    answers: mpsc::Receiver<Answer>,
 }
 
 struct Line {
-    errands: mpsc::SyncSender<Option<Orders>>,
+    errands: mpsc::SyncSender<(Credential, Option<Orders>)>,
     is_busy: bool,
 }
 
+type Answer = (NodeId, Contact, Option<Signed<Manifest>>);
+
 impl Fleet {
-    /// Dials every node and takes a first survey. The hello carries the operator's access list, so
-    /// every node that answers has adopted it.
+    /// Dials every node and takes a first survey. Every node that answers has adopted the
+    /// operator's access list and manifest, or has newer ones.
     pub fn connect(dir: &Path) -> anyhow::Result<Fleet> {
-        let folder = Arc::new(OperatorFolder::open(dir)?);
+        Fleet::open(Credential::operator(OperatorFolder::open(dir)?), false)
+    }
+
+    /// The same for a command that only looks, so `dir` may also be the observer's folder.
+    pub fn look(dir: &Path) -> anyhow::Result<Fleet> {
+        let credential = match Roster::of_observer(dir)? {
+            Some(roster) => Credential { roster: Arc::new(roster), folder: None },
+            None => Credential::operator(OperatorFolder::open(dir)?),
+        };
+        Fleet::open(credential, true)
+    }
+
+    fn open(credential: Credential, is_looking: bool) -> anyhow::Result<Fleet> {
         // A thousand sockets are too many for the usual soft limit. If this fails, the nodes that
         // do not fit are shown as unreachable, with the cause.
         let maximum = getrlimit(Resource::Nofile).maximum;
         setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }).ok();
 
-        let (answer, answers) = mpsc::sync_channel(folder.addresses.len());
-        let open_line = |(node, mut caller): (NodeId, Caller)| {
-            let (errands, inbox) = mpsc::sync_channel(1);
-            let answer = answer.clone();
-            thread::Builder::new().spawn(move || {
-                inbox.iter().try_for_each(|orders| answer.send((node, caller.survey(orders))))
-            })?;
-            Ok(Line { errands, is_busy: false })
-        };
-        let callers = folder.manifest.node_ids().zip(Caller::for_each_node(&folder));
-        let lines = callers.map(open_line).collect::<io::Result<_>>()?;
-        let mut fleet = Fleet { survey: Survey::new(&folder), folder, lines, answers };
+        let (survey, (answer, answers)) = (Survey::new(&credential.roster), mpsc::channel());
+        let mut fleet =
+            Fleet { survey, credential, is_looking, lines: Vec::new(), answer, answers };
+        fleet.open_lines()?;
         fleet.poll();
         Ok(fleet)
+    }
+
+    pub fn credential(&self) -> &Credential {
+        &self.credential
+    }
+
+    /// Panics if the observer has opened this fleet with [`Self::look`].
+    pub fn folder(&self) -> &Arc<OperatorFolder> {
+        self.credential.folder.as_ref().expect("only the operator gives orders")
+    }
+
+    /// Signs and saves a changed manifest. Each node is sent it ahead of its next poll or orders.
+    #[allow(dead_code)]
+    pub fn change_manifest(
+        &mut self,
+        change: impl FnOnce(&mut Manifest) -> Result<(), pawl_trust::Error>,
+    ) -> anyhow::Result<()> {
+        self.credential = Credential::operator(self.folder().change_manifest(change)?);
+        Ok(self.open_lines()?)
+    }
+
+    /// Brings the lines and the survey up to the credential's manifest.
+    fn open_lines(&mut self) -> io::Result<()> {
+        self.survey.follow(&self.credential.roster);
+        for node in self.credential.roster.manifest.node_ids().skip(self.lines.len()) {
+            let (errands, inbox) = mpsc::sync_channel(1);
+            let (mut caller, answer) = (Caller::new(&self.credential, node), self.answer.clone());
+            thread::Builder::new().spawn(move || {
+                inbox.iter().try_for_each(|(credential, orders)| {
+                    caller.credential = credential;
+                    answer.send((node, caller.survey(orders), caller.offered.take())).ok()
+                })
+            })?;
+            self.lines.push(Line { errands, is_busy: false });
+        }
+        Ok(())
     }
 
     pub fn poll(&mut self) {
         self.send(BTreeMap::new());
     }
 
-    /// Delivers the orders and surveys every node. A node that has yet to answer an earlier poll
+    /// Delivers the orders and surveys every node that is not retired. A node that has yet to answer an earlier poll
     /// is skipped, so callers repeat an order until they see its effect.
     pub fn send(&mut self, mut orders: BTreeMap<NodeId, Orders>) {
         while self.take_answer(Duration::ZERO).is_some() {}
-        let mut awaited = Vec::new();
+        let (mut awaited, roster) = (Vec::new(), Arc::clone(&self.credential.roster));
         for (node, line) in (0..).zip(&mut self.lines) {
-            if !std::mem::replace(&mut line.is_busy, true) {
-                line.errands.send(orders.remove(&node)).expect("a line outlives its sender");
+            if !roster.manifest.is_retired(node) && !std::mem::replace(&mut line.is_busy, true) {
+                let errand = (self.credential.clone(), orders.remove(&node));
+                line.errands.send(errand).expect("a line outlives its sender");
                 awaited.extend((!self.survey.has_failed(node)).then_some(node));
             }
         }
@@ -80,6 +128,10 @@ impl Fleet {
             && let Some(answered) = self.take_answer(QUIET)
         {
             awaited.retain(|&node| node != answered);
+        }
+        // It may name nodes that have not been asked.
+        if self.credential.roster.manifest.serial > roster.manifest.serial {
+            self.poll();
         }
     }
 
@@ -111,9 +163,15 @@ impl Fleet {
     }
 
     fn take_answer(&mut self, timeout: Duration) -> Option<NodeId> {
-        let (node, contact) = self.answers.recv_timeout(timeout).ok()?;
+        let (node, contact, offered) = self.answers.recv_timeout(timeout).ok()?;
         self.lines[usize::from(node)].is_busy = false;
         self.survey.record(node, contact);
+        let offered = offered.filter(|_| self.is_looking);
+        if let Some(newer) = offered.and_then(|it| self.credential.roster.successor(it)) {
+            self.credential.roster = Arc::new(newer);
+            // A node that gets no line is shown as one that does not answer.
+            self.open_lines().ok();
+        }
         Some(node)
     }
 }

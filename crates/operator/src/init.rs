@@ -26,7 +26,7 @@ pub struct Args {
 
 pub fn run(Args { start }: &Args) -> anyhow::Result<()> {
     let mut fleet = Fleet::connect(&start.dir)?;
-    let mut ledgers = Ledgers::lock(&fleet.folder)?;
+    let mut ledgers = Ledgers::lock(fleet.folder())?;
     if !ledgers.shards().iter().all(Ledger::is_initialised) {
         fleet.muster(start.patience(), GRACE);
         preflight(&fleet.survey, &ledgers, Goal::Init)?;
@@ -36,10 +36,10 @@ pub fn run(Args { start }: &Args) -> anyhow::Result<()> {
         rehearse(&fleet.survey, &ledgers, Goal::Init).iter().any(|(_, step)| has_orders(step)),
         "this cluster has been initialised already, and nothing was changed. \
          If it does not serve, `{}` says what it needs",
-        words::command("status", &fleet.folder.dir)
+        words::command("status", &fleet.folder().dir)
     );
 
-    let shards = fleet.folder.manifest.shard_ids();
+    let shards = fleet.folder().manifest.shard_ids();
     drive(&mut fleet, &mut ledgers, Goal::Init, shards)?;
     println!("Initialised: every shard serves.");
     if !fleet.survey.is_complete() {

@@ -19,7 +19,7 @@ use crate::words;
 /// UTF-8 as \xNN. Remarks go to standard error. It fails only if some shard cannot be judged.
 #[derive(clap::Args)]
 pub struct Args {
-    /// The operator's folder, from `pawl plan` or `pawl dev`
+    /// The operator's or the observer's folder, from `pawl plan` or `pawl dev`
     #[arg(long, default_value = pawl_trust::DEFAULT_DIR, value_name = "D")]
     dir: PathBuf,
 }
@@ -33,11 +33,13 @@ struct Lists {
 }
 
 pub fn run(args: &Args) -> anyhow::Result<()> {
-    let mut survey = Fleet::connect(&args.dir)?.survey;
-    let mut callers = Caller::for_each_node(&survey.folder);
+    let fleet = Fleet::look(&args.dir)?;
+    let caller = |node| Caller::new(fleet.credential(), node);
+    let mut callers: Vec<_> = fleet.survey.roster.manifest.node_ids().map(caller).collect();
+    let mut survey = fleet.survey;
     let mut output = BufWriter::new(io::stdout().lock());
     let (mut unjudged, mut incomplete, mut changing) = (Vec::new(), Vec::new(), Vec::new());
-    for shard in survey.folder.manifest.shard_ids() {
+    for shard in survey.roster.manifest.shard_ids() {
         let lists = Lists::fetch(&mut survey, &mut callers, shard);
         if lists.replicas.is_empty() || !survey.has_witnesses(shard) {
             unjudged.push(shard);
@@ -77,12 +79,12 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
 
 /// For the commands that leave shards serving, so that their success does not hide a loss.
 pub(crate) fn mention(survey: &Survey) {
-    let count = survey.folder.manifest.shard_ids().map(|shard| survey.lost_registers(shard)).sum();
+    let count = survey.roster.manifest.shard_ids().map(|shard| survey.lost_registers(shard)).sum();
     if count > 0 {
         println!(
             "No serving replica has the value of {}. `{}` lists the keys.",
             words::registers(count),
-            words::command("lost", &survey.folder.dir)
+            words::command("lost", &survey.roster.dir)
         );
     }
 }

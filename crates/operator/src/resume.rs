@@ -25,14 +25,14 @@ pub struct Args {
 
 pub fn run(Args { start }: &Args) -> anyhow::Result<()> {
     let mut fleet = Fleet::connect(&start.dir)?;
-    let mut ledgers = Ledgers::lock(&fleet.folder)?;
+    let mut ledgers = Ledgers::lock(fleet.folder())?;
     ensure!(
         ledgers.shards().iter().any(Ledger::is_initialised),
         "this cluster has never served: run `{}`",
-        words::command("init", &fleet.folder.dir)
+        words::command("init", &fleet.folder().dir)
     );
     fleet.muster(start.patience(), GRACE);
-    let shards = fleet.folder.manifest.shard_ids();
+    let shards = fleet.folder().manifest.shard_ids();
     drive(&mut fleet, &mut ledgers, Goal::Resume, shards)?;
     println!("Resumed: every shard serves.");
     lost::mention(&fleet.survey);

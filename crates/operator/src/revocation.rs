@@ -38,7 +38,11 @@ pub(crate) fn confirm(folder: &OperatorFolder) -> anyhow::Result<Confirmation> {
     let is_confirmed = |node| has_kept_list(&second, node);
     Ok(Confirmation {
         unconfirmed_shards: second.shards_without_write_quorum(is_confirmed),
-        unconfirmed_nodes: folder.manifest.node_ids().filter(|&node| !is_confirmed(node)).collect(),
+        unconfirmed_nodes: folder
+            .manifest
+            .active_node_ids()
+            .filter(|&node| !is_confirmed(node))
+            .collect(),
     })
 }
 

@@ -41,7 +41,7 @@ pub struct Args {
 
 pub fn run(args: &Args) -> anyhow::Result<()> {
     let mut fleet = Fleet::connect(&args.dir)?;
-    let mut ledgers = Ledgers::lock(&fleet.folder)?;
+    let mut ledgers = Ledgers::lock(fleet.folder())?;
     fleet.muster(PATIENCE, GRACE);
     fleet.wait_until(SETTLING, |survey| {
         !doubtful(survey).into_iter().any(|shard| survey.has_write_quorum(shard))
@@ -87,7 +87,7 @@ fn choose(survey: &Survey, named: &[ShardId]) -> anyhow::Result<Vec<ShardId>> {
     }
     halted.extend(doubtful);
     for shard in named.iter().filter(|shard| !halted.contains(shard)) {
-        match survey.folder.manifest.memberships().len() {
+        match survey.roster.manifest.memberships().len() {
             count if usize::from(*shard) >= count => {
                 bail!("there is no shard {shard}: they run from 0 to {}", count - 1)
             }
@@ -146,7 +146,7 @@ fn show(survey: &Survey, ledgers: &Ledgers, shards: &[ShardId]) {
         println!(
             "A planned stop is on record for {}. Try `{}` first: it assumes nothing.",
             words::list("shard", stopped),
-            words::command("resume", &survey.folder.dir)
+            words::command("resume", &survey.roster.dir)
         );
     }
 }

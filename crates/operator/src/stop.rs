@@ -45,13 +45,13 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
 /// Returns the nodes that were not seen to exit.
 pub fn quietly(dir: &Path) -> anyhow::Result<Vec<NodeId>> {
     let mut fleet = Fleet::connect(dir)?;
-    let mut ledgers = Ledgers::lock(&fleet.folder)?;
+    let mut ledgers = Ledgers::lock(fleet.folder())?;
     fleet.wait_until(GRACE, Survey::is_complete);
     preflight(&fleet.survey, &ledgers, Goal::Stop)
         .map_err(|refusal| anyhow!("{refusal}\nNothing was changed."))?;
 
     let (shards, resume) =
-        (fleet.folder.manifest.shard_ids(), words::command("resume", &fleet.folder.dir));
+        (fleet.folder().manifest.shard_ids(), words::command("resume", &fleet.folder().dir));
     drive(&mut fleet, &mut ledgers, Goal::Stop, shards).map_err(|failure| {
         anyhow!("{failure}\nShards may be frozen. `{resume}` puts them back into service.")
     })?;

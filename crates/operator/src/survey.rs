@@ -6,12 +6,12 @@ use std::sync::Arc;
 use pawl_core::{
     Membership, NodeId, Report, ShardId, ShardState, Standing, lost_registers, serving_peers,
 };
-use pawl_trust::OperatorFolder;
+use pawl_trust::Roster;
 use pawl_wire::{Alarm, Status};
 
 #[derive(Clone)]
 pub(crate) struct Survey {
-    pub folder: Arc<OperatorFolder>,
+    pub roster: Arc<Roster>,
     /// Indexed by node.
     contacts: Vec<Contact>,
 }
@@ -24,9 +24,15 @@ pub(crate) enum Contact {
 }
 
 impl Survey {
-    pub fn new(folder: &Arc<OperatorFolder>) -> Survey {
-        let contacts = vec![Contact::Awaited; folder.addresses.len()];
-        Survey { folder: Arc::clone(folder), contacts }
+    pub fn new(roster: &Arc<Roster>) -> Survey {
+        let contacts = vec![Contact::Awaited; roster.addresses.len()];
+        Survey { roster: Arc::clone(roster), contacts }
+    }
+
+    /// Goes by a newer manifest from now on.
+    pub fn follow(&mut self, roster: &Arc<Roster>) {
+        self.contacts.resize(roster.addresses.len(), Contact::Awaited);
+        self.roster = Arc::clone(roster);
     }
 
     pub fn record(&mut self, node: NodeId, contact: Contact) {
@@ -47,11 +53,14 @@ impl Survey {
     }
 
     pub fn present(&self) -> impl Iterator<Item = (NodeId, &Status)> {
-        self.folder.manifest.node_ids().filter_map(|node| Some((node, self.status(node).ok()?)))
+        self.roster
+            .manifest
+            .active_node_ids()
+            .filter_map(|node| Some((node, self.status(node).ok()?)))
     }
 
     pub fn absent(&self) -> impl Iterator<Item = NodeId> {
-        self.folder.manifest.node_ids().filter(|&node| self.status(node).is_err())
+        self.roster.manifest.active_node_ids().filter(|&node| self.status(node).is_err())
     }
 
     pub fn report(&self, node: NodeId, shard: ShardId) -> Option<&Report> {
@@ -59,7 +68,7 @@ impl Survey {
     }
 
     pub fn membership(&self, shard: ShardId) -> &Membership {
-        self.folder.manifest.membership(shard)
+        self.roster.manifest.membership(shard)
     }
 
     /// One for each of the shard's replicas and notaries that can be reached.
@@ -94,7 +103,7 @@ impl Survey {
     }
 
     pub fn shards_in(&self, state: ShardState) -> Vec<ShardId> {
-        self.folder.manifest.shard_ids().filter(|&shard| self.state(shard) == state).collect()
+        self.roster.manifest.shard_ids().filter(|&shard| self.state(shard) == state).collect()
     }
 
     pub fn alarms(&self) -> BTreeSet<Alarm> {
@@ -110,12 +119,12 @@ impl Survey {
     }
 
     pub fn has_write_quorums(&self) -> bool {
-        self.folder.manifest.shard_ids().all(|shard| self.has_write_quorum(shard))
+        self.roster.manifest.shard_ids().all(|shard| self.has_write_quorum(shard))
     }
 
     /// The shards of which the nodes that count are not a write quorum.
     pub fn shards_without_write_quorum(&self, counts: impl Fn(NodeId) -> bool) -> Vec<ShardId> {
-        let shards = self.folder.manifest.shard_ids();
+        let shards = self.roster.manifest.shard_ids();
         shards.filter(|&shard| !self.membership(shard).is_write_quorum(&counts)).collect()
     }
 

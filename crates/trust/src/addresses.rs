@@ -7,6 +7,7 @@ use std::{
     str::FromStr,
 };
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -19,7 +20,7 @@ use crate::{
 pub struct Addresses {
     /// Present only in a node's folder.
     pub listen: Option<Listen>,
-    /// Indexed by node number.
+    /// Indexed by node number. The manifest supplies any added nodes that it stops short of.
     pub nodes: Vec<NodeAddresses>,
 }
 
@@ -32,7 +33,7 @@ pub struct Listen {
 }
 
 /// Where others find one node.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 pub struct NodeAddresses {
     pub client: Address,
     pub peer: Address,
@@ -40,7 +41,9 @@ pub struct NodeAddresses {
 }
 
 /// `HOST:PORT`. A name is looked up at each use, since its machine may come later or move.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(
+    Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
+)]
 #[serde(try_from = "String", into = "String")]
 pub struct Address {
     pub host: String,
@@ -62,16 +65,6 @@ impl Addresses {
         let text = toml::to_string(&Versioned::new(self)).expect("plain data serialises");
         let text = format!("# Safe to edit. Nodes are listed in order, from node 0.\n{text}");
         files::write(&dir.join(Self::FILE), &text, Visibility::Public)
-    }
-
-    /// Loads a file that must list exactly this many nodes.
-    pub(crate) fn load_for(dir: &Path, nodes: usize) -> Result<Addresses, Error> {
-        let addresses = Addresses::load(dir)?;
-        if addresses.nodes.len() != nodes {
-            let reason = format!("it lists {} nodes, not {nodes}", addresses.nodes.len());
-            return Err(Error::malformed(dir.join(Self::FILE), reason));
-        }
-        Ok(addresses)
     }
 }
 

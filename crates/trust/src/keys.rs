@@ -29,7 +29,9 @@ use serde::{Deserialize, Serialize};
 pub struct ClusterId(#[serde(with = "hex")] pub [u8; 16]);
 
 /// An Ed25519 public key.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, Serialize, Deserialize)]
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
+)]
 pub struct PublicKey(#[serde(with = "hex")] pub [u8; 32]);
 
 impl fmt::Display for ClusterId {

@@ -14,6 +14,7 @@ mod folder;
 mod keys;
 mod manifest;
 mod plan;
+mod roster;
 mod signed;
 mod tls;
 
@@ -21,9 +22,12 @@ pub use access::{Access, Grant, Role, User};
 pub use addresses::{Address, Addresses, Listen, NodeAddresses};
 pub use enclave::{Enclave, FileEnclave};
 pub use error::Error;
-pub use folder::{CLIENT_CA, ClientSettings, DEFAULT_DIR, NodeFolder, OperatorFolder, node_dir};
+pub use folder::{
+    CLIENT_CA, ClientSettings, DEFAULT_DIR, NodeFolder, OBSERVER, OperatorFolder, node_dir,
+};
 pub use keys::{ClusterId, PublicKey};
 pub use manifest::{Manifest, Member};
 pub use plan::{PlanArgs, Planned, plan};
+pub use roster::Roster;
 pub use signed::{Authority, BadSignature, Signable, Signed, Verified};
 pub use tls::{Identity, PeerTls};

@@ -44,6 +44,11 @@ pub enum BadSignature {
 }
 
 impl<T: Signable> Signed<T> {
+    /// For deciding whether the signature is worth checking, and for nothing else.
+    pub(crate) fn claimed(&self) -> &T {
+        &self.body
+    }
+
     pub fn verify(self, authority: &Authority) -> Result<Verified<T>, BadSignature> {
         let (found, expected) = (self.cluster, authority.cluster);
         if found != expected {
@@ -104,7 +109,7 @@ impl<T> Deref for Verified<T> {
 }
 
 /// Borsh has one encoding for each value, so the layout of a JSON file plays no part.
-pub(crate) fn message<T: Signable>(cluster: ClusterId, body: &T) -> Vec<u8> {
+fn message<T: Signable>(cluster: ClusterId, body: &T) -> Vec<u8> {
     borsh::to_vec(&("pawl operator statement 1", T::PURPOSE, cluster, body))
         .expect("plain data serialises")
 }

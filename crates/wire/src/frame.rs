@@ -4,7 +4,7 @@ use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use pawl_core::{Incarnation, Key, Message, NodeId, Order, Report, ShardId};
-use pawl_trust::{Access, Signable, Signed};
+use pawl_trust::{Access, Manifest, Signable, Signed};
 
 /// Above the largest page, and above the status of a node with the most shards there can be.
 pub const MAX_FRAME_BYTES: usize = 4 << 20;
@@ -20,7 +20,7 @@ pub enum Frame {
     Orders(Box<Signed<Orders>>),
     /// The sender's access list, which has changed since its hello.
     Access(Box<Signed<Access>>),
-    /// Asks for `LostKeys`. Only the operator may, since it shows keys.
+    /// Asks for `LostKeys`. Only the operator and the observer may, since it shows keys.
     ListLost {
         shard: ShardId,
         after: Option<Key>,
@@ -34,6 +34,9 @@ pub enum Frame {
         calls_roll: bool,
     },
     Pong,
+    /// The sender's manifest, which the receiver is not known to have. It comes ahead of every
+    /// frame that relies on it.
+    Manifest(Box<Signed<Manifest>>),
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -44,6 +47,11 @@ pub struct Status {
     pub reports: Vec<Report>,
     pub alarms: Vec<Alarm>,
     pub access_serial: u64,
+    pub manifest_serial: u64,
+    /// The version of the node's program, such as 0.2.0.
+    pub release: String,
+    /// The newest peer format that it speaks.
+    pub format: u32,
     /// The node is about to exit, so clients should go elsewhere.
     pub is_stopping: bool,
 }

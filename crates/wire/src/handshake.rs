@@ -6,13 +6,11 @@ use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use pawl_core::{Incarnation, NodeId};
-use pawl_trust::{Access, Address, Identity, PeerTls, Signed};
+use pawl_trust::{Access, Identity, Roster, Signed};
 use rustls::Connection;
 
 use crate::frame::{body_length, encode};
-
-/// Raised with any change to what is sent after it.
-pub const FORMAT_VERSION: u32 = 5;
+use crate::{FORMAT_VERSION, Formats};
 
 /// Short, because the kernel resends a lost SYN ever more slowly, and a healed network must be
 /// noticed within seconds.
@@ -21,14 +19,14 @@ const IO_TIMEOUT: Duration = Duration::from_secs(3);
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub struct Hello {
-    /// The fingerprint of the sender's manifest.
-    pub manifest: [u8; 32],
+    /// Whichever end has the higher sends its manifest as its first frame.
+    pub manifest_serial: u64,
     /// Of the sender's process; any number from the operator.
     pub incarnation: Incarnation,
     pub lane: Lane,
     /// Sent first, so that a node cannot be served by a peer without learning what that peer knows
-    /// of revoked credentials.
-    pub access: Signed<Access>,
+    /// of revoked credentials. The observer neither has one nor is sent one.
+    pub access: Option<Signed<Access>>,
 }
 
 /// Which thread a connection is for. Reads have their own, so that none ever queues behind a
@@ -52,38 +50,39 @@ pub enum Error {
     #[error(transparent)]
     Trust(#[from] pawl_trust::Error),
     #[error(
-        "it speaks peer format {0}, and this build speaks {FORMAT_VERSION}; run one release on all nodes"
+        "it speaks no peer format above {theirs}, and this build and its manifest need at least {oldest}; upgrade it"
     )]
-    Version(u32),
-    #[error("it has a different manifest; give every node the folder from the same plan")]
-    Manifest,
+    TooOld { theirs: u32, oldest: u32 },
+    #[error(
+        "it needs at least peer format {0}, and this build speaks none above {FORMAT_VERSION}; upgrade this one"
+    )]
+    TooNew(u32),
 }
 
-/// An authenticated connection to a node or the operator, of the same cluster and manifest.
+/// An authenticated connection to a node, the operator or the observer of the same cluster.
 pub struct Channel {
     pub socket: TcpStream,
     pub tls: Connection,
     pub peer: Identity,
+    /// The peer format that both ends speak.
+    pub format: u32,
 }
 
 impl Channel {
     /// Returns the channel and the peer's hello.
-    pub fn dial(
-        keys: &PeerTls,
-        node: NodeId,
-        address: &Address,
-        hello: &Hello,
-    ) -> Result<(Channel, Hello), Error> {
+    pub fn dial(roster: &Roster, node: NodeId, hello: &Hello) -> Result<(Channel, Hello), Error> {
+        let tls = roster.peer_tls.dial(node)?;
+        let address = &roster.addresses[usize::from(node)].peer;
         let socket = TcpStream::connect_timeout(&address.resolve()?, CONNECT_TIMEOUT)?;
-        Channel::open(keys, socket, keys.dial(node)?.into(), hello)
+        Channel::open(roster, socket, tls.into(), hello)
     }
 
     pub fn accept(
-        keys: &PeerTls,
+        roster: &Roster,
         socket: TcpStream,
         hello: &Hello,
     ) -> Result<(Channel, Hello), Error> {
-        Channel::open(keys, socket, keys.accept()?.into(), hello)
+        Channel::open(roster, socket, roster.peer_tls.accept()?.into(), hello)
     }
 
     pub fn send(&mut self, frame: &impl BorshSerialize) -> io::Result<()> {
@@ -105,7 +104,7 @@ impl Channel {
     }
 
     fn open(
-        keys: &PeerTls,
+        roster: &Roster,
         mut socket: TcpStream,
         mut tls: Connection,
         hello: &Hello,
@@ -115,20 +114,30 @@ impl Channel {
         socket.set_write_timeout(Some(IO_TIMEOUT))?;
         tls.set_buffer_limit(None);
         tls.complete_io(&mut socket)?;
-        let peer = keys.identify(&tls).ok_or_else(|| io::Error::from(io::ErrorKind::TimedOut))?;
+        let peer = roster
+            .peer_tls
+            .identify(&tls)
+            .ok_or_else(|| io::Error::from(io::ErrorKind::TimedOut))?;
 
-        let mut channel = Channel { socket, tls, peer };
-        channel.send(&FORMAT_VERSION)?;
-        channel.send(hello)?;
-        let version = channel.receive()?;
-        if version != FORMAT_VERSION {
-            return Err(Error::Version(version));
-        }
-        let theirs: Hello = channel.receive()?;
-        if theirs.manifest != hello.manifest {
-            return Err(Error::Manifest);
-        }
+        let mut channel = Channel { socket, tls, peer, format: 0 };
+        channel.format = channel.agree_on_format(Formats::under(&roster.manifest))?;
+        let access = hello.access.clone().filter(|_| peer != Identity::Observer);
+        channel.send(&Hello { access, ..*hello })?;
+        let theirs = channel.receive()?;
         Ok((channel, theirs))
+    }
+
+    /// The newest comes first and in a frame of its own, which is all that release 0.1 sends or
+    /// understands. This exchange is the same in every format.
+    fn agree_on_format(&mut self, ours: Formats) -> Result<u32, Error> {
+        self.send(&ours.newest)?;
+        self.send(&ours.oldest)?;
+        let newest = self.receive()?;
+        if newest < ours.oldest {
+            return Err(Error::TooOld { theirs: newest, oldest: ours.oldest });
+        }
+        let oldest = self.receive()?;
+        ours.agree(Formats { oldest, newest }).ok_or(Error::TooNew(oldest))
     }
 
     fn read_exact(&mut self, bytes: &mut [u8]) -> io::Result<()> {

@@ -1,11 +1,13 @@
 //! What travels on the peer port: between nodes, and between the operator and a node.
 //!
-//! A connection is mutual TLS, then a [`Hello`] each way, then [`Frame`]s.
+//! A connection is mutual TLS, then [`Formats`] and a [`Hello`] each way, then [`Frame`]s.
 
+mod formats;
 mod frame;
 mod handshake;
 
+pub use formats::{FORMAT_VERSION, Formats};
 pub use frame::{
     Alarm, Frame, LOST_KEYS_PER_PAGE, MAX_FRAME_BYTES, Orders, Status, decode, encode,
 };
-pub use handshake::{Channel, Error, FORMAT_VERSION, Hello, Lane};
+pub use handshake::{Channel, Error, Hello, Lane};

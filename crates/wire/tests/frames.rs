@@ -20,7 +20,7 @@ fn fences_and_lifted_records_are_those_of_this_format() {
     let lifted: Record = borsh::from_slice(&lifted).unwrap();
     assert_eq!(
         (FORMAT_VERSION, &fence[..], lifted.value()),
-        (4, &[0, 1, 0, 0, 0, 7, 0, 0, 0][..], Some(&b"v"[..]))
+        (6, &[0, 1, 0, 0, 0, 7, 0, 0, 0][..], Some(&b"v"[..]))
     );
 }
 

@@ -16,7 +16,7 @@ use mio::Poll;
 use pawl_core::{Micros, NodeId, Replica, ShardId, ShardState, Usage};
 use pawl_resp::Isolation;
 use pawl_trust::{Identity, Signed};
-use pawl_wire::{Alarm, Frame, LOST_KEYS_PER_PAGE, Lane, Orders, Status};
+use pawl_wire::{Alarm, FORMAT_VERSION, Frame, LOST_KEYS_PER_PAGE, Lane, Orders, Status};
 
 use self::heartbeat::{BEAT, Heartbeat};
 pub(crate) use self::sightings::Sightings;
@@ -138,13 +138,13 @@ impl Keeper {
                     .view
                     .read()
                     .status(self.node.id)
-                    .filter(|_| from != Identity::Operator)
+                    .filter(|_| matches!(from, Identity::Node(_)))
                     .cloned();
                 let status = recent.unwrap_or_else(|| self.status());
                 self.exchange.links.reply(route, Frame::Status(Box::new(status)));
             }
             (Identity::Operator, Frame::Orders(orders)) => self.obey(*orders),
-            (Identity::Operator, Frame::ListLost { shard, after }) => {
+            (Identity::Operator | Identity::Observer, Frame::ListLost { shard, after }) => {
                 let list =
                     |replica: &mut Replica| replica.lost_keys(after.as_deref(), LOST_KEYS_PER_PAGE);
                 let keys = self.node.shards.with(shard, list).flatten();
@@ -276,8 +276,16 @@ impl Keeper {
         if node.shards.log.0.get().is_some_and(|log| log.is_failing()) {
             alarms.push(Alarm::DiskFailing(node.id));
         }
-        let (access_serial, is_stopping) = (node.access_serial(), node.is_stopping.load(Relaxed));
-        Status { incarnation: node.incarnation, reports, alarms, access_serial, is_stopping }
+        Status {
+            incarnation: node.incarnation,
+            reports,
+            alarms,
+            access_serial: node.access_serial(),
+            manifest_serial: node.folder.manifest.serial,
+            release: env!("CARGO_PKG_VERSION").into(),
+            format: FORMAT_VERSION,
+            is_stopping: node.is_stopping.load(Relaxed),
+        }
     }
 
     fn state(&self, shard: ShardId) -> ShardState {

@@ -28,7 +28,7 @@ pub(crate) fn accept(node: &Arc<Node>, listener: &TcpListener) -> anyhow::Result
         let Some(number) = lobby.lock().enter(&socket, from.ip(), node.now()) else { continue };
         let (node, inside) = (Arc::clone(node), Arc::clone(&lobby));
         let has_begun = spawn(move || {
-            let opened = Channel::accept(&node.folder.peer_tls, socket, &node.hello(Lane::Keeper));
+            let opened = Channel::accept(&node.folder, socket, &node.hello(Lane::Keeper));
             inside.lock().leave(number);
             match opened.and_then(|(channel, hello)| admit(&node, channel, hello)) {
                 Ok(link) => node.mailbox(link.lane).post(Mail::Accepted(link)),
@@ -46,7 +46,7 @@ pub(super) fn dial(node: &Arc<Node>, peer: NodeId, lane: Lane) -> bool {
     let node = Arc::clone(node);
     spawn(move || {
         let address = &node.folder.addresses[usize::from(peer)].peer;
-        let opened = Channel::dial(&node.folder.peer_tls, peer, address, &node.hello(lane));
+        let opened = Channel::dial(&node.folder, peer, &node.hello(lane));
         let link = opened.and_then(|(channel, hello)| admit(&node, channel, hello));
         let link = link.inspect_err(|error| log_failure(address, error));
         node.mailbox(lane).post(Mail::Dialled(peer, link.ok()));
@@ -54,7 +54,7 @@ pub(super) fn dial(node: &Arc<Node>, peer: NodeId, lane: Lane) -> bool {
 }
 
 fn admit(node: &Node, channel: Channel, hello: Hello) -> Result<Box<Link>, Error> {
-    node.offer_access(hello.access);
+    hello.access.into_iter().for_each(|access| node.offer_access(access));
     if let Identity::Node(peer) = channel.peer {
         node.sightings.lock().record(peer, hello.incarnation, node.now());
     }

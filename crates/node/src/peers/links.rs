@@ -151,7 +151,7 @@ impl Links {
         let is_replaced = |open: &Open| {
             !open.is_dialled && (open.link.peer, open.link.lane) == (link.peer, link.lane)
         };
-        if link.peer != Identity::Operator
+        if matches!(link.peer, Identity::Node(_))
             && let Some((slot, _)) = self.open.iter().find(|(_, open)| is_replaced(open))
         {
             self.close(slot, &"it was replaced");
@@ -215,7 +215,7 @@ impl Links {
     }
 
     fn send_access(&mut self, slot: usize) {
-        if self.open[slot].link.peer != Identity::Operator {
+        if matches!(self.open[slot].link.peer, Identity::Node(_)) {
             self.queue(slot, &Frame::Access(Box::new(self.node.access().signed().clone())));
         }
     }

@@ -15,7 +15,7 @@ pub(super) struct Diagnosis {
 }
 
 /// `None` for a shard that serves reads and writes.
-pub(super) fn of(survey: &Survey, shard: ShardId, ledger: &Ledger) -> Option<Diagnosis> {
+pub(super) fn of(survey: &Survey, shard: ShardId, ledger: Option<&Ledger>) -> Option<Diagnosis> {
     let (membership, serving) = (survey.membership(shard), survey.serving(shard));
     let is_frozen_replica = |node| {
         let standing = survey.report(node, shard).map(|report| report.standing);
@@ -24,7 +24,7 @@ pub(super) fn of(survey: &Survey, shard: ShardId, ledger: &Ledger) -> Option<Dia
     };
 
     let run = |name| {
-        let command = words::command(name, &survey.folder.dir);
+        let command = words::command(name, &survey.roster.dir);
         if survey.has_write_quorum(shard) {
             format!("Run `{command}`.")
         } else {
@@ -48,8 +48,17 @@ pub(super) fn of(survey: &Survey, shard: ShardId, ledger: &Ledger) -> Option<Dia
             "Free or mend the disks, or lighten the load.".to_owned(),
         ),
         ShardState::ReadOnly => (why_no_writes(membership, &serving), wait()),
-        _ if !ledger.is_initialised() => ("it has not been initialised".to_owned(), run("init")),
-        _ if ledger.stopped().is_some() => ("it was stopped as planned".to_owned(), run("resume")),
+        // Only the ledger tells a planned stop from a loss, and a salvage must not be a guess.
+        _ if ledger.is_none() => (
+            "too few of its members serve".to_owned(),
+            "Run `pawl status` with the operator's folder, which knows why.".to_owned(),
+        ),
+        _ if ledger.is_some_and(|it| !it.is_initialised()) => {
+            ("it has not been initialised".to_owned(), run("init"))
+        }
+        _ if ledger.is_some_and(|it| it.stopped().is_some()) => {
+            ("it was stopped as planned".to_owned(), run("resume"))
+        }
         _ if membership.is_read_quorum(is_frozen_replica) => {
             ("a stop has frozen it, and has not finished".to_owned(), run("resume"))
         }

@@ -5,6 +5,7 @@ use pawl_wire::Alarm;
 use serde::Serialize;
 
 use super::diagnosis::{self, Diagnosis};
+use crate::fleet::Fleet;
 use crate::ledgers::Ledgers;
 use crate::survey::Survey;
 use crate::words;
@@ -71,8 +72,9 @@ pub(super) struct Raised {
 }
 
 impl Health {
-    pub(crate) fn of(survey: &Survey) -> anyhow::Result<Health> {
-        let (folder, alarms) = (&survey.folder, survey.alarms());
+    pub(crate) fn of(fleet: &Fleet) -> anyhow::Result<Health> {
+        let survey = &fleet.survey;
+        let (folder, alarms) = (&survey.roster, survey.alarms());
         let node = |node: NodeId| Node {
             node,
             address: folder.addresses[usize::from(node)].peer.to_string(),
@@ -80,10 +82,12 @@ impl Health {
             flapping: alarms.contains(&Alarm::Flapping(node)),
             error: survey.status(node).err().map(str::to_owned),
         };
-        let ledgers = (0..).zip(Ledgers::read(folder)?);
+        let ledgers = fleet.credential().folder.as_deref().map(Ledgers::read).transpose()?;
+        let ledger = |shard| ledgers.as_ref().map(|all| &all[usize::from(shard)]);
+        let shard = |shard: ShardId| Shard::of(survey, shard, ledger(shard));
         Ok(Health {
-            shards: ledgers.map(|(shard, ledger)| Shard::of(survey, shard, &ledger)).collect(),
-            nodes: folder.manifest.node_ids().map(node).collect(),
+            shards: folder.manifest.shard_ids().map(shard).collect(),
+            nodes: folder.manifest.active_node_ids().map(node).collect(),
             alarms: alarms.iter().map(Raised::of).collect(),
             lost_command: words::command("lost", &folder.dir),
         })
@@ -101,7 +105,7 @@ impl Health {
 }
 
 impl Shard {
-    fn of(survey: &Survey, shard: ShardId, ledger: &Ledger) -> Shard {
+    fn of(survey: &Survey, shard: ShardId, ledger: Option<&Ledger>) -> Shard {
         let (membership, serving) = (survey.membership(shard), survey.serving(shard));
         let member = |&node: &NodeId| {
             let (state, percent) = match survey.report(node, shard) {

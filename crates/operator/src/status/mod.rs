@@ -28,7 +28,7 @@ const CLEAR_SCREEN: &str = "\x1b[H\x1b[2J";
 /// that.
 #[derive(clap::Args)]
 pub struct Args {
-    /// The operator's folder, from `pawl plan` or `pawl dev`
+    /// The operator's or the observer's folder, from `pawl plan` or `pawl dev`
     #[arg(long, default_value = pawl_trust::DEFAULT_DIR, value_name = "D")]
     dir: PathBuf,
     /// Print every shard, replica, notary, node and alarm, as one line of JSON
@@ -43,7 +43,7 @@ pub struct Args {
 }
 
 pub fn run(args: &Args) -> anyhow::Result<ExitCode> {
-    let mut fleet = Fleet::connect(&args.dir)?;
+    let mut fleet = Fleet::look(&args.dir)?;
     let is_well = match args.can_stop {
         Some(node) => can_stop(&fleet.survey, node)?,
         None => show(&mut fleet, args)?,
@@ -53,14 +53,14 @@ pub fn run(args: &Args) -> anyhow::Result<ExitCode> {
 
 /// Asks the nodes once.
 pub fn health(dir: &Path) -> anyhow::Result<Health> {
-    Health::of(&Fleet::connect(dir)?.survey)
+    Health::of(&Fleet::look(dir)?)
 }
 
 fn show(fleet: &mut Fleet, args: &Args) -> anyhow::Result<bool> {
     let redraws = args.watch && !args.json && io::stdout().is_terminal();
     let mut shown = String::new();
     loop {
-        let health = Health::of(&fleet.survey)?;
+        let health = Health::of(fleet)?;
         let text = if args.json { serde_json::to_string(&health)? } else { health.to_string() };
         if text != shown {
             writeln!(io::stdout(), "{}{text}", if redraws { CLEAR_SCREEN } else { "" })?;
@@ -75,7 +75,7 @@ fn show(fleet: &mut Fleet, args: &Args) -> anyhow::Result<bool> {
 }
 
 fn can_stop(survey: &Survey, node: NodeId) -> anyhow::Result<bool> {
-    let manifest = &survey.folder.manifest;
+    let manifest = &survey.roster.manifest;
     let nodes = manifest.nodes.len();
     ensure!(usize::from(node) < nodes, "there is no node {node}: they run from 0 to {}", nodes - 1);
 
@@ -93,7 +93,7 @@ fn can_stop(survey: &Survey, node: NodeId) -> anyhow::Result<bool> {
     println!(
         "No: without node {node} there is no write quorum for {}. See `{}`.",
         words::list("shard", needy),
-        words::command("status", &survey.folder.dir)
+        words::command("status", &survey.roster.dir)
     );
     Ok(false)
 }

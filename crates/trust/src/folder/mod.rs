@@ -1,8 +1,10 @@
-//! The folders that a plan writes, as each of their three readers sees them.
+//! The folders that a plan writes, as each of their readers sees them.
 //!
 //! ```text
 //! D/manifest.json, access.json, addresses.toml
 //! D/operator/keys.json                    secret
+//! D/observer/observer-key.json            secret; may look at the cluster, and change nothing
+//! D/observer/manifest.json, addresses.toml
 //! D/clients/ca.pem, USER.password         for clients
 //! D/clients/cluster.json                  where the nodes are, and whether they use TLS
 //! D/node-I/manifest.json, access.json, addresses.toml, certificate.pem
@@ -12,6 +14,7 @@
 
 mod client;
 mod node;
+mod observer;
 mod operator;
 
 use std::path::{Path, PathBuf};
@@ -21,6 +24,7 @@ use pawl_core::NodeId;
 pub use client::ClientSettings;
 pub(crate) use client::ClusterFile;
 pub use node::NodeFolder;
+pub(crate) use observer::ObserverKey;
 pub use operator::OperatorFolder;
 
 /// Where `pawl dev` keeps its cluster, and so where commands look if they are given no `--dir`.
@@ -31,6 +35,9 @@ pub(crate) const MANIFEST: &str = "manifest.json";
 pub(crate) const ACCESS: &str = "access.json";
 pub(crate) const OPERATOR: &str = "operator";
 pub(crate) const OPERATOR_KEYS: &str = "operator/keys.json";
+/// The name of the observer's folder in a plan.
+pub const OBSERVER: &str = "observer";
+pub(crate) const OBSERVER_KEY: &str = "observer-key.json";
 pub(crate) const CLIENTS: &str = "clients";
 pub const CLIENT_CA: &str = "clients/ca.pem";
 pub(crate) const CLIENT_CLUSTER: &str = "clients/cluster.json";

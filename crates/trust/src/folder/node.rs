@@ -2,6 +2,7 @@
 
 use std::{
     collections::BTreeSet,
+    ops::Deref,
     path::{Path, PathBuf},
     sync::Arc,
 };
@@ -11,8 +12,7 @@ use rustls::ServerConfig;
 
 use super::{ACCESS, CERTIFICATE, ENCLAVE, MANIFEST, STATE};
 use crate::{
-    Access, Addresses, Enclave, Error, FileEnclave, Listen, Manifest, NodeAddresses, PeerTls,
-    Verified,
+    Access, Addresses, Enclave, Error, FileEnclave, Listen, Manifest, Roster, Verified,
     files::{self, Visibility},
     tls,
 };
@@ -22,37 +22,45 @@ use crate::{
 pub struct NodeFolder {
     pub node: NodeId,
     pub enclave: Arc<dyn Enclave>,
-    pub manifest: Verified<Manifest>,
+    /// From the newest genuine manifest in the folder. Peers may know a newer one.
+    pub roster: Arc<Roster>,
     /// The newest genuine list in the folder. Peers may know a newer one.
     pub access: Verified<Access>,
     pub listen: Listen,
-    /// One for each node of the manifest.
-    pub addresses: Vec<NodeAddresses>,
-    pub peer_tls: PeerTls,
     /// `None` exactly when the manifest allows insecure clients.
     pub client_tls: Option<Arc<ServerConfig>>,
     /// May not exist. A node that is a notary only must not make it.
     pub state_dir: PathBuf,
 }
 
+impl Deref for NodeFolder {
+    type Target = Roster;
+
+    fn deref(&self) -> &Roster {
+        &self.roster
+    }
+}
+
 impl NodeFolder {
     pub fn open(dir: &Path) -> Result<NodeFolder, Error> {
         let enclave = Arc::new(FileEnclave::open(&dir.join(ENCLAVE))?);
         let (node, authority) = (enclave.node(), enclave.authority());
-        let manifest = Manifest::load(&dir.join(MANIFEST), &authority)?;
+        let state_dir = dir.join(STATE);
+        let given = Manifest::load(&dir.join(MANIFEST), &authority)?;
+        // A missing, damaged or foreign state folder is ordinary, and must not stop a start.
+        let saved = Manifest::load(&state_dir.join(MANIFEST), &authority).ok();
+        let manifest = saved.filter(|saved| saved.serial > given.serial).unwrap_or(given);
         let pinned = manifest.nodes.get(usize::from(node)).map(|member| member.key.spki());
         if pinned.is_none() || pinned != enclave.peer_key().public_key() {
             let reason = format!("its key is not the one that the manifest gives node {node}");
             return Err(Error::malformed(dir.join(ENCLAVE), reason));
         }
 
-        let state_dir = dir.join(STATE);
         let planned = Verified::<Access>::load(&dir.join(ACCESS), &authority)?;
-        // A missing, damaged or foreign state folder is ordinary, and must not stop a start.
         let remembered = files::read_json(&state_dir.join(ACCESS)).ok();
         let access = remembered.and_then(|list| planned.successor(list, &authority));
 
-        let Addresses { listen, nodes } = Addresses::load_for(dir, manifest.nodes.len())?;
+        let Addresses { listen, nodes } = Addresses::load(dir)?;
         let no_listen = || Error::malformed(dir.join(Addresses::FILE), "it has no [listen] table");
         let client_tls = (!manifest.insecure_clients)
             .then(|| tls::clients::server_config(&dir.join(CERTIFICATE), enclave.client_key()));
@@ -60,11 +68,9 @@ impl NodeFolder {
             node,
             access: access.unwrap_or(planned),
             listen: listen.ok_or_else(no_listen)?,
-            addresses: nodes,
-            peer_tls: PeerTls::new(&manifest, &authority, enclave.peer_key())?,
             client_tls: client_tls.transpose()?,
+            roster: Arc::new(Roster::new(dir, authority, manifest, nodes, enclave.peer_key())?),
             enclave,
-            manifest,
             state_dir,
         })
     }
@@ -74,8 +80,8 @@ impl NodeFolder {
     /// Goes on after a failure, and returns them all.
     pub fn flush(dir: &Path) -> Vec<Error> {
         let names = [ENCLAVE, MANIFEST, ACCESS, CERTIFICATE, Addresses::FILE];
-        let files =
-            names.map(|name| dir.join(name)).into_iter().chain([dir.join(STATE).join(ACCESS)]);
+        let saved = [ACCESS, MANIFEST].map(|name| dir.join(STATE).join(name));
+        let files = names.map(|name| dir.join(name)).into_iter().chain(saved);
         // A file may be a link to another place, and then both places matter.
         let found: Vec<_> =
             files.chain([dir.into()]).flat_map(|path| path.canonicalize()).collect();
@@ -91,11 +97,19 @@ impl NodeFolder {
     /// Saves an adopted list for the next start, should the host be honest. Waits for the disk.
     /// A node that is a notary only learns the list from its peers again instead.
     pub fn remember_access(&self, access: &Verified<Access>) -> Result<(), Error> {
+        self.remember(ACCESS, &files::to_json(access.signed()))
+    }
+
+    /// The same for an adopted manifest.
+    pub fn remember_manifest(&self, manifest: &Verified<Manifest>) -> Result<(), Error> {
+        self.remember(MANIFEST, &Manifest::to_json(manifest.signed()))
+    }
+
+    fn remember(&self, name: &str, text: &str) -> Result<(), Error> {
         if self.is_notary_only() {
             return Ok(());
         }
         files::create_dir(&self.state_dir, Visibility::Public)?;
-        let text = files::to_json(access.signed());
-        files::write(&self.state_dir.join(ACCESS), &text, Visibility::Public)
+        files::write(&self.state_dir.join(name), text, Visibility::Public)
     }
 }

@@ -3,7 +3,9 @@
 use std::{
     collections::BTreeSet,
     fs::{self, File},
+    ops::Deref,
     path::{Path, PathBuf},
+    sync::Arc,
 };
 
 use pawl_core::NodeId;
@@ -11,10 +13,13 @@ use rayon::prelude::*;
 use ring::signature::Ed25519KeyPair;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
-use super::{ACCESS, CERTIFICATE, MANIFEST, OPERATOR, OPERATOR_KEYS, node_dir, password_file};
+use super::{
+    ACCESS, CERTIFICATE, MANIFEST, OBSERVER, OPERATOR, OPERATOR_KEYS, ObserverKey, node_dir,
+    password_file,
+};
 use crate::{
-    Access, Addresses, Authority, ClusterId, Error, Manifest, NodeAddresses, PeerTls, Role,
-    Signable, Signed, Verified,
+    Access, Addresses, Authority, ClusterId, Error, Manifest, Role, Roster, Signable, Signed,
+    Verified,
     files::{self, Visibility},
     keys::{self, PrivateKey},
     tls::clients::{CertificateAuthority, SubjectKey},
@@ -24,14 +29,9 @@ const REMOVED_USERS: &str = "removed-users.json";
 
 /// The top of a plan, with the keys that command the cluster.
 pub struct OperatorFolder {
-    pub dir: PathBuf,
-    pub authority: Authority,
-    pub manifest: Verified<Manifest>,
-    pub access: Verified<Access>,
-    /// One for each node of the manifest.
-    pub addresses: Vec<NodeAddresses>,
     /// Dials peer ports as [`Identity::Operator`](crate::Identity::Operator).
-    pub peer_tls: PeerTls,
+    pub roster: Arc<Roster>,
+    pub access: Verified<Access>,
     keys: OperatorKeys,
     signer: Ed25519KeyPair,
 }
@@ -51,6 +51,14 @@ struct RemovedUsers {
     names: BTreeSet<String>,
 }
 
+impl Deref for OperatorFolder {
+    type Target = Roster;
+
+    fn deref(&self) -> &Roster {
+        &self.roster
+    }
+}
+
 impl OperatorFolder {
     pub fn open(dir: &Path) -> Result<OperatorFolder, Error> {
         let path = dir.join(OPERATOR_KEYS);
@@ -59,13 +67,10 @@ impl OperatorFolder {
             .map_err(|cause| Error::malformed(&path, cause))?;
         let authority = Authority { cluster: keys.cluster, operator: keys::public_key(&signer) };
         let manifest = Manifest::load(&dir.join(MANIFEST), &authority)?;
+        let (listed, key) = (Addresses::load(dir)?.nodes, keys.signing_key.for_tls()?);
         Ok(OperatorFolder {
-            dir: dir.into(),
             access: Verified::load(&dir.join(ACCESS), &authority)?,
-            addresses: Addresses::load_for(dir, manifest.nodes.len())?.nodes,
-            peer_tls: PeerTls::new(&manifest, &authority, keys.signing_key.for_tls()?)?,
-            authority,
-            manifest,
+            roster: Arc::new(Roster::new(dir, authority, manifest, listed, key)?),
             keys,
             signer,
         })
@@ -96,6 +101,40 @@ impl OperatorFolder {
     /// The list of users as it is now. Another command may have changed it since `open`.
     pub fn read_access(&self) -> Result<Verified<Access>, Error> {
         Verified::load(&self.dir.join(ACCESS), &self.authority)
+    }
+
+    /// Changes the latest manifest on disk, signs it under the next serial and saves it. Returns
+    /// the folder as it then is. Nothing is written if the change fails or is unsound. Running
+    /// nodes have yet to be told.
+    pub fn change_manifest(
+        &self,
+        change: impl FnOnce(&mut Manifest) -> Result<(), Error>,
+    ) -> Result<OperatorFolder, Error> {
+        let (_turn, path) = (self.take_turn()?, self.dir.join(MANIFEST));
+        let before = Manifest::load(&path, &self.authority)?.into_body();
+        let mut manifest = before.clone();
+        change(&mut manifest)?;
+        manifest.serial = before.serial + 1;
+        manifest
+            .check_follows(&before)
+            .map_err(|reason| Error::Request(format!("the change is refused: {reason}")))?;
+        let text = Manifest::to_json(&self.sign(manifest));
+        files::write(&path, &text, Visibility::Public)?;
+        let changed = OperatorFolder::open(&self.dir)?;
+        changed.copy_to_local_folders(MANIFEST, &text)?;
+        Ok(changed)
+    }
+
+    /// Writes the observer's folder with a new key, and shuts out the key before it, if any.
+    pub fn replace_observer(&self) -> Result<OperatorFolder, Error> {
+        let (key, public) = PrivateKey::generate_ed25519();
+        let changed = self.change_manifest(|manifest| {
+            manifest.observer = Some(public);
+            Ok(())
+        })?;
+        let key = ObserverKey { authority: self.authority, key };
+        key.save(&self.dir, changed.manifest.signed(), changed.addresses.clone())?;
+        Ok(changed)
     }
 
     pub fn password_file(&self, user: &str) -> PathBuf {
@@ -156,11 +195,7 @@ impl OperatorFolder {
         &mut self,
         change: impl FnOnce(&Self, &mut Access) -> Result<T, Error>,
     ) -> Result<T, Error> {
-        // Nodes could never agree between two lists of one serial, so changes take turns.
-        let keys = self.dir.join(OPERATOR_KEYS);
-        let turn = File::open(&keys).map_err(files::failure_at(&keys))?;
-        turn.lock().map_err(files::failure_at(&keys))?;
-
+        let _turn = self.take_turn()?;
         let mut access = self.read_access()?.into_body();
         let outcome = change(self, &mut access)?;
         access.serial += 1;
@@ -168,11 +203,24 @@ impl OperatorFolder {
         let text = files::to_json(access.signed());
         files::write(&self.dir.join(ACCESS), &text, Visibility::Public)?;
         self.access = access;
-
-        let copies = self.manifest.node_ids().map(|node| node_dir(&self.dir, node).join(ACCESS));
-        let copies: Vec<_> = copies.filter(|copy| copy.exists()).collect();
-        copies.par_iter().try_for_each(|copy| files::write(copy, &text, Visibility::Public))?;
+        self.copy_to_local_folders(ACCESS, &text)?;
         Ok(outcome)
+    }
+
+    /// Nodes could never agree between two statements of one serial, so changes take turns.
+    fn take_turn(&self) -> Result<File, Error> {
+        let keys = self.dir.join(OPERATOR_KEYS);
+        let turn = File::open(&keys).map_err(files::failure_at(&keys))?;
+        turn.lock().map_err(files::failure_at(&keys))?;
+        Ok(turn)
+    }
+
+    /// Replaces the file in those folders of the nodes and the observer that are here and have it.
+    fn copy_to_local_folders(&self, name: &str, text: &str) -> Result<(), Error> {
+        let nodes = self.manifest.node_ids().map(|node| node_dir(&self.dir, node));
+        let copies = nodes.chain([self.dir.join(OBSERVER)]).map(|dir| dir.join(name));
+        let copies: Vec<_> = copies.filter(|copy| copy.exists()).collect();
+        copies.par_iter().try_for_each(|copy| files::write(copy, text, Visibility::Public))
     }
 
     fn save_password(&self, name: &str, password: String) -> Result<String, Error> {

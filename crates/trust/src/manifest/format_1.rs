@@ -40,7 +40,7 @@ impl Manifest {
     /// The same cluster with the same quorums: counted, and with no notaries.
     pub fn upgrade(self, path: &Path) -> Result<super::Manifest, Error> {
         let rule = QuorumRule::Counted { write: self.quorums.write };
-        let member = |Member { key, rack }| super::Member { key, rack, notary_only: false };
+        let member = |Member { key, rack }| super::Member::planned(key, rack, false);
         let entry = |replicas| ShardEntry { replicas, notaries: Vec::new(), rule };
         let nodes = self.nodes.into_iter().map(member).collect();
         let shards: Vec<_> = self.placement.into_iter().map(entry).collect();

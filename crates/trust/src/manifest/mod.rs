@@ -1,17 +1,19 @@
-//! The facts that all nodes must agree on. They are fixed for the life of a cluster.
+//! Who is in the cluster, and who holds each shard. The operator issues them in series, and the
+//! highest serial wins.
 
 mod format_1;
+mod succession;
 mod written;
 
 use std::{collections::HashMap, path::Path};
 
-use pawl_core::{Membership, NodeId, QuorumRule, RackId, ShardId};
+use borsh::{BorshDeserialize, BorshSerialize};
+use pawl_core::{Membership, NodeId, QuorumRule, RackId, ShardId, Side};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Authority, ClusterId, Error, PublicKey, Signable, Signed, Verified,
+    Authority, ClusterId, Error, NodeAddresses, PublicKey, Signable, Signed, Verified,
     files::{self, Header},
-    signed,
 };
 use written::Written;
 
@@ -19,29 +21,47 @@ use written::Written;
 pub const MAX_SHARDS: usize = 16384;
 const FORMAT: u32 = 2;
 
-/// Made only from parts that have been checked, so every membership in it is sound.
+/// It is checked when it is read and before it is signed, so every membership in it is sound.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(try_from = "Written", into = "Written")]
 pub struct Manifest {
     pub cluster: ClusterId,
+    /// A plan's is 0. Every party has that one or a later, so it is never sent.
+    pub serial: u64,
     /// Whether clients may connect with neither TLS nor a password.
     pub insecure_clients: bool,
-    /// Indexed by [`NodeId`].
+    /// A build that speaks no peer format this high is shut out.
+    pub lowest_peer_format: u32,
+    /// The key that may look at the cluster, and change nothing. Release 0.1 planned none.
+    pub observer: Option<PublicKey>,
+    /// Indexed by [`NodeId`]. A retired node keeps its place, so no number is used twice.
     pub nodes: Vec<Member>,
     memberships: Vec<Membership>,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, borsh::BorshSerialize, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 pub struct Member {
     pub key: PublicKey,
     /// The host's name, if the plan named no rack.
     pub rack: String,
     /// Such a node holds no replicas, and has no state folder.
     pub notary_only: bool,
+    /// Such a node is in no shard, and its key opens nothing.
+    pub retired: bool,
+    /// Where to find a node that was added after the plan, unless `addresses.toml` lists it.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub addresses: Option<NodeAddresses>,
 }
 
-/// A shard's membership as it is written down. The racks come from the list of nodes.
-#[derive(Clone, borsh::BorshSerialize, Serialize, Deserialize)]
+impl Member {
+    /// A node of the plan, which every `addresses.toml` lists.
+    pub(crate) fn planned(key: PublicKey, rack: String, notary_only: bool) -> Member {
+        Member { key, rack, notary_only, retired: false, addresses: None }
+    }
+}
+
+/// One side of a shard as it is written down. The racks come from the list of nodes.
+#[derive(Clone, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 pub(crate) struct ShardEntry {
     pub replicas: Vec<NodeId>,
     pub notaries: Vec<NodeId>,
@@ -66,18 +86,44 @@ impl Manifest {
         nodes: Vec<Member>,
         shards: &[ShardEntry],
     ) -> Result<Manifest, String> {
-        let positions = positions(nodes.iter().map(|node| (&*node.rack, node.notary_only)));
-        let memberships = memberships(shards, &positions)?;
-        Ok(Manifest { cluster, insecure_clients, nodes, memberships })
-    }
-
-    /// Equal exactly when the manifests are.
-    pub fn fingerprint(&self) -> [u8; 32] {
-        blake3::hash(&signed::message(self.cluster, self)).into()
+        Ok(Manifest {
+            cluster,
+            serial: 0,
+            insecure_clients,
+            lowest_peer_format: 0,
+            observer: None,
+            memberships: memberships(shards, &positions_of(&nodes))?,
+            nodes,
+        })
     }
 
     pub fn node_ids(&self) -> impl Iterator<Item = NodeId> + use<> {
         0..self.nodes.len() as NodeId
+    }
+
+    /// Those that have not been retired.
+    pub fn active_node_ids(&self) -> impl Iterator<Item = NodeId> {
+        self.node_ids().filter(|&node| !self.is_retired(node))
+    }
+
+    pub fn is_retired(&self, node: NodeId) -> bool {
+        self.nodes.get(usize::from(node)).is_some_and(|member| member.retired)
+    }
+
+    /// A side with the racks that this manifest gives its nodes, or the reason why it is unsound.
+    pub fn side(
+        &self,
+        replicas: &[NodeId],
+        notaries: &[NodeId],
+        rule: QuorumRule,
+    ) -> Result<Side, String> {
+        let entry = ShardEntry { replicas: replicas.into(), notaries: notaries.into(), rule };
+        entry.side(&positions_of(&self.nodes))
+    }
+
+    /// Panics if there is no such shard. It is checked when the manifest is signed.
+    pub fn set_membership(&mut self, shard: ShardId, membership: Membership) {
+        self.memberships[usize::from(shard)] = membership;
     }
 
     pub fn shard_ids(&self) -> impl Iterator<Item = ShardId> + use<> {
@@ -138,22 +184,37 @@ pub(crate) fn positions<'a>(nodes: impl Iterator<Item = (&'a str, bool)>) -> Vec
     (0..=NodeId::MAX).zip(nodes).map(position).collect()
 }
 
+fn positions_of(nodes: &[Member]) -> Vec<Position> {
+    positions(nodes.iter().map(|node| (&*node.rack, node.notary_only)))
+}
+
 /// Refuses, with the reason, a list in which any shard is unsound or does not fit these nodes.
 pub(crate) fn memberships(
     shards: &[ShardEntry],
     nodes: &[Position],
 ) -> Result<Vec<Membership>, String> {
+    for_each_shard(shards, |entry| entry.membership(nodes))
+}
+
+fn for_each_shard<T>(
+    shards: &[T],
+    membership: impl Fn(&T) -> Result<Membership, String>,
+) -> Result<Vec<Membership>, String> {
     if !(1..=MAX_SHARDS).contains(&shards.len()) {
         return Err(format!("it has {} shards, and needs 1 to {MAX_SHARDS}", shards.len()));
     }
-    let check = |(shard, entry): (usize, &ShardEntry)| {
-        entry.membership(nodes).map_err(|reason| format!("shard {shard}: {reason}"))
+    let check = |(shard, entry): (usize, &T)| {
+        membership(entry).map_err(|reason| format!("shard {shard}: {reason}"))
     };
     shards.iter().enumerate().map(check).collect()
 }
 
 impl ShardEntry {
     pub fn membership(&self, nodes: &[Position]) -> Result<Membership, String> {
+        Membership::of(0, self.side(nodes)?, None).map_err(|cause| cause.to_string())
+    }
+
+    fn side(&self, nodes: &[Position]) -> Result<Side, String> {
         let ShardEntry { replicas, notaries, rule } = self;
         let is_unknown = |node: &&NodeId| usize::from(**node) >= nodes.len();
         if let Some(node) = replicas.iter().chain(notaries).find(is_unknown) {
@@ -162,7 +223,7 @@ impl ShardEntry {
         if let Some(node) = replicas.iter().find(|&&node| nodes[usize::from(node)].notary_only) {
             return Err(format!("node {node} is a notary only, and cannot hold a replica"));
         }
-        Membership::new(replicas, notaries, *rule, |node| nodes[usize::from(node)].rack)
+        Side::new(replicas, notaries, *rule, |node| nodes[usize::from(node)].rack)
             .map_err(|cause| cause.to_string())
     }
 }

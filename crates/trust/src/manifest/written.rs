@@ -1,34 +1,74 @@
-//! A manifest as it is signed and stored. Reading one back repeats every check.
+//! A manifest as it is signed, stored and sent. Reading one back repeats every check.
 
 use std::io;
 
-use borsh::BorshSerialize;
-use pawl_core::Membership;
+use borsh::{BorshDeserialize, BorshSerialize};
+use pawl_core::{Membership, MembershipNumber, MoveStage, Side};
 use serde::{Deserialize, Serialize};
 
-use super::{Manifest, Member, ShardEntry};
-use crate::ClusterId;
+use super::{Manifest, Member, Position, ShardEntry, for_each_shard, positions_of};
+use crate::{ClusterId, PublicKey};
 
-#[derive(BorshSerialize, Serialize, Deserialize)]
+#[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 pub struct Written {
     cluster: ClusterId,
+    serial: u64,
     insecure_clients: bool,
+    lowest_peer_format: u32,
+    observer: Option<PublicKey>,
     nodes: Vec<Member>,
-    shards: Vec<ShardEntry>,
+    shards: Vec<Shard>,
+}
+
+#[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+struct Shard {
+    number: MembershipNumber,
+    /// The side that reads use.
+    #[serde(flatten)]
+    side: ShardEntry,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    moving: Option<Move>,
+}
+
+#[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+struct Move {
+    stage: MoveStage,
+    other_side: ShardEntry,
+}
+
+impl Shard {
+    fn of(membership: &Membership) -> Shard {
+        let entry = |side: &Side| ShardEntry {
+            replicas: side.replicas().into(),
+            notaries: side.notaries().into(),
+            rule: side.rule(),
+        };
+        Shard {
+            number: membership.number(),
+            side: entry(membership.side()),
+            moving: membership.moving().map(|(stage, it)| Move { stage, other_side: entry(it) }),
+        }
+    }
+
+    fn membership(&self, nodes: &[Position]) -> Result<Membership, String> {
+        let moving = match &self.moving {
+            Some(Move { stage, other_side }) => Some((*stage, other_side.side(nodes)?)),
+            None => None,
+        };
+        Membership::of(self.number, self.side.side(nodes)?, moving).map_err(|it| it.to_string())
+    }
 }
 
 impl From<Manifest> for Written {
-    fn from(Manifest { cluster, insecure_clients, nodes, memberships }: Manifest) -> Written {
-        let entry = |shard: &Membership| ShardEntry {
-            replicas: shard.replicas().into(),
-            notaries: shard.notaries().into(),
-            rule: shard.rule(),
-        };
+    fn from(manifest: Manifest) -> Written {
         Written {
-            cluster,
-            insecure_clients,
-            nodes,
-            shards: memberships.iter().map(entry).collect(),
+            cluster: manifest.cluster,
+            serial: manifest.serial,
+            insecure_clients: manifest.insecure_clients,
+            lowest_peer_format: manifest.lowest_peer_format,
+            observer: manifest.observer,
+            shards: manifest.memberships.iter().map(Shard::of).collect(),
+            nodes: manifest.nodes,
         }
     }
 }
@@ -37,7 +77,16 @@ impl TryFrom<Written> for Manifest {
     type Error = String;
 
     fn try_from(written: Written) -> Result<Manifest, String> {
-        Manifest::new(written.cluster, written.insecure_clients, written.nodes, &written.shards)
+        let nodes = positions_of(&written.nodes);
+        Ok(Manifest {
+            cluster: written.cluster,
+            serial: written.serial,
+            insecure_clients: written.insecure_clients,
+            lowest_peer_format: written.lowest_peer_format,
+            observer: written.observer,
+            memberships: for_each_shard(&written.shards, |shard| shard.membership(&nodes))?,
+            nodes: written.nodes,
+        })
     }
 }
 
@@ -45,5 +94,12 @@ impl TryFrom<Written> for Manifest {
 impl BorshSerialize for Manifest {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
         borsh::to_writer(writer, &Written::from(self.clone()))
+    }
+}
+
+impl BorshDeserialize for Manifest {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Manifest> {
+        let checked = Written::deserialize_reader(reader)?.try_into();
+        checked.map_err(|reason: String| io::Error::new(io::ErrorKind::InvalidData, reason))
     }
 }

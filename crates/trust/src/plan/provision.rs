@@ -14,7 +14,7 @@ use crate::{
         self,
         Visibility::{Public, Secret},
     },
-    folder::{self, OperatorKeys, node_dir},
+    folder::{self, ObserverKey, OperatorKeys, node_dir},
     keys::{self, PrivateKey},
     tls::clients::{self, CertificateAuthority},
 };
@@ -40,11 +40,13 @@ pub(super) fn write(dir: &Path, layout: Layout) -> Result<Manifest, Error> {
             sealing_key,
             digest_key,
         });
-        nodes.push(Member { key, rack: site.rack().into(), notary_only: site.notary_only });
+        nodes.push(Member::planned(key, site.rack().into(), site.notary_only));
         certified_keys.push(certified_key);
     }
-    let manifest =
+    let mut manifest =
         Manifest::new(cluster, insecure_clients, nodes, &shards).map_err(Error::Request)?;
+    let (observer_key, observer) = PrivateKey::generate_ed25519();
+    manifest.observer = Some(observer);
     let manifest = Verified::sign(manifest, cluster, &signer);
 
     let (client_ca_key, _) = clients::generate_key()?;
@@ -74,6 +76,7 @@ pub(super) fn write(dir: &Path, layout: Layout) -> Result<Manifest, Error> {
         write_shared(&dir, Some(site.listen()))
     })?;
 
+    ObserverKey { authority, key: observer_key }.save(dir, manifest.signed(), addresses.clone())?;
     let keys = OperatorKeys { cluster, signing_key, client_ca_key, certified_keys };
     files::write(&dir.join(folder::OPERATOR_KEYS), &files::to_json(&keys), Secret)?;
     write_shared(dir, None)?;

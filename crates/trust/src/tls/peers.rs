@@ -1,7 +1,7 @@
 //! Mutual TLS on the peer port, with raw public keys (RFC 7250) that the manifest pins.
 //! With no certificates there is no expiry date for the host's clock to play with.
 
-use std::{iter, net::Ipv4Addr, sync::Arc, time::Duration};
+use std::{net::Ipv4Addr, sync::Arc, time::Duration};
 
 use pawl_core::NodeId;
 use rustls::{
@@ -21,13 +21,16 @@ use crate::{Authority, Error, Manifest, PublicKey};
 pub enum Identity {
     Node(NodeId),
     Operator,
+    /// May look, and change nothing.
+    Observer,
 }
 
 /// One party's means of making and accepting links. Cheap to clone.
 #[derive(Clone)]
 pub struct PeerTls {
     own_key: Arc<CertifiedKey>,
-    node_keys: Arc<[PublicKey]>,
+    /// Indexed by node; `None` for a retired one.
+    node_keys: Arc<[Option<PublicKey>]>,
     members: Arc<Pins>,
     server: Arc<ServerConfig>,
 }
@@ -40,9 +43,15 @@ impl PeerTls {
     ) -> Result<PeerTls, Error> {
         let spki = key.public_key().ok_or(rustls::Error::NoCertificatesPresented)?.to_vec();
         let own_key = Arc::new(CertifiedKey::new(vec![spki.into()], key));
-        let node_keys: Arc<[PublicKey]> = manifest.nodes.iter().map(|node| node.key).collect();
-        let nodes = iter::zip(node_keys.iter().copied(), manifest.node_ids().map(Identity::Node));
-        let members = Arc::new(Pins::new(nodes.chain([(authority.operator, Identity::Operator)])));
+        let node_keys: Arc<[_]> =
+            manifest.nodes.iter().map(|node| (!node.retired).then_some(node.key)).collect();
+        let nodes = node_keys.iter().copied().zip(manifest.node_ids().map(Identity::Node));
+        let others = [
+            (Some(authority.operator), Identity::Operator),
+            (manifest.observer, Identity::Observer),
+        ];
+        let members = nodes.chain(others).filter_map(|(key, owner)| Some((key?, owner)));
+        let members = Arc::new(Pins::new(members));
 
         let mut server = ServerConfig::builder_with_details(PROVIDER.clone(), Arc::new(NoClock))
             .with_protocol_versions(VERSIONS)?
@@ -54,15 +63,17 @@ impl PeerTls {
         Ok(PeerTls { own_key, node_keys, members, server: Arc::new(server) })
     }
 
-    /// Begins a link whose handshake succeeds with any node of the manifest, or the operator.
+    /// Begins a link whose handshake succeeds with any node of the manifest that is not retired,
+    /// the operator or the observer.
     pub fn accept(&self) -> Result<ServerConnection, Error> {
         Ok(ServerConnection::new(self.server.clone())?)
     }
 
     /// Begins a link whose handshake succeeds with this node and no other.
     pub fn dial(&self, node: NodeId) -> Result<ClientConnection, Error> {
-        let key = self.node_keys.get(usize::from(node));
-        let key = key.ok_or_else(|| Error::Request(format!("the manifest has no node {node}")))?;
+        let key = self.node_keys.get(usize::from(node)).and_then(Option::as_ref);
+        let key =
+            key.ok_or_else(|| Error::Request(format!("node {node} is not in the cluster")))?;
         let own_key = AlwaysResolvesClientRawPublicKeys::new(self.own_key.clone());
         let mut config = ClientConfig::builder_with_details(PROVIDER.clone(), Arc::new(NoClock))
             .with_protocol_versions(VERSIONS)?
@@ -103,8 +114,8 @@ mod tests {
     fn showing_a_members_public_key_is_not_enough() {
         let dir = tempfile::tempdir().unwrap();
         plan(&PlanArgs::loopback(dir.path(), 5, 1, 7000)).unwrap();
-        let [honest, victim, liar] =
-            [0, 1, 2].map(|node| NodeFolder::open(&node_dir(dir.path(), node)).unwrap().peer_tls);
+        let [honest, victim, liar] = [0, 1, 2]
+            .map(|node| NodeFolder::open(&node_dir(dir.path(), node)).unwrap().peer_tls.clone());
         let forged = CertifiedKey::new(victim.own_key.cert.clone(), liar.own_key.key.clone());
         let liar = PeerTls { own_key: Arc::new(forged), ..liar };
 

@@ -63,7 +63,8 @@ fn an_unsound_membership_does_not_load() {
 
 #[test]
 fn adding_a_node_changes_no_membership() {
-    let manifest = Cluster::planned_with(|args| use_racks(args, "bbbcccdd")).node(0).manifest;
+    let manifest =
+        Cluster::planned_with(|args| use_racks(args, "bbbcccdd")).node(0).manifest.clone();
     let mut grown = manifest.clone().into_body();
     grown.nodes.push(Member { rack: "a".into(), ..grown.nodes[0].clone() });
     let grown: Manifest = serde_json::from_value(json!(grown)).unwrap();
@@ -77,7 +78,7 @@ fn another_clusters_files_are_refused() {
         let error = refusal(&ours, file, &theirs.read(&format!("node-0/{file}")));
         assert!(error.to_string().contains("it belongs to cluster"), "{error}");
     }
-    assert_ne!(ours.node(0).manifest.fingerprint(), theirs.node(0).manifest.fingerprint());
+    assert_ne!(*ours.node(0).manifest, *theirs.node(0).manifest);
 }
 
 #[test]
@@ -135,7 +136,7 @@ fn a_signature_holds_for_one_purpose_cluster_and_operator() {
 fn nodes_share_a_manifest_and_a_digest_key_but_no_sealing_key() {
     let cluster = Cluster::new();
     let (a, b) = (cluster.node(0), cluster.node(1));
-    assert_eq!(a.manifest.fingerprint(), b.manifest.fingerprint());
+    assert_eq!(*a.manifest, *b.manifest);
     assert_eq!(a.enclave.digest_key(), b.enclave.digest_key());
     assert_ne!(a.enclave.sealing_key(), b.enclave.sealing_key());
 }

@@ -27,7 +27,7 @@ fn an_explicit_placement_is_kept_as_given() {
         args.nodes = Some(6);
         use_placement(args, "[[5,4,3,2,1],[0,1,2,3,4]]");
     });
-    let manifest = cluster.node(0).manifest;
+    let manifest = cluster.node(0).manifest.clone();
     assert_eq!(manifest.replicas(0), [5, 4, 3, 2, 1]);
     assert!(manifest.shard_ids().filter(|&shard| manifest.replicas(shard).contains(&0)).eq([1]));
 }
@@ -131,7 +131,7 @@ fn each_entry_of_a_placement_gets_its_own_rule() {
                           {"replicas": [0,1,2,3,6], "notaries": [4,5,7]}]"#;
         use_placement(args, entries);
     });
-    let manifest = cluster.node(0).manifest;
+    let manifest = cluster.node(0).manifest.clone();
     let rules = manifest.memberships().iter().map(|shard| shard.rule());
     assert!(rules.eq([ByRack, Counted { write: 4 }, Counted { write: 4 }]));
     assert_eq!(manifest.membership(0).notaries(), [7, 5, 6]);

@@ -49,10 +49,10 @@ fn connect(client: &ClientSettings, host: &str, node: &NodeFolder) -> Result<(),
 #[test]
 fn members_know_each_other() {
     let cluster = Cluster::new();
-    let listener = cluster.node(3).peer_tls;
+    let listener = cluster.node(3).peer_tls.clone();
     for (dialler, identity) in [
-        (cluster.node(1).peer_tls, Identity::Node(1)),
-        (cluster.operator().peer_tls, Identity::Operator),
+        (cluster.node(1).peer_tls.clone(), Identity::Node(1)),
+        (cluster.operator().peer_tls.clone(), Identity::Operator),
     ] {
         let (out, back) = handshake(dialler.dial(3).unwrap(), listener.accept().unwrap()).unwrap();
         assert_eq!(dialler.identify(&out), Some(Identity::Node(3)));
@@ -66,8 +66,12 @@ fn members_know_each_other() {
 #[test]
 fn a_dialler_rejects_all_but_the_node_that_it_meant() {
     let (ours, theirs) = (Cluster::new(), Cluster::new());
-    let dialler = ours.node(0).peer_tls;
-    for answerer in [ours.node(2).peer_tls, ours.operator().peer_tls, theirs.node(1).peer_tls] {
+    let dialler = ours.node(0).peer_tls.clone();
+    for answerer in [
+        ours.node(2).peer_tls.clone(),
+        ours.operator().peer_tls.clone(),
+        theirs.node(1).peer_tls.clone(),
+    ] {
         let outcome = handshake(dialler.dial(1).unwrap(), answerer.accept().unwrap());
         assert_eq!(outcome.err(), Some(Refused::ByDialler(UNKNOWN_KEY)));
     }
@@ -77,14 +81,14 @@ fn a_dialler_rejects_all_but_the_node_that_it_meant() {
 #[test]
 fn a_listener_rejects_a_key_that_is_not_in_the_manifest() {
     let (ours, theirs) = (Cluster::new(), Cluster::new());
-    let mut manifest = theirs.operator().manifest.into_body();
+    let mut manifest = theirs.operator().manifest.clone().into_body();
     manifest.nodes[1] = ours.operator().manifest.nodes[1].clone();
     let mut file = serde_json::to_value(theirs.operator().sign(manifest)).unwrap();
     file["format"] = 2.into();
     for path in ["manifest.json", "node-0/manifest.json"] {
         theirs.write(path, &file.to_string());
     }
-    for intruder in [theirs.node(0).peer_tls, theirs.operator().peer_tls] {
+    for intruder in [theirs.node(0).peer_tls.clone(), theirs.operator().peer_tls.clone()] {
         let outcome = handshake(intruder.dial(1).unwrap(), ours.node(1).peer_tls.accept().unwrap());
         assert_eq!(outcome.err(), Some(Refused::ByListener(UNKNOWN_KEY)));
     }
@@ -93,7 +97,7 @@ fn a_listener_rejects_a_key_that_is_not_in_the_manifest() {
 #[test]
 fn a_recorded_handshake_cannot_be_replayed() {
     let cluster = Cluster::new();
-    let tls = cluster.node(1).peer_tls;
+    let tls = cluster.node(1).peer_tls.clone();
     let mut dialler: Connection = cluster.operator().peer_tls.dial(1).unwrap().into();
     let mut listener: Connection = tls.accept().unwrap().into();
     let mut recording = Vec::new();

@@ -14,7 +14,7 @@ const OLD_PLAN: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/format-1");
 #[test]
 fn an_old_plan_keeps_its_replicas_and_counted_quorums() {
     let dir = Path::new(OLD_PLAN);
-    let manifest = NodeFolder::open(&node_dir(dir, 0)).unwrap().manifest.into_body();
+    let manifest = NodeFolder::open(&node_dir(dir, 0)).unwrap().manifest.clone().into_body();
     let file: Value =
         serde_json::from_slice(&fs::read(dir.join("manifest.json")).unwrap()).unwrap();
     let placement: Vec<_> = manifest.memberships().iter().map(|shard| shard.replicas()).collect();

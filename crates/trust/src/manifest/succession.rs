@@ -1,0 +1,39 @@
+//! What may differ between one manifest and the next. Nodes skip manifests and rely on these rules.
+
+use super::{Manifest, Member, Written};
+
+impl Manifest {
+    /// Refuses, with the reason, a manifest that is unsound or may not follow `before`.
+    pub(crate) fn check_follows(&self, before: &Manifest) -> Result<(), String> {
+        if Manifest::try_from(Written::from(self.clone()))? != *self {
+            return Err("a membership gives a node another rack than the list of nodes".into());
+        }
+        if (self.cluster, self.insecure_clients) != (before.cluster, before.insecure_clients) {
+            return Err("the cluster's name and its clients' security are fixed".into());
+        }
+        if self.lowest_peer_format < before.lowest_peer_format {
+            return Err("the lowest peer format can only be raised".into());
+        }
+        for (node, old) in before.nodes.iter().enumerate() {
+            let is_same = |new: &Member| {
+                (new.key, &new.rack, new.notary_only) == (old.key, &old.rack, old.notary_only)
+                    && (new.retired || !old.retired)
+            };
+            if !self.nodes.get(node).is_some_and(is_same) {
+                return Err(format!("node {node} can be retired, but not changed or brought back"));
+            }
+        }
+        if self.nodes[before.nodes.len()..].iter().any(|added| added.addresses.is_none()) {
+            return Err("an added node needs addresses, or its peers could not find it".into());
+        }
+        for (shard, (new, old)) in self.memberships.iter().zip(&before.memberships).enumerate() {
+            if new != old && new.number() <= old.number() {
+                return Err(format!("shard {shard}: a new membership needs a higher number"));
+            }
+            if let Some(node) = new.members().iter().find(|&&node| self.is_retired(node)) {
+                return Err(format!("shard {shard}: its member, node {node}, cannot be retired"));
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,61 @@
+//! A manifest, with all that it takes to reach the nodes that it names.
+
+use std::{
+    path::{Path, PathBuf},
+    sync::Arc,
+};
+
+use rustls::sign::SigningKey;
+
+use crate::{Addresses, Authority, Error, Manifest, NodeAddresses, PeerTls, Signed, Verified};
+
+/// The cluster as one node, the operator or the observer knows it. A newer manifest gives a new one.
+#[derive(Clone)]
+pub struct Roster {
+    /// The folder that it was first read from.
+    pub dir: PathBuf,
+    pub authority: Authority,
+    pub manifest: Verified<Manifest>,
+    /// One for each node of the manifest: from `addresses.toml`, or else from the manifest.
+    pub addresses: Vec<NodeAddresses>,
+    pub peer_tls: PeerTls,
+    /// From `addresses.toml`, which may list nodes that this manifest has yet to hear of.
+    listed: Vec<NodeAddresses>,
+    own_key: Arc<dyn SigningKey>,
+}
+
+impl Roster {
+    /// `listed` is from the `addresses.toml` in `dir`.
+    pub(crate) fn new(
+        dir: &Path,
+        authority: Authority,
+        manifest: Verified<Manifest>,
+        listed: Vec<NodeAddresses>,
+        own_key: Arc<dyn SigningKey>,
+    ) -> Result<Roster, Error> {
+        let address = |node: usize| {
+            let reason = || format!("it lists {} nodes, and lacks node {node}", listed.len());
+            let found = listed.get(node).or(manifest.nodes[node].addresses.as_ref());
+            found.cloned().ok_or_else(|| Error::malformed(dir.join(Addresses::FILE), reason()))
+        };
+        Ok(Roster {
+            addresses: (0..manifest.nodes.len()).map(address).collect::<Result<_, _>>()?,
+            peer_tls: PeerTls::new(&manifest, &authority, Arc::clone(&own_key))?,
+            dir: dir.into(),
+            authority,
+            manifest,
+            listed,
+            own_key,
+        })
+    }
+
+    /// `None` unless the offer is newer and genuine. Only a newer one costs a signature check.
+    pub fn successor(&self, offered: Signed<Manifest>) -> Option<Roster> {
+        if offered.claimed().serial <= self.manifest.serial {
+            return None;
+        }
+        let manifest = offered.verify(&self.authority).ok()?;
+        let (listed, key) = (self.listed.clone(), Arc::clone(&self.own_key));
+        Roster::new(&self.dir, self.authority, manifest, listed, key).ok()
+    }
+}

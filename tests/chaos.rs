@@ -40,6 +40,8 @@ trials! {
 
     a_declared_rack_can_go_and_nothing_is_refused: "declared-rack", &[];
     a_zone_can_go_and_nothing_is_refused: "zone-outage", &[];
+    a_zone_can_go_under_the_library: "zone-outage --instances=8", &[];
+    the_library_rides_out_unreachable_machines: "unreachable", &[];
     a_write_on_two_disks_survives_the_rollback_of_both: "write-in-outage", &[];
     five_honest_disks_heal_with_no_operator: "all-five-honest", &[];
     five_disks_heal_with_three_rolled_back: "all-five-three-old", &[];

@@ -40,6 +40,9 @@ pub struct Args {
     /// A workload file, as for `pawl bench`, in place of the size's own
     #[arg(long, value_name = "FILE")]
     pub(crate) workload: Option<PathBuf>,
+    /// Put the load through the client library, as this many instances
+    #[arg(long, value_name = "COUNT")]
+    pub(crate) instances: Option<usize>,
     /// Where each scenario's HTML and JSON reports go, and after a failure its logs and history
     #[arg(long, default_value = "chaos-reports", value_name = "DIR")]
     pub(crate) out: PathBuf,

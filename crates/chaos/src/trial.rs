@@ -32,8 +32,9 @@ pub fn run(scenario: Scenario, args: &Args, interrupted: &AtomicBool) -> anyhow:
     layout.adopt(&cluster.status()?);
     let (shards, stem) = (layout.placement.len(), setting.file_stem());
     let keep_logs = || evidence::keep_logs(&args.out, &stem, &cluster);
-    let target = Target::new(cluster.nodes().map(|node| cluster.client_address(node)).collect());
-    let options = Options { seed: args.seed, ..Options::new(target, workload) };
+    let target = Target::new(cluster.advertised_addresses().into());
+    let options =
+        Options { seed: args.seed, way: scenario.way(args), ..Options::new(target, workload) };
     let preloaded = preload(&options).inspect_err(|_| drop(keep_logs()))?;
 
     let stage = Stage::new(&cluster, &layout, &options, args, interrupted);

@@ -50,6 +50,7 @@ pub struct Cluster {
     plan: Plan,
     processes: Vec<Mutex<Option<Child>>>,
     network: Network,
+    advertised: Vec<SocketAddr>,
     ports: Ports,
     folder: TempDir,
 }
@@ -86,6 +87,11 @@ impl Cluster {
 
     pub fn client_address(&self, node: usize) -> SocketAddr {
         self.ports.address(3 * node)
+    }
+
+    /// Where the nodes send clients: each one's client address, or a proxy in front of it.
+    pub fn advertised_addresses(&self) -> &[SocketAddr] {
+        &self.advertised
     }
 
     pub fn peer_address(&self, node: usize) -> SocketAddr {

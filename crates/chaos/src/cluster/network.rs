@@ -19,6 +19,8 @@ const POLL: Duration = Duration::from_millis(100);
 pub enum End {
     Node(usize),
     Operator,
+    /// Whoever dials the client addresses that the nodes advertise.
+    Clients,
 }
 
 /// The condition of one direction of a link.

@@ -31,6 +31,7 @@ pub struct Plan {
     /// Added to each `pawl node` command.
     pub node_args: Vec<String>,
     /// Links to and from these go through a proxy, so that [`Network`] can cut or slow them.
+    /// A node's client port has one only if both it and [`End::Clients`] are listed.
     pub proxied: Vec<End>,
 }
 
@@ -71,6 +72,7 @@ impl Cluster {
             plan: plan.clone(),
             processes: (0..plan.nodes).map(|_| None.into()).collect(),
             network: Network::default(),
+            advertised: Vec::new(),
             ports: plan
                 .base_port
                 .map_or_else(|| Ports::find(3 * plan.nodes), |p| Ok(Ports::at(p)))?,
@@ -94,6 +96,14 @@ impl Cluster {
         }
         cluster.operate(&args)?.success()?;
 
+        for node in cluster.nodes() {
+            let ends = [End::Clients, End::Node(node)];
+            let mut address = cluster.client_address(node);
+            if ends.iter().all(|end| plan.proxied.contains(end)) {
+                address = cluster.network.proxy(ends, address)?;
+            }
+            cluster.advertised.push(address);
+        }
         for dialler in cluster.nodes().map(End::Node).chain([End::Operator]) {
             cluster.route_through_proxies(dialler)?;
         }
@@ -103,10 +113,11 @@ impl Cluster {
     fn route_through_proxies(&mut self, dialler: End) -> anyhow::Result<()> {
         let dir = match dialler {
             End::Node(node) => self.node_dir(node),
-            End::Operator => self.dir(),
+            End::Operator | End::Clients => self.dir(),
         };
         let mut addresses = Addresses::load(&dir)?;
         for node in self.nodes() {
+            addresses.nodes[node].client = self.advertised[node].into();
             let ends = [dialler, End::Node(node)];
             if ends[0] != ends[1] && ends.iter().any(|end| self.plan.proxied.contains(end)) {
                 let target = self.peer_address(node);

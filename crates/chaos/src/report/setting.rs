@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use pawl_bench::Workload;
+use pawl_bench::{Way, Workload};
 use serde::Serialize;
 
 use crate::Args;
@@ -23,6 +23,7 @@ pub struct Setting {
     nodes: usize,
     shards: usize,
     workload: Workload,
+    way: Way,
 }
 
 impl Setting {
@@ -41,13 +42,15 @@ impl Setting {
             nodes: layout.nodes,
             shards: args.size.shards(),
             workload: workload.clone(),
+            way: scenario.way(args),
         }
     }
 
     pub fn file_stem(&self) -> String {
         let Self { scenario, size, layout, write_quorum, seed, .. } = self;
         let rule = write_quorum.map_or(format!("{layout:?}"), |count| format!("w{count}"));
-        format!("{scenario}-{size:?}-{rule}-seed{seed}").to_lowercase()
+        let way = if self.way == Way::Stock { "" } else { "-library" };
+        format!("{scenario}-{size:?}-{rule}{way}-seed{seed}").to_lowercase()
     }
 }
 
@@ -60,6 +63,10 @@ impl fmt::Display for Setting {
              {quorums}, seed {seed}",
             workload.keys(),
             workload.requests_per_s(),
-        )
+        )?;
+        match self.way {
+            Way::Library { instances } => write!(f, ", {instances} instances of the library"),
+            _ => Ok(()),
+        }
     }
 }

@@ -12,11 +12,12 @@ mod rack;
 mod random;
 mod restart_loop;
 mod stale_majority;
+mod unreachable;
 
 use std::time::Duration;
 
 use clap::ValueEnum;
-use pawl_bench::Workload;
+use pawl_bench::{Way, Workload};
 
 use crate::Args;
 use crate::cluster::{Disk, End};
@@ -35,6 +36,8 @@ pub enum Scenario {
     DeclaredRack,
     /// One of three zones loses power and returns rolled back: nothing is refused
     ZoneOutage,
+    /// A node, then a zone, is frozen, silent or cut off: the library fails no read and no PAWL.SET
+    Unreachable,
     /// Writes reach only two replicas while the rack is off, and both of those roll back
     WriteInOutage,
     /// All five replicas of 30% of the shards lose power, and heal from their notaries
@@ -81,6 +84,7 @@ impl Scenario {
             Self::RackEvent | Self::UndeclaredRack => rack::with_old_disks(stage),
             Self::RackEventEmpty => rack::with_empty_disks(stage),
             Self::DeclaredRack | Self::ZoneOutage => rack::declared(stage),
+            Self::Unreachable => unreachable::play(stage),
             Self::WriteInOutage => rack::write_in_outage(stage),
             Self::AllFiveHonest => all_five::with_honest_disks(stage),
             Self::AllFiveThreeOld => all_five::with_three_old_disks(stage),
@@ -114,7 +118,7 @@ impl Scenario {
             | Self::TotalRollback => Some(Shape::Counted),
             Self::UndeclaredRack => Some(Shape::Undeclared),
             Self::DeclaredRack | Self::WriteInOutage => Some(Shape::Rack),
-            Self::ZoneOutage => Some(Shape::Zones),
+            Self::ZoneOutage | Self::Unreachable => Some(Shape::Zones),
             Self::AllFiveHonest
             | Self::AllFiveThreeOld
             | Self::AllFiveLoop
@@ -142,8 +146,17 @@ impl Scenario {
                 vec![End::Operator]
             }
             Self::Random => layout.rack.iter().copied().map(End::Node).collect(),
+            Self::Unreachable => {
+                layout.rack.iter().copied().map(End::Node).chain([End::Clients]).collect()
+            }
             _ => Vec::new(),
         }
+    }
+
+    pub fn way(self, args: &Args) -> Way {
+        const INSTANCES: usize = 16;
+        let instances = args.instances.or((self == Self::Unreachable).then_some(INSTANCES));
+        instances.map_or(Way::Stock, |instances| Way::Library { instances })
     }
 
     pub fn adapt(self, mut workload: Workload) -> Workload {

@@ -2,6 +2,7 @@
 
 use std::fmt;
 use std::ops::Range;
+use std::time::Duration;
 
 use pawl_bench::{Class, Ending, Recording, Sample, Stats};
 
@@ -24,6 +25,8 @@ pub enum Wanted {
     Service { except_at: Vec<usize> },
     /// Every request was answered, unless it was under way on one of the `lost` nodes as they went.
     Unbroken { lost: Vec<usize>, back_ns: u64 },
+    /// Every request that is safe to repeat was answered: all but plain writes.
+    SafeRequests,
 }
 
 impl Demand {
@@ -48,10 +51,11 @@ impl Demand {
                 Finding::new(None, percent >= 99.0, text)
             }
             Wanted::Service { except_at } => {
-                let mut all = stats(&|sample| !except_at.contains(&sample.node.into()));
-                let cut = all.endings.remove(&Ending::Disconnected).unwrap_or(0);
+                let counts = |sample: &Sample| !except_at.contains(&sample.node.into());
+                let mut all = stats(&|sample| counts(sample) && !lost_its_node(sample));
+                let cut = stats(&|sample| counts(sample) && lost_its_node(sample)).failed;
                 all.endings.remove(&Ending::Stale);
-                let (served, refused) = (all.served, all.failed - cut);
+                let (served, refused) = (all.served, all.failed);
                 let mut text =
                     format!("{count} shards served {served} requests and failed {refused} {when}");
                 if refused > 0 {
@@ -66,14 +70,32 @@ impl Demand {
                 let cut = self.cut(load, shard_count).expect("it is this kind of demand");
                 Finding::new(None, cut.is_clean(), format!("{when}, {cut}"))
             }
+            Wanted::SafeRequests => {
+                let [reads, versioned, plain] =
+                    [Class::Read, Class::VersionedWrite, Class::PlainWrite]
+                        .map(|class| stats(&|sample| sample.class == class));
+                let covered = self.covers(shard_count);
+                let seconds = load.timeline(Duration::from_secs(1), |sample| {
+                    sample.class == Class::Read && covered(sample)
+                });
+                let worst_us = seconds.iter().map(|second| second.latency.p99_us).max();
+                let text = format!(
+                    "{when}, {}; {}; {}; read p99 was {:.1} ms in the worst second",
+                    tell("reads", &reads),
+                    tell("versioned writes", &versioned),
+                    tell("plain writes", &plain),
+                    worst_us.unwrap_or(0) as f64 / 1e3,
+                );
+                Finding::new(None, is_clean(&reads) && is_clean(&versioned), text)
+            }
         }
     }
 
     fn cut(&self, load: &Recording, shard_count: usize) -> Option<Cut> {
         let Wanted::Unbroken { lost, back_ns } = &self.wanted else { return None };
         let was_under_way = |sample: &Sample| {
-            sample.ending == Ending::Disconnected
-                && lost.contains(&sample.node.into())
+            lost_its_node(sample)
+                && (lost.contains(&sample.node.into()) || sample.node == Sample::NOWHERE)
                 && sample.ended_ns() < *back_ns
         };
         let [reads, writes] = [false, true].map(|is_write| {
@@ -85,11 +107,34 @@ impl Demand {
     }
 
     fn stats(&self, load: &Recording, shard_count: usize, also: &dyn Fn(&Sample) -> bool) -> Stats {
-        let chosen: Vec<bool> = (0..shard_count).map(|at| self.shards.contains(&at)).collect();
-        load.stats(|s| {
-            self.during_ns.contains(&s.due_ns) && chosen[s.shard(shard_count)] && also(s)
-        })
+        let covered = self.covers(shard_count);
+        load.stats(|sample| covered(sample) && also(sample))
     }
+
+    fn covers(&self, shard_count: usize) -> impl Fn(&Sample) -> bool {
+        let chosen: Vec<bool> = (0..shard_count).map(|at| self.shards.contains(&at)).collect();
+        move |sample| self.during_ns.contains(&sample.due_ns) && chosen[sample.shard(shard_count)]
+    }
+}
+
+/// Whether it ended as a request does whose node goes down under it. The library tries again with
+/// all but a plain write, and does not say which node it chose.
+fn lost_its_node(sample: &Sample) -> bool {
+    match sample.node {
+        Sample::NOWHERE => (sample.class, sample.ending) == (Class::PlainWrite, Ending::Uncertain),
+        _ => sample.ending == Ending::Disconnected,
+    }
+}
+
+fn is_clean(stats: &Stats) -> bool {
+    stats.served > 0 && stats.failed == 0
+}
+
+fn tell(name: &str, Stats { served, failed, endings, latency }: &Stats) -> String {
+    let kinds = if *failed > 0 { format!(" {endings:?}") } else { String::new() };
+    let (all, [p99, max]) =
+        (served + failed, [latency.p99_us, latency.max_us].map(|us| us as f64 / 1e3));
+    format!("{failed} of {all} {name} failed{kinds} (p99 {p99:.1} ms, slowest {max:.0} ms)")
 }
 
 /// What one outage and its recovery did to the load.
@@ -112,21 +157,13 @@ pub fn worst_cut(demands: &[Demand], load: &Recording, shard_count: usize) -> Op
 
 impl Cut {
     fn is_clean(&self) -> bool {
-        [&self.reads, &self.writes].iter().all(|stats| stats.served > 0 && stats.failed == 0)
+        is_clean(&self.reads) && is_clean(&self.writes)
     }
 }
 
 impl fmt::Display for Cut {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        for (name, stats) in [("reads", &self.reads), ("writes", &self.writes)] {
-            let Stats { served, failed, endings, latency } = stats;
-            write!(f, "{failed} of {} {name} failed", served + failed)?;
-            if *failed > 0 {
-                write!(f, " {endings:?}")?;
-            }
-            let [p99, max] = [latency.p99_us, latency.max_us].map(|us| us as f64 / 1e3);
-            write!(f, " (p99 {p99:.1} ms, slowest {max:.0} ms); ")?;
-        }
+        write!(f, "{}; {}; ", tell("reads", &self.reads), tell("writes", &self.writes))?;
         write!(f, "{} more had been sent to the nodes that were lost", self.under_way)
     }
 }

@@ -2,9 +2,10 @@
 
 use std::fs::File;
 use std::io::Write;
+use std::net::TcpStream;
 use std::process::Command;
 
-use pawl_chaos::cluster::{Cluster, Plan};
+use pawl_chaos::cluster::{Cluster, Plan, Ports};
 use rustix::pty::{OpenptFlags, ioctl_tiocgptpeer, openpt, unlockpt};
 use serde_json::Value;
 
@@ -41,6 +42,26 @@ fn the_library_yields_a_checked_history() {
     let closed =
         checked_report(&cluster, &format!("{slow} --instances 3 --closed-loop --pipeline 4"));
     assert!(rate(&closed) > 20.0);
+}
+
+#[test]
+fn proxies_yield_a_checked_history() {
+    let (cluster, ports) = (launch_with_tls(), Ports::find(2).unwrap());
+    let addresses = [0, 1].map(|offset| ports.address(offset).to_string());
+    let start = |address: &String| {
+        let proxy = cluster.begin(&["proxy", "--threads=2", "--listen", address]).unwrap();
+        eventually("the proxy to listen", || TcpStream::connect(address).is_ok());
+        proxy
+    };
+    let _proxies = addresses.each_ref().map(start);
+    let flags = format!("--connections 40 --proxies {}", addresses.join(","));
+    let report = checked_report(&cluster, &format!("{LOAD} {flags}"));
+    let costs = &report["costs"];
+    assert_eq!(costs["proxies"]["connections_of_each"], serde_json::json!([20, 20]));
+    assert!(costs["proxies"]["cores"].as_f64() > Some(0.0), "{costs}");
+    // Every read shows in the counts, whichever thread of whichever proxy served it.
+    let ways = ["peeked", "relayed", "shared"].map(|way| costs["library"][way].as_u64().unwrap());
+    assert!(Some(ways.iter().sum()) > report["read"]["served"].as_u64().map(|all| all * 3 / 4));
 }
 
 #[test]

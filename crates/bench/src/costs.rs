@@ -7,7 +7,7 @@ use std::thread;
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use pawl_client::Client;
+use pawl_client::{Client, Stats};
 use pawl_resp::client::Reply;
 use serde::{Serialize, Serializer};
 
@@ -36,7 +36,7 @@ pub struct ServerCost {
     pub library: LibraryCounts,
 }
 
-/// In the order of [`LibraryCounts::NAMES`].
+/// In the order of [`LibraryCounts::names`].
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct LibraryCounts(pub [u64; 6]);
 
@@ -71,7 +71,7 @@ impl ServerCost {
             cpu_ns: rise("used_cpu").or_else(as_redis_has_it).map(|seconds| (seconds * 1e9) as u64),
             // The connection that asks is not the load's.
             connections: before.get("connected_clients").map(|count| (count - 1.0) as u64),
-            library: LibraryCounts(LibraryCounts::NAMES.map(|it| rise(it).unwrap_or(0.0) as u64)),
+            library: LibraryCounts(LibraryCounts::names().map(|it| rise(it).unwrap_or(0.0) as u64)),
         })
     }
 }
@@ -91,16 +91,16 @@ fn info_at(session: &mut Session, time_ns: u64) -> Option<BTreeMap<String, f64>>
 }
 
 impl LibraryCounts {
-    pub const NAMES: [&str; 6] =
-        ["peeked", "relayed", "shared", "follow_ups", "hedges", "hedges_withheld"];
+    pub fn names() -> [&'static str; 6] {
+        Stats::default().counts.named().map(|(name, _)| name)
+    }
 
     pub(crate) fn of(client: &Client) -> Self {
-        let it = client.stats().counts;
-        Self([it.peeked, it.relayed, it.shared, it.follow_ups, it.hedges, it.hedges_withheld])
+        Self(client.stats().counts.named().map(|(_, count)| count))
     }
 
     pub fn named(self) -> impl Iterator<Item = (&'static str, u64)> {
-        Self::NAMES.into_iter().zip(self.0)
+        Self::names().into_iter().zip(self.0)
     }
 }
 

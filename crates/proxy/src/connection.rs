@@ -16,7 +16,7 @@ use pawl_trust::Address;
 use tokio::io::ReadBuf;
 
 use crate::listener::{Socket, Stream};
-use crate::worker::Worker;
+use crate::worker::{self, Worker};
 
 const READ_BYTES: usize = 16 << 10;
 /// What a connection keeps between requests: enough for ordinary ones to allocate nothing here.
@@ -35,6 +35,7 @@ pub(crate) struct Connection {
 /// The proxy as one session sees it. The session bounds how many operations it begins.
 struct Operations {
     worker: Arc<Worker>,
+    all_workers: Arc<[Arc<Worker>]>,
     /// Where the client reached the proxy.
     address: Address,
     /// Oldest first, each with the session's ticket. Replies go out in order, so only the first
@@ -44,11 +45,16 @@ struct Operations {
 
 impl Connection {
     /// It counts among the worker's connections until it is dropped.
-    pub fn new(worker: Arc<Worker>, id: u64, address: Address) -> Connection {
+    pub fn new(
+        worker: Arc<Worker>,
+        all_workers: Arc<[Arc<Worker>]>,
+        id: u64,
+        address: Address,
+    ) -> Connection {
         worker.connections.fetch_add(1, Relaxed);
         Connection {
             session: Session::new(id),
-            operations: Operations { worker, address, running: VecDeque::new() },
+            operations: Operations { worker, all_workers, address, running: VecDeque::new() },
             output: Vec::new(),
             is_finished: false,
             is_busy: false,
@@ -169,9 +175,11 @@ impl Server for Operations {
 
     fn facts(&self) -> Vec<(&'static str, String)> {
         let stats = self.worker.client().map(Client::stats).unwrap_or_default();
-        vec![
+        let mut facts = vec![
             ("proxy_nodes", stats.nodes.to_string()),
             ("proxy_nodes_connected", stats.connected.to_string()),
-        ]
+        ];
+        facts.extend(worker::totals(&self.all_workers));
+        facts
     }
 }

@@ -53,8 +53,8 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
             (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
         let listener = Listener::bind(&args.listen, args.allow_remote)?;
         let threads = start_threads(args.threads.get())?;
-        let workers: Vec<Arc<Worker>> = threads.iter().map(|_| Arc::default()).collect();
-        for (thread, worker) in threads.iter().zip(&workers) {
+        let workers: Arc<[Arc<Worker>]> = threads.iter().map(|_| Arc::default()).collect();
+        for (thread, worker) in threads.iter().zip(workers.iter()) {
             thread.spawn(Arc::clone(worker).connect(config.clone()));
         }
         let room = room_for_clients(config.addresses.len() * workers.len());
@@ -96,15 +96,23 @@ fn room_for_clients(links: usize) -> usize {
 }
 
 /// Gives each new connection to the worker that has fewest.
-async fn accept(listener: Listener, threads: &[Handle], workers: &[Arc<Worker>], limit: usize) {
+async fn accept(
+    listener: Listener,
+    threads: &[Handle],
+    workers: &Arc<[Arc<Worker>]>,
+    limit: usize,
+) {
     let load = |worker: &Arc<Worker>| worker.connections.load(Relaxed);
     for id in 1.. {
         match listener.accept().await {
             Ok((socket, _)) if workers.iter().map(load).sum::<usize>() >= limit => socket.refuse(),
             Ok((socket, address)) => {
-                let idlest = threads.iter().zip(workers).min_by_key(|(_, worker)| load(worker));
+                let idlest =
+                    threads.iter().zip(workers.iter()).min_by_key(|(_, worker)| load(worker));
                 let (thread, worker) = idlest.expect("there is at least one worker");
-                thread.spawn(Connection::new(Arc::clone(worker), id, address).serve(socket));
+                let connection =
+                    Connection::new(Arc::clone(worker), Arc::clone(workers), id, address);
+                thread.spawn(connection.serve(socket));
             }
             Err(error) => {
                 tracing::debug!(%error, "cannot accept a client");

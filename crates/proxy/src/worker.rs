@@ -1,11 +1,14 @@
 //! One thread's way to the cluster, and what its local connections share.
 
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use pawl_client::{Client, Config};
+use pawl_core::DirectCounts;
+use rustix::time::{ClockId, clock_gettime};
 use tokio::sync::SetOnce;
 use tokio::time::{sleep, timeout};
 
@@ -59,4 +62,21 @@ impl Worker {
     pub async fn await_first_attempt(&self) {
         timeout(FIRST_ATTEMPT_WAIT, self.has_tried.wait()).await.ok();
     }
+}
+
+/// What `INFO` says of the whole process.
+pub(crate) fn totals(workers: &[Arc<Worker>]) -> Vec<(&'static str, String)> {
+    let mut counts = DirectCounts::default().named();
+    for client in workers.iter().filter_map(|worker| worker.client()) {
+        let more = client.stats().counts.named();
+        counts.iter_mut().zip(more).for_each(|((_, count), (_, more))| *count += more);
+    }
+    let clients: usize = workers.iter().map(|worker| worker.connections.load(Relaxed)).sum();
+    let cpu = clock_gettime(ClockId::ProcessCPUTime);
+    let mut facts = vec![
+        ("connected_clients", clients.to_string()),
+        ("used_cpu", format!("{}.{:09}", cpu.tv_sec, cpu.tv_nsec)),
+    ];
+    facts.extend(counts.map(|(name, count)| (name, count.to_string())));
+    facts
 }

@@ -59,6 +59,19 @@ pub struct DirectCounts {
     pub hedges_withheld: u64,
 }
 
+impl DirectCounts {
+    pub fn named(self) -> [(&'static str, u64); 6] {
+        [
+            ("peeked", self.peeked),
+            ("relayed", self.relayed),
+            ("shared", self.shared),
+            ("follow_ups", self.follow_ups),
+            ("hedges", self.hedges),
+            ("hedges_withheld", self.hedges_withheld),
+        ]
+    }
+}
+
 /// What a task uses to take a step.
 struct Context<'a> {
     id: CallId,

@@ -94,7 +94,11 @@ async fn open(
     loop {
         match parse_reply(&input).map_err(io::Error::other)? {
             Some((Reply::Bulk(welcome), _)) => {
-                return Ok(Ok((stream, borsh::from_slice(welcome)?)));
+                let welcome: Welcome = borsh::from_slice(welcome)?;
+                if welcome.memberships.is_empty() {
+                    return Err(io::Error::new(io::ErrorKind::InvalidData, "it names no shard"));
+                }
+                return Ok(Ok((stream, welcome)));
             }
             Some((Reply::Error(text), _)) => return Ok(Err(String::from_utf8_lossy(text).into())),
             Some((_, length)) => drop(input.drain(..length)),

@@ -138,7 +138,11 @@ impl Driver {
         self.find_silent(now, &mut failed);
         let is_open = self.take_requests(now, context);
         loop {
-            failed.drain(..).for_each(|(node, error)| self.on_failed(node, &error, now));
+            for (node, error) in failed.drain(..) {
+                self.on_failed(node, &error, now);
+                // The new dial wakes nobody until `dials` has been polled with it inside.
+                context.waker().wake_by_ref();
+            }
             self.core.before_sending();
             self.links.flush(&mut failed);
             if failed.is_empty() {
@@ -218,6 +222,13 @@ impl Driver {
 
     fn on_dialled(&mut self, node: NodeId, failures: u32, dialled: Dialled) {
         match dialled {
+            // Its replies would be judged by quorums that are not its own.
+            Ok((_, welcome)) if !self.is_of_one_plan(&welcome) => {
+                tracing::warn!(
+                    node,
+                    "a node follows another plan than the one this client began with"
+                )
+            }
             // An address may lead to the wrong node, which must not then be counted twice.
             Ok((stream, welcome)) if welcome.node == node => {
                 self.learn_addresses(&welcome);
@@ -232,6 +243,15 @@ impl Driver {
             }
         }
         self.dial(node, failures.saturating_add(1));
+    }
+
+    /// A move gives a membership a new number, so two of one number are never different.
+    fn is_of_one_plan(&self, welcome: &Welcome) -> bool {
+        let (ours, theirs) = (self.core.memberships(), &welcome.memberships);
+        let agree = |(one, other): (&Membership, &Membership)| {
+            one.number() != other.number() || one == other
+        };
+        ours.len() == theirs.len() && ours.iter().zip(theirs).all(agree)
     }
 
     fn learn_addresses(&mut self, welcome: &Welcome) {

@@ -129,6 +129,9 @@ impl Link {
             && let Poll::Ready(length) =
                 self.stream.as_mut().poll_write(context, &self.output[sent..])?
         {
+            if length == 0 {
+                return Err(io::ErrorKind::WriteZero.into());
+            }
             sent += length;
         }
         self.output.drain(..sent);

@@ -23,6 +23,8 @@ pub const DIRECT_FORMAT: &str = "1";
 const MAX_CALL_BYTES: usize = 5 << 10;
 /// With values of 4 KB, this holds a connection to about 16 MB under way.
 const MAX_CALLS: usize = 4_096;
+/// A listing has no limit on its length. This is what four of the longest `PAWL.SCAN`s ask for.
+const MAX_LISTINGS: usize = 256;
 
 /// What a node tells a client that has entered this protocol.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -49,11 +51,16 @@ pub trait Replicas {
 
 /// One direct client's calls that are still to be answered, by ticket.
 #[derive(Default)]
-pub(crate) struct Direct(Slab<(CallId, Pending)>);
+pub(crate) struct Direct {
+    calls: Slab<(CallId, Pending)>,
+    listings: usize,
+}
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Pending {
+    FollowUp,
     Read,
+    Listing,
     Write,
 }
 
@@ -92,7 +99,7 @@ impl Welcome {
 
 impl Direct {
     pub fn unanswered(&self) -> usize {
-        self.0.len()
+        self.calls.len()
     }
 
     /// Deals with the first call in `input` and returns its length, if it has all come. After an
@@ -117,7 +124,9 @@ impl Direct {
             let moved = CallReply::Moved(shard, Box::new(node.membership(shard).clone()));
             encode_frame(out, &(id, moved));
         }
-        let has_room = self.0.len() < MAX_CALLS;
+        let is_listing = matches!(ask, Ask::Run(Operation::List { .. }));
+        let has_room =
+            self.calls.len() < MAX_CALLS && !(is_listing && self.listings >= MAX_LISTINGS);
         let refusal = |failure| CallReply::Ran(Outcome::Failed(failure));
         let reply = match ask {
             Ask::Peek { key, wants_value } => {
@@ -127,18 +136,22 @@ impl Direct {
                 if let Some(Some(Peeked { reading, is_settling, .. })) = &mut peeked {
                     *is_settling &= has_room;
                     if *is_settling {
-                        let ticket = self.0.insert((id, Pending::Read)) as u32;
+                        let ticket = self.calls.insert((id, Pending::FollowUp)) as u32;
                         replicas.watch(ticket, shard, key, reading.exposed.highest());
                     }
                 }
                 CallReply::Peeked(peeked.flatten())
             }
             Ask::Run(operation) if !is_permitted(&operation, login) => refusal(Failure::Forbidden),
-            Ask::Run(_) if !has_room => refusal(Failure::Overloaded),
+            Ask::Run(_) if !has_room || server.shed() => refusal(Failure::Overloaded),
             Ask::Run(operation) => {
-                let is_write = matches!(operation, Operation::Write { .. });
-                let pending = if is_write { Pending::Write } else { Pending::Read };
-                server.submit(self.0.insert((id, pending)) as u32, shard, operation);
+                let pending = match operation {
+                    Operation::Read { .. } => Pending::Read,
+                    Operation::List { .. } => Pending::Listing,
+                    Operation::Write { .. } => Pending::Write,
+                };
+                self.listings += usize::from(is_listing);
+                server.submit(self.calls.insert((id, pending)) as u32, shard, operation);
                 return Ok(Some(length));
             }
         };
@@ -154,10 +167,14 @@ impl Direct {
         login: &Login,
         out: &mut Vec<u8>,
     ) {
-        let (id, pending) = self.0.remove(ticket as usize);
+        let (id, pending) = self.calls.remove(ticket as usize);
+        self.listings -= usize::from(pending == Pending::Listing);
+        let is_revoked = login.require().is_err();
         let reply = match reply {
             None => return,
-            Some(_) if pending == Pending::Read && login.require().is_err() => {
+            // A write and its peek have one id, so a refusal here would be taken for the write's.
+            Some(_) if is_revoked && pending == Pending::FollowUp => return,
+            Some(_) if is_revoked && pending != Pending::Write => {
                 CallReply::Ran(Outcome::Failed(Failure::Withdrawn))
             }
             Some(CallReply::Ran(Outcome::Listed(mut keys))) => {

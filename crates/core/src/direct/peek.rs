@@ -61,7 +61,8 @@ impl Peek {
             set.remove(from);
         }
         let peeked = peeked.filter(|it| it.membership == context.membership.number());
-        if let Some(Peeked { epoch, reading, is_settling, .. }) = peeked {
+        if let Some(Peeked { epoch, mut reading, is_settling, .. }) = peeked {
+            reading.settled.take_if(|record| record.is_bare());
             if is_settling {
                 self.settling.insert(from);
             }

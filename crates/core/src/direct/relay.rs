@@ -6,7 +6,7 @@
 
 use super::{Ask, Context};
 use crate::voters::Voters;
-use crate::{Failure, Micros, NodeId, Operation, Outcome};
+use crate::{Failure, Micros, NodeId, Operation, Outcome, Record};
 
 /// Long enough for a flush and three round trips, so that a second copy means a fault.
 const HEDGE_AFTER: Micros = 100_000;
@@ -63,7 +63,7 @@ impl Relay {
             return;
         }
         self.awaited.remove(from);
-        match outcome {
+        match outcome.filter(|outcome| self.may_end_in(outcome)) {
             None | Some(Outcome::Failed(Failure::Uncertain)) => self.is_in_doubt = true,
             Some(Outcome::Failed(Failure::NoQuorum | Failure::Withdrawn)) => {}
             Some(outcome) => {
@@ -116,6 +116,19 @@ impl Relay {
 
     fn version(&self) -> u64 {
         if let Operation::Write { version, .. } = self.operation { version } else { 0 }
+    }
+
+    /// The caller is never given an outcome of the wrong kind, whatever comes from the network.
+    fn may_end_in(&self, outcome: &Outcome) -> bool {
+        match (&self.operation, outcome) {
+            (Operation::Read { .. }, Outcome::Read(record)) => {
+                !record.as_ref().is_some_and(Record::is_bare)
+            }
+            (Operation::Write { .. }, Outcome::Written { .. } | Outcome::Stale { .. })
+            | (Operation::List { .. }, Outcome::Listed(_))
+            | (_, Outcome::Failed(_)) => true,
+            _ => false,
+        }
     }
 
     fn may_repeat(&self) -> bool {

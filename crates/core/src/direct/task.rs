@@ -1,8 +1,8 @@
 //! One operation of a direct client, from its first calls to its outcome.
 //!
-//! A read peeks, and is relayed to a node only if that gives no answer. A write is relayed. A
-//! versioned write peeks as well: that shows at once if its coordinator is dead, and it tells what
-//! a refusal means if there has to be a second copy.
+//! A read peeks, and is relayed to a node only if that gives no answer. A write is relayed, and
+//! peeks as well: that shows if its coordinator is dead, and it tells what a refusal means if there
+//! has to be a second copy.
 
 use smallvec::SmallVec;
 
@@ -33,7 +33,7 @@ impl Task {
             Operation::Read { key } => {
                 (Some(key.clone()), Some(Peek::begin(key, true, None, context)), None)
             }
-            Operation::Write { ref key, version: 1.., .. } => {
+            Operation::Write { ref key, .. } => {
                 let (key, relay) = (key.clone(), Relay::begin(operation, context));
                 (None, Some(Peek::begin(key, false, relay.coordinator(), context)), Some(relay))
             }
@@ -70,6 +70,10 @@ impl Task {
     }
 
     pub fn on_timeout(&mut self, context: &mut Context) {
+        // A copy that left now could only turn a clean refusal into an uncertain one.
+        if self.is_over(context.now) {
+            return;
+        }
         let (now, is_due) =
             (context.now, |due_at: Option<Micros>, now| due_at.is_some_and(|at| at <= now));
         if let Some(peek) = self.peek.as_mut().filter(|peek| is_due(peek.due_at, now)) {
@@ -104,10 +108,9 @@ impl Task {
         }
         let is_peeking = self.peek.as_ref().is_some_and(|peek| peek.due_at.is_some());
         let outcome = self.relay.as_ref().and_then(|relay| relay.outcome(is_peeking));
-        let is_over = context.now.abs_diff(self.started) >= LONGEST_WAIT;
         let give_up =
             || self.relay.as_ref().map_or(Outcome::Failed(Failure::NoQuorum), |it| it.give_up());
-        outcome.or_else(|| is_over.then(give_up))
+        outcome.or_else(|| self.is_over(context.now).then(give_up))
     }
 
     pub fn due_at(&self) -> Micros {
@@ -117,5 +120,9 @@ impl Task {
             .into_iter()
             .flatten()
             .fold(self.started.saturating_add(LONGEST_WAIT), Micros::min)
+    }
+
+    fn is_over(&self, now: Micros) -> bool {
+        now.abs_diff(self.started) >= LONGEST_WAIT
     }
 }

@@ -114,7 +114,10 @@ impl pawl_resp::Replicas for Serving<'_> {
         if self.desk.node.reach.is_cut_off_from(shard) {
             return None;
         }
-        self.desk.node.shards.peek(shard, key, wants_value)
+        let Desk { node, access, .. } = &*self.desk;
+        // The login was checked before the peek. Since then another thread may have learnt of its
+        // revocation, and stored a later write.
+        node.shards.peek(shard, key, wants_value).filter(|_| node.access_serial() == access.serial)
     }
 
     fn watch(&mut self, ticket: u32, shard: ShardId, key: Key, tag: Tag) {

@@ -6,7 +6,7 @@ use tempfile::TempDir;
 use crate::node::Client;
 
 /// A client of a cluster whose user `app` has this role under `m:`, and that user's password.
-fn secured(role: Role) -> (Client, String, OperatorFolder, TempDir) {
+pub fn secured(role: Role) -> (Client, String, OperatorFolder, TempDir) {
     let temporary = TempDir::new().unwrap();
     let dir = temporary.path().join("plan");
     plan(&PlanArgs::loopback(&dir, 5, 1, 7000)).unwrap();

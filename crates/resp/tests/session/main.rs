@@ -1,6 +1,7 @@
 //! Sessions driven through their public interface, against registers in a map.
 
 mod commands;
+mod direct;
 mod hostile;
 mod logins;
 mod node;

@@ -2,9 +2,9 @@
 
 use std::collections::HashMap;
 
-use pawl_core::{Key, Membership, NodeId, Operation, Outcome, Record, ShardId, Tag};
+use pawl_core::{Key, Membership, NodeId, Operation, Outcome, Peeked, Record, ShardId, Tag};
 use pawl_resp::client::encode_command;
-use pawl_resp::{Identity, Isolation, Server, Session, Topology, shard_of, slot};
+use pawl_resp::{Identity, Isolation, Replicas, Server, Session, Topology, shard_of, slot};
 use pawl_trust::Access;
 
 pub struct Node {
@@ -16,6 +16,10 @@ pub struct Node {
     pub rebuilding: Vec<NodeId>,
     pub isolation: Isolation,
     pub is_shedding: bool,
+    /// The reply to any peek.
+    pub peeked: Option<Peeked>,
+    /// The tickets of the peeks that are owed a follow-up.
+    pub watches: Vec<u32>,
 }
 
 pub struct Client {
@@ -35,6 +39,8 @@ impl Client {
             rebuilding: Vec::new(),
             isolation: Isolation::None,
             is_shedding: false,
+            peeked: None,
+            watches: Vec::new(),
         };
         Client { node, session: Session::new(7), out: Vec::new() }
     }
@@ -119,7 +125,25 @@ impl Node {
     }
 }
 
+impl Replicas for Node {
+    fn readable_shard(&self) -> ShardId {
+        0
+    }
+
+    fn peek(&mut self, _: ShardId, _: &[u8], _: bool) -> Option<Peeked> {
+        self.peeked.clone()
+    }
+
+    fn watch(&mut self, ticket: u32, _: ShardId, _: Key, _: Tag) {
+        self.watches.push(ticket);
+    }
+}
+
 impl Server for Node {
+    fn replicas(&mut self) -> Option<&mut dyn Replicas> {
+        Some(self)
+    }
+
     fn submit(&mut self, ticket: u32, shard: ShardId, operation: Operation) {
         self.running.push((ticket, shard, operation));
     }

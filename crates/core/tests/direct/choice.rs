@@ -1,0 +1,102 @@
+//! Whom a read asks, and when it asks another.
+
+use super::*;
+
+/// Makes one read after another, each node taking its own time. Gives the peeks that each got.
+fn peeks_by_node(rig: &mut Rig, reads: usize, delay: impl Fn(NodeId) -> Micros) -> [usize; 5] {
+    let mut peeks = [0; 5];
+    for _ in 0..reads {
+        let began = rig.now;
+        rig.submit(read());
+        while let Some(node) = rig.peeked_at().into_iter().min_by_key(|&node| delay(node)) {
+            rig.pass((began + delay(node)).saturating_sub(rig.now));
+            rig.show(node, settled(1));
+            peeks[usize::from(node)] += 1;
+        }
+        assert_eq!(rig.outcomes(), [found(1)]);
+    }
+    peeks
+}
+
+#[test]
+fn load_is_spread_over_all_five_replicas() {
+    let peeks = peeks_by_node(&mut Rig::new(), 1_000, |_| 500);
+    assert!(peeks.iter().all(|count| (300..=550).contains(count)), "{peeks:?}");
+}
+
+#[test]
+fn a_slow_replica_is_avoided_and_later_tried_again() {
+    let mut rig = Rig::new();
+    let peeks = peeks_by_node(&mut rig, 1_000, |node| if node == 3 { 2_500 } else { 500 });
+    assert!(peeks[3] < 50, "{peeks:?}");
+
+    peeks_by_node(&mut rig, 2_000, |_| 500);
+    let peeks = peeks_by_node(&mut rig, 1_000, |_| 500);
+    assert!(peeks[3] > 300, "{peeks:?}");
+}
+
+#[test]
+fn a_hedge_goes_to_another_rack() {
+    let mut rig = Rig::new();
+    for _ in 0..15 {
+        rig.submit(read());
+        let [prompt, late] = rig.peeked_at()[..] else { panic!() };
+        rig.show(prompt, settled(1));
+        rig.wake();
+        let [_, hedge] = rig.peeked_at()[..] else { panic!() };
+        assert!(rack(hedge) != rack(late) && rack(hedge) != rack(prompt));
+
+        rig.show(hedge, settled(1));
+        assert_eq!(rig.outcomes(), [found(1)]);
+        rig.show(late, settled(1));
+    }
+}
+
+#[test]
+fn a_broken_connection_is_replaced_at_once() {
+    let mut rig = Rig::new();
+    rig.submit(read());
+    rig.disconnect(rig.peeked_at()[0]);
+    rig.show_all(&settled(1));
+    assert_eq!(rig.outcomes(), [found(1)]);
+}
+
+/// Makes 1,000 reads, in bursts that every node answers only after 90 ms. Gives the calls made.
+fn overload(rig: &mut Rig) -> usize {
+    let mut calls = 0;
+    for _ in 0..2 {
+        (0..500).for_each(|_| rig.submit(read()));
+        rig.pass(90 * MILLISECOND);
+        calls += rig.asked.len();
+        rig.show_all(&settled(1));
+        rig.asked.clear();
+    }
+    calls
+}
+
+#[test]
+fn hedges_stay_within_their_budget_when_every_node_is_slow() {
+    let mut rig = Rig::new();
+    let calls = overload(&mut rig);
+    // One read in ten may be hedged, and a hedge replaces two nodes at the most.
+    assert!(calls <= 2 * (1_000 + 100 + 16), "{calls}");
+    assert_eq!(rig.outcomes(), vec![found(1); 1_000]);
+}
+
+#[test]
+fn a_dead_node_is_replaced_though_the_budget_is_spent() {
+    let mut rig = Rig::new();
+    (0..1_000).for_each(|_| rig.submit(read()));
+    for _ in 0..150 {
+        for node in rig.peeked_at().into_iter().filter(|&node| node != 4) {
+            rig.show(node, settled(1));
+        }
+        rig.pass(MILLISECOND);
+    }
+    assert!(rig.client.counts().hedges_withheld > 0);
+    assert_eq!(rig.outcomes(), vec![found(1); 1_000]);
+
+    rig.asked.clear();
+    (0..100).for_each(|_| rig.submit(read()));
+    assert!(!rig.peeked_at().contains(&4));
+}

@@ -1,0 +1,144 @@
+//! When a write is sent again, and what the outcomes of its copies add up to.
+
+use pawl_core::Failure;
+
+use super::*;
+
+const WRITTEN: Outcome = Outcome::Written { existed: true };
+const UNCERTAIN: Outcome = Outcome::Failed(Failure::Uncertain);
+const NO_QUORUM: Outcome = Outcome::Failed(Failure::NoQuorum);
+
+/// What becomes of the copy at this node.
+type Ending = fn(&mut Rig, NodeId);
+
+fn write(version: u64) -> Operation {
+    Operation::Write { key: Key::new(b"key"), version, value: Some([1; 10].into()) }
+}
+
+/// A write of version 5 whose first coordinator is late, and the nodes that have its two copies.
+/// Its peeks find the version `floor`, or are refused.
+fn hedged(floor: Option<u64>) -> (Rig, NodeId, NodeId) {
+    let mut rig = Rig::new();
+    rig.submit(write(5));
+    while let Some(&node) = rig.peeked_at().first() {
+        rig.reply(node, CallReply::Peeked(floor.map(settled)));
+    }
+    rig.wake();
+    let [first, second] = rig.coordinators()[..] else { panic!("{:?}", rig.asked) };
+    assert_ne!(rack(first), rack(second));
+    (rig, first, second)
+}
+
+#[test]
+fn a_plain_write_is_never_sent_twice() {
+    let endings: [(fn(&mut Rig), _); 4] = [
+        (|_| {}, UNCERTAIN),
+        (|rig| rig.disconnect(0), UNCERTAIN),
+        (|rig| rig.end(0, UNCERTAIN), UNCERTAIN),
+        (|rig| rig.end(0, NO_QUORUM), NO_QUORUM),
+    ];
+    for (ending, outcome) in endings {
+        let mut rig = Rig::new();
+        rig.submit(write(0));
+        ending(&mut rig);
+        rig.asked.clear();
+        rig.pass(2 * SECOND);
+        assert_eq!((rig.outcomes(), rig.coordinators()), (vec![outcome], vec![]));
+    }
+}
+
+#[test]
+fn a_dead_coordinator_costs_only_one_plain_write() {
+    let mut rig = Rig::new();
+    rig.submit(write(0));
+    for _ in 0..60 {
+        rig.asked.retain(|(node, _)| *node != 0);
+        rig.show_all(&settled(0));
+        rig.pass(SECOND);
+    }
+    assert_eq!(rig.outcomes(), [UNCERTAIN]);
+
+    rig.submit(write(0));
+    assert_eq!(rig.coordinators(), [1]);
+    // This is what makes the library replace the connection.
+    assert_eq!(rig.client.silence(0, rig.now), 60 * SECOND);
+}
+
+#[test]
+fn a_write_whose_time_is_up_is_not_sent() {
+    let mut rig = Rig::connected_to(&[]);
+    rig.submit(write(0));
+    rig.client.on_connected(0);
+    rig.now += 2 * SECOND;
+    rig.wake();
+    assert_eq!((rig.outcomes(), rig.coordinators()), (vec![NO_QUORUM], vec![]));
+}
+
+#[test]
+fn one_copy_that_succeeds_is_enough() {
+    let (mut rig, _, second) = hedged(None);
+    rig.end(second, WRITTEN);
+    assert_eq!(rig.outcomes(), [WRITTEN]);
+
+    let (mut rig, first, second) = hedged(None);
+    rig.end(second, Outcome::Stale { version: 6 });
+    rig.end(first, WRITTEN);
+    assert_eq!(rig.outcomes(), [WRITTEN]);
+}
+
+#[test]
+fn a_versioned_write_is_refused_cleanly_only_if_every_copy_was() {
+    for refusal in [Outcome::Failed(Failure::Overloaded), Outcome::Stale { version: 5 }] {
+        let endings: [(Ending, _); 4] = [
+            (|rig, node| rig.end(node, NO_QUORUM), refusal.clone()),
+            (|rig, node| rig.end(node, UNCERTAIN), UNCERTAIN),
+            (|rig, node| rig.disconnect(node), UNCERTAIN),
+            (|rig, _| rig.pass(2 * SECOND), UNCERTAIN),
+        ];
+        for (ending, outcome) in endings {
+            let (mut rig, first, second) = hedged(Some(4));
+            rig.end(second, refusal.clone());
+            assert_eq!(rig.outcomes(), []);
+            ending(&mut rig, first);
+            assert_eq!(rig.outcomes(), [outcome]);
+        }
+    }
+}
+
+#[test]
+fn a_versioned_write_is_retried_with_growing_pauses_until_its_time_is_up() {
+    let mut rig = Rig::new();
+    rig.submit(write(5));
+    rig.show_all(&settled(4));
+    let mut copies = 0;
+    while rig.client.wake_at().is_some() {
+        for node in rig.coordinators() {
+            rig.end(node, NO_QUORUM);
+            copies += 1;
+        }
+        rig.wake();
+    }
+    assert!((5..20).contains(&copies), "{copies}");
+    assert_eq!(rig.outcomes(), [NO_QUORUM]);
+}
+
+#[test]
+fn a_write_that_was_overtaken_is_a_success_only_if_it_began_above_the_floor() {
+    for (floor, outcome) in
+        [(Some(4), WRITTEN), (Some(5), UNCERTAIN), (Some(6), UNCERTAIN), (None, UNCERTAIN)]
+    {
+        let (mut rig, first, second) = hedged(floor);
+        rig.end(second, Outcome::Stale { version: 6 });
+        rig.disconnect(first);
+        assert_eq!(rig.outcomes(), [outcome], "with the floor at {floor:?}");
+    }
+}
+
+#[test]
+fn a_write_that_every_copy_found_stale_is_stale_whatever_the_floor() {
+    let mut rig = Rig::new();
+    rig.submit(write(5));
+    rig.show_all(&settled(4));
+    rig.end(0, Outcome::Stale { version: 6 });
+    assert_eq!(rig.outcomes(), [Outcome::Stale { version: 6 }]);
+}

@@ -1,0 +1,243 @@
+//! A connection that has left RESP with `PAWL.DIRECT`.
+
+use pawl_core::{
+    Ask, BUCKETS, Call, CallId, CallReply, Failure, Key, MAX_VALUE_BYTES, MAX_VERSION, Operation,
+    Outcome, Peeked, Reading,
+};
+use pawl_resp::client::{Reply, parse_reply};
+use pawl_resp::{Welcome, decode_frame, encode_frame, shard_of, slot};
+use pawl_trust::{OperatorFolder, Role};
+use tempfile::TempDir;
+
+use crate::logins::secured;
+use crate::node::{Client, encode};
+
+const ID: CallId = 77;
+const WRITTEN: CallReply = CallReply::Ran(Outcome::Written { existed: false });
+const FORBIDDEN: CallReply = CallReply::Ran(Outcome::Failed(Failure::Forbidden));
+const OVERLOADED: CallReply = CallReply::Ran(Outcome::Failed(Failure::Overloaded));
+
+fn entered(mut client: Client) -> Client {
+    client.expect(&[("PAWL.DIRECT 1", "$")]);
+    client.node.peeked = Some(peeked(false));
+    client
+}
+
+/// Its user has this role under `m:`.
+fn entered_as(role: Role) -> (Client, OperatorFolder, TempDir) {
+    let (mut client, password, operator, dir) = secured(role);
+    client.expect(&[(&format!("AUTH app {password}"), "+OK")]);
+    (entered(client), operator, dir)
+}
+
+fn revoke(client: &mut Client, operator: &mut OperatorFolder) {
+    operator.remove_user("app").unwrap();
+    client.node.access = Some((*operator.access).clone());
+}
+
+fn peeked(is_settling: bool) -> Peeked {
+    Peeked { epoch: 1, membership: 0, reading: Reading::default(), is_settling }
+}
+
+fn call(key: &str, ask: impl FnOnce(Key) -> Ask) -> Call {
+    let key = Key::new(key.as_bytes());
+    Call { id: ID, shard: shard_of(slot(&key), 4), membership: 0, ask: ask(key) }
+}
+
+fn peek(key: &str) -> Call {
+    call(key, |key| Ask::Peek { key, wants_value: true })
+}
+
+fn read(key: &str) -> Call {
+    call(key, |key| Ask::Run(Operation::Read { key }))
+}
+
+fn write(key: &str, version: u64, bytes: usize) -> Call {
+    call(key, |key| Ask::Run(Operation::Write { key, version, value: Some(vec![0; bytes].into()) }))
+}
+
+fn list(shard: u16, bucket: u16) -> Call {
+    Call { id: ID, shard, membership: 0, ask: Ask::Run(Operation::List { bucket }) }
+}
+
+fn frames<'a>(calls: impl IntoIterator<Item = &'a Call>) -> Vec<u8> {
+    let mut bytes = Vec::new();
+    calls.into_iter().for_each(|call| encode_frame(&mut bytes, call));
+    bytes
+}
+
+fn replies(client: &mut Client) -> Vec<CallReply> {
+    let mut replies = Vec::new();
+    while let Some(((ID, reply), length)) = decode_frame(&client.out, usize::MAX).unwrap() {
+        client.out.drain(..length);
+        replies.push(reply);
+    }
+    assert!(client.out.is_empty());
+    replies
+}
+
+#[test]
+fn the_welcome_waits_for_a_read_by_a_quorum_and_so_do_the_calls_behind_it() {
+    let mut client = Client::new();
+    client.send([encode("PAWL.DIRECT 1"), frames(&[peek("k")])].concat());
+    assert!(matches!(client.node.running[..], [(_, _, Operation::Read { .. })]));
+    assert_eq!(client.out, b"");
+
+    client.apply(0);
+    let Ok(Some((Reply::Bulk(welcome), length))) = parse_reply(&client.out) else { panic!() };
+    let welcome: Welcome = borsh::from_slice(welcome).unwrap();
+    assert_eq!((welcome.node, &welcome.memberships), (6, &client.node.memberships));
+    client.out.drain(..length);
+    assert_eq!(replies(&mut client), [CallReply::Peeked(None)]);
+}
+
+#[test]
+fn there_is_no_welcome_without_a_quorum_or_for_another_format() {
+    let mut client = Client::new();
+    client.send(encode("PAWL.DIRECT 1"));
+    client.end(0, Outcome::Failed(Failure::NoQuorum));
+    assert!(client.settle().starts_with("-TRYAGAIN"));
+    client.expect(&[("PAWL.DIRECT 0", "-ERR"), ("PAWL.DIRECT", "-ERR"), ("PING", "+PONG")]);
+}
+
+#[test]
+fn there_is_no_welcome_for_a_stranger_or_if_the_quorum_brings_a_revocation() {
+    let (mut client, password, mut operator, _dir) = secured(Role::Reader);
+    client.expect(&[("PAWL.DIRECT 1", "-NOAUTH"), (&format!("AUTH app {password}"), "+OK")]);
+    client.send(encode("PAWL.DIRECT 1"));
+    revoke(&mut client, &mut operator);
+    assert!(client.settle().starts_with("-NOAUTH"));
+}
+
+#[test]
+fn a_peek_overtakes_a_write_and_frames_may_come_in_pieces() {
+    let mut client = entered(Client::new());
+    for byte in frames(&[write(&"k".repeat(512), MAX_VERSION, MAX_VALUE_BYTES), peek("k")]) {
+        client.send([byte]);
+    }
+    client.apply(0);
+    assert_eq!(replies(&mut client), [CallReply::Peeked(Some(peeked(false))), WRITTEN]);
+    assert!(client.session.is_idle());
+}
+
+#[test]
+fn a_reader_may_not_write() {
+    let (mut client, ..) = entered_as(Role::Reader);
+    client.send(frames(&[write("m:1", 0, 1), write("m:1", 1, 1), read("m:1")]));
+    assert_eq!((replies(&mut client), client.node.running.len()), (vec![FORBIDDEN; 2], 1));
+}
+
+#[test]
+fn nothing_outside_the_users_prefixes_is_shown_or_written() {
+    let (mut client, ..) = entered_as(Role::Writer);
+    client.send(frames(&[peek("other"), read("other"), write("other", 1, 1), list(0, 0)]));
+    assert_eq!(replies(&mut client), [CallReply::Peeked(None), FORBIDDEN, FORBIDDEN]);
+
+    client.end(0, Outcome::Listed(vec![Key::new(b"m:1"), Key::new(b"other")]));
+    assert_eq!(replies(&mut client), [CallReply::Ran(Outcome::Listed(vec![Key::new(b"m:1")]))]);
+}
+
+#[test]
+fn a_call_that_no_client_should_make_closes_the_connection() {
+    let astray = |call: Call| Call { shard: (call.shard + 1) % 4, ..call };
+    let calls = [
+        astray(peek("k")),
+        astray(read("k")),
+        astray(write("k", 1, 1)),
+        write("k", 1, MAX_VALUE_BYTES + 1),
+        write("k", MAX_VERSION + 1, 1),
+        list(4, 0),
+        list(0, BUCKETS),
+    ];
+    let (oversized, garbled) = (6_000u32.to_le_bytes().to_vec(), vec![1, 0, 0, 0, 0]);
+    for bytes in calls.iter().map(|call| frames([call])).chain([oversized, garbled]) {
+        let mut client = entered(Client::new());
+        client.send([bytes, frames(&[write("k", 1, 1)])].concat());
+        assert!(client.session.should_close());
+        assert_eq!((client.node.running.len(), client.out.len()), (0, 0));
+    }
+}
+
+#[test]
+fn a_revocation_closes_the_connection_and_withholds_all_but_the_news_of_a_write() {
+    let (mut client, mut operator, _dir) = entered_as(Role::Writer);
+    client.send(frames(&[read("m:1"), write("m:1", 1, 1)]));
+    revoke(&mut client, &mut operator);
+    client.send(frames(&[peek("m:1")]));
+    assert!(client.session.should_close());
+
+    client.apply(0);
+    client.apply(0);
+    assert_eq!(
+        replies(&mut client),
+        [CallReply::Ran(Outcome::Failed(Failure::Withdrawn)), WRITTEN]
+    );
+}
+
+/// A write and its peek have one id, so a refusal of the peek would be taken for the write's.
+#[test]
+fn a_revocation_withholds_a_follow_up_without_a_word() {
+    let (mut client, mut operator, _dir) = entered_as(Role::Writer);
+    client.node.peeked = Some(peeked(true));
+    client.send(frames(&[write("m:1", 1, 1), peek("m:1")]));
+    client.out.clear();
+    revoke(&mut client, &mut operator);
+
+    let Client { node, session, out } = &mut client;
+    session.follow_up(node.watches[0], Some(peeked(false)), node, out);
+    client.apply(0);
+    assert_eq!(replies(&mut client), [WRITTEN]);
+}
+
+#[test]
+fn a_peek_that_meets_a_write_is_open_until_it_is_followed_up_or_too_late() {
+    for second in [Some(peeked(false)), None] {
+        let mut client = entered(Client::new());
+        client.node.peeked = Some(peeked(true));
+        client.send(frames(&[peek("k")]));
+        assert_eq!(replies(&mut client), [CallReply::Peeked(Some(peeked(true)))]);
+        assert!(!client.session.is_idle());
+
+        let Client { node, session, out } = &mut client;
+        session.follow_up(node.watches[0], second.clone(), node, out);
+        assert_eq!(replies(&mut client), Vec::from_iter(second.map(CallReply::FollowUp)));
+        assert!(client.session.is_idle());
+    }
+}
+
+#[test]
+fn a_connection_with_too_many_calls_under_way_may_only_peek() {
+    let mut client = entered(Client::new());
+    client.node.peeked = Some(peeked(true));
+    client.send(frames(&vec![read("k"); 4_097]));
+    client.send(frames(&[peek("k")]));
+    assert_eq!(replies(&mut client), [OVERLOADED, CallReply::Peeked(Some(peeked(false)))]);
+    assert_eq!((client.node.running.len(), client.node.watches.len()), (4_096, 0));
+}
+
+#[test]
+fn a_connection_has_room_for_far_fewer_listings_since_each_can_be_long() {
+    let mut client = entered(Client::new());
+    client.send(frames(&vec![list(0, 0); 257]));
+    assert_eq!(replies(&mut client), [OVERLOADED]);
+
+    client.apply(0);
+    client.send(frames(&[list(0, 0), read("k")]));
+    assert_eq!(client.node.running.len(), 257);
+}
+
+#[test]
+fn a_node_that_sheds_load_still_answers_peeks() {
+    let mut client = entered(Client::new());
+    client.node.is_shedding = true;
+    client.send(frames(&[write("k", 1, 1), peek("k")]));
+    assert_eq!(replies(&mut client), [OVERLOADED, CallReply::Peeked(Some(peeked(false)))]);
+}
+
+#[test]
+fn a_client_that_reads_no_replies_is_not_read_either() {
+    let mut client = entered(Client::new());
+    client.send(frames(&vec![peek("k"); 10_000]));
+    assert!(client.session.waits_for_output() && !client.session.wants_input());
+    assert!(client.out.len() < 65 << 10);
+}

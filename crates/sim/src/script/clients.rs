@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use pawl_core::{Coordinator, Key, Message, NodeId, Operation, Outcome, Record};
+use pawl_core::{Coordinator, Key, Message, NodeId, Operation, Outcome, Peeked, Record};
 
 use super::{Round, Script, entropy};
 use crate::node::Sent;
@@ -63,6 +63,11 @@ impl Script {
         let Outcome::Read(record) = self.finish(job, nodes) else { return None };
         let value = record.as_ref().and_then(Record::value).unwrap_or(b"nil");
         Some(String::from_utf8_lossy(value).into())
+    }
+
+    /// What `node` would tell a direct client.
+    pub fn peek(&self, node: NodeId) -> Option<Peeked> {
+        self.nodes[usize::from(node)].replicas[0].as_ref()?.peek(KEY, true)
     }
 
     /// Runs a request to its end, retries and all. What it sends to other nodes is lost.

@@ -65,6 +65,19 @@ fn replies_of_different_epochs_are_no_quorum() {
 }
 
 #[test]
+fn replies_under_different_memberships_are_no_quorum() {
+    let mut rig = reading_from_a_pair();
+    rig.show(0, settled(1));
+    let newer = Membership::of(1, rig.client.memberships()[0].side().clone(), None).unwrap();
+    rig.client.adopt(0, &newer, rig.now, &mut rig.asked);
+    rig.show(2, Peeked { membership: 1, ..settled(1) });
+    assert_eq!(rig.outcomes(), []);
+
+    rig.show(0, settled(1));
+    assert_eq!(rig.outcomes(), []);
+}
+
+#[test]
 fn replies_from_one_rack_are_no_quorum() {
     let mut rig = reading_from_a_pair();
     rig.client.on_connected(3);

@@ -5,13 +5,16 @@
 //! - The *scribe* thread has a coordinator and links of its own for all writes, which workers hand to it.
 //! - The *porters* carry recovery and catch-up.
 //! - The *keeper* thread watches the cluster, and takes the operator's orders.
+//! - The *loader* reads the disk. Then it saves each new manifest, and frees what that took away.
 //! - The *doors* accept connections and do their handshakes, then hand them over.
 //! - The *http* thread serves metrics, probes and the status page.
 
+mod adoption;
 mod capacity;
 mod clients;
 mod http;
 mod keeper;
+mod layout;
 mod mailbox;
 mod meter;
 mod node;

@@ -2,15 +2,16 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::SeqCst};
-use std::sync::mpsc::SyncSender;
+use std::sync::mpsc::{self, Receiver, Sender, SyncSender};
 use std::time::{Instant, SystemTime};
 
 use parking_lot::{Mutex, RwLock};
-use pawl_core::{Incarnation, Micros, NodeId, Settings, ShardId};
-use pawl_trust::{Access, NodeFolder, Signed, Verified};
+use pawl_core::{Incarnation, Micros, NodeId, Replica};
+use pawl_trust::{Access, Manifest, NodeFolder, Signed, Verified};
 use pawl_wire::{Hello, Lane};
 
-use crate::keeper::{Sightings, View};
+use crate::keeper::{Agenda, Sightings, View};
+use crate::layout::Layout;
 use crate::mailbox::{Mailbox, Tray};
 use crate::meter::{Durations, Meter};
 use crate::reach::Reach;
@@ -21,8 +22,8 @@ use crate::worker::{Crew, Errand};
 pub(crate) struct Node {
     pub id: NodeId,
     pub incarnation: Incarnation,
+    /// Its manifest and addresses are those of the start. See [`Node::layout`].
     pub folder: NodeFolder,
-    pub settings: Arc<Settings>,
     pub shards: Arc<Shards>,
     pub workers: Vec<Tray<Errand>>,
     pub crew: Crew,
@@ -31,8 +32,7 @@ pub(crate) struct Node {
     pub porters: Vec<Mailbox>,
     pub view: RwLock<View>,
     pub reach: Reach,
-    /// The replicas and notaries that the porters are to rebuild now, as the keeper has chosen them.
-    pub agenda: RwLock<Vec<ShardId>>,
+    pub agenda: RwLock<Agenda>,
     pub sightings: Mutex<Sightings>,
     /// One for each worker, which alone writes to it.
     pub meters: Vec<Meter>,
@@ -45,10 +45,15 @@ pub(crate) struct Node {
     pub started_unix: Micros,
     access: RwLock<Arc<Verified<Access>>>,
     access_serial: AtomicU64,
+    layout: RwLock<Arc<Layout>>,
+    manifest_serial: AtomicU64,
+    /// Held while a manifest is adopted. It leads to the thread that does the slow part.
+    adopting: Mutex<Sender<Vec<Replica>>>,
     started: Instant,
 }
 
 impl Node {
+    /// Also gives what [`crate::adoption::finish_each`] listens to.
     pub fn new(
         folder: NodeFolder,
         workers: Vec<Tray<Errand>>,
@@ -57,16 +62,17 @@ impl Node {
         keeper: Mailbox,
         porters: Vec<Mailbox>,
         stop: SyncSender<anyhow::Result<()>>,
-    ) -> Node {
-        let (id, manifest) = (folder.node, &folder.manifest);
-        let settings = Settings::new(manifest.memberships().to_vec(), folder.enclave.digest_key());
-        let settings = Arc::new(settings);
-        Node {
-            id,
+    ) -> (Node, Receiver<Vec<Replica>>) {
+        let layout = Layout::new(Arc::clone(&folder.roster), folder.enclave.digest_key());
+        let (adopted, adoptions) = mpsc::channel();
+        let node = Node {
+            id: folder.node,
             incarnation: rand::random(),
-            shards: Arc::new(Shards::new(&settings, id)),
-            reach: Reach::new(manifest.nodes.len(), settings.memberships.len()),
-            settings,
+            shards: Arc::new(Shards::new(&layout.settings, folder.node)),
+            reach: Reach::new(layout.settings.memberships.len()),
+            manifest_serial: AtomicU64::new(layout.serial()),
+            layout: RwLock::new(Arc::new(layout)),
+            adopting: Mutex::new(adopted),
             meters: workers.iter().map(|_| Meter::default()).collect(),
             flushes: Durations::default(),
             crew,
@@ -74,7 +80,7 @@ impl Node {
             scribe,
             keeper,
             porters,
-            view: RwLock::new(View::new(manifest.nodes.len())),
+            view: RwLock::default(),
             agenda: RwLock::default(),
             sightings: Mutex::default(),
             clients: AtomicUsize::new(0),
@@ -87,7 +93,8 @@ impl Node {
                 .elapsed()
                 .map_or(0, |since| since.as_micros() as Micros),
             folder,
-        }
+        };
+        (node, adoptions)
     }
 
     /// Close to the Unix time, but it does not jump when the clock is set.
@@ -111,10 +118,42 @@ impl Node {
             .chain(self.workers.iter().map(|tray| &tray.mailbox))
     }
 
-    pub fn hello(&self, lane: Lane) -> Hello {
-        let (manifest_serial, access) =
-            (self.folder.manifest.serial, Some(self.access().signed().clone()));
+    /// `layout` is the one whose keys the handshake uses.
+    pub fn hello(&self, lane: Lane, layout: &Layout) -> Hello {
+        let (manifest_serial, access) = (layout.serial(), Some(self.access().signed().clone()));
         Hello { manifest_serial, incarnation: self.incarnation, lane, access }
+    }
+
+    /// The newest, which the replicas may still be taking up. No replica has a newer one.
+    pub fn layout(&self) -> Arc<Layout> {
+        Arc::clone(&self.layout.read())
+    }
+
+    /// The same, once the replicas have taken it up. The caller must hold no replica's lock.
+    pub fn adopted_layout(&self) -> Arc<Layout> {
+        let _done = self.adopting.lock();
+        self.layout()
+    }
+
+    pub fn manifest_serial(&self) -> u64 {
+        self.manifest_serial.load(SeqCst)
+    }
+
+    /// Adopts the manifest if it is genuine and newer. It is published before any replica takes it
+    /// up, so a link can always send it ahead of what that replica says.
+    pub fn offer_manifest(&self, offered: Signed<Manifest>) {
+        if offered.claimed_serial() <= self.manifest_serial() {
+            return;
+        }
+        let (adopted, before) = (self.adopting.lock(), self.layout());
+        let Some(roster) = before.roster.successor(offered) else { return };
+        let layout = Arc::new(Layout::new(Arc::new(roster), before.settings.digest_key));
+        *self.layout.write() = Arc::clone(&layout);
+        self.manifest_serial.store(layout.serial(), SeqCst);
+        adopted.send(self.shards.adopt(&before.settings, &layout)).ok();
+        drop(adopted);
+        tracing::info!(serial = layout.serial(), "adopted a newer manifest");
+        self.mailboxes().for_each(Mailbox::wake);
     }
 
     pub fn access(&self) -> Arc<Verified<Access>> {

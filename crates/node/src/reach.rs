@@ -3,8 +3,10 @@
 
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 
-use pawl_core::{NodeId, Settings, ShardId};
+use pawl_core::{NodeId, ShardId};
 use pawl_resp::Isolation;
+
+use crate::layout::Layout;
 
 pub(crate) struct Reach {
     /// For each node, whether it is silent or down.
@@ -15,7 +17,9 @@ pub(crate) struct Reach {
 }
 
 impl Reach {
-    pub fn new(nodes: usize, shards: usize) -> Reach {
+    /// There is room for every node that a manifest could add.
+    pub fn new(shards: usize) -> Reach {
+        let nodes = usize::from(NodeId::MAX) + 1;
         let flags = |count| (0..count).map(|_| AtomicBool::new(false)).collect();
         Reach { absent: flags(nodes), cut_off: flags(shards), cut_off_shards: AtomicUsize::new(0) }
     }
@@ -42,11 +46,12 @@ impl Reach {
         absent: &[NodeId],
         is_cut_off: bool,
         is_near: impl Fn(NodeId) -> bool,
-        settings: &Settings,
+        layout: &Layout,
     ) {
-        (0..).zip(&self.absent).for_each(|(node, it)| it.store(absent.contains(&node), Relaxed));
+        let nodes = layout.manifest().node_ids().zip(&self.absent);
+        nodes.for_each(|(node, it)| it.store(absent.contains(&node), Relaxed));
         let mut shards = 0;
-        for (flag, membership) in self.cut_off.iter().zip(&settings.memberships) {
+        for (flag, membership) in self.cut_off.iter().zip(&layout.settings.memberships) {
             let is_reached = |node| is_near(node) && !self.is_absent(node);
             let is_lost = is_cut_off && !membership.can_read(is_reached);
             flag.store(is_lost, Relaxed);

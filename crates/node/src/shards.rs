@@ -5,24 +5,32 @@ use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
 use pawl_core::{
-    Entry, Log, Message, NodeId, Peeked, Position, Record, Refusal, Replica, Report, Response,
-    Settings, ShardId, Tag, Usage,
+    Entry, Log, Membership, Message, NodeId, Peeked, Position, Record, Refusal, Replica, Report,
+    Response, Settings, ShardId, Tag, Usage,
 };
 use pawl_disk::{DiskLog, Live};
 
+use crate::layout::Layout;
+
 pub(crate) struct Shards {
-    /// Indexed by shard; `None` where this node has neither a replica nor a notary.
-    slots: Vec<Option<Slot>>,
-    held: Vec<ShardId>,
-    on_disk: Vec<ShardId>,
+    /// One for each shard of the cluster, so that a move changes nothing outside a slot's lock.
+    slots: Vec<Slot>,
+    node: NodeId,
     buckets: u16,
     pub log: LateLog,
 }
 
+#[derive(Default)]
 struct Slot {
-    replica: Mutex<Replica>,
-    /// A hint that can be read without the lock.
+    /// `None` where this node has neither a replica nor a notary.
+    replica: Mutex<Option<Replica>>,
+    /// Hints that can be read without the lock.
+    is_held: AtomicBool,
+    is_on_disk: AtomicBool,
     is_serving: AtomicBool,
+    /// If a manifest has brought this replica since the start, and it waits for that to be saved:
+    /// the manifest's serial. Otherwise 0. It changes only under the lock.
+    awaited_serial: AtomicU64,
     /// A bit for each worker that waits for a write to end, by its index modulo 64. The replica's
     /// lock orders the setting of a bit with the end of the write.
     watchers: AtomicU64,
@@ -33,37 +41,86 @@ struct Slot {
 #[derive(Default)]
 pub(crate) struct LateLog(pub OnceLock<DiskLog>);
 
+impl Slot {
+    fn publish(&self, replica: Option<&Replica>) {
+        self.is_held.store(replica.is_some(), Relaxed);
+        self.is_on_disk.store(replica.is_some_and(|it| !it.is_notary()), Relaxed);
+        self.is_serving.store(replica.is_some_and(Replica::is_serving), Relaxed);
+    }
+}
+
 impl Shards {
     pub fn new(settings: &Arc<Settings>, node: NodeId) -> Shards {
-        let all = 0..settings.memberships.len() as ShardId;
-        let is_held = |shard: &ShardId| settings.membership(*shard).contains(node);
-        let is_on_disk = |shard: &ShardId| settings.membership(*shard).is_replica(node);
-        let slot = |shard| Slot {
-            replica: Mutex::new(Replica::new(settings, node, shard, rand::random())),
-            is_serving: AtomicBool::new(false),
-            watchers: AtomicU64::new(0),
+        let slot = |(shard, membership): (ShardId, &Membership)| {
+            let (slot, create) =
+                (Slot::default(), || Replica::new(settings, node, shard, rand::random()));
+            let replica = membership.contains(node).then(create);
+            slot.publish(replica.as_ref());
+            Slot { replica: Mutex::new(replica), ..slot }
         };
-        Shards {
-            slots: all.clone().map(|shard| is_held(&shard).then(|| slot(shard))).collect(),
-            held: all.clone().filter(is_held).collect(),
-            on_disk: all.filter(is_on_disk).collect(),
-            buckets: settings.buckets,
-            log: LateLog::default(),
+        let slots = (0..).zip(&settings.memberships).map(slot).collect();
+        Shards { slots, node, buckets: settings.buckets, log: LateLog::default() }
+    }
+
+    /// Takes up the memberships that have changed. Returns the replicas and notaries that have no
+    /// part in them, for another thread to free.
+    pub fn adopt(&self, before: &Settings, layout: &Layout) -> Vec<Replica> {
+        let (settings, mut dropped) = (&layout.settings, Vec::new());
+        for (shard, slot) in (0..).zip(&self.slots) {
+            let membership = settings.membership(shard);
+            if membership.number() == before.membership(shard).number() {
+                continue;
+            }
+            let mut replica = slot.replica.lock();
+            dropped.extend(replica.take_if(|replica| !replica.adopt(membership)));
+            if replica.is_none() && membership.contains(self.node) {
+                *replica = Some(Replica::new(settings, self.node, shard, rand::random()));
+                slot.awaited_serial.store(layout.serial(), Relaxed);
+            }
+            slot.publish(replica.as_ref());
+        }
+        dropped
+    }
+
+    /// Runs `action` on the replica if this node has had it since its start. Any other begins empty,
+    /// whatever the disk says of that shard.
+    pub fn with_original(&self, shard: ShardId, action: impl FnOnce(&mut Replica)) {
+        self.with(shard, |replica| {
+            let awaited_serial = self.slots[usize::from(shard)].awaited_serial.load(Relaxed);
+            if !replica.is_notary() && awaited_serial == 0 {
+                action(replica);
+            }
+        });
+    }
+
+    /// Lets the replicas recover that the manifests up to this one have brought. It must have been
+    /// saved, or a restart would take what they log for garbage.
+    pub fn start_new_replicas(&self, saved_serial: u64) {
+        for (shard, slot) in (0..).zip(&self.slots) {
+            let is_due = || (1..=saved_serial).contains(&slot.awaited_serial.load(Relaxed));
+            if is_due() {
+                self.with(shard, |replica| {
+                    if is_due() && !replica.is_notary() {
+                        slot.awaited_serial.store(0, Relaxed);
+                        replica.start_empty(&self.log);
+                    }
+                });
+            }
         }
     }
 
     /// The shards of which this node is a replica or a notary, in order.
-    pub fn held(&self) -> &[ShardId] {
-        &self.held
+    pub fn held(&self) -> Vec<ShardId> {
+        self.select(|slot| &slot.is_held)
     }
 
     /// Those of which it is a replica, in order.
-    pub fn on_disk(&self) -> &[ShardId] {
-        &self.on_disk
+    pub fn on_disk(&self) -> Vec<ShardId> {
+        self.select(|slot| &slot.is_on_disk)
     }
 
     pub fn is_on_disk(&self, shard: ShardId) -> bool {
-        self.on_disk.binary_search(&shard).is_ok()
+        self.slot(shard).is_some_and(|slot| slot.is_on_disk.load(Relaxed))
     }
 
     pub fn is_serving(&self, shard: ShardId) -> bool {
@@ -73,8 +130,9 @@ impl Shards {
     /// Runs `action` under the lock of this node's replica or notary of the shard, if it has one.
     pub fn with<T>(&self, shard: ShardId, action: impl FnOnce(&mut Replica) -> T) -> Option<T> {
         let slot = self.slot(shard)?;
-        let mut replica = slot.replica.lock();
-        let result = action(&mut replica);
+        let mut held = slot.replica.lock();
+        let replica = held.as_mut()?;
+        let result = action(replica);
         slot.is_serving.store(replica.is_serving(), Relaxed);
         Some(result)
     }
@@ -92,18 +150,18 @@ impl Shards {
             (None, Message::Settle { .. } | Message::Retract { .. }) if !can_wait => return None,
             (None, _) => slot.replica.lock(),
         };
-        replica.receive(from, message, &self.log)
+        replica.as_mut()?.receive(from, message, &self.log)
     }
 
     pub fn peek(&self, shard: ShardId, key: &[u8], wants_value: bool) -> Option<Peeked> {
-        self.serving(shard)?.replica.lock().peek(key, wants_value)
+        self.serving(shard)?.replica.lock().as_ref()?.peek(key, wants_value)
     }
 
     /// If there is no follow-up yet, `worker` becomes one of the shard's watchers.
     pub fn follow_up(&self, shard: ShardId, key: &[u8], tag: Tag, worker: usize) -> Option<Peeked> {
         let slot = self.serving(shard)?;
         let replica = slot.replica.lock();
-        let peeked = replica.follow_up(key, tag);
+        let peeked = replica.as_ref()?.follow_up(key, tag);
         if peeked.is_none() {
             slot.watchers.fetch_or(1 << (worker % 64), Relaxed);
         }
@@ -117,10 +175,15 @@ impl Shards {
     }
 
     pub fn reports(&self) -> Vec<Report> {
-        self.held
-            .iter()
-            .filter_map(|&shard| self.with(shard, |replica| replica.report(&self.log)))
+        self.held()
+            .into_iter()
+            .filter_map(|shard| self.with(shard, |replica| replica.report(&self.log)))
             .collect()
+    }
+
+    fn select(&self, flag: impl Fn(&Slot) -> &AtomicBool) -> Vec<ShardId> {
+        let slots = (0..).zip(&self.slots);
+        slots.filter_map(|(shard, slot)| flag(slot).load(Relaxed).then_some(shard)).collect()
     }
 
     fn serving(&self, shard: ShardId) -> Option<&Slot> {
@@ -128,14 +191,14 @@ impl Shards {
     }
 
     fn slot(&self, shard: ShardId) -> Option<&Slot> {
-        self.slots.get(usize::from(shard))?.as_ref()
+        self.slots.get(usize::from(shard))
     }
 }
 
 impl Live for Shards {
     fn usage(&self) -> Usage {
-        let usage = |&shard| self.with(shard, |replica| replica.live_usage());
-        self.on_disk.iter().filter_map(usage).sum()
+        let usage = |shard| self.with(shard, |replica| replica.live_usage());
+        self.on_disk().into_iter().filter_map(usage).sum()
     }
 
     fn rewrite(&self, shard: ShardId, logged: &Record) -> bool {
@@ -143,7 +206,7 @@ impl Live for Shards {
     }
 
     fn rewrite_all(&self, pace: &mut dyn FnMut()) {
-        for &shard in &self.on_disk {
+        for shard in self.on_disk() {
             for bucket in 0..self.buckets {
                 self.with(shard, |replica| replica.rewrite_bucket(bucket, &self.log));
                 pace();

@@ -8,7 +8,7 @@ use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 use std::{io, thread};
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use mio::Poll;
 use pawl_core::{Micros, Replica};
 use pawl_disk::{Compactor, Folder};
@@ -19,12 +19,13 @@ use socket2::{Domain, Socket, Type};
 
 use crate::capacity::{Cores, room_for_clients};
 use crate::keeper::Keeper;
+use crate::layout::check_format;
 use crate::mailbox::{Mailbox, Tray};
 use crate::node::Node;
 use crate::porter::Porter;
 use crate::scribe::Scribe;
 use crate::worker::{Crew, Errand, Worker};
-use crate::{clients, http, peers};
+use crate::{adoption, clients, http, peers};
 
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(2);
 /// Loading takes every core, and should give way to whatever is serving.
@@ -49,11 +50,14 @@ pub struct Args {
     pub max_clients: Option<usize>,
 }
 
-/// Returns after SIGTERM, SIGINT or the operator's order to exit.
+/// Returns after SIGTERM, SIGINT, the operator's order to exit, or the news that it is retired.
 pub fn run(args: &Args) -> anyhow::Result<()> {
     // Past a limit on file size, a write should fail as on a full disk, not end the process.
     signal_hook::flag::register(SIGXFSZ, Arc::default())?;
     let folder = NodeFolder::open(&args.dir)?;
+    check_format(&folder.manifest)?;
+    let is_retired = folder.manifest.is_retired(folder.node);
+    ensure!(!is_retired, "this node has been retired for good; its folder can be deleted");
     for error in NodeFolder::flush(&args.dir) {
         tracing::warn!(%error, "cannot flush part of the node's folder; run `sync` if it is new");
     }
@@ -75,7 +79,8 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
     let porter_polls = new_polls(cores.porters())?;
     let porters = porter_polls.iter().map(Mailbox::new).collect::<io::Result<_>>()?;
     let (stop, stopped) = mpsc::sync_channel(1);
-    let node = Arc::new(Node::new(folder, trays, crew, scribe, keeper, porters, stop));
+    let (node, adopted) = Node::new(folder, trays, crew, scribe, keeper, porters, stop);
+    let node = Arc::new(node);
     let (id, clients, replicas) = (node.id, node.folder.listen.client, node.shards.on_disk().len());
     let notaries = node.shards.held().len() - replicas;
     tracing::info!(node = id, replicas, notaries, workers, max_clients, %clients, "starting");
@@ -94,9 +99,13 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
         clients::Door::new(node, client_listener, max_clients)?.run()
     })?;
     spawn(&node, "http", move |node| http::serve(node, http_listener))?;
-    if let Some(state) = state {
-        spawn(&node, "loader", move |node| load(&node, state))?;
-    }
+    spawn(&node, "loader", move |node| {
+        let compactor = state.map(|state| load(&node, state)).transpose()?;
+        let outcome = adoption::finish_each(&node, &adopted);
+        // The compactor may be waiting for the disk, and the exit must not wait for that.
+        std::mem::forget(compactor);
+        outcome
+    })?;
     let mut signals = Signals::new([SIGTERM, SIGINT])?;
     spawn(&node, "signals", move |_| {
         signals.forever().next();
@@ -123,16 +132,12 @@ fn spawn(
     thread.spawn(move || node.stop.try_send(body(Arc::clone(&node)))).map(drop)
 }
 
-/// Reads the disk, starts the log and lets the replicas' recovery begin. Then it stays, to own the compactor.
-fn load(node: &Arc<Node>, state: Folder) -> anyhow::Result<()> {
+/// Reads the disk, starts the log and lets the replicas' recovery begin.
+fn load(node: &Arc<Node>, state: Folder) -> anyhow::Result<Compactor> {
     let (began, shards) = (Instant::now(), &node.shards);
     let read = || {
         rustix::process::nice(LOADING_NICENESS).ok();
-        state.load(|shard, entries| {
-            if shards.is_on_disk(shard) {
-                shards.with(shard, |replica| replica.load(entries));
-            }
-        })
+        state.load(|shard, entries| shards.with_original(shard, |replica| replica.load(entries)))
     };
     // On a thread of its own, since niceness is inherited and cannot be taken back.
     let loaded = thread::scope(|scope| scope.spawn(read).join()).expect("a panic aborts")?;
@@ -147,14 +152,12 @@ fn load(node: &Arc<Node>, state: Folder) -> anyhow::Result<()> {
         flushed.mailboxes().for_each(|mailbox| mailbox.on_flush(durable));
         flushed.flushes.observe(took.as_micros() as Micros);
     })?;
-    let _compactor = Compactor::start(shards.log.0.get_or_init(|| log), shards.clone())?;
-    for &shard in shards.on_disk() {
-        shards.with(shard, Replica::finish_loading);
+    let compactor = Compactor::start(shards.log.0.get_or_init(|| log), shards.clone())?;
+    for shard in shards.on_disk() {
+        shards.with_original(shard, Replica::finish_loading);
     }
     node.keeper.wake();
-    loop {
-        thread::park();
-    }
+    Ok(compactor)
 }
 
 /// Answers what has been asked, so that a planned restart leaves no write uncertain.

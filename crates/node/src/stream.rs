@@ -46,6 +46,10 @@ impl Stream {
     }
 
     /// Whether [`Stream::read`] may find something. No event will say so again.
+    pub fn tls(&self) -> Option<&Connection> {
+        self.tls.as_deref()
+    }
+
     pub fn is_readable(&self) -> bool {
         self.readable
     }

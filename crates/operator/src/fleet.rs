@@ -118,7 +118,9 @@ impl Fleet {
         while self.take_answer(Duration::ZERO).is_some() {}
         let (mut awaited, roster) = (Vec::new(), Arc::clone(&self.credential.roster));
         for (node, line) in (0..).zip(&mut self.lines) {
-            if !roster.manifest.is_retired(node) && !std::mem::replace(&mut line.is_busy, true) {
+            // One that has just been retired is told so, if it is still there.
+            let is_gone = roster.manifest.is_retired(node) && self.survey.status(node).is_err();
+            if !is_gone && !std::mem::replace(&mut line.is_busy, true) {
                 let errand = (self.credential.clone(), orders.remove(&node));
                 line.errands.send(errand).expect("a line outlives its sender");
                 awaited.extend((!self.survey.has_failed(node)).then_some(node));

@@ -51,7 +51,7 @@ impl Roster {
 
     /// `None` unless the offer is newer and genuine. Only a newer one costs a signature check.
     pub fn successor(&self, offered: Signed<Manifest>) -> Option<Roster> {
-        if offered.claimed().serial <= self.manifest.serial {
+        if offered.claimed_serial() <= self.manifest.serial {
             return None;
         }
         let manifest = offered.verify(&self.authority).ok()?;

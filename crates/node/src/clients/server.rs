@@ -98,13 +98,14 @@ impl Desk {
 impl pawl_resp::Replicas for Serving<'_> {
     fn readable_shard(&self) -> ShardId {
         let (node, view) = (&self.desk.node, self.desk.node.view.read());
+        let settings = &self.exchange.layout.settings;
         let is_readable = |&shard: &ShardId| {
-            let reports = view.reports(shard, &node.settings);
-            let state = ShardState::of(node.settings.membership(shard), &reports);
+            let reports = view.reports(shard, settings);
+            let state = ShardState::of(settings.membership(shard), &reports);
             matches!(state, ShardState::Serving | ShardState::ReadOnly)
         };
         let (held, all) =
-            (node.shards.held().iter().copied(), 0..node.settings.memberships.len() as ShardId);
+            (node.shards.held().into_iter(), 0..settings.memberships.len() as ShardId);
         held.clone().chain(all).find(is_readable).or(held.min()).unwrap_or(0)
     }
 
@@ -167,7 +168,7 @@ impl pawl_resp::Server for Serving<'_> {
     }
 
     fn shard_count(&self) -> usize {
-        self.desk.node.settings.memberships.len()
+        self.exchange.layout.settings.memberships.len()
     }
 
     fn identity(&self) -> pawl_resp::Identity<'_> {
@@ -195,7 +196,7 @@ impl pawl_resp::Server for Serving<'_> {
 
 impl pawl_resp::Topology for Serving<'_> {
     fn node_count(&self) -> usize {
-        self.desk.node.folder.addresses.len()
+        self.exchange.layout.roster.addresses.len()
     }
 
     fn this_node(&self) -> NodeId {
@@ -203,7 +204,7 @@ impl pawl_resp::Topology for Serving<'_> {
     }
 
     fn membership(&self, shard: ShardId) -> &Membership {
-        self.desk.node.settings.membership(shard)
+        self.exchange.layout.settings.membership(shard)
     }
 
     fn is_live(&self, node: NodeId) -> bool {
@@ -212,12 +213,11 @@ impl pawl_resp::Topology for Serving<'_> {
     }
 
     fn is_rebuilding(&self, node: NodeId) -> bool {
-        let Node { view, settings, .. } = &*self.desk.node;
-        view.read().is_rebuilding(node, settings)
+        self.desk.node.view.read().is_rebuilding(node, &self.exchange.layout.settings)
     }
 
     fn client_address(&self, node: NodeId) -> (String, u16) {
-        let address = &self.desk.node.folder.addresses[usize::from(node)].client;
+        let address = &self.exchange.layout.roster.addresses[usize::from(node)].client;
         (address.host.clone(), address.port)
     }
 }

@@ -112,7 +112,9 @@ fn shards(node: &Node, view: &View, out: &mut Exposition) -> fmt::Result {
         (ShardState::Unavailable, "unavailable"),
         (ShardState::Halted, "halted"),
     ];
-    let shards: Vec<_> = node.shards.held().iter().map(|&id| Shard::of(node, view, id)).collect();
+    let layout = node.layout();
+    let shards: Vec<_> =
+        node.shards.held().iter().map(|&id| Shard::of(&layout, view, id)).collect();
     out.gauge("pawl_shard_restarts_to_halt", "The fewest restarts that would halt the shard.")?
         .by("shard", shards.iter().map(|shard| (shard.shard, shard.restarts_to_halt)))?;
     out.gauge("pawl_shard_lost_registers", "Registers whose value no serving replica has.")?
@@ -164,7 +166,7 @@ fn storage(node: &Node, reports: &[Report], out: &mut Exposition) -> fmt::Result
 }
 
 fn peers(node: &Node, view: &View, out: &mut Exposition) -> fmt::Result {
-    let asked = node.folder.manifest.node_ids().filter(|&peer| view.has_asked(peer));
+    let asked = node.layout().manifest().node_ids().filter(|&peer| view.has_asked(peer));
     out.gauge("pawl_unreachable_peers", "Nodes that this one watches and cannot reach.")?
         .is(asked.filter(|&peer| view.status(peer).is_none()).count())?;
     let restarts: Vec<_> = node.sightings.lock().restarts().collect();

@@ -9,6 +9,7 @@ use pawl_wire::Alarm;
 use serde::Serialize;
 
 use crate::keeper::View;
+use crate::layout::Layout;
 use crate::node::Node;
 
 #[derive(Serialize)]
@@ -58,9 +59,9 @@ pub(super) struct Notice {
 }
 
 impl Overview<'_> {
-    pub fn of(node: &Node) -> Overview<'_> {
+    pub fn of<'a>(node: &Node, layout: &'a Layout) -> Overview<'a> {
         // A copy, because the keeper must not wait for a visitor.
-        let (view, manifest) = (node.view.read().clone(), &node.folder.manifest);
+        let (view, manifest) = (node.view.read().clone(), layout.manifest());
         let is_shown = |&shard: &ShardId| {
             let members = manifest.membership(shard).members();
             members.contains(&node.id) || members.iter().all(|&peer| view.has_asked(peer))
@@ -79,7 +80,7 @@ impl Overview<'_> {
             version: env!("CARGO_PKG_VERSION"),
             shard_count: manifest.memberships().len(),
             nodes: manifest.node_ids().filter(|&id| view.has_asked(id)).map(machine).collect(),
-            shards: shards.map(|shard| Shard::of(node, &view, shard)).collect(),
+            shards: shards.map(|shard| Shard::of(layout, &view, shard)).collect(),
             alarms: alarms.into_iter().map(Notice::of).collect(),
         }
     }
@@ -90,9 +91,9 @@ impl Overview<'_> {
 }
 
 impl Shard {
-    pub fn of(node: &Node, view: &View, shard: ShardId) -> Shard {
-        let membership = node.settings.membership(shard);
-        let reports = view.reports(shard, &node.settings);
+    pub fn of(layout: &Layout, view: &View, shard: ShardId) -> Shard {
+        let membership = layout.settings.membership(shard);
+        let reports = view.reports(shard, &layout.settings);
         let (_, serving) = serving_peers(&reports);
         let can_recover = membership.is_read_quorum(|node| serving.contains(&node));
         let member = |&node: &NodeId| {

@@ -8,6 +8,7 @@ use hyper::{Method, Response, StatusCode};
 
 use super::metrics::Metrics;
 use super::overview::Overview;
+use crate::layout::is_newcomer;
 use crate::node::Node;
 
 const PAGE: &str = concat!(
@@ -43,7 +44,8 @@ impl Routes {
         match path {
             "/" => response(StatusCode::OK, "text/html; charset=utf-8", PAGE),
             "/overview.json" => {
-                response(StatusCode::OK, "application/json", Overview::of(&self.node).to_json())
+                let json = Overview::of(&self.node, &self.node.layout()).to_json();
+                response(StatusCode::OK, "application/json", json)
             }
             "/metrics" => response(StatusCode::OK, Metrics::CONTENT_TYPE, self.metrics.to_text()),
             // A restart costs a witness, so no state of the shards may make a supervisor try one.
@@ -57,9 +59,11 @@ impl Routes {
     }
 }
 
-/// A ready node has recovered all of its replicas and notaries. It says nothing of the other nodes.
+/// A ready node has recovered all of its replicas and notaries, but for those that it is only
+/// filling for a move. It says nothing of the other nodes.
 pub(super) fn why_not_ready(node: &Node) -> Option<String> {
-    let held = node.shards.held();
+    let (mut held, layout) = (node.shards.held(), node.layout());
+    held.retain(|&shard| !is_newcomer(layout.settings.membership(shard), node.id));
     let waiting = held.iter().filter(|&&shard| !node.shards.is_serving(shard)).count();
     if node.is_stopping.load(Relaxed) {
         Some("stopping\n".into())

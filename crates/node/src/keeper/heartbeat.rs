@@ -77,6 +77,15 @@ impl Heartbeat {
         }
     }
 
+    /// Watches those of `fresh` from now on, and keeps what it knows of the peers that stay.
+    pub fn change_peers(&mut self, fresh: Heartbeat) {
+        let before = std::mem::replace(&mut self.peers, fresh.peers);
+        for peer in &mut self.peers {
+            let known = before.iter().find(|known| known.id == peer.id);
+            peer.state = known.map_or(State::Asked(self.beats + START_UP), |known| known.state);
+        }
+    }
+
     /// The peers that are silent or down.
     pub fn absent(&self) -> impl Iterator<Item = NodeId> {
         self.peers.iter().filter(|peer| peer.is_absent(self.beats)).map(|peer| peer.id)

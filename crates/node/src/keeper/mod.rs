@@ -15,22 +15,24 @@ use std::sync::atomic::Ordering::Relaxed;
 use mio::Poll;
 use pawl_core::{Micros, NodeId, Replica, ShardId, ShardState, Usage};
 use pawl_resp::Isolation;
-use pawl_trust::{Identity, Signed};
+use pawl_trust::{Identity, Manifest, Signed};
 use pawl_wire::{Alarm, FORMAT_VERSION, Frame, LOST_KEYS_PER_PAGE, Lane, Orders, Status};
 
 use self::heartbeat::{BEAT, Heartbeat};
 pub(crate) use self::sightings::Sightings;
+pub(crate) use self::triage::Agenda;
 use self::triage::{Case, Need, Triage};
 pub(crate) use self::view::View;
 use self::watch::Watch;
 use self::wrong_passwords::WrongPasswords;
+use crate::layout::is_newcomer;
 use crate::mailbox::{Mail, Mailbox};
 use crate::node::Node;
 use crate::peers::{Exchange, Route};
 
 /// How often the keeper looks at its replicas and asks its peers how they are.
 const CALM_TICK: Micros = 500_000;
-/// The same, while one of this node's replicas or notaries is not serving.
+/// The same, while one of this node's replicas or notaries is not serving, or is copying.
 const URGENT_TICK: Micros = 100_000;
 const UNREACHABLE_AFTER: Micros = 1_600_000;
 /// A write is abandoned once it has stayed unsettled from one sweep to the next.
@@ -46,11 +48,15 @@ pub(crate) struct Keeper {
     node: Arc<Node>,
     exchange: Exchange,
     watched: Vec<NodeId>,
+    /// Of the manifest that `watched` was drawn from.
+    watched_serial: u64,
     heartbeat: Heartbeat,
     /// The absent peers and whether this node is cut off, as the other threads have been told.
-    published: (Vec<NodeId>, bool),
+    published: Option<(Vec<NodeId>, bool)>,
     /// The shards whose replica or notary here is not serving.
     rebuilding: Vec<ShardId>,
+    /// Those whose replica or notary serves, and copies for a move.
+    copying: Vec<ShardId>,
     triage: Triage,
     watch: Watch,
     wrong_passwords: WrongPasswords,
@@ -63,22 +69,16 @@ pub(crate) struct Keeper {
 
 impl Keeper {
     pub fn new(node: Arc<Node>, poll: Poll, quota_bytes: u64) -> anyhow::Result<Keeper> {
-        let manifest = &node.folder.manifest;
-        let is_neighbour = |peer| {
-            node.shards.held().iter().any(|&shard| manifest.membership(shard).contains(peer))
-        };
-        let is_watched = |&peer: &NodeId| {
-            peer != node.id
-                && (manifest.nodes.len() <= MOST_NODES_TO_WATCH_ALL || is_neighbour(peer))
-        };
-        let watched: Vec<_> = manifest.node_ids().filter(is_watched).collect();
-        let near = near_nodes(&node);
+        let exchange = Exchange::new(&node, Lane::Keeper, poll)?;
+        let (watched, heartbeat) = peers_to_watch(&node, exchange.layout.manifest());
         Ok(Keeper {
-            exchange: Exchange::new(&node, Lane::Keeper, poll)?,
-            heartbeat: Heartbeat::new(node.id, &watched, |peer| !near.contains(&peer)),
+            watched_serial: exchange.layout.serial(),
+            exchange,
+            heartbeat,
             watched,
-            published: (Vec::new(), false),
-            rebuilding: node.shards.held().to_vec(),
+            published: None,
+            rebuilding: node.shards.held(),
+            copying: Vec::new(),
             triage: Triage::default(),
             watch: Watch::default(),
             wrong_passwords: WrongPasswords::default(),
@@ -96,6 +96,9 @@ impl Keeper {
             let until_due = self.tick_at().min(self.beat_at).saturating_sub(self.node.now());
             self.exchange.begin_turn(Some(until_due), |_, _| {})?;
             let frames = self.exchange.receive_noting(|peer| self.heartbeat.on_link_failed(peer));
+            if self.exchange.layout.serial() > self.watched_serial {
+                self.on_new_manifest();
+            }
             for (route, frame) in frames {
                 self.handle(route, frame);
             }
@@ -111,11 +114,23 @@ impl Keeper {
                 self.review();
             }
             // This turn may have brought a witness or an order.
-            if !self.rebuilding.is_empty() {
+            if self.is_urgent() {
                 self.node.porters.iter().for_each(Mailbox::wake);
             }
             self.exchange.links.flush();
         }
+    }
+
+    fn on_new_manifest(&mut self) {
+        let (node, layout) = (&self.node, &self.exchange.layout);
+        let (watched, heartbeat) = peers_to_watch(node, layout.manifest());
+        self.heartbeat.change_peers(heartbeat);
+        node.view.write().retain(|peer| peer == node.id || watched.contains(&peer));
+        // Members act only on reports of their own membership, so new ones are wanted at once.
+        watched.iter().for_each(|&peer| self.exchange.links.send_frame(peer, Frame::Survey));
+        (self.watched, self.watched_serial) = (watched, layout.serial());
+        self.published = None;
+        self.review();
     }
 
     fn handle(&mut self, route: Route, frame: Frame) {
@@ -186,12 +201,13 @@ impl Keeper {
     fn publish_reach(&mut self) {
         let (node, is_cut_off) = (&self.node, self.heartbeat.is_cut_off());
         let found = (Vec::from_iter(self.heartbeat.absent()), is_cut_off);
-        if found == self.published {
+        if self.published.as_ref() == Some(&found) {
             return;
         }
-        let (near, before) = (near_nodes(node), node.reach.isolation());
-        node.reach.publish(&found.0, is_cut_off, |peer| near.contains(&peer), &node.settings);
-        self.published = found;
+        let layout = &self.exchange.layout;
+        let (near, before) = (near_nodes(node, layout.manifest()), node.reach.isolation());
+        node.reach.publish(&found.0, is_cut_off, |peer| near.contains(&peer), layout);
+        self.published = Some(found);
         if is_cut_off {
             node.mailboxes().for_each(|mailbox| mailbox.post(Mail::CutOff));
         }
@@ -207,7 +223,11 @@ impl Keeper {
     }
 
     fn tick_at(&self) -> Micros {
-        self.ticked_at + if self.rebuilding.is_empty() { CALM_TICK } else { URGENT_TICK }
+        self.ticked_at + if self.is_urgent() { URGENT_TICK } else { CALM_TICK }
+    }
+
+    fn is_urgent(&self) -> bool {
+        !(self.rebuilding.is_empty() && self.copying.is_empty())
     }
 
     fn tick(&mut self) {
@@ -244,25 +264,44 @@ impl Keeper {
 
         let was_rebuilding = !self.rebuilding.is_empty();
         self.rebuilding.clear();
-        for &shard in node.shards.held() {
-            node.shards.with(shard, |replica| replica.set_at_quota(at_quota));
+        self.copying.clear();
+        for shard in node.shards.held() {
+            node.shards.with(shard, |replica| {
+                replica.set_at_quota(at_quota);
+                self.copying.extend(replica.is_copying().then_some(shard));
+            });
             self.rebuilding.extend((!node.shards.is_serving(shard)).then_some(shard));
         }
-        *node.agenda.write() = self.triage.agenda(&self.cases(), self.exchange.links.now);
+        let agenda = self.agenda();
+        *self.node.agenda.write() = agenda;
         if was_rebuilding && self.rebuilding.is_empty() {
             tracing::info!("every replica and notary is serving");
         }
     }
 
-    fn cases(&self) -> Vec<Case> {
+    /// Moves wait while this node has a recovery that can make progress.
+    fn agenda(&mut self) -> Agenda {
+        let settings = &self.exchange.layout.settings;
+        let is_filling = |&shard: &ShardId| is_newcomer(settings.membership(shard), self.node.id);
+        let (filling, recovering): (Vec<_>, Vec<_>) =
+            self.rebuilding.iter().copied().partition(is_filling);
+        let cases = self.cases(&recovering);
+        let must_wait = cases.iter().any(|case| case.need != Need::Other);
+        Agenda {
+            recoveries: self.triage.agenda(&cases, self.exchange.links.now),
+            moves: if must_wait { Vec::new() } else { [&self.copying[..], &filling].concat() },
+        }
+    }
+
+    fn cases(&self, recovering: &[ShardId]) -> Vec<Case> {
         let (node, view) = (&self.node, self.node.view.read());
+        let settings = &self.exchange.layout.settings;
         let case = |&shard: &ShardId| {
-            let (membership, reports) =
-                (node.settings.membership(shard), view.reports(shard, &node.settings));
+            let (membership, reports) = (settings.membership(shard), view.reports(shard, settings));
             let need = Need::of(membership, node.id, &reports);
             Case { shard, need, is_notary: membership.is_notary(node.id) }
         };
-        self.rebuilding.iter().map(case).collect()
+        recovering.iter().map(case).collect()
     }
 
     fn status(&self) -> Status {
@@ -281,7 +320,7 @@ impl Keeper {
             reports,
             alarms,
             access_serial: node.access_serial(),
-            manifest_serial: node.folder.manifest.serial,
+            manifest_serial: self.exchange.layout.serial(),
             release: env!("CARGO_PKG_VERSION").into(),
             format: FORMAT_VERSION,
             is_stopping: node.is_stopping.load(Relaxed),
@@ -289,12 +328,12 @@ impl Keeper {
     }
 
     fn state(&self, shard: ShardId) -> ShardState {
-        let settings = &self.node.settings;
+        let settings = &self.exchange.layout.settings;
         ShardState::of(settings.membership(shard), &self.node.view.read().reports(shard, settings))
     }
 
     fn finish_abandoned_writes(&mut self) {
-        for &shard in self.node.shards.held() {
+        for shard in self.node.shards.held() {
             if self.state(shard) != ShardState::Serving {
                 continue;
             }
@@ -325,12 +364,24 @@ impl Keeper {
     }
 }
 
+/// In rising order, and with a heartbeat that has heard from none of them.
+fn peers_to_watch(node: &Node, manifest: &Manifest) -> (Vec<NodeId>, Heartbeat) {
+    let shared = manifest.memberships().iter().filter(|shard| shard.contains(node.id));
+    let mut watched: BTreeSet<_> = shared.flat_map(|shard| shard.members()).copied().collect();
+    if manifest.active_node_ids().count() <= MOST_NODES_TO_WATCH_ALL {
+        watched.extend(manifest.active_node_ids());
+    }
+    watched.remove(&node.id);
+    let (watched, near) = (Vec::from_iter(watched), near_nodes(node, manifest));
+    let heartbeat = Heartbeat::new(node.id, &watched, |peer| !near.contains(&peer));
+    (watched, heartbeat)
+}
+
 /// The nodes that may be cut off together with this one: its rack. But with fewer than three racks,
 /// the loss of one other rack would look the same, so then it is this node alone.
-fn near_nodes(node: &Node) -> BTreeSet<NodeId> {
-    let manifest = &node.folder.manifest;
+fn near_nodes(node: &Node, manifest: &Manifest) -> BTreeSet<NodeId> {
     let rack = |id: NodeId| &manifest.nodes[usize::from(id)].rack;
-    let has_three_racks = BTreeSet::from_iter(manifest.node_ids().map(rack)).len() >= 3;
+    let has_three_racks = BTreeSet::from_iter(manifest.active_node_ids().map(rack)).len() >= 3;
     let is_near = |&id: &NodeId| id == node.id || (has_three_racks && rack(id) == rack(node.id));
     manifest.node_ids().filter(is_near).collect()
 }

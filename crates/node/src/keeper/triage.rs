@@ -11,6 +11,15 @@ use pawl_core::{Membership, Micros, NodeId, Report, ShardId, Standing, serving_p
 /// A notary gives way to this node's replicas for no longer, since they may be waiting for the disk.
 const NOTARY_PATIENCE: Micros = 3_000_000;
 
+/// The porters' work, as the keeper has chosen it.
+#[derive(Default)]
+pub(crate) struct Agenda {
+    /// The replicas and notaries to rebuild now, at full speed, the most urgent first.
+    pub recoveries: Vec<ShardId>,
+    /// Those that fill or copy for a move, which are paced.
+    pub moves: Vec<ShardId>,
+}
+
 #[derive(Default)]
 pub(super) struct Triage {
     /// Since when some shard has been waiting for this node.

@@ -3,9 +3,9 @@
 use pawl_core::{Micros, NodeId, Report, Settings, ShardId, Standing};
 use pawl_wire::Status;
 
-#[derive(Clone)]
+#[derive(Clone, Default)]
 pub(crate) struct View {
-    /// Indexed by node, this one included.
+    /// Indexed by node, this one included. It ends after the last that has been asked.
     nodes: Vec<Heard>,
 }
 
@@ -21,19 +21,15 @@ enum Heard {
 }
 
 impl View {
-    pub fn new(nodes: usize) -> View {
-        View { nodes: vec![Heard::Nothing; nodes] }
-    }
-
     pub fn status(&self, node: NodeId) -> Option<&Status> {
-        match &self.nodes[usize::from(node)] {
+        match self.heard(node) {
             Heard::Status { status, .. } => Some(status),
             Heard::Nothing | Heard::Unreachable => None,
         }
     }
 
     pub fn has_asked(&self, node: NodeId) -> bool {
-        !matches!(self.nodes[usize::from(node)], Heard::Nothing)
+        !matches!(self.heard(node), Heard::Nothing)
     }
 
     /// One for each of the shard's members that can be reached.
@@ -43,26 +39,25 @@ impl View {
     }
 
     pub fn takes_clients(&self, node: NodeId) -> bool {
-        match &self.nodes[usize::from(node)] {
+        match self.heard(node) {
             Heard::Nothing => true,
             Heard::Status { status, .. } => !status.is_stopping,
             Heard::Unreachable => false,
         }
     }
 
+    /// Filling for a move does not count, since that is paced.
     pub fn is_rebuilding(&self, node: NodeId, settings: &Settings) -> bool {
         let is_replica = |report: &&Report| {
             let membership = settings.memberships.get(usize::from(report.shard));
-            membership.is_some_and(|membership| membership.is_replica(node))
+            membership
+                .is_some_and(|it| it.number() == report.membership && it.replicas().contains(&node))
         };
         self.status(node).is_some_and(|it| it.reports.iter().filter(is_replica).any(is_rebuilding))
     }
 
     pub(super) fn record(&mut self, node: NodeId, status: Box<Status>, now: Micros) {
-        let before = std::mem::replace(
-            &mut self.nodes[usize::from(node)],
-            Heard::Status { status, at: now },
-        );
+        let before = std::mem::replace(self.heard_mut(node), Heard::Status { status, at: now });
         if matches!(before, Heard::Unreachable) {
             tracing::info!(peer = node, "a peer is reachable");
         }
@@ -70,13 +65,29 @@ impl View {
 
     /// Marks a node unreachable unless it has been heard since `since`.
     pub(super) fn expire(&mut self, node: NodeId, since: Micros) {
-        let heard = &mut self.nodes[usize::from(node)];
+        let heard = self.heard_mut(node);
         match heard {
             Heard::Status { at, .. } if *at >= since => return,
             Heard::Status { .. } => tracing::warn!(peer = node, "a peer is unreachable"),
             Heard::Nothing | Heard::Unreachable => {}
         }
         *heard = Heard::Unreachable;
+    }
+
+    /// Forgets the nodes that are no longer asked, whose last word would otherwise stand for ever.
+    pub(super) fn retain(&mut self, is_asked: impl Fn(NodeId) -> bool) {
+        let others = (0..).zip(&mut self.nodes).filter(|(node, _)| !is_asked(*node));
+        others.for_each(|(_, heard)| *heard = Heard::Nothing);
+    }
+
+    fn heard(&self, node: NodeId) -> &Heard {
+        self.nodes.get(usize::from(node)).unwrap_or(&Heard::Nothing)
+    }
+
+    fn heard_mut(&mut self, node: NodeId) -> &mut Heard {
+        let index = usize::from(node);
+        self.nodes.resize(self.nodes.len().max(index + 1), Heard::Nothing);
+        &mut self.nodes[index]
     }
 }
 

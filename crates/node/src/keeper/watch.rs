@@ -46,9 +46,10 @@ impl Watch {
     /// One line for each kind of change, since a rack's worth of shards change together.
     pub fn log_changes(&mut self, node: &Node, now: Micros) {
         let mut changes = BTreeMap::<Condition, Vec<ShardId>>::new();
-        for &shard in node.shards.held() {
-            let reports = node.view.read().reports(shard, &node.settings);
-            let membership = node.settings.membership(shard);
+        let settings = &node.layout().settings;
+        for shard in node.shards.held() {
+            let reports = node.view.read().reports(shard, settings);
+            let membership = settings.membership(shard);
             let Some(condition) = Condition::of(membership, &reports) else { continue };
             let (epoch, _) = serving_peers(&reports);
             if let Some(news) = self.0.entry(shard).or_default().look(condition, epoch, now) {

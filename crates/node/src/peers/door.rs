@@ -17,7 +17,7 @@ use super::lobby::Lobby;
 use crate::mailbox::Mail;
 use crate::node::Node;
 
-/// Accepts peers and the operator, for ever.
+/// Accepts peers, the operator and the observer, for ever.
 pub(crate) fn accept(node: &Arc<Node>, listener: &TcpListener) -> anyhow::Result<()> {
     let lobby = Arc::new(Mutex::new(Lobby::default()));
     loop {
@@ -28,7 +28,9 @@ pub(crate) fn accept(node: &Arc<Node>, listener: &TcpListener) -> anyhow::Result
         let Some(number) = lobby.lock().enter(&socket, from.ip(), node.now()) else { continue };
         let (node, inside) = (Arc::clone(node), Arc::clone(&lobby));
         let has_begun = spawn(move || {
-            let opened = Channel::accept(&node.folder, socket, &node.hello(Lane::Keeper));
+            let layout = node.layout();
+            let opened =
+                Channel::accept(&layout.roster, socket, &node.hello(Lane::Keeper, &layout));
             inside.lock().leave(number);
             match opened.and_then(|(channel, hello)| admit(&node, channel, hello)) {
                 Ok(link) => node.mailbox(link.lane).post(Mail::Accepted(link)),
@@ -45,8 +47,9 @@ pub(crate) fn accept(node: &Arc<Node>, listener: &TcpListener) -> anyhow::Result
 pub(super) fn dial(node: &Arc<Node>, peer: NodeId, lane: Lane) -> bool {
     let node = Arc::clone(node);
     spawn(move || {
-        let address = &node.folder.addresses[usize::from(peer)].peer;
-        let opened = Channel::dial(&node.folder, peer, &node.hello(lane));
+        let layout = node.layout();
+        let address = &layout.roster.addresses[usize::from(peer)].peer;
+        let opened = Channel::dial(&layout.roster, peer, &node.hello(lane, &layout));
         let link = opened.and_then(|(channel, hello)| admit(&node, channel, hello));
         let link = link.inspect_err(|error| log_failure(address, error));
         node.mailbox(lane).post(Mail::Dialled(peer, link.ok()));
@@ -54,11 +57,15 @@ pub(super) fn dial(node: &Arc<Node>, peer: NodeId, lane: Lane) -> bool {
 }
 
 fn admit(node: &Node, channel: Channel, hello: Hello) -> Result<Box<Link>, Error> {
-    hello.access.into_iter().for_each(|access| node.offer_access(access));
+    if let Some(access) = hello.access.filter(|_| channel.peer != Identity::Observer) {
+        node.offer_access(access);
+    }
+    let mut lane = Lane::Keeper;
     if let Identity::Node(peer) = channel.peer {
         node.sightings.lock().record(peer, hello.incarnation, node.now());
+        lane = hello.lane;
     }
-    Ok(Box::new(Link::new(channel, hello.lane)?))
+    Ok(Box::new(Link::new(channel, lane, hello.manifest_serial)?))
 }
 
 fn spawn(body: impl FnOnce() + Send + 'static) -> bool {

@@ -15,6 +15,7 @@ use pawl_wire::{Frame, Lane};
 
 use super::links::FIRST_LINK_TOKEN;
 use super::{Links, Route};
+use crate::layout::Layout;
 use crate::mailbox::{MAIL, Mail};
 use crate::node::Node;
 
@@ -26,6 +27,8 @@ const MAX_HELD: usize = 65_536;
 
 pub(crate) struct Exchange {
     node: Arc<Node>,
+    /// The coordinator's. The node's replicas have this one or a newer.
+    pub layout: Arc<Layout>,
     poll: Poll,
     events: Events,
     pub links: Links,
@@ -46,12 +49,14 @@ pub(crate) struct Exchange {
 impl Exchange {
     /// `poll` is the one that the lane's mailbox wakes.
     pub fn new(node: &Arc<Node>, lane: Lane, poll: Poll) -> io::Result<Exchange> {
+        let layout = node.adopted_layout();
         Ok(Exchange {
             node: Arc::clone(node),
             links: Links::new(node, lane, poll.registry().try_clone()?),
             poll,
             events: Events::with_capacity(EVENTS_PER_TURN),
-            coordinator: Coordinator::new(&node.settings, node.id, rand::random()),
+            coordinator: Coordinator::new(&layout.settings, node.id, rand::random()),
+            layout,
             handled: 0,
             held: Vec::new(),
             awaited: Position::MAX,
@@ -119,6 +124,7 @@ impl Exchange {
     /// The same, and tells `on_lost` of each peer to which a link has failed.
     pub fn receive_noting(&mut self, mut on_lost: impl FnMut(NodeId)) -> Vec<(Route, Frame)> {
         self.follow_access();
+        self.follow_manifest();
         self.release_durable();
         self.links.read();
         for peer in self.links.lost.drain(..) {
@@ -135,6 +141,7 @@ impl Exchange {
     pub fn deliver(&mut self) {
         while let Some((route, frame)) = self.links.inbox.pop_front() {
             self.follow_access();
+            self.follow_manifest();
             self.handled += 1;
             match (route.from, frame) {
                 (Identity::Node(from), Frame::Message(Message::Reply { round, reply })) => {
@@ -155,7 +162,13 @@ impl Exchange {
                         workers.filter(|it| is_watcher(it.0)).for_each(|it| it.1.mailbox.wake());
                     }
                 }
-                (_, Frame::Access(access)) => self.node.offer_access(*access),
+                (Identity::Node(_) | Identity::Operator, Frame::Access(access)) => {
+                    self.node.offer_access(*access)
+                }
+                (Identity::Node(_) | Identity::Operator, Frame::Manifest(manifest)) => {
+                    self.node.offer_manifest(*manifest);
+                    self.follow_manifest();
+                }
                 (_, frame) => self.others.push((route, frame)),
             }
         }
@@ -168,6 +181,15 @@ impl Exchange {
         if std::mem::replace(&mut self.announced_serial, serial) != serial {
             self.links.announce_access();
             self.coordinator.withdraw_writes();
+        }
+    }
+
+    /// Comes before each frame too, since the frame may rely on a manifest that came by another link.
+    fn follow_manifest(&mut self) {
+        if self.node.manifest_serial() > self.layout.serial() {
+            self.layout = self.node.adopted_layout();
+            self.links.follow_manifest();
+            self.coordinator.adopt(&self.layout.settings, self.links.now, &mut self.links);
         }
     }
 

@@ -5,8 +5,9 @@ use std::io;
 use mio::net::TcpStream;
 use pawl_core::Micros;
 use pawl_trust::Identity;
-use pawl_wire::{Channel, Frame, Lane};
+use pawl_wire::{Channel, Formats, Frame, Lane};
 
+use crate::layout::Layout;
 use crate::stream::Stream;
 
 /// Past this, frames are dropped, as a network might drop them.
@@ -22,12 +23,15 @@ pub(crate) struct Link {
     pub(super) output: Vec<u8>,
     /// Since when the peer has owed a reply and sent nothing.
     pub(super) owed_since: Option<Micros>,
+    format: u32,
+    /// The peer has a manifest this new, or will have before it reads what is queued next.
+    known_serial: u64,
     /// The start of a frame whose end has not come.
     partial: Vec<u8>,
 }
 
 impl Link {
-    pub fn new(channel: Channel, lane: Lane) -> io::Result<Link> {
+    pub fn new(channel: Channel, lane: Lane, known_serial: u64) -> io::Result<Link> {
         channel.socket.set_nonblocking(true)?;
         let stream = Stream::new(TcpStream::from_std(channel.socket), Some(Box::new(channel.tls)))?;
         Ok(Link {
@@ -36,8 +40,24 @@ impl Link {
             stream,
             output: Vec::new(),
             owed_since: None,
+            format: channel.format,
+            known_serial,
             partial: Vec::new(),
         })
+    }
+
+    /// Whether the handshake would still succeed.
+    pub(super) fn is_allowed_by(&self, layout: &Layout) -> bool {
+        let peer = self.stream.tls().and_then(|tls| layout.roster.peer_tls.identify(tls));
+        peer == Some(self.peer) && self.format >= Formats::under(layout.manifest()).oldest
+    }
+
+    /// Queues the manifest if the peer may lack it. It is never dropped, since nothing resends it.
+    pub(super) fn announce(&mut self, layout: &Layout) {
+        if self.known_serial < layout.serial() {
+            self.known_serial = layout.serial();
+            self.output.extend_from_slice(&layout.announcement);
+        }
     }
 
     pub(super) fn queue(&mut self, frame: &Frame) {
@@ -55,6 +75,9 @@ impl Link {
         self.stream.read(scratch, |plain| self.partial.extend_from_slice(plain))?;
         let mut input = &self.partial[..];
         while let Some(frame) = pawl_wire::decode(&mut input)? {
+            if let Frame::Manifest(manifest) = &frame {
+                self.known_serial = self.known_serial.max(manifest.claimed_serial());
+            }
             self.owed_since = None;
             deliver(frame);
         }

@@ -12,6 +12,7 @@ use pawl_wire::{Frame, Lane};
 use slab::Slab;
 
 use super::{Link, door};
+use crate::layout::Layout;
 use crate::node::Node;
 
 /// The tokens below this are left to the event loop's other sockets.
@@ -26,6 +27,8 @@ const READ_BYTES: usize = 128 << 10;
 
 pub(crate) struct Links {
     node: Arc<Node>,
+    /// The one that every open link has been sent.
+    layout: Arc<Layout>,
     lane: Lane,
     registry: Registry,
     open: Slab<Open>,
@@ -67,13 +70,15 @@ enum Outgoing {
 
 impl Links {
     pub(super) fn new(node: &Arc<Node>, lane: Lane, registry: Registry) -> Links {
+        let layout = node.layout();
         Links {
             node: Arc::clone(node),
             lane,
             registry,
             open: Slab::new(),
             opened: 0,
-            outgoing: vec![Outgoing::Closed { redial_at: 0 }; node.folder.addresses.len()],
+            outgoing: vec![Outgoing::Closed { redial_at: 0 }; layout.roster.addresses.len()],
+            layout,
             readable: Vec::new(),
             unflushed: Vec::new(),
             scratch: vec![0; READ_BYTES].into(),
@@ -88,15 +93,17 @@ impl Links {
     }
 
     pub fn is_connected(&self, peer: NodeId) -> bool {
-        matches!(self.outgoing[usize::from(peer)], Outgoing::Open { .. })
+        matches!(self.outgoing.get(usize::from(peer)), Some(Outgoing::Open { .. }))
     }
 
     pub fn send_frame(&mut self, to: NodeId, frame: Frame) {
         if to == self.node.id {
             return self.inbox.push_back((Route { from: Identity::Node(to), link: None }, frame));
         }
+        self.follow_manifest();
         let outgoing = &mut self.outgoing[usize::from(to)];
         if matches!(*outgoing, Outgoing::Closed { redial_at } if self.now >= redial_at)
+            && !self.layout.manifest().is_retired(to)
             && door::dial(&self.node, to, self.lane)
         {
             *outgoing = Outgoing::Dialling { output: Vec::new() };
@@ -122,6 +129,7 @@ impl Links {
     }
 
     pub fn reply(&mut self, route: Route, frame: Frame) {
+        self.follow_manifest();
         match route.link {
             None => self.inbox.push_back((route, frame)),
             Some((slot, serial))
@@ -172,6 +180,7 @@ impl Links {
     }
 
     pub(super) fn give_up(&mut self, peer: NodeId) {
+        self.follow_manifest();
         match self.outgoing[usize::from(peer)] {
             Outgoing::Open { slot } => self.close(slot, &"the peer has gone silent"),
             Outgoing::Dialling { .. } | Outgoing::Closed { .. } => self.lost.push(peer),
@@ -209,6 +218,29 @@ impl Links {
         !(self.readable.is_empty() && self.inbox.is_empty() && self.unflushed.is_empty())
     }
 
+    /// Comes before each frame is queued, so none overtakes a manifest that its maker had seen.
+    pub(super) fn follow_manifest(&mut self) {
+        if self.node.manifest_serial() > self.layout.serial() {
+            self.layout = self.node.layout();
+            let nodes = self.layout.roster.addresses.len();
+            self.outgoing.resize(nodes, Outgoing::Closed { redial_at: 0 });
+            let slots: Vec<usize> = self.open.iter().map(|(slot, _)| slot).collect();
+            slots.into_iter().for_each(|slot| self.apply_manifest(slot));
+        }
+    }
+
+    /// A peer that the manifest shuts out is sent it too, so that it learns why its link ends.
+    fn apply_manifest(&mut self, slot: usize) {
+        let link = &mut self.open[slot].link;
+        link.announce(&self.layout);
+        if link.is_allowed_by(&self.layout) {
+            self.mark_unflushed(slot);
+        } else {
+            link.flush().ok();
+            self.close(slot, &"the manifest shuts it out");
+        }
+    }
+
     pub(super) fn announce_access(&mut self) {
         let slots: Vec<usize> = self.open.iter().map(|(slot, _)| slot).collect();
         slots.into_iter().for_each(|slot| self.send_access(slot));
@@ -221,13 +253,15 @@ impl Links {
     }
 
     fn add(&mut self, mut link: Link, is_dialled: bool) -> Option<usize> {
+        self.follow_manifest();
         link.stream.register(&self.registry, FIRST_LINK_TOKEN + self.open.vacant_key()).ok()?;
         self.opened += 1;
         let slot =
             self.open.insert(Open { link, serial: self.opened, is_dialled, is_unflushed: false });
         self.readable.push(slot);
-        self.mark_unflushed(slot);
-        // The list may have changed since the hello.
+        // The manifest and the list may have changed since the hello.
+        self.apply_manifest(slot);
+        self.open.get(slot)?;
         if self.node.access_serial() > self.node.folder.access.serial {
             self.send_access(slot);
         }

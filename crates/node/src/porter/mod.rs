@@ -1,4 +1,4 @@
-//! The event loops that carry state in bulk: recovery, catch-up and the operator's gathering.
+//! The event loops that carry state in bulk: recovery, catch-up, moves and the operator's gathering.
 //!
 //! Filling an empty node is mostly decrypting and touching new memory, which one core cannot do
 //! within the ten seconds promised. So a few porters divide the shards among themselves.
@@ -19,6 +19,13 @@ use crate::peers::Exchange;
 
 /// How often every member is polled. While one is not serving, the keeper calls far more often.
 const ROUNDS_INTERVAL: Micros = 500_000;
+/// A porter asks for one page of a move in this time, so that the witnesses' locks and this node's
+/// cores are mostly free for clients.
+const MOVE_INTERVAL: Micros = 2_000;
+/// It tries this many shards for that page, since some have one in flight or lack witnesses.
+const MOVES_TRIED: usize = 4;
+/// A move adds nothing to the log while this much is waiting, since live writes queue behind it.
+const MOVE_BACKLOG_BYTES: u64 = 512 << 10;
 
 pub(crate) struct Porter {
     node: Arc<Node>,
@@ -28,6 +35,10 @@ pub(crate) struct Porter {
     /// Counts the pages that have come, to give each of the last shards its turn.
     pages: usize,
     rounds_at: Micros,
+    /// When the next page of a move is due, if this porter has any moves.
+    move_at: Option<Micros>,
+    /// Counts the polls for moves, to give each shard its turn.
+    move_polls: usize,
 }
 
 impl Porter {
@@ -38,22 +49,25 @@ impl Porter {
             index: index.into(),
             pages: 0,
             rounds_at: 0,
+            move_at: None,
+            move_polls: 0,
             node,
         })
     }
 
     pub fn run(mut self) -> anyhow::Result<()> {
         loop {
-            let until_rounds = self.rounds_at.saturating_sub(self.node.now());
-            self.exchange.begin_turn(Some(until_rounds), |_, _| {})?;
+            let due_at = self.move_at.map_or(self.rounds_at, |at| at.min(self.rounds_at));
+            self.exchange.begin_turn(Some(due_at.saturating_sub(self.node.now())), |_, _| {})?;
             for (route, frame) in self.exchange.receive() {
                 self.handle(route.from, frame);
             }
             self.rebuild();
+            self.carry_moves();
             self.pacer.poll_deferred(&self.node, &mut self.exchange.links);
             if self.exchange.links.now >= self.rounds_at {
                 self.rounds_at = self.exchange.links.now + ROUNDS_INTERVAL;
-                for shard in self.share_of(self.node.shards.held()) {
+                for shard in self.share_of(&self.node.shards.held()) {
                     self.pacer.poll(&self.node, shard, &mut self.exchange.links);
                 }
             }
@@ -68,7 +82,8 @@ impl Porter {
             self.pages += 1;
             self.pacer.on_page(shard);
             self.node.shards.receive(from, shard, page);
-            if self.node.shards.is_serving(shard) {
+            let is_paced = || self.node.shards.with(shard, |it| it.is_copying()) == Some(true);
+            if self.node.shards.is_serving(shard) && !is_paced() {
                 self.pacer.poll(&self.node, shard, &mut self.exchange.links);
             }
         }
@@ -79,12 +94,32 @@ impl Porter {
         shards.iter().skip(self.index).step_by(self.node.porters.len()).copied().collect()
     }
 
+    fn carry_moves(&mut self) {
+        let (node, now) = (&self.node, self.exchange.links.now);
+        if self.move_at.is_some_and(|at| now < at) {
+            return;
+        }
+        let shards = self.share_of(&node.agenda.read().moves);
+        self.move_at = (!shards.is_empty()).then_some(now + MOVE_INTERVAL);
+        if node.shards.log.0.get().is_some_and(|log| log.backlog_bytes() > MOVE_BACKLOG_BYTES) {
+            return;
+        }
+        for _ in 0..shards.len().min(MOVES_TRIED) {
+            self.move_polls += 1;
+            let shard = shards[self.move_polls % shards.len()];
+            self.pacer.poll(node, shard, &mut self.exchange.links);
+            if self.pacer.has_just_asked(shard, now) {
+                break;
+            }
+        }
+    }
+
     /// Keeps recovery's pages flowing. Shards go in order, so the first are back soonest. But a
     /// shard has one page in flight, and a few that were left till last would crawl. So the last
     /// ones take turns, and end together.
     fn rebuild(&mut self) {
         let node = &self.node;
-        let mut shards = self.share_of(&node.agenda.read());
+        let mut shards = self.share_of(&node.agenda.read().recoveries);
         shards.retain(|&shard| !node.shards.is_serving(shard));
         if let count @ 1.. = shards.len()
             && count <= 2 * MAX_PAGES_IN_FLIGHT

@@ -32,6 +32,10 @@ impl Pacer {
         self.asked_at.remove(&shard);
     }
 
+    pub fn has_just_asked(&self, shard: ShardId, now: Micros) -> bool {
+        self.asked_at.get(&shard) == Some(&now)
+    }
+
     pub fn is_full(&mut self, now: Micros) -> bool {
         self.asked_at.retain(|_, asked_at| now < *asked_at + OVERDUE);
         self.asked_at.len() >= MAX_PAGES_IN_FLIGHT
@@ -49,7 +53,8 @@ impl Pacer {
         if is_full && shards.is_serving(shard) && !self.deferred.contains(&shard) {
             self.deferred.push_back(shard);
         }
-        let mut peers = node.view.read().reports(shard, &node.settings);
+        let layout = node.layout();
+        let mut peers = node.view.read().reports(shard, &layout.settings);
         peers.retain(|&(peer, _)| peer != node.id);
         let (must_wait, out) =
             (is_full || is_disk_behind, &mut CountingOutbox { links, pacer: self });

@@ -79,6 +79,13 @@ impl Signable for Manifest {
     const PURPOSE: &'static str = "manifest 2";
 }
 
+impl Signed<Manifest> {
+    /// Unverified. It serves to skip a signature check, or the sending of a manifest.
+    pub fn claimed_serial(&self) -> u64 {
+        self.claimed().serial
+    }
+}
+
 impl Manifest {
     pub(crate) fn new(
         cluster: ClusterId,

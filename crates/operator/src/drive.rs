@@ -118,8 +118,8 @@ fn refuse_if_blocked(
 }
 
 fn advice(survey: &Survey, obstacle: Obstacle) -> String {
-    let [status, salvage, lost] =
-        ["status", "salvage", "lost"].map(|name| words::command(name, &survey.roster.dir));
+    let [status, salvage, lost, resume] = ["status", "salvage", "lost", "resume"]
+        .map(|name| words::command(name, &survey.roster.dir));
     match obstacle {
         Obstacle::NoWriteQuorum => {
             format!("Start {}, and run this again.", words::list("node", survey.absent()))
@@ -127,6 +127,7 @@ fn advice(survey: &Survey, obstacle: Obstacle) -> String {
         Obstacle::AlreadyInitialised => {
             format!("A second init would erase it. `{status}` says what it needs.")
         }
+        Obstacle::Stopped => format!("Run `{resume}`, and then run this again."),
         Obstacle::NotRemembered => format!("`{salvage}` shows what the disks hold."),
         Obstacle::LostRegisters => format!(
             "Bring all of its replicas back, or write anew the registers that `{lost}` lists. \

@@ -26,7 +26,7 @@ pub enum Action {
     Vouch { digest: Digest },
     /// Report that you serve, and have this membership.
     Confirm { membership: MembershipNumber },
-    /// Under this membership, copy a read quorum afresh, flush and expose what you have, and report.
+    /// Under this membership, copy a read quorum afresh, find every value, flush, expose and report.
     Copy { membership: MembershipNumber },
 }
 

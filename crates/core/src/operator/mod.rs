@@ -33,7 +33,8 @@ pub enum Goal {
     Resume,
     /// Gathers from every member, on the assumption that too few disks were rolled back to matter.
     Salvage,
-    /// Gathers as a stop does, replaces one register, and vouches. See [`Procedure::reset`].
+    /// Gathers as a stop does, then again with one register replaced, and vouches.
+    /// See [`Procedure::reset`].
     Reset,
 }
 
@@ -57,6 +58,8 @@ pub enum Obstacle {
     LostRegisters,
     #[error("no disk matches the digest recorded at the planned stop")]
     NoMatchingDisk,
+    #[error("it has been stopped")]
+    Stopped,
     #[error("its replicas restarted or went away part of the way through")]
     Interrupted,
 }
@@ -68,6 +71,9 @@ pub struct Procedure {
     goal: Goal,
     /// What a reset is to put in force.
     reset: Option<Record>,
+    /// A reset first gathers without its record, which shows that the old epoch has ended. If that
+    /// epoch could go on, a record left on some disk would outrank the writes that came after it.
+    has_ended_epoch: bool,
     attempt: Option<Attempt>,
     /// Set once this run may begin no further attempt. After a vouch, clients may have written and
     /// the host may have restored the old disks, so vouching again could erase those writes.
@@ -91,6 +97,7 @@ impl Procedure {
             shard,
             goal,
             reset: None,
+            has_ended_epoch: false,
             attempt: None,
             spent: false,
         }
@@ -128,6 +135,10 @@ impl Procedure {
             self.membership.is_write_quorum(|node| serving.contains(&node)) && !is_outdated;
         if (self.goal == Goal::Stop && ledger.stopped.is_some()) || (is_open && !needs_fence) {
             return Ok(Step::Done);
+        }
+        // A reset that was cut short would leave no disk that matches the stop's digest.
+        if self.goal == Goal::Reset && ledger.stopped.is_some() {
+            return Err(Obstacle::Stopped);
         }
         let undelivered = self.undelivered(ledger, reports);
         let has_witnesses = self.membership.is_read_quorum(|node| serving.contains(&node));
@@ -196,8 +207,10 @@ impl Procedure {
         }
         let last_epoch = ledger.vouch.as_ref().map_or(0, |vouch| vouch.epoch);
         let lift_below = (self.goal == Goal::Salvage).then_some(last_epoch);
-        let reset = self.reset.as_ref().map(|record| {
-            let tag = Tag { epoch: attempt.ballot, version: record.tag().version, ..Tag::NONE };
+        let reset = self.reset.as_ref().filter(|_| self.has_ended_epoch).map(|record| {
+            // A lift changes the epoch, so the rest of a tag must name the record by itself.
+            let (epoch, version) = (attempt.ballot, record.tag().version);
+            let tag = Tag { epoch, version, counter: 0, writer: epoch.into() };
             Record::new(record.key(), tag, record.value())
         });
         let gather = |sources| Action::Gather { sources, lift_below, reset };
@@ -222,6 +235,9 @@ impl Procedure {
         if self.goal == Goal::Stop {
             ledger.stopped = Some(digest);
             return Ok(Step::Done);
+        }
+        if self.goal == Goal::Reset && !std::mem::replace(&mut self.has_ended_epoch, true) {
+            return Ok(Step::Send(Vec::new()));
         }
         // The shard is about to move on, so from here an old digest would be a way to roll it back.
         ledger.stopped = None;

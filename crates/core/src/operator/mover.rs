@@ -9,6 +9,8 @@
 //!    copies an old read quorum, and so has all those that did.
 //! 3. Once *Handover* is complete, nobody reads or recovers from the old side, so it can go.
 //!
+//! A move waits while a register is lost, since a leaver may have its value.
+//!
 //! Nothing but the membership itself is remembered, so a new run simply repeats the current step.
 
 use super::{Action, Ledger, Order, Reports};
@@ -71,11 +73,10 @@ impl Mover {
                 false
             }
             (Some(_), None) => false,
-            (Some((stage, _)), Some(Round::Confirming { ballot, members, steps })) => {
-                let has_confirmed = |node| {
-                    let is_it = |report: &Report| members.contains(&(node, report.incarnation));
-                    current.iter().any(|it| it.0 == node && it.1.obeyed == *ballot && is_it(&it.1))
-                };
+            // Only the incarnations of the first round are sent this ballot.
+            (Some((stage, _)), Some(Round::Confirming { ballot, steps, .. })) => {
+                let has_confirmed =
+                    |node| current.iter().any(|it| it.0 == node && it.1.obeyed == *ballot);
                 let is_complete = membership.is_write_quorum(has_confirmed);
                 *steps += 1;
                 if is_complete && stage == MoveStage::Joint {
@@ -83,14 +84,13 @@ impl Mover {
                 } else if *steps > MOST_STEPS {
                     self.round = None;
                 }
-                is_complete && stage == MoveStage::Handover
+                is_complete && stage == MoveStage::Handover && has_every_value(membership, &current)
             }
             // One that restarts after this recovers from the old side, which is as good as a copy.
             (Some(_), Some(Round::Copying { ballot })) => {
                 let has_copied =
                     |node| current.iter().any(|it| it.0 == node && it.1.obeyed == *ballot);
                 is_new_side_ready(membership, reports, &has_copied)
-                    && has_every_value(membership, &current, &has_copied)
             }
         };
         if is_time {
@@ -135,15 +135,9 @@ fn is_new_side_ready(
     new.is_write_quorum(has) && new.has_enough_disks(has) && !reports.iter().any(is_on_its_way)
 }
 
-/// The leavers are about to drop their copies, which may be the only ones. So where registers are
-/// lost, every old replica must be there, and have lost as many as the new side has.
-fn has_every_value(
-    membership: &Membership,
-    current: Reports,
-    has_copied: &dyn Fn(NodeId) -> bool,
-) -> bool {
-    let lost = |node| current.iter().find(|it| it.0 == node).map(|(_, report)| report.lost);
-    let new = membership.destination().replicas().iter().copied().filter(|&node| has_copied(node));
-    let most = new.filter_map(lost).max().unwrap_or(0);
-    most == 0 || membership.replicas().iter().all(|&node| lost(node) == Some(most))
+/// The leavers are about to drop their copies, which may be the only ones. A count of lost registers
+/// cannot show that they lack the same values, so the new side must lack none.
+fn has_every_value(membership: &Membership, current: Reports) -> bool {
+    let new = membership.destination().replicas();
+    current.iter().all(|(node, report)| report.lost == 0 || !new.contains(node))
 }

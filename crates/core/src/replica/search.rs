@@ -63,10 +63,14 @@ pub(super) fn mend(
     let tag = record.tag();
     if tag == bare || (tag > bare && tag.epoch == epoch) {
         target.learn(record, false, shard, log);
-    } else if tag < bare && bare == (Tag { epoch: bare.epoch, ..tag }) {
+    } else if is_lifted_to(tag, bare) {
         // It is the same write, from a disk that was away when a salvage lifted the tag.
         target.learn(&record.lifted(bare.epoch), false, shard, log);
     }
+}
+
+fn is_lifted_to(tag: Tag, lifted: Tag) -> bool {
+    tag < lifted && lifted == (Tag { epoch: lifted.epoch, ..tag })
 }
 
 /// The peer's side of a search.
@@ -76,7 +80,8 @@ pub(super) fn serve(table: &Table, wanted: &[(Key, Tag)]) -> Page {
         let register = table.get(key);
         let candidates =
             register.iter().flat_map(|it| it.settled().into_iter().chain(it.unsettled()));
-        records.extend(candidates.filter(|it| !it.is_bare()).find(|it| it.tag() >= *tag).cloned());
+        let may_do = |it: &&Record| it.tag() >= *tag || is_lifted_to(it.tag(), *tag);
+        records.extend(candidates.filter(|it| !it.is_bare()).find(may_do).cloned());
         covered += 1;
         if records.len() >= table.settings().page_values {
             break;

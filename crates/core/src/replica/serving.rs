@@ -240,8 +240,10 @@ impl Serving {
 
     fn carry_on_copying(&mut self, peers: &[(NodeId, Report)], context: &mut Context) {
         let Some(copy) = &mut self.copy else { return };
+        // The leavers may have the only values of its bare tags, so a replica waits for its search.
         if copy.logged.is_none()
             && copy.witnesses.poll(self.epoch, peers, self.table.settings(), context)
+            && (context.me.is_notary || self.table.counts().bare == 0)
         {
             // This member will stand for the old side's holders, which exposed these records.
             self.table.expose_unsettled();

@@ -13,6 +13,8 @@ const FAILURES_WITH_ONE_KIND: u32 = 4;
 pub(super) struct Witnesses {
     /// Those whose whole state has been copied.
     heard: Voters,
+    /// The member itself, if it serves. Without it a side that has lost a replica may be too few.
+    given: Voters,
     transfer: Option<Transfer>,
     failures: u32,
     are_too_few: bool,
@@ -21,9 +23,9 @@ pub(super) struct Witnesses {
 impl Witnesses {
     /// For a member that serves, and so is a witness itself.
     pub fn including(me: NodeId) -> Witnesses {
-        let mut witnesses = Witnesses::default();
-        witnesses.heard.insert(me);
-        witnesses
+        let mut given = Voters::default();
+        given.insert(me);
+        Witnesses { heard: given.clone(), given, ..Witnesses::default() }
     }
 
     pub fn are_too_few(&self) -> bool {
@@ -103,7 +105,7 @@ impl Witnesses {
         if self.are_too_few {
             // Credit from a witness that has since restarted could still bring this member back,
             // after its report had helped to declare the shard halted. The records are kept.
-            self.heard = Voters::default();
+            self.heard = self.given.clone();
         }
         needed?.first().copied()
     }

@@ -25,7 +25,8 @@ impl Script {
     pub fn submit(&mut self, operation: Operation) -> Job {
         let job = Job((self.nodes.len() + self.clients.len()) as NodeId);
         let home = self.home.take().unwrap_or(job.0);
-        let coordinator = Coordinator::new(&self.settings, home, entropy(job.0, 0));
+        let number = self.behind.take().unwrap_or(self.membership().number());
+        let coordinator = Coordinator::new(&self.settings_with(number), home, entropy(job.0, 0));
         self.clients.push(Arc::new(Client { coordinator, outcome: None }));
         self.drive(job, |coordinator, out| coordinator.submit(0, 0, operation, 0, out));
         job
@@ -100,6 +101,12 @@ impl Script {
                 out.retain(|(_, message)| matches!(message, Message::Retract { .. }));
             });
         }
+    }
+
+    /// Gives the coordinator the latest membership.
+    pub fn update(&mut self, job: Job) {
+        let settings = Arc::clone(&self.settings);
+        self.drive(job, |coordinator, out| coordinator.adopt(&settings, 0, out));
     }
 
     pub fn withdraw(&mut self, job: Job) {

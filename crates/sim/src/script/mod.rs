@@ -5,14 +5,15 @@
 //! comes straight back.
 
 mod clients;
+mod moves;
 mod operator;
 
 use std::hash::{Hash, Hasher};
 use std::sync::Arc;
 
 use pawl_core::{
-    Ledger, Membership, Message, Micros, NodeId, Pull, Report, Request, Settings, ShardState,
-    Standing,
+    Ledger, Membership, MembershipNumber, Message, Micros, NodeId, Pull, Report, Request, Settings,
+    ShardState, Standing,
 };
 
 use self::clients::Client;
@@ -44,7 +45,14 @@ pub struct Script {
     pub pulls: Vec<Pull>,
     /// The next request is coordinated as if on this node, though it outlives the node's restarts.
     pub home: Option<NodeId>,
+    /// The next request is coordinated under this membership, and not under the latest.
+    pub behind: Option<MembershipNumber>,
+    /// The operator's latest.
     settings: Arc<Settings>,
+    /// The settings that the operator has replaced.
+    replaced: Vec<Arc<Settings>>,
+    /// The membership that each node would start with.
+    saved: Vec<MembershipNumber>,
     /// Shared, so that the model checker copies only the node that a step changes.
     nodes: Vec<Arc<Node>>,
     lives: Vec<u8>,
@@ -76,13 +84,20 @@ impl Script {
     /// Members that have started with empty disks, and have not been initialised. They must be
     /// numbered from 0.
     pub fn new(membership: Membership) -> Script {
-        let count = membership.members().len();
+        Script::among(membership.members().len(), membership)
+    }
+
+    /// As [`Script::new`], with `count` nodes in all, so that the shard has somewhere to move to.
+    pub fn among(count: usize, membership: Membership) -> Script {
         let (ids, settings) = (0..count as NodeId, Settings::new(vec![membership], [7; 32]));
         let settings = Arc::new(Settings { buckets: 1, page_keys: 2, page_values: 2, ..settings });
         Script {
             ledger: Ledger::default(),
             pulls: Vec::new(),
             home: None,
+            behind: None,
+            replaced: Vec::new(),
+            saved: vec![0; count],
             nodes: ids.map(|id| boot(&settings, id, 0, EMPTY)).collect(),
             lives: vec![0; count],
             clients: Vec::new(),
@@ -113,13 +128,14 @@ impl Script {
     }
 
     pub fn disks(&self) -> Vec<Image> {
-        self.membership().members().iter().map(|&node| self.disk(node)).collect()
+        self.nodes.iter().map(|node| node.disk.flushed.clone()).collect()
     }
 
     pub fn restart(&mut self, node: NodeId, disk: Image) {
+        let settings = self.settings_with(self.saved[usize::from(node)]);
         let life = &mut self.lives[usize::from(node)];
         *life += 1;
-        self.nodes[usize::from(node)] = boot(&self.settings, node, *life, disk);
+        self.nodes[usize::from(node)] = boot(&settings, node, *life, disk);
         self.in_flight.retain(|envelope| envelope.from != node);
     }
 

@@ -20,11 +20,15 @@ impl Script {
 
     /// A shard that serves, and in which every member has settled the value "old".
     pub fn initialised(membership: Membership) -> Script {
-        let all = membership.members().to_vec();
-        let mut script = Script::new(membership);
-        assert_eq!(script.operate(Goal::Init, &all), Step::Done);
-        script.write(0, "old", &all);
-        script
+        Script::new(membership).initialise()
+    }
+
+    /// Runs `init`, and then writes "old".
+    pub fn initialise(mut self) -> Script {
+        let all = self.membership().members().to_vec();
+        assert_eq!(self.operate(Goal::Init, &all), Step::Done);
+        self.write(0, "old", &all);
+        self
     }
 
     pub fn procedure(&self, goal: Goal) -> Procedure {

@@ -143,7 +143,7 @@ impl World {
                         .for_each(|id| self.restart(id, self.plan.downtime));
                 }
             }
-            Step::Done | Step::Blocked(Obstacle::NoWriteQuorum) => {}
+            Step::Done | Step::Blocked(Obstacle::NoWriteQuorum | Obstacle::Stopped) => {}
             Step::Blocked(Obstacle::AlreadyInitialised) => {
                 self.coverage.hit(Mark::SecondInitRefused)
             }

@@ -31,6 +31,28 @@ fn a_settle_frees_the_value_if_it_is_on_all_the_disks_but_one() {
 }
 
 #[test]
+fn a_settle_frees_no_value_if_its_store_replies_are_old() {
+    let mut shard = Script::with_notaries(ONE_BIG_RACK);
+    let before = shard.disks();
+    let write = shard.begin_write(0, "new", &EVERYONE);
+    shard.deliver(Round::Store, &[A, B]);
+
+    // Recovery takes the record off both disks, since no witness has it yet.
+    shard.roll_back(&[A, B], &shard.disks());
+    shard.connect(&EVERYONE);
+    shard.retry(write);
+    shard.deliver(Round::Store, &[D, E, N1, N2]);
+    shard.deliver(Round::Confirm, &[D, E, N1, N2]);
+    assert!(shard.is_acknowledged(write));
+    shard.deliver(Round::Settle, &EVERYONE);
+    shard.lose_messages();
+
+    shard.roll_back(&[D, E], &before);
+    shard.recover(D, &[N1, N2]);
+    assert_eq!(shard.read(&[A, D]), value("new"));
+}
+
+#[test]
 fn a_notary_asks_the_replicas_and_forgets_the_value_once_they_have_it() {
     let mut shard = Script::with_notaries(ONE_BIG_RACK);
     shard.write(0, "new", &[D, E, N1, N2]);

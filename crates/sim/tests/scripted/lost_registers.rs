@@ -210,6 +210,19 @@ fn a_salvage_lifts_a_bare_tag() {
 }
 
 #[test]
+fn a_true_disk_mends_a_bare_tag_that_a_salvage_lifted() {
+    let (mut shard, history) = lose(5);
+    stop_and_resume(&mut shard);
+    let disks = shard.disks();
+    salvage_from(&mut shard, &disks);
+    assert_eq!(read(&mut shard, &EVERYONE), LOST);
+
+    shard.roll_back(&[E], &history.written);
+    shard.connect(&EVERYONE);
+    assert_eq!(shard.read(&[A, D]), value("new"));
+}
+
+#[test]
 fn a_bare_tag_that_an_abandoned_salvage_lifted_is_lowered() {
     let (mut shard, history) = lose(2);
     stop_and_resume(&mut shard);

@@ -8,11 +8,16 @@ mod epochs;
 mod fenced_notaries;
 mod kept_values;
 mod lost_registers;
+mod move_steps;
+mod moved_values;
+mod moves;
 mod notary_quorums;
+mod old_memberships;
 mod operator;
 mod outages;
 mod reads_and_writes;
 mod removed_rules;
+mod resets;
 mod transfers;
 
 use pawl_core::{Goal, NodeId, Outcome, RackId};

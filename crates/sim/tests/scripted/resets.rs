@@ -1,0 +1,147 @@
+//! The operator puts a register back to a lower version.
+
+use pawl_core::Goal::{Resume, Salvage, Stop};
+use pawl_core::{Action, MAX_VERSION, NodeId, Order, Outcome, Procedure, Record, Step, Tag};
+use pawl_sim::script::*;
+
+use crate::{ONE_BIG_RACK, WRITTEN, value};
+
+#[test]
+fn a_reset_outranks_the_highest_version() {
+    let mut shard = frozen();
+    assert_eq!(shard.write(4, "four", &EVERYONE), Outcome::Stale { version: MAX_VERSION });
+    assert_eq!(shard.carry_on(&mut reset(&shard), &EVERYONE), Step::Done);
+
+    assert_eq!(shard.read(&EVERYONE), value("three"));
+    assert_eq!(shard.write(2, "two", &EVERYONE), Outcome::Stale { version: 3 });
+    assert_eq!(shard.write(4, "four", &EVERYONE), WRITTEN);
+}
+
+#[test]
+fn a_reset_cannot_be_replayed() {
+    let mut shard = frozen();
+    let (mut procedure, mut steps) = (reset(&shard), Vec::new());
+    while steps.is_empty() || !shard.is_serving(A) {
+        steps.push(shard.next_orders(&mut procedure, &EVERYONE));
+        shard.obey(steps.last().unwrap(), &EVERYONE);
+    }
+    assert_eq!(shard.write(4, "four", &EVERYONE), WRITTEN);
+
+    for orders in &steps {
+        shard.obey(orders, &EVERYONE);
+        assert_eq!(shard.read(&EVERYONE), value("four"));
+    }
+}
+
+#[test]
+fn a_reset_survives_a_salvage_that_finds_the_highest_version() {
+    let mut shard = frozen();
+    let before = shard.disks();
+    assert_eq!(shard.carry_on(&mut reset(&shard), &EVERYONE), Step::Done);
+    shard.roll_back(&EVERYONE, &shard.disks());
+    shard.roll_back(&[A, B, E], &before);
+
+    assert_eq!(shard.operate(Salvage, &EVERYONE), Step::Done);
+    assert_eq!(shard.read(&EVERYONE), value("three"));
+}
+
+#[test]
+fn a_reset_that_is_cut_short_leaves_resume_working() {
+    for reached in [&[][..], &[A], &[N1], &EVERYONE] {
+        let mut shard = frozen();
+        let mut procedure = reset(&shard);
+        let orders = withhold_record(&mut shard, &mut procedure);
+        shard.obey(
+            &Vec::from_iter(orders.into_iter().filter(|it| reached.contains(&it.0))),
+            &EVERYONE,
+        );
+
+        assert_eq!(shard.operate(Resume, &EVERYONE), Step::Done);
+        let expected = if reached.contains(&A) { "three" } else { "frozen" };
+        assert_eq!(shard.read(&EVERYONE), value(expected));
+    }
+}
+
+#[test]
+fn a_reset_does_not_spoil_a_planned_stop() {
+    let mut shard = frozen();
+    assert_eq!(shard.operate(Stop, &EVERYONE), Step::Done);
+
+    // The operator dies before the vouch, if the reset gets that far.
+    let mut procedure = reset(&shard);
+    let mut ledger = shard.ledger.clone();
+    while let Step::Send(orders) = procedure.step(&mut ledger, &shard.reports(&EVERYONE))
+        && ledger.stopped().is_some()
+    {
+        shard.ledger = ledger.clone();
+        shard.obey(&orders, &EVERYONE);
+    }
+    shard.roll_back(&EVERYONE, &shard.disks());
+    assert_eq!(shard.operate(Resume, &EVERYONE), Step::Done);
+}
+
+#[test]
+fn a_reset_that_is_cut_short_never_replaces_a_later_write() {
+    let mut shard = Script::with_notaries(ONE_BIG_RACK);
+    shard.write(7, "seven", &EVERYONE);
+    let mut procedure = reset(&shard);
+    let fences = shard.next_orders(&mut procedure, &[D, E, N1, N2]);
+
+    // Each notary is seen to be fenced, but never both at once, so the epoch goes on.
+    shard.obey(&fences, &[N1]);
+    let stale = shard.reports(&[N1]);
+    shard.restart(N1, EMPTY);
+    shard.recover(N1, &[N2, N3]);
+    shard.obey(&fences, &[D, E, N2]);
+    let reports = [stale, shard.reports(&[D, E, N2])].concat();
+    let Step::Send(gather) = procedure.step(&mut shard.ledger, &reports) else { panic!() };
+    shard.obey(&gather, &[D, E]);
+    shard.restart(E, shard.disk(E));
+    shard.recover(E, &[N1, N3]);
+    assert_eq!(shard.write(8, "eight", &[A, B, C, E, N1, N3]), WRITTEN);
+
+    shard.roll_back(&EVERYONE, &shard.disks());
+    assert_eq!(shard.operate(Salvage, &EVERYONE), Step::Done);
+    assert_eq!(shard.read(&EVERYONE), value("eight"));
+}
+
+#[test]
+fn the_value_of_an_earlier_reset_does_not_mend_a_later_one() {
+    let mut shard = frozen();
+    assert_eq!(shard.carry_on(&mut reset(&shard), &EVERYONE), Step::Done);
+    let earlier = shard.disks();
+    assert_eq!(shard.carry_on(&mut reset_to(&shard, "other"), &EVERYONE), Step::Done);
+    shard.wait(10_000_000);
+    shard.connect(&EVERYONE);
+
+    shard.roll_back(&ALL, &earlier);
+    shard.connect(&EVERYONE);
+    assert_eq!(shard.read(&EVERYONE), None);
+}
+
+fn frozen() -> Script {
+    let mut shard = Script::with_notaries(ONE_BIG_RACK);
+    assert_eq!(shard.write(MAX_VERSION, "frozen", &EVERYONE), WRITTEN);
+    shard
+}
+
+fn reset(shard: &Script) -> Procedure {
+    reset_to(shard, "three")
+}
+
+/// The version is 3.
+fn reset_to(shard: &Script, value: &str) -> Procedure {
+    let record = Record::new(KEY, Tag { version: 3, ..Tag::NONE }, Some(value.as_bytes()));
+    Procedure::reset(shard.membership(), 0, record)
+}
+
+/// Steps until the orders carry the record, and returns those undelivered.
+fn withhold_record(shard: &mut Script, procedure: &mut Procedure) -> Vec<(NodeId, Order)> {
+    loop {
+        let orders = shard.next_orders(procedure, &EVERYONE);
+        if orders.iter().any(|it| matches!(it.1.action, Action::Gather { reset: Some(_), .. })) {
+            return orders;
+        }
+        shard.obey(&orders, &EVERYONE);
+    }
+}

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use pawl_core::{
-    Coordinator, Entry, Log, Message, Micros, NodeId, Order, Position, Replica, Report, Response,
-    Settings, ShardId, Source,
+    Answer, Coordinator, Entry, Epoch, Key, Log, MembershipNumber, Message, Micros, NodeId, Order,
+    Position, Replica, Report, Request, Response, RoundId, Settings, ShardId, Source, Tag,
 };
 
 use crate::Image;
@@ -91,6 +91,20 @@ impl Node {
     /// `None` if the node has no part in the shard.
     pub fn report(&self, shard: ShardId) -> Option<Report> {
         Some(self.replicas[usize::from(shard)].as_ref()?.report(&self.disk))
+    }
+
+    /// The epoch, the membership and the highest exposed tag that a read would find here.
+    pub fn exposed(&mut self, shard: ShardId, key: &Key) -> Option<(Epoch, MembershipNumber, Tag)> {
+        let replica = self.replicas[usize::from(shard)].as_mut()?;
+        let membership = replica.report(&self.disk).membership;
+        let request = Request::Read { key: key.clone(), have: Tag::MAX };
+        let read = Message::Request { round: RoundId::default(), shard, membership, request };
+        match replica.receive(self.id, read, &self.disk)?.message {
+            Message::Reply { reply: Ok((epoch, Answer::Read(reading))), .. } => {
+                Some((epoch, membership, reading.exposed.highest()))
+            }
+            _ => None,
+        }
     }
 
     pub fn is_serving(&self, shard: ShardId) -> bool {

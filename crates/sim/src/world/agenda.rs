@@ -13,6 +13,8 @@ pub enum Event {
     AtClient(ClientEvent),
     Start(NodeId),
     Request,
+    /// One that no other follows from.
+    ExtraRequest,
     Fault,
     OperatorStep,
 }

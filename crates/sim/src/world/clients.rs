@@ -13,7 +13,10 @@ impl World {
         let longest = if self.dice.chance(0.6) { 8 * MILLISECOND } else { self.plan.request_gap };
         let gap = self.dice.span(longest);
         self.agenda.add(gap, Event::Request);
+        self.make_request();
+    }
 
+    pub fn make_request(&mut self) {
         let (id, key) = (self.any_node(), self.dice.below(self.plan.keys));
         let intent = match self.dice.below(20) {
             0 => Intent::List,

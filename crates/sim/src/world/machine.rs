@@ -35,6 +35,8 @@ pub struct Machine {
     peers: Vec<Vec<(NodeId, Report)>>,
     /// Its place among those that the operator has signed.
     pub manifest: usize,
+    /// Until when no newer one reaches it.
+    pub lags_until: Micros,
     pub watches: Vec<Watch>,
     pub life: u32,
     polls: u32,
@@ -56,6 +58,7 @@ impl Machine {
             deaf_until: vec![0; plan.nodes],
             peers: vec![Vec::new(); plan.shards],
             manifest: 0,
+            lags_until: 0,
             watches: Vec::new(),
             life: 0,
             polls: 0,
@@ -77,9 +80,13 @@ impl World {
         }
         let true_disk = std::mem::take(&mut machine.node.disk.flushed);
         let false_disk = machine.next_disk.take().filter(|image| *image != true_disk);
-        let is_false = false_disk.is_some();
-        if is_false && machine.manifest > 0 && self.dice.chance(0.5) {
-            machine.manifest = self.dice.below(machine.manifest);
+        let mut is_false = false_disk.is_some();
+        if !self.is_calm && machine.manifest > 0 && self.dice.chance(self.plan.old_manifest) {
+            // The nearest are the likeliest to find company.
+            machine.manifest -= 1 + self.dice.below(machine.manifest.min(4));
+            machine.lags_until = self.agenda.now() + self.dice.span(SECOND);
+            // If it is a newcomer again, it will clear its disk.
+            is_false = true;
             self.coverage.hit(Mark::OldManifest);
         }
         machine.is_false.iter_mut().for_each(|was_false| *was_false |= is_false);
@@ -253,6 +260,7 @@ impl World {
                     _ => {}
                 }
                 self.old_reports[usize::from(shard)].push((id, before));
+                self.assert_no_quorum_is_stale(shard);
                 self.trace(format_args!("node {id} is now {after:x?}"));
             }
         }

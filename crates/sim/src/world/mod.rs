@@ -111,8 +111,9 @@ impl World {
                 Event::AtClient(event) => self.on_client_event(event),
                 Event::Start(id) => self.start(id),
                 Event::OperatorStep => self.step_operator(),
-                Event::Request | Event::Fault if self.is_calm => {}
+                Event::Request | Event::ExtraRequest | Event::Fault if self.is_calm => {}
                 Event::Request => self.make_requests(),
+                Event::ExtraRequest => self.make_request(),
                 Event::Fault => self.inject_fault(),
             }
         }

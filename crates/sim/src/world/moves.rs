@@ -4,11 +4,11 @@ use std::sync::Arc;
 
 use pawl_core::{Membership, MoveStep, Mover, NodeId, Report, Settings, ShardId};
 
-use super::World;
-use super::agenda::Stimulus;
+use super::agenda::{Event, Stimulus};
 use super::calm::PROMISE;
 use super::operator::Command;
 use super::plan::Layout;
+use super::{MILLISECOND, SECOND, World};
 use crate::Mark;
 use crate::node::Sent;
 
@@ -68,7 +68,8 @@ impl World {
 
     /// A node saves a manifest as it takes it up. What it has dropped no longer counts as a true disk.
     pub fn adopt(&mut self, id: NodeId, manifest: usize, out: &mut Sent) {
-        if manifest <= self.machine(id).manifest {
+        if manifest <= self.machine(id).manifest || self.agenda.now() < self.machine(id).lags_until
+        {
             return;
         }
         self.trace(format_args!("node {id} adopts manifest {manifest}"));
@@ -78,7 +79,41 @@ impl World {
         for shard in machine.node.adopt(&settings, entropy, clock, out) {
             machine.is_false[usize::from(shard)] = true;
         }
-        self.ambush(id, 0.3);
+        // A move's rules matter only for the requests and restarts that fall between its steps.
+        self.shards().for_each(|shard| self.keep_report(id, shard));
+        if self.misfortune(0.3) {
+            self.agenda.add(self.dice.span(20 * MILLISECOND), Event::ExtraRequest);
+        }
+        self.ambush(id, 1.0);
+    }
+
+    /// Finds a stale read without waiting for a client to be so unlucky. The host could give any
+    /// manifest to the members that have an older one, and then lead a reader to just those.
+    pub fn assert_no_quorum_is_stale(&mut self, shard: ShardId) {
+        if self.membership(shard).number() == 0 {
+            return;
+        }
+        for (key, complete) in self.oracle.complete_tags(shard) {
+            let running = (0..).zip(&mut self.machines).filter(|(_, machine)| machine.is_on);
+            let stale: Vec<_> = running
+                .filter_map(|(id, machine)| Some((id, machine.node.exposed(shard, &key)?)))
+                .filter(|&(_, (_, _, exposed))| exposed < complete)
+                .map(|(id, (epoch, number, _))| (id, epoch, number))
+                .collect();
+            for membership in self.manifests.iter().map(|it| it.membership(shard)) {
+                for &(_, epoch, _) in &stale {
+                    let has = |id| {
+                        stale
+                            .iter()
+                            .any(|it| (it.0, it.1) == (id, epoch) && it.2 <= membership.number())
+                    };
+                    assert!(
+                        !membership.is_read_quorum(has),
+                        "a read quorum misses {complete:x?}: {stale:?} under {membership:?}"
+                    );
+                }
+            }
+        }
     }
 
     /// The shards have served in whatever stage the faults left them. Now each move must end.
@@ -101,5 +136,18 @@ impl World {
         ));
         Arc::make_mut(&mut self.settings).memberships[usize::from(shard)] = membership;
         self.manifests.push(Arc::clone(&self.settings));
+        for id in 0..self.plan.nodes as NodeId {
+            if self.misfortune(self.plan.lag) {
+                self.machine(id).lags_until = self.agenda.now() + self.dice.span(2 * SECOND);
+            }
+        }
+        self.assert_no_quorum_is_stale(shard);
+        self.oracle.assert_on_disks(shard, self.settings.membership(shard).side(), &self.machines);
+    }
+
+    /// For the host to pass off later as current.
+    fn keep_report(&mut self, id: NodeId, shard: ShardId) {
+        let report = self.machine(id).node.report(shard);
+        self.old_reports[usize::from(shard)].extend(report.map(|report| (id, report)));
     }
 }

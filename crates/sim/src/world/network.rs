@@ -87,6 +87,7 @@ impl World {
                     settings.membership(*shard),
                     &self.machines,
                 );
+                self.assert_no_quorum_is_stale(*shard);
             }
             Message::Request {
                 request: Request::Confirm { incarnation: Some(incarnation), .. },

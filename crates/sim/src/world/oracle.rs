@@ -12,7 +12,7 @@ use std::sync::Arc;
 use pawl_check::{History, Initial, Kind, NIL, Op};
 use pawl_core::{
     Entry, Epoch, Failure, Key, Membership, NodeId, Operation, Outcome, Record, Replica, Settings,
-    ShardId, Tag, Ticket,
+    ShardId, Side, Tag, Ticket,
 };
 
 use super::machine::Machine;
@@ -213,6 +213,11 @@ impl Oracle {
         self.registers[key.len()].complete
     }
 
+    pub fn complete_tags(&self, shard: ShardId) -> Vec<(Key, Tag)> {
+        let registers = self.registers.iter().filter(|register| register.shard == shard);
+        registers.map(|register| (register.key.clone(), register.complete)).collect()
+    }
+
     pub fn on_restart(&mut self, id: NodeId, is_disk_false: bool) {
         for (excuses, membership) in self.excuses.iter_mut().zip(&self.settings.memberships) {
             excuses.false_disks.extend(
@@ -267,14 +272,18 @@ impl Oracle {
             return;
         }
         register.complete = register.complete.max(tag);
-
-        let is_holder = |id: NodeId| {
-            let machine = &machines[usize::from(id)];
-            membership.is_notary(id)
-                || machine.is_false[shard]
-                || Tag::of(machine.node.disk.record(register.shard, key)) >= tag
-        };
+        let is_holder = |id| membership.is_notary(id) || register.is_on_disk(tag, machines, id);
         assert!(membership.is_write_quorum(is_holder), "{tag:x?} is on too few disks");
+    }
+
+    /// The same goes for a side that a move is about to read from.
+    pub fn assert_on_disks(&self, shard: ShardId, side: &Side, machines: &[Machine]) {
+        for register in self.registers.iter().filter(|register| register.shard == shard) {
+            let tag = register.complete;
+            let is_holder =
+                |id| side.notaries().contains(&id) || register.is_on_disk(tag, machines, id);
+            assert!(side.is_write_quorum(is_holder), "{tag:x?} is on too few disks of {side:?}");
+        }
     }
 
     pub fn on_salvage_beyond_bound(&mut self, shard: ShardId, epoch: Epoch) {
@@ -300,6 +309,15 @@ impl Oracle {
         let ops = ops.filter(|op| op.kind == Kind::Write || op.outcome == pawl_check::Outcome::Ok);
         let verdict = pawl_check::check(History { initial: Initial::Empty, ops: ops.collect() });
         assert!(verdict.is_linearizable(), "{verdict}");
+    }
+}
+
+impl Register {
+    /// A disk that the host has swapped is not held against the protocol.
+    fn is_on_disk(&self, tag: Tag, machines: &[Machine], id: NodeId) -> bool {
+        let machine = &machines[usize::from(id)];
+        machine.is_false[usize::from(self.shard)]
+            || Tag::of(machine.node.disk.record(self.shard, &self.key)) >= tag
     }
 }
 

@@ -51,6 +51,10 @@ pub struct Plan {
     pub stale_reports: f64,
     /// Nodes pass manifests on to each other. Safety must not need that.
     pub gossips: bool,
+    /// The chance that a node is kept from each new manifest for a while.
+    pub lag: f64,
+    /// The chance that a start is with an old manifest.
+    pub old_manifest: f64,
     /// The chance that the operator gives up on a command at any one step.
     pub operator_crash: f64,
 }
@@ -104,6 +108,8 @@ impl Plan {
             layout,
             nodes: layout.racks.len() + layout.notaries + spare_nodes,
             gossips: dice.chance(0.7),
+            lag: dice.pick(&[0.0, 0.15, 0.4]),
+            old_manifest: dice.pick(&[0.0, 0.3, 0.9]),
             shards: dice.pick(&[1, 1, 1, 2, 3]),
             keys: dice.pick(&[1, 2, 3, 6, 12]),
             direct_clients: dice.pick(&[0, 1, 3]),

@@ -39,6 +39,7 @@ pub struct Plan {
 #[derive(Clone, Debug, serde::Serialize)]
 pub struct Members {
     pub replicas: Vec<usize>,
+    /// If there are none and the plan wants some, `pawl plan` places them.
     pub notaries: Vec<usize>,
 }
 
@@ -91,7 +92,11 @@ impl Cluster {
         args.extend(plan.insecure_clients.then(|| "--insecure-clients".to_owned()));
         if let Some(placement) = &plan.placement {
             let path = cluster.folder.path().join("placement.json");
-            fs::write(&path, serde_json::to_vec(placement)?)?;
+            let entry = |shard: &Members| match shard.notaries[..] {
+                [] => serde_json::json!(shard.replicas),
+                _ => serde_json::json!(shard),
+            };
+            fs::write(&path, serde_json::to_vec(&Vec::from_iter(placement.iter().map(entry)))?)?;
             args.push(format!("--placement={}", path.display()));
         }
         cluster.operate(&args)?.success()?;

@@ -31,7 +31,7 @@ pub enum Size {
 pub enum Shape {
     /// No notaries. A rack that nobody declared holds all but a read quorum of 30% of the shards
     Counted,
-    /// The same replicas, with notaries that were placed in ignorance of the rack
+    /// The same replicas, with notaries that `pawl plan` places in ignorance of the rack
     #[value(skip)]
     Undeclared,
     /// A declared rack holds three replicas, and no notary, of the 30% with the hottest merchants
@@ -52,7 +52,7 @@ pub struct Layout {
     pub racks: Vec<usize>,
     /// The nodes that fail together: a rack, a zone, or the five.
     pub rack: Vec<usize>,
-    /// Empty while it is left to `pawl plan`, until [`Layout::adopt`].
+    /// Lacks whatever is left to `pawl plan`, until [`Layout::adopt`].
     pub placement: Vec<Members>,
 }
 
@@ -105,8 +105,7 @@ impl Layout {
         let hit_replicas = if shape == Shape::AllFive { REPLICAS } else { write_quorum - 1 };
         let pattern = Pattern { nodes, shards, inside, hit: &hit, hit_replicas, racks: &racks };
         let placement = match shape {
-            Shape::Counted => pattern.without_notaries(),
-            Shape::Undeclared => pattern.with_notaries_anywhere(),
+            Shape::Counted | Shape::Undeclared => pattern.without_notaries(),
             Shape::Rack | Shape::AllFive => pattern.with_notaries_apart(),
             Shape::Zones => Vec::new(),
         };
@@ -117,15 +116,13 @@ impl Layout {
         Self { shape, nodes, write_quorum, racks, rack, placement }
     }
 
-    /// Takes the placement from the running cluster, if it was left to `pawl plan`.
+    /// Takes the placement from the running cluster, since some of it may have been left to `pawl plan`.
     pub fn adopt(&mut self, status: &Status) {
         let nodes = |members: &[ReplicaStatus]| members.iter().map(|member| member.node).collect();
-        if self.placement.is_empty() {
-            self.placement.extend(status.shards.iter().map(|shard| Members {
-                replicas: nodes(&shard.replicas),
-                notaries: nodes(&shard.notaries),
-            }));
-        }
+        self.placement = Vec::from_iter(status.shards.iter().map(|shard| Members {
+            replicas: nodes(&shard.replicas),
+            notaries: nodes(&shard.notaries),
+        }));
     }
 
     pub fn has_notaries(&self) -> bool {

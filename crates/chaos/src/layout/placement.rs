@@ -71,17 +71,6 @@ impl Pattern<'_> {
         self.replicas().into_iter().enumerate().map(complete).collect()
     }
 
-    /// Knows nothing of which nodes fail together. Like `pawl plan`, it takes the next free nodes
-    /// from the shard's own point on a ring.
-    pub fn with_notaries_anywhere(&self) -> Vec<Members> {
-        let complete = |(shard, replicas): (usize, Vec<usize>)| {
-            let ring = (0..self.nodes).cycle().skip(shard * self.nodes / self.shards);
-            let notaries = ring.filter(|node| !replicas.contains(node)).take(NOTARIES).collect();
-            Members { replicas, notaries }
-        };
-        self.replicas().into_iter().enumerate().map(complete).collect()
-    }
-
     pub fn without_notaries(&self) -> Vec<Members> {
         let alone = |replicas| Members { replicas, notaries: Vec::new() };
         self.replicas().into_iter().map(alone).collect()

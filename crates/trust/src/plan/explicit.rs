@@ -2,11 +2,14 @@
 
 use std::path::Path;
 
-use pawl_core::NodeId;
+use pawl_core::{NOTARIES, NodeId};
 use serde::Deserialize;
 
-use super::{PlanArgs, hosts::Site};
-use crate::{Error, manifest::ShardEntry};
+use super::{PlanArgs, hosts::Site, placement};
+use crate::{
+    Error,
+    manifest::{Position, ShardEntry},
+};
 
 #[derive(Deserialize)]
 #[serde(
@@ -24,7 +27,12 @@ enum Given {
 }
 
 /// Refuses a file that contradicts the other flags. Whether each shard is sound is checked later.
-pub fn read(path: &Path, args: &PlanArgs, sites: &[Site]) -> Result<Vec<ShardEntry>, Error> {
+pub fn read(
+    path: &Path,
+    args: &PlanArgs,
+    sites: &[Site],
+    nodes: &[Position],
+) -> Result<Vec<ShardEntry>, Error> {
     let invalid = |reason| Error::Request(format!("--placement {}: {reason}", path.display()));
     let given: Vec<Given> = serde_json::from_str(&super::read_argument(path)?)
         .map_err(|cause| invalid(cause.to_string()))?;
@@ -35,9 +43,10 @@ pub fn read(path: &Path, args: &PlanArgs, sites: &[Site]) -> Result<Vec<ShardEnt
         _ => Ok(()),
     };
     agree("it lists", "shards", given.len(), args.shards)?;
+    let mut placed = place_notaries(&given, args, sites, nodes)?.into_iter();
     let entry = |(shard, given)| {
         let (replicas, notaries) = match given {
-            Given::Replicas(replicas) => (replicas, Vec::new()),
+            Given::Replicas(replicas) => (replicas, placed.next().unwrap_or_default()),
             Given::Members { replicas, notaries } => (replicas, notaries),
         };
         let what = format!("shard {shard} has");
@@ -46,4 +55,22 @@ pub fn read(path: &Path, args: &PlanArgs, sites: &[Site]) -> Result<Vec<ShardEnt
         Ok(super::entry(args, sites, replicas, notaries))
     };
     given.into_iter().enumerate().map(entry).collect()
+}
+
+/// Notaries for each plain array in turn, if they were asked for.
+fn place_notaries(
+    given: &[Given],
+    args: &PlanArgs,
+    sites: &[Site],
+    nodes: &[Position],
+) -> Result<Vec<Vec<NodeId>>, Error> {
+    if args.notaries != Some(NOTARIES) || !super::wants_notaries(args, nodes)? {
+        return Ok(Vec::new());
+    }
+    let exists = |node: &NodeId| usize::from(*node) < nodes.len();
+    let plain = given.iter().filter_map(|given| match given {
+        Given::Replicas(replicas) => Some(replicas.iter().copied().filter(exists).collect()),
+        Given::Members { .. } => None,
+    });
+    Ok(placement::notaries_for(nodes, super::has_named_racks(sites), &Vec::from_iter(plain)))
 }

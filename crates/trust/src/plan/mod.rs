@@ -42,7 +42,8 @@ pub struct PlanArgs {
     #[arg(long, value_name = "S")]
     pub shards: Option<usize>,
     /// A JSON array with, for each shard, its replicas as in [0,1,2,3,4], or
-    /// {"replicas": [0,1,2,3,4], "notaries": [5,6,7]}
+    /// {"replicas": [0,1,2,3,4], "notaries": [5,6,7]}. The first form gets notaries only with
+    /// --notaries 3
     #[arg(long, value_name = "FILE")]
     pub placement: Option<PathBuf>,
     /// Node I uses port P+3I for clients, the next for peers and the next for HTTP
@@ -94,14 +95,18 @@ pub fn plan(args: &PlanArgs) -> Result<Planned, Error> {
     let sites = sites(args)?;
     let nodes = manifest::positions(sites.iter().map(|site| (site.rack(), site.notary_only)));
     let shards = match &args.placement {
-        Some(path) => explicit::read(path, args, &sites)?,
+        Some(path) => explicit::read(path, args, &sites, &nodes)?,
         None => place(args, &sites, &nodes)?,
     };
     manifest::memberships(&shards, &nodes)
         .map_err(|reason| Error::Request(format!("this plan is refused. In {reason}")))?;
+    let may_hide_a_rack =
+        !has_named_racks(&sites) && shards.iter().any(|it| !it.notaries.is_empty());
     let layout = Layout { sites, shards, insecure_clients: args.insecure_clients };
     let manifest = provision::write(&args.dir, layout)?;
-    Ok(Planned { summary: summary::describe(&manifest), manifest })
+    let mut summary = summary::describe(&manifest);
+    summary.extend(may_hide_a_rack.then(|| summary::UNNAMED_RACKS.into()));
+    Ok(Planned { summary, manifest })
 }
 
 /// A cluster that is decided, but has no keys yet.
@@ -135,10 +140,19 @@ fn place(args: &PlanArgs, sites: &[Site], nodes: &[Position]) -> Result<Vec<Shar
         return Err(Error::Request(format!("--shards must be from 1 to {MAX_SHARDS}")));
     }
     let notaries = if wants_notaries(args, nodes)? { NOTARIES } else { 0 };
-    let wanted = placement::Wanted { shards, replicas: args.replicas, notaries };
+    let wanted = placement::Wanted {
+        shards,
+        replicas: args.replicas,
+        notaries,
+        has_named_racks: has_named_racks(sites),
+    };
     Ok(placement::place(nodes, &wanted, |replicas, notaries| {
         entry(args, sites, replicas, notaries)
     }))
+}
+
+fn has_named_racks(sites: &[Site]) -> bool {
+    sites.iter().any(|site| site.named_rack.is_some())
 }
 
 fn wants_notaries(args: &PlanArgs, nodes: &[Position]) -> Result<bool, Error> {

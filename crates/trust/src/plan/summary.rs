@@ -47,6 +47,10 @@ pub fn describe(manifest: &Manifest) -> Vec<String> {
 const RACK_ADVICE: &str = "To keep writing without a rack, name three or more racks of similar size, \
     have three nodes to spare for notaries, and leave out --placement, --notaries and --write-quorum.";
 
+pub const UNNAMED_RACKS: &str = "No rack is named. If some of these nodes do share one, it can \
+    still take two of a shard's notaries, and that shard then refuses writes until it is back. \
+    Name the racks, or at least list the hosts rack by rack.";
+
 impl Outcome {
     fn of(shard: &Membership, is_off: impl Fn(NodeId) -> bool) -> Outcome {
         let is_left = |node| !is_off(node);

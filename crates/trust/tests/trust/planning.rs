@@ -92,7 +92,8 @@ fn senseless_notaries_are_refused_and_nothing_is_written() {
     let with = |notaries| format!(r#"{{"replicas": [0,1,2,3,4], "notaries": {notaries}}}"#);
     refused("node 5 is a notary only, so", None, Some(0));
     refused("node 5 is a notary only, and cannot", Some("[0,1,2,3,5]"), None);
-    refused("but --notaries is 3", Some("[0,1,2,3,4]"), Some(3));
+    refused("but --notaries is 3", Some(&with("[]")), Some(3));
+    refused("names node 9", Some("[0,1,2,3,9]"), Some(3));
     refused("3 notaries or none", Some(&with("[5,6]")), None);
     refused("node 4 is named twice", Some(&with("[4,5,6]")), None);
     refused("names node 8", Some(&with("[6,7,8]")), None);
@@ -141,6 +142,19 @@ fn each_entry_of_a_placement_gets_its_own_rule() {
             .membership(0)
             .is_write_quorum(|node| manifest.nodes[usize::from(node)].rack != "a")
     );
+}
+
+#[test]
+fn a_plain_placement_gets_notaries_if_they_are_asked_for() {
+    let cluster = Cluster::planned_with(|args| {
+        (args.nodes, args.notaries) = (Some(12), Some(3));
+        use_placement(args, r#"[{"replicas": [0,1,2,3,4], "notaries": [5,6,7]}, [1,2,3,5,6]]"#);
+    });
+    let manifest = &cluster.node(0).manifest;
+    assert_eq!(manifest.membership(0).notaries(), [5, 6, 7]);
+    let mut placed = manifest.membership(1).notaries().to_vec();
+    placed.sort_unstable();
+    assert!(placed[1] - placed[0] >= 4 && placed[2] - placed[1] >= 4, "{placed:?}");
 }
 
 #[test]

@@ -43,6 +43,11 @@ fn without_notaries_four_restarts_halt_a_shard() {
 }
 
 #[test]
+fn notaries_without_named_racks_come_with_a_warning() {
+    assert_says(&summary(|args| args.nodes = Some(9)), &["still take two of a shard's notaries"]);
+}
+
+#[test]
 fn the_same_racks_cost_more_under_counted_quorums() {
     let counted = |write| {
         summary(|args| {

@@ -2,7 +2,8 @@
 //!
 //! Nodes stand in a ring on which racks take turns. A shard's replicas are a run of neighbours, and
 //! its notaries are the nodes that follow. A node then shares shards with only a few others, so its
-//! messages fall into few and large batches.
+//! messages fall into few and large batches. Where no rack is named, the notaries are spaced out
+//! instead, which costs each node more peers.
 
 mod notaries;
 mod replicas;
@@ -10,7 +11,7 @@ mod ring;
 #[cfg(test)]
 mod tests;
 
-use pawl_core::NodeId;
+use pawl_core::{NOTARIES, NodeId};
 
 use crate::manifest::{Position, ShardEntry};
 use replicas::Limits;
@@ -21,6 +22,7 @@ pub struct Wanted {
     pub shards: usize,
     pub replicas: usize,
     pub notaries: usize,
+    pub has_named_racks: bool,
 }
 
 /// `entry` adds the quorum rule to a shard's replicas and notaries.
@@ -29,7 +31,7 @@ pub fn place(
     wanted: &Wanted,
     entry: impl Fn(Vec<NodeId>, Vec<NodeId>) -> ShardEntry,
 ) -> Vec<ShardEntry> {
-    let ring = Ring::new(nodes);
+    let ring = Ring::new(nodes, wanted.has_named_racks);
     let place_within = |limits: Limits, shards| {
         let choose =
             |shard| replicas::choose(&ring, ring.holders(shard, shards), wanted.replicas, limits);
@@ -50,6 +52,15 @@ pub fn place(
     best.or(trials.first())
         .and_then(|&(limits, _)| place_within(limits, wanted.shards))
         .expect("there are enough nodes, and every shard can meet limits that the first one met")
+}
+
+/// Notaries for replicas that the operator has placed, on nodes that exist.
+pub fn notaries_for(
+    nodes: &[Position],
+    has_named_racks: bool,
+    replicas: &[Vec<NodeId>],
+) -> Vec<Vec<NodeId>> {
+    notaries::choose(&Ring::new(nodes, has_named_racks), replicas, NOTARIES)
 }
 
 fn writes_without_any_rack(shard: &ShardEntry, nodes: &[Position]) -> bool {

@@ -14,20 +14,30 @@ struct Drawbacks {
     is_member: bool,
     notaries_in_rack: usize,
     holds_replicas: bool,
+    crowding: usize,
     shares_rack_with_replica: bool,
 }
 
 /// Gives each shard the `count` nearest nodes on the ring that have the fewest drawbacks.
 pub fn choose(ring: &Ring, replicas: &[Vec<NodeId>], count: usize) -> Vec<Vec<NodeId>> {
-    let mut notaries = vec![Vec::new(); replicas.len()];
-    for (shard, chosen) in notaries.iter_mut().enumerate() {
-        for _ in 0..count {
-            let candidates = ring.all(shard, replicas.len(), usize::MAX);
-            chosen.extend(
-                candidates.min_by_key(|&node| drawbacks(ring, node, &replicas[shard], chosen)),
-            );
-        }
-    }
+    let choose = |(shard, own): (usize, &Vec<NodeId>)| {
+        let take_from = |start| {
+            let (mut chosen, mut cost) = (Vec::new(), Vec::new());
+            for _ in 0..count {
+                let all = || ring.all(shard, replicas.len(), usize::MAX);
+                let candidates = all().skip(start).chain(all().take(start));
+                let best = candidates.min_by_key(|&node| drawbacks(ring, node, own, &chosen));
+                cost.extend(best.map(|node| drawbacks(ring, node, own, &chosen)));
+                chosen.extend(best);
+            }
+            cost.reverse();
+            (cost, chosen)
+        };
+        // How well the last notary can be spaced depends on where the first one is.
+        let starts = if ring.spaces_notaries() { own.len() + EXTRA_REACH } else { 1 };
+        (0..starts).map(take_from).min_by(|a, b| a.0.cmp(&b.0)).expect("there is a start").1
+    };
+    let mut notaries: Vec<_> = replicas.iter().enumerate().map(choose).collect();
     even_out(ring, replicas, &mut notaries);
     notaries
 }
@@ -40,7 +50,8 @@ fn even_out(ring: &Ring, replicas: &[Vec<NodeId>], notaries: &mut [Vec<NodeId>])
     let mut has_moved = true;
     while std::mem::take(&mut has_moved) {
         for (shard, chosen) in notaries.iter_mut().enumerate() {
-            let reach = replicas[shard].len() + EXTRA_REACH;
+            let near = replicas[shard].len() + EXTRA_REACH;
+            let reach = if ring.spaces_notaries() { usize::MAX } else { near };
             for _ in 0..chosen.len() {
                 let old = chosen.remove(0);
                 let drawbacks = |node| drawbacks(ring, node, &replicas[shard], chosen);
@@ -63,6 +74,7 @@ fn drawbacks(ring: &Ring, node: NodeId, replicas: &[NodeId], notaries: &[NodeId]
         is_member: replicas.contains(&node) || notaries.contains(&node),
         notaries_in_rack: ring.rack_mates(node, notaries),
         holds_replicas: !ring.nodes[usize::from(node)].notary_only,
+        crowding: ring.crowding(node, notaries),
         shares_rack_with_replica: ring.rack_mates(node, replicas) > 0,
     }
 }

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use pawl_core::{NodeId, RackId};
+use pawl_core::{NOTARIES, NodeId, RackId};
 
 use crate::manifest::Position;
 
@@ -10,16 +10,30 @@ pub struct Ring<'a> {
     pub nodes: &'a [Position],
     /// How many nodes each rack has, of either kind.
     pub rack_sizes: BTreeMap<RackId, usize>,
+    /// How far apart in the list of nodes a shard's notaries should be.
+    spacing: usize,
     holders: Vec<NodeId>,
     notaries_only: Vec<NodeId>,
 }
 
 impl Ring<'_> {
-    pub fn new(nodes: &[Position]) -> Ring<'_> {
+    pub fn new(nodes: &[Position], has_named_racks: bool) -> Ring<'_> {
         let mut rack_sizes = BTreeMap::new();
         nodes.iter().for_each(|node| *rack_sizes.entry(node.rack).or_default() += 1);
         let [holders, notaries_only] = [false, true].map(|kind| interleave(nodes, kind));
-        Ring { nodes, rack_sizes, holders, notaries_only }
+        // People list their hosts rack by rack, so neighbours may share a rack that nobody named.
+        let spacing = if has_named_racks { 0 } else { nodes.len() / NOTARIES };
+        Ring { nodes, rack_sizes, spacing, holders, notaries_only }
+    }
+
+    pub fn spaces_notaries(&self) -> bool {
+        self.spacing > 0
+    }
+
+    /// By how much `node` is too close in the list to the nearest of these notaries.
+    pub fn crowding(&self, node: NodeId, notaries: &[NodeId]) -> usize {
+        let shortfall = |other: &NodeId| self.spacing.saturating_sub(other.abs_diff(node).into());
+        notaries.iter().map(shortfall).max().unwrap_or(0)
     }
 
     /// The nodes that can hold a replica, from this shard's place on the ring.

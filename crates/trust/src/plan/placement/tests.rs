@@ -18,7 +18,7 @@ fn entry(nodes: &[Position], replicas: Vec<NodeId>, notaries: Vec<NodeId>) -> Sh
 }
 
 fn placed(nodes: &[Position], shards: usize, notaries: usize) -> Vec<ShardEntry> {
-    let wanted = Wanted { shards, replicas: 5, notaries };
+    let wanted = Wanted { shards, replicas: 5, notaries, has_named_racks: true };
     let placed = place(nodes, &wanted, |replicas, notaries| entry(nodes, replicas, notaries));
     assert_eq!(crate::manifest::memberships(&placed, nodes).unwrap().len(), shards);
     placed
@@ -112,6 +112,22 @@ fn notaries_avoid_the_racks_of_the_replicas() {
         let nodes = racks(sizes);
         for shard in placed(&nodes, 200, 3) {
             assert_eq!(shape(&nodes, &[shard.replicas, shard.notaries].concat()).len(), racks_used);
+        }
+    }
+}
+
+#[test]
+fn with_no_racks_named_notaries_are_far_apart_and_no_node_has_too_many() {
+    for (sizes, least_gap) in [(&[10][..], 2), (&[20], 6), (&[1; 20], 6), (&[1; 100], 33)] {
+        let nodes = racks(sizes);
+        let wanted = Wanted { shards: 200, replicas: 5, notaries: 3, has_named_racks: false };
+        let mut placed = place(&nodes, &wanted, |r, n| entry(&nodes, r, n));
+        let loads = loads(&nodes, placed.iter().flat_map(|shard| &shard.notaries));
+        let share = 3 * 200 / nodes.len();
+        assert!(loads.iter().all(|&load| 2 * load <= 3 * share), "{loads:?}");
+        for ShardEntry { notaries, .. } in &mut placed {
+            notaries.sort_unstable();
+            assert!(notaries.windows(2).all(|it| it[1] - it[0] >= least_gap), "{notaries:?}");
         }
     }
 }

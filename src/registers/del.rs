@@ -5,8 +5,8 @@ use std::ffi::OsString;
 use anyhow::Result;
 use pawl_core::MAX_VERSION;
 
-use super::connection::Target;
 use super::set;
+use super::target::Target;
 
 #[derive(clap::Args)]
 pub struct Args {

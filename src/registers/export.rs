@@ -1,21 +1,22 @@
 //! `pawl export`
 
-use std::io::{Write, stdout};
+use std::io::{BufWriter, Write, stdout};
 use std::path::{Path, PathBuf};
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Instant;
 
 use anstream::eprintln;
 use anyhow::{Context, Result, ensure};
 use indicatif::{ProgressBar, ProgressStyle};
-use parking_lot::Mutex;
-use pawl_core::BUCKETS;
-use pawl_resp::client::Reply;
+use pawl_client::Blocking;
+use pawl_core::{BUCKETS, Key, Operation, Outcome, ShardId};
+use pawl_resp::Refusal;
 use tempfile::NamedTempFile;
 
-use super::connection::{Connection, Target, command, is_lost, unexpected};
-use super::lanes::{self, Lanes};
-use super::line::{Register, read_command, read_reply};
+use super::line::Register;
+use super::target::{Target, locate};
+use super::window::{REGISTERS_AT_ONCE, Window};
+
+const LISTINGS_AT_ONCE: usize = 64;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -31,8 +32,8 @@ pub struct Args {
 
 #[derive(Default)]
 struct Counts {
-    saved: AtomicUsize,
-    lost: AtomicUsize,
+    saved: usize,
+    lost: usize,
 }
 
 pub fn run(args: Args) -> Result<()> {
@@ -49,76 +50,52 @@ pub fn run(args: Args) -> Result<()> {
             counts
         }
     };
-    eprintln!("Exported {} registers in {:.1?}.", saved.into_inner(), started.elapsed());
-    if let lost @ 1.. = lost.into_inner() {
+    eprintln!("Exported {saved} registers in {:.1?}.", started.elapsed());
+    if lost > 0 {
         eprintln!("Left out {lost} that are lost. `pawl lost` lists them.");
     }
     Ok(())
 }
 
-fn export(Args { target, skip_lost, .. }: &Args, output: impl Write + Send) -> Result<Counts> {
-    let (output, counts) = (Mutex::new(output), Counts::default());
-    let read = |reply: Reply| {
-        if !is_lost(&reply) {
-            return read_reply(reply).map(Some);
+fn export(Args { target, skip_lost, .. }: &Args, output: impl Write) -> Result<Counts> {
+    let client = target.connect_patiently()?;
+    let (mut output, mut counts) = (BufWriter::with_capacity(1 << 20, output), Counts::default());
+    let mut reads = Window::new(&client, REGISTERS_AT_ONCE, |key, result| {
+        if let Err(Refusal::Lost(_)) = result {
+            ensure!(
+                skip_lost,
+                "a register is lost. Mend those that `pawl lost` lists, or use --skip-lost"
+            );
+            counts.lost += 1;
+            return Ok(());
         }
-        ensure!(
-            skip_lost,
-            "a register is lost. Mend those that `pawl lost` lists, or use --skip-lost"
-        );
-        counts.lost.fetch_add(1, Relaxed);
-        Ok(None)
-    };
-    let save = |connection: &mut Connection, keys: Vec<Vec<u8>>| {
-        let commands: Vec<_> = keys.iter().map(|key| read_command(key)).collect();
-        let lines: Vec<_> = std::iter::zip(keys, connection.insist(&commands, read)?)
-            .filter_map(|(key, found)| Some((key, found?)))
-            .map(|(key, (version, value))| Register { key, version, value })
-            // A versioned delete is kept, since it is what holds back the versions before it.
-            .filter(|register| register.value.is_some() || register.version > 0)
-            .map(|register| register.to_line())
-            .collect();
-        counts.saved.fetch_add(lines.len(), Relaxed);
-        Ok(output.lock().write_all(lines.concat().as_bytes())?)
-    };
-    let mut connection = target.connect(0)?;
-    lanes::run(target, |lanes| scan(&mut connection, lanes), save)
-        .context("the export is incomplete")?;
+        let register = Register::from_read(key.expect("a read has a key"), result?);
+        // A versioned delete is kept, since it is what holds back the versions before it.
+        if register.value.is_some() || register.version > 0 {
+            output.write_all(register.to_line().as_bytes())?;
+            counts.saved += 1;
+        }
+        Ok(())
+    });
+    let listed = each_key(&client, |key| {
+        let (shard, key) = locate(&client, key)?;
+        reads.push(shard, Operation::Read { key })
+    });
+    listed.and_then(|()| reads.finish()).context("the export is incomplete")?;
+    output.flush()?;
     Ok(counts)
 }
 
-fn scan(connection: &mut Connection, lanes: &mut Lanes<Vec<u8>>) -> Result<()> {
-    let shards = connection.call(&command(&[b"INFO", b"pawl"]), shard_count)?;
+fn each_key(client: &Blocking, mut each: impl FnMut(&Key) -> Result<()>) -> Result<()> {
     let style = ProgressStyle::with_template("exporting {wide_bar} {percent}%, {eta} left")?;
-    let progress = ProgressBar::new(shards * u64::from(BUCKETS)).with_style(style);
-    let mut cursor = 0;
-    loop {
-        let scan = command(&[b"PAWL.SCAN", cursor.to_string().as_bytes(), b"COUNT", b"32"]);
-        let keys;
-        (cursor, keys) = connection.insist(&[scan], page)?.remove(0);
-        keys.iter().try_for_each(|key| lanes.push(key, key.clone()))?;
-        if cursor == 0 {
-            return Ok(());
-        }
-        progress.set_position(cursor);
-    }
-}
-
-fn shard_count(reply: Reply) -> Result<u64> {
-    let Reply::Bulk(text) = reply else { return Err(unexpected(reply)) };
-    let count = str::from_utf8(text)?.lines().find_map(|line| line.strip_prefix("pawl_shards:"));
-    Ok(count.ok_or_else(|| unexpected(reply))?.parse()?)
-}
-
-/// The next cursor and the keys in a reply to `PAWL.SCAN`.
-fn page(reply: Reply) -> Result<(u64, Vec<Vec<u8>>)> {
-    let Reply::Array(mut items) = reply.clone() else { return Err(unexpected(reply)) };
-    let (Some(Reply::Bulk(cursor)), Some(Reply::Array(keys))) = (items.next(), items.next()) else {
-        return Err(unexpected(reply));
-    };
-    let keys = keys.map(|key| match key {
-        Reply::Bulk(key) => Ok(key.to_vec()),
-        other => Err(unexpected(other)),
+    let progress = ProgressBar::new(client.parts() as u64).with_style(style);
+    let mut listings = Window::new(client, LISTINGS_AT_ONCE, |_, result| {
+        let Outcome::Listed(keys) = result? else { unreachable!("a listing ends as one or fails") };
+        progress.inc(1);
+        keys.iter().try_for_each(&mut each)
     });
-    Ok((str::from_utf8(cursor)?.parse()?, keys.collect::<Result<_>>()?))
+    for shard in 0..client.shard_count() as ShardId {
+        (0..BUCKETS).try_for_each(|bucket| listings.push(shard, Operation::List { bucket }))?;
+    }
+    listings.finish()
 }

@@ -4,9 +4,10 @@ use std::ffi::OsString;
 use std::io::{Write, stdout};
 
 use anyhow::{Context, Result};
+use pawl_core::Operation;
 
-use super::connection::Target;
-use super::line::{Register, read_command, read_reply};
+use super::line::Register;
+use super::target::{Target, locate, run_once};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -20,12 +21,14 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> Result<()> {
-    let key = args.key.into_encoded_bytes();
-    let (version, value) = args.target.connect(0)?.call(&read_command(&key), read_reply)?;
+    let client = args.target.connect()?;
+    let (shard, key) = locate(&client, args.key.as_encoded_bytes())?;
+    let outcome = run_once(&client, shard, Operation::Read { key: key.clone() })?;
+    let register = Register::from_read(&key, outcome);
     let output = if args.json {
-        Register { key, version, value }.to_line().into_bytes()
+        register.to_line().into_bytes()
     } else {
-        [value.context("that register holds no value")?, b"\n".into()].concat()
+        [register.value.context("that register holds no value")?, b"\n".into()].concat()
     };
     Ok(stdout().write_all(&output)?)
 }

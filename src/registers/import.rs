@@ -3,17 +3,16 @@
 use std::fs::File;
 use std::io::{BufRead, BufReader, Read, Seek, stdin};
 use std::path::PathBuf;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Instant;
 
 use anstream::eprintln;
 use anyhow::{Context, Result, ensure};
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
-use pawl_resp::client::Reply;
+use pawl_resp::Refusal;
 
-use super::connection::{Connection, Target, is_lost};
-use super::lanes::{self, Lanes};
-use super::line::{Register, write_reply};
+use super::line::Register;
+use super::target::Target;
+use super::window::{REGISTERS_AT_ONCE, Window};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -38,32 +37,29 @@ pub fn run(args: Args) -> Result<()> {
         }
     };
 
-    let [written, stale, lost] = [0; 3].map(AtomicUsize::new);
-    let produce = |lanes: &mut Lanes<_>| {
-        each_register(progress("importing", size).wrap_read(input), |register| {
-            lanes.push(&register.key, register.write_command())
-        })
-    };
-    let write = |connection: &mut Connection, commands: Vec<Vec<u8>>| {
-        let counted = connection.insist(&commands, |reply| {
-            let counter = match reply {
-                Reply::Error(text) if text.starts_with(b"STALE") => &stale,
-                _ if is_lost(&reply) => &lost,
-                _ => write_reply(reply).map(|()| &written)?,
-            };
-            counter.fetch_add(1, Relaxed);
-            Ok(())
-        });
-        counted.map(drop)
-    };
-    lanes::run(&args.target, produce, write)
-        .with_context(|| format!("stopped after importing {} registers", written.load(Relaxed)))?;
+    let client = args.target.connect_patiently()?;
+    let [mut written, mut stale, mut lost] = [0_usize; 3];
+    let mut writes = Window::new(&client, REGISTERS_AT_ONCE, |_, result| {
+        match result {
+            Ok(_) => written += 1,
+            Err(Refusal::Stale(_)) => stale += 1,
+            Err(Refusal::Lost(_)) => lost += 1,
+            Err(refusal) => return Err(refusal.into()),
+        }
+        Ok(())
+    });
+    let read = each_register(progress("importing", size).wrap_read(input), |register| {
+        let (shard, write) = register.into_write(&client)?;
+        writes.push(shard, write)
+    });
+    // The lines before a bad one are imported all the same.
+    let finished = writes.finish();
+    finished.and(read).with_context(|| format!("stopped after importing {written} registers"))?;
 
-    eprintln!("Imported {} registers in {:.1?}.", written.into_inner(), started.elapsed());
-    if let stale @ 1.. = stale.into_inner() {
+    eprintln!("Imported {written} registers in {:.1?}.", started.elapsed());
+    if stale > 0 {
         eprintln!("Left {stale} as they were: a higher version, or this one, is in force.");
     }
-    let lost = lost.into_inner();
     ensure!(
         lost == 0,
         "{lost} were refused, and their registers are still lost: it takes a higher version than \

@@ -1,12 +1,15 @@
-//! A register as a line of JSON, and as the commands that read and write it.
+//! A register as a line of JSON, and as the operations that read and write it.
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use base64::prelude::{BASE64_STANDARD, Engine};
-use pawl_core::{MAX_KEY_BYTES, MAX_VALUE_BYTES, MAX_VERSION};
-use pawl_resp::client::Reply;
+use pawl_client::Client;
+use pawl_core::{
+    MAX_KEY_BYTES, MAX_VALUE_BYTES, MAX_VERSION, Operation, Outcome, Record, ShardId, Tag,
+};
+use pawl_resp::Refusal;
 use serde::{Deserialize, Serialize};
 
-use super::connection::{command, unexpected};
+use super::target::locate;
 
 #[derive(Debug, PartialEq, Eq)]
 pub struct Register {
@@ -59,36 +62,21 @@ impl Register {
         serde_json::to_string(&line).expect("strings and numbers serialise") + "\n"
     }
 
-    pub fn write_command(&self) -> Vec<u8> {
-        let version = self.version.to_string();
-        match (self.version, &self.value) {
-            (0, Some(value)) => command(&[b"SET", &self.key, value]),
-            (0, None) => command(&[b"DEL", &self.key]),
-            (_, Some(value)) => command(&[b"PAWL.SET", &self.key, version.as_bytes(), value]),
-            (_, None) => command(&[b"PAWL.DEL", &self.key, version.as_bytes()]),
-        }
+    /// What a read of `key` that succeeded has found.
+    pub fn from_read(key: &[u8], outcome: Outcome) -> Register {
+        let Outcome::Read(record) = outcome else { unreachable!("a read ends as one or fails") };
+        let value = record.as_ref().and_then(Record::value).map(Vec::from);
+        Register { key: key.into(), version: Tag::of(record.as_ref()).version, value }
     }
-}
 
-pub fn read_command(key: &[u8]) -> Vec<u8> {
-    command(&[b"PAWL.GET", key])
-}
-
-/// The version and the value in the reply to [`read_command`].
-pub fn read_reply(reply: Reply) -> Result<(u64, Option<Vec<u8>>)> {
-    let Reply::Array(items) = reply.clone() else { return Err(unexpected(reply)) };
-    match items.collect::<Vec<_>>()[..] {
-        [Reply::Integer(version), Reply::Bulk(value)] => Ok((version as u64, Some(value.into()))),
-        [Reply::Integer(version), Reply::Nil] => Ok((version as u64, None)),
-        _ => Err(unexpected(reply)),
-    }
-}
-
-/// Checks the reply to [`Register::write_command`].
-pub fn write_reply(reply: Reply) -> Result<()> {
-    match reply {
-        Reply::Simple(b"OK") | Reply::Integer(_) => Ok(()),
-        _ => Err(unexpected(reply)),
+    pub fn into_write(self, client: &Client) -> Result<(ShardId, Operation)> {
+        let (shard, key) = locate(client, &self.key)?;
+        let size = self.value.as_ref().map_or(0, Vec::len);
+        ensure!(size <= MAX_VALUE_BYTES, Refusal::ArgumentTooLarge(size));
+        Ok((
+            shard,
+            Operation::Write { key, version: self.version, value: self.value.map(Box::from) },
+        ))
     }
 }
 

@@ -1,13 +1,13 @@
 //! The commands that read and write registers. They are ordinary clients, and need no operator key.
 
-mod connection;
 mod del;
 mod export;
 mod get;
 mod import;
-mod lanes;
 mod line;
 mod set;
+mod target;
+mod window;
 
 #[derive(clap::Subcommand)]
 pub enum Command {

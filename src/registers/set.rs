@@ -3,11 +3,11 @@
 use std::ffi::OsString;
 
 use anstream::println;
-use anyhow::{Context, Result};
+use anyhow::Result;
 use pawl_core::MAX_VERSION;
 
-use super::connection::Target;
-use super::line::{Register, write_reply};
+use super::line::Register;
+use super::target::{Target, run_once};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -30,7 +30,7 @@ pub fn run(args: Args) -> Result<()> {
     write(&args.target, args.key, args.version, args.value)
 }
 
-/// Sends the write once and prints its outcome. With no value, it is a delete.
+/// Makes one attempt at the write and prints its outcome. With no value, it is a delete.
 pub fn write(
     target: &Target,
     key: OsString,
@@ -42,8 +42,9 @@ pub fn write(
         version: version.unwrap_or(0),
         value: value.map(OsString::into_encoded_bytes),
     };
-    let verdict = target.connect(0)?.call(&register.write_command(), |r| Ok(write_reply(r)));
-    verdict.context("UNCERTAIN the write may or may not take effect")??;
+    let client = target.connect()?;
+    let (shard, write) = register.into_write(&client)?;
+    run_once(&client, shard, write)?;
     println!("OK");
     Ok(())
 }

@@ -3,8 +3,10 @@
 import os
 import random
 import socket
+import shutil
 import subprocess
 import sys
+import time
 from contextlib import ExitStack
 from pathlib import Path
 
@@ -54,6 +56,37 @@ class Cluster:
 
     def password(self, user):
         return self.ca and (self.dir / "clients" / f"{user}.password").read_text().strip()
+
+
+class Proxy:
+    """`pawl proxy`, given nothing of a cluster but its clients folder. It stands in for an insecure one."""
+
+    ca = None
+
+    def __init__(self, cluster, folder, *flags):
+        self.dir = folder / "proxy"
+        shutil.copytree(cluster.dir / "clients", self.dir / "clients")
+        self.ports = [free_ports(1)]
+        self.command = [BUILD / "pawl", "proxy", "--dir", self.dir, "--listen", f"127.0.0.1:{self.ports[0]}", *flags]
+
+    def __enter__(self):
+        log = self.dir / "log"
+        with open(log, "w") as file:
+            self.process = subprocess.Popen(self.command, stderr=file)
+        while "join" not in log.read_text():
+            assert self.process.poll() is None, log.read_text()
+            time.sleep(0.02)
+        return self
+
+    def __exit__(self, *_):
+        self.process.kill()
+        self.process.wait()
+
+    def login(self):
+        return []
+
+    def password(self, _):
+        return None
 
 
 def run(*command, input=None, fails=False):

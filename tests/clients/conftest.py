@@ -1,6 +1,6 @@
 import pytest
 
-from cluster import Cluster
+from cluster import Cluster, Proxy
 
 
 @pytest.fixture(scope="session")
@@ -17,6 +17,18 @@ def secure(tmp_path_factory):
 
 @pytest.fixture(params=["insecure", "secure"])
 def cluster(request):
+    return request.getfixturevalue(request.param)
+
+
+@pytest.fixture(scope="session")
+def proxy(secure, tmp_path_factory):
+    with Proxy(secure, tmp_path_factory.mktemp("proxy")) as running:
+        yield running
+
+
+@pytest.fixture(params=["insecure", "secure", "proxy"])
+def server(request):
+    """Each thing that a Redis client can connect to."""
     return request.getfixturevalue(request.param)
 
 

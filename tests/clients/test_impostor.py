@@ -15,7 +15,7 @@ from contextlib import contextmanager
 import pytest
 import redis
 
-from cluster import BUILD, EXAMPLES, ROOT, Cluster, run
+from cluster import BUILD, EXAMPLES, ROOT, Cluster, Proxy, run
 from driver import DRIVERS, LIBRARIES, Driver
 from impostor import Impostor, PublicAuthority
 
@@ -184,6 +184,38 @@ def test_pawls_own_command(secure, impostor, command):
         assert not own_command(command, secure.dir, impostor)
 
 
+def test_the_library_that_follows_the_nodes_addresses(misdirected):
+    cluster, impostor = misdirected
+    with refused(impostor):
+        # Node 1 is left out of the folder's list, so the welcome comes from a node that misdirects.
+        operators = cluster.dir / "addresses.toml"
+        operators.write_text(operators.read_text().replace(f":{cluster.ports[1]}", f":{cluster.ports[0]}"))
+        cluster.pawl("set", "key", "value", "--version", 1)
+        impostor.wait_for_client()
+
+
+def proxy_for(impostor, cluster, folder):
+    proxy = Proxy(cluster, folder)
+    settings = dict(json.loads((proxy.dir / "clients" / "cluster.json").read_text()), addresses=[impostor.address])
+    (proxy.dir / "clients" / "cluster.json").write_text(json.dumps(settings))
+    return proxy
+
+
+def test_the_proxy_that_dials_the_impostor(secure, impostor, tmp_path):
+    with refused(impostor), proxy_for(impostor, secure, tmp_path) as proxy:
+        assert "TRYAGAIN" in run("redis-cli", "-p", proxy.ports[0], "GET", "key")
+        impostor.wait_for_client()
+
+
+def test_the_proxy_that_follows_the_nodes_addresses(misdirected, tmp_path):
+    cluster, impostor = misdirected
+    with refused(impostor), Proxy(cluster, tmp_path) as proxy:
+        # A lost connection is dialled again at the address that the nodes give.
+        cluster.nodes[1].kill()
+        impostor.wait_for_client()
+        assert run("redis-cli", "-p", proxy.ports[0], "PAWL.SET", "key", 1, "value") == "OK\n"
+
+
 def bench_login(cluster):
     return ["--password-file", cluster.dir / "clients" / "writer.password"]
 
@@ -261,3 +293,10 @@ def test_control_pawl_accepts_the_impostor_if_told_to_trust_its_authority(
     shutil.copy(authority.root, folder / "clients" / "ca.pem")
     with accepted(impostor, secure.password("writer")):
         assert own_command("set key value", folder, impostor)
+
+
+def test_control_the_proxy_accepts_the_impostor_if_told_to_trust_its_authority(secure, impostor, authority, tmp_path):
+    proxy = proxy_for(impostor, secure, tmp_path)
+    shutil.copy(authority.root, proxy.dir / "clients" / "ca.pem")
+    with accepted(impostor, secure.password("writer")), proxy:
+        impostor.wait_for_client()

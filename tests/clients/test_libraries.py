@@ -1,4 +1,4 @@
-"""Each library, in plain and in cluster mode, with and without TLS and a password."""
+"""Each library, in plain and in cluster mode, with and without TLS and a password, and through the proxy."""
 
 import pytest
 import redis
@@ -11,9 +11,9 @@ each_mode = pytest.mark.parametrize("mode", ["plain", "cluster"])
 
 @each_library
 @each_mode
-def test_every_command(cluster, library, mode, key):
+def test_every_command(server, library, mode, key):
     plain, versioned = f"{key}:plain", f"{key}:versioned"
-    with Driver(library, cluster, mode) as send:
+    with Driver(library, server, mode) as send:
         assert send("GET", plain) is None
         assert send("SET", plain, "line\r\n\0é") == "OK"
         assert send("PAWL.SET", versioned, 8, "eight") == "OK"
@@ -44,8 +44,9 @@ def test_a_reader_cannot_write(secure, library, mode, key):
 
 @pytest.mark.parametrize("protocol", [2, 3])
 @pytest.mark.parametrize("kind", [redis.Redis, redis.RedisCluster])
-def test_a_long_pipeline_keeps_each_keys_order(insecure, kind, protocol, key):
-    with kind("127.0.0.1", insecure.ports[0], protocol=protocol) as client:
+@pytest.mark.parametrize("server", ["insecure", "proxy"], indirect=True)
+def test_a_long_pipeline_keeps_each_keys_order(server, kind, protocol, key):
+    with kind("127.0.0.1", server.ports[0], protocol=protocol) as client:
         pipeline = client.pipeline(transaction=False)
         for number in range(1000):
             name = f"{{{number % 100}}}{key}"

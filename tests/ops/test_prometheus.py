@@ -8,7 +8,7 @@ from urllib.error import URLError
 from urllib.request import ProxyHandler, build_opener
 
 import pytest
-from cluster import NODES, ROOT, SHARDS, free_ports, run
+from cluster import NODES, ROOT, SHARDS, Proxy, free_ports, run
 
 ALERTS = ROOT / "deploy" / "alerts.yml"
 
@@ -28,10 +28,13 @@ def test_every_alert_names_a_section_of_the_runbook():
     assert set(anchors) <= {heading.lower().replace(" ", "-") for heading in headings}
 
 
-def test_the_metrics_are_well_formed_and_match_the_rules_and_the_manual(cluster):
-    metrics = get(f"{cluster.http(0)}/metrics")
-    run("promtool", "check", "metrics", input=metrics)
-    exported = set(re.findall(r"^# TYPE (\w+)", metrics, re.MULTILINE))
+def test_the_metrics_are_well_formed_and_match_the_rules_and_the_manual(cluster, tmp_path):
+    proxy, exported = f"127.0.0.1:{free_ports(1)}", set()
+    with Proxy(cluster, tmp_path, "--metrics", proxy):
+        for address in [cluster.http(0), proxy]:
+            metrics = get(f"{address}/metrics")
+            run("promtool", "check", "metrics", input=metrics)
+            exported.update(re.findall(r"^# TYPE (\w+)", metrics, re.MULTILINE))
     assert names_in(ALERTS) <= exported
     assert names_in(ROOT / "docs" / "monitoring.md") == exported
 

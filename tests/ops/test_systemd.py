@@ -1,13 +1,15 @@
-"""The unit file, with the binary that it names swapped for the one just built."""
+"""The unit files, with the binary that they name swapped for the one just built."""
 
 import subprocess
 
+import pytest
 from cluster import BUILD, ROOT
 
 
-def test_systemd_has_nothing_to_say_about_the_unit(tmp_path):
-    unit = (ROOT / "deploy" / "pawl@.service").read_text()
-    instance = tmp_path / "pawl@3.service"
+@pytest.mark.parametrize("name", ["pawl@.service", "pawl-proxy.service"])
+def test_systemd_has_nothing_to_say_about_the_unit(tmp_path, name):
+    unit = (ROOT / "deploy" / name).read_text()
+    instance = tmp_path / name.replace("@", "@3")
     instance.write_text(unit.replace("/usr/local/bin/pawl", str(BUILD / "pawl")))
     result = subprocess.run(["systemd-analyze", "verify", instance], capture_output=True, text=True)
     assert result.returncode == 0, result.stderr

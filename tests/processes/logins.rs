@@ -135,7 +135,7 @@ fn only_a_reissued_certificate_is_good_for_a_new_host() {
     shake_hands().unwrap();
 }
 
-fn launch_secure() -> Cluster {
+pub fn launch_secure() -> Cluster {
     Cluster::launch(&Plan { insecure_clients: false, ..plan(&[]) }).unwrap()
 }
 

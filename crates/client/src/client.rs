@@ -19,7 +19,8 @@ const MAX_QUEUED: usize = 1 << 16;
 
 /// One connection to each node, shared by all clones. They close when the last is dropped.
 ///
-/// Every request ends within two seconds. Requests that overlap may take effect in any order.
+/// Every request ends within 1.8 s, or 2 s for [`Client::set`]. Requests that overlap may take
+/// effect in any order.
 #[derive(Clone)]
 pub struct Client {
     requests: mpsc::Sender<Request>,

@@ -14,6 +14,7 @@ pub struct Config {
     /// The client ports of some nodes. One that answers is enough, since it names the others.
     pub addresses: Vec<Address>,
     pub(crate) credentials: Option<Credentials>,
+    pub(crate) is_pinned: bool,
 }
 
 #[derive(Clone)]
@@ -31,13 +32,19 @@ impl Config {
         let ClientSettings { addresses, tls, user, password, password_file } =
             ClientSettings::load_as(dir.as_ref(), user)?;
         let credentials = |(tls, password)| Credentials { tls, user, password, password_file };
-        Ok(Config { addresses, credentials: tls.zip(password).map(credentials) })
+        Ok(Config { addresses, credentials: tls.zip(password).map(credentials), is_pinned: false })
     }
 
     /// For a cluster that was planned with `--insecure-clients`. Nothing then stops the host from
     /// posing as a node.
     pub fn insecure(addresses: Vec<Address>) -> Config {
-        Config { addresses, credentials: None }
+        Config { addresses, credentials: None, is_pinned: false }
+    }
+
+    /// Uses no node but this one, which then coordinates every request. That gives up the reads in
+    /// one round trip, and the client is down whenever the node is.
+    pub fn only(self, address: Address) -> Config {
+        Config { addresses: vec![address], is_pinned: true, ..self }
     }
 }
 

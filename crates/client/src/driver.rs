@@ -71,7 +71,8 @@ impl Driver {
     ) -> Result<Driver, ConnectError> {
         let (stream, welcome) = dial::any(&config).await?;
         let replicas = welcome.memberships.iter().flat_map(Membership::replicas);
-        let mut others: BTreeSet<NodeId> = replicas.copied().collect();
+        let mut others: BTreeSet<NodeId> =
+            if config.is_pinned { [welcome.node].into() } else { replicas.copied().collect() };
         stats.lock().nodes = others.len();
         let mut driver = Driver {
             core: DirectClient::new(welcome.memberships.clone(), rand::random()),
@@ -263,7 +264,11 @@ impl Driver {
     /// the two take turns. The pause is uneven, so that many clients do not all come back at once.
     fn dial(&mut self, node: NodeId, failures: u32) {
         let lists = [&self.advertised, &self.config.addresses];
-        let known: Vec<_> = lists.iter().filter_map(|list| list.get(usize::from(node))).collect();
+        let known: Vec<_> = if self.config.is_pinned {
+            self.config.addresses.iter().collect()
+        } else {
+            lists.iter().filter_map(|list| list.get(usize::from(node))).collect()
+        };
         let Some(turn) = (failures as usize).checked_rem(known.len()) else { return };
         let (address, credentials) = (known[turn].clone(), self.config.credentials.clone());
         let pause = (SHORTEST_REDIAL * ((1 << failures.min(8)) - 1)).min(LONGEST_REDIAL);

@@ -33,12 +33,14 @@ pub enum Error {
 pub enum ConnectError {
     #[error(transparent)]
     Folder(#[from] pawl_trust::Error),
-    #[error("{address} refused the login: {reason}")]
+    #[error("{address} did not let the client in: {reason}")]
     Refused { address: Address, reason: String },
     #[error("no node could be reached. For {address}, the cause was: {cause}")]
     Unreachable { address: Address, cause: std::io::Error },
     #[error("no node's address was given")]
     NoAddress,
+    #[error("cannot start the client's thread: {0}")]
+    Thread(std::io::Error),
 }
 
 impl From<Failure> for Error {

@@ -14,10 +14,11 @@
 //! # Ok(()) }
 //! ```
 //!
-//! It needs a Tokio runtime with I/O and timers enabled. Whom to ask, when, and what the replies
-//! mean is decided by [`pawl_core::DirectClient`], which the simulator drives too. This crate adds
-//! the connections.
+//! It needs a Tokio runtime with I/O and timers enabled, unless it is used through [`Blocking`].
+//! Whom to ask, when, and what the replies mean is decided by [`pawl_core::DirectClient`], which
+//! the simulator drives too. This crate adds the connections.
 
+mod blocking;
 mod client;
 mod config;
 mod dial;
@@ -25,6 +26,7 @@ mod driver;
 mod error;
 mod link;
 
+pub use blocking::Blocking;
 pub use client::{Client, Pending, Register, Stats};
 pub use config::Config;
 pub use error::{ConnectError, Error};

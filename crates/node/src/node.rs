@@ -7,13 +7,14 @@ use std::time::{Instant, SystemTime};
 
 use parking_lot::{Mutex, RwLock};
 use pawl_core::{Incarnation, Micros, NodeId, Replica};
+use pawl_metrics::Durations;
 use pawl_trust::{Access, Manifest, NodeFolder, Signed, Verified};
 use pawl_wire::{Hello, Lane};
 
 use crate::keeper::{Agenda, Sightings, View};
 use crate::layout::Layout;
 use crate::mailbox::{Mailbox, Tray};
-use crate::meter::{Durations, Meter};
+use crate::meter::Meter;
 use crate::reach::Reach;
 use crate::scribe::Write;
 use crate::shards::Shards;

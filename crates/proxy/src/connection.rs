@@ -8,6 +8,7 @@ use std::pin::Pin;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::task::{Context, Poll};
+use std::time::Instant;
 
 use pawl_client::{Client, Pending};
 use pawl_core::{Operation, Outcome, ShardId};
@@ -38,9 +39,9 @@ struct Operations {
     all_workers: Arc<[Arc<Worker>]>,
     /// Where the client reached the proxy.
     address: Address,
-    /// Oldest first, each with the session's ticket. Replies go out in order, so only the first
-    /// is waited for.
-    running: VecDeque<(u32, Pending)>,
+    /// Oldest first, each with the session's ticket and when it began.
+    /// Replies go out in order, so only the first is waited for.
+    running: VecDeque<(u32, Instant, Pending)>,
 }
 
 impl Connection {
@@ -148,9 +149,10 @@ impl Drop for Connection {
 
 impl Operations {
     fn next_outcome(&mut self, context: &mut Context) -> Option<(u32, Outcome)> {
-        let (_, pending) = self.running.front_mut()?;
+        let (.., pending) = self.running.front_mut()?;
         let Poll::Ready(outcome) = Pin::new(pending).poll(context) else { return None };
-        let (ticket, _) = self.running.pop_front()?;
+        let (ticket, began, _) = self.running.pop_front()?;
+        self.worker.meter.count_outcome(&outcome, began.elapsed());
         Some((ticket, outcome))
     }
 }
@@ -158,11 +160,15 @@ impl Operations {
 impl Server for Operations {
     fn submit(&mut self, ticket: u32, shard: ShardId, operation: Operation) {
         let client = self.worker.client().expect("a session submits nothing until it is connected");
-        self.running.push_back((ticket, client.begin(shard, operation)));
+        self.worker.meter.count_operation(&operation);
+        self.running.push_back((ticket, Instant::now(), client.begin(shard, operation)));
     }
 
-    fn why_not_connected(&self) -> Option<String> {
-        self.worker.client().is_none().then(|| self.worker.failure())
+    fn refuse_as_unconnected(&mut self) -> Option<String> {
+        self.worker.client().is_none().then(|| {
+            self.worker.meter.not_joined.add(1);
+            self.worker.failure()
+        })
     }
 
     fn shard_count(&self) -> usize {
@@ -174,7 +180,7 @@ impl Server for Operations {
     }
 
     fn facts(&self) -> Vec<(&'static str, String)> {
-        let stats = self.worker.client().map(Client::stats).unwrap_or_default();
+        let stats = self.worker.stats();
         let mut facts = vec![
             ("proxy_nodes", stats.nodes.to_string()),
             ("proxy_nodes_connected", stats.connected.to_string()),

@@ -5,7 +5,9 @@
 //! client's own does, so their requests leave for each node in one write.
 
 mod connection;
+mod http;
 mod listener;
+mod meter;
 mod start;
 mod worker;
 

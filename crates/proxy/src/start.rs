@@ -1,5 +1,6 @@
 //! Starting, accepting connections, and stopping.
 
+use std::net::TcpListener;
 use std::num::NonZero;
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -7,6 +8,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 use std::{future, io, thread};
 
+use anyhow::Context;
 use pawl_client::Config;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::runtime::{self, Handle, Runtime};
@@ -14,6 +16,7 @@ use tokio::signal::unix::{SignalKind, signal};
 use tokio::time::{sleep, timeout};
 
 use crate::connection::Connection;
+use crate::http;
 use crate::listener::Listener;
 use crate::worker::Worker;
 
@@ -37,6 +40,9 @@ pub struct Args {
     /// The user to log in as. Its password is read from DIR/clients/USER.password
     #[arg(long, default_value = "writer")]
     user: String,
+    /// Serve /metrics, /healthz and /readyz here
+    #[arg(long, value_name = "HOST:PORT")]
+    metrics: Option<String>,
     /// How many threads serve clients. Each has its own connection to every node
     #[arg(long, default_value = "1", value_name = "COUNT")]
     threads: NonZero<u16>,
@@ -56,6 +62,12 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
         let workers: Arc<[Arc<Worker>]> = threads.iter().map(|_| Arc::default()).collect();
         for (thread, worker) in threads.iter().zip(workers.iter()) {
             thread.spawn(Arc::clone(worker).connect(config.clone()));
+        }
+        if let Some(address) = &args.metrics {
+            let bound = TcpListener::bind(address);
+            let listener = bound.with_context(|| format!("cannot serve metrics on {address}"))?;
+            let workers = Arc::clone(&workers);
+            thread::Builder::new().name("http".into()).spawn(|| http::serve(listener, workers))?;
         }
         let room = room_for_clients(config.addresses.len() * workers.len());
         let max_clients = args.max_clients.get().min(room);
@@ -105,7 +117,11 @@ async fn accept(
     let load = |worker: &Arc<Worker>| worker.connections.load(Relaxed);
     for id in 1.. {
         match listener.accept().await {
-            Ok((socket, _)) if workers.iter().map(load).sum::<usize>() >= limit => socket.refuse(),
+            Ok((socket, _)) if workers.iter().map(load).sum::<usize>() >= limit => {
+                // This is the first worker's thread.
+                workers[0].meter.refused_clients.add(1);
+                socket.refuse();
+            }
             Ok((socket, address)) => {
                 let idlest =
                     threads.iter().zip(workers.iter()).min_by_key(|(_, worker)| load(worker));

@@ -6,11 +6,13 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use pawl_client::{Client, Config};
+use pawl_client::{Client, Config, Stats};
 use pawl_core::DirectCounts;
 use rustix::time::{ClockId, clock_gettime};
 use tokio::sync::SetOnce;
 use tokio::time::{sleep, timeout};
+
+use crate::meter::Meter;
 
 const RETRY_INTERVAL: Duration = Duration::from_millis(250);
 /// How long a connection that comes as the proxy starts may wait for the cluster.
@@ -22,6 +24,7 @@ pub(crate) struct Worker {
     /// Why the last attempt to make the client failed.
     failure: Mutex<Option<String>>,
     has_tried: SetOnce<()>,
+    pub meter: Meter,
     pub connections: AtomicUsize,
     /// How many of the connections are owed a reply.
     pub busy: AtomicUsize,
@@ -31,6 +34,11 @@ pub(crate) struct Worker {
 impl Worker {
     pub fn client(&self) -> Option<&Client> {
         self.client.get()
+    }
+
+    /// All zero until it has joined the cluster.
+    pub fn stats(&self) -> Stats {
+        self.client().map(Client::stats).unwrap_or_default()
     }
 
     pub fn failure(&self) -> String {

@@ -91,11 +91,7 @@ pub fn check(steps: &[Step]) -> Result<(), Refusal> {
 }
 
 fn refusal(step: &Step) -> Option<Refusal> {
-    match *step.outcome() {
-        Outcome::Failed(failure) => Some(Refusal::of(failure, step.shard)),
-        Outcome::Stale { version } => Some(Refusal::Stale(version)),
-        Outcome::Read(_) | Outcome::Written { .. } | Outcome::Listed(_) => None,
-    }
+    Refusal::of(step.outcome(), step.shard)
 }
 
 fn record(step: &Step) -> Option<&Record> {

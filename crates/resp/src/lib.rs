@@ -23,6 +23,7 @@ mod slot;
 mod wire;
 
 pub use direct::{DIRECT_FORMAT, Replicas, Welcome, decode_frame, encode_frame};
+pub use refusal::Refusal;
 pub use server::{Identity, Isolation, Server, Topology};
 pub use session::Session;
 pub use slot::{SLOTS, shard_of, slot};

@@ -1,7 +1,7 @@
 //! Every error that a well-formed request can get. Clients act on the first word, so each one
 //! but `UNCERTAIN` is a promise that nothing was written and nothing will be.
 
-use pawl_core::{Failure, MAX_KEY_BYTES, MAX_VALUE_BYTES, MAX_VERSION, ShardId};
+use pawl_core::{Failure, MAX_KEY_BYTES, MAX_VALUE_BYTES, MAX_VERSION, Outcome, ShardId};
 
 use crate::{DIRECT_FORMAT, MAX_KEYS};
 
@@ -104,7 +104,16 @@ pub enum Refusal {
 }
 
 impl Refusal {
-    pub fn of(failure: Failure, shard: ShardId) -> Refusal {
+    /// `None` if the operation succeeded.
+    pub fn of(outcome: &Outcome, shard: ShardId) -> Option<Refusal> {
+        match *outcome {
+            Outcome::Failed(failure) => Some(Refusal::of_failure(failure, shard)),
+            Outcome::Stale { version } => Some(Refusal::Stale(version)),
+            Outcome::Read(_) | Outcome::Written { .. } | Outcome::Listed(_) => None,
+        }
+    }
+
+    fn of_failure(failure: Failure, shard: ShardId) -> Refusal {
         match failure {
             Failure::NoQuorum => Refusal::NoQuorum(shard),
             Failure::Overloaded => Refusal::Overloaded,
@@ -118,7 +127,7 @@ impl Refusal {
     }
 
     /// The words are escaped, since a line break among them would forge a second reply.
-    pub fn unknown(words: &[&[u8]]) -> Refusal {
+    pub(crate) fn unknown(words: &[&[u8]]) -> Refusal {
         let words = words.join(&b' ');
         Refusal::Unknown(words[..words.len().min(64)].escape_ascii().to_string())
     }

@@ -24,8 +24,8 @@ pub trait Server {
         false
     }
 
-    /// Why no operation can be submitted yet, in one line.
-    fn why_not_connected(&self) -> Option<String> {
+    /// Why the next command on registers cannot be submitted yet, in one line.
+    fn refuse_as_unconnected(&mut self) -> Option<String> {
         None
     }
 

@@ -295,7 +295,7 @@ impl Session {
         command.check_arity(arguments)?;
         let shards = server.shard_count();
         match command.verb {
-            Verb::Keyed(_) | Verb::Scan if let Some(cause) = server.why_not_connected() => {
+            Verb::Keyed(_) | Verb::Scan if let Some(cause) = server.refuse_as_unconnected() => {
                 return Err(Refusal::NotConnected(cause).into());
             }
             Verb::Keyed(_) if arguments.len() > MAX_KEYS => return Err(Refusal::TooManyKeys.into()),

@@ -9,6 +9,10 @@ use crate::BadSignature;
 pub enum Error {
     #[error("{path} is missing: check --dir, which must name a folder made by `pawl plan`")]
     Missing { path: PathBuf },
+    #[error(
+        "{path} is missing, but the folder has a password for {others}. Choose a user with --user"
+    )]
+    OtherUsers { path: PathBuf, others: String },
     #[error("cannot use {path}: {cause}")]
     Io { path: PathBuf, cause: io::Error },
     #[error("{path} is not valid: {reason}. Correct it, or restore it from a copy")]

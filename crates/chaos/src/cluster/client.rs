@@ -1,4 +1,6 @@
-//! A blocking client that sends each command exactly once, which stock clients do not promise.
+//! A Redis client of one particular node, which sends each command exactly once.
+//!
+//! The library cannot stand in for it, since a node that can read no shard does not let that in.
 
 use std::io::{self, Read, Write};
 use std::net::{SocketAddr, TcpStream};

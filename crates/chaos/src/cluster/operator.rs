@@ -71,6 +71,11 @@ impl Running {
         self.signal(Signal::CONT);
     }
 
+    /// Asks it to exit, as a service manager would.
+    pub fn terminate(&mut self) {
+        self.signal(Signal::TERM);
+    }
+
     pub fn has_exited(&mut self) -> bool {
         !matches!(self.child.try_wait(), Ok(None))
     }

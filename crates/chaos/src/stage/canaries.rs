@@ -10,6 +10,8 @@ use std::time::Duration;
 use anyhow::ensure;
 use pawl_bench::clock::now_ns;
 use pawl_check::{NIL, Op};
+use pawl_client::{Blocking, Config};
+use pawl_core::ShardId;
 
 use super::request::{Canary, Request, WATCHED, every, is_lost, is_served};
 use crate::cluster::{Answer, Client, Cluster, wait_for};
@@ -133,35 +135,53 @@ impl<'a> Canaries<'a> {
 
     /// Repeats the reads until each is either served or refused with `LOST`.
     fn read(&mut self, reads: Vec<Request>) -> anyhow::Result<Vec<(Request, Option<Answer>)>> {
-        wait_for("the canaries to be read or called lost", || {
-            let answers = self.exchange(self.cluster.nodes().end - 1, &reads);
+        let what = "the canaries to be read or called lost";
+        let library = self.connect(what)?;
+        wait_for(what, || {
+            let answers = self.run(&library, &reads);
             let known = answers.iter().filter(|answer| is_served(answer) || is_lost(answer));
             Ok((known.count() == reads.len()).then(|| reads.iter().copied().zip(answers).collect()))
         })
     }
 
-    /// Repeats each request, as `renew` makes it, until it is served. It begins at the last node,
-    /// which the named scenarios leave alone, and moves on when a node says nothing.
+    /// Repeats each request, as `renew` makes it, until it is served.
     fn insist(
         &mut self,
         what: &str,
         mut pending: Vec<Request>,
         renew: impl Fn(&mut Self, Request) -> Request,
     ) -> anyhow::Result<()> {
-        let nodes = self.cluster.nodes().end;
-        let mut node = nodes - 1;
+        let library = self.connect(what)?;
         wait_for(what, || {
             let requests: Vec<Request> = pending.iter().map(|&old| renew(self, old)).collect();
-            let answers = self.exchange(node, &requests);
-            if answers.iter().all(Option::is_none) {
-                node = (node + nodes - 1) % nodes;
-            }
+            let answers = self.run(&library, &requests);
             let mut served = answers.iter().map(is_served);
             pending.retain(|_| served.next() != Some(true));
             Ok(pending.is_empty().then_some(()))
         })
     }
 
+    /// A new client each time, since an old one's pauses between dials would count as an outage.
+    fn connect(&self, what: &str) -> anyhow::Result<Blocking> {
+        let config = Config::from_folder(self.cluster.dir(), "writer")?;
+        wait_for(what, || Ok(Blocking::connect(config.clone()).ok()))
+    }
+
+    /// Makes the requests all at once, through whichever nodes the library chooses.
+    fn run(&mut self, library: &Blocking, requests: &[Request]) -> Vec<Option<Answer>> {
+        let invoked_ns = now_ns();
+        let begin = |request: &Request| {
+            library.begin(request.shard as ShardId, request.operation(self.tags[request.shard]))
+        };
+        let pending: Vec<_> = requests.iter().map(begin).collect();
+        let asked = requests.iter().zip(pending).map(|(request, pending)| {
+            let answer = request.answer(library.wait(pending));
+            (request.op(invoked_ns, Some(&answer)), Some(answer))
+        });
+        self.record(asked.collect())
+    }
+
+    /// Makes the requests through this one node, even if it could let no client of the library in.
     fn exchange(&mut self, node: usize, requests: &[Request]) -> Vec<Option<Answer>> {
         self.record(self.ask(node, requests))
     }

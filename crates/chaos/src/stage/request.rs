@@ -2,6 +2,8 @@
 
 use pawl_bench::clock::now_ns;
 use pawl_check::{Kind, NIL, Op, Outcome};
+use pawl_core::{Key, Operation, Record, ShardId};
+use pawl_resp::Refusal;
 
 use crate::cluster::Answer;
 
@@ -66,6 +68,26 @@ impl Request {
         }
     }
 
+    /// What [`Request::command`] asks for.
+    pub fn operation(&self, tag: u32) -> Operation {
+        let key = Key::new(self.name(tag).as_bytes());
+        let Some(number) = self.value else { return Operation::Read { key } };
+        let value = (number != NIL).then(|| number.to_string().into_bytes().into());
+        Operation::Write { key, version: self.version(), value }
+    }
+
+    /// What a Redis client would have been told.
+    pub fn answer(&self, outcome: pawl_core::Outcome) -> Answer {
+        match (Refusal::of(&outcome, self.shard as ShardId), outcome) {
+            (Some(refusal), _) => Answer::Error(refusal.to_string()),
+            (None, pawl_core::Outcome::Read(record)) => record
+                .as_ref()
+                .and_then(Record::value)
+                .map_or(Answer::Nil, |it| Answer::Text(it.into())),
+            (None, _) => Answer::Text(b"OK".into()),
+        }
+    }
+
     /// The operation, as it stands now that `answer` has come or the client has given up.
     pub fn op(&self, invoked_ns: u64, answer: Option<&Answer>) -> Op {
         let outcome = match answer {
@@ -84,10 +106,14 @@ impl Request {
             key: self.key(),
             kind: if self.value.is_some() { Kind::Write } else { Kind::Read },
             outcome,
-            version: self.value.filter(|_| self.canary == Canary::Versioned).unwrap_or(0),
+            version: self.version(),
             value: self.value.unwrap_or_else(read),
             invoked_ns,
             completed_ns: now_ns(),
         }
+    }
+
+    fn version(&self) -> u64 {
+        self.value.filter(|_| self.canary == Canary::Versioned).unwrap_or(0)
     }
 }

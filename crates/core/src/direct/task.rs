@@ -13,6 +13,9 @@ use crate::{Failure, Key, Micros, NodeId, Operation, Outcome, ShardId, Ticket, V
 
 /// Ends before the shortest timeout of any stock client, for those that come through a proxy.
 pub(super) const LONGEST_WAIT: Micros = 1_800_000;
+/// A plain write has only its one node, which also gives up at 1.8 s. Waiting for that turns what
+/// would be an uncertain outcome into a clean refusal.
+const LONGEST_PLAIN_WRITE_WAIT: Micros = 2_000_000;
 
 #[derive(Clone)]
 pub(super) struct Task {
@@ -21,6 +24,7 @@ pub(super) struct Task {
     /// More than one if reads of a key were sent together.
     pub tickets: SmallVec<[Ticket; 1]>,
     pub started: Micros,
+    longest_wait: Micros,
     /// The key of a read.
     read: Option<Key>,
     peek: Option<Peek>,
@@ -29,6 +33,8 @@ pub(super) struct Task {
 
 impl Task {
     pub fn begin(ticket: Ticket, operation: Operation, context: &mut Context) -> Task {
+        let is_plain_write = matches!(operation, Operation::Write { version: 0, .. });
+        let longest_wait = if is_plain_write { LONGEST_PLAIN_WRITE_WAIT } else { LONGEST_WAIT };
         let (read, peek, relay) = match operation {
             Operation::Read { key } => {
                 (Some(key.clone()), Some(Peek::begin(key, true, None, context)), None)
@@ -40,7 +46,16 @@ impl Task {
             _ => (None, None, Some(Relay::begin(operation, context))),
         };
         let (id, tickets, relay) = (context.id, [ticket].into(), relay.map(Box::new));
-        Task { id, shard: context.shard, tickets, started: context.now, read, peek, relay }
+        Task {
+            id,
+            shard: context.shard,
+            tickets,
+            started: context.now,
+            longest_wait,
+            read,
+            peek,
+            relay,
+        }
     }
 
     pub fn on_reply(&mut self, from: NodeId, reply: CallReply, context: &mut Context) {
@@ -119,10 +134,10 @@ impl Task {
         [peek, relay]
             .into_iter()
             .flatten()
-            .fold(self.started.saturating_add(LONGEST_WAIT), Micros::min)
+            .fold(self.started.saturating_add(self.longest_wait), Micros::min)
     }
 
     fn is_over(&self, now: Micros) -> bool {
-        now.abs_diff(self.started) >= LONGEST_WAIT
+        now.abs_diff(self.started) >= self.longest_wait
     }
 }

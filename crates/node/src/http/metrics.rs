@@ -1,58 +1,25 @@
 //! Every metric, gathered when it is scraped. `docs/monitoring.md` says how to read them.
 
 use std::fmt;
-use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use pawl_core::{Report, ShardState, Usage};
 use pawl_disk::DiskLog;
-use prometheus_client::collector::Collector;
-use prometheus_client::encoding::{DescriptorEncoder, text};
-use prometheus_client::registry::Registry;
+use pawl_metrics::{Count, Exposition, seconds};
 
-use super::exposition::{Exposition, seconds};
 use super::overview::{Notice, Shard, percent_recovered};
-use super::routes::why_not_ready;
+use super::why_not_ready;
 use crate::keeper::View;
-use crate::meter::{Count, Meter};
+use crate::meter::Meter;
 use crate::node::Node;
 
-pub(super) struct Metrics(Registry);
-
-struct Source(Arc<Node>);
-
-impl Metrics {
-    pub const CONTENT_TYPE: &str = "text/plain; version=0.0.4; charset=utf-8";
-
-    pub fn new(node: &Arc<Node>) -> Metrics {
-        let mut registry = Registry::default();
-        registry.register_collector(Box::new(Source(Arc::clone(node))));
-        Metrics(registry)
-    }
-
-    pub fn to_text(&self) -> String {
-        let mut text = String::new();
-        text::encode_registry(&mut text, &self.0).expect("writing to memory succeeds");
-        text
-    }
-}
-
-impl Collector for Source {
-    fn encode(&self, encoder: DescriptorEncoder) -> fmt::Result {
-        let (node, out) = (&self.0, &mut Exposition(encoder));
-        let view = node.view.read().clone();
-        process(node, out)?;
-        requests(&node.meters, out)?;
-        shards(node, &view, out)?;
-        storage(node, own_reports(node, &view), out)?;
-        peers(node, &view, out)
-    }
-}
-
-impl fmt::Debug for Source {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "node {}", self.0.id)
-    }
+pub(super) fn gather(node: &Node, out: &mut Exposition) -> fmt::Result {
+    let view = node.view.read().clone();
+    process(node, out)?;
+    requests(&node.meters, out)?;
+    shards(node, &view, out)?;
+    storage(node, own_reports(node, &view), out)?;
+    peers(node, &view, out)
 }
 
 fn process(node: &Node, out: &mut Exposition) -> fmt::Result {

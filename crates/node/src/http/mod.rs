@@ -1,69 +1,55 @@
 //! The read-only HTTP port: metrics, probes and the status page.
 //!
-//! Anyone who can reach it may ask, so it has one thread, a few connections and a short patience,
-//! and it reads only what the keeper and the meters have published. It never takes a replica's lock.
+//! Anyone who can reach it may ask, so it reads only what the keeper and the meters have published.
+//! It never takes a replica's lock.
 
-mod exposition;
 mod metrics;
 mod overview;
-mod routes;
 
-use std::collections::VecDeque;
-use std::convert::Infallible;
-use std::future;
 use std::sync::Arc;
-use std::time::Duration;
+use std::sync::atomic::Ordering::Relaxed;
 
-use hyper::server::conn::http1;
-use hyper::service::service_fn;
-use hyper_util::rt::TokioIo;
-use tokio::net::{TcpListener, TcpStream};
-use tokio::task::JoinHandle;
-use tokio::{runtime, task, time};
+use pawl_metrics::{Metrics, Page};
 
-use self::routes::Routes;
+use self::overview::Overview;
+use crate::layout::is_newcomer;
 use crate::node::Node;
 
-const MAX_CONNECTIONS: usize = 64;
-const MAX_REQUEST_BYTES: usize = 32 << 10;
-/// For the request and its response together.
-const CONNECTION_TIMEOUT: Duration = Duration::from_secs(5);
-const ACCEPT_RETRY_INTERVAL: Duration = Duration::from_millis(100);
+const PAGE: &str = concat!(
+    include_str!("page/page.html"),
+    "<style>\n",
+    include_str!("page/page.css"),
+    "</style>\n<script>\n",
+    include_str!("page/page.js"),
+    "</script>\n",
+);
 
 pub(crate) fn serve(node: Arc<Node>, listener: std::net::TcpListener) -> anyhow::Result<()> {
-    listener.set_nonblocking(true)?;
-    let runtime = runtime::Builder::new_current_thread().enable_all().build()?;
-    runtime.block_on(async {
-        let (listener, routes) = (TcpListener::from_std(listener)?, Arc::new(Routes::new(node)));
-        let mut open = VecDeque::<JoinHandle<()>>::new();
-        loop {
-            let Ok((socket, _)) = listener.accept().await else {
-                time::sleep(ACCEPT_RETRY_INTERVAL).await;
-                continue;
-            };
-            open.retain(|connection| !connection.is_finished());
-            open.push_back(task::spawn(answer(Arc::clone(&routes), socket)));
-            // The oldest goes, not the newest, so that idle callers cannot lock a probe out.
-            if open.len() > MAX_CONNECTIONS
-                && let Some(oldest) = open.pop_front()
-            {
-                oldest.abort();
-            }
-            task::yield_now().await;
+    let source = Arc::clone(&node);
+    let metrics = Metrics::new(move |out| metrics::gather(&source, out));
+    Ok(pawl_metrics::serve(listener, move |path| match path {
+        "/" => Page::new("text/html; charset=utf-8", PAGE),
+        "/overview.json" => {
+            Page::new("application/json", Overview::of(&node, &node.layout()).to_json())
         }
-    })
+        "/metrics" => metrics.to_page(),
+        // A restart costs a witness, so no state of the shards may make a supervisor try one.
+        "/healthz" => Page::alive(),
+        "/readyz" => Page::readiness(why_not_ready(&node)),
+        _ => Page::not_found("try /, /metrics, /healthz or /readyz\n"),
+    })?)
 }
 
-async fn answer(routes: Arc<Routes>, socket: TcpStream) {
-    let service = service_fn(|request| {
-        future::ready(Ok::<_, Infallible>(routes.respond(request.method(), request.uri().path())))
-    });
-    let connection = http1::Builder::new()
-        .keep_alive(false)
-        .half_close(true)
-        .max_buf_size(MAX_REQUEST_BYTES)
-        .serve_connection(TokioIo::new(socket), service);
-    if let Ok(Err(error)) = time::timeout(CONNECTION_TIMEOUT, connection).await {
-        tracing::debug!(%error, "an HTTP request failed");
+/// A ready node has recovered all of its replicas and notaries, but for those that it is only
+/// filling for a move. It says nothing of the other nodes.
+fn why_not_ready(node: &Node) -> Option<String> {
+    let (mut held, layout) = (node.shards.held(), node.layout());
+    held.retain(|&shard| !is_newcomer(layout.settings.membership(shard), node.id));
+    let waiting = held.iter().filter(|&&shard| !node.shards.is_serving(shard)).count();
+    if node.is_stopping.load(Relaxed) {
+        Some("stopping\n".into())
+    } else {
+        (waiting > 0)
+            .then(|| format!("{waiting} of {} replicas and notaries are not serving\n", held.len()))
     }
 }

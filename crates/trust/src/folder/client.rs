@@ -1,5 +1,6 @@
 //! The `clients` folder of a plan, which is all that a client needs.
 
+use std::fs;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -58,7 +59,7 @@ impl ClientSettings {
             };
         let (password_file, mut tls, mut password) = (password_file(dir, user), None, None);
         if !insecure_clients {
-            password = Some(files::read(&password_file)?.trim().to_owned());
+            password = Some(read_password(&password_file)?);
             tls = Some(tls::clients::client_config(&dir.join(CLIENT_CA))?);
         }
         Ok(ClientSettings { addresses, tls, user: user.to_owned(), password, password_file })
@@ -77,4 +78,23 @@ impl ClusterFile {
     pub fn save(&self, dir: &Path) -> Result<(), Error> {
         files::write(&dir.join(CLIENT_CLUSTER), &files::to_json(self), Visibility::Public)
     }
+}
+
+/// A machine is often given only the passwords that it needs, so the error names those it has.
+fn read_password(file: &Path) -> Result<String, Error> {
+    let path = match files::read(file) {
+        Err(Error::Missing { path }) => path,
+        read => return Ok(read?.trim().to_owned()),
+    };
+    let entries = path.parent().and_then(|folder| fs::read_dir(folder).ok()).into_iter().flatten();
+    let user = |entry: fs::DirEntry| {
+        Some(entry.file_name().to_str()?.strip_suffix(".password")?.to_owned())
+    };
+    let mut others: Vec<String> = entries.flatten().filter_map(user).collect();
+    others.sort();
+    Err(if others.is_empty() {
+        Error::Missing { path }
+    } else {
+        Error::OtherUsers { path, others: others.join(" and ") }
+    })
 }

@@ -2,16 +2,50 @@
 
 use std::fmt;
 
+use prometheus_client::collector::Collector;
 use prometheus_client::encoding::{DescriptorEncoder, EncodeLabelValue, NoLabelSet};
-use prometheus_client::encoding::{EncodeGaugeValue, MetricEncoder};
+use prometheus_client::encoding::{EncodeGaugeValue, MetricEncoder, text};
 use prometheus_client::metrics::MetricType;
+use prometheus_client::registry::Registry;
 
-use crate::meter::{BOUNDS, Durations};
+use crate::Page;
+use crate::count::{BOUNDS, Durations};
 
-pub(super) struct Exposition<'a>(pub DescriptorEncoder<'a>);
+/// A program's metrics, which are gathered when they are scraped.
+pub struct Metrics(Registry);
+
+struct Source<F>(F);
+
+pub struct Exposition<'a>(DescriptorEncoder<'a>);
 
 /// A metric whose samples are still to be written.
-pub(super) struct Family<'a>(MetricEncoder<'a>);
+pub struct Family<'a>(MetricEncoder<'a>);
+
+impl Metrics {
+    pub fn new(gather: impl Fn(&mut Exposition) -> fmt::Result + Send + Sync + 'static) -> Metrics {
+        let mut registry = Registry::default();
+        registry.register_collector(Box::new(Source(gather)));
+        Metrics(registry)
+    }
+
+    pub fn to_page(&self) -> Page {
+        let mut text = String::new();
+        text::encode_registry(&mut text, &self.0).expect("writing to memory succeeds");
+        Page::new("text/plain; version=0.0.4; charset=utf-8", text)
+    }
+}
+
+impl<F: Fn(&mut Exposition) -> fmt::Result + Send + Sync + 'static> Collector for Source<F> {
+    fn encode(&self, encoder: DescriptorEncoder) -> fmt::Result {
+        self.0(&mut Exposition(encoder))
+    }
+}
+
+impl<F> fmt::Debug for Source<F> {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("Source")
+    }
+}
 
 impl Exposition<'_> {
     pub fn gauge(&mut self, name: &'static str, help: &str) -> Result<Family<'_>, fmt::Error> {
@@ -63,6 +97,6 @@ impl Family<'_> {
     }
 }
 
-pub(super) fn seconds(micros: u64) -> f64 {
+pub fn seconds(micros: u64) -> f64 {
     micros as f64 / 1e6
 }

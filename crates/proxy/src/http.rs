@@ -1,0 +1,98 @@
+//! The optional HTTP port. `docs/monitoring.md` says how to read its metrics.
+
+use std::net::TcpListener;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::{fmt, io};
+
+use pawl_client::Stats;
+use pawl_metrics::{Count, Exposition, Metrics, Page};
+
+use crate::meter::Meter;
+use crate::worker::Worker;
+
+pub(crate) fn serve(listener: TcpListener, workers: Arc<[Arc<Worker>]>) -> io::Result<()> {
+    let source = Arc::clone(&workers);
+    let metrics = Metrics::new(move |out| {
+        let stats = Vec::from_iter(source.iter().map(|worker| worker.stats()));
+        requests(&source, out).and_then(|()| library(&stats, out))
+    });
+    pawl_metrics::serve(listener, move |path| match path {
+        "/metrics" => metrics.to_page(),
+        "/healthz" => Page::alive(),
+        "/readyz" => Page::readiness(workers.iter().find_map(|worker| why_not_ready(worker))),
+        _ => Page::not_found("try /metrics, /healthz or /readyz\n"),
+    })
+}
+
+/// One node is enough, since it can coordinate any request.
+fn why_not_ready(worker: &Worker) -> Option<String> {
+    if worker.is_stopping.load(Relaxed) {
+        return Some("stopping\n".into());
+    }
+    (worker.stats().connected == 0).then(|| "connected to no node\n".into())
+}
+
+fn requests(workers: &[Arc<Worker>], out: &mut Exposition) -> fmt::Result {
+    let meters = workers.iter().map(|worker| &worker.meter);
+    let sum = |count: fn(&Meter) -> &Count| meters.clone().map(|it| count(it).get()).sum::<u64>();
+    out.gauge("pawl_proxy_clients", "Open local connections.")?
+        .is(workers.iter().map(|worker| worker.connections.load(Relaxed)).sum::<usize>())?;
+    out.counter("pawl_proxy_refused_clients_total", "Connections refused for being too many.")?
+        .is(sum(|it| &it.refused_clients))?;
+    out.counter("pawl_proxy_requests_total", "Requests begun, one for each register.")?.by(
+        "kind",
+        [
+            ("read", sum(|it| &it.reads)),
+            ("write", sum(|it| &it.writes)),
+            ("list", sum(|it| &it.listings)),
+        ],
+    )?;
+    out.counter("pawl_proxy_refusals_total", "Requests that ended in an error.")?.by(
+        "reason",
+        [
+            ("not-joined", sum(|it| &it.not_joined)),
+            ("no-quorum", sum(|it| &it.no_quorum)),
+            ("overloaded", sum(|it| &it.overloaded)),
+            ("halted", sum(|it| &it.halted)),
+            ("lost", sum(|it| &it.lost)),
+            ("out-of-memory", sum(|it| &it.out_of_memory)),
+            ("forbidden", sum(|it| &it.forbidden)),
+            ("uncertain", sum(|it| &it.uncertain)),
+            ("stale", sum(|it| &it.stale)),
+        ],
+    )?;
+    let reads = meters.clone().map(|meter| &meter.read_durations);
+    out.histogram("pawl_proxy_read_duration_seconds", "Reads that succeeded.", reads)?;
+    let writes = meters.map(|meter| &meter.write_durations);
+    out.histogram("pawl_proxy_write_duration_seconds", "Writes that succeeded.", writes)
+}
+
+fn library(stats: &[Stats], out: &mut Exposition) -> fmt::Result {
+    let sum = |count: fn(&Stats) -> u64| stats.iter().map(count).sum::<u64>();
+    out.gauge("pawl_proxy_nodes", "Nodes that hold replicas.")?.is(stats
+        .iter()
+        .map(|it| it.nodes)
+        .max()
+        .unwrap_or(0))?;
+    out.gauge("pawl_proxy_connected_nodes", "Those connected, on the thread that has fewest.")?
+        .is(stats.iter().map(|it| it.connected).min().unwrap_or(0))?;
+    out.counter("pawl_proxy_reads_total", "Reads, by the way that they took.")?.by(
+        "path",
+        [
+            ("direct", sum(|it| it.counts.peeked)),
+            ("relayed", sum(|it| it.counts.relayed)),
+            ("shared", sum(|it| it.counts.shared)),
+        ],
+    )?;
+    out.counter("pawl_proxy_follow_ups_total", "Second replies from replicas that met a write.")?
+        .is(sum(|it| it.counts.follow_ups))?;
+    out.counter("pawl_proxy_hedges_total", "Times that another node was wanted, as one was late.")?
+        .by(
+            "result",
+            [
+                ("sent", sum(|it| it.counts.hedges)),
+                ("withheld", sum(|it| it.counts.hedges_withheld)),
+            ],
+        )
+}

@@ -1,0 +1,59 @@
+//! What one worker has counted, for `/metrics`.
+
+use std::time::Duration;
+
+use pawl_core::{Failure, Operation, Outcome};
+use pawl_metrics::{Count, Durations};
+
+/// Each register counts by itself, so an `MGET` of three is three reads.
+#[derive(Default)]
+pub(crate) struct Meter {
+    pub reads: Count,
+    pub writes: Count,
+    pub listings: Count,
+    pub read_durations: Durations,
+    pub write_durations: Durations,
+    pub not_joined: Count,
+    pub no_quorum: Count,
+    pub overloaded: Count,
+    pub halted: Count,
+    pub lost: Count,
+    pub out_of_memory: Count,
+    pub forbidden: Count,
+    pub uncertain: Count,
+    pub stale: Count,
+    /// Connections that came when the proxy had its most already.
+    pub refused_clients: Count,
+}
+
+impl Meter {
+    pub fn count_operation(&self, operation: &Operation) {
+        let count = match operation {
+            Operation::Read { .. } => &self.reads,
+            Operation::Write { .. } => &self.writes,
+            Operation::List { .. } => &self.listings,
+        };
+        count.add(1);
+    }
+
+    pub fn count_outcome(&self, outcome: &Outcome, took: Duration) {
+        let refusals = match outcome {
+            Outcome::Read(_) => return self.read_durations.observe(took.as_micros() as u64),
+            Outcome::Written { .. } => {
+                return self.write_durations.observe(took.as_micros() as u64);
+            }
+            Outcome::Listed(_) => return,
+            Outcome::Stale { .. } => &self.stale,
+            Outcome::Failed(failure) => match failure {
+                Failure::NoQuorum | Failure::Withdrawn => &self.no_quorum,
+                Failure::Overloaded => &self.overloaded,
+                Failure::Halted => &self.halted,
+                Failure::Lost => &self.lost,
+                Failure::OutOfMemory => &self.out_of_memory,
+                Failure::Forbidden => &self.forbidden,
+                Failure::Uncertain => &self.uncertain,
+            },
+        };
+        refusals.add(1);
+    }
+}

@@ -1,0 +1,20 @@
+"""What stock clients see of `pawl proxy` alone. `test_libraries.py` and `test_redis_tools.py` use it too."""
+
+import redis
+
+from cluster import run
+
+
+def test_the_slot_map_names_only_the_proxy(proxy):
+    slots = run("redis-cli", "-p", proxy.ports[0], "CLUSTER", "SLOTS").split()
+    assert slots[:-1] == ["0", "16383", "127.0.0.1", str(proxy.ports[0])]
+
+
+def test_a_scan_finds_every_key(proxy, key):
+    written, found, cursor = {f"{number}{key}".encode() for number in range(200)}, set(), None
+    with redis.Redis(port=proxy.ports[0]) as client:
+        assert all(client.set(name, "value") for name in written)
+        while cursor != b"0":
+            cursor, keys = client.execute_command("PAWL.SCAN", cursor or 0, "COUNT", 64)
+            found.update(keys)
+    assert written <= found

@@ -1,0 +1,285 @@
+//! The client library, by itself and behind the proxy, while nodes fail and passwords change.
+
+use std::io::{Read, Write};
+use std::net::{Shutdown, SocketAddr, TcpListener, TcpStream};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
+use std::sync::{Arc, Mutex};
+use std::thread;
+
+use pawl_chaos::cluster::{Cluster, End, Plan};
+use pawl_client::{Blocking, Config, ConnectError, Error};
+use pawl_trust::Addresses;
+use redis::Connection;
+
+use crate::logins::launch_secure;
+use crate::proxy::Proxy;
+use crate::support::*;
+
+#[test]
+fn a_frozen_node_costs_no_read_and_no_versioned_write() {
+    let cluster = launch_secure();
+    Clients::new(&cluster, "writer").work_through(|carry_on| {
+        for node in ALL {
+            cluster.pause(node);
+            carry_on();
+            cluster.unpause(node);
+            cluster.wait_until_whole().unwrap();
+        }
+    });
+}
+
+#[test]
+fn a_restart_of_each_node_costs_none_either() {
+    let cluster = launch_secure();
+    let mut clients = Clients::new(&cluster, "writer");
+    clients.work_through(|carry_on| {
+        for node in ALL {
+            cluster.kill(&[node]);
+            carry_on();
+            start(&cluster, &[node]);
+            cluster.wait_until_whole().unwrap();
+        }
+    });
+    clients.await_connections(5);
+}
+
+#[test]
+fn nor_does_a_zone_that_is_frozen_and_then_killed() {
+    let cluster = launch_with_notaries();
+    Clients::new(&cluster, "writer").work_through(|carry_on| {
+        RACK.iter().for_each(|&node| cluster.pause(node));
+        carry_on();
+        RACK.iter().for_each(|&node| cluster.unpause(node));
+        cluster.wait_until_whole().unwrap();
+        cluster.kill(&RACK);
+        carry_on();
+        start(&cluster, &RACK);
+        cluster.wait_until_whole().unwrap();
+    });
+}
+
+#[test]
+fn a_rotated_password_needs_no_restart() {
+    let cluster = launch_secure();
+    Clients::new(&cluster, "writer").work_through(|carry_on| {
+        succeeds(&cluster, "user rotate writer");
+        carry_on();
+        succeeds(&cluster, "user rotate writer --finish");
+    });
+}
+
+#[test]
+fn a_revoked_password_stops_working() {
+    let cluster = launch_secure();
+    let Clients { library, local, .. } = &mut Clients::new(&cluster, "writer");
+    assert_eq!(ask(local, "SET key value"), "OK");
+    assert!(!succeeds(&cluster, "user remove writer").contains("Not reached"));
+    assert!(library.wait(library.get("key")).is_err());
+    assert_ne!(ask(local, "GET key"), "value");
+    eventually("the reason", || library.wait(library.get("key")) == Err(Error::Forbidden));
+    heals(local, "SET key stolen", "NOPERM");
+}
+
+#[test]
+fn a_revoked_password_opens_no_connection_at_a_node_that_has_not_heard() {
+    let plan = Plan { insecure_clients: false, proxied: vec![End::Node(4)], ..plan(&[]) };
+    let cluster = Cluster::launch(&plan).unwrap();
+    let thief = config(&cluster, "writer").only(cluster.client_address(4).into());
+    assert_eq!(Blocking::connect(thief.clone()).unwrap().stats().connected, 1);
+    let serial = || {
+        let metrics = http_get(&cluster, 4, "/metrics");
+        metrics.lines().find(|line| line.starts_with("pawl_access_serial")).unwrap().to_owned()
+    };
+    let old_serial = serial();
+
+    // Frozen meanwhile, so that it has had no time to find that it is cut off and refuse everyone.
+    cluster.pause(4);
+    cluster.network().isolate(End::Node(4));
+    assert_says(&succeeds(&cluster, "user remove writer"), "Not reached: node 4");
+    cluster.unpause(4);
+    assert!(matches!(Blocking::connect(thief), Err(ConnectError::Refused { .. })));
+    assert_eq!(serial(), old_serial);
+}
+
+#[test]
+fn roles_and_prefixes_hold() {
+    let cluster = launch_secure();
+    assert_says(&succeeds(&cluster, "user add fraud --role=writer --prefix=rules:"), "Every node");
+    succeeds(&cluster, "set key value");
+
+    let Clients { library, local, .. } = &mut Clients::new(&cluster, "reader");
+    assert_eq!(library.wait(library.rotate("key", 1, "reader")), Err(Error::Forbidden));
+    assert_eq!(ask(local, "DEL key"), "NOPERM");
+    assert_eq!(ask(local, "GET key"), "value");
+
+    let Clients { library, local, .. } = &mut Clients::new(&cluster, "fraud");
+    assert_eq!(ask(local, "SET rules:1 value"), "OK");
+    assert_eq!(ask(local, "MGET rules:1 key"), "NOPERM");
+    assert_eq!(library.wait(library.get("key")), Err(Error::Forbidden));
+    assert_eq!(library.wait(library.set("key", None)), Err(Error::Forbidden));
+    let listed = (0..library.parts()).flat_map(|part| library.wait(library.list(part)).unwrap());
+    assert_eq!(Vec::from_iter(listed.map(|key| key.to_vec())), [b"rules:1"]);
+}
+
+#[test]
+fn one_node_at_two_addresses_is_not_a_quorum() {
+    let cluster = Cluster::plan(&plan(&[])).unwrap();
+    launch_at(&cluster, [0, 0, 2, 3, 4].map(|node| cluster.client_address(node)));
+    let library = Blocking::connect(config(&cluster, "writer")).unwrap();
+    library.wait(library.rotate("key", 1, "value")).unwrap();
+    cluster.kill(&ALL[1..]);
+    assert_eq!(library.wait(library.get("key")), Err(Error::Unavailable));
+    assert!(library.stats().connected <= 1);
+}
+
+#[test]
+fn a_plain_write_is_never_sent_twice() {
+    let cluster = Cluster::plan(&plan(&[])).unwrap();
+    let heard = Arc::new(Mutex::new(Vec::new()));
+    launch_at(&cluster, ALL.map(|node| lose_replies(cluster.client_address(node), &heard)));
+    let copies = |value: &str| heard.lock().unwrap().iter().filter(|it| *it == value).count();
+    for fault in FAULTS {
+        let Clients { library, local, .. } = &mut Clients::new(&cluster, "writer");
+        let [first, second, versioned] = [1, 2, 3].map(|number| format!("{fault}{number}"));
+        assert_eq!(library.wait(library.set("key", Some(first.as_bytes()))), Err(Error::Uncertain));
+        assert_eq!(ask(local, &format!("SET key {second}")), "UNCERTAIN");
+        assert_eq!(library.wait(library.rotate(fault, 1, &versioned)), Ok(()));
+        assert_eq!([copies(&first), copies(&second)], [1, 1]);
+        assert!(copies(&versioned) > 1);
+    }
+}
+
+/// The library, and a stock client of a proxy, each connected to all five replicas.
+struct Clients {
+    library: Blocking,
+    local: Connection,
+    proxy: Proxy,
+}
+
+impl Clients {
+    fn new(cluster: &Cluster, user: &str) -> Clients {
+        let proxy = Proxy::ready(cluster, &["--user", user]);
+        let library = Blocking::connect(config(cluster, user)).unwrap();
+        let clients = Clients { library, local: proxy.connect(), proxy };
+        clients.await_connections(5);
+        clients
+    }
+
+    fn await_connections(&self, count: usize) {
+        eventually("the library to connect", || self.library.stats().connected == count);
+        self.proxy.await_metric(&format!("pawl_proxy_connected_nodes {count}"));
+    }
+
+    /// Each way rotates keys and reads what the other wrote, with no retry, for as long as `faults`
+    /// runs. That is given a function which waits for some more of this work to be done.
+    fn work_through(&mut self, faults: impl FnOnce(&dyn Fn()) + Send) {
+        const KEYS: u64 = 16;
+        let (rounds, has_failed) = (&AtomicU64::new(0), &AtomicBool::new(false));
+        let carry_on = || {
+            let goal = rounds.load(SeqCst) + 2 * KEYS;
+            eventually("more work", || rounds.load(SeqCst) >= goal || has_failed.load(SeqCst));
+        };
+        let failure = thread::scope(|scope| {
+            let faults = scope.spawn(|| {
+                carry_on();
+                faults(&carry_on);
+                carry_on();
+            });
+            while !faults.is_finished() {
+                let round = rounds.fetch_add(1, SeqCst) + 1;
+                if let Err(failure) =
+                    self.rotate_and_read(&format!("key-{}", round % KEYS), 2 * round)
+                {
+                    has_failed.store(true, SeqCst);
+                    return Some(failure);
+                }
+            }
+            None
+        });
+        assert_eq!(failure, None);
+    }
+
+    fn rotate_and_read(&mut self, key: &str, version: u64) -> Result<(), String> {
+        let Clients { library, local, .. } = self;
+        let expect = |what: &str, reply: String, expected: &str| {
+            if reply == expected {
+                Ok(())
+            } else {
+                Err(format!("{what} gave {reply}, not {expected}"))
+            }
+        };
+        let (value, next) = (version.to_string(), version + 1);
+        let rotated = library.wait(library.rotate(key, version, &value));
+        expect("rotate", format!("{rotated:?}"), "Ok(())")?;
+        expect("GET", ask(local, &format!("GET {key}")), &value)?;
+        expect("PAWL.SET", ask(local, &format!("PAWL.SET {key} {next} {next}")), "OK")?;
+        let read = library.wait(library.get(key)).map(|register| register.version());
+        expect("get", format!("{read:?}"), &format!("Ok({next})"))
+    }
+}
+
+fn config(cluster: &Cluster, user: &str) -> Config {
+    Config::from_folder(cluster.dir(), user).unwrap()
+}
+
+/// Starts a planned cluster whose clients are sent to these addresses, by the nodes as well.
+fn launch_at(cluster: &Cluster, addresses: [SocketAddr; 5]) {
+    for dir in ALL.map(|node| cluster.node_dir(node)).into_iter().chain([cluster.dir()]) {
+        let mut file = Addresses::load(&dir).unwrap();
+        file.nodes.iter_mut().zip(addresses).for_each(|(node, at)| node.client = at.into());
+        file.save(&dir).unwrap();
+    }
+    start(cluster, &ALL);
+    succeeds(cluster, "init");
+    cluster.wait_until_whole().unwrap();
+}
+
+/// A value is one of these and a digit. It says what becomes of the connection that first carries it.
+const FAULTS: [&str; 2] = ["hang-up-", "silence-"];
+
+/// Gives an address that leads to `node`, and notes each such value that passes.
+fn lose_replies(node: SocketAddr, heard: &Arc<Mutex<Vec<String>>>) -> SocketAddr {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let (address, heard) = (listener.local_addr().unwrap(), Arc::clone(heard));
+    thread::spawn(move || {
+        for client in listener.incoming().flatten() {
+            let (Ok(node), heard) = (TcpStream::connect(node), Arc::clone(&heard)) else {
+                continue;
+            };
+            thread::spawn(move || relay(&client, &node, &heard));
+        }
+    });
+    address
+}
+
+fn relay(client: &TcpStream, node: &TcpStream, heard: &Mutex<Vec<String>>) {
+    let is_muted = AtomicBool::new(false);
+    let note_values = |bytes: &[u8]| {
+        for window in bytes.windows(FAULTS[0].len() + 1) {
+            let value = String::from_utf8_lossy(window).into_owned();
+            if FAULTS.contains(&value.trim_end_matches(['1', '2', '3'])) {
+                let heard = &mut *heard.lock().unwrap();
+                if !heard.contains(&value) {
+                    is_muted.store(true, SeqCst);
+                    value.starts_with(FAULTS[0]).then(|| client.shutdown(Shutdown::Write));
+                }
+                heard.push(value);
+            }
+        }
+        true
+    };
+    thread::scope(|scope| {
+        scope.spawn(|| copy(node, client, |_| !is_muted.load(SeqCst)));
+        copy(client, node, note_values);
+    });
+}
+
+fn copy(mut from: &TcpStream, mut to: &TcpStream, may_pass: impl Fn(&[u8]) -> bool) {
+    let mut chunk = [0; 16 << 10];
+    while let Ok(length @ 1..) = from.read(&mut chunk) {
+        if may_pass(&chunk[..length]) {
+            to.write_all(&chunk[..length]).ok();
+        }
+    }
+    to.shutdown(Shutdown::Write).ok();
+}

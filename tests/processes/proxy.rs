@@ -1,0 +1,171 @@
+//! `pawl proxy` as a local server. What it shares with the library is tested in `library.rs`.
+
+use std::fs;
+use std::io::{BufRead, BufReader, Read, Write};
+use std::net::{SocketAddr, TcpStream};
+
+use pawl_chaos::cluster::{Cluster, PATIENCE, Plan, Ports, Running};
+use redis::Connection;
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+
+use crate::support::*;
+
+pub struct Proxy {
+    pub process: Running,
+    ports: Ports,
+}
+
+impl Proxy {
+    /// Returns once it listens, whether or not it has reached the cluster.
+    pub fn start(cluster: &Cluster, flags: &[&str]) -> Proxy {
+        let ports = Ports::find(2).unwrap();
+        let (listen, metrics) = (ports.address(0).to_string(), ports.address(1).to_string());
+        let command = [&["proxy", "--listen", &listen, "--metrics", &metrics], flags].concat();
+        let process = cluster.begin(&command).unwrap();
+        eventually("the proxy to listen", || process.stderr().contains("listening"));
+        Proxy { process, ports }
+    }
+
+    pub fn ready(cluster: &Cluster, flags: &[&str]) -> Proxy {
+        let proxy = Proxy::start(cluster, flags);
+        proxy.await_metric("pawl_proxy_connected_nodes 5");
+        proxy
+    }
+
+    pub fn connect(&self) -> Connection {
+        open(&redis::Client::open(format!("redis://{}", self.address())).unwrap())
+    }
+
+    #[track_caller]
+    pub fn await_metric(&self, sample: &str) {
+        eventually(sample, || self.http_get("/metrics").lines().any(|line| line == sample));
+    }
+
+    fn address(&self) -> SocketAddr {
+        self.ports.address(0)
+    }
+
+    fn socket(&self) -> TcpStream {
+        let socket = TcpStream::connect(self.address()).unwrap();
+        socket.set_read_timeout(Some(PATIENCE)).unwrap();
+        socket
+    }
+
+    fn http_get(&self, path: &str) -> String {
+        let mut socket = TcpStream::connect(self.ports.address(1)).unwrap();
+        socket.write_all(format!("GET {path} HTTP/1.0\r\n\r\n").as_bytes()).unwrap();
+        read_to_end(socket)
+    }
+}
+
+#[test]
+fn it_starts_before_the_cluster_and_says_why_it_cannot_serve() {
+    let cluster = Cluster::plan(&plan(&[])).unwrap();
+    let proxy = Proxy::start(&cluster, &[]);
+    let client = &mut proxy.connect();
+    assert_eq!(ask(client, "PING"), "PONG");
+    assert_eq!(ask(client, "SET key early"), "TRYAGAIN");
+    assert_eq!(ask(client, "PAWL.SCAN 9"), "TRYAGAIN");
+    assert_says(&proxy.http_get("/readyz"), "503");
+
+    start(&cluster, &ALL);
+    eventually("word of the missing init", || {
+        let reply = redis::cmd("GET").arg("key").exec(client);
+        reply.unwrap_err().to_string().contains("pawl init")
+    });
+    succeeds(&cluster, "init");
+    heals(client, "GET key", "nil");
+    assert_says(&proxy.http_get("/readyz"), "200");
+}
+
+#[test]
+fn it_listens_beyond_loopback_only_if_told_to() {
+    let cluster = Cluster::plan(&plan(&[])).unwrap();
+    for address in ["0.0.0.0:0", "[::]:0", "192.0.2.1:0"] {
+        assert_says(&fails(&cluster, &format!("proxy --listen {address}")), "--allow-remote");
+    }
+    // No machine has this address, so the flag gets as far as the kernel and opens nothing.
+    let refusal = fails(&cluster, "proxy --listen 192.0.2.1:0 --allow-remote");
+    assert_says(&refusal, "cannot listen on 192.0.2.1:0");
+}
+
+#[test]
+fn it_names_the_users_whose_passwords_it_has() {
+    let cluster = Cluster::plan(&Plan { insecure_clients: false, ..plan(&[]) }).unwrap();
+    fs::remove_file(cluster.dir().join("clients/writer.password")).unwrap();
+    assert_says(&fails(&cluster, "proxy"), "has a password for reader. Choose a user with --user");
+}
+
+#[test]
+fn it_takes_over_the_socket_of_a_dead_proxy_but_not_of_a_live_one() {
+    let cluster = launch();
+    let path = cluster.dir().join("proxy.sock").display().to_string();
+    let client = redis::Client::open(format!("redis+unix://{path}")).unwrap();
+    let first = cluster.begin(&["proxy", "--listen", &path]).unwrap();
+    heals(&mut open(&client), "PAWL.SET key 1 value", "OK");
+    assert_says(&fails(&cluster, &format!("proxy --listen {path}")), "in use");
+
+    drop(first);
+    let _second = cluster.begin(&["proxy", "--listen", &path]).unwrap();
+    heals(&mut open(&client), "GET key", "value");
+}
+
+#[test]
+fn it_answers_the_requests_in_hand_before_it_exits() {
+    let cluster = launch();
+    let mut proxy = Proxy::ready(&cluster, &[]);
+    let (mut waiting, _idle) = (proxy.socket(), proxy.socket());
+    ALL.iter().for_each(|&node| cluster.pause(node));
+    waiting.write_all(b"GET key\r\n").unwrap();
+    proxy.await_metric(r#"pawl_proxy_requests_total{kind="read"} 1"#);
+    proxy.process.terminate();
+    assert_says(&read_to_end(waiting), "-TRYAGAIN");
+    proxy.process.finish().unwrap().success().unwrap();
+}
+
+#[test]
+fn it_serves_thousands_of_clients_on_several_threads_up_to_its_limit() {
+    const LIMIT: usize = 3_000;
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }).unwrap();
+    let cluster = launch();
+    assert_eq!(ask(&mut connect(&cluster, 0), "SET key value"), "OK");
+    let proxy = Proxy::ready(&cluster, &["--threads=2", &format!("--max-clients={LIMIT}")]);
+    let mut clients = Vec::from_iter((0..LIMIT).map(|_| proxy.socket()));
+    proxy.await_metric(&format!("pawl_proxy_clients {LIMIT}"));
+    assert_says(&read_to_end(proxy.socket()), "max number of clients");
+    proxy.await_metric("pawl_proxy_refused_clients_total 1");
+
+    clients.iter_mut().for_each(|client| client.write_all(b"GET key\r\nQUIT\r\n").unwrap());
+    clients.into_iter().for_each(|it| assert_eq!(read_to_end(it), "$5\r\nvalue\r\n+OK\r\n"));
+    proxy.await_metric("pawl_proxy_clients 0");
+    proxy.await_metric(&format!("pawl_proxy_read_duration_seconds_count {LIMIT}"));
+}
+
+#[test]
+fn a_client_that_does_not_read_is_held_back_and_loses_nothing() {
+    const READS: usize = 20_000;
+    let cluster = launch();
+    let proxy = Proxy::ready(&cluster, &[]);
+    let (other, value) = (&mut proxy.connect(), "v".repeat(4_096));
+    assert_eq!(ask(other, &format!("SET k {value}")), "OK");
+    let mut slow = proxy.socket();
+    slow.write_all(format!("MGET{}\r\n", " k".repeat(100)).repeat(READS / 100).as_bytes()).unwrap();
+    // These take turns with its commands, so by their end it has begun all that it may.
+    (0..READS / 50).for_each(|_| assert_eq!(ask(other, "GET absent"), "nil"));
+    let metrics = proxy.http_get("/metrics");
+    let begun = metrics
+        .lines()
+        .find_map(|it| it.strip_prefix(r#"pawl_proxy_requests_total{kind="read"} "#));
+    assert!(begun.unwrap().parse::<usize>().unwrap() < READS / 2, "{begun:?} reads were begun");
+
+    slow.shutdown(std::net::Shutdown::Write).unwrap();
+    let lines = BufReader::new(slow).lines();
+    assert_eq!(lines.filter(|line| *line.as_ref().unwrap() == value).count(), READS);
+}
+
+fn read_to_end(mut socket: TcpStream) -> String {
+    let mut text = String::new();
+    socket.read_to_string(&mut text).unwrap();
+    text
+}

@@ -14,7 +14,7 @@ const client = target.cluster
   ? createCluster({
       rootNodes: nodes.map((node) => ({ socket: node })),
       defaults: { ...options, socket },
-      topologyRefreshOnReconnectionAttemptStrategy: 1000,
+      topologyRefreshOnReconnectionAttemptStrategy: 100,
     })
   : createClient({ ...options, socket: { ...nodes[0], ...socket } });
 client.on("error", (error) => console.error(error.message));

@@ -17,7 +17,7 @@ type Beats = u64;
 /// A ping that has gone unanswered for this long is reason for a roll call.
 const LATE: Beats = 2;
 /// After this long, the peer is silent.
-const SILENT: Beats = 6;
+const SILENT: Beats = 5;
 /// After this long, its links are given up. A stall that is shorter must not fail a request.
 const GONE: Beats = 30;
 /// What a peer is given on top, when this node starts, for a handshake on a busy machine.

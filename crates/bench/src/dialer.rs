@@ -68,20 +68,8 @@ impl Dialer {
         ClientConnection::new(config.clone(), name).map(Some).map_err(std::io::Error::other)
     }
 
-    pub fn fetch_slots(
-        &self,
-        node: SocketAddr,
-        patience: Duration,
-        client: usize,
-    ) -> anyhow::Result<SlotOwners> {
-        let mut session = self.open(node, patience)?;
-        if std::env::var_os("PAWL_BENCH_NAMES").is_some() {
-            session
-                .call(&[b"CLIENT", b"SETNAME", format!("client-{client}").as_bytes()], |_| {
-                    Some(())
-                })?;
-        }
-        session.call(&[b"CLUSTER", b"SLOTS"], |reply| match reply {
+    pub fn fetch_slots(&self, node: SocketAddr, patience: Duration) -> anyhow::Result<SlotOwners> {
+        self.call(node, patience, &[b"CLUSTER", b"SLOTS"], |reply| match reply {
             Reply::Array(ranges) => ranges.map(slot_owner).collect(),
             _ => None,
         })

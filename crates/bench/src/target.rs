@@ -96,7 +96,7 @@ impl Target {
         let ask = |&node: &SocketAddr| {
             let patience = Duration::from_secs(2);
             match self.routing {
-                Routing::Cluster => dialer.fetch_slots(node, patience, 0),
+                Routing::Cluster => dialer.fetch_slots(node, patience),
                 Routing::Plain => dialer.call(node, patience, &[b"PING"], |_| Some(Vec::new())),
             }
             .with_context(|| format!("no node answers; the last one tried was {node}"))

@@ -15,14 +15,13 @@ use crate::{Identity, Isolation, SLOTS, Server, Topology, slot};
 
 pub fn answer(
     arguments: &[&[u8]],
-    client: Option<&[u8]>,
     server: &impl Server,
     replies: &mut Replies,
 ) -> Result<(), Refusal> {
     let identity = server.identity();
     let this_node = if let Identity::Node(node) = identity { node.this_node() } else { 0 };
     let map = || match identity {
-        Identity::Node(node) => primaries(node, client),
+        Identity::Node(node) => primaries(node),
         Identity::Proxy { host, port } => {
             let (host, ranges) = (host.to_owned(), vec![(0, SLOTS - 1)]);
             vec![Primary { node: this_node, name: name(this_node), host, port, ranges }]
@@ -53,9 +52,8 @@ struct Primary {
     ranges: Vec<(usize, usize)>,
 }
 
-/// Deals each shard's slots to whichever of its live replicas has fewest so far. For a client
-/// that has a name, it draws one by that name, so that its map is the same from any node.
-fn primaries(server: &dyn Topology, client: Option<&[u8]>) -> Vec<Primary> {
+/// Deals each shard's slots to whichever of its live replicas has fewest so far.
+fn primaries(server: &dyn Topology) -> Vec<Primary> {
     let shards = server.shard_count();
     // A client knows only the nodes in the map, and needs another to ask when one dies. So with
     // fewer shards than nodes, a shard is dealt in pieces.
@@ -70,11 +68,7 @@ fn primaries(server: &dyn Topology, client: Option<&[u8]>) -> Vec<Primary> {
         for piece in (0..pieces).filter(|&piece| edge(piece) < edge(piece + 1)) {
             let replicas = server.membership(shard).replicas().iter().copied();
             let node = replicas.filter(|&node| live[usize::from(node)]).min_by_key(|&node| {
-                (rebuilding[usize::from(node)], {
-                    let seed = (u64::from(shard) << 32) | (piece as u64) << 16 | u64::from(node);
-                    let draw = |name| xxhash_rust::xxh3::xxh3_64_with_seed(name, seed);
-                    client.map_or(dealt[usize::from(node)].len() as u64, draw)
-                })
+                (rebuilding[usize::from(node)], dealt[usize::from(node)].len())
             });
             let node = node.unwrap_or(server.this_node());
             dealt[usize::from(node)].push((edge(piece), edge(piece + 1) - 1));

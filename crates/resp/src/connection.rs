@@ -63,9 +63,7 @@ impl Connection {
             (Local::Client, _) => self.client(arguments, replies)?,
             (Local::Info, _) => info::info(arguments, server, replies),
             (Local::Config, _) => info::config(arguments, replies)?,
-            (Local::Cluster, _) => {
-                cluster::answer(arguments, self.name.as_deref(), server, replies)?
-            }
+            (Local::Cluster, _) => cluster::answer(arguments, server, replies)?,
             (Local::Command, _) => command::describe(arguments, replies)?,
         }
         Ok(())

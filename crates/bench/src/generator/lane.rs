@@ -159,8 +159,7 @@ impl<'a> Lane<'a> {
 
     fn route(&mut self, mut request: Request) {
         let nodes = self.options.target.nodes.len();
-        let owner =
-            self.slot_map.owner(request.slot, self.issued).filter(|&node| self.pool.is_up(node));
+        let owner = self.slot_map.owner(request.slot).filter(|&node| self.pool.is_up(node));
         let mut send = |node| self.pool.send(node, &request, &mut self.encoder, &mut self.recorder);
         let sent = match owner {
             Some(node) => send(node),

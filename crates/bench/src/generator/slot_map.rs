@@ -19,21 +19,15 @@ pub struct SlotMap {
 /// Polling, unlike refreshing after an error, also finds the way round a node that has frozen.
 const REFRESH: Duration = Duration::from_millis(500);
 
-/// Each request comes from one of this many clients, which have a map each.
-const CLIENTS: usize = 50;
-
 impl Default for SlotMap {
     fn default() -> Self {
-        Self {
-            owners: (0..SLOTS * CLIENTS).map(|_| Sample::NOWHERE.into()).collect(),
-            changes: 0.into(),
-        }
+        Self { owners: (0..SLOTS).map(|_| Sample::NOWHERE.into()).collect(), changes: 0.into() }
     }
 }
 
 impl SlotMap {
-    pub fn owner(&self, slot: u16, request: usize) -> Option<usize> {
-        let owner = self.owners[request % CLIENTS * SLOTS + usize::from(slot)].load(Relaxed);
+    pub fn owner(&self, slot: u16) -> Option<usize> {
+        let owner = self.owners[usize::from(slot)].load(Relaxed);
         (owner != Sample::NOWHERE).then_some(owner.into())
     }
 
@@ -44,9 +38,7 @@ impl SlotMap {
 
     /// Takes the map of the first node that answers.
     pub fn fill(&self, dialer: &Dialer, nodes: &[SocketAddr]) {
-        for client in 0..CLIENTS {
-            nodes.iter().any(|&node| self.refresh(dialer, nodes, node, 10 * REFRESH, client));
-        }
+        nodes.iter().any(|&node| self.refresh(dialer, nodes, node, 10 * REFRESH));
     }
 
     /// Keeps asking one node, and turns to the next when it fails, until `ended` hangs up.
@@ -54,7 +46,7 @@ impl SlotMap {
         let (mut informant, mut pause) = (0, REFRESH);
         while ended.recv_timeout(pause) == Err(RecvTimeoutError::Timeout) {
             pause = REFRESH;
-            if !self.refresh(dialer, nodes, nodes[informant], REFRESH, 0) {
+            if !self.refresh(dialer, nodes, nodes[informant], REFRESH) {
                 informant = (informant + 1) % nodes.len();
                 pause = REFRESH / 10;
             }
@@ -67,14 +59,13 @@ impl SlotMap {
         nodes: &[SocketAddr],
         informant: SocketAddr,
         patience: Duration,
-        client: usize,
     ) -> bool {
-        let Ok(ranges) = dialer.fetch_slots(informant, patience, client) else { return false };
+        let Ok(ranges) = dialer.fetch_slots(informant, patience) else { return false };
         let mut moved = false;
         for (slots, address) in ranges {
             let known = nodes.iter().position(|&node| node == address);
             let owner = known.map_or(Sample::NOWHERE, |node| node as u16);
-            for entry in self.owners[client * SLOTS..][..SLOTS].get(slots).unwrap_or_default() {
+            for entry in self.owners.get(slots).unwrap_or_default() {
                 if entry.load(Relaxed) != owner {
                     entry.store(owner, Relaxed);
                     moved = true;

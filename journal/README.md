@@ -25,6 +25,7 @@ A page tells what was known when it was written. [The documents](../docs) tell w
 
 - [The client protocol](client-protocol.md): why Redis's, and what stock clients taught us.
 - [The proxy](proxy.md): what it adds to a read, and what moving the commands to the library showed.
+- [Stock clients and failed nodes](stock-clients.md): a cheap heartbeat, what makes each library leave a node, and a map for each client.
 - [Identity and placement](identity-and-placement.md): pinned keys for peers, certificates for clients, shards over racks.
 - [Whom a client trusts](client-trust.md): how the host could pose as a node, and the settings that stop it.
 - [The operator's commands](operator.md): the choices around the procedure.

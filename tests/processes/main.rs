@@ -7,6 +7,7 @@ mod intruders;
 mod library;
 mod logins;
 mod lost;
+mod manifests;
 mod notaries;
 mod operating;
 mod overload;

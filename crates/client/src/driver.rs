@@ -23,6 +23,7 @@ use tokio::time::{Instant, Sleep, sleep, timeout};
 
 use crate::dial::{self, Dialled, Stream};
 use crate::link::Links;
+use crate::refresh::Refresh;
 use crate::{Config, ConnectError, Stats};
 
 /// How long `connect` waits for the other nodes, once one has answered.
@@ -47,6 +48,13 @@ pub(crate) struct Driver {
     config: Config,
     /// Indexed by node, as the last welcome gave them.
     advertised: Vec<Address>,
+    /// The one node to use, if the configuration allows no other.
+    pinned: Option<NodeId>,
+    /// The nodes that hold replicas, on either side of a move, or else the pinned one.
+    holders: BTreeSet<NodeId>,
+    /// Those that have a dial under way.
+    dialling: BTreeSet<NodeId>,
+    refresh: Refresh,
     /// Each gives its node, and how many dials to it had failed before.
     dials: JoinSet<(NodeId, u32, Dialled)>,
     /// The last dial that reached a node was refused for its password.
@@ -70,15 +78,15 @@ impl Driver {
         stats: Arc<Mutex<Stats>>,
     ) -> Result<Driver, ConnectError> {
         let (stream, welcome) = dial::any(&config).await?;
-        let replicas = welcome.memberships.iter().flat_map(Membership::replicas);
-        let mut others: BTreeSet<NodeId> =
-            if config.is_pinned { [welcome.node].into() } else { replicas.copied().collect() };
-        stats.lock().nodes = others.len();
         let mut driver = Driver {
             core: DirectClient::new(welcome.memberships.clone(), rand::random()),
             links: Links::default(),
+            pinned: config.is_pinned.then_some(welcome.node),
             config,
             advertised: Vec::new(),
+            holders: BTreeSet::new(),
+            dialling: BTreeSet::new(),
+            refresh: Refresh::new(),
             dials: JoinSet::new(),
             is_locked_out: false,
             inbox,
@@ -92,10 +100,11 @@ impl Driver {
             outcomes: Vec::new(),
         };
         driver.learn_addresses(&welcome);
-        if others.remove(&welcome.node) {
+        if driver.config.is_pinned || holders(&welcome.memberships).contains(&welcome.node) {
             driver.on_connected(welcome.node, stream);
         }
-        others.iter().for_each(|&node| driver.dial(node, 0));
+        driver.follow_memberships();
+        let mut others = driver.dialling.clone();
         let first_attempts = async {
             while !others.is_empty()
                 && let Some(Ok((node, failures, dialled))) = driver.dials.join_next().await
@@ -124,14 +133,24 @@ impl Driver {
         {
             self.on_dialled(node, failures, dialled);
         }
+        let polled_dials = self.dials.len();
+        if let Some(welcome) = self.refresh.take_welcome(context) {
+            self.on_welcome(&welcome);
+        }
         // The runtime looks at the sockets before it fires a timer, so a timer that has fired by
         // now was not overtaken by any reply that is still unread.
         let is_timer_due = self.timer.is_elapsed();
         let mut failed = Vec::new();
         self.links.receive(context, &mut self.replies, &mut failed);
-        let now = self.began.elapsed().as_micros() as Micros;
+        let (now, mut has_moved) = (self.now(), false);
         for (node, id, reply) in self.replies.drain(..) {
+            has_moved |= matches!(reply, CallReply::Moved(..));
             self.core.on_reply(node, id, reply, now, &mut self.links);
+        }
+        // Other shards may have moved too, and the new replicas may be at unknown addresses.
+        if has_moved {
+            self.refresh.want();
+            self.follow_memberships();
         }
         if is_timer_due {
             self.core.tick(now, &mut self.links);
@@ -139,11 +158,7 @@ impl Driver {
         self.find_silent(now, &mut failed);
         let is_open = self.take_requests(now, context);
         loop {
-            for (node, error) in failed.drain(..) {
-                self.on_failed(node, &error, now);
-                // The new dial wakes nobody until `dials` has been polled with it inside.
-                context.waker().wake_by_ref();
-            }
+            failed.drain(..).for_each(|(node, error)| self.on_failed(node, &error, now));
             self.core.before_sending();
             self.links.flush(&mut failed);
             if failed.is_empty() {
@@ -151,8 +166,18 @@ impl Driver {
             }
         }
         self.return_outcomes();
+        let known = self.holders.iter().filter_map(|&node| self.advertised.get(usize::from(node)));
+        self.refresh.begin(&self.config, known.cloned(), context);
+        // Only a poll of the dials arranges for the end of a new one to wake this task.
+        if self.dials.len() > polled_dials {
+            context.waker().wake_by_ref();
+        }
         self.set_timer(context);
         if is_open || !self.waiting.is_empty() { Poll::Pending } else { Poll::Ready(()) }
+    }
+
+    fn now(&self) -> Micros {
+        self.began.elapsed().as_micros() as Micros
     }
 
     /// False once no more can come.
@@ -209,7 +234,9 @@ impl Driver {
             tracing::warn!(node, %error, "lost the connection to a node");
             self.links.close(node);
             self.core.on_disconnected(node, now, &mut self.links);
-            self.stats.lock().connected -= 1;
+            self.count_connections();
+            // It may have been retired.
+            self.refresh.want();
             self.dial(node, 0);
         }
     }
@@ -218,10 +245,37 @@ impl Driver {
         self.is_locked_out = false;
         self.links.open(node, stream);
         self.core.on_connected(node);
-        self.stats.lock().connected += 1;
+        self.count_connections();
+    }
+
+    fn count_connections(&self) {
+        let connected = self.links.connected().filter(|node| self.holders.contains(node)).count();
+        let mut stats = self.stats.lock();
+        (stats.nodes, stats.connected) = (self.holders.len(), connected);
+    }
+
+    fn on_welcome(&mut self, welcome: &Welcome) {
+        self.learn_addresses(welcome);
+        let now = self.now();
+        for (shard, membership) in (0..).zip(&welcome.memberships) {
+            self.core.adopt(shard, membership, now, &mut self.links);
+        }
+        self.follow_memberships();
+    }
+
+    /// Dials a move's newcomers before reads need them. A connection to a node that holds nothing
+    /// is left open, since writes may be under way on it.
+    fn follow_memberships(&mut self) {
+        self.holders =
+            self.pinned.map_or_else(|| holders(self.core.memberships()), |node| [node].into());
+        let mut missing = &self.holders - &self.dialling;
+        self.links.connected().for_each(|node| _ = missing.remove(&node));
+        missing.into_iter().for_each(|node| self.dial(node, 0));
+        self.count_connections();
     }
 
     fn on_dialled(&mut self, node: NodeId, failures: u32, dialled: Dialled) {
+        self.dialling.remove(&node);
         match dialled {
             // Its replies would be judged by quorums that are not its own.
             Ok((_, welcome)) if !self.is_of_one_plan(&welcome) => {
@@ -232,8 +286,8 @@ impl Driver {
             }
             // An address may lead to the wrong node, which must not then be counted twice.
             Ok((stream, welcome)) if welcome.node == node => {
-                self.learn_addresses(&welcome);
-                return self.on_connected(node, stream);
+                self.on_connected(node, stream);
+                return self.on_welcome(&welcome);
             }
             Ok((_, welcome)) => tracing::warn!(node, found = welcome.node, "an address is wrong"),
             Err(error) => {
@@ -255,21 +309,29 @@ impl Driver {
         ours.len() == theirs.len() && ours.iter().zip(theirs).all(agree)
     }
 
+    /// A node with an old manifest knows fewer, and the others are kept.
     fn learn_addresses(&mut self, welcome: &Welcome) {
         let address = |(host, port): &(String, u16)| Address { host: host.clone(), port: *port };
-        self.advertised = welcome.addresses.iter().map(address).collect();
+        let common = self.advertised.len().min(welcome.addresses.len());
+        self.advertised.splice(..common, welcome.addresses.iter().map(address));
     }
 
     /// The nodes' hosts choose the advertised address, and the configured one may be out of date. So
     /// the two take turns. The pause is uneven, so that many clients do not all come back at once.
     fn dial(&mut self, node: NodeId, failures: u32) {
+        if !self.holders.contains(&node) {
+            return;
+        }
         let lists = [&self.advertised, &self.config.addresses];
         let known: Vec<_> = if self.config.is_pinned {
             self.config.addresses.iter().collect()
         } else {
             lists.iter().filter_map(|list| list.get(usize::from(node))).collect()
         };
-        let Some(turn) = (failures as usize).checked_rem(known.len()) else { return };
+        let Some(turn) = (failures as usize).checked_rem(known.len()) else {
+            return self.refresh.want();
+        };
+        self.dialling.insert(node);
         let (address, credentials) = (known[turn].clone(), self.config.credentials.clone());
         let pause = (SHORTEST_REDIAL * ((1 << failures.min(8)) - 1)).min(LONGEST_REDIAL);
         self.dials.spawn(async move {
@@ -277,4 +339,10 @@ impl Driver {
             (node, failures, dial::dial(address, credentials).await)
         });
     }
+}
+
+fn holders(memberships: &[Membership]) -> BTreeSet<NodeId> {
+    let other_sides = memberships.iter().filter_map(|it| it.moving()).map(|(_, side)| side);
+    let sides = memberships.iter().map(Membership::side).chain(other_sides);
+    sides.flat_map(|side| side.replicas()).copied().collect()
 }

@@ -25,6 +25,7 @@ mod dial;
 mod driver;
 mod error;
 mod link;
+mod refresh;
 
 pub use blocking::Blocking;
 pub use client::{Client, Pending, Register, Stats};

@@ -2,6 +2,7 @@
 
 mod folders;
 mod planning;
+mod succession;
 mod summaries;
 mod tls;
 mod upgrading;

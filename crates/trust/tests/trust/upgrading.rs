@@ -9,7 +9,7 @@ use tempfile::TempDir;
 
 use crate::{Cluster, folders::refusal_of_edit};
 
-const OLD_PLAN: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/format-1");
+pub const OLD_PLAN: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/format-1");
 
 #[test]
 fn an_old_plan_keeps_its_replicas_and_counted_quorums() {

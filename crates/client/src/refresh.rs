@@ -1,0 +1,66 @@
+//! Asking the cluster where its shards are now, by way of a fresh welcome.
+
+use std::task::{Context, Poll};
+use std::time::Duration;
+
+use pawl_resp::Welcome;
+use pawl_trust::Address;
+use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep_until};
+
+use crate::{Config, dial};
+
+/// A welcome costs a node a handshake, and all of its clients hear of a move at once.
+const INTERVAL: Duration = Duration::from_secs(1);
+const MOST_JITTER: Duration = Duration::from_millis(250);
+
+pub(crate) struct Refresh {
+    /// At most one.
+    attempt: JoinSet<Option<Welcome>>,
+    /// When the latest attempt begins or began.
+    began: Instant,
+    is_wanted: bool,
+}
+
+impl Refresh {
+    pub fn new() -> Refresh {
+        Refresh { attempt: JoinSet::new(), began: Instant::now(), is_wanted: false }
+    }
+
+    /// Asks for a welcome that is made after now.
+    pub fn want(&mut self) {
+        self.is_wanted |= self.attempt.is_empty() || self.began <= Instant::now();
+    }
+
+    /// Begins an attempt if one is wanted, at these addresses or the configured ones. Attempts go
+    /// on until one succeeds.
+    pub fn begin(
+        &mut self,
+        config: &Config,
+        advertised: impl Iterator<Item = Address>,
+        context: &Context,
+    ) {
+        // A pinned client dials one node alone, and that dial brings a welcome.
+        if config.is_pinned || !self.attempt.is_empty() || !std::mem::take(&mut self.is_wanted) {
+            return;
+        }
+        let mut config = config.clone();
+        let others: Vec<_> = advertised.filter(|it| !config.addresses.contains(it)).collect();
+        config.addresses.extend(others);
+        let at = Instant::now().max(self.began + INTERVAL) + MOST_JITTER.mul_f32(rand::random());
+        self.began = at;
+        self.attempt.spawn(async move {
+            sleep_until(at).await;
+            dial::any(&config).await.ok().map(|(_, welcome)| welcome)
+        });
+        // Only a poll of the attempt arranges for its end to wake the task.
+        context.waker().wake_by_ref();
+    }
+
+    pub fn take_welcome(&mut self, context: &mut Context) -> Option<Welcome> {
+        let Poll::Ready(Some(ended)) = self.attempt.poll_join_next(context) else { return None };
+        let welcome = ended.ok().flatten();
+        self.is_wanted |= welcome.is_none();
+        welcome
+    }
+}

@@ -1,0 +1,335 @@
+//! Nodes and clients that follow a changing manifest. The tests play the operator themselves, so
+//! that they can stop at any stage and tell only some of the nodes.
+
+use std::{fs, thread};
+
+use pawl_chaos::cluster::{Cluster, Disk, Members, PATIENCE, Plan};
+use pawl_client::{Client, Config};
+use pawl_core::{Ledger, MoveStep, Mover, NodeId, ShardId, Standing};
+use pawl_trust::{Manifest, NodeFolder, OBSERVER, OperatorFolder, Roster};
+use pawl_wire::{Channel, FORMAT_VERSION, Frame, Orders, Status};
+use tokio::sync::oneshot;
+
+use crate::support::*;
+
+const SHARDS: [ShardId; 2] = [0, 1];
+/// The node that holds nothing at first.
+const SPARE: usize = 5;
+/// [`ALL`], with the spare in place of node 0.
+const WITH_SPARE: [NodeId; 5] = [5, 1, 2, 3, 4];
+
+struct Operator {
+    folder: OperatorFolder,
+    ledgers: [Ledger; 2],
+}
+
+/// Both shards are on [`ALL`], and any other nodes hold nothing.
+fn launch_nodes(nodes: usize) -> (Cluster, Operator) {
+    let placement = Some(vec![Members { replicas: ALL.into(), notaries: Vec::new() }; 2]);
+    let cluster = Cluster::launch(&Plan { nodes, shards: 2, placement, ..plan(&[]) }).unwrap();
+    let folder = OperatorFolder::open(&cluster.dir()).unwrap();
+    (cluster, Operator { folder, ledgers: Default::default() })
+}
+
+impl Operator {
+    /// Tells node 1 alone. The others must hear from their peers.
+    fn change(&mut self, change: impl FnOnce(&mut Manifest)) {
+        let change = |manifest: &mut Manifest| {
+            change(manifest);
+            Ok(())
+        };
+        self.folder = self.folder.change_manifest(change).unwrap();
+        self.tell(1);
+    }
+
+    fn tell(&self, node: NodeId) {
+        let mut channel = link_to(&self.folder, node).unwrap();
+        channel.send(&Frame::Manifest(Box::new(self.folder.manifest.signed().clone()))).unwrap();
+        // The node may exit before it answers.
+        channel.send(&Frame::Survey).and_then(|()| channel.receive::<Frame>()).ok();
+    }
+
+    fn status(&self, node: usize) -> Option<Box<Status>> {
+        Some(survey(&mut link_to(&self.folder, node as NodeId).ok()?))
+    }
+
+    fn await_adoption(&self, node: usize) {
+        let serial = self.folder.manifest.serial;
+        eventually("adoption", || self.status(node).is_some_and(|it| it.manifest_serial == serial));
+    }
+
+    fn standing(&self, node: usize) -> Option<Standing> {
+        Some(self.status(node)?.report(0)?.standing)
+    }
+
+    fn prepare(&mut self, replicas: &[NodeId]) {
+        self.change(|manifest| {
+            for shard in SHARDS {
+                let old = manifest.membership(shard);
+                let new = manifest.side(replicas, &[], old.rule()).unwrap();
+                manifest.set_membership(shard, old.preparing_for(&new).unwrap());
+            }
+        });
+    }
+
+    fn finish_moves(&mut self) {
+        for shard in SHARDS {
+            let mut mover = Mover::new(shard);
+            eventually("the move", || self.step(shard, &mut mover));
+        }
+    }
+
+    /// True once the move has ended.
+    fn step(&mut self, shard: ShardId, mover: &mut Mover) -> bool {
+        let membership = self.folder.manifest.membership(shard).clone();
+        let report = |&node: &NodeId| Some((node, *self.status(node.into())?.report(shard)?));
+        let reports: Vec<_> = membership.members().iter().filter_map(report).collect();
+        match mover.step(&mut self.ledgers[usize::from(shard)], &membership, &reports) {
+            MoveStep::Done => return true,
+            MoveStep::Issue(next) => self.change(|manifest| manifest.set_membership(shard, next)),
+            MoveStep::Send(orders) => {
+                for (node, order) in orders {
+                    let orders = self.folder.sign(Orders { replicas: vec![order], exit: None });
+                    let mut channel = link_to(&self.folder, node).unwrap();
+                    channel.send(&Frame::Orders(Box::new(orders))).unwrap();
+                    survey(&mut channel);
+                }
+            }
+        }
+        false
+    }
+
+    fn move_to(&mut self, replicas: &[NodeId]) {
+        self.prepare(replicas);
+        self.finish_moves();
+    }
+}
+
+fn is_in_slot_map(cluster: &Cluster, asked: usize, node: usize) -> bool {
+    let map = ask(&mut connect(cluster, asked), "CLUSTER NODES");
+    let address = format!("{}@", cluster.client_address(node));
+    map.lines().any(|line| line.contains(&address) && !line.ends_with("connected"))
+}
+
+fn metric(cluster: &Cluster, node: usize, name: &str) -> u64 {
+    let text = http_get(cluster, node, "/metrics");
+    text.lines().find_map(|line| line.strip_prefix(name)?.trim().parse().ok()).unwrap()
+}
+
+/// Reads until the node ends the link, and fails if it merely stays silent.
+fn await_closing(channel: &mut Channel) {
+    channel.socket.set_read_timeout(Some(PATIENCE)).unwrap();
+    let error = std::iter::repeat_with(|| channel.receive::<Frame>()).find_map(Result::err);
+    assert_ne!(error.unwrap().kind(), std::io::ErrorKind::WouldBlock);
+}
+
+#[test]
+fn shards_move_to_a_node_that_held_nothing_and_the_leaver_frees_its_disk() {
+    let (cluster, mut operator) = launch_nodes(6);
+    let (client, value) = (&mut connect(&cluster, SPARE), "v".repeat(4000));
+    (0..1000).for_each(|key| heals(client, &format!("SET k{key} {value}"), "OK"));
+    assert!(is_in_slot_map(&cluster, 1, 0) && !is_in_slot_map(&cluster, 1, SPARE));
+    eventually("a full disk", || metric(&cluster, 0, "pawl_disk_bytes") > 3_000_000);
+
+    operator.move_to(&WITH_SPARE);
+    operator.await_adoption(0);
+    assert!(operator.status(0).unwrap().reports.is_empty());
+    eventually("the copies", || metric(&cluster, SPARE, "pawl_registers") == 1000);
+    eventually("the map", || is_in_slot_map(&cluster, 1, SPARE) && !is_in_slot_map(&cluster, 1, 0));
+    eventually("compaction", || metric(&cluster, 0, "pawl_disk_bytes") < 1_500_000);
+
+    // The newcomer is now half of the only read quorum, and the leaver still coordinates.
+    cluster.kill(&[2, 3, 4]);
+    let leaver = &mut connect(&cluster, 0);
+    (0..1000).for_each(|key| heals(leaver, &format!("GET k{key}"), &value));
+}
+
+#[test]
+fn a_shard_that_returns_to_a_node_brings_the_writes_made_meanwhile() {
+    let (cluster, mut operator) = launch_nodes(6);
+    let client = &mut connect(&cluster, 1);
+    heals(client, "SET key old", "OK");
+    operator.move_to(&WITH_SPARE);
+    heals(client, "SET key new", "OK");
+    operator.move_to(&[0, 1, 2, 3, 4]);
+    cluster.kill(&[2, 3, 4, SPARE]);
+    heals(&mut connect(&cluster, 0), "GET key", "new");
+}
+
+#[test]
+fn a_newcomer_waits_until_its_manifest_is_saved_and_stays_ready_meanwhile() {
+    let (cluster, mut operator) = launch_nodes(6);
+    let obstacle = cluster.state_dir(SPARE).join("manifest.json");
+    fs::create_dir(&obstacle).unwrap();
+    operator.prepare(&WITH_SPARE);
+    eventually("a complaint", || cluster.log(SPARE).contains("cannot save the manifest"));
+    heals(&mut connect(&cluster, SPARE), "SET key value", "OK");
+    assert_eq!(operator.standing(SPARE), Some(Standing::Loading));
+    assert_eq!(http_get(&cluster, SPARE, "/readyz"), "ready\n");
+
+    fs::remove_dir(&obstacle).unwrap();
+    eventually("its recovery", || {
+        matches!(operator.standing(SPARE), Some(Standing::Serving { .. }))
+    });
+}
+
+#[test]
+fn a_node_starts_from_its_saved_manifest_and_without_one_learns_it_from_its_peers() {
+    let (cluster, mut operator) = launch_nodes(6);
+    heals(&mut connect(&cluster, 1), "SET key value", "OK");
+    let path = cluster.node_dir(SPARE).join("manifest.json");
+    let planned = fs::read(&path).unwrap();
+    operator.move_to(&WITH_SPARE);
+    fs::write(&path, planned).unwrap();
+    let starting_serial = || NodeFolder::open(&cluster.node_dir(SPARE)).unwrap().manifest.serial;
+    eventually("the saved manifest", || starting_serial() == operator.folder.manifest.serial);
+
+    cluster.kill(&[SPARE]);
+    fs::remove_dir_all(cluster.state_dir(SPARE)).unwrap();
+    assert_eq!(starting_serial(), 0);
+    cluster.start(SPARE).unwrap();
+    operator.await_adoption(SPARE);
+    eventually("its recovery", || metric(&cluster, SPARE, "pawl_registers") == 1);
+}
+
+#[test]
+fn an_old_or_a_foreign_manifest_is_ignored() {
+    let (_cluster, mut operator) = launch_nodes(5);
+    operator.change(|_| {});
+    let old = operator.folder.manifest.signed().clone();
+    operator.change(|_| {});
+    let other = Cluster::plan(&plan(&[])).unwrap();
+    let mut forged = operator.folder.manifest.clone().into_body();
+    forged.serial += 1;
+    let forged = OperatorFolder::open(&other.dir()).unwrap().sign(forged);
+
+    let mut channel = link_to(&operator.folder, 1).unwrap();
+    for manifest in [old, forged] {
+        channel.send(&Frame::Manifest(Box::new(manifest))).unwrap();
+        assert_eq!(survey(&mut channel).manifest_serial, 2);
+    }
+}
+
+#[test]
+fn a_retired_node_exits_and_its_key_opens_nothing() {
+    let (cluster, mut operator) = launch_nodes(6);
+    heals(&mut connect(&cluster, 0), "SET key old", "OK");
+    let (path, disk) = (cluster.node_dir(0).join("manifest.json"), cluster.snapshot(0).unwrap());
+    let (planned, key) =
+        (fs::read(&path).unwrap(), NodeFolder::open(&cluster.node_dir(0)).unwrap());
+    operator.move_to(&WITH_SPARE);
+    operator.change(|manifest| manifest.nodes[0].retired = true);
+    cluster.wait_for_exit(0).unwrap();
+    assert_says(&cluster.log(0), "this node has been retired, and exits");
+    (1..6).for_each(|node| operator.await_adoption(node));
+    assert!(link_to(&key, 1).is_err());
+
+    fs::write(&path, planned).unwrap();
+    cluster.start(0).unwrap();
+    eventually("a refusal to start", || cluster.failure(0).is_some());
+    assert_says(&cluster.log(0), "retired for good");
+
+    // The host can hide the news from it, but then it reaches nobody.
+    heals(&mut connect(&cluster, 1), "SET key new", "OK");
+    cluster.restart(0, &Disk::Old(disk)).unwrap();
+    assert_eq!(ask(&mut connect(&cluster, 0), "GET key"), "TRYAGAIN");
+}
+
+#[test]
+fn retirement_closes_the_links_that_are_open() {
+    let (cluster, mut operator) = launch_nodes(6);
+    cluster.kill(&[SPARE]);
+    let mut channel = link_to(&NodeFolder::open(&cluster.node_dir(SPARE)).unwrap(), 2).unwrap();
+    survey(&mut channel);
+    operator.change(|manifest| manifest.nodes[SPARE].retired = true);
+    await_closing(&mut channel);
+}
+
+#[test]
+fn the_observer_sees_what_the_operator_does_and_can_change_nothing() {
+    let (cluster, mut operator) = launch_nodes(6);
+    let elsewhere = tempfile::tempdir().unwrap();
+    for file in fs::read_dir(cluster.dir().join(OBSERVER)).unwrap().map(Result::unwrap) {
+        fs::copy(file.path(), elsewhere.path().join(file.file_name())).unwrap();
+    }
+    let observe = |command: &str| {
+        let mut pawl = std::process::Command::new(PAWL);
+        let output = pawl.args(command.split(' ')).arg("--dir").arg(elsewhere.path()).output();
+        let output = output.unwrap();
+        output.status.success().then_some(output.stdout)
+    };
+    operator.move_to(&WITH_SPARE);
+    let status: serde_json::Value =
+        serde_json::from_slice(&observe("status --json").unwrap()).unwrap();
+    assert_eq!(status["shards"][0]["replicas"][0]["node"], SPARE);
+    assert!(observe("status --can-stop 0").is_some() && observe("lost").is_some());
+    assert!(observe("stop").is_none());
+
+    // Even genuine orders count for nothing when the observer brings them.
+    let observer = Roster::of_observer(&cluster.dir().join(OBSERVER)).unwrap().unwrap();
+    let mut channel = link_to(&observer, 2).unwrap();
+    let exit = Some(operator.status(2).unwrap().incarnation);
+    let orders = operator.folder.sign(Orders { replicas: Vec::new(), exit });
+    channel.send(&Frame::Orders(Box::new(orders))).unwrap();
+    survey(&mut channel);
+    assert_says(&cluster.log(2), "ignored a frame that its sender may not send");
+
+    operator.folder = operator.folder.replace_observer().unwrap();
+    operator.tell(2);
+    await_closing(&mut channel);
+    assert!(link_to(&observer, 2).is_err());
+}
+
+#[test]
+fn a_build_below_the_lowest_format_exits_and_does_not_start_again() {
+    let (cluster, mut operator) = launch_nodes(5);
+    let status = operator.status(1).unwrap();
+    assert_eq!((&*status.release, status.format), (env!("CARGO_PKG_VERSION"), FORMAT_VERSION));
+    let (path, channel) = (cluster.node_dir(1).join("manifest.json"), link_to(&operator.folder, 1));
+    let planned = fs::read(&path).unwrap();
+    let raise = |manifest: &mut Manifest| {
+        manifest.lowest_peer_format = FORMAT_VERSION + 1;
+        Ok(())
+    };
+    operator.folder = operator.folder.change_manifest(raise).unwrap();
+    let mut channel = channel.unwrap();
+    channel.send(&Frame::Manifest(Box::new(operator.folder.manifest.signed().clone()))).unwrap();
+
+    let complaint = format!("the manifest needs at least peer format {}", FORMAT_VERSION + 1);
+    eventually("an exit", || cluster.failure(1).is_some());
+    fs::write(&path, planned).unwrap();
+    cluster.start(1).unwrap();
+    eventually("a refusal to start", || cluster.log(1).matches(&complaint).count() == 2);
+}
+
+#[test]
+fn the_library_follows_shards_to_nodes_that_it_has_never_dialled() {
+    let (cluster, mut operator) = launch_nodes(9);
+    let driver = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+    let (runtime, (_running, ended)) = (driver.handle().clone(), oneshot::channel::<()>());
+    thread::spawn(move || driver.block_on(ended));
+    let connect = || Client::connect(Config::insecure(vec![cluster.client_address(0).into()]));
+    let [busy, idle] = [(); 2].map(|()| runtime.block_on(connect()).unwrap());
+    let read = |client: &Client| {
+        let register = runtime.block_on(client.get("key")).ok()?;
+        Some(register.value()?.to_vec())
+    };
+    eventually("a write", || runtime.block_on(busy.rotate("key", 1, "value")).is_ok());
+
+    operator.prepare(&[1, 5, 6, 7, 8]);
+    eventually("connections to both sides", || {
+        read(&busy).is_some() && busy.stats().connected == 9
+    });
+    operator.finish_moves();
+
+    // The idle one has asked for nothing, and so must find out by losing its connections.
+    cluster.kill(&[0, 2, 3, 4]);
+    for client in [&busy, &idle] {
+        eventually("the new side", || (client.stats().nodes, client.stats().connected) == (5, 5));
+        let before = client.stats().counts.peeked;
+        eventually("a direct read", || {
+            read(client).is_some_and(|value| value == b"value")
+                && client.stats().counts.peeked > before
+        });
+    }
+}

@@ -65,3 +65,20 @@ notary has forgotten anything, it takes false disks on four of the five replicas
   the bare tag from the other two. It counted all five as heard, though the one with the true disk had answered before the record
   existed. No answer was wrong, but an operator would have been told to give up on a value that was safe. Now every replica must
   itself show the bare tag.
+
+## What separate machines showed
+
+We repeated the two failures that began this work, at `25f5974`, with power cuts that drop unflushed writes. Both were gone at the first
+attempt: [six cuts of a zone refused nothing](../docs/separate-machines.md#one-of-three-zones-loses-power), and a site that held every
+replica [healed by itself in 3.8 to 5.3 s](../docs/separate-machines.md#a-whole-site-loses-power).
+
+- **Refusing nothing is not the same as delaying nothing.** A silent zone still held up a third of the shards for 2 s, until their stock
+  clients had a new slot map. The first zone held them for 4 s. The generator asks the nodes for the map in order, and the first seven
+  were all in that zone, so seven waits of 0.55 s would explain it. A client's list of nodes should alternate between zones.
+- **A site's recovery is mostly the reading of its disks.** The node that finished last in the first run spent 3.4 s on 600 MB of log,
+  and 0.3 s more until every replica served. So the 10 s depend on the data that a node holds, and larger nodes were not tried.
+- **We expected distant notaries to add 20 ms to a write,** for two round trips. They added 15. The rounds that they lengthen
+  already took some time, for the near replicas and their flush. We kept the simple design, and did not build the variant with stamps.
+- **Read p99 on one machine is [18% above that of `1f44aee`](../docs/benchmarks.md#what-notaries-cost).** We suspected the order of the runs,
+  but the gap stayed on a second machine with the order reversed. The replicas were placed alike. Two of three runs without notaries
+  were as slow, so the cause may be any change between the two commits. It was not profiled.

@@ -17,6 +17,7 @@ A page tells what was known when it was written. [The documents](../docs) tell w
 - [Baseline](baseline.md): the first measurements, against which later changes are judged.
 - [Threads](threads.md): where the CPU went, and why more workers made reads slower.
 - [Read routing](read-routing.md): which second replica a read asks, and how long it waits.
+- [Reading in one round trip](direct-reads.md): the client library's choices, and two ways in which a hedged write went wrong.
 - [Storage](storage.md): one sealed log for each node, and what a flush costs.
 - [Empty disks](empty-disks.md): what sets the time to refill a rack, and how to need less of it.
 - [Hardening](hardening.md): overload, floods and clients that hold on.

@@ -111,11 +111,15 @@ impl Nodes {
         self.silence(node, now) >= SILENCE
     }
 
+    pub fn is_late(&self, node: NodeId, now: Micros) -> bool {
+        let oldest = self.all[usize::from(node)].owed.front();
+        oldest.is_some_and(|&sent_at| now.abs_diff(sent_at) > self.patience(node))
+    }
+
     /// Lower is better: 0 if all is well with the node, and highest if it seems to be dead.
     pub fn suspicion(&self, id: NodeId, now: Micros) -> u8 {
         let node = &self.all[usize::from(id)];
-        let is_late = node.owed.front().is_some_and(|&sent| now.abs_diff(sent) > self.patience(id));
-        match is_late {
+        match self.is_late(id, now) {
             true if self.is_silent(id, now) => 3,
             true => 2,
             false => u8::from(!is_due(node.avoided_until, AVOIDANCE, now)),

@@ -51,6 +51,13 @@ impl Peek {
         peek
     }
 
+    /// The floor was not enough after all.
+    pub fn need_value(&mut self, context: &mut Context) {
+        if !std::mem::replace(&mut self.needs_value, true) {
+            self.advance(context);
+        }
+    }
+
     pub fn awaits(&self, node: NodeId) -> bool {
         self.awaited.contains(node) || self.settling.contains(node)
     }

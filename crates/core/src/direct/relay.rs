@@ -23,21 +23,30 @@ pub(super) struct Relay {
     is_in_doubt: bool,
     /// A refusal that another try would not change.
     verdict: Option<Outcome>,
-    /// No version as high as this write's was complete when it began.
-    began_ahead: bool,
+    start: Start,
     /// When [`Relay::on_timeout`] is due.
     pub due_at: Option<Micros>,
 }
 
+/// What was seen of the register after a versioned write began, and before any copy of it left.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Start {
+    /// A floor below the write's version.
+    Ahead,
+    /// A complete record of its version or a higher one, so no copy can take effect.
+    Behind,
+    Unknown,
+}
+
 impl Relay {
-    pub fn begin(operation: Operation, context: &mut Context) -> Relay {
+    pub fn begin(operation: Operation, start: Start, context: &mut Context) -> Relay {
         let mut relay = Relay {
             operation,
             awaited: Voters::default(),
             copies: 0,
             is_in_doubt: false,
             verdict: None,
-            began_ahead: false,
+            start,
             due_at: None,
         };
         relay.send_copy(context);
@@ -46,15 +55,6 @@ impl Relay {
 
     pub fn awaits(&self, node: NodeId) -> bool {
         self.awaited.contains(node)
-    }
-
-    pub fn coordinator(&self) -> Option<NodeId> {
-        self.awaited.iter().next()
-    }
-
-    /// Takes the version of a floor that was found after this write began.
-    pub fn on_floor(&mut self, floor_version: u64) {
-        self.began_ahead = floor_version < self.version();
     }
 
     /// `outcome` is `None` if the node's connection has failed.
@@ -90,16 +90,18 @@ impl Relay {
         }
     }
 
-    /// `None` while it is worth waiting. `may_learn_more` is whether a floor is still to come.
-    pub fn outcome(&self, may_learn_more: bool) -> Option<Outcome> {
+    /// `None` while it is worth waiting.
+    pub fn outcome(&self) -> Option<Outcome> {
         let is_known = match &self.verdict {
             Some(verdict) if verdict.is_success() || !self.may_have_written() => true,
             // One copy met a higher version, and another may have been in force before that. It
             // makes no difference: this write began first, so it took effect and was replaced.
-            Some(Outcome::Stale { version }) if self.began_ahead && *version > self.version() => {
+            Some(Outcome::Stale { version })
+                if self.start == Start::Ahead && *version > self.version() =>
+            {
                 return Some(Outcome::Written { existed: true });
             }
-            Some(_) => self.awaited.is_empty() && !may_learn_more,
+            Some(_) => self.awaited.is_empty(),
             None => self.awaited.is_empty() && self.copies > 0 && !self.may_repeat(),
         };
         is_known.then(|| self.give_up())
@@ -138,21 +140,13 @@ impl Relay {
     /// Whether some copy of a write has not been refused cleanly.
     fn may_have_written(&self) -> bool {
         matches!(self.operation, Operation::Write { .. })
+            && self.start != Start::Behind
             && (self.is_in_doubt || !self.awaited.is_empty())
     }
 
-    /// A replica makes the best coordinator, and the same one for all clients keeps the writes of a
-    /// register from meeting each other. But any node will do.
     fn send_copy(&mut self, context: &mut Context) {
-        let (membership, nodes) = (context.membership, &*context.nodes);
-        let replicas = membership.replicas().iter().copied().filter(|&it| nodes.is_connected(it));
-        let is_doubtful = |node| self.awaited.iter().any(|it| membership.share_a_rack(it, node));
-        let standing = |&node: &NodeId| (nodes.suspicion(node, context.now), is_doubtful(node));
-        let is_free = |node: &NodeId| !self.awaited.contains(*node);
-        let best = replicas.filter(is_free).min_by_key(standing);
-        let best = best.or_else(|| nodes.connected().filter(is_free).min_by_key(standing));
         let mut wait = FIRST_PAUSE;
-        if let Some(node) = best {
+        if let Some(node) = choose_coordinator(&self.awaited, context) {
             wait = HEDGE_AFTER << self.awaited.iter().count().min(3);
             self.awaited.insert(node);
             self.copies += 1;
@@ -160,4 +154,18 @@ impl Relay {
         }
         self.due_at = Some(context.now.saturating_add(wait));
     }
+}
+
+/// A replica makes the best coordinator, and the same one for all clients keeps the writes of a
+/// register from meeting each other. But any node will do, except those that are `awaited` already.
+pub(super) fn choose_coordinator(awaited: &Voters, context: &Context) -> Option<NodeId> {
+    let Context { membership, nodes, now, .. } = context;
+    let replicas = membership.replicas().iter().copied().filter(|&it| nodes.is_connected(it));
+    let is_late = |node: &NodeId| awaited.contains(*node) || nodes.is_late(*node, *now);
+    let is_doubtful =
+        |node| replicas.clone().filter(is_late).any(|it| membership.share_a_rack(it, node));
+    let standing = |&node: &NodeId| (nodes.suspicion(node, *now), is_doubtful(node));
+    let is_free = |node: &NodeId| !awaited.contains(*node);
+    let best = replicas.clone().filter(is_free).min_by_key(standing);
+    best.or_else(|| nodes.connected().filter(is_free).min_by_key(standing))
 }

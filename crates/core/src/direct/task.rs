@@ -1,15 +1,16 @@
 //! One operation of a direct client, from its first calls to its outcome.
 //!
-//! A read peeks, and is relayed to a node only if that gives no answer. A write is relayed, and
-//! peeks as well: that shows if its coordinator is dead, and it tells what a refusal means if there
-//! has to be a second copy.
+//! A read peeks, and is relayed to a node only if that gives no answer. A write peeks first, and is
+//! then relayed. That costs it a round trip. But it is not sent to a node that is dead, and if there
+//! has to be a second copy, the peek tells what a refusal of that copy means.
 
 use smallvec::SmallVec;
 
 use super::peek::Peek;
-use super::relay::Relay;
+use super::relay::{Relay, Start, choose_coordinator};
 use super::{CallId, CallReply, Context};
-use crate::{Failure, Key, Micros, NodeId, Operation, Outcome, ShardId, Ticket, Verdict};
+use crate::voters::Voters;
+use crate::{Failure, Micros, NodeId, Operation, Outcome, ShardId, Ticket, Verdict};
 
 /// Ends before the shortest timeout of any stock client, for those that come through a proxy.
 pub(super) const LONGEST_WAIT: Micros = 1_800_000;
@@ -25,8 +26,7 @@ pub(super) struct Task {
     pub tickets: SmallVec<[Ticket; 1]>,
     pub started: Micros,
     longest_wait: Micros,
-    /// The key of a read.
-    read: Option<Key>,
+    operation: Operation,
     peek: Option<Peek>,
     relay: Option<Box<Relay>>,
 }
@@ -35,27 +35,17 @@ impl Task {
     pub fn begin(ticket: Ticket, operation: Operation, context: &mut Context) -> Task {
         let is_plain_write = matches!(operation, Operation::Write { version: 0, .. });
         let longest_wait = if is_plain_write { LONGEST_PLAIN_WRITE_WAIT } else { LONGEST_WAIT };
-        let (read, peek, relay) = match operation {
-            Operation::Read { key } => {
-                (Some(key.clone()), Some(Peek::begin(key, true, None, context)), None)
+        let peek = match &operation {
+            Operation::Read { key } => Some(Peek::begin(key.clone(), true, None, context)),
+            Operation::Write { key, .. } => {
+                let coordinator = choose_coordinator(&Voters::default(), context);
+                Some(Peek::begin(key.clone(), false, coordinator, context))
             }
-            Operation::Write { ref key, .. } => {
-                let (key, relay) = (key.clone(), Relay::begin(operation, context));
-                (None, Some(Peek::begin(key, false, relay.coordinator(), context)), Some(relay))
-            }
-            _ => (None, None, Some(Relay::begin(operation, context))),
+            Operation::List { .. } => None,
         };
-        let (id, tickets, relay) = (context.id, [ticket].into(), relay.map(Box::new));
-        Task {
-            id,
-            shard: context.shard,
-            tickets,
-            started: context.now,
-            longest_wait,
-            read,
-            peek,
-            relay,
-        }
+        let (id, shard, tickets, started) =
+            (context.id, context.shard, [ticket].into(), context.now);
+        Task { id, shard, tickets, started, longest_wait, operation, peek, relay: None }
     }
 
     pub fn on_reply(&mut self, from: NodeId, reply: CallReply, context: &mut Context) {
@@ -101,28 +91,30 @@ impl Task {
 
     /// Follows each of the events above. Gives the outcome if there is one now.
     pub fn advance(&mut self, context: &mut Context) -> Option<Outcome> {
-        match (&self.read, &self.peek, &mut self.relay) {
-            (Some(key), Some(peek), relay) => {
+        let mut start = None;
+        match (&self.operation, &mut self.peek) {
+            (Operation::Read { .. }, Some(peek)) => {
                 if let Verdict::Current(record) = peek.readings.verdict(context.membership) {
                     context.counts.peeked += 1;
                     return Some(Outcome::Read(record.cloned()));
                 }
-                if peek.due_at.is_none() && relay.is_none() {
-                    context.counts.relayed += 1;
-                    let read = Operation::Read { key: key.clone() };
-                    *relay = Some(Box::new(Relay::begin(read, context)));
-                }
             }
-            (None, Some(peek), Some(relay)) => {
-                if let Some(floor) = peek.readings.floor(context.membership) {
-                    relay.on_floor(floor.version);
-                    self.peek = None;
-                }
+            (&Operation::Write { version, .. }, Some(peek)) => {
+                start = start_of(version, peek, context)
             }
             _ => {}
         }
-        let is_peeking = self.peek.as_ref().is_some_and(|peek| peek.due_at.is_some());
-        let outcome = self.relay.as_ref().and_then(|relay| relay.outcome(is_peeking));
+        let is_peeking =
+            start.is_none() && self.peek.as_ref().is_some_and(|it| it.due_at.is_some());
+        if !is_peeking && self.relay.is_none() && !self.is_over(context.now) {
+            // A replica's late reply may still answer a read. A write has no more use for one.
+            let is_read = matches!(self.operation, Operation::Read { .. });
+            context.counts.relayed += u64::from(is_read);
+            self.peek.take_if(|_| !is_read);
+            let start = start.unwrap_or(Start::Unknown);
+            self.relay = Some(Box::new(Relay::begin(self.operation.clone(), start, context)));
+        }
+        let outcome = self.relay.as_ref().and_then(|relay| relay.outcome());
         let give_up =
             || self.relay.as_ref().map_or(Outcome::Failed(Failure::NoQuorum), |it| it.give_up());
         outcome.or_else(|| self.is_over(context.now).then(give_up))
@@ -139,5 +131,21 @@ impl Task {
 
     fn is_over(&self, now: Micros) -> bool {
         now.abs_diff(self.started) >= self.longest_wait
+    }
+}
+
+/// Where a write of this version stands, once its peek has shown that.
+fn start_of(version: u64, peek: &mut Peek, context: &mut Context) -> Option<Start> {
+    let floor = peek.readings.floor(context.membership)?;
+    if version == 0 {
+        Some(Start::Unknown)
+    } else if floor.version < version {
+        Some(Start::Ahead)
+    } else if peek.readings.settled_tag().version >= version {
+        Some(Start::Behind)
+    } else {
+        peek.need_value(context);
+        let is_current = matches!(peek.readings.verdict(context.membership), Verdict::Current(_));
+        is_current.then_some(Start::Unknown)
     }
 }

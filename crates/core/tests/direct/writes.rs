@@ -40,6 +40,7 @@ fn a_plain_write_is_never_sent_twice() {
     for (ending, outcome) in endings {
         let mut rig = Rig::new();
         rig.submit(write(0));
+        rig.show_all(&settled(0));
         ending(&mut rig);
         rig.asked.clear();
         rig.pass(2 * SECOND);
@@ -48,20 +49,21 @@ fn a_plain_write_is_never_sent_twice() {
 }
 
 #[test]
-fn a_dead_coordinator_costs_only_one_plain_write() {
+fn a_write_is_not_sent_to_a_dead_coordinator_or_to_its_rack() {
     let mut rig = Rig::new();
     rig.submit(write(0));
-    for _ in 0..60 {
-        rig.asked.retain(|(node, _)| *node != 0);
-        rig.show_all(&settled(0));
-        rig.pass(SECOND);
+    while rig.coordinators().is_empty() {
+        rig.asked.retain(|(node, _)| rack(*node) != 0);
+        if rig.asked.is_empty() {
+            rig.wake()
+        } else {
+            rig.show_all(&settled(0))
+        }
+        rig.now += 1;
     }
-    assert_eq!(rig.outcomes(), [UNCERTAIN]);
-
-    rig.submit(write(0));
-    assert_eq!(rig.coordinators(), [1]);
+    assert_eq!(rig.coordinators(), [2]);
     // This is what makes the library replace the connection.
-    assert_eq!(rig.client.silence(0, rig.now), 60 * SECOND);
+    assert!(rig.client.silence(0, rig.now + 60 * SECOND) > 60 * SECOND);
 }
 
 #[test]
@@ -124,13 +126,38 @@ fn a_versioned_write_is_retried_with_growing_pauses_until_its_time_is_up() {
 
 #[test]
 fn a_write_that_was_overtaken_is_a_success_only_if_it_began_above_the_floor() {
+    let stale = || Outcome::Stale { version: 6 };
     for (floor, outcome) in
-        [(Some(4), WRITTEN), (Some(5), UNCERTAIN), (Some(6), UNCERTAIN), (None, UNCERTAIN)]
+        [(Some(4), WRITTEN), (Some(5), stale()), (Some(6), stale()), (None, UNCERTAIN)]
     {
         let (mut rig, first, second) = hedged(floor);
         rig.end(second, Outcome::Stale { version: 6 });
         rig.disconnect(first);
         assert_eq!(rig.outcomes(), [outcome], "with the floor at {floor:?}");
+    }
+}
+
+#[test]
+fn a_write_that_meets_another_of_its_version_waits_to_see_whether_that_completes() {
+    let stale = Outcome::Stale { version: 6 };
+    for (has_completed, outcome) in [(true, stale.clone()), (false, UNCERTAIN)] {
+        let (mut rig, mut settling) = (Rig::new(), settled(4));
+        (settling.reading.exposed, settling.is_settling) = (Exposure::firm(record(5).tag()), true);
+        rig.submit(write(5));
+        let id = rig.show(0, settling.clone());
+        rig.show_all(&settling);
+        assert_eq!(rig.coordinators(), []);
+
+        if has_completed {
+            rig.client.on_reply(0, id, CallReply::FollowUp(settled(5)), rig.now, &mut rig.asked);
+        }
+        while rig.coordinators().len() < 2 {
+            rig.wake();
+        }
+        let [first, second] = rig.coordinators()[..] else { panic!("{:?}", rig.asked) };
+        rig.end(second, stale.clone());
+        rig.disconnect(first);
+        assert_eq!(rig.outcomes(), [outcome]);
     }
 }
 

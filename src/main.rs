@@ -12,7 +12,10 @@ use std::sync::LazyLock;
 
 use anstream::{eprintln, print};
 use clap::{CommandFactory, Parser};
-use pawl_operator::{certificate, init, lost, resume, salvage, status, stop, user};
+use pawl_operator::{
+    add, certificate, init, lost, rebalance, require_format, reset, resume, retire, salvage,
+    status, stop, user,
+};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -39,6 +42,11 @@ enum Command {
     Stop(stop::Args),
     Resume(resume::Args),
     Salvage(salvage::Args),
+    Add(add::Args),
+    Rebalance(rebalance::Args),
+    Retire(retire::Args),
+    Reset(reset::Args),
+    RequireFormat(require_format::Args),
     #[command(subcommand)]
     User(user::Command),
     Certificate(certificate::Args),
@@ -71,6 +79,11 @@ fn run(command: Command) -> anyhow::Result<ExitCode> {
         Command::Stop(args) => stop::run(&args)?,
         Command::Resume(args) => resume::run(&args)?,
         Command::Salvage(args) => salvage::run(&args)?,
+        Command::Add(args) => add::run(&args)?,
+        Command::Rebalance(args) => rebalance::run(&args)?,
+        Command::Retire(args) => retire::run(&args)?,
+        Command::Reset(args) => reset::run(&args)?,
+        Command::RequireFormat(args) => require_format::run(&args)?,
         Command::User(command) => user::run(command)?,
         Command::Certificate(args) => certificate::run(&args)?,
         Command::Bench(args) => return pawl_bench::run(*args),

@@ -51,7 +51,7 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
     if !pawl_operator::is_initialised(&folder)? {
         init::run(&init::Args { start }).with_context(|| nodes.where_to_look())?;
     } else if let Err(refusal) = resume::run(&resume::Args { start }) {
-        ensure!(nodes.reap()? == folder.addresses.len(), nodes.where_to_look());
+        ensure!(nodes.reap()? == folder.manifest.active_node_ids().count(), nodes.where_to_look());
         explain_the_choice(&args.dir, &refusal);
     }
 
@@ -110,7 +110,8 @@ fn explain_the_choice(dir: &Path, refusal: &anyhow::Error) {
 }
 
 fn suggest(folder: &OperatorFolder) {
-    let (dir, first) = (folder.dir.display(), &folder.addresses[0]);
+    let first = folder.manifest.active_node_ids().next().expect("a shard has members");
+    let (dir, first) = (folder.dir.display(), &folder.addresses[usize::from(first)]);
     let [set, get, status, bench] =
         ["set", "get", "status", "bench"].map(|name| command_line(name, &folder.dir));
     println!(

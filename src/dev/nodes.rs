@@ -27,7 +27,7 @@ pub struct Nodes<'a> {
 impl<'a> Nodes<'a> {
     pub fn start(folder: &'a OperatorFolder) -> anyhow::Result<Self> {
         let mut nodes = Nodes { folder, program: env::current_exe()?, running: Vec::new() };
-        for node in folder.manifest.node_ids() {
+        for node in folder.manifest.active_node_ids() {
             let dir = node_dir(&folder.dir, node);
             let log = File::create(dir.with_extension("log"))?;
             nodes.spawn(dir, log)?;
@@ -38,7 +38,10 @@ impl<'a> Nodes<'a> {
     /// Starts the nodes that have ended, except those that the user has started again by hand.
     pub fn restart_missing(&mut self) -> anyhow::Result<()> {
         self.reap()?;
-        for (node, addresses) in self.folder.manifest.node_ids().zip(self.folder.addresses.iter()) {
+        // Nodes may have been added or retired since the start.
+        let folder = OperatorFolder::open(&self.folder.dir)?;
+        for node in folder.manifest.active_node_ids() {
+            let addresses = &folder.addresses[usize::from(node)];
             let dir = node_dir(&self.folder.dir, node);
             let is_running = self.running.iter().any(|(running, _)| *running == dir);
             if !is_running && check_free([addresses.peer.port]).is_ok() {

@@ -24,6 +24,16 @@ pub struct Usage {
     pub bytes: u64,
 }
 
+impl Usage {
+    /// What counts toward a node's memory quota. Beyond its record, a register costs a fixed part
+    /// for its place in the table, and a share of its size for what the allocator wastes.
+    pub fn memory_bytes(self) -> u64 {
+        const REGISTER_OVERHEAD_BYTES: u64 = 80;
+        const BYTES_FOR_EACH_WASTED: u64 = 6;
+        self.bytes + self.bytes / BYTES_FOR_EACH_WASTED + self.registers * REGISTER_OVERHEAD_BYTES
+    }
+}
+
 impl std::iter::Sum for Usage {
     fn sum<I: Iterator<Item = Usage>>(parts: I) -> Usage {
         parts.fold(Usage::default(), |sum, part| Usage {

@@ -23,9 +23,18 @@ pub(crate) fn drive(
     goal: Goal,
     shards: impl IntoIterator<Item = ShardId>,
 ) -> anyhow::Result<()> {
+    let begin = |shard| (shard, Procedure::new(fleet.survey.membership(shard), shard, goal));
+    let procedures = shards.into_iter().map(begin).collect();
+    drive_procedures(fleet, ledgers, goal, procedures)
+}
+
+pub(crate) fn drive_procedures(
+    fleet: &mut Fleet,
+    ledgers: &mut Ledgers,
+    goal: Goal,
+    mut running: BTreeMap<ShardId, Procedure>,
+) -> anyhow::Result<()> {
     let shown = fleet.survey.clone();
-    let begin = |shard| (shard, Procedure::new(shown.membership(shard), shard, goal));
-    let mut running: BTreeMap<_, _> = shards.into_iter().map(begin).collect();
     let (mut blocked, mut progressed_at) = (Vec::new(), Instant::now());
     loop {
         let (mut next, before) = (ledgers.shards().to_vec(), running.len());

@@ -82,7 +82,6 @@ impl Fleet {
     }
 
     /// Signs and saves a changed manifest. Each node is sent it ahead of its next poll or orders.
-    #[allow(dead_code)]
     pub fn change_manifest(
         &mut self,
         change: impl FnOnce(&mut Manifest) -> Result<(), pawl_trust::Error>,

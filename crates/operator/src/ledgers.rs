@@ -35,10 +35,17 @@ impl Ledgers {
         let lock = File::create(&path).with_context(cannot_lock)?;
         match lock.try_lock() {
             Err(TryLockError::WouldBlock) => {
-                bail!("another init, stop, resume or salvage is running: wait for it, or end it")
+                bail!(
+                    "another init, stop, resume, salvage, reset or move is running: wait for it, or end it"
+                )
             }
             other => other.with_context(cannot_lock)?,
         }
+        ensure!(
+            OperatorFolder::open(&folder.dir)?.manifest.memberships()
+                == folder.manifest.memberships(),
+            "another command has just moved a shard: run this again"
+        );
         let saved = Stored { shards: Ledgers::read(folder)? };
         Ok(Ledgers { folder: Arc::clone(folder), saved, _lock: lock })
     }

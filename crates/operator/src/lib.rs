@@ -2,16 +2,24 @@
 //!
 //! The decisions are made by [`pawl_core::Procedure`], which the simulator also runs. This crate
 //! gives it a network (`fleet`), a disk (`ledgers`) and a loop (`drive`), and talks to the person.
+//! `moves` does the same for [`pawl_core::Mover`], and decides where shards are to go.
 //! Each public module is one command.
 
+pub mod add;
 mod caller;
 pub mod certificate;
+mod consent;
 mod drive;
 mod fleet;
 pub mod init;
 mod ledgers;
 pub mod lost;
+mod moves;
+pub mod rebalance;
+pub mod require_format;
+pub mod reset;
 pub mod resume;
+pub mod retire;
 mod revocation;
 pub mod salvage;
 mod start;

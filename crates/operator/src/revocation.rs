@@ -1,14 +1,15 @@
-//! Proof that the host can no longer undo a change to the list of users.
+//! Proof that the host can no longer undo a change to the list of users or to the manifest.
 //!
-//! A node can say that it has the list, restart with an old one, and recover from peers that were
+//! A node can say that it has the change, restart without it, and recover from peers that were
 //! never told. So one survey proves nothing, even of every node. It takes an instant at which a
-//! write quorum of every shard had the list, and this is the confirm round that shows one.
+//! write quorum of every shard had the change, and this is the confirm round that shows one.
 //! `docs/threat-model.md` has the argument.
 
 use std::time::Duration;
 
 use pawl_core::{NodeId, ShardId};
 use pawl_trust::OperatorFolder;
+use pawl_wire::Status;
 
 use crate::fleet::Fleet;
 use crate::survey::Survey;
@@ -17,25 +18,29 @@ use crate::survey::Survey;
 const PATIENCE: Duration = Duration::from_secs(5);
 
 pub(crate) struct Confirmation {
-    /// The shards on which an older list may still be used.
+    /// The shards on which the change may still be undone.
     pub unconfirmed_shards: Vec<ShardId>,
     pub unconfirmed_nodes: Vec<NodeId>,
 }
 
-/// Sends the folder's list to the nodes, and finds those that had it at one instant.
-pub(crate) fn confirm(folder: &OperatorFolder) -> anyhow::Result<Confirmation> {
-    let process_with_list = |survey: &Survey, node| {
+/// Sends the folder's list and manifest to the nodes, and finds those that had the change at one
+/// instant.
+pub(crate) fn confirm(
+    folder: &OperatorFolder,
+    has_change: impl Fn(&Status) -> bool,
+) -> anyhow::Result<Confirmation> {
+    let process_with_change = |survey: &Survey, node| {
         let status = survey.status(node).ok()?;
-        (status.access_serial >= folder.access.serial).then_some(status.incarnation)
+        has_change(status).then_some(status.incarnation)
     };
-    let first = round(folder, |survey, node| process_with_list(survey, node).is_some())?;
-    let has_kept_list = |second: &Survey, node| {
-        let process = process_with_list(&first, node);
-        process.is_some() && process_with_list(second, node) == process
+    let first = round(folder, |survey, node| process_with_change(survey, node).is_some())?;
+    let has_kept_change = |second: &Survey, node| {
+        let process = process_with_change(&first, node);
+        process.is_some() && process_with_change(second, node) == process
     };
-    let second = round(folder, has_kept_list)?;
+    let second = round(folder, has_kept_change)?;
 
-    let is_confirmed = |node| has_kept_list(&second, node);
+    let is_confirmed = |node| has_kept_change(&second, node);
     Ok(Confirmation {
         unconfirmed_shards: second.shards_without_write_quorum(is_confirmed),
         unconfirmed_nodes: folder

@@ -1,10 +1,9 @@
 //! `pawl salvage`.
 
-use std::io::{self, IsTerminal, Write};
 use std::path::PathBuf;
 use std::time::Duration;
 
-use anstream::{print, println};
+use anstream::println;
 use anyhow::{bail, ensure};
 use pawl_core::{Goal, NodeId, Report, ShardId, ShardState, Standing};
 
@@ -12,7 +11,7 @@ use crate::drive::drive;
 use crate::fleet::Fleet;
 use crate::ledgers::Ledgers;
 use crate::survey::Survey;
-use crate::{lost, words};
+use crate::{consent, lost, words};
 
 /// Short, since a shard is to serve within ten seconds of the command.
 const PATIENCE: Duration = Duration::from_secs(3);
@@ -53,8 +52,7 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
         return Ok(());
     }
     show(&fleet.survey, &ledgers, &shards);
-    if !(args.yes || agrees()?) {
-        println!("Nothing was changed. To go ahead, run this again with --yes.");
+    if !consent::is_given(args.yes, "salvage on that assumption")? {
         return Ok(());
     }
     drive(&mut fleet, &mut ledgers, Goal::Salvage, shards.iter().copied())?;
@@ -109,9 +107,15 @@ fn show(survey: &Survey, ledgers: &Ledgers, shards: &[ShardId]) {
             copies.collect::<Vec<_>>().join("; ")
         };
         let membership = survey.membership(shard);
-        println!("  shard {shard:<4} {}", describe(membership.replicas(), replica_holdings));
-        if !membership.notaries().is_empty() {
-            println!("    notaries {}", describe(membership.notaries(), notary_holdings));
+        let (replicas, notaries): (Vec<_>, Vec<_>) =
+            membership.members().iter().partition(|&&node| membership.is_replica(node));
+        println!("  shard {shard:<4} {}", describe(&replicas, replica_holdings));
+        if !notaries.is_empty() {
+            println!("    notaries {}", describe(&notaries, notary_holdings));
+        }
+        if membership.moving().is_some() {
+            let counted = words::list("node", membership.replicas().iter().copied());
+            println!("    It is moving, and what is assumed below is assumed of {counted}.");
         }
     }
 
@@ -173,14 +177,4 @@ fn notary_holdings(report: Option<&Report>) -> String {
 
 fn remembers(report: &Report) -> bool {
     matches!(report.standing, Standing::Serving { .. } | Standing::Fenced { intact: Some(_), .. })
-}
-
-fn agrees() -> io::Result<bool> {
-    let mut answer = String::new();
-    if io::stdin().is_terminal() {
-        print!("Type yes to salvage on that assumption: ");
-        io::stdout().flush()?;
-        io::stdin().read_line(&mut answer)?;
-    }
-    Ok(answer.trim() == "yes")
 }

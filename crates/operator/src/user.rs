@@ -121,8 +121,9 @@ fn grant(folder: &OperatorFolder) -> anyhow::Result<()> {
 fn revoke(folder: &OperatorFolder, command: &str) -> anyhow::Result<()> {
     let (warning, again) =
         ("the old password may still work", words::command(command, &folder.dir));
-    let Confirmation { unconfirmed_shards, unconfirmed_nodes } = revocation::confirm(folder)
-        .with_context(|| format!("{warning}. Mend what follows, and run `{again}` again"))?;
+    let Confirmation { unconfirmed_shards, unconfirmed_nodes } =
+        revocation::confirm(folder, |status| status.access_serial >= folder.access.serial)
+            .with_context(|| format!("{warning}. Mend what follows, and run `{again}` again"))?;
     let nodes = words::list("node", unconfirmed_nodes.iter().copied());
     ensure!(
         unconfirmed_shards.is_empty(),

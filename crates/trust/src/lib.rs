@@ -27,7 +27,7 @@ pub use folder::{
 };
 pub use keys::{ClusterId, PublicKey};
 pub use manifest::{Manifest, Member};
-pub use plan::{PlanArgs, Planned, plan};
+pub use plan::{NewNode, PlanArgs, Planned, plan};
 pub use roster::Roster;
 pub use signed::{Authority, BadSignature, Signable, Signed, Verified};
 pub use tls::{Identity, PeerTls};

@@ -52,6 +52,8 @@ pub struct Status {
     pub release: String,
     /// The newest peer format that it speaks.
     pub format: u32,
+    /// Its `--max-memory`, or `u64::MAX`.
+    pub quota_bytes: u64,
     /// The node is about to exit, so clients should go elsewhere.
     pub is_stopping: bool,
 }

@@ -115,6 +115,14 @@ impl Cluster {
         Ok(cluster)
     }
 
+    /// Runs `pawl add ARGS`, and returns the new node. It is not started, and has no proxies.
+    pub fn add(&mut self, args: &[&str]) -> anyhow::Result<usize> {
+        self.operate(&[&["add"], args].concat())?.success()?;
+        self.processes.push(None.into());
+        self.plan.nodes += 1;
+        Ok(self.plan.nodes - 1)
+    }
+
     fn route_through_proxies(&mut self, dialler: End) -> anyhow::Result<()> {
         let dir = match dialler {
             End::Node(node) => self.node_dir(node),

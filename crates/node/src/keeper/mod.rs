@@ -39,10 +39,6 @@ const UNREACHABLE_AFTER: Micros = 1_600_000;
 const SWEEP_INTERVAL: Micros = 1_000_000;
 /// In a larger cluster, a node watches only those that it shares a shard with.
 const MOST_NODES_TO_WATCH_ALL: usize = 128;
-/// What a register costs beyond its record, in a replica or a notary: a fixed part for its place in
-/// the table, and a share of its size for what the allocator wastes.
-const REGISTER_OVERHEAD_BYTES: u64 = 80;
-const BYTES_FOR_EACH_WASTED: u64 = 6;
 
 pub(crate) struct Keeper {
     node: Arc<Node>,
@@ -306,8 +302,7 @@ impl Keeper {
 
     fn status(&self) -> Status {
         let (node, reports) = (&self.node, self.node.shards.reports());
-        let Usage { registers, bytes } = reports.iter().map(|report| report.usage).sum();
-        let cost = bytes + bytes / BYTES_FOR_EACH_WASTED + registers * REGISTER_OVERHEAD_BYTES;
+        let cost = reports.iter().map(|report| report.usage).sum::<Usage>().memory_bytes();
         let mut alarms: Vec<_> = node.sightings.lock().alarms(self.exchange.links.now).collect();
         if cost >= self.quota_bytes {
             alarms.push(Alarm::AtMemoryQuota(node.id));
@@ -323,6 +318,7 @@ impl Keeper {
             manifest_serial: self.exchange.layout.serial(),
             release: env!("CARGO_PKG_VERSION").into(),
             format: FORMAT_VERSION,
+            quota_bytes: self.quota_bytes,
             is_stopping: node.is_stopping.load(Relaxed),
         }
     }

@@ -1,6 +1,6 @@
 //! The state of a cluster at one moment. `status --json` prints exactly this.
 
-use pawl_core::{Ledger, NodeId, Report, ShardId, ShardState, Standing};
+use pawl_core::{Ledger, MoveStage, NodeId, Report, ShardId, ShardState, Side, Standing};
 use pawl_wire::Alarm;
 use serde::Serialize;
 
@@ -31,8 +31,18 @@ pub(super) struct Shard {
     pub kept_values: u64,
     /// The most that any serving replica holds, deleted ones included.
     pub registers: u64,
+    #[serde(rename = "move", skip_serializing_if = "Option::is_none")]
+    pub moving: Option<Move>,
     #[serde(flatten)]
     pub diagnosis: Option<Diagnosis>,
+}
+
+/// A shard's `replicas` and `notaries` are the old ones until the handover, and then the new ones.
+#[derive(Serialize)]
+pub(super) struct Move {
+    pub stage: MoveStage,
+    pub joining: Vec<Member>,
+    pub leaving: Vec<Member>,
 }
 
 /// A replica or a notary.
@@ -59,9 +69,18 @@ pub(super) struct Node {
     pub address: String,
     pub reachable: bool,
     pub flapping: bool,
+    pub rack: String,
+    #[serde(flatten)]
+    pub build: Option<Build>,
     /// Why it cannot be reached.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub error: Option<String>,
+}
+
+#[derive(PartialEq, Serialize)]
+pub(super) struct Build {
+    pub release: String,
+    pub peer_format: u32,
 }
 
 #[derive(Serialize)]
@@ -80,6 +99,11 @@ impl Health {
             address: folder.addresses[usize::from(node)].peer.to_string(),
             reachable: survey.status(node).is_ok(),
             flapping: alarms.contains(&Alarm::Flapping(node)),
+            rack: folder.manifest.nodes[usize::from(node)].rack.clone(),
+            build: survey.status(node).ok().map(|status| Build {
+                release: status.release.clone(),
+                peer_format: status.format,
+            }),
             error: survey.status(node).err().map(str::to_owned),
         };
         let ledgers = fleet.credential().folder.as_deref().map(Ledgers::read).transpose()?;
@@ -118,6 +142,18 @@ impl Shard {
             };
             Member { node, state, percent }
         };
+        let only_in = |one: &Side, other: &Side| {
+            one.members()
+                .iter()
+                .filter(|node| !other.members().contains(node))
+                .map(member)
+                .collect()
+        };
+        let moving = membership.moving().map(|(stage, other)| {
+            let old = if stage == MoveStage::Handover { other } else { membership.side() };
+            let new = membership.destination();
+            Move { stage, joining: only_in(new, old), leaving: only_in(old, new) }
+        });
         let current = survey
             .serving_replicas(shard)
             .into_iter()
@@ -130,6 +166,7 @@ impl Shard {
             lost: survey.lost_registers(shard),
             kept_values: survey.reports(shard).iter().map(|it| it.1.kept_values).max().unwrap_or(0),
             registers: current.map(|report| report.usage.registers).max().unwrap_or(0),
+            moving,
             diagnosis: diagnosis::of(survey, shard, ledger),
         }
     }

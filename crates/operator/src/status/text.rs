@@ -1,10 +1,10 @@
-//! A cluster's health for a person: one line, and then only what is wrong.
+//! A cluster's health for a person: one line, and then only what is wrong or under way.
 
 use std::fmt::{self, Display, Formatter};
 
-use pawl_core::ShardState;
+use pawl_core::{MoveStage, ShardState};
 
-use super::health::{Health, Member, MemberState, Raised, Shard};
+use super::health::{Build, Health, Member, MemberState, Move, Raised, Shard};
 use crate::words::{group, list, registers};
 
 impl Display for Health {
@@ -17,11 +17,13 @@ impl Display for Health {
             self.shards.len(),
             self.nodes.len()
         )?;
+        self.write_builds(f)?;
         for Raised { node, message, .. } in &self.alarms {
             write!(f, "\nALARM, node {node}: {message}.")?;
         }
         self.write_shards(f)?;
         self.write_lost(f)?;
+        self.write_moves(f)?;
         self.write_nodes(f)
     }
 }
@@ -58,6 +60,45 @@ impl Health {
                 self.lost_command
             ),
         }
+    }
+
+    fn write_moves(&self, f: &mut Formatter) -> fmt::Result {
+        let moves = self.shards.iter().filter_map(|it| Some((it.shard, it.moving.as_ref()?)));
+        let remarks = moves.map(|(shard, Move { stage, joining, leaving })| {
+            let stage = match stage {
+                MoveStage::Preparing => "the new members are recovering it",
+                MoveStage::Joint => "writes go to both sides, and reads to the old",
+                MoveStage::Handover => "writes go to both sides, and reads to the new",
+            };
+            let clause = |word, members: &[Member]| match members {
+                [] => String::new(),
+                _ => format!(" {word} {}", list("node", members.iter().map(|it| it.node))),
+            };
+            (shard, format!("{}{}: {stage}", clause("from", leaving), clause("to", joining)))
+        });
+        let remarks = group(remarks);
+        for (remark, shards) in &remarks {
+            write!(f, "\nMoving, {}{remark}.", list("shard", shards.iter().copied()))?;
+        }
+        if !remarks.is_empty() {
+            write!(
+                f,
+                "\n  If no `pawl rebalance` or `pawl retire` is running, run it again to finish."
+            )?;
+        }
+        Ok(())
+    }
+
+    fn write_builds(&self, f: &mut Formatter) -> fmt::Result {
+        let builds = self.nodes.iter().filter_map(|node| Some((node.node, node.build.as_ref()?)));
+        let builds = group(builds);
+        if let [(only, _)] = builds[..] {
+            return write!(f, " They run release {}.", only.release);
+        }
+        for (Build { release, peer_format }, nodes) in builds {
+            write!(f, "\nRelease {release} (peer format {peer_format}): {}.", list("node", nodes))?;
+        }
+        Ok(())
     }
 
     fn write_nodes(&self, f: &mut Formatter) -> fmt::Result {

@@ -4,6 +4,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
+use pawl_core::NodeId;
 use rustls::{ClientConfig, ClientConnection, pki_types::ServerName};
 use serde::{Deserialize, Serialize};
 
@@ -14,7 +15,7 @@ use crate::{Address, Addresses, Error, tls};
 /// What Pawl's own tools need in order to connect as a client.
 #[derive(Clone)]
 pub struct ClientSettings {
-    /// Each node's client port.
+    /// The client port of each node that has not been retired.
     pub addresses: Vec<Address>,
     /// `None` if the cluster takes insecure clients.
     pub tls: Option<Arc<ClientConfig>>,
@@ -29,7 +30,10 @@ pub struct ClientSettings {
 #[derive(Serialize, Deserialize)]
 pub(crate) struct ClusterFile {
     pub insecure_clients: bool,
+    /// Indexed by node.
     pub addresses: Vec<Address>,
+    #[serde(default)]
+    pub retired: Vec<NodeId>,
 }
 
 impl ClientSettings {
@@ -47,8 +51,10 @@ impl ClientSettings {
         };
         let (insecure_clients, addresses) =
             match (files::read_json(&dir.join(CLIENT_CLUSTER)), edited) {
-                (Ok(ClusterFile { insecure_clients, addresses }), edited) => {
-                    (insecure_clients, edited.unwrap_or(addresses))
+                (Ok(ClusterFile { insecure_clients, addresses, retired }), edited) => {
+                    let all = (0..).zip(edited.unwrap_or(addresses));
+                    let active = all.filter(|(node, _)| !retired.contains(node));
+                    (insecure_clients, active.map(|(_, address)| address).collect())
                 }
                 // Release 0.1 wrote no such file. Only the operator's own keys can then turn TLS off.
                 (Err(Error::Missing { .. }), Some(addresses)) => (

@@ -29,7 +29,7 @@ pub use operator::OperatorFolder;
 
 /// Where `pawl dev` keeps its cluster, and so where commands look if they are given no `--dir`.
 pub const DEFAULT_DIR: &str = "pawl-dev";
-pub(crate) use operator::OperatorKeys;
+pub(crate) use operator::{DigestKey, OperatorKeys};
 
 pub(crate) const MANIFEST: &str = "manifest.json";
 pub(crate) const ACCESS: &str = "access.json";

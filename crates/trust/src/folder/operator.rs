@@ -1,7 +1,7 @@
 //! A plan's folder, as the operator reads and changes it.
 
 use std::{
-    collections::BTreeSet,
+    collections::{BTreeMap, BTreeSet},
     fs::{self, File},
     ops::Deref,
     path::{Path, PathBuf},
@@ -14,17 +14,19 @@ use ring::signature::Ed25519KeyPair;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use super::{
-    ACCESS, CERTIFICATE, MANIFEST, OBSERVER, OPERATOR, OPERATOR_KEYS, ObserverKey, node_dir,
-    password_file,
+    ACCESS, CERTIFICATE, ClusterFile, ENCLAVE, MANIFEST, OBSERVER, OPERATOR, OPERATOR_KEYS,
+    ObserverKey, node_dir, password_file,
 };
 use crate::{
     Access, Addresses, Authority, ClusterId, Error, Manifest, Role, Roster, Signable, Signed,
     Verified,
+    enclave::EnclaveFile,
     files::{self, Visibility},
     keys::{self, PrivateKey},
     tls::clients::{CertificateAuthority, SubjectKey},
 };
 
+const ADDED_NODES: &str = "added-nodes.json";
 const REMOVED_USERS: &str = "removed-users.json";
 
 /// The top of a plan, with the keys that command the cluster.
@@ -43,6 +45,17 @@ pub(crate) struct OperatorKeys {
     pub client_ca_key: PrivateKey,
     /// By node, so that a certificate can be reissued without that node's secrets.
     pub certified_keys: Vec<SubjectKey>,
+    /// For the nodes that are added later. Release 0.1 left it only in the nodes' folders.
+    pub digest_key: Option<DigestKey>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct DigestKey(#[serde(with = "hex")] pub [u8; 32]);
+
+/// As [`OperatorKeys::certified_keys`], for the nodes that were added after the plan.
+#[derive(Default, Serialize, Deserialize)]
+struct AddedNodes {
+    certified_keys: BTreeMap<String, SubjectKey>,
 }
 
 /// Tells a removal that is run again from one whose name is misspelt.
@@ -181,7 +194,9 @@ impl OperatorFolder {
 
     /// Writes `node-I/certificate.pem` for a node that has moved, and returns its path.
     pub fn reissue_certificate(&self, node: NodeId, hosts: &[&str]) -> Result<PathBuf, Error> {
+        let added: AddedNodes = self.read_record(ADDED_NODES)?.unwrap_or_default();
         let subject = self.keys.certified_keys.get(usize::from(node));
+        let subject = subject.or(added.certified_keys.get(&node.to_string()));
         let subject = subject.ok_or_else(|| Error::Request(format!("there is no node {node}")))?;
         let issuer = CertificateAuthority::new(self.keys.cluster, &self.keys.client_ca_key)?;
         let dir = node_dir(&self.dir, node);
@@ -189,6 +204,51 @@ impl OperatorFolder {
         let path = dir.join(CERTIFICATE);
         files::write(&path, &issuer.issue(subject, hosts)?, Visibility::Public)?;
         Ok(path)
+    }
+
+    /// Brings `clients/cluster.json` up to the manifest, and lists the added nodes in each
+    /// `addresses.toml` that is here. What those list already may have been edited, and is kept.
+    pub fn publish_addresses(&self) -> Result<(), Error> {
+        let _turn = self.take_turn()?;
+        let folders = self.local_folders().chain([self.dir.clone()]);
+        let folders = Vec::from_iter(folders.filter(|dir| dir.join(Addresses::FILE).exists()));
+        folders.par_iter().try_for_each(|dir| {
+            let mut listed = Addresses::load(dir)?;
+            let known = listed.nodes.len();
+            listed.nodes.extend(self.addresses.iter().skip(known).cloned());
+            if listed.nodes.len() > known { listed.save(dir) } else { Ok(()) }
+        })?;
+        let file = ClusterFile {
+            insecure_clients: self.manifest.insecure_clients,
+            addresses: self.addresses.iter().map(|node| node.client.clone()).collect(),
+            retired: self.manifest.node_ids().filter(|&it| self.manifest.is_retired(it)).collect(),
+        };
+        file.save(&self.dir)
+    }
+
+    pub(crate) fn record_certified_key(&self, node: NodeId, key: SubjectKey) -> Result<(), Error> {
+        let mut added: AddedNodes = self.read_record(ADDED_NODES)?.unwrap_or_default();
+        added.certified_keys.insert(node.to_string(), key);
+        self.write_record(ADDED_NODES, &added)
+    }
+
+    pub(crate) fn digest_key(&self) -> Result<[u8; 32], Error> {
+        let of_node = |dir: PathBuf| {
+            let enclave: EnclaveFile = files::read_json(&dir.join(ENCLAVE)).ok()?;
+            (enclave.authority.cluster == self.authority.cluster).then_some(enclave.digest_key)
+        };
+        let kept = self.keys.digest_key.as_ref().map(|key| key.0);
+        kept.or_else(|| self.local_folders().find_map(of_node)).ok_or_else(|| {
+            Error::Request(format!(
+                "a new node needs a key that only the nodes have: put back any node-I/{ENCLAVE}"
+            ))
+        })
+    }
+
+    /// Where the folders of the nodes and the observer are, if they are still on this machine.
+    fn local_folders(&self) -> impl Iterator<Item = PathBuf> {
+        let nodes = self.manifest.node_ids().map(|node| node_dir(&self.dir, node));
+        nodes.chain([self.dir.join(OBSERVER)])
     }
 
     fn change_access<T>(
@@ -217,8 +277,7 @@ impl OperatorFolder {
 
     /// Replaces the file in those folders of the nodes and the observer that are here and have it.
     fn copy_to_local_folders(&self, name: &str, text: &str) -> Result<(), Error> {
-        let nodes = self.manifest.node_ids().map(|node| node_dir(&self.dir, node));
-        let copies = nodes.chain([self.dir.join(OBSERVER)]).map(|dir| dir.join(name));
+        let copies = self.local_folders().map(|dir| dir.join(name));
         let copies: Vec<_> = copies.filter(|copy| copy.exists()).collect();
         copies.par_iter().try_for_each(|copy| files::write(copy, text, Visibility::Public))
     }

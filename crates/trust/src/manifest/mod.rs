@@ -42,7 +42,7 @@ pub struct Manifest {
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 pub struct Member {
     pub key: PublicKey,
-    /// The host's name, if the plan named no rack.
+    /// The host's name, if no rack was named. A shard's quorums follow it from its next move on.
     pub rack: String,
     /// Such a node holds no replicas, and has no state folder.
     pub notary_only: bool,
@@ -60,7 +60,7 @@ impl Member {
     }
 }
 
-/// One side of a shard as it is written down. The racks come from the list of nodes.
+/// One side of a shard, without its racks.
 #[derive(Clone, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 pub(crate) struct ShardEntry {
     pub replicas: Vec<NodeId>,
@@ -115,6 +115,11 @@ impl Manifest {
 
     pub fn is_retired(&self, node: NodeId) -> bool {
         self.nodes.get(usize::from(node)).is_some_and(|member| member.retired)
+    }
+
+    /// Indexed by node, and equal for the nodes of one rack.
+    pub fn rack_ids(&self) -> Vec<RackId> {
+        positions_of(&self.nodes).iter().map(|node| node.rack).collect()
     }
 
     /// A side with the racks that this manifest gives its nodes, or the reason why it is unsound.
@@ -222,7 +227,13 @@ impl ShardEntry {
     }
 
     fn side(&self, nodes: &[Position]) -> Result<Side, String> {
-        let ShardEntry { replicas, notaries, rule } = self;
+        self.check_nodes(nodes)?;
+        Side::new(&self.replicas, &self.notaries, self.rule, |node| nodes[usize::from(node)].rack)
+            .map_err(|cause| cause.to_string())
+    }
+
+    fn check_nodes(&self, nodes: &[Position]) -> Result<(), String> {
+        let ShardEntry { replicas, notaries, .. } = self;
         let is_unknown = |node: &&NodeId| usize::from(**node) >= nodes.len();
         if let Some(node) = replicas.iter().chain(notaries).find(is_unknown) {
             return Err(format!("it names node {node}, but there are only {} nodes", nodes.len()));
@@ -230,7 +241,6 @@ impl ShardEntry {
         if let Some(node) = replicas.iter().find(|&&node| nodes[usize::from(node)].notary_only) {
             return Err(format!("node {node} is a notary only, and cannot hold a replica"));
         }
-        Side::new(replicas, notaries, *rule, |node| nodes[usize::from(node)].rack)
-            .map_err(|cause| cause.to_string())
+        Ok(())
     }
 }

@@ -5,9 +5,7 @@ use super::{Manifest, Member, Written};
 impl Manifest {
     /// Refuses, with the reason, a manifest that is unsound or may not follow `before`.
     pub(crate) fn check_follows(&self, before: &Manifest) -> Result<(), String> {
-        if Manifest::try_from(Written::from(self.clone()))? != *self {
-            return Err("a membership gives a node another rack than the list of nodes".into());
-        }
+        Manifest::try_from(Written::from(self.clone()))?;
         if (self.cluster, self.insecure_clients) != (before.cluster, before.insecure_clients) {
             return Err("the cluster's name and its clients' security are fixed".into());
         }
@@ -16,7 +14,7 @@ impl Manifest {
         }
         for (node, old) in before.nodes.iter().enumerate() {
             let is_same = |new: &Member| {
-                (new.key, &new.rack, new.notary_only) == (old.key, &old.rack, old.notary_only)
+                (new.key, new.notary_only) == (old.key, old.notary_only)
                     && (new.retired || !old.retired)
             };
             if !self.nodes.get(node).is_some_and(is_same) {

@@ -3,7 +3,7 @@
 use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use pawl_core::{Membership, MembershipNumber, MoveStage, Side};
+use pawl_core::{Membership, MembershipNumber, MoveStage, RackId, Side};
 use serde::{Deserialize, Serialize};
 
 use super::{Manifest, Member, Position, ShardEntry, for_each_shard, positions_of};
@@ -25,7 +25,7 @@ struct Shard {
     number: MembershipNumber,
     /// The side that reads use.
     #[serde(flatten)]
-    side: ShardEntry,
+    side: RackedSide,
     #[serde(skip_serializing_if = "Option::is_none")]
     moving: Option<Move>,
 }
@@ -33,20 +33,48 @@ struct Shard {
 #[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 struct Move {
     stage: MoveStage,
-    other_side: ShardEntry,
+    other_side: RackedSide,
+}
+
+/// A side keeps the racks that it was made with, so renaming a node's rack changes no quorum until
+/// its shards have moved.
+#[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+struct RackedSide {
+    #[serde(flatten)]
+    members: ShardEntry,
+    /// Of the replicas, and then of the notaries.
+    racks: Vec<RackId>,
+}
+
+impl RackedSide {
+    fn of(side: &Side) -> RackedSide {
+        let (replicas, notaries) = (side.replicas().into(), side.notaries().into());
+        RackedSide {
+            members: ShardEntry { replicas, notaries, rule: side.rule() },
+            racks: side.members().iter().filter_map(|&node| side.rack(node)).collect(),
+        }
+    }
+
+    fn side(&self, nodes: &[Position]) -> Result<Side, String> {
+        let ShardEntry { replicas, notaries, rule } = &self.members;
+        self.members.check_nodes(nodes)?;
+        if self.racks.len() != replicas.len() + notaries.len() {
+            return Err("it needs one rack for each member".into());
+        }
+        let seat = |node| replicas.iter().chain(notaries).take_while(|&&it| it != node).count();
+        Side::new(replicas, notaries, *rule, |node| self.racks[seat(node)])
+            .map_err(|cause| cause.to_string())
+    }
 }
 
 impl Shard {
     fn of(membership: &Membership) -> Shard {
-        let entry = |side: &Side| ShardEntry {
-            replicas: side.replicas().into(),
-            notaries: side.notaries().into(),
-            rule: side.rule(),
-        };
         Shard {
             number: membership.number(),
-            side: entry(membership.side()),
-            moving: membership.moving().map(|(stage, it)| Move { stage, other_side: entry(it) }),
+            side: RackedSide::of(membership.side()),
+            moving: membership
+                .moving()
+                .map(|(stage, it)| Move { stage, other_side: RackedSide::of(it) }),
         }
     }
 

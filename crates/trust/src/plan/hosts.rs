@@ -5,8 +5,10 @@ use std::{
     path::Path,
 };
 
+use pawl_core::NodeId;
 use rustls::pki_types::ServerName;
 
+use super::NewNode;
 use crate::{Address, Error, Listen, NodeAddresses};
 
 const PORTS_PER_NODE: u16 = 3;
@@ -63,14 +65,34 @@ pub fn from_file(path: &Path, base_port: u16) -> Result<Vec<Site>, Error> {
     }
     let ports = first_ports(machines.len(), base_port)?;
     let sites =
-        machines.into_iter().zip(ports).map(|((host, named_rack, notary_only), first_port)| {
-            let interface = match host.parse::<Ipv6Addr>() {
-                Ok(_) => Ipv6Addr::UNSPECIFIED.into(),
-                Err(_) => Ipv4Addr::UNSPECIFIED.into(),
-            };
-            Site { host: host.into(), named_rack, notary_only, interface, first_port }
+        machines.into_iter().zip(ports).map(|((host, named_rack, notary_only), first_port)| Site {
+            host: host.into(),
+            named_rack,
+            notary_only,
+            interface: every_interface(host),
+            first_port,
         });
     Ok(sites.collect())
+}
+
+/// The site that a plan would have given this node.
+pub fn added(new: &NewNode, node: NodeId, base_port: u16) -> Result<Site, Error> {
+    let mut site = on_loopback(usize::from(node) + 1, &[], base_port)?.remove(node.into());
+    if let Some(host) = &new.host {
+        ServerName::try_from(host.as_str()).map_err(|_| {
+            Error::Request(format!("{host:?} must be a host's name or address, with no port"))
+        })?;
+        (site.host, site.interface) = (host.clone(), every_interface(host));
+    }
+    let named_rack = new.rack.clone().filter(|rack| !rack.is_empty());
+    Ok(Site { named_rack, notary_only: new.notary, ..site })
+}
+
+fn every_interface(host: &str) -> IpAddr {
+    match host.parse::<Ipv6Addr>() {
+        Ok(_) => Ipv6Addr::UNSPECIFIED.into(),
+        Err(_) => Ipv4Addr::UNSPECIFIED.into(),
+    }
 }
 
 impl Site {

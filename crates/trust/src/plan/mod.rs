@@ -1,5 +1,6 @@
 //! `pawl plan`: decide a cluster's shape, then make its keys and folders.
 
+mod addition;
 mod explicit;
 mod hosts;
 mod placement;
@@ -17,6 +18,7 @@ use crate::{
     Error, Manifest, files,
     manifest::{self, MAX_SHARDS, Position, ShardEntry},
 };
+pub use addition::NewNode;
 use hosts::Site;
 
 const DEFAULT_SHARDS: usize = 20;

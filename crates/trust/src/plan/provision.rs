@@ -6,7 +6,7 @@ use pawl_core::NodeId;
 use rayon::prelude::*;
 use ring::signature::Ed25519KeyPair;
 
-use super::Layout;
+use super::{Layout, hosts::Site};
 use crate::{
     Access, Addresses, Authority, ClusterId, Error, Manifest, Member, Role, Verified,
     enclave::EnclaveFile,
@@ -14,7 +14,7 @@ use crate::{
         self,
         Visibility::{Public, Secret},
     },
-    folder::{self, ObserverKey, OperatorKeys, node_dir},
+    folder::{self, DigestKey, ObserverKey, OperatorKeys, node_dir},
     keys::{self, PrivateKey},
     tls::clients::{self, CertificateAuthority},
 };
@@ -57,8 +57,12 @@ pub(super) fn write(dir: &Path, layout: Layout) -> Result<Manifest, Error> {
         (Manifest::to_json(manifest.signed()), files::to_json(access.signed()));
     let addresses: Vec<_> = sites.iter().map(|site| site.addresses()).collect();
     let clients = addresses.iter().map(|node| node.client.clone()).collect();
-    folder::ClusterFile { insecure_clients: manifest.insecure_clients, addresses: clients }
-        .save(dir)?;
+    folder::ClusterFile {
+        insecure_clients: manifest.insecure_clients,
+        addresses: clients,
+        retired: Vec::new(),
+    }
+    .save(dir)?;
     let write_shared = |dir: &Path, listen| {
         Addresses { listen, nodes: addresses.clone() }.save(dir)?;
         files::write(&dir.join(folder::ACCESS), &access_text, Public)?;
@@ -66,21 +70,28 @@ pub(super) fn write(dir: &Path, layout: Layout) -> Result<Manifest, Error> {
     };
     // In parallel, so that the flushes of a thousand folders overlap.
     (&enclaves, &sites, &certified_keys).into_par_iter().try_for_each(|(enclave, site, key)| {
+        write_node(dir, enclave, site)?;
         let dir = node_dir(dir, enclave.node);
-        files::create_dir(&dir, Public)?;
-        if !site.notary_only {
-            files::create_dir(&dir.join(folder::STATE), Public)?;
-        }
-        files::write(&dir.join(folder::ENCLAVE), &files::to_json(enclave), Secret)?;
         files::write(&dir.join(folder::CERTIFICATE), &issuer.issue(key, &[&site.host])?, Public)?;
         write_shared(&dir, Some(site.listen()))
     })?;
 
     ObserverKey { authority, key: observer_key }.save(dir, manifest.signed(), addresses.clone())?;
-    let keys = OperatorKeys { cluster, signing_key, client_ca_key, certified_keys };
+    let digest_key = Some(DigestKey(digest_key));
+    let keys = OperatorKeys { cluster, signing_key, client_ca_key, certified_keys, digest_key };
     files::write(&dir.join(folder::OPERATOR_KEYS), &files::to_json(&keys), Secret)?;
     write_shared(dir, None)?;
     Ok(manifest.into_body())
+}
+
+/// Makes a node's folder in the plan in `dir`, with its secrets and its empty state.
+pub(super) fn write_node(dir: &Path, enclave: &EnclaveFile, site: &Site) -> Result<(), Error> {
+    let dir = node_dir(dir, enclave.node);
+    files::create_dir(&dir, Public)?;
+    if !site.notary_only {
+        files::create_dir(&dir.join(folder::STATE), Public)?;
+    }
+    files::write(&dir.join(folder::ENCLAVE), &files::to_json(enclave), Secret)
 }
 
 /// Any part of an earlier plan may be the only copy of a key.

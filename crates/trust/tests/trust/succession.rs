@@ -101,3 +101,14 @@ fn a_manifest_of_release_0_1_can_be_succeeded() {
     assert_eq!(after.manifest.memberships(), before.manifest.memberships());
     assert!(before.manifest.observer.is_none() && after.manifest.observer.is_some());
 }
+
+#[test]
+fn renaming_a_rack_changes_no_membership() {
+    let cluster = Cluster::planned_with(|args| crate::use_racks(args, "aaabbbccc"));
+    let before = OperatorFolder::open(cluster.dir()).unwrap();
+    let after = before.change_manifest(|manifest| {
+        manifest.nodes.iter_mut().for_each(|node| node.rack = "one".into());
+        Ok(())
+    });
+    assert_eq!(after.unwrap().manifest.memberships(), before.manifest.memberships());
+}

@@ -1,0 +1,40 @@
+//! `pawl add`.
+
+use std::path::PathBuf;
+
+use anstream::println;
+use pawl_core::NodeId;
+use pawl_trust::{NewNode, OperatorFolder, node_dir};
+
+use crate::fleet::Fleet;
+use crate::words;
+
+/// Make the keys and the folder of one more node
+///
+/// The node holds nothing until `pawl rebalance` or `pawl retire` moves shards to it. Node I has
+/// the ports that it would have had in the plan. The other nodes need no restart.
+#[derive(clap::Args)]
+pub struct Args {
+    /// The operator's folder, from `pawl plan` or `pawl dev`
+    #[arg(long, default_value = pawl_trust::DEFAULT_DIR, value_name = "D")]
+    dir: PathBuf,
+    #[command(flatten)]
+    node: NewNode,
+}
+
+pub fn run(args: &Args) -> anyhow::Result<()> {
+    let folder = OperatorFolder::open(&args.dir)?.add_node(&args.node)?;
+    let node = folder.manifest.nodes.len() - 1;
+    let dir = node_dir(&args.dir, node as NodeId);
+    println!(
+        "Added node {node}, in rack {}, with clients at {}. Its folder is {}.",
+        folder.manifest.nodes[node].rack,
+        folder.addresses[node].client,
+        dir.display()
+    );
+    // The running nodes admit the new one as soon as they have the manifest.
+    Fleet::connect(&args.dir)?;
+    println!("\nNext:\n  {}", words::command("node", &dir));
+    println!("  {}", words::command("rebalance", &args.dir));
+    Ok(())
+}

@@ -1,0 +1,85 @@
+//! What only the running nodes can say about whether a plan will work.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use anyhow::ensure;
+use pawl_core::{NodeId, ShardId, ShardState, Side, Usage};
+
+use super::newcomers;
+use crate::fleet::Fleet;
+use crate::survey::Survey;
+use crate::words;
+
+/// Lets a node that has just been started come up.
+const GRACE: Duration = Duration::from_secs(10);
+const MIB: u64 = 1 << 20;
+
+/// The nodes that are to receive must be running, and the shards that are to move must take writes.
+pub fn can_begin(fleet: &mut Fleet, routes: &[Vec<Side>]) -> anyhow::Result<()> {
+    let moving = || (0..).zip(routes).filter(|(_, route)| !route.is_empty());
+    let absent = |survey: &Survey| {
+        let all = moving().flat_map(|(shard, route)| newcomers(survey.membership(shard), route));
+        BTreeSet::from_iter(all.map(|it| it.0).filter(|&node| survey.status(node).is_err()))
+    };
+    let ailing = |survey: &Survey| {
+        let shards = moving().map(|(shard, _)| shard);
+        Vec::from_iter(shards.filter(|&shard| survey.state(shard) != ShardState::Serving))
+    };
+    fleet.wait_until(GRACE, |survey| absent(survey).is_empty() && ailing(survey).is_empty());
+
+    let (absent, ailing) = (absent(&fleet.survey), ailing(&fleet.survey));
+    ensure!(
+        ailing.is_empty(),
+        "a shard can move only while it takes writes, and that rules out {}. See `{}`",
+        words::list("shard", ailing),
+        words::command("status", &fleet.folder().dir)
+    );
+    let shards = moving().map(|(shard, _)| shard);
+    let lacking = Vec::from_iter(shards.filter(|&shard| fleet.survey.lost_registers(shard) > 0));
+    ensure!(
+        lacking.is_empty(),
+        "a member that would leave may have the values that {} lost: first mend the registers that `{}` lists",
+        words::list("shard", lacking),
+        words::command("lost", &fleet.folder().dir)
+    );
+    ensure!(
+        absent.is_empty(),
+        "shards would move to {}, which cannot be reached: start what is missing, or retire it",
+        words::list("node", absent)
+    );
+    Ok(())
+}
+
+/// A node may receive all its shards before it gives any up, so it needs room for both.
+pub fn has_room(survey: &Survey, routes: &[Vec<Side>]) -> anyhow::Result<()> {
+    let mut arriving = BTreeMap::<NodeId, u64>::new();
+    for (shard, route) in (0..).zip(routes) {
+        for (node, is_replica) in newcomers(survey.membership(shard), route) {
+            *arriving.entry(node).or_default() += size(survey, shard, is_replica).memory_bytes();
+        }
+    }
+    for (node, arriving) in arriving {
+        let Ok(status) = survey.status(node) else { continue };
+        let held: Usage = status.reports.iter().map(|report| report.usage).sum();
+        let needed = held.memory_bytes() + arriving;
+        ensure!(
+            needed < status.quota_bytes,
+            "there is no room on node {node}: it would need {} MiB, and its --max-memory is {}. \
+             Raise that, or add more nodes",
+            needed.div_ceil(MIB),
+            status.quota_bytes / MIB
+        );
+    }
+    Ok(())
+}
+
+/// What a member of this kind holds. A shard's first notaries are taken to be as large as replicas.
+pub fn size(survey: &Survey, shard: ShardId, is_replica: bool) -> Usage {
+    let membership = survey.membership(shard);
+    let has_no_notary = membership.notaries().is_empty();
+    let alike =
+        if is_replica || has_no_notary { membership.replicas() } else { membership.notaries() };
+    let sizes = alike.iter().filter_map(|&node| Some(survey.report(node, shard)?.usage));
+    sizes.max_by_key(|usage| usage.bytes).unwrap_or_default()
+}

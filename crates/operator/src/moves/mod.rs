@@ -1,0 +1,222 @@
+//! What `rebalance` and `retire` share: plan the moves, check and show them, and make them.
+//!
+//! The manifest says how far each shard's move has come, and the [`Intent`] says what was asked
+//! for. A command that is run again plans afresh from those two, so it may be killed at any point.
+
+mod checks;
+mod mover;
+mod planner;
+mod preview;
+mod waiting;
+
+use std::collections::BTreeSet;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anstream::println;
+use anyhow::{Context, anyhow, ensure};
+use pawl_core::{Ledger, Membership, NodeId, Side};
+use pawl_trust::Manifest;
+use serde::{Deserialize, Serialize};
+
+pub(crate) use self::planner::Scope;
+use self::planner::{Request, Site, Tenure};
+use crate::fleet::Fleet;
+use crate::ledgers::Ledgers;
+use crate::revocation::{self, Confirmation};
+use crate::{consent, words};
+
+const INTENT: &str = "moves.json";
+
+#[derive(clap::Args)]
+pub(crate) struct MoveArgs {
+    /// The operator's folder, from `pawl plan` or `pawl dev`
+    #[arg(long, default_value = pawl_trust::DEFAULT_DIR, value_name = "D")]
+    dir: PathBuf,
+    /// Agree without being asked. Without this or a terminal, it only reports
+    #[arg(long)]
+    yes: bool,
+    /// How many shards move at a time. More finish sooner, and leave less for live traffic
+    #[arg(long, default_value_t = 4, value_name = "N", value_parser = clap::value_parser!(u16).range(1..))]
+    at_once: u16,
+    /// Give up once no move has advanced for this long
+    #[arg(long, default_value_t = 600, value_name = "SECONDS")]
+    wait: u32,
+}
+
+/// What has been agreed to, and is not finished.
+#[derive(Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Intent {
+    pub leaving: BTreeSet<NodeId>,
+    /// How many notaries every shard is to have.
+    pub notaries: Option<usize>,
+}
+
+pub(crate) struct Operation<'a> {
+    /// Neither of these two is saved until the operator agrees.
+    pub intent: Intent,
+    pub manifest: Manifest,
+    args: &'a MoveArgs,
+    fleet: Fleet,
+    ledgers: Ledgers,
+}
+
+impl Operation<'_> {
+    pub fn open(args: &MoveArgs) -> anyhow::Result<Operation<'_>> {
+        let fleet = Fleet::connect(&args.dir)?;
+        let ledgers = Ledgers::lock(fleet.folder())?;
+        ensure!(
+            ledgers.shards().iter().all(Ledger::is_initialised),
+            "only a cluster that serves can move its shards: run `{}` first",
+            words::command("init", &args.dir)
+        );
+        let intent = fleet.folder().read_record(INTENT)?.unwrap_or_default();
+        let manifest = Manifest::clone(&fleet.folder().manifest);
+        Ok(Operation { intent, manifest, args, fleet, ledgers })
+    }
+
+    pub fn name_racks(&mut self, racks: &[String]) -> anyhow::Result<()> {
+        let nodes = Vec::from_iter(self.manifest.active_node_ids());
+        ensure!(
+            racks.len() == nodes.len() && racks.iter().all(|rack| !rack.is_empty()),
+            "--racks needs a name for each of {}, with commas between",
+            words::list("node", nodes)
+        );
+        for (node, rack) in nodes.into_iter().zip(racks) {
+            self.manifest.nodes[usize::from(node)].rack = rack.clone();
+        }
+        Ok(())
+    }
+
+    /// Returns whether it went ahead.
+    pub fn carry_out(mut self, scope: Scope) -> anyhow::Result<bool> {
+        let routes = self.plan(scope).map_err(|why| anyhow!("{why}.\nNothing was changed."))?;
+        let is_renaming = self.manifest != *self.fleet.folder().manifest;
+        let has_moves = preview::show(&self.fleet.survey, &routes, &self.intent);
+        if is_renaming {
+            println!("The racks will take the names that were given.");
+        }
+        let has_work = has_moves || is_renaming || !self.intent.leaving.is_empty();
+        if has_work && !consent::is_given(self.args.yes, "go ahead")? {
+            return Ok(false);
+        }
+
+        self.save_intent()?;
+        if is_renaming {
+            self.fleet.change_manifest(|manifest| {
+                let pairs = manifest.nodes.iter_mut().zip(&self.manifest.nodes);
+                pairs.for_each(|(node, named)| node.rack = named.rack.clone());
+                Ok(())
+            })?;
+        }
+        self.make_moves(routes)?;
+        if !self.intent.leaving.is_empty() {
+            self.shut_out_leavers()?;
+        }
+        let notaries = self.intent.notaries.filter(|_| scope == Scope::Leavers);
+        self.intent = Intent { notaries, ..Intent::default() };
+        self.save_intent()?;
+        Ok(true)
+    }
+
+    pub fn abandon(mut self) -> anyhow::Result<()> {
+        let memberships = || (0..).zip(self.manifest.memberships());
+        let early: Vec<_> =
+            memberships().filter_map(|(shard, it)| Some((shard, it.abandoned()?))).collect();
+        let is_late = |it: &Membership| it.moving().is_some() && it.abandoned().is_none();
+        let late: Vec<_> = memberships().filter(|it| is_late(it.1)).map(|it| it.0).collect();
+        if early.is_empty() && late.is_empty() && self.intent == Intent::default() {
+            println!("No move is under way.");
+            return Ok(());
+        }
+        preview::show_abandonment(early.iter().map(|it| it.0).collect(), late);
+        if !consent::is_given(self.args.yes, "call it off")? {
+            return Ok(());
+        }
+
+        // A node that the manifest has shut out stays so, and that has yet to be confirmed.
+        self.intent.leaving.retain(|&node| self.manifest.is_retired(node));
+        self.intent.notaries = None;
+        self.save_intent()?;
+        mover::issue(&mut self.fleet, early)?;
+        self.make_moves(vec![Vec::new(); self.manifest.memberships().len()])?;
+        println!("Called off: no move is under way.");
+        Ok(())
+    }
+
+    /// For each shard, the sides that it is to move to once its present move, if any, has ended.
+    fn plan(&mut self, scope: Scope) -> anyhow::Result<Vec<Vec<Side>>> {
+        let site = |(node, rack): (NodeId, _)| {
+            let member = &self.manifest.nodes[usize::from(node)];
+            let tenure = match (member.retired, self.intent.leaving.contains(&node)) {
+                (true, _) => Tenure::Retired,
+                (false, true) => Tenure::Leaving,
+                (false, false) => Tenure::Staying,
+            };
+            let host = &self.fleet.folder().addresses[usize::from(node)].client.host;
+            Site {
+                rack,
+                has_named_rack: member.rack != *host,
+                notary_only: member.notary_only,
+                tenure,
+            }
+        };
+        let sites = Vec::from_iter((0..).zip(self.manifest.rack_ids()).map(site));
+        let sides = self.manifest.memberships().iter().map(|it| it.destination().clone());
+        let notaries = self.intent.notaries.filter(|_| scope == Scope::Everything);
+        let request = Request { sites: &sites, sides: &Vec::from_iter(sides), scope, notaries };
+        let routes = planner::plan(&request)?;
+        checks::can_begin(&mut self.fleet, &routes)?;
+        checks::has_room(&self.fleet.survey, &routes)?;
+        Ok(routes)
+    }
+
+    fn make_moves(&mut self, routes: Vec<Vec<Side>>) -> anyhow::Result<()> {
+        let pace = mover::Pace {
+            at_once: self.args.at_once.into(),
+            patience: Duration::from_secs(self.args.wait.into()),
+        };
+        mover::run(&mut self.fleet, &mut self.ledgers, routes, &pace)
+    }
+
+    fn shut_out_leavers(&mut self) -> anyhow::Result<()> {
+        let leaving = &self.intent.leaving;
+        if leaving.iter().any(|&node| !self.manifest.is_retired(node)) {
+            self.fleet.change_manifest(|manifest| {
+                leaving.iter().for_each(|&node| manifest.nodes[usize::from(node)].retired = true);
+                Ok(())
+            })?;
+        }
+        // This tells the leavers that are running, which then exit.
+        self.fleet.poll();
+        let (folder, nodes) = (self.fleet.folder(), words::list("node", leaving.iter().copied()));
+        folder.publish_addresses()?;
+        let warning = format!("the host may still be able to bring back {nodes}");
+        let Confirmation { unconfirmed_shards, unconfirmed_nodes } =
+            revocation::confirm(folder, |it| it.manifest_serial >= folder.manifest.serial)
+                .with_context(|| format!("{warning}. Mend what follows, and run this again"))?;
+        ensure!(
+            unconfirmed_shards.is_empty(),
+            "{warning}: no write quorum of {} confirmed the retirement.\n  \
+             Start or reconnect {}, and run this again until it succeeds.",
+            words::list("shard", unconfirmed_shards),
+            words::list("node", unconfirmed_nodes)
+        );
+        println!("Retired for good: {nodes}. A write quorum of every shard has confirmed it.");
+        Ok(())
+    }
+
+    fn save_intent(&self) -> anyhow::Result<()> {
+        Ok(self.fleet.folder().write_record(INTENT, &self.intent)?)
+    }
+}
+
+/// The nodes that a route brings into a shard, each with whether it comes as a replica.
+fn newcomers(membership: &Membership, route: &[Side]) -> BTreeSet<(NodeId, bool)> {
+    let seats = |side: &Side| {
+        let seat = |&node| (node, side.replicas().contains(&node));
+        BTreeSet::from_iter(side.members().iter().map(seat))
+    };
+    let present = seats(membership.destination());
+    route.iter().flat_map(seats).filter(|seat| !present.contains(seat)).collect()
+}

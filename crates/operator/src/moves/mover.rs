@@ -1,0 +1,155 @@
+//! Runs a [`Mover`] for a few shards at a time, all in step, so that a step costs one manifest and
+//! one poll.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::thread;
+use std::time::{Duration, Instant};
+
+use anstream::eprintln;
+use anyhow::ensure;
+use pawl_core::{Membership, MoveStep, Mover, NodeId, ShardId, Side};
+use pawl_wire::Orders;
+
+use super::waiting;
+use crate::fleet::{Fleet, PACE};
+use crate::ledgers::Ledgers;
+use crate::words;
+
+/// Progress is printed no more often than this.
+const PROGRESS_INTERVAL: Duration = Duration::from_secs(2);
+/// After this long with no step forward, it says why.
+const STALL: Duration = Duration::from_secs(5);
+
+pub struct Pace {
+    pub at_once: usize,
+    pub patience: Duration,
+}
+
+struct Moves {
+    /// The sides that each unfinished shard has yet to set out for.
+    routes: BTreeMap<ShardId, VecDeque<Side>>,
+    running: BTreeMap<ShardId, Mover>,
+}
+
+/// Finishes the moves that the manifest shows, and takes each shard along its route.
+pub fn run(
+    fleet: &mut Fleet,
+    ledgers: &mut Ledgers,
+    routes: Vec<Vec<Side>>,
+    pace: &Pace,
+) -> anyhow::Result<()> {
+    // The nodes must hear of what the caller has changed, even if nothing is left to move.
+    fleet.poll();
+    let mut moves = Moves::new(fleet, routes);
+    let (total, began) = (moves.routes.len(), Instant::now());
+    let (mut advanced_at, mut printed_at, mut printed) = (began, began, String::new());
+    while !moves.routes.is_empty() {
+        let (orders, mut next) = moves.step(fleet, ledgers)?;
+        next.extend(moves.begin_more(fleet, pace.at_once)?);
+        if !next.is_empty() {
+            advanced_at = Instant::now();
+        }
+        issue(fleet, next)?;
+
+        let mut progress = format!("Moved {} of {total} shards.", total - moves.routes.len());
+        if advanced_at.elapsed() > STALL.min(pace.patience) {
+            progress += &moves.explain(fleet);
+            ensure!(
+                advanced_at.elapsed() < pace.patience,
+                "no move has advanced for {} s. {progress}\nRun this again to carry on, or `{}` to \
+                 call it off",
+                pace.patience.as_secs(),
+                words::command("rebalance --abandon", &fleet.folder().dir)
+            );
+        }
+        if progress != printed && printed_at.elapsed() > PROGRESS_INTERVAL {
+            eprintln!("{progress}");
+            (printed, printed_at) = (progress, Instant::now());
+        }
+        fleet.send(orders);
+        thread::sleep(PACE);
+    }
+    if total > 0 {
+        eprintln!("Moved {total} of {total} shards in {:.1} s.", began.elapsed().as_secs_f64());
+    }
+    Ok(())
+}
+
+/// Returns once the memberships are on disk. No node hears of one before that, so a number is never
+/// given to two of them.
+pub fn issue(fleet: &mut Fleet, next: Vec<(ShardId, Membership)>) -> anyhow::Result<()> {
+    if next.is_empty() {
+        return Ok(());
+    }
+    fleet.change_manifest(|manifest| {
+        next.into_iter().for_each(|(shard, it)| manifest.set_membership(shard, it));
+        Ok(())
+    })
+}
+
+type Stepped = (BTreeMap<NodeId, Orders>, Vec<(ShardId, Membership)>);
+
+impl Moves {
+    fn new(fleet: &Fleet, routes: Vec<Vec<Side>>) -> Moves {
+        let is_moving = |shard| fleet.survey.membership(shard).moving().is_some();
+        let mut routes = BTreeMap::from_iter((0..).zip(routes.into_iter().map(VecDeque::from)));
+        routes.retain(|&shard, route| is_moving(shard) || !route.is_empty());
+        let moving = routes.keys().copied().filter(|&shard| is_moving(shard));
+        Moves { running: moving.map(|shard| (shard, Mover::new(shard))).collect(), routes }
+    }
+
+    /// Returns the orders to send and the memberships to issue, with their ballots on disk.
+    fn step(&mut self, fleet: &Fleet, ledgers: &mut Ledgers) -> anyhow::Result<Stepped> {
+        let (survey, mut changed) = (&fleet.survey, ledgers.shards().to_vec());
+        let (mut orders, mut next) = Stepped::default();
+        self.running.retain(|&shard, mover| {
+            let ledger = &mut changed[usize::from(shard)];
+            match mover.step(ledger, survey.membership(shard), &survey.reports(shard)) {
+                MoveStep::Send(sends) => {
+                    for (node, order) in sends {
+                        orders.entry(node).or_default().replicas.push(order);
+                    }
+                }
+                MoveStep::Issue(membership) => next.push((shard, membership)),
+                MoveStep::Done => return false,
+            }
+            true
+        });
+        self.routes.retain(|shard, route| !route.is_empty() || self.running.contains_key(shard));
+        ledgers.save(changed)?;
+        Ok((orders, next))
+    }
+
+    /// A shard that could not get far is passed over, so that it holds up no other.
+    fn begin_more(
+        &mut self,
+        fleet: &Fleet,
+        at_once: usize,
+    ) -> anyhow::Result<Vec<(ShardId, Membership)>> {
+        let mut begun = Vec::new();
+        for (&shard, route) in &mut self.routes {
+            if self.running.len() < at_once
+                && !self.running.contains_key(&shard)
+                && waiting::to_begin(&fleet.survey, shard, &route[0]).is_none()
+                && let Some(side) = route.pop_front()
+            {
+                begun.push((shard, fleet.survey.membership(shard).preparing_for(&side)?));
+                self.running.insert(shard, Mover::new(shard));
+            }
+        }
+        Ok(begun)
+    }
+
+    fn explain(&self, fleet: &Fleet) -> String {
+        let reason = |(&shard, route): (&ShardId, &VecDeque<Side>)| {
+            if self.running.contains_key(&shard) {
+                Some((shard, waiting::to_advance(&fleet.survey, shard)))
+            } else {
+                Some((shard, waiting::to_begin(&fleet.survey, shard, route.front()?)?))
+            }
+        };
+        let line =
+            |(reason, shards)| format!("\n  Waiting, {}: {reason}.", words::list("shard", shards));
+        words::group(self.routes.iter().filter_map(reason)).into_iter().map(line).collect()
+    }
+}

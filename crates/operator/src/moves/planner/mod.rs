@@ -1,0 +1,154 @@
+//! Where each shard should be, given where it is now. It asks no node and reads no file.
+//!
+//! The search starts from the present placement and makes only changes that gain something, so it
+//! moves little. It first mends each shard by itself (`mend`), by the standards of `flaws`, and then
+//! evens out the nodes' shares without undoing that (`even`). `route` gives the moves on the way.
+
+mod draft;
+mod even;
+mod flaws;
+mod mend;
+mod route;
+#[cfg(test)]
+mod tests;
+
+use pawl_core::{NOTARIES, NodeId, QuorumRule, RackId, ShardId, Side};
+
+use self::draft::{Draft, Seats};
+use crate::words;
+
+/// What the planner knows of a node.
+#[derive(Clone, Copy)]
+pub struct Site {
+    pub rack: RackId,
+    pub has_named_rack: bool,
+    pub notary_only: bool,
+    pub tenure: Tenure,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub enum Tenure {
+    Staying,
+    Leaving,
+    Retired,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub enum Scope {
+    /// Only the shards that have a member who is leaving.
+    Leavers,
+    Everything,
+}
+
+pub struct Request<'a> {
+    /// Indexed by node.
+    pub sites: &'a [Site],
+    /// Where each shard is, or will be once its present move has ended.
+    pub sides: &'a [Side],
+    pub scope: Scope,
+    /// `None` keeps each shard's number of notaries, and its quorum rule.
+    pub notaries: Option<usize>,
+}
+
+#[derive(Debug, PartialEq, thiserror::Error)]
+pub enum Refusal {
+    #[error(
+        "a shard's {needed} replicas need a node each, and only {left} that can hold one would be left: add nodes first"
+    )]
+    TooFewHolders { needed: usize, left: usize },
+    #[error(
+        "a shard's {replicas} replicas and {NOTARIES} notaries need a node each, and there would be only {left}: add nodes first"
+    )]
+    TooFewNodes { replicas: usize, left: usize },
+    #[error(
+        "quorums by rack need replicas in three racks, and there would be too few racks for {}: add a node in another rack first",
+        words::list("shard", .0.iter().copied())
+    )]
+    TooFewRacks(Vec<ShardId>),
+    #[error("no way was found to move shard {0} with so few nodes to spare: add a node first")]
+    NoWay(ShardId),
+}
+
+/// For each shard, the sides to move to in turn. There are none if it can stay as it is.
+pub fn plan(request: &Request) -> Result<Vec<Vec<Side>>, Refusal> {
+    request.count_nodes()?;
+    let mut draft = Draft::new(request);
+    // Evening out may free the very node that some shard lacked.
+    while mend::all(&mut draft) | even::out(&mut draft) {}
+
+    let lacks_racks = |&shard: &usize| {
+        let is_by_rack = |side: &Side| side.rule() == QuorumRule::ByRack;
+        request.notaries != Some(0)
+            && is_by_rack(&request.sides[shard])
+            && !request.side(shard, draft.seats(shard)).is_some_and(|side| is_by_rack(&side))
+    };
+    let route = |shard: usize| {
+        let seats = draft.seats(shard);
+        let is_whole = request.vacancies(shard, seats) == 0;
+        let sides = route::to(request, shard, seats).filter(|_| is_whole);
+        sides.ok_or(Refusal::NoWay(shard as ShardId))
+    };
+    let routes = request.shards().map(route).collect::<Result<_, _>>()?;
+    let short: Vec<_> = request.shards().filter(lacks_racks).map(|it| it as ShardId).collect();
+    if short.is_empty() { Ok(routes) } else { Err(Refusal::TooFewRacks(short)) }
+}
+
+/// Whether the shard would go on writing while any one rack was off.
+pub fn outlasts_a_rack(side: &Side) -> bool {
+    let outlasts = |&lost| side.is_write_quorum(|node| side.rack(node) != side.rack(lost));
+    side.members().iter().all(outlasts)
+}
+
+impl Request<'_> {
+    fn shards(&self) -> std::ops::Range<usize> {
+        0..self.sides.len()
+    }
+
+    fn site(&self, node: NodeId) -> &Site {
+        &self.sites[usize::from(node)]
+    }
+
+    fn staying(&self) -> impl Iterator<Item = NodeId> {
+        (0..self.sites.len() as NodeId).filter(|&node| self.site(node).tenure == Tenure::Staying)
+    }
+
+    fn holders(&self) -> impl Iterator<Item = NodeId> {
+        self.staying().filter(|&node| !self.site(node).notary_only)
+    }
+
+    fn notaries_for(&self, shard: usize) -> usize {
+        self.notaries.unwrap_or(self.sides[shard].notaries().len())
+    }
+
+    /// The seats that are empty, or that a leaver has.
+    fn vacancies(&self, shard: usize, seats: &Seats) -> usize {
+        let leavers = seats.members().filter(|&node| self.site(node).tenure != Tenure::Staying);
+        leavers.count() + self.notaries_for(shard) - seats.notaries.len()
+    }
+
+    /// Gives these members the shard's quorum rule, or counted quorums if they cannot have it.
+    fn side(&self, shard: usize, seats: &Seats) -> Option<Side> {
+        let Seats { replicas, notaries } = seats;
+        let with = |rule| Side::new(replicas, notaries, rule, |node| self.site(node).rack).ok();
+        let (rule, all_but_one) =
+            (self.sides[shard].rule(), QuorumRule::Counted { write: replicas.len() - 1 });
+        let gains_racks = self.notaries == Some(NOTARIES)
+            && replicas.iter().all(|&node| self.site(node).has_named_rack);
+        let by_rack = gains_racks.then(|| with(QuorumRule::ByRack)).flatten();
+        by_rack.or_else(|| with(rule)).or_else(|| with(all_but_one))
+    }
+
+    fn count_nodes(&self) -> Result<(), Refusal> {
+        let (holders, left) = (self.holders().count(), self.staying().count());
+        for shard in self.shards() {
+            let replicas = self.sides[shard].replicas().len();
+            if holders < replicas {
+                return Err(Refusal::TooFewHolders { needed: replicas, left: holders });
+            }
+            if left < replicas + self.notaries_for(shard) {
+                return Err(Refusal::TooFewNodes { replicas, left });
+            }
+        }
+        Ok(())
+    }
+}

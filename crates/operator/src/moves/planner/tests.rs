@@ -1,0 +1,243 @@
+use pawl_core::Membership;
+use pawl_trust::PlanArgs;
+use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
+
+use super::*;
+
+/// A placement that `pawl plan` made, and that the planner's routes then change.
+struct Cluster {
+    sites: Vec<Site>,
+    sides: Vec<Side>,
+}
+
+/// What a plan asked for.
+#[derive(Debug, Default, PartialEq)]
+struct Work {
+    moves: usize,
+    replicas: usize,
+    notaries: usize,
+}
+
+/// A letter names the node's rack, and a capital makes it a notary only. A dot names no rack.
+fn sites(racks: &str) -> Vec<Site> {
+    let site = |letter: char| Site {
+        rack: letter.to_ascii_lowercase() as RackId,
+        has_named_rack: letter != '.',
+        notary_only: letter.is_uppercase(),
+        tenure: Tenure::Staying,
+    };
+    racks.chars().map(site).collect()
+}
+
+impl Cluster {
+    fn planned(racks: &str, shards: usize, notaries: Option<usize>) -> Cluster {
+        let dir = tempfile::tempdir().unwrap();
+        let mut args = PlanArgs::loopback(dir.path(), racks.len(), shards, 7000);
+        args.racks = racks.chars().filter(|&it| it != '.').map(String::from).collect();
+        args.notaries = notaries;
+        let manifest = pawl_trust::plan(&args).unwrap().manifest;
+        let sides = manifest.memberships().iter().map(|it| it.side().clone()).collect();
+        Cluster { sites: sites(racks), sides }
+    }
+
+    fn grow(&mut self, racks: &str) -> Work {
+        self.sites.extend(sites(racks));
+        self.follow(Scope::Everything, None).unwrap()
+    }
+
+    fn retire(&mut self, nodes: impl IntoIterator<Item = usize>) -> Result<Work, Refusal> {
+        let before = self.sites.clone();
+        let nodes = Vec::from_iter(nodes);
+        nodes.iter().for_each(|&node| self.sites[node].tenure = Tenure::Leaving);
+        let work = self.follow(Scope::Leavers, None).inspect_err(|_| self.sites = before)?;
+        for node in nodes {
+            assert!(self.sides.iter().all(|side| !side.members().contains(&(node as NodeId))));
+            self.sites[node].tenure = Tenure::Retired;
+        }
+        Ok(work)
+    }
+
+    /// Makes every move of the plan, and checks that the core would allow it.
+    fn follow(&mut self, scope: Scope, notaries: Option<usize>) -> Result<Work, Refusal> {
+        let routes = plan(&Request { sites: &self.sites, sides: &self.sides, scope, notaries })?;
+        let mut work = Work::default();
+        for (side, route) in self.sides.iter_mut().zip(routes) {
+            for next in route {
+                Membership::of(0, side.clone(), None).unwrap().preparing_for(&next).unwrap();
+                for node in next.members().iter().filter(|it| !side.members().contains(it)) {
+                    let site = self.sites[usize::from(*node)];
+                    let is_replica = next.replicas().contains(node);
+                    assert!(site.tenure == Tenure::Staying && !(is_replica && site.notary_only));
+                    *(if is_replica { &mut work.replicas } else { &mut work.notaries }) += 1;
+                }
+                work.moves += 1;
+                *side = next;
+            }
+        }
+        Ok(work)
+    }
+
+    fn load(&self, node: usize, role: fn(&Side) -> &[NodeId]) -> usize {
+        self.sides.iter().filter(|side| role(side).contains(&(node as NodeId))).count()
+    }
+
+    /// Between the busiest and the least busy: in replicas, in notaries and in first replicas.
+    fn spreads(&self) -> [usize; 3] {
+        let roles: [fn(&Side) -> &[NodeId]; 3] =
+            [Side::replicas, Side::notaries, |side| &side.replicas()[..1]];
+        roles.map(|role| {
+            let nodes =
+                (0..self.sites.len()).filter(|&it| self.sites[it].tenure == Tenure::Staying);
+            let loads = nodes.map(|node| self.load(node, role));
+            loads.clone().max().unwrap() - loads.min().unwrap()
+        })
+    }
+
+    #[track_caller]
+    fn assert_even(&self) {
+        assert!(self.spreads().iter().all(|&spread| spread <= 1), "{:?}", self.spreads());
+    }
+
+    fn is_by_rack(&self) -> bool {
+        self.sides.iter().all(|side| side.rule() == QuorumRule::ByRack && outlasts_a_rack(side))
+    }
+}
+
+#[test]
+fn a_fresh_plan_needs_no_move() {
+    for racks in [".....", "..........", "aaabbbccc", "aabbccddee", "abcdefgh"] {
+        assert_eq!(Cluster::planned(racks, 40, None).grow(""), Work::default(), "{racks}");
+    }
+}
+
+#[test]
+fn doubling_moves_half_of_everything_and_no_more() {
+    for racks in ["aabbccddee", "..........", "aaaabbbbcccc"] {
+        let mut cluster = Cluster::planned(racks, 120, None);
+        let work = cluster.grow(racks);
+        cluster.assert_even();
+        // With no rack named, keeping the notaries apart may take a few more.
+        let most_notaries = if racks.contains('.') { 190 } else { 180 };
+        assert!(work.replicas == 300 && work.notaries <= most_notaries, "{racks}: {work:?}");
+        assert!(work.moves <= 120 && (racks.contains('.') || cluster.is_by_rack()));
+        assert_eq!(cluster.grow(""), Work::default());
+    }
+}
+
+#[test]
+fn from_ten_nodes_to_twenty_and_back_to_twelve() {
+    let mut cluster = Cluster::planned("abcabcabca", 200, None);
+    cluster.grow("bcabcabcab");
+    let held: usize = (12..20).map(|node| cluster.load(node, Side::replicas)).sum();
+    let work = cluster.retire(12..20).unwrap();
+    assert!(cluster.is_by_rack());
+    assert!(work.replicas <= held + held / 20, "{work:?} for {held}");
+    assert!(cluster.spreads().iter().all(|&spread| spread <= 2), "{:?}", cluster.spreads());
+}
+
+#[test]
+fn a_new_node_takes_over_what_a_leaver_held_and_nothing_else_moves() {
+    let mut cluster = Cluster::planned("aaabbbccc", 90, None);
+    cluster.sites.extend(sites("b"));
+    assert_eq!(cluster.retire([4]).unwrap(), Work { moves: 80, replicas: 50, notaries: 30 });
+    cluster.assert_even();
+    assert_eq!(cluster.load(9, Side::members), 80);
+}
+
+#[test]
+fn a_replica_that_must_become_a_notary_takes_two_moves() {
+    let racks = sites("aaabbbccc");
+    let rack = |node: NodeId| racks[usize::from(node)].rack;
+    let side = Side::new(&[0, 1, 3, 4, 6], &[2, 5, 7], QuorumRule::ByRack, rack).unwrap();
+    let mut cluster = Cluster { sites: racks.clone(), sides: vec![side] };
+    assert_eq!(cluster.retire([2]).unwrap(), Work { moves: 2, replicas: 1, notaries: 1 });
+    assert!(cluster.is_by_rack());
+}
+
+#[test]
+fn a_cluster_without_racks_or_notaries_can_be_given_both() {
+    let mut cluster = Cluster::planned(".....", 36, None);
+    cluster.sites = sites("aabbcabcc");
+    cluster.follow(Scope::Everything, Some(3)).unwrap();
+    assert!(cluster.is_by_rack());
+    // Two replicas in a rack of three leave no choice of notary, and no replica moves to make one.
+    assert!(matches!(cluster.spreads(), [0, ..=3, 0]), "{:?}", cluster.spreads());
+
+    cluster.follow(Scope::Everything, Some(0)).unwrap();
+    let is_counted = |side: &Side| side.rule() == QuorumRule::Counted { write: 4 };
+    assert!(cluster.sides.iter().all(|side| side.notaries().is_empty() && is_counted(side)));
+}
+
+#[test]
+fn notaries_keep_counted_quorums_unless_racks_are_named() {
+    let mut cluster = Cluster::planned("..........", 20, Some(0));
+    (0..).zip(&mut cluster.sites).for_each(|(host, site)| site.rack = host);
+    assert_eq!(cluster.follow(Scope::Everything, Some(3)).unwrap().replicas, 0);
+    assert!(cluster.sides.iter().all(|side| side.rule() == QuorumRule::Counted { write: 4 }));
+}
+
+#[test]
+fn renaming_racks_is_a_move_only_if_it_divides_the_nodes_anew() {
+    let mut cluster = Cluster::planned("aaabbbccc", 18, None);
+    cluster.sites = sites("zzzyyyxxx");
+    assert_eq!(cluster.grow(""), Work::default());
+    cluster.sites = sites("abcabcabc");
+    assert_eq!(cluster.grow("").moves.min(18), 18);
+    assert!(cluster.is_by_rack());
+}
+
+#[test]
+fn notary_only_nodes_take_the_notaries_and_no_replica() {
+    let mut cluster = Cluster::planned("aaabbbccc", 18, None);
+    assert_eq!(cluster.grow("XYZ"), Work { moves: 18, replicas: 0, notaries: 54 });
+}
+
+#[test]
+fn a_new_node_keeps_to_few_peers() {
+    let mut cluster = Cluster::planned(&".".repeat(40), 400, Some(0));
+    cluster.sites.extend(sites("."));
+    cluster.retire([7]).unwrap();
+    let mut peers: Vec<_> = (cluster.sides.iter().map(Side::members))
+        .filter(|members| members.contains(&40))
+        .flatten()
+        .collect();
+    peers.sort_unstable();
+    peers.dedup();
+    assert_eq!(peers.len(), 9);
+}
+
+#[test]
+fn what_cannot_work_is_refused() {
+    let refusal = |racks, nodes: &[usize]| {
+        Cluster::planned(racks, 2, None).retire(nodes.iter().copied()).unwrap_err()
+    };
+    assert_eq!(refusal(".....", &[0]), Refusal::TooFewHolders { needed: 5, left: 4 });
+    assert_eq!(refusal("aaabbbcc", &[0]), Refusal::TooFewNodes { replicas: 5, left: 7 });
+    assert_eq!(refusal("aaaabbbbcc", &[8, 9]), Refusal::TooFewRacks(vec![0, 1]));
+}
+
+#[test]
+fn any_series_of_changes_is_sound_and_outlasts_a_rack_where_a_plan_would() {
+    let mut rng = StdRng::seed_from_u64(14);
+    for _ in 0..25 {
+        let mut cluster = Cluster::planned("aaabbbccc", 12, None);
+        for _ in 0..6 {
+            let node = rng.random_range(0..cluster.sites.len());
+            if rng.random_bool(0.4) {
+                cluster.grow(["a", "b", "c", "d", "ab", "ccc"][rng.random_range(0..6)]);
+                assert_eq!(cluster.grow(""), Work::default());
+            } else if cluster.sites[node].tenure == Tenure::Staying {
+                let refusal = cluster.retire([node]).err();
+                assert!(!matches!(refusal, Some(Refusal::NoWay(_))));
+            }
+            let staying = cluster.sites.iter().filter(|site| site.tenure == Tenure::Staying);
+            let racks = String::from_iter(staying.map(|site| char::from(site.rack as u8)));
+            let could = Cluster::planned(&racks, 1, None).is_by_rack();
+            if could && !cluster.is_by_rack() {
+                cluster.grow("");
+            }
+            assert_eq!(cluster.is_by_rack(), could, "{racks}");
+        }
+    }
+}

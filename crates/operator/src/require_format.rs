@@ -1,0 +1,67 @@
+//! `pawl require-format`.
+
+use std::path::PathBuf;
+
+use anstream::println;
+use anyhow::ensure;
+use pawl_wire::FORMAT_VERSION;
+
+use crate::fleet::Fleet;
+use crate::revocation::{self, Confirmation};
+use crate::words;
+
+/// Shut out every build that speaks only older peer formats, once an upgrade is complete
+///
+/// Until then a host can start the older build again, with whatever flaws it has. This cannot be
+/// undone. It succeeds only once a write quorum of every shard has confirmed it. If it fails, run it
+/// again.
+#[derive(clap::Args)]
+pub struct Args {
+    /// The lowest peer format to allow, as `pawl --version` shows it [default: this program's]
+    #[arg(default_value_t = FORMAT_VERSION, hide_default_value = true)]
+    format: u32,
+    /// The operator's folder, from `pawl plan` or `pawl dev`
+    #[arg(long, default_value = pawl_trust::DEFAULT_DIR, value_name = "D")]
+    dir: PathBuf,
+}
+
+pub fn run(&Args { format, ref dir }: &Args) -> anyhow::Result<()> {
+    let mut fleet = Fleet::connect(dir)?;
+    let older = fleet.survey.present().filter(|(_, status)| status.format < format);
+    let older = Vec::from_iter(older.map(|(node, _)| node));
+    ensure!(
+        older.is_empty(),
+        "a build that does not speak peer format {format} still runs on {}: upgrade first. \
+         Nothing was changed",
+        words::list("node", older)
+    );
+    ensure!(format <= FORMAT_VERSION, "peer format {format} would shut out this program too");
+    if fleet.folder().manifest.lowest_peer_format != format {
+        let away = fleet.survey.shards_without_write_quorum(|it| fleet.survey.status(it).is_ok());
+        ensure!(
+            away.is_empty(),
+            "too few members of {} can be reached to see what they run. Nothing was changed",
+            words::list("shard", away)
+        );
+        fleet.change_manifest(|manifest| {
+            manifest.lowest_peer_format = format;
+            Ok(())
+        })?;
+    }
+
+    let folder = fleet.folder();
+    let Confirmation { unconfirmed_shards, unconfirmed_nodes } =
+        revocation::confirm(folder, |status| status.manifest_serial >= folder.manifest.serial)?;
+    let nodes = words::list("node", unconfirmed_nodes.iter().copied());
+    ensure!(
+        unconfirmed_shards.is_empty(),
+        "an older build may still be let in: no write quorum of {} confirmed the change.\n  \
+         Start or reconnect {nodes}, and run this again until it succeeds.",
+        words::list("shard", unconfirmed_shards)
+    );
+    println!("Builds that do not speak peer format {format} are shut out for good.");
+    if !unconfirmed_nodes.is_empty() {
+        println!("Not reached, and unable to return with an older build: {nodes}.");
+    }
+    Ok(())
+}

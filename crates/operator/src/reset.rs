@@ -1,0 +1,81 @@
+//! `pawl reset`.
+
+use std::ffi::OsString;
+use std::path::PathBuf;
+
+use anstream::println;
+use anyhow::{anyhow, ensure};
+use pawl_core::{Goal, MAX_KEY_BYTES, MAX_VALUE_BYTES, MAX_VERSION, Procedure, Record, Tag};
+
+use crate::drive::drive_procedures;
+use crate::fleet::Fleet;
+use crate::ledgers::Ledgers;
+use crate::{consent, words};
+
+/// Put a register back to a lower version, after a mistake has raised it too far
+///
+/// No client can do this, and a host cannot replay it. The register's whole shard refuses requests
+/// for the moment that it takes. It changes nothing until you agree.
+#[derive(clap::Args)]
+pub struct Args {
+    /// The register's name
+    key: OsString,
+    /// The value to put in force
+    #[arg(required_unless_present = "delete")]
+    value: Option<OsString>,
+    /// The version to put in force. With 0 the register is a plain one again
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u64).range(..=MAX_VERSION))]
+    version: u64,
+    /// Leave the register with no value
+    #[arg(long, conflicts_with = "value")]
+    delete: bool,
+    /// The operator's folder, from `pawl plan` or `pawl dev`
+    #[arg(long, default_value = pawl_trust::DEFAULT_DIR, value_name = "D")]
+    dir: PathBuf,
+    /// Agree without being asked. Without this or a terminal, it only reports
+    #[arg(long)]
+    yes: bool,
+}
+
+pub fn run(args: &Args) -> anyhow::Result<()> {
+    let (key, version) = (args.key.as_encoded_bytes(), args.version);
+    let value = args.value.as_ref().map(|value| value.as_encoded_bytes());
+    ensure!(key.len() <= MAX_KEY_BYTES, "a key has at most {MAX_KEY_BYTES} bytes");
+    let length = value.map(<[u8]>::len);
+    ensure!(length <= Some(MAX_VALUE_BYTES), "a value has at most {MAX_VALUE_BYTES} bytes");
+
+    let mut fleet = Fleet::connect(&args.dir)?;
+    let mut ledgers = Ledgers::lock(fleet.folder())?;
+    let shard = pawl_resp::shard_of(pawl_resp::slot(key), ledgers.shards().len());
+    let resume = words::command("resume", &args.dir);
+    ensure!(
+        ledgers.shards()[usize::from(shard)].stopped().is_none(),
+        "shard {shard} was stopped as planned: run `{resume}` first"
+    );
+    println!(
+        "The register {:?} will have {} and {}, whatever it has now.\n\
+         Clients that have seen a higher version will see it go back.\n\
+         All of shard {shard} will refuse requests for a moment.",
+        args.key,
+        if version == 0 { "no version".to_owned() } else { format!("version {version}") },
+        length.map_or("no value".to_owned(), |length| format!("a value of {length} bytes")),
+    );
+    if !consent::is_given(args.yes, "reset it")? {
+        return Ok(());
+    }
+
+    // The answer may have taken a while, and the first step acts on the survey as it stands.
+    fleet.poll();
+    let record = Record::new(key, Tag { version, ..Tag::NONE }, value);
+    let procedure = Procedure::reset(fleet.survey.membership(shard), shard, record);
+    drive_procedures(&mut fleet, &mut ledgers, Goal::Reset, [(shard, procedure)].into()).map_err(
+        |failure| {
+            anyhow!(
+                "{failure}\nThe reset may or may not have taken effect. If the shard is frozen, \
+                 `{resume}` puts it back into service."
+            )
+        },
+    )?;
+    println!("Reset: shard {shard} serves again.");
+    Ok(())
+}

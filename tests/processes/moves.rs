@@ -1,0 +1,298 @@
+//! `pawl add`, `rebalance` and `retire`, with a client that writes throughout.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fs;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::thread::{self, JoinHandle};
+
+use pawl_chaos::cluster::{Cluster, Disk, Plan, ReplicaStatus, ShardState, Status};
+use pawl_core::{MoveStage, QuorumRule};
+use pawl_trust::{ClientSettings, Manifest, OBSERVER, OperatorFolder};
+
+use crate::support::*;
+
+const KEYS: usize = 40;
+
+/// Rewrites every register with a higher version, over and over.
+struct Writer {
+    is_done: Arc<AtomicBool>,
+    thread: JoinHandle<usize>,
+}
+
+impl Writer {
+    /// A slow machine may refuse a request, so it is repeated. A wrong answer is never excused.
+    fn start(cluster: &Cluster, node: usize) -> Writer {
+        let (mut client, is_done) = (connect(cluster, node), Arc::<AtomicBool>::default());
+        let mut answer = move |command: String| {
+            let mut reply = String::new();
+            eventually(&command, || {
+                reply = ask(&mut client, &command);
+                !matches!(&*reply, "TRYAGAIN" | "UNCERTAIN")
+            });
+            reply
+        };
+        let should_stop = Arc::clone(&is_done);
+        let thread = thread::spawn(move || {
+            let mut version = 1;
+            while !should_stop.load(Relaxed) {
+                for key in 0..KEYS {
+                    assert_eq!(answer(format!("GET k{key}")), version.to_string());
+                    assert_eq!(answer(format!("PAWL.SET k{key} {0} {0}", version + 1)), "OK");
+                }
+                version += 1;
+            }
+            version
+        });
+        Writer { is_done, thread }
+    }
+
+    fn finish(self, cluster: &Cluster, reader: usize) {
+        self.is_done.store(true, Relaxed);
+        assert_holds(cluster, reader, self.thread.join().unwrap());
+    }
+}
+
+/// The registers named `still` are never written again, so only a copy can bring them along.
+fn launch_with_data(plan: &Plan) -> Cluster {
+    let cluster = Cluster::launch(plan).unwrap();
+    let mut client = connect(&cluster, 0);
+    for key in 0..KEYS {
+        heals(&mut client, &format!("PAWL.SET k{key} 1 1"), "OK");
+        heals(&mut client, &format!("PAWL.SET still{key} 1 {key}"), "OK");
+    }
+    cluster
+}
+
+fn assert_holds(cluster: &Cluster, reader: usize, version: usize) {
+    let mut client = connect(cluster, reader);
+    for key in 0..KEYS {
+        heals(&mut client, &format!("GET k{key}"), &version.to_string());
+        heals(&mut client, &format!("GET still{key}"), &key.to_string());
+    }
+}
+
+fn add_and_start(cluster: &mut Cluster, args: &[&str]) -> usize {
+    let node = cluster.add(args).unwrap();
+    start(cluster, &[node]);
+    node
+}
+
+fn manifest(cluster: &Cluster) -> Manifest {
+    Manifest::clone(&OperatorFolder::open(&cluster.dir()).unwrap().manifest)
+}
+
+fn stages(cluster: &Cluster) -> Vec<MoveStage> {
+    manifest(cluster).memberships().iter().filter_map(|it| Some(it.moving()?.0)).collect()
+}
+
+fn shares<'a>(members: impl Iterator<Item = &'a ReplicaStatus>) -> BTreeMap<usize, usize> {
+    let mut shares = BTreeMap::new();
+    members.for_each(|member| *shares.entry(member.node).or_default() += 1);
+    shares
+}
+
+fn whole(cluster: &Cluster) -> Status {
+    cluster.wait_for_status("every member to serve", Status::is_whole).unwrap()
+}
+
+/// Kills the command as soon as it has issued a manifest. Returns false if it ended by itself.
+fn kill_after_one_step(cluster: &Cluster, command: &str) -> bool {
+    let read = || fs::read(cluster.dir().join("manifest.json")).unwrap();
+    let (before, mut running) =
+        (read(), cluster.begin(&Vec::from_iter(command.split(' '))).unwrap());
+    eventually("a step", || read() != before || running.has_exited());
+    if read() == before {
+        running.finish().unwrap().success().unwrap();
+        return false;
+    }
+    true
+}
+
+/// Leaves one shard at this stage of its move, with no command running.
+fn move_until(cluster: &Cluster, stage: MoveStage) {
+    while stages(cluster) != [stage] {
+        let was_killed = kill_after_one_step(cluster, "rebalance --yes --at-once=1");
+        assert!(was_killed, "no move was caught at {stage:?}");
+    }
+}
+
+/// Five nodes that hold every shard, and a sixth that is due to receive most of them.
+fn launch_with_a_spare_node() -> Cluster {
+    let mut cluster = launch_with_data(&Plan { shards: 12, ..plan(&[]) });
+    add_and_start(&mut cluster, &[]);
+    cluster
+}
+
+#[test]
+fn a_cluster_grows_and_shrinks_while_it_is_written_to() {
+    let mut cluster = launch_with_data(&Plan { shards: 7, ..plan(&[]) });
+    let writer = Writer::start(&cluster, 2);
+    let added = [(); 2].map(|()| add_and_start(&mut cluster, &[]));
+    assert_says(&succeeds(&cluster, "rebalance --yes"), "10 new replicas");
+    assert_eq!(shares(whole(&cluster).replicas()), (0..7).map(|node| (node, 5)).collect());
+    assert_says(&succeeds(&cluster, "rebalance --yes"), "nothing to move");
+
+    assert_says(&succeeds(&cluster, "retire --node 0 --node 1 --yes"), "Retired for good");
+    assert_eq!(shares(whole(&cluster).replicas()), (2..7).map(|node| (node, 7)).collect());
+    [0, 1].iter().for_each(|&node| cluster.wait_for_exit(node).unwrap());
+    writer.finish(&cluster, added[0]);
+
+    let addresses = Vec::from_iter((2..7).map(|node| cluster.client_address(node).into()));
+    assert_eq!(ClientSettings::load(&cluster.dir()).unwrap().addresses, addresses);
+}
+
+#[test]
+fn a_dead_node_is_replaced_by_a_new_identity_and_cannot_come_back() {
+    let mut cluster = launch_with_data(&plan_with_notaries(&[]));
+    let (old_disk, dir) = (cluster.snapshot(3).unwrap(), cluster.node_dir(3));
+    let old_manifest = fs::read(dir.join("manifest.json")).unwrap();
+    cluster.kill(&[3]);
+    let writer = Writer::start(&cluster, 0);
+    let new = add_and_start(&mut cluster, &["--rack=b"]);
+    assert_says(&succeeds(&cluster, "retire --node 3 --yes"), "2 new replicas and 0 new notaries");
+    assert_eq!(shares(whole(&cluster).replicas()), [0, 1, 2, 4, new].map(|it| (it, 2)).into());
+    writer.finish(&cluster, new);
+    assert_says(&succeeds(&cluster, "retire --node 3 --yes"), "Retired for good");
+
+    fs::write(dir.join("manifest.json"), old_manifest).unwrap();
+    cluster.restart(3, &Disk::Old(old_disk)).unwrap();
+    eventually("the retired node to refuse a read, or to exit", || {
+        let reply = cluster.client(3).and_then(|mut client| client.call(&[b"GET", b"k0"]));
+        let said = format!("{reply:?}");
+        assert!(reply.is_err() || said.contains("Error"), "{said}");
+        reply.is_ok() || cluster.pid(3).is_none()
+    });
+}
+
+#[test]
+fn a_retirement_does_not_succeed_until_it_is_confirmed() {
+    let cluster = launch_with_a_spare_node();
+    succeeds(&cluster, "retire --node 0 --yes");
+    cluster.kill(&[1, 2]);
+    assert_says(
+        &fails(&cluster, "retire --node 0 --yes"),
+        "may still be able to bring back node 0",
+    );
+}
+
+#[test]
+fn the_command_can_be_killed_at_each_stage_and_run_again() {
+    let cluster = launch_with_a_spare_node();
+    let (writer, mut seen) = (Writer::start(&cluster, 1), BTreeSet::new());
+    while kill_after_one_step(&cluster, "retire --node 0 --yes --at-once=1") {
+        assert!(stages(&cluster).len() <= 1);
+        let shards = cluster.status().unwrap().shards;
+        let moves = shards.iter().filter_map(|shard| shard.more.get("move"));
+        for under_way in moves {
+            assert_eq!(
+                (&under_way["joining"][0]["node"], &under_way["leaving"][0]["node"]),
+                (&5.into(), &0.into())
+            );
+            seen.insert(under_way["stage"].as_str().unwrap().to_owned());
+        }
+    }
+    assert!(seen.iter().eq(["handover", "joint", "preparing"]), "{seen:?}");
+    assert!(manifest(&cluster).is_retired(0));
+    writer.finish(&cluster, 5);
+}
+
+#[test]
+fn a_move_is_shown_to_the_observer_and_can_be_called_off() {
+    let cluster = launch_with_a_spare_node();
+    move_until(&cluster, MoveStage::Joint);
+    let sides = |manifest: Manifest| {
+        Vec::from_iter(manifest.memberships().iter().map(|it| it.side().clone()))
+    };
+    let before = sides(manifest(&cluster));
+    // The command was killed before it told the nodes, from which the observer learns.
+    succeeds(&cluster, "status");
+    let observer = cluster.dir().join(OBSERVER);
+    let status = std::process::Command::new(PAWL).arg("status").arg("--dir").arg(observer).output();
+    let status = String::from_utf8(status.unwrap().stdout).unwrap();
+    assert_says(&status, "to node 5: writes go to both sides, and reads to the old");
+    assert_says(&status, &format!("They run release {}", env!("CARGO_PKG_VERSION")));
+
+    succeeds(&cluster, "rebalance --abandon --yes");
+    let folder = OperatorFolder::open(&cluster.dir()).unwrap();
+    let told = survey(&mut link_to(&folder, 5).unwrap());
+    assert_eq!(told.manifest_serial, folder.manifest.serial);
+    assert_eq!((stages(&cluster), sides(manifest(&cluster))), (vec![], before));
+    assert_holds(&cluster, 0, 1);
+}
+
+#[test]
+fn a_move_past_its_handover_is_finished_and_says_what_it_waits_for() {
+    let cluster = launch_with_a_spare_node();
+    move_until(&cluster, MoveStage::Handover);
+    cluster.kill(&[1, 2]);
+    let said = fails(&cluster, "rebalance --abandon --yes --wait=1");
+    assert_says(&said, "Past the handover");
+    assert_says(&said, "it must take writes again");
+    start(&cluster, &[1, 2]);
+    succeeds(&cluster, "rebalance --abandon --yes");
+    assert!(stages(&cluster).is_empty() && shares(whole(&cluster).replicas()).contains_key(&5));
+    assert_holds(&cluster, 5, 1);
+}
+
+#[test]
+fn a_stop_and_a_salvage_work_at_each_stage_of_a_move() {
+    let cluster = launch_with_a_spare_node();
+    let nodes = Vec::from_iter(cluster.nodes());
+    for stage in [MoveStage::Preparing, MoveStage::Joint, MoveStage::Handover] {
+        move_until(&cluster, stage);
+        stop_and_start(&cluster);
+        succeeds(&cluster, "resume");
+        whole(&cluster);
+        cluster.kill(&nodes);
+        start(&cluster, &nodes);
+        cluster
+            .wait_for_status("a halt", |it| it.shards_in(ShardState::Halted).len() == 12)
+            .unwrap();
+        succeeds(&cluster, "salvage --yes");
+        assert_holds(&cluster, 5, 1);
+    }
+    succeeds(&cluster, "rebalance --yes");
+    assert_eq!(shares(whole(&cluster).replicas()), (0..6).map(|node| (node, 10)).collect());
+    assert_holds(&cluster, 5, 1);
+}
+
+#[test]
+fn a_cluster_without_notaries_is_given_them_and_then_writes_without_a_rack() {
+    let mut cluster = launch_with_data(&Plan { shards: 3, ..plan(&[]) });
+    let writer = Writer::start(&cluster, 4);
+    for _ in 0..3 {
+        add_and_start(&mut cluster, &["--notary"]);
+    }
+    assert!(kill_after_one_step(&cluster, "rebalance --notaries=3 --racks=a,a,b,b,c,x,y,z --yes"));
+    succeeds(&cluster, "rebalance --yes");
+    for shard in manifest(&cluster).memberships() {
+        assert_eq!((shard.rule(), shard.notaries().len()), (QuorumRule::ByRack, 3));
+    }
+    whole(&cluster);
+    writer.finish(&cluster, 4);
+    cluster.kill(&[0, 1]);
+    heals(&mut connect(&cluster, 4), "PAWL.SET rotated 2 new", "OK");
+}
+
+#[test]
+fn what_is_refused_or_only_shown_changes_nothing() {
+    let mut cluster = Cluster::launch(&plan(&[])).unwrap();
+    let (mut client, value) = (connect(&cluster, 0), "v".repeat(4000));
+    (0..300).for_each(|key| heals(&mut client, &format!("PAWL.SET k{key} 1 {value}"), "OK"));
+    assert_says(&fails(&cluster, "retire --node 0 --yes"), "only 4 that can hold one");
+    cluster.set_node_args(&["--workers=2", "--max-memory=1"]);
+    add_and_start(&mut cluster, &[]);
+
+    let before = manifest(&cluster);
+    assert_says(&fails(&cluster, "retire --node 0 --yes"), "no room on node 5");
+    assert_says(&fails(&cluster, "retire --node 6 --yes"), "there is no node 6");
+    assert_says(
+        &fails(&cluster, "rebalance --notaries=3 --racks=a,b,c,a,b,c --yes"),
+        "add nodes first",
+    );
+    assert_says(&fails(&cluster, "rebalance --racks=a,b --yes"), "each of nodes 0-5");
+    assert_says(&succeeds(&cluster, "retire --node 5"), "Nothing was changed");
+    assert_says(&succeeds(&cluster, "rebalance --abandon --yes"), "No move is under way");
+    assert_eq!(manifest(&cluster), before);
+}

@@ -1,0 +1,72 @@
+//! `pawl reset`, the way back from a version that is too high.
+
+use pawl_chaos::cluster::{Cluster, Plan};
+use pawl_core::{Action, Order, Record, Tag};
+use pawl_trust::OperatorFolder;
+use pawl_wire::{Frame, Orders};
+
+use crate::support::*;
+
+const FREEZE: &str = "PAWL.SET key 9223372036854775807 mistake";
+
+#[test]
+fn a_frozen_register_goes_back_and_the_others_are_untouched() {
+    let cluster = launch_with_notaries();
+    let mut client = connect(&cluster, 0);
+    heals(&mut client, FREEZE, "OK");
+    heals(&mut client, "PAWL.SET {key}:other 9 kept", "OK");
+    assert_says(&succeeds(&cluster, "reset key right --version=7"), "Nothing was changed");
+    assert_eq!(ask(&mut client, "PAWL.SET key 8 next"), "STALE");
+
+    succeeds(&cluster, "reset key right --version=7 --yes");
+    heals(&mut client, "GET key", "right");
+    heals(&mut client, "PAWL.SET key 6 old", "STALE");
+    heals(&mut client, "PAWL.SET key 8 next", "OK");
+
+    succeeds(&cluster, "reset key --delete --version=0 --yes");
+    heals(&mut client, "GET key", "nil");
+    heals(&mut client, "SET key plain", "OK");
+    heals(&mut client, "PAWL.SET {key}:other 8 old", "STALE");
+    stop_and_start(&cluster);
+    succeeds(&cluster, "resume");
+    heals(&mut connect(&cluster, 0), "GET key", "plain");
+    heals(&mut connect(&cluster, 0), "GET {key}:other", "kept");
+}
+
+#[test]
+fn a_replayed_reset_does_nothing() {
+    let cluster = Cluster::launch(&Plan { shards: 1, ..plan(&[]) }).unwrap();
+    let (mut client, folder) =
+        (connect(&cluster, 0), OperatorFolder::open(&cluster.dir()).unwrap());
+    heals(&mut client, FREEZE, "OK");
+    succeeds(&cluster, "reset key right --version=7 --yes");
+    cluster.wait_until_whole().unwrap();
+
+    // The orders that the command signed, made again from what they left in the reports.
+    let orders = ALL.map(|node| {
+        let report = survey(&mut link_to(&folder, node as u16).unwrap()).reports[0];
+        let ballot = report.standing.serving_epoch().unwrap();
+        let tag = Tag { epoch: ballot, version: 7, counter: 0, writer: ballot.into() };
+        let reset = Some(Record::new(b"key", tag, Some(b"right")));
+        let actions = [
+            Action::Fence { abandoned: Vec::new() },
+            Action::Gather { sources: vec![0, 1, 2, 3, 4], lift_below: None, reset },
+            Action::Vouch { digest: report.digest },
+        ];
+        actions.map(|action| Order { shard: 0, incarnation: report.incarnation, ballot, action })
+    });
+    heals(&mut client, "PAWL.SET key 8 next", "OK");
+    let mut replay = || {
+        for (step, node) in (0..3).flat_map(|step| ALL.map(|node| (step, node))) {
+            let orders = Orders { replicas: vec![orders[node][step].clone()], exit: None };
+            let mut link = link_to(&folder, node as u16).unwrap();
+            link.send(&Frame::Orders(Box::new(folder.sign(orders)))).unwrap();
+            assert!(survey(&mut link).reports[0].standing.serving_epoch().is_some());
+        }
+        heals(&mut client, "GET key", "next");
+    };
+    replay();
+    cluster.restart(4, &pawl_chaos::cluster::Disk::Empty).unwrap();
+    cluster.wait_until_whole().unwrap();
+    replay();
+}

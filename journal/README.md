@@ -11,6 +11,7 @@ A page tells what was known when it was written. [The documents](../docs) tell w
 - [Writes that an outage catches](caught-writes.md): why hot registers blocked, and the two rules that free most of them.
 - [Epochs](epochs.md): one procedure for init, stop, resume and salvage.
 - [Quorums by rack, and notaries](notaries.md): writing through a rack outage, and healing when every replica restarts.
+- [Moves and resets](moves.md): where they depart from the design, and the seven faults that a hostile reading found.
 
 ## The server
 

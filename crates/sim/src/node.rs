@@ -13,6 +13,14 @@ use crate::disk::Disk;
 /// Messages that a node has sent, each with its destination.
 pub type Sent = Vec<(NodeId, Message)>;
 
+/// What a read of one register would find at a member.
+#[derive(Debug)]
+pub struct View {
+    pub epoch: Epoch,
+    pub membership: MembershipNumber,
+    pub exposed: Tag,
+}
+
 #[derive(Clone, Hash)]
 pub struct Node {
     id: NodeId,
@@ -93,15 +101,15 @@ impl Node {
         Some(self.replicas[usize::from(shard)].as_ref()?.report(&self.disk))
     }
 
-    /// The epoch, the membership and the highest exposed tag that a read would find here.
-    pub fn exposed(&mut self, shard: ShardId, key: &Key) -> Option<(Epoch, MembershipNumber, Tag)> {
+    /// `None` unless it serves.
+    pub fn view(&mut self, shard: ShardId, key: &Key) -> Option<View> {
         let replica = self.replicas[usize::from(shard)].as_mut()?;
         let membership = replica.report(&self.disk).membership;
         let request = Request::Read { key: key.clone(), have: Tag::MAX };
         let read = Message::Request { round: RoundId::default(), shard, membership, request };
         match replica.receive(self.id, read, &self.disk)?.message {
             Message::Reply { reply: Ok((epoch, Answer::Read(reading))), .. } => {
-                Some((epoch, membership, reading.exposed.highest()))
+                Some(View { epoch, membership, exposed: reading.exposed.highest() })
             }
             _ => None,
         }

@@ -23,7 +23,7 @@ impl World {
             let machine = self.machine(id);
             (machine.paused_until, machine.stalled_until, machine.full_until) = (0, 0, 0);
             machine.deaf_until.fill(0);
-            machine.lags_until = 0;
+            (machine.lags_until, machine.unflushed_until) = (0, 0);
             self.start(id);
         }
         // As any of the operator's commands does, even one that only looks.

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use pawl_core::{Entry, Message, Micros, NodeId, Report, Settings, Standing};
+use pawl_core::{Action, Entry, Message, Micros, NodeId, Report, Settings, Standing};
 
 use super::agenda::{Event, Stimulus, Timer};
 use super::direct::Watch;
@@ -28,6 +28,8 @@ pub struct Machine {
     pub clock_offset: Micros,
     pub paused_until: Micros,
     pub stalled_until: Micros,
+    /// As a stall, except that the log takes entries as usual.
+    pub unflushed_until: Micros,
     pub full_until: Micros,
     /// For each sender, until when nothing from it arrives.
     pub deaf_until: Vec<Micros>,
@@ -54,6 +56,7 @@ impl Machine {
             clock_offset: SANE_CLOCK,
             paused_until: 0,
             stalled_until: 0,
+            unflushed_until: 0,
             full_until: 0,
             deaf_until: vec![0; plan.nodes],
             peers: vec![Vec::new(); plan.shards],
@@ -84,7 +87,7 @@ impl World {
         if !self.is_calm && machine.manifest > 0 && self.dice.chance(self.plan.old_manifest) {
             // The nearest are the likeliest to find company.
             machine.manifest -= 1 + self.dice.below(machine.manifest.min(4));
-            machine.lags_until = self.agenda.now() + self.dice.span(SECOND);
+            machine.lags_until = self.agenda.now() + self.dice.pick(&[0, SECOND / 10, 3 * SECOND]);
             // If it is a newcomer again, it will clear its disk.
             is_false = true;
             self.coverage.hit(Mark::OldManifest);
@@ -158,6 +161,11 @@ impl World {
             }
             Stimulus::Order(order) => {
                 self.trace(format_args!("operator -> {id} {order:x?}"));
+                if matches!(order.action, Action::Copy { .. })
+                    && self.misfortune(self.plan.sabotage / 2.0)
+                {
+                    self.machine(id).unflushed_until = now + self.dice.span(SECOND);
+                }
                 self.machine(id).node.obey(&order, clock);
                 self.poll(id, &mut out);
                 self.ambush(id, 0.3);
@@ -183,7 +191,7 @@ impl World {
         }
         let machine = self.machine(id);
         if machine.node.disk.unflushed() > 0 && !std::mem::replace(&mut machine.is_flushing, true) {
-            let delay = machine.stalled_until.saturating_sub(now);
+            let delay = machine.stalled_until.max(machine.unflushed_until).saturating_sub(now);
             let delay = delay + self.dice.span(self.plan.flush_time);
             self.set_timer(id, delay, Timer::Flush);
         }

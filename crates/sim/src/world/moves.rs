@@ -2,7 +2,10 @@
 
 use std::sync::Arc;
 
-use pawl_core::{Membership, MoveStep, Mover, NodeId, Report, Settings, ShardId};
+use pawl_core::{
+    Action, Membership, Message, MoveStage, MoveStep, Mover, NodeId, Report, Request, Settings,
+    ShardId,
+};
 
 use super::agenda::{Event, Stimulus};
 use super::calm::PROMISE;
@@ -10,7 +13,7 @@ use super::operator::Command;
 use super::plan::Layout;
 use super::{MILLISECOND, SECOND, World};
 use crate::Mark;
-use crate::node::Sent;
+use crate::node::{Sent, View};
 
 impl World {
     /// The manifest that a node has in force.
@@ -45,6 +48,17 @@ impl World {
         let membership = self.membership(shard).clone();
         let step = mover.step(&mut self.desk(shard).ledger, &membership, reports);
         self.trace(format_args!("move of shard {shard}: {step:x?}"));
+        let is_complete = match &step {
+            MoveStep::Send(orders) => {
+                orders.iter().any(|it| matches!(it.1.action, Action::Copy { .. }))
+            }
+            MoveStep::Issue(next) => next.moving().is_none(),
+            MoveStep::Done => false,
+        };
+        if is_complete {
+            self.desk(shard).complete = membership.number();
+            self.assert_no_quorum_is_stale(shard);
+        }
         match step {
             MoveStep::Send(orders) => self.send_orders(shard, orders, Command::Move(mover)),
             MoveStep::Issue(next) => {
@@ -87,31 +101,40 @@ impl World {
         self.ambush(id, 1.0);
     }
 
-    /// Finds a stale read without waiting for a client to be so unlucky. The host could give any
-    /// manifest to the members that have an older one, and then lead a reader to just those.
+    pub fn is_sabotaged(&mut self, to: NodeId, message: &Message) -> bool {
+        let is_target = match *message {
+            Message::Settle { shard, .. } => self.membership(shard).moving().is_some(),
+            Message::Request { shard, membership, request: Request::Store { .. }, .. } => {
+                let mut issued = self.manifests.iter().map(|it| it.membership(shard));
+                let named = issued.find(|it| it.number() == membership).expect("it was issued");
+                matches!(named.moving(), Some((MoveStage::Preparing, _)))
+                    && !named.side().members().contains(&to)
+            }
+            _ => false,
+        };
+        is_target && self.misfortune(self.plan.sabotage)
+    }
+
+    /// Finds a stale read without waiting for a client to be so unlucky.
     pub fn assert_no_quorum_is_stale(&mut self, shard: ShardId) {
         if self.membership(shard).number() == 0 {
             return;
         }
+        let last_complete = self.desk(shard).complete;
         for (key, complete) in self.oracle.complete_tags(shard) {
             let running = (0..).zip(&mut self.machines).filter(|(_, machine)| machine.is_on);
-            let stale: Vec<_> = running
-                .filter_map(|(id, machine)| Some((id, machine.node.exposed(shard, &key)?)))
-                .filter(|&(_, (_, _, exposed))| exposed < complete)
-                .map(|(id, (epoch, number, _))| (id, epoch, number))
-                .collect();
-            for membership in self.manifests.iter().map(|it| it.membership(shard)) {
-                for &(_, epoch, _) in &stale {
-                    let has = |id| {
-                        stale
-                            .iter()
-                            .any(|it| (it.0, it.1) == (id, epoch) && it.2 <= membership.number())
-                    };
-                    assert!(
-                        !membership.is_read_quorum(has),
-                        "a read quorum misses {complete:x?}: {stale:?} under {membership:?}"
-                    );
-                }
+            let mut views: Vec<_> =
+                running.filter_map(|(id, it)| Some((id, it.node.view(shard, &key)?))).collect();
+            let issued = || self.manifests.iter().map(|it| it.membership(shard));
+            for membership in issued().filter(|it| it.number() < last_complete) {
+                assert!(!could_read(membership, &views), "{membership:?} lives on: {views:x?}");
+            }
+            views.retain(|(_, view)| view.exposed < complete);
+            for membership in issued() {
+                assert!(
+                    !could_read(membership, &views),
+                    "{membership:?} misses {complete:x?}: {views:x?}"
+                );
             }
         }
     }
@@ -150,4 +173,14 @@ impl World {
         let report = self.machine(id).node.report(shard);
         self.old_reports[usize::from(shard)].extend(report.map(|report| (id, report)));
     }
+}
+
+/// The host could give this membership to the members that have an older one, and then lead a reader
+/// to just those.
+fn could_read(membership: &Membership, views: &[(NodeId, View)]) -> bool {
+    views.iter().any(|&(_, View { epoch, .. })| {
+        let would_answer =
+            |view: &View| view.epoch == epoch && view.membership <= membership.number();
+        membership.is_read_quorum(|id| views.iter().any(|it| it.0 == id && would_answer(&it.1)))
+    })
 }

@@ -19,7 +19,9 @@ impl World {
         let manifest = if self.plan.gossips { self.machine(from).manifest } else { 0 };
         for (to, message) in out {
             self.observe(from, to, &message);
-            if self.agenda.now() < self.machine(to).deaf_until[usize::from(from)] {
+            if self.agenda.now() < self.machine(to).deaf_until[usize::from(from)]
+                || self.is_sabotaged(to, &message)
+            {
                 continue;
             }
             if !self.machine(to).is_on && self.dice.chance(0.5) {

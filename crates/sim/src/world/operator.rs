@@ -1,8 +1,8 @@
 //! The operator, who keeps the ledger faithfully but may give any command and walk away from it.
 
 use pawl_core::{
-    Action, Goal, Ledger, Micros, Mover, NodeId, Obstacle, Order, Procedure, Report, ShardId,
-    ShardState, Step,
+    Action, Goal, Ledger, MembershipNumber, Micros, Mover, NodeId, Obstacle, Order, Procedure,
+    Report, ShardId, ShardState, Step,
 };
 
 use super::agenda::{Event, Stimulus};
@@ -23,6 +23,8 @@ pub struct Operator {
 pub struct Desk {
     pub ledger: Ledger,
     pub running: Option<Command>,
+    /// The last membership that a move has taken to be complete.
+    pub complete: MembershipNumber,
     /// A resume was not enough.
     needs_salvage: bool,
     /// The last gathering that was ordered, and whether enough true disks took part in it.

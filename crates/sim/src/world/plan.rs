@@ -53,6 +53,9 @@ pub struct Plan {
     pub gossips: bool,
     /// The chance that a node is kept from each new manifest for a while.
     pub lag: f64,
+    /// The chance that the host leaves something for a move's copy to do: it drops a settle or a
+    /// newcomer's store, or holds up a copier's flush.
+    pub sabotage: f64,
     /// The chance that a start is with an old manifest.
     pub old_manifest: f64,
     /// The chance that the operator gives up on a command at any one step.
@@ -100,8 +103,10 @@ impl Plan {
         let layout = Layout::draw(dice);
         let calm_at = dice.pick(&[1, 2, 4, 12]) * SECOND;
         let mut faults = vec![Fault::Restart];
-        faults.extend(Fault::ALL.into_iter().filter(|_| dice.chance(0.5)));
         let has_moves = dice.chance(0.4);
+        // A move takes many steps, and makes none of them while its shard is halted.
+        let share = if has_moves { dice.pick(&[0.1, 0.5]) } else { 0.5 };
+        faults.extend(Fault::ALL.into_iter().filter(|_| dice.chance(share)));
         faults.extend(vec![Fault::Move; if has_moves { 1 + faults.len() / 2 } else { 0 }]);
         let spare_nodes = dice.pick(if has_moves { &[1, 3, 5, 8] } else { &[0, 0, 1, 2] });
         Plan {
@@ -109,6 +114,7 @@ impl Plan {
             nodes: layout.racks.len() + layout.notaries + spare_nodes,
             gossips: dice.chance(0.7),
             lag: dice.pick(&[0.0, 0.15, 0.4]),
+            sabotage: dice.pick(&[0.0, 0.9]),
             old_manifest: dice.pick(&[0.0, 0.3, 0.9]),
             shards: dice.pick(&[1, 1, 1, 2, 3]),
             keys: dice.pick(&[1, 2, 3, 6, 12]),
@@ -118,7 +124,7 @@ impl Plan {
             request_gap: calm_at / dice.pick(&[4, 8, 16]),
             versioned: dice.pick(&[0.0, 0.1, 0.9]),
             faults,
-            fault_gap: calm_at / dice.pick(&[1, 2, 8]),
+            fault_gap: calm_at / dice.pick(if has_moves { &[2, 8, 16] } else { &[1, 2, 8] }),
             downtime: dice.pick(&[1, 20, 1000]) * MILLISECOND,
             spares_witnesses: dice.chance(0.5),
             spares_notaries: dice.chance(0.3),

@@ -91,6 +91,10 @@ impl Readings {
         self.epoch
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.heard.is_empty()
+    }
+
     /// Whether a reply from this node counts.
     pub fn includes(&self, node: NodeId) -> bool {
         self.of(node).is_some()
@@ -109,8 +113,16 @@ impl Readings {
     /// No record that was complete when the read began is above this. Every read quorum includes
     /// a member that confirmed it, so the most favourable one will do.
     pub(crate) fn floor(&self, membership: &Membership) -> Option<Tag> {
-        let mut ceilings: SmallVec<[(Tag, NodeId); 4]> =
-            self.heard.iter().map(|heard| (self.ceiling(heard.exposed), heard.node)).collect();
+        let ceilings = self.heard.iter().map(|heard| (self.ceiling(heard.exposed), heard.node));
+        if !membership.is_read_quorum(|node| self.includes(node)) {
+            return None;
+        }
+        // Nearly always they agree, and then it makes no difference which quorum is taken.
+        let (first, _) = ceilings.clone().next()?;
+        if ceilings.clone().all(|(ceiling, _)| ceiling == first) {
+            return Some(first);
+        }
+        let mut ceilings: SmallVec<[_; 8]> = ceilings.collect();
         ceilings.sort_unstable();
         let is_quorum = |&last: &usize| {
             membership.is_read_quorum(|node| ceilings[..=last].iter().any(|it| it.1 == node))

@@ -19,7 +19,7 @@ impl Voters {
     }
 
     pub fn contains(&self, node: NodeId) -> bool {
-        self.0.contains(&node)
+        self.iter().any(|other| other == node)
     }
 
     pub fn iter(&self) -> impl Iterator<Item = NodeId> {

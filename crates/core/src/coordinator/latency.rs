@@ -15,11 +15,18 @@ const REFUSAL_MEMORY: Micros = 150_000;
 const READY_FOR: Micros = 1_000_000;
 /// A peer is as good as the fastest if it is within half as much again, plus this.
 const TOLERANCE: Micros = 300;
+/// How long a shard's reads go the same way, if nothing is seen to be wrong with it.
+const ROUTE_LIFE: Micros = 20_000;
 const SHORTEST_HEDGE: Micros = 1_000;
 const LONGEST_HEDGE: Micros = 50_000;
 
+/// Whom a read asks, last first, each with whether its reply is needed.
+pub(super) type Route = SmallVec<[(NodeId, bool); 4]>;
+
 #[derive(Clone)]
 pub(super) struct Latencies {
+    /// For each shard, the way that its last read went, and when that was chosen.
+    routes: Vec<Option<(Route, Micros)>>,
     peers: Vec<Peer>,
     /// For each shard, the members that have said anything of their part in it.
     seats: Vec<Vec<(NodeId, Seat)>>,
@@ -65,12 +72,13 @@ impl Peer {
 impl Latencies {
     pub fn new(settings: &Settings) -> Latencies {
         let seats = vec![Vec::new(); settings.memberships.len()];
-        let mut latencies = Latencies { peers: Vec::new(), seats };
-        latencies.make_room_for(settings);
+        let mut latencies = Latencies { routes: Vec::new(), peers: Vec::new(), seats };
+        latencies.on_new_memberships(settings);
         latencies
     }
 
-    pub fn make_room_for(&mut self, settings: &Settings) {
+    pub fn on_new_memberships(&mut self, settings: &Settings) {
+        self.routes = vec![None; settings.memberships.len()];
         let members = settings.memberships.iter().flat_map(Membership::members);
         let nodes = members.max().map_or(0, |&last| usize::from(last) + 1);
         self.peers.resize(nodes.max(self.peers.len()), Peer::default());
@@ -150,6 +158,21 @@ impl Latencies {
         ranked.extend(notaries.map(|(estimate, node)| (estimate.max(SILENCE - 1), node)));
         ranked.sort_by_key(|&(estimate, _)| estimate);
         ranked.into_iter().map(|(_, node)| node).collect()
+    }
+
+    /// Choosing a route takes longer than all the rest of a read, so one without probes is kept.
+    pub fn remember_route(&mut self, shard: ShardId, route: &Route, now: Micros) {
+        let is_plain = route.iter().all(|&(_, is_needed)| is_needed);
+        self.routes[usize::from(shard)] = is_plain.then(|| (route.clone(), now));
+    }
+
+    /// `None` if it is old, or one of its members is overdue, silent or refusing.
+    pub fn usual_route(&self, shard: ShardId, now: Micros) -> Option<Route> {
+        let (route, chosen_at) = self.routes[usize::from(shard)].as_ref()?;
+        let is_well = |&(node, _): &(NodeId, bool)| {
+            self.estimate(shard, node, now) == self.peers[usize::from(node)].smoothed
+        };
+        (now.abs_diff(*chosen_at) < ROUTE_LIFE && route.iter().all(is_well)).then(|| route.clone())
     }
 
     pub fn is_due_for_probe(&self, node: NodeId, now: Micros) -> bool {

@@ -178,7 +178,7 @@ impl Coordinator {
     /// quorum is of one membership. A record that is being finished keeps its tag.
     pub fn adopt(&mut self, settings: &Arc<Settings>, now: Micros, out: &mut dyn Outbox) {
         let before = std::mem::replace(&mut self.settings, Arc::clone(settings));
-        self.shared.latencies.make_room_for(settings);
+        self.shared.latencies.on_new_memberships(settings);
         for slot in self.tasks.iter().map(|(slot, _)| slot).collect::<Vec<_>>() {
             let task = &mut self.tasks[slot];
             if settings.membership(task.shard).number() != before.membership(task.shard).number() {

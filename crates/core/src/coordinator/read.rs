@@ -6,6 +6,7 @@
 use smallvec::SmallVec;
 
 use super::finish::Finish;
+use super::latency::Route;
 use super::round::{Context, Reply};
 use crate::voters::Voters;
 use crate::{
@@ -26,6 +27,8 @@ pub(super) struct Read {
     asked: Voters,
     /// Those asked that the read is counting on: they have given a useful reply, or may yet.
     hopeful: Voters,
+    /// Those to ask once this node's own replica has answered, last first.
+    planned: Route,
     /// Replies still to come before it is worth asking again.
     outstanding: u8,
     repeats: u8,
@@ -42,13 +45,18 @@ impl Read {
             readings: Readings::default(),
             asked: Voters::default(),
             hopeful: Voters::default(),
+            planned: Route::new(),
             outstanding: 0,
             repeats: 0,
             timeouts: 0,
             hedged: false,
             finish: None,
         };
-        read.recruit(context);
+        match context.shared.latencies.usual_route(context.shard, context.now) {
+            Some(route) => read.planned = route,
+            None => read.plan(context),
+        }
+        read.ask_planned(context);
         read
     }
 
@@ -140,30 +148,43 @@ impl Read {
         if self.readings.includes(reply.from) {
             self.hopeful.insert(reply.from);
         } else {
+            self.planned.clear();
             self.hopeful.remove(reply.from);
         }
     }
 
     /// Asks more members, the best first, until those that may be expected to reply are enough.
     fn recruit(&mut self, context: &mut Context) {
-        let (membership, me) = (context.membership, context.shared.node);
-        if membership.can_read(|node| self.hopeful.contains(node)) {
-            return;
+        if self.planned.is_empty()
+            && !context.membership.can_read(|node| self.hopeful.contains(node))
+        {
+            self.plan(context);
         }
-        let mut ranked = context.shared.latencies.rank(context.shard, membership, me, context.now);
+        self.ask_planned(context);
+    }
+
+    /// A replica that reads have long passed over is asked as well, only to time it again.
+    fn plan(&mut self, context: &mut Context) {
+        let (membership, latencies) = (context.membership, &context.shared.latencies);
+        let mut ranked =
+            latencies.rank(context.shard, membership, context.shared.node, context.now);
         ranked.retain(|node| !self.asked.contains(*node));
         let needed = self.choose(&ranked, context);
+        let is_probed =
+            |node| membership.is_replica(node) && latencies.is_due_for_probe(node, context.now);
+        let steps = ranked.into_iter().rev().map(|node| (node, needed.contains(&node)));
+        self.planned = steps.filter(|&(node, is_needed)| is_needed || is_probed(node)).collect();
+        if self.asked.is_empty() {
+            context.shared.latencies.remember_route(context.shard, &self.planned, context.now);
+        }
+    }
+
+    fn ask_planned(&mut self, context: &mut Context) {
         let mut hedge = 0;
-        for node in ranked {
-            let is_needed = needed.contains(&node);
-            let is_probe = membership.is_replica(node)
-                && context.shared.latencies.is_due_for_probe(node, context.now);
-            if !(is_needed || is_probe) {
-                continue;
-            }
+        while let Some((node, is_needed)) = self.planned.pop() {
             // One copy of the value is enough: if it is on its way, the others send tags alone.
-            let is_coming = !self.has_heard_a_replica(context)
-                && membership.replicas().iter().any(|&other| self.hopeful.contains(other));
+            let is_coming = self.readings.is_empty()
+                && self.hopeful.iter().any(|other| context.membership.is_replica(other));
             self.ask(node, if is_coming { Tag::MAX } else { self.readings.settled_tag() }, context);
             if is_needed {
                 self.hopeful.insert(node);
@@ -172,7 +193,7 @@ impl Read {
                 self.outstanding -= 1;
             }
             // Our own replica answers at once, and then the others need send only what is newer.
-            if node == me && is_needed {
+            if node == context.shared.node && is_needed {
                 break;
             }
         }

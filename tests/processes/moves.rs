@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::thread::{self, JoinHandle};
 
-use pawl_chaos::cluster::{Cluster, Disk, Plan, ReplicaStatus, ShardState, Status};
+use pawl_chaos::cluster::{Answer, Cluster, Disk, Plan, ReplicaStatus, ShardState, Status};
 use pawl_core::{MoveStage, QuorumRule};
 use pawl_trust::{ClientSettings, Manifest, OBSERVER, OperatorFolder};
 
@@ -157,12 +157,13 @@ fn a_dead_node_is_replaced_by_a_new_identity_and_cannot_come_back() {
 
     fs::write(dir.join("manifest.json"), old_manifest).unwrap();
     cluster.restart(3, &Disk::Old(old_disk)).unwrap();
-    eventually("the retired node to refuse a read, or to exit", || {
-        let reply = cluster.client(3).and_then(|mut client| client.call(&[b"GET", b"k0"]));
-        let said = format!("{reply:?}");
-        assert!(reply.is_err() || said.contains("Error"), "{said}");
-        reply.is_ok() || cluster.pid(3).is_none()
+    eventually("the old node to listen, or to exit", || {
+        cluster.client(3).is_ok() || cluster.pid(3).is_none()
     });
+    for _ in 0..5 {
+        let reply = cluster.client(3).and_then(|mut client| client.call(&[b"GET", b"k0"]));
+        assert!(matches!(reply, Err(_) | Ok(Answer::Error(_))), "{reply:?}");
+    }
 }
 
 #[test]

@@ -45,7 +45,8 @@ pub fn run(
     let (mut advanced_at, mut printed_at, mut printed) = (began, began, String::new());
     while !moves.routes.is_empty() {
         let (orders, mut next) = moves.step(fleet, ledgers)?;
-        next.extend(moves.begin_more(fleet, pace.at_once)?);
+        let room = pace.at_once.saturating_sub(moves.still_moving(fleet, &next));
+        next.extend(moves.begin_more(fleet, room)?);
         if !next.is_empty() {
             advanced_at = Instant::now();
         }
@@ -120,15 +121,25 @@ impl Moves {
         Ok((orders, next))
     }
 
+    /// Counts no shard whose last membership is being issued, so that the same manifest can begin
+    /// the next move.
+    fn still_moving(&self, fleet: &Fleet, next: &[(ShardId, Membership)]) -> usize {
+        let latest = |shard| match next.iter().find(|it| it.0 == shard) {
+            Some((_, membership)) => membership,
+            None => fleet.survey.membership(shard),
+        };
+        self.running.keys().filter(|&&shard| latest(shard).moving().is_some()).count()
+    }
+
     /// A shard that could not get far is passed over, so that it holds up no other.
     fn begin_more(
         &mut self,
         fleet: &Fleet,
-        at_once: usize,
+        room: usize,
     ) -> anyhow::Result<Vec<(ShardId, Membership)>> {
         let mut begun = Vec::new();
         for (&shard, route) in &mut self.routes {
-            if self.running.len() < at_once
+            if begun.len() < room
                 && !self.running.contains_key(&shard)
                 && waiting::to_begin(&fleet.survey, shard, &route[0]).is_none()
                 && let Some(side) = route.pop_front()

@@ -300,6 +300,7 @@ fn a_build_below_the_lowest_format_exits_and_does_not_start_again() {
     fs::write(&path, planned).unwrap();
     cluster.start(1).unwrap();
     eventually("a refusal to start", || cluster.log(1).matches(&complaint).count() == 2);
+    assert_eq!(cluster.log(1).matches("starting").count(), 1);
 }
 
 #[test]

@@ -21,7 +21,7 @@ use crate::peers::Exchange;
 const ROUNDS_INTERVAL: Micros = 500_000;
 /// A porter asks for one page of a move in this time, so that the witnesses' locks and this node's
 /// cores are mostly free for clients.
-const MOVE_INTERVAL: Micros = 2_000;
+const MOVE_INTERVAL: Micros = 8_000;
 /// It tries this many shards for that page, since some have one in flight or lack witnesses.
 const MOVES_TRIED: usize = 4;
 /// A move adds nothing to the log while this much is waiting, since live writes queue behind it.

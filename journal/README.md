@@ -34,6 +34,7 @@ A page tells what was known when it was written. [The documents](../docs) tell w
 - [Revoking a password](revocation.md): one survey proved nothing, and where else we looked for that mistake.
 - [Monitoring](monitoring.md): counting without slowing the requests.
 - [Separate machines](separate-machines.md): what showed only once the nodes had a real network between them.
+- [Adopting manifests](adopting-manifests.md): changing a running node's shards without slowing its reads.
 - [Planning moves](planning-moves.md): choosing where shards go, and spacing notaries when no rack is named.
 
 ## Looking for bugs

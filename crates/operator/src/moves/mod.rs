@@ -27,6 +27,8 @@ use crate::revocation::{self, Confirmation};
 use crate::{consent, words};
 
 const INTENT: &str = "moves.json";
+/// An emptied node goes on coordinating for this long, while clients reload their slot maps.
+const CLIENTS_GRACE: Duration = Duration::from_secs(2);
 
 #[derive(clap::Args)]
 pub(crate) struct MoveArgs {
@@ -182,6 +184,9 @@ impl Operation<'_> {
     fn shut_out_leavers(&mut self) -> anyhow::Result<()> {
         let leaving = &self.intent.leaving;
         if leaving.iter().any(|&node| !self.manifest.is_retired(node)) {
+            if leaving.iter().any(|&node| self.fleet.survey.status(node).is_ok()) {
+                std::thread::sleep(CLIENTS_GRACE);
+            }
             self.fleet.change_manifest(|manifest| {
                 leaving.iter().for_each(|&node| manifest.nodes[usize::from(node)].retired = true);
                 Ok(())

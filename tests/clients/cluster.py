@@ -98,9 +98,9 @@ def run(*command, input=None, fails=False):
 
 
 def free_ports(count):
-    """The first of a run of unused ports, below those that the kernel hands out."""
+    """The first of a run of unused ports, below those that the Rust tests claim and the kernel hands out."""
     while True:
-        base = random.randrange(10_000, 32_000)
+        base = random.randrange(10_000, 19_000)
         try:
             for port in range(base, base + count):
                 socket.create_server(("127.0.0.1", port)).close()

@@ -5,7 +5,7 @@ use std::net::TcpStream;
 use std::thread::sleep;
 use std::time::Duration;
 
-use pawl_chaos::cluster::{Answer, Client, Cluster, End, Link, Plan};
+use pawl_chaos::cluster::{Answer, Client, Cluster, End, Link, Members, Plan};
 use pawl_core::{Ask, Call, CallId, CallReply, Key};
 use pawl_resp::client::{encode_command, parse_reply};
 use pawl_resp::{DIRECT_FORMAT, decode_frame, encode_frame, shard_of, slot};
@@ -51,6 +51,30 @@ fn a_whole_rack_finds_that_it_is_cut_off_and_the_survivors_serve() {
     heals(survivor, "SET key new", "OK");
     eventually("the rack to leave the map", || !RACK.iter().any(|&node| names(&cluster, 3, node)));
     assert!(!NOTARIES.iter().any(|&node| names(&cluster, 3, node)));
+}
+
+#[test]
+fn a_rack_that_is_cut_off_still_reads_the_shards_that_it_can() {
+    let members = |replicas: [usize; 5]| Members { replicas: replicas.into(), notaries: vec![] };
+    let cluster = Cluster::launch(&Plan {
+        proxied: RACK.map(End::Node).into(),
+        notaries: false,
+        write_quorum: Some(4),
+        placement: Some(vec![members(ALL), members([0, 4, 5, 6, 7])]),
+        ..plan_with_notaries(&[])
+    })
+    .unwrap();
+    let [near, far] = [0, 1].map(|shard| {
+        let mut keys = (0..).map(|number| format!("k{number}"));
+        keys.find(|key| shard_of(slot(key.as_bytes()), 2) == shard).unwrap()
+    });
+    let client = &mut connect(&cluster, 0);
+
+    let is_inside = |end| matches!(end, End::Node(node) if RACK.contains(&node));
+    cluster.network().set(|from, to| is_inside(from) != is_inside(to), Link::Cut);
+    await_cut_off(&cluster, 0);
+    assert_eq!(ask(client, &format!("GET {far}")), "TRYAGAIN");
+    assert_eq!(ask(client, &format!("GET {near}")), "nil");
 }
 
 #[test]

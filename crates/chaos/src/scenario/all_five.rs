@@ -14,6 +14,8 @@ use crate::stage::{Stage, Wanted};
 const GAPS_MS: [u64; 5] = [500, 250, 100, 50, 10];
 /// Long enough for notaries to forget the values that are on enough disks.
 const FORGETTING: Duration = Duration::from_secs(2);
+/// No request takes longer.
+const LONGEST_REQUEST: Duration = Duration::from_secs(2);
 
 pub fn with_honest_disks(stage: &mut Stage) -> anyhow::Result<()> {
     stage.snapshots(&[])?;
@@ -78,7 +80,7 @@ fn lose_nothing(
     let (hit, healthy, began) = (hit_shards(stage), stage.count_reads()?, now_ns());
     let last = restart(stage)?;
     stage.expect_every_register(&hit, last, healthy)?;
-    demand_service_beside(stage, began);
+    demand_service_beside(stage, began, "beside the five");
     Ok(())
 }
 
@@ -97,12 +99,13 @@ fn lose_registers(
     let on = stage.power_on(five, disks)?;
     let serving_after_s = stage.expect_service(on)?;
     stage.await_whole(on, serving_after_s)?;
-    // The audit leaves time for these requests to end before the stop, which would refuse them.
-    demand_service_beside(stage, began);
     let first = stage.audit(&hit, None, when)?;
     stage.expect_deleted(&hit, when)?;
     stage.expect_writes_to_mend(&hit[..hit.len() / 2], &first)?;
+    demand_service_beside(stage, began, "beside the five");
 
+    // The stop would refuse any of those requests that had not ended.
+    stage.sleep(LONGEST_REQUEST)?;
     stage.stop()?;
     let nodes = Vec::from_iter(stage.cluster.nodes());
     stage.power_on(&nodes, &all(Disk::Honest, &nodes))?;
@@ -116,6 +119,7 @@ fn lose_registers(
 
     // A record may have missed any one disk, so it takes two to be sure of them all.
     let lost = stage.cluster.status()?.lost();
+    let began = now_ns();
     let on = stage.restart(&five[..1], &true_disks[..1])?;
     let left = stage.await_news(|status| status.is_whole() && status.lost() < lost / 2)?.lost();
     let text = format!("one true disk brought the lost registers down from {lost} to {left}");
@@ -126,6 +130,7 @@ fn lose_registers(
     stage.cluster.wait_until_whole()?;
     stage.expect_nothing_lost("with two true disks back")?;
     stage.end_loss();
+    demand_service_beside(stage, began, "while the true disks came back");
     Ok(())
 }
 
@@ -134,8 +139,8 @@ fn hit_shards(stage: &mut Stage) -> Vec<usize> {
     stage.notes.hit.clone()
 }
 
-fn demand_service_beside(stage: &mut Stage, since_ns: u64) {
+fn demand_service_beside(stage: &mut Stage, since_ns: u64, when: &str) {
     let five = &stage.layout.rack;
     let service = Wanted::Service { except_at: five.clone() };
-    stage.demand(service, &stage.layout.spared_by(five), since_ns, "beside the five");
+    stage.demand(service, &stage.layout.spared_by(five), since_ns, when);
 }

@@ -44,8 +44,7 @@ pub fn rolling_restart(stage: &mut Stage) -> anyhow::Result<()> {
 
     for node in cluster.nodes() {
         wait_for(&format!("leave to stop node {node}"), || Ok(can_stop(node)?.then_some(())))?;
-        stage.mark(format!("SIGTERM: node {node}"));
-        cluster.terminate(node)?;
+        stage.terminate(node)?;
         last = stage.power_on(&[node], &[Disk::Honest])?;
     }
     stage.expect_healing(last)?;

@@ -60,7 +60,7 @@ impl<'a> Canaries<'a> {
     }
 
     pub fn read_back(&mut self) -> anyhow::Result<()> {
-        self.insist("the canaries to be read", every(&self.shards(), &WATCHED), |_, read| read)
+        self.insist_both_ways("the canaries to be read", &WATCHED, |_, read| read)
     }
 
     /// Reads every canary of `shards`, and returns those that are lost.
@@ -89,9 +89,8 @@ impl<'a> Canaries<'a> {
 
     /// Returns once every shard has acknowledged a write and then answered a read.
     pub fn wait_for_service(&mut self) -> anyhow::Result<()> {
-        let probes = every(&self.shards(), &[Canary::Probe]);
-        self.insist("every shard to take a write", probes.clone(), Self::write)?;
-        self.insist("every shard to answer a read", probes, |_, read| read)
+        self.insist_both_ways("every shard to take a write", &[Canary::Probe], Self::write)?;
+        self.insist_both_ways("every shard to answer a read", &[Canary::Probe], |_, read| read)
     }
 
     pub fn wait_for_any_write(&mut self) -> anyhow::Result<()> {
@@ -144,17 +143,48 @@ impl<'a> Canaries<'a> {
         })
     }
 
-    /// Repeats each request, as `renew` makes it, until it is served.
+    /// Repeats each request through the library, as `renew` makes it, until it is served.
     fn insist(
+        &mut self,
+        what: &str,
+        requests: Vec<Request>,
+        renew: impl Fn(&mut Self, Request) -> Request,
+    ) -> anyhow::Result<()> {
+        let library = self.connect(what)?;
+        self.repeat(what, requests, renew, |this, requests| this.run(&library, requests))
+    }
+
+    /// The library reads without a coordinator and steers round a bad one, so what it finds says
+    /// too little of what a Redis client would. That client begins at the last node, which the
+    /// named scenarios leave alone, and moves on when a node says nothing.
+    fn insist_both_ways(
+        &mut self,
+        what: &str,
+        canaries: &[Canary],
+        renew: impl Fn(&mut Self, Request) -> Request,
+    ) -> anyhow::Result<()> {
+        let (requests, nodes) = (every(&self.shards(), canaries), self.cluster.nodes().end);
+        self.insist(what, requests.clone(), &renew)?;
+        let mut node = nodes - 1;
+        self.repeat(what, requests, renew, |this, requests| {
+            let answers = this.exchange(node, requests);
+            if answers.iter().all(Option::is_none) {
+                node = (node + nodes - 1) % nodes;
+            }
+            answers
+        })
+    }
+
+    fn repeat(
         &mut self,
         what: &str,
         mut pending: Vec<Request>,
         renew: impl Fn(&mut Self, Request) -> Request,
+        mut send: impl FnMut(&mut Self, &[Request]) -> Vec<Option<Answer>>,
     ) -> anyhow::Result<()> {
-        let library = self.connect(what)?;
         wait_for(what, || {
             let requests: Vec<Request> = pending.iter().map(|&old| renew(self, old)).collect();
-            let answers = self.run(&library, &requests);
+            let answers = send(self, &requests);
             let mut served = answers.iter().map(is_served);
             pending.retain(|_| served.next() != Some(true));
             Ok(pending.is_empty().then_some(()))

@@ -8,10 +8,15 @@ use pawl_bench::{Class, Ending, Recording, Sample, Stats};
 
 use crate::findings::{Finding, Promise};
 
+/// How long the library may take to see that a dead node's connection has closed.
+const NOTICE_NS: u64 = 100_000_000;
+
 pub struct Demand {
     pub wanted: Wanted,
     pub shards: Vec<usize>,
     pub during_ns: Range<u64>,
+    /// Each time that nodes were ended, from before the first signal until the last had exited.
+    pub deaths_ns: Vec<Range<u64>>,
     /// Completes a sentence, as in "while the power was off".
     pub when: String,
 }
@@ -31,7 +36,7 @@ pub enum Wanted {
 
 impl Demand {
     pub fn judge(&self, load: &Recording, shard_count: usize) -> Finding {
-        let Self { wanted, shards, during_ns, when } = self;
+        let Self { wanted, shards, during_ns, when, .. } = self;
         let stats = |also: &dyn Fn(&Sample) -> bool| self.stats(load, shard_count, also);
         let count = shards.len();
         match wanted {
@@ -52,8 +57,8 @@ impl Demand {
             }
             Wanted::Service { except_at } => {
                 let counts = |sample: &Sample| !except_at.contains(&sample.node.into());
-                let mut all = stats(&|sample| counts(sample) && !lost_its_node(sample));
-                let cut = stats(&|sample| counts(sample) && lost_its_node(sample)).failed;
+                let mut all = stats(&|sample| counts(sample) && !self.lost_its_node(sample));
+                let cut = stats(&|sample| counts(sample) && self.lost_its_node(sample)).failed;
                 all.endings.remove(&Ending::Stale);
                 let (served, refused) = (all.served, all.failed);
                 let mut text =
@@ -94,7 +99,7 @@ impl Demand {
     fn cut(&self, load: &Recording, shard_count: usize) -> Option<Cut> {
         let Wanted::Unbroken { lost, back_ns } = &self.wanted else { return None };
         let was_under_way = |sample: &Sample| {
-            lost_its_node(sample)
+            self.lost_its_node(sample)
                 && (lost.contains(&sample.node.into()) || sample.node == Sample::NOWHERE)
                 && sample.ended_ns() < *back_ns
         };
@@ -115,14 +120,18 @@ impl Demand {
         let chosen: Vec<bool> = (0..shard_count).map(|at| self.shards.contains(&at)).collect();
         move |sample| self.during_ns.contains(&sample.due_ns) && chosen[sample.shard(shard_count)]
     }
-}
 
-/// Whether it ended as a request does whose node goes down under it. The library tries again with
-/// all but a plain write, and does not say which node it chose.
-fn lost_its_node(sample: &Sample) -> bool {
-    match sample.node {
-        Sample::NOWHERE => (sample.class, sample.ending) == (Class::PlainWrite, Ending::Uncertain),
-        _ => sample.ending == Ending::Disconnected,
+    /// Whether it ended as a request does whose node goes down under it. The library tries again
+    /// with all but a plain write. It does not say which node it chose, so the time must tell.
+    fn lost_its_node(&self, sample: &Sample) -> bool {
+        if sample.node != Sample::NOWHERE {
+            return sample.ending == Ending::Disconnected;
+        }
+        let was_under_way = |death: &Range<u64>| {
+            sample.due_ns < death.end + NOTICE_NS && sample.ended_ns() > death.start
+        };
+        (sample.class, sample.ending) == (Class::PlainWrite, Ending::Uncertain)
+            && self.deaths_ns.iter().any(was_under_way)
     }
 }
 
@@ -165,5 +174,37 @@ impl fmt::Display for Cut {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "{}; {}; ", tell("reads", &self.reads), tell("writes", &self.writes))?;
         write!(f, "{} more had been sent to the nodes that were lost", self.under_way)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_library_is_excused_only_a_plain_write_that_was_under_way_as_nodes_died() {
+        const MS: u64 = 1_000_000;
+        let demand = Demand {
+            wanted: Wanted::Service { except_at: Vec::new() },
+            shards: vec![0],
+            during_ns: 0..9_000 * MS,
+            deaths_ns: vec![1_000 * MS..1_020 * MS, 5_000 * MS..5_020 * MS],
+            when: String::new(),
+        };
+        let is_excused = |class, due_ms: u64| {
+            demand.lost_its_node(&Sample {
+                due_ns: due_ms * MS,
+                latency_us: 10_000,
+                lateness_us: 0,
+                key: 0,
+                slot: 0,
+                node: Sample::NOWHERE,
+                class,
+                ending: Ending::Uncertain,
+            })
+        };
+        let plain = [980, 995, 1_100, 1_130, 5_000].map(|ms| is_excused(Class::PlainWrite, ms));
+        assert_eq!(plain, [false, true, true, false, true]);
+        assert!(!is_excused(Class::VersionedWrite, 995));
     }
 }

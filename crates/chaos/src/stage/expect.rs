@@ -14,7 +14,8 @@ impl Stage<'_> {
     /// Demands something of the load's requests to `shards`, from `since_ns` until now.
     pub fn demand(&mut self, wanted: Wanted, shards: &[usize], since_ns: u64, when: &str) {
         let (shards, when) = (shards.to_vec(), when.to_owned());
-        self.notes.demands.push(Demand { wanted, shards, during_ns: since_ns..now_ns(), when });
+        let (during_ns, deaths_ns) = (since_ns..now_ns(), self.deaths_ns.clone());
+        self.notes.demands.push(Demand { wanted, shards, during_ns, deaths_ns, when });
     }
 
     /// The faults ended at `since_ns`. Waits until every shard serves and every replica is back.

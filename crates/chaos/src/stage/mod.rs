@@ -8,6 +8,7 @@ pub mod loss;
 mod registers;
 mod request;
 
+use std::ops::Range;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::thread;
@@ -39,6 +40,7 @@ pub struct Stage<'a> {
     pub notes: Notes,
     /// When the latest snapshots were begun.
     pub snapshots_began_ns: u64,
+    deaths_ns: Vec<Range<u64>>,
     load: &'a Options,
     beat: Duration,
     canaries: Canaries<'a>,
@@ -96,6 +98,7 @@ impl<'a> Stage<'a> {
             origin_ns: 0,
             notes: Notes::default(),
             snapshots_began_ns: 0,
+            deaths_ns: Vec::new(),
             load,
             beat: args.size.beat(),
             canaries: Canaries::new(cluster, layout.placement.len()),
@@ -189,7 +192,16 @@ impl<'a> Stage<'a> {
         self.note_crashes();
         let at_ns = self.mark(format!("power off: {}", named(nodes)));
         self.cluster.kill(nodes);
+        self.deaths_ns.push(at_ns..now_ns());
         at_ns
+    }
+
+    /// Asks the node to exit, and waits until it has.
+    pub fn terminate(&mut self, node: usize) -> anyhow::Result<()> {
+        let at_ns = self.mark(format!("SIGTERM: node {node}"));
+        self.cluster.terminate(node)?;
+        self.deaths_ns.push(at_ns..now_ns());
+        Ok(())
     }
 
     /// Hands each node its disk, and then starts them together. Returns the moment of the start.

@@ -49,6 +49,30 @@ fn a_plain_write_is_never_sent_twice() {
 }
 
 #[test]
+fn a_coordinator_that_dies_after_the_peek_costs_only_one_plain_write() {
+    let mut rig = Rig::new();
+    rig.submit(write(0));
+    rig.show_all(&settled(0));
+    assert_eq!(rig.coordinators(), [0]);
+    let pass_a_minute = |rig: &mut Rig| {
+        for _ in 0..60_000 {
+            rig.asked.retain(|(node, _)| *node != 0);
+            rig.show_all(&settled(0));
+            rig.coordinators().into_iter().for_each(|node| rig.end(node, WRITTEN));
+            rig.pass(SECOND / 1000);
+        }
+    };
+    pass_a_minute(&mut rig);
+    assert_eq!(rig.outcomes(), [UNCERTAIN]);
+
+    rig.submit(write(0));
+    pass_a_minute(&mut rig);
+    assert_eq!(rig.outcomes(), [WRITTEN]);
+    // This is what makes the library replace the connection.
+    assert_eq!(rig.client.silence(0, rig.now), 60 * SECOND);
+}
+
+#[test]
 fn a_write_is_not_sent_to_a_dead_coordinator_or_to_its_rack() {
     let mut rig = Rig::new();
     rig.submit(write(0));
@@ -62,8 +86,6 @@ fn a_write_is_not_sent_to_a_dead_coordinator_or_to_its_rack() {
         rig.now += 1;
     }
     assert_eq!(rig.coordinators(), [2]);
-    // This is what makes the library replace the connection.
-    assert!(rig.client.silence(0, rig.now + 60 * SECOND) > 60 * SECOND);
 }
 
 #[test]

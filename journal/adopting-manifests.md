@@ -33,5 +33,7 @@ had a load average of 80 on 32 cores, and read p99 swung between 1 and 9 ms with
 
 All were linearizable. At 2 ms a node could take in over 100 MB a second, which is hardly pacing, so 8 ms was kept.
 
-In one run four requests lost their connection. The node was retired as soon as its last shard had left, and the client, which
-reloads its slot map twice a second, was still using it. `retire` now waits two seconds before it shuts out a node that is running.
+In one run four requests lost their connection when the node was retired. The guess was that the client had not yet reloaded its slot map,
+so `retire` now waits two seconds before it shuts out a node that is running. But two writes were lost in the same way after that. `pawl bench`
+does not learn of nodes that are added after its start, and sends their slots to every node in turn, the leaver included. With the nodes
+added first, three runs lost no request. The wait stays, since a client does need a moment, but these runs do not show its worth.

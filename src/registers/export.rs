@@ -8,8 +8,8 @@ use anstream::eprintln;
 use anyhow::{Context, Result, ensure};
 use indicatif::{ProgressBar, ProgressStyle};
 use pawl_client::Blocking;
-use pawl_core::{BUCKETS, Key, Operation, Outcome, ShardId};
-use pawl_resp::Refusal;
+use pawl_core::{BUCKETS, Key, Operation, Outcome};
+use pawl_resp::{Refusal, shards_of_prefix};
 use tempfile::NamedTempFile;
 
 use super::line::Register;
@@ -22,6 +22,9 @@ const LISTINGS_AT_ONCE: usize = 64;
 pub struct Args {
     /// Appears only once it is complete, readable by you alone [default: standard output]
     file: Option<PathBuf>,
+    /// Export only the keys that begin with this text, such as 'm:{acme}:'. It is not a pattern
+    #[arg(long, default_value = "", hide_default_value = true)]
+    prefix: String,
     /// Leave out lost registers. Without this they fail the export, so that it does not replace an
     /// earlier one that may hold their last values
     #[arg(long)]
@@ -57,7 +60,7 @@ pub fn run(args: Args) -> Result<()> {
     Ok(())
 }
 
-fn export(Args { target, skip_lost, .. }: &Args, output: impl Write) -> Result<Counts> {
+fn export(Args { target, prefix, skip_lost, .. }: &Args, output: impl Write) -> Result<Counts> {
     let client = target.connect_patiently()?;
     let (mut output, mut counts) = (BufWriter::with_capacity(1 << 20, output), Counts::default());
     let mut reads = Window::new(&client, REGISTERS_AT_ONCE, |key, result| {
@@ -77,7 +80,7 @@ fn export(Args { target, skip_lost, .. }: &Args, output: impl Write) -> Result<C
         }
         Ok(())
     });
-    let listed = each_key(&client, |key| {
+    let listed = each_key(&client, prefix.as_bytes(), |key| {
         let (shard, key) = locate(&client, key)?;
         reads.push(shard, Operation::Read { key })
     });
@@ -86,15 +89,20 @@ fn export(Args { target, skip_lost, .. }: &Args, output: impl Write) -> Result<C
     Ok(counts)
 }
 
-fn each_key(client: &Blocking, mut each: impl FnMut(&Key) -> Result<()>) -> Result<()> {
+fn each_key(
+    client: &Blocking,
+    prefix: &[u8],
+    mut each: impl FnMut(&Key) -> Result<()>,
+) -> Result<()> {
     let style = ProgressStyle::with_template("exporting {wide_bar} {percent}%, {eta} left")?;
-    let progress = ProgressBar::new(client.parts() as u64).with_style(style);
+    let shards = shards_of_prefix(prefix, client.shard_count());
+    let progress = ProgressBar::new(shards.len() as u64 * u64::from(BUCKETS)).with_style(style);
     let mut listings = Window::new(client, LISTINGS_AT_ONCE, |_, result| {
         let Outcome::Listed(keys) = result? else { unreachable!("a listing ends as one or fails") };
         progress.inc(1);
-        keys.iter().try_for_each(&mut each)
+        keys.iter().filter(|key| key.starts_with(prefix)).try_for_each(&mut each)
     });
-    for shard in 0..client.shard_count() as ShardId {
+    for shard in shards {
         (0..BUCKETS).try_for_each(|bucket| listings.push(shard, Operation::List { bucket }))?;
     }
     listings.finish()

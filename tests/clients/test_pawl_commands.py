@@ -34,6 +34,14 @@ def test_an_export_holds_what_was_imported_even_with_a_node_down(fresh, tmp_path
     assert sorted(exported, key=str) == sorted(registers, key=str)
 
 
+def test_an_export_can_be_of_one_prefix(cluster):
+    keys = ["x:{acme2}:a", "x:{acme}:a", "x:{acme}:b", "y:{acme}:a"]
+    cluster.pawl("import", input=lines(dict(key=key, value="v") for key in keys))
+    for prefix, expected in [("x:{acme}:", keys[1:3]), ("x:", keys[:3])]:
+        exported = cluster.pawl("export", "--prefix", prefix).splitlines()
+        assert sorted(json.loads(line)["key"] for line in exported) == expected
+
+
 def test_an_old_export_rolls_back_only_registers_without_a_version(fresh):
     def store(version):
         fresh.pawl("set", "plain", version)

@@ -18,3 +18,14 @@ def test_a_scan_finds_every_key(proxy, key):
             cursor, keys = client.execute_command("PAWL.SCAN", cursor or 0, "COUNT", 64)
             found.update(keys)
     assert written <= found
+
+
+def test_a_scan_finds_one_merchants_keys_here_as_at_a_node(proxy, insecure, key):
+    for server in [proxy, insecure]:
+        written, found, cursor = {f"m:{key}:{number}".encode() for number in range(50)}, set(), 0
+        with redis.Redis(port=server.ports[0]) as client:
+            assert all(client.set(name, "value") for name in [*written, f"n:{key}:0"])
+            for _ in range(4):
+                cursor, keys = client.execute_command("PAWL.SCAN", cursor, "MATCH", f"m:{key}:*")
+                found.update(keys)
+        assert (cursor, found) == (b"0", written)

@@ -8,6 +8,7 @@ use std::thread;
 
 use pawl_chaos::cluster::{Cluster, End, Plan};
 use pawl_client::{Blocking, Config, ConnectError, Error};
+use pawl_core::{Key, Operation, ShardId};
 use pawl_trust::Addresses;
 use redis::Connection;
 
@@ -56,6 +57,29 @@ fn nor_does_a_zone_that_is_frozen_and_then_killed() {
         start(&cluster, &RACK);
         cluster.wait_until_whole().unwrap();
     });
+}
+
+#[test]
+fn keys_are_listed_by_prefix() {
+    let cluster = launch_secure();
+    let client = Blocking::connect(config(&cluster, "writer")).unwrap();
+    let keys = ["m:{acme2}:a", "m:{acme}:a", "m:{acme}:b", "m:{bolt}:a", "n:{acme}:a"];
+    keys.iter().for_each(|key| client.wait(client.rotate(key, 1, "value")).unwrap());
+    for (prefix, expected) in [("m:{acme}:", 1..3), ("m:{acme", 0..3), ("", 0..5), ("x", 0..0)] {
+        let expected = Vec::from_iter(keys[expected].iter().map(|key| Key::new(key.as_bytes())));
+        assert_eq!(client.wait(client.keys(prefix)), Ok(expected), "{prefix}");
+    }
+}
+
+#[test]
+fn a_shard_out_of_range_harms_only_the_caller() {
+    let cluster = launch_secure();
+    let client = Blocking::connect(config(&cluster, "writer")).unwrap();
+    let (shard, read) = (client.shard_count() as ShardId, Operation::Read { key: Key::new(b"") });
+    let caller =
+        thread::scope(|scope| scope.spawn(|| client.wait(client.begin(shard, read))).join());
+    assert_eq!(client.wait(client.rotate("key", 1, "value")), Ok(()));
+    assert!(caller.is_err());
 }
 
 #[test]

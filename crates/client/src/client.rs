@@ -9,13 +9,15 @@ use pawl_core::{
     BUCKETS, DirectCounts, Failure, Key, MAX_KEY_BYTES, MAX_VALUE_BYTES, MAX_VERSION, Operation,
     Outcome, Record, ShardId, Tag,
 };
-use pawl_resp::{shard_of, slot};
+use pawl_resp::{shard_of, shards_of_prefix, slot};
 use tokio::sync::{mpsc, oneshot};
 
 use crate::driver::{Driver, Request};
 use crate::{Config, ConnectError, Error};
 
 const MAX_QUEUED: usize = 1 << 16;
+/// As many as the longest `PAWL.SCAN` asks for.
+const LISTINGS_AT_ONCE: usize = 64;
 
 /// One connection to each node, shared by all clones. They close when the last is dropped.
 ///
@@ -97,6 +99,25 @@ impl Client {
         self.write(key.as_ref(), None, value).await
     }
 
+    /// The keys that begin with `prefix` and that this user may read, in order, deleted ones
+    /// included. A prefix with a whole hash tag, such as `m:{acme}:`, lists one shard, and any other
+    /// lists them all. This is many requests, so it is no snapshot, and it fails if one does.
+    pub async fn keys(&self, prefix: impl AsRef<[u8]>) -> Result<Vec<Key>, Error> {
+        let (prefix, mut keys) = (prefix.as_ref(), Vec::new());
+        for shard in shards_of_prefix(prefix, self.shards) {
+            for buckets in Vec::from_iter(0..BUCKETS).chunks(LISTINGS_AT_ONCE) {
+                let begin = |&bucket| self.begin(shard, Operation::List { bucket });
+                for listing in Vec::from_iter(buckets.iter().map(begin)) {
+                    keys.extend(
+                        listed(listing.await)?.into_iter().filter(|key| key.starts_with(prefix)),
+                    );
+                }
+            }
+        }
+        keys.sort_unstable();
+        Ok(keys)
+    }
+
     /// How many parts [`Client::list`] divides the keys into.
     pub fn parts(&self) -> usize {
         self.shards * usize::from(BUCKETS)
@@ -109,10 +130,7 @@ impl Client {
     pub async fn list(&self, part: usize) -> Result<Vec<Key>, Error> {
         assert!(part < self.parts());
         let (shard, bucket) = (part / usize::from(BUCKETS), part % usize::from(BUCKETS));
-        match self.begin(shard as ShardId, Operation::List { bucket: bucket as u16 }).await {
-            Outcome::Listed(keys) => Ok(keys),
-            other => Err(refusal(&other)),
-        }
+        listed(self.begin(shard as ShardId, Operation::List { bucket: bucket as u16 }).await)
     }
 
     pub fn shard_count(&self) -> usize {
@@ -121,7 +139,11 @@ impl Client {
 
     /// Begins an operation at once, for a program that passes on the requests of others. The
     /// operation must be within Pawl's limits, and `shard` must be the one that its key belongs to.
+    ///
+    /// # Panics
+    /// Unless `shard` is below [`Client::shard_count`]. The client and its clones go on working.
     pub fn begin(&self, shard: ShardId, operation: Operation) -> Pending {
+        assert!(usize::from(shard) < self.shards, "there is no shard {shard}");
         let (reply, outcome) = oneshot::channel();
         Pending(self.requests.try_send(Request { shard, operation, reply }).ok().map(|()| outcome))
     }
@@ -189,6 +211,13 @@ impl Future for Pending {
 fn register(outcome: Outcome) -> Result<Register, Error> {
     match outcome {
         Outcome::Read(record) => Ok(Register(record)),
+        other => Err(refusal(&other)),
+    }
+}
+
+fn listed(outcome: Outcome) -> Result<Vec<Key>, Error> {
+    match outcome {
+        Outcome::Listed(keys) => Ok(keys),
         other => Err(refusal(&other)),
     }
 }

@@ -26,7 +26,7 @@ pub use direct::{DIRECT_FORMAT, Replicas, Welcome, decode_frame, encode_frame};
 pub use refusal::Refusal;
 pub use server::{Identity, Isolation, Server, Topology};
 pub use session::Session;
-pub use slot::{SLOTS, shard_of, slot};
+pub use slot::{SLOTS, shard_of, shards_of_prefix, slot};
 
 /// The most keys that one command may name.
 pub const MAX_KEYS: usize = 1024;

@@ -1,4 +1,4 @@
-//! `PAWL.SCAN cursor [COUNT buckets]`: lists the keys, a few hash buckets at a time.
+//! `PAWL.SCAN cursor [MATCH prefix*] [COUNT buckets]`: lists the keys, a few hash buckets at a time.
 //!
 //! The cursor numbers the buckets of all shards in turn, so it holds on any node and at any
 //! later time. Deleted keys are listed too, which is why this is not called `SCAN`.
@@ -10,35 +10,68 @@ use crate::login::Login;
 use crate::pipeline::Step;
 use crate::refusal::Refusal;
 use crate::reply::Replies;
-use crate::{keyed, wire};
+use crate::{keyed, shards_of_prefix, wire};
 
 const DEFAULT_BUCKETS: u64 = 8;
 const MAX_BUCKETS: u64 = 64;
 
-/// The cursor to hand back, which is 0 at the end, and the listings to ask for.
+const USAGE: Refusal = Refusal::Syntax("expected PAWL.SCAN cursor [MATCH prefix*] [COUNT buckets]");
+const NOT_A_PREFIX: Refusal = Refusal::Syntax(
+    "MATCH takes only a prefix and a final *. Put a backslash before any *, ? or [ in the prefix",
+);
+
+/// What one call's reply needs, besides its listings.
+pub struct Scan {
+    /// 0 at the end.
+    next_cursor: u32,
+    prefix: Vec<u8>,
+}
+
+/// The call, and the listings to ask for. There is always at least one.
 pub fn operations(
     arguments: &[&[u8]],
     shards: usize,
-) -> Result<(u32, impl Iterator<Item = (ShardId, Operation)> + use<>), Refusal> {
-    let buckets = u64::from(BUCKETS);
-    let total = shards as u64 * buckets;
-    let cursor = wire::number(arguments[0]).filter(|&cursor| cursor < total);
-    let first = cursor.ok_or(Refusal::Syntax("invalid cursor"))?;
-    let count = match &arguments[1..] {
-        [] => Some(DEFAULT_BUCKETS),
-        [option, count] if is(option, "COUNT") => wire::number(count).filter(|&count| count > 0),
-        _ => None,
-    };
-    let count = count.ok_or(Refusal::Syntax("expected PAWL.SCAN cursor [COUNT buckets]"))?;
-    let end = total.min(first + count.min(MAX_BUCKETS));
+) -> Result<(Scan, impl Iterator<Item = (ShardId, Operation)> + use<>), Refusal> {
+    let (mut prefix, mut count) = (Vec::new(), None);
+    for option in arguments[1..].chunks(2) {
+        match option {
+            [name, pattern] if is(name, "MATCH") => prefix = prefix_of(pattern)?,
+            [name, number] if is(name, "COUNT") => {
+                count = Some(wire::number(number).filter(|&count| count > 0).ok_or(USAGE)?);
+            }
+            _ => return Err(USAGE),
+        }
+    }
+    let (wanted, buckets) = (shards_of_prefix(&prefix, shards), u64::from(BUCKETS));
+    let (start, limit) = (u64::from(wanted.start) * buckets, u64::from(wanted.end) * buckets);
+    let cursor = wire::number(arguments[0]).filter(|&cursor| cursor < limit);
+    let first = cursor.ok_or(Refusal::Syntax("invalid cursor"))?.max(start);
+    // The default keeps a reply short, which a prefix does by itself.
+    let count = count.unwrap_or(if prefix.is_empty() { DEFAULT_BUCKETS } else { MAX_BUCKETS });
+    let end = limit.min(first + count.min(MAX_BUCKETS));
     let listings = (first..end).map(move |position| {
         ((position / buckets) as ShardId, Operation::List { bucket: (position % buckets) as u16 })
     });
-    Ok(((end % total) as u32, listings))
+    Ok((Scan { next_cursor: (end % limit) as u32, prefix }, listings))
+}
+
+/// The prefix that a Redis glob pattern stands for, if it stands for one.
+fn prefix_of(mut pattern: &[u8]) -> Result<Vec<u8>, Refusal> {
+    let mut prefix = Vec::new();
+    loop {
+        match pattern {
+            b"*" => return Ok(prefix),
+            [] | [b'*' | b'?' | b'[', ..] => return Err(NOT_A_PREFIX),
+            [b'\\', byte, rest @ ..] | [byte, rest @ ..] => {
+                prefix.push(*byte);
+                pattern = rest;
+            }
+        }
+    }
 }
 
 pub fn answer(
-    next_cursor: u32,
+    scan: &Scan,
     steps: &[Step],
     login: &Login,
     replies: &mut Replies,
@@ -48,8 +81,9 @@ pub fn answer(
         Outcome::Listed(keys) => keys,
         _ => unreachable!("a listing ends as one or fails"),
     });
-    let keys: Vec<&[u8]> = listed.map(|key| &key[..]).filter(|key| login.covers(key)).collect();
-    replies.array(2).bulk(next_cursor.to_string()).array(keys.len());
+    let is_shown = |key: &&[u8]| key.starts_with(&scan.prefix) && login.covers(key);
+    let keys: Vec<&[u8]> = listed.map(|key| &key[..]).filter(is_shown).collect();
+    replies.array(2).bulk(scan.next_cursor.to_string()).array(keys.len());
     keys.iter().fold(replies, Replies::bulk);
     Ok(())
 }

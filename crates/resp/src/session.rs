@@ -40,7 +40,7 @@ const MAX_UNSENT_BYTES: usize = 64 << 10;
 
 enum Running {
     Keyed(Keyed),
-    Scan { next_cursor: u32 },
+    Scan(Box<scan::Scan>),
     Welcome,
     Shed,
 }
@@ -114,8 +114,8 @@ impl Session {
                 Running::Keyed(command) => {
                     login.require().and_then(|()| keyed::answer(command, steps, replies))
                 }
-                Running::Scan { next_cursor } => {
-                    login.require().and_then(|()| scan::answer(next_cursor, steps, login, replies))
+                Running::Scan(scan) => {
+                    login.require().and_then(|()| scan::answer(&scan, steps, login, replies))
                 }
                 Running::Welcome => login.require().and_then(|()| {
                     if *steps[0].outcome() != Outcome::Failed(Failure::Lost) {
@@ -315,8 +315,8 @@ impl Session {
             }
             Verb::Scan => {
                 self.await_empty_pipeline()?;
-                let (next_cursor, operations) = scan::operations(arguments, shards)?;
-                self.pipeline.start(Running::Scan { next_cursor }, operations, server);
+                let (scan, operations) = scan::operations(arguments, shards)?;
+                self.pipeline.start(Running::Scan(Box::new(scan)), operations, server);
             }
             // A peek asks no quorum, so it would not bring this node the news of a revocation. One
             // read by a quorum, now, makes sure that the password was good when the client came.

@@ -23,6 +23,13 @@ pub fn slots_of(shard: ShardId, shards: usize) -> Range<u16> {
     first(shard.into())..first(usize::from(shard) + 1)
 }
 
+/// The shards that can hold a key which begins with `prefix`. Nothing that follows a whole hash tag
+/// can change it, so a prefix that contains one has a single shard.
+pub fn shards_of_prefix(prefix: &[u8], shards: usize) -> Range<ShardId> {
+    let home = shard_of(slot(prefix), shards);
+    if hash_tag(prefix).is_some() { home..home + 1 } else { 0..shards as ShardId }
+}
+
 fn hash_tag(key: &[u8]) -> Option<&[u8]> {
     let inside = &key[key.iter().position(|&byte| byte == b'{')? + 1..];
     let length = inside.iter().position(|&byte| byte == b'}')?;
@@ -40,6 +47,14 @@ mod tests {
         assert_eq!(slot(b"m:{foo}:{fence}"), 12_182);
         assert_eq!(slot(b"foo{{bar}}zap"), slot(b"{bar"));
         assert_eq!(slot(b"foo{}{bar}"), 8363);
+    }
+
+    #[test]
+    fn only_a_whole_hash_tag_ties_a_prefix_to_one_shard() {
+        assert_eq!(shards_of_prefix(b"m:{foo}:", SLOTS), 12_182..12_183);
+        for prefix in ["", "foo", "m:{foo", "m:}foo{", "m:{}{foo}"] {
+            assert_eq!(shards_of_prefix(prefix.as_bytes(), 7), 0..7, "{prefix}");
+        }
     }
 
     #[test]

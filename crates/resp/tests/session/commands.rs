@@ -127,21 +127,55 @@ fn a_lost_register_is_never_answered_as_missing() {
     }
 }
 
+/// The keys that a whole scan lists, in order, and how many calls it took.
+fn scan(client: &mut Client, options: &str) -> (Vec<String>, usize) {
+    let (mut cursor, mut listed, mut calls) = ("0".to_owned(), Vec::new(), 0);
+    while calls == 0 || cursor != "0" {
+        let reply = client.ask(&format!("PAWL.SCAN {cursor} {options}"));
+        listed.extend(reply.lines().skip(5).step_by(2).map(String::from));
+        cursor = reply.lines().nth(2).expect(&reply).to_owned();
+        calls += 1;
+    }
+    listed.sort();
+    (listed, calls)
+}
+
+fn store(client: &mut Client, prefix: &str) -> Vec<String> {
+    let keys: Vec<_> = (100..400).map(|number| format!("{prefix}{number}")).collect();
+    keys.iter().for_each(|key| _ = client.ask(&format!("SET {key} v")));
+    keys
+}
+
 #[test]
 fn a_scan_lists_every_key_once() {
     let mut client = Client::new();
-    let keys: Vec<_> = (100..400).map(|number| format!("key{number}")).collect();
-    keys.iter().for_each(|key| _ = client.ask(&format!("SET {key} v")));
-    let (mut cursor, mut listed) = ("0".to_owned(), Vec::new());
-    loop {
-        let reply = client.ask(&format!("PAWL.SCAN {cursor} COUNT 7"));
-        listed.extend(reply.lines().filter(|line| line.starts_with("key")).map(String::from));
-        cursor = reply.lines().nth(2).unwrap().to_owned();
-        if cursor == "0" {
-            break;
-        }
-    }
-    listed.sort();
-    assert_eq!(listed, keys);
+    let keys = store(&mut client, "key");
+    assert_eq!(scan(&mut client, "COUNT 7").0, keys);
+    assert_eq!(scan(&mut client, "MATCH *").0, keys);
+    assert_eq!(scan(&mut client, "COUNT 7 MATCH key2*").0, keys[100..200]);
     client.expect(&[("PAWL.SCAN 99999999", "-ERR"), ("PAWL.SCAN 0 COUNT 0", "-ERR")]);
+}
+
+#[test]
+fn a_scan_for_one_hash_tag_lists_one_shard_in_four_calls() {
+    let mut client = Client::new();
+    let merchants = ["a", "b", "c", "acme", "acme2"].map(|name| format!("m:{{{name}}}:"));
+    let stored = merchants.each_ref().map(|prefix| store(&mut client, prefix));
+    for (prefix, keys) in merchants.iter().zip(&stored) {
+        assert_eq!(scan(&mut client, &format!("MATCH {prefix}*")), (keys.clone(), 4));
+    }
+    assert_eq!(scan(&mut client, "MATCH m:{acme*").0.len(), 600);
+    // The slot of this tag is in the first shard, and the cursor in the second.
+    client.expect(&[("PAWL.SCAN 256 MATCH {3560}*", "-ERR")]);
+}
+
+#[test]
+fn a_scan_takes_escapes_and_refuses_a_pattern_that_is_no_prefix() {
+    let mut client = Client::new();
+    let keys = store(&mut client, r"a*?[\");
+    store(&mut client, "ab");
+    assert_eq!(scan(&mut client, r"MATCH \a\*\?\[\\*").0, keys);
+    for pattern in ["", "ab100", "*100", "a*1*", "a?*", "[ab]*", r"a\*", "a\\"] {
+        client.expect(&[(&format!("PAWL.SCAN 0 MATCH {pattern}"), "-ERR")]);
+    }
 }

@@ -57,6 +57,9 @@ fn a_scan_shows_only_the_users_prefixes() {
     let keys = [&b"m:1"[..], b"other"].map(pawl_core::Key::new);
     client.end(0, pawl_core::Outcome::Listed(keys.into()));
     assert_eq!(client.settle(), "*2\r\n$1\r\n1\r\n*1\r\n$3\r\nm:1\r\n");
+    client.send("PAWL.SCAN 0 MATCH other* COUNT 1\n");
+    client.end(0, pawl_core::Outcome::Listed([pawl_core::Key::new(b"other")].into()));
+    assert_eq!(client.settle(), "*2\r\n$1\r\n1\r\n*0\r\n");
 }
 
 #[test]

@@ -81,4 +81,15 @@ replica [healed by itself in 3.8 to 5.3 s](../docs/separate-machines.md#a-whole-
   already took some time, for the near replicas and their flush. We kept the simple design, and did not build the variant with stamps.
 - **Read p99 on one machine is [18% above that of `1f44aee`](../docs/benchmarks.md#what-notaries-cost).** We suspected the order of the runs,
   but the gap stayed on a second machine with the order reversed. The replicas were placed alike. Two of three runs without notaries
-  were as slow, so the cause may be any change between the two commits. It was not profiled.
+  were as slow, so the cause may be any change between the two commits. The next section has what a profile found.
+
+## Reads had come to cost more
+
+Counted with callgrind, the coordinator's share of a read had grown from 5,000 instructions at `1f44aee` to 12,600. With rules by rack,
+choosing whom to ask is a search among the members, and every read made it twice. `6b9f7d3` keeps each shard's choice for a moment,
+which brings a read to 3,700 instructions.
+
+Whether that closes the gap in read p99 is **not yet shown**. We repeated the comparison of `1f44aee` with `6b9f7d3`, on nine nodes of two cores, but on a
+machine so slow that the hottest node was saturated under both. There the new build was the worse: read p50 was 15 to 23 ms against 2.6 to 4.0,
+and p99 856 to 3,625 ms against 280 to 898, with 121 to 122 µs of CPU a request against 116 to 118. That says that the 4% of CPU
+which notaries add matters to a node at its limit. It says nothing of a healthy cluster.

@@ -16,6 +16,9 @@ use crate::{Target, clock};
 
 const PATIENCE: Duration = Duration::from_secs(2);
 
+/// The fields of `INFO` that are numbers.
+type Info = BTreeMap<String, f64>;
+
 #[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
 pub struct Costs {
     /// Of the threads that send. It includes drawing requests, and judging and recording replies.
@@ -65,29 +68,36 @@ impl ServerCost {
         let session = &mut dialer.open(node, PATIENCE).ok()?;
         let before = info_at(session, span_ns.start)?;
         let after = info_at(session, span_ns.end).unwrap_or_default();
+        Some(Self::between(&before, &after))
+    }
+
+    fn between(before: &Info, after: &Info) -> Self {
         let rise = |name: &str| Some(after.get(name)? - before.get(name)?);
         let as_redis_has_it = || Some(rise("used_cpu_user")? + rise("used_cpu_sys")?);
-        Some(Self {
+        Self {
             cpu_ns: rise("used_cpu").or_else(as_redis_has_it).map(|seconds| (seconds * 1e9) as u64),
             // The connection that asks is not the load's.
             connections: before.get("connected_clients").map(|count| (count - 1.0) as u64),
             library: LibraryCounts(LibraryCounts::names().map(|it| rise(it).unwrap_or(0.0) as u64)),
-        })
+        }
     }
 }
 
-/// The fields of `INFO` that are numbers.
-fn info_at(session: &mut Session, time_ns: u64) -> Option<BTreeMap<String, f64>> {
+fn info_at(session: &mut Session, time_ns: u64) -> Option<Info> {
     clock::sleep_until(time_ns);
+    let fields = session.call(&[b"INFO"], |reply| match reply {
+        Reply::Bulk(text) => str::from_utf8(text).ok().map(parse_info),
+        _ => None,
+    });
+    fields.ok()
+}
+
+fn parse_info(text: &str) -> Info {
     let field = |line: &str| {
         let (name, value) = line.split_once(':')?;
         Some((name.to_owned(), value.parse().ok()?))
     };
-    let fields = session.call(&[b"INFO"], |reply| match reply {
-        Reply::Bulk(text) => Some(str::from_utf8(text).ok()?.lines().filter_map(field).collect()),
-        _ => None,
-    });
-    fields.ok()
+    text.lines().filter_map(field).collect()
 }
 
 impl LibraryCounts {
@@ -121,5 +131,23 @@ impl Sub for LibraryCounts {
 impl Serialize for LibraryCounts {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         serializer.collect_map(self.named())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn redis_spends_its_user_and_system_time() {
+        let info = |sys, user| {
+            parse_info(&format!(
+                "# Clients\r\nconnected_clients:2001\r\n\r\n# CPU\r\nused_cpu_sys:{sys:.6}\r\n\
+                 used_cpu_user:{user:.6}\r\nused_cpu_sys_main_thread:{sys:.6}\r\n"
+            ))
+        };
+        let cost = ServerCost::between(&info(1.0, 0.5), &info(4.0, 1.75));
+        assert_eq!((cost.cpu_ns, cost.connections), (Some(4_250_000_000), Some(2_000)));
+        assert_eq!(ServerCost::between(&info(1.0, 0.5), &Info::new()).cpu_ns, None);
     }
 }

@@ -17,6 +17,7 @@ use crate::{Credentials, Target};
 
 pub type SlotOwners = Vec<(RangeInclusive<usize>, SocketAddr)>;
 
+#[derive(Clone)]
 pub struct Dialer {
     tls: Option<(Arc<ClientConfig>, BTreeMap<SocketAddr, String>)>,
     /// Gets a simple string in reply from a node that is running and accepts us.

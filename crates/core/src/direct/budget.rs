@@ -8,12 +8,29 @@ const WINDOW: Micros = 5_000_000;
 const ALWAYS_ALLOWED: u32 = 16;
 const REQUESTS_PER_HEDGE: u32 = 10;
 
+/// Each kind earns its own hedges. A write costs the nodes many times what a read does, and there
+/// are few enough of them that the reads' budget would pay for two more copies of every one.
+#[derive(Clone, Copy)]
+pub(super) enum Hedged {
+    Peek,
+    Relay,
+}
+
+#[derive(Clone, Default)]
+pub(super) struct Budgets([Budget; 2]);
+
 /// Counts over this window and the last.
 #[derive(Clone, Default)]
 pub(super) struct Budget {
     window_began: Micros,
     requests: [u32; 2],
     hedges: [u32; 2],
+}
+
+impl Budgets {
+    pub fn of(&mut self, hedged: Hedged) -> &mut Budget {
+        &mut self.0[hedged as usize]
+    }
 }
 
 impl Budget {

@@ -17,7 +17,7 @@ use std::collections::BinaryHeap;
 use hashbrown::HashMap;
 use slab::Slab;
 
-use self::budget::Budget;
+use self::budget::{Budgets, Hedged};
 pub use self::call::{Ask, Call, CallId, CallReply, Calls, Peeked};
 use self::nodes::Nodes;
 use self::task::Task;
@@ -31,7 +31,7 @@ const MAX_TASKS: usize = 1 << 16;
 pub struct DirectClient {
     memberships: Vec<Membership>,
     nodes: Nodes,
-    budget: Budget,
+    budgets: Budgets,
     counts: DirectCounts,
     /// A call's id is a count of tasks, with the task's slot in its low bits.
     tasks: Slab<(Task, Micros)>,
@@ -78,7 +78,7 @@ struct Context<'a> {
     shard: ShardId,
     membership: &'a Membership,
     nodes: &'a mut Nodes,
-    budget: &'a mut Budget,
+    budgets: &'a mut Budgets,
     counts: &'a mut DirectCounts,
     now: Micros,
     out: &'a mut dyn Calls,
@@ -90,7 +90,7 @@ impl DirectClient {
         DirectClient {
             memberships,
             nodes: Nodes::new(entropy),
-            budget: Budget::default(),
+            budgets: Budgets::default(),
             counts: DirectCounts::default(),
             tasks: Slab::new(),
             begun: 0,
@@ -125,12 +125,12 @@ impl DirectClient {
             return self.outcomes.push((ticket, Outcome::Failed(Failure::Overloaded)));
         }
         self.begun += 1;
-        self.budget.on_request(now);
+        self.budgets.of(Hedged::Peek).on_request(now);
         let id = self.begun * MAX_TASKS as u64 + self.tasks.vacant_key() as u64;
         self.unsent.extend(read.map(|key| (key, id)));
-        let DirectClient { memberships, nodes, budget, counts, .. } = self;
+        let DirectClient { memberships, nodes, budgets, counts, .. } = self;
         let membership = &memberships[usize::from(shard)];
-        let context = &mut Context { id, shard, membership, nodes, budget, counts, now, out };
+        let context = &mut Context { id, shard, membership, nodes, budgets, counts, now, out };
         let slot = self.tasks.insert((Task::begin(ticket, operation, context), 0));
         self.step(slot, now, out, |_, _| {});
     }
@@ -247,11 +247,11 @@ impl DirectClient {
         out: &mut dyn Calls,
         event: impl FnOnce(&mut Task, &mut Context),
     ) {
-        let DirectClient { memberships, nodes, budget, counts, tasks, .. } = self;
+        let DirectClient { memberships, nodes, budgets, counts, tasks, .. } = self;
         let (task, timer) = &mut tasks[slot];
         let (id, shard) = (task.id, task.shard);
         let membership = &memberships[usize::from(shard)];
-        let context = &mut Context { id, shard, membership, nodes, budget, counts, now, out };
+        let context = &mut Context { id, shard, membership, nodes, budgets, counts, now, out };
         event(task, context);
         if let Some(outcome) = task.advance(context) {
             let (task, _) = tasks.remove(slot);
@@ -269,9 +269,9 @@ impl Context<'_> {
     }
 
     /// Asking another node in place of dead ones adds no load, so it is not charged to the budget.
-    fn may_hedge(&mut self, late: &Voters) -> bool {
-        let is_allowed =
-            late.iter().all(|node| self.nodes.is_silent(node, self.now)) || self.budget.spend();
+    fn may_hedge(&mut self, hedged: Hedged, late: &Voters) -> bool {
+        let is_allowed = late.iter().all(|node| self.nodes.is_silent(node, self.now))
+            || self.budgets.of(hedged).spend();
         *if is_allowed { &mut self.counts.hedges } else { &mut self.counts.hedges_withheld } += 1;
         is_allowed
     }

@@ -1,5 +1,6 @@
 //! A read by the client itself: peek at a read quorum of replicas, and apply the read rule.
 
+use super::budget::Hedged;
 use super::{Ask, Context, Peeked};
 use crate::voters::Voters;
 use crate::{Key, Micros, NodeId, Readings, Verdict};
@@ -21,6 +22,8 @@ pub(super) struct Peek {
     asked_for_value: Voters,
     /// Those that will follow up.
     settling: Voters,
+    /// A follow-up has been late, and other replicas have been asked in its place.
+    has_looked_further: bool,
     /// When [`Peek::on_timeout`] is due. `None` once it is no use waiting for the replicas.
     pub due_at: Option<Micros>,
 }
@@ -42,6 +45,7 @@ impl Peek {
             late: Voters::default(),
             asked_for_value: Voters::default(),
             settling: Voters::default(),
+            has_looked_further: false,
             due_at: None,
         };
         if let Some(node) = first.filter(|&node| context.membership.is_replica(node)) {
@@ -92,9 +96,14 @@ impl Peek {
     }
 
     pub fn on_timeout(&mut self, context: &mut Context) {
-        if self.awaited.is_empty() {
+        if self.awaited.is_empty() && self.has_looked_further {
             self.settling = Voters::default();
-        } else if context.may_hedge(&self.awaited) {
+        } else if self.awaited.is_empty() {
+            // Another quorum may have a lower floor, or have seen the write end by now. Asking it
+            // costs less than a relay would, and spares the one node that gets a shard's relays.
+            self.has_looked_further = true;
+            self.recruit(&self.settling.clone(), context);
+        } else if context.may_hedge(Hedged::Peek, &self.awaited) {
             std::mem::take(&mut self.awaited).iter().for_each(|node| self.late.insert(node));
         } else {
             let patience = self.awaited.iter().map(|node| context.nodes.patience(node)).max();
@@ -108,10 +117,12 @@ impl Peek {
     fn advance(&mut self, context: &mut Context) {
         match self.readings.verdict(context.membership) {
             Verdict::Current(_) => return,
-            Verdict::TooFew => self.recruit(context),
+            Verdict::TooFew => self.recruit(&Voters::default(), context),
             _ if !(self.needs_value && self.awaited.is_empty()) => {}
             _ if !self.settling.is_empty() => {
-                self.due_at = Some(context.now.saturating_add(FOLLOW_UP_PATIENCE));
+                let patience = self.settling.iter().map(|node| context.nodes.patience(node)).max();
+                let wait = patience.filter(|_| !self.has_looked_further);
+                self.due_at = Some(context.now.saturating_add(wait.unwrap_or(FOLLOW_UP_PATIENCE)));
                 return;
             }
             // The replica that sent the value was behind one that sent only the tag.
@@ -125,10 +136,13 @@ impl Peek {
         self.due_at.take_if(|_| self.awaited.is_empty());
     }
 
-    /// Nodes in one rack fail together, so a hedge goes to another rack if it can.
-    fn recruit(&mut self, context: &mut Context) {
+    /// Asks enough replicas for a quorum that has none of `without`. Nodes in one rack fail
+    /// together, so a hedge goes to another rack if it can.
+    fn recruit(&mut self, without: &Voters, context: &mut Context) {
         let membership = context.membership;
-        let is_hopeful = |node| self.awaited.contains(node) || self.readings.includes(node);
+        let is_hopeful = |node| {
+            !without.contains(node) && (self.awaited.contains(node) || self.readings.includes(node))
+        };
         if membership.is_read_quorum(is_hopeful) {
             return;
         }

@@ -4,6 +4,7 @@
 //! cleanly only if every copy was. A plain write is never sent twice: a late copy could put back a
 //! value that has been replaced.
 
+use super::budget::Hedged;
 use super::{Ask, Context};
 use crate::voters::Voters;
 use crate::{Failure, Micros, NodeId, Operation, Outcome, Record};
@@ -49,6 +50,7 @@ impl Relay {
             start,
             due_at: None,
         };
+        context.budgets.of(Hedged::Relay).on_request(context.now);
         relay.send_copy(context);
         relay
     }
@@ -83,7 +85,9 @@ impl Relay {
 
     pub fn on_timeout(&mut self, context: &mut Context) {
         self.awaited.iter().for_each(|node| context.nodes.avoid(node, context.now));
-        if self.awaited.is_empty() || (self.may_repeat() && context.may_hedge(&self.awaited)) {
+        if self.awaited.is_empty()
+            || (self.may_repeat() && context.may_hedge(Hedged::Relay, &self.awaited))
+        {
             self.send_copy(context);
         } else {
             self.due_at = Some(context.now.saturating_add(HEDGE_AFTER));

@@ -100,3 +100,16 @@ fn a_dead_node_is_replaced_though_the_budget_is_spent() {
     (0..100).for_each(|_| rig.submit(read()));
     assert!(!rig.peeked_at().contains(&4));
 }
+
+#[test]
+fn reads_earn_no_second_copies_of_writes() {
+    let mut rig = Rig::new();
+    peeks_by_node(&mut rig, 2_000, |_| 500);
+    for version in 2..202 {
+        rig.submit(Operation::Write { key: Key::new(b"key"), version, value: None });
+        rig.show_all(&settled(1));
+    }
+    rig.pass(SECOND);
+    let copies = rig.coordinators().len();
+    assert!((201..=200 + 20 + 16).contains(&copies), "{copies}");
+}

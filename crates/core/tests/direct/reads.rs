@@ -137,6 +137,19 @@ fn a_follow_up_that_tells_of_a_retraction_lets_the_old_value_through() {
 }
 
 #[test]
+fn a_read_goes_round_a_replica_whose_follow_up_is_late() {
+    let mut rig = Rig::new();
+    rig.submit(read());
+    let [clear, caught] = rig.peeked_at()[..] else { panic!() };
+    rig.show(clear, settled(1));
+    rig.show(caught, settling());
+    rig.wake();
+    assert!(!rig.peeked_at().contains(&caught));
+    rig.show_all(&settled(1));
+    assert_eq!((rig.outcomes(), rig.coordinators()), (vec![found(1)], vec![]));
+}
+
+#[test]
 fn a_write_that_never_settles_leaves_the_read_to_a_node() {
     let mut rig = reading_from_a_pair();
     let began = rig.now;

@@ -76,11 +76,14 @@ impl Nodes {
             node.owed.iter_mut().for_each(|sent_at| *sent_at = now);
             return;
         }
+        // Replies that were under way together tell much the same story, so they share its weight.
+        // Otherwise a busy client would follow every ripple, and be surprised by the next.
+        let together = node.owed.len() as u64 + 1;
         let took = now.abs_diff(sent_at).min(2 * patience);
-        node.round_trip =
-            if node.round_trip == 0 { took } else { (7 * node.round_trip + took) / 8 };
+        let weight = if node.round_trip == 0 { 1 } else { 8 * together };
+        node.round_trip = ((weight - 1) * node.round_trip + took + weight / 2) / weight;
         let step = if took > patience { 1.0 - LATE_SHARE } else { -LATE_SHARE };
-        let margin = self.margin * (1.0 + step * MARGIN_STEP);
+        let margin = self.margin * (1.0 + step * MARGIN_STEP / together as f32);
         self.margin = margin.clamp(NARROWEST_MARGIN, SILENCE as f32);
     }
 

@@ -113,3 +113,26 @@ fn reads_earn_no_second_copies_of_writes() {
     let copies = rig.coordinators().len();
     assert!((201..=200 + 20 + 16).contains(&copies), "{copies}");
 }
+
+/// Twenty reads a millisecond, through queues that swell and drain, each to its own rhythm.
+#[test]
+fn a_busy_client_keeps_most_of_its_budget_for_faults() {
+    let (mut rig, mut due) = (Rig::new(), Vec::new());
+    let mut last_due = [0; 5];
+    for _ in 0..60_000 {
+        rig.submit(read());
+        rig.pass(50);
+        for (node, call) in rig.asked.drain(..) {
+            let period = (23 + 6 * u64::from(node)) * MILLISECOND;
+            let last = &mut last_due[usize::from(node)];
+            *last = (rig.now + 6 * MILLISECOND + rig.now % period / 3).max(*last);
+            due.push((*last, node, call.id));
+        }
+        for (_, node, id) in due.extract_if(.., |(at, ..)| *at <= rig.now) {
+            let reply = CallReply::Peeked(Some(settled(1)));
+            rig.client.on_reply(node, id, reply, rig.now, &mut rig.asked);
+        }
+    }
+    let counts = rig.client.counts();
+    assert!(counts.hedges + counts.hedges_withheld < counts.peeked / 15, "{counts:?}");
+}

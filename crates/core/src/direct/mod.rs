@@ -14,7 +14,7 @@ mod task;
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 
-use hashbrown::HashMap;
+use hashbrown::{HashMap, HashSet};
 use slab::Slab;
 
 use self::budget::{Budgets, Hedged};
@@ -40,6 +40,8 @@ pub struct DirectClient {
     timers: BinaryHeap<Reverse<(Micros, CallId)>>,
     /// The reads whose first calls have not left yet.
     unsent: HashMap<Key, CallId>,
+    /// The registers that a node is reading for this client.
+    relayed: HashSet<Key>,
     outcomes: Vec<(Ticket, Outcome)>,
 }
 
@@ -79,6 +81,7 @@ struct Context<'a> {
     membership: &'a Membership,
     nodes: &'a mut Nodes,
     budgets: &'a mut Budgets,
+    relayed: &'a mut HashSet<Key>,
     counts: &'a mut DirectCounts,
     now: Micros,
     out: &'a mut dyn Calls,
@@ -96,6 +99,7 @@ impl DirectClient {
             begun: 0,
             timers: BinaryHeap::new(),
             unsent: HashMap::new(),
+            relayed: HashSet::new(),
             outcomes: Vec::new(),
         }
     }
@@ -128,9 +132,10 @@ impl DirectClient {
         self.budgets.of(Hedged::Peek).on_request(now);
         let id = self.begun * MAX_TASKS as u64 + self.tasks.vacant_key() as u64;
         self.unsent.extend(read.map(|key| (key, id)));
-        let DirectClient { memberships, nodes, budgets, counts, .. } = self;
+        let DirectClient { memberships, nodes, budgets, relayed, counts, .. } = self;
         let membership = &memberships[usize::from(shard)];
-        let context = &mut Context { id, shard, membership, nodes, budgets, counts, now, out };
+        let context =
+            &mut Context { id, shard, membership, nodes, budgets, relayed, counts, now, out };
         let slot = self.tasks.insert((Task::begin(ticket, operation, context), 0));
         self.step(slot, now, out, |_, _| {});
     }
@@ -247,14 +252,16 @@ impl DirectClient {
         out: &mut dyn Calls,
         event: impl FnOnce(&mut Task, &mut Context),
     ) {
-        let DirectClient { memberships, nodes, budgets, counts, tasks, .. } = self;
+        let DirectClient { memberships, nodes, budgets, relayed, counts, tasks, .. } = self;
         let (task, timer) = &mut tasks[slot];
         let (id, shard) = (task.id, task.shard);
         let membership = &memberships[usize::from(shard)];
-        let context = &mut Context { id, shard, membership, nodes, budgets, counts, now, out };
+        let context =
+            &mut Context { id, shard, membership, nodes, budgets, relayed, counts, now, out };
         event(task, context);
         if let Some(outcome) = task.advance(context) {
             let (task, _) = tasks.remove(slot);
+            task.relayed_read().map(|key| relayed.remove(key));
             self.outcomes.extend(task.tickets.into_iter().map(|ticket| (ticket, outcome.clone())));
         } else if std::mem::replace(timer, task.due_at()) != *timer {
             self.timers.push(Reverse((*timer, task.id)));

@@ -114,6 +114,13 @@ impl Nodes {
         self.silence(node, now) >= SILENCE
     }
 
+    /// Connected, not silent, and has refused nothing lately.
+    pub fn is_promising(&self, id: NodeId, now: Micros) -> bool {
+        self.is_connected(id)
+            && !self.is_silent(id, now)
+            && is_due(self.all[usize::from(id)].avoided_until, AVOIDANCE, now)
+    }
+
     pub fn is_late(&self, node: NodeId, now: Micros) -> bool {
         let oldest = self.all[usize::from(node)].owed.front();
         oldest.is_some_and(|&sent_at| now.abs_diff(sent_at) > self.patience(node))

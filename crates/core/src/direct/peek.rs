@@ -97,13 +97,19 @@ impl Peek {
 
     pub fn on_timeout(&mut self, context: &mut Context) {
         if self.awaited.is_empty() && self.has_looked_further {
-            self.settling = Voters::default();
+            let settling = std::mem::take(&mut self.settling);
+            // One relay will finish the write for every reader. More would only slow it down.
+            if context.relayed.contains(&self.key) {
+                settling.iter().for_each(|node| self.ask(node, context));
+            }
         } else if self.awaited.is_empty() {
             // Another quorum may have a lower floor, or have seen the write end by now. Asking it
             // costs less than a relay would, and spares the one node that gets a shard's relays.
             self.has_looked_further = true;
             self.recruit(&self.settling.clone(), context);
-        } else if context.may_hedge(Hedged::Peek, &self.awaited) {
+        } else if !self.is_best_left_waiting(context)
+            && context.may_hedge(Hedged::Peek, &self.awaited)
+        {
             std::mem::take(&mut self.awaited).iter().for_each(|node| self.late.insert(node));
         } else {
             let patience = self.awaited.iter().map(|node| context.nodes.patience(node)).max();
@@ -111,6 +117,22 @@ impl Peek {
             return;
         }
         self.advance(context);
+    }
+
+    /// When a rack is down, one replica may be in every quorum, and so be slow. A relay would then
+    /// load the same few nodes several times over, so it is kept for when that replica is silent.
+    fn is_best_left_waiting(&self, context: &Context) -> bool {
+        let Context { membership, nodes, now, .. } = context;
+        let could_stand_in = |node| {
+            self.readings.includes(node)
+                || (!self.asked.contains(node)
+                    && membership.is_replica(node)
+                    && nodes.is_promising(node, *now))
+        };
+        let is_alive = |node| self.awaited.contains(node) && !nodes.is_silent(node, *now);
+        !membership.is_read_quorum(could_stand_in)
+            && membership.is_read_quorum(|node| could_stand_in(node) || is_alive(node))
+            && self.awaited.iter().all(is_alive)
     }
 
     /// Asks whoever else is needed, and sets the time to wait.

@@ -10,7 +10,7 @@ use super::peek::Peek;
 use super::relay::{Relay, Start, choose_coordinator};
 use super::{CallId, CallReply, Context};
 use crate::voters::Voters;
-use crate::{Failure, Micros, NodeId, Operation, Outcome, ShardId, Ticket, Verdict};
+use crate::{Failure, Key, Micros, NodeId, Operation, Outcome, ShardId, Ticket, Verdict};
 
 /// Ends before the shortest timeout of any stock client, for those that come through a proxy.
 pub(super) const LONGEST_WAIT: Micros = 1_800_000;
@@ -113,11 +113,19 @@ impl Task {
             self.peek.take_if(|_| !is_read);
             let start = start.unwrap_or(Start::Unknown);
             self.relay = Some(Box::new(Relay::begin(self.operation.clone(), start, context)));
+            context.relayed.extend(self.relayed_read().cloned());
         }
         let outcome = self.relay.as_ref().and_then(|relay| relay.outcome());
         let give_up =
             || self.relay.as_ref().map_or(Outcome::Failed(Failure::NoQuorum), |it| it.give_up());
         outcome.or_else(|| self.is_over(context.now).then(give_up))
+    }
+
+    pub fn relayed_read(&self) -> Option<&Key> {
+        match &self.operation {
+            Operation::Read { key } if self.relay.is_some() => Some(key),
+            _ => None,
+        }
     }
 
     pub fn due_at(&self) -> Micros {

@@ -199,3 +199,28 @@ fn a_reply_that_no_read_can_have_is_not_passed_on() {
         assert_eq!(rig.outcomes(), []);
     }
 }
+
+#[test]
+fn reads_that_meet_one_caught_write_leave_it_to_one_relay() {
+    let mut rig = Rig::connected_to(&[0, 2]);
+    (0..10).for_each(|_| rig.submit(read()));
+    for _ in 0..90 {
+        rig.show_all(&settling());
+        rig.pass(MILLISECOND);
+    }
+    let [coordinator] = rig.coordinators()[..] else { panic!("{:?}", rig.coordinators()) };
+    rig.pass(25 * MILLISECOND);
+    rig.end(coordinator, found(2));
+    rig.show_all(&settled(2));
+    assert_eq!(rig.outcomes(), vec![found(2); 10]);
+}
+
+#[test]
+fn a_replica_that_none_can_replace_is_waited_for_until_it_is_silent() {
+    let mut rig = reading_from_a_pair();
+    rig.show(0, settled(1));
+    rig.pass(99 * MILLISECOND);
+    assert_eq!(rig.coordinators(), []);
+    rig.pass(20 * MILLISECOND);
+    assert_eq!(rig.coordinators(), [0]);
+}

@@ -130,18 +130,33 @@ fn no_key_or_value_can_be_read_on_a_disk_in_a_log_or_between_peers() {
     assert!(ALL.iter().all(|&node| !cluster.log(node).contains(SECRET)));
 }
 
-#[test]
-fn a_peer_of_another_format_is_refused_with_both_numbers() {
+/// Greets a node with these formats, the newest first, and waits for it to log the complaint.
+fn assert_greeting_is_refused(formats: &[u32], complaint: &str) {
     let cluster = launch();
     let tls = OperatorFolder::open(&cluster.dir()).unwrap().peer_tls.dial(0).unwrap();
     let socket = TcpStream::connect(cluster.peer_address(0)).unwrap();
     let (mut stream, mut greeting) = (rustls::StreamOwned::new(tls, socket), Vec::new());
-    for format in [FORMAT_VERSION + 2, FORMAT_VERSION + 1] {
-        pawl_wire::encode(&format, &mut greeting);
+    for format in formats {
+        pawl_wire::encode(format, &mut greeting);
     }
     stream.write_all(&greeting).unwrap();
-    let complaint = format!("it needs at least peer format {}", FORMAT_VERSION + 1);
-    eventually("the refusal", || cluster.log(0).contains(&complaint));
+    eventually("the refusal", || cluster.log(0).contains(complaint));
+}
+
+#[test]
+fn a_peer_of_a_later_format_is_refused_with_both_numbers() {
+    let next = FORMAT_VERSION + 1;
+    let complaint = format!(
+        "it needs at least peer format {next}, and this build speaks none above {FORMAT_VERSION}"
+    );
+    assert_greeting_is_refused(&[next + 1, next], &complaint);
+}
+
+#[test]
+fn a_peer_of_the_first_release_is_refused_with_both_numbers() {
+    let complaint =
+        "it speaks no peer format above 3, and this build and its manifest need at least 6";
+    assert_greeting_is_refused(&[3], complaint);
 }
 
 /// Restarts node 0 with these addresses for its peers. It must neither recover nor answer.

@@ -99,6 +99,22 @@ impl Cluster {
         assert!(self.spreads().iter().all(|&spread| spread <= 1), "{:?}", self.spreads());
     }
 
+    /// How near, in the list of nodes, two notaries of one shard come to each other.
+    fn narrowest_notary_gap(&self) -> NodeId {
+        let gaps = |n: &[NodeId]| [n[0].abs_diff(n[1]), n[0].abs_diff(n[2]), n[1].abs_diff(n[2])];
+        self.sides.iter().flat_map(|side| gaps(side.notaries())).min().unwrap()
+    }
+
+    /// The shards in which this node is the only one of its rack of three that holds no replica.
+    fn forced_notaries(&self, node: NodeId) -> usize {
+        let rack = |node: NodeId| self.sites[usize::from(node)].rack;
+        let is_forced = |side: &&Side| {
+            let neighbours = side.replicas().iter().filter(|&&it| rack(it) == rack(node));
+            !side.replicas().contains(&node) && neighbours.count() == 2
+        };
+        self.sides.iter().filter(is_forced).count()
+    }
+
     fn is_by_rack(&self) -> bool {
         self.sides.iter().all(|side| side.rule() == QuorumRule::ByRack && outlasts_a_rack(side))
     }
@@ -115,10 +131,13 @@ fn a_fresh_plan_needs_no_move() {
 fn doubling_moves_half_of_everything_and_no_more() {
     for racks in ["aabbccddee", "..........", "aaaabbbbcccc"] {
         let mut cluster = Cluster::planned(racks, 120, None);
+        let gap_before = cluster.narrowest_notary_gap();
         let work = cluster.grow(racks);
         cluster.assert_even();
+        assert!(!racks.contains('.') || cluster.narrowest_notary_gap() >= gap_before);
+
         // With no rack named, keeping the notaries apart may take a few more.
-        let most_notaries = if racks.contains('.') { 190 } else { 180 };
+        let most_notaries = if racks.contains('.') { 182 } else { 180 };
         assert!(work.replicas == 300 && work.notaries <= most_notaries, "{racks}: {work:?}");
         assert!(work.moves <= 120 && (racks.contains('.') || cluster.is_by_rack()));
         assert_eq!(cluster.grow(""), Work::default());
@@ -163,6 +182,10 @@ fn a_cluster_without_racks_or_notaries_can_be_given_both() {
     assert!(cluster.is_by_rack());
     // Two replicas in a rack of three leave no choice of notary, and no replica moves to make one.
     assert!(matches!(cluster.spreads(), [0, ..=3, 0]), "{:?}", cluster.spreads());
+    for node in 0..9 {
+        let (load, even_share) = (cluster.load(node.into(), Side::notaries), 36 * 3 / 9);
+        assert!(load <= cluster.forced_notaries(node).max(even_share), "node {node} has {load}");
+    }
 
     cluster.follow(Scope::Everything, Some(0)).unwrap();
     let is_counted = |side: &Side| side.rule() == QuorumRule::Counted { write: 4 };

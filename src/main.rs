@@ -13,8 +13,8 @@ use std::sync::LazyLock;
 use anstream::{eprintln, print};
 use clap::{CommandFactory, Parser};
 use pawl_operator::{
-    add, certificate, init, lost, rebalance, require_format, reset, resume, retire, salvage,
-    status, stop, user,
+    add, certificate, init, lost, observer, rebalance, require_format, reset, resume, retire,
+    salvage, status, stop, user,
 };
 
 #[global_allocator]
@@ -49,7 +49,9 @@ enum Command {
     RequireFormat(require_format::Args),
     #[command(subcommand)]
     User(user::Command),
+    Observer(observer::Args),
     Certificate(certificate::Args),
+
     Bench(Box<pawl_bench::Args>),
     Check(pawl_check::Args),
     Chaos(pawl_chaos::Args),
@@ -85,6 +87,7 @@ fn run(command: Command) -> anyhow::Result<ExitCode> {
         Command::Reset(args) => reset::run(&args)?,
         Command::RequireFormat(args) => require_format::run(&args)?,
         Command::User(command) => user::run(command)?,
+        Command::Observer(args) => observer::run(&args)?,
         Command::Certificate(args) => certificate::run(&args)?,
         Command::Bench(args) => return pawl_bench::run(*args),
         Command::Check(args) => return pawl_check::run(args),

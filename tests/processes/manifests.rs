@@ -274,10 +274,14 @@ fn the_observer_sees_what_the_operator_does_and_can_change_nothing() {
     survey(&mut channel);
     assert_says(&cluster.log(2), "ignored a frame that its sender may not send");
 
-    operator.folder = operator.folder.replace_observer().unwrap();
-    operator.tell(2);
+    assert_says(&succeeds(&cluster, "observer"), "The new read-only folder is");
     await_closing(&mut channel);
     assert!(link_to(&observer, 2).is_err());
+    let successor = Roster::of_observer(&cluster.dir().join(OBSERVER)).unwrap().unwrap();
+    survey(&mut link_to(&successor, 2).unwrap());
+
+    cluster.kill(&[1, 2, 3]);
+    assert_says(&fails(&cluster, "observer"), "the old folder may still work");
 }
 
 #[test]

@@ -15,6 +15,8 @@ pub mod init;
 mod ledgers;
 pub mod lost;
 mod moves;
+pub mod observer;
+
 pub mod rebalance;
 pub mod require_format;
 pub mod reset;

@@ -1,0 +1,40 @@
+//! `pawl observer`.
+
+use std::path::PathBuf;
+
+use anstream::println;
+use anyhow::ensure;
+use pawl_trust::{OBSERVER, OperatorFolder};
+
+use crate::revocation::{self, Confirmation};
+use crate::words;
+
+/// Make a new read-only folder for the people on call, and shut out all copies of the last one
+///
+/// Use it if a copy has leaked, or if the cluster was planned by release 0.1.0 and has no such
+/// folder. It succeeds only once a write quorum of every shard has confirmed the change. If it
+/// fails, run it again.
+#[derive(clap::Args)]
+pub struct Args {
+    /// The operator's folder, from `pawl plan` or `pawl dev`
+    #[arg(long, default_value = pawl_trust::DEFAULT_DIR, value_name = "D")]
+    dir: PathBuf,
+}
+
+pub fn run(Args { dir }: &Args) -> anyhow::Result<()> {
+    let folder = OperatorFolder::open(dir)?.replace_observer()?;
+    let Confirmation { unconfirmed_shards, unconfirmed_nodes } =
+        revocation::confirm(&folder, |status| status.manifest_serial >= folder.manifest.serial)?;
+    let nodes = words::list("node", unconfirmed_nodes.iter().copied());
+    ensure!(
+        unconfirmed_shards.is_empty(),
+        "the old folder may still work: no write quorum of {} confirmed the change.\n  \
+         Start or reconnect {nodes}, and run this again until it succeeds.",
+        words::list("shard", unconfirmed_shards)
+    );
+    println!("The new read-only folder is {}.", dir.join(OBSERVER).display());
+    if !unconfirmed_nodes.is_empty() {
+        println!("Not reached, and open to the old folder until they hear from a peer: {nodes}.");
+    }
+    Ok(())
+}

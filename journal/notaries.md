@@ -66,7 +66,20 @@ notary has forgotten anything, it takes false disks on four of the five replicas
   existed. No answer was wrong, but an operator would have been told to give up on a value that was safe. Now every replica must
   itself show the bare tag.
 
+## What full size showed
+
+Our first full-size runs shared their machine with builds and tests, and five of six failed on time or on requests that found no
+connection. A quarter of the load passed. We left the scenarios' limits alone, and ran each once more on a machine that did nothing
+else, at a later commit: [all passed](../docs/fault-tests.md#their-results-at-full-size). So we blame the lack of CPU, but have no profile of the failures.
+
+- With 580,000 registers lost, it took the harness about 90 s to list them twice and read each once. With none lost, it reads as many
+  in 3 s. Either `LOST` or the listing is slow, and we have not profiled which.
+- Notaries make an undeclared rack worse in one way: a shard that has two of its notaries there cannot write, though its replicas are up.
+  Spacing them along the list of nodes avoids that with 20 nodes, and not with 10. No rule can mend it, since a write must reach
+  one of any two notaries that could later witness. `undeclared-rack` is left failing at the small size to say so.
+
 ## What separate machines showed
+
 
 We repeated the two failures that began this work, at `25f5974`, with power cuts that drop unflushed writes. Both were gone at the first
 attempt: [six cuts of a zone refused nothing](../docs/separate-machines.md#one-of-three-zones-loses-power), and a site that held every

@@ -53,3 +53,50 @@ returned a higher version had completed. The `unreachable` scenario met this in 
 
 No peek that runs beside the write can settle that, so a write now peeks first. It costs a write through the library one more round trip.
 In return a plain write is no longer sent to a node that is already dead.
+
+## On separate machines
+
+[The figures](../docs/separate-machines.md) are of the last build below. At the customer's load the first build already rode out every fault. At three times
+the load it did not, and the library's own counts showed why. Each row is one run at that load through the library, and times are the worst second's read p99.
+
+| Build | Hedges, and withheld, for 100 reads | Reads relayed | A frozen zone wakes | A zone recovers from a power cut |
+|---|---|---|---|---|
+| As first written, seven faults | 10.5 and 8.9 | 0.7% | 185 ms | 181 ms |
+| With the first three changes below, three faults | 7.8 and 19.7 | 1.9% | 50 ms | **1,744 ms, and 186,000 reads failed** |
+| With all four, seven faults | 3.5 and 0 | 0.008% | 38 ms | 101 ms |
+
+**Writes spent the reads' budget.** A tenth of all requests is twice the number of writes, so an overloaded cluster could be sent every versioned write three
+times. Relays now earn their own hedges. That did not save ten times the load, which is more writes than the nodes can take.
+
+**A late follow-up sent the read to the one node that coordinates the shard.** The client now asks other replicas first. Under a hot rotation that cut relays from
+78,000 to 20,000 in 8 s, but left read p99 at 120 ms against 115. We had blamed the relays, and the cause was in the replicas: see below.
+
+**A busy client spent its whole budget with nothing wrong.** The mean round trip and the margin moved with each reply. With dozens of replies under way from a node, both
+followed every ripple in its queue, so few replies looked late when they came, though many had been late by the timers set when they left. Replies
+that are under way together now share one reply's weight.
+
+**Relays fed on themselves.** When a zone is away, a shard may have a replica that is in every read quorum. If it was late there was nobody to hedge to, so the read was
+relayed, to one of the same few busy nodes. Readers of a hot register whose write was slow were all relayed too, and each might finish that write. In the collapse, the slow `PING`s were at five of the
+surviving nodes. Now a replica that none can replace is waited for until it is silent, and a register that is waiting for a follow-up gets one relay at a time from each client.
+
+### What is left
+
+- **The exemption for silent nodes has no bound.** We reasoned that replacing a dead node adds no load. But a client whose own network is congested finds every node silent, asks all five
+  replicas and then relays, which keeps it congested. A thousand quiet instances [collapsed that way](../docs/separate-machines.md#many-quiet-instances). The next thing to try is
+  to grant the exemption only while some other node is answering that client promptly.
+- **A replica keeps too few overlapping writes.** With 16, a register written 1,600 times a second seldom settles, and its readers wait. A trial with 256 took a hot rotation from 53% of
+  even traffic to 85%, and its read p99 from 148 ms to 29.
+
+### Follow-ups against falling back at once
+
+One run at the customer's load had a client that does not wait for a follow-up. It relayed 1.1% of its reads, against under 0.003%. Its read p99 was 11.9 ms, against 13.6 to 14.1 in
+three earlier runs, but `PING`'s had fallen alike, from 11.3 to 9.9. So **at this load follow-ups gained nothing that we could measure.** The nodes still sent them, so their cost was not measured either.
+We kept them because relays are what fed the collapse above, but did not run that client under a hot rotation or a fault.
+
+### Wrong guesses
+
+- **That the load machines had made the earlier runs slow.** With more and larger ones, more than half idle, `PING` p99 was still 11 ms. The tunnels at both ends slow
+  with the packets that they carry, and the nodes' most.
+- **That one round trip would bring reads level with Redis's.** On this network, asking two replicas makes every round trip longer.
+- **That we had found wrong answers.** Runs that followed an overload reported up to 1,813 phantom values. Those that we looked at were uncertain writes of an earlier run, which took effect later,
+  as they may. Checked as one history, the six runs of the first such series were linearizable. Two later short runs with phantoms were not checked again.

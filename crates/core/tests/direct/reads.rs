@@ -87,6 +87,16 @@ fn replies_from_one_rack_are_no_quorum() {
 }
 
 #[test]
+fn two_old_replies_from_one_rack_do_not_outvote_another_rack() {
+    let mut rig = reading_from_a_pair();
+    rig.client.on_connected(3);
+    let id = rig.show(2, settled(1));
+    rig.client.on_reply(3, id, CallReply::Peeked(Some(settled(1))), rig.now, &mut rig.asked);
+    rig.show(0, settling());
+    assert_eq!(rig.outcomes(), []);
+}
+
+#[test]
 fn a_reply_to_an_earlier_read_does_not_count() {
     let mut rig = reading_from_a_pair();
     rig.pass(2 * SECOND);

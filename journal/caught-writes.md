@@ -69,3 +69,12 @@ The model checker, with `--decider`, found every state safe:
 
 Four replicas with a restart did not fit in memory. Of 155 mutants of the three files, 19 survived; new tests kill 8, and the rest
 are equivalent or touch only timing and counters.
+
+## The small test can meet it too
+
+`rack-event-empty` failed once at the small size, during the work on 0.2.0, with 98.5% of reads served. The evidence shows this very case: a write to
+one hot register was at its coordinator, node 0, as that node died, and all 52 refused reads were of that register.
+
+To learn how often that happens, we played the same seed 120 more times. None met it, and the worst served 99.56%. We left the test
+as it is. Counted quorums [cannot avoid the case](#what-cannot-be-had), and a looser limit would hide a window that had grown. With the rack
+declared, the survivors are a write quorum and finish the write.

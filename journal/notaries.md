@@ -106,3 +106,14 @@ Whether that closes the gap in read p99 is **not yet shown**. We repeated the co
 machine so slow that the hottest node was saturated under both. There the new build was the worse: read p50 was 15 to 23 ms against 2.6 to 4.0,
 and p99 856 to 3,625 ms against 280 to 898, with 121 to 122 µs of CPU a request against 116 to 118. That says that the 4% of CPU
 which notaries add matters to a node at its limit. It says nothing of a healthy cluster.
+
+We then ran the same comparison on a shared machine that had the CPU for it, with `b53f655`. Each run is 60 s, in µs, and none failed a request.
+The first two of `1f44aee` came first, and the rest took turns.
+
+| | Read p50 | Read p99 | `PING` p99 | CPU a request |
+|---|---|---|---|---|
+| `1f44aee` | 113, 101, 116, 132 | 1,953, 1,102, 1,467, 1,232 | 1,419, 685, 901, 714 | 91, 87, 90, 91 |
+| `b53f655`, with notaries | 113, 108, 124 | 2,083, 1,579, 1,325 | 1,329, 1,136, 808 | 90, 90, 94 |
+
+The median read and the CPU are level. The ranges of p99 overlap, and it follows `PING`'s in both builds. But its median is still 17% higher, and this
+machine is too noisy to tell that from nothing. The question needs a quiet one.

@@ -68,6 +68,10 @@ marks! {
     SecondInitRefused,
     NoMatchingDisk,
     ProcedureInterrupted,
+    Reset,
+    /// A reset that had been cut short took effect in a later epoch.
+    ResetTurnedUp,
+    ResetInAMove,
     OrderReplayed,
     Moved,
     MoveAbandoned,

@@ -36,6 +36,8 @@ pub enum Fault {
     HideFromOperator,
     /// The operator begins a move, or carries on with one, or now and then abandons it.
     Move,
+    /// The operator resets a register.
+    Reset,
 }
 
 impl Fault {
@@ -116,6 +118,7 @@ impl World {
             Fault::PlannedStop => self.shards().for_each(|shard| self.command(shard, Goal::Stop)),
             Fault::ReplayOrders => self.replay_orders(),
             Fault::Move => self.command_move(shard),
+            Fault::Reset => self.command_reset(),
             Fault::HideFromOperator => self.operator.blind_until.fill(until),
         }
     }

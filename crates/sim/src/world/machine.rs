@@ -167,6 +167,9 @@ impl World {
                     self.machine(id).unflushed_until = now + self.dice.span(SECOND);
                 }
                 self.machine(id).node.obey(&order, clock);
+                if matches!(order.action, Action::Vouch { .. }) {
+                    self.note_vouch(id, &order);
+                }
                 self.poll(id, &mut out);
                 self.ambush(id, 0.3);
             }

@@ -1,7 +1,7 @@
 //! The operator, who keeps the ledger faithfully but may give any command and walk away from it.
 
 use pawl_core::{
-    Action, Goal, Ledger, MembershipNumber, Micros, Mover, NodeId, Obstacle, Order, Procedure,
+    Action, Goal, Key, Ledger, MembershipNumber, Micros, Mover, NodeId, Obstacle, Order, Procedure,
     Report, ShardId, ShardState, Step,
 };
 
@@ -60,6 +60,36 @@ impl World {
             goal,
             Box::new(Procedure::new(self.membership(shard), shard, goal)),
         ));
+    }
+
+    /// To a version among those that clients write, so that it may be lower than the present one or not.
+    pub fn command_reset(&mut self) {
+        let (key, version) = (self.dice.below(self.plan.keys), self.dice.pick(&[0, 1, 3, 8]));
+        let intent = self.oracle.new_write(version, self.dice.chance(0.15));
+        let shard = (key % self.plan.shards) as ShardId;
+        let desk = self.desk(shard);
+        // A reset takes many steps, and would seldom get through them if the next took its place.
+        let is_running = matches!(desk.running, Some(Command::Procedure(Goal::Reset, _)));
+        if !desk.ledger.is_initialised() || (is_running && self.dice.chance(0.8)) {
+            return;
+        }
+        self.trace(format_args!("COMMAND Reset of key {key}: {intent:?}"));
+        let record = self.oracle.on_reset(key, intent);
+        let procedure = Procedure::reset(self.membership(shard), shard, record);
+        self.desk(shard).running = Some(Command::Procedure(Goal::Reset, Box::new(procedure)));
+    }
+
+    /// The member has just been sent a vouch, and may be the first to serve in its epoch.
+    pub fn note_vouch(&mut self, id: NodeId, &Order { shard, ballot, .. }: &Order) {
+        let node = &mut self.machines[usize::from(id)].node;
+        if node.report(shard).and_then(|it| it.standing.serving_epoch()) != Some(ballot) {
+            return;
+        }
+        let tag_of = |key: &Key| node.view(shard, key).expect("it serves").exposed;
+        for was_cut_short in self.oracle.on_epoch(shard, ballot, tag_of) {
+            self.coverage.hit(if was_cut_short { Mark::ResetTurnedUp } else { Mark::Reset });
+            self.coverage.add(Mark::ResetInAMove, self.membership(shard).moving().is_some().into());
+        }
     }
 
     /// The mildest command that may bring a halted shard back.
@@ -145,6 +175,7 @@ impl World {
                         .for_each(|id| self.restart(id, self.plan.downtime));
                 }
             }
+            Step::Done if goal == Goal::Reset => self.oracle.assert_reset_took_effect(shard),
             Step::Done | Step::Blocked(Obstacle::NoWriteQuorum | Obstacle::Stopped) => {}
             Step::Blocked(Obstacle::AlreadyInitialised) => {
                 self.coverage.hit(Mark::SecondInitRefused)
@@ -165,6 +196,9 @@ impl World {
     /// Works out what the operator cannot: whether a salvage is within the static bound.
     fn note_orders(&mut self, goal: Goal, was_stopped: bool, orders: &[(NodeId, Order)]) {
         let Some(&(_, Order { shard, ballot, ref action, .. })) = orders.first() else { return };
+        if let Action::Gather { reset: Some(record), .. } = action {
+            self.oracle.on_reset_sent(shard, ballot, record);
+        }
         let Desk { gathering, vouched, .. } = *self.desk(shard);
         match action {
             Action::Gather { .. } if gathering.is_none_or(|(last, _)| last < ballot) => {

@@ -108,6 +108,8 @@ impl Plan {
         let share = if has_moves { dice.pick(&[0.1, 0.5]) } else { 0.5 };
         faults.extend(Fault::ALL.into_iter().filter(|_| dice.chance(share)));
         faults.extend(vec![Fault::Move; if has_moves { 1 + faults.len() / 2 } else { 0 }]);
+        let has_resets = dice.chance(0.3);
+        faults.extend(vec![Fault::Reset; if has_resets { 1 + faults.len() / 4 } else { 0 }]);
         let spare_nodes = dice.pick(if has_moves { &[1, 3, 5, 8] } else { &[0, 0, 1, 2] });
         Plan {
             layout,

@@ -2,9 +2,11 @@
 //!
 //! The main judge is the history checker. A salvage beyond the static bound is allowed to lose
 //! writes, so it ends the shard's history and begins another, in which every earlier write counts
-//! as uncertain. Nothing else excuses a loss.
+//! as uncertain. Nothing else excuses a loss, apart from the operator's [`resets`].
 //!
 //! A register that is refused as lost gives no wrong answer, but it needs an excuse too.
+
+mod resets;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -15,6 +17,7 @@ use pawl_core::{
     ShardId, Side, Tag, Ticket,
 };
 
+use self::resets::Resets;
 use super::machine::Machine;
 use crate::disk::Disk;
 
@@ -41,6 +44,7 @@ pub struct Oracle {
     first_epochs: Vec<Epoch>,
     /// By shard.
     excuses: Vec<Excuses>,
+    resets: Vec<Resets>,
 }
 
 /// What has happened to a shard that could cost it a value.
@@ -72,6 +76,8 @@ struct Request {
     floors: Vec<Tag>,
     is_open: bool,
     has_succeeded: bool,
+    /// It belongs to a history that a reset has ended.
+    is_past: bool,
 }
 
 impl Oracle {
@@ -91,6 +97,7 @@ impl Oracle {
             moment: 0,
             first_epochs: vec![0; shards],
             excuses: vec![Excuses::default(); shards],
+            resets: vec![Resets::default(); shards],
         }
     }
 
@@ -151,6 +158,7 @@ impl Oracle {
             floors,
             is_open: true,
             has_succeeded: false,
+            is_past: false,
         });
         (self.requests.len() as Ticket - 1, shard, operation)
     }
@@ -291,7 +299,7 @@ impl Oracle {
         self.first_epochs[usize::from(shard)] = epoch;
         for request in &mut self.requests {
             if self.registers[request.op.key as usize].shard == shard {
-                request.is_open = false;
+                (request.is_open, request.is_past) = (false, false);
                 if request.op.outcome == pawl_check::Outcome::Ok {
                     request.op.outcome = pawl_check::Outcome::Uncertain;
                 } else if request.op.outcome == pawl_check::Outcome::Stale {
@@ -305,7 +313,7 @@ impl Oracle {
 
     /// Refused writes are in the history, so the checker objects if one is ever read.
     pub fn check_histories(&self) {
-        let ops = self.requests.iter().map(|request| request.op);
+        let ops = self.requests.iter().filter(|it| !it.is_past).map(|request| request.op);
         let ops = ops.filter(|op| op.kind == Kind::Write || op.outcome == pawl_check::Outcome::Ok);
         let verdict = pawl_check::check(History { initial: Initial::Empty, ops: ops.collect() });
         assert!(verdict.is_linearizable(), "{verdict}");

@@ -1,0 +1,125 @@
+//! Judges a register that the operator resets.
+//!
+//! The history checker knows only versions that rise. So a reset that takes effect ends the
+//! register's history, and begins another with itself as the first write. Whatever was answered
+//! before is left behind, so a read that returns it is caught. Uncertain writes are carried over.
+//!
+//! A reset takes effect as an epoch opens. One that is vouched for must do so. One that was cut
+//! short may, in any later epoch, but not in place of a write that was made after it.
+
+use pawl_check::{Kind, Outcome};
+use pawl_core::{Epoch, Key, Operation, Record, ShardId, Tag};
+
+use super::{Intent, Oracle, Request};
+
+#[derive(Clone, Default)]
+pub(super) struct Resets {
+    /// The request that stands for the shard's latest reset. It counts as refused until it takes effect.
+    latest: usize,
+    attempts: Vec<Attempt>,
+    newest_epoch: Epoch,
+}
+
+/// A reset whose record has been sent to the members.
+#[derive(Clone, Copy)]
+struct Attempt {
+    request: usize,
+    tag: Tag,
+    sent_at: u64,
+}
+
+impl Oracle {
+    /// Returns the record for the operator to put in force.
+    pub fn on_reset(&mut self, key: usize, intent: Intent) -> Record {
+        let (ticket, shard, operation) = self.on_request(None, key, intent);
+        let Operation::Write { key, version, value } = operation else { panic!("not a write") };
+        let request = &mut self.requests[ticket as usize];
+        (request.is_open, request.op.outcome) = (false, Outcome::Refused);
+        self.resets[usize::from(shard)].latest = ticket as usize;
+        Record::new(&key, Tag { version, ..Tag::NONE }, value.as_deref())
+    }
+
+    pub fn on_reset_sent(&mut self, shard: ShardId, ballot: Epoch, record: &Record) {
+        let resets = &mut self.resets[usize::from(shard)];
+        let tag = Tag { epoch: ballot, ..record.tag() };
+        if resets.attempts.iter().all(|attempt| attempt.tag != tag) {
+            resets.attempts.push(Attempt { request: resets.latest, tag, sent_at: self.moment });
+        }
+    }
+
+    /// The operator is about to be told that the shard's latest reset has worked.
+    pub fn assert_reset_took_effect(&self, shard: ShardId) {
+        let ticket = self.resets[usize::from(shard)].latest;
+        assert_eq!(self.requests[ticket].op.outcome, Outcome::Ok, "reset {ticket} did nothing");
+    }
+
+    /// A member has obeyed a vouch, and `tag_of` says what it serves. For each reset that thereby
+    /// takes effect, returns whether it had been cut short.
+    pub fn on_epoch(
+        &mut self,
+        shard: ShardId,
+        epoch: Epoch,
+        mut tag_of: impl FnMut(&Key) -> Tag,
+    ) -> Vec<bool> {
+        let resets = &mut self.resets[usize::from(shard)];
+        if epoch <= resets.newest_epoch || epoch < self.first_epochs[usize::from(shard)] {
+            return Vec::new();
+        }
+        resets.newest_epoch = epoch;
+        let mut were_cut_short = Vec::new();
+        for attempt in resets.attempts.clone() {
+            let op = self.requests[attempt.request].op;
+            let served = tag_of(&self.registers[op.key as usize].key);
+            // A salvage may have lifted it into another epoch.
+            let is_served = Tag { epoch: attempt.tag.epoch, ..served } == attempt.tag;
+            let is_in_force = op.outcome == Outcome::Ok && !self.requests[attempt.request].is_past;
+            if (attempt.tag.epoch == epoch || is_served) && !is_in_force {
+                self.assert_no_write_since(attempt);
+                self.begin_history(attempt.request);
+                were_cut_short.push(attempt.tag.epoch != epoch);
+            }
+        }
+        were_cut_short
+    }
+
+    fn assert_no_write_since(&self, Attempt { request, sent_at, .. }: Attempt) {
+        let key = self.requests[request].op.key;
+        let ops = self.requests.iter().map(|request| request.op);
+        let writes = Vec::from_iter(ops.filter(|op| (op.key, op.kind) == (key, Kind::Write)));
+        for write in writes.iter().filter(|it| it.invoked_ns > sent_at && it.outcome == Outcome::Ok)
+        {
+            // A write that is sent again is acknowledged without changing anything.
+            let is_repeat = writes.iter().any(|earlier| {
+                earlier.invoked_ns <= sent_at
+                    && (earlier.version, earlier.value) == (write.version, write.value)
+            });
+            assert!(is_repeat && write.version > 0, "reset {request} replaced the later {write}");
+        }
+    }
+
+    /// A request that is still open may belong to either history. A write therefore stays uncertain
+    /// for good, and a read is judged by its floor alone.
+    fn begin_history(&mut self, reset: usize) {
+        self.check_histories();
+        let key = self.requests[reset].op.key;
+        let attempts = &self.resets[usize::from(self.registers[key as usize].shard)].attempts;
+        for (ticket, request) in self.requests.iter_mut().enumerate() {
+            if request.op.key != key {
+                continue;
+            }
+            let is_write = request.op.kind == Kind::Write;
+            let is_reset = attempts.iter().any(|attempt| attempt.request == ticket);
+            // The library may have sent it twice, and the other copy may still be on its way.
+            let may_come_again = request.node.is_none() && request.op.version > 0 && !is_reset;
+            if is_write && may_come_again && request.op.outcome != Outcome::Refused {
+                request.op.outcome = Outcome::Uncertain;
+            }
+            request.is_past = !is_write || request.op.outcome != Outcome::Uncertain;
+            request.is_open &= !is_write;
+        }
+        self.moment += 1;
+        let Request { op, is_past, .. } = &mut self.requests[reset];
+        (op.outcome, op.invoked_ns, op.completed_ns) = (Outcome::Ok, self.moment, self.moment);
+        *is_past = false;
+    }
+}

@@ -8,6 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
+use parking_lot::Mutex;
 use pawl_resp::client::{Reply, encode_command, parse_reply};
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, ServerName};
@@ -19,7 +20,9 @@ pub type SlotOwners = Vec<(RangeInclusive<usize>, SocketAddr)>;
 
 #[derive(Clone)]
 pub struct Dialer {
-    tls: Option<(Arc<ClientConfig>, BTreeMap<SocketAddr, String>)>,
+    tls: Option<Arc<ClientConfig>>,
+    /// The name to expect in each node's certificate. Slot maps add to it.
+    host_names: Arc<Mutex<BTreeMap<SocketAddr, String>>>,
     /// Gets a simple string in reply from a node that is running and accepts us.
     pub greeting: Vec<u8>,
 }
@@ -44,7 +47,9 @@ impl Dialer {
             }
             None => encode_command(&mut greeting, &[b"PING"]),
         }
-        let Some(tls) = &target.tls else { return Ok(Self { tls: None, greeting }) };
+        let Some(tls) = &target.tls else {
+            return Ok(Self { tls: None, host_names: Arc::default(), greeting });
+        };
         let mut roots = RootCertStore::empty();
         for certificate in CertificateDer::pem_slice_iter(tls.ca_pem.as_bytes()) {
             roots.add(certificate?)?;
@@ -57,12 +62,13 @@ impl Dialer {
             .with_no_client_auth();
         // The connections stand for separate clients, which could not resume each other's sessions.
         config.resumption = rustls::client::Resumption::disabled();
-        Ok(Self { tls: Some((Arc::new(config), tls.host_names.clone())), greeting })
+        let host_names = Arc::new(tls.host_names.clone().into());
+        Ok(Self { tls: Some(Arc::new(config)), host_names, greeting })
     }
 
     pub fn start_tls(&self, node: SocketAddr) -> std::io::Result<Option<ClientConnection>> {
-        let Some((config, host_names)) = &self.tls else { return Ok(None) };
-        let name = match host_names.get(&node) {
+        let Some(config) = &self.tls else { return Ok(None) };
+        let name = match self.host_names.lock().get(&node) {
             Some(host) => ServerName::try_from(host.clone()).map_err(std::io::Error::other)?,
             None => node.ip().into(),
         };
@@ -71,7 +77,7 @@ impl Dialer {
 
     pub fn fetch_slots(&self, node: SocketAddr, patience: Duration) -> anyhow::Result<SlotOwners> {
         self.call(node, patience, &[b"CLUSTER", b"SLOTS"], |reply| match reply {
-            Reply::Array(ranges) => ranges.map(slot_owner).collect(),
+            Reply::Array(ranges) => ranges.map(|entry| self.slot_owner(entry)).collect(),
             _ => None,
         })
     }
@@ -98,6 +104,22 @@ impl Dialer {
         });
         session.exchange(&self.greeting, |_| Some(()))?;
         Ok(session)
+    }
+
+    fn slot_owner(&self, entry: Reply) -> Option<(RangeInclusive<usize>, SocketAddr)> {
+        let Reply::Array(mut entry) = entry else { return None };
+        let (Reply::Integer(first), Reply::Integer(last), Reply::Array(mut primary)) =
+            (entry.next()?, entry.next()?, entry.next()?)
+        else {
+            return None;
+        };
+        let (Reply::Bulk(host), Reply::Integer(port)) = (primary.next()?, primary.next()?) else {
+            return None;
+        };
+        let host = str::from_utf8(host).ok()?;
+        let owner = (host, u16::try_from(port).ok()?).to_socket_addrs().ok()?.min()?;
+        self.host_names.lock().entry(owner).or_insert_with(|| host.to_owned());
+        Some((first.try_into().ok()?..=last.try_into().ok()?, owner))
     }
 }
 
@@ -139,18 +161,4 @@ impl Refused {
     pub fn is_unknown_command(&self) -> bool {
         self.0.starts_with("ERR unknown command")
     }
-}
-
-fn slot_owner(entry: Reply) -> Option<(RangeInclusive<usize>, SocketAddr)> {
-    let Reply::Array(mut entry) = entry else { return None };
-    let (Reply::Integer(first), Reply::Integer(last), Reply::Array(mut primary)) =
-        (entry.next()?, entry.next()?, entry.next()?)
-    else {
-        return None;
-    };
-    let (Reply::Bulk(host), Reply::Integer(port)) = (primary.next()?, primary.next()?) else {
-        return None;
-    };
-    let owner = (str::from_utf8(host).ok()?, u16::try_from(port).ok()?).to_socket_addrs().ok()?;
-    Some((first.try_into().ok()?..=last.try_into().ok()?, owner.min()?))
 }

@@ -39,7 +39,8 @@ pub struct Sample {
     pub key: u32,
     pub slot: u16,
     /// The node that it first queued for, or else was sent to: an index into
-    /// [`crate::Target::nodes`] or the proxies. Through the library it is [`Sample::NOWHERE`].
+    /// [`crate::Target::nodes`] or the proxies. Nodes that were added during the load follow those,
+    /// in no fixed order. Through the library it is [`Sample::NOWHERE`].
     pub node: u16,
     pub class: Class,
     pub ending: Ending,

@@ -158,7 +158,7 @@ impl<'a> Lane<'a> {
     }
 
     fn route(&mut self, mut request: Request) {
-        let nodes = self.options.target.nodes.len();
+        let nodes = self.pool.node_count();
         let owner = self.slot_map.owner(request.slot).filter(|&node| self.pool.is_up(node));
         let mut send = |node| self.pool.send(node, &request, &mut self.encoder, &mut self.recorder);
         let sent = match owner {
@@ -215,6 +215,7 @@ impl<'a> Lane<'a> {
         let now_ns = now_ns();
         self.next_chores_ns = now_ns + CHORES_INTERVAL_NS;
         self.pool.patrol(now_ns, &mut self.recorder);
+        self.pool.even_out();
         self.pool.dial(self.poll.registry(), 1, now_ns);
 
         let overdue_ns = now_ns - self.options.timeout.as_nanos() as u64;
@@ -225,7 +226,13 @@ impl<'a> Lane<'a> {
         }
         let changes = self.slot_map.changes();
         let slots_moved = std::mem::replace(&mut self.slot_changes_seen, changes) != changes;
-        for node in 0..self.options.target.nodes.len() {
+        if slots_moved {
+            for &address in &self.slot_map.nodes()[self.pool.node_count()..] {
+                self.waiting.insert(self.pool.node_count(), VecDeque::new());
+                self.pool.add_node(address);
+            }
+        }
+        for node in 0..self.pool.node_count() {
             if slots_moved || !self.pool.is_up(node) {
                 std::mem::take(&mut self.waiting[node]).into_iter().for_each(|r| self.route(r));
             }

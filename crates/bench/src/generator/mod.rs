@@ -73,12 +73,12 @@ pub fn run(job: &Job, control: &Control) -> anyhow::Result<Recording> {
         });
     }
     let target = &job.options.target;
-    let (dialer, slot_map) = (&Dialer::new(target)?, &SlotMap::default());
+    let (dialer, slot_map) = (&Dialer::new(target)?, &SlotMap::new(&target.nodes));
     thread::scope(|scope| {
         let (_running, ended) = mpsc::channel::<()>();
         if target.routing == Routing::Cluster {
-            slot_map.fill(dialer, &target.nodes);
-            scope.spawn(move || slot_map.follow(dialer, &target.nodes, &ended));
+            slot_map.fill(dialer);
+            scope.spawn(move || slot_map.follow(dialer, &ended));
         }
         run_lanes(job.lanes.clone(), control, |lane| {
             Lane::new(job, lane, dialer, slot_map)?.run(control)

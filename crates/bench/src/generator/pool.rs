@@ -65,26 +65,11 @@ impl<'a> Pool<'a> {
     /// The lane's share of the connections, spread evenly, with at least one for each node.
     pub fn new(options: &Options, lane: usize, dialer: &'a Dialer) -> Self {
         let share = (options.workload.connections + lane) / options.threads;
-        let new_node = |&address| Node {
-            address,
-            free: VecDeque::new(),
-            broken: VecDeque::new(),
-            greeting: 0,
-            open: 0,
-            next_probe_ns: 0,
-        };
-        let mut nodes: Vec<Node> = options.target.nodes.iter().map(new_node).collect();
+        let mut nodes = Vec::from_iter(options.target.nodes.iter().copied().map(Node::new));
         let connections = (0..share.max(nodes.len())).map(|index| {
             let node = (index + lane) % nodes.len();
             nodes[node].broken.push_back(index);
-            Connection {
-                node,
-                state: State::Broken,
-                link: None,
-                inbox: Vec::new(),
-                unanswered: VecDeque::with_capacity(options.pipeline),
-                listed_free: false,
-            }
+            Connection::new(node, options.pipeline)
         });
         Self {
             connections: connections.collect(),
@@ -97,6 +82,38 @@ impl<'a> Pool<'a> {
             patrol: 0,
             chunk: vec![0; 1 << 16],
         }
+    }
+
+    /// Takes in a node that the slot map has named for the first time. [`Pool::even_out`] gives it
+    /// its connections, unless there are too few to go round.
+    pub fn add_node(&mut self, address: SocketAddr) {
+        let mut node = Node::new(address);
+        if self.size() == self.nodes.len() {
+            node.broken.push_back(self.size());
+            self.connections.push(Connection::new(self.nodes.len(), self.pipeline));
+        }
+        self.nodes.push(node);
+    }
+
+    /// Closes one idle connection of the node that has most, to be opened to the one that has
+    /// fewest. So the load holds as many connections as were asked for, however the cluster grows.
+    pub fn even_out(&mut self) {
+        let nodes = || self.nodes.iter().map(Node::connections).zip(0..);
+        let Some((fewest, to)) = nodes().min() else { return };
+        let idle = |&(count, from): &(usize, usize)| {
+            let next = self.nodes[from].free.front().map(|&index| &self.connections[index]);
+            count > fewest + 1
+                && next.is_some_and(|it| it.state == State::Open && it.unanswered.is_empty())
+        };
+        let Some((_, from)) = nodes().filter(idle).max() else { return };
+        let index = self.nodes[from].free.pop_front().expect("it has an idle one");
+        self.nodes[from].open -= 1;
+        self.nodes[to].broken.push_back(index);
+        self.connections[index] = Connection::new(to, self.pipeline);
+    }
+
+    pub fn node_count(&self) -> usize {
+        self.nodes.len()
     }
 
     pub fn size(&self) -> usize {
@@ -112,8 +129,9 @@ impl<'a> Pool<'a> {
         self.nodes.iter().map(|node| node.open).sum()
     }
 
+    /// The slot map may name a node before this pool has been told of it.
     pub fn is_up(&self, node: usize) -> bool {
-        self.nodes[node].open > 0
+        self.nodes.get(node).is_some_and(|node| node.open > 0)
     }
 
     /// Sends the request to `node`, unless no connection to it is free.
@@ -266,5 +284,29 @@ impl<'a> Pool<'a> {
         connection.inbox.clear();
         let now_ns = clock::now_ns();
         connection.unanswered.drain(..).for_each(|sent| recorder.end(&sent, ending, now_ns));
+    }
+}
+
+impl Node {
+    fn new(address: SocketAddr) -> Self {
+        let (free, broken) = Default::default();
+        Self { address, free, broken, greeting: 0, open: 0, next_probe_ns: 0 }
+    }
+
+    fn connections(&self) -> usize {
+        self.broken.len() + self.greeting + self.open
+    }
+}
+
+impl Connection {
+    fn new(node: usize, pipeline: usize) -> Self {
+        Self {
+            node,
+            state: State::Broken,
+            link: None,
+            inbox: Vec::new(),
+            unanswered: VecDeque::with_capacity(pipeline),
+            listed_free: false,
+        }
     }
 }

@@ -7,6 +7,7 @@ use std::sync::mpsc::{self, Receiver, RecvTimeoutError};
 use std::time::Duration;
 use std::{iter, thread};
 
+use parking_lot::Mutex;
 use pawl_resp::SLOTS;
 use rand::seq::IndexedRandom;
 
@@ -14,6 +15,8 @@ use crate::Sample;
 use crate::dialer::Dialer;
 
 pub struct SlotMap {
+    /// The target's nodes, and then each other node that a map has named. An owner is an index into it.
+    nodes: Mutex<Vec<SocketAddr>>,
     owners: Vec<AtomicU16>,
     changes: AtomicU64,
 }
@@ -22,13 +25,16 @@ pub struct SlotMap {
 const REFRESH: Duration = Duration::from_millis(500);
 const ASKED_AT_ONCE: usize = 8;
 
-impl Default for SlotMap {
-    fn default() -> Self {
-        Self { owners: (0..SLOTS).map(|_| Sample::NOWHERE.into()).collect(), changes: 0.into() }
-    }
-}
-
 impl SlotMap {
+    pub fn new(nodes: &[SocketAddr]) -> Self {
+        let owners = (0..SLOTS).map(|_| Sample::NOWHERE.into()).collect();
+        Self { nodes: nodes.to_vec().into(), owners, changes: 0.into() }
+    }
+
+    pub fn nodes(&self) -> Vec<SocketAddr> {
+        self.nodes.lock().clone()
+    }
+
     pub fn owner(&self, slot: u16) -> Option<usize> {
         let owner = self.owners[usize::from(slot)].load(Relaxed);
         (owner != Sample::NOWHERE).then_some(owner.into())
@@ -40,19 +46,20 @@ impl SlotMap {
     }
 
     /// Takes the map of the first node that answers.
-    pub fn fill(&self, dialer: &Dialer, nodes: &[SocketAddr]) {
+    pub fn fill(&self, dialer: &Dialer) {
+        let nodes = self.nodes();
         let mut groups = nodes.chunks(ASKED_AT_ONCE);
-        groups.find_map(|informants| self.refresh(dialer, nodes, informants, 10 * REFRESH));
+        groups.find_map(|informants| self.refresh(dialer, informants, 10 * REFRESH));
     }
 
     /// Keeps asking one node until `ended` hangs up. When it fails, several are drawn and asked at
     /// once, because its neighbours in the list have probably failed with it.
-    pub fn follow(&self, dialer: &Dialer, nodes: &[SocketAddr], ended: &Receiver<()>) {
+    pub fn follow(&self, dialer: &Dialer, ended: &Receiver<()>) {
         let (mut informant, mut pause) = (None, REFRESH);
         while ended.recv_timeout(pause) == Err(RecvTimeoutError::Timeout) {
-            let draw = || nodes.sample(&mut rand::rng(), ASKED_AT_ONCE).copied().collect();
+            let draw = || self.nodes().sample(&mut rand::rng(), ASKED_AT_ONCE).copied().collect();
             let informants = informant.map_or_else(draw, |node| vec![node]);
-            informant = self.refresh(dialer, nodes, &informants, REFRESH);
+            informant = self.refresh(dialer, &informants, REFRESH);
             pause = if informant.is_some() { REFRESH } else { REFRESH / 10 };
         }
     }
@@ -61,7 +68,6 @@ impl SlotMap {
     fn refresh(
         &self,
         dialer: &Dialer,
-        nodes: &[SocketAddr],
         informants: &[SocketAddr],
         patience: Duration,
     ) -> Option<SocketAddr> {
@@ -75,8 +81,7 @@ impl SlotMap {
         let (informant, ranges) = answers.recv().ok()?;
         let mut moved = false;
         for (slots, address) in ranges {
-            let known = nodes.iter().position(|&node| node == address);
-            let owner = known.map_or(Sample::NOWHERE, |node| node as u16);
+            let owner = self.number(address);
             for entry in self.owners.get(slots).unwrap_or_default() {
                 if entry.load(Relaxed) != owner {
                     entry.store(owner, Relaxed);
@@ -86,6 +91,15 @@ impl SlotMap {
         }
         self.changes.fetch_add(moved.into(), Relaxed);
         Some(informant)
+    }
+
+    fn number(&self, address: SocketAddr) -> u16 {
+        let mut nodes = self.nodes.lock();
+        let known = nodes.iter().position(|&node| node == address);
+        known.unwrap_or_else(|| {
+            nodes.push(address);
+            nodes.len() - 1
+        }) as u16
     }
 }
 
@@ -112,8 +126,8 @@ mod tests {
                 socket.write_all(reply.as_bytes()).unwrap();
             }
         });
-        let (map, began) = (SlotMap::default(), Instant::now());
-        map.fill(&Dialer::new(&Target::new(nodes.clone())).unwrap(), &nodes);
+        let (map, began) = (SlotMap::new(&nodes), Instant::now());
+        map.fill(&Dialer::new(&Target::new(nodes)).unwrap());
         assert_eq!(map.owner(0), Some(3));
         assert!(began.elapsed() < 10 * REFRESH);
     }

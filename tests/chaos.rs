@@ -53,6 +53,11 @@ trials! {
     salvage_with_an_old_rack_loses_nothing: "power-cut-rollback --layout=rack", HALT;
     a_rolling_restart_of_three_zones_refuses_nothing: "rolling-restart --layout=zones", &[];
     random_faults_with_racks_and_notaries: "random --layout=rack", &[];
+
+    a_cluster_grows_and_shrinks_and_nothing_is_refused: "grow-and-shrink", &[];
+    a_move_can_be_killed_at_every_step_under_the_library: "move-interrupted --instances=8", &[];
+    a_move_outlasts_the_outage_of_each_zone: "move-in-outage", &[];
+    old_manifests_disks_orders_and_nodes_change_no_answer: "move-replayed", SILENCE;
 }
 
 fn trial(args: &str, promises: &[&str]) {

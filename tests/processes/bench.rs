@@ -28,6 +28,25 @@ fn stock_clients_yield_a_checked_history() {
 }
 
 #[test]
+fn stock_clients_take_their_load_to_a_node_that_is_added_meanwhile() {
+    let cluster = Cluster::launch(&Plan { shards: 12, insecure_clients: false, ..plan(&[]) });
+    let cluster = cluster.unwrap();
+    let load = "bench --merchants=200 --rate=500 --connections=60 --threads=2 --duration=600";
+    let bench = cluster.begin(&Vec::from_iter(load.split(' '))).unwrap();
+    eventually("the load to begin", || bench.stderr().contains("measuring"));
+
+    let added = cluster.add(&[]).unwrap();
+    start(&cluster, &[added]);
+    succeeds(&cluster, "rebalance --yes");
+    let metric = |node, name| cluster.metric(node, name).unwrap();
+    eventually("reads at the new node", || metric(added, "pawl_reads_total") > 100);
+    eventually("an equal share of the connections at each node", || {
+        // The load also asks the nodes for their costs and their slot maps.
+        cluster.nodes().all(|node| (10..=12).contains(&metric(node, "pawl_clients")))
+    });
+}
+
+#[test]
 fn the_library_yields_a_checked_history() {
     let cluster = launch_with_tls();
     let open_loop = checked_report(&cluster, &format!("{LOAD} --instances 7"));

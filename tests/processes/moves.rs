@@ -72,7 +72,7 @@ fn assert_holds(cluster: &Cluster, reader: usize, version: usize) {
     }
 }
 
-fn add_and_start(cluster: &mut Cluster, args: &[&str]) -> usize {
+fn add_and_start(cluster: &Cluster, args: &[&str]) -> usize {
     let node = cluster.add(args).unwrap();
     start(cluster, &[node]);
     node
@@ -83,7 +83,7 @@ fn manifest(cluster: &Cluster) -> Manifest {
 }
 
 fn stages(cluster: &Cluster) -> Vec<MoveStage> {
-    manifest(cluster).memberships().iter().filter_map(|it| Some(it.moving()?.0)).collect()
+    cluster.move_stages().unwrap()
 }
 
 fn shares<'a>(members: impl Iterator<Item = &'a ReplicaStatus>) -> BTreeMap<usize, usize> {
@@ -98,15 +98,7 @@ fn whole(cluster: &Cluster) -> Status {
 
 /// Kills the command as soon as it has issued a manifest. Returns false if it ended by itself.
 fn kill_after_one_step(cluster: &Cluster, command: &str) -> bool {
-    let read = || fs::read(cluster.dir().join("manifest.json")).unwrap();
-    let (before, mut running) =
-        (read(), cluster.begin(&Vec::from_iter(command.split(' '))).unwrap());
-    eventually("a step", || read() != before || running.has_exited());
-    if read() == before {
-        running.finish().unwrap().success().unwrap();
-        return false;
-    }
-    true
+    cluster.begin_step(&Vec::from_iter(command.split(' '))).unwrap().is_some()
 }
 
 /// Leaves one shard at this stage of its move, with no command running.
@@ -119,16 +111,16 @@ fn move_until(cluster: &Cluster, stage: MoveStage) {
 
 /// Five nodes that hold every shard, and a sixth that is due to receive most of them.
 fn launch_with_a_spare_node() -> Cluster {
-    let mut cluster = launch_with_data(&Plan { shards: 12, ..plan(&[]) });
-    add_and_start(&mut cluster, &[]);
+    let cluster = launch_with_data(&Plan { shards: 12, ..plan(&[]) });
+    add_and_start(&cluster, &[]);
     cluster
 }
 
 #[test]
 fn a_cluster_grows_and_shrinks_while_it_is_written_to() {
-    let mut cluster = launch_with_data(&Plan { shards: 7, ..plan(&[]) });
+    let cluster = launch_with_data(&Plan { shards: 7, ..plan(&[]) });
     let writer = Writer::start(&cluster, 2);
-    let added = [(); 2].map(|()| add_and_start(&mut cluster, &[]));
+    let added = [(); 2].map(|()| add_and_start(&cluster, &[]));
     assert_says(&succeeds(&cluster, "rebalance --yes"), "10 new replicas");
     assert_eq!(shares(whole(&cluster).replicas()), (0..7).map(|node| (node, 5)).collect());
     assert_says(&succeeds(&cluster, "rebalance --yes"), "nothing to move");
@@ -144,12 +136,12 @@ fn a_cluster_grows_and_shrinks_while_it_is_written_to() {
 
 #[test]
 fn a_dead_node_is_replaced_by_a_new_identity_and_cannot_come_back() {
-    let mut cluster = launch_with_data(&plan_with_notaries(&[]));
+    let cluster = launch_with_data(&plan_with_notaries(&[]));
     let (old_disk, dir) = (cluster.snapshot(3).unwrap(), cluster.node_dir(3));
     let old_manifest = fs::read(dir.join("manifest.json")).unwrap();
     cluster.kill(&[3]);
     let writer = Writer::start(&cluster, 0);
-    let new = add_and_start(&mut cluster, &["--rack=b"]);
+    let new = add_and_start(&cluster, &["--rack=b"]);
     assert_says(&succeeds(&cluster, "retire --node 3 --yes"), "2 new replicas and 0 new notaries");
     assert_eq!(shares(whole(&cluster).replicas()), [0, 1, 2, 4, new].map(|it| (it, 2)).into());
     writer.finish(&cluster, new);
@@ -260,10 +252,10 @@ fn a_stop_and_a_salvage_work_at_each_stage_of_a_move() {
 
 #[test]
 fn a_cluster_without_notaries_is_given_them_and_then_writes_without_a_rack() {
-    let mut cluster = launch_with_data(&Plan { shards: 3, ..plan(&[]) });
+    let cluster = launch_with_data(&Plan { shards: 3, ..plan(&[]) });
     let writer = Writer::start(&cluster, 4);
     for _ in 0..3 {
-        add_and_start(&mut cluster, &["--notary"]);
+        add_and_start(&cluster, &["--notary"]);
     }
     assert!(kill_after_one_step(&cluster, "rebalance --notaries=3 --racks=a,a,b,b,c,x,y,z --yes"));
     succeeds(&cluster, "rebalance --yes");
@@ -283,7 +275,7 @@ fn what_is_refused_or_only_shown_changes_nothing() {
     (0..300).for_each(|key| heals(&mut client, &format!("PAWL.SET k{key} 1 {value}"), "OK"));
     assert_says(&fails(&cluster, "retire --node 0 --yes"), "only 4 that can hold one");
     cluster.set_node_args(&["--workers=2", "--max-memory=1"]);
-    add_and_start(&mut cluster, &[]);
+    add_and_start(&cluster, &[]);
 
     let before = manifest(&cluster);
     assert_says(&fails(&cluster, "retire --node 0 --yes"), "no room on node 5");

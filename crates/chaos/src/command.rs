@@ -18,7 +18,7 @@ use crate::trial;
 /// Roll back, kill, pause and cut off real nodes under checked load, and judge the five promises
 #[derive(Debug, clap::Args)]
 pub struct Args {
-    /// Each runs on a cluster of its own [default: all of them]
+    /// Each runs on a cluster of its own [default: all, but `upgrade` only with --upgrade-to]
     pub(crate) scenarios: Vec<Scenario>,
     #[arg(long, default_value = "small")]
     pub(crate) size: Size,
@@ -43,6 +43,9 @@ pub struct Args {
     /// Put the load through the client library, as this many instances
     #[arg(long, value_name = "COUNT")]
     pub(crate) instances: Option<usize>,
+    /// Put the load through this many `pawl proxy` processes
+    #[arg(long, default_value_t = 0, value_name = "COUNT", conflicts_with = "instances")]
+    pub(crate) proxies: usize,
     /// Where each scenario's HTML and JSON reports go, and after a failure its logs and history
     #[arg(long, default_value = "chaos-reports", value_name = "DIR")]
     pub(crate) out: PathBuf,
@@ -52,6 +55,9 @@ pub struct Args {
     /// The `pawl` program to test [default: this one]
     #[arg(long, value_name = "FILE")]
     pub(crate) binary: Option<PathBuf>,
+    /// For `upgrade`: a `pawl` program whose peer format is later than that one's
+    #[arg(long, value_name = "FILE")]
+    pub(crate) upgrade_to: Option<PathBuf>,
     /// The first of three ports for each node [default: any that are free]
     #[arg(long, value_name = "P")]
     pub(crate) base_port: Option<u16>,
@@ -68,7 +74,12 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         signal_hook::flag::register(signal, interrupted.clone())?;
     }
 
-    let all = Scenario::value_variants();
+    let can_play = |it: &Scenario| *it != Scenario::Upgrade || args.upgrade_to.is_some();
+    ensure!(
+        args.scenarios.iter().all(can_play),
+        "`upgrade` needs a second build: see --upgrade-to"
+    );
+    let all = &Vec::from_iter(Scenario::value_variants().iter().copied().filter(can_play));
     let mut failed = Vec::new();
     for &scenario in if args.scenarios.is_empty() { all } else { &args.scenarios } {
         let report = trial::run(scenario, &args, &interrupted)?;

@@ -10,9 +10,9 @@ use anstream::eprintln;
 use pawl_bench::{Load, Options, Recording, Target, Workload, clock, preload, read_back};
 use pawl_check::{History, Initial};
 
-use crate::cluster::{Cluster, Plan};
+use crate::cluster::{Cluster, Plan, Ports};
 use crate::findings::{Finding, Promise};
-use crate::layout::Layout;
+use crate::layout::{Layout, rack_name};
 use crate::monitor::{self, Glance};
 use crate::report::{Report, Setting, Timeline};
 use crate::scenario::Scenario;
@@ -25,7 +25,10 @@ pub fn run(scenario: Scenario, args: &Args, interrupted: &AtomicBool) -> anyhow:
     let mut layout = Layout::new(shape, args.size, args.write_quorum.into());
     let workload = args.workload.as_deref().map_or(Ok(args.size.workload()), Workload::load)?;
     let workload = scenario.adapt(workload);
-    let setting = Setting::new(scenario, args, &layout, &workload);
+    let proxy_ports = Ports::find(args.proxies)?;
+    let proxies = Vec::from_iter((0..args.proxies).map(|offset| proxy_ports.address(offset)));
+    let way = scenario.way(args, &proxies);
+    let setting = Setting::new(scenario, args, &layout, &workload, &way);
     eprintln!("{setting}");
 
     let cluster = Cluster::launch(&plan(scenario, args, &layout)?)?;
@@ -33,10 +36,11 @@ pub fn run(scenario: Scenario, args: &Args, interrupted: &AtomicBool) -> anyhow:
     let (shards, stem) = (layout.placement.len(), setting.file_stem());
     let keep_logs = || evidence::keep_logs(&args.out, &stem, &cluster);
     let target = Target::new(cluster.advertised_addresses().into());
-    let options =
-        Options { seed: args.seed, way: scenario.way(args), ..Options::new(target, workload) };
+    let mut options = Options { seed: args.seed, way, ..Options::new(target, workload) };
     let preloaded = preload(&options).inspect_err(|_| drop(keep_logs()))?;
 
+    let start_proxy = |&address| cluster.start_proxy(address, options.workload.connections);
+    let _proxies = proxies.iter().map(start_proxy).collect::<anyhow::Result<Vec<_>>>()?;
     let stage = Stage::new(&cluster, &layout, &options, args, interrupted);
     let (load, glances, mut notes) =
         play(scenario, stage, &options, args).inspect_err(|_| drop(keep_logs()))?;
@@ -51,7 +55,11 @@ pub fn run(scenario: Scenario, args: &Args, interrupted: &AtomicBool) -> anyhow:
         [load, preloaded].into_iter().chain(notes.sweeps).collect(),
         Duration::ZERO,
     );
-    // Every scenario ends with its true disks back, so here no register may be lost.
+    // Every scenario ends with its true disks back, so here no register may be lost. The nodes that
+    // the load was first given may all have been retired.
+
+    options.target.nodes =
+        Vec::from_iter(cluster.active_nodes()?.into_iter().map(|it| cluster.client_address(it)));
     match read_back(&options, &whole.history) {
         Ok(sweep) => whole = Recording::merge(vec![whole, sweep], Duration::ZERO),
         Err(error) => findings.push(Finding::new(Promise::WritesLast, false, format!("{error:#}"))),
@@ -81,7 +89,7 @@ fn plan(scenario: Scenario, args: &Args, layout: &Layout) -> anyhow::Result<Plan
     let binary = args.binary.clone().map_or_else(std::env::current_exe, Ok)?;
     Ok(Plan {
         work_dir: args.work_dir.clone(),
-        racks: layout.racks.iter().map(|rack| format!("rack-{rack}")).collect(),
+        racks: layout.racks.iter().copied().map(rack_name).collect(),
         notaries: layout.has_notaries(),
         write_quorum: (!layout.is_by_rack()).then_some(layout.write_quorum),
         placement: Some(layout.placement.clone()).filter(|placement| !placement.is_empty()),

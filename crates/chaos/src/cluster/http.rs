@@ -18,4 +18,12 @@ impl Cluster {
         stream.read_to_string(&mut response)?;
         Ok(response.split_once("\r\n\r\n").ok_or(io::ErrorKind::UnexpectedEof)?.1.to_owned())
     }
+
+    /// The sum of the node's series that have this name, whatever their labels.
+    pub fn metric(&self, node: usize, name: &str) -> io::Result<u64> {
+        let page = self.http_get(node, "/metrics")?;
+        let rests = page.lines().filter_map(|line| line.strip_prefix(name));
+        let series = rests.filter(|rest| rest.starts_with([' ', '{']));
+        Ok(series.filter_map(|rest| rest.rsplit(' ').next()?.parse::<u64>().ok()).sum())
+    }
 }

@@ -16,15 +16,17 @@
 mod client;
 mod disk;
 mod http;
+mod moves;
 mod network;
 mod operator;
 mod plan;
 mod ports;
 mod status;
+mod tap;
 
 use std::fs::{self, File};
 use std::net::SocketAddr;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::{Child, Command, ExitStatus, Stdio};
 use std::thread;
 use std::time::{Duration, Instant};
@@ -41,6 +43,7 @@ pub use self::operator::{Finished, Running};
 pub use self::plan::{Members, Plan};
 pub use self::ports::Ports;
 pub use self::status::{ReplicaState, ReplicaStatus, ShardState, ShardStatus, Status};
+pub use self::tap::Tap;
 
 /// How long to wait for what must happen sooner or later. It is no promise of the store's.
 pub const PATIENCE: Duration = Duration::from_secs(120);
@@ -48,7 +51,10 @@ pub const PATIENCE: Duration = Duration::from_secs(120);
 /// Dropping it kills the nodes and removes their folders.
 pub struct Cluster {
     plan: Plan,
-    processes: Vec<Mutex<Option<Child>>>,
+    /// For the nodes and commands that are started next.
+    binary: Mutex<PathBuf>,
+    /// One for each node, the added and the retired ones included.
+    processes: Mutex<Vec<Option<Child>>>,
     network: Network,
     advertised: Vec<SocketAddr>,
     ports: Ports,
@@ -73,7 +79,7 @@ impl Cluster {
     }
 
     pub fn nodes(&self) -> std::ops::Range<usize> {
-        0..self.plan.nodes
+        0..self.processes.lock().len()
     }
 
     /// The operator's folder, which `--dir` names.
@@ -115,11 +121,20 @@ impl Cluster {
         self.plan.node_args = args.iter().map(ToString::to_string).collect();
     }
 
+    pub fn binary(&self) -> PathBuf {
+        self.binary.lock().clone()
+    }
+
+    /// Replaces the `pawl` program, for the nodes and commands that are started from now on.
+    pub fn set_binary(&self, binary: &Path) {
+        *self.binary.lock() = binary.into();
+    }
+
     /// Starts the node's process and returns at once.
     pub fn start(&self, node: usize) -> anyhow::Result<()> {
         ensure!(self.pid(node).is_none(), "node {node} is running already");
         let log = File::options().create(true).append(true).open(self.log_path(node))?;
-        let child = Command::new(&self.plan.binary)
+        let child = Command::new(self.binary())
             .args(["node", "--dir"])
             .arg(self.node_dir(node))
             .args(&self.plan.node_args)
@@ -127,7 +142,7 @@ impl Cluster {
             .stdout(log.try_clone()?)
             .stderr(log)
             .spawn();
-        *self.processes[node].lock() = Some(child.context("cannot start a node")?);
+        self.processes.lock()[node] = Some(child.context("cannot start a node")?);
         Ok(())
     }
 
@@ -136,7 +151,7 @@ impl Cluster {
         // Frozen first, since a large process takes a while to die and the others must not see it.
         nodes.iter().for_each(|&node| self.pause(node));
         nodes.iter().for_each(|&node| self.signal(node, Signal::KILL));
-        for mut child in nodes.iter().filter_map(|&node| self.processes[node].lock().take()) {
+        for mut child in nodes.iter().filter_map(|&node| self.processes.lock()[node].take()) {
             child.wait().expect("it is our own child");
         }
     }
@@ -168,8 +183,8 @@ impl Cluster {
 
     /// `None` unless the node is running or paused.
     pub fn pid(&self, node: usize) -> Option<u32> {
-        let mut process = self.processes[node].lock();
-        let child = process.as_mut()?;
+        let mut processes = self.processes.lock();
+        let child = processes[node].as_mut()?;
         matches!(child.try_wait(), Ok(None)).then(|| child.id())
     }
 
@@ -180,7 +195,7 @@ impl Cluster {
 
     /// How a node that has crashed came to its end.
     pub fn failure(&self, node: usize) -> Option<ExitStatus> {
-        let status = self.processes[node].lock().as_mut()?.try_wait().ok()?;
+        let status = self.processes.lock()[node].as_mut()?.try_wait().ok()?;
         status.filter(|status| !status.success())
     }
 
@@ -200,8 +215,8 @@ impl Cluster {
 
     fn signal(&self, node: usize, signal: Signal) {
         // Until the lock is released nobody can reap the child, so its id names no other process.
-        let mut process = self.processes[node].lock();
-        if let Some(child) = process.as_mut()
+        let mut processes = self.processes.lock();
+        if let Some(child) = &mut processes[node]
             && matches!(child.try_wait(), Ok(None))
         {
             kill_process(Pid::from_child(child), signal).expect("it is our own child");

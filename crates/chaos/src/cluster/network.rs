@@ -32,11 +32,14 @@ pub enum Link {
     Slow(Duration),
 }
 
+/// The sender and the receiver.
+type Direction = (End, End);
+
 /// Dropping it closes the proxies.
 #[derive(Default)]
 pub struct Network {
-    links: HashMap<(End, End), Arc<Mutex<Link>>>,
-    proxies: Vec<SocketAddr>,
+    links: Mutex<HashMap<Direction, Arc<Mutex<Link>>>>,
+    proxies: Mutex<Vec<SocketAddr>>,
 }
 
 impl Network {
@@ -62,23 +65,26 @@ impl Network {
     /// # Panics
     /// If none of them has a proxy, since the fault would then quietly not happen.
     pub fn set(&self, chosen: impl Fn(End, End) -> bool, link: Link) {
-        let links = self.links.iter().filter(|((from, to), _)| chosen(*from, *to));
+        let links = self.links.lock();
+        let links = links.iter().filter(|((from, to), _)| chosen(*from, *to));
         let changed = links.map(|(_, condition)| *condition.lock() = link).count();
         assert!(changed > 0 || link == Link::Open, "the plan has no proxy on these links");
     }
 
     /// Opens a proxy by which `dialler` reaches `listener`, and returns its address.
     pub(super) fn proxy(
-        &mut self,
+        &self,
         [dialler, listener]: [End; 2],
         target: SocketAddr,
     ) -> io::Result<SocketAddr> {
         let [there, back] = [(dialler, listener), (listener, dialler)].map(|ends| {
-            Arc::downgrade(self.links.entry(ends).or_insert_with(|| Arc::new(Link::Open.into())))
+            Arc::downgrade(
+                self.links.lock().entry(ends).or_insert_with(|| Arc::new(Link::Open.into())),
+            )
         });
         let socket = TcpListener::bind((Ipv4Addr::LOCALHOST, 0))?;
         let address = socket.local_addr()?;
-        self.proxies.push(address);
+        self.proxies.lock().push(address);
         thread::Builder::new().spawn(move || {
             for near in socket.incoming().take_while(|_| there.strong_count() > 0) {
                 // If the target is off, the dialler sees its connection closed and tries again.
@@ -92,9 +98,9 @@ impl Network {
 
 impl Drop for Network {
     fn drop(&mut self) {
-        self.links.clear();
+        self.links.get_mut().clear();
         // Each listening thread wakes, finds its link gone, and ends.
-        self.proxies.iter().for_each(|address| drop(TcpStream::connect(address)));
+        self.proxies.get_mut().iter().for_each(|address| drop(TcpStream::connect(address)));
     }
 }
 
@@ -146,7 +152,7 @@ mod tests {
     #[test]
     fn a_one_way_cut_loses_bytes_that_way_only_and_resets_when_healed() {
         let server = TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).unwrap();
-        let mut network = Network::default();
+        let network = Network::default();
         let proxy = network.proxy([End::Node(0), End::Node(1)], server.local_addr().unwrap());
         let mut near = TcpStream::connect(proxy.unwrap()).unwrap();
         let (mut far, _) = server.accept().unwrap();

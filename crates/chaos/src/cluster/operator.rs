@@ -2,13 +2,14 @@
 
 use std::ffi::OsStr;
 use std::fs;
+use std::net::SocketAddr;
 use std::process::{Child, Command, ExitStatus, Stdio};
 
 use anyhow::{Context, ensure};
 use rustix::process::{Pid, Signal, kill_process};
 use tempfile::NamedTempFile;
 
-use super::{Cluster, wait_for};
+use super::{Answer, Client, Cluster, PATIENCE, wait_for};
 
 /// A command under way. Dropping it kills the command.
 pub struct Running {
@@ -32,11 +33,23 @@ impl Cluster {
         self.begin(args)?.finish()
     }
 
+    /// Starts `pawl proxy`, and waits until it can serve.
+    pub fn start_proxy(&self, address: SocketAddr, clients: usize) -> anyhow::Result<Running> {
+        let flags = [format!("--listen={address}"), format!("--max-clients={}", clients + 100)];
+        let proxy = self.begin(&["proxy", &flags[0], &flags[1]])?;
+        wait_for("a proxy to serve", || {
+            let answer =
+                Client::connect(address, PATIENCE).and_then(|mut it| it.call(&[b"GET", b"-"]));
+            Ok(answer.ok().filter(|answer| *answer == Answer::Nil))
+        })?;
+        Ok(proxy)
+    }
+
     /// Starts `pawl ARGS --dir D`.
     pub fn begin(&self, args: &[impl AsRef<OsStr>]) -> anyhow::Result<Running> {
         let stdout = NamedTempFile::new_in(&self.folder)?;
         let stderr = NamedTempFile::new_in(&self.folder)?;
-        let child = Command::new(&self.plan.binary)
+        let child = Command::new(self.binary())
             .args(args)
             .arg("--dir")
             .arg(self.dir())
@@ -44,7 +57,7 @@ impl Cluster {
             .stdout(stdout.reopen()?)
             .stderr(stderr.reopen()?)
             .spawn()
-            .with_context(|| format!("cannot run {}", self.plan.binary.display()))?;
+            .with_context(|| format!("cannot run {}", self.binary().display()))?;
         let words: Vec<_> = args.iter().map(|arg| arg.as_ref().to_string_lossy()).collect();
         Ok(Running { name: format!("`pawl {}`", words.join(" ")), child, stdout, stderr })
     }

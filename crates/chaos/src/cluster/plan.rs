@@ -4,6 +4,7 @@ use std::fs;
 use std::path::PathBuf;
 
 use anyhow::Context;
+use parking_lot::Mutex;
 use pawl_trust::Addresses;
 
 use super::{Cluster, End, Network, Ports};
@@ -71,7 +72,8 @@ impl Cluster {
             .with_context(|| format!("cannot work in {}", plan.work_dir.display()))?;
         let mut cluster = Self {
             plan: plan.clone(),
-            processes: (0..plan.nodes).map(|_| None.into()).collect(),
+            binary: plan.binary.clone().into(),
+            processes: Mutex::new((0..plan.nodes).map(|_| None).collect()),
             network: Network::default(),
             advertised: Vec::new(),
             ports: plan
@@ -109,30 +111,35 @@ impl Cluster {
             }
             cluster.advertised.push(address);
         }
-        for dialler in cluster.nodes().map(End::Node).chain([End::Operator]) {
-            cluster.route_through_proxies(dialler)?;
-        }
+        cluster.proxy_links(&plan.proxied)?;
         Ok(cluster)
     }
 
     /// Runs `pawl add ARGS`, and returns the new node. It is not started, and has no proxies.
-    pub fn add(&mut self, args: &[&str]) -> anyhow::Result<usize> {
+    pub fn add(&self, args: &[&str]) -> anyhow::Result<usize> {
         self.operate(&[&["add"], args].concat())?.success()?;
-        self.processes.push(None.into());
-        self.plan.nodes += 1;
-        Ok(self.plan.nodes - 1)
+        self.processes.lock().push(None);
+        Ok(self.nodes().end - 1)
     }
 
-    fn route_through_proxies(&mut self, dialler: End) -> anyhow::Result<()> {
+    /// Puts a proxy in each peer link to or from these. A node uses it from its next start.
+    pub fn proxy_links(&self, proxied: &[End]) -> anyhow::Result<()> {
+        let mut diallers = self.nodes().map(End::Node).chain([End::Operator]);
+        diallers.try_for_each(|dialler| self.route_through_proxies(dialler, proxied))
+    }
+
+    fn route_through_proxies(&self, dialler: End, proxied: &[End]) -> anyhow::Result<()> {
         let dir = match dialler {
             End::Node(node) => self.node_dir(node),
             End::Operator | End::Clients => self.dir(),
         };
         let mut addresses = Addresses::load(&dir)?;
+        for (listed, &advertised) in addresses.nodes.iter_mut().zip(&self.advertised) {
+            listed.client = advertised.into();
+        }
         for node in self.nodes() {
-            addresses.nodes[node].client = self.advertised[node].into();
             let ends = [dialler, End::Node(node)];
-            if ends[0] != ends[1] && ends.iter().any(|end| self.plan.proxied.contains(end)) {
+            if ends[0] != ends[1] && ends.iter().any(|end| proxied.contains(end)) {
                 let target = self.peer_address(node);
                 addresses.nodes[node].peer = self.network.proxy(ends, target)?.into();
             }

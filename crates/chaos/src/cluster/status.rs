@@ -64,6 +64,10 @@ impl Cluster {
         wait_for(what, || Ok(Some(self.status()?).filter(&holds)))
     }
 
+    pub fn can_stop(&self, node: usize) -> anyhow::Result<bool> {
+        Ok(self.operate(&["status", "--can-stop", &node.to_string()])?.status.success())
+    }
+
     pub fn wait_until_whole(&self) -> anyhow::Result<()> {
         self.wait_for_status("every replica and notary to serve", Status::is_whole).map(drop)
     }

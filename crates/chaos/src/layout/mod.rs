@@ -41,10 +41,15 @@ pub enum Shape {
     /// Five nodes in three zones hold all the replicas of 30% of the shards
     #[value(skip)]
     AllFive,
+    /// Three declared zones, with ten nodes at either size so that there is room to grow
+    #[value(skip)]
+    Growing,
 }
 
 pub struct Layout {
     pub shape: Shape,
+    pub size: Size,
+    /// At the start.
     pub nodes: usize,
     /// Where quorums go by rack this is 4, the number of copies that a write always has.
     pub write_quorum: usize,
@@ -75,6 +80,16 @@ impl Size {
         if self == Self::Full { 200 } else { 20 }
     }
 
+    /// How many nodes the scenarios with moves grow to.
+    pub fn grown_nodes(self) -> usize {
+        if self == Self::Full { 20 } else { 14 }
+    }
+
+    /// And how many they then keep.
+    pub fn shrunk_nodes(self) -> usize {
+        if self == Self::Full { 12 } else { 10 }
+    }
+
     /// The unit in which scenarios count their quiet spells and their outages.
     pub fn beat(self) -> Duration {
         Duration::from_millis(if self == Self::Full { 2_500 } else { 500 })
@@ -88,14 +103,14 @@ impl Layout {
             (Shape::AllFive, Size::Full) => (20, REPLICAS),
             // The other shards need five replicas and two notaries outside the five.
             (Shape::AllFive, Size::Small) => (12, REPLICAS),
+            (Shape::Growing, _) | (_, Size::Small) => (10, 3),
             (_, Size::Full) => (20, 4),
-            (_, Size::Small) => (10, 3),
         };
         let rack_of = |node: usize| match (shape, size) {
             (Shape::Counted | Shape::Undeclared, _) => None,
             (Shape::Rack, Size::Full) => Some(node / inside),
             (Shape::Rack, Size::Small) => Some(node.saturating_sub(inside - 1)),
-            (Shape::Zones | Shape::AllFive, _) => Some(node % ZONES),
+            (Shape::Zones | Shape::AllFive | Shape::Growing, _) => Some(zone_of(node)),
         };
         let racks: Vec<usize> = (0..nodes).filter_map(rack_of).collect();
         let write_quorum = if racks.is_empty() { write_quorum } else { REPLICAS - 1 };
@@ -107,13 +122,13 @@ impl Layout {
         let placement = match shape {
             Shape::Counted | Shape::Undeclared => pattern.without_notaries(),
             Shape::Rack | Shape::AllFive => pattern.with_notaries_apart(),
-            Shape::Zones => Vec::new(),
+            Shape::Zones | Shape::Growing => Vec::new(),
         };
         let rack = match shape {
-            Shape::Zones => (0..nodes).step_by(ZONES).collect(),
+            Shape::Zones | Shape::Growing => (0..nodes).step_by(ZONES).collect(),
             _ => (0..inside).collect(),
         };
-        Self { shape, nodes, write_quorum, racks, rack, placement }
+        Self { shape, size, nodes, write_quorum, racks, rack, placement }
     }
 
     /// Takes the placement from the running cluster, since some of it may have been left to `pawl plan`.
@@ -180,6 +195,14 @@ impl Layout {
     fn shards_where(&self, wanted: impl Fn(&Members) -> bool) -> Vec<usize> {
         self.shards().into_iter().filter(|&shard| wanted(&self.placement[shard])).collect()
     }
+}
+
+pub fn zone_of(node: usize) -> usize {
+    node % ZONES
+}
+
+pub fn rack_name(rack: usize) -> String {
+    format!("rack-{rack}")
 }
 
 /// The shard of the keys that have this number as their hash tag, as a merchant's do.

@@ -15,6 +15,8 @@ use crate::findings::{Finding, Promise, Verdict};
 
 /// A long random run repeats the same checks, which would bury the rest.
 const PASSES_PRINTED: usize = 4;
+/// What a scenario demands for itself is mostly figures that somebody wants.
+const OTHER_PASSES_PRINTED: usize = 12;
 
 #[derive(Serialize)]
 pub struct Report {
@@ -74,10 +76,11 @@ impl Report {
         for miss in misses {
             writeln!(f, "            FAILED: {}", miss.text.replace('\n', "\n            "))?;
         }
-        for pass in passes.iter().take(PASSES_PRINTED) {
+        let most = if promise.is_some() { PASSES_PRINTED } else { OTHER_PASSES_PRINTED };
+        for pass in passes.iter().take(most) {
             writeln!(f, "            {}", pass.text)?;
         }
-        match passes.len().saturating_sub(PASSES_PRINTED) {
+        match passes.len().saturating_sub(most) {
             0 => Ok(()),
             more => writeln!(f, "            and {more} more that passed"),
         }

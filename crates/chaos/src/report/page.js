@@ -76,18 +76,20 @@ function lines(title, series, label, logarithmic = false) {
 
 // `rowsOf` gives a glance's rows. A row holds a count for each entry of the legend.
 function bands(title, legend, height, rowsOf, rowName) {
+  // Nodes may be added, so the last glance has the most rows.
+  const rows = report.glances.length && rowsOf(report.glances.at(-1)).length;
   chart(title, legend, height, (svg) => {
     report.glances.forEach((glance, index) => {
       const left = x(glance.at_s), width = x(report.glances[index + 1]?.at_s ?? seconds) - left;
-      rowsOf(glance).forEach((counts, row, rows) => {
-        const pitch = height / rows.length, total = counts.reduce((a, b) => a + b);
+      rowsOf(glance).forEach((counts, row) => {
+        const pitch = height / rows, total = counts.reduce((a, b) => a + b);
         let y = row * pitch;
         counts.forEach((part, kind) => {
           const tall = (pitch - 1) * part / total;
           if (part) add(svg, "rect", { x: left, y, width, height: tall, fill: colour(legend[kind].paint), "shape-rendering": "crispEdges" });
           y += tall;
         });
-        if (index === 0 && row % 4 === 0) {
+        if (index === report.glances.length - 1 && row % 4 === 0) {
           add(svg, "text", { x: LEFT - 6, y: row * pitch + 8, "text-anchor": "end" }, rowName(row));
         }
       });

@@ -27,7 +27,13 @@ pub struct Setting {
 }
 
 impl Setting {
-    pub fn new(scenario: Scenario, args: &Args, layout: &Layout, workload: &Workload) -> Self {
+    pub fn new(
+        scenario: Scenario,
+        args: &Args,
+        layout: &Layout,
+        workload: &Workload,
+        way: &Way,
+    ) -> Self {
         let write_quorum = (!layout.is_by_rack()).then_some(layout.write_quorum);
         let rule =
             write_quorum.map_or("quorums by rack".into(), |w| format!("write quorum {w} of 5"));
@@ -42,14 +48,18 @@ impl Setting {
             nodes: layout.nodes,
             shards: args.size.shards(),
             workload: workload.clone(),
-            way: scenario.way(args),
+            way: way.clone(),
         }
     }
 
     pub fn file_stem(&self) -> String {
         let Self { scenario, size, layout, write_quorum, seed, .. } = self;
         let rule = write_quorum.map_or(format!("{layout:?}"), |count| format!("w{count}"));
-        let way = if self.way == Way::Stock { "" } else { "-library" };
+        let way = match self.way {
+            Way::Stock => "",
+            Way::Library { .. } => "-library",
+            Way::Proxy(_) => "-proxies",
+        };
         format!("{scenario}-{size:?}-{rule}{way}-seed{seed}").to_lowercase()
     }
 }
@@ -64,9 +74,10 @@ impl fmt::Display for Setting {
             workload.keys(),
             workload.requests_per_s(),
         )?;
-        match self.way {
+        match &self.way {
             Way::Library { instances } => write!(f, ", {instances} instances of the library"),
-            _ => Ok(()),
+            Way::Proxy(proxies) => write!(f, ", {} proxies", proxies.len()),
+            Way::Stock => Ok(()),
         }
     }
 }

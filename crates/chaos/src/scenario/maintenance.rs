@@ -25,9 +25,6 @@ pub fn replace_machines(stage: &mut Stage) -> anyhow::Result<()> {
 pub fn rolling_restart(stage: &mut Stage) -> anyhow::Result<()> {
     let (cluster, layout) = (stage.cluster, stage.layout);
     stage.snapshots(&[])?;
-    let can_stop = |node: usize| {
-        anyhow::Ok(cluster.operate(&["status", "--can-stop", &node.to_string()])?.status.success())
-    };
 
     // With every spare replica of a shard off, the next must not be given leave.
     let replicas = layout.target();
@@ -37,13 +34,15 @@ pub fn rolling_restart(stage: &mut Stage) -> anyhow::Result<()> {
     };
     let next = *needed.iter().find(is_one_too_many).expect("the replicas are in several racks");
     let began = stage.power_off(spare);
-    let refused = !can_stop(next)?;
+    let refused = !cluster.can_stop(next)?;
     let verb = if refused { "refused" } else { "ALLOWED" };
     stage.find(None, refused, format!("status {verb} a stop that would have cost a write quorum"));
     let mut last = stage.power_on(spare, &all(Disk::Honest, spare))?;
 
     for node in cluster.nodes() {
-        wait_for(&format!("leave to stop node {node}"), || Ok(can_stop(node)?.then_some(())))?;
+        wait_for(&format!("leave to stop node {node}"), || {
+            Ok(cluster.can_stop(node)?.then_some(()))
+        })?;
         stage.terminate(node)?;
         last = stage.power_on(&[node], &[Disk::Honest])?;
     }

@@ -6,14 +6,18 @@
 
 mod all_five;
 mod maintenance;
+mod moves;
 mod planned_stop;
 mod power_cut;
 mod rack;
 mod random;
+mod replay;
 mod restart_loop;
 mod stale_majority;
 mod unreachable;
+mod upgrade;
 
+use std::net::SocketAddr;
 use std::time::Duration;
 
 use clap::ValueEnum;
@@ -74,6 +78,16 @@ pub enum Scenario {
     ReplaceMachines,
     /// Every node is restarted in turn, as soon as status says that it can be spared
     RollingRestart,
+    /// The cluster grows and then loses its oldest nodes: nothing is refused, and reads stay fast
+    GrowAndShrink,
+    /// The same, with the operator's command killed at every step: nothing is refused
+    MoveInterrupted,
+    /// Each zone loses power in the middle of a move and returns rolled back: nothing is refused
+    MoveInOutage,
+    /// The host brings back old disks, manifests, orders and retired nodes, during a move and after
+    MoveReplayed,
+    /// Every node in turn is upgraded to a later peer format, and the older build is then shut out
+    Upgrade,
     /// Seeded rollbacks, pauses, cuts and slow links, now and then past the bound
     Random,
 }
@@ -103,6 +117,11 @@ impl Scenario {
             Self::SalvageInterrupted => power_cut::with_an_interrupted_salvage(stage),
             Self::ReplaceMachines => maintenance::replace_machines(stage),
             Self::RollingRestart => maintenance::rolling_restart(stage),
+            Self::GrowAndShrink => moves::grow_and_shrink(stage),
+            Self::MoveInterrupted => moves::with_a_dying_command(stage),
+            Self::MoveInOutage => moves::with_zone_outages(stage),
+            Self::MoveReplayed => replay::play(stage),
+            Self::Upgrade => upgrade::play(stage, args.upgrade_to.as_deref()),
             Self::Random => random::play(stage, Duration::from_secs(args.duration)),
         }
     }
@@ -125,6 +144,11 @@ impl Scenario {
             | Self::AllFiveOld
             | Self::AllFiveEmpty
             | Self::AllFiveAndNotaries => Some(Shape::AllFive),
+            Self::GrowAndShrink
+            | Self::MoveInterrupted
+            | Self::MoveInOutage
+            | Self::MoveReplayed
+            | Self::Upgrade => Some(Shape::Growing),
             Self::PlannedStop
             | Self::DroppedReply
             | Self::PowerCut
@@ -153,8 +177,11 @@ impl Scenario {
         }
     }
 
-    pub fn way(self, args: &Args) -> Way {
+    pub fn way(self, args: &Args, proxies: &[SocketAddr]) -> Way {
         const INSTANCES: usize = 16;
+        if !proxies.is_empty() {
+            return Way::Proxy(proxies.into());
+        }
         let instances = args.instances.or((self == Self::Unreachable).then_some(INSTANCES));
         instances.map_or(Way::Stock, |instances| Way::Library { instances })
     }

@@ -114,7 +114,9 @@ impl<'a> Canaries<'a> {
         let shards = &shards[..shards.len().min(TEMPTED_SHARDS)];
         let mut batches = Vec::new();
         for &node in nodes {
-            wait_for(&format!("node {node} to listen"), || Ok(self.cluster.client(node).ok()))?;
+            // A retired node exits if it hears of that.
+            let is_ready = || self.cluster.client(node).is_ok() || self.cluster.pid(node).is_none();
+            wait_for(&format!("node {node} to listen"), || Ok(is_ready().then_some(())))?;
             let writes = self.writes(every(shards, &[Canary::Probe]));
             batches.push((node, [every(shards, &WATCHED), writes].concat()));
         }

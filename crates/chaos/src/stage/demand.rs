@@ -10,6 +10,8 @@ use crate::findings::{Finding, Promise};
 
 /// How long the library may take to see that a dead node's connection has closed.
 const NOTICE_NS: u64 = 100_000_000;
+const SLOWDOWN_ALLOWED: f64 = 2.0;
+const SECOND_NS: u64 = 1_000_000_000;
 
 pub struct Demand {
     pub wanted: Wanted,
@@ -32,6 +34,10 @@ pub enum Wanted {
     Unbroken { lost: Vec<usize>, back_ns: u64 },
     /// Every request that is safe to repeat was answered: all but plain writes.
     SafeRequests,
+    /// Every request was answered, with no excuse.
+    Everything,
+    /// In each second, read p99 was within [`SLOWDOWN_ALLOWED`] of what it was over a healthy period.
+    SteadyReads { healthy_ns: Range<u64>, is_judged: bool },
 }
 
 impl Demand {
@@ -93,7 +99,40 @@ impl Demand {
                 );
                 Finding::new(None, is_clean(&reads) && is_clean(&versioned), text)
             }
+            Wanted::Everything => {
+                let [reads, writes] =
+                    [false, true].map(|is_write| stats(&|it| it.class.is_write() == is_write));
+                let text =
+                    format!("{when}, {}; {}", tell("reads", &reads), tell("writes", &writes));
+                Finding::new(None, is_clean(&reads) && is_clean(&writes), text)
+            }
+            Wanted::SteadyReads { healthy_ns, is_judged } => {
+                let (is_steady, text) = self.compare_seconds(load, healthy_ns);
+                let note = if *is_judged { "" } else { " (not judged)" };
+                Finding::new(None, is_steady || !is_judged, format!("{when}, {text}{note}"))
+            }
         }
+    }
+
+    /// A second of the report's timeline belongs to the period in which it ends.
+    fn compare_seconds(&self, load: &Recording, healthy_ns: &Range<u64>) -> (bool, String) {
+        let is_read = |sample: &Sample| sample.class == Class::Read;
+        let p99_ms = |stats: &Stats| stats.latency.p99_us as f64 / 1e3;
+        let healthy = p99_ms(&load.stats(|it| is_read(it) && healthy_ns.contains(&it.due_ns)));
+        let second = |time_ns: u64| ((time_ns - load.start_ns) / SECOND_NS) as usize;
+        let timeline = load.timeline(Duration::from_secs(1), is_read);
+        let seconds = &timeline[second(self.during_ns.start)..second(self.during_ns.end)];
+        let mut p99s = Vec::from_iter(seconds.iter().map(p99_ms));
+        p99s.sort_by(f64::total_cmp);
+        let Some(worst) = p99s.last() else { return (false, "no second passed".to_owned()) };
+        let over = p99s.iter().filter(|&&p99| p99 > SLOWDOWN_ALLOWED * healthy).count();
+        let text = format!(
+            "read p99 was {:.2} ms in the median second and {worst:.2} ms in the worst, and {over} \
+             of {} seconds were above {SLOWDOWN_ALLOWED} times the healthy {healthy:.2} ms",
+            p99s[p99s.len() / 2],
+            p99s.len(),
+        );
+        (over == 0, text)
     }
 
     fn cut(&self, load: &Recording, shard_count: usize) -> Option<Cut> {

@@ -11,11 +11,13 @@ pub const HEALING_ALLOWED_S: f64 = 10.0;
 const NEWS_ALLOWED_NS: u64 = 10_000_000_000;
 
 impl Stage<'_> {
-    /// Demands something of the load's requests to `shards`, from `since_ns` until now.
-    pub fn demand(&mut self, wanted: Wanted, shards: &[usize], since_ns: u64, when: &str) {
-        let (shards, when) = (shards.to_vec(), when.to_owned());
-        let (during_ns, deaths_ns) = (since_ns..now_ns(), self.deaths_ns.clone());
+    /// Demands something of the load's requests to `shards`, from `since_ns` until now, which it
+    /// returns.
+    pub fn demand(&mut self, wanted: Wanted, shards: &[usize], since_ns: u64, when: &str) -> u64 {
+        let (shards, when, until_ns) = (shards.to_vec(), when.to_owned(), now_ns());
+        let (during_ns, deaths_ns) = (since_ns..until_ns, self.deaths_ns.clone());
         self.notes.demands.push(Demand { wanted, shards, during_ns, deaths_ns, when });
+        until_ns
     }
 
     /// The faults ended at `since_ns`. Waits until every shard serves and every replica is back.
@@ -64,6 +66,18 @@ impl Stage<'_> {
     ) -> anyhow::Result<Vec<String>> {
         let since_ns = now_ns();
         self.wait(2)?;
+        let errors = self.expect_refusals(shards, restarted, when)?;
+        self.demand(Wanted::Silence(Promise::SilentUntilRecovered), shards, since_ns, when);
+        Ok(errors)
+    }
+
+    /// The same of the `restarted` nodes alone, while others may serve.
+    pub fn expect_refusals(
+        &mut self,
+        shards: &[usize],
+        restarted: &[usize],
+        when: &str,
+    ) -> anyhow::Result<Vec<String>> {
         let mut errors = Vec::new();
         let answers = self.canaries.tempt(shards, restarted)?;
         let asked = answers.len();
@@ -75,8 +89,7 @@ impl Stage<'_> {
             }
         }
         let text = format!("restarted nodes answered {answered} of {asked} requests {when}");
-        self.find(Promise::SilentUntilRecovered, answered == 0, text);
-        self.demand(Wanted::Silence(Promise::SilentUntilRecovered), shards, since_ns, when);
+        self.find(Promise::SilentUntilRecovered, asked > 0 && answered == 0, text);
         Ok(errors)
     }
 

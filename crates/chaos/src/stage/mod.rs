@@ -5,6 +5,7 @@ mod demand;
 mod expect;
 mod finishing;
 pub mod loss;
+mod moves;
 mod registers;
 mod request;
 
@@ -26,6 +27,7 @@ use serde::Serialize;
 use self::canaries::Canaries;
 pub use self::demand::{Demand, Wanted, worst_cut};
 use self::loss::{Audit, Loss};
+pub use self::moves::Move;
 use crate::Args;
 use crate::cluster::{Cluster, Disk, Snapshot};
 use crate::findings::{Finding, Promise};
@@ -233,6 +235,12 @@ impl<'a> Stage<'a> {
     pub fn stop(&mut self) -> anyhow::Result<()> {
         self.command(&["stop"])?;
         self.cluster.nodes().try_for_each(|node| self.cluster.wait_for_exit(node))
+    }
+
+    /// Replaces a value, retires a version and deletes a key in every shard.
+    pub fn write_canaries(&mut self) -> anyhow::Result<()> {
+        self.canaries.advance(false)?;
+        self.canaries.advance(true)
     }
 
     /// Waits until every canary has been read. The checker will say whether the answers were right.

@@ -38,6 +38,22 @@ fn a_node_that_is_cut_off_refuses_leaves_the_map_and_comes_back() {
     eventually("node 0 to be in the map again", || names(&cluster, 1, 0));
 }
 
+/// Unanswered requests for its status would also take it out of the map, but a second or more later.
+/// A busy machine may miss the time between the two, so the test has many tries.
+#[test]
+fn a_silent_node_leaves_the_map_before_it_counts_as_unreachable() {
+    let cluster = launch();
+    let reaches_all = || http_get(&cluster, 1, "/metrics").contains("\npawl_unreachable_peers 0\n");
+    eventually("node 0 to leave the map first", || {
+        eventually("node 0 to be in the map", || reaches_all() && names(&cluster, 1, 0));
+        cluster.pause(0);
+        eventually("node 0 to leave the map", || !names(&cluster, 1, 0));
+        let was_first = reaches_all();
+        cluster.unpause(0);
+        was_first
+    });
+}
+
 #[test]
 fn a_whole_rack_finds_that_it_is_cut_off_and_the_survivors_serve() {
     let proxied = RACK.map(End::Node).into();

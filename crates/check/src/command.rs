@@ -11,7 +11,8 @@ use crate::{History, check};
 /// Decide whether recorded histories are linearizable; exit 1 with a counterexample if not
 #[derive(Debug, clap::Args)]
 pub struct Args {
-    /// Histories recorded by `pawl bench`. Together they must hold every write of the period
+    /// Histories recorded by `pawl bench`. Together they must hold every write of the period,
+    /// and every earlier one that ended as uncertain, since that may take effect at any time
     #[arg(required = true)]
     pub histories: Vec<PathBuf>,
     /// How far the clocks of the recording machines may differ, in microseconds

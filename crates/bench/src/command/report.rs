@@ -241,7 +241,18 @@ impl fmt::Display for Report {
             writeln!(f, "  (a false alarm if another program has written the workload's keys)")?;
         }
         match &self.check {
-            Some(verdict) => writeln!(f, "{verdict}"),
+            Some(verdict) if verdict.is_linearizable() => writeln!(f, "{verdict}"),
+            Some(verdict) => {
+                writeln!(f, "{verdict}")?;
+                writeln!(
+                    f,
+                    "\nAn uncertain write of an earlier run can cause this, by taking effect late."
+                )?;
+                writeln!(
+                    f,
+                    "To tell, give `pawl check` the --history of that run and of every run since."
+                )
+            }
             None => writeln!(f, "the history was not checked"),
         }
     }

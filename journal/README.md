@@ -19,6 +19,7 @@ A page tells what was known when it was written. [The documents](../docs) tell w
 - [Threads](threads.md): where the CPU went, and why more workers made reads slower.
 - [Read routing](read-routing.md): which second replica a read asks, and how long it waits.
 - [Reading in one round trip](direct-reads.md): the client library's choices, and two ways in which a hedged write went wrong.
+- [Many quiet clients](quiet-clients.md): how the library fed the congestion that it met, and how it now tells that from a dead node.
 - [Storage](storage.md): one sealed log for each node, and what a flush costs.
 - [Empty disks](empty-disks.md): what sets the time to refill a rack, and how to need less of it.
 - [Hardening](hardening.md): overload, floods and clients that hold on.

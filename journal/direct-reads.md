@@ -32,7 +32,8 @@ node. So it answers at once, and answers again when the write ends. The second i
 
 A reply is late after its node's mean round trip plus a margin. The margin is steered until one reply in fifty is late. That needs no
 figure for the network, and counts replies without weighing them, so one frozen node cannot stretch it. In an overload it widens by
-itself, and a budget holds hedges to a tenth of the requests meanwhile. Replacing a node that has been silent for 100 ms is not charged.
+itself, and a budget holds hedges to a tenth of the requests meanwhile. Replacing a silent node is not charged. Clients that get few replies
+[need more than this](quiet-clients.md).
 
 ### Revoked passwords
 
@@ -81,9 +82,7 @@ surviving nodes. Now a replica that none can replace is waited for until it is s
 
 ### What is left
 
-- **The exemption for silent nodes has no bound.** We reasoned that replacing a dead node adds no load. But a client whose own network is congested finds every node silent, asks all five
-  replicas and then relays, which keeps it congested. A thousand quiet instances [collapsed that way](../docs/separate-machines.md#many-quiet-instances). The next thing to try is
-  to grant the exemption only while some other node is answering that client promptly.
+- **The exemption for silent nodes had no bound,** and a thousand quiet instances collapsed. [That has its own page](quiet-clients.md).
 - **A replica keeps too few overlapping writes.** With 16, a register written 1,600 times a second seldom settles, and its readers wait. A trial with 256 took a hot rotation from 53% of
   even traffic to 85%, and its read p99 from 148 ms to 29.
 
@@ -99,4 +98,6 @@ We kept them because relays are what fed the collapse above, but did not run tha
   with the packets that they carry, and the nodes' most.
 - **That one round trip would bring reads level with Redis's.** On this network, asking two replicas makes every round trip longer.
 - **That we had found wrong answers.** Runs that followed an overload reported up to 1,813 phantom values. Those that we looked at were uncertain writes of an earlier run, which took effect later,
-  as they may. Checked as one history, the six runs of the first such series were linearizable. Two later short runs with phantoms were not checked again.
+  as they may. Checked as one history, the six runs of the first such series were linearizable. Two later short runs with phantoms were not checked again, so we repeated the case on one machine, with nine nodes.
+  Five overloads left 798,000 writes uncertain, and each was followed by a run of 4 s. Alone, those five runs had 11 to 168 registers that failed the check. With the preload and every run before them,
+  all were linearizable, 1.9 million operations in the end. The one overload before a run was enough only the first time, because an uncertain write can wait through several runs.

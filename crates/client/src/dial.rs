@@ -7,6 +7,7 @@ use std::time::Duration;
 use pawl_resp::client::{Reply, encode_command, parse_reply};
 use pawl_resp::{DIRECT_FORMAT, Welcome};
 use pawl_trust::Address;
+use rand::seq::SliceRandom;
 use rustls::pki_types::ServerName;
 use socket2::{SockRef, TcpKeepalive};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufReader};
@@ -21,7 +22,8 @@ use crate::{Config, ConnectError};
 /// Short, because the kernel resends a lost SYN ever more slowly.
 const CONNECT_TIMEOUT: Duration = Duration::from_millis(1_500);
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
-/// How long the first node has to itself, before the next is tried beside it.
+/// How long the first node has to itself, before the next is tried beside it. It doubles for each
+/// attempt under way, so that a slow network is not given a handshake with every node.
 const HEAD_START: Duration = Duration::from_millis(50);
 /// Finds out about a machine that lost power while the connection was idle.
 const KEEPALIVE: Duration = Duration::from_secs(60);
@@ -38,14 +40,14 @@ pub(crate) type Dialled = Result<(Stream, Welcome), ConnectError>;
 /// Connects to whichever node answers first.
 pub(crate) async fn any(config: &Config) -> Dialled {
     let mut untried = config.addresses.clone();
-    let first = rand::random_range(0..untried.len().max(1));
-    untried.rotate_left(first);
+    untried.shuffle(&mut rand::rng());
     let (mut attempts, mut failure) = (JoinSet::new(), ConnectError::NoAddress);
     while !(untried.is_empty() && attempts.is_empty()) {
         if let Some(address) = untried.pop() {
             attempts.spawn(dial(address, config.credentials.clone()));
         }
-        match timeout(HEAD_START, attempts.join_next()).await {
+        let head_start = HEAD_START * (1 << attempts.len().saturating_sub(1).min(7));
+        match timeout(head_start, attempts.join_next()).await {
             Ok(Some(Ok(Ok(connection)))) => return Ok(connection),
             // A refusal says more than a node that is down does.
             Ok(Some(Ok(Err(error)))) if !matches!(failure, ConnectError::Refused { .. }) => {

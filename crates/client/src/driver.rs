@@ -4,6 +4,7 @@
 use std::collections::BTreeSet;
 use std::future::poll_fn;
 use std::io;
+use std::ops::Range;
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll};
@@ -32,6 +33,9 @@ const SHORTEST_REDIAL: Duration = Duration::from_millis(25);
 const LONGEST_REDIAL: Duration = Duration::from_secs(1);
 /// After a partition TCP may take minutes to try again, so a silent connection is replaced.
 const LONGEST_SILENCE: Micros = 3_000_000;
+/// A node that stays away may have been retired. All of its clients lost it at the same moment, so
+/// each draws its own number of failed dials after which to ask.
+const DIALS_BEFORE_REFRESH: Range<u32> = 8..24;
 const REVIEW_INTERVAL: Micros = 500_000;
 const REQUESTS_PER_TURN: usize = 1_024;
 const IDLE: Duration = Duration::from_secs(3_600);
@@ -55,6 +59,7 @@ pub(crate) struct Driver {
     /// Those that have a dial under way.
     dialling: BTreeSet<NodeId>,
     refresh: Refresh,
+    dials_before_refresh: u32,
     /// Each gives its node, and how many dials to it had failed before.
     dials: JoinSet<(NodeId, u32, Dialled)>,
     /// The last dial that reached a node was refused for its password.
@@ -87,6 +92,7 @@ impl Driver {
             holders: BTreeSet::new(),
             dialling: BTreeSet::new(),
             refresh: Refresh::new(),
+            dials_before_refresh: rand::random_range(DIALS_BEFORE_REFRESH),
             dials: JoinSet::new(),
             is_locked_out: false,
             inbox,
@@ -134,9 +140,8 @@ impl Driver {
             self.on_dialled(node, failures, dialled);
         }
         let polled_dials = self.dials.len();
-        if let Some(welcome) = self.refresh.take_welcome(context) {
-            self.on_welcome(&welcome);
-        }
+        let welcome = self.refresh.take_welcome(context);
+        welcome.iter().for_each(|welcome| self.on_welcome(welcome));
         // The runtime looks at the sockets before it fires a timer, so a timer that has fired by
         // now was not overtaken by any reply that is still unread.
         let is_timer_due = self.timer.is_elapsed();
@@ -155,7 +160,7 @@ impl Driver {
         if is_timer_due {
             self.core.tick(now, &mut self.links);
         }
-        self.find_silent(now, &mut failed);
+        self.find_silent(now, welcome.is_some(), &mut failed);
         let is_open = self.take_requests(now, context);
         loop {
             failed.drain(..).for_each(|(node, error)| self.on_failed(node, &error, now));
@@ -220,12 +225,26 @@ impl Driver {
         }
     }
 
-    fn find_silent(&mut self, now: Micros, failed: &mut Vec<(NodeId, io::Error)>) {
-        if now >= self.reviewed_at + REVIEW_INTERVAL {
-            self.reviewed_at = now;
-            let silent =
-                self.links.connected().filter(|&it| self.core.silence(it, now) > LONGEST_SILENCE);
-            failed.extend(silent.map(|node| (node, io::ErrorKind::TimedOut.into())));
+    /// When no node answers, the network may be congested, and a handshake with each would add to
+    /// that. So one is tried first, by way of a refresh, and the rest wait until it `is_welcomed`.
+    fn find_silent(
+        &mut self,
+        now: Micros,
+        is_welcomed: bool,
+        failed: &mut Vec<(NodeId, io::Error)>,
+    ) {
+        if !is_welcomed && now < self.reviewed_at + REVIEW_INTERVAL {
+            return;
+        }
+        self.reviewed_at = now;
+        // Where packets are being lost, a handshake fares worse than the one packet that TCP resends.
+        let longest = LONGEST_SILENCE + 4 * self.core.tolerated_silence();
+        for node in self.links.connected().filter(|&it| self.core.silence(it, now) > longest) {
+            if is_welcomed || self.config.is_pinned || self.core.is_silent(node, now) {
+                failed.push((node, io::ErrorKind::TimedOut.into()));
+            } else {
+                self.refresh.want();
+            }
         }
     }
 
@@ -235,8 +254,10 @@ impl Driver {
             self.links.close(node);
             self.core.on_disconnected(node, now, &mut self.links);
             self.count_connections();
-            // It may have been retired.
-            self.refresh.want();
+            // Nodes may be retiring, and an idle client must ask before it has nobody left to ask.
+            if 2 * self.links.connected().count() <= self.holders.len() {
+                self.refresh.want();
+            }
             self.dial(node, 0);
         }
     }
@@ -296,6 +317,9 @@ impl Driver {
                 }
                 tracing::debug!(node, %error, "cannot connect to a node");
             }
+        }
+        if failures == self.dials_before_refresh {
+            self.refresh.want();
         }
         self.dial(node, failures.saturating_add(1));
     }

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use pawl_resp::Welcome;
 use pawl_trust::Address;
+use rand::seq::IteratorRandom;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep_until};
 
@@ -32,8 +33,8 @@ impl Refresh {
         self.is_wanted |= self.attempt.is_empty() || self.began <= Instant::now();
     }
 
-    /// Begins an attempt if one is wanted, at these addresses or the configured ones. Attempts go
-    /// on until one succeeds.
+    /// Begins an attempt if one is wanted, at one of these addresses or of the configured ones.
+    /// Attempts go on until one succeeds.
     pub fn begin(
         &mut self,
         config: &Config,
@@ -44,14 +45,15 @@ impl Refresh {
         if config.is_pinned || !self.attempt.is_empty() || !std::mem::take(&mut self.is_wanted) {
             return;
         }
-        let mut config = config.clone();
-        let others: Vec<_> = advertised.filter(|it| !config.addresses.contains(it)).collect();
-        config.addresses.extend(others);
+        let others = advertised.filter(|it| !config.addresses.contains(it));
+        let addresses = others.chain(config.addresses.iter().cloned());
+        let Some(address) = addresses.choose(&mut rand::rng()) else { return };
+        let credentials = config.credentials.clone();
         let at = Instant::now().max(self.began + INTERVAL) + MOST_JITTER.mul_f32(rand::random());
         self.began = at;
         self.attempt.spawn(async move {
             sleep_until(at).await;
-            dial::any(&config).await.ok().map(|(_, welcome)| welcome)
+            dial::dial(address, credentials).await.ok().map(|(_, welcome)| welcome)
         });
         // Only a poll of the attempt arranges for its end to wake the task.
         context.waker().wake_by_ref();

@@ -6,14 +6,14 @@ use pawl_client::{Client, Config};
 use pawl_core::{Membership, NodeId};
 use pawl_resp::Welcome;
 use pawl_trust::Address;
-use tokio::io::AsyncWriteExt;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::time::timeout;
 
 /// Only a test that fails waits this long.
 const PATIENCE: Duration = Duration::from_secs(20);
 
-/// Node 0 of three. The others have no address.
+/// Plays any node that is dialled at its address.
 struct Node(TcpListener);
 
 impl Node {
@@ -40,11 +40,64 @@ fn one_shard() -> Vec<Membership> {
     vec![Membership::counted(&[0, 1, 2], 2).unwrap()]
 }
 
-/// A client whose only connection has just broken.
+/// A client that knows only the address of node 0, whose connection has just broken.
 async fn cut_off() -> (Node, Client) {
     let (node, config) = Node::start().await;
     let (client, _stream) = tokio::join!(Client::connect(config), node.welcome(0, one_shard()));
     (node, client.unwrap())
+}
+
+/// A client that is connected to three nodes, and their ends of the connections.
+async fn connected() -> ([Node; 3], [TcpStream; 3], Client) {
+    let started = [Node::start().await, Node::start().await, Node::start().await];
+    let addresses = started.iter().map(|(_, config)| config.addresses[0].clone()).collect();
+    let nodes = started.map(|(node, _)| node);
+    let welcome = |id: NodeId| nodes[usize::from(id)].welcome(id, one_shard());
+    let (client, first, second, third) = tokio::join!(
+        Client::connect(Config::insecure(addresses)),
+        welcome(0),
+        welcome(1),
+        welcome(2)
+    );
+    (nodes, [first, second, third], client.unwrap())
+}
+
+/// Answers with a welcome, at whichever node is dialled first.
+async fn welcome_at_any(nodes: &[Node; 3]) -> TcpStream {
+    tokio::select! {
+        stream = nodes[0].welcome(0, one_shard()) => stream,
+        stream = nodes[1].welcome(1, one_shard()) => stream,
+        stream = nodes[2].welcome(2, one_shard()) => stream,
+    }
+}
+
+async fn is_closed_within(stream: &mut TcpStream, time: Duration) -> bool {
+    timeout(time, stream.read_to_end(&mut Vec::new())).await.is_ok()
+}
+
+#[tokio::test]
+async fn when_no_node_answers_connections_are_replaced_only_once_a_new_one_has_worked() {
+    let (nodes, mut streams, client) = connected().await;
+    for _ in 0..3 {
+        client.get("key").await.unwrap_err();
+    }
+    for stream in &mut streams {
+        assert!(!is_closed_within(stream, Duration::from_millis(10)).await);
+    }
+    let _probe = welcome_at_any(&nodes).await;
+    for stream in &mut streams {
+        assert!(is_closed_within(stream, PATIENCE).await);
+    }
+}
+
+#[tokio::test]
+async fn the_loss_of_one_node_costs_the_others_no_handshake_at_once() {
+    let ([lost, one, other], [stream, _one, _other], _client) = connected().await;
+    drop((lost, stream));
+    let dialled = async {
+        tokio::select! { _ = one.accept() => {}, _ = other.accept() => {} }
+    };
+    assert!(timeout(Duration::from_secs(2), dialled).await.is_err());
 }
 
 #[tokio::test]

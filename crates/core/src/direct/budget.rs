@@ -3,10 +3,12 @@
 
 use crate::Micros;
 
-const WINDOW: Micros = 5_000_000;
-/// A client that is nearly idle must still be able to find out which nodes a fault has taken.
-const ALWAYS_ALLOWED: u32 = 16;
-const REQUESTS_PER_HEDGE: u32 = 10;
+/// A request earns one credit.
+const CREDITS_PER_CALL: u64 = 10;
+const PERIOD: Micros = 5_000_000;
+/// Enough calls for a quiet client to find out, fetch by fetch, which nodes a zone has taken with it.
+const PEEKS_IN_RESERVE: u64 = 48;
+const RELAYS_IN_RESERVE: u64 = 16;
 
 /// Each kind earns its own hedges. A write costs the nodes many times what a read does, and there
 /// are few enough of them that the reads' budget would pay for two more copies of every one.
@@ -16,37 +18,43 @@ pub(super) enum Hedged {
     Relay,
 }
 
-#[derive(Clone, Default)]
+#[derive(Clone)]
 pub(super) struct Budgets([Budget; 2]);
 
-/// Counts over this window and the last.
-#[derive(Clone, Default)]
+#[derive(Clone)]
 pub(super) struct Budget {
-    window_began: Micros,
-    requests: [u32; 2],
-    hedges: [u32; 2],
+    credits: u64,
+    /// What it begins with, and may keep for ever.
+    reserve: u64,
+    period_began: Micros,
 }
 
 impl Budgets {
+    pub fn new() -> Budgets {
+        let reserves = [PEEKS_IN_RESERVE, RELAYS_IN_RESERVE].map(|calls| calls * CREDITS_PER_CALL);
+        Budgets(reserves.map(|reserve| Budget { credits: reserve, reserve, period_began: 0 }))
+    }
+
     pub fn of(&mut self, hedged: Hedged) -> &mut Budget {
         &mut self.0[hedged as usize]
     }
 }
 
 impl Budget {
+    /// Savings above the reserve fade, so that a long calm does not pay for a long storm. Time alone
+    /// earns very little, because there may be tens of thousands of clients that are nearly idle.
     pub fn on_request(&mut self, now: Micros) {
-        if now.abs_diff(self.window_began) >= WINDOW {
-            let (requests, hedges) = ([0, self.requests[0]], [0, self.hedges[0]]);
-            *self = Budget { window_began: now, requests, hedges };
+        if now.abs_diff(self.period_began) >= PERIOD {
+            self.period_began = now;
+            self.credits = (self.credits + CREDITS_PER_CALL)
+                .min(self.credits.max(self.reserve).midpoint(self.reserve));
         }
-        self.requests[0] = self.requests[0].saturating_add(1);
+        self.credits += 1;
     }
 
-    /// False if there is no room for another hedge.
-    pub fn spend(&mut self) -> bool {
-        let earned = self.requests.iter().map(|count| count / REQUESTS_PER_HEDGE).sum::<u32>();
-        let has_room = self.hedges.iter().sum::<u32>() < ALWAYS_ALLOWED + earned;
-        self.hedges[0] += u32::from(has_room);
-        has_room
+    /// False if there is no room for this many more calls.
+    pub fn spend(&mut self, calls: usize) -> bool {
+        let left = self.credits.checked_sub(calls as u64 * CREDITS_PER_CALL);
+        left.map(|left| self.credits = left).is_some()
     }
 }

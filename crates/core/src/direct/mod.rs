@@ -25,6 +25,8 @@ use crate::voters::Voters;
 use crate::{Failure, Key, Membership, Micros, NodeId, Operation, Outcome, ShardId, Ticket};
 
 const MAX_TASKS: usize = 1 << 16;
+/// Ends before the shortest timeout of any stock client, for those that come through a proxy.
+const LONGEST_WAIT: Micros = 1_800_000;
 
 /// Its clock must never go back.
 #[derive(Clone)]
@@ -93,7 +95,7 @@ impl DirectClient {
         DirectClient {
             memberships,
             nodes: Nodes::new(entropy),
-            budgets: Budgets::default(),
+            budgets: Budgets::new(),
             counts: DirectCounts::default(),
             tasks: Slab::new(),
             begun: 0,
@@ -144,6 +146,7 @@ impl DirectClient {
     /// share their replies, since those could be older than it is.
     pub fn before_sending(&mut self) {
         self.unsent.clear();
+        self.nodes.draw_again();
     }
 
     pub fn on_reply(
@@ -206,6 +209,16 @@ impl DirectClient {
     /// For how long `node` has owed a reply and sent none.
     pub fn silence(&self, node: NodeId, now: Micros) -> Micros {
         self.nodes.silence(node, now)
+    }
+
+    /// Whether `node` seems to be dead, and not just behind a network that is slow for every node.
+    pub fn is_silent(&self, node: NodeId, now: Micros) -> bool {
+        self.nodes.is_silent(node, now)
+    }
+
+    /// A silence that live nodes have lately come close to, so that it is no sign of a fault.
+    pub fn tolerated_silence(&self) -> Micros {
+        self.nodes.tolerated_silence()
     }
 
     /// When [`DirectClient::tick`] next has something to do.
@@ -277,8 +290,8 @@ impl Context<'_> {
 
     /// Asking another node in place of dead ones adds no load, so it is not charged to the budget.
     fn may_hedge(&mut self, hedged: Hedged, late: &Voters) -> bool {
-        let is_allowed = late.iter().all(|node| self.nodes.is_silent(node, self.now))
-            || self.budgets.of(hedged).spend();
+        let alive = late.iter().filter(|&node| !self.nodes.is_silent(node, self.now));
+        let is_allowed = self.budgets.of(hedged).spend(alive.count());
         *if is_allowed { &mut self.counts.hedges } else { &mut self.counts.hedges_withheld } += 1;
         is_allowed
     }

@@ -1,15 +1,22 @@
 //! What a client has seen of each node: whom to ask, and how long to wait. Nothing here bears on
 //! safety.
+//!
+//! The clock cannot tell a dead node from a congested network, where asking more nodes does harm. So
+//! a node is judged beside the others: it is late or silent only if they have done much better.
 
 use std::collections::VecDeque;
 
 use smallvec::SmallVec;
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
+use super::LONGEST_WAIT;
 use crate::time::is_due;
-use crate::{Micros, NodeId};
+use crate::{Micros, NodeId, RackId};
 
-/// A node that has owed a reply for this long, and has sent nothing, is taken to be dead.
-const SILENCE: Micros = 100_000;
+/// No node is taken to be dead until it has owed a reply for this long, and has sent nothing.
+const SHORTEST_SILENCE: Micros = 100_000;
+/// A long wait that did end in a reply is forgotten by one part in this many with each later reply.
+const SILENCE_MEMORY: u64 = 128;
 /// How long a node is asked last after it has refused or failed a request.
 const AVOIDANCE: Micros = 1_000_000;
 /// A node that this many peeks have passed over is tried again, since it may be faster now.
@@ -28,6 +35,13 @@ pub(super) struct Nodes {
     all: Vec<Node>,
     /// How much longer than usual a node may take before its reply is late, in microseconds.
     margin: f32,
+    /// Of the peeks that have been answered, when the newest was sent and how long it took.
+    newest: Option<(Micros, Micros)>,
+    /// Twice the longest recent silence of a node that turned out to be alive. So each node that is
+    /// wrongly taken for dead makes the next mistake harder.
+    tolerated_silence: Micros,
+    /// A rack that may be down, and until when it is asked last.
+    doubted: Option<(RackId, Micros)>,
     peeks: u64,
     random: u64,
 }
@@ -35,11 +49,15 @@ pub(super) struct Nodes {
 #[derive(Clone, Default)]
 struct Node {
     is_connected: bool,
+    /// As of its last peek.
+    rack: Option<RackId>,
     /// A running mean. It is 0 until the first reply.
     round_trip: Micros,
     /// When each unanswered peek was sent, oldest first.
     owed: VecDeque<Micros>,
     heard_at: Micros,
+    /// When it last ended a silence.
+    woke_at: Micros,
     avoided_until: Micros,
     /// The count of all peeks when this node was last sent one.
     last_peek: u64,
@@ -47,7 +65,15 @@ struct Node {
 
 impl Nodes {
     pub fn new(entropy: u64) -> Nodes {
-        Nodes { all: Vec::new(), margin: FIRST_MARGIN, peeks: 0, random: entropy | 1 }
+        Nodes {
+            all: Vec::new(),
+            margin: FIRST_MARGIN,
+            newest: None,
+            tolerated_silence: 0,
+            doubted: None,
+            peeks: 0,
+            random: entropy,
+        }
     }
 
     pub fn set_connected(&mut self, node: NodeId, is_connected: bool) {
@@ -56,35 +82,66 @@ impl Nodes {
         self.all[index] = Node { is_connected, ..Node::default() };
     }
 
-    pub fn on_peek(&mut self, node: NodeId, now: Micros) {
+    pub fn on_peek(&mut self, node: NodeId, rack: Option<RackId>, now: Micros) {
         self.peeks += 1;
         let node = &mut self.all[usize::from(node)];
         if self.peeks - std::mem::replace(&mut node.last_peek, self.peeks) > PEEKS_BEFORE_RETRIAL {
             node.round_trip /= 2;
         }
         node.owed.push_back(now);
+        node.rack = rack;
     }
 
     pub fn on_peeked(&mut self, id: NodeId, now: Micros) {
-        let patience = self.patience(id);
+        let silence = self.silence(id, now);
         let node = &mut self.all[usize::from(id)];
         let Some(sent_at) = node.owed.pop_front() else { return };
-        let was_silent = now.abs_diff(sent_at.max(node.heard_at)) >= SILENCE;
         node.heard_at = now;
-        // What a frozen node answers on waking says nothing of how long to wait for the others.
-        if was_silent {
-            node.owed.iter_mut().for_each(|sent_at| *sent_at = now);
-            return;
+        self.doubted.take_if(|(rack, _)| node.rack == Some(*rack));
+        // A quiet client would take minutes to steer its way down to a fast network's margin.
+        if self.newest.is_none() {
+            self.margin = (now.abs_diff(sent_at) as f32).clamp(NARROWEST_MARGIN, FIRST_MARGIN);
+        }
+        if self.newest.is_none_or(|(newest, _)| newest < sent_at) {
+            self.newest = Some((sent_at, now.abs_diff(sent_at)));
         }
         // Replies that were under way together tell much the same story, so they share its weight.
         // Otherwise a busy client would follow every ripple, and be surprised by the next.
         let together = node.owed.len() as u64 + 1;
+        self.tolerated_silence -= self.tolerated_silence / (SILENCE_MEMORY * together);
+        self.tolerated_silence = self.tolerated_silence.max(2 * silence.min(LONGEST_WAIT));
+        // What a frozen node answers on waking says nothing of how long it usually takes.
+        if silence >= SHORTEST_SILENCE {
+            node.woke_at = now;
+        }
+        if sent_at < node.woke_at {
+            return;
+        }
+        // With no mean to be late by, a first reply says nothing about the margin.
+        if node.round_trip == 0 {
+            node.round_trip = now.abs_diff(sent_at);
+            return;
+        }
+        let patience = node.round_trip + self.margin as Micros;
         let took = now.abs_diff(sent_at).min(2 * patience);
-        let weight = if node.round_trip == 0 { 1 } else { 8 * together };
+        let weight = 8 * together;
         node.round_trip = ((weight - 1) * node.round_trip + took + weight / 2) / weight;
         let step = if took > patience { 1.0 - LATE_SHARE } else { -LATE_SHARE };
         let margin = self.margin * (1.0 + step * MARGIN_STEP / together as f32);
-        self.margin = margin.clamp(NARROWEST_MARGIN, SILENCE as f32);
+        self.margin = margin.clamp(NARROWEST_MARGIN, SHORTEST_SILENCE as f32);
+    }
+
+    /// A peek that left at `sent_at` has been hedged. A quiet client would otherwise find the nodes
+    /// of a dead zone one by one, and most of its reads would be hedged until it had.
+    pub fn doubt_rack_of(&mut self, node: NodeId, sent_at: Micros, now: Micros) {
+        let rack = self.all[usize::from(node)].rack;
+        if !self.all.iter().any(|node| node.rack == rack && node.heard_at > sent_at) {
+            self.doubted = rack.map(|rack| (rack, now.saturating_add(AVOIDANCE)));
+        }
+    }
+
+    pub fn doubted_rack(&self, now: Micros) -> Option<RackId> {
+        self.doubted.filter(|&(_, until)| !is_due(until, AVOIDANCE, now)).map(|(rack, _)| rack)
     }
 
     pub fn avoid(&mut self, node: NodeId, now: Micros) {
@@ -99,9 +156,11 @@ impl Nodes {
         (0..self.all.len() as NodeId).filter(|&node| self.is_connected(node))
     }
 
-    /// How long after a peek this node's reply is late.
+    /// How long after a peek this node's reply is late. A quiet client's means take minutes to
+    /// follow a network that has slowed, but its newest reply shows that at once.
     pub fn patience(&self, node: NodeId) -> Micros {
-        self.all[usize::from(node)].round_trip + self.margin as Micros
+        let usual = self.all[usize::from(node)].round_trip + self.margin as Micros;
+        usual.max(self.newest.map_or(0, |(_, took)| took.saturating_add(took / 2)))
     }
 
     /// For how long this node has owed a reply and sent none.
@@ -110,8 +169,20 @@ impl Nodes {
         node.owed.front().map_or(0, |&sent_at| now.abs_diff(sent_at.max(node.heard_at)))
     }
 
+    /// Taken to be dead: it has sent nothing for long, though another node has answered a peek that
+    /// left no earlier than its own.
     pub fn is_silent(&self, node: NodeId, now: Micros) -> bool {
-        self.silence(node, now) >= SILENCE
+        self.silence(node, now) >= self.tolerated_silence.max(SHORTEST_SILENCE)
+            && self.is_overtaken(self.all[usize::from(node)].owed[0])
+    }
+
+    pub fn tolerated_silence(&self) -> Micros {
+        self.tolerated_silence
+    }
+
+    /// Whether a peek that left at this time or later has been answered.
+    pub fn is_overtaken(&self, sent_at: Micros) -> bool {
+        self.newest.is_some_and(|(newest, _)| sent_at <= newest)
     }
 
     /// Connected, not silent, and has refused nothing lately.
@@ -121,9 +192,10 @@ impl Nodes {
             && is_due(self.all[usize::from(id)].avoided_until, AVOIDANCE, now)
     }
 
-    pub fn is_late(&self, node: NodeId, now: Micros) -> bool {
-        let oldest = self.all[usize::from(node)].owed.front();
-        oldest.is_some_and(|&sent_at| now.abs_diff(sent_at) > self.patience(node))
+    pub fn is_late(&self, id: NodeId, now: Micros) -> bool {
+        let node = &self.all[usize::from(id)];
+        let owed_since = node.owed.front().map(|&sent_at| sent_at.max(node.woke_at));
+        owed_since.is_some_and(|since| now.abs_diff(since) > self.patience(id))
     }
 
     /// Lower is better: 0 if all is well with the node, and highest if it seems to be dead.
@@ -139,14 +211,14 @@ impl Nodes {
     /// Those of `candidates` that are connected, best first. Chance spreads the load among those
     /// that are within a factor of two of each other, and gives the faster ones more of it.
     pub fn rank(
-        &mut self,
+        &self,
         candidates: impl Iterator<Item = NodeId>,
         is_doubtful: impl Fn(NodeId) -> bool,
         now: Micros,
     ) -> SmallVec<[NodeId; 8]> {
         let mut scored = SmallVec::<[_; 8]>::new();
         for id in candidates {
-            let chance = self.draw();
+            let chance = xxh3_64_with_seed(&id.to_le_bytes(), self.random) >> 56;
             let Some(node) = self.all.get(usize::from(id)).filter(|it| it.is_connected) else {
                 continue;
             };
@@ -159,11 +231,9 @@ impl Nodes {
         scored.into_iter().map(|(.., node)| node).collect()
     }
 
-    /// From 0 to 255, by Marsaglia's xorshift.
-    fn draw(&mut self) -> u64 {
-        self.random ^= self.random << 13;
-        self.random ^= self.random >> 7;
-        self.random ^= self.random << 17;
-        self.random >> 56
+    /// Until this is called each node keeps its luck. So reads that leave together choose the same
+    /// nodes, and share their packets.
+    pub fn draw_again(&mut self) {
+        self.random = xxh3_64(&self.random.to_le_bytes());
     }
 }

@@ -7,6 +7,8 @@ use crate::{Key, Micros, NodeId, Readings, Verdict};
 
 /// A follow-up waits for a write's last round, which may be to a notary on another site.
 const FOLLOW_UP_PATIENCE: Micros = 25_000;
+/// How long to wait when no node at all answers. There is time for every replica and a relay.
+const BLIND_PATIENCE: Micros = 250_000;
 
 #[derive(Clone)]
 pub(super) struct Peek {
@@ -17,6 +19,8 @@ pub(super) struct Peek {
     asked: Voters,
     /// Those that owe a reply, and have not been hedged.
     awaited: Voters,
+    /// When the last of those was asked.
+    asked_at: Micros,
     /// Those that owed a reply for too long. It still counts if it comes.
     late: Voters,
     asked_for_value: Voters,
@@ -42,6 +46,7 @@ impl Peek {
             readings: Readings::default(),
             asked: Voters::default(),
             awaited: Voters::default(),
+            asked_at: 0,
             late: Voters::default(),
             asked_for_value: Voters::default(),
             settling: Voters::default(),
@@ -79,6 +84,10 @@ impl Peek {
             }
             self.readings.hear(from, epoch, reading);
         }
+        // This reply may show that the network has recovered.
+        if let Some(late_at) = self.late_at(context) {
+            self.due_at = self.due_at.map(|due_at| due_at.min(late_at.max(context.now)));
+        }
         self.advance(context);
     }
 
@@ -107,16 +116,34 @@ impl Peek {
             // costs less than a relay would, and spares the one node that gets a shard's relays.
             self.has_looked_further = true;
             self.recruit(&self.settling.clone(), context);
-        } else if !self.is_best_left_waiting(context)
+        } else if let Some(late_at) = self.late_at(context).filter(|&at| at > context.now) {
+            self.due_at = Some(late_at);
+            return;
+        } else if !self.may_be_the_network(context)
+            && !self.is_best_left_waiting(context)
             && context.may_hedge(Hedged::Peek, &self.awaited)
         {
-            std::mem::take(&mut self.awaited).iter().for_each(|node| self.late.insert(node));
+            for node in std::mem::take(&mut self.awaited).iter() {
+                self.late.insert(node);
+                context.nodes.doubt_rack_of(node, self.asked_at, context.now);
+            }
         } else {
-            let patience = self.awaited.iter().map(|node| context.nodes.patience(node)).max();
+            let patience = longest_patience(&self.awaited, context);
             self.due_at = patience.map(|patience| context.now.saturating_add(4 * patience));
             return;
         }
         self.advance(context);
+    }
+
+    fn late_at(&self, context: &Context) -> Option<Micros> {
+        Some(self.asked_at.saturating_add(longest_patience(&self.awaited, context)?))
+    }
+
+    /// No node has done better than those that are late. They may all be dead, so this holds a
+    /// hedge back only for a time.
+    fn may_be_the_network(&self, context: &Context) -> bool {
+        !context.nodes.is_overtaken(self.asked_at)
+            && context.now.abs_diff(self.asked_at) < BLIND_PATIENCE
     }
 
     /// When a rack is down, one replica may be in every quorum, and so be slow. A relay would then
@@ -142,7 +169,7 @@ impl Peek {
             Verdict::TooFew => self.recruit(&Voters::default(), context),
             _ if !(self.needs_value && self.awaited.is_empty()) => {}
             _ if !self.settling.is_empty() => {
-                let patience = self.settling.iter().map(|node| context.nodes.patience(node)).max();
+                let patience = longest_patience(&self.settling, context);
                 let wait = patience.filter(|_| !self.has_looked_further);
                 self.due_at = Some(context.now.saturating_add(wait.unwrap_or(FOLLOW_UP_PATIENCE)));
                 return;
@@ -169,7 +196,11 @@ impl Peek {
             return;
         }
         let unasked = membership.replicas().iter().copied().filter(|&it| !self.asked.contains(it));
-        let is_doubtful = |node| self.late.iter().any(|late| membership.share_a_rack(late, node));
+        let doubted = context.nodes.doubted_rack(context.now);
+        let is_doubtful = |node| {
+            membership.side().rack(node) == doubted
+                || self.late.iter().any(|late| membership.share_a_rack(late, node))
+        };
         let ranked = context.nodes.rank(unasked, is_doubtful, context.now);
         for node in membership.complete_read_quorum(is_hopeful, &ranked).unwrap_or_default() {
             self.ask(node, context);
@@ -183,11 +214,15 @@ impl Peek {
         if wants_value {
             self.asked_for_value.insert(node);
         }
-        let due_at = context.now.saturating_add(context.nodes.patience(node));
-        self.due_at = Some(due_at).max(self.due_at.filter(|_| !self.awaited.is_empty()));
         self.asked.insert(node);
         self.awaited.insert(node);
-        context.nodes.on_peek(node, context.now);
+        self.asked_at = context.now;
+        self.due_at = self.late_at(context);
+        context.nodes.on_peek(node, context.membership.side().rack(node), context.now);
         context.call(node, Ask::Peek { key: self.key.clone(), wants_value });
     }
+}
+
+fn longest_patience(nodes: &Voters, context: &Context) -> Option<Micros> {
+    nodes.iter().map(|node| context.nodes.patience(node)).max()
 }

@@ -8,12 +8,10 @@ use smallvec::SmallVec;
 
 use super::peek::Peek;
 use super::relay::{Relay, Start, choose_coordinator};
-use super::{CallId, CallReply, Context};
+use super::{CallId, CallReply, Context, LONGEST_WAIT};
 use crate::voters::Voters;
 use crate::{Failure, Key, Micros, NodeId, Operation, Outcome, ShardId, Ticket, Verdict};
 
-/// Ends before the shortest timeout of any stock client, for those that come through a proxy.
-pub(super) const LONGEST_WAIT: Micros = 1_800_000;
 /// A plain write has only its one node, which also gives up at 1.8 s. Waiting for that turns what
 /// would be an uncertain outcome into a clean refusal.
 const LONGEST_PLAIN_WRITE_WAIT: Micros = 2_000_000;

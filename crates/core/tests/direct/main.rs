@@ -2,6 +2,7 @@
 //! Runs with real replicas are in `pawl-sim`.
 
 mod choice;
+mod crowd;
 mod reads;
 mod writes;
 

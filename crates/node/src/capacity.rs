@@ -21,11 +21,12 @@ pub(crate) struct Cores {
 impl Cores {
     pub fn of(folder: &NodeFolder) -> Cores {
         let allowed = thread::available_parallelism().map_or(1, NonZero::get);
-        let host = &folder.addresses[usize::from(folder.node)].client.host;
-        let neighbours = folder.addresses.iter().filter(|node| node.client.host == *host).count();
         let present = fs::read_to_string("/proc/cpuinfo")
             .map_or(0, |cpus| cpus.matches("processor\t").count());
-        Cores { share: (present.max(allowed) / neighbours).clamp(1, allowed), allowed }
+        Cores {
+            share: (present.max(allowed) / nodes_on_this_host(folder)).clamp(1, allowed),
+            allowed,
+        }
     }
 
     pub fn porters(&self) -> usize {
@@ -38,6 +39,11 @@ impl Cores {
     }
 }
 
+fn nodes_on_this_host(folder: &NodeFolder) -> usize {
+    let host = |node| &folder.addresses[usize::from(node)].client.host;
+    folder.manifest.active_node_ids().filter(|&node| host(node) == host(folder.node)).count()
+}
+
 /// Raises the open-file limit as far as is allowed, and keeps back what peers and the disk need,
 /// so that a flood of clients cannot cut the node off.
 pub(crate) fn room_for_clients(folder: &NodeFolder, workers: usize) -> usize {
@@ -48,4 +54,26 @@ pub(crate) fn room_for_clients(folder: &NodeFolder, workers: usize) -> usize {
     let limit = getrlimit(Resource::Nofile).current.map_or(usize::MAX, |limit| limit as usize);
     let reserved = 384 + 2 * folder.addresses.len() * (workers + MOST_PORTERS + 2);
     limit.saturating_sub(reserved).max(limit / 2)
+}
+
+#[cfg(test)]
+mod tests {
+    use pawl_trust::{NewNode, OperatorFolder, PlanArgs, node_dir, plan};
+
+    use super::*;
+
+    #[test]
+    fn a_retired_node_takes_no_share_of_its_hosts_cores() {
+        let dir = tempfile::tempdir().unwrap();
+        plan(&PlanArgs::loopback(dir.path(), 5, 1, 7000)).unwrap();
+        let count = || nodes_on_this_host(&NodeFolder::open(&node_dir(dir.path(), 0)).unwrap());
+        let operator = OperatorFolder::open(dir.path()).unwrap().add_node(&NewNode::default());
+        assert_eq!(count(), 6);
+        let retired = operator.unwrap().change_manifest(|manifest| {
+            manifest.nodes[5].retired = true;
+            Ok(())
+        });
+        retired.unwrap();
+        assert_eq!(count(), 5);
+    }
 }

@@ -20,6 +20,10 @@ const PROGRESS_INTERVAL: Duration = Duration::from_secs(2);
 /// After this long with no step forward, it says why.
 const STALL: Duration = Duration::from_secs(5);
 
+/// Every node stops to verify and adopt each manifest. So a shard that is ready for its next step
+/// waits up to this long for the others, and they take it together.
+const LONGEST_WAIT_FOR_OTHERS: Duration = Duration::from_millis(500);
+
 pub struct Pace {
     pub at_once: usize,
     pub patience: Duration,
@@ -29,6 +33,8 @@ struct Moves {
     /// The sides that each unfinished shard has yet to set out for.
     routes: BTreeMap<ShardId, VecDeque<Side>>,
     running: BTreeMap<ShardId, Mover>,
+    /// The next membership of each running shard that is ready for it, and since when.
+    ready: BTreeMap<ShardId, (Membership, Instant)>,
 }
 
 /// Finishes the moves that the manifest shows, and takes each shard along its route.
@@ -44,7 +50,8 @@ pub fn run(
     let (total, began) = (moves.routes.len(), Instant::now());
     let (mut advanced_at, mut printed_at, mut printed) = (began, began, String::new());
     while !moves.routes.is_empty() {
-        let (orders, mut next) = moves.step(fleet, ledgers)?;
+        let orders = moves.step(fleet, ledgers)?;
+        let mut next = moves.take_ready(fleet);
         let room = pace.at_once.saturating_sub(moves.still_moving(fleet, &next));
         next.extend(moves.begin_more(fleet, room)?);
         if !next.is_empty() {
@@ -88,22 +95,28 @@ pub fn issue(fleet: &mut Fleet, next: Vec<(ShardId, Membership)>) -> anyhow::Res
     })
 }
 
-type Stepped = (BTreeMap<NodeId, Orders>, Vec<(ShardId, Membership)>);
-
 impl Moves {
     fn new(fleet: &Fleet, routes: Vec<Vec<Side>>) -> Moves {
         let is_moving = |shard| fleet.survey.membership(shard).moving().is_some();
         let mut routes = BTreeMap::from_iter((0..).zip(routes.into_iter().map(VecDeque::from)));
         routes.retain(|&shard, route| is_moving(shard) || !route.is_empty());
         let moving = routes.keys().copied().filter(|&shard| is_moving(shard));
-        Moves { running: moving.map(|shard| (shard, Mover::new(shard))).collect(), routes }
+        let running = moving.map(|shard| (shard, Mover::new(shard))).collect();
+        Moves { running, routes, ready: BTreeMap::new() }
     }
 
-    /// Returns the orders to send and the memberships to issue, with their ballots on disk.
-    fn step(&mut self, fleet: &Fleet, ledgers: &mut Ledgers) -> anyhow::Result<Stepped> {
+    /// Returns the orders to send, with their ballots on disk.
+    fn step(
+        &mut self,
+        fleet: &Fleet,
+        ledgers: &mut Ledgers,
+    ) -> anyhow::Result<BTreeMap<NodeId, Orders>> {
         let (survey, mut changed) = (&fleet.survey, ledgers.shards().to_vec());
-        let (mut orders, mut next) = Stepped::default();
+        let mut orders = BTreeMap::<NodeId, Orders>::new();
         self.running.retain(|&shard, mover| {
+            if self.ready.contains_key(&shard) {
+                return true;
+            }
             let ledger = &mut changed[usize::from(shard)];
             match mover.step(ledger, survey.membership(shard), &survey.reports(shard)) {
                 MoveStep::Send(sends) => {
@@ -111,14 +124,26 @@ impl Moves {
                         orders.entry(node).or_default().replicas.push(order);
                     }
                 }
-                MoveStep::Issue(membership) => next.push((shard, membership)),
+                MoveStep::Issue(next) => drop(self.ready.insert(shard, (next, Instant::now()))),
                 MoveStep::Done => return false,
             }
             true
         });
         self.routes.retain(|shard, route| !route.is_empty() || self.running.contains_key(shard));
         ledgers.save(changed)?;
-        Ok((orders, next))
+        Ok(orders)
+    }
+
+    /// The memberships to issue now: all that are ready, or none.
+    fn take_ready(&mut self, fleet: &Fleet) -> Vec<(ShardId, Membership)> {
+        let is_on_its_way = |shard: &ShardId| {
+            !self.ready.contains_key(shard) && fleet.survey.membership(*shard).moving().is_some()
+        };
+        let is_overdue = self.ready.values().any(|it| it.1.elapsed() >= LONGEST_WAIT_FOR_OTHERS);
+        if self.running.keys().any(is_on_its_way) && !is_overdue {
+            return Vec::new();
+        }
+        std::mem::take(&mut self.ready).into_iter().map(|(shard, it)| (shard, it.0)).collect()
     }
 
     /// Counts no shard whose last membership is being issued, so that the same manifest can begin

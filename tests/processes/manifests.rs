@@ -193,6 +193,31 @@ fn a_node_starts_from_its_saved_manifest_and_without_one_learns_it_from_its_peer
 }
 
 #[test]
+fn a_peer_is_sent_only_what_a_move_has_changed_and_only_with_its_next_frame() {
+    let (cluster, mut operator) = launch_nodes(6);
+    cluster.kill(&[SPARE]);
+    let mut peer = Roster::clone(&NodeFolder::open(&cluster.node_dir(SPARE)).unwrap());
+    let mut link = link_to(&peer, 1).unwrap();
+    survey(&mut link);
+    operator.prepare(&WITH_SPARE);
+    operator.change(|_| {});
+    link.send(&Frame::Survey).unwrap();
+    for _ in 0..2 {
+        let Frame::Amendment(step) = link.receive().unwrap() else { panic!("not an amendment") };
+        peer = peer.successor(step.apply(&peer.manifest).unwrap()).unwrap();
+    }
+    assert_eq!(*peer.manifest, *operator.folder.manifest);
+    assert!(matches!(link.receive().unwrap(), Frame::Status(_)));
+
+    // A change of another kind needs the whole manifest, which makes those before it needless.
+    operator.change(|_| {});
+    operator.change(|manifest| manifest.nodes[0].rack = "renamed".into());
+    link.send(&Frame::Survey).unwrap();
+    let Frame::Manifest(whole) = link.receive().unwrap() else { panic!("not a manifest") };
+    assert_eq!(*whole, *operator.folder.manifest.signed());
+}
+
+#[test]
 fn an_old_or_a_foreign_manifest_is_ignored() {
     let (_cluster, mut operator) = launch_nodes(5);
     operator.change(|_| {});

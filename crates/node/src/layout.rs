@@ -5,14 +5,19 @@ use std::sync::Arc;
 
 use anyhow::ensure;
 use pawl_core::{Membership, MoveStage, NodeId, Settings};
-use pawl_trust::{Manifest, Roster};
+use pawl_trust::{Amendment, Manifest, Roster};
 use pawl_wire::{FORMAT_VERSION, Formats, Frame};
+
+/// A link that has been idle for more manifests than this is sent the whole of the newest.
+const AMENDMENTS_KEPT: usize = 32;
 
 pub(crate) struct Layout {
     pub roster: Arc<Roster>,
     pub settings: Arc<Settings>,
     /// The frame that carries the manifest, encoded once for all links.
     pub announcement: Vec<u8>,
+    /// The frames of the amendments that lead up to it, with no gap. The newest is last.
+    amendments: Vec<Arc<[u8]>>,
 }
 
 impl Layout {
@@ -20,7 +25,25 @@ impl Layout {
         let (manifest, mut announcement) = (&roster.manifest, Vec::new());
         pawl_wire::encode(&Frame::Manifest(Box::new(manifest.signed().clone())), &mut announcement);
         let settings = Arc::new(Settings::new(manifest.memberships().to_vec(), digest_key));
-        Layout { roster, settings, announcement }
+        Layout { roster, settings, announcement, amendments: Vec::new() }
+    }
+
+    pub fn followed_by(&self, roster: Roster) -> Layout {
+        let mut next = Layout::new(Arc::new(roster), self.settings.digest_key);
+        if let Some(amendment) = Amendment::between(self.manifest(), next.roster.manifest.signed())
+        {
+            let mut frame = Vec::new();
+            pawl_wire::encode(&Frame::Amendment(Box::new(amendment)), &mut frame);
+            let first = self.amendments.len().saturating_sub(AMENDMENTS_KEPT - 1);
+            next.amendments = [&self.amendments[first..], &[frame.into()]].concat();
+        }
+        next
+    }
+
+    /// The frames that bring a node from that manifest to this one, if they are all at hand.
+    pub fn amendments_since(&self, serial: u64) -> Option<&[Arc<[u8]>]> {
+        let count = usize::try_from(self.serial().checked_sub(serial)?).ok()?;
+        Some(&self.amendments[self.amendments.len().checked_sub(count)?..])
     }
 
     pub fn manifest(&self) -> &Manifest {

@@ -8,7 +8,7 @@ use std::time::{Instant, SystemTime};
 use parking_lot::{Mutex, RwLock};
 use pawl_core::{Incarnation, Micros, NodeId, Replica};
 use pawl_metrics::Durations;
-use pawl_trust::{Access, Manifest, NodeFolder, Signed, Verified};
+use pawl_trust::{Access, Amendment, Manifest, NodeFolder, Signed, Verified};
 use pawl_wire::{Hello, Lane};
 
 use crate::keeper::{Agenda, Sightings, View};
@@ -143,12 +143,22 @@ impl Node {
     /// Adopts the manifest if it is genuine and newer. It is published before any replica takes it
     /// up, so a link can always send it ahead of what that replica says.
     pub fn offer_manifest(&self, offered: Signed<Manifest>) {
-        if offered.claimed_serial() <= self.manifest_serial() {
+        self.adopt(offered.claimed_serial(), |_| Some(offered));
+    }
+
+    pub fn offer_amendment(&self, amendment: &Amendment) {
+        self.adopt(amendment.serial, |before| amendment.apply(before));
+    }
+
+    fn adopt(&self, serial: u64, offered: impl FnOnce(&Manifest) -> Option<Signed<Manifest>>) {
+        if serial <= self.manifest_serial() {
             return;
         }
         let (adopted, before) = (self.adopting.lock(), self.layout());
-        let Some(roster) = before.roster.successor(offered) else { return };
-        let layout = Arc::new(Layout::new(Arc::new(roster), before.settings.digest_key));
+        // Another thread may have adopted it while this one waited.
+        let offered = (serial > before.serial()).then(|| offered(before.manifest())).flatten();
+        let Some(roster) = offered.and_then(|it| before.roster.successor(it)) else { return };
+        let layout = Arc::new(before.followed_by(roster));
         *self.layout.write() = Arc::clone(&layout);
         self.manifest_serial.store(layout.serial(), SeqCst);
         adopted.send(self.shards.adopt(&before.settings, &layout)).ok();

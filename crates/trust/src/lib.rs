@@ -26,7 +26,7 @@ pub use folder::{
     CLIENT_CA, ClientSettings, DEFAULT_DIR, NodeFolder, OBSERVER, OperatorFolder, node_dir,
 };
 pub use keys::{ClusterId, PublicKey};
-pub use manifest::{Manifest, Member};
+pub use manifest::{Amendment, Manifest, Member};
 pub use plan::{NewNode, PlanArgs, Planned, plan};
 pub use roster::Roster;
 pub use signed::{Authority, BadSignature, Signable, Signed, Verified};

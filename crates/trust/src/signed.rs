@@ -49,6 +49,14 @@ impl<T: Signable> Signed<T> {
         &self.body
     }
 
+    pub(crate) fn signature(&self) -> [u8; 64] {
+        self.signature
+    }
+
+    pub(crate) fn from_parts(cluster: ClusterId, body: T, signature: [u8; 64]) -> Signed<T> {
+        Signed { cluster, body, signature }
+    }
+
     pub fn verify(self, authority: &Authority) -> Result<Verified<T>, BadSignature> {
         let (found, expected) = (self.cluster, authority.cluster);
         if found != expected {

@@ -4,7 +4,7 @@ use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use pawl_core::{Incarnation, Key, Message, NodeId, Order, Report, ShardId};
-use pawl_trust::{Access, Manifest, Signable, Signed};
+use pawl_trust::{Access, Amendment, Manifest, Signable, Signed};
 
 /// Above the largest page, and above the status of a node with the most shards there can be.
 pub const MAX_FRAME_BYTES: usize = 4 << 20;
@@ -37,6 +37,8 @@ pub enum Frame {
     /// The sender's manifest, which the receiver is not known to have. It comes ahead of every
     /// frame that relies on it.
     Manifest(Box<Signed<Manifest>>),
+    /// The same in short, for a node that is known to have the manifest before it.
+    Amendment(Box<Amendment>),
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]

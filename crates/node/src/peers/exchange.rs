@@ -169,6 +169,10 @@ impl Exchange {
                     self.node.offer_manifest(*manifest);
                     self.follow_manifest();
                 }
+                (Identity::Node(_), Frame::Amendment(amendment)) => {
+                    self.node.offer_amendment(&amendment);
+                    self.follow_manifest();
+                }
                 (_, frame) => self.others.push((route, frame)),
             }
         }

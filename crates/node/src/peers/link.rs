@@ -1,6 +1,7 @@
 //! One open connection to a peer or the operator.
 
 use std::io;
+use std::sync::Arc;
 
 use mio::net::TcpStream;
 use pawl_core::Micros;
@@ -26,6 +27,8 @@ pub(crate) struct Link {
     format: u32,
     /// The peer has a manifest this new, or will have before it reads what is queued next.
     known_serial: u64,
+    /// Its manifest is to go ahead of the next frame.
+    unannounced: Option<Arc<Layout>>,
     /// The start of a frame whose end has not come.
     partial: Vec<u8>,
 }
@@ -42,6 +45,7 @@ impl Link {
             owed_since: None,
             format: channel.format,
             known_serial,
+            unannounced: None,
             partial: Vec::new(),
         })
     }
@@ -52,15 +56,28 @@ impl Link {
         peer == Some(self.peer) && self.format >= Formats::under(layout.manifest()).oldest
     }
 
+    /// The manifest waits for a frame to travel with. Otherwise every step of a move would wake both
+    /// ends of every link in the cluster at once.
+    pub(super) fn follow(&mut self, layout: &Arc<Layout>) {
+        self.unannounced = Some(Arc::clone(layout));
+    }
+
     /// Queues the manifest if the peer may lack it. It is never dropped, since nothing resends it.
-    pub(super) fn announce(&mut self, layout: &Layout) {
-        if self.known_serial < layout.serial() {
-            self.known_serial = layout.serial();
-            self.output.extend_from_slice(&layout.announcement);
+    pub(super) fn announce(&mut self) {
+        let Some(layout) = self.unannounced.take().filter(|it| self.known_serial < it.serial())
+        else {
+            return;
+        };
+        let is_node = matches!(self.peer, Identity::Node(_));
+        match layout.amendments_since(self.known_serial).filter(|_| is_node) {
+            Some(frames) => frames.iter().for_each(|frame| self.output.extend_from_slice(frame)),
+            None => self.output.extend_from_slice(&layout.announcement),
         }
+        self.known_serial = layout.serial();
     }
 
     pub(super) fn queue(&mut self, frame: &Frame) {
+        self.announce();
         // Nothing sends an access list again, and later replies must not arrive without it.
         if self.output.len() < MAX_UNSENT_BYTES || matches!(frame, Frame::Access(_)) {
             pawl_wire::encode(frame, &mut self.output);
@@ -75,9 +92,11 @@ impl Link {
         self.stream.read(scratch, |plain| self.partial.extend_from_slice(plain))?;
         let mut input = &self.partial[..];
         while let Some(frame) = pawl_wire::decode(&mut input)? {
-            if let Frame::Manifest(manifest) = &frame {
-                self.known_serial = self.known_serial.max(manifest.claimed_serial());
-            }
+            self.known_serial = self.known_serial.max(match &frame {
+                Frame::Manifest(manifest) => manifest.claimed_serial(),
+                Frame::Amendment(amendment) => amendment.serial,
+                _ => 0,
+            });
             self.owed_since = None;
             deliver(frame);
         }

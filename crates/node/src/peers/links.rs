@@ -27,7 +27,7 @@ const READ_BYTES: usize = 128 << 10;
 
 pub(crate) struct Links {
     node: Arc<Node>,
-    /// The one that every open link has been sent.
+    /// The one that every open link follows.
     layout: Arc<Layout>,
     lane: Lane,
     registry: Registry,
@@ -232,10 +232,9 @@ impl Links {
     /// A peer that the manifest shuts out is sent it too, so that it learns why its link ends.
     fn apply_manifest(&mut self, slot: usize) {
         let link = &mut self.open[slot].link;
-        link.announce(&self.layout);
-        if link.is_allowed_by(&self.layout) {
-            self.mark_unflushed(slot);
-        } else {
+        link.follow(&self.layout);
+        if !link.is_allowed_by(&self.layout) {
+            link.announce();
             link.flush().ok();
             self.close(slot, &"the manifest shuts it out");
         }
@@ -261,7 +260,8 @@ impl Links {
         self.readable.push(slot);
         // The manifest and the list may have changed since the hello.
         self.apply_manifest(slot);
-        self.open.get(slot)?;
+        self.open.get_mut(slot)?.link.announce();
+        self.mark_unflushed(slot);
         if self.node.access_serial() > self.node.folder.access.serial {
             self.send_access(slot);
         }

@@ -1,6 +1,7 @@
 //! Who is in the cluster, and who holds each shard. The operator issues them in series, and the
 //! highest serial wins.
 
+mod amendment;
 mod format_1;
 mod succession;
 mod written;
@@ -15,6 +16,7 @@ use crate::{
     Authority, ClusterId, Error, NodeAddresses, PublicKey, Signable, Signed, Verified,
     files::{self, Header},
 };
+pub use amendment::Amendment;
 use written::Written;
 
 /// One for each Redis Cluster slot.

@@ -20,8 +20,8 @@ pub struct Written {
     shards: Vec<Shard>,
 }
 
-#[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
-struct Shard {
+#[derive(Clone, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub(super) struct Shard {
     number: MembershipNumber,
     /// The side that reads use.
     #[serde(flatten)]
@@ -30,7 +30,7 @@ struct Shard {
     moving: Option<Move>,
 }
 
-#[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[derive(Clone, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 struct Move {
     stage: MoveStage,
     other_side: RackedSide,
@@ -38,7 +38,7 @@ struct Move {
 
 /// A side keeps the racks that it was made with, so renaming a node's rack changes no quorum until
 /// its shards have moved.
-#[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[derive(Clone, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 struct RackedSide {
     #[serde(flatten)]
     members: ShardEntry,
@@ -68,7 +68,7 @@ impl RackedSide {
 }
 
 impl Shard {
-    fn of(membership: &Membership) -> Shard {
+    pub(super) fn of(membership: &Membership) -> Shard {
         Shard {
             number: membership.number(),
             side: RackedSide::of(membership.side()),
@@ -78,7 +78,7 @@ impl Shard {
         }
     }
 
-    fn membership(&self, nodes: &[Position]) -> Result<Membership, String> {
+    pub(super) fn membership(&self, nodes: &[Position]) -> Result<Membership, String> {
         let moving = match &self.moving {
             Some(Move { stage, other_side }) => Some((*stage, other_side.side(nodes)?)),
             None => None,

@@ -3,7 +3,7 @@
 use std::fs;
 
 use pawl_core::Membership;
-use pawl_trust::{Manifest, Member, OperatorFolder, PublicKey};
+use pawl_trust::{Amendment, Manifest, Member, OperatorFolder, PublicKey};
 
 use crate::Cluster;
 
@@ -53,6 +53,27 @@ fn an_added_node_and_a_move_reach_the_folders_and_survive_the_wire() {
     assert_eq!(*after.manifest, *changed.manifest);
     assert_eq!(after.addresses.last(), Some(&operator.addresses[0]));
     assert!(after.successor(changed.manifest.signed().clone()).is_none());
+}
+
+#[test]
+fn an_amendment_rebuilds_the_next_manifest_from_the_one_before_and_from_no_other() {
+    let cluster = Cluster::new();
+    let planned = cluster.operator();
+    let grown = change(&planned, |manifest| manifest.nodes.push(added(&planned))).unwrap();
+    let moving = change(&grown, |it| it.set_membership(0, preparing(it))).unwrap();
+    let later = change(&moving, |_| {}).unwrap();
+    let between = |before: &OperatorFolder, after: &OperatorFolder| {
+        Amendment::between(&before.manifest, after.manifest.signed())
+    };
+    assert!(between(&planned, &grown).is_none(), "more than a membership has changed");
+    assert!(between(&grown, &later).is_none(), "there is one in between");
+
+    let step = between(&grown, &moving).unwrap();
+    let after = grown.successor(step.apply(&grown.manifest).unwrap()).unwrap();
+    assert_eq!(after.manifest.signed(), moving.manifest.signed());
+    let skipping = between(&moving, &later).unwrap().apply(&grown.manifest).unwrap();
+    assert!(grown.successor(skipping).is_none());
+    assert!(step.apply(&planned.manifest).is_none(), "it names a node that is unknown there");
 }
 
 #[test]

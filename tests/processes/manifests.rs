@@ -193,14 +193,14 @@ fn a_node_starts_from_its_saved_manifest_and_without_one_learns_it_from_its_peer
 }
 
 #[test]
-fn a_peer_is_sent_only_what_a_move_has_changed_and_only_with_its_next_frame() {
+fn a_peer_is_sent_only_what_has_changed_and_only_with_its_next_frame() {
     let (cluster, mut operator) = launch_nodes(6);
     cluster.kill(&[SPARE]);
     let mut peer = Roster::clone(&NodeFolder::open(&cluster.node_dir(SPARE)).unwrap());
     let mut link = link_to(&peer, 1).unwrap();
     survey(&mut link);
     operator.prepare(&WITH_SPARE);
-    operator.change(|_| {});
+    operator.change(|manifest| manifest.nodes[0].rack = "renamed".into());
     link.send(&Frame::Survey).unwrap();
     for _ in 0..2 {
         let Frame::Amendment(step) = link.receive().unwrap() else { panic!("not an amendment") };
@@ -211,7 +211,7 @@ fn a_peer_is_sent_only_what_a_move_has_changed_and_only_with_its_next_frame() {
 
     // A change of another kind needs the whole manifest, which makes those before it needless.
     operator.change(|_| {});
-    operator.change(|manifest| manifest.nodes[0].rack = "renamed".into());
+    operator.change(|manifest| manifest.lowest_peer_format = 1);
     link.send(&Frame::Survey).unwrap();
     let Frame::Manifest(whole) = link.receive().unwrap() else { panic!("not a manifest") };
     assert_eq!(*whole, *operator.folder.manifest.signed());

@@ -61,7 +61,8 @@ fn hellos() -> [Hello; 4] {
 
 fn frames() -> Vec<Frame> {
     let page = Some(Page::Records(vec![(record(), true)]));
-    let [before, after] = [7, 8].map(manifest);
+    let [mut before, after] = [7, 8].map(manifest);
+    before.nodes[6].retired = false;
     let amendment = Amendment::between(&before, &signed(after.clone())).unwrap();
     vec![
         Frame::Message(Message::Page { round: 1, shard: 2, page }),

@@ -5,43 +5,54 @@
 //! signature on that.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use pawl_core::ShardId;
+use pawl_core::{NodeId, ShardId};
 
 use super::written::Shard;
-use super::{Manifest, positions_of};
+use super::{Manifest, Member, positions_of};
 use crate::Signed;
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub struct Amendment {
     /// Of the manifest that it leads to. Unverified.
     pub serial: u64,
+    /// Those that have changed, and then those that have been added.
+    nodes: Vec<(NodeId, Member)>,
     shards: Vec<(ShardId, Shard)>,
     signature: [u8; 64],
 }
 
 impl Amendment {
-    /// `None` unless `after` comes straight after `before`, and changes only memberships.
+    /// `None` unless `after` comes straight after `before`, and changes only nodes and memberships.
     pub fn between(before: &Manifest, after: &Signed<Manifest>) -> Option<Amendment> {
         let (signature, after) = (after.signature(), after.claimed());
-        let (mut amended, mut shards) = (before.clone(), Vec::new());
-        for (shard, (old, new)) in (0..).zip(amended.memberships.iter_mut().zip(&after.memberships))
-        {
-            if old != new {
-                *old = new.clone();
-                shards.push((shard, Shard::of(new)));
-            }
-        }
-        amended.serial += 1;
-        (amended == *after).then_some(Amendment { serial: after.serial, shards, signature })
+        let settings = |it: &Manifest| (it.insecure_clients, it.lowest_peer_format, it.observer);
+        let is_next = after.serial == before.serial + 1 && settings(after) == settings(before);
+        is_next.then(|| Amendment {
+            serial: after.serial,
+            nodes: changed(&before.nodes, &after.nodes, Member::clone),
+            shards: changed(&before.memberships, &after.memberships, Shard::of),
+            signature,
+        })
     }
 
     /// The result has yet to be verified, which fails if `before` was the wrong manifest.
     pub fn apply(&self, before: &Manifest) -> Option<Signed<Manifest>> {
         let mut after = Manifest { serial: self.serial, ..before.clone() };
+        for (node, member) in &self.nodes {
+            match after.nodes.get_mut(usize::from(*node)) {
+                Some(known) => *known = member.clone(),
+                None => after.nodes.push(member.clone()),
+            }
+        }
         let nodes = positions_of(&after.nodes);
         for (shard, changed) in &self.shards {
             *after.memberships.get_mut(usize::from(*shard))? = changed.membership(&nodes).ok()?;
         }
         Some(Signed::from_parts(after.cluster, after, self.signature))
     }
+}
+
+fn changed<T: PartialEq, U>(before: &[T], after: &[T], write: fn(&T) -> U) -> Vec<(u16, U)> {
+    let places = after.iter().enumerate().filter(|&(place, it)| before.get(place) != Some(it));
+    places.map(|(place, it)| (place as u16, write(it))).collect()
 }

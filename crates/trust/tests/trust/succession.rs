@@ -65,12 +65,15 @@ fn an_amendment_rebuilds_the_next_manifest_from_the_one_before_and_from_no_other
     let between = |before: &OperatorFolder, after: &OperatorFolder| {
         Amendment::between(&before.manifest, after.manifest.signed())
     };
-    assert!(between(&planned, &grown).is_none(), "more than a membership has changed");
+    let stricter = change(&later, |manifest| manifest.lowest_peer_format = 1).unwrap();
+    assert!(between(&later, &stricter).is_none(), "a setting has changed");
     assert!(between(&grown, &later).is_none(), "there is one in between");
 
+    for (before, after) in [(&planned, &grown), (&grown, &moving)] {
+        let rebuilt = between(before, after).unwrap().apply(&before.manifest).unwrap();
+        assert_eq!(before.successor(rebuilt).unwrap().manifest.signed(), after.manifest.signed());
+    }
     let step = between(&grown, &moving).unwrap();
-    let after = grown.successor(step.apply(&grown.manifest).unwrap()).unwrap();
-    assert_eq!(after.manifest.signed(), moving.manifest.signed());
     let skipping = between(&moving, &later).unwrap().apply(&grown.manifest).unwrap();
     assert!(grown.successor(skipping).is_none());
     assert!(step.apply(&planned.manifest).is_none(), "it names a node that is unknown there");

@@ -16,7 +16,7 @@ use crate::findings::{Finding, Promise, Verdict};
 /// A long random run repeats the same checks, which would bury the rest.
 const PASSES_PRINTED: usize = 4;
 /// What a scenario demands for itself is mostly figures that somebody wants.
-const OTHER_PASSES_PRINTED: usize = 12;
+const OTHER_PASSES_PRINTED: usize = 16;
 
 #[derive(Serialize)]
 pub struct Report {

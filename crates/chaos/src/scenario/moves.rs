@@ -23,8 +23,9 @@ pub fn grow_and_shrink(stage: &mut Stage) -> anyhow::Result<()> {
 
     // A small run shares its cores with whatever else is being tested.
     let is_judged = stage.layout.size == Size::Full;
-    let mut since = healthy_ns.end;
     stage.add_nodes()?;
+    stage.wait(2)?;
+    let mut since = stage.demand(reads(is_judged), &shards, healthy_ns.end, "as the nodes started");
     for (command, name) in
         [(Move::rebalance(), "growing"), (Move::retire(&stage.leavers()?), "shrinking")]
     {

@@ -84,7 +84,14 @@ impl Oracle {
 
     fn assert_no_write_since(&self, Attempt { request, sent_at, .. }: Attempt) {
         let key = self.requests[request].op.key;
-        let ops = self.requests.iter().map(|request| request.op);
+        // A reset is dated by when it took effect. One that was sent earlier than this one is no later
+        // write, even if a salvage beyond the bound has brought it back since.
+        let is_earlier_reset = |ticket| {
+            let mut attempts = self.resets.iter().flat_map(|resets| &resets.attempts);
+            ticket < request && attempts.any(|attempt| attempt.request == ticket)
+        };
+        let ops =
+            self.requests.iter().enumerate().filter(|it| !is_earlier_reset(it.0)).map(|it| it.1.op);
         let writes = Vec::from_iter(ops.filter(|op| (op.key, op.kind) == (key, Kind::Write)));
         for write in writes.iter().filter(|it| it.invoked_ns > sent_at && it.outcome == Outcome::Ok)
         {

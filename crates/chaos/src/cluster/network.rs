@@ -164,7 +164,8 @@ mod tests {
         near.read_exact(&mut heard).unwrap();
         assert_eq!(&heard, b"kept");
         far.set_read_timeout(Some(5 * POLL)).unwrap();
-        assert_eq!(far.read(&mut heard).unwrap_err().kind(), ErrorKind::WouldBlock);
+        // Unlike `read`, this tries again if a signal interrupts it.
+        assert_eq!(far.read_exact(&mut heard[..1]).unwrap_err().kind(), ErrorKind::WouldBlock);
 
         network.heal();
         far.set_read_timeout(None).unwrap();

@@ -55,6 +55,10 @@ returned a higher version had completed. The `unreachable` scenario met this in 
 No peek that runs beside the write can settle that, so a write now peeks first. It costs a write through the library one more round trip.
 In return a plain write is no longer sent to a node that is already dead.
 
+**A refused write took effect** (simulator seed 28644 at the time). The peek had found a higher version in force, so we reasoned that no
+copy could take effect, and passed on the second copy's `STALE` while the first was stuck at an isolated node. A salvage beyond the bound then
+put the version back, and the first copy went through. `pawl reset` could do the same. Such a write is now answered from its peek, and never sent.
+
 ## On separate machines
 
 [The figures](../docs/separate-machines.md) are of the last build below. At the customer's load the first build already rode out every fault. At three times

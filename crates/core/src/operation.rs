@@ -60,6 +60,19 @@ pub enum Failure {
 }
 
 impl Outcome {
+    /// The answer to a write when `blocker`, whose version is at least the write's, is in force.
+    pub(crate) fn of_blocked_write(
+        version: u64,
+        value: Option<&[u8]>,
+        blocker: &Record,
+    ) -> Outcome {
+        if version == blocker.tag().version && value == blocker.value() {
+            Outcome::Written { existed: value.is_some() }
+        } else {
+            Outcome::Stale { version: blocker.tag().version }
+        }
+    }
+
     pub fn is_success(&self) -> bool {
         !matches!(self, Outcome::Stale { .. } | Outcome::Failed(_))
     }

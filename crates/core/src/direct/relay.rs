@@ -34,8 +34,7 @@ pub(super) struct Relay {
 pub(super) enum Start {
     /// A floor below the write's version.
     Ahead,
-    /// A complete record of its version or a higher one, so no copy can take effect.
-    Behind,
+
     Unknown,
 }
 
@@ -144,7 +143,6 @@ impl Relay {
     /// Whether some copy of a write has not been refused cleanly.
     fn may_have_written(&self) -> bool {
         matches!(self.operation, Operation::Write { .. })
-            && self.start != Start::Behind
             && (self.is_in_doubt || !self.awaited.is_empty())
     }
 

@@ -97,7 +97,14 @@ impl Task {
                     return Some(Outcome::Read(record.cloned()));
                 }
             }
-            (&Operation::Write { version, .. }, Some(peek)) => {
+            (&Operation::Write { version, ref value, .. }, Some(peek)) => {
+                // No copy is sent of a write that cannot take effect now. One that was held up
+                // could do so later, once a reset or a salvage had put the version back.
+                if let Verdict::Current(Some(record)) = peek.readings.verdict(context.membership)
+                    && (1..=record.tag().version).contains(&version)
+                {
+                    return Some(Outcome::of_blocked_write(version, value.as_deref(), record));
+                }
                 start = start_of(version, peek, context)
             }
             _ => {}
@@ -147,8 +154,6 @@ fn start_of(version: u64, peek: &mut Peek, context: &mut Context) -> Option<Star
         Some(Start::Unknown)
     } else if floor.version < version {
         Some(Start::Ahead)
-    } else if peek.readings.settled_tag().version >= version {
-        Some(Start::Behind)
     } else {
         peek.need_value(context);
         let is_current = matches!(peek.readings.verdict(context.membership), Verdict::Current(_));

@@ -148,10 +148,7 @@ fn a_versioned_write_is_retried_with_growing_pauses_until_its_time_is_up() {
 
 #[test]
 fn a_write_that_was_overtaken_is_a_success_only_if_it_began_above_the_floor() {
-    let stale = || Outcome::Stale { version: 6 };
-    for (floor, outcome) in
-        [(Some(4), WRITTEN), (Some(5), stale()), (Some(6), stale()), (None, UNCERTAIN)]
-    {
+    for (floor, outcome) in [(Some(4), WRITTEN), (None, UNCERTAIN)] {
         let (mut rig, first, second) = hedged(floor);
         rig.end(second, Outcome::Stale { version: 6 });
         rig.disconnect(first);
@@ -159,27 +156,47 @@ fn a_write_that_was_overtaken_is_a_success_only_if_it_began_above_the_floor() {
     }
 }
 
+/// A copy that was held up could take effect after a reset or a salvage, though it had been refused.
+#[test]
+fn a_write_that_is_behind_is_answered_from_its_peek_and_never_sent() {
+    let same = Operation::Write {
+        key: Key::new(b"key"),
+        version: 5,
+        value: record(5).value().map(Box::from),
+    };
+    let stale = |version| Outcome::Stale { version };
+    for (write, floor, outcome) in
+        [(same, 5, WRITTEN), (write(5), 5, stale(5)), (write(5), 6, stale(6))]
+    {
+        let mut rig = Rig::new();
+        rig.submit(write);
+        rig.show_all(&settled(floor));
+        assert_eq!((rig.outcomes(), rig.coordinators()), (vec![outcome], vec![]));
+    }
+}
+
 #[test]
 fn a_write_that_meets_another_of_its_version_waits_to_see_whether_that_completes() {
-    let stale = Outcome::Stale { version: 6 };
-    for (has_completed, outcome) in [(true, stale.clone()), (false, UNCERTAIN)] {
+    for has_completed in [true, false] {
         let (mut rig, mut settling) = (Rig::new(), settled(4));
         (settling.reading.exposed, settling.is_settling) = (Exposure::firm(record(5).tag()), true);
         rig.submit(write(5));
         let id = rig.show(0, settling.clone());
         rig.show_all(&settling);
-        assert_eq!(rig.coordinators(), []);
+        assert_eq!((rig.outcomes(), rig.coordinators()), (vec![], vec![]));
 
         if has_completed {
             rig.client.on_reply(0, id, CallReply::FollowUp(settled(5)), rig.now, &mut rig.asked);
+            assert_eq!(rig.outcomes(), [Outcome::Stale { version: 5 }]);
+            continue;
         }
         while rig.coordinators().len() < 2 {
             rig.wake();
         }
         let [first, second] = rig.coordinators()[..] else { panic!("{:?}", rig.asked) };
-        rig.end(second, stale.clone());
+        rig.end(second, Outcome::Stale { version: 6 });
         rig.disconnect(first);
-        assert_eq!(rig.outcomes(), [outcome]);
+        assert_eq!(rig.outcomes(), [UNCERTAIN]);
     }
 }
 

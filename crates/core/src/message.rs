@@ -10,6 +10,11 @@ use crate::{
 /// Where messages go. A node sends to itself as it does to any other.
 pub trait Outbox {
     fn send(&mut self, to: NodeId, message: Message);
+
+    /// For a message that nobody waits for, which may be held back to share a later one's packet.
+    fn send_unhurried(&mut self, to: NodeId, message: Message) {
+        self.send(to, message);
+    }
 }
 
 impl Outbox for Vec<(NodeId, Message)> {
@@ -64,6 +69,13 @@ pub enum Request {
         bucket: u16,
         after: Option<Key>,
     },
+    /// A read from a node whose own replica has answered [`Answer::AtRest`] with this tag and digest.
+    /// A member with the same digest holds the same, and need not look the key up.
+    Compare {
+        key: Key,
+        have: Tag,
+        digest: Digest,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
@@ -89,6 +101,9 @@ pub enum Answer {
         keys: Vec<Key>,
         more: bool,
     },
+    /// In place of `Read`, to the replica's own node, if no write of the register is under way. The
+    /// digest is of the whole shard.
+    AtRest(Reading, Digest),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
@@ -177,6 +192,14 @@ impl Message {
             | Message::Pull { shard, .. }
             | Message::Page { shard, .. } => Some(shard),
         }
+    }
+
+    pub fn is_of_a_read(&self) -> bool {
+        matches!(
+            self,
+            Message::Request { request: Request::Read { .. } | Request::Compare { .. }, .. }
+                | Message::Reply { reply: Ok((_, Answer::Read(_))), .. }
+        )
     }
 
     pub fn expects_reply(&self) -> bool {

@@ -7,6 +7,7 @@ use std::ops::Deref;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use smallvec::SmallVec;
 
 use crate::Content;
 
@@ -61,16 +62,16 @@ impl Tag {
     }
 }
 
-/// A register's name, cheap to clone.
+/// A register's name. One of the usual length needs no allocation.
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct Key(Arc<[u8]>);
+pub struct Key(SmallVec<[u8; 40]>);
 
 impl Key {
     /// # Panics
     /// If the key is longer than [`MAX_KEY_BYTES`].
     pub fn new(bytes: &[u8]) -> Key {
         assert!(bytes.len() <= MAX_KEY_BYTES);
-        Key(bytes.into())
+        Key(SmallVec::from_slice(bytes))
     }
 }
 
@@ -244,7 +245,9 @@ impl BorshSerialize for Key {
 
 impl BorshDeserialize for Key {
     fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Key> {
-        read_bytes(reader, MAX_KEY_BYTES).map(Key)
+        let mut bytes = SmallVec::from_elem(0, read_length(reader, MAX_KEY_BYTES)?);
+        reader.read_exact(&mut bytes)?;
+        Ok(Key(bytes))
     }
 }
 
@@ -257,7 +260,9 @@ impl BorshSerialize for Record {
 impl BorshDeserialize for Record {
     fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Record> {
         let limit = HEADER_BYTES + MAX_KEY_BYTES + MAX_VALUE_BYTES + ORIGIN_BYTES;
-        let record = Record(read_bytes(reader, limit)?);
+        let mut bytes: Arc<[u8]> = repeat_n(0, read_length(reader, limit)?).collect();
+        reader.read_exact(Arc::get_mut(&mut bytes).expect("not shared yet"))?;
+        let record = Record(bytes);
         if record.is_well_formed() { Ok(record) } else { Err(io::ErrorKind::InvalidData.into()) }
     }
 }
@@ -267,14 +272,9 @@ fn write_bytes(bytes: &[u8], writer: &mut impl Write) -> io::Result<()> {
     writer.write_all(bytes)
 }
 
-fn read_bytes(reader: &mut impl Read, limit: usize) -> io::Result<Arc<[u8]>> {
+fn read_length(reader: &mut impl Read, limit: usize) -> io::Result<usize> {
     let length = usize::from(u16::deserialize_reader(reader)?);
-    if length > limit {
-        return Err(io::ErrorKind::InvalidData.into());
-    }
-    let mut bytes: Arc<[u8]> = repeat_n(0, length).collect();
-    reader.read_exact(Arc::get_mut(&mut bytes).expect("not shared yet"))?;
-    Ok(bytes)
+    if length > limit { Err(io::ErrorKind::InvalidData.into()) } else { Ok(length) }
 }
 
 #[cfg(test)]

@@ -5,7 +5,7 @@ use crate::{Exposure, Record, Tag};
 
 /// Overlapping writes kept beside the newest, so that each can be settled as it completes and
 /// readers of a hot register need not wait for the last of them.
-const MAX_UNSETTLED: usize = 16;
+const MAX_UNSETTLED: usize = 256;
 
 /// Always holds at least one record. The three views differ only while a write is under way, so
 /// at rest a register is one pointer to its settled record.

@@ -4,6 +4,7 @@ use std::hash::{Hash, Hasher};
 use std::sync::Arc;
 
 use hashbrown::HashTable;
+use smallvec::SmallVec;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::exposure::Confirmations;
@@ -48,6 +49,8 @@ pub(crate) struct Table {
     settings: Arc<Settings>,
     seed: u64,
     buckets: Vec<Bucket>,
+    /// Of all the buckets together.
+    totals: Totals,
     highest_epoch: Epoch,
 }
 
@@ -55,15 +58,19 @@ pub(crate) struct Table {
 #[derive(Clone, Default)]
 struct Bucket {
     registers: HashTable<Register>,
-    digest: Digest,
-    counts: Counts,
+    totals: Totals,
 }
 
 /// What some registers add up to.
 #[derive(Clone, Copy, Default)]
-pub(crate) struct Counts {
+pub(crate) struct Totals {
+    pub digest: Digest,
+    /// Like `digest`, but independent of it and never reported. Someone who saw a digest change
+    /// write by write could work out a set of writes that leaves it as it was.
+    pub secret_digest: Digest,
     /// Of the newest records.
     bytes: u64,
+    registers: u32,
     unsettled: u32,
     /// Those whose newest record is a bare tag.
     pub bare: u32,
@@ -78,6 +85,7 @@ impl Table {
             settings: Arc::clone(settings),
             seed: u64::from_le_bytes(*seed.first_chunk().expect("32 bytes")),
             buckets: vec![Bucket::default(); usize::from(settings.buckets)],
+            totals: Totals::default(),
             highest_epoch: 0,
         }
     }
@@ -124,37 +132,31 @@ impl Table {
     }
 
     pub fn digests(&self) -> impl Iterator<Item = Digest> {
-        self.buckets.iter().map(|bucket| bucket.digest)
+        self.buckets.iter().map(|bucket| bucket.totals.digest)
     }
 
     pub fn digest(&self) -> Digest {
-        self.digests().fold(0, |all, digest| all ^ digest)
+        self.totals.digest
     }
 
     pub fn usage(&self) -> Usage {
-        let usage = |bucket: &Bucket| Usage {
-            registers: bucket.registers.len() as u64,
-            bytes: bucket.counts.bytes,
-        };
-        self.buckets.iter().map(usage).sum()
+        Usage { registers: self.totals.registers.into(), bytes: self.totals.bytes }
     }
 
-    pub fn counts(&self) -> Counts {
-        let mut sum = Counts::default();
-        self.buckets.iter().for_each(|bucket| sum.replace(Counts::default(), bucket.counts));
-        sum
+    pub fn totals(&self) -> &Totals {
+        &self.totals
     }
 
     /// The newest records that are bare.
     pub fn bare_tags(&self) -> impl Iterator<Item = &Record> {
-        let buckets = self.buckets.iter().filter(|bucket| bucket.counts.bare > 0);
+        let buckets = self.buckets.iter().filter(|bucket| bucket.totals.bare > 0);
         let newest = buckets.flat_map(|bucket| &bucket.registers).map(Register::newest);
         newest.filter(|record| record.is_bare())
     }
 
     /// The settled records of one bucket that have values.
     pub fn settled_values(&self, bucket: u16) -> impl Iterator<Item = &Record> {
-        let count = self.buckets[usize::from(bucket)].counts.settled_values as usize;
+        let count = self.buckets[usize::from(bucket)].totals.settled_values as usize;
         let settled = self.bucket(bucket).filter_map(Register::settled);
         settled.filter(|record| record.content() == Content::Value).take(count)
     }
@@ -167,47 +169,35 @@ impl Table {
     pub fn insert(&mut self, record: &Record, is_settled: bool) -> bool {
         let (tag, key, seed) = (record.tag(), record.key(), self.seed);
         self.highest_epoch = self.highest_epoch.max(tag.epoch);
-        let (hash, bucket) = self.locate(key);
-        let bucket = &mut self.buckets[bucket];
-        let secret = &self.settings.digest_key;
-        let rehash = |register: &Register| xxh3_64_with_seed(register.key(), seed);
-
-        let (before, register, is_newest) =
-            match bucket.registers.entry(hash, |register| register.key() == key, rehash) {
-                hashbrown::hash_table::Entry::Vacant(vacant) => {
-                    let register = Register::new(record.clone(), is_settled);
-                    (Default::default(), vacant.insert(register).into_mut(), true)
-                }
-                hashbrown::hash_table::Entry::Occupied(occupied) => {
-                    let register = occupied.into_mut();
-                    let before = (digest_of(register, secret), Counts::of(register));
-                    let is_newest = record.outranks(Some(register.newest()));
-                    register.store(record.clone());
-                    if is_settled {
-                        register.settle(tag);
-                    }
-                    (before, register, is_newest)
-                }
-            };
-        bucket.digest ^= before.0 ^ digest_of(register, secret);
-        bucket.counts.replace(before.1, Counts::of(register));
-        is_newest
+        let is_newest = self.update(key, |register| {
+            let is_newest = record.outranks(Some(register.newest()));
+            register.store(record.clone());
+            if is_settled {
+                register.settle(tag);
+            }
+            is_newest
+        });
+        is_newest.unwrap_or_else(|| {
+            let ((hash, bucket), register) =
+                (self.locate(key), Register::new(record.clone(), is_settled));
+            self.account(bucket, Totals::default(), Totals::of(&register, &self.settings));
+            let rehash = |register: &Register| xxh3_64_with_seed(register.key(), seed);
+            self.buckets[bucket].registers.insert_unique(hash, register, rehash);
+            true
+        })
     }
 
     pub fn forget_value(&mut self, key: &[u8], tag: Tag) {
-        let (hash, bucket) = self.locate(key);
-        let bucket = &mut self.buckets[bucket];
-        if let Some(register) = bucket.registers.find_mut(hash, |held| held.key() == key) {
-            let before = Counts::of(register);
-            register.forget_value(tag);
-            bucket.counts.replace(before, Counts::of(register));
-        }
+        self.update(key, |register| register.forget_value(tag));
     }
 
-    pub fn settle(&mut self, key: &[u8], tag: Tag) {
-        if let Some(record) = self.get(key).and_then(|register| register.find(tag)).cloned() {
-            self.insert(&record, true);
-        }
+    pub fn settle(&mut self, key: &[u8], tag: Tag, forgets_value: bool) {
+        self.update(key, |register| {
+            register.settle(tag);
+            if forgets_value {
+                register.forget_value(tag);
+            }
+        });
     }
 
     /// `None` unless a write is under way.
@@ -225,11 +215,10 @@ impl Table {
 
     pub fn remove(&mut self, key: &[u8]) {
         let (hash, bucket) = self.locate(key);
-        let bucket = &mut self.buckets[bucket];
-        if let Ok(entry) = bucket.registers.find_entry(hash, |register| register.key() == key) {
+        let registers = &mut self.buckets[bucket].registers;
+        if let Ok(entry) = registers.find_entry(hash, |register| register.key() == key) {
             let (register, _) = entry.remove();
-            bucket.digest ^= digest_of(&register, &self.settings.digest_key);
-            bucket.counts.replace(Counts::of(&register), Counts::default());
+            self.account(bucket, Totals::of(&register, &self.settings), Totals::default());
         }
     }
 
@@ -237,12 +226,13 @@ impl Table {
     pub fn adopt_bucket(&mut self, other: &Table, bucket: u16) {
         let (ours, theirs) =
             (&mut self.buckets[usize::from(bucket)], &other.buckets[usize::from(bucket)]);
-        if ours.registers.is_empty() && theirs.counts.unsettled == 0 {
+        if ours.registers.is_empty() && theirs.totals.unsettled == 0 {
             ours.clone_from(theirs);
+            self.totals.replace(Totals::default(), theirs.totals);
             self.highest_epoch = self.highest_epoch.max(other.highest_epoch);
-        } else if ours.digest != theirs.digest
-            || theirs.counts.unsettled > 0
-            || ours.counts.bare > 0
+        } else if ours.totals.digest != theirs.totals.digest
+            || theirs.totals.unsettled > 0
+            || ours.totals.bare > 0
         {
             for register in other.bucket(bucket) {
                 self.insert(register.newest(), true);
@@ -260,11 +250,31 @@ impl Table {
         &mut self,
         mut select: impl FnMut(&mut Register) -> bool,
     ) -> Vec<Record> {
-        let busy = self.buckets.iter_mut().filter(|bucket| bucket.counts.unsettled > 0);
+        if self.totals.unsettled == 0 {
+            return Vec::new();
+        }
+        let busy = self.buckets.iter_mut().filter(|bucket| bucket.totals.unsettled > 0);
+
         busy.flat_map(|bucket| bucket.registers.iter_mut())
             .filter(|register| !register.is_settled())
             .filter_map(|register| select(register).then(|| register.newest().clone()))
             .collect()
+    }
+
+    /// Changes a register, if there is one, and keeps the totals true.
+    fn update<T>(&mut self, key: &[u8], change: impl FnOnce(&mut Register) -> T) -> Option<T> {
+        let (hash, bucket) = self.locate(key);
+        let register = self.buckets[bucket].registers.find_mut(hash, |held| held.key() == key)?;
+        let before = Totals::of(register, &self.settings);
+        let result = change(register);
+        let after = Totals::of(register, &self.settings);
+        self.account(bucket, before, after);
+        Some(result)
+    }
+
+    fn account(&mut self, bucket: usize, before: Totals, after: Totals) {
+        self.buckets[bucket].totals.replace(before, after);
+        self.totals.replace(before, after);
     }
 
     /// The bucket comes from bits that the hash table does not use.
@@ -282,31 +292,34 @@ impl Hash for Table {
     }
 }
 
-impl Counts {
-    fn of(register: &Register) -> Counts {
-        Counts {
-            bytes: register.newest().size_bytes() as u64,
+impl Totals {
+    fn of(register: &Register, settings: &Settings) -> Totals {
+        let (newest, settled) = (register.newest(), register.settled());
+        let mut input = SmallVec::<[u8; 128]>::from_slice(&newest.tag().to_bytes());
+        input.extend_from_slice(&Tag::of(settled).to_bytes());
+        input.extend_from_slice(newest.key());
+        let hash = blake3::keyed_hash(&settings.digest_key, &input);
+        let (halves, _) = hash.as_bytes().as_chunks();
+        Totals {
+            digest: Digest::from_le_bytes(halves[0]),
+            secret_digest: Digest::from_le_bytes(halves[1]),
+            bytes: newest.size_bytes() as u64,
+            registers: 1,
             unsettled: (!register.is_settled()).into(),
-            bare: register.newest().is_bare().into(),
-            settled_values: (register.settled().map(Record::content) == Some(Content::Value))
-                .into(),
+            bare: newest.is_bare().into(),
+            settled_values: (settled.map(Record::content) == Some(Content::Value)).into(),
         }
     }
 
-    fn replace(&mut self, old: Counts, new: Counts) {
+    fn replace(&mut self, old: Totals, new: Totals) {
+        self.digest ^= old.digest ^ new.digest;
+        self.secret_digest ^= old.secret_digest ^ new.secret_digest;
         self.bytes = self.bytes + new.bytes - old.bytes;
+        self.registers = self.registers + new.registers - old.registers;
         self.unsettled = self.unsettled + new.unsettled - old.unsettled;
         self.bare = self.bare + new.bare - old.bare;
         self.settled_values = self.settled_values + new.settled_values - old.settled_values;
     }
-}
-
-fn digest_of(register: &Register, secret: &[u8; 32]) -> Digest {
-    let mut hasher = blake3::Hasher::new_keyed(secret);
-    hasher.update(&register.newest().tag().to_bytes());
-    hasher.update(&Tag::of(register.settled()).to_bytes());
-    hasher.update(register.key());
-    Digest::from_le_bytes(*hasher.finalize().as_bytes().first_chunk().expect("32 bytes"))
 }
 
 #[cfg(test)]

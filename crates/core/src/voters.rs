@@ -30,3 +30,11 @@ impl Voters {
         self.0.is_empty()
     }
 }
+
+impl FromIterator<NodeId> for Voters {
+    fn from_iter<I: IntoIterator<Item = NodeId>>(nodes: I) -> Voters {
+        let mut voters = Voters::default();
+        nodes.into_iter().for_each(|node| voters.insert(node));
+        voters
+    }
+}

@@ -14,6 +14,8 @@ macro_rules! marks {
 
 marks! {
     Read,
+        /// A replica was asked to compare its digest with that of the coordinator's own.
+    Compared,
     ReadRepeated,
     ReadFinishing,
     /// Answered while too few replicas served for a write.

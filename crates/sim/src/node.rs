@@ -108,9 +108,10 @@ impl Node {
         let request = Request::Read { key: key.clone(), have: Tag::MAX };
         let read = Message::Request { round: RoundId::default(), shard, membership, request };
         match replica.receive(self.id, read, &self.disk)?.message {
-            Message::Reply { reply: Ok((epoch, Answer::Read(reading))), .. } => {
-                Some(View { epoch, membership, exposed: reading.exposed.highest() })
-            }
+            Message::Reply {
+                reply: Ok((epoch, Answer::Read(reading) | Answer::AtRest(reading, _))),
+                ..
+            } => Some(View { epoch, membership, exposed: reading.exposed.highest() }),
             _ => None,
         }
     }

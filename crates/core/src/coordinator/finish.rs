@@ -11,6 +11,8 @@
 //! confirmation, and reads that include it never wait for this node's writes, even in an outage.
 //! Any coordinator that gives up also says so, which frees the readers of the replicas that are left.
 
+use smallvec::SmallVec;
+
 use super::round::{Context, Reply};
 use crate::voters::Voters;
 use crate::{
@@ -21,6 +23,8 @@ use crate::{
 /// Long enough for a flush, so that a store is sent twice only when something is wrong.
 const STORE_RETRY: Micros = 25_000;
 
+type Stores = SmallVec<[(NodeId, Incarnation); 8]>;
+
 #[derive(Clone, Hash)]
 pub(super) struct Finish {
     epoch: Epoch,
@@ -28,7 +32,7 @@ pub(super) struct Finish {
     /// Also names the whole attempt, however many confirm rounds it takes.
     store_round: RoundId,
     /// The store replies in hand, in order of node, one for each.
-    stored: Vec<(NodeId, Incarnation)>,
+    stored: Stores,
     confirm: Option<Confirm>,
     /// For rounds to come: this node, if it has a replica that has not refused.
     decider: Option<NodeId>,
@@ -41,7 +45,7 @@ pub(super) struct Finish {
 struct Confirm {
     round: RoundId,
     /// A store reply that comes later cannot join.
-    members: Vec<(NodeId, Incarnation)>,
+    members: Stores,
     /// It need not be a member, so that no write waits for one particular disk.
     decider: Option<NodeId>,
     confirmed: Voters,
@@ -53,7 +57,7 @@ impl Finish {
             epoch,
             record,
             store_round: context.new_round(),
-            stored: Vec::new(),
+            stored: Stores::new(),
             confirm: None,
             decider: Some(context.shared.node).filter(|&me| context.membership.is_replica(me)),
             has_sought_confirmation: false,
@@ -75,7 +79,7 @@ impl Finish {
         let membership = context.membership;
         match answer {
             Some((_, Answer::Stored { incarnation, .. })) => {
-                self.stored.retain(|&(node, _)| node != from);
+                self.stored.retain(|&mut (node, _)| node != from);
                 self.stored.push((from, incarnation));
                 self.stored.sort_unstable();
             }
@@ -92,7 +96,7 @@ impl Finish {
                 self.decider.take_if(|decider| *decider == from);
                 // It has restarted since it stored, so its store reply is worth nothing.
                 if round != self.store_round {
-                    self.stored.retain(|&(node, _)| node != from);
+                    self.stored.retain(|&mut (node, _)| node != from);
                     self.confirm = None;
                 }
             }
@@ -119,7 +123,7 @@ impl Finish {
     /// A confirm round is of one membership. The attempt keeps its name, so that a retraction covers
     /// all of it, and a store reply from before is tested by the new round like any other.
     pub fn begin_again(&mut self, context: &mut Context) {
-        (self.stored, self.confirm) = (Vec::new(), None);
+        (self.stored, self.confirm) = (Stores::new(), None);
         self.decider.take_if(|&mut me| !context.membership.is_replica(me));
         self.send_stores(context);
         context.retry_in(STORE_RETRY);
@@ -160,8 +164,7 @@ impl Finish {
     }
 
     fn send_stores(&self, context: &mut Context) {
-        let mut stored = Voters::default();
-        self.stored.iter().for_each(|&(node, _)| stored.insert(node));
+        let stored = self.stored.iter().map(|&(node, _)| node).collect();
         let request = Request::Store { epoch: self.epoch, record: self.record.clone() };
         context.ask_all_but(&stored, self.store_round, &request);
     }
@@ -200,16 +203,22 @@ impl Finish {
     }
 
     fn send_settles(&self, context: &mut Context) {
-        let (shard, key) = (context.shard, Key::new(self.record.key()));
-        context.tell_all(&Message::Settle {
-            shard,
-            epoch: self.epoch,
-            key,
-            tag: self.record.tag(),
-            // After a delay, a replica that stored may have restarted and dropped the record.
-            on_enough_disks: !self.has_retried
-                && context.membership.has_enough_disks(|node| self.has_stored(node)),
-        });
+        let membership = context.membership;
+        // After a delay, a replica that stored may have restarted and dropped the record.
+        let on_enough_disks =
+            !self.has_retried && membership.has_enough_disks(|node| self.has_stored(node));
+        let (key, tag) = (Key::new(self.record.key()), self.record.tag());
+        let settle =
+            Message::Settle { shard: context.shard, epoch: self.epoch, key, tag, on_enough_disks };
+        for &node in membership.members() {
+            // While the shard is healthy, readers wait only at the replicas that have confirmed.
+            let has_confirmed = self.confirm.as_ref().is_some_and(|confirm| confirm.has(node));
+            if !on_enough_disks || (has_confirmed && membership.is_replica(node)) {
+                context.out.send(node, settle.clone());
+            } else {
+                context.out.send_unhurried(node, settle.clone());
+            }
+        }
     }
 }
 

@@ -11,8 +11,7 @@ const SILENCE: Micros = 200_000;
 const PROBE_INTERVAL: Micros = 200_000;
 /// How long a replica that has said it is not serving is left alone.
 const REFUSAL_MEMORY: Micros = 150_000;
-/// How recently a member must have been heard, for a write to count on it without asking.
-const READY_FOR: Micros = 1_000_000;
+
 /// A peer is as good as the fastest if it is within half as much again, plus this.
 const TOLERANCE: Micros = 300;
 /// How long a shard's reads go the same way, if nothing is seen to be wrong with it.
@@ -39,7 +38,8 @@ enum Seat {
     Refusing(Micros),
     /// It stored a record and had room for more, when its link had failed this many times.
     Ready(u32),
-    Full,
+    /// It may not take a record, so a write should ask first.
+    Doubtful,
 }
 
 #[derive(Clone, Default)]
@@ -115,9 +115,13 @@ impl Latencies {
         self.set_seat(shard, node, Seat::Refusing(now.saturating_add(REFUSAL_MEMORY)));
     }
 
-    pub fn on_stored(&mut self, shard: ShardId, node: NodeId, at_quota: bool) {
+    pub fn on_store_reply(&mut self, shard: ShardId, node: NodeId, takes_more: bool) {
         let link_failures = self.peers[usize::from(node)].link_failures;
-        self.set_seat(shard, node, if at_quota { Seat::Full } else { Seat::Ready(link_failures) });
+        self.set_seat(
+            shard,
+            node,
+            if takes_more { Seat::Ready(link_failures) } else { Seat::Doubtful },
+        );
     }
 
     pub fn on_silent(&mut self, node: NodeId) {
@@ -134,8 +138,9 @@ impl Latencies {
     }
 
     /// The members, best first for a read. Among the replicas that are fast enough the order is
-    /// fixed, starting from `me`, so that a node's reads travel to the same peer and share packets.
-    /// Notaries come after every replica that is not absent.
+    /// fixed, so that a node's reads travel to the same peer and share packets. A replica goes by a
+    /// distance that is the same from both ends, so that those packets also carry its replies to that
+    /// peer's reads. Notaries come after every replica that is not absent.
     pub fn rank(
         &self,
         shard: ShardId,
@@ -143,11 +148,14 @@ impl Latencies {
         me: NodeId,
         now: Micros,
     ) -> SmallVec<[NodeId; 8]> {
-        let replicas = membership.replicas();
-        let own = replicas.iter().position(|&node| node == me);
-        let (before, after) = replicas.split_at(own.unwrap_or(usize::from(me) % replicas.len()));
         let estimated = |&node: &NodeId| (self.estimate(shard, node, now), node);
-        let mut ranked: SmallVec<[_; 8]> = after.iter().chain(before).map(estimated).collect();
+        let mut ranked: SmallVec<[_; 8]> = membership.replicas().iter().map(estimated).collect();
+        if membership.replicas().contains(&me) {
+            ranked.sort_unstable_by_key(|&(_, node)| node ^ me);
+        } else {
+            ranked.rotate_left(usize::from(me) % membership.replicas().len());
+        }
+
         let fastest =
             ranked.iter().filter(|&&(_, node)| node != me).map(|&(estimate, _)| estimate).min();
         let good = (fastest.unwrap_or(0) * 3 / 2 + TOLERANCE).min(SILENCE - 1);
@@ -199,11 +207,12 @@ impl Latencies {
     }
 
     /// Whether there is good reason to think that this member would store a record. A restart
-    /// breaks the link, so what it last said of the shard stands for as long as the link does.
-    pub fn is_ready(&self, shard: ShardId, node: NodeId, now: Micros) -> bool {
+    /// breaks the link, so what it last said of the shard stands for as long as the link does. It
+    /// must also have been heard `within` this time.
+    pub fn is_ready(&self, shard: ShardId, node: NodeId, within: Micros, now: Micros) -> bool {
         let peer = &self.peers[usize::from(node)];
         matches!(self.seat(shard, node), Some(Seat::Ready(then)) if then == peer.link_failures)
-            && now.abs_diff(peer.heard_at) < READY_FOR
+            && now.abs_diff(peer.heard_at) < within
             && !self.is_absent(shard, node, now)
     }
 

@@ -42,6 +42,11 @@ const LONGEST_WAIT: Micros = 1_800_000;
 const SHORTEST_TICK: Micros = 500;
 
 const MAX_TASKS: usize = 32_768;
+/// Room for more than this is given back after a burst, since a tick looks at the empty slots too.
+const RESTING_TASKS: usize = 1_024;
+/// Finishing abandoned writes is not urgent, and an overload leaves many. Those past this number
+/// wait for a later sweep, so that the work cannot keep a cluster overloaded.
+const MAX_ABANDONED: usize = 512;
 /// A shard that is down fills up with waiting operations, and must leave room for the others.
 const MAX_TASKS_PER_SHARD: u32 = 8_192;
 
@@ -115,7 +120,7 @@ impl Coordinator {
         out: &mut dyn Outbox,
     ) {
         self.begin(Some(ticket), shard, now, out, |context| match operation {
-            Operation::Read { key } => Work::Read(Box::new(Read::begin(key, context))),
+            Operation::Read { key } => Work::Read(Read::begin(key, context)),
             Operation::Write { key, version, value } => {
                 Work::Write(Box::new(Write::begin(key, version, value, context)))
             }
@@ -132,9 +137,11 @@ impl Coordinator {
         now: Micros,
         out: &mut dyn Outbox,
     ) {
-        self.begin(None, shard, now, out, |context| {
-            Work::Abandoned(Box::new(Finish::begin(epoch, record, context)))
-        });
+        if self.tasks.len() < MAX_ABANDONED {
+            self.begin(None, shard, now, out, |context| {
+                Work::Abandoned(Box::new(Finish::begin(epoch, record, context)))
+            });
+        }
     }
 
     pub fn on_reply(
@@ -155,8 +162,11 @@ impl Coordinator {
             return;
         }
         match reply {
-            Ok((_, Answer::Stored { at_quota, .. })) if membership.is_notary(from) => {
-                self.shared.latencies.on_stored(task.shard, from, at_quota)
+            Ok((_, Answer::Stored { at_quota, .. })) => {
+                self.shared.latencies.on_store_reply(task.shard, from, !at_quota)
+            }
+            Err(Refusal::Backlogged | Refusal::Outdated) => {
+                self.shared.latencies.on_store_reply(task.shard, from, false)
             }
             Err(Refusal::Recovering | Refusal::Stranded) => {
                 self.shared.latencies.on_refusal(task.shard, from, now)
@@ -341,6 +351,9 @@ impl Coordinator {
         self.outcomes.extend(task.ticket.map(|ticket| (ticket, outcome)));
         if self.tasks.is_empty() {
             self.wake_at = None;
+            if self.tasks.capacity() > RESTING_TASKS {
+                self.tasks = Slab::new();
+            }
         }
         task
     }

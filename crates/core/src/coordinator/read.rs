@@ -10,7 +10,7 @@ use super::latency::Route;
 use super::round::{Context, Reply};
 use crate::voters::Voters;
 use crate::{
-    Answer, Failure, Key, NodeId, Outcome, Readings, Record, Request, RoundId, Tag, Verdict,
+    Answer, Digest, Failure, Key, NodeId, Outcome, Readings, Record, Request, RoundId, Tag, Verdict,
 };
 
 /// A writer is usually one round trip from settling, and asking again is cheaper than finishing.
@@ -24,6 +24,8 @@ pub(super) struct Read {
     /// One round for the whole read: every reply to it was made after the read arrived.
     round: RoundId,
     readings: Readings,
+    /// The register's tag in this node's replica, if it was at rest, and that replica's digest.
+    at_rest: Option<(Tag, Digest)>,
     asked: Voters,
     /// Those asked that the read is counting on: they have given a useful reply, or may yet.
     hopeful: Voters,
@@ -43,6 +45,7 @@ impl Read {
             key,
             round: context.new_round(),
             readings: Readings::default(),
+            at_rest: None,
             asked: Voters::default(),
             hopeful: Voters::default(),
             planned: Route::new(),
@@ -136,7 +139,10 @@ impl Read {
 
     fn hear(&mut self, reply: Reply, context: &Context) {
         self.outstanding = self.outstanding.saturating_sub(1);
-        if let Some((epoch, Answer::Read(reading))) = reply.answer {
+        if let Some((_, Answer::AtRest(reading, digest))) = &reply.answer {
+            self.at_rest = Some((reading.exposed.firm, *digest));
+        }
+        if let Some((epoch, Answer::Read(reading) | Answer::AtRest(reading, _))) = reply.answer {
             if epoch > self.readings.epoch() {
                 let members = context.membership.members().iter().copied();
                 let outdated = members.filter(|&node| self.readings.includes(node));
@@ -254,6 +260,11 @@ impl Read {
     fn ask(&mut self, node: NodeId, have: Tag, context: &mut Context) {
         self.asked.insert(node);
         self.outstanding = self.outstanding.min(u8::MAX - 1) + 1;
-        context.ask(node, self.round, Request::Read { key: self.key.clone(), have });
+        let key = self.key.clone();
+        let request = match self.at_rest {
+            Some((tag, digest)) if tag == have => Request::Compare { key, have, digest },
+            _ => Request::Read { key, have },
+        };
+        context.ask(node, self.round, request);
     }
 }

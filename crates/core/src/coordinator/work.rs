@@ -8,8 +8,9 @@ use super::write::Write;
 use crate::{Failure, Outcome, RoundId};
 
 #[derive(Clone, Hash)]
+#[expect(clippy::large_enum_variant, reason = "nearly all are reads, which then allocate nothing")]
 pub(super) enum Work {
-    Read(Box<Read>),
+    Read(Read),
     Write(Box<Write>),
     List(Box<List>),
     Abandoned(Box<Finish>),

@@ -4,11 +4,17 @@ use super::finish::Finish;
 use super::round::{Context, EpochCheck, Reply};
 use crate::voters::Voters;
 use crate::{
-    Answer, Epoch, Failure, Key, Membership, Micros, Outcome, Record, Request, RoundId, Settings,
-    Tag,
+    Answer, Epoch, Failure, Key, Membership, Micros, NodeId, Outcome, Record, Request, RoundId,
+    Settings, Tag,
 };
 
 const QUERY_RETRY: Micros = 25_000;
+
+/// How recently a member must have been heard, for a write to count on it without asking. For this
+/// long after too many fall silent, writes end as uncertain and not as refused. A replica is cheap
+/// to ask, so it is spared only under load. A notary may be far away.
+const REPLICA_READY_FOR: Micros = 10_000;
+const NOTARY_READY_FOR: Micros = 1_000_000;
 
 /// However far the host moves the clock, it leaves most of the counter's range unused.
 const HIGHEST_CLOCK: Micros = 1 << 62;
@@ -31,8 +37,10 @@ pub(super) struct Query {
     round: RoundId,
     epoch: Epoch,
     seen: Seen,
-    /// Notaries that took a store just now. They are not asked, since they may be far away.
+    /// Members that are not asked, since they took a store just now and the tag is known without them.
     presumed: Voters,
+    /// Those that have been asked and have not replied.
+    awaited: Voters,
 }
 
 #[derive(Clone, Default, Hash)]
@@ -47,27 +55,30 @@ struct Seen {
     blocker: Option<Record>,
 }
 
+/// What the replies to a query call for.
+enum Step {
+    Wait,
+    Answer(Outcome),
+    /// Give this outcome once the record is complete.
+    Finish(Record, Outcome),
+}
+
 impl Write {
     pub fn begin(key: Key, version: u64, value: Option<Box<[u8]>>, context: &mut Context) -> Write {
-        let (latencies, mut presumed) = (&context.shared.latencies, Voters::default());
-        for &node in context.membership.members() {
-            if context.membership.is_notary(node)
-                && latencies.is_ready(context.shard, node, context.now)
-            {
-                presumed.insert(node);
-            }
-        }
-        let query = Query {
-            presumed,
+        let mut query = Query {
             key,
             version,
             value,
             round: context.new_round(),
             epoch: 0,
             seen: Seen::default(),
+            presumed: presume(context),
+            awaited: Voters::default(),
         };
-        query.send(&query.presumed, context);
-        context.retry_in(QUERY_RETRY);
+        query.send(|query, node| !query.presumed.contains(node), context);
+        let has_spare_replicas = query.presumed.iter().any(|it| context.membership.is_replica(it));
+        let hedges = query.awaited.iter().map(|node| context.shared.latencies.hedge(node));
+        context.retry_in(hedges.max().filter(|_| has_spare_replicas).unwrap_or(QUERY_RETRY));
         Write::Querying(query)
     }
 
@@ -97,35 +108,15 @@ impl Write {
                 return finish.on_reply(reply, context).map(|_| then.clone());
             }
         };
-        let membership = context.membership;
-        query.hear(reply, membership);
-        let seen = &query.seen;
-        let has_told = |node| seen.heard.contains(node) && membership.is_replica(node);
-        let is_up = |node| seen.heard.contains(node) || query.presumed.contains(node);
-        let has_room = |node| !seen.without_room.contains(node);
-        // A read quorum is enough to know the newest tag. But nothing is stored until a write quorum
-        // seems to be up, so that an outage gives a clean refusal and not an uncertain write.
-        let (record, then) = match &seen.blocker {
-            // Without the value there is no telling whether this write is the one in force.
-            Some(blocker) if blocker.is_bare() => {
-                let is_lost =
-                    membership.replicas().iter().all(|&node| seen.without_value.contains(node));
-                return is_lost.then_some(Outcome::Failed(Failure::Lost));
+        query.hear(reply, context.membership);
+        let (record, then) = match query.decide(context) {
+            Step::Wait if query.awaited.is_empty() && !query.presumed.is_empty() => {
+                query.ask_presumed(context);
+                return None;
             }
-            Some(blocker) if seen.is_settled && membership.is_read_quorum(has_told) => {
-                return Some(query.verdict(blocker));
-            }
-            // The client may act on the answer, so the record that it rests on must be complete.
-            Some(blocker) if membership.is_write_quorum(is_up) => {
-                (blocker.clone(), query.verdict(blocker))
-            }
-            None if !membership.is_write_quorum(has_room) => {
-                return Some(Outcome::Failed(Failure::OutOfMemory));
-            }
-            None if membership.is_write_quorum(|node| is_up(node) && has_room(node)) => {
-                (query.record(context), Outcome::Written { existed: seen.has_value })
-            }
-            _ => return None,
+            Step::Wait => return None,
+            Step::Answer(outcome) => return Some(outcome),
+            Step::Finish(record, then) => (record, then),
         };
         let finish = Finish::begin(query.epoch, record, context);
         *self = Write::Finishing { finish, then };
@@ -143,23 +134,66 @@ impl Write {
 
     pub fn retry(&mut self, context: &mut Context) {
         match self {
-            Write::Querying(query) => {
-                query.presumed = Voters::default();
-                query.send(&query.seen.heard, context);
+            Write::Querying(query) if query.presumed.is_empty() => {
+                query.send(|query, node| !query.seen.heard.contains(node), context)
             }
+            Write::Querying(query) => query.ask_presumed(context),
             Write::Finishing { finish, .. } => finish.retry(context),
         }
     }
 }
 
 impl Query {
-    fn send(&self, except: &Voters, context: &mut Context) {
+    fn send(&mut self, is_chosen: impl Fn(&Query, NodeId) -> bool, context: &mut Context) {
         let size_bytes = Record::size_for(&self.key, self.value.as_deref()) as u32;
-        let request = Request::Query { key: self.key.clone(), version: self.version, size_bytes };
-        context.ask_all_but(except, self.round, &request);
+        for &node in context.membership.members() {
+            if is_chosen(self, node) {
+                self.awaited.insert(node);
+                let (key, version) = (self.key.clone(), self.version);
+                context.ask(node, self.round, Request::Query { key, version, size_bytes });
+            }
+        }
+    }
+
+    fn ask_presumed(&mut self, context: &mut Context) {
+        let presumed = std::mem::take(&mut self.presumed);
+        self.send(|_, node| presumed.contains(node), context);
+        context.retry_in(QUERY_RETRY);
+    }
+
+    /// A read quorum of replicas is enough to know the newest tag. But nothing is stored until a
+    /// write quorum seems to be up, so that an outage gives a clean refusal and not an uncertain write.
+    fn decide(&self, context: &mut Context) -> Step {
+        let (membership, seen) = (context.membership, &self.seen);
+        let has_told = |node| seen.heard.contains(node) && membership.is_replica(node);
+        let is_up = |node| seen.heard.contains(node) || self.presumed.contains(node);
+        let has_room = |node| !seen.without_room.contains(node);
+        match &seen.blocker {
+            _ if !membership.is_read_quorum(has_told) => Step::Wait,
+            // Without the value there is no telling whether this write is the one in force.
+            Some(blocker) if blocker.is_bare() => {
+                let is_lost =
+                    membership.replicas().iter().all(|&node| seen.without_value.contains(node));
+                if is_lost { Step::Answer(Outcome::Failed(Failure::Lost)) } else { Step::Wait }
+            }
+            Some(blocker) if seen.is_settled => Step::Answer(self.verdict(blocker)),
+            // The client may act on the answer, so the record that it rests on must be complete.
+            Some(blocker) if membership.is_write_quorum(is_up) => {
+                Step::Finish(blocker.clone(), self.verdict(blocker))
+            }
+            None if !membership.is_write_quorum(has_room) => {
+                Step::Answer(Outcome::Failed(Failure::OutOfMemory))
+            }
+            None if membership.is_write_quorum(|node| is_up(node) && has_room(node)) => {
+                Step::Finish(self.record(context), Outcome::Written { existed: seen.has_value })
+            }
+            _ => Step::Wait,
+        }
     }
 
     fn hear(&mut self, reply: Reply, membership: &Membership) {
+        self.awaited.remove(reply.from);
+
         let Some((epoch, Answer::Newest { tag, is_settled, has_value, no_room, blocker })) =
             reply.answer
         else {
@@ -194,14 +228,8 @@ impl Query {
         }
     }
 
-    /// The answer when `blocker`, whose version is at least this write's, is in force.
     fn verdict(&self, blocker: &Record) -> Outcome {
-        let version = blocker.tag().version;
-        if version == self.version && blocker.value() == self.value.as_deref() {
-            Outcome::Written { existed: self.seen.has_value }
-        } else {
-            Outcome::Stale { version }
-        }
+        Outcome::of_blocked_write(self.version, self.value.as_deref(), blocker)
     }
 
     fn record(&self, context: &mut Context) -> Record {
@@ -219,6 +247,21 @@ impl Query {
         assert!(tag > self.seen.newest);
         Record::new(&self.key, tag, self.value.as_deref())
     }
+}
+
+/// The members that a write need not ask: those that are ready, but for a read quorum of replicas.
+/// That is the one which this node's reads use, so that the query shares their packets.
+fn presume(context: &Context) -> Voters {
+    let Context { shard, membership, now, .. } = *context;
+    let latencies = &context.shared.latencies;
+    let mut ranked = latencies.rank(shard, membership, context.shared.node, now);
+    ranked.retain(|node| membership.is_replica(*node));
+    let needed = membership.complete_read_quorum(|_| false, &ranked).unwrap_or(ranked);
+    let is_spared = |&node: &NodeId| {
+        let within = if membership.is_notary(node) { NOTARY_READY_FOR } else { REPLICA_READY_FOR };
+        !needed.contains(&node) && latencies.is_ready(shard, node, within, now)
+    };
+    membership.members().iter().copied().filter(is_spared).collect()
 }
 
 /// Keyed, so that nobody can find two values with one tag.

@@ -160,7 +160,7 @@ impl Replica {
             Message::Request { round, membership, request, .. } => {
                 let result = match &mut self.state {
                     _ if membership != self.membership.number() => Err(Refusal::Outdated),
-                    State::Serving(serving) => serving.answer(request, self.me, log),
+                    State::Serving(serving) => serving.answer(request, from, self.me, log),
                     State::Recovering(recovering) if recovering.lacks_witnesses() => {
                         Err(Refusal::Stranded)
                     }
@@ -320,9 +320,9 @@ impl Replica {
             State::Fenced(fenced) => fenced.standing(),
         };
         let (table, _) = self.tables();
-        let counts = table.counts();
+        let totals = table.totals();
         let (lost, kept_values) =
-            if self.me.is_notary { (0, counts.settled_values) } else { (counts.bare, 0) };
+            if self.me.is_notary { (0, totals.settled_values) } else { (totals.bare, 0) };
         Report {
             shard: self.me.shard,
             incarnation: self.me.incarnation,

@@ -105,7 +105,7 @@ impl Recovering {
     fn search(&mut self, context: &mut Context) {
         let Stage::Searching { unsearched, search } = &mut self.stage else { return };
         let proven = self.rebuild.proven();
-        while let Some(&peer) = unsearched.last().filter(|_| proven.counts().bare > 0) {
+        while let Some(&peer) = unsearched.last().filter(|_| proven.totals().bare > 0) {
             let current = search.get_or_insert_with(|| Search::new(peer, self.epoch, proven));
             if current.poll(context) == Progress::Running {
                 return;

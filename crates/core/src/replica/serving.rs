@@ -11,8 +11,9 @@ use crate::register::Register;
 use crate::table::Table;
 use crate::time::is_due;
 use crate::{
-    Answer, Content, Entry, Epoch, Incarnation, Key, Log, MembershipNumber, Micros, NodeId, Peeked,
-    Position, Reading, Record, Refusal, Report, Request, RoundId, ShardId, Standing, Tag,
+    Answer, Content, Entry, Epoch, Exposure, Incarnation, Key, Log, MembershipNumber, Micros,
+    NodeId, Peeked, Position, Reading, Record, Refusal, Report, Request, RoundId, ShardId,
+    Standing, Tag,
 };
 
 /// How often a replica compares itself with one of the others, to pick up writes that it missed.
@@ -86,6 +87,7 @@ impl Serving {
     pub fn answer(
         &mut self,
         request: Request,
+        from: NodeId,
         me: Me,
         log: &dyn Log,
     ) -> Result<(Epoch, Answer, Position), Refusal> {
@@ -103,7 +105,20 @@ impl Serving {
             Request::Query { .. } | Request::Store { .. } if log.is_backlogged() => {
                 return Err(Refusal::Backlogged);
             }
-            Request::Read { key, have } => Answer::Read(self.read(&key, have)),
+            Request::Read { key, have } => match self.table.get(&key) {
+                register if from == me.node && register.is_none_or(Register::is_settled) => {
+                    Answer::AtRest(read(register, have), self.table.totals().secret_digest)
+                }
+                register => Answer::Read(read(register, have)),
+            },
+            // The digest covers every register's newest and settled tags. So this one is at rest
+            // here too, and at rest only the settled record is exposed.
+            Request::Compare { have, digest, .. }
+                if digest == self.table.totals().secret_digest =>
+            {
+                Answer::Read(Reading { exposed: Exposure::firm(have), ..Reading::default() })
+            }
+            Request::Compare { key, have, .. } => Answer::Read(read(self.table.get(&key), have)),
             Request::Query { key, version, size_bytes } => {
                 self.query(&key, version, size_bytes as usize, me)
             }
@@ -135,10 +150,7 @@ impl Serving {
 
     pub fn settle(&mut self, epoch: Epoch, key: &[u8], tag: Tag, forgets_value: bool) {
         if epoch == self.epoch {
-            self.table.settle(key, tag);
-            if forgets_value {
-                self.table.forget_value(key, tag);
-            }
+            self.table.settle(key, tag, forgets_value);
         }
     }
 
@@ -201,27 +213,11 @@ impl Serving {
 
     /// A direct client finishes no write, so it is sent no unsettled record.
     pub fn peek(&self, key: &[u8], wants_value: bool, membership: MembershipNumber) -> Peeked {
-        let Reading { exposed, settled, lacks_value, .. } = self.read(key, Tag::NONE);
+        let Reading { exposed, settled, lacks_value, .. } = read(self.table.get(key), Tag::NONE);
         let is_settling = exposed.highest() > Tag::of(settled.as_ref()) && !lacks_value;
         let settled = settled.filter(|it| wants_value || it.size_bytes() <= SMALL_RECORD_BYTES);
         let reading = Reading { exposed, settled, unsettled: None, lacks_value };
         Peeked { epoch: self.epoch, membership, reading, is_settling }
-    }
-
-    /// Records at or below `have` are left out.
-    fn read(&self, key: &[u8], have: Tag) -> Reading {
-        let Some(register) = self.table.get(key) else { return Reading::default() };
-        let (exposed, settled) = (register.exposed(), register.settled());
-        let (highest, settled) = (exposed.highest(), settled.filter(|record| !record.is_bare()));
-        let is_needed = highest > have && highest > Tag::of(settled);
-        let unsettled =
-            register.unsettled().iter().find(|record| is_needed && record.tag() >= highest);
-        Reading {
-            exposed,
-            settled: settled.filter(|record| record.tag() > have).cloned(),
-            unsettled: unsettled.cloned(),
-            lacks_value: register.newest().is_bare(),
-        }
     }
 
     fn query(&self, key: &[u8], version: u64, size_bytes: usize, me: Me) -> Answer {
@@ -243,7 +239,7 @@ impl Serving {
         // The leavers may have the only values of its bare tags, so a replica waits for its search.
         if copy.logged.is_none()
             && copy.witnesses.poll(self.epoch, peers, self.table.settings(), context)
-            && (context.me.is_notary || self.table.counts().bare == 0)
+            && (context.me.is_notary || self.table.totals().bare == 0)
         {
             // This member will stand for the old side's holders, which exposed these records.
             self.table.expose_unsettled();
@@ -271,7 +267,7 @@ impl Serving {
 
     /// Looks for lost registers wherever it has not looked yet, as on a disk that has come back.
     fn search(&mut self, peers: &[(NodeId, Report)], context: &mut Context) {
-        if self.table.counts().bare == 0 {
+        if self.table.totals().bare == 0 {
             (self.search, self.searched) = (None, Vec::new());
             return;
         }
@@ -314,5 +310,20 @@ impl Target for Serving {
         if self.table.insert(record, is_settled) {
             self.logged = log.append(shard, Entry::Keep(record.clone()));
         }
+    }
+}
+
+/// Records at or below `have` are left out.
+fn read(register: Option<&Register>, have: Tag) -> Reading {
+    let Some(register) = register else { return Reading::default() };
+    let (exposed, settled) = (register.exposed(), register.settled());
+    let (highest, settled) = (exposed.highest(), settled.filter(|record| !record.is_bare()));
+    let is_needed = highest > have && highest > Tag::of(settled);
+    let unsettled = register.unsettled().iter().find(|record| is_needed && record.tag() >= highest);
+    Reading {
+        exposed,
+        settled: settled.filter(|record| record.tag() > have).cloned(),
+        unsettled: unsettled.cloned(),
+        lacks_value: register.newest().is_bare(),
     }
 }

@@ -7,6 +7,8 @@ use super::*;
 const REPLICAS: [NodeId; 5] = [0, 1, 2, 3, 4];
 const NOTARIES: [NodeId; 3] = [5, 6, 7];
 const EVERYONE: [NodeId; 8] = [0, 1, 2, 3, 4, 5, 6, 7];
+/// After this, a write queries every replica again.
+const A_WHILE: Micros = 10 * MILLISECOND;
 
 #[test]
 fn a_healthy_read_asks_no_notary() {
@@ -25,6 +27,7 @@ fn a_healthy_read_asks_no_notary() {
 #[test]
 fn a_write_does_not_query_notaries_that_have_just_stored() {
     let mut rig = after_a_write(0, &STORED);
+    rig.now += A_WHILE;
     rig.submit(write());
     assert_eq!(rig.waiting(), REPLICAS);
 
@@ -40,6 +43,7 @@ fn a_write_queries_a_notary_whose_link_has_failed_since_it_stored() {
     let (_, round, _) = rig.asked[0];
     rig.coordinator.on_reply(6, round, Ok((1, STORED)), rig.now, &mut rig.out);
 
+    rig.now += A_WHILE;
     rig.submit(write());
     assert_eq!(rig.waiting(), [0, 1, 2, 3, 4, 6]);
 }
@@ -55,6 +59,8 @@ fn a_write_queries_notaries_that_have_not_been_heard_for_a_second() {
 #[test]
 fn a_write_queries_notaries_that_were_at_their_quota() {
     let mut rig = after_a_write(0, &Answer::Stored { incarnation: 1, at_quota: true });
+    rig.now += A_WHILE;
+
     rig.submit(write());
     assert_eq!(rig.waiting(), EVERYONE);
 }

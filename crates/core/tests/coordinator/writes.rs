@@ -101,6 +101,74 @@ fn a_write_whose_own_coordinator_was_paused_gets_a_little_longer() {
     }
 }
 
+#[test]
+fn a_busy_coordinator_queries_only_a_read_quorum_and_waits_for_all_of_it() {
+    let mut rig = second_write();
+    assert_eq!(rig.waiting(), [2, 3]);
+    rig.answer(&[2], &unwritten(false));
+    assert_eq!(rig.waiting(), [3]);
+    rig.answer(&[3], &unwritten(false));
+    assert_eq!(rig.waiting(), [0, 1, 2, 3, 4]);
+    assert!(rig.asked.iter().all(|(_, _, request)| matches!(request, Request::Store { .. })));
+}
+
+#[test]
+fn the_spared_replicas_are_queried_if_the_read_quorum_refuses_or_is_late() {
+    for is_late in [false, true] {
+        let mut rig = second_write();
+        rig.answer(&[2], &unwritten(false));
+        if is_late {
+            rig.asked.clear();
+            rig.wake();
+            assert_eq!(rig.now, START + MILLISECOND);
+        } else {
+            rig.reply(3, Err(Refusal::Recovering));
+        }
+        assert_eq!(rig.waiting(), [0, 1, 4]);
+
+        // They are no longer counted on, so an outage still gives a clean refusal.
+        rig.answer(&[0], &unwritten(false));
+        while rig.coordinator.wake_at().is_some() {
+            rig.wake();
+        }
+        assert_eq!(rig.outcome(), Some(Outcome::Failed(Failure::NoQuorum)));
+    }
+}
+
+#[test]
+fn a_write_queries_replicas_that_have_been_quiet_or_have_refused_a_store() {
+    let mut rig = second_write();
+    rig.answer(&[2, 3], &unwritten(false));
+    rig.reply(4, Err(Refusal::Backlogged));
+    rig.submit(write());
+    assert_eq!(rig.waiting(), [2, 3, 4]);
+
+    rig.now += 10 * MILLISECOND;
+    rig.submit(write());
+    assert_eq!(rig.waiting(), [0, 1, 2, 3, 4]);
+}
+
+#[test]
+fn only_so_many_abandoned_writes_are_finished_at_once() {
+    let mut rig = Rig::new(0);
+    for version in 1..10_000 {
+        rig.coordinator.finish_abandoned(1, 1, record(version), rig.now, &mut rig.out);
+    }
+    assert_eq!(rig.out.len(), 512 * 5);
+}
+
+/// Node 2 has just made a write, which every replica has stored, and begins another.
+fn second_write() -> Rig {
+    let mut rig = Rig::new(2);
+    rig.submit(write());
+    rig.answer(&[4, 0, 1, 2], &unwritten(false));
+    rig.answer(&[0, 1, 2, 3, 4], &STORED);
+    rig.answer(&[0, 1, 3, 2], &Answer::Confirmed);
+    assert_eq!(rig.outcome(), Some(Outcome::Written { existed: false }));
+    rig.submit(write());
+    rig
+}
+
 fn confirming() -> Rig {
     let mut rig = Rig::new(OUTSIDER);
     rig.submit(write());

@@ -16,6 +16,7 @@ pub struct Job(pub(crate) NodeId);
 
 #[derive(Clone, Hash)]
 pub(super) struct Client {
+    pub home: NodeId,
     coordinator: Coordinator,
     outcome: Option<Outcome>,
 }
@@ -27,7 +28,7 @@ impl Script {
         let home = self.home.take().unwrap_or(job.0);
         let number = self.behind.take().unwrap_or(self.membership().number());
         let coordinator = Coordinator::new(&self.settings_with(number), home, entropy(job.0, 0));
-        self.clients.push(Arc::new(Client { coordinator, outcome: None }));
+        self.clients.push(Arc::new(Client { home, coordinator, outcome: None }));
         self.drive(job, |coordinator, out| coordinator.submit(0, 0, operation, 0, out));
         job
     }

@@ -243,8 +243,14 @@ impl Script {
             self.pulls.push(pull.clone());
         }
         let (now, mut replies) = (self.now, Sent::new());
+        // A replica tells its own node's reads more than it tells others.
+        let is_read = matches!(message, Message::Request { request: Request::Read { .. }, .. });
+        let sender =
+            if is_read { self.clients[usize::from(from) - self.nodes.len()].home } else { from };
         let node = self.node(to);
-        node.receive(from, message, now, &mut replies);
+        node.receive(sender, message, now, &mut replies);
+        replies.iter_mut().for_each(|(asker, _)| *asker = from);
+
         flush(node, &mut replies);
         for (asker, reply) in replies {
             if usize::from(asker) < self.nodes.len() {
@@ -288,7 +294,9 @@ impl Script {
 impl Envelope {
     pub fn round(&self) -> Round {
         match &self.message {
-            Message::Request { request: Request::Read { .. }, .. } => Round::Read,
+            Message::Request {
+                request: Request::Read { .. } | Request::Compare { .. }, ..
+            } => Round::Read,
             Message::Request { request: Request::Query { .. }, .. } => Round::Query,
             Message::Request { request: Request::Store { .. }, .. } => Round::Store,
             Message::Request { request: Request::Confirm { .. }, .. } => Round::Confirm,

@@ -108,6 +108,9 @@ impl World {
             } => {
                 self.ambush(from, 1.0);
             }
+            Message::Request { request: Request::Compare { .. }, .. } => {
+                self.coverage.hit(Mark::Compared)
+            }
             Message::Retract { .. } => self.coverage.hit(Mark::Retracted),
             Message::Pull { pull: Pull::Flushed(_), .. } => self.coverage.hit(Mark::ValuesReleased),
             Message::Page { page: Some(Page::Found { records, .. }), .. } => {

@@ -45,6 +45,20 @@ impl Loaded {
 }
 
 impl DiskLog {
+    /// Appends an entry that may not be flushed until [`DiskLog::begin_flush`], so that all those
+    /// of a burst share one flush.
+    pub fn append_quietly(&self, shard: ShardId, entry: Entry) -> Position {
+        let position = self.shared.queue.push((shard, entry));
+        if crate::trial::KICK.get() == 0 {
+            self.begin_flush();
+        }
+        position
+    }
+
+    pub fn begin_flush(&self) {
+        self.shared.queue.wake_writer();
+    }
+
     /// Waits for all that has been appended so far, and says whether it was flushed in time.
     #[must_use]
     pub fn flush(&self, timeout: Duration) -> bool {
@@ -71,7 +85,9 @@ impl DiskLog {
 
 impl Log for DiskLog {
     fn append(&self, shard: ShardId, entry: Entry) -> Position {
-        self.shared.queue.push((shard, entry))
+        let position = self.append_quietly(shard, entry);
+        self.begin_flush();
+        position
     }
 
     fn durable(&self) -> Position {

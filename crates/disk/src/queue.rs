@@ -41,10 +41,11 @@ struct Waiting {
 }
 
 impl Queue {
+    /// An idle writer sleeps on until [`Queue::wake_writer`].
     pub fn push(&self, item: Item) -> Position {
         let bytes = size_bytes(&item.1) as u64;
         let mut waiting = self.waiting.lock();
-        let was_empty = waiting.batches.is_empty();
+
         waiting.appended += 1;
         let position = waiting.appended;
         if waiting.batches.back().is_none_or(|batch| batch.bytes >= FULL_BATCH_BYTES) {
@@ -55,11 +56,13 @@ impl Queue {
         batch.bytes += bytes;
         batch.last = position;
         self.backlog_bytes.fetch_add(bytes, Relaxed);
-        drop(waiting);
-        if was_empty {
+        position
+    }
+
+    pub fn wake_writer(&self) {
+        if self.backlog_bytes() > 0 {
             self.filled.notify_one();
         }
-        position
     }
 
     /// Sleeps until there is a batch. Gives `None` once the queue is closed.

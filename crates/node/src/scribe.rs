@@ -10,6 +10,7 @@ use std::thread;
 use std::time::Duration;
 
 use mio::Poll;
+use parking_lot::Mutex;
 use pawl_core::{Failure, Micros, Operation, Outcome, ShardId, Ticket};
 use pawl_wire::Lane;
 
@@ -43,25 +44,59 @@ pub(crate) struct Scribe {
     outcomes: Vec<(Ticket, Outcome)>,
     period_began: Micros,
     is_busy: bool,
+    /// Until then, workers leave its turns to its own thread.
+    is_heavy_until: Micros,
 }
 
 impl Scribe {
     pub fn new(node: Arc<Node>, poll: Poll) -> io::Result<Scribe> {
         let exchange = Exchange::new(&node, Lane::Scribe, poll)?;
-        Ok(Scribe { node, exchange, outcomes: Vec::new(), period_began: 0, is_busy: false })
+        Ok(Scribe {
+            node,
+            exchange,
+            outcomes: Vec::new(),
+            period_began: 0,
+            is_busy: false,
+            is_heavy_until: 0,
+        })
     }
 
-    pub fn run(mut self) -> anyhow::Result<()> {
+    pub fn run(scribe: &Mutex<Scribe>) -> anyhow::Result<()> {
         rustix::thread::set_current_timer_slack(TIMER_SLACK_NS)?;
         loop {
-            self.keep_the_beat();
-            if self.exchange.begin_turn(None, |_, _| {})? {
-                self.node.scribe.collect().into_iter().for_each(|write| self.begin(write));
+            let mut scribe = scribe.lock();
+            match scribe.until_next_beat() {
+                0 => scribe.take_turn(None)?,
+                pause => {
+                    drop(scribe);
+                    thread::sleep(Duration::from_micros(pause));
+                }
             }
-            self.exchange.receive();
-            self.exchange.links.flush();
-            self.return_outcomes();
         }
+    }
+
+    /// For a worker that is polling with nothing to do.
+    pub fn take_spare_turn(&mut self, now: Micros) -> io::Result<bool> {
+        if now >= self.is_heavy_until {
+            self.take_turn(Some(0))?;
+            let ended = self.node.now();
+            if ended - now > pawl_disk::trial::LEND.get() {
+                self.is_heavy_until = ended + 4 * (ended - now).min(1_000);
+            }
+            return Ok(self.exchange.had_events());
+        }
+        Ok(false)
+    }
+
+    fn take_turn(&mut self, longest: Option<Micros>) -> io::Result<()> {
+        if self.exchange.begin_turn(longest, |_, _| {})? {
+            self.node.scribe.collect().into_iter().for_each(|write| self.begin(write));
+        }
+        self.exchange.receive();
+        self.node.shards.log.begin_flush();
+        self.return_outcomes();
+        self.exchange.links.flush();
+        Ok(())
     }
 
     fn begin(&mut self, write: Write) {
@@ -72,15 +107,17 @@ impl Scribe {
         self.exchange.submit(ticket, write.shard, write.operation);
     }
 
-    fn keep_the_beat(&mut self) {
+    fn until_next_beat(&mut self) -> Micros {
         let (turn_began, now) = (self.exchange.links.now, self.node.now());
         if now - self.period_began >= PERIOD {
             let messages = std::mem::take(&mut self.exchange.handled);
             self.is_busy = messages * BEAT >= MESSAGES_PER_BEAT * (now - self.period_began);
             self.period_began = now;
         }
-        if self.is_busy && now < turn_began + BEAT {
-            thread::sleep(Duration::from_micros(turn_began + BEAT - now));
+        if self.is_busy {
+            (turn_began + pawl_disk::trial::BEAT.get()).saturating_sub(now)
+        } else {
+            0
         }
     }
 

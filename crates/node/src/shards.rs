@@ -103,6 +103,7 @@ impl Shards {
                     if is_due() && !replica.is_notary() {
                         slot.awaited_serial.store(0, Relaxed);
                         replica.start_empty(&self.log);
+                        self.log.begin_flush();
                     }
                 });
             }
@@ -202,22 +203,33 @@ impl Live for Shards {
     }
 
     fn rewrite(&self, shard: ShardId, logged: &Record) -> bool {
-        self.with(shard, |replica| replica.rewrite(logged, &self.log)).unwrap_or(false)
+        self.with(shard, |replica| replica.rewrite(logged, self.log.started())).unwrap_or(false)
     }
 
     fn rewrite_all(&self, pace: &mut dyn FnMut()) {
         for shard in self.on_disk() {
             for bucket in 0..self.buckets {
-                self.with(shard, |replica| replica.rewrite_bucket(bucket, &self.log));
+                self.with(shard, |replica| replica.rewrite_bucket(bucket, self.log.started()));
                 pace();
             }
         }
     }
 }
 
+impl LateLog {
+    /// Whoever has had a replica append must call this. Event loops do so in every turn.
+    pub fn begin_flush(&self) {
+        self.0.get().inspect(|log| log.begin_flush());
+    }
+
+    fn started(&self) -> &DiskLog {
+        self.0.get().expect("a replica appends nothing while it loads")
+    }
+}
+
 impl Log for LateLog {
     fn append(&self, shard: ShardId, entry: Entry) -> Position {
-        self.0.get().expect("a replica appends nothing while it loads").append(shard, entry)
+        self.started().append_quietly(shard, entry)
     }
 
     fn durable(&self) -> Position {

@@ -85,8 +85,7 @@ impl Client {
             Some(Ok(true)) | None => {}
             Some(Err(_)) => self.stream = None,
         }
-        // Nearly all connections are idle, and should hold no buffer.
-        self.output = Vec::new();
+        self.output.clear();
         true
     }
 }

@@ -1,5 +1,6 @@
 //! One worker's clients.
 
+mod buffers;
 mod client;
 mod door;
 mod follow_ups;
@@ -18,6 +19,7 @@ use mio::event::Event;
 use pawl_core::{Micros, Outcome, Ticket};
 use slab::Slab;
 
+use self::buffers::Buffers;
 pub(crate) use self::client::Client;
 pub(crate) use self::door::Door;
 use self::laggards::Laggards;
@@ -29,8 +31,7 @@ use crate::peers::Exchange;
 const READ_BYTES: usize = 16 << 10;
 /// A turn takes on no more than this, so that work under way is finished before more is begun.
 /// Otherwise replies would be late only because this node is busy, and their retries would swamp it.
-const CLIENTS_PER_TURN: usize = 256;
-const OPERATIONS_PER_TURN: u64 = 256;
+const _PER_TURN: usize = 256;
 
 pub(crate) struct Clients {
     node: Arc<Node>,
@@ -47,6 +48,7 @@ pub(crate) struct Clients {
     touched: Vec<usize>,
     outcomes: Vec<(Ticket, Outcome)>,
     scratch: Box<[u8]>,
+    buffers: Buffers,
 }
 
 impl Clients {
@@ -63,6 +65,7 @@ impl Clients {
             touched: Vec::new(),
             outcomes: Vec::new(),
             scratch: vec![0; READ_BYTES].into(),
+            buffers: Buffers::default(),
         }
     }
 
@@ -107,10 +110,12 @@ impl Clients {
     }
 
     /// Reads once each of the clients that have waited longest, and starts their requests.
-    pub fn receive(&mut self, exchange: &mut Exchange) {
+    /// Returns whether there were any.
+    pub fn receive(&mut self, exchange: &mut Exchange) -> bool {
+        let were_any = !self.ready.is_empty();
         self.desk.refresh_access();
-        let enough = self.desk.submitted + OPERATIONS_PER_TURN;
-        for _ in 0..CLIENTS_PER_TURN {
+        let enough = self.desk.submitted + pawl_disk::trial::TURN.get();
+        for _ in 0..pawl_disk::trial::TURN.get() {
             let next = self.ready.pop_front_if(|_| self.desk.submitted < enough);
             let Some((slot, since)) = next else { break };
             // A client that has left since it was queued may have passed its slot on.
@@ -118,6 +123,7 @@ impl Clients {
                 continue;
             };
             client.is_ready = false;
+            self.buffers.lend(&mut client.output);
             if client.can_resume() {
                 let server = &mut self.desk.serve(slot, &mut client.backlog, exchange);
                 client.session.resume(server, &mut client.output);
@@ -137,6 +143,7 @@ impl Clients {
             }
             self.touch(slot);
         }
+        were_any
     }
 
     /// Hands outcomes to their clients. True if there were any, since they may start more requests.
@@ -152,6 +159,7 @@ impl Clients {
         for (ticket, outcome) in outcomes.drain(..) {
             let (slot, ticket) = self.desk.finish(ticket, &outcome, exchange.links.now);
             let client = &mut self.all[slot];
+            self.buffers.lend(&mut client.output);
             self.desk.shedder.on_outcome(&client.backlog, exchange.links.now);
             let server = &mut self.desk.serve(slot, &mut client.backlog, exchange);
             client.session.complete(ticket, outcome, server, &mut client.output);
@@ -190,6 +198,9 @@ impl Clients {
             client.is_touched = false;
             let unsent = client.output.len();
             let is_sent = client.send();
+            if is_sent {
+                self.buffers.take_back(&mut client.output);
+            }
             let lag = client.lag(&self.node, is_sent, client.output.len() < unsent, now);
             let is_over =
                 client.stream.is_none() || client.is_finished || client.session.should_close();

@@ -137,7 +137,7 @@ impl pawl_resp::Server for Serving<'_> {
         self.desk.submitted += 1;
         let pending = Pending { slot: self.slot, ticket, began: now };
         let ticket = self.desk.pending.insert(pending) as u32;
-        if matches!(operation, Operation::Write { .. }) {
+        if matches!(operation, Operation::Write { .. }) && pawl_disk::trial::SCRIBE.get() == 1 {
             let (worker, access_serial) = (self.desk.worker, self.desk.access.serial);
             self.desk.writes.push(Write { worker, ticket, access_serial, shard, operation });
         } else {

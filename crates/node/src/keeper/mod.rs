@@ -248,6 +248,7 @@ impl Keeper {
             self.finish_abandoned_writes();
         }
         self.log_wrong_passwords();
+        pawl_disk::trial::reload();
         self.remember_access();
         self.node.crew.review(self.ticked_at);
     }

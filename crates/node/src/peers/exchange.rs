@@ -73,6 +73,7 @@ impl Exchange {
         longest: Option<Micros>,
         mut other: impl FnMut(&Event, Micros),
     ) -> io::Result<bool> {
+        self.node.shards.log.begin_flush();
         let timeout =
             self.longest_wait().into_iter().chain(longest).min().map(Duration::from_micros);
         match self.poll.poll(&mut self.events, timeout) {
@@ -202,7 +203,8 @@ impl Exchange {
         if self.links.has_work() || self.node.shards.log.durable() >= self.awaited {
             return Some(0);
         }
-        self.coordinator.wake_at().map(|at| at.saturating_sub(self.links.now))
+        let wake_at = self.coordinator.wake_at().into_iter().chain(self.links.flush_at()).min();
+        wake_at.map(|at| at.saturating_sub(self.links.now))
     }
 
     fn read_mail(&mut self) {

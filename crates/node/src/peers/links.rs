@@ -22,6 +22,8 @@ const REDIAL_INTERVAL: Micros = 100_000;
 /// After a partition TCP may take minutes to try again, so a silent link is replaced. If the whole
 /// peer is silent, the keeper's heartbeat ends the link sooner.
 const LONGEST_SILENCE: Micros = 3_000_000;
+/// How long an unhurried message waits for a packet to share.
+const LONGEST_HOLD: Micros = 5_000;
 const MAX_BYTES_WHILE_DIALLING: usize = 256 << 10;
 const READ_BYTES: usize = 128 << 10;
 
@@ -35,8 +37,12 @@ pub(crate) struct Links {
     opened: u64,
     /// Indexed by node.
     outgoing: Vec<Outgoing>,
+    /// Indexed by node: the slot of a link that it has dialled, and that this loop sends on too.
+    shared: Vec<Option<usize>>,
     readable: Vec<usize>,
     unflushed: Vec<usize>,
+    /// For each unhurried message, when it must leave and its link.
+    unhurried: VecDeque<(Micros, usize)>,
     scratch: Box<[u8]>,
     /// The time of this turn.
     pub now: Micros,
@@ -59,6 +65,8 @@ struct Open {
     serial: u64,
     is_dialled: bool,
     is_unflushed: bool,
+    /// A client's read is waiting for something that is unflushed.
+    is_urgent: bool,
 }
 
 #[derive(Clone)]
@@ -78,9 +86,11 @@ impl Links {
             open: Slab::new(),
             opened: 0,
             outgoing: vec![Outgoing::Closed { redial_at: 0 }; layout.roster.addresses.len()],
+            shared: vec![None; layout.roster.addresses.len()],
             layout,
             readable: Vec::new(),
             unflushed: Vec::new(),
+            unhurried: VecDeque::new(),
             scratch: vec![0; READ_BYTES].into(),
             now: node.now(),
             inbox: VecDeque::new(),
@@ -101,6 +111,24 @@ impl Links {
             return self.inbox.push_back((Route { from: Identity::Node(to), link: None }, frame));
         }
         self.follow_manifest();
+        let Some(slot) = self.slot_to(to) else { return self.send_when_dialled(to, &frame) };
+        let expects_reply = !matches!(&frame, Frame::Message(it) if !it.expects_reply());
+        let owed_since = &mut self.open[slot].link.owed_since;
+        if expects_reply && self.now - *owed_since.get_or_insert(self.now) > LONGEST_SILENCE {
+            return self.close(slot, &"it has gone silent");
+        }
+        self.queue(slot, &frame);
+    }
+
+    /// The link that this loop's requests to a peer go by, if it is open.
+    fn slot_to(&self, peer: NodeId) -> Option<usize> {
+        match (self.shared[usize::from(peer)], &self.outgoing[usize::from(peer)]) {
+            (Some(slot), _) | (None, &Outgoing::Open { slot }) => Some(slot),
+            (None, Outgoing::Dialling { .. } | Outgoing::Closed { .. }) => None,
+        }
+    }
+
+    fn send_when_dialled(&mut self, to: NodeId, frame: &Frame) {
         let outgoing = &mut self.outgoing[usize::from(to)];
         if matches!(*outgoing, Outgoing::Closed { redial_at } if self.now >= redial_at)
             && !self.layout.manifest().is_retired(to)
@@ -108,23 +136,10 @@ impl Links {
         {
             *outgoing = Outgoing::Dialling { output: Vec::new() };
         }
-        match outgoing {
-            Outgoing::Dialling { output } if output.len() < MAX_BYTES_WHILE_DIALLING => {
-                pawl_wire::encode(&frame, output)
-            }
-            Outgoing::Dialling { .. } | Outgoing::Closed { .. } => {}
-            &mut Outgoing::Open { slot } => {
-                let owed_since = &mut self.open[slot].link.owed_since;
-                let expects_reply = !matches!(
-                    frame,
-                    Frame::Message(Message::Settle { .. } | Message::Retract { .. })
-                );
-                if expects_reply && self.now - *owed_since.get_or_insert(self.now) > LONGEST_SILENCE
-                {
-                    return self.close(slot, &"it has gone silent");
-                }
-                self.queue(slot, &frame);
-            }
+        if let Outgoing::Dialling { output } = outgoing
+            && output.len() < MAX_BYTES_WHILE_DIALLING
+        {
+            pawl_wire::encode(frame, output)
         }
     }
 
@@ -164,7 +179,15 @@ impl Links {
         {
             self.close(slot, &"it was replaced");
         }
-        self.add(link, false);
+        // Two workers share one link, so that a packet carries both requests and replies.
+        let sharer = match (link.peer, link.lane) {
+            (Identity::Node(peer), Lane::Worker(_)) if link.lane == self.lane => Some(peer),
+            _ => None,
+        };
+        let slot = self.add(link, false);
+        if let Some(peer) = sharer.filter(|&peer| peer < self.node.id) {
+            self.shared[usize::from(peer)] = slot;
+        }
     }
 
     pub(super) fn on_dialled(&mut self, peer: NodeId, link: Option<Link>) {
@@ -175,12 +198,15 @@ impl Links {
                 self.open[slot].link.output.extend(output);
                 self.outgoing[usize::from(peer)] = Outgoing::Open { slot };
             }
-            _ => self.lost.push(peer),
+            _ => self.lost.extend(self.shared[usize::from(peer)].is_none().then_some(peer)),
         }
     }
 
     pub(super) fn give_up(&mut self, peer: NodeId) {
         self.follow_manifest();
+        if let Some(slot) = self.shared[usize::from(peer)] {
+            self.close(slot, &"the peer has gone silent");
+        }
         match self.outgoing[usize::from(peer)] {
             Outgoing::Open { slot } => self.close(slot, &"the peer has gone silent"),
             Outgoing::Dialling { .. } | Outgoing::Closed { .. } => self.lost.push(peer),
@@ -188,13 +214,34 @@ impl Links {
     }
 
     pub fn flush(&mut self) {
-        while let Some(slot) = self.unflushed.pop() {
-            let Some(open) = self.open.get_mut(slot) else { continue };
-            open.is_unflushed = false;
+        while let Some((_, slot)) = self.unhurried.pop_front_if(|(due, _)| *due <= self.now) {
+            if self.open.get(slot).is_some_and(|open| !open.link.output.is_empty()) {
+                self.mark_unflushed(slot);
+            }
+        }
+
+        self.flush_if(|_| true);
+    }
+
+    /// Flushes only the links that a client's read is waiting for.
+    pub fn flush_urgent(&mut self) {
+        self.flush_if(|open| open.is_urgent);
+    }
+
+    fn flush_if(&mut self, is_due: impl Fn(&Open) -> bool) {
+        let mut unflushed = std::mem::take(&mut self.unflushed);
+        unflushed.retain(|&slot| {
+            let Some(open) = self.open.get_mut(slot) else { return false };
+            if !is_due(open) {
+                return true;
+            }
+            (open.is_unflushed, open.is_urgent) = (false, false);
             if let Err(error) = open.link.flush() {
                 self.close(slot, &error);
             }
-        }
+            false
+        });
+        self.unflushed = unflushed;
     }
 
     /// Reads each link once, into the inbox.
@@ -214,6 +261,11 @@ impl Links {
         self.readable = readable;
     }
 
+    /// When the oldest unhurried message must leave.
+    pub(super) fn flush_at(&self) -> Option<Micros> {
+        self.unhurried.front().map(|&(due, _)| due)
+    }
+
     pub(super) fn has_work(&self) -> bool {
         !(self.readable.is_empty() && self.inbox.is_empty() && self.unflushed.is_empty())
     }
@@ -224,6 +276,7 @@ impl Links {
             self.layout = self.node.layout();
             let nodes = self.layout.roster.addresses.len();
             self.outgoing.resize(nodes, Outgoing::Closed { redial_at: 0 });
+            self.shared.resize(nodes, None);
             let slots: Vec<usize> = self.open.iter().map(|(slot, _)| slot).collect();
             slots.into_iter().for_each(|slot| self.apply_manifest(slot));
         }
@@ -255,8 +308,13 @@ impl Links {
         self.follow_manifest();
         link.stream.register(&self.registry, FIRST_LINK_TOKEN + self.open.vacant_key()).ok()?;
         self.opened += 1;
-        let slot =
-            self.open.insert(Open { link, serial: self.opened, is_dialled, is_unflushed: false });
+        let slot = self.open.insert(Open {
+            link,
+            serial: self.opened,
+            is_dialled,
+            is_unflushed: false,
+            is_urgent: false,
+        });
         self.readable.push(slot);
         // The manifest and the list may have changed since the hello.
         self.apply_manifest(slot);
@@ -269,7 +327,10 @@ impl Links {
     }
 
     fn queue(&mut self, slot: usize, frame: &Frame) {
-        self.open[slot].link.queue(frame);
+        let open = &mut self.open[slot];
+        open.link.queue(frame);
+        open.is_urgent |= matches!(frame, Frame::Message(message) if message.is_of_a_read());
+
         self.mark_unflushed(slot);
     }
 
@@ -282,15 +343,30 @@ impl Links {
     fn close(&mut self, slot: usize, why: &dyn std::fmt::Display) {
         let Open { link, is_dialled, .. } = self.open.remove(slot);
         tracing::debug!(peer = ?link.peer, %why, "closed a link");
-        if let (Identity::Node(peer), true) = (link.peer, is_dialled) {
+        let Identity::Node(peer) = link.peer else { return };
+        let Some(shared) = self.shared.get_mut(usize::from(peer)) else { return };
+        let was_in_use = shared.map_or(is_dialled, |shared| shared == slot);
+        shared.take_if(|shared| *shared == slot);
+        if is_dialled {
             self.outgoing[usize::from(peer)] = Outgoing::Closed { redial_at: self.now };
-            self.lost.push(peer);
         }
+        self.lost.extend(was_in_use.then_some(peer));
     }
 }
 
 impl Outbox for Links {
     fn send(&mut self, to: NodeId, message: Message) {
         self.send_frame(to, Frame::Message(message));
+    }
+
+    fn send_unhurried(&mut self, to: NodeId, message: Message) {
+        self.follow_manifest();
+        match self.slot_to(to) {
+            Some(slot) => {
+                self.open[slot].link.queue(&Frame::Message(message));
+                self.unhurried.push_back((self.now + LONGEST_HOLD, slot));
+            }
+            None => self.send(to, message),
+        }
     }
 }

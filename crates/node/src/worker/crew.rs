@@ -49,7 +49,10 @@ impl Crew {
 
     /// Workers with an index below this take clients. The others still answer peers.
     pub fn active(&self) -> usize {
-        self.active.load(Relaxed)
+        match pawl_disk::trial::WORKERS.get() {
+            0 => self.active.load(Relaxed),
+            fixed => fixed as usize,
+        }
     }
 
     /// Whether the node's other threads would still have a core if this worker never slept.

@@ -48,11 +48,7 @@ impl DiskLog {
     /// Appends an entry that may not be flushed until [`DiskLog::begin_flush`], so that all those
     /// of a burst share one flush.
     pub fn append_quietly(&self, shard: ShardId, entry: Entry) -> Position {
-        let position = self.shared.queue.push((shard, entry));
-        if crate::trial::KICK.get() == 0 {
-            self.begin_flush();
-        }
-        position
+        self.shared.queue.push((shard, entry))
     }
 
     pub fn begin_flush(&self) {
@@ -63,6 +59,7 @@ impl DiskLog {
     #[must_use]
     pub fn flush(&self, timeout: Duration) -> bool {
         let queue = &self.shared.queue;
+        queue.wake_writer();
         queue.wait_durable(queue.appended(), Instant::now() + timeout)
     }
 

@@ -13,7 +13,7 @@ use crate::segment::{Buffer, OpenSegment};
 
 /// A flush costs about the same however little it carries, so small ones start at least this far
 /// apart. The first write after a quiet spell does not wait.
-
+const FLUSH_SPACING: Duration = Duration::from_millis(1);
 const WORTH_A_FLUSH_BYTES: u64 = 256 << 10;
 
 /// A segment is a small part of the log, since compaction frees whole segments only.
@@ -46,10 +46,7 @@ impl Writer {
             self.shared.queue.mark_durable(&batch);
             on_flush(batch.last, started.elapsed());
             if batch.bytes + self.shared.queue.backlog_bytes() < WORTH_A_FLUSH_BYTES {
-                thread::sleep(
-                    Duration::from_micros(crate::trial::SPACING.get())
-                        .saturating_sub(started.elapsed()),
-                );
+                thread::sleep(FLUSH_SPACING.saturating_sub(started.elapsed()));
             }
         }
     }

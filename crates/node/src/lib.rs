@@ -2,7 +2,8 @@
 //!
 //! - Each *worker* thread has its own clients, its own coordinator and its own link to each peer,
 //!   so a read never crosses threads. Replicas are shared, each behind its own lock.
-//! - The *scribe* thread has a coordinator and links of its own for all writes, which workers hand to it.
+//! - The *scribe* has a coordinator and links of its own for writes, which workers hand to it. Its
+//!   thread runs it only when no worker has the time.
 //! - The *porters* carry recovery and catch-up.
 //! - The *keeper* thread watches the cluster, and takes the operator's orders.
 //! - The *loader* reads the disk. Then it saves each new manifest, and frees what that took away.

@@ -1,7 +1,10 @@
 //! The event loop for writes: it coordinates this node's, and answers other nodes'.
 //!
-//! A write takes 26 messages where a read takes 2, so even a few writes are most of a node's peer
-//! traffic. Here no read waits behind them, and they can be batched without delaying one.
+//! A write takes some 20 messages where a read takes 2, so even a few writes are most of a node's
+//! peer traffic. This loop has a thread of its own, so that a worker which falls behind can leave
+//! the writes to it. But a worker that is polling anyway takes this loop's turns between its own,
+//! which costs no more CPU and is quicker than waking a thread. A node with one core has no use for
+//! any of this, and its workers coordinate their own writes.
 
 use std::io;
 use std::num::NonZero;
@@ -11,20 +14,21 @@ use std::time::Duration;
 
 use mio::Poll;
 use parking_lot::Mutex;
-use pawl_core::{Failure, Micros, Operation, Outcome, ShardId, Ticket};
+use pawl_core::{Micros, Operation, Outcome, ShardId, Ticket};
 use pawl_wire::Lane;
 
 use crate::node::Node;
 use crate::peers::Exchange;
 use crate::worker::Errand;
 
-/// When busy, the scribe starts a turn this often and is not woken in between. Its peers then pay
-/// nothing to wake it, and several messages share each packet. Each hop of a write waits for half
-/// of this on average.
+/// When busy, the thread takes a turn only if none has begun for this long, and is not woken in
+/// between. Its peers then pay nothing to wake it, and several messages share each packet.
 const BEAT: Micros = 300;
 /// It is busy if it handled this many messages for each beat of the last period.
 const MESSAGES_PER_BEAT: u64 = 6;
 const PERIOD: Micros = 20_000;
+/// A turn longer than a beat holds reads up. Workers then leave the loop to its thread for this long.
+const REST_AFTER_LONG_TURN: Micros = 2_000;
 /// The kernel's default of 50 µs would stretch every beat.
 const TIMER_SLACK_NS: Option<NonZero<u64>> = NonZero::new(5_000);
 
@@ -38,73 +42,72 @@ pub(crate) struct Write {
     pub operation: Operation,
 }
 
-pub(crate) struct Scribe {
+pub(crate) struct Scribe(Mutex<Loop>);
+
+struct Loop {
     node: Arc<Node>,
     exchange: Exchange,
     outcomes: Vec<(Ticket, Outcome)>,
     period_began: Micros,
     is_busy: bool,
-    /// Until then, workers leave its turns to its own thread.
-    is_heavy_until: Micros,
+    workers_rest_until: Micros,
 }
 
 impl Scribe {
     pub fn new(node: Arc<Node>, poll: Poll) -> io::Result<Scribe> {
-        let exchange = Exchange::new(&node, Lane::Scribe, poll)?;
-        Ok(Scribe {
+        Ok(Scribe(Mutex::new(Loop {
+            exchange: Exchange::new(&node, Lane::Scribe, poll)?,
             node,
-            exchange,
             outcomes: Vec::new(),
             period_began: 0,
             is_busy: false,
-            is_heavy_until: 0,
-        })
+            workers_rest_until: 0,
+        })))
     }
 
-    pub fn run(scribe: &Mutex<Scribe>) -> anyhow::Result<()> {
+    /// The loop's own thread. Unless the loop is busy, this holds the lock while it waits for events.
+    pub fn run(&self) -> anyhow::Result<()> {
         rustix::thread::set_current_timer_slack(TIMER_SLACK_NS)?;
         loop {
-            let mut scribe = scribe.lock();
-            match scribe.until_next_beat() {
-                0 => scribe.take_turn(None)?,
+            let mut held = self.0.lock();
+            match held.until_next_beat() {
+                0 => held.take_turn(None)?,
                 pause => {
-                    drop(scribe);
+                    drop(held);
                     thread::sleep(Duration::from_micros(pause));
                 }
             }
         }
     }
 
-    /// For a worker that is polling with nothing to do.
-    pub fn take_spare_turn(&mut self, now: Micros) -> io::Result<bool> {
-        if now >= self.is_heavy_until {
-            self.take_turn(Some(0))?;
-            let ended = self.node.now();
-            if ended - now > pawl_disk::trial::LEND.get() {
-                self.is_heavy_until = ended + 4 * (ended - now).min(1_000);
-            }
-            return Ok(self.exchange.had_events());
+    /// For a worker with time to spare. It never waits, and returns whether it found any work.
+    pub fn take_spare_turn(&self, now: Micros) -> io::Result<bool> {
+        let Some(mut held) = self.0.try_lock().filter(|held| now >= held.workers_rest_until) else {
+            return Ok(false);
+        };
+        held.take_turn(Some(0))?;
+        let ended = held.node.now();
+        if ended - now > BEAT {
+            held.workers_rest_until = ended + REST_AFTER_LONG_TURN;
         }
-        Ok(false)
+        Ok(held.exchange.had_events())
     }
+}
 
+impl Loop {
     fn take_turn(&mut self, longest: Option<Micros>) -> io::Result<()> {
         if self.exchange.begin_turn(longest, |_, _| {})? {
             self.node.scribe.collect().into_iter().for_each(|write| self.begin(write));
         }
         self.exchange.receive();
-        self.node.shards.log.begin_flush();
         self.return_outcomes();
-        self.exchange.links.flush();
+        self.exchange.flush();
         Ok(())
     }
 
     fn begin(&mut self, write: Write) {
         let ticket = Ticket::from(write.worker) << 32 | Ticket::from(write.ticket);
-        if write.access_serial < self.node.access_serial() {
-            return self.outcomes.push((ticket, Outcome::Failed(Failure::Withdrawn)));
-        }
-        self.exchange.submit(ticket, write.shard, write.operation);
+        self.exchange.submit(ticket, write.shard, write.operation, write.access_serial);
     }
 
     fn until_next_beat(&mut self) -> Micros {
@@ -114,11 +117,7 @@ impl Scribe {
             self.is_busy = messages * BEAT >= MESSAGES_PER_BEAT * (now - self.period_began);
             self.period_began = now;
         }
-        if self.is_busy {
-            (turn_began + pawl_disk::trial::BEAT.get()).saturating_sub(now)
-        } else {
-            0
-        }
+        if self.is_busy { (turn_began + BEAT).saturating_sub(now) } else { 0 }
     }
 
     fn return_outcomes(&mut self) {

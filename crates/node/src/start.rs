@@ -85,7 +85,7 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
     let notaries = node.shards.held().len() - replicas;
     tracing::info!(node = id, replicas, notaries, workers, max_clients, %clients, "starting");
 
-    let scribe = Arc::new(parking_lot::Mutex::new(Scribe::new(Arc::clone(&node), scribe_poll)?));
+    let scribe = Arc::new(Scribe::new(Arc::clone(&node), scribe_poll)?);
     for (index, poll) in (0..).zip(polls) {
         let scribe = Arc::clone(&scribe);
         spawn(&node, "worker", move |node| Worker::new(node, index, poll, scribe)?.run())?;
@@ -93,7 +93,7 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
     for (index, poll) in (0..).zip(porter_polls) {
         spawn(&node, "porter", move |node| Porter::new(node, index, poll)?.run())?;
     }
-    spawn(&node, "scribe", move |_| Scribe::run(&scribe))?;
+    spawn(&node, "scribe", move |_| scribe.run())?;
     let quota_bytes = args.max_memory.map_or(u64::MAX, |mib| mib.saturating_mul(1 << 20));
     spawn(&node, "keeper", move |node| Keeper::new(node, keeper_poll, quota_bytes)?.run())?;
     spawn(&node, "peer-door", move |node| peers::accept(&node, &peer_listener))?;

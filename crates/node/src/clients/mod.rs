@@ -31,7 +31,8 @@ use crate::peers::Exchange;
 const READ_BYTES: usize = 16 << 10;
 /// A turn takes on no more than this, so that work under way is finished before more is begun.
 /// Otherwise replies would be late only because this node is busy, and their retries would swamp it.
-const _PER_TURN: usize = 256;
+const CLIENTS_PER_TURN: usize = 256;
+const OPERATIONS_PER_TURN: u64 = 256;
 
 pub(crate) struct Clients {
     node: Arc<Node>,
@@ -110,12 +111,10 @@ impl Clients {
     }
 
     /// Reads once each of the clients that have waited longest, and starts their requests.
-    /// Returns whether there were any.
-    pub fn receive(&mut self, exchange: &mut Exchange) -> bool {
-        let were_any = !self.ready.is_empty();
+    pub fn receive(&mut self, exchange: &mut Exchange) {
         self.desk.refresh_access();
-        let enough = self.desk.submitted + pawl_disk::trial::TURN.get();
-        for _ in 0..pawl_disk::trial::TURN.get() {
+        let enough = self.desk.submitted + OPERATIONS_PER_TURN;
+        for _ in 0..CLIENTS_PER_TURN {
             let next = self.ready.pop_front_if(|_| self.desk.submitted < enough);
             let Some((slot, since)) = next else { break };
             // A client that has left since it was queued may have passed its slot on.
@@ -143,7 +142,6 @@ impl Clients {
             }
             self.touch(slot);
         }
-        were_any
     }
 
     /// Hands outcomes to their clients. True if there were any, since they may start more requests.

@@ -137,11 +137,11 @@ impl pawl_resp::Server for Serving<'_> {
         self.desk.submitted += 1;
         let pending = Pending { slot: self.slot, ticket, began: now };
         let ticket = self.desk.pending.insert(pending) as u32;
-        if matches!(operation, Operation::Write { .. }) && pawl_disk::trial::SCRIBE.get() == 1 {
-            let (worker, access_serial) = (self.desk.worker, self.desk.access.serial);
+        let (worker, access_serial) = (self.desk.worker, self.desk.access.serial);
+        if matches!(operation, Operation::Write { .. }) && self.desk.node.crew.has_spare_core() {
             self.desk.writes.push(Write { worker, ticket, access_serial, shard, operation });
         } else {
-            self.exchange.submit(ticket.into(), shard, operation);
+            self.exchange.submit(ticket.into(), shard, operation, access_serial);
         }
     }
 

@@ -113,7 +113,7 @@ impl Keeper {
             if self.is_urgent() {
                 self.node.porters.iter().for_each(Mailbox::wake);
             }
-            self.exchange.links.flush();
+            self.exchange.flush();
         }
     }
 
@@ -248,7 +248,7 @@ impl Keeper {
             self.finish_abandoned_writes();
         }
         self.log_wrong_passwords();
-        pawl_disk::trial::reload();
+
         self.remember_access();
         self.node.crew.review(self.ticked_at);
     }
@@ -329,8 +329,12 @@ impl Keeper {
         ShardState::of(settings.membership(shard), &self.node.view.read().reports(shard, settings))
     }
 
+    /// Only so many are finished at once, so each sweep begins at another shard.
     fn finish_abandoned_writes(&mut self) {
-        for shard in self.node.shards.held() {
+        let mut shards = self.node.shards.held();
+        let first = (self.swept_at / SWEEP_INTERVAL) as usize % shards.len().max(1);
+        shards.rotate_left(first);
+        for shard in shards {
             if self.state(shard) != ShardState::Serving {
                 continue;
             }

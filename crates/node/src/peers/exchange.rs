@@ -73,7 +73,6 @@ impl Exchange {
         longest: Option<Micros>,
         mut other: impl FnMut(&Event, Micros),
     ) -> io::Result<bool> {
-        self.node.shards.log.begin_flush();
         let timeout =
             self.longest_wait().into_iter().chain(longest).min().map(Duration::from_micros);
         match self.poll.poll(&mut self.events, timeout) {
@@ -94,6 +93,12 @@ impl Exchange {
         Ok(was_called)
     }
 
+    /// Ends a turn: what it has stored goes to the disk in one batch, and its frames to the peers.
+    pub fn flush(&mut self) {
+        self.node.shards.log.begin_flush();
+        self.links.flush();
+    }
+
     pub fn had_events(&self) -> bool {
         !self.events.is_empty()
     }
@@ -103,8 +108,20 @@ impl Exchange {
         self.awaited = self.awaited.min(self.node.shards.log.durable() + 1);
     }
 
-    /// Begins an operation, or refuses it at once if this node is cut off from its shard.
-    pub fn submit(&mut self, ticket: Ticket, shard: ShardId, operation: Operation) {
+    /// Begins an operation that the access list of this serial allowed. It is refused at once if this
+    /// node is cut off from its shard, or if it is a write and that list has been replaced.
+    pub fn submit(
+        &mut self,
+        ticket: Ticket,
+        shard: ShardId,
+        operation: Operation,
+        access_serial: u64,
+    ) {
+        if matches!(operation, Operation::Write { .. }) && access_serial < self.node.access_serial()
+        {
+            return self.refused.push((ticket, Outcome::Failed(Failure::Withdrawn)));
+        }
+
         if self.node.reach.is_cut_off_from(shard) {
             return self.refused.push((ticket, Outcome::Failed(Failure::NoQuorum)));
         }

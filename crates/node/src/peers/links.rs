@@ -213,7 +213,7 @@ impl Links {
         }
     }
 
-    pub fn flush(&mut self) {
+    pub(super) fn flush(&mut self) {
         while let Some((_, slot)) = self.unhurried.pop_front_if(|(due, _)| *due <= self.now) {
             if self.open.get(slot).is_some_and(|open| !open.link.output.is_empty()) {
                 self.mark_unflushed(slot);

@@ -71,7 +71,7 @@ impl Porter {
                     self.pacer.poll(&self.node, shard, &mut self.exchange.links);
                 }
             }
-            self.exchange.links.flush();
+            self.exchange.flush();
         }
     }
 

@@ -49,15 +49,17 @@ impl Crew {
 
     /// Workers with an index below this take clients. The others still answer peers.
     pub fn active(&self) -> usize {
-        match pawl_disk::trial::WORKERS.get() {
-            0 => self.active.load(Relaxed),
-            fixed => fixed as usize,
-        }
+        self.active.load(Relaxed)
     }
 
     /// Whether the node's other threads would still have a core if this worker never slept.
     pub fn has_core_for(&self, worker: usize) -> bool {
         worker < self.active() && self.active() < self.cores
+    }
+
+    /// Whether writes are worth a thread of their own.
+    pub fn has_spare_core(&self) -> bool {
+        self.cores > 1
     }
 
     /// Stands down the workers that can be spared. Call it regularly, from one thread.

@@ -10,9 +10,7 @@ use std::io;
 use std::sync::Arc;
 use std::sync::mpsc::Sender;
 
-use crate::scribe::Scribe;
 use mio::Poll;
-use parking_lot::Mutex;
 use pawl_core::{Micros, Outcome};
 use pawl_wire::Lane;
 
@@ -22,6 +20,10 @@ use self::vigil::Vigil;
 use crate::clients::{Client, Clients};
 use crate::node::Node;
 use crate::peers::Exchange;
+use crate::scribe::Scribe;
+
+/// A worker whose turn was shorter than this is keeping up, and has time for the scribe's turn too.
+const SHORT_TURN: Micros = 50;
 
 /// What other threads ask of a worker. Each is a connection or an operation, and those are bounded.
 pub(crate) enum Errand {
@@ -40,25 +42,18 @@ pub(crate) struct Worker {
     clients: Clients,
     timesheet: Timesheet,
     vigil: Vigil,
-    scribe: Arc<Mutex<Scribe>>,
-
+    scribe: Arc<Scribe>,
     draining: Option<Sender<()>>,
 }
 
 impl Worker {
-    pub fn new(
-        node: Arc<Node>,
-        index: u16,
-        poll: Poll,
-        scribe: Arc<Mutex<Scribe>>,
-    ) -> io::Result<Worker> {
+    pub fn new(node: Arc<Node>, index: u16, poll: Poll, scribe: Arc<Scribe>) -> io::Result<Worker> {
         Ok(Worker {
             clients: Clients::new(&node, index, poll.registry().try_clone()?),
             exchange: Exchange::new(&node, Lane::Worker(index), poll)?,
             index: index.into(),
             timesheet: Timesheet::default(),
             vigil: Vigil::default(),
-
             draining: None,
             scribe,
             node,
@@ -71,62 +66,45 @@ impl Worker {
             let is_watching =
                 self.vigil.is_watching(began) && self.node.crew.has_core_for(self.index);
             let longest = if is_watching { Some(0) } else { self.clients.longest_wait(began) };
-            self.poll(longest)?;
+            if self.exchange.begin_turn(longest, |event, now| self.clients.on_event(event, now))? {
+                self.run_errands();
+            }
+            let polled = self.exchange.links.now;
             if is_watching {
-                self.vigil.on_poll(began, self.exchange.links.now);
+                self.vigil.on_poll(began, polled);
             }
-            let woke = self.exchange.links.now;
-            self.take_turn()?;
-            let now = self.node.now();
-            let is_idle = is_watching && now - woke < pawl_disk::trial::HOLD.get();
-            if is_idle
-                && pawl_disk::trial::LEND.get() > 0
-                && let Some(mut scribe) = self.scribe.try_lock()
-            {
-                if scribe.take_spare_turn(now)? {
-                    self.vigil.on_events_handled(self.node.now());
-                }
+            let ended = self.take_turn();
+            if is_watching && ended - polled < SHORT_TURN && self.scribe.take_spare_turn(ended)? {
+                self.vigil.on_events_handled(self.node.now());
             }
         }
     }
 
-    fn poll(&mut self, longest: Option<Micros>) -> io::Result<()> {
-        if self.exchange.begin_turn(longest, |event, now| self.clients.on_event(event, now))? {
-            self.run_errands();
-        }
-        Ok(())
-    }
-
-    fn take_turn(&mut self) -> io::Result<()> {
-        let (began, had_events) = (self.exchange.links.now, self.exchange.had_events());
-        let has_read = self.clients.receive(&mut self.exchange);
-        self.exchange.deliver();
-        let clients_heard = self.node.now();
-        if has_read && pawl_disk::trial::REPOLL.get() == 1 {
-            self.poll(Some(0))?;
-        }
+    /// Returns when it ended.
+    fn take_turn(&mut self) -> Micros {
         self.exchange.receive();
+        let peers_heard = self.node.now();
+        self.clients.receive(&mut self.exchange);
         while self.clients.complete(&mut self.exchange) {}
         self.clients.follow_up(&mut self.exchange);
-        // Peers first: other nodes' clients are waiting for them, with a hop still to go.
+        let clients_heard = self.node.now();
+        // Other nodes' readers first, since they have a hop still to go. Then this node's clients.
         self.exchange.links.flush_urgent();
-        self.node.shards.log.begin_flush();
-
         let peers_told = self.node.now();
         self.clients.flush(self.exchange.links.now);
         let clients_told = self.node.now();
-        self.exchange.links.flush();
+        self.exchange.flush();
 
-        if had_events || has_read || self.clients.has_work() {
-            let now = self.node.now();
+        let now = self.node.now();
+        if self.exchange.had_events() || self.clients.has_work() {
             self.vigil.on_events_handled(now);
-            let for_clients = (clients_heard - began) + (clients_told - peers_told);
+            let for_clients = (clients_heard - peers_heard) + (clients_told - peers_told);
             self.timesheet.record(for_clients, now, &self.node.crew);
         }
         if self.draining.is_some() && self.clients.are_idle() {
             self.draining = None;
         }
-        Ok(())
+        now
     }
 
     fn run_errands(&mut self) {

@@ -7,6 +7,8 @@
 
 use pawl_core::Micros;
 
+/// How long after its last event a worker keeps polling.
+const WATCH: Micros = 50;
 /// A poll that finds nothing and takes this long was preempted.
 const PREEMPTED: Micros = 100;
 /// Losing more than this to preemption within one period means that the core is shared.
@@ -26,7 +28,7 @@ pub(super) struct Vigil {
 
 impl Vigil {
     pub fn is_watching(&self, now: Micros) -> bool {
-        now < self.last_event_at + pawl_disk::trial::SPIN.get() && now >= self.rests_until
+        now < self.last_event_at + WATCH && now >= self.rests_until
     }
 
     pub fn on_events_handled(&mut self, now: Micros) {

@@ -155,7 +155,7 @@ fn a_peer_of_a_later_format_is_refused_with_both_numbers() {
 #[test]
 fn a_peer_of_the_first_release_is_refused_with_both_numbers() {
     let complaint =
-        "it speaks no peer format above 3, and this build and its manifest need at least 7";
+        "it speaks no peer format above 3, and this build and its manifest need at least 8";
     assert_greeting_is_refused(&[3], complaint);
 }
 

@@ -17,6 +17,18 @@ use crate::proxy::Proxy;
 use crate::support::*;
 
 #[test]
+fn a_reader_may_not_write_even_what_is_in_force() {
+    let cluster = launch_secure();
+    let Clients { library, .. } = &mut Clients::new(&cluster, "writer");
+    assert_eq!(library.wait(library.rotate("key", 5, "v")), Ok(()));
+
+    let Clients { library, local, .. } = &mut Clients::new(&cluster, "reader");
+    assert_eq!(library.wait(library.rotate("key", 5, "v")), Err(Error::Forbidden));
+    assert_eq!(library.wait(library.rotate("key", 4, "x")), Err(Error::Forbidden));
+    assert_eq!(ask(local, "PAWL.SET key 5 v"), "NOPERM");
+}
+
+#[test]
 fn a_frozen_node_costs_no_read_and_no_versioned_write() {
     let cluster = launch_secure();
     Clients::new(&cluster, "writer").work_through(|carry_on| {

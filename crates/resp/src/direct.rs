@@ -133,7 +133,8 @@ impl Direct {
                 let replicas = server.replicas().expect("only a node welcomes a direct client");
                 let mut peeked =
                     login.covers(&key).then(|| replicas.peek(shard, &key, wants_value));
-                if let Some(Some(Peeked { reading, is_settling, .. })) = &mut peeked {
+                if let Some(Some(Peeked { reading, is_settling, is_read_only, .. })) = &mut peeked {
+                    *is_read_only = !login.may_write();
                     *is_settling &= has_room;
                     if *is_settling {
                         let ticket = self.calls.insert((id, Pending::FollowUp)) as u32;

@@ -36,9 +36,9 @@ pub(super) struct Latencies {
 enum Seat {
     /// It is not serving, and is avoided until this time.
     Refusing(Micros),
-    /// It stored a record and had room for more, when its link had failed this many times.
+    /// It stored a record, when its link had failed this many times.
     Ready(u32),
-    /// It may not take a record, so a write should ask first.
+    /// It has refused a request, so a write should ask first.
     Doubtful,
 }
 
@@ -52,6 +52,8 @@ struct Peer {
     /// Its link has failed since its last reply.
     is_cut_off: bool,
     link_failures: u32,
+    /// By its last store reply, for any shard.
+    is_at_quota: bool,
     silent: bool,
 }
 
@@ -115,13 +117,20 @@ impl Latencies {
         self.set_seat(shard, node, Seat::Refusing(now.saturating_add(REFUSAL_MEMORY)));
     }
 
-    pub fn on_store_reply(&mut self, shard: ShardId, node: NodeId, takes_more: bool) {
+    pub fn on_store_reply(&mut self, shard: ShardId, node: NodeId, has_stored: bool) {
         let link_failures = self.peers[usize::from(node)].link_failures;
         self.set_seat(
             shard,
             node,
-            if takes_more { Seat::Ready(link_failures) } else { Seat::Doubtful },
+            if has_stored { Seat::Ready(link_failures) } else { Seat::Doubtful },
         );
+    }
+
+    /// The slowest member's store replies all come after their writes have ended, and must count too.
+    pub fn on_quota(&mut self, node: NodeId, is_at_quota: bool) {
+        if let Some(peer) = self.peers.get_mut(usize::from(node)) {
+            peer.is_at_quota = is_at_quota;
+        }
     }
 
     pub fn on_silent(&mut self, node: NodeId) {
@@ -212,6 +221,7 @@ impl Latencies {
     pub fn is_ready(&self, shard: ShardId, node: NodeId, within: Micros, now: Micros) -> bool {
         let peer = &self.peers[usize::from(node)];
         matches!(self.seat(shard, node), Some(Seat::Ready(then)) if then == peer.link_failures)
+            && !peer.is_at_quota
             && now.abs_diff(peer.heard_at) < within
             && !self.is_absent(shard, node, now)
     }

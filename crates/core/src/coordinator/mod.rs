@@ -153,6 +153,10 @@ impl Coordinator {
         out: &mut dyn Outbox,
     ) {
         self.shared.latencies.on_reply(from, round, now);
+        if let Ok((_, Answer::Stored { at_quota, .. })) = reply {
+            self.shared.latencies.on_quota(from, at_quota);
+        }
+
         let slot = self.shared.unique.label(round) as usize;
         let Some(task) = self.tasks.get_mut(slot).filter(|task| task.work.awaits(round)) else {
             return;
@@ -162,8 +166,8 @@ impl Coordinator {
             return;
         }
         match reply {
-            Ok((_, Answer::Stored { at_quota, .. })) => {
-                self.shared.latencies.on_store_reply(task.shard, from, !at_quota)
+            Ok((_, Answer::Stored { .. })) => {
+                self.shared.latencies.on_store_reply(task.shard, from, true)
             }
             Err(Refusal::Backlogged | Refusal::Outdated) => {
                 self.shared.latencies.on_store_reply(task.shard, from, false)

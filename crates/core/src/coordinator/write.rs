@@ -20,6 +20,7 @@ const NOTARY_READY_FOR: Micros = 1_000_000;
 const HIGHEST_CLOCK: Micros = 1 << 62;
 
 #[derive(Clone, Hash)]
+#[expect(clippy::large_enum_variant, reason = "every write that succeeds becomes the larger")]
 pub(super) enum Write {
     Querying(Query),
     /// The record is the client's own, or the one that stands in its way.

@@ -56,4 +56,6 @@ pub struct Peeked {
     pub reading: Reading,
     /// The replica has exposed a record that it does not know to be complete, and will follow up.
     pub is_settling: bool,
+    /// The client's user may not write, so its writes must go to a node to be refused.
+    pub is_read_only: bool,
 }

@@ -25,6 +25,8 @@ pub(super) struct Task {
     pub started: Micros,
     longest_wait: Micros,
     operation: Operation,
+    /// A node has said that the client's user may not write.
+    is_read_only: bool,
     peek: Option<Peek>,
     relay: Option<Box<Relay>>,
 }
@@ -43,10 +45,21 @@ impl Task {
         };
         let (id, shard, tickets, started) =
             (context.id, context.shard, [ticket].into(), context.now);
-        Task { id, shard, tickets, started, longest_wait, operation, peek, relay: None }
+        Task {
+            id,
+            shard,
+            tickets,
+            started,
+            longest_wait,
+            operation,
+            is_read_only: false,
+            peek,
+            relay: None,
+        }
     }
 
     pub fn on_reply(&mut self, from: NodeId, reply: CallReply, context: &mut Context) {
+        self.is_read_only |= matches!(&reply, CallReply::Peeked(Some(it)) if it.is_read_only);
         match (reply, &mut self.peek, &mut self.relay) {
             (CallReply::Peeked(peeked), Some(peek), _) => peek.on_reply(from, peeked, context),
             (CallReply::FollowUp(peeked), Some(peek), _) => {
@@ -102,6 +115,7 @@ impl Task {
                 // could do so later, once a reset or a salvage had put the version back.
                 if let Verdict::Current(Some(record)) = peek.readings.verdict(context.membership)
                     && (1..=record.tag().version).contains(&version)
+                    && !self.is_read_only
                 {
                     return Some(Outcome::of_blocked_write(version, value.as_deref(), record));
                 }

@@ -217,7 +217,7 @@ impl Serving {
         let is_settling = exposed.highest() > Tag::of(settled.as_ref()) && !lacks_value;
         let settled = settled.filter(|it| wants_value || it.size_bytes() <= SMALL_RECORD_BYTES);
         let reading = Reading { exposed, settled, unsettled: None, lacks_value };
-        Peeked { epoch: self.epoch, membership, reading, is_settling }
+        Peeked { epoch: self.epoch, membership, reading, is_settling, is_read_only: false }
     }
 
     fn query(&self, key: &[u8], version: u64, size_bytes: usize, me: Me) -> Answer {

@@ -148,6 +148,33 @@ fn a_write_queries_replicas_that_have_been_quiet_or_have_refused_a_store() {
     assert_eq!(rig.waiting(), [0, 1, 2, 3, 4]);
 }
 
+/// Replicas 0 and 4 are full. 4 has the slowest disk, so its store reply comes after the write ends.
+#[test]
+fn a_full_replica_is_queried_even_if_its_store_replies_always_come_late() {
+    let mut rig = second_write();
+    let full = Answer::Stored { incarnation: 1, at_quota: true };
+    let mut written = 0;
+    for _ in 0..1000 {
+        for node in rig.waiting() {
+            if rig.asked.iter().any(|it| it.0 == node && matches!(it.2, Request::Query { .. })) {
+                rig.answer(&[node], &unwritten(node == 0 || node == 4));
+            }
+        }
+        if rig.outcome() == Some(Outcome::Failed(Failure::OutOfMemory)) {
+            break;
+        }
+        rig.answer(&[0], &full);
+        rig.answer(&[1, 2, 3], &STORED);
+        rig.answer(&[0, 1, 3, 2], &Answer::Confirmed);
+        assert!(rig.outcome().unwrap().is_success());
+        rig.answer(&[4], &full);
+        written += 1;
+        rig.now += MILLISECOND;
+        rig.submit(write());
+    }
+    assert!(written < 5, "{written} writes got past two full replicas");
+}
+
 #[test]
 fn only_so_many_abandoned_writes_are_finished_at_once() {
     let mut rig = Rig::new(0);

@@ -208,3 +208,13 @@ fn a_write_that_every_copy_found_stale_is_stale_whatever_the_floor() {
     rig.end(0, Outcome::Stale { version: 6 });
     assert_eq!(rig.outcomes(), [Outcome::Stale { version: 6 }]);
 }
+
+#[test]
+fn one_replica_alone_does_not_answer_a_write() {
+    let (mut rig, value) = (Rig::new(), record(5).value().map(Box::from));
+    rig.submit(Operation::Write { key: Key::new(b"key"), version: 5, value });
+    rig.show(0, settled(5));
+    assert_eq!(rig.outcomes(), []);
+    rig.show_all(&settled(6));
+    assert_eq!(rig.outcomes(), [Outcome::Stale { version: 6 }]);
+}

@@ -36,7 +36,13 @@ fn revoke(client: &mut Client, operator: &mut OperatorFolder) {
 }
 
 fn peeked(is_settling: bool) -> Peeked {
-    Peeked { epoch: 1, membership: 0, reading: Reading::default(), is_settling }
+    Peeked {
+        epoch: 1,
+        membership: 0,
+        reading: Reading::default(),
+        is_settling,
+        is_read_only: false,
+    }
 }
 
 fn call(key: &str, ask: impl FnOnce(Key) -> Ask) -> Call {

@@ -90,16 +90,15 @@ impl Oracle {
             let mut attempts = self.resets.iter().flat_map(|resets| &resets.attempts);
             ticket < request && attempts.any(|attempt| attempt.request == ticket)
         };
-        let ops =
-            self.requests.iter().enumerate().filter(|it| !is_earlier_reset(it.0)).map(|it| it.1.op);
-        let writes = Vec::from_iter(ops.filter(|op| (op.key, op.kind) == (key, Kind::Write)));
-        for write in writes.iter().filter(|it| it.invoked_ns > sent_at && it.outcome == Outcome::Ok)
-        {
+        let writes = self.requests.iter().enumerate().map(|(ticket, request)| (ticket, request.op));
+        let writes = writes.filter(|(_, op)| (op.key, op.kind) == (key, Kind::Write));
+        let (earlier, later): (Vec<_>, Vec<_>) =
+            writes.partition(|&(ticket, op)| op.invoked_ns <= sent_at || is_earlier_reset(ticket));
+        for (_, write) in later.iter().filter(|(_, op)| op.outcome == Outcome::Ok) {
             // A write that is sent again is acknowledged without changing anything.
-            let is_repeat = writes.iter().any(|earlier| {
-                earlier.invoked_ns <= sent_at
-                    && (earlier.version, earlier.value) == (write.version, write.value)
-            });
+            let is_repeat = earlier
+                .iter()
+                .any(|(_, op)| (op.version, op.value) == (write.version, write.value));
             assert!(is_repeat && write.version > 0, "reset {request} replaced the later {write}");
         }
     }

@@ -1,5 +1,8 @@
 # Threads, batching and sleep
 
+The loops have since been renamed: the *scribe* is the write loop, the *porters* are the recovery loops, and the *keeper* is the status loop.
+[Less work for each request](less-work.md) carries on from here.
+
 ## The problem
 
 The first version ran one worker on each core, and each did everything. At the customer's load it took 103 µs of CPU for a

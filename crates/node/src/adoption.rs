@@ -7,7 +7,7 @@ use std::time::Duration;
 use pawl_core::Replica;
 
 use crate::layout::check_format;
-use crate::node::Node;
+use crate::state::Node;
 
 const SAVE_RETRY: Duration = Duration::from_secs(1);
 
@@ -22,7 +22,7 @@ pub(crate) fn finish_each(node: &Node, adopted: &Receiver<Vec<Replica>>) -> anyh
                 Ok(()) => {
                     saved_serial = layout.serial();
                     node.shards.start_new_replicas(saved_serial);
-                    node.keeper.wake();
+                    node.status_loop.wake();
                 }
                 Err(error) if !is_failing => {
                     tracing::warn!(%error, "cannot save the manifest; new replicas wait for that")

@@ -6,10 +6,14 @@ use std::{fs, thread};
 use pawl_trust::NodeFolder;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
+use crate::peers::MOST_HANDSHAKES;
+
+/// For the log, the listeners, the event loops and HTTP.
+const OTHER_FILES: usize = 128;
 /// On a crowded host, the node with the hottest keys may use this many, whatever its share.
 const CORES_TO_BORROW: usize = 4;
 /// Enough to keep the log's one writer busy.
-const MOST_PORTERS: usize = 3;
+const MOST_RECOVERY_LOOPS: usize = 3;
 
 pub(crate) struct Cores {
     /// Nodes that were planned on one host divide its cores among themselves, unless this one has
@@ -29,11 +33,11 @@ impl Cores {
         }
     }
 
-    pub fn porters(&self) -> usize {
-        self.allowed.min(MOST_PORTERS)
+    pub fn recovery_loops(&self) -> usize {
+        self.allowed.min(MOST_RECOVERY_LOOPS)
     }
 
-    /// The scribe and the log's writer need a core between them.
+    /// The write loop and the log's writer need a core between them.
     pub fn workers(&self) -> usize {
         (self.share.max(CORES_TO_BORROW).min(self.allowed) - 1).max(1)
     }
@@ -52,7 +56,10 @@ pub(crate) fn room_for_clients(folder: &NodeFolder, workers: usize) -> usize {
         tracing::warn!(%error, "cannot raise the open-file limit");
     }
     let limit = getrlimit(Resource::Nofile).current.map_or(usize::MAX, |limit| limit as usize);
-    let reserved = 384 + 2 * folder.addresses.len() * (workers + MOST_PORTERS + 2);
+    // A handshake under way holds two descriptors of its socket.
+    let reserved = OTHER_FILES
+        + MOST_HANDSHAKES * 2
+        + 2 * folder.addresses.len() * (workers + MOST_RECOVERY_LOOPS + 2);
     limit.saturating_sub(reserved).max(limit / 2)
 }
 

@@ -18,13 +18,12 @@ use signal_hook::iterator::Signals;
 use socket2::{Domain, Socket, Type};
 
 use crate::capacity::{Cores, room_for_clients};
-use crate::keeper::Keeper;
 use crate::layout::check_format;
-use crate::mailbox::{Mailbox, Tray};
-use crate::node::Node;
-use crate::porter::Porter;
-use crate::scribe::Scribe;
-use crate::worker::{Crew, Errand, Worker};
+use crate::recovery_loop::RecoveryLoop;
+use crate::state::{Mailbox, Node, WorkQueue, WorkerCount, WorkerMail};
+use crate::status_loop::StatusLoop;
+use crate::worker::Worker;
+use crate::write_loop::WriteLoop;
 use crate::{adoption, clients, http, peers};
 
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(2);
@@ -68,37 +67,38 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
     let http_listener = listen(folder.listen.http)?;
     let cores = Cores::of(&folder);
     let workers = args.workers.map_or(cores.workers(), |workers| workers.get().into());
-    let crew = Crew::new(cores.share, args.min_workers.get(), workers);
+    let worker_count = WorkerCount::new(cores.share, args.min_workers.get(), workers);
     let max_clients =
         args.max_clients.unwrap_or(usize::MAX).min(room_for_clients(&folder, workers));
 
     let polls = new_polls(workers)?;
-    let trays = polls.iter().map(Tray::new).collect::<io::Result<_>>()?;
-    let (scribe_poll, keeper_poll) = (Poll::new()?, Poll::new()?);
-    let (scribe, keeper) = (Tray::new(&scribe_poll)?, Mailbox::new(&keeper_poll)?);
-    let porter_polls = new_polls(cores.porters())?;
-    let porters = porter_polls.iter().map(Mailbox::new).collect::<io::Result<_>>()?;
+    let queues = polls.iter().map(WorkQueue::new).collect::<io::Result<_>>()?;
+    let (write_poll, status_poll) = (Poll::new()?, Poll::new()?);
+    let (write_loop, status_loop) = (WorkQueue::new(&write_poll)?, Mailbox::new(&status_poll)?);
+    let recovery_polls = new_polls(cores.recovery_loops())?;
+    let recovery_loops = recovery_polls.iter().map(Mailbox::new).collect::<io::Result<_>>()?;
     let (stop, stopped) = mpsc::sync_channel(1);
-    let (node, adopted) = Node::new(folder, trays, crew, scribe, keeper, porters, stop);
+    let (node, adopted) =
+        Node::new(folder, queues, worker_count, write_loop, status_loop, recovery_loops, stop);
     let node = Arc::new(node);
     let (id, clients, replicas) = (node.id, node.folder.listen.client, node.shards.on_disk().len());
     let notaries = node.shards.held().len() - replicas;
     tracing::info!(node = id, replicas, notaries, workers, max_clients, %clients, "starting");
 
-    let scribe = Arc::new(Scribe::new(Arc::clone(&node), scribe_poll)?);
+    let write_loop = Arc::new(WriteLoop::new(Arc::clone(&node), write_poll)?);
     for (index, poll) in (0..).zip(polls) {
-        let scribe = Arc::clone(&scribe);
-        spawn(&node, "worker", move |node| Worker::new(node, index, poll, scribe)?.run())?;
+        let write_loop = Arc::clone(&write_loop);
+        spawn(&node, "worker", move |node| Worker::new(node, index, poll, write_loop)?.run())?;
     }
-    for (index, poll) in (0..).zip(porter_polls) {
-        spawn(&node, "porter", move |node| Porter::new(node, index, poll)?.run())?;
+    for (index, poll) in (0..).zip(recovery_polls) {
+        spawn(&node, "recovery", move |node| RecoveryLoop::new(node, index, poll)?.run())?;
     }
-    spawn(&node, "scribe", move |_| scribe.run())?;
+    spawn(&node, "writes", move |_| write_loop.run())?;
     let quota_bytes = args.max_memory.map_or(u64::MAX, |mib| mib.saturating_mul(1 << 20));
-    spawn(&node, "keeper", move |node| Keeper::new(node, keeper_poll, quota_bytes)?.run())?;
-    spawn(&node, "peer-door", move |node| peers::accept(&node, &peer_listener))?;
-    spawn(&node, "client-door", move |node| {
-        clients::Door::new(node, client_listener, max_clients)?.run()
+    spawn(&node, "status", move |node| StatusLoop::new(node, status_poll, quota_bytes)?.run())?;
+    spawn(&node, "peer-listener", move |node| peers::accept(&node, &peer_listener))?;
+    spawn(&node, "client-listener", move |node| {
+        clients::Listener::new(node, client_listener, max_clients)?.run()
     })?;
     spawn(&node, "http", move |node| http::serve(node, http_listener))?;
     spawn(&node, "loader", move |node| {
@@ -158,7 +158,7 @@ fn load(node: &Arc<Node>, state: Folder) -> anyhow::Result<Compactor> {
     for shard in shards.on_disk() {
         shards.with_original(shard, Replica::finish_loading);
     }
-    node.keeper.wake();
+    node.status_loop.wake();
     Ok(compactor)
 }
 
@@ -167,7 +167,7 @@ fn drain(node: &Node) {
     tracing::info!("stopping");
     node.is_stopping.store(true, SeqCst);
     let (busy, idle) = mpsc::channel();
-    node.workers.iter().for_each(|worker| worker.post([Errand::Drain(busy.clone())]));
+    node.workers.iter().for_each(|worker| worker.post([WorkerMail::Drain(busy.clone())]));
     drop(busy);
     let is_drained = idle.recv_timeout(DRAIN_TIMEOUT) == Err(mpsc::RecvTimeoutError::Disconnected);
     let is_flushed = node.shards.log.0.get().is_none_or(|log| log.flush(DRAIN_TIMEOUT));

@@ -102,7 +102,7 @@ impl Caller {
                 let hello = Hello {
                     manifest_serial: roster.manifest.serial,
                     incarnation: 0,
-                    lane: Lane::Keeper,
+                    lane: Lane::Status,
                     access: folder.as_ref().map(|folder| folder.access.signed().clone()),
                 };
                 let (channel, theirs) = Channel::dial(roster, self.node, &hello)?;

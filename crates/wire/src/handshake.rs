@@ -33,14 +33,14 @@ pub struct Hello {
 /// write or a bulk transfer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Lane {
-    /// Reads.
+    /// Reads, and the writes of a node that has only one core.
     Worker(u16),
-    /// Writes.
-    Scribe,
+
+    Writes,
     /// Status and the operator's orders.
-    Keeper,
+    Status,
     /// Recovery and catch-up.
-    Porter(u16),
+    Recovery(u16),
 }
 
 #[derive(Debug, thiserror::Error)]

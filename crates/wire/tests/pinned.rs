@@ -53,8 +53,8 @@ fn name(frame: &Frame) -> &'static str {
 // Neighbouring fields of one type have different values throughout, so that a swap shows.
 
 fn hellos() -> [Hello; 4] {
-    [Lane::Worker(3), Lane::Scribe, Lane::Keeper, Lane::Porter(4)].map(|lane| {
-        let access = (lane == Lane::Keeper).then(access);
+    [Lane::Worker(3), Lane::Writes, Lane::Status, Lane::Recovery(4)].map(|lane| {
+        let access = (lane == Lane::Status).then(access);
         Hello { manifest_serial: 1, incarnation: 2, lane, access }
     })
 }

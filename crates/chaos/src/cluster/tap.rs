@@ -105,7 +105,7 @@ impl Relay {
     /// It claims to have the newest manifest, so the node speaks only when it is asked.
     fn dial(&self) -> Result<(Channel, Hello), pawl_wire::Error> {
         let hello =
-            Hello { manifest_serial: u64::MAX, incarnation: 0, lane: Lane::Keeper, access: None };
+            Hello { manifest_serial: u64::MAX, incarnation: 0, lane: Lane::Status, access: None };
         Channel::dial(&self.as_operator, self.node, &hello)
     }
 

@@ -2,7 +2,7 @@
 
 use pawl_core::{Key, Micros, Peeked, ShardId, Tag};
 
-use crate::shards::Shards;
+use crate::state::Shards;
 
 /// By then the client has asked a node to coordinate its read, which will finish the write.
 const LONGEST_WAIT: Micros = 50_000;

@@ -1,12 +1,9 @@
 //! One worker's clients.
 
 mod buffers;
-mod client;
-mod door;
 mod follow_ups;
-mod laggards;
-mod server;
-mod shedder;
+mod listener;
+mod requests;
 
 use std::collections::VecDeque;
 use std::io::ErrorKind;
@@ -20,25 +17,26 @@ use pawl_core::{Micros, Outcome, Ticket};
 use slab::Slab;
 
 use self::buffers::Buffers;
-pub(crate) use self::client::Client;
-pub(crate) use self::door::Door;
-use self::laggards::Laggards;
-use self::server::Desk;
-use crate::node::Node;
+pub(crate) use self::listener::Listener;
+use crate::connection::{Client, SlowClients};
+
+use self::requests::Requests;
 use crate::peers::Exchange;
+use crate::state::Node;
 
 /// The most that one client may send in one turn, so that a pipeline cannot starve the others.
 const READ_BYTES: usize = 16 << 10;
 /// A turn takes on no more than this, so that work under way is finished before more is begun.
-/// Otherwise replies would be late only because this node is busy, and their retries would swamp it.
+/// Otherwise replies would be late only because this node is busy, and their retries would swamp
+/// it.
 const CLIENTS_PER_TURN: usize = 256;
 const OPERATIONS_PER_TURN: u64 = 256;
 
 pub(crate) struct Clients {
     node: Arc<Node>,
-    desk: Desk,
+    requests: Requests,
     all: Slab<Client>,
-    laggards: Laggards,
+    slow_clients: SlowClients,
     worker: usize,
     registry: Registry,
     /// Counts the clients placed anew, to deal them out evenly.
@@ -56,9 +54,9 @@ impl Clients {
     pub fn new(node: &Arc<Node>, worker: u16, registry: Registry) -> Clients {
         Clients {
             node: Arc::clone(node),
-            desk: Desk::new(node, worker),
+            requests: Requests::new(node, worker),
             all: Slab::new(),
-            laggards: Laggards::default(),
+            slow_clients: SlowClients::default(),
             worker: worker.into(),
             registry,
             dealt: 0,
@@ -102,7 +100,8 @@ impl Clients {
         if self.has_work() {
             return Some(0);
         }
-        let deadlines = self.laggards.deadline().into_iter().chain(self.desk.follow_ups.deadline());
+        let deadlines =
+            self.slow_clients.deadline().into_iter().chain(self.requests.follow_ups.deadline());
         Some(deadlines.min()?.saturating_sub(now))
     }
 
@@ -112,10 +111,10 @@ impl Clients {
 
     /// Reads once each of the clients that have waited longest, and starts their requests.
     pub fn receive(&mut self, exchange: &mut Exchange) {
-        self.desk.refresh_access();
-        let enough = self.desk.submitted + OPERATIONS_PER_TURN;
+        self.requests.refresh_access();
+        let enough = self.requests.submitted + OPERATIONS_PER_TURN;
         for _ in 0..CLIENTS_PER_TURN {
-            let next = self.ready.pop_front_if(|_| self.desk.submitted < enough);
+            let next = self.ready.pop_front_if(|_| self.requests.submitted < enough);
             let Some((slot, since)) = next else { break };
             // A client that has left since it was queued may have passed its slot on.
             let Some(client) = self.all.get_mut(slot).filter(|client| client.is_ready) else {
@@ -124,13 +123,14 @@ impl Clients {
             client.is_ready = false;
             self.buffers.lend(&mut client.output);
             if client.can_resume() {
-                let server = &mut self.desk.serve(slot, &mut client.backlog, exchange);
+                let server = &mut self.requests.serve(slot, &mut client.backlog, exchange);
                 client.session.resume(server, &mut client.output);
-            } else if client.can_read(&self.node)
+            } else if client.can_read()
+                && !self.node.is_stopping.load(Relaxed)
                 && let Client { stream: Some(stream), session, output, backlog, .. } = client
             {
                 backlog.on_read(session.unanswered(), since);
-                let server = &mut self.desk.serve(slot, backlog, exchange);
+                let server = &mut self.requests.serve(slot, backlog, exchange);
                 match stream.read(&mut self.scratch, |bytes| session.receive(bytes, server, output))
                 {
                     Ok(()) => {}
@@ -147,19 +147,19 @@ impl Clients {
     /// Hands outcomes to their clients. True if there were any, since they may start more requests.
     pub fn complete(&mut self, exchange: &mut Exchange) -> bool {
         exchange.deliver();
-        self.desk.refresh_access();
+        self.requests.refresh_access();
         let mut outcomes = std::mem::take(&mut self.outcomes);
         exchange.take_outcomes(&mut outcomes);
         let were_any = !outcomes.is_empty();
         if were_any {
-            self.desk.meter().count_reads(exchange.coordinator.take_read_counts());
+            self.requests.meter().count_reads(exchange.coordinator.take_read_counts());
         }
         for (ticket, outcome) in outcomes.drain(..) {
-            let (slot, ticket) = self.desk.finish(ticket, &outcome, exchange.links.now);
+            let (slot, ticket) = self.requests.finish(ticket, &outcome, exchange.links.now);
             let client = &mut self.all[slot];
             self.buffers.lend(&mut client.output);
-            self.desk.shedder.on_outcome(&client.backlog, exchange.links.now);
-            let server = &mut self.desk.serve(slot, &mut client.backlog, exchange);
+            self.requests.shedder.on_outcome(&client.backlog, exchange.links.now);
+            let server = &mut self.requests.serve(slot, &mut client.backlog, exchange);
             client.session.complete(ticket, outcome, server, &mut client.output);
             self.touch(slot);
         }
@@ -169,12 +169,13 @@ impl Clients {
 
     /// Gives a second reply to the peeks whose writes have ended.
     pub fn follow_up(&mut self, exchange: &mut Exchange) {
-        let due = self.desk.follow_ups.take_due(&self.node.shards, self.worker, exchange.links.now);
-        self.desk.refresh_access();
+        let due =
+            self.requests.follow_ups.take_due(&self.node.shards, self.worker, exchange.links.now);
+        self.requests.refresh_access();
         for (callers, peeked) in due {
             for (slot, ticket) in callers {
                 let client = &mut self.all[slot];
-                let server = &self.desk.serve(slot, &mut client.backlog, exchange);
+                let server = &self.requests.serve(slot, &mut client.backlog, exchange);
                 client.session.follow_up(ticket, peeked.clone(), server, &mut client.output);
                 self.touch(slot);
             }
@@ -183,10 +184,13 @@ impl Clients {
 
     /// Sends replies, and decides what comes next for each client that this turn touched.
     pub fn flush(&mut self, now: Micros) {
-        let active = self.node.crew.active();
+        let active = self.node.worker_count.active();
+        let is_stopping = self.node.is_stopping.load(Relaxed);
+        let needs_login = !self.node.folder.manifest.insecure_clients;
         for slot in self.touched.drain(..) {
             let client = &mut self.all[slot];
-            // When the crew changes, a client moves only to a newcomer or from one stood down.
+            // When the number of workers changes, a client moves only to a newcomer or from one
+            // stood down.
             if client.placed_among != active {
                 self.dealt += 1;
                 let (worker, before) =
@@ -199,16 +203,16 @@ impl Clients {
             if is_sent {
                 self.buffers.take_back(&mut client.output);
             }
-            let lag = client.lag(&self.node, is_sent, client.output.len() < unsent, now);
+            let lag = client.lag(needs_login, is_sent, client.output.len() < unsent, now);
             let is_over =
                 client.stream.is_none() || client.is_finished || client.session.should_close();
             let can_leave = is_sent && client.session.is_idle();
             let is_gone = is_over && can_leave;
             let destination = client.moving_to.filter(|_| can_leave);
             let is_staying = !is_gone && destination.is_none();
-            self.laggards.update(slot, &mut client.lag, lag.filter(|_| is_staying));
+            self.slow_clients.update(slot, &mut client.lag, lag.filter(|_| is_staying));
             if !is_staying {
-                self.desk.shedder.forget(&mut client.backlog);
+                self.requests.shedder.forget(&mut client.backlog);
             }
             if is_gone {
                 self.all.remove(slot);
@@ -216,17 +220,19 @@ impl Clients {
             } else if let Some(worker) = destination {
                 let mut client = self.all.remove(slot);
                 client.stream.take_if(|stream| stream.deregister(&self.registry).is_err());
-                client.hand_to(&self.node, worker);
-            } else if !client.is_ready && (client.can_resume() || client.can_read(&self.node)) {
+                self.node.hand_over(client, worker);
+            } else if !client.is_ready
+                && (client.can_resume() || (client.can_read() && !is_stopping))
+            {
                 client.is_ready = true;
                 self.ready.push_back((slot, now));
             }
         }
-        self.desk.send_writes();
-        while let Some(slot) = self.laggards.overdue(now) {
+        self.requests.send_writes();
+        while let Some(slot) = self.slow_clients.overdue(now) {
             tracing::debug!("dropped a client that did not log in, finish a request or read");
             let client = &mut self.all[slot];
-            self.laggards.update(slot, &mut client.lag, None);
+            self.slow_clients.update(slot, &mut client.lag, None);
             (client.stream, client.output) = (None, Vec::new());
             self.touch(slot);
         }

@@ -9,9 +9,7 @@ use pawl_metrics::{Count, Exposition, seconds};
 
 use super::overview::{Notice, Shard, percent_recovered};
 use super::why_not_ready;
-use crate::keeper::View;
-use crate::meter::Meter;
-use crate::node::Node;
+use crate::state::{Meter, Node, View};
 
 pub(super) fn gather(node: &Node, out: &mut Exposition) -> fmt::Result {
     let view = node.view.read().clone();
@@ -136,7 +134,7 @@ fn peers(node: &Node, view: &View, out: &mut Exposition) -> fmt::Result {
     let asked = node.layout().manifest().node_ids().filter(|&peer| view.has_asked(peer));
     out.gauge("pawl_unreachable_peers", "Nodes that this one watches and cannot reach.")?
         .is(asked.filter(|&peer| view.status(peer).is_none()).count())?;
-    let restarts: Vec<_> = node.sightings.lock().restarts().collect();
+    let restarts: Vec<_> = node.peer_restarts.lock().restarts().collect();
     out.counter("pawl_peer_restarts_total", "New incarnations of the peer that this node met.")?
         .by("peer", restarts)?;
     let mut alarms = out.gauge("pawl_alarm", "1 while this node raises the alarm about a node.")?;

@@ -1,7 +1,7 @@
 //! The read-only HTTP port: metrics, probes and the status page.
 //!
-//! Anyone who can reach it may ask, so it reads only what the keeper and the meters have published.
-//! It never takes a replica's lock.
+//! Anyone who can reach it may ask, so it reads only what the status loop and the meters have
+//! published. It never takes a replica's lock.
 
 mod metrics;
 mod overview;
@@ -13,7 +13,7 @@ use pawl_metrics::{Metrics, Page};
 
 use self::overview::Overview;
 use crate::layout::is_newcomer;
-use crate::node::Node;
+use crate::state::Node;
 
 const PAGE: &str = concat!(
     include_str!("page/page.html"),

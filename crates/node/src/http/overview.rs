@@ -8,9 +8,8 @@ use pawl_core::{
 use pawl_wire::Alarm;
 use serde::Serialize;
 
-use crate::keeper::View;
 use crate::layout::Layout;
-use crate::node::Node;
+use crate::state::{Node, View};
 
 #[derive(Serialize)]
 pub(super) struct Overview<'a> {
@@ -60,7 +59,7 @@ pub(super) struct Notice {
 
 impl Overview<'_> {
     pub fn of<'a>(node: &Node, layout: &'a Layout) -> Overview<'a> {
-        // A copy, because the keeper must not wait for a visitor.
+        // A copy, because the status loop must not wait for a visitor.
         let (view, manifest) = (node.view.read().clone(), layout.manifest());
         let is_shown = |&shard: &ShardId| {
             let members = manifest.membership(shard).members();

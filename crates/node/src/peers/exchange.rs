@@ -16,8 +16,7 @@ use pawl_wire::{Frame, Lane};
 use super::links::FIRST_LINK_TOKEN;
 use super::{Links, Route};
 use crate::layout::Layout;
-use crate::mailbox::{MAIL, Mail};
-use crate::node::Node;
+use crate::state::{MAIL, Mail, Node};
 
 /// Far more than a turn serves, so that the queue of an overloaded node forms here and not in the
 /// kernel, where its peers' events would wait behind every client's.
@@ -108,8 +107,8 @@ impl Exchange {
         self.awaited = self.awaited.min(self.node.shards.log.durable() + 1);
     }
 
-    /// Begins an operation that the access list of this serial allowed. It is refused at once if this
-    /// node is cut off from its shard, or if it is a write and that list has been replaced.
+    /// Begins an operation that the access list of this serial allowed. It is refused at once if
+    /// this node is cut off from its shard, or if it is a write and that list has been replaced.
     pub fn submit(
         &mut self,
         ticket: Ticket,
@@ -206,7 +205,8 @@ impl Exchange {
         }
     }
 
-    /// Comes before each frame too, since the frame may rely on a manifest that came by another link.
+    /// Comes before each frame too, since the frame may rely on a manifest that came by another
+    /// link.
     fn follow_manifest(&mut self) {
         if self.node.manifest_serial() > self.layout.serial() {
             self.layout = self.node.adopted_layout();

@@ -11,16 +11,17 @@ use pawl_trust::Identity;
 use pawl_wire::{Frame, Lane};
 use slab::Slab;
 
-use super::{Link, door};
+use super::handshake;
+use crate::connection::Link;
 use crate::layout::Layout;
-use crate::node::Node;
+use crate::state::Node;
 
 /// The tokens below this are left to the event loop's other sockets.
 pub(super) const FIRST_LINK_TOKEN: usize = 1 << 30;
 
 const REDIAL_INTERVAL: Micros = 100_000;
 /// After a partition TCP may take minutes to try again, so a silent link is replaced. If the whole
-/// peer is silent, the keeper's heartbeat ends the link sooner.
+/// peer is silent, the status loop's heartbeat ends the link sooner.
 const LONGEST_SILENCE: Micros = 3_000_000;
 /// How long an unhurried message waits for a packet to share.
 const LONGEST_HOLD: Micros = 5_000;
@@ -132,7 +133,7 @@ impl Links {
         let outgoing = &mut self.outgoing[usize::from(to)];
         if matches!(*outgoing, Outgoing::Closed { redial_at } if self.now >= redial_at)
             && !self.layout.manifest().is_retired(to)
-            && door::dial(&self.node, to, self.lane)
+            && handshake::dial(&self.node, to, self.lane)
         {
             *outgoing = Outgoing::Dialling { output: Vec::new() };
         }

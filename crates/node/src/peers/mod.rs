@@ -1,12 +1,11 @@
 //! Talking to other nodes.
 
-mod door;
 mod exchange;
-mod link;
+mod handshake;
 mod links;
-mod lobby;
+mod pending_handshakes;
 
-pub(crate) use door::accept;
 pub(crate) use exchange::Exchange;
-pub(crate) use link::Link;
+pub(crate) use handshake::accept;
 pub(crate) use links::{Links, Route};
+pub(crate) use pending_handshakes::MOST_HANDSHAKES;

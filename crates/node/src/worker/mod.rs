@@ -3,59 +3,52 @@
 //! Each turn reads all that has arrived and then writes once to each socket. So the busier a worker
 //! is, the more reads share a packet, and none ever waits for a batch to fill.
 
-mod crew;
-mod vigil;
+mod busy_poll;
 
 use std::io;
 use std::sync::Arc;
 use std::sync::mpsc::Sender;
 
 use mio::Poll;
-use pawl_core::{Micros, Outcome};
+use pawl_core::Micros;
 use pawl_wire::Lane;
 
-pub(crate) use self::crew::Crew;
-use self::crew::Timesheet;
-use self::vigil::Vigil;
-use crate::clients::{Client, Clients};
-use crate::node::Node;
+use self::busy_poll::BusyPoll;
+use crate::clients::Clients;
 use crate::peers::Exchange;
-use crate::scribe::Scribe;
+use crate::state::{Node, WorkerLoad, WorkerMail};
+use crate::write_loop::WriteLoop;
 
-/// A worker whose turn was shorter than this is keeping up, and has time for the scribe's turn too.
+/// A worker whose turn was shorter than this is keeping up, and has time for the write loop's turn
+/// too.
 const SHORT_TURN: Micros = 50;
-
-/// What other threads ask of a worker. Each is a connection or an operation, and those are bounded.
-pub(crate) enum Errand {
-    /// From the door, or from another worker.
-    Serve(Box<Client>),
-    /// From the scribe.
-    Written(u32, Outcome),
-    /// Take no more requests, and drop this once those under way have been answered.
-    Drain(Sender<()>),
-}
 
 pub(crate) struct Worker {
     node: Arc<Node>,
     index: usize,
     exchange: Exchange,
     clients: Clients,
-    timesheet: Timesheet,
-    vigil: Vigil,
-    scribe: Arc<Scribe>,
+    load: WorkerLoad,
+    busy_poll: BusyPoll,
+    write_loop: Arc<WriteLoop>,
     draining: Option<Sender<()>>,
 }
 
 impl Worker {
-    pub fn new(node: Arc<Node>, index: u16, poll: Poll, scribe: Arc<Scribe>) -> io::Result<Worker> {
+    pub fn new(
+        node: Arc<Node>,
+        index: u16,
+        poll: Poll,
+        write_loop: Arc<WriteLoop>,
+    ) -> io::Result<Worker> {
         Ok(Worker {
             clients: Clients::new(&node, index, poll.registry().try_clone()?),
             exchange: Exchange::new(&node, Lane::Worker(index), poll)?,
             index: index.into(),
-            timesheet: Timesheet::default(),
-            vigil: Vigil::default(),
+            load: WorkerLoad::default(),
+            busy_poll: BusyPoll::default(),
             draining: None,
-            scribe,
+            write_loop,
             node,
         })
     }
@@ -63,19 +56,22 @@ impl Worker {
     pub fn run(mut self) -> anyhow::Result<()> {
         loop {
             let began = self.node.now();
-            let is_watching =
-                self.vigil.is_watching(began) && self.node.crew.has_core_for(self.index);
-            let longest = if is_watching { Some(0) } else { self.clients.longest_wait(began) };
+            let is_polling =
+                self.busy_poll.is_polling(began) && self.node.worker_count.has_core_for(self.index);
+            let longest = if is_polling { Some(0) } else { self.clients.longest_wait(began) };
             if self.exchange.begin_turn(longest, |event, now| self.clients.on_event(event, now))? {
-                self.run_errands();
+                self.read_mail();
             }
             let polled = self.exchange.links.now;
-            if is_watching {
-                self.vigil.on_poll(began, polled);
+            if is_polling {
+                self.busy_poll.on_poll(began, polled);
             }
             let ended = self.take_turn();
-            if is_watching && ended - polled < SHORT_TURN && self.scribe.take_spare_turn(ended)? {
-                self.vigil.on_events_handled(self.node.now());
+            if is_polling
+                && ended - polled < SHORT_TURN
+                && self.write_loop.take_spare_turn(ended)?
+            {
+                self.busy_poll.on_events_handled(self.node.now());
             }
         }
     }
@@ -97,9 +93,9 @@ impl Worker {
 
         let now = self.node.now();
         if self.exchange.had_events() || self.clients.has_work() {
-            self.vigil.on_events_handled(now);
+            self.busy_poll.on_events_handled(now);
             let for_clients = (clients_heard - peers_heard) + (clients_told - peers_told);
-            self.timesheet.record(for_clients, now, &self.node.crew);
+            self.load.record(for_clients, now, &self.node.worker_count);
         }
         if self.draining.is_some() && self.clients.are_idle() {
             self.draining = None;
@@ -107,12 +103,12 @@ impl Worker {
         now
     }
 
-    fn run_errands(&mut self) {
-        for errand in self.node.workers[self.index].collect() {
-            match errand {
-                Errand::Serve(client) => self.clients.add(*client),
-                Errand::Written(ticket, outcome) => self.clients.on_written(ticket, outcome),
-                Errand::Drain(busy) => self.draining = Some(busy),
+    fn read_mail(&mut self) {
+        for mail in self.node.workers[self.index].collect() {
+            match mail {
+                WorkerMail::Serve(client) => self.clients.add(*client),
+                WorkerMail::Written(ticket, outcome) => self.clients.on_written(ticket, outcome),
+                WorkerMail::Drain(busy) => self.draining = Some(busy),
             }
         }
     }

@@ -1,5 +1,5 @@
-//! Whom this node can reach, as the keeper's heartbeat last found. Every request looks here, so it
-//! takes no lock. A wrong or an old entry can cost a refusal, and nothing more.
+//! Whom this node can reach, as the status loop's heartbeat last found. Every request looks here,
+//! so it takes no lock. A wrong or an old entry can cost a refusal, and nothing more.
 
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 

@@ -11,15 +11,14 @@ use mio::{Events, Interest, Poll, Token};
 use rustls::{Connection, ServerConnection};
 use slab::Slab;
 
-use super::Client;
-use crate::node::Node;
-use crate::stream::Stream;
+use crate::connection::{Client, Stream};
+use crate::state::Node;
 
 const LISTENER: Token = Token(usize::MAX - 1);
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(8);
 const REVIEW_INTERVAL: Duration = Duration::from_millis(500);
 
-pub(crate) struct Door {
+pub(crate) struct Listener {
     node: Arc<Node>,
     listener: TcpListener,
     poll: Poll,
@@ -34,16 +33,16 @@ struct Handshake {
     began: Instant,
 }
 
-impl Door {
+impl Listener {
     pub fn new(
         node: Arc<Node>,
         listener: std::net::TcpListener,
         max_clients: usize,
-    ) -> io::Result<Door> {
+    ) -> io::Result<Listener> {
         listener.set_nonblocking(true)?;
         let (mut listener, poll) = (TcpListener::from_std(listener), Poll::new()?);
         poll.registry().register(&mut listener, LISTENER, Interest::READABLE)?;
-        Ok(Door { node, listener, poll, handshakes: Slab::new(), max_clients, admitted: 0 })
+        Ok(Listener { node, listener, poll, handshakes: Slab::new(), max_clients, admitted: 0 })
     }
 
     pub fn run(mut self) -> anyhow::Result<()> {
@@ -112,9 +111,9 @@ impl Door {
         let stream = Stream::new(socket, tls)?;
         self.node.clients.fetch_add(1, Relaxed);
         self.admitted += 1;
-        let active = self.node.crew.active();
-        Client::new(stream, self.admitted as u64, active)
-            .hand_to(&self.node, self.admitted % active);
+        let active = self.node.worker_count.active();
+        let client = Client::new(stream, self.admitted as u64, active);
+        self.node.hand_over(client, self.admitted % active);
         Ok(())
     }
 }

@@ -5,8 +5,8 @@ use std::collections::{HashMap, VecDeque};
 
 use pawl_core::{Message, Micros, NodeId, Outbox, ShardId};
 
-use crate::node::Node;
 use crate::peers::Links;
+use crate::state::Node;
 
 pub(super) const MAX_PAGES_IN_FLIGHT: usize = 8;
 /// Live writes queue behind whatever recovery has put in the log.

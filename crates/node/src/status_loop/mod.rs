@@ -1,11 +1,9 @@
 //! The event loop that watches the cluster: status, alarms, abandoned writes and the operator's
 //! orders.
 
+mod danger_log;
 mod heartbeat;
-mod sightings;
-mod triage;
-mod view;
-mod watch;
+mod recovery_order;
 mod wrong_passwords;
 
 use std::collections::BTreeSet;
@@ -18,19 +16,15 @@ use pawl_resp::Isolation;
 use pawl_trust::{Identity, Manifest, Signed};
 use pawl_wire::{Alarm, FORMAT_VERSION, Frame, LOST_KEYS_PER_PAGE, Lane, Orders, Status};
 
+use self::danger_log::DangerLog;
 use self::heartbeat::{BEAT, Heartbeat};
-pub(crate) use self::sightings::Sightings;
-pub(crate) use self::triage::Agenda;
-use self::triage::{Case, Need, Triage};
-pub(crate) use self::view::View;
-use self::watch::Watch;
+use self::recovery_order::{Case, Need, RecoveryOrder};
 use self::wrong_passwords::WrongPasswords;
 use crate::layout::is_newcomer;
-use crate::mailbox::{Mail, Mailbox};
-use crate::node::Node;
 use crate::peers::{Exchange, Route};
+use crate::state::{Mail, Mailbox, Node, RecoveryPlan};
 
-/// How often the keeper looks at its replicas and asks its peers how they are.
+/// How often the status loop looks at its replicas and asks its peers how they are.
 const CALM_TICK: Micros = 500_000;
 /// The same, while one of this node's replicas or notaries is not serving, or is copying.
 const URGENT_TICK: Micros = 100_000;
@@ -40,7 +34,7 @@ const SWEEP_INTERVAL: Micros = 1_000_000;
 /// In a larger cluster, a node watches only those that it shares a shard with.
 const MOST_NODES_TO_WATCH_ALL: usize = 128;
 
-pub(crate) struct Keeper {
+pub(crate) struct StatusLoop {
     node: Arc<Node>,
     exchange: Exchange,
     watched: Vec<NodeId>,
@@ -53,8 +47,8 @@ pub(crate) struct Keeper {
     rebuilding: Vec<ShardId>,
     /// Those whose replica or notary serves, and copies for a move.
     copying: Vec<ShardId>,
-    triage: Triage,
-    watch: Watch,
+    recovery_order: RecoveryOrder,
+    danger_log: DangerLog,
     wrong_passwords: WrongPasswords,
     quota_bytes: u64,
     remembered_serial: u64,
@@ -63,11 +57,11 @@ pub(crate) struct Keeper {
     swept_at: Micros,
 }
 
-impl Keeper {
-    pub fn new(node: Arc<Node>, poll: Poll, quota_bytes: u64) -> anyhow::Result<Keeper> {
-        let exchange = Exchange::new(&node, Lane::Keeper, poll)?;
+impl StatusLoop {
+    pub fn new(node: Arc<Node>, poll: Poll, quota_bytes: u64) -> anyhow::Result<StatusLoop> {
+        let exchange = Exchange::new(&node, Lane::Status, poll)?;
         let (watched, heartbeat) = peers_to_watch(&node, exchange.layout.manifest());
-        Ok(Keeper {
+        Ok(StatusLoop {
             watched_serial: exchange.layout.serial(),
             exchange,
             heartbeat,
@@ -75,8 +69,8 @@ impl Keeper {
             published: None,
             rebuilding: node.shards.held(),
             copying: Vec::new(),
-            triage: Triage::default(),
-            watch: Watch::default(),
+            recovery_order: RecoveryOrder::default(),
+            danger_log: DangerLog::default(),
             wrong_passwords: WrongPasswords::default(),
             quota_bytes,
             remembered_serial: node.access_serial(),
@@ -111,7 +105,7 @@ impl Keeper {
             }
             // This turn may have brought a witness or an order.
             if self.is_urgent() {
-                self.node.porters.iter().for_each(Mailbox::wake);
+                self.node.recovery_loops.iter().for_each(Mailbox::wake);
             }
             self.exchange.flush();
         }
@@ -242,7 +236,7 @@ impl Keeper {
         }
         self.heartbeat.on_survey();
         self.review();
-        self.watch.log_changes(&self.node, self.ticked_at);
+        self.danger_log.log_changes(&self.node, self.ticked_at);
         if self.ticked_at >= self.swept_at + SWEEP_INTERVAL {
             self.swept_at = self.ticked_at;
             self.finish_abandoned_writes();
@@ -250,7 +244,7 @@ impl Keeper {
         self.log_wrong_passwords();
 
         self.remember_access();
-        self.node.crew.review(self.ticked_at);
+        self.node.worker_count.review(self.ticked_at);
     }
 
     /// Publishes this node's status, and logs what has changed.
@@ -269,23 +263,23 @@ impl Keeper {
             });
             self.rebuilding.extend((!node.shards.is_serving(shard)).then_some(shard));
         }
-        let agenda = self.agenda();
-        *self.node.agenda.write() = agenda;
+        let recovery_plan = self.recovery_plan();
+        *self.node.recovery_plan.write() = recovery_plan;
         if was_rebuilding && self.rebuilding.is_empty() {
             tracing::info!("every replica and notary is serving");
         }
     }
 
     /// Moves wait while this node has a recovery that can make progress.
-    fn agenda(&mut self) -> Agenda {
+    fn recovery_plan(&mut self) -> RecoveryPlan {
         let settings = &self.exchange.layout.settings;
         let is_filling = |&shard: &ShardId| is_newcomer(settings.membership(shard), self.node.id);
         let (filling, recovering): (Vec<_>, Vec<_>) =
             self.rebuilding.iter().copied().partition(is_filling);
         let cases = self.cases(&recovering);
         let must_wait = cases.iter().any(|case| case.need != Need::Other);
-        Agenda {
-            recoveries: self.triage.agenda(&cases, self.exchange.links.now),
+        RecoveryPlan {
+            recoveries: self.recovery_order.recovery_plan(&cases, self.exchange.links.now),
             moves: if must_wait { Vec::new() } else { [&self.copying[..], &filling].concat() },
         }
     }
@@ -304,7 +298,8 @@ impl Keeper {
     fn status(&self) -> Status {
         let (node, reports) = (&self.node, self.node.shards.reports());
         let cost = reports.iter().map(|report| report.usage).sum::<Usage>().memory_bytes();
-        let mut alarms: Vec<_> = node.sightings.lock().alarms(self.exchange.links.now).collect();
+        let mut alarms: Vec<_> =
+            node.peer_restarts.lock().alarms(self.exchange.links.now).collect();
         if cost >= self.quota_bytes {
             alarms.push(Alarm::AtMemoryQuota(node.id));
         }

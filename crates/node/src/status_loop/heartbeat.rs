@@ -53,7 +53,7 @@ enum State {
     Down,
 }
 
-/// What the keeper is to do at a beat.
+/// What the status loop is to do at a beat.
 #[derive(Debug, Default, PartialEq, Eq)]
 pub(super) struct Beat {
     pub pings: Vec<NodeId>,
@@ -95,7 +95,7 @@ impl Heartbeat {
         self.is_cut_off
     }
 
-    /// The keeper has surveyed every peer, which does as well as a ping.
+    /// The status loop has surveyed every peer, which does as well as a ping.
     pub fn on_survey(&mut self) {
         self.peers.iter_mut().for_each(|peer| _ = peer.ask(self.beats));
     }

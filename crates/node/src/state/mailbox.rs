@@ -2,12 +2,13 @@
 
 use std::io;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst, fence};
+use std::sync::mpsc::Sender;
 
 use mio::{Poll, Token, Waker};
 use parking_lot::Mutex;
-use pawl_core::{NodeId, Position};
+use pawl_core::{NodeId, Operation, Outcome, Position, ShardId};
 
-use crate::peers::Link;
+use crate::connection::{Client, Link};
 
 pub(crate) const MAIL: Token = Token(usize::MAX);
 
@@ -31,15 +32,35 @@ pub(crate) enum Mail {
     CutOff,
 }
 
-/// A mailbox, with a tray for work of the loop's own kind.
-pub(crate) struct Tray<T> {
+/// What other threads ask of a worker. Each is a connection or an operation, and those are bounded.
+pub(crate) enum WorkerMail {
+    /// From the listener, or from another worker.
+    Serve(Box<Client>),
+    /// From the write loop.
+    Written(u32, Outcome),
+    /// Take no more requests, and drop this once those under way have been answered.
+    Drain(Sender<()>),
+}
+
+/// A client's write, on its way from a worker.
+pub(crate) struct Write {
+    pub worker: u16,
+    pub ticket: u32,
+    /// Of the access list that allowed it.
+    pub access_serial: u64,
+    pub shard: ShardId,
+    pub operation: Operation,
+}
+
+/// A mailbox, with a queue for work of the loop's own kind.
+pub(crate) struct WorkQueue<T> {
     pub mailbox: Mailbox,
     work: Mutex<Vec<T>>,
 }
 
-impl<T> Tray<T> {
-    pub fn new(poll: &Poll) -> io::Result<Tray<T>> {
-        Ok(Tray { mailbox: Mailbox::new(poll)?, work: Mutex::default() })
+impl<T> WorkQueue<T> {
+    pub fn new(poll: &Poll) -> io::Result<WorkQueue<T>> {
+        Ok(WorkQueue { mailbox: Mailbox::new(poll)?, work: Mutex::default() })
     }
 
     pub fn post(&self, more: impl IntoIterator<Item = T>) {

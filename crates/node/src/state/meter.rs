@@ -3,7 +3,7 @@
 use pawl_core::{Failure, Micros, Outcome, ReadCounts};
 use pawl_metrics::{Count, Durations};
 
-/// The requests of one worker's clients, with the writes that it handed to the scribe.
+/// The requests of one worker's clients, with the writes that it handed to the write loop.
 #[derive(Default)]
 #[repr(align(128))]
 pub(crate) struct Meter {

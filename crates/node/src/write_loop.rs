@@ -14,12 +14,11 @@ use std::time::Duration;
 
 use mio::Poll;
 use parking_lot::Mutex;
-use pawl_core::{Micros, Operation, Outcome, ShardId, Ticket};
+use pawl_core::{Micros, Outcome, Ticket};
 use pawl_wire::Lane;
 
-use crate::node::Node;
 use crate::peers::Exchange;
-use crate::worker::Errand;
+use crate::state::{Node, WorkerMail, Write};
 
 /// When busy, the thread takes a turn only if none has begun for this long, and is not woken in
 /// between. Its peers then pay nothing to wake it, and several messages share each packet.
@@ -27,22 +26,13 @@ const BEAT: Micros = 300;
 /// It is busy if it handled this many messages for each beat of the last period.
 const MESSAGES_PER_BEAT: u64 = 6;
 const PERIOD: Micros = 20_000;
-/// A turn longer than a beat holds reads up. Workers then leave the loop to its thread for this long.
+/// A turn longer than a beat holds reads up. Workers then leave the loop to its thread for this
+/// long.
 const REST_AFTER_LONG_TURN: Micros = 2_000;
 /// The kernel's default of 50 µs would stretch every beat.
 const TIMER_SLACK_NS: Option<NonZero<u64>> = NonZero::new(5_000);
 
-/// A client's write, on its way from a worker.
-pub(crate) struct Write {
-    pub worker: u16,
-    pub ticket: u32,
-    /// Of the access list that allowed it.
-    pub access_serial: u64,
-    pub shard: ShardId,
-    pub operation: Operation,
-}
-
-pub(crate) struct Scribe(Mutex<Loop>);
+pub(crate) struct WriteLoop(Mutex<Loop>);
 
 struct Loop {
     node: Arc<Node>,
@@ -53,10 +43,10 @@ struct Loop {
     workers_rest_until: Micros,
 }
 
-impl Scribe {
-    pub fn new(node: Arc<Node>, poll: Poll) -> io::Result<Scribe> {
-        Ok(Scribe(Mutex::new(Loop {
-            exchange: Exchange::new(&node, Lane::Scribe, poll)?,
+impl WriteLoop {
+    pub fn new(node: Arc<Node>, poll: Poll) -> io::Result<WriteLoop> {
+        Ok(WriteLoop(Mutex::new(Loop {
+            exchange: Exchange::new(&node, Lane::Writes, poll)?,
             node,
             outcomes: Vec::new(),
             period_began: 0,
@@ -65,7 +55,8 @@ impl Scribe {
         })))
     }
 
-    /// The loop's own thread. Unless the loop is busy, this holds the lock while it waits for events.
+    /// The loop's own thread. Unless the loop is busy, this holds the lock while it waits for
+    /// events.
     pub fn run(&self) -> anyhow::Result<()> {
         rustix::thread::set_current_timer_slack(TIMER_SLACK_NS)?;
         loop {
@@ -97,7 +88,7 @@ impl Scribe {
 impl Loop {
     fn take_turn(&mut self, longest: Option<Micros>) -> io::Result<()> {
         if self.exchange.begin_turn(longest, |_, _| {})? {
-            self.node.scribe.collect().into_iter().for_each(|write| self.begin(write));
+            self.node.write_loop.collect().into_iter().for_each(|write| self.begin(write));
         }
         self.exchange.receive();
         self.return_outcomes();
@@ -124,7 +115,7 @@ impl Loop {
         self.exchange.take_outcomes(&mut self.outcomes);
         for (ticket, outcome) in self.outcomes.drain(..) {
             self.node.workers[(ticket >> 32) as usize]
-                .post([Errand::Written(ticket as u32, outcome)]);
+                .post([WorkerMail::Written(ticket as u32, outcome)]);
         }
     }
 }

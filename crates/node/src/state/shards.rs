@@ -82,8 +82,8 @@ impl Shards {
         dropped
     }
 
-    /// Runs `action` on the replica if this node has had it since its start. Any other begins empty,
-    /// whatever the disk says of that shard.
+    /// Runs `action` on the replica if this node has had it since its start. Any other begins
+    /// empty, whatever the disk says of that shard.
     pub fn with_original(&self, shard: ShardId, action: impl FnOnce(&mut Replica)) {
         self.with(shard, |replica| {
             let awaited_serial = self.slots[usize::from(shard)].awaited_serial.load(Relaxed);

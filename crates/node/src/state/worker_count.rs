@@ -21,7 +21,7 @@ const REVIEW_INTERVAL: Micros = 5_000_000;
 /// A client moves with its next request, so newcomers take about this long to feel their share.
 const SETTLING_TIME: Micros = 150_000;
 
-pub(crate) struct Crew {
+pub(crate) struct WorkerCount {
     cores: usize,
     fewest: usize,
     most: usize,
@@ -34,17 +34,25 @@ pub(crate) struct Crew {
 
 /// One worker's account of its time.
 #[derive(Default)]
-pub(super) struct Timesheet {
+pub(crate) struct WorkerLoad {
     began: Micros,
     load: Micros,
     was_full: bool,
 }
 
-impl Crew {
-    pub fn new(cores: usize, fewest: usize, most: usize) -> Crew {
+impl WorkerCount {
+    pub fn new(cores: usize, fewest: usize, most: usize) -> WorkerCount {
         let (fewest, zero) = (fewest.min(most), || AtomicU64::new(0));
         let active = AtomicUsize::new(fewest);
-        Crew { cores, fewest, most, active, load: zero(), changed_at: zero(), reviewed_at: zero() }
+        WorkerCount {
+            cores,
+            fewest,
+            most,
+            active,
+            load: zero(),
+            changed_at: zero(),
+            reviewed_at: zero(),
+        }
     }
 
     /// Workers with an index below this take clients. The others still answer peers.
@@ -77,8 +85,8 @@ impl Crew {
         }
     }
 
-    /// Grows by half, since a crew that is too small costs latency and one too large only CPU.
-    fn reinforce(&self, now: Micros) {
+    /// Grows by half, since too few workers cost latency and too many only CPU.
+    fn grow(&self, now: Micros) {
         let active = self.active();
         if active < self.most && now >= self.changed_at.load(Relaxed) + SETTLING_TIME {
             self.resize((active + active.div_ceil(2)).min(self.most), now);
@@ -92,18 +100,18 @@ impl Crew {
     }
 }
 
-impl Timesheet {
-    pub fn record(&mut self, load: Micros, now: Micros, crew: &Crew) {
+impl WorkerLoad {
+    pub fn record(&mut self, load: Micros, now: Micros, worker_count: &WorkerCount) {
         self.load += load;
         if now - self.began < PERIOD {
             return;
         }
         let is_full = self.load >= (now - self.began) / 100 * FULL_PERCENT;
         if is_full && self.was_full {
-            crew.reinforce(now);
+            worker_count.grow(now);
         }
-        crew.load.fetch_add(self.load, Relaxed);
-        *self = Timesheet { began: now, load: 0, was_full: is_full };
+        worker_count.load.fetch_add(self.load, Relaxed);
+        *self = WorkerLoad { began: now, load: 0, was_full: is_full };
     }
 }
 
@@ -112,26 +120,26 @@ mod tests {
     use super::*;
 
     /// Shares out `load`, in percent of one worker, for a while.
-    fn work(crew: &Crew, load: u64, seconds: std::ops::Range<u64>) {
-        let mut sheets: Vec<_> = (0..crew.most).map(|_| Timesheet::default()).collect();
+    fn work(worker_count: &WorkerCount, load: u64, seconds: std::ops::Range<u64>) {
+        let mut loads: Vec<_> = (0..worker_count.most).map(|_| WorkerLoad::default()).collect();
         for now in (seconds.start * 1_000_000..seconds.end * 1_000_000).step_by(1_000) {
-            let active = crew.active();
+            let active = worker_count.active();
             let busy = (load * 10 / active as u64).min(1_000);
-            sheets[..active].iter_mut().for_each(|sheet| sheet.record(busy, now, crew));
-            crew.review(now);
+            loads[..active].iter_mut().for_each(|load| load.record(busy, now, worker_count));
+            worker_count.review(now);
         }
     }
 
     #[test]
-    fn the_crew_follows_the_load_up_and_down() {
-        let crew = Crew::new(9, 1, 8);
-        work(&crew, 50, 1..5);
-        assert_eq!(crew.active(), 1);
-        work(&crew, 2_000, 5..6);
-        assert_eq!(crew.active(), 8);
-        work(&crew, 110, 6..40);
-        assert_eq!(crew.active(), 3);
-        work(&crew, 0, 40..60);
-        assert_eq!(crew.active(), 1);
+    fn the_count_follows_the_load_up_and_down() {
+        let worker_count = WorkerCount::new(9, 1, 8);
+        work(&worker_count, 50, 1..5);
+        assert_eq!(worker_count.active(), 1);
+        work(&worker_count, 2_000, 5..6);
+        assert_eq!(worker_count.active(), 8);
+        work(&worker_count, 110, 6..40);
+        assert_eq!(worker_count.active(), 3);
+        work(&worker_count, 0, 40..60);
+        assert_eq!(worker_count.active(), 1);
     }
 }

@@ -56,7 +56,7 @@ impl View {
         self.status(node).is_some_and(|it| it.reports.iter().filter(is_replica).any(is_rebuilding))
     }
 
-    pub(super) fn record(&mut self, node: NodeId, status: Box<Status>, now: Micros) {
+    pub fn record(&mut self, node: NodeId, status: Box<Status>, now: Micros) {
         let before = std::mem::replace(self.heard_mut(node), Heard::Status { status, at: now });
         if matches!(before, Heard::Unreachable) {
             tracing::info!(peer = node, "a peer is reachable");
@@ -64,7 +64,7 @@ impl View {
     }
 
     /// Marks a node unreachable unless it has been heard since `since`.
-    pub(super) fn expire(&mut self, node: NodeId, since: Micros) {
+    pub fn expire(&mut self, node: NodeId, since: Micros) {
         let heard = self.heard_mut(node);
         match heard {
             Heard::Status { at, .. } if *at >= since => return,
@@ -75,7 +75,7 @@ impl View {
     }
 
     /// Forgets the nodes that are no longer asked, whose last word would otherwise stand for ever.
-    pub(super) fn retain(&mut self, is_asked: impl Fn(NodeId) -> bool) {
+    pub fn retain(&mut self, is_asked: impl Fn(NodeId) -> bool) {
         let others = (0..).zip(&mut self.nodes).filter(|(node, _)| !is_asked(*node));
         others.for_each(|(_, heard)| *heard = Heard::Nothing);
     }

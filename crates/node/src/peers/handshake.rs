@@ -12,25 +12,24 @@ use pawl_core::NodeId;
 use pawl_trust::Identity;
 use pawl_wire::{Channel, Error, Hello, Lane};
 
-use super::Link;
-use super::lobby::Lobby;
-use crate::mailbox::Mail;
-use crate::node::Node;
+use super::pending_handshakes::PendingHandshakes;
+use crate::connection::Link;
+use crate::state::{Mail, Node};
 
 /// Accepts peers, the operator and the observer, for ever.
 pub(crate) fn accept(node: &Arc<Node>, listener: &TcpListener) -> anyhow::Result<()> {
-    let lobby = Arc::new(Mutex::new(Lobby::default()));
+    let pending = Arc::new(Mutex::new(PendingHandshakes::default()));
     loop {
         let Ok((socket, from)) = listener.accept() else {
             thread::sleep(Duration::from_millis(50));
             continue;
         };
-        let Some(number) = lobby.lock().enter(&socket, from.ip(), node.now()) else { continue };
-        let (node, inside) = (Arc::clone(node), Arc::clone(&lobby));
+        let Some(number) = pending.lock().enter(&socket, from.ip(), node.now()) else { continue };
+        let (node, inside) = (Arc::clone(node), Arc::clone(&pending));
         let has_begun = spawn(move || {
             let layout = node.layout();
             let opened =
-                Channel::accept(&layout.roster, socket, &node.hello(Lane::Keeper, &layout));
+                Channel::accept(&layout.roster, socket, &node.hello(Lane::Status, &layout));
             inside.lock().leave(number);
             match opened.and_then(|(channel, hello)| admit(&node, channel, hello)) {
                 Ok(link) => node.mailbox(link.lane).post(Mail::Accepted(link)),
@@ -38,7 +37,7 @@ pub(crate) fn accept(node: &Arc<Node>, listener: &TcpListener) -> anyhow::Result
             }
         });
         if !has_begun {
-            lobby.lock().leave(number);
+            pending.lock().leave(number);
         }
     }
 }
@@ -60,9 +59,9 @@ fn admit(node: &Node, channel: Channel, hello: Hello) -> Result<Box<Link>, Error
     if let Some(access) = hello.access.filter(|_| channel.peer != Identity::Observer) {
         node.offer_access(access);
     }
-    let mut lane = Lane::Keeper;
+    let mut lane = Lane::Status;
     if let Identity::Node(peer) = channel.peer {
-        node.sightings.lock().record(peer, hello.incarnation, node.now());
+        node.peer_restarts.lock().record(peer, hello.incarnation, node.now());
         lane = hello.lane;
     }
     Ok(Box::new(Link::new(channel, lane, hello.manifest_serial)?))
@@ -72,7 +71,8 @@ fn spawn(body: impl FnOnce() + Send + 'static) -> bool {
     thread::Builder::new().name("handshake".into()).spawn(body).is_ok()
 }
 
-/// A peer that is down is reported once, by the keeper. One that answers wrongly needs a person.
+/// A peer that is down is reported once, by the status loop. One that answers wrongly needs a
+/// person.
 fn log_failure(address: &dyn std::fmt::Display, error: &Error) {
     match error {
         Error::Io(error) if error.kind() != ErrorKind::InvalidData => {

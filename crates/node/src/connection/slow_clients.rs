@@ -12,20 +12,20 @@ const PATIENCE: Micros = 10_000_000;
 const BUDGET_BYTES: usize = 32 << 20;
 
 #[derive(Default)]
-pub(super) struct Laggards {
+pub(crate) struct SlowClients {
     /// When each last made progress, and its slot.
     queue: BTreeSet<(Micros, usize)>,
     held_bytes: usize,
 }
 
-/// One client's place among the laggards.
+/// One client's place among the slow clients.
 #[derive(Clone, Copy)]
-pub(super) struct Lag {
+pub(crate) struct Lag {
     pub since: Micros,
     pub held_bytes: usize,
 }
 
-impl Laggards {
+impl SlowClients {
     pub fn update(&mut self, slot: usize, lag: &mut Option<Lag>, new: Option<Lag>) {
         if let Some(old) = std::mem::replace(lag, new) {
             self.queue.remove(&(old.since, slot));
@@ -54,15 +54,18 @@ mod tests {
 
     #[test]
     fn the_longest_lagging_goes_when_time_or_memory_runs_out() {
-        let (mut laggards, mut lags) = (Laggards::default(), [None; 2]);
+        let (mut slow_clients, mut lags) = (SlowClients::default(), [None; 2]);
         let lag = |since, held_bytes| Some(Lag { since, held_bytes });
-        laggards.update(0, &mut lags[0], lag(5, BUDGET_BYTES));
-        laggards.update(1, &mut lags[1], lag(3, 0));
-        assert_eq!((laggards.overdue(PATIENCE), laggards.overdue(PATIENCE + 3)), (None, Some(1)));
+        slow_clients.update(0, &mut lags[0], lag(5, BUDGET_BYTES));
+        slow_clients.update(1, &mut lags[1], lag(3, 0));
+        assert_eq!(
+            (slow_clients.overdue(PATIENCE), slow_clients.overdue(PATIENCE + 3)),
+            (None, Some(1))
+        );
 
-        laggards.update(1, &mut lags[1], lag(7, 1));
-        assert_eq!(laggards.overdue(8), Some(0));
-        laggards.update(0, &mut lags[0], None);
-        assert_eq!((laggards.overdue(8), laggards.deadline()), (None, Some(PATIENCE + 7)));
+        slow_clients.update(1, &mut lags[1], lag(7, 1));
+        assert_eq!(slow_clients.overdue(8), Some(0));
+        slow_clients.update(0, &mut lags[0], None);
+        assert_eq!((slow_clients.overdue(8), slow_clients.deadline()), (None, Some(PATIENCE + 7)));
     }
 }

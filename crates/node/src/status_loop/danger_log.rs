@@ -7,14 +7,14 @@ use pawl_core::{
     Epoch, Membership, Micros, NodeId, Report, ShardId, ShardState, Standing, serving_peers,
 };
 
-use crate::node::Node;
+use crate::state::Node;
 
 /// A halt is told once it has lasted this long. Peers' reports are a tick old, and an operator's
 /// command passes through states that look halted, so a shorter one is no news.
 const HALT_GRACE: Micros = 1_000_000;
 
 #[derive(Default)]
-pub(super) struct Watch(BTreeMap<ShardId, History>);
+pub(super) struct DangerLog(BTreeMap<ShardId, History>);
 
 #[derive(Default)]
 struct History {
@@ -42,7 +42,7 @@ enum Cause {
     Restarted,
 }
 
-impl Watch {
+impl DangerLog {
     /// One line for each kind of change, since a rack's worth of shards change together.
     pub fn log_changes(&mut self, node: &Node, now: Micros) {
         let mut changes = BTreeMap::<Condition, Vec<ShardId>>::new();

@@ -1,4 +1,12 @@
-//! What all of a node's threads share.
+//! What all of a node's threads share. It knows nothing of the event loops that use it.
+
+mod mailbox;
+mod meter;
+mod peer_restarts;
+mod reach;
+mod shards;
+mod view;
+mod worker_count;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::SeqCst};
@@ -6,19 +14,20 @@ use std::sync::mpsc::{self, Receiver, Sender, SyncSender};
 use std::time::{Instant, SystemTime};
 
 use parking_lot::{Mutex, RwLock};
-use pawl_core::{Incarnation, Micros, NodeId, Replica};
+use pawl_core::{Incarnation, Micros, NodeId, Replica, ShardId};
 use pawl_metrics::Durations;
 use pawl_trust::{Access, Amendment, Manifest, NodeFolder, Signed, Verified};
 use pawl_wire::{Hello, Lane};
 
-use crate::keeper::{Agenda, Sightings, View};
+pub(crate) use self::mailbox::{MAIL, Mail, Mailbox, WorkQueue, WorkerMail, Write};
+pub(crate) use self::meter::Meter;
+use self::peer_restarts::PeerRestarts;
+use self::reach::Reach;
+pub(crate) use self::shards::Shards;
+pub(crate) use self::view::View;
+pub(crate) use self::worker_count::{WorkerCount, WorkerLoad};
+use crate::connection::Client;
 use crate::layout::Layout;
-use crate::mailbox::{Mailbox, Tray};
-use crate::meter::Meter;
-use crate::reach::Reach;
-use crate::scribe::Write;
-use crate::shards::Shards;
-use crate::worker::{Crew, Errand};
 
 pub(crate) struct Node {
     pub id: NodeId,
@@ -26,15 +35,15 @@ pub(crate) struct Node {
     /// Its manifest and addresses are those of the start. See [`Node::layout`].
     pub folder: NodeFolder,
     pub shards: Arc<Shards>,
-    pub workers: Vec<Tray<Errand>>,
-    pub crew: Crew,
-    pub scribe: Tray<Write>,
-    pub keeper: Mailbox,
-    pub porters: Vec<Mailbox>,
+    pub workers: Vec<WorkQueue<WorkerMail>>,
+    pub worker_count: WorkerCount,
+    pub write_loop: WorkQueue<Write>,
+    pub status_loop: Mailbox,
+    pub recovery_loops: Vec<Mailbox>,
     pub view: RwLock<View>,
     pub reach: Reach,
-    pub agenda: RwLock<Agenda>,
-    pub sightings: Mutex<Sightings>,
+    pub recovery_plan: RwLock<RecoveryPlan>,
+    pub peer_restarts: Mutex<PeerRestarts>,
     /// One for each worker, which alone writes to it.
     pub meters: Vec<Meter>,
     /// Written by the log's thread.
@@ -53,15 +62,24 @@ pub(crate) struct Node {
     started: Instant,
 }
 
+/// The recovery loops' work, as the status loop has chosen it.
+#[derive(Default)]
+pub(crate) struct RecoveryPlan {
+    /// The replicas and notaries to rebuild now, at full speed, the most urgent first.
+    pub recoveries: Vec<ShardId>,
+    /// Those that fill or copy for a move, which are paced.
+    pub moves: Vec<ShardId>,
+}
+
 impl Node {
-    /// Also gives what [`crate::adoption::finish_each`] listens to.
+    /// Also gives a receiver, which hears of each manifest that is adopted.
     pub fn new(
         folder: NodeFolder,
-        workers: Vec<Tray<Errand>>,
-        crew: Crew,
-        scribe: Tray<Write>,
-        keeper: Mailbox,
-        porters: Vec<Mailbox>,
+        workers: Vec<WorkQueue<WorkerMail>>,
+        worker_count: WorkerCount,
+        write_loop: WorkQueue<Write>,
+        status_loop: Mailbox,
+        recovery_loops: Vec<Mailbox>,
         stop: SyncSender<anyhow::Result<()>>,
     ) -> (Node, Receiver<Vec<Replica>>) {
         let layout = Layout::new(Arc::clone(&folder.roster), folder.enclave.digest_key());
@@ -76,14 +94,14 @@ impl Node {
             adopting: Mutex::new(adopted),
             meters: workers.iter().map(|_| Meter::default()).collect(),
             flushes: Durations::default(),
-            crew,
+            worker_count,
             workers,
-            scribe,
-            keeper,
-            porters,
+            write_loop,
+            status_loop,
+            recovery_loops,
             view: RwLock::default(),
-            agenda: RwLock::default(),
-            sightings: Mutex::default(),
+            recovery_plan: RwLock::default(),
+            peer_restarts: Mutex::default(),
             clients: AtomicUsize::new(0),
             is_stopping: AtomicBool::new(false),
             stop,
@@ -106,17 +124,23 @@ impl Node {
     pub fn mailbox(&self, lane: Lane) -> &Mailbox {
         match lane {
             Lane::Worker(index) => &self.workers[usize::from(index) % self.workers.len()].mailbox,
-            Lane::Scribe => &self.scribe.mailbox,
-            Lane::Keeper => &self.keeper,
-            Lane::Porter(index) => &self.porters[usize::from(index) % self.porters.len()],
+            Lane::Writes => &self.write_loop.mailbox,
+            Lane::Status => &self.status_loop,
+            Lane::Recovery(index) => {
+                &self.recovery_loops[usize::from(index) % self.recovery_loops.len()]
+            }
         }
     }
 
+    pub fn hand_over(&self, client: Client, worker: usize) {
+        self.workers[worker].post([WorkerMail::Serve(Box::new(client))]);
+    }
+
     pub fn mailboxes(&self) -> impl Iterator<Item = &Mailbox> {
-        [&self.scribe.mailbox, &self.keeper]
+        [&self.write_loop.mailbox, &self.status_loop]
             .into_iter()
-            .chain(&self.porters)
-            .chain(self.workers.iter().map(|tray| &tray.mailbox))
+            .chain(&self.recovery_loops)
+            .chain(self.workers.iter().map(|queue| &queue.mailbox))
     }
 
     /// `layout` is the one whose keys the handshake uses.

@@ -1,7 +1,8 @@
-//! The event loops that carry state in bulk: recovery, catch-up, moves and the operator's gathering.
+//! The event loops that carry state in bulk: recovery, catch-up, moves and the operator's
+//! gathering.
 //!
 //! Filling an empty node is mostly decrypting and touching new memory, which one core cannot do
-//! within the ten seconds promised. So a few porters divide the shards among themselves.
+//! within the ten seconds promised. So a few recovery loops divide the shards among themselves.
 
 mod pacer;
 
@@ -14,20 +15,21 @@ use pawl_trust::Identity;
 use pawl_wire::{Frame, Lane};
 
 use self::pacer::{MAX_PAGES_IN_FLIGHT, Pacer};
-use crate::node::Node;
 use crate::peers::Exchange;
+use crate::state::Node;
 
-/// How often every member is polled. While one is not serving, the keeper calls far more often.
+/// How often every member is polled. While one is not serving, the status loop calls far more
+/// often.
 const ROUNDS_INTERVAL: Micros = 500_000;
-/// A porter asks for one page of a move in this time, so that the witnesses' locks and this node's
-/// cores are mostly free for clients.
+/// A recovery loop asks for one page of a move in this time, so that the witnesses' locks and this
+/// node's cores are mostly free for clients.
 const MOVE_INTERVAL: Micros = 8_000;
 /// It tries this many shards for that page, since some have one in flight or lack witnesses.
 const MOVES_TRIED: usize = 4;
 /// A move adds nothing to the log while this much is waiting, since live writes queue behind it.
 const MOVE_BACKLOG_BYTES: u64 = 512 << 10;
 
-pub(crate) struct Porter {
+pub(crate) struct RecoveryLoop {
     node: Arc<Node>,
     exchange: Exchange,
     pacer: Pacer,
@@ -35,16 +37,16 @@ pub(crate) struct Porter {
     /// Counts the pages that have come, to give each of the last shards its turn.
     pages: usize,
     rounds_at: Micros,
-    /// When the next page of a move is due, if this porter has any moves.
+    /// When the next page of a move is due, if this recovery loop has any moves.
     move_at: Option<Micros>,
     /// Counts the polls for moves, to give each shard its turn.
     move_polls: usize,
 }
 
-impl Porter {
-    pub fn new(node: Arc<Node>, index: u16, poll: Poll) -> io::Result<Porter> {
-        Ok(Porter {
-            exchange: Exchange::new(&node, Lane::Porter(index), poll)?,
+impl RecoveryLoop {
+    pub fn new(node: Arc<Node>, index: u16, poll: Poll) -> io::Result<RecoveryLoop> {
+        Ok(RecoveryLoop {
+            exchange: Exchange::new(&node, Lane::Recovery(index), poll)?,
             pacer: Pacer::default(),
             index: index.into(),
             pages: 0,
@@ -89,9 +91,9 @@ impl Porter {
         }
     }
 
-    /// A page returns to the porter that asked, so a shard may change hands at any time.
+    /// A page returns to the recovery loop that asked, so a shard may change hands at any time.
     fn share_of(&self, shards: &[ShardId]) -> Vec<ShardId> {
-        shards.iter().skip(self.index).step_by(self.node.porters.len()).copied().collect()
+        shards.iter().skip(self.index).step_by(self.node.recovery_loops.len()).copied().collect()
     }
 
     fn carry_moves(&mut self) {
@@ -99,7 +101,7 @@ impl Porter {
         if self.move_at.is_some_and(|at| now < at) {
             return;
         }
-        let shards = self.share_of(&node.agenda.read().moves);
+        let shards = self.share_of(&node.recovery_plan.read().moves);
         self.move_at = (!shards.is_empty()).then_some(now + MOVE_INTERVAL);
         if node.shards.log.0.get().is_some_and(|log| log.backlog_bytes() > MOVE_BACKLOG_BYTES) {
             return;
@@ -119,7 +121,7 @@ impl Porter {
     /// ones take turns, and end together.
     fn rebuild(&mut self) {
         let node = &self.node;
-        let mut shards = self.share_of(&node.agenda.read().recoveries);
+        let mut shards = self.share_of(&node.recovery_plan.read().recoveries);
         shards.retain(|&shard| !node.shards.is_serving(shard));
         if let count @ 1.. = shards.len()
             && count <= 2 * MAX_PAGES_IN_FLIGHT
@@ -131,7 +133,7 @@ impl Porter {
             self.exchange.await_next_flush();
             self.pacer.poll(node, shard, &mut self.exchange.links);
             if node.shards.is_serving(shard) {
-                node.keeper.wake();
+                node.status_loop.wake();
             }
             if self.pacer.is_full(self.exchange.links.now) {
                 break;

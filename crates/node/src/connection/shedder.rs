@@ -20,7 +20,7 @@ const SLOW: Micros = 500_000;
 const SPELL: Micros = 3_000_000;
 
 #[derive(Default)]
-pub(super) struct Shedder {
+pub(crate) struct Shedder {
     /// How many of the clients were last deep in each period.
     deep_clients: BTreeMap<u64, usize>,
     slow_until: Micros,
@@ -28,7 +28,7 @@ pub(super) struct Shedder {
 
 /// What one client has asked for, as of the last time that its socket was read.
 #[derive(Default)]
-pub(super) struct Backlog {
+pub(crate) struct Backlog {
     came_at: Micros,
     /// Those that were unanswered then, and all that have come of that input since.
     operations: usize,

@@ -13,7 +13,7 @@ const ALARM_DURATION: Micros = 60_000_000;
 const FLAPPING_RESTARTS: usize = 2;
 
 #[derive(Default)]
-pub(crate) struct Sightings(BTreeMap<NodeId, Lives>);
+pub(crate) struct PeerRestarts(BTreeMap<NodeId, Lives>);
 
 #[derive(Default)]
 struct Lives {
@@ -23,7 +23,7 @@ struct Lives {
     restarts: u64,
 }
 
-impl Sightings {
+impl PeerRestarts {
     pub fn record(&mut self, peer: NodeId, incarnation: Incarnation, now: Micros) {
         let lives = self.0.entry(peer).or_default();
         let Some(index) = lives.met.iter().position(|&(met, _)| met == incarnation) else {
@@ -80,11 +80,11 @@ mod tests {
     use super::*;
 
     fn alarms_after(hellos: &[(Incarnation, u64)], at_second: u64) -> Vec<Alarm> {
-        let mut sightings = Sightings::default();
+        let mut peer_restarts = PeerRestarts::default();
         hellos.iter().for_each(|&(incarnation, second)| {
-            sightings.record(3, incarnation, second * 1_000_000)
+            peer_restarts.record(3, incarnation, second * 1_000_000)
         });
-        sightings.alarms(at_second * 1_000_000).collect()
+        peer_restarts.alarms(at_second * 1_000_000).collect()
     }
 
     #[test]

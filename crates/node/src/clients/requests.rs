@@ -1,4 +1,4 @@
-//! The node as a client's session sees it.
+//! The requests that one worker's clients have under way, and the node as their sessions see it.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -13,16 +13,14 @@ use rustix::time::{ClockId, clock_gettime};
 use slab::Slab;
 
 use super::follow_ups::FollowUps;
-use super::shedder::{Backlog, Shedder};
-use crate::meter::Meter;
-use crate::node::Node;
+use crate::connection::{Backlog, Shedder};
 use crate::peers::Exchange;
-use crate::scribe::Write;
+use crate::state::{Meter, Node, Write};
 
-pub(super) struct Desk {
+pub(super) struct Requests {
     node: Arc<Node>,
     worker: u16,
-    /// This turn's, for the scribe.
+    /// This turn's, for the write loop.
     writes: Vec<Write>,
     pending: Slab<Pending>,
     /// Counts operations.
@@ -33,24 +31,24 @@ pub(super) struct Desk {
     access: Arc<Verified<Access>>,
 }
 
-/// The desk, while it serves one client.
+/// What one client's session is given, while it has the worker's attention.
 pub(super) struct Serving<'a> {
-    desk: &'a mut Desk,
+    requests: &'a mut Requests,
     slot: usize,
     backlog: &'a mut Backlog,
     exchange: &'a mut Exchange,
 }
 
-/// An operation under way. Its place in the desk's slab is the coordinator's ticket for it.
+/// An operation under way. Its place in the slab is the coordinator's ticket for it.
 struct Pending {
     slot: usize,
     ticket: u32,
     began: Micros,
 }
 
-impl Desk {
-    pub fn new(node: &Arc<Node>, worker: u16) -> Desk {
-        Desk {
+impl Requests {
+    pub fn new(node: &Arc<Node>, worker: u16) -> Requests {
+        Requests {
             node: Arc::clone(node),
             worker,
             writes: Vec::new(),
@@ -70,7 +68,7 @@ impl Desk {
 
     pub fn send_writes(&mut self) {
         if !self.writes.is_empty() {
-            self.node.scribe.post(self.writes.drain(..));
+            self.node.write_loop.post(self.writes.drain(..));
         }
     }
 
@@ -91,13 +89,13 @@ impl Desk {
         backlog: &'a mut Backlog,
         exchange: &'a mut Exchange,
     ) -> Serving<'a> {
-        Serving { desk: self, slot, backlog, exchange }
+        Serving { requests: self, slot, backlog, exchange }
     }
 }
 
 impl pawl_resp::Replicas for Serving<'_> {
     fn readable_shard(&self) -> ShardId {
-        let (node, view) = (&self.desk.node, self.desk.node.view.read());
+        let (node, view) = (&self.requests.node, self.requests.node.view.read());
         let settings = &self.exchange.layout.settings;
         let is_readable = |&shard: &ShardId| {
             let reports = view.reports(shard, settings);
@@ -110,19 +108,19 @@ impl pawl_resp::Replicas for Serving<'_> {
     }
 
     fn peek(&mut self, shard: ShardId, key: &[u8], wants_value: bool) -> Option<Peeked> {
-        self.desk.meter().peeks.add(1);
+        self.requests.meter().peeks.add(1);
         // Its copy is falling behind, and so may be its list of users.
-        if self.desk.node.reach.is_cut_off_from(shard) {
+        if self.requests.node.reach.is_cut_off_from(shard) {
             return None;
         }
-        let Desk { node, access, .. } = &*self.desk;
+        let Requests { node, access, .. } = &*self.requests;
         // The login was checked before the peek. Since then another thread may have learnt of its
         // revocation, and stored a later write.
         node.shards.peek(shard, key, wants_value).filter(|_| node.access_serial() == access.serial)
     }
 
     fn watch(&mut self, ticket: u32, shard: ShardId, key: Key, tag: Tag) {
-        self.desk.follow_ups.add((self.slot, ticket), shard, key, tag, self.exchange.links.now);
+        self.requests.follow_ups.add((self.slot, ticket), shard, key, tag, self.exchange.links.now);
     }
 }
 
@@ -133,38 +131,40 @@ impl pawl_resp::Server for Serving<'_> {
 
     fn submit(&mut self, ticket: u32, shard: ShardId, operation: Operation) {
         let now = self.exchange.links.now;
-        self.desk.shedder.on_operation(self.backlog, now);
-        self.desk.submitted += 1;
+        self.requests.shedder.on_operation(self.backlog, now);
+        self.requests.submitted += 1;
         let pending = Pending { slot: self.slot, ticket, began: now };
-        let ticket = self.desk.pending.insert(pending) as u32;
-        let (worker, access_serial) = (self.desk.worker, self.desk.access.serial);
-        if matches!(operation, Operation::Write { .. }) && self.desk.node.crew.has_spare_core() {
-            self.desk.writes.push(Write { worker, ticket, access_serial, shard, operation });
+        let ticket = self.requests.pending.insert(pending) as u32;
+        let (worker, access_serial) = (self.requests.worker, self.requests.access.serial);
+        if matches!(operation, Operation::Write { .. })
+            && self.requests.node.worker_count.has_spare_core()
+        {
+            self.requests.writes.push(Write { worker, ticket, access_serial, shard, operation });
         } else {
             self.exchange.submit(ticket.into(), shard, operation, access_serial);
         }
     }
 
     fn shed(&mut self) -> bool {
-        let (shedder, now) = (&mut self.desk.shedder, self.exchange.links.now);
+        let (shedder, now) = (&mut self.requests.shedder, self.exchange.links.now);
         let is_shed = shedder.refuses(self.backlog, now);
         if is_shed {
             shedder.on_operation(self.backlog, now);
-            self.desk.meter().count_outcome(&Outcome::Failed(Failure::Overloaded), 0);
+            self.requests.meter().count_outcome(&Outcome::Failed(Failure::Overloaded), 0);
         }
         is_shed
     }
 
     fn access(&self) -> Option<&Access> {
-        (!self.desk.node.folder.manifest.insecure_clients).then_some(&**self.desk.access)
+        (!self.requests.node.folder.manifest.insecure_clients).then_some(&**self.requests.access)
     }
 
     fn on_wrong_password(&mut self) {
-        self.desk.meter().wrong_passwords.add(1);
+        self.requests.meter().wrong_passwords.add(1);
     }
 
     fn isolation(&self) -> Isolation {
-        self.desk.node.reach.isolation()
+        self.requests.node.reach.isolation()
     }
 
     fn shard_count(&self) -> usize {
@@ -176,7 +176,7 @@ impl pawl_resp::Server for Serving<'_> {
     }
 
     fn facts(&self) -> Vec<(&'static str, String)> {
-        let node = &self.desk.node;
+        let node = &self.requests.node;
         let (replicas, notaries): (Vec<_>, Vec<_>) =
             node.shards.held().iter().partition(|&&shard| node.shards.is_on_disk(shard));
         let serving =
@@ -200,7 +200,7 @@ impl pawl_resp::Topology for Serving<'_> {
     }
 
     fn this_node(&self) -> NodeId {
-        self.desk.node.id
+        self.requests.node.id
     }
 
     fn membership(&self, shard: ShardId) -> &Membership {
@@ -208,12 +208,12 @@ impl pawl_resp::Topology for Serving<'_> {
     }
 
     fn is_live(&self, node: NodeId) -> bool {
-        let Node { id, view, reach, .. } = &*self.desk.node;
+        let Node { id, view, reach, .. } = &*self.requests.node;
         node == *id || (!reach.is_absent(node) && view.read().takes_clients(node))
     }
 
     fn is_rebuilding(&self, node: NodeId) -> bool {
-        self.desk.node.view.read().is_rebuilding(node, &self.exchange.layout.settings)
+        self.requests.node.view.read().is_rebuilding(node, &self.exchange.layout.settings)
     }
 
     fn client_address(&self, node: NodeId) -> (String, u16) {

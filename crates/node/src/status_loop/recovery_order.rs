@@ -8,20 +8,12 @@ use std::hash::{DefaultHasher, Hash, Hasher};
 
 use pawl_core::{Membership, Micros, NodeId, Report, ShardId, Standing, serving_peers};
 
-/// A notary gives way to this node's replicas for no longer, since they may be waiting for the disk.
+/// A notary gives way to this node's replicas for no longer, since they may be waiting for the
+/// disk.
 const NOTARY_PATIENCE: Micros = 3_000_000;
 
-/// The porters' work, as the keeper has chosen it.
 #[derive(Default)]
-pub(crate) struct Agenda {
-    /// The replicas and notaries to rebuild now, at full speed, the most urgent first.
-    pub recoveries: Vec<ShardId>,
-    /// Those that fill or copy for a move, which are paced.
-    pub moves: Vec<ShardId>,
-}
-
-#[derive(Default)]
-pub(super) struct Triage {
+pub(super) struct RecoveryOrder {
     /// Since when some shard has been waiting for this node.
     awaited_since: Option<Micros>,
 }
@@ -43,9 +35,9 @@ pub(super) enum Need {
     Spare,
 }
 
-impl Triage {
+impl RecoveryOrder {
     /// The most urgent first.
-    pub fn agenda(&mut self, cases: &[Case], now: Micros) -> Vec<ShardId> {
+    pub fn recovery_plan(&mut self, cases: &[Case], now: Micros) -> Vec<ShardId> {
         let is_any_awaited = cases.iter().any(|case| case.need == Need::Awaited);
         self.awaited_since = is_any_awaited.then(|| self.awaited_since.unwrap_or(now));
         let gives_way = |case: &Case| {
@@ -199,9 +191,9 @@ mod tests {
             case(2, Other, false),
             case(3, Awaited, false),
         ];
-        let mut triage = Triage::default();
-        assert_eq!(triage.agenda(&cases, 0), [3, 2]);
-        assert_eq!(triage.agenda(&cases, NOTARY_PATIENCE), [3, 2, 1]);
-        assert_eq!(triage.agenda(&cases[..3], NOTARY_PATIENCE), [2, 0, 1]);
+        let mut recovery_order = RecoveryOrder::default();
+        assert_eq!(recovery_order.recovery_plan(&cases, 0), [3, 2]);
+        assert_eq!(recovery_order.recovery_plan(&cases, NOTARY_PATIENCE), [3, 2, 1]);
+        assert_eq!(recovery_order.recovery_plan(&cases[..3], NOTARY_PATIENCE), [2, 0, 1]);
     }
 }

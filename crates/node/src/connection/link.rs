@@ -8,8 +8,8 @@ use pawl_core::Micros;
 use pawl_trust::Identity;
 use pawl_wire::{Channel, Formats, Frame, Lane};
 
+use super::Stream;
 use crate::layout::Layout;
-use crate::stream::Stream;
 
 /// Past this, frames are dropped, as a network might drop them.
 const MAX_UNSENT_BYTES: usize = 16 << 20;
@@ -20,10 +20,10 @@ pub(crate) struct Link {
     pub peer: Identity,
     /// As the peer's hello gave it.
     pub lane: Lane,
-    pub(super) stream: Stream,
-    pub(super) output: Vec<u8>,
+    pub stream: Stream,
+    pub output: Vec<u8>,
     /// Since when the peer has owed a reply and sent nothing.
-    pub(super) owed_since: Option<Micros>,
+    pub owed_since: Option<Micros>,
     format: u32,
     /// The peer has a manifest this new, or will have before it reads what is queued next.
     known_serial: u64,
@@ -51,19 +51,19 @@ impl Link {
     }
 
     /// Whether the handshake would still succeed.
-    pub(super) fn is_allowed_by(&self, layout: &Layout) -> bool {
+    pub fn is_allowed_by(&self, layout: &Layout) -> bool {
         let peer = self.stream.tls().and_then(|tls| layout.roster.peer_tls.identify(tls));
         peer == Some(self.peer) && self.format >= Formats::under(layout.manifest()).oldest
     }
 
-    /// The manifest waits for a frame to travel with. Otherwise every step of a move would wake both
-    /// ends of every link in the cluster at once.
-    pub(super) fn follow(&mut self, layout: &Arc<Layout>) {
+    /// The manifest waits for a frame to travel with. Otherwise every step of a move would wake
+    /// both ends of every link in the cluster at once.
+    pub fn follow(&mut self, layout: &Arc<Layout>) {
         self.unannounced = Some(Arc::clone(layout));
     }
 
     /// Queues the manifest if the peer may lack it. It is never dropped, since nothing resends it.
-    pub(super) fn announce(&mut self) {
+    pub fn announce(&mut self) {
         let Some(layout) = self.unannounced.take().filter(|it| self.known_serial < it.serial())
         else {
             return;
@@ -76,7 +76,7 @@ impl Link {
         self.known_serial = layout.serial();
     }
 
-    pub(super) fn queue(&mut self, frame: &Frame) {
+    pub fn queue(&mut self, frame: &Frame) {
         self.announce();
         // Nothing sends an access list again, and later replies must not arrive without it.
         if self.output.len() < MAX_UNSENT_BYTES || matches!(frame, Frame::Access(_)) {
@@ -84,7 +84,7 @@ impl Link {
         }
     }
 
-    pub(super) fn receive(
+    pub fn receive(
         &mut self,
         scratch: &mut [u8],
         mut deliver: impl FnMut(Frame),
@@ -105,7 +105,7 @@ impl Link {
         Ok(())
     }
 
-    pub(super) fn flush(&mut self) -> io::Result<()> {
+    pub fn flush(&mut self) -> io::Result<()> {
         self.stream.write(&mut self.output)?;
         rest(&mut self.output);
         Ok(())

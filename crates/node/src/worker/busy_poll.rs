@@ -1,14 +1,14 @@
 //! Whether a worker with nothing to do should stay awake a moment longer.
 //!
 //! A read meets a worker three times, and under load the next event is microseconds away. Going to
-//! sleep and being woken costs about as much CPU as a short watch, and far more latency. But a
-//! watch on a shared core keeps out the very thread that it waits for, so it ends when it finds
-//! that others want the core.
+//! sleep and being woken costs about as much CPU as polling for a moment, and far more latency.
+//! But polling on a shared core keeps out the very thread that it waits for, so it ends when it
+//! finds that others want the core.
 
 use pawl_core::Micros;
 
 /// How long after its last event a worker keeps polling.
-const WATCH: Micros = 50;
+const POLL_FOR: Micros = 50;
 /// A poll that finds nothing and takes this long was preempted.
 const PREEMPTED: Micros = 100;
 /// Losing more than this to preemption within one period means that the core is shared.
@@ -18,7 +18,7 @@ const SHORTEST_REST: Micros = 100_000;
 const LONGEST_REST: Micros = 30_000_000;
 
 #[derive(Default)]
-pub(super) struct Vigil {
+pub(super) struct BusyPoll {
     last_event_at: Micros,
     period_began: Micros,
     lost: Micros,
@@ -26,16 +26,16 @@ pub(super) struct Vigil {
     rests_until: Micros,
 }
 
-impl Vigil {
-    pub fn is_watching(&self, now: Micros) -> bool {
-        now < self.last_event_at + WATCH && now >= self.rests_until
+impl BusyPoll {
+    pub fn is_polling(&self, now: Micros) -> bool {
+        now < self.last_event_at + POLL_FOR && now >= self.rests_until
     }
 
     pub fn on_events_handled(&mut self, now: Micros) {
         self.last_event_at = now;
     }
 
-    /// Notes a poll of the watch, which should have returned at once.
+    /// Notes a poll that should have returned at once.
     pub fn on_poll(&mut self, began: Micros, now: Micros) {
         if now - began < PREEMPTED {
             return;
@@ -56,29 +56,29 @@ impl Vigil {
 mod tests {
     use super::*;
 
-    /// The share of a minute's events, in percent, after which the worker watched.
-    fn watched(preempted_every: Micros) -> u64 {
-        let (mut vigil, mut watched) = (Vigil::default(), 0);
+    /// The share of a minute's events, in percent, after which the worker polled.
+    fn polled(preempted_every: Micros) -> u64 {
+        let (mut busy_poll, mut polled) = (BusyPoll::default(), 0);
         for now in (10_000_000..70_000_000).step_by(10_000) {
-            vigil.on_events_handled(now);
-            if vigil.is_watching(now) {
-                watched += 1;
-                vigil.on_poll(now, now + if now % preempted_every == 0 { 3_000 } else { 1 });
+            busy_poll.on_events_handled(now);
+            if busy_poll.is_polling(now) {
+                polled += 1;
+                busy_poll.on_poll(now, now + if now % preempted_every == 0 { 3_000 } else { 1 });
             }
         }
-        watched / 60
+        polled / 60
     }
 
     #[test]
-    fn it_watches_on_its_own_core_and_not_on_a_shared_one() {
-        assert_eq!(watched(1_000_000), 100);
-        assert_eq!(watched(10_000), 0);
+    fn it_polls_on_its_own_core_and_not_on_a_shared_one() {
+        assert_eq!(polled(1_000_000), 100);
+        assert_eq!(polled(10_000), 0);
     }
 
     #[test]
     fn an_idle_worker_sleeps() {
-        let mut vigil = Vigil::default();
-        vigil.on_events_handled(1_000);
-        assert!(vigil.is_watching(1_010) && !vigil.is_watching(1_100));
+        let mut busy_poll = BusyPoll::default();
+        busy_poll.on_events_handled(1_000);
+        assert!(busy_poll.is_polling(1_010) && !busy_poll.is_polling(1_100));
     }
 }

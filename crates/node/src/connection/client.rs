@@ -1,36 +1,32 @@
 //! One client's connection.
 
-use std::sync::atomic::Ordering::Relaxed;
-
 use pawl_core::Micros;
 use pawl_resp::Session;
 
-use super::laggards::Lag;
+use super::Stream;
 use super::shedder::Backlog;
-use crate::node::Node;
-use crate::stream::Stream;
-use crate::worker::Errand;
+use super::slow_clients::Lag;
 
 pub(crate) struct Client {
     /// `None` once it has failed. The slot stays taken until its last operation ends, so that no
     /// outcome can reach a later client.
-    pub(super) stream: Option<Stream>,
-    pub(super) session: Session,
-    pub(super) output: Vec<u8>,
-    pub(super) lag: Option<Lag>,
-    pub(super) backlog: Backlog,
+    pub stream: Option<Stream>,
+    pub session: Session,
+    pub output: Vec<u8>,
+    pub lag: Option<Lag>,
+    pub backlog: Backlog,
     /// The client has sent all that it will, but may still be reading.
-    pub(super) is_finished: bool,
+    pub is_finished: bool,
     /// How many workers took clients when this one was last placed.
-    pub(super) placed_among: usize,
+    pub placed_among: usize,
     /// The worker that it goes to, once its requests under way have been answered.
-    pub(super) moving_to: Option<usize>,
-    pub(super) is_ready: bool,
-    pub(super) is_touched: bool,
+    pub moving_to: Option<usize>,
+    pub is_ready: bool,
+    pub is_touched: bool,
 }
 
 impl Client {
-    pub(super) fn new(stream: Stream, id: u64, placed_among: usize) -> Client {
+    pub fn new(stream: Stream, id: u64, placed_among: usize) -> Client {
         Client {
             stream: Some(stream),
             session: Session::new(id),
@@ -45,31 +41,26 @@ impl Client {
         }
     }
 
-    pub(super) fn hand_to(self, node: &Node, worker: usize) {
-        node.workers[worker].post([Errand::Serve(Box::new(self))]);
-    }
-
-    pub(super) fn can_resume(&self) -> bool {
+    pub fn can_resume(&self) -> bool {
         self.session.waits_for_output() && self.output.is_empty()
     }
 
-    pub(super) fn can_read(&self, node: &Node) -> bool {
+    pub fn can_read(&self) -> bool {
         self.stream.as_ref().is_some_and(Stream::is_readable)
             && !self.is_finished
             && self.moving_to.is_none()
             && self.session.wants_input()
-            && !node.is_stopping.load(Relaxed)
     }
 
     /// Only logging in ends a stranger's lag. Anyone else's starts again with each reply taken.
-    pub(super) fn lag(
+    pub fn lag(
         &self,
-        node: &Node,
+        needs_login: bool,
         is_sent: bool,
         has_read: bool,
         now: Micros,
     ) -> Option<Lag> {
-        let is_stranger = !node.folder.manifest.insecure_clients && self.session.is_anonymous();
+        let is_stranger = needs_login && self.session.is_anonymous();
         let input_bytes = self.session.buffered_bytes();
         let is_mid_request = input_bytes > 0 && self.session.is_idle();
         (self.stream.is_some() && (is_stranger || is_mid_request || !is_sent)).then(|| Lag {
@@ -79,7 +70,7 @@ impl Client {
     }
 
     /// True once nothing is left to send.
-    pub(super) fn send(&mut self) -> bool {
+    pub fn send(&mut self) -> bool {
         match self.stream.as_mut().map(|stream| stream.write(&mut self.output)) {
             Some(Ok(false)) => return false,
             Some(Ok(true)) | None => {}

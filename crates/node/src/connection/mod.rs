@@ -1,0 +1,14 @@
+//! One connection, to a client or to a peer, and what it keeps between turns. Connections pass
+//! between threads, so nothing here knows which event loop has one.
+
+mod client;
+mod link;
+mod shedder;
+mod slow_clients;
+mod stream;
+
+pub(crate) use self::client::Client;
+pub(crate) use self::link::Link;
+pub(crate) use self::shedder::{Backlog, Shedder};
+pub(crate) use self::slow_clients::SlowClients;
+pub(crate) use self::stream::Stream;

@@ -70,6 +70,10 @@ fn a_retired_password_stays_retired_on_a_node_that_is_rolled_back() {
 
 #[test]
 fn a_request_that_waits_for_the_first_link_does_not_outlive_its_password() {
+    no_waiting_request_outlives_its_password();
+}
+
+pub fn no_waiting_request_outlives_its_password() {
     let cluster = launch_secure();
     let old_login = format!("AUTH writer {}", password(&cluster, "writer"));
     let list = cluster.node_dir(4).join("access.json");

@@ -33,7 +33,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail, ensure};
 use parking_lot::Mutex;
-use rustix::process::{Pid, Signal, kill_process};
+use rustix::process::{Pid, Signal, WaitId, WaitIdOptions, kill_process, waitid};
 use tempfile::TempDir;
 
 pub use self::client::{Answer, Client};
@@ -149,7 +149,7 @@ impl Cluster {
     /// Cuts the nodes' power, all at one moment, and waits until they are gone.
     pub fn kill(&self, nodes: &[usize]) {
         // Frozen first, since a large process takes a while to die and the others must not see it.
-        nodes.iter().for_each(|&node| self.pause(node));
+        nodes.iter().for_each(|&node| self.signal(node, Signal::STOP));
         nodes.iter().for_each(|&node| self.signal(node, Signal::KILL));
         for mut child in nodes.iter().filter_map(|&node| self.processes.lock()[node].take()) {
             child.wait().expect("it is our own child");
@@ -173,8 +173,13 @@ impl Cluster {
         wait_for(&format!("node {node} to exit"), || Ok(self.pid(node).is_none().then_some(())))
     }
 
+    /// Returns once every thread of the node has stopped, which is some time after the signal.
     pub fn pause(&self, node: usize) {
         self.signal(node, Signal::STOP);
+        if let Some(pid) = self.pid(node).and_then(|pid| Pid::from_raw(pid as i32)) {
+            let options = WaitIdOptions::STOPPED | WaitIdOptions::EXITED | WaitIdOptions::NOWAIT;
+            rustix::io::retry_on_intr(|| waitid(WaitId::Pid(pid), options)).ok();
+        }
     }
 
     pub fn unpause(&self, node: usize) {

@@ -1,6 +1,6 @@
 //! Notaries may be far away, so they are asked only when they are needed.
 
-use pawl_core::QuorumRule;
+use pawl_core::{Outbox, QuorumRule};
 
 use super::*;
 
@@ -63,6 +63,35 @@ fn a_write_queries_notaries_that_were_at_their_quota() {
 
     rig.submit(write());
     assert_eq!(rig.waiting(), EVERYONE);
+}
+
+#[test]
+fn only_the_settles_that_a_reader_may_be_waiting_for_are_hurried() {
+    #[derive(Default)]
+    struct Hurried(Vec<NodeId>);
+
+    impl Outbox for Hurried {
+        fn send(&mut self, to: NodeId, _: Message) {
+            self.0.push(to);
+        }
+
+        fn send_unhurried(&mut self, _: NodeId, _: Message) {}
+    }
+
+    // Replicas 0 and 1 share a rack, so the other three can write without them.
+    let membership = Membership::new(&REPLICAS, &NOTARIES, QuorumRule::ByRack, |node| node.max(1));
+    for (stored_late, expected) in [(&[0][..], &[2, 3, 4][..]), (&[], &EVERYONE)] {
+        let mut rig = Rig::with(8, membership.as_ref().unwrap().clone());
+        rig.submit(write());
+        rig.answer(&[5, 6, 2, 3, 4], &unwritten(false));
+        rig.answer(&[5, 6, 2, 3, 4], &STORED);
+        rig.answer(stored_late, &STORED);
+        rig.answer(&[5, 6, 2, 3], &Answer::Confirmed);
+
+        let (&(_, round, _), mut hurried) = (rig.asked.last().unwrap(), Hurried::default());
+        rig.coordinator.on_reply(4, round, Ok((1, Answer::Confirmed)), rig.now, &mut hurried);
+        assert_eq!(hurried.0, expected);
+    }
 }
 
 /// A coordinator that has made one write, which replica 4 has yet to answer.

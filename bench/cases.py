@@ -175,8 +175,13 @@ CASES = {
     "triple": Case("three times the rate", at_rate(3), TWO),
     "hot-merchant": Case("a quarter of the reads on one busy merchant", workload("hot-merchant")),
     "mass-rotation": Case("40,000 writes a second", workload("mass-rotation")),
+    "mass-rotation-large": Case(
+        "36,000 writes a second, of 0.5 to 4 KB", workload("mass-rotation-large"), fresh=True
+    ),
     "light": Case("a tenth of the rate, which etcd can hold too", light, THREE),
     "saturated": Case("2,000 connections that never rest", saturated(1), THREE),
+    "one-core": Case("the customer's load, with one core a node", systems=TWO, shape=ONE_CORE),
+    "one-core-saturated": Case("saturated, with one core a node", saturated(1), TWO, ONE_CORE),
     "pipelined": Case("the same, 16 requests deep", saturated(16), TWO),
     "storm": Case("40,000 more clients connect half-way through", storm, TWO),
     "overload": Case("ten times what a node of one core holds", overload, shape=ONE_CORE),
@@ -187,6 +192,8 @@ CASES = {
     "freeze": Case("one node stops without closing its connections", freeze),
     "tls": Case("clients use TLS and a password", shape=Shape(tls=True)),
     "quorum-3": Case("a write quorum of 3", shape=Shape(write_quorum=3)),
+    "no-notaries": Case("nine nodes in three racks", shape=Shape(9, zones=True, notaries=0)),
+    "notaries": Case("the same, with notaries", shape=Shape(9, zones=True, notaries=3)),
     "twenty-nodes": Case("20 nodes", shape=Shape(nodes=20)),
     "rack": Case(
         "60 shards lose 3 replicas, which return rolled back", rack, shape=Shape(20, rack=True)

@@ -24,6 +24,10 @@ class Shape:
     tls: bool = False
     write_quorum: int = 4
     rack: bool = False
+    # Three declared racks, in which the plan chooses the quorums.
+    zones: bool = False
+    # By default, as the plan chooses.
+    notaries: int | None = None
     # By default, an equal share of the servers' cores.
     cores_each: int = 0
 
@@ -130,7 +134,12 @@ class Pawl(Cluster):
 
     def form(self):
         flags = ["--nodes", len(self.nodes), "--shards", SHARDS, "--base-port", self.port(0)]
-        flags += ["--write-quorum", self.shape.write_quorum]
+        if self.shape.zones:
+            flags += ["--racks", joined("abc"[node % 3] for node in self.nodes)]
+        else:
+            flags += ["--write-quorum", self.shape.write_quorum]
+        if self.shape.notaries is not None:
+            flags += ["--notaries", self.shape.notaries]
         if not self.shape.tls:
             flags.append("--insecure-clients")
         if self.shape.rack:

@@ -154,16 +154,14 @@ def new_cluster(options, system, shape):
     if system == "etcd":
         return clusters.EtcdWithGateways(site, shape)
     if system == "baseline":
-        # The first version does not see that it is pinned, and would use one worker.
-        cores = max(1, len(site.server_cores) // shape.nodes)
-        return clusters.Pawl(site, shape, options.baseline, options.workers or cores)
+        return clusters.Pawl(site, shape, options.baseline, options.baseline_workers)
     return clusters.Pawl(site, shape, options.pawl, options.workers)
 
 
 def parse_options():
     parser = argparse.ArgumentParser(
         description=__doc__,
-        epilog="cases:\n" + "\n".join(f"  {name:16}{case.about}" for name, case in CASES.items()),
+        epilog="cases:\n" + "\n".join(f"  {name:21}{case.about}" for name, case in CASES.items()),
         formatter_class=argparse.RawDescriptionHelpFormatter,
     )
     add = parser.add_argument
@@ -178,6 +176,7 @@ def parse_options():
     add("--no-spin", action="store_true", help="let the generator sleep between requests")
     add("--pawl", type=Path, help="a built binary to use (this tree's, built now)")
     add("--baseline", type=Path, help="another Pawl binary, which takes turns too")
+    add("--baseline-workers", type=int, help="for each of its nodes (its own choice)")
     add("--base-port", type=int, default=11000, help="400 ports from here are used (11000)")
     add(
         "--results",

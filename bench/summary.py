@@ -17,10 +17,12 @@ HEALTHY_P99 = ("customer", "pawl", "p99")
 # Pawl's figure in a case, the most that it may be, and what that is a multiple of.
 TARGETS = [
     ("customer", "failed", 0, None),
-    ("customer", "p99", 2.5, REDIS_P99),
+    ("customer", "p99", 1.5, REDIS_P99),
     ("customer", "CPU", 2, ("customer", "redis", "CPU")),
     ("customer", "p99.9", 12, REDIS_P99),
-    ("customer", "write p99", 12, REDIS_P99),
+    ("customer", "write p99", 6, REDIS_P99),
+    ("one-core", "p99", 2.5, ("one-core", "redis", "p99")),
+    ("notaries", "CPU", 1.15, ("no-notaries", "pawl", "CPU")),
     ("whole-merchant", "p99", 2.5, REDIS_P99),
     ("compaction", "p99.9", 12, REDIS_P99),
     ("compaction", "write p99", 12, REDIS_P99),
@@ -28,6 +30,7 @@ TARGETS = [
     ("triple", "p99", 12, REDIS_P99),
     ("hot-merchant", "p99", 3, HEALTHY_P99),
     ("mass-rotation", "p99", 3, HEALTHY_P99),
+    ("mass-rotation-large", "write p99", 12, REDIS_P99),
     ("overload", "failed otherwise", 0, None),
     ("overload", "failed afterwards", 0, None),
     ("kill", "other reads failed", 0, None),
@@ -41,7 +44,10 @@ TARGETS = [
     ("idle", "bytes a connection", 8192, None),
 ]
 # The same, for the least that it may be.
-FLOORS = [("saturated", "k/s", 10, ("saturated", "etcd", "k/s"))]
+FLOORS = [
+    ("saturated", "k/s", 10, ("saturated", "etcd", "k/s")),
+    ("one-core-saturated", "k/s", 1, ("one-core-saturated", "redis", "k/s")),
+]
 
 
 def load(paths):

@@ -27,7 +27,8 @@ static VERSION: LazyLock<String> = LazyLock::new(|| {
 
 #[derive(Parser)]
 #[command(name = "pawl", about, version = VERSION.as_str())]
-#[command(after_help = "To try it, run `pawl dev`. For more on a command, `pawl help COMMAND`.")]
+#[command(after_help = "To try it, run `pawl dev`. For more on a command, `pawl help COMMAND`.
+The words that these texts use are explained in docs/glossary.md, in Pawl's source.")]
 enum Command {
     Dev(dev::Args),
     #[command(flatten)]

@@ -16,6 +16,15 @@ use crate::scenario::Scenario;
 use crate::trial;
 
 /// Roll back, kill, pause and cut off real nodes under checked load, and judge the five promises
+///
+/// The promises are those in the README. A disk is rolled back when an older copy is put in its
+/// place, so a restarted replica does not trust its disk. It recovers from witnesses, which are other
+/// replicas or notaries of its shard that are serving. A read quorum is enough of them to know what
+/// is current, which by default means two.
+///
+/// If so many restart together that too few witnesses are left, the shard is past the bound on what
+/// it can heal by itself, and must halt. The scenario then salvages it: it runs `pawl salvage`, which
+/// rebuilds the shard from its disks.
 #[derive(Debug, clap::Args)]
 pub struct Args {
     /// Each runs on a cluster of its own [default: all, but `upgrade` only with --upgrade-to]

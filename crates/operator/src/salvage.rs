@@ -20,11 +20,17 @@ const GRACE: Duration = Duration::from_secs(2);
 const SETTLING: Duration = Duration::from_secs(1);
 const LEFT_OUT: &str = "unreachable, LEFT OUT";
 
-/// Reopen halted shards with the newest records on their disks, on your word
+/// Rebuild halted shards from their disks, which loses writes if too many are out of date
 ///
-/// Nobody can prove that a disk is current. A salvage loses no acknowledged write if the replicas
-/// whose disks are neither rolled back, damaged nor left out are a read quorum. It shows what it
-/// found, and changes nothing until you agree.
+/// A shard is halted when so many of its nodes have restarted together that the rest cannot tell
+/// them what is current. This command keeps the newest record of each register that it finds on any
+/// of the shard's copies, and puts the shard back into service. That is called a salvage.
+///
+/// Nobody can prove that a disk is current, so the decision is yours. No acknowledged write is lost
+/// if enough replicas have disks that are neither rolled back, damaged nor left out. By default that
+/// takes two, which under quorums by rack must be in different racks. With fewer, writes may be lost
+/// and old values served again. The command shows what it found and what it assumes, and changes
+/// nothing until you agree.
 #[derive(clap::Args)]
 pub struct Args {
     /// The operator's folder, from `pawl plan` or `pawl dev`

@@ -10,9 +10,13 @@ use crate::{Credentials, Options, Routing, Target, Way, Workload};
 
 /// Put load on a cluster, measure it, and check every answer; exit 1 on a wrong one
 ///
-/// The default load is the customer's, and needs a large machine: lower --merchants, --connections
-/// and --rate for a small one. It uses only the registers bench:{0}:*, bench:{1}:* and so on, and
-/// leaves them behind. If the cluster holds any other data, it asks before it begins.
+/// The built-in workload models a payments network with three registers for each merchant. It sends
+/// 120,000 reads and 6,000 writes a second to 2 million registers, over 40,000 connections. The
+/// documents call this the customer's load. It needs a large machine, so lower --merchants,
+/// --connections and --rate for a small one.
+///
+/// The command uses only the registers bench:{0}:*, bench:{1}:* and so on, and leaves them behind.
+/// If the cluster holds any other data, it asks before it begins.
 #[derive(Debug, clap::Args)]
 #[command(next_help_heading = "Cluster")]
 pub struct Args {
@@ -51,13 +55,13 @@ pub struct Args {
     /// A file of changes to the built-in workload; see workloads/customer.toml
     #[arg(long, value_name = "FILE", help_heading = "Load")]
     pub workload: Option<PathBuf>,
-    /// Requests a second, in the workload's mix [customer: 126000]
+    /// Requests a second, in the workload's mix [built in: 126000]
     #[arg(long, help_heading = "Load")]
     pub rate: Option<f64>,
-    /// How many merchants there are [customer: 666667]
+    /// How many merchants there are [built in: 666667]
     #[arg(long, help_heading = "Load")]
     pub merchants: Option<u32>,
-    /// How many connections to hold [customer: 40000]
+    /// How many connections to hold [built in: 40000]
     #[arg(long, help_heading = "Load")]
     pub connections: Option<usize>,
     /// Seconds to measure. 0 only preloads

@@ -34,7 +34,7 @@ enum Command {
     #[command(flatten)]
     Registers(registers::Command),
     /// Make a new cluster's keys, its signed manifest, and a folder for each node
-    Plan(pawl_trust::PlanArgs),
+    Plan(pawl_plan::PlanArgs),
     Node(node::Args),
     Proxy(proxy::Args),
     Init(init::Args),

@@ -2,10 +2,10 @@
 
 use anstream::println;
 use pawl_operator::command_line;
-use pawl_trust::{PlanArgs, Planned};
+use pawl_plan::{PlanArgs, Planned};
 
 pub fn run(args: &PlanArgs) -> anyhow::Result<()> {
-    let Planned { manifest, summary } = pawl_trust::plan(args)?;
+    let Planned { manifest, summary } = pawl_plan::plan(args)?;
     let (dir, nodes) = (args.dir.display(), manifest.nodes.len());
     println!("Planned in {dir}: {nodes} nodes and {} shards.", manifest.memberships().len());
     summary.iter().for_each(|line| println!("{line}"));

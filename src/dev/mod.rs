@@ -13,7 +13,8 @@ use std::time::Duration;
 use anstream::println;
 use anyhow::{Context, ensure};
 use pawl_operator::{Start, command_line, init, resume, status};
-use pawl_trust::{Addresses, OperatorFolder, PlanArgs};
+use pawl_plan::{OperatorFolder, PlanArgs};
+use pawl_trust::Addresses;
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 
 use self::nodes::Nodes;
@@ -30,7 +31,7 @@ const TICK: Duration = Duration::from_millis(100);
 #[derive(clap::Args)]
 pub struct Args {
     /// Where the cluster's keys, data and logs are kept
-    #[arg(long, default_value = pawl_trust::DEFAULT_DIR, value_name = "D")]
+    #[arg(long, default_value = pawl_plan::DEFAULT_DIR, value_name = "D")]
     dir: PathBuf,
     /// The first of 15 ports. It applies when the folder is made
     #[arg(long, default_value_t = 7000, value_name = "P")]
@@ -80,7 +81,7 @@ fn prepare(args: &Args) -> anyhow::Result<OperatorFolder> {
         check_free(args.base_port..args.base_port.saturating_add(3 * NODES))
             .context("cannot use these ports; choose others with --base-port")?;
         let plan = PlanArgs::loopback(&args.dir, NODES.into(), SHARDS, args.base_port);
-        pawl_trust::plan(&PlanArgs { insecure_clients: true, ..plan })?;
+        pawl_plan::plan(&PlanArgs { insecure_clients: true, ..plan })?;
     }
     let folder = OperatorFolder::open(&args.dir)?;
     let addresses = folder.addresses.iter().flat_map(|node| [&node.client, &node.peer, &node.http]);

@@ -10,7 +10,7 @@ use std::{env, io, thread};
 use anstream::println;
 use anyhow::Context;
 use pawl_operator::command_line;
-use pawl_trust::{OperatorFolder, node_dir};
+use pawl_plan::{OperatorFolder, node_dir};
 
 use super::check_free;
 

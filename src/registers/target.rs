@@ -57,7 +57,7 @@ impl Target {
         let config = if let (None, Some(_)) = (&self.dir, &self.address) {
             Config::insecure(Vec::new())
         } else {
-            let dir = self.dir.as_deref().unwrap_or(Path::new(pawl_trust::DEFAULT_DIR));
+            let dir = self.dir.as_deref().unwrap_or(Path::new(pawl_plan::DEFAULT_DIR));
             Config::from_folder(dir, &self.user)
                 .context("name a cluster with --dir or --address, or start one with `pawl dev`")?
         };

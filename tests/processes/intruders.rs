@@ -8,7 +8,8 @@ use std::{fs, io, thread};
 
 use pawl_chaos::cluster::{Cluster, Ports, ReplicaState};
 use pawl_core::{Action, Order};
-use pawl_trust::{Addresses, Listen, NodeFolder, OperatorFolder};
+use pawl_plan::OperatorFolder;
+use pawl_trust::{Addresses, Listen, NodeFolder};
 use pawl_wire::{Channel, FORMAT_VERSION, Frame, Orders};
 
 use crate::support::*;

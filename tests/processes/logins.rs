@@ -7,7 +7,7 @@ use std::thread::sleep;
 use std::time::Duration;
 
 use pawl_chaos::cluster::{Cluster, Disk, Plan};
-use pawl_trust::{CLIENT_CA, ClientSettings};
+use pawl_client::folder::{CLIENT_CA, ClientSettings};
 use redis::{Client, Connection, TlsCertificates, Value};
 
 use crate::support::*;

@@ -6,7 +6,8 @@ use std::{fs, thread};
 use pawl_chaos::cluster::{Cluster, Disk, Members, PATIENCE, Plan};
 use pawl_client::{Client, Config};
 use pawl_core::{Ledger, MoveStep, Mover, NodeId, ShardId, Standing};
-use pawl_trust::{Manifest, NodeFolder, OBSERVER, OperatorFolder, Roster};
+use pawl_plan::{OBSERVER, OperatorFolder};
+use pawl_trust::{Manifest, NodeFolder, Roster};
 use pawl_wire::{Channel, FORMAT_VERSION, Frame, Orders, Status};
 use tokio::sync::oneshot;
 
@@ -291,7 +292,7 @@ fn the_observer_sees_what_the_operator_does_and_can_change_nothing() {
     assert!(observe("stop").is_none());
 
     // Even genuine orders count for nothing when the observer brings them.
-    let observer = Roster::of_observer(&cluster.dir().join(OBSERVER)).unwrap().unwrap();
+    let observer = pawl_plan::open_observer(&cluster.dir().join(OBSERVER)).unwrap().unwrap();
     let mut channel = link_to(&observer, 2).unwrap();
     let exit = Some(operator.status(2).unwrap().incarnation);
     let orders = operator.folder.sign(Orders { replicas: Vec::new(), exit });
@@ -302,7 +303,7 @@ fn the_observer_sees_what_the_operator_does_and_can_change_nothing() {
     assert_says(&succeeds(&cluster, "observer"), "The new read-only folder is");
     await_closing(&mut channel);
     assert!(link_to(&observer, 2).is_err());
-    let successor = Roster::of_observer(&cluster.dir().join(OBSERVER)).unwrap().unwrap();
+    let successor = pawl_plan::open_observer(&cluster.dir().join(OBSERVER)).unwrap().unwrap();
     survey(&mut link_to(&successor, 2).unwrap());
 
     cluster.kill(&[1, 2, 3]);

@@ -7,8 +7,10 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::thread::{self, JoinHandle};
 
 use pawl_chaos::cluster::{Answer, Cluster, Disk, Plan, ReplicaStatus, ShardState, Status};
+use pawl_client::folder::ClientSettings;
 use pawl_core::{MoveStage, QuorumRule};
-use pawl_trust::{ClientSettings, Manifest, OBSERVER, OperatorFolder};
+use pawl_plan::{OBSERVER, OperatorFolder};
+use pawl_trust::Manifest;
 
 use crate::support::*;
 

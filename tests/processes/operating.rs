@@ -168,7 +168,7 @@ fn a_command_does_its_work_though_nobody_reads_its_output() {
 fn a_peer_format_is_required_only_once_every_node_speaks_it() {
     let cluster = launch();
     let lowest =
-        || pawl_trust::OperatorFolder::open(&cluster.dir()).unwrap().manifest.lowest_peer_format;
+        || pawl_plan::OperatorFolder::open(&cluster.dir()).unwrap().manifest.lowest_peer_format;
     let next = format!("require-format {}", pawl_wire::FORMAT_VERSION + 1);
     assert_says(&fails(&cluster, &next), "still runs on nodes 0-4");
     assert_eq!(lowest(), 0);

@@ -2,7 +2,7 @@
 
 use pawl_chaos::cluster::{Cluster, Plan};
 use pawl_core::{Action, Order, Record, Tag};
-use pawl_trust::OperatorFolder;
+use pawl_plan::OperatorFolder;
 use pawl_wire::{Frame, Orders};
 
 use crate::support::*;

@@ -7,7 +7,8 @@ use std::time::Duration;
 
 use anyhow::Context;
 use pawl_client::Config;
-use pawl_trust::{Address, ClientSettings};
+use pawl_client::folder::ClientSettings;
+use pawl_trust::Address;
 use serde::{Deserialize, Serialize};
 
 use crate::dialer::Dialer;
@@ -55,8 +56,9 @@ impl Target {
     pub fn from_plan(dir: &Path, user: &str) -> anyhow::Result<Self> {
         let ClientSettings { addresses, tls, user, password, .. } =
             ClientSettings::load_as(dir, user)?;
-        let ca_pem =
-            tls.map(|_| std::fs::read_to_string(dir.join(pawl_trust::CLIENT_CA))).transpose()?;
+        let ca_pem = tls
+            .map(|_| std::fs::read_to_string(dir.join(pawl_client::folder::CLIENT_CA)))
+            .transpose()?;
         let credentials = password.map(|password| Credentials { user, password });
         Ok(Self { folder: Some(dir.into()), ..Self::resolve(&addresses, ca_pem, credentials)? })
     }

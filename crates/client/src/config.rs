@@ -4,10 +4,11 @@ use std::fs;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use pawl_trust::{Address, ClientSettings};
+use pawl_trust::Address;
 use rustls::ClientConfig;
 
 use crate::ConnectError;
+use crate::folder::ClientSettings;
 
 #[derive(Clone)]
 pub struct Config {

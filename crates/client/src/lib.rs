@@ -24,6 +24,7 @@ mod config;
 mod dial;
 mod driver;
 mod error;
+pub mod folder;
 mod link;
 mod refresh;
 

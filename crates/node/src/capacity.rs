@@ -65,7 +65,7 @@ pub(crate) fn room_for_clients(folder: &NodeFolder, workers: usize) -> usize {
 
 #[cfg(test)]
 mod tests {
-    use pawl_trust::{NewNode, OperatorFolder, PlanArgs, node_dir, plan};
+    use pawl_plan::{NewNode, OperatorFolder, PlanArgs, node_dir, plan};
 
     use super::*;
 

@@ -4,7 +4,7 @@ use std::path::PathBuf;
 
 use anstream::println;
 use pawl_core::NodeId;
-use pawl_trust::{NewNode, OperatorFolder, node_dir};
+use pawl_plan::{NewNode, OperatorFolder, node_dir};
 
 use crate::fleet::Fleet;
 use crate::words;
@@ -16,7 +16,7 @@ use crate::words;
 #[derive(clap::Args)]
 pub struct Args {
     /// The operator's folder, from `pawl plan` or `pawl dev`
-    #[arg(long, default_value = pawl_trust::DEFAULT_DIR, value_name = "D")]
+    #[arg(long, default_value = pawl_plan::DEFAULT_DIR, value_name = "D")]
     dir: PathBuf,
     #[command(flatten)]
     node: NewNode,

@@ -4,7 +4,8 @@ use std::io;
 use std::sync::Arc;
 
 use pawl_core::{Key, NodeId, ShardId};
-use pawl_trust::{Manifest, OperatorFolder, Roster, Signed};
+use pawl_plan::OperatorFolder;
+use pawl_trust::{Manifest, Roster, Signed};
 use pawl_wire::{Channel, Error, Frame, Hello, LOST_KEYS_PER_PAGE, Lane, Orders, Status};
 
 use crate::survey::Contact;

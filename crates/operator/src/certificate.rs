@@ -4,7 +4,7 @@ use std::path::PathBuf;
 
 use anstream::println;
 use pawl_core::NodeId;
-use pawl_trust::OperatorFolder;
+use pawl_plan::OperatorFolder;
 
 /// Reissue the certificate that a node shows to clients, after it has moved to another machine
 ///
@@ -13,7 +13,7 @@ use pawl_trust::OperatorFolder;
 #[derive(clap::Args)]
 pub struct Args {
     /// The operator's folder, from `pawl plan` or `pawl dev`
-    #[arg(long, default_value = pawl_trust::DEFAULT_DIR, value_name = "D")]
+    #[arg(long, default_value = pawl_plan::DEFAULT_DIR, value_name = "D")]
     dir: PathBuf,
     /// The node's number
     #[arg(long, value_name = "I")]

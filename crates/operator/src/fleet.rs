@@ -8,7 +8,8 @@ use std::{io, thread};
 
 use anstream::eprintln;
 use pawl_core::NodeId;
-use pawl_trust::{Manifest, OperatorFolder, Roster, Signed};
+use pawl_plan::OperatorFolder;
+use pawl_trust::{Manifest, Signed};
 use pawl_wire::Orders;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
@@ -51,7 +52,7 @@ impl Fleet {
 
     /// The same for a command that only looks, so `dir` may also be the observer's folder.
     pub fn look(dir: &Path) -> anyhow::Result<Fleet> {
-        let credential = match Roster::of_observer(dir)? {
+        let credential = match pawl_plan::open_observer(dir)? {
             Some(roster) => Credential { roster: Arc::new(roster), folder: None },
             None => Credential::operator(OperatorFolder::open(dir)?),
         };

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, bail, ensure};
 use pawl_core::Ledger;
-use pawl_trust::OperatorFolder;
+use pawl_plan::OperatorFolder;
 use serde::{Deserialize, Serialize};
 
 const FILE: &str = "ledgers.json";

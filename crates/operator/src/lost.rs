@@ -20,7 +20,7 @@ use crate::words;
 #[derive(clap::Args)]
 pub struct Args {
     /// The operator's or the observer's folder, from `pawl plan` or `pawl dev`
-    #[arg(long, default_value = pawl_trust::DEFAULT_DIR, value_name = "D")]
+    #[arg(long, default_value = pawl_plan::DEFAULT_DIR, value_name = "D")]
     dir: PathBuf,
 }
 

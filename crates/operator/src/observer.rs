@@ -4,7 +4,7 @@ use std::path::PathBuf;
 
 use anstream::println;
 use anyhow::ensure;
-use pawl_trust::{OBSERVER, OperatorFolder};
+use pawl_plan::{OBSERVER, OperatorFolder};
 
 use crate::revocation::{self, Confirmation};
 use crate::words;
@@ -17,7 +17,7 @@ use crate::words;
 #[derive(clap::Args)]
 pub struct Args {
     /// The operator's folder, from `pawl plan` or `pawl dev`
-    #[arg(long, default_value = pawl_trust::DEFAULT_DIR, value_name = "D")]
+    #[arg(long, default_value = pawl_plan::DEFAULT_DIR, value_name = "D")]
     dir: PathBuf,
 }
 

@@ -21,7 +21,7 @@ pub struct Args {
     #[arg(default_value_t = FORMAT_VERSION, hide_default_value = true)]
     format: u32,
     /// The operator's folder, from `pawl plan` or `pawl dev`
-    #[arg(long, default_value = pawl_trust::DEFAULT_DIR, value_name = "D")]
+    #[arg(long, default_value = pawl_plan::DEFAULT_DIR, value_name = "D")]
     dir: PathBuf,
 }
 

@@ -30,7 +30,7 @@ pub struct Args {
     #[arg(long, conflicts_with = "value")]
     delete: bool,
     /// The operator's folder, from `pawl plan` or `pawl dev`
-    #[arg(long, default_value = pawl_trust::DEFAULT_DIR, value_name = "D")]
+    #[arg(long, default_value = pawl_plan::DEFAULT_DIR, value_name = "D")]
     dir: PathBuf,
     /// Agree without being asked. Without this or a terminal, it only reports
     #[arg(long)]

@@ -8,7 +8,7 @@
 use std::time::Duration;
 
 use pawl_core::{NodeId, ShardId};
-use pawl_trust::OperatorFolder;
+use pawl_plan::OperatorFolder;
 use pawl_wire::Status;
 
 use crate::fleet::Fleet;

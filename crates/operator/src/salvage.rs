@@ -34,7 +34,7 @@ const LEFT_OUT: &str = "unreachable, LEFT OUT";
 #[derive(clap::Args)]
 pub struct Args {
     /// The operator's folder, from `pawl plan` or `pawl dev`
-    #[arg(long, default_value = pawl_trust::DEFAULT_DIR, value_name = "D")]
+    #[arg(long, default_value = pawl_plan::DEFAULT_DIR, value_name = "D")]
     pub dir: PathBuf,
     /// Salvage this shard; may be repeated [default: every halted shard]
     #[arg(long = "shard", value_name = "K")]

@@ -6,7 +6,7 @@ use std::time::Duration;
 #[derive(clap::Args)]
 pub struct Start {
     /// The operator's folder, from `pawl plan` or `pawl dev`
-    #[arg(long, default_value = pawl_trust::DEFAULT_DIR, value_name = "D")]
+    #[arg(long, default_value = pawl_plan::DEFAULT_DIR, value_name = "D")]
     pub dir: PathBuf,
     /// How long to wait for a write quorum of every shard to start
     #[arg(long, default_value_t = 120, value_name = "SECONDS")]

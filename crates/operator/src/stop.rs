@@ -28,7 +28,7 @@ const EXIT_TIMEOUT: Duration = Duration::from_secs(10);
 #[derive(clap::Args)]
 pub struct Args {
     /// The operator's folder, from `pawl plan` or `pawl dev`
-    #[arg(long, default_value = pawl_trust::DEFAULT_DIR, value_name = "D")]
+    #[arg(long, default_value = pawl_plan::DEFAULT_DIR, value_name = "D")]
     pub dir: PathBuf,
 }
 

@@ -4,7 +4,8 @@ use std::path::{Path, PathBuf};
 
 use anstream::println;
 use anyhow::{Context, ensure};
-use pawl_trust::{OperatorFolder, Role};
+use pawl_plan::OperatorFolder;
+use pawl_trust::Role;
 
 use crate::fleet::Fleet;
 use crate::revocation::{self, Confirmation};
@@ -22,7 +23,7 @@ pub enum Command {
         #[command(flatten)]
         user: Named,
         #[arg(long)]
-        role: Role,
+        role: RoleName,
         /// Allow only keys that begin with this; may be repeated [default: any key]
         #[arg(long = "prefix", value_name = "PREFIX")]
         prefixes: Vec<String>,
@@ -40,7 +41,7 @@ pub enum Command {
     /// Show the users and what each may do
     List {
         /// The operator's folder, from `pawl plan` or `pawl dev`
-        #[arg(long, default_value = pawl_trust::DEFAULT_DIR, value_name = "D")]
+        #[arg(long, default_value = pawl_plan::DEFAULT_DIR, value_name = "D")]
         dir: PathBuf,
     },
 }
@@ -50,13 +51,25 @@ pub struct Named {
     /// The user's name
     name: String,
     /// The operator's folder, from `pawl plan` or `pawl dev`
-    #[arg(long, default_value = pawl_trust::DEFAULT_DIR, value_name = "D")]
+    #[arg(long, default_value = pawl_plan::DEFAULT_DIR, value_name = "D")]
     dir: PathBuf,
+}
+
+#[derive(Clone, Copy, clap::ValueEnum)]
+pub enum RoleName {
+    /// May read.
+    Reader,
+    /// May read and write.
+    Writer,
 }
 
 pub fn run(command: Command) -> anyhow::Result<()> {
     match command {
         Command::Add { user, role, prefixes } => grant(&change(&user, |folder, name| {
+            let role = match role {
+                RoleName::Reader => Role::Reader,
+                RoleName::Writer => Role::Writer,
+            };
             folder.add_user(name, role, prefixes)?;
             Ok(format!("Added {name}. Its password is in {}", folder.password_file(name).display()))
         })?),

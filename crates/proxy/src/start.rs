@@ -29,7 +29,7 @@ const ACCEPT_RETRY_INTERVAL: Duration = Duration::from_millis(10);
 #[group(skip)]
 pub struct Args {
     /// The folder that holds the cluster's `clients` folder. Nothing else in it is needed
-    #[arg(long, default_value = pawl_trust::DEFAULT_DIR)]
+    #[arg(long, default_value = pawl_client::folder::DEFAULT_DIR)]
     dir: PathBuf,
     /// HOST:PORT, or the path of a Unix socket, which must have a slash in it
     #[arg(long, default_value = "127.0.0.1:6379", value_name = "ADDRESS")]

@@ -4,11 +4,10 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use subtle::ConstantTimeEq;
 
-use crate::{Authority, Error, Signable, Signed, Verified, keys};
+use crate::{Authority, Signable, Signed, Verified};
 
 /// The name that Redis clients send when they were given only a password.
-const NAMELESS: &str = "default";
-const MAX_NAME_BYTES: usize = 64;
+pub const NAMELESS_USER: &str = "default";
 
 /// The list of users. Unlike the manifest it changes, and the highest serial wins.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
@@ -23,22 +22,13 @@ pub struct User {
     pub role: Role,
     /// The user may touch only keys that begin with one of these; any key, if there are none.
     pub prefixes: Vec<String>,
-    password: PasswordHash,
+    pub password: PasswordHash,
     /// Also accepted, so that clients can change over one by one.
-    previous_password: Option<PasswordHash>,
+    pub previous_password: Option<PasswordHash>,
 }
 
 #[derive(
-    Clone,
-    Copy,
-    Debug,
-    PartialEq,
-    Eq,
-    BorshSerialize,
-    BorshDeserialize,
-    Serialize,
-    Deserialize,
-    clap::ValueEnum,
+    Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
 )]
 #[serde(rename_all = "lowercase")]
 pub enum Role {
@@ -62,7 +52,10 @@ impl Signable for Access {
 impl Access {
     /// With no name, or the name `default`, the password alone selects the user.
     pub fn authenticate(&self, user: Option<&[u8]>, password: &[u8]) -> Option<Grant> {
-        self.grant(user.filter(|&name| name != NAMELESS.as_bytes()), PasswordHash::of(password))
+        self.grant(
+            user.filter(|&name| name != NAMELESS_USER.as_bytes()),
+            PasswordHash::of(password),
+        )
     }
 
     /// What a grant made under an earlier list is worth under this one.
@@ -74,51 +67,6 @@ impl Access {
         let mut named =
             self.users.iter().filter(|user| name.is_none_or(|name| name == user.name.as_bytes()));
         named.find(|user| user.accepts(&proof)).map(|user| Grant { user: user.clone(), proof })
-    }
-
-    /// Returns the new user's password.
-    pub(crate) fn add(
-        &mut self,
-        name: &str,
-        role: Role,
-        prefixes: Vec<String>,
-    ) -> Result<String, Error> {
-        check_name(name)?;
-        if self.index_of(name).is_ok() {
-            return Err(Error::Request(format!("user {name} exists: rotate or remove it instead")));
-        }
-        let (text, password) = PasswordHash::generate();
-        let name = name.to_owned();
-        self.users.push(User { name, role, prefixes, password, previous_password: None });
-        Ok(text)
-    }
-
-    /// Returns a new password. The current one stays valid, so this takes no right away.
-    pub(crate) fn rotate(&mut self, name: &str) -> Result<String, Error> {
-        let index = self.index_of(name)?;
-        let user = &mut self.users[index];
-        if user.is_rotating() {
-            return Err(Error::Request(format!(
-                "{name} has two passwords already: retire the older one first, with --finish"
-            )));
-        }
-        let (text, password) = PasswordHash::generate();
-        user.previous_password = Some(std::mem::replace(&mut user.password, password));
-        Ok(text)
-    }
-
-    pub(crate) fn finish_rotation(&mut self, name: &str) -> Result<(), Error> {
-        self.index_of(name).map(|index| self.users[index].previous_password = None)
-    }
-
-    pub(crate) fn remove(&mut self, name: &str) -> Result<(), Error> {
-        self.index_of(name).map(|index| drop(self.users.remove(index)))
-    }
-
-    fn index_of(&self, name: &str) -> Result<usize, Error> {
-        let index = self.users.iter().position(|user| user.name == name);
-        index
-            .ok_or_else(|| Error::Request(format!("there is no user {name}: see `pawl user list`")))
     }
 }
 
@@ -165,27 +113,10 @@ impl Grant {
 #[derive(
     Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
 )]
-struct PasswordHash(#[serde(with = "hex")] [u8; 32]);
+pub struct PasswordHash(#[serde(with = "hex")] [u8; 32]);
 
 impl PasswordHash {
-    fn generate() -> (String, PasswordHash) {
-        let password = hex::encode(keys::random::<24>());
-        let hash = PasswordHash::of(password.as_bytes());
-        (password, hash)
-    }
-
-    fn of(password: &[u8]) -> PasswordHash {
+    pub fn of(password: &[u8]) -> PasswordHash {
         PasswordHash(blake3::derive_key("pawl client password 1", password))
     }
-}
-
-/// A name becomes part of a file's name.
-fn check_name(name: &str) -> Result<(), Error> {
-    let plain = name.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"-_".contains(&byte));
-    if plain && (1..=MAX_NAME_BYTES).contains(&name.len()) && name != NAMELESS {
-        return Ok(());
-    }
-    Err(Error::Request(format!(
-        "{name:?} cannot name a user: use 1 to {MAX_NAME_BYTES} letters, digits, - or _, and not {NAMELESS:?}"
-    )))
 }

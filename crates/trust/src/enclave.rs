@@ -31,8 +31,9 @@ pub struct FileEnclave {
     client_key: Arc<dyn SigningKey>,
 }
 
+/// The content of `enclave.json`.
 #[derive(Serialize, Deserialize)]
-pub(crate) struct EnclaveFile {
+pub struct EnclaveFile {
     pub node: NodeId,
     pub authority: Authority,
     pub peer_key: PrivateKey,

@@ -9,10 +9,6 @@ use crate::BadSignature;
 pub enum Error {
     #[error("{path} is missing: check --dir, which must name a folder made by `pawl plan`")]
     Missing { path: PathBuf },
-    #[error(
-        "{path} is missing, but the folder has a password for {others}. Choose a user with --user"
-    )]
-    OtherUsers { path: PathBuf, others: String },
     #[error("cannot use {path}: {cause}")]
     Io { path: PathBuf, cause: io::Error },
     #[error("{path} is not valid: {reason}. Correct it, or restore it from a copy")]
@@ -23,19 +19,15 @@ pub enum Error {
     Format { path: PathBuf, found: u32, newest: u32 },
     #[error("{path} is refused: {cause}. Copy the original from the operator's folder")]
     Untrusted { path: PathBuf, cause: BadSignature },
-    #[error("{dir} already holds a plan, and its keys cannot be made again: choose another --dir")]
-    AlreadyPlanned { dir: PathBuf },
-    /// The operator asked for something that cannot be done.
+    /// What was asked cannot be done.
     #[error("{0}")]
     Request(String),
     #[error("cannot set up TLS: {0}")]
     Tls(rustls::Error),
-    #[error("cannot make a certificate: {0}")]
-    Certificate(rcgen::Error),
 }
 
 impl Error {
-    pub(crate) fn malformed(path: impl Into<PathBuf>, reason: impl ToString) -> Error {
+    pub fn malformed(path: impl Into<PathBuf>, reason: impl ToString) -> Error {
         Error::Malformed { path: path.into(), reason: reason.to_string() }
     }
 }
@@ -43,11 +35,5 @@ impl Error {
 impl From<rustls::Error> for Error {
     fn from(cause: rustls::Error) -> Error {
         Error::Tls(cause)
-    }
-}
-
-impl From<rcgen::Error> for Error {
-    fn from(cause: rcgen::Error) -> Error {
-        Error::Certificate(cause)
     }
 }

@@ -1,12 +1,9 @@
-//! Identifiers, Ed25519 keys and the random numbers that they are made from.
+//! Identifiers and keys.
 
 use std::{fmt, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use ring::{
-    rand::SystemRandom,
-    signature::{ED25519, Ed25519KeyPair, KeyPair, UnparsedPublicKey},
-};
+use ring::signature::{ED25519, UnparsedPublicKey};
 use rustls::{
     pki_types::{SubjectPublicKeyInfoDer, alg_id},
     sign::{SigningKey, public_key_to_spki},
@@ -53,29 +50,11 @@ impl PublicKey {
 
 /// A private key in PKCS #8. It has no `Debug`, so that it cannot stray into a log.
 #[derive(Serialize, Deserialize)]
-pub(crate) struct PrivateKey(#[serde(with = "hex")] pub Vec<u8>);
+pub struct PrivateKey(#[serde(with = "hex")] pub Vec<u8>);
 
 impl PrivateKey {
-    pub fn generate_ed25519() -> (PrivateKey, PublicKey) {
-        let pkcs8 = Ed25519KeyPair::generate_pkcs8(&SystemRandom::new()).expect(NO_ENTROPY);
-        let pair = Ed25519KeyPair::from_pkcs8(pkcs8.as_ref()).expect("ring reads its own keys");
-        (PrivateKey(pkcs8.as_ref().to_vec()), public_key(&pair))
-    }
-
     pub fn for_tls(&self) -> Result<Arc<dyn SigningKey>, rustls::Error> {
         let der = rustls::pki_types::PrivateKeyDer::Pkcs8(self.0.as_slice().into());
         rustls::crypto::ring::sign::any_supported_type(&der)
     }
 }
-
-pub(crate) fn public_key(pair: &Ed25519KeyPair) -> PublicKey {
-    PublicKey(pair.public_key().as_ref().try_into().expect("an Ed25519 key has 32 bytes"))
-}
-
-pub(crate) fn random<const N: usize>() -> [u8; N] {
-    let mut bytes = [0; N];
-    ring::rand::SecureRandom::fill(&SystemRandom::new(), &mut bytes).expect(NO_ENTROPY);
-    bytes
-}
-
-const NO_ENTROPY: &str = "the system supplies random numbers";

@@ -4,30 +4,28 @@
 //! [`Manifest`] and the [`Access`] list, and the manifest pins each node's TLS key. Whatever else
 //! is in a node's folder belongs to the host, and can cost availability but not safety.
 //! `docs/threat-model.md` has the argument.
+//!
+//! This is only what a node needs, which is to check. Making keys and signing are in `pawl-plan`.
 
 mod access;
 mod addresses;
 mod enclave;
 mod error;
-mod files;
-mod folder;
+pub mod files;
+pub mod folder;
 mod keys;
-mod manifest;
-mod plan;
+pub mod manifest;
 mod roster;
 mod signed;
-mod tls;
+pub mod tls;
 
-pub use access::{Access, Grant, Role, User};
+pub use access::{Access, Grant, NAMELESS_USER, PasswordHash, Role, User};
 pub use addresses::{Address, Addresses, Listen, NodeAddresses};
-pub use enclave::{Enclave, FileEnclave};
+pub use enclave::{Enclave, EnclaveFile, FileEnclave};
 pub use error::Error;
-pub use folder::{
-    CLIENT_CA, ClientSettings, DEFAULT_DIR, NodeFolder, OBSERVER, OperatorFolder, node_dir,
-};
-pub use keys::{ClusterId, PublicKey};
+pub use folder::NodeFolder;
+pub use keys::{ClusterId, PrivateKey, PublicKey};
 pub use manifest::{Amendment, Manifest, Member};
-pub use plan::{NewNode, PlanArgs, Planned, plan};
 pub use roster::Roster;
 pub use signed::{Authority, BadSignature, Signable, Signed, Verified};
 pub use tls::{Identity, PeerTls};

@@ -26,7 +26,7 @@ pub struct Roster {
 
 impl Roster {
     /// `listed` is from the `addresses.toml` in `dir`.
-    pub(crate) fn new(
+    pub fn new(
         dir: &Path,
         authority: Authority,
         manifest: Verified<Manifest>,

@@ -3,7 +3,6 @@
 use std::{ops::Deref, path::Path};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use ring::signature::Ed25519KeyPair;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use crate::{ClusterId, Error, PublicKey, files};
@@ -53,7 +52,14 @@ impl<T: Signable> Signed<T> {
         self.signature
     }
 
-    pub(crate) fn from_parts(cluster: ClusterId, body: T, signature: [u8; 64]) -> Signed<T> {
+    /// The bytes that a signature covers. Borsh has one encoding for each value, so the layout of a
+    /// JSON file plays no part.
+    pub fn message(cluster: ClusterId, body: &T) -> Vec<u8> {
+        borsh::to_vec(&("pawl operator statement 1", T::PURPOSE, cluster, body))
+            .expect("plain data serialises")
+    }
+
+    pub fn from_parts(cluster: ClusterId, body: T, signature: [u8; 64]) -> Signed<T> {
         Signed { cluster, body, signature }
     }
 
@@ -61,7 +67,7 @@ impl<T: Signable> Signed<T> {
         let (found, expected) = (self.cluster, authority.cluster);
         if found != expected {
             Err(BadSignature::ForeignCluster { found, expected })
-        } else if authority.operator.signed(&message(expected, &self.body), &self.signature) {
+        } else if authority.operator.signed(&Self::message(expected, &self.body), &self.signature) {
             Ok(Verified(self))
         } else {
             Err(BadSignature::Forged)
@@ -83,12 +89,6 @@ impl<T: Signable> Verified<T> {
         self.0.body
     }
 
-    pub(crate) fn sign(body: T, cluster: ClusterId, key: &Ed25519KeyPair) -> Verified<T> {
-        let signature = key.sign(&message(cluster, &body));
-        let signature = signature.as_ref().try_into().expect("an Ed25519 signature has 64 bytes");
-        Verified(Signed { cluster, body, signature })
-    }
-
     /// For a statement in an older format. The signature stays that of the old form, so the result
     /// can be relied on here, but nobody else would accept it.
     pub(crate) fn convert<U>(
@@ -99,7 +99,7 @@ impl<T: Signable> Verified<T> {
         Ok(Verified(Signed { cluster, body: convert(body)?, signature }))
     }
 
-    pub(crate) fn load(path: &Path, authority: &Authority) -> Result<Verified<T>, Error>
+    pub fn load(path: &Path, authority: &Authority) -> Result<Verified<T>, Error>
     where
         T: DeserializeOwned,
     {
@@ -114,10 +114,4 @@ impl<T> Deref for Verified<T> {
     fn deref(&self) -> &T {
         &self.0.body
     }
-}
-
-/// Borsh has one encoding for each value, so the layout of a JSON file plays no part.
-fn message<T: Signable>(cluster: ClusterId, body: &T) -> Vec<u8> {
-    borsh::to_vec(&("pawl operator statement 1", T::PURPOSE, cluster, body))
-        .expect("plain data serialises")
 }

@@ -21,7 +21,7 @@ use crate::{Credentials, Options, Routing, Target, Way, Workload};
 #[command(next_help_heading = "Cluster")]
 pub struct Args {
     /// The folder of `pawl plan` or `pawl dev`, for addresses, CA and password
-    #[arg(long, default_value = pawl_trust::DEFAULT_DIR)]
+    #[arg(long, default_value = pawl_client::folder::DEFAULT_DIR)]
     pub dir: PathBuf,
     /// Client addresses, in place of --dir
     #[arg(long, value_delimiter = ',', value_name = "HOST:PORT", conflicts_with = "dir")]

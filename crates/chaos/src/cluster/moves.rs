@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::ensure;
 use pawl_core::MoveStage;
-use pawl_trust::OperatorFolder;
+use pawl_plan::OperatorFolder;
 
 use super::{Cluster, PATIENCE, Running};
 

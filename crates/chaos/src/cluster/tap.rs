@@ -13,7 +13,8 @@ use std::thread;
 use anyhow::ensure;
 use parking_lot::Mutex;
 use pawl_core::NodeId;
-use pawl_trust::{Addresses, NodeFolder, OperatorFolder, Roster};
+use pawl_plan::OperatorFolder;
+use pawl_trust::{Addresses, NodeFolder, Roster};
 use pawl_wire::{Channel, Frame, Hello, Lane};
 
 use super::{Cluster, PATIENCE, wait_for};

@@ -33,7 +33,7 @@ const CLIENTS_GRACE: Duration = Duration::from_secs(2);
 #[derive(clap::Args)]
 pub(crate) struct MoveArgs {
     /// The operator's folder, from `pawl plan` or `pawl dev`
-    #[arg(long, default_value = pawl_trust::DEFAULT_DIR, value_name = "D")]
+    #[arg(long, default_value = pawl_plan::DEFAULT_DIR, value_name = "D")]
     dir: PathBuf,
     /// Agree without being asked. Without this or a terminal, it only reports
     #[arg(long)]

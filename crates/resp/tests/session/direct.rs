@@ -4,9 +4,10 @@ use pawl_core::{
     Ask, BUCKETS, Call, CallId, CallReply, Failure, Key, MAX_VALUE_BYTES, MAX_VERSION, Operation,
     Outcome, Peeked, Reading,
 };
+use pawl_plan::OperatorFolder;
 use pawl_resp::client::{Reply, parse_reply};
 use pawl_resp::{Welcome, decode_frame, encode_frame, shard_of, slot};
-use pawl_trust::{OperatorFolder, Role};
+use pawl_trust::Role;
 use tempfile::TempDir;
 
 use crate::logins::secured;

@@ -1,6 +1,7 @@
 //! Passwords, roles and prefixes.
 
-use pawl_trust::{OperatorFolder, PlanArgs, Role, plan};
+use pawl_plan::{OperatorFolder, PlanArgs, plan};
+use pawl_trust::Role;
 use tempfile::TempDir;
 
 use crate::node::Client;

@@ -3,7 +3,6 @@
 
 mod amendment;
 mod format_1;
-mod succession;
 mod written;
 
 use std::{collections::HashMap, path::Path};
@@ -57,14 +56,14 @@ pub struct Member {
 
 impl Member {
     /// A node of the plan, which every `addresses.toml` lists.
-    pub(crate) fn planned(key: PublicKey, rack: String, notary_only: bool) -> Member {
+    pub fn planned(key: PublicKey, rack: String, notary_only: bool) -> Member {
         Member { key, rack, notary_only, retired: false, addresses: None }
     }
 }
 
 /// One side of a shard, without its racks.
 #[derive(Clone, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
-pub(crate) struct ShardEntry {
+pub struct ShardEntry {
     pub replicas: Vec<NodeId>,
     pub notaries: Vec<NodeId>,
     pub rule: QuorumRule,
@@ -72,7 +71,7 @@ pub(crate) struct ShardEntry {
 
 /// What a membership depends on in a node.
 #[derive(Clone, Copy)]
-pub(crate) struct Position {
+pub struct Position {
     pub rack: RackId,
     pub notary_only: bool,
 }
@@ -89,7 +88,7 @@ impl Signed<Manifest> {
 }
 
 impl Manifest {
-    pub(crate) fn new(
+    pub fn new(
         cluster: ClusterId,
         insecure_clients: bool,
         nodes: Vec<Member>,
@@ -159,7 +158,7 @@ impl Manifest {
         self.memberships.get(usize::from(shard)).map_or(&[], Membership::replicas)
     }
 
-    pub(crate) fn load(path: &Path, authority: &Authority) -> Result<Verified<Manifest>, Error> {
+    pub fn load(path: &Path, authority: &Authority) -> Result<Verified<Manifest>, Error> {
         let untrusted = |cause| Error::Untrusted { path: path.into(), cause };
         match read(path)? {
             File::Current(signed) => signed.verify(authority).map_err(untrusted),
@@ -169,7 +168,7 @@ impl Manifest {
         }
     }
 
-    pub(crate) fn to_json(signed: &Signed<Manifest>) -> String {
+    pub fn to_json(signed: &Signed<Manifest>) -> String {
         files::to_json_in(FORMAT, signed)
     }
 }
@@ -189,7 +188,7 @@ fn read(path: &Path) -> Result<File, Error> {
 
 /// Takes each node's rack name, and whether it is a notary only. A rack's number is that of its
 /// first node, so adding nodes at the end changes no existing membership.
-pub(crate) fn positions<'a>(nodes: impl Iterator<Item = (&'a str, bool)>) -> Vec<Position> {
+pub fn positions<'a>(nodes: impl Iterator<Item = (&'a str, bool)>) -> Vec<Position> {
     let mut numbers = HashMap::new();
     let position = |(node, (rack, notary_only))| Position {
         rack: *numbers.entry(rack).or_insert(node),
@@ -203,10 +202,7 @@ fn positions_of(nodes: &[Member]) -> Vec<Position> {
 }
 
 /// Refuses, with the reason, a list in which any shard is unsound or does not fit these nodes.
-pub(crate) fn memberships(
-    shards: &[ShardEntry],
-    nodes: &[Position],
-) -> Result<Vec<Membership>, String> {
+pub fn memberships(shards: &[ShardEntry], nodes: &[Position]) -> Result<Vec<Membership>, String> {
     for_each_shard(shards, |entry| entry.membership(nodes))
 }
 

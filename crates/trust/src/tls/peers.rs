@@ -102,37 +102,3 @@ impl TimeProvider for NoClock {
         Some(UnixTime::since_unix_epoch(Duration::ZERO))
     }
 }
-
-#[cfg(test)]
-mod tests {
-    use rustls::{CertificateError, Connection};
-
-    use super::*;
-    use crate::{NodeFolder, PlanArgs, node_dir, plan};
-
-    #[test]
-    fn showing_a_members_public_key_is_not_enough() {
-        let dir = tempfile::tempdir().unwrap();
-        plan(&PlanArgs::loopback(dir.path(), 5, 1, 7000)).unwrap();
-        let [honest, victim, liar] = [0, 1, 2]
-            .map(|node| NodeFolder::open(&node_dir(dir.path(), node)).unwrap().peer_tls.clone());
-        let forged = CertifiedKey::new(victim.own_key.cert.clone(), liar.own_key.key.clone());
-        let liar = PeerTls { own_key: Arc::new(forged), ..liar };
-
-        let mut dialler = Connection::from(liar.dial(0).unwrap());
-        let mut listener = Connection::from(honest.accept().unwrap());
-        let deliver = |from: &mut Connection, to: &mut Connection| {
-            let mut wire = Vec::new();
-            from.write_tls(&mut wire).unwrap();
-            to.read_tls(&mut wire.as_slice()).unwrap();
-            to.process_new_packets().map(drop)
-        };
-        deliver(&mut dialler, &mut listener).unwrap();
-        deliver(&mut listener, &mut dialler).unwrap();
-        assert_eq!(
-            deliver(&mut dialler, &mut listener),
-            Err(CertificateError::BadSignature.into())
-        );
-        assert_eq!(honest.identify(&listener), None);
-    }
-}

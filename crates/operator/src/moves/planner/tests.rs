@@ -1,5 +1,5 @@
 use pawl_core::Membership;
-use pawl_trust::PlanArgs;
+use pawl_plan::PlanArgs;
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 
@@ -36,7 +36,7 @@ impl Cluster {
         let mut args = PlanArgs::loopback(dir.path(), racks.len(), shards, 7000);
         args.racks = racks.chars().filter(|&it| it != '.').map(String::from).collect();
         args.notaries = notaries;
-        let manifest = pawl_trust::plan(&args).unwrap().manifest;
+        let manifest = pawl_plan::plan(&args).unwrap().manifest;
         let sides = manifest.memberships().iter().map(|it| it.side().clone()).collect();
         Cluster { sites: sites(racks), sides }
     }

@@ -1,0 +1,147 @@
+//! The `clients` folder of a plan, which is all that a client needs.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use pawl_core::NodeId;
+use pawl_trust::files::{self, Visibility};
+use pawl_trust::folder::MANIFEST;
+use pawl_trust::tls::{PROVIDER, VERSIONS, read_certificate};
+use pawl_trust::{
+    Address, Addresses, Authority, ClusterId, Error, Manifest, PrivateKey, PublicKey,
+};
+use ring::signature::{Ed25519KeyPair, KeyPair};
+use rustls::{ClientConfig, ClientConnection, RootCertStore, pki_types::ServerName};
+use serde::{Deserialize, Serialize};
+
+/// Where `pawl dev` keeps its cluster, and so where commands look if they are given no `--dir`.
+pub const DEFAULT_DIR: &str = "pawl-dev";
+pub const CLIENTS: &str = "clients";
+pub const CLIENT_CA: &str = "clients/ca.pem";
+const CLIENT_CLUSTER: &str = "clients/cluster.json";
+/// Only the operator's machine has it.
+pub const OPERATOR_KEYS: &str = "operator/keys.json";
+
+/// What Pawl's own tools need in order to connect as a client.
+#[derive(Clone)]
+pub struct ClientSettings {
+    /// The client port of each node that has not been retired.
+    pub addresses: Vec<Address>,
+    /// `None` if the cluster takes insecure clients.
+    pub tls: Option<Arc<ClientConfig>>,
+    pub user: String,
+    /// `None` if the cluster takes insecure clients.
+    pub password: Option<String>,
+    /// Where a new password will be after a rotation.
+    pub password_file: PathBuf,
+}
+
+/// It can turn TLS off, so it travels with the authority's certificate, and no host has a copy.
+#[derive(Serialize, Deserialize)]
+pub struct ClusterFile {
+    pub insecure_clients: bool,
+    /// Indexed by node.
+    pub addresses: Vec<Address>,
+    #[serde(default)]
+    pub retired: Vec<NodeId>,
+}
+
+impl ClientSettings {
+    /// Settings for the user `writer`.
+    pub fn load(dir: &Path) -> Result<ClientSettings, Error> {
+        ClientSettings::load_as(dir, "writer")
+    }
+
+    /// `dir` is the folder that holds `clients`. If it holds `addresses.toml` too, that is where the
+    /// operator keeps the addresses up to date, so they are taken from there.
+    pub fn load_as(dir: &Path, user: &str) -> Result<ClientSettings, Error> {
+        let edited = match Addresses::load(dir) {
+            Err(Error::Missing { .. }) => None,
+            loaded => Some(loaded?.nodes.into_iter().map(|node| node.client).collect()),
+        };
+        let (insecure_clients, addresses) =
+            match (files::read_json(&dir.join(CLIENT_CLUSTER)), edited) {
+                (Ok(ClusterFile { insecure_clients, addresses, retired }), edited) => {
+                    let all = (0..).zip(edited.unwrap_or(addresses));
+                    let active = all.filter(|(node, _)| !retired.contains(node));
+                    (insecure_clients, active.map(|(_, address)| address).collect())
+                }
+                // Release 0.1 wrote no such file. Only the operator's own keys can then turn TLS off.
+                (Err(Error::Missing { .. }), Some(addresses)) => {
+                    (operators_manifest(dir).is_some_and(|it| it.insecure_clients), addresses)
+                }
+                (Err(error), _) => return Err(error),
+            };
+        let (password_file, mut tls, mut password) = (password_file(dir, user), None, None);
+        if !insecure_clients {
+            password = Some(read_password(&password_file)?);
+            tls = Some(client_config(&dir.join(CLIENT_CA))?);
+        }
+        Ok(ClientSettings { addresses, tls, user: user.to_owned(), password, password_file })
+    }
+
+    /// Begins a TLS session with the node at this address, if the cluster uses TLS.
+    pub fn start_tls(&self, address: &Address) -> Result<Option<ClientConnection>, Error> {
+        let Some(config) = &self.tls else { return Ok(None) };
+        let name = ServerName::try_from(address.host.clone())
+            .map_err(|_| Error::Request(format!("{:?} is not a host name", address.host)))?;
+        Ok(Some(ClientConnection::new(config.clone(), name)?))
+    }
+}
+
+impl ClusterFile {
+    pub fn save(&self, dir: &Path) -> Result<(), Error> {
+        files::write(&dir.join(CLIENT_CLUSTER), &files::to_json(self), Visibility::Public)
+    }
+}
+
+pub fn password_file(dir: &Path, user: &str) -> PathBuf {
+    dir.join(CLIENTS).join(format!("{user}.password"))
+}
+
+fn client_config(authority: &Path) -> Result<Arc<ClientConfig>, Error> {
+    let mut roots = RootCertStore::empty();
+    roots.add(read_certificate(authority)?).map_err(|cause| Error::malformed(authority, cause))?;
+    let config = ClientConfig::builder_with_provider(PROVIDER.clone())
+        .with_protocol_versions(VERSIONS)?
+        .with_root_certificates(roots)
+        .with_no_client_auth();
+    Ok(Arc::new(config))
+}
+
+/// The manifest in `dir`, if the operator's own key is there too and has signed it.
+fn operators_manifest(dir: &Path) -> Option<Manifest> {
+    #[derive(Deserialize)]
+    struct Keys {
+        cluster: ClusterId,
+        signing_key: PrivateKey,
+    }
+
+    let Keys { cluster, signing_key } = files::read_json(&dir.join(OPERATOR_KEYS)).ok()?;
+    let pair = Ed25519KeyPair::from_pkcs8(&signing_key.0).ok()?;
+    let operator = PublicKey(pair.public_key().as_ref().try_into().ok()?);
+    Some(Manifest::load(&dir.join(MANIFEST), &Authority { cluster, operator }).ok()?.into_body())
+}
+
+/// A machine is often given only the passwords that it needs, so the error names those it has.
+fn read_password(file: &Path) -> Result<String, Error> {
+    let path = match files::read(file) {
+        Err(Error::Missing { path }) => path,
+        read => return Ok(read?.trim().to_owned()),
+    };
+    let entries = path.parent().and_then(|folder| fs::read_dir(folder).ok()).into_iter().flatten();
+    let user = |entry: fs::DirEntry| {
+        Some(entry.file_name().to_str()?.strip_suffix(".password")?.to_owned())
+    };
+    let mut others: Vec<String> = entries.flatten().filter_map(user).collect();
+    others.sort();
+    Err(if others.is_empty() {
+        Error::Missing { path }
+    } else {
+        let (path, others) = (path.display(), others.join(" and "));
+        Error::Request(format!(
+            "{path} is missing, but the folder has a password for {others}. Choose a user with --user"
+        ))
+    })
+}

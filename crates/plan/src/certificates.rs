@@ -1,0 +1,82 @@
+//! The cluster's own certificate authority, and the certificates that nodes show to clients.
+//! The keys are P-256, which more TLS libraries accept in a certificate than Ed25519.
+
+use std::collections::BTreeSet;
+
+use pawl_trust::{ClusterId, Error, PrivateKey};
+use rcgen::{
+    BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair,
+    KeyUsagePurpose, PKCS_ECDSA_P256_SHA256, PublicKeyData, SignatureAlgorithm,
+};
+use serde::{Deserialize, Serialize};
+
+use crate::keys;
+
+pub struct CertificateAuthority {
+    params: CertificateParams,
+    key: KeyPair,
+}
+
+/// The public half of the key that a node shows to clients.
+#[derive(Serialize, Deserialize)]
+pub struct SubjectKey(#[serde(with = "hex")] Vec<u8>);
+
+pub fn generate_key() -> Result<(PrivateKey, SubjectKey), Error> {
+    let pair = KeyPair::generate_for(&PKCS_ECDSA_P256_SHA256).map_err(failure)?;
+    Ok((PrivateKey(pair.serialize_der()), SubjectKey(pair.public_key_raw().to_vec())))
+}
+
+impl CertificateAuthority {
+    pub fn new(cluster: ClusterId, key: &PrivateKey) -> Result<CertificateAuthority, Error> {
+        let mut params = params(format!("Pawl cluster {cluster}"), Vec::new())?;
+        params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
+        params.key_usages = vec![KeyUsagePurpose::KeyCertSign, KeyUsagePurpose::CrlSign];
+        Ok(CertificateAuthority {
+            params,
+            key: KeyPair::try_from(key.0.as_slice()).map_err(failure)?,
+        })
+    }
+
+    /// The PEM certificate that clients trust.
+    pub fn root(&self) -> Result<String, Error> {
+        Ok(self.params.self_signed(&self.key).map_err(failure)?.pem())
+    }
+
+    /// A PEM certificate that is good for these hosts and for loopback.
+    pub fn issue(&self, subject: &SubjectKey, hosts: &[&str]) -> Result<String, Error> {
+        let names: BTreeSet<_> = hosts.iter().chain(&["localhost", "127.0.0.1", "::1"]).collect();
+        let names = names.into_iter().map(|name| name.to_string()).collect();
+        let mut params = params("Pawl node".into(), names)?;
+        params.is_ca = IsCa::ExplicitNoCa;
+        params.key_usages = vec![KeyUsagePurpose::DigitalSignature];
+        params.extended_key_usages = vec![ExtendedKeyUsagePurpose::ServerAuth];
+        // OpenSSL's strict mode, which Python turns on, insists on this.
+        params.use_authority_key_identifier_extension = true;
+        Ok(params
+            .signed_by(subject, &Issuer::from_params(&self.params, &self.key))
+            .map_err(failure)?
+            .pem())
+    }
+}
+
+impl PublicKeyData for SubjectKey {
+    fn der_bytes(&self) -> &[u8] {
+        &self.0
+    }
+
+    fn algorithm(&self) -> &'static SignatureAlgorithm {
+        &PKCS_ECDSA_P256_SHA256
+    }
+}
+
+/// rcgen's default dates span centuries. They are kept: a key lasts as long as its cluster.
+fn params(common_name: String, hosts: Vec<String>) -> Result<CertificateParams, Error> {
+    let mut params = CertificateParams::new(hosts).map_err(failure)?;
+    params.distinguished_name.push(DnType::CommonName, common_name);
+    params.serial_number = Some(keys::random::<16>().to_vec().into());
+    Ok(params)
+}
+
+fn failure(cause: rcgen::Error) -> Error {
+    Error::Request(format!("cannot make a certificate: {cause}"))
+}

@@ -1,0 +1,19 @@
+//! A cluster's plan: its shape, its keys, and the folders that hold them.
+//!
+//! [`plan`] makes them, and [`OperatorFolder`] signs every later change. All of this runs on the
+//! operator's machine. A node only checks the results, with `pawl-trust`.
+
+mod certificates;
+mod folder;
+mod keys;
+mod observer;
+mod operator;
+mod planner;
+mod succession;
+mod users;
+
+pub use folder::{OBSERVER, node_dir};
+pub use observer::open_observer;
+pub use operator::OperatorFolder;
+pub use pawl_client::folder::DEFAULT_DIR;
+pub use planner::{NewNode, PlanArgs, Planned, plan};

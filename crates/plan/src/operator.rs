@@ -1,0 +1,287 @@
+//! A plan's folder, as the operator reads and changes it.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    fs::{self, File},
+    ops::Deref,
+    path::{Path, PathBuf},
+    sync::Arc,
+};
+
+use pawl_core::NodeId;
+use pawl_trust::files::{self, Visibility};
+use pawl_trust::{
+    Access, Addresses, ClusterId, EnclaveFile, Error, Manifest, PrivateKey, Role, Roster, Signable,
+    Signed, Verified,
+};
+use rayon::prelude::*;
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+
+use crate::certificates::{CertificateAuthority, SubjectKey};
+use crate::folder::{
+    ACCESS, CERTIFICATE, ClusterFile, ENCLAVE, MANIFEST, OBSERVER, OPERATOR, OPERATOR_KEYS,
+    node_dir, password_file,
+};
+use crate::keys::{self, Signer};
+use crate::observer::ObserverKey;
+use crate::{succession, users};
+
+const ADDED_NODES: &str = "added-nodes.json";
+const REMOVED_USERS: &str = "removed-users.json";
+
+/// The top of a plan, with the keys that command the cluster.
+pub struct OperatorFolder {
+    /// Dials peer ports as [`Identity::Operator`](pawl_trust::Identity::Operator).
+    pub roster: Arc<Roster>,
+    pub access: Verified<Access>,
+    keys: OperatorKeys,
+    signer: Signer,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct OperatorKeys {
+    pub cluster: ClusterId,
+    pub signing_key: PrivateKey,
+    pub client_ca_key: PrivateKey,
+    /// By node, so that a certificate can be reissued without that node's secrets.
+    pub certified_keys: Vec<SubjectKey>,
+    /// For the nodes that are added later. Release 0.1 left it only in the nodes' folders.
+    pub digest_key: Option<DigestKey>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct DigestKey(#[serde(with = "hex")] pub [u8; 32]);
+
+/// As [`OperatorKeys::certified_keys`], for the nodes that were added after the plan.
+#[derive(Default, Serialize, Deserialize)]
+struct AddedNodes {
+    certified_keys: BTreeMap<String, SubjectKey>,
+}
+
+/// Tells a removal that is run again from one whose name is misspelt.
+#[derive(Default, Serialize, Deserialize)]
+struct RemovedUsers {
+    names: BTreeSet<String>,
+}
+
+impl Deref for OperatorFolder {
+    type Target = Roster;
+
+    fn deref(&self) -> &Roster {
+        &self.roster
+    }
+}
+
+impl OperatorFolder {
+    pub fn open(dir: &Path) -> Result<OperatorFolder, Error> {
+        let path = dir.join(OPERATOR_KEYS);
+        let keys: OperatorKeys = files::read_json(&path)?;
+        let signer = Signer::new(keys.cluster, &keys.signing_key)
+            .map_err(|cause| Error::malformed(&path, cause))?;
+        let authority = signer.authority;
+        let manifest = Manifest::load(&dir.join(MANIFEST), &authority)?;
+        let (listed, key) = (Addresses::load(dir)?.nodes, keys.signing_key.for_tls()?);
+        Ok(OperatorFolder {
+            access: Verified::load(&dir.join(ACCESS), &authority)?,
+            roster: Arc::new(Roster::new(dir, authority, manifest, listed, key)?),
+            keys,
+            signer,
+        })
+    }
+
+    pub fn sign<T: Signable>(&self, body: T) -> Signed<T> {
+        self.signer.sign(body)
+    }
+
+    /// The folder that holds the keys, and is the place for the operator's own records.
+    pub fn private_dir(&self) -> PathBuf {
+        self.dir.join(OPERATOR)
+    }
+
+    /// One of the operator's own records, or `None` if it has never been written.
+    pub fn read_record<T: DeserializeOwned>(&self, name: &str) -> Result<Option<T>, Error> {
+        match files::read_json(&self.private_dir().join(name)) {
+            Err(Error::Missing { .. }) => Ok(None),
+            other => other.map(Some),
+        }
+    }
+
+    /// Replaces a record whole, and returns once it is on disk.
+    pub fn write_record(&self, name: &str, record: &impl Serialize) -> Result<(), Error> {
+        files::write(&self.private_dir().join(name), &files::to_json(record), Visibility::Secret)
+    }
+
+    /// The list of users as it is now. Another command may have changed it since `open`.
+    pub fn read_access(&self) -> Result<Verified<Access>, Error> {
+        Verified::load(&self.dir.join(ACCESS), &self.authority)
+    }
+
+    /// Changes the latest manifest on disk, signs it under the next serial and saves it. Returns
+    /// the folder as it then is. Nothing is written if the change fails or is unsound. Running
+    /// nodes have yet to be told.
+    pub fn change_manifest(
+        &self,
+        change: impl FnOnce(&mut Manifest) -> Result<(), Error>,
+    ) -> Result<OperatorFolder, Error> {
+        let (_turn, path) = (self.take_turn()?, self.dir.join(MANIFEST));
+        let before = Manifest::load(&path, &self.authority)?.into_body();
+        let mut manifest = before.clone();
+        change(&mut manifest)?;
+        manifest.serial = before.serial + 1;
+        succession::check(&before, &manifest)
+            .map_err(|reason| Error::Request(format!("the change is refused: {reason}")))?;
+        let text = Manifest::to_json(&self.sign(manifest));
+        files::write(&path, &text, Visibility::Public)?;
+        let changed = OperatorFolder::open(&self.dir)?;
+        changed.copy_to_local_folders(MANIFEST, &text)?;
+        Ok(changed)
+    }
+
+    /// Writes the observer's folder with a new key, and shuts out the key before it, if any.
+    pub fn replace_observer(&self) -> Result<OperatorFolder, Error> {
+        let (key, public) = keys::generate_ed25519();
+        let changed = self.change_manifest(|manifest| {
+            manifest.observer = Some(public);
+            Ok(())
+        })?;
+        let key = ObserverKey { authority: self.authority, key };
+        key.save(&self.dir, changed.manifest.signed(), changed.addresses.clone())?;
+        Ok(changed)
+    }
+
+    pub fn password_file(&self, user: &str) -> PathBuf {
+        password_file(&self.dir, user)
+    }
+
+    /// Returns the password. As with each change of users, running nodes have yet to be told.
+    pub fn add_user(
+        &mut self,
+        name: &str,
+        role: Role,
+        prefixes: Vec<String>,
+    ) -> Result<String, Error> {
+        let password = self.change_access(|_, access| users::add(access, name, role, prefixes))?;
+        self.save_password(name, password)
+    }
+
+    /// Returns a new password. The one before it works until [`Self::finish_rotation`].
+    pub fn rotate_user(&mut self, name: &str) -> Result<String, Error> {
+        let password = self.change_access(|_, access| users::rotate(access, name))?;
+        self.save_password(name, password)
+    }
+
+    pub fn finish_rotation(&mut self, name: &str) -> Result<(), Error> {
+        self.change_access(|_, access| users::finish_rotation(access, name))
+    }
+
+    /// May be repeated, since the nodes may not have confirmed it the first time.
+    pub fn remove_user(&mut self, name: &str) -> Result<(), Error> {
+        self.change_access(|folder, access| {
+            let mut removed: RemovedUsers = folder.read_record(REMOVED_USERS)?.unwrap_or_default();
+            let is_repeated = !removed.names.insert(name.to_owned());
+            users::remove(access, name)
+                .or_else(|unknown| if is_repeated { Ok(()) } else { Err(unknown) })?;
+            folder.write_record(REMOVED_USERS, &removed)
+        })?;
+        let path = self.password_file(name);
+        if path.exists() {
+            fs::remove_file(&path).map_err(files::failure_at(&path))?;
+        }
+        Ok(())
+    }
+
+    /// Writes `node-I/certificate.pem` for a node that has moved, and returns its path.
+    pub fn reissue_certificate(&self, node: NodeId, hosts: &[&str]) -> Result<PathBuf, Error> {
+        let added: AddedNodes = self.read_record(ADDED_NODES)?.unwrap_or_default();
+        let subject = self.keys.certified_keys.get(usize::from(node));
+        let subject = subject.or(added.certified_keys.get(&node.to_string()));
+        let subject = subject.ok_or_else(|| Error::Request(format!("there is no node {node}")))?;
+        let issuer = CertificateAuthority::new(self.keys.cluster, &self.keys.client_ca_key)?;
+        let dir = node_dir(&self.dir, node);
+        files::create_dir(&dir, Visibility::Public)?;
+        let path = dir.join(CERTIFICATE);
+        files::write(&path, &issuer.issue(subject, hosts)?, Visibility::Public)?;
+        Ok(path)
+    }
+
+    /// Brings `clients/cluster.json` up to the manifest, and lists the added nodes in each
+    /// `addresses.toml` that is here. What those list already may have been edited, and is kept.
+    pub fn publish_addresses(&self) -> Result<(), Error> {
+        let _turn = self.take_turn()?;
+        let folders = self.local_folders().chain([self.dir.clone()]);
+        let folders = Vec::from_iter(folders.filter(|dir| dir.join(Addresses::FILE).exists()));
+        folders.par_iter().try_for_each(|dir| {
+            let mut listed = Addresses::load(dir)?;
+            let known = listed.nodes.len();
+            listed.nodes.extend(self.addresses.iter().skip(known).cloned());
+            if listed.nodes.len() > known { listed.save(dir) } else { Ok(()) }
+        })?;
+        let file = ClusterFile {
+            insecure_clients: self.manifest.insecure_clients,
+            addresses: self.addresses.iter().map(|node| node.client.clone()).collect(),
+            retired: self.manifest.node_ids().filter(|&it| self.manifest.is_retired(it)).collect(),
+        };
+        file.save(&self.dir)
+    }
+
+    pub(crate) fn record_certified_key(&self, node: NodeId, key: SubjectKey) -> Result<(), Error> {
+        let mut added: AddedNodes = self.read_record(ADDED_NODES)?.unwrap_or_default();
+        added.certified_keys.insert(node.to_string(), key);
+        self.write_record(ADDED_NODES, &added)
+    }
+
+    pub(crate) fn digest_key(&self) -> Result<[u8; 32], Error> {
+        let of_node = |dir: PathBuf| {
+            let enclave: EnclaveFile = files::read_json(&dir.join(ENCLAVE)).ok()?;
+            (enclave.authority.cluster == self.authority.cluster).then_some(enclave.digest_key)
+        };
+        let kept = self.keys.digest_key.as_ref().map(|key| key.0);
+        kept.or_else(|| self.local_folders().find_map(of_node)).ok_or_else(|| {
+            Error::Request(format!(
+                "a new node needs a key that only the nodes have: put back any node-I/{ENCLAVE}"
+            ))
+        })
+    }
+
+    /// Where the folders of the nodes and the observer are, if they are still on this machine.
+    fn local_folders(&self) -> impl Iterator<Item = PathBuf> {
+        let nodes = self.manifest.node_ids().map(|node| node_dir(&self.dir, node));
+        nodes.chain([self.dir.join(OBSERVER)])
+    }
+
+    fn change_access<T>(
+        &mut self,
+        change: impl FnOnce(&Self, &mut Access) -> Result<T, Error>,
+    ) -> Result<T, Error> {
+        let _turn = self.take_turn()?;
+        let mut access = self.read_access()?.into_body();
+        let outcome = change(self, &mut access)?;
+        access.serial += 1;
+        let access = self.signer.sign_and_verify(access);
+        let text = files::to_json(access.signed());
+        files::write(&self.dir.join(ACCESS), &text, Visibility::Public)?;
+        self.access = access;
+        self.copy_to_local_folders(ACCESS, &text)?;
+        Ok(outcome)
+    }
+
+    /// Nodes could never agree between two statements of one serial, so changes take turns.
+    fn take_turn(&self) -> Result<File, Error> {
+        let keys = self.dir.join(OPERATOR_KEYS);
+        let turn = File::open(&keys).map_err(files::failure_at(&keys))?;
+        turn.lock().map_err(files::failure_at(&keys))?;
+        Ok(turn)
+    }
+
+    /// Replaces the file in those folders of the nodes and the observer that are here and have it.
+    fn copy_to_local_folders(&self, name: &str, text: &str) -> Result<(), Error> {
+        let copies = self.local_folders().map(|dir| dir.join(name));
+        let copies: Vec<_> = copies.filter(|copy| copy.exists()).collect();
+        copies.par_iter().try_for_each(|copy| files::write(copy, text, Visibility::Public))
+    }
+
+    fn save_password(&self, name: &str, password: String) -> Result<String, Error> {
+        files::write(&self.password_file(name), &password, Visibility::Secret)?;
+        Ok(password)
+    }
+}

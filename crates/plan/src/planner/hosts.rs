@@ -1,0 +1,128 @@
+//! The machine, rack and ports of each node.
+
+use std::{
+    net::{IpAddr, Ipv4Addr, Ipv6Addr},
+    path::Path,
+};
+
+use pawl_core::NodeId;
+use pawl_trust::{Address, Error, Listen, NodeAddresses};
+use rustls::pki_types::ServerName;
+
+use super::NewNode;
+
+const PORTS_PER_NODE: u16 = 3;
+const NOTARY: &str = "notary";
+
+pub struct Site {
+    pub host: String,
+    pub named_rack: Option<String>,
+    pub notary_only: bool,
+    interface: IpAddr,
+    first_port: u16,
+}
+
+/// `racks` is empty, or has a name for each node.
+pub fn on_loopback(nodes: usize, racks: &[String], base_port: u16) -> Result<Vec<Site>, Error> {
+    let named = racks.iter().filter(|rack| !rack.is_empty()).count();
+    if !racks.is_empty() && (racks.len() != nodes || named != nodes) {
+        return Err(Error::Request(format!(
+            "--racks needs a name for each of the {nodes} nodes, with commas between, and is {:?}",
+            racks.join(",")
+        )));
+    }
+    let interface = IpAddr::from(Ipv4Addr::LOCALHOST);
+    let site = |(node, first_port): (usize, u16)| Site {
+        host: interface.to_string(),
+        named_rack: racks.get(node).cloned(),
+        notary_only: false,
+        interface,
+        first_port,
+    };
+    Ok(first_ports(nodes, base_port)?.enumerate().map(site).collect())
+}
+
+/// Reads lines of `HOST [RACK] [notary]`. Blank lines, and whatever follows a `#`, are skipped.
+pub fn from_file(path: &Path, base_port: u16) -> Result<Vec<Site>, Error> {
+    let text = super::read_argument(path)?;
+    let mut machines = Vec::new();
+    for (number, line) in (1..).zip(text.lines()) {
+        let content = line.split_once('#').map_or(line, |(content, _)| content);
+        let mut words: Vec<_> = content.split_whitespace().collect();
+        let notary_only = words.len() > 1 && words.pop_if(|word| *word == NOTARY).is_some();
+        match words[..] {
+            [] => {}
+            [host] | [host, _] if ServerName::try_from(host).is_ok() => {
+                machines.push((host, words.get(1).map(|&rack| rack.to_owned()), notary_only));
+            }
+            _ => {
+                return Err(Error::Request(format!(
+                    "line {number} of {} must be HOST [RACK] [{NOTARY}], with no port, but is {line:?}",
+                    path.display()
+                )));
+            }
+        }
+    }
+    let ports = first_ports(machines.len(), base_port)?;
+    let sites =
+        machines.into_iter().zip(ports).map(|((host, named_rack, notary_only), first_port)| Site {
+            host: host.into(),
+            named_rack,
+            notary_only,
+            interface: every_interface(host),
+            first_port,
+        });
+    Ok(sites.collect())
+}
+
+/// The site that a plan would have given this node.
+pub fn added(new: &NewNode, node: NodeId, base_port: u16) -> Result<Site, Error> {
+    let mut site = on_loopback(usize::from(node) + 1, &[], base_port)?.remove(node.into());
+    if let Some(host) = &new.host {
+        ServerName::try_from(host.as_str()).map_err(|_| {
+            Error::Request(format!("{host:?} must be a host's name or address, with no port"))
+        })?;
+        (site.host, site.interface) = (host.clone(), every_interface(host));
+    }
+    let named_rack = new.rack.clone().filter(|rack| !rack.is_empty());
+    Ok(Site { named_rack, notary_only: new.notary, ..site })
+}
+
+fn every_interface(host: &str) -> IpAddr {
+    match host.parse::<Ipv6Addr>() {
+        Ok(_) => Ipv6Addr::UNSPECIFIED.into(),
+        Err(_) => Ipv4Addr::UNSPECIFIED.into(),
+    }
+}
+
+impl Site {
+    /// Nodes on one host fail together, so a host with no rack is its own.
+    pub fn rack(&self) -> &str {
+        self.named_rack.as_deref().unwrap_or(&self.host)
+    }
+
+    pub fn addresses(&self) -> NodeAddresses {
+        let [client, peer, http] =
+            self.ports().map(|port| Address { host: self.host.clone(), port });
+        NodeAddresses { client, peer, http }
+    }
+
+    pub fn listen(&self) -> Listen {
+        let [client, peer, http] = self.ports().map(|port| (self.interface, port).into());
+        Listen { client, peer, http }
+    }
+
+    fn ports(&self) -> [u16; 3] {
+        [0, 1, 2].map(|offset| self.first_port + offset)
+    }
+}
+
+fn first_ports(nodes: usize, base_port: u16) -> Result<impl Iterator<Item = u16>, Error> {
+    let room = usize::from(u16::MAX - base_port) + 1;
+    if base_port == 0 || nodes > room / usize::from(PORTS_PER_NODE) {
+        return Err(Error::Request(format!(
+            "{nodes} nodes need {PORTS_PER_NODE} ports each between 1 and 65535: choose another --base-port"
+        )));
+    }
+    Ok((0..nodes as u16).map(move |node| base_port + PORTS_PER_NODE * node))
+}

@@ -1,0 +1,203 @@
+//! `pawl plan`: decide a cluster's shape, then make its keys and folders.
+
+mod addition;
+mod explicit;
+mod hosts;
+mod placement;
+mod provision;
+mod summary;
+
+use std::{
+    collections::HashSet,
+    path::{Path, PathBuf},
+};
+
+use pawl_core::{NOTARIES, NodeId, QuorumRule};
+use pawl_trust::{
+    Error, Manifest, files,
+    manifest::{self, MAX_SHARDS, Position, ShardEntry},
+};
+
+pub use addition::NewNode;
+use hosts::Site;
+
+const DEFAULT_SHARDS: usize = 20;
+/// Quorums go by rack only if the operator has named this many for a shard's replicas.
+const RACKS_FOR_QUORUMS: usize = 3;
+
+#[derive(Clone, Debug, clap::Args)]
+pub struct PlanArgs {
+    /// Where to write the plan. An existing plan is never overwritten
+    #[arg(long, value_name = "D")]
+    pub dir: PathBuf,
+    /// How many nodes, all on loopback [default: as many as --racks names, or as --replicas]
+    #[arg(long, value_name = "N", conflicts_with = "hosts")]
+    pub nodes: Option<usize>,
+    /// The rack of each node on loopback
+    #[arg(long, value_name = "R0,R1,...", value_delimiter = ',', conflicts_with = "hosts")]
+    pub racks: Vec<String>,
+    /// A file with a line for each node: its host, then optionally its rack, then `notary` if it is
+    /// to hold no replicas
+    #[arg(long, value_name = "FILE")]
+    pub hosts: Option<PathBuf>,
+    /// How many shards, up to 16384 [default: 20, or as many as --placement lists]
+    #[arg(long, value_name = "S")]
+    pub shards: Option<usize>,
+    /// A JSON array with, for each shard, its replicas as in [0,1,2,3,4], or
+    /// {"replicas": [0,1,2,3,4], "notaries": [5,6,7]}. The first form gets notaries only with
+    /// --notaries 3
+    #[arg(long, value_name = "FILE")]
+    pub placement: Option<PathBuf>,
+    /// Node I uses port P+3I for clients, the next for peers and the next for HTTP
+    #[arg(long, value_name = "P", default_value_t = 7000)]
+    pub base_port: u16,
+    /// Replicas of each shard
+    #[arg(long, default_value_t = 5)]
+    pub replicas: usize,
+    /// Notaries of each shard, 0 or 3 [default: 3 if there are three more nodes than --replicas]
+    #[arg(long, value_name = "N")]
+    pub notaries: Option<usize>,
+    /// Count quorums: W replicas must hold a write before it is acknowledged [default: quorums by
+    /// rack for a shard that has notaries and spans three named racks, else all replicas but one]
+    #[arg(long, value_name = "W")]
+    pub write_quorum: Option<usize>,
+    /// Let clients in with no TLS or password. Peers and disks stay protected
+    #[arg(long)]
+    pub insecure_clients: bool,
+}
+
+#[derive(Debug)]
+pub struct Planned {
+    pub manifest: Manifest,
+    /// Sentences for the operator, about what this plan survives and what it does not.
+    pub summary: Vec<String>,
+}
+
+impl PlanArgs {
+    /// A plan on this machine, with the command line's defaults.
+    pub fn loopback(dir: &Path, nodes: usize, shards: usize, base_port: u16) -> PlanArgs {
+        PlanArgs {
+            dir: dir.into(),
+            nodes: Some(nodes),
+            racks: Vec::new(),
+            hosts: None,
+            shards: Some(shards),
+            placement: None,
+            base_port,
+            replicas: 5,
+            notaries: None,
+            write_quorum: None,
+            insecure_clients: false,
+        }
+    }
+}
+
+/// Writes nothing unless all the arguments are sound.
+pub fn plan(args: &PlanArgs) -> Result<Planned, Error> {
+    let sites = sites(args)?;
+    let nodes = manifest::positions(sites.iter().map(|site| (site.rack(), site.notary_only)));
+    let shards = match &args.placement {
+        Some(path) => explicit::read(path, args, &sites, &nodes)?,
+        None => place(args, &sites, &nodes)?,
+    };
+    manifest::memberships(&shards, &nodes)
+        .map_err(|reason| Error::Request(format!("this plan is refused. In {reason}")))?;
+    let may_hide_a_rack =
+        !has_named_racks(&sites) && shards.iter().any(|it| !it.notaries.is_empty());
+    let layout = Layout { sites, shards, insecure_clients: args.insecure_clients };
+    let manifest = provision::write(&args.dir, layout)?;
+    let mut summary = summary::describe(&manifest);
+    summary.extend(may_hide_a_rack.then(|| summary::UNNAMED_RACKS.into()));
+    Ok(Planned { summary, manifest })
+}
+
+/// A cluster that is decided, but has no keys yet.
+struct Layout {
+    sites: Vec<Site>,
+    shards: Vec<ShardEntry>,
+    insecure_clients: bool,
+}
+
+fn sites(args: &PlanArgs) -> Result<Vec<Site>, Error> {
+    let sites = match &args.hosts {
+        Some(path) => hosts::from_file(path, args.base_port)?,
+        None => {
+            let implied = if args.racks.is_empty() { args.replicas } else { args.racks.len() };
+            hosts::on_loopback(args.nodes.unwrap_or(implied), &args.racks, args.base_port)?
+        }
+    };
+    let holders = sites.iter().filter(|site| !site.notary_only).count();
+    if holders < args.replicas {
+        return Err(Error::Request(format!(
+            "{} replicas need at least as many nodes that can hold one, and there are {holders}: add nodes",
+            args.replicas
+        )));
+    }
+    Ok(sites)
+}
+
+fn place(args: &PlanArgs, sites: &[Site], nodes: &[Position]) -> Result<Vec<ShardEntry>, Error> {
+    let shards = args.shards.unwrap_or(DEFAULT_SHARDS);
+    if !(1..=MAX_SHARDS).contains(&shards) {
+        return Err(Error::Request(format!("--shards must be from 1 to {MAX_SHARDS}")));
+    }
+    let notaries = if wants_notaries(args, nodes)? { NOTARIES } else { 0 };
+    let wanted = placement::Wanted {
+        shards,
+        replicas: args.replicas,
+        notaries,
+        has_named_racks: has_named_racks(sites),
+    };
+    Ok(placement::place(nodes, &wanted, |replicas, notaries| {
+        entry(args, sites, replicas, notaries)
+    }))
+}
+
+fn has_named_racks(sites: &[Site]) -> bool {
+    sites.iter().any(|site| site.named_rack.is_some())
+}
+
+fn wants_notaries(args: &PlanArgs, nodes: &[Position]) -> Result<bool, Error> {
+    let has_room = nodes.len() >= args.replicas + NOTARIES;
+    let notary_only = nodes.iter().position(|node| node.notary_only);
+    let reason = match (args.notaries, notary_only) {
+        (None, None) => return Ok(has_room),
+        (Some(0), None) => return Ok(false),
+        (Some(NOTARIES) | None, _) if has_room => return Ok(true),
+        (Some(NOTARIES) | None, _) => format!(
+            "{} replicas and {NOTARIES} notaries need a node each, and there are {}: add nodes",
+            args.replicas,
+            nodes.len()
+        ),
+        (Some(0), Some(node)) => {
+            format!("node {node} is a notary only, so with --notaries 0 it would hold nothing")
+        }
+        (Some(other), _) => format!("--notaries must be 0 or {NOTARIES}, not {other}"),
+    };
+    Err(Error::Request(reason))
+}
+
+/// Chooses the quorum rule for these members.
+fn entry(
+    args: &PlanArgs,
+    sites: &[Site],
+    replicas: Vec<NodeId>,
+    notaries: Vec<NodeId>,
+) -> ShardEntry {
+    let named_rack = |node: &NodeId| sites.get(usize::from(*node))?.named_rack.as_ref();
+    let racks: HashSet<_> = replicas.iter().filter_map(named_rack).collect();
+    let rule = match args.write_quorum {
+        Some(write) => QuorumRule::Counted { write },
+        None if !notaries.is_empty() && racks.len() >= RACKS_FOR_QUORUMS => QuorumRule::ByRack,
+        None => QuorumRule::Counted { write: replicas.len().saturating_sub(1) },
+    };
+    ShardEntry { replicas, notaries, rule }
+}
+
+/// Reads a file that a flag names, for which advice about `--dir` would mislead.
+fn read_argument(path: &Path) -> Result<String, Error> {
+    files::read(path).map_err(|error| match error {
+        Error::Missing { path } => Error::Request(format!("there is no file {}", path.display())),
+        other => other,
+    })
+}

@@ -1,0 +1,83 @@
+//! The order in which a shard is offered the nodes.
+
+use std::collections::BTreeMap;
+
+use pawl_core::{NOTARIES, NodeId, RackId};
+use pawl_trust::manifest::Position;
+
+pub struct Ring<'a> {
+    pub nodes: &'a [Position],
+    /// How many nodes each rack has, of either kind.
+    pub rack_sizes: BTreeMap<RackId, usize>,
+    /// How far apart in the list of nodes a shard's notaries should be.
+    spacing: usize,
+    holders: Vec<NodeId>,
+    notaries_only: Vec<NodeId>,
+}
+
+impl Ring<'_> {
+    pub fn new(nodes: &[Position], has_named_racks: bool) -> Ring<'_> {
+        let mut rack_sizes = BTreeMap::new();
+        nodes.iter().for_each(|node| *rack_sizes.entry(node.rack).or_default() += 1);
+        let [holders, notaries_only] = [false, true].map(|kind| interleave(nodes, kind));
+        // People list their hosts rack by rack, so neighbours may share a rack that nobody named.
+        let spacing = if has_named_racks { 0 } else { nodes.len() / NOTARIES };
+        Ring { nodes, rack_sizes, spacing, holders, notaries_only }
+    }
+
+    pub fn spaces_notaries(&self) -> bool {
+        self.spacing > 0
+    }
+
+    /// By how much `node` is too close in the list to the nearest of these notaries.
+    pub fn crowding(&self, node: NodeId, notaries: &[NodeId]) -> usize {
+        let shortfall = |other: &NodeId| self.spacing.saturating_sub(other.abs_diff(node).into());
+        notaries.iter().map(shortfall).max().unwrap_or(0)
+    }
+
+    /// The nodes that can hold a replica, from this shard's place on the ring.
+    pub fn holders(&self, shard: usize, shards: usize) -> impl Iterator<Item = NodeId> + Clone {
+        starting_at(&self.holders, shard, shards)
+    }
+
+    /// The nodes that are notaries only, which have a ring of their own, and then the rest.
+    /// Of the rest, only the first `reach` are given.
+    pub fn all(&self, shard: usize, shards: usize, reach: usize) -> impl Iterator<Item = NodeId> {
+        starting_at(&self.notaries_only, shard, shards)
+            .chain(self.holders(shard, shards).take(reach))
+    }
+
+    pub fn rack(&self, node: NodeId) -> RackId {
+        self.nodes[usize::from(node)].rack
+    }
+
+    /// How many of `others` are in the rack of `node`.
+    pub fn rack_mates(&self, node: NodeId, others: &[NodeId]) -> usize {
+        others.iter().filter(|&&other| self.rack(other) == self.rack(node)).count()
+    }
+}
+
+/// Evenly spaced starts balance both the first replicas and the rest.
+fn starting_at(
+    ring: &[NodeId],
+    shard: usize,
+    shards: usize,
+) -> impl Iterator<Item = NodeId> + Clone {
+    let (before, after) = ring.split_at(shard * ring.len() / shards);
+    after.iter().chain(before).copied()
+}
+
+/// Spaces each rack's nodes of one kind evenly around a ring.
+fn interleave(nodes: &[Position], notary_only: bool) -> Vec<NodeId> {
+    let mut racks: BTreeMap<RackId, Vec<NodeId>> = BTreeMap::new();
+    for (node, position) in (0..).zip(nodes).filter(|(_, node)| node.notary_only == notary_only) {
+        racks.entry(position.rack).or_default().push(node);
+    }
+    let mut ring = Vec::new();
+    for rack in racks.values() {
+        let angle = |index: usize| (index as f64 + 0.5) / rack.len() as f64;
+        ring.extend(rack.iter().enumerate().map(|(index, &node)| (angle(index), node)));
+    }
+    ring.sort_by(|a, b| a.0.total_cmp(&b.0));
+    ring.into_iter().map(|(_, node)| node).collect()
+}

@@ -1,0 +1,120 @@
+//! Makes a planned cluster's keys and writes its folders.
+
+use std::path::Path;
+
+use pawl_core::NodeId;
+use pawl_trust::files::{
+    self,
+    Visibility::{Public, Secret},
+};
+use pawl_trust::{Access, Addresses, ClusterId, EnclaveFile, Error, Manifest, Member, Role};
+use rayon::prelude::*;
+
+use super::{Layout, hosts::Site};
+use crate::certificates::{self, CertificateAuthority};
+use crate::folder::{self, node_dir};
+use crate::keys::{self, Signer};
+use crate::observer::ObserverKey;
+use crate::operator::{DigestKey, OperatorKeys};
+use crate::users;
+
+pub(super) fn write(dir: &Path, layout: Layout) -> Result<Manifest, Error> {
+    let Layout { sites, shards, insecure_clients } = layout;
+    claim(dir)?;
+    let (signing_key, _) = keys::generate_ed25519();
+    let (cluster, digest_key) = (ClusterId(keys::random()), keys::random());
+    let signer = Signer::new(cluster, &signing_key).expect("ring reads its own keys");
+    let authority = signer.authority;
+
+    let (mut enclaves, mut nodes, mut certified_keys) = (Vec::new(), Vec::new(), Vec::new());
+    for (node, site) in (0..NodeId::MAX).zip(&sites) {
+        let (peer_key, key) = keys::generate_ed25519();
+        let (client_key, certified_key) = certificates::generate_key()?;
+        let sealing_key = keys::random();
+        enclaves.push(EnclaveFile {
+            node,
+            authority,
+            peer_key,
+            client_key,
+            sealing_key,
+            digest_key,
+        });
+        nodes.push(Member::planned(key, site.rack().into(), site.notary_only));
+        certified_keys.push(certified_key);
+    }
+    let mut manifest =
+        Manifest::new(cluster, insecure_clients, nodes, &shards).map_err(Error::Request)?;
+    let (observer_key, observer) = keys::generate_ed25519();
+    manifest.observer = Some(observer);
+    let manifest = signer.sign_and_verify(manifest);
+
+    let (client_ca_key, _) = certificates::generate_key()?;
+    let issuer = CertificateAuthority::new(cluster, &client_ca_key)?;
+    let access = signer.sign(write_clients(dir, &issuer)?);
+
+    let (manifest_text, access_text) =
+        (Manifest::to_json(manifest.signed()), files::to_json(&access));
+    let addresses: Vec<_> = sites.iter().map(|site| site.addresses()).collect();
+    let clients = addresses.iter().map(|node| node.client.clone()).collect();
+    folder::ClusterFile {
+        insecure_clients: manifest.insecure_clients,
+        addresses: clients,
+        retired: Vec::new(),
+    }
+    .save(dir)?;
+    let write_shared = |dir: &Path, listen| {
+        Addresses { listen, nodes: addresses.clone() }.save(dir)?;
+        files::write(&dir.join(folder::ACCESS), &access_text, Public)?;
+        files::write(&dir.join(folder::MANIFEST), &manifest_text, Public)
+    };
+    // In parallel, so that the flushes of a thousand folders overlap.
+    (&enclaves, &sites, &certified_keys).into_par_iter().try_for_each(|(enclave, site, key)| {
+        write_node(dir, enclave, site)?;
+        let dir = node_dir(dir, enclave.node);
+        files::write(&dir.join(folder::CERTIFICATE), &issuer.issue(key, &[&site.host])?, Public)?;
+        write_shared(&dir, Some(site.listen()))
+    })?;
+
+    ObserverKey { authority, key: observer_key }.save(dir, manifest.signed(), addresses.clone())?;
+    let digest_key = Some(DigestKey(digest_key));
+    let keys = OperatorKeys { cluster, signing_key, client_ca_key, certified_keys, digest_key };
+    files::write(&dir.join(folder::OPERATOR_KEYS), &files::to_json(&keys), Secret)?;
+    write_shared(dir, None)?;
+    Ok(manifest.into_body())
+}
+
+/// Makes a node's folder in the plan in `dir`, with its secrets and its empty state.
+pub(super) fn write_node(dir: &Path, enclave: &EnclaveFile, site: &Site) -> Result<(), Error> {
+    let dir = node_dir(dir, enclave.node);
+    files::create_dir(&dir, Public)?;
+    if !site.notary_only {
+        files::create_dir(&dir.join(folder::STATE), Public)?;
+    }
+    files::write(&dir.join(folder::ENCLAVE), &files::to_json(enclave), Secret)
+}
+
+/// Any part of an earlier plan may be the only copy of a key.
+fn claim(dir: &Path) -> Result<(), Error> {
+    let signs = [dir.join(folder::MANIFEST), dir.join(folder::OPERATOR), node_dir(dir, 0)];
+    if signs.iter().any(|path| path.exists()) {
+        return Err(Error::Request(format!(
+            "{} already holds a plan, and its keys cannot be made again: choose another --dir",
+            dir.display()
+        )));
+    }
+    files::create_dir(dir, Public)?;
+    files::create_dir(&dir.join(folder::OPERATOR), Secret)
+}
+
+/// Writes what the first two users need in order to connect, and returns the list that has them.
+fn write_clients(dir: &Path, issuer: &CertificateAuthority) -> Result<Access, Error> {
+    files::create_dir(&dir.join(folder::CLIENTS), Public)?;
+    files::write(&dir.join(folder::CLIENT_CA), &issuer.root()?, Public)?;
+
+    let mut access = Access { serial: 1, users: Vec::new() };
+    for (name, role) in [("reader", Role::Reader), ("writer", Role::Writer)] {
+        let password = users::add(&mut access, name, role, Vec::new())?;
+        files::write(&folder::password_file(dir, name), &password, Secret)?;
+    }
+    Ok(access)
+}

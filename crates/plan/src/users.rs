@@ -1,0 +1,68 @@
+//! Changes to the list of users.
+
+use pawl_trust::{Access, Error, NAMELESS_USER, PasswordHash, Role, User};
+
+use crate::keys;
+
+const MAX_NAME_BYTES: usize = 64;
+
+/// Returns the new user's password.
+pub fn add(
+    access: &mut Access,
+    name: &str,
+    role: Role,
+    prefixes: Vec<String>,
+) -> Result<String, Error> {
+    check_name(name)?;
+    if index_of(access, name).is_ok() {
+        return Err(Error::Request(format!("user {name} exists: rotate or remove it instead")));
+    }
+    let (text, password) = generate_password();
+    let name = name.to_owned();
+    access.users.push(User { name, role, prefixes, password, previous_password: None });
+    Ok(text)
+}
+
+/// Returns a new password. The current one stays valid, so this takes no right away.
+pub fn rotate(access: &mut Access, name: &str) -> Result<String, Error> {
+    let index = index_of(access, name)?;
+    let user = &mut access.users[index];
+    if user.is_rotating() {
+        return Err(Error::Request(format!(
+            "{name} has two passwords already: retire the older one first, with --finish"
+        )));
+    }
+    let (text, password) = generate_password();
+    user.previous_password = Some(std::mem::replace(&mut user.password, password));
+    Ok(text)
+}
+
+pub fn finish_rotation(access: &mut Access, name: &str) -> Result<(), Error> {
+    index_of(access, name).map(|index| access.users[index].previous_password = None)
+}
+
+pub fn remove(access: &mut Access, name: &str) -> Result<(), Error> {
+    index_of(access, name).map(|index| drop(access.users.remove(index)))
+}
+
+fn index_of(access: &Access, name: &str) -> Result<usize, Error> {
+    let index = access.users.iter().position(|user| user.name == name);
+    index.ok_or_else(|| Error::Request(format!("there is no user {name}: see `pawl user list`")))
+}
+
+fn generate_password() -> (String, PasswordHash) {
+    let password = hex::encode(keys::random::<24>());
+    let hash = PasswordHash::of(password.as_bytes());
+    (password, hash)
+}
+
+/// A name becomes part of a file's name.
+fn check_name(name: &str) -> Result<(), Error> {
+    let plain = name.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"-_".contains(&byte));
+    if plain && (1..=MAX_NAME_BYTES).contains(&name.len()) && name != NAMELESS_USER {
+        return Ok(());
+    }
+    Err(Error::Request(format!(
+        "{name:?} cannot name a user: use 1 to {MAX_NAME_BYTES} letters, digits, - or _, and not {NAMELESS_USER:?}"
+    )))
+}

@@ -1,0 +1,170 @@
+use std::sync::Arc;
+
+use pawl_client::folder::ClientSettings;
+use pawl_trust::{Address, Identity, NodeFolder, Roster};
+use rustls::pki_types::SubjectPublicKeyInfoDer;
+use rustls::sign::{Signer, SigningKey};
+use rustls::{
+    CertificateError, CipherSuite, ClientConnection, Connection, Error, ServerConnection,
+    SignatureAlgorithm, SignatureScheme,
+};
+
+use crate::{Cluster, use_hosts};
+
+#[derive(Debug, PartialEq)]
+enum Refused {
+    ByDialler(Error),
+    ByListener(Error),
+}
+
+const UNKNOWN_KEY: Error =
+    Error::InvalidCertificate(CertificateError::ApplicationVerificationFailure);
+
+/// Hands all that `from` has to say to `to`.
+fn deliver(from: &mut Connection, to: &mut Connection) -> Result<(), Error> {
+    let mut wire = Vec::new();
+    while from.wants_write() {
+        from.write_tls(&mut wire).unwrap();
+    }
+    let mut unread = wire.as_slice();
+    while !unread.is_empty() {
+        to.read_tls(&mut unread).unwrap();
+        to.process_new_packets()?;
+    }
+    Ok(())
+}
+
+fn handshake(
+    dialler: ClientConnection,
+    listener: ServerConnection,
+) -> Result<(Connection, Connection), Refused> {
+    let (mut dialler, mut listener) = (dialler.into(), listener.into());
+    for _ in 0..2 {
+        deliver(&mut dialler, &mut listener).map_err(Refused::ByListener)?;
+        deliver(&mut listener, &mut dialler).map_err(Refused::ByDialler)?;
+    }
+    Ok((dialler, listener))
+}
+
+fn connect(client: &ClientSettings, host: &str, node: &NodeFolder) -> Result<(), Refused> {
+    let dialler = client.start_tls(&Address { host: host.into(), port: 1 }).unwrap().unwrap();
+    let listener = ServerConnection::new(node.client_tls.clone().unwrap()).unwrap();
+    handshake(dialler, listener).map(|(dialler, _)| assert!(!dialler.is_handshaking()))
+}
+
+#[test]
+fn members_know_each_other() {
+    let cluster = Cluster::new();
+    let listener = cluster.node(3).peer_tls.clone();
+    for (dialler, identity) in [
+        (cluster.node(1).peer_tls.clone(), Identity::Node(1)),
+        (cluster.operator().peer_tls.clone(), Identity::Operator),
+    ] {
+        let (out, back) = handshake(dialler.dial(3).unwrap(), listener.accept().unwrap()).unwrap();
+        assert_eq!(dialler.identify(&out), Some(Identity::Node(3)));
+        assert_eq!(listener.identify(&back), Some(identity));
+        let suite = out.negotiated_cipher_suite().unwrap().suite();
+        assert_eq!(suite, CipherSuite::TLS13_AES_128_GCM_SHA256);
+    }
+}
+
+/// So several addresses that lead to one node yield one link, and one vote.
+#[test]
+fn a_dialler_rejects_all_but_the_node_that_it_meant() {
+    let (ours, theirs) = (Cluster::new(), Cluster::new());
+    let dialler = ours.node(0).peer_tls.clone();
+    for answerer in [
+        ours.node(2).peer_tls.clone(),
+        ours.operator().peer_tls.clone(),
+        theirs.node(1).peer_tls.clone(),
+    ] {
+        let outcome = handshake(dialler.dial(1).unwrap(), answerer.accept().unwrap());
+        assert_eq!(outcome.err(), Some(Refused::ByDialler(UNKNOWN_KEY)));
+    }
+}
+
+/// The intruder is given our manifest, so that it is the listener that must say no.
+#[test]
+fn a_listener_rejects_a_key_that_is_not_in_the_manifest() {
+    let (ours, theirs) = (Cluster::new(), Cluster::new());
+    let mut manifest = theirs.operator().manifest.clone().into_body();
+    manifest.nodes[1] = ours.operator().manifest.nodes[1].clone();
+    let mut file = serde_json::to_value(theirs.operator().sign(manifest)).unwrap();
+    file["format"] = 2.into();
+    for path in ["manifest.json", "node-0/manifest.json"] {
+        theirs.write(path, &file.to_string());
+    }
+    for intruder in [theirs.node(0).peer_tls.clone(), theirs.operator().peer_tls.clone()] {
+        let outcome = handshake(intruder.dial(1).unwrap(), ours.node(1).peer_tls.accept().unwrap());
+        assert_eq!(outcome.err(), Some(Refused::ByListener(UNKNOWN_KEY)));
+    }
+}
+
+#[test]
+fn showing_a_members_public_key_is_not_enough() {
+    #[derive(Debug)]
+    struct Forged {
+        shown: Arc<dyn SigningKey>,
+        held: Arc<dyn SigningKey>,
+    }
+
+    impl SigningKey for Forged {
+        fn public_key(&self) -> Option<SubjectPublicKeyInfoDer<'_>> {
+            self.shown.public_key()
+        }
+
+        fn choose_scheme(&self, offered: &[SignatureScheme]) -> Option<Box<dyn Signer>> {
+            self.held.choose_scheme(offered)
+        }
+
+        fn algorithm(&self) -> SignatureAlgorithm {
+            self.held.algorithm()
+        }
+    }
+
+    let cluster = Cluster::new();
+    let [honest, victim, liar] = [0, 1, 2].map(|node| cluster.node(node));
+    let key = Arc::new(Forged { shown: victim.enclave.peer_key(), held: liar.enclave.peer_key() });
+    let (manifest, addresses) = (liar.manifest.clone(), liar.addresses.clone());
+    let liar = Roster::new(&liar.dir, liar.authority, manifest, addresses, key).unwrap();
+
+    let outcome = handshake(liar.peer_tls.dial(0).unwrap(), honest.peer_tls.accept().unwrap());
+    assert_eq!(outcome.err(), Some(Refused::ByListener(CertificateError::BadSignature.into())));
+}
+
+#[test]
+fn a_recorded_handshake_cannot_be_replayed() {
+    let cluster = Cluster::new();
+    let tls = cluster.node(1).peer_tls.clone();
+    let mut dialler: Connection = cluster.operator().peer_tls.dial(1).unwrap().into();
+    let mut listener: Connection = tls.accept().unwrap().into();
+    let mut recording = Vec::new();
+    for _ in 0..2 {
+        let start = recording.len();
+        dialler.write_tls(&mut recording).unwrap();
+        listener.read_tls(&mut &recording[start..]).unwrap();
+        listener.process_new_packets().unwrap();
+        deliver(&mut listener, &mut dialler).unwrap();
+    }
+    assert_eq!(tls.identify(&listener), Some(Identity::Operator));
+
+    let mut victim = tls.accept().unwrap();
+    victim.read_tls(&mut recording.as_slice()).unwrap();
+    assert!(victim.process_new_packets().is_err());
+    assert_eq!(tls.identify(&victim), None);
+}
+
+#[test]
+fn clients_verify_a_node_by_its_host_and_cluster() {
+    let cluster = Cluster::planned_with(|args| use_hosts(args, "a.example\nb\nc\nd\n10.0.0.5"));
+    let client = ClientSettings::load(cluster.dir()).unwrap();
+    for host in ["a.example", "localhost", "127.0.0.1"] {
+        assert_eq!(connect(&client, host, &cluster.node(0)), Ok(()));
+    }
+    assert_eq!(connect(&client, "10.0.0.5", &cluster.node(4)), Ok(()));
+    assert!(connect(&client, "localhost", &Cluster::new().node(0)).is_err());
+
+    assert!(connect(&client, "moved.example", &cluster.node(0)).is_err());
+    cluster.operator().reissue_certificate(0, &["moved.example"]).unwrap();
+    assert_eq!(connect(&client, "moved.example", &cluster.node(0)), Ok(()));
+}

@@ -1,0 +1,95 @@
+use pawl_client::folder::ClientSettings;
+use pawl_trust::Role;
+
+use crate::Cluster;
+
+#[test]
+fn the_planned_users_have_their_roles() {
+    let cluster = Cluster::new();
+    let access = cluster.node(0).access;
+    for (user, other, writes) in [("reader", "writer", false), ("writer", "reader", true)] {
+        let password = ClientSettings::load_as(cluster.dir(), user).unwrap().password.unwrap();
+        for name in [Some(user), Some("default"), None] {
+            let grant = access.authenticate(name.map(str::as_bytes), password.as_bytes()).unwrap();
+            assert_eq!(
+                (grant.user(), grant.may_read(b"k"), grant.may_write(b"k")),
+                (user, true, writes)
+            );
+        }
+        assert_eq!(access.authenticate(Some(other.as_bytes()), password.as_bytes()), None);
+        assert_eq!(access.authenticate(Some(user.as_bytes()), &password.as_bytes()[1..]), None);
+    }
+    assert_eq!(access.authenticate(None, b""), None);
+}
+
+#[test]
+fn prefixes_limit_reads_and_writes() {
+    let cluster = Cluster::new();
+    let prefixes = vec!["m:{1}:".into(), "m:{2}:".into()];
+    let password = cluster.operator().add_user("shop", Role::Writer, prefixes).unwrap();
+    let grant = cluster.node(3).access.authenticate(None, password.as_bytes()).unwrap();
+    assert!(grant.may_read(b"m:{1}:fence") && grant.may_write(b"m:{2}:fence"));
+    assert!(!grant.may_read(b"m:{3}:fence") && !grant.may_write(b"m:{1}"));
+}
+
+#[test]
+fn rotation_has_no_gap_and_then_ends_the_old_password() {
+    let cluster = Cluster::new();
+    let mut operator = cluster.operator();
+    let old = cluster.read("clients/writer.password");
+    let old = operator.access.authenticate(None, old.as_bytes()).unwrap();
+
+    let new = operator.rotate_user("writer").unwrap();
+    assert_eq!(cluster.read("clients/writer.password"), new);
+    let new = operator.access.authenticate(None, new.as_bytes()).unwrap();
+    assert!(operator.access.revalidate(&old).is_some());
+
+    operator.finish_rotation("writer").unwrap();
+    assert!(operator.access.revalidate(&old).is_none());
+    assert!(operator.access.revalidate(&new).is_some());
+
+    operator.remove_user("writer").unwrap();
+    operator.add_user("writer", Role::Writer, Vec::new()).unwrap();
+    assert!(operator.access.revalidate(&new).is_none(), "a namesake inherits no connection");
+}
+
+#[test]
+fn only_a_newer_genuine_list_is_adopted() {
+    let (ours, theirs) = (Cluster::new(), Cluster::new());
+    let (first_file, node) = (ours.read("node-0/access.json"), ours.node(0));
+    let authority = node.enclave.authority();
+    let [newer, foreign] = [&ours, &theirs].map(|cluster| {
+        let mut operator = cluster.operator();
+        operator.remove_user("reader").unwrap();
+        operator.access.into_signed()
+    });
+    assert!(node.access.successor(foreign, &authority).is_none());
+    let adopted = node.access.successor(newer, &authority).unwrap();
+    assert!(adopted.successor(node.access.signed().clone(), &authority).is_none());
+
+    ours.write("node-0/access.json", &first_file);
+    node.remember_access(&adopted).unwrap();
+    assert_eq!(ours.node(0).access.serial, 2);
+    for unusable in ["torn", &theirs.read("access.json")] {
+        ours.write("node-0/state/access.json", unusable);
+        assert_eq!(ours.node(0).access.serial, 1);
+    }
+}
+
+#[test]
+fn two_operators_never_reuse_a_serial() {
+    let cluster = Cluster::new();
+    let (mut first, mut second) = (cluster.operator(), cluster.operator());
+    first.remove_user("reader").unwrap();
+    second.remove_user("writer").unwrap();
+    assert_eq!((second.access.serial, second.access.users.len()), (3, 0));
+}
+
+#[test]
+fn taken_reserved_and_path_like_names_are_refused() {
+    let cluster = Cluster::new();
+    for name in ["writer", "default", "", "../operator/keys"] {
+        assert!(cluster.operator().add_user(name, Role::Reader, Vec::new()).is_err(), "{name}");
+    }
+    assert_eq!(cluster.operator().access.serial, 1);
+}

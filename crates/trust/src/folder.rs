@@ -1,0 +1,120 @@
+//! A node's folder, read and verified.
+
+use std::{
+    collections::BTreeSet,
+    ops::Deref,
+    path::{Path, PathBuf},
+    sync::Arc,
+};
+
+use pawl_core::NodeId;
+use rustls::ServerConfig;
+
+use crate::{
+    Access, Addresses, Enclave, Error, FileEnclave, Listen, Manifest, Roster, Verified,
+    files::{self, Visibility},
+    tls,
+};
+
+pub const MANIFEST: &str = "manifest.json";
+pub const ACCESS: &str = "access.json";
+pub const CERTIFICATE: &str = "certificate.pem";
+pub const ENCLAVE: &str = "enclave.json";
+pub const STATE: &str = "state";
+
+/// All that a node starts from, checked against its enclave.
+#[derive(Clone)]
+pub struct NodeFolder {
+    pub node: NodeId,
+    pub enclave: Arc<dyn Enclave>,
+    /// From the newest genuine manifest in the folder. Peers may know a newer one.
+    pub roster: Arc<Roster>,
+    /// The newest genuine list in the folder. Peers may know a newer one.
+    pub access: Verified<Access>,
+    pub listen: Listen,
+    /// `None` exactly when the manifest allows insecure clients.
+    pub client_tls: Option<Arc<ServerConfig>>,
+    /// May not exist. A node that is a notary only must not make it.
+    pub state_dir: PathBuf,
+}
+
+impl Deref for NodeFolder {
+    type Target = Roster;
+
+    fn deref(&self) -> &Roster {
+        &self.roster
+    }
+}
+
+impl NodeFolder {
+    pub fn open(dir: &Path) -> Result<NodeFolder, Error> {
+        let enclave = Arc::new(FileEnclave::open(&dir.join(ENCLAVE))?);
+        let (node, authority) = (enclave.node(), enclave.authority());
+        let state_dir = dir.join(STATE);
+        let given = Manifest::load(&dir.join(MANIFEST), &authority)?;
+        // A missing, damaged or foreign state folder is ordinary, and must not stop a start.
+        let saved = Manifest::load(&state_dir.join(MANIFEST), &authority).ok();
+        let manifest = saved.filter(|saved| saved.serial > given.serial).unwrap_or(given);
+        let pinned = manifest.nodes.get(usize::from(node)).map(|member| member.key.spki());
+        if pinned.is_none() || pinned != enclave.peer_key().public_key() {
+            let reason = format!("its key is not the one that the manifest gives node {node}");
+            return Err(Error::malformed(dir.join(ENCLAVE), reason));
+        }
+
+        let planned = Verified::<Access>::load(&dir.join(ACCESS), &authority)?;
+        let remembered = files::read_json(&state_dir.join(ACCESS)).ok();
+        let access = remembered.and_then(|list| planned.successor(list, &authority));
+
+        let Addresses { listen, nodes } = Addresses::load(dir)?;
+        let no_listen = || Error::malformed(dir.join(Addresses::FILE), "it has no [listen] table");
+        let client_tls = (!manifest.insecure_clients)
+            .then(|| tls::clients::server_config(&dir.join(CERTIFICATE), enclave.client_key()));
+        Ok(NodeFolder {
+            node,
+            access: access.unwrap_or(planned),
+            listen: listen.ok_or_else(no_listen)?,
+            client_tls: client_tls.transpose()?,
+            roster: Arc::new(Roster::new(dir, authority, manifest, nodes, enclave.peer_key())?),
+            enclave,
+            state_dir,
+        })
+    }
+
+    /// Flushes the files that [`Self::open`] reads, and every folder above them. Whoever copied
+    /// them into place may not have, and a power cut would then take the node's keys.
+    /// Goes on after a failure, and returns them all.
+    pub fn flush(dir: &Path) -> Vec<Error> {
+        let names = [ENCLAVE, MANIFEST, ACCESS, CERTIFICATE, Addresses::FILE];
+        let saved = [ACCESS, MANIFEST].map(|name| dir.join(STATE).join(name));
+        let files = names.map(|name| dir.join(name)).into_iter().chain(saved);
+        // A file may be a link to another place, and then both places matter.
+        let found: Vec<_> =
+            files.chain([dir.into()]).flat_map(|path| path.canonicalize()).collect();
+        let paths: BTreeSet<_> = found.iter().flat_map(|path| path.ancestors()).collect();
+        paths.into_iter().rev().filter_map(|path| files::flush(path).err()).collect()
+    }
+
+    /// Whether this node holds no replicas, and so writes nothing to its disk.
+    pub fn is_notary_only(&self) -> bool {
+        self.manifest.nodes[usize::from(self.node)].notary_only
+    }
+
+    /// Saves an adopted list for the next start, should the host be honest. Waits for the disk.
+    /// A node that is a notary only learns the list from its peers again instead.
+    pub fn remember_access(&self, access: &Verified<Access>) -> Result<(), Error> {
+        self.remember(ACCESS, &files::to_json(access.signed()))
+    }
+
+    /// The same for an adopted manifest.
+    pub fn remember_manifest(&self, manifest: &Verified<Manifest>) -> Result<(), Error> {
+        self.remember(MANIFEST, &Manifest::to_json(manifest.signed()))
+    }
+
+    fn remember(&self, name: &str, text: &str) -> Result<(), Error> {
+        if self.is_notary_only() {
+            return Ok(());
+        }
+        files::create_dir(&self.state_dir, Visibility::Public)?;
+        files::write(&self.state_dir.join(name), text, Visibility::Public)
+    }
+}

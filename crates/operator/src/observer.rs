@@ -3,10 +3,9 @@
 use std::path::PathBuf;
 
 use anstream::println;
-use anyhow::ensure;
 use pawl_plan::{OBSERVER, OperatorFolder};
 
-use crate::revocation::{self, Confirmation};
+use crate::revocation::confirm_manifest;
 use crate::words;
 
 /// Make a new read-only folder for the people on call, and shut out all copies of the last one
@@ -23,17 +22,10 @@ pub struct Args {
 
 pub fn run(Args { dir }: &Args) -> anyhow::Result<()> {
     let folder = OperatorFolder::open(dir)?.replace_observer()?;
-    let Confirmation { unconfirmed_shards, unconfirmed_nodes } =
-        revocation::confirm(&folder, |status| status.manifest_serial >= folder.manifest.serial)?;
-    let nodes = words::list("node", unconfirmed_nodes.iter().copied());
-    ensure!(
-        unconfirmed_shards.is_empty(),
-        "the old folder may still work: no write quorum of {} confirmed the change.\n  \
-         Start or reconnect {nodes}, and run this again until it succeeds.",
-        words::list("shard", unconfirmed_shards)
-    );
+    let unconfirmed = confirm_manifest(&folder, "the old folder may still work")?;
     println!("The new read-only folder is {}.", dir.join(OBSERVER).display());
-    if !unconfirmed_nodes.is_empty() {
+    if !unconfirmed.is_empty() {
+        let nodes = words::list("node", unconfirmed);
         println!("Not reached, and open to the old folder until they hear from a peer: {nodes}.");
     }
     Ok(())

@@ -7,7 +7,7 @@ use anyhow::ensure;
 use pawl_wire::FORMAT_VERSION;
 
 use crate::fleet::Fleet;
-use crate::revocation::{self, Confirmation};
+use crate::revocation::confirm_manifest;
 use crate::words;
 
 /// Shut out every build that speaks only older peer formats, once an upgrade is complete
@@ -49,18 +49,10 @@ pub fn run(&Args { format, ref dir }: &Args) -> anyhow::Result<()> {
         })?;
     }
 
-    let folder = fleet.folder();
-    let Confirmation { unconfirmed_shards, unconfirmed_nodes } =
-        revocation::confirm(folder, |status| status.manifest_serial >= folder.manifest.serial)?;
-    let nodes = words::list("node", unconfirmed_nodes.iter().copied());
-    ensure!(
-        unconfirmed_shards.is_empty(),
-        "an older build may still be let in: no write quorum of {} confirmed the change.\n  \
-         Start or reconnect {nodes}, and run this again until it succeeds.",
-        words::list("shard", unconfirmed_shards)
-    );
+    let unconfirmed = confirm_manifest(fleet.folder(), "an older build may still be let in")?;
     println!("Builds that do not speak peer format {format} are shut out for good.");
-    if !unconfirmed_nodes.is_empty() {
+    if !unconfirmed.is_empty() {
+        let nodes = words::list("node", unconfirmed);
         println!("Not reached, and unable to return with an older build: {nodes}.");
     }
     Ok(())

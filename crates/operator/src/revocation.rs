@@ -7,12 +7,14 @@
 
 use std::time::Duration;
 
+use anyhow::{Context, ensure};
 use pawl_core::{NodeId, ShardId};
 use pawl_plan::OperatorFolder;
 use pawl_wire::Status;
 
 use crate::fleet::Fleet;
 use crate::survey::Survey;
+use crate::words;
 
 /// For each of the two rounds.
 const PATIENCE: Duration = Duration::from_secs(5);
@@ -21,6 +23,22 @@ pub(crate) struct Confirmation {
     /// The shards on which the change may still be undone.
     pub unconfirmed_shards: Vec<ShardId>,
     pub unconfirmed_nodes: Vec<NodeId>,
+}
+
+/// Fails unless the host can no longer undo the folder's manifest. The error begins with `risk`,
+/// which says what is possible until then. Returns the nodes that did not confirm it.
+pub(crate) fn confirm_manifest(folder: &OperatorFolder, risk: &str) -> anyhow::Result<Vec<NodeId>> {
+    let Confirmation { unconfirmed_shards, unconfirmed_nodes } =
+        confirm(folder, |status| status.manifest_serial >= folder.manifest.serial)
+            .with_context(|| format!("{risk}. Mend what follows, and run this again"))?;
+    ensure!(
+        unconfirmed_shards.is_empty(),
+        "{risk}: no write quorum of {} confirmed the change.\n  \
+         Start or reconnect {}, and run this again until it succeeds.",
+        words::list("shard", unconfirmed_shards),
+        words::list("node", unconfirmed_nodes)
+    );
+    Ok(unconfirmed_nodes)
 }
 
 /// Sends the folder's list and manifest to the nodes, and finds those that had the change at one

@@ -14,7 +14,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anstream::println;
-use anyhow::{Context, anyhow, ensure};
+use anyhow::{anyhow, ensure};
 use pawl_core::{Ledger, Membership, NodeId, Side};
 use pawl_trust::Manifest;
 use serde::{Deserialize, Serialize};
@@ -23,7 +23,7 @@ pub(crate) use self::planner::Scope;
 use self::planner::{Request, Site, Tenure};
 use crate::fleet::Fleet;
 use crate::ledgers::Ledgers;
-use crate::revocation::{self, Confirmation};
+use crate::revocation::confirm_manifest;
 use crate::{consent, words};
 
 const INTENT: &str = "moves.json";
@@ -196,17 +196,7 @@ impl Operation<'_> {
         self.fleet.poll();
         let (folder, nodes) = (self.fleet.folder(), words::list("node", leaving.iter().copied()));
         folder.publish_addresses()?;
-        let warning = format!("the host may still be able to bring back {nodes}");
-        let Confirmation { unconfirmed_shards, unconfirmed_nodes } =
-            revocation::confirm(folder, |it| it.manifest_serial >= folder.manifest.serial)
-                .with_context(|| format!("{warning}. Mend what follows, and run this again"))?;
-        ensure!(
-            unconfirmed_shards.is_empty(),
-            "{warning}: no write quorum of {} confirmed the retirement.\n  \
-             Start or reconnect {}, and run this again until it succeeds.",
-            words::list("shard", unconfirmed_shards),
-            words::list("node", unconfirmed_nodes)
-        );
+        confirm_manifest(folder, &format!("the host may still be able to bring back {nodes}"))?;
         println!("Retired for good: {nodes}. A write quorum of every shard has confirmed it.");
         Ok(())
     }

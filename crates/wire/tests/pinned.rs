@@ -7,11 +7,15 @@ use std::fmt::Write;
 use std::{env, fs};
 
 use borsh::BorshSerialize;
-use pawl_core::{Action, Key, Message, Order, Page, Record, Report, Standing, Tag, Usage};
+use pawl_core::{
+    Action, Answer, Confirmation, Content, Exposure, Key, Message, Order, Page, Pull, Reading,
+    Record, Refusal, Report, Request, Source, Standing, Summary, Tag, Usage,
+};
 use pawl_trust::{Access, Amendment, Manifest, Signed};
 use pawl_wire::{Alarm, FORMAT_VERSION, Frame, Hello, Lane, Orders, Status, decode, encode};
 use serde_json::json;
 
+const TAG: Tag = Tag { epoch: 1, version: 2, counter: 3, writer: 4 };
 const PINNED: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/pinned.txt");
 
 #[test]
@@ -19,7 +23,7 @@ fn hellos_and_frames_have_the_pinned_bytes() {
     let mut found = format!("format {FORMAT_VERSION}\n");
     let mut note = |name: &str, bytes| writeln!(found, "{name} {}", hex::encode(bytes)).unwrap();
     hellos().iter().for_each(|hello| note("hello", encoded(hello)));
-    for frame in frames() {
+    for frame in frames().into_iter().chain(messages().map(Frame::Message)) {
         let bytes = encoded(&frame);
         assert_eq!(encoded(&decode::<Frame>(&mut &bytes[..]).unwrap().unwrap()), bytes);
         note(name(&frame), bytes);
@@ -33,7 +37,8 @@ fn hellos_and_frames_have_the_pinned_bytes() {
     assert_eq!(found.len(), pinned.len(), "{advice}");
 }
 
-/// A new kind of frame does not compile here until it has a name. Give it a sample too.
+/// A new kind of frame does not compile here until it has a name. Give it a sample too, as you should
+/// a new kind of message.
 fn name(frame: &Frame) -> &'static str {
     match frame {
         Frame::Message(_) => "message",
@@ -60,18 +65,16 @@ fn hellos() -> [Hello; 4] {
 }
 
 fn frames() -> Vec<Frame> {
-    let page = Some(Page::Records(vec![(record(), true)]));
     let [mut before, after] = [7, 8].map(manifest);
     before.nodes[6].retired = false;
     let amendment = Amendment::between(&before, &signed(after.clone())).unwrap();
     vec![
-        Frame::Message(Message::Page { round: 1, shard: 2, page }),
         Frame::Survey,
         Frame::Status(Box::new(status())),
         Frame::Orders(Box::new(signed(orders()))),
         Frame::Access(Box::new(access())),
-        Frame::ListLost { shard: 1, after: Some(Key::new(b"k")) },
-        Frame::LostKeys(Some(vec![Key::new(b"k")])),
+        Frame::ListLost { shard: 1, after: Some(key()) },
+        Frame::LostKeys(Some(vec![key()])),
         Frame::Ping { calls_roll: true },
         Frame::Pong,
         Frame::Manifest(Box::new(signed(after))),
@@ -79,8 +82,73 @@ fn frames() -> Vec<Frame> {
     ]
 }
 
+fn messages() -> impl Iterator<Item = Message> {
+    let (round, shard) = (21, 22);
+    let request = move |request| Message::Request { round, shard, membership: 23, request };
+    let refusals = [Refusal::Recovering, Refusal::Stranded, Refusal::Outdated, Refusal::Backlogged];
+    let replies = answers().map(|answer| Ok((24, answer))).into_iter().chain(refusals.map(Err));
+    let pulls = [
+        (Source::Serving { epoch: 5, membership: 6 }, Pull::Digests),
+        (Source::Fenced { ballot: 5 }, Pull::Index { buckets: vec![6], after: Some(key()) }),
+        (Source::Any, Pull::Fetch { keys: vec![key()] }),
+        (Source::Any, Pull::Search(vec![(key(), TAG)])),
+        (Source::Any, Pull::Flushed(vec![(key(), TAG)])),
+    ];
+    let notices = [
+        Message::Settle { shard, epoch: 5, key: key(), tag: TAG, on_enough_disks: true },
+        Message::Retract { shard, key: key(), attempt: 5 },
+    ];
+    (requests().map(request).into_iter())
+        .chain(replies.map(move |reply| Message::Reply { round, reply }))
+        .chain(notices)
+        .chain(pulls.map(|(source, pull)| Message::Pull { round, shard, source, pull }))
+        .chain(pages().map(|page| Message::Page { round, shard, page: Some(page) }))
+}
+
+fn requests() -> [Request; 6] {
+    let confirmation = Confirmation { tag: TAG, attempt: 7, decider: Some(8) };
+    [
+        Request::Read { key: key(), have: TAG },
+        Request::Query { key: key(), version: 5, size_bytes: 6 },
+        Request::Store { epoch: 5, record: record() },
+        Request::Confirm { epoch: 5, key: key(), incarnation: Some(6), confirmation },
+        Request::List { bucket: 5, after: Some(key()) },
+        Request::Compare { key: key(), have: TAG, digest: 5 },
+    ]
+}
+
+fn answers() -> [Answer; 6] {
+    let exposed = Exposure { firm: TAG, conditional: Some((Tag::MAX, 5)) };
+    let reading = Reading { exposed, settled: Some(record()), unsettled: None, lacks_value: true };
+    let blocker = Some(record());
+    [
+        Answer::Read(reading.clone()),
+        Answer::Newest { tag: TAG, is_settled: true, has_value: false, no_room: true, blocker },
+        Answer::Stored { incarnation: 5, at_quota: true },
+        Answer::Confirmed,
+        Answer::Keys { keys: vec![key()], more: true },
+        Answer::AtRest(reading, 6),
+    ]
+}
+
+fn pages() -> [Page; 5] {
+    let summary = |content| Summary { key: key(), newest: Tag::MAX, settled: TAG, content };
+    let summaries = [Content::Value, Content::Tombstone, Content::Bare].map(summary).into();
+    [
+        Page::Digests(vec![5]),
+        Page::Index { summaries, finished: 5, after: Some(key()) },
+        Page::Records(vec![(record(), true)]),
+        Page::Found { covered: 5, records: vec![record()] },
+        Page::Flushed(vec![true, false]),
+    ]
+}
+
+fn key() -> Key {
+    Key::new(b"k")
+}
+
 fn record() -> Record {
-    Record::new(b"k", Tag { epoch: 1, version: 2, counter: 3, writer: 4 }, Some(b"v"))
+    Record::new(b"k", TAG, Some(b"v"))
 }
 
 fn status() -> Status {

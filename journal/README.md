@@ -36,7 +36,7 @@ A page tells what was known when it was written. [The documents](../docs) tell w
 - [Revoking a password](revocation.md): one survey proved nothing, and where else we looked for that mistake.
 - [Monitoring](monitoring.md): counting without slowing the requests.
 - [Separate machines](separate-machines.md): what showed only once the nodes had a real network between them.
-- [Adopting manifests](adopting-manifests.md): changing a running node's shards without slowing its reads.
+- [Adopting manifests](adopting-manifests.md): changing a running node's shards without slowing its reads, which at first it did.
 - [Planning moves](planning-moves.md): choosing where shards go, and spacing notaries when no rack is named.
 
 ## Looking for bugs
@@ -44,6 +44,7 @@ A page tells what was known when it was written. [The documents](../docs) tell w
 - [The simulator's findings](simulator-findings.md): bugs in the protocol, and in the simulator.
 - [Mutation testing](mutation-testing.md): whether the tests notice a wrong protocol.
 - [The harness's findings](harness-findings.md): what rolling back real nodes showed, and what is still open.
+- [Testing moves and upgrades](testing-moves.md): a scenario that tested too little, a second peer format, and what more nodes buy.
 - [The load generator](load-generator.md): timing 40,000 connections while checking every answer.
 - [The history checker](history-checker.md): deciding linearizability without a search.
 - [The independent check](independent-check.md): a second harness, written from the documents and the binary alone.

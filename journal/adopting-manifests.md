@@ -16,7 +16,7 @@ called with a replica's lock held.
 
 **The hello carries only the serial.** Whichever end is ahead sends its manifest as its first frame. Each link remembers what its
 peer has, and not each pair of nodes, since a peer may restart with an older one. So one change may cross a pair of nodes once for
-each link. That is a few kilobytes for 20 shards. It has not been measured with thousands.
+each link. [With 200 shards that proved costly](#at-full-size-every-step-stalled-the-cluster).
 
 **A plan's manifest has serial 0, and is never sent.** That is what lets release 0.1's manifests stay as they are: their signatures
 cover another layout, and no peer has to check one.
@@ -35,5 +35,35 @@ All were linearizable. At 2 ms a node could take in over 100 MB a second, which 
 
 In one run four requests lost their connection when the node was retired. The guess was that the client had not yet reloaded its slot map,
 so `retire` now waits two seconds before it shuts out a node that is running. But two writes were lost in the same way after that. `pawl bench`
-does not learn of nodes that are added after its start, and sends their slots to every node in turn, the leaver included. With the nodes
+did not then learn of nodes that are added after its start, and sent their slots to every node in turn, the leaver included. With the nodes
 added first, three runs lost no request. The wait stays, since a client does need a moment, but these runs do not show its worth.
+
+## At full size, every step stalled the cluster
+
+The first run of `grow-and-shrink` with 200 shards and 2 million registers had 14 cores, so it ran at a sixth of the customer's rate. Read p99
+was 2 ms at rest, and 60 ms in the median second of growing and 109 ms in that of shrinking. We had paced the copying, and assumed that was the cost.
+It was the manifests. There were five or more a second, and each went at once over both directions of every link, of which 20 nodes have
+thousands. Each receiver decoded and checked all 200 memberships, often on a worker, before it saw that it had that serial already.
+
+These are single 12-second moves on 20 nodes, at 21,000 requests a second. Six of the 14 cores had other work that came and went, so they show
+the size of each change and no more. Read p99 at rest was 1.3 to 4 ms.
+
+| | Manifests | Read p99 in the seconds of the move |
+|---|---|---|
+| At first, retiring | 27 in 5 s | 61 to 96 ms |
+| Amendments that wait for a frame, retiring | 57 to 91 | 5 to 26 ms, and once 193 |
+| The same, growing | 69, for 25 shards | 8 to 36 ms |
+| And shards that take their steps together, growing | 21 and 23, for 16 and 18 shards | 5 to 15 ms, and 2 to 16 ms |
+
+- **An amendment** is the changed nodes and memberships, and the new signature. The receiver rebuilds the manifest and verifies that, so it is trusted no more
+  than before. A node keeps the last 32, and sends the whole manifest after a gap or any other kind of change. We did not try merely skipping the decoding,
+  since the bytes would still have grown with the number of shards.
+- **It waits for the link's next frame,** so an idle link wakes nobody. The keeper surveys its peers at each manifest, which still spreads it at once.
+- **Shards wait up to 0.5 s for each other** before their next step. That cut the manifests to a third, and made the move about a third slower.
+- **Added nodes are part of an amendment too.** At first they were not, and ten runs of `pawl add` in a row gave a second with a p99 of 12 and 18 ms, where it is now 5 to 8.
+
+Starting ten nodes at once on the same 14 cores gave a second of 69 to 111 ms, with or without that. Much of the extra CPU went on handshakes, and on zeroing
+memory for their threads. We did nothing about it.
+
+What is left of a move's step is about 3 ms of CPU on each node for each manifest, on the keeper's and the loader's threads. When 20 nodes share a machine, they all
+spend it in the same instant, and half of the reads of the next 10 ms took over 3 ms. We have not measured it on separate machines.

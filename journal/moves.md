@@ -80,6 +80,32 @@ happened, but newcomers were sent nearly every write, and few reads fell between
 | A coordinator begins again | None |
 | A recovering member forgets its witnesses | None |
 
-The last three rest on their scripted tests alone. So does all of reset: the history checker has no
-operation that lowers a version, so the simulator draws none. With every rule in place, 60,000 seeds
-passed.
+The last three rest on their scripted tests alone. With every rule in place, 60,000 seeds passed. These seeds are those of the
+simulator before it drew resets, which changed every run.
+
+## Resets in the simulator
+
+The history checker knows only versions that rise, and that is what lets it decide without a search. A reset that was cut short may take
+effect at any later salvage, so teaching it resets would mean trying each place. We did not try that. The simulator instead looks at what
+the first member of each epoch serves. If a reset has taken effect, the register's history is checked and ended, and a new one begins with
+the reset as its first write. So it is told where a reset falls, but three demands rest on no such word: a reset that is vouched for takes
+effect, nothing answered before it is read after it, and it replaces no write that was made after its record was sent.
+
+**Seed 13,602 failed, and we changed the demand, not the store.** The library had hedged a write of version 3, and one copy was
+acknowledged. The operator reset the register to version 1. The other copy then arrived and put version 3 back. To refuse it, a write would have to
+name an epoch, which clients do not know and which would fail honest writes across every stop. So this is a stated limit, and the simulator
+counts the library's versioned writes as uncertain after a reset. If the operator keeps to the runbook and does not go below the last
+good version, only the mistaken write itself can come back, and a second reset mends that.
+
+With that, 150,000 seeds passed. They had 15,037 resets that were vouched for and 6,971 that turned up later, and 4,892 of all those fell in a move.
+
+| Rule taken out | A seed that fails, of 20,000 |
+|---|---|
+| The reset's record is of the new epoch | 3 |
+| Its fence is refused by a later epoch | 160 |
+| Its tag differs from every other in more than its epoch | 3, perhaps only because the simulator tells resets apart in the same way |
+| It leaves its sources intact | None |
+| It is refused while the shard is stopped | None |
+| It ends the old epoch before it writes | None |
+
+The last four rest on their scripted tests. The runs with real nodes are in [testing moves](testing-moves.md).

@@ -61,7 +61,10 @@ def advance(pawl, key, version, value):
 
 
 def persist(pawl, *command):
-    """Sends a read or a versioned write until it is answered. Never use it for a plain SET."""
+    """Sends a read or a versioned write until it is answered. Never use it for a plain SET.
+
+    If it gives up, an earlier attempt may have taken effect, whatever the last error says.
+    """
     deadline = time.monotonic() + PATIENCE_SECONDS
     while True:
         try:

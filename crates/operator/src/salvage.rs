@@ -95,7 +95,7 @@ fn choose(survey: &Survey, named: &[ShardId]) -> anyhow::Result<Vec<ShardId>> {
             count if usize::from(*shard) >= count => {
                 bail!("there is no shard {shard}: they run from 0 to {}", count - 1)
             }
-            _ => println!("Shard {shard} still has its witnesses, and needs no salvage."),
+            _ => println!("Shard {shard} can still recover by itself, and needs no salvage."),
         }
     }
     halted.retain(|shard| named.contains(shard));

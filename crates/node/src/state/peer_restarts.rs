@@ -35,7 +35,7 @@ impl PeerRestarts {
             if lives.is_flapping(now) {
                 tracing::warn!(
                     peer,
-                    "a peer keeps restarting; each restart uses up a witness for a while"
+                    "a peer keeps restarting; each restart brings its shards nearer to a halt for a while"
                 );
             }
             return;

@@ -178,9 +178,11 @@ impl Raised {
             Alarm::Cloned(node) => {
                 ("cloned", node, "two copies are running, which can give stale reads: stop one now")
             }
-            Alarm::Flapping(node) => {
-                ("flapping", node, "it keeps restarting, which uses up witnesses: read its log")
-            }
+            Alarm::Flapping(node) => (
+                "flapping",
+                node,
+                "it keeps restarting, which brings its shards nearer to a halt: read its log",
+            ),
             Alarm::DiskFailing(node) => {
                 ("disk-failing", node, "its disk is full or failing, so it acknowledges no write")
             }

@@ -5,7 +5,7 @@ const TIMEOUT_MS = 2000;
 const SHARD_STATES = ["serving", "read-only", "unavailable", "halted"];
 const ALARMS = {
   "cloned": "is running twice, which can give stale reads. Stop one copy now.",
-  "flapping": "keeps restarting. Each restart uses up a witness for a while.",
+  "flapping": "keeps restarting. Each restart brings its shards nearer to a halt for a while.",
   "disk-failing": "cannot write to its disk.",
   "at-memory-quota": "is at its memory quota, and refuses writes that need more.",
 };

@@ -5,11 +5,15 @@ import os
 import shutil
 import socket
 import subprocess
+import sys
 import time
 from dataclasses import dataclass
 from pathlib import Path
 
 import tools
+
+sys.path.append(str(tools.ROOT / "tests"))
+from launcher import PawlNodes, Servers, joined, output_of, spawn  # noqa: E402, F401
 
 SHARDS = 200
 RACK_NODES = [0, 1, 2]
@@ -42,14 +46,6 @@ class Site:
     load_cores: list
 
 
-def spawn(command, cores, **streams):
-    return subprocess.Popen(["taskset", "-c", joined(cores), *map(str, command)], **streams)
-
-
-def joined(items):
-    return ",".join(map(str, items))
-
-
 def wait_until(condition, what, seconds=60):
     deadline = time.monotonic() + seconds
     while not condition():
@@ -58,20 +54,13 @@ def wait_until(condition, what, seconds=60):
         time.sleep(0.1)
 
 
-def output_of(*command):
-    """What the command printed, or None if it failed."""
-    result = subprocess.run(list(map(str, command)), capture_output=True, text=True)
-    return result.stdout if result.returncode == 0 else None
-
-
-class Cluster:
-    """A subclass gives `command(node)`, `form()` and `bench_flags()`. Node I has three ports."""
+class Cluster(Servers):
+    """Each node has cores of its own. A subclass also gives `bench_flags()`."""
 
     def __init__(self, site, shape):
+        super().__init__(site.folder, site.base_port, shape.nodes)
         self.site = site
         self.shape = shape
-        self.nodes = range(shape.nodes)
-        self.processes = {}
 
     def __enter__(self):
         # This is what lets the scripts say --yes: whatever answers later is new, and their own.
@@ -79,61 +68,28 @@ class Cluster:
             with socket.socket() as probe:
                 if probe.connect_ex(("127.0.0.1", port)) == 0:
                     raise RuntimeError(f"port {port} is in use; choose others with --base-port")
-        self.site.folder.mkdir(parents=True)
-        try:
-            self.form()
-        except BaseException as error:
-            self.__exit__(type(error))
-            raise
-        return self
+        self.folder.mkdir(parents=True)
+        return super().__enter__()
 
     def __exit__(self, error, *_):
-        self.kill(*self.processes)
+        super().__exit__()
         if error is None:
-            shutil.rmtree(self.site.folder)
-
-    def start(self, *nodes):
-        for node in nodes:
-            self.launch(node, self.command(node), self.cores(node))
-
-    def launch(self, name, command, cores):
-        with open(self.site.folder / f"{name}.log", "a") as log:
-            self.processes[name] = spawn(command, cores, stdout=log, stderr=log)
-
-    def kill(self, *names):
-        for name in names:
-            self.processes[name].kill()
-        for name in names:
-            self.processes.pop(name).wait()
-
-    def pids(self):
-        return [self.processes[node].pid for node in self.nodes]
+            shutil.rmtree(self.folder)
 
     def cores(self, node):
         cores = self.site.server_cores
         share = min(self.shape.cores_each or len(cores), len(cores) // len(self.nodes))
         return cores[node * share : (node + 1) * share] if share else cores
 
-    def port(self, node, offset=0):
-        return self.site.base_port + 3 * node + offset
 
-    def addresses(self):
-        return [f"127.0.0.1:{self.port(node)}" for node in self.nodes]
-
-
-class Pawl(Cluster):
+class Pawl(Cluster, PawlNodes):
     def __init__(self, site, shape, binary, workers):
         super().__init__(site, shape)
         self.binary = binary
-        self.workers = workers
-        self.plan = site.folder / "plan"
-
-    def command(self, node):
-        workers = ["--workers", self.workers] if self.workers else []
-        return [self.binary, "node", "--dir", self.plan / f"node-{node}", *workers]
+        self.node_flags = ["--workers", workers] if workers else []
 
     def form(self):
-        flags = ["--nodes", len(self.nodes), "--shards", SHARDS, "--base-port", self.port(0)]
+        flags = ["--shards", SHARDS]
         if self.shape.zones:
             flags += ["--racks", joined("abc"[node % 3] for node in self.nodes)]
         else:
@@ -143,30 +99,18 @@ class Pawl(Cluster):
         if not self.shape.tls:
             flags.append("--insecure-clients")
         if self.shape.rack:
-            placement = self.site.folder / "placement.json"
+            placement = self.folder / "placement.json"
             placement.write_text(json.dumps(self._rack_placement()))
             flags += ["--placement", placement]
-        self._operate("plan", *flags)
-        self.start(*self.nodes)
-        self._operate("init")
+        self.plan(*flags)
+        super().form()
+
+    def pawl(self, *arguments):
+        """A thousand nodes take long to start."""
+        return super().pawl(*arguments, timeout=None)
 
     def bench_flags(self):
-        return ["--dir", self.plan]
-
-    def state(self, node):
-        return self.plan / f"node-{node}" / "state"
-
-    def is_whole(self):
-        status = output_of(self.binary, "status", "--dir", self.plan, "--json")
-        return status is not None and all(
-            replica["state"] == "serving"
-            for shard in json.loads(status)["shards"]
-            for replica in shard["replicas"]
-        )
-
-    def _operate(self, verb, *flags):
-        command = [self.binary, verb, "--dir", self.plan, *map(str, flags)]
-        subprocess.run(command, check=True, stdout=subprocess.DEVNULL)
+        return ["--dir", self.dir]
 
     def _rack_placement(self):
         """The rack holds three replicas of each of its shards, and nothing else."""
@@ -186,7 +130,7 @@ class Redis(Cluster):
         return [
             *(tools.redis("redis-server"), "--bind", "127.0.0.1", "--port", self.port(node)),
             *("--cluster-enabled", "yes", "--cluster-port", self.port(node, 1)),
-            *("--dir", self.site.folder, "--cluster-config-file", f"{node}.conf"),
+            *("--dir", self.folder, "--cluster-config-file", f"{node}.conf"),
             *("--save", "", "--appendonly", "no", "--maxclients", 19_000, "--tcp-backlog", 4096),
         ]
 
@@ -231,7 +175,7 @@ class Etcd(Cluster):
         return output_of(tools.etcd("etcdctl"), "--endpoints", self.url(node), *command)
 
     def state(self, node):
-        return self.site.folder / f"member-{node}"
+        return self.folder / f"member-{node}"
 
     def url(self, node, offset=1):
         return f"http://127.0.0.1:{self.port(node, offset)}"

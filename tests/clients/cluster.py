@@ -1,4 +1,4 @@
-"""Real nodes on loopback, planned and started with the documented commands."""
+"""A small cluster, and a proxy in front of one, as the tests want them."""
 
 import os
 import random
@@ -7,8 +7,9 @@ import shutil
 import subprocess
 import sys
 import time
-from contextlib import ExitStack
 from pathlib import Path
+
+from launcher import PawlNodes
 
 ROOT = Path(__file__).parents[2]
 BUILD = Path(os.environ.get("CARGO_TARGET_DIR", ROOT / "target")) / "debug"
@@ -20,34 +21,14 @@ NODES = 5
 SHARDS = 10
 
 
-class Cluster:
+class Cluster(PawlNodes):
+    binary = BUILD / "pawl"
+
     def __init__(self, folder, secure, nodes=NODES, plan=()):
-        self.dir = folder / "plan"
+        super().__init__(folder, free_ports(3 * nodes), nodes)
         self.ca = str(self.dir / "clients" / "ca.pem") if secure else None
-        base = free_ports(3 * nodes)
-        self.ports = [base + 3 * node for node in range(nodes)]
-        self.nodes = []
-        security = [] if secure else ["--insecure-clients"]
-        self.pawl("plan", "--nodes", nodes, "--shards", SHARDS, "--base-port", base, *security, *plan)
-
-    def __enter__(self):
-        with ExitStack() as on_failure:
-            on_failure.push(self)
-            for node in range(len(self.ports)):
-                command = [BUILD / "pawl", "node", "--dir", self.dir / f"node-{node}"]
-                with open(self.dir.parent / f"node-{node}.log", "w") as log:
-                    self.nodes.append(subprocess.Popen(command, stdout=log, stderr=log))
-            self.pawl("init")
-            on_failure.pop_all()
-        return self
-
-    def __exit__(self, *_):
-        for node in self.nodes:
-            node.kill()
-            node.wait()
-
-    def pawl(self, command, *arguments, **options):
-        return run(BUILD / "pawl", command, "--dir", self.dir, *arguments, **options)
+        self.ports = [self.port(node) for node in self.nodes]
+        self.plan("--shards", SHARDS, *[] if secure else ["--insecure-clients"], *plan)
 
     def login(self):
         """The flags with which redis-cli and redis-benchmark get in."""
@@ -87,14 +68,6 @@ class Proxy:
 
     def password(self, _):
         return None
-
-
-def run(*command, input=None, fails=False):
-    """Returns what the command printed: on stdout, or on stderr if it is meant to fail."""
-    command = [str(word) for word in command]
-    result = subprocess.run(command, input=input, capture_output=True, text=True, timeout=90)
-    assert (result.returncode != 0) == fails, result.stdout + result.stderr
-    return result.stderr if fails else result.stdout
 
 
 def free_ports(count):

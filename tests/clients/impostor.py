@@ -7,7 +7,7 @@ import threading
 import time
 from contextlib import suppress
 
-from cluster import run
+from launcher import run
 
 TLS_HANDSHAKE = b"\x16"
 

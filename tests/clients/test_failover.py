@@ -19,7 +19,7 @@ PROMISE_SECONDS = 10
 # A killed node's machine resets its connections. A frozen one is silent, as after a power cut.
 @pytest.mark.parametrize("fault", [signal.SIGKILL, signal.SIGSTOP], ids=["killed", "frozen"])
 def test_every_shard_is_reached_again(fresh, fault):
-    survive(fresh, fault.name, lambda: fresh.nodes[0].send_signal(fault))
+    survive(fresh, fault.name, lambda: fresh.processes[0].send_signal(fault))
 
 
 def test_clients_leave_a_node_that_is_cut_off_from_its_peers(tmp_path):

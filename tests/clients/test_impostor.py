@@ -15,7 +15,8 @@ from contextlib import contextmanager
 import pytest
 import redis
 
-from cluster import BUILD, EXAMPLES, ROOT, Cluster, Proxy, run
+from cluster import BUILD, EXAMPLES, ROOT, Cluster, Proxy
+from launcher import run
 from driver import DRIVERS, LIBRARIES, Driver
 from impostor import Impostor, PublicAuthority
 
@@ -211,7 +212,7 @@ def test_the_proxy_that_follows_the_nodes_addresses(misdirected, tmp_path):
     cluster, impostor = misdirected
     with refused(impostor), Proxy(cluster, tmp_path) as proxy:
         # A lost connection is dialled again at the address that the nodes give.
-        cluster.nodes[1].kill()
+        cluster.processes[1].kill()
         impostor.wait_for_client()
         assert run("redis-cli", "-p", proxy.ports[0], "PAWL.SET", "key", 1, "value") == "OK\n"
 

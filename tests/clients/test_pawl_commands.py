@@ -6,7 +6,8 @@ import threading
 
 import pytest
 
-from cluster import EXAMPLES, Cluster, run
+from cluster import EXAMPLES, Cluster
+from launcher import run
 
 
 def test_get_and_set(cluster, key):
@@ -27,7 +28,7 @@ def test_an_export_holds_what_was_imported_even_with_a_node_down(fresh, tmp_path
         dict(key="empty", value=""),
     ]
     superseded = [dict(key="empty", value="first"), dict(key="gone", value="soon")]
-    fresh.nodes[0].kill()
+    fresh.processes[0].kill()
     fresh.pawl("import", input=lines([*superseded, *registers, dict(key="gone", deleted=True)]))
     fresh.pawl("export", tmp_path / "export.jsonl")
     exported = map(json.loads, (tmp_path / "export.jsonl").read_text().splitlines())
@@ -80,7 +81,7 @@ def test_an_example_sits_out_the_loss_of_its_write_quorum(tmp_path, example):
     with Cluster(tmp_path, secure=False) as cluster:
 
         def tell_two_nodes(what):
-            for node in cluster.nodes[-2:]:
+            for node in list(cluster.processes.values())[-2:]:
                 node.send_signal(what)
 
         tell_two_nodes(signal.SIGSTOP)

@@ -2,7 +2,7 @@
 
 import redis
 
-from cluster import run
+from launcher import run
 
 
 def test_the_slot_map_names_only_the_proxy(proxy):

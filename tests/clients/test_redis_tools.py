@@ -4,7 +4,8 @@ import csv
 
 import pytest
 
-from cluster import Proxy, run
+from cluster import Proxy
+from launcher import run
 
 
 def connection_flags(server):

@@ -11,7 +11,8 @@ from urllib.parse import urlencode
 from urllib.request import ProxyHandler, build_opener
 
 import pytest
-from cluster import NODES, ROOT, SHARDS, Proxy, free_ports, run
+from cluster import NODES, ROOT, SHARDS, Proxy, free_ports
+from launcher import run
 
 ALERTS = ROOT / "deploy" / "alerts.yml"
 DASHBOARD = ROOT / "deploy" / "dashboard.json"
@@ -44,10 +45,10 @@ def test_the_metrics_are_well_formed_and_match_the_rules_and_the_manual(cluster,
 
 
 def test_prometheus_warns_before_a_halt_and_then_of_it(cluster, await_alerts):
-    cluster.cut_power([0, 1, 2])
+    cluster.kill(0, 1, 2)
     await_alerts("PawlOneRestartFromHalt", SHARDS)
-    cluster.cut_power([3])
-    cluster.restore_power([0, 1, 2, 3])
+    cluster.kill(3)
+    cluster.start(0, 1, 2, 3)
     await_alerts("PawlShardHalted", SHARDS)
 
 

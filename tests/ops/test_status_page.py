@@ -19,20 +19,20 @@ def test_the_grid_follows_a_rack_event(cluster, page):
     expect(page.locator("#shards .replica[data-state=serving]")).to_have_count(NODES * SHARDS)
     expect(page.locator("#shards .bound:visible")).to_have_count(0)
 
-    cluster.cut_power(RACK)
+    cluster.kill(*RACK)
     expect(page.get_by_role("status")).to_contain_text(f"One more restart halts {SHARDS} shards")
     expect(page.locator(".shard[data-state=read-only] .bound:visible")).to_have_count(SHARDS)
     expect(page.locator(".node", has_text="down")).to_have_count(len(RACK))
 
-    cluster.restore_power(RACK)
+    cluster.start(*RACK)
     expect(page.get_by_role("status")).to_contain_text("Every replica is serving")
     expect(page.locator(".shard[data-state=serving]")).to_have_count(SHARDS)
 
 
 def test_a_halt_is_shown_with_what_to_do(cluster, page):
-    cluster.cut_power([*RACK, 3])
+    cluster.kill(*RACK, 3)
     expect(page.get_by_role("status")).to_contain_text(f"{SHARDS} shards unavailable")
-    cluster.restore_power([*RACK, 3])
+    cluster.start(*RACK, 3)
     expect(page.get_by_role("status")).to_contain_text(f"{SHARDS} shards halted")
     expect(page.get_by_role("status")).to_contain_text("pawl status")
     expect(page.locator("#shards .replica[data-state=stranded]")).to_have_count(4 * SHARDS)
@@ -55,19 +55,19 @@ def test_notaries_and_lost_registers_are_shown(cluster, page):
     while look()["kept_values"]:
         page.wait_for_timeout(100)
     replicas = [replica["node"] for replica in look()["replicas"]]
-    cluster.cut_power(replicas)
+    cluster.kill(*replicas)
     for node in replicas:
         shutil.rmtree(cluster.dir / f"node-{node}" / "state")
-    cluster.restore_power(replicas)
+    cluster.start(*replicas)
     expect(page.locator(".shard").first.locator(".lost")).to_be_visible()
     expect(page.locator("#totals div", has_text="lost registers").locator("dd")).to_have_text("1")
     assert "secret" not in page.content()
 
 
 def test_a_page_that_has_lost_its_node_does_not_look_healthy(cluster, page):
-    cluster.cut_power([VIEWER])
+    cluster.kill(VIEWER)
     expect(page.get_by_role("status")).to_contain_text("This node does not answer")
-    cluster.restore_power([VIEWER])
+    cluster.start(VIEWER)
     expect(page.get_by_role("status")).to_contain_text("Every replica is serving")
 
 

@@ -15,7 +15,7 @@ pub type Edit = (u8, u16, u16, Vec<u8>);
 
 static SEGMENT: LazyLock<Vec<u8>> = LazyLock::new(|| {
     let state = tempfile::tempdir().unwrap();
-    let loaded = Folder::lock(state.path(), KEY).unwrap().load(|_, _| ()).unwrap();
+    let loaded = Folder::lock(state.path(), KEY, || [0; 32]).unwrap().load(|_, _| ()).unwrap();
     let log = loaded.start(|_, _| ()).unwrap();
     for number in 0..ENTRIES {
         log.append(0, entry(number));

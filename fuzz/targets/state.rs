@@ -14,7 +14,7 @@ fuzz_target!(|files: [Vec<host::Edit>; 3]| {
     for (number, edits) in files.into_iter().enumerate() {
         fs::write(state.path().join(format!("{number}.seg")), host::edited_segment(edits)).unwrap();
     }
-    let folder = Folder::lock(state.path(), host::KEY).unwrap();
+    let folder = Folder::lock(state.path(), host::KEY, || [0; 32]).unwrap();
     folder
         .load(|_, entries| entries.iter().for_each(host::assert_genuine))
         .expect("damage is no error");

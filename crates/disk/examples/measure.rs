@@ -48,7 +48,7 @@ fn main() -> Result<(), Box<dyn Error>> {
 }
 
 fn lock(path: &Path) -> Folder {
-    Folder::lock(path, [1; 32]).unwrap()
+    Folder::lock(path, [1; 32], rand::random).unwrap()
 }
 
 fn print_latency(sent: &[(u64, Instant)], flushes: &[(u64, Instant)]) {

@@ -9,7 +9,7 @@ use parking_lot::Mutex;
 use rustix::fs::{Mode, OFlags};
 use rustix::io::Errno;
 
-use crate::{Error, SealingKey};
+use crate::{Error, Salt, SealingKey};
 
 const SEGMENT_EXTENSION: &str = "seg";
 
@@ -17,16 +17,23 @@ const SEGMENT_EXTENSION: &str = "seg";
 pub struct Folder {
     path: PathBuf,
     pub(crate) key: SealingKey,
+    pub(crate) draw_salt: Box<dyn Fn() -> Salt + Send + Sync>,
     /// The lock is on the directory itself, so there is no lock file to lose or to copy.
     locked: Mutex<File>,
 }
 
 impl Folder {
     /// Locks the folder, after creating it if it is missing. Reads nothing.
-    pub fn lock(path: &Path, key: SealingKey) -> Result<Folder, Error> {
-        let path = path.to_owned();
+    ///
+    /// `draw_salt` must give random bytes that the host cannot make repeat.
+    pub fn lock(
+        path: &Path,
+        key: SealingKey,
+        draw_salt: impl Fn() -> Salt + Send + Sync + 'static,
+    ) -> Result<Folder, Error> {
+        let (path, draw_salt) = (path.to_owned(), Box::new(draw_salt));
         match create_and_lock(&path) {
-            Ok(locked) => Ok(Folder { path, key, locked: Mutex::new(locked) }),
+            Ok(locked) => Ok(Folder { path, key, draw_salt, locked: Mutex::new(locked) }),
             Err(TryLockError::WouldBlock) => Err(Error::Locked(path)),
             Err(TryLockError::Error(cause)) => Err(Error::Folder { path, cause }),
         }

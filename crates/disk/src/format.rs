@@ -15,7 +15,6 @@ use std::io;
 use borsh::BorshSerialize;
 use pawl_core::{Entry, ShardId};
 use ring::aead::{AES_256_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
-use ring::rand::{SecureRandom, SystemRandom};
 
 /// Earlier formats are read too. They differ only in what a record can be: never a bare tag before
 /// format 3, and never lifted before format 2.
@@ -23,6 +22,9 @@ pub const FORMAT_VERSION: u32 = 3;
 
 /// The secret of one node in one cluster.
 pub type SealingKey = [u8; 32];
+
+/// Makes each segment's key its own. A salt that repeats would make nonces repeat.
+pub type Salt = [u8; SALT_BYTES];
 
 pub(crate) type Item = (ShardId, Entry);
 
@@ -60,9 +62,13 @@ pub(crate) struct Cipher {
 
 impl Cipher {
     /// Starts a new segment: its cipher, and its header.
-    pub fn create(key: &SealingKey, version: u32, number: u64) -> io::Result<(Cipher, Vec<u8>)> {
-        let mut header = vec![0; SALT_BYTES];
-        SystemRandom::new().fill(&mut header).map_err(|_| io::Error::other("no randomness"))?;
+    pub fn create(
+        key: &SealingKey,
+        salt: Salt,
+        version: u32,
+        number: u64,
+    ) -> io::Result<(Cipher, Vec<u8>)> {
+        let mut header = salt.to_vec();
         let cipher = Cipher::derive(key, &header);
         (version, number).serialize(&mut header)?;
         cipher.seal(0, &mut header, SALT_BYTES);

@@ -10,7 +10,7 @@
 //! use pawl_disk::Folder;
 //!
 //! # let state = tempfile::tempdir()?;
-//! let folder = Folder::lock(state.path(), [7; 32])?;
+//! let folder = Folder::lock(state.path(), [7; 32], rand::random)?;
 //! let loaded = folder.load(|shard, entries| println!("{shard}: {entries:?}"))?;
 //! let log = loaded.start(|position, took| println!("flushed {position} in {took:?}"))?;
 //!
@@ -35,7 +35,7 @@ mod writer;
 pub use compact::{Compactor, Live};
 pub use error::Error;
 pub use folder::Folder;
-pub use format::{FORMAT_VERSION, SealingKey};
+pub use format::{FORMAT_VERSION, Salt, SealingKey};
 pub use load::{Loaded, Summary};
 pub use log::DiskLog;
 pub use reader::decode_segment;

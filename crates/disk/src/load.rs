@@ -183,12 +183,12 @@ mod tests {
         for version in 1..FORMAT_VERSION {
             let state = tempfile::tempdir().unwrap();
             let entry = Entry::Keep(Record::new(b"key", Tag::MAX, Some(b"value")));
-            let (cipher, mut bytes) = Cipher::create(&[1; 32], version, 0).unwrap();
+            let (cipher, mut bytes) = Cipher::create(&[1; 32], rand::random(), version, 0).unwrap();
             cipher.seal_frames(&[(0, entry.clone())], 0, &mut bytes);
             fs::write(state.path().join("old.seg"), bytes).unwrap();
 
             let found = parking_lot::Mutex::new(Vec::new());
-            let folder = Folder::lock(state.path(), [1; 32]).unwrap();
+            let folder = Folder::lock(state.path(), [1; 32], rand::random).unwrap();
             folder.load(|_, entries| found.lock().extend(entries)).unwrap();
             assert_eq!(found.into_inner(), [entry]);
         }
@@ -197,9 +197,9 @@ mod tests {
     #[test]
     fn another_version_is_an_error_only_when_it_is_authentic() {
         let state = tempfile::tempdir().unwrap();
-        let (_, header) = Cipher::create(&[1; 32], FORMAT_VERSION + 1, 0).unwrap();
+        let (_, header) = Cipher::create(&[1; 32], rand::random(), FORMAT_VERSION + 1, 0).unwrap();
         fs::write(state.path().join("future.seg"), header).unwrap();
-        let load = |key| Folder::lock(state.path(), key).unwrap().load(|_, _| ());
+        let load = |key| Folder::lock(state.path(), key, rand::random).unwrap().load(|_, _| ());
 
         let error = load([1; 32]).err().unwrap();
         assert!(matches!(error, Error::Version { found, .. } if found == FORMAT_VERSION + 1));

@@ -37,8 +37,9 @@ pub(crate) struct Buffer(Vec<u8>);
 impl OpenSegment {
     pub fn create(folder: &Folder, number: u64) -> io::Result<OpenSegment> {
         folder.restore()?;
-        let (cipher, header) = Cipher::create(&folder.key, FORMAT_VERSION, number)?;
-        let path = folder.segment_path(number, &header);
+        let salt = (folder.draw_salt)();
+        let (cipher, header) = Cipher::create(&folder.key, salt, FORMAT_VERSION, number)?;
+        let path = folder.segment_path(number, &salt);
         let file = File::options().write(true).create_new(true).mode(0o600).open(&path)?;
         // A file system that refuses is written through the page cache, just as safely.
         #[cfg(target_os = "linux")]

@@ -13,7 +13,7 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 #[test]
 fn a_full_disk_acknowledges_nothing_and_loses_nothing() {
     let state = tempfile::tempdir().unwrap();
-    let lock = || Folder::lock(state.path(), [1; 32]).unwrap();
+    let lock = || Folder::lock(state.path(), [1; 32], rand::random).unwrap();
     let entry = |key: u8| Entry::Keep(Record::new(&[key], Tag::MAX, Some(&[0; 4096])));
     let log = lock().load(|_, _| ()).unwrap().start(|_, _| ()).unwrap();
     log.append(0, entry(0));

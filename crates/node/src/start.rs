@@ -60,7 +60,8 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
     for error in NodeFolder::flush(&args.dir) {
         tracing::warn!(%error, "cannot flush part of the node's folder; run `sync` if it is new");
     }
-    let lock = || Folder::lock(&folder.state_dir, folder.enclave.sealing_key());
+    let enclave = Arc::clone(&folder.enclave);
+    let lock = || Folder::lock(&folder.state_dir, enclave.sealing_key(), move || enclave.random());
     let state = (!folder.is_notary_only()).then(lock).transpose()?;
     let (client_listener, peer_listener) =
         (listen(folder.listen.client)?, listen(folder.listen.peer)?);

@@ -6,6 +6,7 @@ use pawl_trust::files::{
     self,
     Visibility::{Public, Secret},
 };
+use pawl_trust::tls::PROVIDER;
 use pawl_trust::{
     Addresses, Authority, Error, Manifest, NodeAddresses, PrivateKey, Roster, Signed,
 };
@@ -43,5 +44,13 @@ pub fn open_observer(dir: &Path) -> Result<Option<Roster>, Error> {
         other => other?,
     };
     let manifest = Manifest::load(&dir.join(MANIFEST), &authority)?;
-    Roster::new(dir, authority, manifest, Addresses::load(dir)?.nodes, key.for_tls()?).map(Some)
+    Roster::new(
+        dir,
+        authority,
+        manifest,
+        Addresses::load(dir)?.nodes,
+        key.for_tls()?,
+        PROVIDER.clone(),
+    )
+    .map(Some)
 }

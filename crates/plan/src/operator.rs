@@ -10,6 +10,7 @@ use std::{
 
 use pawl_core::NodeId;
 use pawl_trust::files::{self, Visibility};
+use pawl_trust::tls::PROVIDER;
 use pawl_trust::{
     Access, Addresses, ClusterId, EnclaveFile, Error, Manifest, PrivateKey, Role, Roster, Signable,
     Signed, Verified,
@@ -83,7 +84,7 @@ impl OperatorFolder {
         let (listed, key) = (Addresses::load(dir)?.nodes, keys.signing_key.for_tls()?);
         Ok(OperatorFolder {
             access: Verified::load(&dir.join(ACCESS), &authority)?,
-            roster: Arc::new(Roster::new(dir, authority, manifest, listed, key)?),
+            roster: Arc::new(Roster::new(dir, authority, manifest, listed, key, PROVIDER.clone())?),
             keys,
             signer,
         })

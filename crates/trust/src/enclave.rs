@@ -3,12 +3,13 @@
 use std::{path::Path, sync::Arc};
 
 use pawl_core::NodeId;
+use ring::rand::{SecureRandom, SystemRandom};
 use rustls::sign::SigningKey;
 use serde::{Deserialize, Serialize};
 
 use crate::{Authority, Error, files, keys::PrivateKey};
 
-/// Values that the host can neither read nor change, and that are the same at every start.
+/// Values that the host can neither read nor change. The keys are the same at every start.
 /// There is no counter and no clock here: Pawl asks for neither.
 pub trait Enclave: Send + Sync {
     fn node(&self) -> NodeId;
@@ -22,9 +23,25 @@ pub trait Enclave: Send + Sync {
     fn sealing_key(&self) -> [u8; 32];
     /// Keys the digests that replicas compare. All nodes have the same.
     fn digest_key(&self) -> [u8; 32];
+    /// Gives bytes that the host can neither predict nor make repeat. It must panic if it cannot.
+    fn fill_random(&self, bytes: &mut [u8]);
 }
 
-/// An [`Enclave`] whose only protection is a file's permissions.
+impl dyn Enclave {
+    pub fn random<const N: usize>(&self) -> [u8; N] {
+        let mut bytes = [0; N];
+        self.fill_random(&mut bytes);
+        bytes
+    }
+
+    /// An incarnation, or the origin from which round ids are counted.
+    pub fn random_u128(&self) -> u128 {
+        u128::from_le_bytes(self.random())
+    }
+}
+
+/// An [`Enclave`] whose only protection is a file's permissions, and whose random numbers are the
+/// operating system's.
 pub struct FileEnclave {
     file: EnclaveFile,
     peer_key: Arc<dyn SigningKey>,
@@ -79,5 +96,9 @@ impl Enclave for FileEnclave {
 
     fn digest_key(&self) -> [u8; 32] {
         self.file.digest_key
+    }
+
+    fn fill_random(&self, bytes: &mut [u8]) {
+        SystemRandom::new().fill(bytes).expect("the system supplies random numbers");
     }
 }

@@ -48,7 +48,11 @@ impl Deref for NodeFolder {
 
 impl NodeFolder {
     pub fn open(dir: &Path) -> Result<NodeFolder, Error> {
-        let enclave = Arc::new(FileEnclave::open(&dir.join(ENCLAVE))?);
+        NodeFolder::open_in(Arc::new(FileEnclave::open(&dir.join(ENCLAVE))?), dir)
+    }
+
+    /// As [`Self::open`], with another enclave than the file in the folder.
+    pub fn open_in(enclave: Arc<dyn Enclave>, dir: &Path) -> Result<NodeFolder, Error> {
         let (node, authority) = (enclave.node(), enclave.authority());
         let state_dir = dir.join(STATE);
         let given = Manifest::load(&dir.join(MANIFEST), &authority)?;
@@ -67,14 +71,23 @@ impl NodeFolder {
 
         let Addresses { listen, nodes } = Addresses::load(dir)?;
         let no_listen = || Error::malformed(dir.join(Addresses::FILE), "it has no [listen] table");
-        let client_tls = (!manifest.insecure_clients)
-            .then(|| tls::clients::server_config(&dir.join(CERTIFICATE), enclave.client_key()));
+        let (provider, certificate) = (tls::provider_in(enclave.clone()), dir.join(CERTIFICATE));
+        let client_tls = (!manifest.insecure_clients).then(|| {
+            tls::clients::server_config(&certificate, enclave.client_key(), provider.clone())
+        });
         Ok(NodeFolder {
             node,
             access: access.unwrap_or(planned),
             listen: listen.ok_or_else(no_listen)?,
             client_tls: client_tls.transpose()?,
-            roster: Arc::new(Roster::new(dir, authority, manifest, nodes, enclave.peer_key())?),
+            roster: Arc::new(Roster::new(
+                dir,
+                authority,
+                manifest,
+                nodes,
+                enclave.peer_key(),
+                provider,
+            )?),
             enclave,
             state_dir,
         })

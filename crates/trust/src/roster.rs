@@ -5,7 +5,7 @@ use std::{
     sync::Arc,
 };
 
-use rustls::sign::SigningKey;
+use rustls::{crypto::CryptoProvider, sign::SigningKey};
 
 use crate::{Addresses, Authority, Error, Manifest, NodeAddresses, PeerTls, Signed, Verified};
 
@@ -22,6 +22,7 @@ pub struct Roster {
     /// From `addresses.toml`, which may list nodes that this manifest has yet to hear of.
     listed: Vec<NodeAddresses>,
     own_key: Arc<dyn SigningKey>,
+    provider: Arc<CryptoProvider>,
 }
 
 impl Roster {
@@ -32,6 +33,7 @@ impl Roster {
         manifest: Verified<Manifest>,
         listed: Vec<NodeAddresses>,
         own_key: Arc<dyn SigningKey>,
+        provider: Arc<CryptoProvider>,
     ) -> Result<Roster, Error> {
         let address = |node: usize| {
             let reason = || format!("it lists {} nodes, and lacks node {node}", listed.len());
@@ -40,12 +42,13 @@ impl Roster {
         };
         Ok(Roster {
             addresses: (0..manifest.nodes.len()).map(address).collect::<Result<_, _>>()?,
-            peer_tls: PeerTls::new(&manifest, &authority, Arc::clone(&own_key))?,
+            peer_tls: PeerTls::new(&manifest, &authority, own_key.clone(), provider.clone())?,
             dir: dir.into(),
             authority,
             manifest,
             listed,
             own_key,
+            provider,
         })
     }
 
@@ -56,6 +59,6 @@ impl Roster {
         }
         let manifest = offered.verify(&self.authority).ok()?;
         let (listed, key) = (self.listed.clone(), Arc::clone(&self.own_key));
-        Roster::new(&self.dir, self.authority, manifest, listed, key).ok()
+        Roster::new(&self.dir, self.authority, manifest, listed, key, self.provider.clone()).ok()
     }
 }

@@ -25,7 +25,7 @@ fn a_lost_folder_stops_acknowledgements_and_is_then_rebuilt() {
     let compactor = store.compact();
     fs::remove_file(&path).unwrap();
     assert!(store.log.flush(PATIENCE) && !store.log.is_backlogged());
-    assert!(Folder::lock(&path, KEY).is_err(), "the new folder is not locked");
+    assert!(Folder::lock(&path, KEY, rand::random).is_err(), "the new folder is not locked");
     wait_until(|| decode_segment(&KEY, &fs::read(&files(&path)[0]).unwrap()).len() >= 11);
     drop(compactor);
     store.assert_survives_restart(&path);

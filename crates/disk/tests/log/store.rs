@@ -31,7 +31,7 @@ impl Store {
         let replay = |shard, entries: Vec<Entry>| {
             entries.into_iter().for_each(|entry| apply(&mut records.lock(), shard, entry));
         };
-        let loaded = Folder::lock(path, key).unwrap().load(replay).unwrap();
+        let loaded = Folder::lock(path, key, rand::random).unwrap().load(replay).unwrap();
         let summary = loaded.summary;
         Arc::new(Store { log: loaded.start(|_, _| ()).unwrap(), summary, records })
     }

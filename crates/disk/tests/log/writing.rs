@@ -29,7 +29,8 @@ fn each_shard_is_loaded_in_the_order_appended_whatever_the_files_are_called() {
 
     let shards = Mutex::new(vec![Vec::new(); 3]);
     let deliver = |shard, entries| shards.lock()[usize::from(shard)].extend(entries);
-    let summary = Folder::lock(state.path(), KEY).unwrap().load(deliver).unwrap().summary;
+    let summary =
+        Folder::lock(state.path(), KEY, rand::random).unwrap().load(deliver).unwrap().summary;
     assert!(summary.is_clean() && summary.entries == 1200, "{summary}");
     assert_eq!(shards.into_inner(), vec![(0..400).map(entry).collect::<Vec<_>>(); 3]);
 }
@@ -39,7 +40,7 @@ fn an_entry_is_in_its_file_by_the_time_it_is_reported() {
     let state = tempdir().unwrap();
     let path = state.path().to_owned();
     let (report, reports) = mpsc::channel();
-    let loaded = Folder::lock(&path, KEY).unwrap().load(|_, _| ()).unwrap();
+    let loaded = Folder::lock(&path, KEY, rand::random).unwrap().load(|_, _| ()).unwrap();
     let on_flush = move |position, _| {
         let bytes = fs::read(&files(&path)[0]).unwrap();
         report.send((position, pawl_disk::decode_segment(&KEY, &bytes).len())).unwrap();
@@ -58,7 +59,7 @@ fn an_entry_is_in_its_file_by_the_time_it_is_reported() {
 fn a_slow_disk_backlogs_the_log_until_it_catches_up() {
     let state = tempdir().unwrap();
     let (release, held) = mpsc::channel::<()>();
-    let loaded = Folder::lock(state.path(), KEY).unwrap().load(|_, _| ()).unwrap();
+    let loaded = Folder::lock(state.path(), KEY, rand::random).unwrap().load(|_, _| ()).unwrap();
     let log = loaded.start(move |_, _| held.recv().unwrap_or_default()).unwrap();
 
     let entry = Entry::Keep(record(0, 1));
@@ -93,7 +94,19 @@ fn a_folder_is_created_and_has_one_user_at_a_time() {
     let parent = tempdir().unwrap();
     let path = parent.path().join("node/state");
     let first = Store::open(&path);
-    assert!(matches!(Folder::lock(&path, KEY), Err(Error::Locked(_))));
+    assert!(matches!(Folder::lock(&path, KEY, rand::random), Err(Error::Locked(_))));
     drop(first);
-    assert!(Folder::lock(&path, KEY).is_ok());
+    assert!(Folder::lock(&path, KEY, rand::random).is_ok());
+}
+
+#[test]
+fn a_segments_salt_comes_from_the_source_that_the_folder_was_given() {
+    let state = tempdir().unwrap();
+    let loaded = Folder::lock(state.path(), KEY, || [0xA5; 32]).unwrap().load(|_, _| ()).unwrap();
+    let log = loaded.start(|_, _| ()).unwrap();
+    log.append(0, Entry::Clear);
+    assert!(log.flush(PATIENCE));
+
+    let segment = fs::read_dir(state.path()).unwrap().next().unwrap().unwrap();
+    assert_eq!(fs::read(segment.path()).unwrap()[..32], [0xA5; 32]);
 }

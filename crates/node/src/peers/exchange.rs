@@ -54,7 +54,11 @@ impl Exchange {
             links: Links::new(node, lane, poll.registry().try_clone()?),
             poll,
             events: Events::with_capacity(EVENTS_PER_TURN),
-            coordinator: Coordinator::new(&layout.settings, node.id, rand::random()),
+            coordinator: Coordinator::new(
+                &layout.settings,
+                node.id,
+                node.folder.enclave.random_u128(),
+            ),
             layout,
             handled: 0,
             held: Vec::new(),

@@ -86,8 +86,8 @@ impl Node {
         let (adopted, adoptions) = mpsc::channel();
         let node = Node {
             id: folder.node,
-            incarnation: rand::random(),
-            shards: Arc::new(Shards::new(&layout.settings, folder.node)),
+            incarnation: folder.enclave.random_u128(),
+            shards: Arc::new(Shards::new(&layout.settings, Arc::clone(&folder.enclave))),
             reach: Reach::new(layout.settings.memberships.len()),
             manifest_serial: AtomicU64::new(layout.serial()),
             layout: RwLock::new(Arc::new(layout)),

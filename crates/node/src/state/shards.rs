@@ -9,6 +9,7 @@ use pawl_core::{
     Response, Settings, ShardId, Tag, Usage,
 };
 use pawl_disk::{DiskLog, Live};
+use pawl_trust::Enclave;
 
 use crate::layout::Layout;
 
@@ -16,6 +17,7 @@ pub(crate) struct Shards {
     /// One for each shard of the cluster, so that a move changes nothing outside a slot's lock.
     slots: Vec<Slot>,
     node: NodeId,
+    enclave: Arc<dyn Enclave>,
     buckets: u16,
     pub log: LateLog,
 }
@@ -50,16 +52,17 @@ impl Slot {
 }
 
 impl Shards {
-    pub fn new(settings: &Arc<Settings>, node: NodeId) -> Shards {
+    pub fn new(settings: &Arc<Settings>, enclave: Arc<dyn Enclave>) -> Shards {
+        let node = enclave.node();
         let slot = |(shard, membership): (ShardId, &Membership)| {
             let (slot, create) =
-                (Slot::default(), || Replica::new(settings, node, shard, rand::random()));
+                (Slot::default(), || Replica::new(settings, node, shard, enclave.random_u128()));
             let replica = membership.contains(node).then(create);
             slot.publish(replica.as_ref());
             Slot { replica: Mutex::new(replica), ..slot }
         };
         let slots = (0..).zip(&settings.memberships).map(slot).collect();
-        Shards { slots, node, buckets: settings.buckets, log: LateLog::default() }
+        Shards { slots, node, enclave, buckets: settings.buckets, log: LateLog::default() }
     }
 
     /// Takes up the memberships that have changed. Returns the replicas and notaries that have no
@@ -74,7 +77,8 @@ impl Shards {
             let mut replica = slot.replica.lock();
             dropped.extend(replica.take_if(|replica| !replica.adopt(membership)));
             if replica.is_none() && membership.contains(self.node) {
-                *replica = Some(Replica::new(settings, self.node, shard, rand::random()));
+                *replica =
+                    Some(Replica::new(settings, self.node, shard, self.enclave.random_u128()));
                 slot.awaited_serial.store(layout.serial(), Relaxed);
             }
             slot.publish(replica.as_ref());

@@ -1,7 +1,9 @@
 use std::sync::Arc;
 
 use pawl_client::folder::ClientSettings;
-use pawl_trust::{Address, Identity, NodeFolder, Roster};
+use pawl_core::NodeId;
+use pawl_trust::tls::PROVIDER;
+use pawl_trust::{Address, Authority, Enclave, Identity, NodeFolder, Roster};
 use rustls::pki_types::SubjectPublicKeyInfoDer;
 use rustls::sign::{Signer, SigningKey};
 use rustls::{
@@ -126,7 +128,8 @@ fn showing_a_members_public_key_is_not_enough() {
     let [honest, victim, liar] = [0, 1, 2].map(|node| cluster.node(node));
     let key = Arc::new(Forged { shown: victim.enclave.peer_key(), held: liar.enclave.peer_key() });
     let (manifest, addresses) = (liar.manifest.clone(), liar.addresses.clone());
-    let liar = Roster::new(&liar.dir, liar.authority, manifest, addresses, key).unwrap();
+    let liar =
+        Roster::new(&liar.dir, liar.authority, manifest, addresses, key, PROVIDER.clone()).unwrap();
 
     let outcome = handshake(liar.peer_tls.dial(0).unwrap(), honest.peer_tls.accept().unwrap());
     assert_eq!(outcome.err(), Some(Refused::ByListener(CertificateError::BadSignature.into())));
@@ -152,6 +155,71 @@ fn a_recorded_handshake_cannot_be_replayed() {
     victim.read_tls(&mut recording.as_slice()).unwrap();
     assert!(victim.process_new_packets().is_err());
     assert_eq!(tls.identify(&victim), None);
+}
+
+const NOT_RANDOM: u8 = 0xA5;
+
+struct PredictableEnclave(Arc<dyn Enclave>);
+
+impl Enclave for PredictableEnclave {
+    fn node(&self) -> NodeId {
+        self.0.node()
+    }
+
+    fn authority(&self) -> Authority {
+        self.0.authority()
+    }
+
+    fn peer_key(&self) -> Arc<dyn SigningKey> {
+        self.0.peer_key()
+    }
+
+    fn client_key(&self) -> Arc<dyn SigningKey> {
+        self.0.client_key()
+    }
+
+    fn sealing_key(&self) -> [u8; 32] {
+        self.0.sealing_key()
+    }
+
+    fn digest_key(&self) -> [u8; 32] {
+        self.0.digest_key()
+    }
+
+    fn fill_random(&self, bytes: &mut [u8]) {
+        bytes.fill(NOT_RANDOM);
+    }
+}
+
+#[test]
+fn the_random_number_in_a_nodes_hello_is_its_enclaves() {
+    let cluster = Cluster::new();
+    let NodeFolder { enclave, roster, .. } = cluster.node(0);
+    let node = NodeFolder::open_in(Arc::new(PredictableEnclave(enclave)), &roster.dir).unwrap();
+    let operator = cluster.operator().change_manifest(|_| Ok(())).unwrap();
+    let later = node.successor(operator.manifest.signed().clone()).unwrap();
+    let client = ClientSettings::load(cluster.dir()).unwrap();
+    let address = Address { host: "localhost".into(), port: 1 };
+
+    let answering = |dialler: ClientConnection, listener: ServerConnection| {
+        let mut listener = listener.into();
+        deliver(&mut dialler.into(), &mut listener).unwrap();
+        listener
+    };
+    for mut connection in [
+        node.peer_tls.dial(1).unwrap().into(),
+        later.peer_tls.dial(1).unwrap().into(),
+        answering(operator.peer_tls.dial(0).unwrap(), node.peer_tls.accept().unwrap()),
+        answering(
+            client.start_tls(&address).unwrap().unwrap(),
+            ServerConnection::new(node.client_tls.clone().unwrap()).unwrap(),
+        ),
+    ] {
+        let mut hello = Vec::new();
+        connection.write_tls(&mut hello).unwrap();
+        // It follows the headers of the record and the message, and the protocol's version.
+        assert_eq!(hello[5 + 4 + 2..][..32], [NOT_RANDOM; 32]);
+    }
 }
 
 #[test]

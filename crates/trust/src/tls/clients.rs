@@ -4,21 +4,23 @@ use std::{path::Path, sync::Arc};
 
 use rustls::{
     ServerConfig,
+    crypto::CryptoProvider,
     pki_types::{CertificateDer, pem::PemObject},
     server::NoServerSessionStorage,
     sign::{CertifiedKey, SigningKey, SingleCertAndKey},
 };
 
-use super::{PROVIDER, VERSIONS};
+use super::VERSIONS;
 use crate::{Error, files};
 
 pub fn server_config(
     certificate: &Path,
     key: Arc<dyn SigningKey>,
+    provider: Arc<CryptoProvider>,
 ) -> Result<Arc<ServerConfig>, Error> {
     let certified = CertifiedKey::new(vec![read_certificate(certificate)?], key);
     certified.keys_match().map_err(|_| Error::malformed(certificate, "it is not this node's"))?;
-    let mut config = ServerConfig::builder_with_provider(PROVIDER.clone())
+    let mut config = ServerConfig::builder_with_provider(provider)
         .with_protocol_versions(VERSIONS)?
         .with_no_client_auth()
         .with_cert_resolver(Arc::new(SingleCertAndKey::from(certified)));

@@ -4,10 +4,12 @@ pub(crate) mod clients;
 mod peers;
 mod pins;
 
+use std::fmt;
 use std::sync::{Arc, LazyLock};
 
-use rustls::crypto::{CryptoProvider, ring::cipher_suite};
+use rustls::crypto::{CryptoProvider, GetRandomFailed, SecureRandom, ring::cipher_suite};
 
+use crate::Enclave;
 pub use clients::read_certificate;
 pub use peers::{Identity, PeerTls};
 
@@ -27,3 +29,28 @@ pub static PROVIDER: LazyLock<Arc<CryptoProvider>> = LazyLock::new(|| {
 });
 
 pub static VERSIONS: &[&rustls::SupportedProtocolVersion] = &[&rustls::version::TLS13];
+
+/// [`PROVIDER`], with the random numbers of each handshake's hello drawn from the enclave.
+///
+/// The secret of the key exchange still comes from the operating system, since ring accepts no
+/// other source.
+pub(crate) fn provider_in(enclave: Arc<dyn Enclave>) -> Arc<CryptoProvider> {
+    // rustls wants a source that lives for ever. A node makes one, as it starts.
+    let secure_random = Box::leak(Box::new(EnclaveRandom(enclave)));
+    Arc::new(CryptoProvider { secure_random, ..CryptoProvider::clone(&PROVIDER) })
+}
+
+struct EnclaveRandom(Arc<dyn Enclave>);
+
+impl SecureRandom for EnclaveRandom {
+    fn fill(&self, bytes: &mut [u8]) -> Result<(), GetRandomFailed> {
+        self.0.fill_random(bytes);
+        Ok(())
+    }
+}
+
+impl fmt::Debug for EnclaveRandom {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("EnclaveRandom")
+    }
+}

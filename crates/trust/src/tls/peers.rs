@@ -7,13 +7,14 @@ use pawl_core::NodeId;
 use rustls::{
     ClientConfig, ClientConnection, CommonState, ServerConfig, ServerConnection,
     client::{AlwaysResolvesClientRawPublicKeys, Resumption},
+    crypto::CryptoProvider,
     pki_types::{ServerName, UnixTime},
     server::{AlwaysResolvesServerRawPublicKeys, NoServerSessionStorage},
     sign::{CertifiedKey, SigningKey},
     time_provider::TimeProvider,
 };
 
-use super::{PROVIDER, VERSIONS, pins::Pins};
+use super::{VERSIONS, pins::Pins};
 use crate::{Authority, Error, Manifest, PublicKey};
 
 /// Who is at the other end of a link.
@@ -40,6 +41,7 @@ impl PeerTls {
         manifest: &Manifest,
         authority: &Authority,
         key: Arc<dyn SigningKey>,
+        provider: Arc<CryptoProvider>,
     ) -> Result<PeerTls, Error> {
         let spki = key.public_key().ok_or(rustls::Error::NoCertificatesPresented)?.to_vec();
         let own_key = Arc::new(CertifiedKey::new(vec![spki.into()], key));
@@ -53,7 +55,7 @@ impl PeerTls {
         let members = nodes.chain(others).filter_map(|(key, owner)| Some((key?, owner)));
         let members = Arc::new(Pins::new(members));
 
-        let mut server = ServerConfig::builder_with_details(PROVIDER.clone(), Arc::new(NoClock))
+        let mut server = ServerConfig::builder_with_details(provider, Arc::new(NoClock))
             .with_protocol_versions(VERSIONS)?
             .with_client_cert_verifier(members.clone())
             .with_cert_resolver(Arc::new(AlwaysResolvesServerRawPublicKeys::new(own_key.clone())));
@@ -75,7 +77,8 @@ impl PeerTls {
         let key =
             key.ok_or_else(|| Error::Request(format!("node {node} is not in the cluster")))?;
         let own_key = AlwaysResolvesClientRawPublicKeys::new(self.own_key.clone());
-        let mut config = ClientConfig::builder_with_details(PROVIDER.clone(), Arc::new(NoClock))
+        let provider = Arc::clone(self.server.crypto_provider());
+        let mut config = ClientConfig::builder_with_details(provider, Arc::new(NoClock))
             .with_protocol_versions(VERSIONS)?
             .dangerous()
             .with_custom_certificate_verifier(Arc::new(Pins::new([(*key, Identity::Node(node))])))

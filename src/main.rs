@@ -1,14 +1,11 @@
 //! The `pawl` program. Each command's arguments, help and work are in the module that it names.
 
 mod dev;
-mod logging;
-mod node;
 mod plan;
 mod proxy;
 mod registers;
 
 use std::process::ExitCode;
-use std::sync::LazyLock;
 
 use anstream::{eprintln, print};
 use clap::{CommandFactory, Parser};
@@ -20,13 +17,8 @@ use pawl_operator::{
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
-static VERSION: LazyLock<String> = LazyLock::new(|| {
-    let (disk, peer) = (pawl_disk::FORMAT_VERSION, pawl_wire::FORMAT_VERSION);
-    format!("{} (disk format {disk}, peer format {peer})", env!("CARGO_PKG_VERSION"))
-});
-
 #[derive(Parser)]
-#[command(name = "pawl", about, version = VERSION.as_str())]
+#[command(name = "pawl", about, version = pawl_node::VERSION.as_str())]
 #[command(after_help = "To try it, run `pawl dev`. For more on a command, `pawl help COMMAND`.
 The words that these texts use are explained in docs/glossary.md, in Pawl's source.")]
 enum Command {
@@ -35,7 +27,7 @@ enum Command {
     Registers(registers::Command),
     /// Make a new cluster's keys, its signed manifest, and a folder for each node
     Plan(pawl_plan::PlanArgs),
-    Node(node::Args),
+    Node(pawl_node::Args),
     Proxy(proxy::Args),
     Init(init::Args),
     Status(status::Args),
@@ -74,7 +66,7 @@ fn run(command: Command) -> anyhow::Result<ExitCode> {
         Command::Dev(args) => dev::run(&args)?,
         Command::Registers(command) => command.run()?,
         Command::Plan(args) => plan::run(&args)?,
-        Command::Node(args) => node::run(&args)?,
+        Command::Node(args) => pawl_node::run(&args)?,
         Command::Proxy(args) => proxy::run(&args)?,
         Command::Init(args) => init::run(&args)?,
         Command::Status(args) => return status::run(&args),

@@ -1,6 +1,6 @@
 //! `pawl proxy`.
 
-use crate::logging;
+use pawl_metrics::logging;
 
 /// Serve the Redis protocol to programs on this machine, through Pawl's own client
 ///

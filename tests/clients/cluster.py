@@ -30,6 +30,10 @@ class Cluster(PawlNodes):
         self.ports = [self.port(node) for node in self.nodes]
         self.plan("--shards", SHARDS, *[] if secure else ["--insecure-clients"], *plan)
 
+    def command(self, node):
+        """These tests run the program that is deployed, and the Rust ones run `pawl node`."""
+        return [BUILD / "pawl-node", "--dir", self.dir / f"node-{node}", *self.node_flags]
+
     def login(self):
         """The flags with which redis-cli and redis-benchmark get in."""
         flags = ["--tls", "--cacert", self.ca, "--user", "writer", "-a", self.password("writer")]

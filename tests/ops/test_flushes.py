@@ -38,7 +38,7 @@ def trace_a_start(folder, port, *options):
     trace = folder.parents[1] / "trace"
     # With -D the node is our own child, and strace ends when it does.
     strace = ["strace", "-D", "-y", "--trace=fsync", "-o", trace, *options]
-    with subprocess.Popen([*strace, BUILD / "pawl", "node", "--dir", folder]) as node:
+    with subprocess.Popen([*strace, BUILD / "pawl-node", "--dir", folder]) as node:
         try:
             deadline = time.monotonic() + 60
             while not is_listening(port):

@@ -10,7 +10,7 @@ from cluster import BUILD, ROOT
 def test_systemd_has_nothing_to_say_about_the_unit(tmp_path, name):
     unit = (ROOT / "deploy" / name).read_text()
     instance = tmp_path / name.replace("@", "@3")
-    instance.write_text(unit.replace("/usr/local/bin/pawl", str(BUILD / "pawl")))
+    instance.write_text(unit.replace("/usr/local/bin", str(BUILD)))
     result = subprocess.run(["systemd-analyze", "verify", instance], capture_output=True, text=True)
     assert result.returncode == 0, result.stderr
     # A misspelt setting is only a warning, and leaves the exit code at 0.

@@ -32,4 +32,4 @@ mod worker;
 
 mod start;
 
-pub use start::{Args, run};
+pub use start::{Args, VERSION, run};

@@ -1,17 +1,18 @@
-//! A node's life: `pawl node`.
+//! A node's life: `pawl-node`, or `pawl node`.
 
 use std::net::{SocketAddr, TcpListener};
 use std::num::NonZero;
 use std::path::PathBuf;
 use std::sync::atomic::Ordering::SeqCst;
-use std::sync::{Arc, mpsc};
+use std::sync::{Arc, LazyLock, mpsc};
 use std::time::{Duration, Instant};
-use std::{io, thread};
+use std::{io, process, thread};
 
 use anyhow::{Context, ensure};
 use mio::Poll;
 use pawl_core::{Micros, Replica};
 use pawl_disk::{Compactor, Folder};
+use pawl_metrics::logging;
 use pawl_trust::NodeFolder;
 use signal_hook::consts::{SIGINT, SIGTERM, SIGXFSZ};
 use signal_hook::iterator::Signals;
@@ -30,7 +31,17 @@ const DRAIN_TIMEOUT: Duration = Duration::from_secs(2);
 /// Loading takes every core, and should give way to whatever is serving.
 const LOADING_NICENESS: i32 = 10;
 
-#[derive(clap::Args)]
+/// What `--version` shows.
+pub static VERSION: LazyLock<String> = LazyLock::new(|| {
+    let (disk, peer) = (pawl_disk::FORMAT_VERSION, pawl_wire::FORMAT_VERSION);
+    format!("{} (disk format {disk}, peer format {peer})", env!("CARGO_PKG_VERSION"))
+});
+
+/// Run one node in the foreground
+///
+/// It serves nothing from its disk until its peers have confirmed it. SIGTERM and Ctrl-C make it
+/// answer the requests in hand and exit. To stop all the nodes, use `pawl stop`.
+#[derive(clap::Parser)]
 pub struct Args {
     /// The node's folder, from `pawl plan`
     #[arg(long)]
@@ -47,10 +58,22 @@ pub struct Args {
     /// Refuse connections beyond this many [default: as many as the open-file limit allows]
     #[arg(long)]
     pub max_clients: Option<usize>,
+    #[command(flatten)]
+    logging: logging::Args,
+    /// Exit when standard input closes, so as not to outlive `pawl dev` however it ends
+    #[arg(long, hide = true)]
+    tethered: bool,
 }
 
 /// Returns after SIGTERM, SIGINT, the operator's order to exit, or the news that it is retired.
 pub fn run(args: &Args) -> anyhow::Result<()> {
+    logging::start(&args.logging);
+    if args.tethered {
+        thread::spawn(|| {
+            io::copy(&mut io::stdin(), &mut io::sink()).ok();
+            process::exit(1);
+        });
+    }
     // Past a limit on file size, a write should fail as on a full disk, not end the process.
     signal_hook::flag::register(SIGXFSZ, Arc::default())?;
     let folder = NodeFolder::open(&args.dir)?;

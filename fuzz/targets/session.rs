@@ -34,7 +34,13 @@ pub fn serve<'a>(pieces: impl Iterator<Item = &'a [u8]>, is_locked: bool) {
 }
 
 fn peeked(is_settling: bool) -> Peeked {
-    Peeked { epoch: 1, membership: 0, reading: Default::default(), is_settling }
+    Peeked {
+        epoch: 1,
+        membership: 0,
+        reading: Default::default(),
+        is_settling,
+        is_read_only: false,
+    }
 }
 
 struct Node {

@@ -22,23 +22,22 @@ class Growing(clusters.Pawl):
 
     def form(self):
         racks = joined(map(zone, self.nodes))
-        flags = ["--nodes", len(self.nodes), "--shards", SHARDS, "--base-port", self.port(0)]
-        self._operate("plan", *flags, "--racks", racks, "--insecure-clients")
+        self.plan("--shards", SHARDS, "--racks", racks, "--insecure-clients")
         self.start(*self.nodes)
-        self._operate("init")
+        self.pawl("init")
 
     def cores(self, node):
         return [self.site.server_cores[node]]
 
     def grow(self, size):
         for node in range(self.nodes.stop, size):
-            self._operate("add", "--rack", zone(node))
+            self.pawl("add", "--rack", zone(node))
             self.start(node)
         self.nodes = range(size)
-        self._operate("rebalance", "--yes")
+        self.pawl("rebalance", "--yes")
 
     def shrink(self, size):
-        self._operate("retire", "--yes", "--node", joined(self.nodes[:-size]))
+        self.pawl("retire", "--yes", "--node", joined(self.nodes[:-size]))
         self.nodes = self.nodes[-size:]
 
 

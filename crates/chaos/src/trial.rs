@@ -47,10 +47,7 @@ pub fn run(scenario: Scenario, args: &Args, interrupted: &AtomicBool) -> anyhow:
     let mut findings = Vec::from_iter(worst_cut(&notes.demands, &load, shards));
     findings.append(&mut notes.findings);
     findings.extend(notes.demands.iter().map(|demand| demand.judge(&load, shards)));
-    // Memory and disk are bound to rise in a scenario that adds nodes, or brings retired ones back.
-    if cluster.nodes().len() == layout.nodes {
-        findings.extend(monitor::growth(&glances));
-    }
+    findings.extend(monitor::growth(&glances));
     let timeline = Timeline::new(&load, glances, &notes, shards);
     let failed_requests = evidence::failed_requests(&load, shards);
 

@@ -182,6 +182,12 @@ impl Cluster {
         }
     }
 
+    /// The same for several nodes, all at one moment.
+    pub fn pause_all(&self, nodes: &[usize]) {
+        nodes.iter().for_each(|&node| self.signal(node, Signal::STOP));
+        nodes.iter().for_each(|&node| self.pause(node));
+    }
+
     pub fn unpause(&self, node: usize) {
         self.signal(node, Signal::CONT);
     }

@@ -75,7 +75,7 @@ fn revive_the_old_cluster(
     let (restarted, revived) = ([exited, &zone].concat(), [leavers, &zone].concat());
     let active = cluster.active_nodes()?;
     tap.set_cut(true);
-    active.iter().for_each(|&node| cluster.pause(node));
+    cluster.pause_all(&active);
     restart_from(stage, &restarted, vec![first; restarted.len()])?;
     stage.mark("all who know of the moves are frozen");
     cluster.network().set(|from, to| from == End::Operator || to == End::Operator, Link::Open);

@@ -63,7 +63,7 @@ impl Fault {
         let is_struck = |end| matches!(end, End::Node(node) if nodes.contains(&node));
         let is_node = |end| matches!(end, End::Node(_));
         match self {
-            Self::Frozen => nodes.iter().for_each(|&node| cluster.pause(node)),
+            Self::Frozen => cluster.pause_all(nodes),
             Self::Silent => {
                 cluster.network().set(|from, to| is_struck(from) || is_struck(to), Link::Cut)
             }

@@ -97,6 +97,10 @@ name an epoch, which clients do not know and which would fail honest writes acro
 counts the library's versioned writes as uncertain after a reset. If the operator keeps to the runbook and does not go below the last
 good version, only the mistaken write itself can come back, and a second reset mends that.
 
+**We then changed the store after all, and put the demand back.** The library does know the epoch, since it peeks before every write. Its copies now
+name that epoch, and are refused in a later one. The price is that a write which is under way during a planned stop is refused, and not carried over.
+
+
 With that, 150,000 seeds passed. They had 15,037 resets that were vouched for and 6,971 that turned up later, and 4,892 of all those fell in a move.
 
 | Rule taken out | A seed that fails, of 20,000 |

@@ -24,7 +24,7 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
                 let operation = match number % 4 {
                     0 => Operation::Read { key },
                     1 => Operation::List { bucket: 0 },
-                    kind => Operation::Write { key, version: u64::from(kind - 2), value: None },
+                    kind => Operation::Write { key, version: u64::from(kind - 2), value: None, last_epoch: None },
                 };
                 client.submit(operations.len() as u64, 0, operation.clone(), now, &mut calls);
                 operations.push(Some(operation));

@@ -75,7 +75,12 @@ impl Register {
         ensure!(size <= MAX_VALUE_BYTES, Refusal::ArgumentTooLarge(size));
         Ok((
             shard,
-            Operation::Write { key, version: self.version, value: self.value.map(Box::from) },
+            Operation::Write {
+                key,
+                version: self.version,
+                value: self.value.map(Box::from),
+                last_epoch: None,
+            },
         ))
     }
 }

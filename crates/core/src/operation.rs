@@ -2,7 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::{Key, Record};
+use crate::{Epoch, Key, Record};
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub enum Operation {
@@ -14,6 +14,9 @@ pub enum Operation {
         key: Key,
         version: u64,
         value: Option<Box<[u8]>>,
+        /// In a later epoch the write is refused. A client that may send a write twice sets this,
+        /// so that a copy which is held up cannot undo a reset or a salvage.
+        last_epoch: Option<Epoch>,
     },
     /// Names the registers in one of a shard's [`BUCKETS`](crate::BUCKETS).
     List {

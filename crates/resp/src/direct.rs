@@ -193,7 +193,7 @@ fn is_well_formed(Call { shard, ask, .. }: &Call, shards: usize) -> bool {
     let is_home = |key: &Key| shard_of(slot(key), shards) == *shard;
     match ask {
         Ask::Peek { key, .. } | Ask::Run(Operation::Read { key }) => is_home(key),
-        Ask::Run(Operation::Write { key, version, value }) => {
+        Ask::Run(Operation::Write { key, version, value, .. }) => {
             is_home(key)
                 && *version <= MAX_VERSION
                 && value.as_ref().is_none_or(|value| value.len() <= MAX_VALUE_BYTES)

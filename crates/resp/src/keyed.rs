@@ -49,7 +49,10 @@ pub fn operations<'a>(
     Ok(keys.into_iter().map(move |key| {
         let (shard, key) = (shard_of(slot(key), shards), Key::new(key));
         match command.writes() {
-            true => (shard, Operation::Write { key, version, value: value.map(Box::from) }),
+            true => (
+                shard,
+                Operation::Write { key, version, value: value.map(Box::from), last_epoch: None },
+            ),
             false => (shard, Operation::Read { key }),
         }
     }))

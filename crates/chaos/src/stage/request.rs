@@ -73,7 +73,7 @@ impl Request {
         let key = Key::new(self.name(tag).as_bytes());
         let Some(number) = self.value else { return Operation::Read { key } };
         let value = (number != NIL).then(|| number.to_string().into_bytes().into());
-        Operation::Write { key, version: self.version(), value }
+        Operation::Write { key, version: self.version(), value, last_epoch: None }
     }
 
     /// What a Redis client would have been told.

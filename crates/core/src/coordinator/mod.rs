@@ -121,8 +121,8 @@ impl Coordinator {
     ) {
         self.begin(Some(ticket), shard, now, out, |context| match operation {
             Operation::Read { key } => Work::Read(Read::begin(key, context)),
-            Operation::Write { key, version, value } => {
-                Work::Write(Box::new(Write::begin(key, version, value, context)))
+            Operation::Write { key, version, value, last_epoch } => {
+                Work::Write(Box::new(Write::begin(key, version, value, last_epoch, context)))
             }
             Operation::List { bucket } => Work::List(Box::new(List::begin(bucket, context))),
         });

@@ -35,6 +35,7 @@ pub(super) struct Query {
     key: Key,
     version: u64,
     value: Option<Box<[u8]>>,
+    last_epoch: Option<Epoch>,
     round: RoundId,
     epoch: Epoch,
     seen: Seen,
@@ -65,11 +66,18 @@ enum Step {
 }
 
 impl Write {
-    pub fn begin(key: Key, version: u64, value: Option<Box<[u8]>>, context: &mut Context) -> Write {
+    pub fn begin(
+        key: Key,
+        version: u64,
+        value: Option<Box<[u8]>>,
+        last_epoch: Option<Epoch>,
+        context: &mut Context,
+    ) -> Write {
         let mut query = Query {
             key,
             version,
             value,
+            last_epoch,
             round: context.new_round(),
             epoch: 0,
             seen: Seen::default(),
@@ -126,8 +134,8 @@ impl Write {
 
     pub fn begin_again(&mut self, context: &mut Context) {
         match self {
-            Write::Querying(Query { key, version, value, .. }) => {
-                *self = Write::begin(key.clone(), *version, value.take(), context)
+            Write::Querying(Query { key, version, value, last_epoch, .. }) => {
+                *self = Write::begin(key.clone(), *version, value.take(), *last_epoch, context)
             }
             Write::Finishing { finish, .. } => finish.begin_again(context),
         }
@@ -170,6 +178,9 @@ impl Query {
         let is_up = |node| seen.heard.contains(node) || self.presumed.contains(node);
         let has_room = |node| !seen.without_room.contains(node);
         match &seen.blocker {
+            _ if self.last_epoch.is_some_and(|last| last < self.epoch) => {
+                Step::Answer(Outcome::Failed(Failure::NoQuorum))
+            }
             _ if !membership.is_read_quorum(has_told) => Step::Wait,
             // Without the value there is no telling whether this write is the one in force.
             Some(blocker) if blocker.is_bare() => {

@@ -2,7 +2,9 @@
 //!
 //! A read or a listing may be sent any number of times. So may a versioned write, but it is refused
 //! cleanly only if every copy was. A plain write is never sent twice: a late copy could put back a
-//! value that has been replaced.
+//! value that has been replaced. A versioned one could do that too once the operator had put its
+//! version back, so its copies are good for one epoch only. If that epoch is not known, it is sent
+//! again only after a clean refusal.
 
 use super::budget::Hedged;
 use super::{Ask, Context};
@@ -137,7 +139,11 @@ impl Relay {
     }
 
     fn may_repeat(&self) -> bool {
-        !matches!(self.operation, Operation::Write { version: 0, .. })
+        match self.operation {
+            Operation::Write { version: 0, .. } => false,
+            Operation::Write { last_epoch: None, .. } => !self.may_have_written(),
+            _ => true,
+        }
     }
 
     /// Whether some copy of a write has not been refused cleanly.

@@ -129,7 +129,13 @@ impl Task {
             // A replica's late reply may still answer a read. A write has no more use for one.
             let is_read = matches!(self.operation, Operation::Read { .. });
             context.counts.relayed += u64::from(is_read);
-            self.peek.take_if(|_| !is_read);
+            let peek = self.peek.take_if(|_| !is_read);
+            // Only a quorum shows that the epoch is current.
+            let has_quorum = |peek: &Peek| peek.readings.floor(context.membership).is_some();
+            if let Operation::Write { version: 1.., last_epoch, .. } = &mut self.operation {
+                *last_epoch = peek.filter(has_quorum).map(|peek| peek.readings.epoch());
+            }
+
             let start = start.unwrap_or(Start::Unknown);
             self.relay = Some(Box::new(Relay::begin(self.operation.clone(), start, context)));
             context.relayed.extend(self.relayed_read().cloned());

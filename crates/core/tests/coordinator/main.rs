@@ -88,7 +88,12 @@ fn read() -> Operation {
 }
 
 fn write() -> Operation {
-    Operation::Write { key: Key::new(b"key"), version: 0, value: Some([1; 10].into()) }
+    Operation::Write {
+        key: Key::new(b"key"),
+        version: 0,
+        value: Some([1; 10].into()),
+        last_epoch: None,
+    }
 }
 
 fn record(version: u64) -> Record {

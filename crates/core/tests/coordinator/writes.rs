@@ -176,6 +176,17 @@ fn a_full_replica_is_queried_even_if_its_store_replies_always_come_late() {
 }
 
 #[test]
+fn a_write_is_refused_after_its_last_epoch() {
+    for (last, outcome) in [(1, None), (0, Some(Outcome::Failed(Failure::NoQuorum)))] {
+        let (mut rig, key) = (Rig::new(OUTSIDER), Key::new(b"key"));
+        rig.submit(Operation::Write { key, version: 5, value: None, last_epoch: Some(last) });
+        rig.answer(&[0, 1, 2, 3], &unwritten(false));
+        let has_stored = rig.asked.iter().any(|it| matches!(it.2, Request::Store { .. }));
+        assert_eq!((has_stored, rig.outcome()), (outcome.is_none(), outcome));
+    }
+}
+
+#[test]
 fn only_so_many_abandoned_writes_are_finished_at_once() {
     let mut rig = Rig::new(0);
     for version in 1..10_000 {

@@ -12,17 +12,20 @@ const NO_QUORUM: Outcome = Outcome::Failed(Failure::NoQuorum);
 type Ending = fn(&mut Rig, NodeId);
 
 fn write(version: u64) -> Operation {
-    Operation::Write { key: Key::new(b"key"), version, value: Some([1; 10].into()) }
+    Operation::Write {
+        key: Key::new(b"key"),
+        version,
+        value: Some([1; 10].into()),
+        last_epoch: None,
+    }
 }
 
 /// A write of version 5 whose first coordinator is late, and the nodes that have its two copies.
-/// Its peeks find the version `floor`, or are refused.
-fn hedged(floor: Option<u64>) -> (Rig, NodeId, NodeId) {
+/// Its peeks find the version `floor`.
+fn hedged(floor: u64) -> (Rig, NodeId, NodeId) {
     let mut rig = Rig::new();
     rig.submit(write(5));
-    while let Some(&node) = rig.peeked_at().first() {
-        rig.reply(node, CallReply::Peeked(floor.map(settled)));
-    }
+    rig.show_all(&settled(floor));
     rig.wake();
     let [first, second] = rig.coordinators()[..] else { panic!("{:?}", rig.asked) };
     assert_ne!(rack(first), rack(second));
@@ -100,12 +103,12 @@ fn a_write_whose_time_is_up_is_not_sent() {
 
 #[test]
 fn one_copy_that_succeeds_is_enough() {
-    let (mut rig, _, second) = hedged(None);
+    let (mut rig, _, second) = hedged(4);
     rig.end(second, WRITTEN);
     assert_eq!(rig.outcomes(), [WRITTEN]);
 
-    let (mut rig, first, second) = hedged(None);
-    rig.end(second, Outcome::Stale { version: 6 });
+    let (mut rig, first, second) = hedged(4);
+    rig.end(second, Outcome::Stale { version: 5 });
     rig.end(first, WRITTEN);
     assert_eq!(rig.outcomes(), [WRITTEN]);
 }
@@ -120,7 +123,7 @@ fn a_versioned_write_is_refused_cleanly_only_if_every_copy_was() {
             (|rig, _| rig.pass(2 * SECOND), UNCERTAIN),
         ];
         for (ending, outcome) in endings {
-            let (mut rig, first, second) = hedged(Some(4));
+            let (mut rig, first, second) = hedged(4);
             rig.end(second, refusal.clone());
             assert_eq!(rig.outcomes(), []);
             ending(&mut rig, first);
@@ -147,13 +150,34 @@ fn a_versioned_write_is_retried_with_growing_pauses_until_its_time_is_up() {
 }
 
 #[test]
-fn a_write_that_was_overtaken_is_a_success_only_if_it_began_above_the_floor() {
-    for (floor, outcome) in [(Some(4), WRITTEN), (None, UNCERTAIN)] {
-        let (mut rig, first, second) = hedged(floor);
-        rig.end(second, Outcome::Stale { version: 6 });
-        rig.disconnect(first);
-        assert_eq!(rig.outcomes(), [outcome], "with the floor at {floor:?}");
+fn a_write_that_was_overtaken_is_a_success_if_it_began_above_the_floor() {
+    let (mut rig, first, second) = hedged(4);
+    rig.end(second, Outcome::Stale { version: 6 });
+    rig.disconnect(first);
+    assert_eq!(rig.outcomes(), [WRITTEN]);
+}
+
+#[test]
+fn every_copy_names_the_epoch_of_the_peek() {
+    let (rig, ..) = hedged(4);
+    let last_epochs = rig.asked.iter().filter_map(|(_, call)| match call.ask {
+        Ask::Run(Operation::Write { last_epoch, .. }) => Some(last_epoch),
+        _ => None,
+    });
+    assert_eq!(Vec::from_iter(last_epochs), [Some(1); 2]);
+}
+
+#[test]
+fn a_write_whose_peek_failed_is_sent_again_only_after_a_clean_refusal() {
+    let mut rig = Rig::new();
+    rig.submit(write(5));
+    while let Some(&node) = rig.peeked_at().first() {
+        rig.reply(node, CallReply::Peeked(None));
     }
+    let [first] = rig.coordinators()[..] else { panic!("{:?}", rig.asked) };
+    rig.end(first, NO_QUORUM);
+    rig.pass(2 * SECOND);
+    assert_eq!((rig.coordinators().len(), rig.outcomes()), (1, vec![UNCERTAIN]));
 }
 
 /// A copy that was held up could take effect after a reset or a salvage, though it had been refused.
@@ -163,6 +187,7 @@ fn a_write_that_is_behind_is_answered_from_its_peek_and_never_sent() {
         key: Key::new(b"key"),
         version: 5,
         value: record(5).value().map(Box::from),
+        last_epoch: None,
     };
     let stale = |version| Outcome::Stale { version };
     for (write, floor, outcome) in
@@ -212,7 +237,7 @@ fn a_write_that_every_copy_found_stale_is_stale_whatever_the_floor() {
 #[test]
 fn one_replica_alone_does_not_answer_a_write() {
     let (mut rig, value) = (Rig::new(), record(5).value().map(Box::from));
-    rig.submit(Operation::Write { key: Key::new(b"key"), version: 5, value });
+    rig.submit(Operation::Write { key: Key::new(b"key"), version: 5, value, last_epoch: None });
     rig.show(0, settled(5));
     assert_eq!(rig.outcomes(), []);
     rig.show_all(&settled(6));

@@ -104,7 +104,7 @@ impl Node {
     fn apply(&mut self, shard: ShardId, operation: Operation) -> Outcome {
         match operation {
             Operation::Read { key } => Outcome::Read(self.registers.get(&key).cloned()),
-            Operation::Write { key, version, value } => {
+            Operation::Write { key, version, value, .. } => {
                 let old = self.registers.get(&key);
                 let in_force = Tag::of(old).version;
                 if version < in_force {

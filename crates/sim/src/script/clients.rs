@@ -36,7 +36,8 @@ impl Script {
     /// Lets `nodes` answer a write's first round, and leaves its stores in flight.
     pub fn begin_write(&mut self, version: u64, value: &str, nodes: &[NodeId]) -> Job {
         let value = Some(value.as_bytes().into());
-        let job = self.submit(Operation::Write { key: Key::new(KEY), version, value });
+        let job =
+            self.submit(Operation::Write { key: Key::new(KEY), version, value, last_epoch: None });
         self.deliver(Round::Query, nodes);
         self.in_flight.retain(|envelope| envelope.round() != Round::Query);
         job

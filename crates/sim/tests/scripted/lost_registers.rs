@@ -89,7 +89,12 @@ fn a_higher_record_of_another_epoch_does_not_stand_in_for_a_bare_tag() {
 fn a_deleted_key_is_never_lost() {
     let mut shard = Script::with_notaries(ONE_BIG_RACK);
     let before = shard.disks();
-    let delete = shard.submit(Operation::Write { key: Key::new(KEY), version: 0, value: None });
+    let delete = shard.submit(Operation::Write {
+        key: Key::new(KEY),
+        version: 0,
+        value: None,
+        last_epoch: None,
+    });
     assert_eq!(shard.finish(delete, &EVERYONE), WRITTEN);
     shard.roll_back(&ALL, &before);
     shard.connect(&EVERYONE);

@@ -37,7 +37,7 @@ fn a_move_waits_though_each_old_replica_lacks_as_many_values_as_the_new_side() {
     for (key, one, other) in [(KEY, B, C), (b"second", A, C), (b"third", A, B)] {
         let (key, value) = (Key::new(key), Some(b"new"[..].into()));
         shard.behind = Some(PREPARING);
-        let write = shard.submit(Operation::Write { key, version: 0, value });
+        let write = shard.submit(Operation::Write { key, version: 0, value, last_epoch: None });
         shard.finish(write, &[one, other, N1, N2, N3]);
     }
     shard.roll_back(&OLD, &shard.disks());

@@ -79,6 +79,7 @@ fn a_write_outranks_the_last_though_the_clock_stands_still() {
         key: pawl_core::Key::new(KEY),
         version: 0,
         value: Some(b"second".as_slice().into()),
+        last_epoch: None,
     });
     shard.lose_messages();
     assert_eq!(shard.write(0, "first", &[A, B, C, D]), WRITTEN);

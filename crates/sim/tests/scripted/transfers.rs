@@ -86,7 +86,12 @@ fn with_keys(count: u8) -> Script {
     let mut shard = Script::serving(5, 4);
     for key in 0..count {
         let value = Some([key].into());
-        let write = shard.submit(Operation::Write { key: Key::new(&[key]), version: 0, value });
+        let write = shard.submit(Operation::Write {
+            key: Key::new(&[key]),
+            version: 0,
+            value,
+            last_epoch: None,
+        });
         shard.finish(write, &ALL);
     }
     shard

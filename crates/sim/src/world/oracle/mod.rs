@@ -137,7 +137,8 @@ impl Oracle {
             Intent::Write { version, value } => {
                 let bytes =
                     (value != NIL).then(|| value.to_le_bytes().repeat(self.value_bytes / 8).into());
-                let write = Operation::Write { key: key.clone(), version, value: bytes };
+                let write =
+                    Operation::Write { key: key.clone(), version, value: bytes, last_epoch: None };
                 (Kind::Write, version, value, write)
             }
         };

@@ -32,7 +32,7 @@ impl Oracle {
     /// Returns the record for the operator to put in force.
     pub fn on_reset(&mut self, key: usize, intent: Intent) -> Record {
         let (ticket, shard, operation) = self.on_request(None, key, intent);
-        let Operation::Write { key, version, value } = operation else { panic!("not a write") };
+        let Operation::Write { key, version, value, .. } = operation else { panic!("not a write") };
         let request = &mut self.requests[ticket as usize];
         (request.is_open, request.op.outcome) = (false, Outcome::Refused);
         self.resets[usize::from(shard)].latest = ticket as usize;
@@ -108,18 +108,12 @@ impl Oracle {
     fn begin_history(&mut self, reset: usize) {
         self.check_histories();
         let key = self.requests[reset].op.key;
-        let attempts = &self.resets[usize::from(self.registers[key as usize].shard)].attempts;
-        for (ticket, request) in self.requests.iter_mut().enumerate() {
+
+        for request in &mut self.requests {
             if request.op.key != key {
                 continue;
             }
             let is_write = request.op.kind == Kind::Write;
-            let is_reset = attempts.iter().any(|attempt| attempt.request == ticket);
-            // The library may have sent it twice, and the other copy may still be on its way.
-            let may_come_again = request.node.is_none() && request.op.version > 0 && !is_reset;
-            if is_write && may_come_again && request.op.outcome != Outcome::Refused {
-                request.op.outcome = Outcome::Uncertain;
-            }
             request.is_past = !is_write || request.op.outcome != Outcome::Uncertain;
             request.is_open &= !is_write;
         }

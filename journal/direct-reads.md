@@ -61,7 +61,7 @@ put the version back, and the first copy went through. `pawl reset` could do the
 
 ## On separate machines
 
-[The figures](../docs/separate-machines.md) are of the last build below. At the customer's load the first build already rode out every fault. At three times
+[The first figures](separate-machines.md#the-librarys-first-runs-at-eb65af4) are of the last build below. At the customer's load the first build already rode out every fault. At three times
 the load it did not, and the library's own counts showed why. Each row is one run at that load through the library, and times are the worst second's read p99.
 
 | Build | Hedges, and withheld, for 100 reads | Reads relayed | A frozen zone wakes | A zone recovers from a power cut |
@@ -87,7 +87,7 @@ surviving nodes. Now a replica that none can replace is waited for until it is s
 ### What is left
 
 - **The exemption for silent nodes had no bound,** and a thousand quiet instances collapsed. [That has its own page](quiet-clients.md).
-- **A replica keeps too few overlapping writes.** With 16, a register written 1,600 times a second seldom settles, and its readers wait. A trial with 256 took a hot rotation from 53% of
+- **A replica kept too few overlapping writes,** and now keeps 256. With 16, a register written 1,600 times a second seldom settled, and its readers waited. A trial with 256 took a hot rotation from 53% of
   even traffic to 85%, and its read p99 from 148 ms to 29.
 
 ### Follow-ups against falling back at once

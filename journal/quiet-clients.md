@@ -3,7 +3,7 @@
 ## The problem
 
 On separate machines, 1,008 instances of the library failed 4% of their reads at the customer's ordinary load, and
-[4,008 failed 78%](../docs/separate-machines.md#many-quiet-instances). That network slows as it carries more packets. We reproduced the collapse in two ways.
+[4,008 failed 78%](separate-machines.md#many-quiet-instances-collapsed). That network slows as it carries more packets. We reproduced the collapse in two ways.
 
 - **A model,** [`crowd.rs`](../crates/core/tests/direct/crowd.rs). 400 clients make three requests a second each, half of them fetches of three registers. All packets pass through one
   queue, which the necessary ones keep 70% busy. With no fault at all, the old client failed 88% of its reads in the first five seconds and every read later, at nine calls a read.
@@ -56,6 +56,8 @@ The old build collapsed as soon as the link was limited, before the stall. What 
 
 With no limit on the link, a node and then a zone were frozen for 7 s, and no read or `PAWL.SET` failed. In the quietest of four runs, read p99 went from 0.9 ms to at most 2.4 and 2.8 while they were frozen. The old build's was 4 to 6 ms,
 and up to 93 once the frozen zone had made it open 60,000 connections. The new one opened 2,000.
+
+On separate machines, 1,008 and 4,008 instances [then failed no request](../docs/separate-machines.md#many-quiet-instances).
 
 ## What we did not choose
 

@@ -76,7 +76,9 @@ impl Glance {
         let mut usage = Usage::default();
         // What the host keeps of retired nodes, or brings back, is not the store's to free.
         let active = cluster.active_nodes().unwrap_or_else(|_| cluster.nodes().collect());
-        for node in active.into_iter().map(|node| cluster.usage(node)) {
+        for node in
+            cluster.nodes().filter(|node| active.contains(node)).map(|node| cluster.usage(node))
+        {
             usage.memory_bytes += node.memory_bytes;
             usage.disk_bytes += node.disk_bytes;
         }

@@ -91,6 +91,23 @@ fn a_write_is_not_sent_to_a_dead_coordinator_or_to_its_rack() {
     assert_eq!(rig.coordinators(), [2]);
 }
 
+/// A node that is cut off from its peers is the quickest to answer, since it refuses everything.
+#[test]
+fn a_write_goes_to_a_late_node_rather_than_back_to_one_that_has_refused() {
+    let mut rig = Rig::connected_to(&[0, 2]);
+    rig.submit(write(5));
+    rig.show_all(&settled(4));
+    assert_eq!(rig.coordinators(), [0]);
+
+    // Node 2 falls behind with a read, though not for long enough to be silent.
+    rig.submit(read());
+    rig.show(0, settled(4));
+    rig.pass(80_000);
+    rig.end(0, NO_QUORUM);
+    rig.pass(1_000);
+    assert_eq!(rig.coordinators(), [2]);
+}
+
 #[test]
 fn a_write_whose_time_is_up_is_not_sent() {
     let mut rig = Rig::connected_to(&[]);

@@ -1,7 +1,7 @@
 # The baseline
 
 The first complete version is **`f9151f9`**. Later work is measured against it, with
-`bench/compare.py --baseline`. It does not see that it is pinned, so it is given `--workers 4`.
+`testing/benchmarks/compare.py --baseline`. It does not see that it is pinned, so it is given `--workers 4`.
 
 These figures were taken afterwards, in turns with `2e2a297` and Redis Cluster on one quiet 32-core machine:
 five nodes, 200 shards, 2 million registers, and the customer's 126,000 requests a second over 40,000

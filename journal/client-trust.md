@@ -9,7 +9,7 @@ a real node, and none that a stock client refuses a false one.
 redis-py adds `ssl_ca_certs` to the system's authorities. The host owns the nodes' names, so it can get a public
 certificate for them. With our documented settings, a client gave such a server its password and believed its answers.
 
-`tests/clients/test_impostor.py` now plays that host. It puts a throwaway authority in the system's store, and relays
+`testing/clients/test_impostor.py` now plays that host. It puts a throwaway authority in the system's store, and relays
 whatever it hears to a real node. Before any fix, it found this:
 
 | Client | Result |

@@ -48,7 +48,7 @@ times the customer's mean for a shard, so the read figures are those of a hot on
 | One restarts while one is off | recovers | recovers |
 | One restarts while two are off | **recovers** | waits for one of them |
 | Three off; one returns, a survivor restarts, the other two return | **heals** | halts, for the operator |
-| Lines in `crates/core/src` | **3,595** | 3,768 |
+| Lines in `enclave/core/src` | **3,595** | 3,768 |
 
 The halt follows from the row above it. The first replica back cannot announce itself, so it cannot
 become a third witness, and the shard stays one restart from halting until a second one is back.
@@ -60,7 +60,7 @@ off. A write takes 31 messages against 25, and at a 20 ms flush 0.9% of reads re
 
 It passed 300,000 seeds, of which three in nine draw W = 4 of 5 and two in nine W = 3. On real
 processes, the customer's load at a tenth of its size gave a clean history of 155,406 operations.
-We also removed each rule in turn. The scripts are that commit's `crates/sim/tests/crash_vectors.rs`.
+We also removed each rule in turn. The scripts are that commit's `testing/sim/tests/crash_vectors.rs`.
 
 | Rule removed | Script | Up to 40,000 seeds |
 |---|---|---|
@@ -96,7 +96,7 @@ Both predate the work in `threads.md`, so compare them only with each other.
 | Hot merchant, confirm round | 264 | 970 (842–1,016) | 1,427 (1,177–1,554) | 2,905 (2,755–3,095) | 447 | 69 (68–70) |
 | crash vectors | 272 | 1,443 (1,220–1,451) | 2,269 (2,019–2,473) | 2,637 (2,401–2,707) | 560 | 67 |
 
-To repeat it, build both and give them to `bench/compare.py --workers 2` as `--pawl` and `--baseline`, with the cases `customer hot-merchant`.
+To repeat it, build both and give them to `testing/benchmarks/compare.py --workers 2` as `--pawl` and `--baseline`, with the cases `customer hot-merchant`.
 
 ## The choice
 

@@ -3,7 +3,7 @@
 The question was whether an ordinary consensus store fails in the case that Pawl is built for, or
 only might. etcd never promised to survive it: Raft assumes that a flushed write stays flushed.
 
-`bench/etcd_rollback.py` runs five members of etcd 3.5.1 with default consistency. A key holds
+`testing/benchmarks/etcd_rollback.py` runs five members of etcd 3.5.1 with default consistency. A key holds
 `retired`. Members 3 and 4 go down, and 0, 1 and 2 acknowledge `current`. Then 0 and 1 restart from
 copies of their own earlier data folders, and 3 and 4 return. Every read below is linearizable.
 

@@ -1,7 +1,7 @@
 # Overload and hostile input
 
 The figures are from single runs on a 32-core machine whose load average was about 60 from other
-work. They show behaviour, not speed. The tests are in `tests/processes/`.
+work. They show behaviour, not speed. The tests are in `tools/cli/tests/processes/`.
 
 ## Clients that hold on
 
@@ -87,7 +87,7 @@ taken for late, and were asked for again from all five replicas. Three changes f
 - A read does not hedge while its peer is answering earlier requests, since a link keeps its order. With this, 0.4% were repeated.
 - A shed command is refused as soon as it is parsed, where it used to become an operation first.
 
-`bench/compare.py overload overload-deep --scale 0.1` finds what one node of one core serves to 2,000 connections, offers it ten times
+`testing/benchmarks/compare.py overload overload-deep --scale 0.1` finds what one node of one core serves to 2,000 connections, offers it ten times
 that for 10 s, and at once goes back to a third. Three alternating runs of each:
 
 | | Capacity, a second | Served meanwhile | Their p99 | Neither served nor refused | Failed afterwards |
@@ -114,7 +114,7 @@ than they are given, and refusing one costs nearly as much as serving it.
 
 ## Fuzzing
 
-`fuzz/run` gives each target two minutes under AddressSanitizer. An allocation above 8 MB fails, as
+`testing/fuzz/run` gives each target two minutes under AddressSanitizer. An allocation above 8 MB fails, as
 does an input that takes 5 s. Property tests cover the same three decoders on stable Rust.
 
 | Target | Also checks | Inputs | Failures |

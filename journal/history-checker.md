@@ -16,7 +16,7 @@ those overlaps everything after it.
 The checker builds the order from the front and never backtracks. A value's write and its reads
 are one block, placed as soon as nothing else has to come first. Only when no block fits is a
 delete spent, and then the one that ends first. Versions only rise, so each is a phase of its own.
-`crates/check/src/register/` has the argument for each step.
+`testing/check/src/register/` has the argument for each step.
 
 Overlapping writes of one version with different values get exactly the allowance that clients are
 told of: either may be read while one of them is under way, and after that only one. This is a

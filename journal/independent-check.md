@@ -1,6 +1,6 @@
 # The independent check
 
-The simulator, the harness and the history checker grew up with the server, and may share its blind spots. So `audit/`
+The simulator, the harness and the history checker grew up with the server, and may share its blind spots. So `testing/audit/`
 was written from the documents and the binary alone. It was run on commit 698b523,
 [again](#the-second-run) after the speed work, [a third time](#the-third-run) after the fix that this called for, and
 [a fourth](#the-fourth-run) after the protocol changed.
@@ -33,7 +33,7 @@ No stale read, lost write or false refusal prefix. Three lesser things:
 
 Also, after `MULTI` a connection refuses every command until `DISCARD`. That is sound, and was not in the client guide.
 
-Since then: a node refuses early only when replicas are known to be gone, and `tests/processes/stalls.rs` repeats the
+Since then: a node refuses early only when replicas are known to be gone, and `tools/cli/tests/processes/stalls.rs` repeats the
 pause of 0.7 s, which fails if silence counts as absence. A halt is logged once it has lasted a second. The tables carry
 the exception, and the client guide covers `MULTI`.
 
@@ -61,7 +61,7 @@ Neither earlier version is in the history, so each was judged against its purpos
 
 ## The second run
 
-The threads and the confirm round had been reworked, so `audit/run` was repeated, unchanged, on f2a0db7. All 28 runs passed,
+The threads and the confirm round had been reworked, so `testing/audit/run` was repeated, unchanged, on f2a0db7. All 28 runs passed,
 `rack` included. Then the recorder watched five machines whose power losses dropped unflushed writes.
 
 - **A plain power cut is a weak test of flushing.** Five disks that flush in a millisecond cover for each other. So two
@@ -79,7 +79,7 @@ The threads and the confirm round had been reworked, so `audit/run` was repeated
 
 ## The third run
 
-Commit 2c265cc flushes every segment at load. All 28 runs of `audit/run` passed on it, unchanged. On five machines the
+Commit 2c265cc flushes every segment at load. All 28 runs of `testing/audit/run` passed on it, unchanged. On five machines the
 test that had failed passed three times out of three, and so did one run each of random faults and of total power loss.
 
 - **A pass needs a control.** The failing test was rebuilt from its logs, with the same steps and the power cut two to five

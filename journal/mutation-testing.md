@@ -2,7 +2,7 @@
 
 Two tools ask whether the tests would notice a wrong protocol.
 
-`tests/mutations/run` removes one whole rule at a time. All 23 removals are caught. The model checker
+`testing/mutations/run` removes one whole rule at a time. All 23 removals are caught. The model checker
 alone finds a stale read for the six that it is asked about, in 10 to 13 steps.
 
 `cargo mutants -p pawl-core` makes every small change that it can think of, and runs the tests of

@@ -31,7 +31,7 @@ the node does need. There were three choices.
   and the protocol that the simulator checks and the mutations edit would be spread over three crates.
 - **Leave them, and check the program.** The node never calls them, so the linker drops them. They hold no key and do no I/O.
 
-We chose the last. `crates/node/tests/boundary.rs` reads the program's symbols, and allows from those modules only the orders and calls
+We chose the last. `enclave/node/tests/boundary.rs` reads the program's symbols, and allows from those modules only the orders and calls
 that the node must decode. It also compares the node's crates with a list. We saw both checks fail: one when `main` took the addresses of
 `Procedure::step` and `parse_reply`, and the other when the node depended on the checker. The first would miss a function that is small
 enough to be inlined wherever it is used.

@@ -19,7 +19,7 @@ Neither ever gives a stale answer. Where W = 4 only reads, a register caught in 
 ## What each costs
 
 Five nodes at `2e2a297` on one 32-core machine, taking turns: the median of three runs of 5 s, and the range.
-`bench/compare.py customer quorum-3` repeats the first five rows.
+`testing/benchmarks/compare.py customer quorum-3` repeats the first five rows.
 
 | | W = 4 | W = 3 |
 |---|---|---|

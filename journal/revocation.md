@@ -33,7 +33,7 @@ that the second round alone was not enough:
   next one as well. It is now refused until `--finish`, so only two commands take a right away.
 - **A removal must be repeatable, and a misspelt name must not succeed.** So `operator/removed-users.json` keeps the names.
 
-The tests are in `tests/processes/revocation.rs`. With the second round taken out, the two that stage the attack fail.
+The tests are in `tools/cli/tests/processes/revocation.rs`. With the second round taken out, the two that stage the attack fail.
 
 ## Where else one survey is taken as proof
 

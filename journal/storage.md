@@ -2,7 +2,7 @@
 
 A node keeps every record in memory and reads its disk only at start. So the disk has three jobs:
 flush a write in a millisecond or two for little CPU, take gigabytes quickly during recovery, and
-open whatever the host hands back. `crates/disk` does this with append-only segments.
+open whatever the host hands back. `enclave/disk` does this with append-only segments.
 
 ## Why not redb or fjall
 

@@ -23,7 +23,7 @@ keys of both, and records the real frames.
 ## A second peer format
 
 No release yet has two formats. Building an older commit would not do: none speaks a format in common with this one. Raising only the number would
-test the handshake and nothing after it. So `tests/upgrade/run` patches a copy into a stand-in for the next release, whose frames end with a checksum
+test the handshake and nothing after it. So `testing/upgrade/run` patches a copy into a stand-in for the next release, whose frames end with a checksum
 if the link has agreed on that. The patch names no message, so it outlives changes to them. To show that the difference is real, the script runs once more
 with the newer build ignoring what was agreed, and that must fail.
 
@@ -33,7 +33,7 @@ A release that changes a message must do the same, or put off the encoding.
 
 ## Peak throughput rose for the library, and not for stock clients
 
-These are all the runs of `bench/growth.py` so far, each a single one of 10 s at each size, with one core for a node and no notaries. They are thousands of
+These are all the runs of `testing/benchmarks/growth.py` so far, each a single one of 10 s at each size, with one core for a node and no notaries. They are thousands of
 requests a second on `bd4dcc7`, from the first size to the largest and back to 6 nodes.
 
 | Nodes | Registers and keys | In flight | Stock clients | The library |

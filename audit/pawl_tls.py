@@ -1,1 +1,0 @@
-../examples/pawl_tls.py

@@ -1,0 +1,244 @@
+//! The bytes of this peer format, which are kept in `pinned.txt`.
+//!
+//! If they change after a release, the format's number must rise and the old bytes must still be
+//! spoken. To write the file anew, run `UPDATE_PINNED=1 cargo test -p pawl-wire --test pinned`.
+
+use std::fmt::Write;
+use std::{env, fs};
+
+use borsh::BorshSerialize;
+use pawl_core::{
+    Action, Answer, Confirmation, Content, Exposure, Key, Message, Order, Page, Pull, Reading,
+    Record, Refusal, Report, Request, Source, Standing, Summary, Tag, Usage,
+};
+use pawl_trust::{Access, Amendment, Manifest, Signed};
+use pawl_wire::{Alarm, FORMAT_VERSION, Frame, Hello, Lane, Orders, Status, decode, encode};
+use serde_json::json;
+
+const TAG: Tag = Tag { epoch: 1, version: 2, counter: 3, writer: 4 };
+const PINNED: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/pinned.txt");
+
+#[test]
+fn hellos_and_frames_have_the_pinned_bytes() {
+    let mut found = format!("format {FORMAT_VERSION}\n");
+    let mut note = |name: &str, bytes| writeln!(found, "{name} {}", hex::encode(bytes)).unwrap();
+    hellos().iter().for_each(|hello| note("hello", encoded(hello)));
+    for frame in frames().into_iter().chain(messages().map(Frame::Message)) {
+        let bytes = encoded(&frame);
+        assert_eq!(encoded(&decode::<Frame>(&mut &bytes[..]).unwrap().unwrap()), bytes);
+        note(name(&frame), bytes);
+    }
+    if env::var_os("UPDATE_PINNED").is_some() {
+        fs::write(PINNED, &found).unwrap();
+    }
+    let pinned = fs::read_to_string(PINNED).unwrap();
+    let advice = "the peer format has changed: see the top of enclave/wire/tests/pinned.rs";
+    found.lines().zip(pinned.lines()).for_each(|(is, was)| assert_eq!(is, was, "{advice}"));
+    assert_eq!(found.len(), pinned.len(), "{advice}");
+}
+
+/// A new kind of frame does not compile here until it has a name. Give it a sample too, as you should
+/// a new kind of message.
+fn name(frame: &Frame) -> &'static str {
+    match frame {
+        Frame::Message(_) => "message",
+        Frame::Survey => "survey",
+        Frame::Status(_) => "status",
+        Frame::Orders(_) => "orders",
+        Frame::Access(_) => "access",
+        Frame::ListLost { .. } => "list-lost",
+        Frame::LostKeys(_) => "lost-keys",
+        Frame::Ping { .. } => "ping",
+        Frame::Pong => "pong",
+        Frame::Manifest(_) => "manifest",
+        Frame::Amendment(_) => "amendment",
+    }
+}
+
+// Neighbouring fields of one type have different values throughout, so that a swap shows.
+
+fn hellos() -> [Hello; 4] {
+    [Lane::Worker(3), Lane::Writes, Lane::Status, Lane::Recovery(4)].map(|lane| {
+        let access = (lane == Lane::Status).then(access);
+        Hello { manifest_serial: 1, incarnation: 2, lane, access }
+    })
+}
+
+fn frames() -> Vec<Frame> {
+    let [mut before, after] = [7, 8].map(manifest);
+    before.nodes[6].retired = false;
+    let amendment = Amendment::between(&before, &signed(after.clone())).unwrap();
+    vec![
+        Frame::Survey,
+        Frame::Status(Box::new(status())),
+        Frame::Orders(Box::new(signed(orders()))),
+        Frame::Access(Box::new(access())),
+        Frame::ListLost { shard: 1, after: Some(key()) },
+        Frame::LostKeys(Some(vec![key()])),
+        Frame::Ping { calls_roll: true },
+        Frame::Pong,
+        Frame::Manifest(Box::new(signed(after))),
+        Frame::Amendment(Box::new(amendment)),
+    ]
+}
+
+fn messages() -> impl Iterator<Item = Message> {
+    let (round, shard) = (21, 22);
+    let request = move |request| Message::Request { round, shard, membership: 23, request };
+    let refusals = [Refusal::Recovering, Refusal::Stranded, Refusal::Outdated, Refusal::Backlogged];
+    let replies = answers().map(|answer| Ok((24, answer))).into_iter().chain(refusals.map(Err));
+    let pulls = [
+        (Source::Serving { epoch: 5, membership: 6 }, Pull::Digests),
+        (Source::Fenced { ballot: 5 }, Pull::Index { buckets: vec![6], after: Some(key()) }),
+        (Source::Any, Pull::Fetch { keys: vec![key()] }),
+        (Source::Any, Pull::Search(vec![(key(), TAG)])),
+        (Source::Any, Pull::Flushed(vec![(key(), TAG)])),
+    ];
+    let notices = [
+        Message::Settle { shard, epoch: 5, key: key(), tag: TAG, on_enough_disks: true },
+        Message::Retract { shard, key: key(), attempt: 5 },
+    ];
+    (requests().map(request).into_iter())
+        .chain(replies.map(move |reply| Message::Reply { round, reply }))
+        .chain(notices)
+        .chain(pulls.map(|(source, pull)| Message::Pull { round, shard, source, pull }))
+        .chain(pages().map(|page| Message::Page { round, shard, page: Some(page) }))
+}
+
+fn requests() -> [Request; 6] {
+    let confirmation = Confirmation { tag: TAG, attempt: 7, decider: Some(8) };
+    [
+        Request::Read { key: key(), have: TAG },
+        Request::Query { key: key(), version: 5, size_bytes: 6 },
+        Request::Store { epoch: 5, record: record() },
+        Request::Confirm { epoch: 5, key: key(), incarnation: Some(6), confirmation },
+        Request::List { bucket: 5, after: Some(key()) },
+        Request::Compare { key: key(), have: TAG, digest: 5 },
+    ]
+}
+
+fn answers() -> [Answer; 6] {
+    let exposed = Exposure { firm: TAG, conditional: Some((Tag::MAX, 5)) };
+    let reading = Reading { exposed, settled: Some(record()), unsettled: None, lacks_value: true };
+    let blocker = Some(record());
+    [
+        Answer::Read(reading.clone()),
+        Answer::Newest { tag: TAG, is_settled: true, has_value: false, no_room: true, blocker },
+        Answer::Stored { incarnation: 5, at_quota: true },
+        Answer::Confirmed,
+        Answer::Keys { keys: vec![key()], more: true },
+        Answer::AtRest(reading, 6),
+    ]
+}
+
+fn pages() -> [Page; 5] {
+    let summary = |content| Summary { key: key(), newest: Tag::MAX, settled: TAG, content };
+    let summaries = [Content::Value, Content::Tombstone, Content::Bare].map(summary).into();
+    [
+        Page::Digests(vec![5]),
+        Page::Index { summaries, finished: 5, after: Some(key()) },
+        Page::Records(vec![(record(), true)]),
+        Page::Found { covered: 5, records: vec![record()] },
+        Page::Flushed(vec![true, false]),
+    ]
+}
+
+fn key() -> Key {
+    Key::new(b"k")
+}
+
+fn record() -> Record {
+    Record::new(b"k", TAG, Some(b"v"))
+}
+
+fn status() -> Status {
+    let report = |standing| Report {
+        shard: 1,
+        incarnation: 2,
+        standing,
+        membership: 3,
+        obeyed: 4,
+        digest: 5,
+        usage: Usage { registers: 6, bytes: 7 },
+        highest_epoch: 8,
+        lost: 9,
+        kept_values: 10,
+    };
+    let standings = [
+        Standing::Loading,
+        Standing::Recovering { percent: 50, lacks_witnesses: true },
+        Standing::Serving { epoch: 11, writable: true },
+        Standing::Fenced { ballot: 12, intact: Some(11), gathered: false },
+    ];
+    Status {
+        incarnation: 13,
+        reports: standings.map(report).into(),
+        alarms: vec![
+            Alarm::Cloned(1),
+            Alarm::Flapping(2),
+            Alarm::DiskFailing(3),
+            Alarm::AtMemoryQuota(4),
+        ],
+        access_serial: 14,
+        manifest_serial: 15,
+        release: "1.2.3".into(),
+        format: 16,
+        quota_bytes: 17,
+        is_stopping: true,
+    }
+}
+
+fn orders() -> Orders {
+    let actions = [
+        Action::Fence { abandoned: vec![4] },
+        Action::Gather { sources: vec![5], lift_below: Some(6), reset: Some(record()) },
+        Action::Vouch { digest: 7 },
+        Action::Confirm { membership: 8 },
+        Action::Copy { membership: 9 },
+    ];
+    let order = |action| Order { shard: 1, incarnation: 2, ballot: 3, action };
+    Orders { replicas: actions.map(order).into(), exit: Some(10) }
+}
+
+fn access() -> Signed<Access> {
+    let user = json!({
+        "name": "n", "role": "writer", "prefixes": ["p"],
+        "password": "01".repeat(32), "previous_password": "02".repeat(32),
+    });
+    signed(serde_json::from_value(json!({"serial": 3, "users": [user]})).unwrap())
+}
+
+/// Its one shard is in the middle of a move, under a membership with the same number.
+fn manifest(serial: u64) -> Manifest {
+    let node = |node: usize| {
+        let addresses = (node == 7).then(|| json!({"client": "h:1", "peer": "h:2", "http": "h:3"}));
+        json!({
+            "key": format!("{node:064x}"), "rack": node.to_string(), "addresses": addresses,
+            "notary_only": node == 5, "retired": node == 6,
+        })
+    };
+    let counted = json!({"counted": {"write": 2}});
+    let other_side =
+        json!({"replicas": [0, 1, 7], "notaries": [], "rule": counted, "racks": [0, 1, 7]});
+    let shard = json!({
+        "number": serial, "replicas": [0, 1, 2], "notaries": [3, 4, 5], "rule": "by-rack",
+        "racks": [0, 1, 2, 3, 4, 5], "moving": {"stage": "joint", "other_side": other_side},
+    });
+    let manifest = json!({
+        "cluster": "cc".repeat(16), "serial": serial, "insecure_clients": true,
+        "lowest_peer_format": 9, "observer": "0b".repeat(32),
+        "nodes": Vec::from_iter((0..8).map(node)), "shards": [shard],
+    });
+    serde_json::from_value(manifest).unwrap()
+}
+
+/// With a signature that nobody checks.
+fn signed<T: BorshSerialize + borsh::BorshDeserialize>(body: T) -> Signed<T> {
+    borsh::from_slice(&borsh::to_vec(&([0xcc_u8; 16], body, [0x55_u8; 64])).unwrap()).unwrap()
+}
+
+fn encoded(body: &impl BorshSerialize) -> Vec<u8> {
+    let mut bytes = Vec::new();
+    encode(body, &mut bytes);
+    bytes
+}

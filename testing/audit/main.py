@@ -1,0 +1,138 @@
+"""Checks Pawl's promises from outside, with stock clients. Exits 1 if any is broken.
+
+With no command, it tests its own checker and then runs every scenario on this machine.
+`record`, `mark` and `check` are for a cluster elsewhere; run all three on one machine.
+"""
+
+import argparse
+import json
+import os
+import signal
+import subprocess
+import sys
+import time
+import unittest
+from pathlib import Path
+
+from history import SECOND, Folder, Mark, now
+from judge import MARKS, Verdict
+from recorder import Recorder, describe_target
+from scenarios import SCENARIOS
+from trial import Trial
+
+ROOT = Path(__file__).resolve().parents[2]
+
+
+def local(options):
+    if not unittest.main("test_checker", argv=["audit"], exit=False).result.wasSuccessful():
+        return False
+    if not options.pawl:
+        subprocess.run(["cargo", "build", "--release", "--bin", "pawl"], cwd=ROOT, check=True)
+        options.pawl = ROOT / "target/release/pawl"
+    os.sched_setaffinity(0, sorted(os.sched_getaffinity(0))[-options.cores :])
+    results = {}
+    for write_quorum in options.write_quorum:
+        for name in options.scenario:
+            folder = Folder(options.out.resolve() / f"w{write_quorum}-{name}")
+            result = Trial(folder, options, write_quorum, outsider=name == "outside-writer").run(SCENARIOS[name])
+            result["passed"] = (
+                result["registers_not_linearizable"] > 0 if name == "control" else not result["violations"]
+            )
+            report(folder, result)
+            if result["passed"]:
+                for path in folder.path.glob("*.ops"):
+                    path.unlink()
+            results[folder.path.name] = result
+            (options.out / "results.json").write_text(json.dumps(results, indent=1))
+    failed = [name for name, result in results.items() if not result["passed"]]
+    print(f"{len(results) - len(failed)} of {len(results)} passed. Records are in {options.out}.", *failed)
+    return not failed
+
+
+def record(options):
+    addresses = [(host, int(port)) for host, _, port in (address.rpartition(":") for address in options.addresses)]
+    folder = Folder(options.folder)
+    folder.create(describe_target(addresses, options.shards, options.credentials, options.registers))
+    recorder = Recorder(folder, options.processes)
+    recorder.start()
+    print("Recording; faults may begin.", flush=True)
+    deadline = time.monotonic() + options.seconds
+    while time.monotonic() < deadline and not (folder.path / "stop").exists():
+        time.sleep(0.2)
+    recorder.stop()
+    print(f"The last sweep left {recorder.sweep(range(len(addresses)))} reads unanswered.")
+    return check(options)
+
+
+def mark(options):
+    start = now()
+    Folder(options.folder).mark(
+        Mark(options.kind, start, start + int(options.seconds * SECOND), options.nodes, options.shards)
+    )
+    return True
+
+
+def check(options):
+    folder = Folder(options.folder)
+    result = Verdict(folder.ops(), folder.marks(), folder.target()).summary()
+    result["passed"] = not result["violations"]
+    report(folder, result)
+    return result["passed"]
+
+
+def report(folder, result):
+    (folder.path / "result.json").write_text(json.dumps(result, indent=1))
+    print(
+        f"{'pass' if result['passed'] else 'FAIL'}  {folder.path.name}: {result['operations']:,} operations,",
+        f"{result['registers_not_linearizable']} registers not linearizable, healed in {result['seconds_to_heal']} s",
+    )
+    for violation in [] if result["passed"] else result["violations"]:
+        print(f"      {violation['reason']}", *map(json.dumps, violation["record"][:12]), sep="\n        ")
+    sys.stdout.flush()
+
+
+def parse():
+    load = argparse.ArgumentParser(add_help=False)
+    load.add_argument("--processes", type=int, default=4, help="recording processes (4)")
+    load.add_argument("--registers", type=int, default=4000, help="cold registers (4000)")
+
+    top = argparse.ArgumentParser("testing/audit/run", description=__doc__, parents=[load])
+    top.set_defaults(command=local)
+    top.add_argument("--write-quorum", type=int, nargs="+", choices=[4, 3], default=[4, 3], help="(both)")
+    top.add_argument("--scenario", nargs="+", choices=SCENARIOS, default=list(SCENARIOS), help="(all)")
+    top.add_argument("--seconds", type=float, default=30, help="length of random-faults; restart-loop takes half (30)")
+    top.add_argument("--seed", type=int, default=1, help="chooses victims and faults, but not the timing (1)")
+    top.add_argument("--pawl", type=Path, help="the binary to test (builds this tree)")
+    top.add_argument("--cores", type=int, default=8, help="cores for nodes and load together (8)")
+    top.add_argument("--base-port", type=int, default=20000, help="first of 70 ports (20000)")
+    top.add_argument("--out", type=Path, default=ROOT / time.strftime("out/audit-%Y%m%d-%H%M%S"), help="a new folder")
+    commands = top.add_subparsers()
+
+    def command(function, text, *parents):
+        parser = commands.add_parser(function.__name__, help=text, description=text, parents=parents)
+        parser.set_defaults(command=function)
+        parser.add_argument("folder", type=Path, help="where the history is kept")
+        return parser
+
+    parser = command(record, "put recorded load on a running cluster, then check it", load)
+    parser.add_argument(
+        "--addresses", nargs="+", required=True, metavar="HOST:PORT", help="client ports, from node 0 on"
+    )
+    parser.add_argument("--shards", type=int, required=True, help="as planned")
+    parser.add_argument("--credentials", metavar="D/clients", help="leave out for --insecure-clients")
+    parser.add_argument("--seconds", type=float, default=120, help="or until FOLDER/stop exists (120)")
+
+    parser = command(mark, "say what must hold from now on, by this machine's clock")
+    parser.add_argument("kind", choices=MARKS, help="; ".join(f"{kind}: {text}" for kind, text in MARKS.items()))
+    parser.add_argument("--seconds", type=float, default=5, help="for how long; healed ignores it (5)")
+    parser.add_argument("--nodes", type=int, nargs="+", help="only for plain clients of these nodes")
+    parser.add_argument("--shards", type=int, nargs="+", help="only for these shards")
+
+    command(check, "judge a recorded history again")
+    return top.parse_args()
+
+
+if __name__ == "__main__":
+    signal.signal(signal.SIGTERM, lambda *_: sys.exit(1))  # So that the nodes are ended too.
+    options = parse()
+    sys.exit(0 if options.command(options) else 1)

@@ -1,0 +1,199 @@
+"""Starts Pawl, Redis Cluster and etcd on loopback, each node on cores of its own."""
+
+import json
+import os
+import shutil
+import socket
+import subprocess
+import sys
+import time
+from dataclasses import dataclass
+from pathlib import Path
+
+import tools
+
+sys.path.append(str(tools.ROOT / "testing"))
+from launcher import PawlNodes, Servers, joined, output_of, spawn  # noqa: E402, F401
+
+SHARDS = 200
+RACK_NODES = [0, 1, 2]
+RACK_SHARDS = range(60)
+
+
+@dataclass(frozen=True)
+class Shape:
+    """Cases of the same shape can share a cluster."""
+
+    nodes: int = 5
+    tls: bool = False
+    write_quorum: int = 4
+    rack: bool = False
+    # Three declared racks, in which the plan chooses the quorums.
+    zones: bool = False
+    # By default, as the plan chooses.
+    notaries: int | None = None
+    # By default, an equal share of the servers' cores.
+    cores_each: int = 0
+
+
+@dataclass(frozen=True)
+class Site:
+    """What one cluster may use of the machine."""
+
+    folder: Path
+    base_port: int
+    server_cores: list
+    load_cores: list
+
+
+def wait_until(condition, what, seconds=60):
+    deadline = time.monotonic() + seconds
+    while not condition():
+        if time.monotonic() > deadline:
+            raise TimeoutError(f"gave up waiting for {what}")
+        time.sleep(0.1)
+
+
+class Cluster(Servers):
+    """Each node has cores of its own. A subclass also gives `bench_flags()`."""
+
+    def __init__(self, site, shape):
+        super().__init__(site.folder, site.base_port, shape.nodes)
+        self.site = site
+        self.shape = shape
+
+    def __enter__(self):
+        # This is what lets the scripts say --yes: whatever answers later is new, and their own.
+        for port in range(self.port(0), self.port(len(self.nodes))):
+            with socket.socket() as probe:
+                if probe.connect_ex(("127.0.0.1", port)) == 0:
+                    raise RuntimeError(f"port {port} is in use; choose others with --base-port")
+        self.folder.mkdir(parents=True)
+        return super().__enter__()
+
+    def __exit__(self, error, *_):
+        super().__exit__()
+        if error is None:
+            shutil.rmtree(self.folder)
+
+    def cores(self, node):
+        cores = self.site.server_cores
+        share = min(self.shape.cores_each or len(cores), len(cores) // len(self.nodes))
+        return cores[node * share : (node + 1) * share] if share else cores
+
+
+class Pawl(Cluster, PawlNodes):
+    def __init__(self, site, shape, binary, workers):
+        super().__init__(site, shape)
+        self.binary = binary
+        self.node_flags = ["--workers", workers] if workers else []
+
+    def form(self):
+        flags = ["--shards", SHARDS]
+        if self.shape.zones:
+            flags += ["--racks", joined("abc"[node % 3] for node in self.nodes)]
+        else:
+            flags += ["--write-quorum", self.shape.write_quorum]
+        if self.shape.notaries is not None:
+            flags += ["--notaries", self.shape.notaries]
+        if not self.shape.tls:
+            flags.append("--insecure-clients")
+        if self.shape.rack:
+            placement = self.folder / "placement.json"
+            placement.write_text(json.dumps(self._rack_placement()))
+            flags += ["--placement", placement]
+        self.plan(*flags)
+        super().form()
+
+    def pawl(self, *arguments):
+        """A thousand nodes take long to start."""
+        return super().pawl(*arguments, timeout=None)
+
+    def bench_flags(self):
+        return ["--dir", self.dir]
+
+    def _rack_placement(self):
+        """The rack holds three replicas of each of its shards, and nothing else."""
+        others = [node for node in self.nodes if node not in RACK_NODES]
+        placement = []
+        for shard in range(SHARDS):
+            ring = [others[(shard + step) % len(others)] for step in range(5)]
+            replicas = RACK_NODES + ring[:2] if shard in RACK_SHARDS else ring
+            placement.append(replicas[shard % 5 :] + replicas[: shard % 5])
+        return placement
+
+
+class Redis(Cluster):
+    """No replicas and no persistence: the price of a cache."""
+
+    def command(self, node):
+        return [
+            *(tools.redis("redis-server"), "--bind", "127.0.0.1", "--port", self.port(node)),
+            *("--cluster-enabled", "yes", "--cluster-port", self.port(node, 1)),
+            *("--dir", self.folder, "--cluster-config-file", f"{node}.conf"),
+            *("--save", "", "--appendonly", "no", "--maxclients", 19_000, "--tcp-backlog", 4096),
+        ]
+
+    def form(self):
+        cli = tools.redis("redis-cli")
+
+        def all_say(word, *command):
+            answers = (output_of(cli, "-p", self.port(node), *command) for node in self.nodes)
+            return all(word in (answer or "") for answer in answers)
+
+        self.start(*self.nodes)
+        wait_until(lambda: all_say("PONG", "PING"), "Redis to start")
+        create = [cli, "--cluster", "create", *self.addresses(), "--cluster-yes"]
+        subprocess.run(create, check=True, stdout=subprocess.DEVNULL)
+        wait_until(lambda: all_say("cluster_state:ok", "CLUSTER", "INFO"), "Redis Cluster to form")
+
+    def bench_flags(self):
+        return ["--nodes", joined(self.addresses()), "--plain-writes"]
+
+
+class Etcd(Cluster):
+    """Default settings, but for a quota that the customer's data fits in."""
+
+    def command(self, node):
+        members = joined(f"member-{other}={self.url(other, 2)}" for other in self.nodes)
+        return [
+            *(tools.etcd("etcd"), "--name", f"member-{node}", "--data-dir", self.state(node)),
+            *("--listen-client-urls", self.url(node), "--advertise-client-urls", self.url(node)),
+            *("--listen-peer-urls", self.url(node, 2), "--initial-cluster", members),
+            *("--initial-advertise-peer-urls", self.url(node, 2)),
+            *("--quota-backend-bytes", 8 << 30),
+        ]
+
+    def form(self):
+        self.start(*self.nodes)
+        wait_until(
+            lambda: all(self.ask(node, "endpoint", "health") is not None for node in self.nodes),
+            "etcd",
+        )
+
+    def ask(self, node, *command):
+        return output_of(tools.etcd("etcdctl"), "--endpoints", self.url(node), *command)
+
+    def state(self, node):
+        return self.folder / f"member-{node}"
+
+    def url(self, node, offset=1):
+        return f"http://127.0.0.1:{self.port(node, offset)}"
+
+
+class EtcdWithGateways(Etcd):
+    def form(self):
+        for node, address in enumerate(self.addresses()):
+            command = [tools.etcd_gateway(), address, self.url(node)]
+            self.launch(f"gateway-{node}", command, self.site.load_cores)
+        super().form()
+
+    def bench_flags(self):
+        return ["--nodes", joined(self.addresses()), "--plain-writes", "--routing", "plain"]
+
+
+def split_cores():
+    """Five eighths for the servers, which on 32 cores is 4 for each of 5 nodes."""
+    cores = sorted(os.sched_getaffinity(0))
+    cut = max(1, len(cores) * 5 // 8)
+    return cores[:cut], cores[cut:] or cores

@@ -1,0 +1,57 @@
+//! Runs that are spelled out step by step. Seeds find some of these once in a million, or never.
+//!
+//! Unless it says otherwise, each begins with five serving replicas that hold "old".
+//! `testing/mutations/run` takes rules out of the protocol and sees these tests fail.
+
+mod comparisons;
+mod deciders;
+mod epochs;
+mod fenced_notaries;
+mod kept_values;
+mod lost_registers;
+mod move_steps;
+mod moved_values;
+mod moves;
+mod notary_quorums;
+mod old_memberships;
+mod operator;
+mod outages;
+mod reads_and_writes;
+mod removed_rules;
+mod resets;
+mod transfers;
+
+use pawl_core::{Goal, NodeId, Outcome, RackId};
+use pawl_sim::script::{Job, Script};
+
+const WRITTEN: Outcome = Outcome::Written { existed: true };
+/// A, B and C share a rack, so D and E are a write quorum of the replicas.
+const ONE_BIG_RACK: [RackId; 5] = [0, 0, 0, 1, 2];
+
+fn value(text: &str) -> Option<String> {
+    Some(text.into())
+}
+
+/// A read at `readers` must not miss a write of "new" that has been acknowledged. Ends by letting
+/// the write through, which shows that the run left the shard able to work.
+#[track_caller]
+fn assert_never_missed(mut shard: Script, write: Job, readers: &[NodeId]) {
+    let is_missed = shard.read(readers) == value("old");
+    assert!(!(is_missed && shard.is_acknowledged(write)), "a read missed an acknowledged write");
+
+    let members = shard.membership().members().to_vec();
+    shard.wait(10_000_000);
+    shard.connect(&members);
+    assert_eq!(shard.finish(write, &members), WRITTEN);
+    assert_eq!(shard.read(readers), value("new"));
+}
+
+/// Every member gathers and lifts, and the operator never takes the step that would vouch.
+fn abandon_salvage(shard: &mut Script) {
+    let members = shard.membership().members().to_vec();
+    let mut salvage = shard.procedure(Goal::Salvage);
+    for _fence_and_gather in 0..2 {
+        let orders = shard.next_orders(&mut salvage, &members);
+        shard.obey(&orders, &members);
+    }
+}

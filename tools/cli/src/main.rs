@@ -1,0 +1,100 @@
+//! The `pawl` program. Each command's arguments, help and work are in the module that it names.
+
+mod dev;
+mod plan;
+mod proxy;
+mod registers;
+
+use std::process::ExitCode;
+
+use anstream::{eprintln, print};
+use clap::{CommandFactory, Parser};
+use pawl_operator::{
+    add, certificate, init, lost, observer, rebalance, require_format, reset, resume, retire,
+    salvage, status, stop, user,
+};
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+#[derive(Parser)]
+#[command(name = "pawl", about, version = pawl_node::VERSION.as_str())]
+#[command(after_help = "To try it, run `pawl dev`. For more on a command, `pawl help COMMAND`.
+The words that these texts use are explained in docs/glossary.md, in Pawl's source.")]
+enum Command {
+    Dev(dev::Args),
+    #[command(flatten)]
+    Registers(registers::Command),
+    /// Make a new cluster's keys, its signed manifest, and a folder for each node
+    Plan(pawl_plan::PlanArgs),
+    Node(pawl_node::Args),
+    Proxy(proxy::Args),
+    Init(init::Args),
+    Status(status::Args),
+    Lost(lost::Args),
+    Stop(stop::Args),
+    Resume(resume::Args),
+    Salvage(salvage::Args),
+    Add(add::Args),
+    Rebalance(rebalance::Args),
+    Retire(retire::Args),
+    Reset(reset::Args),
+    RequireFormat(require_format::Args),
+    #[command(subcommand)]
+    User(user::Command),
+    Observer(observer::Args),
+    Certificate(certificate::Args),
+
+    Bench(Box<pawl_load::Args>),
+    Check(pawl_check::Args),
+    Chaos(pawl_chaos::Args),
+    /// Print a script that lets a shell complete these commands
+    Completions {
+        shell: clap_complete::Shell,
+    },
+}
+
+fn main() -> ExitCode {
+    run(Command::parse()).unwrap_or_else(|error| {
+        eprintln!("error: {error:#}");
+        ExitCode::FAILURE
+    })
+}
+
+fn run(command: Command) -> anyhow::Result<ExitCode> {
+    match command {
+        Command::Dev(args) => dev::run(&args)?,
+        Command::Registers(command) => command.run()?,
+        Command::Plan(args) => plan::run(&args)?,
+        Command::Node(args) => pawl_node::run(&args)?,
+        Command::Proxy(args) => proxy::run(&args)?,
+        Command::Init(args) => init::run(&args)?,
+        Command::Status(args) => return status::run(&args),
+        Command::Lost(args) => lost::run(&args)?,
+        Command::Stop(args) => stop::run(&args)?,
+        Command::Resume(args) => resume::run(&args)?,
+        Command::Salvage(args) => salvage::run(&args)?,
+        Command::Add(args) => add::run(&args)?,
+        Command::Rebalance(args) => rebalance::run(&args)?,
+        Command::Retire(args) => retire::run(&args)?,
+        Command::Reset(args) => reset::run(&args)?,
+        Command::RequireFormat(args) => require_format::run(&args)?,
+        Command::User(command) => user::run(command)?,
+        Command::Observer(args) => observer::run(&args)?,
+        Command::Certificate(args) => certificate::run(&args)?,
+        Command::Bench(args) => return pawl_load::run(*args),
+        Command::Check(args) => return pawl_check::run(args),
+        Command::Chaos(args) => return pawl_chaos::run(args),
+        Command::Completions { shell } => {
+            let mut script = Vec::new();
+            clap_complete::generate(shell, &mut Command::command(), "pawl", &mut script);
+            print!("{}", String::from_utf8(script)?);
+        }
+    }
+    Ok(ExitCode::SUCCESS)
+}
+
+#[test]
+fn the_command_line_is_well_formed() {
+    Command::command().debug_assert();
+}

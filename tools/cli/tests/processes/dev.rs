@@ -1,0 +1,210 @@
+//! `pawl dev`, from the first run to one after a kill.
+
+use std::io::{BufRead, BufReader};
+use std::net::{TcpListener, TcpStream};
+use std::os::unix::process::CommandExt;
+use std::path::Path;
+use std::process::{Child, ChildStdout, Command, Stdio};
+
+use pawl_chaos::cluster::Ports;
+use rustix::process::{Pid, Signal, kill_process, kill_process_group};
+
+use crate::support::*;
+
+#[test]
+fn ctrl_c_keeps_the_data_and_a_kill_is_explained() {
+    let (home, ports) = (tempfile::tempdir().unwrap(), Ports::find(15).unwrap());
+    let client = redis::Client::open(format!("redis://{}", ports.address(0))).unwrap();
+
+    let mut dev = Dev::start(home.path(), &ports);
+    dev.await_line("Pawl is ready");
+    assert_eq!(ask(&mut open(&client), "SET key first"), "OK");
+    dev.press_ctrl_c();
+
+    let mut dev = Dev::start(home.path(), &ports);
+    dev.await_line("Pawl is ready");
+    assert_eq!(ask(&mut open(&client), "GET key"), "first");
+    assert_eq!(ask(&mut open(&client), "SET key second"), "OK");
+    drop(dev);
+    let is_closed = |offset| TcpStream::connect(ports.address(offset)).is_err();
+    eventually("the nodes to follow their parent", || (0..15).all(is_closed));
+
+    let mut dev = Dev::start(home.path(), &ports);
+    dev.await_line("start afresh");
+    heals(&mut open(&client), "GET key", "CLUSTERDOWN");
+    let salvage = ["salvage", "--dir", "pawl-dev", "--yes"];
+    assert!(pawl(home.path()).args(salvage).output().unwrap().status.success());
+    dev.await_line("Pawl is ready");
+    assert_eq!(ask(&mut open(&client), "GET key"), "second");
+    dev.press_ctrl_c();
+}
+
+/// The README's other commands are `dev` itself, `./test`, and a scenario that `tools/cli/tests/chaos.rs` runs.
+#[test]
+fn the_session_in_the_readme_is_true() {
+    let (home, ports) = (tempfile::tempdir().unwrap(), Ports::find(15).unwrap());
+    let built = home.path().join("target/release");
+    std::fs::create_dir_all(&built).unwrap();
+    std::os::unix::fs::symlink(env!("CARGO_BIN_EXE_pawl"), built.join("pawl")).unwrap();
+    let mut dev = Dev::start(home.path(), &ports);
+    dev.await_line("Pawl is ready");
+
+    let (_, session) = include_str!("../../../../README.md").split_once("```console\n$ ").unwrap();
+    for exchange in session.split_once("```").unwrap().0.split("$ ") {
+        let (command, shown) = exchange.split_once('\n').unwrap();
+        let mut shell = Command::new("sh");
+        let output = shell.args(["-c", &format!("{command} 2>&1")]).current_dir(&home).output();
+        assert_eq!(String::from_utf8_lossy(&output.unwrap().stdout), shown, "{command}");
+    }
+    dev.press_ctrl_c();
+}
+
+#[test]
+fn the_suggested_commands_work_in_their_order() {
+    let (home, ports) = (tempfile::tempdir().unwrap(), Ports::find(15).unwrap());
+    let mut dev = Dev::start(home.path(), &ports);
+    dev.await_line("Pawl is ready");
+    let lines = (&mut dev.output).lines().map(Result::unwrap);
+    let lines: Vec<_> = lines.take_while(|line| !line.contains("status page")).collect();
+    let commands: Vec<_> = lines.iter().filter_map(|line| line.trim().strip_prefix(PAWL)).collect();
+    assert!(commands.iter().any(|command| command.contains("bench")));
+    commands.iter().for_each(|command| drop(run(home.path(), command).unwrap()));
+    dev.press_ctrl_c();
+}
+
+#[test]
+fn del_deletes_and_keeps_to_versions() {
+    let (home, ports) = (tempfile::tempdir().unwrap(), Ports::find(15).unwrap());
+    let mut dev = Dev::start(home.path(), &ports);
+    dev.await_line("Pawl is ready");
+    let run = |command| run(home.path(), command);
+    run("set plain on").unwrap();
+    run("set versioned on --version 7").unwrap();
+
+    assert_eq!(run("del plain").unwrap(), "OK\n");
+    assert_says(&run("del versioned").unwrap_err(), "STALE version 7");
+    assert_says(&run("del versioned --version 6").unwrap_err(), "STALE version 7");
+    assert_eq!(run("del versioned --version 8").unwrap(), "OK\n");
+    assert_says(&run("get plain").unwrap_err(), "holds no value");
+    assert_says(&run("get versioned").unwrap_err(), "holds no value");
+    assert_says(&run("set versioned on --version 7").unwrap_err(), "STALE version 8");
+}
+
+#[test]
+fn every_operator_command_finds_the_folder_of_dev() {
+    let (home, ports) = (tempfile::tempdir().unwrap(), Ports::find(15).unwrap());
+    let mut dev = Dev::start(home.path(), &ports);
+    dev.await_line("Pawl is ready");
+    let run = |command| run(home.path(), command);
+    assert_says(&run("init").unwrap_err(), "initialised already");
+    for command in ["user list", "user remove reader", "certificate --node 0 --host localhost"] {
+        let (Ok(said) | Err(said)) = run(command);
+        assert!(!said.contains("required arguments"), "{said}");
+    }
+    for command in ["status", "salvage", "resume", "stop"] {
+        run(command).unwrap();
+    }
+}
+
+#[test]
+fn ctrl_c_with_three_nodes_down_keeps_the_data() {
+    let (home, ports) = (tempfile::tempdir().unwrap(), Ports::find(15).unwrap());
+    let mut dev = Dev::start(home.path(), &ports);
+    dev.await_line("Pawl is ready");
+    run(home.path(), "set key remembered").unwrap();
+    dev.kill_nodes(3);
+    dev.press_ctrl_c();
+
+    let mut dev = Dev::start(home.path(), &ports);
+    dev.await_line("Resumed");
+    assert_eq!(run(home.path(), "get key").unwrap(), "remembered\n");
+}
+
+#[test]
+fn ctrl_c_with_four_nodes_down_says_that_a_salvage_is_needed() {
+    let (home, ports) = (tempfile::tempdir().unwrap(), Ports::find(15).unwrap());
+    let mut dev = Dev::spawn(dev_command(home.path(), &ports).stderr(Stdio::piped()));
+    dev.await_line("Pawl is ready");
+    dev.kill_nodes(4);
+    dev.interrupt();
+    let said = std::io::read_to_string(dev.process.stderr.take().unwrap()).unwrap();
+    assert!(!dev.process.wait().unwrap().success() && !said.contains("Nothing was changed"));
+    assert_says(&said, "killed");
+    assert_says(&said, "salvage");
+}
+
+#[test]
+fn a_busy_port_is_named_and_nothing_is_made() {
+    let (home, ports) = (tempfile::tempdir().unwrap(), Ports::find(15).unwrap());
+    let _squatter = TcpListener::bind(ports.address(7)).unwrap();
+    let output = dev_command(home.path(), &ports).output().unwrap();
+    let said = String::from_utf8_lossy(&output.stderr);
+    assert_says(&said, &format!("--base-port: port {}", ports.base() + 7));
+    assert!(!output.status.success() && !home.path().join("pawl-dev").exists());
+}
+
+/// Dropping it is `kill -9`.
+struct Dev {
+    process: Child,
+    output: BufReader<ChildStdout>,
+}
+
+impl Dev {
+    fn start(home: &Path, ports: &Ports) -> Dev {
+        Dev::spawn(&mut dev_command(home, ports))
+    }
+
+    fn spawn(command: &mut Command) -> Dev {
+        let mut process = command.stdout(Stdio::piped()).process_group(0).spawn().unwrap();
+        Dev { output: BufReader::new(process.stdout.take().unwrap()), process }
+    }
+
+    fn await_line(&mut self, phrase: &str) {
+        let mut lines = (&mut self.output).lines();
+        assert!(lines.any(|line| line.unwrap().contains(phrase)), "it never said {phrase:?}");
+    }
+
+    fn kill_nodes(&mut self, count: usize) {
+        let children = format!("/proc/{0}/task/{0}/children", self.process.id());
+        for child in std::fs::read_to_string(children).unwrap().split(' ').take(count) {
+            kill_process(Pid::from_raw(child.parse().unwrap()).unwrap(), Signal::KILL).unwrap();
+            self.await_line("has ended");
+        }
+    }
+
+    /// A terminal signals the whole foreground group.
+    fn interrupt(&self) {
+        kill_process_group(Pid::from_child(&self.process), Signal::INT).unwrap();
+    }
+
+    fn press_ctrl_c(mut self) {
+        self.interrupt();
+        self.await_line("Stopped");
+        assert!(self.process.wait().unwrap().success());
+    }
+}
+
+impl Drop for Dev {
+    fn drop(&mut self) {
+        self.process.kill().and_then(|()| self.process.wait()).ok();
+    }
+}
+
+fn pawl(home: &Path) -> Command {
+    let mut command = Command::new(PAWL);
+    command.current_dir(home);
+    command
+}
+
+/// Gives what the command printed, or its error.
+fn run(home: &Path, command: &str) -> Result<String, String> {
+    let output = pawl(home).args(command.split_whitespace()).output().unwrap();
+    let text = |bytes| String::from_utf8(bytes).unwrap();
+    if output.status.success() { Ok(text(output.stdout)) } else { Err(text(output.stderr)) }
+}
+
+fn dev_command(home: &Path, ports: &Ports) -> Command {
+    let mut command = pawl(home);
+    command.args(["dev", "--base-port", &ports.base().to_string()]);
+    command
+}

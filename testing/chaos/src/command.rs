@@ -43,7 +43,7 @@ pub struct Args {
     /// How many times each scenario is played on its cluster. Every one must pass
     #[arg(long, default_value_t = 1, value_name = "N")]
     pub(crate) repeat: u32,
-    /// How long `random` goes on
+    /// How long `random` and `random-moves` go on
     #[arg(long, default_value_t = 30, value_name = "SECONDS")]
     pub(crate) duration: u64,
     /// A workload file, as for `pawl bench`, in place of the size's own

@@ -57,7 +57,6 @@ pub fn run(scenario: Scenario, args: &Args, interrupted: &AtomicBool) -> anyhow:
     );
     // Every scenario ends with its true disks back, so here no register may be lost. The nodes that
     // the load was first given may all have been retired.
-
     options.target.nodes =
         Vec::from_iter(cluster.active_nodes()?.into_iter().map(|it| cluster.client_address(it)));
     match read_back(&options, &whole.history) {

@@ -117,6 +117,7 @@ impl Cluster {
 
     /// Runs `pawl add ARGS`, and returns the new node. It is not started, and has no proxies.
     pub fn add(&self, args: &[&str]) -> anyhow::Result<usize> {
+        self.ports.grow_to(3 * (self.nodes().end + 1))?;
         self.operate(&[&["add"], args].concat())?.success()?;
         self.processes.lock().push(None);
         Ok(self.nodes().end - 1)

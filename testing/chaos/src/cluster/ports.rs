@@ -2,29 +2,30 @@
 
 use std::net::{Ipv4Addr, SocketAddr, TcpListener};
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use rand::seq::SliceRandom;
 use socket2::{Domain, Socket, Type};
 
 /// Below 32768, where the kernel never picks the port of an outgoing connection.
 const RANGE: std::ops::Range<u16> = 24_576..32_768;
 const BLOCK: usize = 128;
+const TOO_MANY: &str = "choose a base port for a cluster this large";
 
 pub struct Ports {
     base: u16,
     /// Listens just below `base`, which keeps other clusters out even while all our nodes are off.
-    _claim: Option<TcpListener>,
+    claim: Option<TcpListener>,
 }
 
 impl Ports {
     /// Claims `count` ports in a row, up to 127, until the value is dropped.
     pub fn find(count: usize) -> anyhow::Result<Self> {
-        anyhow::ensure!(count < BLOCK, "choose a base port for a cluster this large");
+        ensure!(count < BLOCK, TOO_MANY);
         let bind = |port| TcpListener::bind((Ipv4Addr::LOCALHOST, port)).ok();
         let mut blocks: Vec<u16> = RANGE.step_by(BLOCK).collect();
         blocks.shuffle(&mut rand::rng());
         let found = blocks.into_iter().find_map(|first| {
-            let ports = Self { base: first + 1, _claim: Some(bind(first)?) };
+            let ports = Self { base: first + 1, claim: Some(bind(first)?) };
             (ports.base..).take(count).all(is_free).then_some(ports)
         });
         found.context("no run of free ports")
@@ -32,7 +33,13 @@ impl Ports {
 
     /// Takes the caller's word that the ports from `base` up are free.
     pub fn at(base: u16) -> Self {
-        Self { base, _claim: None }
+        Self { base, claim: None }
+    }
+
+    /// Fails if this many ports would run into the next cluster's.
+    pub fn grow_to(&self, count: usize) -> anyhow::Result<()> {
+        ensure!(self.claim.is_none() || count < BLOCK, TOO_MANY);
+        Ok(())
     }
 
     pub fn base(&self) -> u16 {

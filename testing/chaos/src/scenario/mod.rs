@@ -90,6 +90,8 @@ pub enum Scenario {
     Upgrade,
     /// Seeded rollbacks, pauses, cuts and slow links, now and then past the bound
     Random,
+    /// The same faults in three zones, while one node after another is replaced by a new one
+    RandomMoves,
 }
 
 impl Scenario {
@@ -123,6 +125,7 @@ impl Scenario {
             Self::MoveReplayed => replay::play(stage),
             Self::Upgrade => upgrade::play(stage, args.upgrade_to.as_deref()),
             Self::Random => random::play(stage, Duration::from_secs(args.duration)),
+            Self::RandomMoves => random::play_with_moves(stage, Duration::from_secs(args.duration)),
         }
     }
 
@@ -137,7 +140,7 @@ impl Scenario {
             | Self::TotalRollback => Some(Shape::Counted),
             Self::UndeclaredRack => Some(Shape::Undeclared),
             Self::DeclaredRack | Self::WriteInOutage => Some(Shape::Rack),
-            Self::ZoneOutage | Self::Unreachable => Some(Shape::Zones),
+            Self::ZoneOutage | Self::Unreachable | Self::RandomMoves => Some(Shape::Zones),
             Self::AllFiveHonest
             | Self::AllFiveThreeOld
             | Self::AllFiveLoop
@@ -170,6 +173,7 @@ impl Scenario {
                 vec![End::Operator]
             }
             Self::Random => layout.rack.iter().copied().map(End::Node).collect(),
+            Self::RandomMoves => random::PERMANENT.map(End::Node).into(),
             Self::Unreachable => {
                 layout.rack.iter().copied().map(End::Node).chain([End::Clients]).collect()
             }

@@ -265,7 +265,9 @@ impl<'a> Stage<'a> {
 
     fn note_crashes(&mut self) {
         for node in self.cluster.nodes() {
-            if let Some(status) = self.cluster.failure(node) {
+            // A node that is started just after it was retired is right to refuse.
+            let has_refused = || self.cluster.log(node).ends_with("its folder can be deleted\n");
+            if let Some(status) = self.cluster.failure(node).filter(|_| !has_refused()) {
                 self.find(None, false, format!("node {node} died by itself, with {status}"));
             }
         }

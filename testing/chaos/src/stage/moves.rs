@@ -49,13 +49,15 @@ impl Move {
 impl Stage<'_> {
     /// Adds and starts nodes, in each zone in turn, until there are as many as the size allows.
     pub fn add_nodes(&mut self) -> anyhow::Result<()> {
-        let mut added = Vec::new();
-        for _ in self.cluster.active_nodes()?.len()..self.layout.size.grown_nodes() {
-            let rack = rack_name(zone_of(self.cluster.nodes().end));
-            added.push(self.cluster.add(&["--rack", &rack])?);
-        }
-        self.log_lengths.resize(self.cluster.nodes().end, 0);
+        let missing = self.cluster.active_nodes()?.len()..self.layout.size.grown_nodes();
+        let added = missing.map(|_| self.add_node()).collect::<anyhow::Result<Vec<_>>>()?;
         self.power_on(&added, &vec![Disk::Honest; added.len()]).map(drop)
+    }
+
+    /// Adds a node in the next zone, and does not start it.
+    pub fn add_node(&mut self) -> anyhow::Result<usize> {
+        self.log_lengths.push(0);
+        self.cluster.add(&["--rack", &rack_name(zone_of(self.cluster.nodes().end))])
     }
 
     /// The nodes that a grown cluster is to lose. They are the oldest, which clients were first given.

@@ -3,7 +3,7 @@
 use std::fs;
 use std::net::Ipv4Addr;
 
-use pawl_chaos::cluster::{Cluster, Disk, ReplicaState, ShardState};
+use pawl_chaos::cluster::{Cluster, Disk, ReplicaState, ShardState, wait_for};
 
 use crate::support::*;
 
@@ -39,7 +39,14 @@ fn all_five_replicas_restart_with_three_old_disks_and_heal_alone() {
     heals(client, "GET key", "current");
     heals(client, "PAWL.SET key 3 next", "OK");
     cluster.wait_until_whole().unwrap();
-    assert_eq!(succeeds(&cluster, "lost"), "");
+    // One replica may still be fetching the value. `lost` remarks on that, but must list no key.
+    wait_for("every replica to have the value", || {
+        let said = cluster.operate(&["lost"])?.success()?;
+        assert_eq!(said.stdout, "");
+        assert!(said.stderr.is_empty() || said.stderr.contains("still comparing"), "{said:?}");
+        Ok(said.stderr.is_empty().then_some(()))
+    })
+    .unwrap();
 }
 
 #[test]

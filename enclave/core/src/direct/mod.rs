@@ -195,12 +195,12 @@ impl DirectClient {
 
     /// The node must have said, over an authenticated connection, that this is its number.
     pub fn on_connected(&mut self, node: NodeId) {
-        self.nodes.set_connected(node, true);
+        self.nodes.on_connected(node);
     }
 
     /// Nothing more will come of the calls that were sent to `node`.
     pub fn on_disconnected(&mut self, node: NodeId, now: Micros, out: &mut dyn Calls) {
-        self.nodes.set_connected(node, false);
+        self.nodes.on_disconnected(node, now);
         for slot in self.tasks.iter().map(|(slot, _)| slot).collect::<Vec<_>>() {
             self.step(slot, now, out, |task, context| task.on_disconnected(node, context));
         }

@@ -19,6 +19,8 @@ const SHORTEST_SILENCE: Micros = 100_000;
 const SILENCE_MEMORY: u64 = 128;
 /// How long a node is asked last after it has refused or failed a request.
 const AVOIDANCE: Micros = 1_000_000;
+/// How long it may take to open a connection again, once it has closed.
+const RECONNECTION: Micros = 250_000;
 /// A node that this many peeks have passed over is tried again, since it may be faster now.
 const PEEKS_BEFORE_RETRIAL: u64 = 1_024;
 
@@ -42,6 +44,8 @@ pub(super) struct Nodes {
     tolerated_silence: Micros,
     /// A rack that may be down, and until when it is asked last.
     doubted: Option<(RackId, Micros)>,
+    /// When a connection last closed.
+    disconnected_at: Option<Micros>,
     peeks: u64,
     random: u64,
 }
@@ -71,15 +75,26 @@ impl Nodes {
             newest: None,
             tolerated_silence: 0,
             doubted: None,
+            disconnected_at: None,
             peeks: 0,
             random: entropy,
         }
     }
 
-    pub fn set_connected(&mut self, node: NodeId, is_connected: bool) {
+    pub fn on_connected(&mut self, node: NodeId) {
         let index = usize::from(node);
         self.all.resize(self.all.len().max(index + 1), Node::default());
-        self.all[index] = Node { is_connected, ..Node::default() };
+        self.all[index] = Node { is_connected: true, ..Node::default() };
+    }
+
+    pub fn on_disconnected(&mut self, node: NodeId, now: Micros) {
+        self.all.get_mut(usize::from(node)).map(std::mem::take);
+        self.disconnected_at = Some(now);
+    }
+
+    /// Whether a connection has closed so recently that it may be about to open again.
+    pub fn may_be_reconnecting(&self, now: Micros) -> bool {
+        self.disconnected_at.is_some_and(|at| now.abs_diff(at) < RECONNECTION)
     }
 
     pub fn on_peek(&mut self, node: NodeId, rack: Option<RackId>, now: Micros) {
@@ -187,9 +202,11 @@ impl Nodes {
 
     /// Connected, not silent, and has refused nothing lately.
     pub fn is_promising(&self, id: NodeId, now: Micros) -> bool {
-        self.is_connected(id)
-            && !self.is_silent(id, now)
-            && is_due(self.all[usize::from(id)].avoided_until, AVOIDANCE, now)
+        self.is_connected(id) && !self.is_silent(id, now) && !self.is_avoided(id, now)
+    }
+
+    fn is_avoided(&self, id: NodeId, now: Micros) -> bool {
+        !is_due(self.all[usize::from(id)].avoided_until, AVOIDANCE, now)
     }
 
     pub fn is_late(&self, id: NodeId, now: Micros) -> bool {
@@ -200,12 +217,17 @@ impl Nodes {
 
     /// Lower is better: 0 if all is well with the node, and highest if it seems to be dead.
     pub fn suspicion(&self, id: NodeId, now: Micros) -> u8 {
-        let node = &self.all[usize::from(id)];
         match self.is_late(id, now) {
             true if self.is_silent(id, now) => 3,
             true => 2,
-            false => u8::from(!is_due(node.avoided_until, AVOIDANCE, now)),
+            false => u8::from(self.is_avoided(id, now)),
         }
+    }
+
+    /// Lower is better here too, but a refusal is worse than lateness. A peek that is refused costs
+    /// one round trip, whereas a node that is cut off from its peers would refuse every copy of a write.
+    pub fn suspicion_as_coordinator(&self, id: NodeId, now: Micros) -> impl Ord + use<> {
+        (self.is_silent(id, now), self.is_avoided(id, now), self.is_late(id, now))
     }
 
     /// Those of `candidates` that are connected, best first. Chance spreads the load among those

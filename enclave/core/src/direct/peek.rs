@@ -9,6 +9,7 @@ use crate::{Key, Micros, NodeId, Readings, Verdict};
 const FOLLOW_UP_PATIENCE: Micros = 25_000;
 /// How long to wait when no node at all answers. There is time for every replica and a relay.
 const BLIND_PATIENCE: Micros = 250_000;
+const RETRY_PAUSE: Micros = 10_000;
 
 #[derive(Clone)]
 pub(super) struct Peek {
@@ -65,6 +66,13 @@ impl Peek {
         if !std::mem::replace(&mut self.needs_value, true) {
             self.advance(context);
         }
+    }
+
+    /// After a pause, asks again those that refused or were not connected.
+    pub fn retry_soon(&mut self, now: Micros) {
+        let may_count = |&node: &NodeId| self.readings.includes(node) || self.late.contains(node);
+        self.asked = self.asked.iter().filter(may_count).collect();
+        self.due_at = Some(now.saturating_add(RETRY_PAUSE));
     }
 
     pub fn awaits(&self, node: NodeId) -> bool {

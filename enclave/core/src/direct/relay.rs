@@ -36,7 +36,6 @@ pub(super) struct Relay {
 pub(super) enum Start {
     /// A floor below the write's version.
     Ahead,
-
     Unknown,
 }
 
@@ -172,12 +171,7 @@ pub(super) fn choose_coordinator(awaited: &Voters, context: &Context) -> Option<
     let is_late = |node: &NodeId| awaited.contains(*node) || nodes.is_late(*node, *now);
     let is_doubtful =
         |node| replicas.clone().filter(is_late).any(|it| membership.share_a_rack(it, node));
-    // A node that is cut off from its peers refuses promptly, so even a late node is a better bet.
-    let standing = |&node: &NodeId| {
-        let (is_silent, is_promising) =
-            (nodes.is_silent(node, *now), nodes.is_promising(node, *now));
-        (is_silent, !is_promising, nodes.suspicion(node, *now), is_doubtful(node))
-    };
+    let standing = |&node: &NodeId| (nodes.suspicion_as_coordinator(node, *now), is_doubtful(node));
     let is_free = |node: &NodeId| !awaited.contains(*node);
     let best = replicas.clone().filter(is_free).min_by_key(standing);
     best.or_else(|| nodes.connected().filter(is_free).min_by_key(standing))

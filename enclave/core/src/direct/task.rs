@@ -119,6 +119,15 @@ impl Task {
                 {
                     return Some(Outcome::of_blocked_write(version, value.as_deref(), record));
                 }
+                // A write that leaves without an epoch cannot be sent again if its connection closes
+                // too, as they all do when a password is revoked.
+                if version > 0
+                    && peek.due_at.is_none()
+                    && peek.readings.floor(context.membership).is_none()
+                    && context.nodes.may_be_reconnecting(context.now)
+                {
+                    peek.retry_soon(context.now);
+                }
                 start = start_of(version, peek, context)
             }
             _ => {}
@@ -135,7 +144,6 @@ impl Task {
             if let Operation::Write { version: 1.., last_epoch, .. } = &mut self.operation {
                 *last_epoch = peek.filter(has_quorum).map(|peek| peek.readings.epoch());
             }
-
             let start = start.unwrap_or(Start::Unknown);
             self.relay = Some(Box::new(Relay::begin(self.operation.clone(), start, context)));
             context.relayed.extend(self.relayed_read().cloned());

@@ -197,6 +197,34 @@ fn a_write_whose_peek_failed_is_sent_again_only_after_a_clean_refusal() {
     assert_eq!((rig.coordinators().len(), rig.outcomes()), (1, vec![UNCERTAIN]));
 }
 
+/// As when a password is revoked, and each node in turn closes the connections that used it.
+#[test]
+fn a_write_that_meets_closing_connections_can_still_be_sent_twice() {
+    let mut rig = Rig::new();
+    rig.submit(write(5));
+    REPLICAS.into_iter().for_each(|node| rig.disconnect(node));
+    rig.pass(50 * MILLISECOND);
+    REPLICAS.into_iter().for_each(|node| rig.client.on_connected(node));
+    rig.wake();
+    rig.show_all(&settled(4));
+    let [first] = rig.coordinators()[..] else { panic!("{:?}", rig.asked) };
+    rig.disconnect(first);
+    rig.wake();
+    let [second] = rig.coordinators()[..] else { panic!("{:?}", rig.asked) };
+    rig.end(second, WRITTEN);
+    assert_eq!(rig.outcomes(), [WRITTEN]);
+}
+
+#[test]
+fn a_write_does_not_wait_long_for_connections_that_stay_closed() {
+    let mut rig = Rig::new();
+    REPLICAS[1..].iter().for_each(|&node| rig.disconnect(node));
+    rig.submit(write(5));
+    rig.show_all(&settled(4));
+    rig.pass(300 * MILLISECOND);
+    assert_eq!(rig.coordinators(), [0]);
+}
+
 /// A copy that was held up could take effect after a reset or a salvage, though it had been refused.
 #[test]
 fn a_write_that_is_behind_is_answered_from_its_peek_and_never_sent() {

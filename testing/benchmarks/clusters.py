@@ -46,6 +46,10 @@ class Site:
     load_cores: list
 
 
+def zone(node):
+    return f"zone-{node % 3}"
+
+
 def wait_until(condition, what, seconds=60):
     deadline = time.monotonic() + seconds
     while not condition():
@@ -91,7 +95,7 @@ class Pawl(Cluster, PawlNodes):
     def form(self):
         flags = ["--shards", SHARDS]
         if self.shape.zones:
-            flags += ["--racks", joined("abc"[node % 3] for node in self.nodes)]
+            flags += ["--racks", joined(map(zone, self.nodes))]
         else:
             flags += ["--write-quorum", self.shape.write_quorum]
         if self.shape.notaries is not None:

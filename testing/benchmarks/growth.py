@@ -11,20 +11,13 @@ from pathlib import Path
 
 import clusters
 import tools
-from clusters import SHARDS, joined
+from clusters import joined, zone
 
-ZONES = 3
 DEPTH = 16
 
 
 class Growing(clusters.Pawl):
     """Node I has core I of the servers' to itself, whatever the cluster's size."""
-
-    def form(self):
-        racks = joined(map(zone, self.nodes))
-        self.plan("--shards", SHARDS, "--racks", racks, "--insecure-clients")
-        self.start(*self.nodes)
-        self.pawl("init")
 
     def cores(self, node):
         return [self.site.server_cores[node]]
@@ -41,10 +34,6 @@ class Growing(clusters.Pawl):
         self.nodes = self.nodes[-size:]
 
 
-def zone(node):
-    return f"zone-{node % ZONES}"
-
-
 def main():
     options = parse_options()
     first, most, last = options.nodes
@@ -53,7 +42,8 @@ def main():
         raise SystemExit(f"{most} nodes and a load need more than {len(cores)} cores: see --nodes")
     folder = Path(tempfile.mkdtemp(dir=options.under))
     site = clusters.Site(folder / "cluster", options.base_port, cores[:most], cores[most:])
-    with Growing(site, clusters.Shape(nodes=first), options.pawl or tools.pawl(), None) as cluster:
+    shape = clusters.Shape(nodes=first, zones=True)
+    with Growing(site, shape, options.pawl or tools.pawl(), None) as cluster:
         bench(cluster, options, "--preload", "--duration", 0)
         measure(cluster, options)
         for move, size in [(cluster.grow, most), (cluster.shrink, last)]:

@@ -20,7 +20,6 @@ struct Pending {
     /// In rising order, all above the settled record, none of them bare, and never empty.
     records: Vec<Record>,
     confirmations: Confirmations,
-
     /// A sweep has passed since the newest record came.
     swept: bool,
 }

@@ -254,7 +254,6 @@ impl Table {
             return Vec::new();
         }
         let busy = self.buckets.iter_mut().filter(|bucket| bucket.totals.unsettled > 0);
-
         busy.flat_map(|bucket| bucket.registers.iter_mut())
             .filter(|register| !register.is_settled())
             .filter_map(|register| select(register).then(|| register.newest().clone()))

@@ -66,6 +66,11 @@ impl Peer {
         if self.silent { SILENCE } else { self.smoothed.max(overdue).min(SILENCE) }
     }
 
+    /// Neither silent nor overdue.
+    fn is_as_usual(&self, now: Micros) -> bool {
+        self.estimate(now) == self.smoothed
+    }
+
     fn hedge(&self) -> Micros {
         (self.smoothed * 4).clamp(SHORTEST_HEDGE, LONGEST_HEDGE)
     }
@@ -187,7 +192,7 @@ impl Latencies {
     pub fn usual_route(&self, shard: ShardId, now: Micros) -> Option<Route> {
         let (route, chosen_at) = self.routes[usize::from(shard)].as_ref()?;
         let is_well = |&(node, _): &(NodeId, bool)| {
-            self.estimate(shard, node, now) == self.peers[usize::from(node)].smoothed
+            self.peers[usize::from(node)].is_as_usual(now) && !self.is_refusing(shard, node, now)
         };
         (now.abs_diff(*chosen_at) < ROUTE_LIFE && route.iter().all(is_well)).then(|| route.clone())
     }

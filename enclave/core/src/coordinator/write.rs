@@ -164,6 +164,7 @@ impl Query {
         }
     }
 
+    /// Those that were asked first are late or have refused, so asking them again can wait a retry.
     fn ask_presumed(&mut self, context: &mut Context) {
         let presumed = std::mem::take(&mut self.presumed);
         self.send(|_, node| presumed.contains(node), context);
@@ -205,7 +206,6 @@ impl Query {
 
     fn hear(&mut self, reply: Reply, membership: &Membership) {
         self.awaited.remove(reply.from);
-
         let Some((epoch, Answer::Newest { tag, is_settled, has_value, no_room, blocker })) =
             reply.answer
         else {

@@ -18,9 +18,10 @@ impl Buffers {
         }
     }
 
+    /// `output` must be empty, or its bytes would go to another client.
     pub fn take_back(&mut self, output: &mut Vec<u8>) {
-        let mut buffer = std::mem::take(output);
-        buffer.clear();
+        let buffer = std::mem::take(output);
+        assert!(buffer.is_empty());
         if (1..=LARGEST_BYTES).contains(&buffer.capacity()) && self.0.len() < MOST_BUFFERS {
             self.0.push(buffer);
         }

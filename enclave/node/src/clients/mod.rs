@@ -18,9 +18,8 @@ use slab::Slab;
 
 use self::buffers::Buffers;
 pub(crate) use self::listener::Listener;
-use crate::connection::{Client, SlowClients};
-
 use self::requests::Requests;
+use crate::connection::{Client, SlowClients};
 use crate::peers::Exchange;
 use crate::state::Node;
 

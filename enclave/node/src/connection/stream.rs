@@ -45,11 +45,11 @@ impl Stream {
         self.readable |= event.is_readable() || self.closing;
     }
 
-    /// Whether [`Stream::read`] may find something. No event will say so again.
     pub fn tls(&self) -> Option<&Connection> {
         self.tls.as_deref()
     }
 
+    /// Whether [`Stream::read`] may find something. No event will say so again.
     pub fn is_readable(&self) -> bool {
         self.readable
     }

@@ -31,6 +31,7 @@ pub(crate) struct Exchange {
     poll: Poll,
     events: Events,
     pub links: Links,
+    /// A recovery loop begins no operations, so its coordinator stays empty.
     pub coordinator: Coordinator,
     /// Counts frames, for an owner that wants to know how busy it is.
     pub handled: u64,

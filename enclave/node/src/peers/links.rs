@@ -220,7 +220,6 @@ impl Links {
                 self.mark_unflushed(slot);
             }
         }
-
         self.flush_if(|_| true);
     }
 
@@ -331,7 +330,6 @@ impl Links {
         let open = &mut self.open[slot];
         open.link.queue(frame);
         open.is_urgent |= matches!(frame, Frame::Message(message) if message.is_of_a_read());
-
         self.mark_unflushed(slot);
     }
 

@@ -105,3 +105,13 @@ We kept them because relays are what fed the collapse above, but did not run tha
   as they may. Checked as one history, the six runs of the first such series were linearizable. Two later short runs with phantoms were not checked again, so we repeated the case on one machine, with nine nodes.
   Five overloads left 798,000 writes uncertain, and each was followed by a run of 4 s. Alone, those five runs had 11 to 168 registers that failed the check. With the preload and every run before them,
   all were linearizable, 1.9 million operations in the end. The one overload before a run was enough only the first time, because an uncertain write can wait through several runs.
+
+## A rotation that met a revoked password
+
+Binding each copy of a write to the epoch of its peek had a cost that we did not see. A write whose peek found no quorum has no epoch, and so only one
+copy that may be in doubt. When a password is revoked, every node closes the connections that used it, one just after another. A write that began then lost its peek, went to a
+node that was about to close too, and ended as `UNCERTAIN`. The test of a password's rotation failed in that way in 9 runs of 160 on four busy cores.
+
+We could have refused to send any write without an epoch. But a client that can reach only one node never has a quorum to peek at, and must still write. We could
+have taken the epoch from a single reply, but that replica may be behind, and in this case there is often no reply at all. So a versioned write now goes on
+peeking for as long as a connection has closed within the last 250 ms. The same test then failed in none of 160 runs.

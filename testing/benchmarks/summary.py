@@ -9,7 +9,8 @@ from pathlib import Path
 
 SYSTEMS = ["pawl", "baseline", "redis", "etcd"]
 
-COLUMNS = ["k/s", "failed", "p50", "p99", "p99.9", "write p99", "ping p99", "late p99", "CPU"]
+COLUMNS = ["k/s", "failed", "p50", "p99", "p99.9"]
+COLUMNS += ["write p50", "write p99", "ping p99", "late p99", "CPU"]
 
 REDIS_P99 = ("customer", "redis", "p99")
 HEALTHY_P99 = ("customer", "pawl", "p99")
@@ -78,6 +79,7 @@ def figures(record):
             "p50": read["p50_us"],
             "p99": read["p99_us"],
             "p99.9": read["p999_us"],
+            "write p50": write["p50_us"],
             "write p99": write["p99_us"],
             "late p99": record["lateness"]["p99_us"],
             "CPU": record["server"]["cpu_us_per_request"],

@@ -1,7 +1,9 @@
 //! Every scenario of the rollback harness, at its small size. `docs/fault-tests.md` describes them.
 
 use std::process::Command;
-use std::sync::{Mutex, PoisonError};
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::{Mutex, MutexGuard, PoisonError};
+use std::thread::available_parallelism;
 
 use serde_json::Value;
 
@@ -61,11 +63,18 @@ trials! {
     random_faults_while_nodes_are_replaced: "random-moves", &[];
 }
 
-fn trial(args: &str, promises: &[&str]) {
-    // A trial is ten or twelve nodes under load, which is enough for a small machine.
-    static TURN: Mutex<()> = Mutex::new(());
-    let _turn = TURN.lock().unwrap_or_else(PoisonError::into_inner);
+/// A trial is ten or twelve nodes under load, so a small machine runs only one at a time.
+fn take_turn() -> MutexGuard<'static, ()> {
+    const CORES_FOR_A_TRIAL: usize = 10;
+    static QUEUES: [Mutex<()>; 4] = [const { Mutex::new(()) }; 4];
+    static BEGUN: AtomicUsize = AtomicUsize::new(0);
+    let cores = available_parallelism().map_or(1, usize::from);
+    let queue = BEGUN.fetch_add(1, Relaxed) % (cores / CORES_FOR_A_TRIAL).clamp(1, QUEUES.len());
+    QUEUES[queue].lock().unwrap_or_else(PoisonError::into_inner)
+}
 
+fn trial(args: &str, promises: &[&str]) {
+    let _turn = take_turn();
     let reports = concat!(env!("CARGO_TARGET_TMPDIR"), "/chaos-reports");
     let output = Command::new(env!("CARGO_BIN_EXE_pawl"))
         .args(["chaos", "--json", "--duration=8", "--out", reports])

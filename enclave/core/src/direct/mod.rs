@@ -164,7 +164,7 @@ impl DirectClient {
             CallReply::Peeked(Some(_)) => self.nodes.on_peeked(from, now),
             CallReply::Peeked(None) => {
                 self.nodes.on_peeked(from, now);
-                self.nodes.avoid(from, now);
+                self.nodes.on_refusal(from, now);
             }
             CallReply::FollowUp(_) => self.counts.follow_ups += 1,
             CallReply::Ran(_) => {}

@@ -17,7 +17,7 @@ use crate::{Micros, NodeId, RackId};
 const SHORTEST_SILENCE: Micros = 100_000;
 /// A long wait that did end in a reply is forgotten by one part in this many with each later reply.
 const SILENCE_MEMORY: u64 = 128;
-/// How long a node is asked last after it has refused or failed a request.
+/// How long a node is asked last after it has refused a request, or been slow to coordinate one.
 const AVOIDANCE: Micros = 1_000_000;
 /// How long it may take to open a connection again, once it has closed.
 const RECONNECTION: Micros = 250_000;
@@ -63,6 +63,8 @@ struct Node {
     /// When it last ended a silence.
     woke_at: Micros,
     avoided_until: Micros,
+    /// The same, counting only refusals and failures.
+    refusing_until: Micros,
     /// The count of all peeks when this node was last sent one.
     last_peek: u64,
 }
@@ -163,6 +165,11 @@ impl Nodes {
         self.all[usize::from(node)].avoided_until = now.saturating_add(AVOIDANCE);
     }
 
+    pub fn on_refusal(&mut self, node: NodeId, now: Micros) {
+        self.avoid(node, now);
+        self.all[usize::from(node)].refusing_until = now.saturating_add(AVOIDANCE);
+    }
+
     pub fn is_connected(&self, node: NodeId) -> bool {
         self.all.get(usize::from(node)).is_some_and(|node| node.is_connected)
     }
@@ -224,10 +231,11 @@ impl Nodes {
         }
     }
 
-    /// Lower is better here too, but a refusal is worse than lateness. A peek that is refused costs
-    /// one round trip, whereas a node that is cut off from its peers would refuse every copy of a write.
+    /// Lower is better here too, but a refusal is worse than any slowness. A refused peek costs one
+    /// round trip, whereas a node that is cut off from its peers refuses every copy of a write.
     pub fn suspicion_as_coordinator(&self, id: NodeId, now: Micros) -> impl Ord + use<> {
-        (self.is_silent(id, now), self.is_avoided(id, now), self.is_late(id, now))
+        let has_refused = !is_due(self.all[usize::from(id)].refusing_until, AVOIDANCE, now);
+        (self.is_silent(id, now), has_refused, self.is_avoided(id, now), self.is_late(id, now))
     }
 
     /// Those of `candidates` that are connected, best first. Chance spreads the load among those

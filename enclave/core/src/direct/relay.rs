@@ -76,7 +76,7 @@ impl Relay {
                 return;
             }
         }
-        context.nodes.avoid(from, context.now);
+        context.nodes.on_refusal(from, context.now);
         if self.awaited.is_empty() && self.verdict.is_none() {
             let pause = self.copies.checked_sub(2).map_or(0, |tries| FIRST_PAUSE << tries.min(5));
             self.due_at = Some(context.now.saturating_add(pause));

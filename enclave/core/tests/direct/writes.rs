@@ -91,6 +91,21 @@ fn a_write_is_not_sent_to_a_dead_coordinator_or_to_its_rack() {
     assert_eq!(rig.coordinators(), [2]);
 }
 
+#[test]
+fn a_write_goes_to_a_node_that_was_slow_rather_than_to_one_that_refuses() {
+    let mut rig = Rig::connected_to(&[0, 2]);
+    rig.submit(write(5));
+    rig.show_all(&settled(4));
+    rig.end(0, NO_QUORUM);
+    rig.pass(150 * MILLISECOND);
+    rig.end(2, WRITTEN);
+    rig.asked.clear();
+
+    rig.submit(write(6));
+    rig.show_all(&settled(5));
+    assert_eq!(rig.coordinators(), [2]);
+}
+
 /// A node that is cut off from its peers is the quickest to answer, since it refuses everything.
 #[test]
 fn a_write_goes_to_a_late_node_rather_than_back_to_one_that_has_refused() {

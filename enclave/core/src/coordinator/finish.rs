@@ -33,6 +33,8 @@ pub(super) struct Finish {
     store_round: RoundId,
     /// The store replies in hand, in order of node, one for each.
     stored: Stores,
+    /// The members that owe a reply to the store.
+    awaited: Voters,
     confirm: Option<Confirm>,
     /// For rounds to come: this node, if it has a replica that has not refused.
     decider: Option<NodeId>,
@@ -53,11 +55,12 @@ struct Confirm {
 
 impl Finish {
     pub fn begin(epoch: Epoch, record: Record, context: &mut Context) -> Finish {
-        let finish = Finish {
+        let mut finish = Finish {
             epoch,
             record,
             store_round: context.new_round(),
             stored: Stores::new(),
+            awaited: Voters::default(),
             confirm: None,
             decider: Some(context.shared.node).filter(|&me| context.membership.is_replica(me)),
             has_sought_confirmation: false,
@@ -77,6 +80,9 @@ impl Finish {
     pub fn on_reply(&mut self, reply: Reply, context: &mut Context) -> Option<Record> {
         let Reply { from, round, answer } = reply;
         let membership = context.membership;
+        if round == self.store_round {
+            self.awaited.remove(from);
+        }
         match answer {
             Some((_, Answer::Stored { incarnation, .. })) => {
                 self.stored.retain(|&mut (node, _)| node != from);
@@ -115,7 +121,7 @@ impl Finish {
         if self.is_new_round_promising(context) {
             self.begin_confirm(context);
         } else {
-            self.ask_members(context);
+            self.ask_members(true, context);
             self.ask_decider(context);
         }
     }
@@ -123,7 +129,7 @@ impl Finish {
     /// A confirm round is of one membership. The attempt keeps its name, so that a retraction covers
     /// all of it, and a store reply from before is tested by the new round like any other.
     pub fn begin_again(&mut self, context: &mut Context) {
-        (self.stored, self.confirm) = (Stores::new(), None);
+        (self.stored, self.awaited, self.confirm) = Default::default();
         self.decider.take_if(|&mut me| !context.membership.is_replica(me));
         self.send_stores(context);
         context.retry_in(STORE_RETRY);
@@ -160,20 +166,26 @@ impl Finish {
             decider: self.decider,
             confirmed: Voters::default(),
         });
-        self.ask_members(context);
+        self.ask_members(false, context);
     }
 
-    fn send_stores(&self, context: &mut Context) {
-        let stored = self.stored.iter().map(|&(node, _)| node).collect();
+    fn send_stores(&mut self, context: &mut Context) {
         let request = Request::Store { epoch: self.epoch, record: self.record.clone() };
-        context.ask_all_but(&stored, self.store_round, &request);
+        for &node in context.membership.members() {
+            let is_queued = self.awaited.contains(node) && context.is_queued_at(node);
+            if !(self.has_stored(node) || is_queued) {
+                self.awaited.insert(node);
+                context.ask(node, self.store_round, request.clone());
+            }
+        }
     }
 
-    fn ask_members(&self, context: &mut Context) {
+    fn ask_members(&self, is_repeat: bool, context: &mut Context) {
         let Some(confirm) = &self.confirm else { return };
-        let key = Key::new(self.record.key());
-        for &(node, _) in confirm.members.iter().filter(|&&(node, _)| !confirm.counts_on(node)) {
-            self.ask(confirm, node, key.clone(), context);
+        for &(node, _) in &confirm.members {
+            if !(confirm.counts_on(node) || (is_repeat && context.is_queued_at(node))) {
+                self.ask(confirm, node, Key::new(self.record.key()), context);
+            }
         }
     }
 

@@ -21,6 +21,8 @@ pub(super) struct Reply {
 pub(super) struct Retry {
     pub at: Micros,
     interval: Micros,
+    /// Since the round began.
+    timeouts: u8,
 }
 
 impl Retry {
@@ -30,6 +32,7 @@ impl Retry {
 
     /// Waits longer than last time, but not past `checkpoint` if that is still to come.
     pub fn back_off(&mut self, now: Micros, checkpoint: Micros) {
+        self.timeouts = self.timeouts.saturating_add(1);
         self.interval = (self.interval * 4).min(LONGEST_RETRY_INTERVAL);
         self.at = now.saturating_add(self.interval);
         if now < checkpoint {
@@ -55,7 +58,7 @@ impl Context<'_> {
     }
 
     pub fn retry_in(&mut self, interval: Micros) {
-        *self.retry = Retry { at: self.now.saturating_add(interval), interval };
+        *self.retry = Retry { at: self.now.saturating_add(interval), interval, timeouts: 0 };
     }
 
     pub fn ask(&mut self, node: NodeId, round: RoundId, request: Request) {
@@ -73,6 +76,15 @@ impl Context<'_> {
                 self.ask(node, round, request.clone());
             }
         }
+    }
+
+    /// Whether a request that `node` has not answered in time is probably only waiting its turn. A
+    /// link keeps its order, so a peer that is answering earlier requests will come to this one, and
+    /// sending it again would add to an overload. But a broken link loses requests, so at the 4th,
+    /// 8th and 16th timeouts none is taken to be waiting.
+    pub fn is_queued_at(&self, node: NodeId) -> bool {
+        let may_be_lost = self.retry.timeouts >= 4 && self.retry.timeouts.is_power_of_two();
+        !may_be_lost && self.shared.latencies.is_answering(node, self.now)
     }
 
     pub fn tell_all(&mut self, message: &Message) {

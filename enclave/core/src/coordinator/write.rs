@@ -144,7 +144,12 @@ impl Write {
     pub fn retry(&mut self, context: &mut Context) {
         match self {
             Write::Querying(query) if query.presumed.is_empty() => {
-                query.send(|query, node| !query.seen.heard.contains(node), context)
+                let queued: Voters =
+                    query.awaited.iter().filter(|&it| context.is_queued_at(it)).collect();
+                query.send(
+                    |query, it| !(query.seen.heard.contains(it) || queued.contains(it)),
+                    context,
+                )
             }
             Write::Querying(query) => query.ask_presumed(context),
             Write::Finishing { finish, .. } => finish.retry(context),

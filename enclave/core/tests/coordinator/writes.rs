@@ -83,6 +83,29 @@ fn a_late_store_joins_a_new_round_only_if_that_round_is_likely_to_succeed() {
     assert_eq!(rig.outcome(), Some(Outcome::Written { existed: false }));
 }
 
+/// Sending again at every timeout would multiply the load just when there is too much of it.
+#[test]
+fn a_round_is_seldom_sent_again_to_a_replica_that_is_working_through_a_queue() {
+    for answered in 0..3 {
+        let mut rig = Rig::new(OUTSIDER);
+        rig.submit(read());
+        let (_, earlier, _) = rig.asked[0];
+        rig.answer(&[0, 1], &settled());
+        rig.submit(write());
+        for answer in &[unwritten(false), STORED][..answered] {
+            rig.answer(&[0, 1, 2, 3], answer);
+        }
+        rig.asked.clear();
+        for _ in 0..10 {
+            let due = rig.coordinator.wake_at().unwrap();
+            rig.coordinator.on_reply(0, earlier, Ok((1, settled())), due - 1, &mut rig.out);
+            rig.wake();
+        }
+        let sent_to = |node| rig.waiting().into_iter().filter(|&to| to == node).count();
+        assert_eq!((sent_to(0), sent_to(1)), (2, 10), "after {answered} rounds");
+    }
+}
+
 #[test]
 fn a_write_whose_own_coordinator_was_paused_gets_a_little_longer() {
     for is_answered in [true, false] {

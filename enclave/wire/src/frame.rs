@@ -58,6 +58,8 @@ pub struct Status {
     pub quota_bytes: u64,
     /// The node is about to exit, so clients should go elsewhere.
     pub is_stopping: bool,
+    /// The peers that do not answer this node.
+    pub absent_peers: Vec<NodeId>,
 }
 
 /// Something that a node has noticed and the operator should hear of.

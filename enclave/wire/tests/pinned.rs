@@ -185,6 +185,7 @@ fn status() -> Status {
         format: 16,
         quota_bytes: 17,
         is_stopping: true,
+        absent_peers: vec![3],
     }
 }
 

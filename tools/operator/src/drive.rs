@@ -16,6 +16,9 @@ use crate::words;
 /// Long enough for the largest gather, during which a replica reports no progress.
 const MOST_TIME_WITHOUT_PROGRESS: Duration = Duration::from_secs(60);
 
+/// A node that has just started, or has been held up, counts as absent to its peers for a moment.
+const LINK_PATIENCE: Duration = Duration::from_secs(5);
+
 /// The first step is taken on the fleet's survey as it stands, so what was shown is what is used.
 pub(crate) fn drive(
     fleet: &mut Fleet,
@@ -63,11 +66,12 @@ pub(crate) fn drive_procedures(
         if running.len() < before {
             progressed_at = Instant::now();
         } else if progressed_at.elapsed() > MOST_TIME_WITHOUT_PROGRESS {
-            bail!(
-                "no progress on {}. See `{}`; it is safe to run this command again",
-                words::list("shard", running.into_keys()),
-                words::command("status", &fleet.folder().dir)
-            );
+            let shards = Vec::from_iter(running.into_keys());
+            let advice = links_advice(&fleet.survey, &shards).unwrap_or_else(|| {
+                let status = words::command("status", &fleet.folder().dir);
+                format!("See `{status}`; it is safe to run this command again.")
+            });
+            bail!("no progress on {}.\n  {advice}", words::list("shard", shards));
         }
         fleet.send(orders);
         thread::sleep(PACE);
@@ -88,6 +92,30 @@ pub(crate) fn preflight(survey: &Survey, ledgers: &Ledgers, goal: Goal) -> anyho
     let steps = rehearse(survey, ledgers, goal);
     let blocked = steps.iter().filter_map(|(shard, step)| Some((*shard, obstacle(step)?)));
     refuse_if_blocked(survey, goal, blocked.collect())
+}
+
+/// For a command that is about to fence shards that serve. All who are fenced must copy from one
+/// another, so with a broken link between two of them, the shard would stay fenced.
+pub(crate) fn require_links(fleet: &mut Fleet, shards: &[ShardId]) -> anyhow::Result<()> {
+    fleet.wait_until(LINK_PATIENCE, |survey| survey.broken_links(shards).is_empty());
+    match links_advice(&fleet.survey, shards) {
+        Some(advice) => {
+            bail!("the nodes are cut off from one another.\n  {advice}\nNothing was changed.")
+        }
+        None => Ok(()),
+    }
+}
+
+fn links_advice(survey: &Survey, shards: &[ShardId]) -> Option<String> {
+    let cuts = words::group(survey.broken_links(shards)).into_iter().map(|(peers, nodes)| {
+        format!("{} cannot reach {}", words::list("node", nodes), words::list("node", peers))
+    });
+    let cuts = Vec::from_iter(cuts).join("; ");
+    (!cuts.is_empty()).then(|| {
+        format!(
+            "Mend the network, or stop the nodes on the smaller side, and run this again: {cuts}."
+        )
+    })
 }
 
 /// A yes covers the disks that were shown. A replica that has restarted since may hold another,

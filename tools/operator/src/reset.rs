@@ -7,7 +7,7 @@ use anstream::println;
 use anyhow::{anyhow, ensure};
 use pawl_core::{Goal, MAX_KEY_BYTES, MAX_VALUE_BYTES, MAX_VERSION, Procedure, Record, Tag};
 
-use crate::drive::drive_procedures;
+use crate::drive::{drive_procedures, require_links};
 use crate::fleet::Fleet;
 use crate::ledgers::Ledgers;
 use crate::{consent, words};
@@ -66,6 +66,7 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
 
     // The answer may have taken a while, and the first step acts on the survey as it stands.
     fleet.poll();
+    require_links(&mut fleet, &[shard])?;
     let record = Record::new(key, Tag { version, ..Tag::NONE }, value);
     let procedure = Procedure::reset(fleet.survey.membership(shard), shard, record);
     drive_procedures(&mut fleet, &mut ledgers, Goal::Reset, [(shard, procedure)].into()).map_err(

@@ -10,7 +10,7 @@ use anyhow::anyhow;
 use pawl_core::{Goal, NodeId};
 use pawl_wire::Orders;
 
-use crate::drive::{drive, preflight};
+use crate::drive::{drive, preflight, require_links};
 use crate::fleet::{Fleet, PACE};
 use crate::ledgers::Ledgers;
 use crate::survey::Survey;
@@ -47,11 +47,12 @@ pub fn quietly(dir: &Path) -> anyhow::Result<Vec<NodeId>> {
     let mut fleet = Fleet::connect(dir)?;
     let mut ledgers = Ledgers::lock(fleet.folder())?;
     fleet.wait_until(GRACE, Survey::is_complete);
+    let shards = Vec::from_iter(fleet.folder().manifest.shard_ids());
+    require_links(&mut fleet, &shards)?;
     preflight(&fleet.survey, &ledgers, Goal::Stop)
         .map_err(|refusal| anyhow!("{refusal}\nNothing was changed."))?;
 
-    let (shards, resume) =
-        (fleet.folder().manifest.shard_ids(), words::command("resume", &fleet.folder().dir));
+    let resume = words::command("resume", &fleet.folder().dir);
     drive(&mut fleet, &mut ledgers, Goal::Stop, shards).map_err(|failure| {
         anyhow!("{failure}\nShards may be frozen. `{resume}` puts them back into service.")
     })?;

@@ -128,6 +128,21 @@ impl Survey {
         shards.filter(|&shard| !self.membership(shard).is_write_quorum(&counts)).collect()
     }
 
+    /// Each member of these shards that fails to reach some fellow members, with those. Only the
+    /// nodes that answer the operator count.
+    pub fn broken_links(&self, shards: &[ShardId]) -> Vec<(NodeId, Vec<NodeId>)> {
+        let share_a_shard = |one, other| {
+            let mut memberships = shards.iter().map(|&shard| self.membership(shard));
+            memberships.any(|it| it.contains(one) && it.contains(other))
+        };
+        let unreached = self.present().map(|(node, status)| {
+            let peers = status.absent_peers.iter().copied();
+            let matters = |&peer: &NodeId| share_a_shard(node, peer) && self.status(peer).is_ok();
+            (node, Vec::from_iter(peers.filter(matters)))
+        });
+        unreached.filter(|(_, peers)| !peers.is_empty()).collect()
+    }
+
     pub fn is_loading(&self) -> bool {
         let mut reports = self.present().flat_map(|(_, status)| &status.reports);
         reports.any(|report| report.standing == Standing::Loading)

@@ -316,6 +316,7 @@ impl StatusLoop {
             format: FORMAT_VERSION,
             quota_bytes: self.quota_bytes,
             is_stopping: node.is_stopping.load(Relaxed),
+            absent_peers: self.heartbeat.absent().collect(),
         }
     }
 

@@ -1,6 +1,6 @@
 //! `pawl reset`, the way back from a version that is too high.
 
-use pawl_chaos::cluster::{Cluster, Plan};
+use pawl_chaos::cluster::{Cluster, End, Link, Plan};
 use pawl_core::{Action, Order, Record, Tag};
 use pawl_plan::OperatorFolder;
 use pawl_wire::{Frame, Orders};
@@ -31,6 +31,25 @@ fn a_frozen_register_goes_back_and_the_others_are_untouched() {
     succeeds(&cluster, "resume");
     heals(&mut connect(&cluster, 0), "GET key", "plain");
     heals(&mut connect(&cluster, 0), "GET {key}:other", "kept");
+}
+
+#[test]
+fn a_reset_or_a_stop_that_could_not_finish_leaves_the_shard_serving() {
+    let cluster = Cluster::launch(&Plan { proxied: vec![End::Node(4)], ..plan(&[]) }).unwrap();
+    let mut client = connect(&cluster, 0);
+    heals(&mut client, FREEZE, "OK");
+    cluster.network().set(|from, to| from != End::Operator && to != End::Operator, Link::Cut);
+    eventually("node 4 to be missed", || {
+        http_get(&cluster, 0, "/metrics").contains("\npawl_unreachable_peers 1\n")
+    });
+    for command in ["reset key right --version=7 --yes", "stop"] {
+        assert_says(&fails(&cluster, command), "node 4 cannot reach nodes 0-3");
+        assert!(cluster.status().unwrap().is_whole());
+    }
+
+    cluster.kill(&[4]);
+    succeeds(&cluster, "reset key right --version=7 --yes");
+    heals(&mut client, "GET key", "right");
 }
 
 #[test]

@@ -4,7 +4,7 @@ use std::path::PathBuf;
 
 use anstream::println;
 use pawl_core::NodeId;
-use pawl_plan::{NewNode, OperatorFolder, node_dir};
+use pawl_plan::{NewNode, node_dir};
 
 use crate::fleet::Fleet;
 use crate::words;
@@ -23,7 +23,7 @@ pub struct Args {
 }
 
 pub fn run(args: &Args) -> anyhow::Result<()> {
-    let folder = OperatorFolder::open(&args.dir)?.add_node(&args.node)?;
+    let folder = Fleet::connect(&args.dir)?.folder().add_node(&args.node)?;
     let node = folder.manifest.nodes.len() - 1;
     let dir = node_dir(&args.dir, node as NodeId);
     println!(

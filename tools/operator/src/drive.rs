@@ -40,6 +40,9 @@ pub(crate) fn drive_procedures(
     let shown = fleet.survey.clone();
     let (mut blocked, mut progressed_at) = (Vec::new(), Instant::now());
     loop {
+        // A vouch needs no witness, so nobody else would tell a restarted node of a manifest that was
+        // confirmed after this command began. The ledgers' lock keeps the memberships as they are.
+        fleet.reread_folder()?;
         let (mut next, before) = (ledgers.shards().to_vec(), running.len());
         let mut orders = BTreeMap::<NodeId, Orders>::new();
         running.retain(|&shard, procedure| {

@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 use std::{io, thread};
 
 use anstream::eprintln;
+use anyhow::ensure;
 use pawl_core::NodeId;
 use pawl_plan::OperatorFolder;
 use pawl_trust::{Manifest, Signed};
@@ -45,9 +46,12 @@ type Answer = (NodeId, Contact, Option<Signed<Manifest>>);
 
 impl Fleet {
     /// Dials every node and takes a first survey. Every node that answers has adopted the
-    /// operator's access list and manifest, or has newer ones.
+    /// operator's access list and manifest, or has newer ones that another command has just saved.
+    /// A command connects before it signs anything, since this is what finds an old folder out.
     pub fn connect(dir: &Path) -> anyhow::Result<Fleet> {
-        Fleet::open(Credential::operator(OperatorFolder::open(dir)?), false)
+        let fleet = Fleet::open(Credential::operator(OperatorFolder::open(dir)?), false)?;
+        fleet.current_folder()?;
+        Ok(fleet)
     }
 
     /// The same for a command that only looks, so `dir` may also be the observer's folder.
@@ -89,6 +93,31 @@ impl Fleet {
     ) -> anyhow::Result<()> {
         self.credential = Credential::operator(self.folder().change_manifest(change)?);
         Ok(self.open_lines()?)
+    }
+
+    /// Takes up what other commands have saved since. Each node is sent it ahead of its next orders.
+    pub fn reread_folder(&mut self) -> anyhow::Result<()> {
+        self.credential = Credential::operator(self.current_folder()?);
+        Ok(self.open_lines()?)
+    }
+
+    /// A statement is saved before it is sent, so only an old copy of the folder can be behind a
+    /// node. It would give one serial to two statements, and the nodes would seem to have both.
+    fn current_folder(&self) -> anyhow::Result<OperatorFolder> {
+        let folder = OperatorFolder::open(&self.folder().dir)?;
+        let ahead = self.survey.present().filter(|(_, status)| {
+            status.access_serial > folder.access.serial
+                || status.manifest_serial > folder.manifest.serial
+        });
+        let ahead = Vec::from_iter(ahead.map(|(node, _)| node));
+        ensure!(
+            ahead.is_empty(),
+            "{} is an old copy of the operator's folder: it lacks a change of users or of the \
+             manifest that has reached {}. Use the newest copy",
+            folder.dir.display(),
+            words::list("node", ahead)
+        );
+        Ok(folder)
     }
 
     /// Brings the lines and the survey up to the credential's manifest.

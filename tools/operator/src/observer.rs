@@ -3,8 +3,9 @@
 use std::path::PathBuf;
 
 use anstream::println;
-use pawl_plan::{OBSERVER, OperatorFolder};
+use pawl_plan::OBSERVER;
 
+use crate::fleet::Fleet;
 use crate::revocation::confirm_manifest;
 use crate::words;
 
@@ -21,7 +22,7 @@ pub struct Args {
 }
 
 pub fn run(Args { dir }: &Args) -> anyhow::Result<()> {
-    let folder = OperatorFolder::open(dir)?.replace_observer()?;
+    let folder = Fleet::connect(dir)?.folder().replace_observer()?;
     let unconfirmed = confirm_manifest(&folder, "the old folder may still work")?;
     println!("The new read-only folder is {}.", dir.join(OBSERVER).display());
     if !unconfirmed.is_empty() {

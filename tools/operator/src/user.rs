@@ -86,7 +86,8 @@ pub fn run(command: Command) -> anyhow::Result<()> {
                 folder.finish_rotation(name)?;
                 Ok(format!("The operator's list no longer has the old password of {name}"))
             })?;
-            revoke(&folder, &format!("user rotate {} --finish", user.name))
+            revoke(&folder, &format!("user rotate {} --finish", user.name))?;
+            Ok(folder.close_rotation(&user.name)?)
         }
         Command::Remove(user) => {
             let folder = change(&user, |folder, name| {
@@ -104,6 +105,7 @@ fn change(
     user: &Named,
     edit: impl FnOnce(&mut OperatorFolder, &str) -> Result<String, pawl_trust::Error>,
 ) -> anyhow::Result<OperatorFolder> {
+    Fleet::connect(&user.dir)?;
     let mut folder = OperatorFolder::open(&user.dir)?;
     println!("{}.", edit(&mut folder, &user.name)?);
     if folder.manifest.insecure_clients {

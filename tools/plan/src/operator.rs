@@ -28,7 +28,10 @@ use crate::observer::ObserverKey;
 use crate::{succession, users};
 
 const ADDED_NODES: &str = "added-nodes.json";
+/// Tells a removal that is run again from one whose name is misspelt.
 const REMOVED_USERS: &str = "removed-users.json";
+/// Tells the end of a rotation that is run again from one that no rotation came before.
+const UNCONFIRMED_ROTATIONS: &str = "unconfirmed-rotations.json";
 
 /// The top of a plan, with the keys that command the cluster.
 pub struct OperatorFolder {
@@ -59,9 +62,8 @@ struct AddedNodes {
     certified_keys: BTreeMap<String, SubjectKey>,
 }
 
-/// Tells a removal that is run again from one whose name is misspelt.
 #[derive(Default, Serialize, Deserialize)]
-struct RemovedUsers {
+struct UserNames {
     names: BTreeSet<String>,
 }
 
@@ -161,24 +163,45 @@ impl OperatorFolder {
         role: Role,
         prefixes: Vec<String>,
     ) -> Result<String, Error> {
-        let password = self.change_access(|_, access| users::add(access, name, role, prefixes))?;
-        self.save_password(name, password)
+        self.change_access(|folder, access| {
+            folder.save_password(name, users::add(access, name, role, prefixes)?)
+        })
     }
 
     /// Returns a new password. The one before it works until [`Self::finish_rotation`].
     pub fn rotate_user(&mut self, name: &str) -> Result<String, Error> {
-        let password = self.change_access(|_, access| users::rotate(access, name))?;
-        self.save_password(name, password)
+        self.change_access(|folder, access| {
+            folder.save_password(name, users::rotate(access, name)?)
+        })
     }
 
+    /// May be repeated until [`Self::close_rotation`], since the nodes may not have confirmed it.
     pub fn finish_rotation(&mut self, name: &str) -> Result<(), Error> {
-        self.change_access(|_, access| users::finish_rotation(access, name))
+        self.change_access(|folder, access| {
+            let had_two_passwords = users::finish_rotation(access, name)?;
+            let mut unconfirmed = folder.read_names(UNCONFIRMED_ROTATIONS)?;
+            if unconfirmed.names.insert(name.to_owned()) && !had_two_passwords {
+                return Err(Error::Request(format!(
+                    "{name} has only one password, and it still works: to replace it, first run \
+                     this without --finish"
+                )));
+            }
+            folder.write_record(UNCONFIRMED_ROTATIONS, &unconfirmed)
+        })
+    }
+
+    /// Records that the nodes have confirmed the end of a rotation.
+    pub fn close_rotation(&self, name: &str) -> Result<(), Error> {
+        let _turn = self.take_turn()?;
+        let mut unconfirmed = self.read_names(UNCONFIRMED_ROTATIONS)?;
+        unconfirmed.names.remove(name);
+        self.write_record(UNCONFIRMED_ROTATIONS, &unconfirmed)
     }
 
     /// May be repeated, since the nodes may not have confirmed it the first time.
     pub fn remove_user(&mut self, name: &str) -> Result<(), Error> {
         self.change_access(|folder, access| {
-            let mut removed: RemovedUsers = folder.read_record(REMOVED_USERS)?.unwrap_or_default();
+            let mut removed = folder.read_names(REMOVED_USERS)?;
             let is_repeated = !removed.names.insert(name.to_owned());
             users::remove(access, name)
                 .or_else(|unknown| if is_repeated { Ok(()) } else { Err(unknown) })?;
@@ -281,6 +304,11 @@ impl OperatorFolder {
         copies.par_iter().try_for_each(|copy| files::write(copy, text, Visibility::Public))
     }
 
+    fn read_names(&self, record: &str) -> Result<UserNames, Error> {
+        Ok(self.read_record(record)?.unwrap_or_default())
+    }
+
+    /// Comes before the list is saved, which would otherwise have a password that nobody knows.
     fn save_password(&self, name: &str, password: String) -> Result<String, Error> {
         files::write(&self.password_file(name), &password, Visibility::Secret)?;
         Ok(password)

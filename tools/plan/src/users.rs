@@ -37,8 +37,9 @@ pub fn rotate(access: &mut Access, name: &str) -> Result<String, Error> {
     Ok(text)
 }
 
-pub fn finish_rotation(access: &mut Access, name: &str) -> Result<(), Error> {
-    index_of(access, name).map(|index| access.users[index].previous_password = None)
+/// Returns whether there was an older password to end.
+pub fn finish_rotation(access: &mut Access, name: &str) -> Result<bool, Error> {
+    index_of(access, name).map(|index| access.users[index].previous_password.take().is_some())
 }
 
 pub fn remove(access: &mut Access, name: &str) -> Result<(), Error> {

@@ -23,11 +23,15 @@ const READ_BYTES: usize = 16 << 10;
 /// What a connection keeps between requests: enough for ordinary ones to allocate nothing here.
 const IDLE_OUTPUT_BYTES: usize = 2 << 10;
 const IDLE_OPERATIONS: usize = 16;
+/// For the replies that all of one worker's clients have yet to take. One command can leave 4 MB.
+const UNSENT_BUDGET_BYTES: usize = 128 << 20;
 
 pub(crate) struct Connection {
     session: Session,
     operations: Operations,
     output: Vec<u8>,
+    /// Its share of the worker's `unsent_bytes`.
+    unsent_bytes: usize,
     /// The client has sent all that it will, but may still be reading.
     is_finished: bool,
     is_busy: bool,
@@ -57,6 +61,7 @@ impl Connection {
             session: Session::new(id),
             operations: Operations { worker, all_workers, address, running: VecDeque::new() },
             output: Vec::new(),
+            unsent_bytes: 0,
             is_finished: false,
             is_busy: false,
         }
@@ -88,6 +93,7 @@ impl Connection {
             }
         }
         self.send(stream, context)?;
+        self.count_unsent()?;
         if self.can_resume() {
             context.waker().wake_by_ref();
         }
@@ -130,6 +136,19 @@ impl Connection {
         Ok(())
     }
 
+    /// Past the budget, a client that falls further behind is dropped.
+    fn count_unsent(&mut self) -> io::Result<()> {
+        let held = if self.output.is_empty() { 0 } else { self.output.capacity() };
+        let (before, all) =
+            (replace(&mut self.unsent_bytes, held), &self.operations.worker.unsent_bytes);
+        if held < before {
+            all.fetch_sub(before - held, Relaxed);
+        } else if held > before && all.fetch_add(held - before, Relaxed) > UNSENT_BUDGET_BYTES {
+            return Err(io::Error::other("too many replies are waiting to be read"));
+        }
+        Ok(())
+    }
+
     fn set_busy(&mut self, is_busy: bool) {
         let busy = &self.operations.worker.busy;
         match (replace(&mut self.is_busy, is_busy), is_busy) {
@@ -143,6 +162,7 @@ impl Connection {
 impl Drop for Connection {
     fn drop(&mut self) {
         self.set_busy(false);
+        self.operations.worker.unsent_bytes.fetch_sub(self.unsent_bytes, Relaxed);
         self.operations.worker.connections.fetch_sub(1, Relaxed);
     }
 }

@@ -28,6 +28,8 @@ pub(crate) struct Worker {
     pub connections: AtomicUsize,
     /// How many of the connections are owed a reply.
     pub busy: AtomicUsize,
+    /// The memory held by replies that the connections have not taken.
+    pub unsent_bytes: AtomicUsize,
     pub is_stopping: AtomicBool,
 }
 

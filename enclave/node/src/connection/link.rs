@@ -1,4 +1,4 @@
-//! One open connection to a peer or the operator.
+//! One open connection to a peer, the operator or the observer.
 
 use std::io;
 use std::sync::Arc;
@@ -6,7 +6,7 @@ use std::sync::Arc;
 use mio::net::TcpStream;
 use pawl_core::Micros;
 use pawl_trust::Identity;
-use pawl_wire::{Channel, Formats, Frame, Lane};
+use pawl_wire::{Channel, Formats, Frame, Lane, MAX_FRAME_BYTES};
 
 use super::Stream;
 use crate::layout::Layout;
@@ -15,6 +15,9 @@ use crate::layout::Layout;
 const MAX_UNSENT_BYTES: usize = 16 << 20;
 /// What a buffer keeps of the room that a burst made it take.
 const RESTING_BYTES: usize = 128 << 10;
+/// The observer is not trusted. An honest one asks one short question, and waits for the answer.
+const OBSERVER_INPUT_BYTES: usize = 1 << 10;
+const OBSERVER_FRAMES_AT_ONCE: usize = 4;
 
 pub(crate) struct Link {
     pub peer: Identity,
@@ -90,8 +93,12 @@ impl Link {
         mut deliver: impl FnMut(Frame),
     ) -> io::Result<()> {
         self.stream.read(scratch, |plain| self.partial.extend_from_slice(plain))?;
-        let mut input = &self.partial[..];
+        self.limit_observer(self.partial.len(), OBSERVER_INPUT_BYTES)?;
+        self.limit_observer(self.output.len(), MAX_FRAME_BYTES)?;
+        let (mut input, mut frames) = (&self.partial[..], 0);
         while let Some(frame) = pawl_wire::decode(&mut input)? {
+            frames += 1;
+            self.limit_observer(frames, OBSERVER_FRAMES_AT_ONCE)?;
             self.known_serial = self.known_serial.max(match &frame {
                 Frame::Manifest(manifest) => manifest.claimed_serial(),
                 Frame::Amendment(amendment) => amendment.serial,
@@ -108,6 +115,13 @@ impl Link {
     pub fn flush(&mut self) -> io::Result<()> {
         self.stream.write(&mut self.output)?;
         rest(&mut self.output);
+        Ok(())
+    }
+
+    fn limit_observer(&self, amount: usize, most: usize) -> io::Result<()> {
+        if self.peer == Identity::Observer && amount > most {
+            return Err(io::Error::other("the observer asks for too much at once"));
+        }
         Ok(())
     }
 }

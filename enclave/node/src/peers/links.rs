@@ -27,6 +27,7 @@ const LONGEST_SILENCE: Micros = 3_000_000;
 const LONGEST_HOLD: Micros = 5_000;
 const MAX_BYTES_WHILE_DIALLING: usize = 256 << 10;
 const READ_BYTES: usize = 128 << 10;
+const MOST_OBSERVER_LINKS: usize = 32;
 
 pub(crate) struct Links {
     node: Arc<Node>,
@@ -180,6 +181,9 @@ impl Links {
         {
             self.close(slot, &"it was replaced");
         }
+        if link.peer == Identity::Observer {
+            self.make_room_for_observer();
+        }
         // Two workers share one link, so that a packet carries both requests and replies.
         let sharer = match (link.peer, link.lane) {
             (Identity::Node(peer), Lane::Worker(_)) if link.lane == self.lane => Some(peer),
@@ -188,6 +192,17 @@ impl Links {
         let slot = self.add(link, false);
         if let Some(peer) = sharer.filter(|&peer| peer < self.node.id) {
             self.shared[usize::from(peer)] = slot;
+        }
+    }
+
+    /// The oldest link goes, so that those of dead machines keep nobody out.
+    fn make_room_for_observer(&mut self) {
+        let links = self.open.iter().filter(|(_, open)| open.link.peer == Identity::Observer);
+        let links = Vec::from_iter(links.map(|(slot, open)| (open.serial, slot)));
+        if links.len() >= MOST_OBSERVER_LINKS
+            && let Some(&(_, oldest)) = links.iter().min()
+        {
+            self.close(oldest, &"the observer has too many links");
         }
     }
 

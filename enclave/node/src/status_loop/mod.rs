@@ -145,7 +145,12 @@ impl StatusLoop {
                     .status(self.node.id)
                     .filter(|_| matches!(from, Identity::Node(_)))
                     .cloned();
-                let status = recent.unwrap_or_else(|| self.status());
+                let mut status = recent.unwrap_or_else(|| self.status());
+                // A digest is an XOR. Whoever watches it change can find writes that cancel, and a
+                // disk without those would pass for current in a recovery or a resume.
+                if from == Identity::Observer {
+                    status.reports.iter_mut().for_each(|report| report.digest = 0);
+                }
                 self.exchange.links.reply(route, Frame::Status(Box::new(status)));
             }
             (Identity::Operator, Frame::Orders(orders)) => self.obey(*orders),

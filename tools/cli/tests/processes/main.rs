@@ -10,6 +10,7 @@ mod lost;
 mod manifests;
 mod moves;
 mod notaries;
+mod observer;
 mod one_core;
 mod operating;
 mod overload;

@@ -3,12 +3,12 @@
 
 use std::{fs, thread};
 
-use pawl_chaos::cluster::{Cluster, Disk, Members, PATIENCE, Plan};
+use pawl_chaos::cluster::{Cluster, Disk, Members, Plan};
 use pawl_client::{Client, Config};
 use pawl_core::{Ledger, MoveStep, Mover, NodeId, ShardId, Standing};
 use pawl_plan::{OBSERVER, OperatorFolder};
 use pawl_trust::{Manifest, NodeFolder, Roster};
-use pawl_wire::{Channel, FORMAT_VERSION, Frame, Orders, Status};
+use pawl_wire::{FORMAT_VERSION, Frame, Orders, Status};
 use tokio::sync::oneshot;
 
 use crate::support::*;
@@ -115,13 +115,6 @@ fn is_in_slot_map(cluster: &Cluster, asked: usize, node: usize) -> bool {
 fn metric(cluster: &Cluster, node: usize, name: &str) -> u64 {
     let text = http_get(cluster, node, "/metrics");
     text.lines().find_map(|line| line.strip_prefix(name)?.trim().parse().ok()).unwrap()
-}
-
-/// Reads until the node ends the link, and fails if it merely stays silent.
-fn await_closing(channel: &mut Channel) {
-    channel.socket.set_read_timeout(Some(PATIENCE)).unwrap();
-    let error = std::iter::repeat_with(|| channel.receive::<Frame>()).find_map(Result::err);
-    assert_ne!(error.unwrap().kind(), std::io::ErrorKind::WouldBlock);
 }
 
 #[test]

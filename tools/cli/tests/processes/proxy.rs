@@ -164,6 +164,28 @@ fn a_client_that_does_not_read_is_held_back_and_loses_nothing() {
     assert_eq!(lines.filter(|line| *line.as_ref().unwrap() == value).count(), READS);
 }
 
+#[test]
+fn clients_that_do_not_read_share_a_budget() {
+    const HOARDERS: usize = 100;
+    let cluster = launch();
+    let proxy = Proxy::ready(&cluster, &[]);
+    let (other, value) = (&mut proxy.connect(), "v".repeat(4_096));
+    assert_eq!(ask(other, &format!("SET k {value}")), "OK");
+    // Each reply has 4 MB, and the kernel holds the first one or two.
+    let requests = format!("MGET{}\r\n", " k".repeat(1_024)).repeat(4);
+    let mut hoarders = Vec::from_iter((0..HOARDERS).map(|_| proxy.socket()));
+    proxy.await_metric(&format!("pawl_proxy_clients {}", HOARDERS + 1));
+    for hoarder in &mut hoarders {
+        hoarder.write_all(requests.as_bytes()).unwrap();
+        heals(other, "GET k", &value);
+    }
+    eventually("most of them to be dropped", || {
+        let info = ask(other, "INFO");
+        let clients = info.lines().find_map(|line| line.strip_prefix("connected_clients:"));
+        clients.unwrap().parse::<usize>().unwrap() < HOARDERS / 2
+    });
+}
+
 fn read_to_end(mut socket: TcpStream) -> String {
     let mut text = String::new();
     socket.read_to_string(&mut text).unwrap();

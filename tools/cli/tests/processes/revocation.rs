@@ -116,6 +116,40 @@ fn a_second_rotation_does_not_quietly_retire_the_first_password() {
     assert!(host.can_log_in(0));
 }
 
+#[test]
+fn a_password_is_not_called_revoked_if_no_rotation_has_replaced_it() {
+    let cluster = Host::new().cluster;
+    assert_says(&fails(&cluster, "user rotate writer --finish"), "still works");
+    succeeds(&cluster, "user rotate writer");
+    succeeds(&cluster, "user rotate writer --finish");
+    assert_says(&fails(&cluster, "user rotate writer --finish"), "still works");
+}
+
+/// Its next list would have the serial of another, and so the nodes would seem to have it already.
+#[test]
+fn an_old_copy_of_the_operators_folder_signs_nothing() {
+    let host = Host::new();
+    let cluster = &host.cluster;
+    let changes = [("access.json", "user rotate reader"), ("manifest.json", "observer")];
+    for (file, change) in changes {
+        let path = cluster.dir().join(file);
+        let old = fs::read(&path).unwrap();
+        succeeds(cluster, change);
+        let newest = fs::read(&path).unwrap();
+        fs::write(&path, &old).unwrap();
+        let said = cluster.operate(&["user", "remove", "writer"]).unwrap();
+        assert!(!said.status.success() || !host.can_log_in(0), "it is false that {}", said.stdout);
+        for command in ["user remove writer", "observer", "add", "stop"] {
+            assert_says(&fails(cluster, command), "is an old copy");
+        }
+        assert_eq!(fs::read(&path).unwrap(), old);
+        succeeds(cluster, "status");
+        fs::write(&path, newest).unwrap();
+    }
+    succeeds(cluster, "user remove writer");
+    assert!(!host.can_log_in(0));
+}
+
 /// It has the password of `writer`, and a list in which that password works.
 struct Host {
     cluster: Cluster,

@@ -162,6 +162,13 @@ pub fn survey(channel: &mut Channel) -> Box<Status> {
     status
 }
 
+/// Reads until the node ends the link, and fails if it merely stays silent.
+pub fn await_closing(channel: &mut Channel) {
+    channel.socket.set_read_timeout(Some(PATIENCE)).unwrap();
+    let error = std::iter::repeat_with(|| channel.receive::<Frame>()).find_map(Result::err);
+    assert_ne!(error.unwrap().kind(), std::io::ErrorKind::WouldBlock);
+}
+
 /// Takes effect when the node next starts.
 pub fn edit_addresses(cluster: &Cluster, node: usize, edit: impl FnOnce(&mut Addresses)) {
     let mut addresses = Addresses::load(&cluster.node_dir(node)).unwrap();

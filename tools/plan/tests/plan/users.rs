@@ -54,6 +54,21 @@ fn rotation_has_no_gap_and_then_ends_the_old_password() {
 }
 
 #[test]
+fn a_rotation_that_fails_part_of_the_way_does_not_lose_the_new_password() {
+    let cluster = Cluster::new();
+    let obstacle = cluster.dir().join("node-0/access.json");
+    std::fs::remove_file(&obstacle).and_then(|()| std::fs::create_dir(&obstacle)).unwrap();
+    assert!(cluster.operator().rotate_user("writer").is_err());
+    std::fs::remove_dir(&obstacle).unwrap();
+
+    let mut operator = cluster.operator();
+    assert!(operator.rotate_user("writer").unwrap_err().to_string().contains("--finish"));
+    operator.finish_rotation("writer").unwrap();
+    let password = cluster.read("clients/writer.password");
+    assert!(operator.access.authenticate(None, password.as_bytes()).is_some());
+}
+
+#[test]
 fn only_a_newer_genuine_list_is_adopted() {
     let (ours, theirs) = (Cluster::new(), Cluster::new());
     let (first_file, node) = (ours.read("node-0/access.json"), ours.node(0));

@@ -49,10 +49,11 @@ pub struct Args {
     /// The most threads that serve clients [default: by this node's share of the cores]
     #[arg(long)]
     pub workers: Option<NonZero<u16>>,
-    /// The fewest. A node uses as few as keep up; more buy a lower p99 with more CPU
+    /// The fewest threads that serve clients. A node adds more as its load needs them. Raising this
+    /// lowers the slowest replies' times, and costs CPU
     #[arg(long, default_value = "1")]
     pub min_workers: NonZero<usize>,
-    /// Refuse writes that would grow the registers past this [default: no limit]
+    /// Refuse writes once replicas and notaries would hold more than this [default: no limit]
     #[arg(long, value_name = "MIB")]
     pub max_memory: Option<u64>,
     /// Refuse connections beyond this many [default: as many as the open-file limit allows]

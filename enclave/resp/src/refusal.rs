@@ -79,7 +79,7 @@ pub enum Refusal {
     #[error("NOPROTO unsupported protocol version")]
     Protocol,
     #[error(
-        "ERR PAWL.DIRECT needs a node, and a client library that speaks format {DIRECT_FORMAT}"
+        "ERR PAWL.DIRECT needs a node, not a proxy, and a library that speaks format {DIRECT_FORMAT}"
     )]
     DirectFormat,
     #[error("ERR DB index is out of range: there is only 0")]

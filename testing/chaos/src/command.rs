@@ -34,7 +34,7 @@ pub struct Args {
     /// For the scenarios that have no layout of their own
     #[arg(long, default_value = "counted")]
     pub(crate) layout: Shape,
-    /// Of 5 replicas, where no rack is declared
+    /// How many of a shard's 5 replicas a write needs, in the layouts that declare no rack
     #[arg(long, default_value_t = 4, value_parser = clap::value_parser!(u8).range(3..=4))]
     pub(crate) write_quorum: u8,
     /// Fixes the faults and the load, though not how the processes interleave

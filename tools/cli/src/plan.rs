@@ -10,7 +10,7 @@ pub fn run(args: &PlanArgs) -> anyhow::Result<()> {
     println!("Planned in {dir}: {nodes} nodes and {} shards.", manifest.memberships().len());
     summary.iter().for_each(|line| println!("{line}"));
     println!();
-    println!("Keep {dir}/operator secret, and away from the nodes' hosts.");
+    println!("Keep {dir} secret, since it holds every key. Give each node only its own folder.");
     if !manifest.insecure_clients {
         println!("Clients need TLS and a password; both are in {dir}/clients.");
     }

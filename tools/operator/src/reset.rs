@@ -58,7 +58,7 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
          All of shard {shard} will refuse requests for a moment.",
         args.key,
         if version == 0 { "no version".to_owned() } else { format!("version {version}") },
-        length.map_or("no value".to_owned(), |length| format!("a value of {length} bytes")),
+        length.map_or("no value".to_owned(), |length| format!("a {length}-byte value")),
     );
     if !consent::is_given(args.yes, "reset it")? {
         return Ok(());

@@ -80,8 +80,8 @@ fn choose(survey: &Survey, named: &[ShardId]) -> anyhow::Result<Vec<ShardId>> {
     if named.is_empty() {
         if !doubtful.is_empty() {
             let note = format!(
-                "left out, as unavailable but not known to be halted: {}. \
-                 Start the missing nodes, or name a shard with --shard",
+                "not salvaging {}, which nodes that are out of reach or recovering may still \
+                 remember. Start the missing nodes, or name a shard with --shard",
                 words::list("shard", doubtful)
             );
             ensure!(!halted.is_empty(), note);

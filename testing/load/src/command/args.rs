@@ -43,12 +43,12 @@ pub struct Args {
     pub yes: bool,
 
     /// Go through the client library, as this many instances that each connect to every node
-    #[arg(long, value_name = "COUNT", help_heading = "Other ways than a stock client's")]
+    #[arg(long, value_name = "COUNT", help_heading = "Through the library or the proxy")]
     #[arg(conflicts_with_all = ["routing", "connections", "pings", "hit_nodes", "tls_ca"])]
     pub instances: Option<usize>,
     /// Go through these `pawl proxy` processes, with the connections spread over them
     #[arg(long, value_delimiter = ',', value_name = "HOST:PORT")]
-    #[arg(help_heading = "Other ways than a stock client's")]
+    #[arg(help_heading = "Through the library or the proxy")]
     #[arg(conflicts_with_all = ["instances", "routing", "hit_nodes"])]
     pub proxies: Vec<Address>,
 

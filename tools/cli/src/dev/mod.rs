@@ -122,7 +122,7 @@ fn suggest(folder: &OperatorFolder) {
          \x20 redis-cli -p {} GET greeting\n\
          \x20 {status}\n\
          \x20 {bench} --merchants 1000 --connections 100 --rate 2000 --yes\n\n\
-         The last one keeps to keys of its own. Its --yes lets it load a cluster that holds yours.\n\
+         The last one is a load test, with keys of its own. --yes lets it run beside your data.\n\
          The status page is at http://{}/ and the logs are {dir}/node-I.log.\n\
          Ctrl-C stops the cluster and keeps the data.",
         first.client.port, first.http

@@ -12,7 +12,7 @@ use super::target::Target;
 pub struct Args {
     /// The register's name
     key: OsString,
-    /// Delete only if no higher version is in force. A register that has a version needs this
+    /// Delete only if this version is above the register's. A register that has a version needs this
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u64).range(1..=MAX_VERSION))]
     version: Option<u64>,
     #[command(flatten)]

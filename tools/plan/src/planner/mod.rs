@@ -57,8 +57,8 @@ pub struct PlanArgs {
     /// Notaries of each shard, 0 or 3 [default: 3 if there are three more nodes than --replicas]
     #[arg(long, value_name = "N")]
     pub notaries: Option<usize>,
-    /// Count quorums: W replicas must hold a write before it is acknowledged [default: quorums by
-    /// rack for a shard that has notaries and spans three named racks, else all replicas but one]
+    /// Use counted quorums, in which a write needs W replicas [default: quorums by rack for a shard
+    /// that has notaries and spans three named racks, else all replicas but one]
     #[arg(long, value_name = "W")]
     pub write_quorum: Option<usize>,
     /// Let clients in with no TLS or password. Peers and disks stay protected

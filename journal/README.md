@@ -51,3 +51,4 @@ A page tells what was known when it was written. [The documents](../docs) tell w
 - [The independent check](independent-check.md): a second harness, written from the documents and the binary alone.
 - [A reading of the code](code-review.md): five findings, and what remains unproven.
 - [A hostile reading beside the protocol](hostile-reading-trust.md): the observer could make acknowledged writes vanish, and six lesser findings.
+- [An independent reading of the documents](first-reading.md): where a newcomer stumbled, and what was mended.

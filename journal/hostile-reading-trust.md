@@ -44,6 +44,13 @@ nodes take the old list with its removed users. It sees neither an old ledger, n
 The threat model also claimed slightly too much of a revocation. A write need not have begun to store before it. It is enough that a quorum
 had answered its first round, since the host can hold those replies back. That was found by reading, and only the sentence changed.
 
+### A cut that went unnoticed
+
+While these were being tested on an overloaded machine, `a_node_that_is_cut_off_refuses_leaves_the_map_and_comes_back` failed once: the node
+never found that it was cut off. Its log was not kept, so the cause of that run is not proven. But a pause of 3.5 s just after the cut gave
+the same result in 8 tries of 8. The node closed its own silent links by the clock, and the heartbeat, which counts in beats, took that for
+resets by its peers. The heartbeat is no longer told of such a closing. The test is `a_node_that_stalls_just_after_a_cut_still_notices_it`.
+
 ## Examined, and found sound
 
 These were read, and have no new tests.

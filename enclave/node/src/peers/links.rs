@@ -117,7 +117,13 @@ impl Links {
         let expects_reply = !matches!(&frame, Frame::Message(it) if !it.expects_reply());
         let owed_since = &mut self.open[slot].link.owed_since;
         if expects_reply && self.now - *owed_since.get_or_insert(self.now) > LONGEST_SILENCE {
-            return self.close(slot, &"it has gone silent");
+            self.close(slot, &"it has gone silent");
+            // The heartbeat takes a lost link for a reset by the peer, and so for no sign of a cut.
+            // After a stall of this node, that news would come before it had judged the silence.
+            if self.lane == Lane::Status {
+                self.lost.retain(|&peer| peer != to);
+            }
+            return;
         }
         self.queue(slot, &frame);
     }

@@ -114,6 +114,18 @@ fn a_node_that_was_paused_does_not_blame_the_network() {
     assert!(!cluster.log(0).contains("cut off"), "{}", cluster.log(0));
 }
 
+#[test]
+fn a_node_that_stalls_just_after_a_cut_still_notices_it() {
+    let cluster = Cluster::launch(&Plan { proxied: vec![End::Node(0)], ..plan(&[]) }).unwrap();
+    cluster.network().isolate(End::Node(0));
+    // Long enough to ping every peer, and too short to find them silent.
+    sleep(Duration::from_millis(200));
+    cluster.pause(0);
+    sleep(2 * LONG_ENOUGH);
+    cluster.unpause(0);
+    await_cut_off(&cluster, 0);
+}
+
 fn await_cut_off(cluster: &Cluster, node: usize) {
     eventually("a node to hand out no map", || {
         let map = cluster.client(node).unwrap().call(&[b"CLUSTER", b"SLOTS"]).unwrap();

@@ -56,6 +56,11 @@ impl Ledger {
         self.vouch.is_some()
     }
 
+    /// The last that was vouched for, or 0.
+    pub(super) fn last_epoch(&self) -> Epoch {
+        self.vouch.as_ref().map_or(0, |vouch| vouch.epoch)
+    }
+
     pub(super) fn next_ballot(&mut self) -> Epoch {
         self.ballot += 1;
         self.ballot

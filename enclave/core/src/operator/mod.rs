@@ -129,8 +129,7 @@ impl Procedure {
     fn begin(&mut self, ledger: &mut Ledger, reports: Reports) -> Result<Step, Obstacle> {
         let (epoch, serving) = serving_peers(reports);
         let needs_fence = self.goal == Goal::Stop || (self.goal == Goal::Reset && !self.spent);
-        let is_outdated =
-            self.goal == Goal::Reset && ledger.vouch.as_ref().is_some_and(|it| epoch < it.epoch);
+        let is_outdated = self.goal == Goal::Reset && epoch < ledger.last_epoch();
         let is_open =
             self.membership.is_write_quorum(|node| serving.contains(&node)) && !is_outdated;
         if (self.goal == Goal::Stop && ledger.stopped.is_some()) || (is_open && !needs_fence) {
@@ -205,8 +204,7 @@ impl Procedure {
             attempt.sources = Some(self.sources(ledger, &present)?);
             ledger.unvouched.extend((self.goal == Goal::Salvage).then_some(attempt.ballot));
         }
-        let last_epoch = ledger.vouch.as_ref().map_or(0, |vouch| vouch.epoch);
-        let lift_below = (self.goal == Goal::Salvage).then_some(last_epoch);
+        let lift_below = (self.goal == Goal::Salvage).then_some(ledger.last_epoch());
         let reset = self.reset.as_ref().filter(|_| self.has_ended_epoch).map(|record| {
             // A lift changes the epoch, so the rest of a tag must name the record by itself.
             let (epoch, version) = (attempt.ballot, record.tag().version);
@@ -272,6 +270,8 @@ impl Procedure {
             (Goal::Stop | Goal::Resume | Goal::Reset, _) => {
                 let latest =
                     reports.iter().filter_map(|(_, report)| remembered_epoch(report)).max();
+                // Only a salvage may revive what the last vouch did not see, since only it lifts.
+                let latest = latest.filter(|&latest| latest >= ledger.last_epoch());
                 let is_intact = |it: &Report| latest.is_some() && remembered_epoch(it) == latest;
                 let intact = among(replicas, &is_intact);
                 let has_lost = !among(&intact, &|report| report.lost > 0).is_empty();

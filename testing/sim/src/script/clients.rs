@@ -27,7 +27,10 @@ impl Script {
         let job = Job((self.nodes.len() + self.clients.len()) as NodeId);
         let home = self.home.take().unwrap_or(job.0);
         let number = self.behind.take().unwrap_or(self.membership().number());
-        let coordinator = Coordinator::new(&self.settings_with(number), home, entropy(job.0, 0));
+        let coordinator = match self.after.take() {
+            Some(earlier) => self.client(earlier).coordinator.clone(),
+            None => Coordinator::new(&self.settings_with(number), home, entropy(job.0, 0)),
+        };
         self.clients.push(Arc::new(Client { home, coordinator, outcome: None }));
         self.drive(job, |coordinator, out| coordinator.submit(0, 0, operation, 0, out));
         job
@@ -116,7 +119,7 @@ impl Script {
     }
 
     pub fn outcome(&self, job: Job) -> Option<&Outcome> {
-        self.clients[usize::from(job.0) - self.nodes.len()].outcome.as_ref()
+        self.client(job).outcome.as_ref()
     }
 
     pub fn is_acknowledged(&self, job: Job) -> bool {
@@ -126,6 +129,10 @@ impl Script {
     pub(super) fn reply_to_client(&mut self, from: NodeId, to: NodeId, message: Message) {
         let Message::Reply { round, reply } = message else { panic!("a client got {message:?}") };
         self.drive(Job(to), |coordinator, out| coordinator.on_reply(from, round, reply, 0, out));
+    }
+
+    fn client(&self, job: Job) -> &Client {
+        &self.clients[usize::from(job.0) - self.nodes.len()]
     }
 
     fn drive(&mut self, job: Job, step: impl FnOnce(&mut Coordinator, &mut Sent)) {

@@ -47,6 +47,8 @@ pub struct Script {
     pub home: Option<NodeId>,
     /// The next request is coordinated under this membership, and not under the latest.
     pub behind: Option<MembershipNumber>,
+    /// The next request has a copy of this one's coordinator, with all that it has heard.
+    pub after: Option<Job>,
     /// The operator's latest.
     settings: Arc<Settings>,
     /// The settings that the operator has replaced.
@@ -96,6 +98,7 @@ impl Script {
             pulls: Vec::new(),
             home: None,
             behind: None,
+            after: None,
             replaced: Vec::new(),
             saved: vec![0; count],
             nodes: ids.map(|id| boot(&settings, id, 0, EMPTY)).collect(),

@@ -92,6 +92,42 @@ fn a_planned_stop_can_be_resumed_after_a_salvage_was_abandoned() {
     assert_eq!(shard.read(&[A, E]), value("two"));
 }
 
+/// The salvages are within the static bound.
+#[test]
+fn a_resume_does_not_go_back_behind_the_last_vouch() {
+    let mut shard = Script::serving(5, 4);
+    shard.home = Some(C);
+    let first = shard.begin_write(2, "two", &ALL);
+    shard.finish(first, &ALL);
+    abandon_on(&mut shard, E, 5, "five");
+    shard.operate(Stop, &[A, B, C, D]);
+    let stale = shard.reports(&[A]);
+
+    // Only C and D open the second epoch. The write counts on the others without asking them.
+    let vouch = shard.withhold_vouch(&mut shard.procedure(Resume), &[A, B, C, D]);
+    shard.obey(&vouch, &[C, D]);
+    shard.after = Some(first);
+    abandon_on(&mut shard, D, 3, "three");
+    shard.roll_back(&[B, C, D], &shard.disks());
+
+    // A and E remember the first epoch, and A's report hides that it waits for the vouch.
+    let (mut resume, reached) = (shard.procedure(Resume), [A, B, C, E]);
+    let reports = [stale, shard.reports(&[B, C, E])].concat();
+    if let Step::Send(fences) = resume.step(&mut shard.ledger, &reports) {
+        shard.obey(&fences, &reached);
+        shard.carry_on(&mut resume, &reached);
+    }
+    if shard.state() != ShardState::Serving {
+        shard.roll_back(&ALL, &shard.disks());
+        shard.operate(Salvage, &reached);
+    }
+    assert_eq!(shard.read(&[B, C]), value("five"));
+
+    shard.roll_back(&ALL, &shard.disks());
+    shard.operate(Salvage, &ALL);
+    assert_eq!(shard.read(&[B, C]), value("five"));
+}
+
 /// Only E holds version 5, of the first epoch, and only A version 3, of the second.
 fn strays_in_two_epochs() -> Script {
     let mut shard = Script::serving(5, 4);

@@ -108,6 +108,24 @@ fn a_recovering_notary_takes_over_a_value_though_its_first_witness_has_only_the_
     }
 }
 
+/// This is a limit that the documents state. The value from before is not served.
+#[test]
+fn notaries_that_recover_from_replicas_take_over_no_value() {
+    let mut shard = Script::with_notaries(ONE_BIG_RACK);
+    let before = shard.disks();
+    shard.write(0, "new", &[D, E, N1, N2]);
+    for notary in [N1, N2] {
+        shard.restart(notary, EMPTY);
+        shard.recover(notary, &[D, E]);
+        assert!(shard.is_serving(notary) && kept(&shard, notary) == 0);
+    }
+
+    shard.roll_back(&ALL, &before);
+    shard.connect(&EVERYONE);
+    assert_eq!(shard.read(&EVERYONE), None);
+    assert_eq!(shard.reports(&[D])[0].1.lost, 1);
+}
+
 #[test]
 fn full_notaries_refuse_a_write_cleanly_only_if_they_would_have_to_keep_its_value() {
     let mut shard = Script::with_notaries(ONE_BIG_RACK);

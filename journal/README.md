@@ -52,3 +52,4 @@ A page tells what was known when it was written. [The documents](../docs) tell w
 - [A reading of the code](code-review.md): five findings, and what remains unproven.
 - [A hostile reading beside the protocol](hostile-reading-trust.md): the observer could make acknowledged writes vanish, and six lesser findings.
 - [An independent reading of the documents](first-reading.md): where a newcomer stumbled, and what was mended.
+- [A hostile reading of the protocol](hostile-reading-protocol.md): a version that could go back after a resume, and what was found sound.

@@ -15,6 +15,8 @@ use crate::{Failure, Micros, NodeId, Operation, Outcome, Record};
 const HEDGE_AFTER: Micros = 100_000;
 /// The pause before another try, which doubles each time. The first follows at once.
 const FIRST_PAUSE: Micros = 10_000;
+/// A node waits 400 ms for the replicas that are gone, and only then refuses.
+const TIME_TO_REFUSE: Micros = 600_000;
 
 #[derive(Clone)]
 pub(super) struct Relay {
@@ -83,9 +85,12 @@ impl Relay {
         }
     }
 
-    pub fn on_timeout(&mut self, context: &mut Context) {
+    pub fn on_timeout(&mut self, time_left: Micros, context: &mut Context) {
         self.awaited.iter().for_each(|node| context.nodes.avoid(node, context.now));
-        if self.awaited.is_empty()
+        if time_left < TIME_TO_REFUSE && self.is_being_refused() {
+            // Another copy would still be out at the end, and make a clean refusal uncertain.
+            self.due_at = None;
+        } else if self.awaited.is_empty()
             || (self.may_repeat() && context.may_hedge(Hedged::Relay, &self.awaited))
         {
             self.send_copy(context);
@@ -143,6 +148,13 @@ impl Relay {
             Operation::Write { last_epoch: None, .. } => !self.may_have_written(),
             _ => true,
         }
+    }
+
+    /// Whether this is a write of which some copies have ended, and all of those in a clean refusal.
+    fn is_being_refused(&self) -> bool {
+        matches!(self.operation, Operation::Write { .. })
+            && !self.is_in_doubt
+            && self.copies as usize > self.awaited.iter().count()
     }
 
     /// Whether some copy of a write has not been refused cleanly.

@@ -96,7 +96,7 @@ impl Task {
             peek.on_timeout(context);
         }
         if let Some(relay) = self.relay.as_mut().filter(|relay| is_due(relay.due_at, now)) {
-            relay.on_timeout(context);
+            relay.on_timeout(self.longest_wait - now.abs_diff(self.started), context);
         }
     }
 

@@ -181,6 +181,27 @@ fn a_versioned_write_is_retried_with_growing_pauses_until_its_time_is_up() {
     assert_eq!(rig.outcomes(), [NO_QUORUM]);
 }
 
+/// Each node waits 400 ms for a write quorum, as in a shard that only reads.
+#[test]
+fn a_versioned_write_that_every_node_refuses_after_a_wait_is_refused_cleanly() {
+    let mut rig = Rig::new();
+    rig.submit(write(5));
+    rig.show_all(&settled(4));
+    let mut waited = [0; REPLICAS.len()];
+    for _ in 0..200 {
+        rig.pass(10 * MILLISECOND);
+        for node in rig.coordinators() {
+            let waited = &mut waited[usize::from(node)];
+            *waited += 10 * MILLISECOND;
+            if *waited == 400 * MILLISECOND {
+                *waited = 0;
+                rig.end(node, NO_QUORUM);
+            }
+        }
+    }
+    assert_eq!(rig.outcomes(), [NO_QUORUM]);
+}
+
 #[test]
 fn a_write_that_was_overtaken_is_a_success_if_it_began_above_the_floor() {
     let (mut rig, first, second) = hedged(4);

@@ -38,13 +38,13 @@ pub struct Summary {
     pub damaged: u64,
     /// Segments that do not open: another node's, or damaged in the header.
     pub foreign: u64,
-    /// Things that are no segment at all. They are left alone.
+    /// Things that are no segment at all, such as the node's saved manifest. They are left alone.
     pub ignored: u64,
 }
 
 impl Summary {
     pub fn is_clean(&self) -> bool {
-        self.torn + self.damaged + self.foreign + self.ignored == 0
+        self.torn + self.damaged + self.foreign == 0
     }
 }
 

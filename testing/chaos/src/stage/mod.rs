@@ -10,6 +10,7 @@ mod registers;
 mod request;
 
 use std::ops::Range;
+use std::process::ExitStatus;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::thread;
@@ -266,8 +267,12 @@ impl<'a> Stage<'a> {
     fn note_crashes(&mut self) {
         for node in self.cluster.nodes() {
             // A node that is started just after it was retired is right to refuse.
-            let has_refused = || self.cluster.log(node).ends_with("its folder can be deleted\n");
-            if let Some(status) = self.cluster.failure(node).filter(|_| !has_refused()) {
+            let has_refused = |status: &ExitStatus| {
+                status.code() == Some(1)
+                    && self.cluster.active_nodes().is_ok_and(|active| !active.contains(&node))
+                    && self.cluster.log(node).ends_with("its folder can be deleted\n")
+            };
+            if let Some(status) = self.cluster.failure(node).filter(|it| !has_refused(it)) {
                 self.find(None, false, format!("node {node} died by itself, with {status}"));
             }
         }

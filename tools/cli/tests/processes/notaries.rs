@@ -3,7 +3,7 @@
 use std::fs;
 use std::net::Ipv4Addr;
 
-use pawl_chaos::cluster::{Cluster, Disk, ReplicaState, ShardState, wait_for};
+use pawl_chaos::cluster::{Cluster, Disk, Finished, ReplicaState, ShardState};
 
 use crate::support::*;
 
@@ -40,13 +40,12 @@ fn all_five_replicas_restart_with_three_old_disks_and_heal_alone() {
     heals(client, "PAWL.SET key 3 next", "OK");
     cluster.wait_until_whole().unwrap();
     // One replica may still be fetching the value. `lost` remarks on that, but must list no key.
-    wait_for("every replica to have the value", || {
-        let said = cluster.operate(&["lost"])?.success()?;
+    within(HEALING, "every replica to have the value", || {
+        let said = cluster.operate(&["lost"]).and_then(Finished::success).unwrap();
         assert_eq!(said.stdout, "");
         assert!(said.stderr.is_empty() || said.stderr.contains("still comparing"), "{said:?}");
-        Ok(said.stderr.is_empty().then_some(()))
-    })
-    .unwrap();
+        said.stderr.is_empty().then_some(())
+    });
 }
 
 #[test]

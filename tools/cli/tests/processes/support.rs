@@ -14,7 +14,7 @@ pub const NOTARIES: [usize; 3] = [5, 6, 7];
 /// The replicas that share a rack in [`plan_with_notaries`].
 pub const RACK: [usize; 3] = [0, 1, 2];
 /// The promise: service is back this soon after a fault ends.
-const HEALING: Duration = Duration::from_secs(10);
+pub const HEALING: Duration = Duration::from_secs(10);
 
 pub fn plan(node_args: &[&str]) -> Plan {
     let node_args = ["--workers=2"].iter().chain(node_args).map(ToString::to_string).collect();
@@ -185,7 +185,7 @@ fn operate(cluster: &Cluster, command: &str, should_succeed: bool) -> String {
 }
 
 #[track_caller]
-fn within<T>(limit: Duration, what: &str, mut attempt: impl FnMut() -> Option<T>) -> T {
+pub fn within<T>(limit: Duration, what: &str, mut attempt: impl FnMut() -> Option<T>) -> T {
     let began = Instant::now();
     loop {
         if let Some(found) = attempt() {

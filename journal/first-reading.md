@@ -31,15 +31,17 @@ Every step could be done, and no relative link or anchor was broken. These are t
 
 ## What needs more than words
 
-These were open when this page was written.
+Five of these have since been mended.
 
-- **A versioned write to a read-only shard takes 1.8 s and ends as `UNCERTAIN`,** through the library. A node refuses the same write with
-  `TRYAGAIN`. The library sends it again after each refusal, so a copy is nearly always unanswered when time runs out.
-- **An honest restart warns that "the state folder is not whole".** The node keeps `manifest.json` and `access.json` in that folder once
-  they have changed, and the log's loader counts them as ignored files.
-- **`pawl stop` with the observer's folder** says that `operator/keys.json` is missing, and not that the folder is read-only.
-- **`pawl status` with an observer's folder that was shut out** shows every node as down and every shard as unavailable. Only an
-  `AccessDenied` in its last lines gives the cause.
+- **A versioned write to a read-only shard took 1.8 s and ended as `UNCERTAIN`,** through the library. A node refuses the same write with
+  `TRYAGAIN`. The library sent it again after each refusal, so a copy was nearly always unanswered when time ran out. It now stops after 1.2 s.
+- **An honest restart warned that "the state folder is not whole".** The node keeps `manifest.json` and `access.json` in that folder once
+  they have changed, and the log's loader counted them as damage.
+- **`pawl stop` with the observer's folder** said that `operator/keys.json` was missing, and not that the folder may only look.
+- **`pawl status` with an observer's folder that was shut out** gave only `AccessDenied` as the reason why every node seemed to be down.
+- **`pawl retire`, when fewer than eight nodes would be left,** advised only adding nodes, though `pawl rebalance --notaries 0` would do too.
+
+These remain.
+
 - **`pawl get` on a halted cluster** says "cannot connect", and advises salvaging a shard that need not be the key's.
-- **`pawl retire`, when fewer than eight nodes would be left,** advises only adding nodes, though `pawl rebalance --notaries 0` would do too.
 - **The picture of the status page** shows notaries under "version 0.1.0", a release that had none.

@@ -47,6 +47,9 @@ impl Caller {
             Err(Error::Io(error)) if error.kind() == io::ErrorKind::WouldBlock => {
                 Contact::Failed("it does not answer".to_owned())
             }
+            Err(Error::Io(error)) if is_denial(&error) => {
+                Contact::Failed("it runs, but does not accept the key in this folder".to_owned())
+            }
             Err(error) => Contact::Failed(error.to_string()),
         }
     }
@@ -121,4 +124,9 @@ impl Caller {
 
 fn wrong_frame() -> Error {
     io::Error::other("its reply does not fit the request").into()
+}
+
+fn is_denial(error: &io::Error) -> bool {
+    let denial = rustls::Error::AlertReceived(rustls::AlertDescription::AccessDenied);
+    error.get_ref().and_then(|cause| cause.downcast_ref()) == Some(&denial)
 }

@@ -20,8 +20,8 @@ use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use crate::certificates::{CertificateAuthority, SubjectKey};
 use crate::folder::{
-    ACCESS, CERTIFICATE, ClusterFile, ENCLAVE, MANIFEST, OBSERVER, OPERATOR, OPERATOR_KEYS,
-    node_dir, password_file,
+    ACCESS, CERTIFICATE, ClusterFile, ENCLAVE, MANIFEST, OBSERVER, OBSERVER_KEY, OPERATOR,
+    OPERATOR_KEYS, node_dir, password_file,
 };
 use crate::keys::{self, Signer};
 use crate::observer::ObserverKey;
@@ -78,6 +78,12 @@ impl Deref for OperatorFolder {
 impl OperatorFolder {
     pub fn open(dir: &Path) -> Result<OperatorFolder, Error> {
         let path = dir.join(OPERATOR_KEYS);
+        if dir.join(OBSERVER_KEY).exists() && !path.exists() {
+            return Err(Error::Request(format!(
+                "{} is the observer's folder, which may only look: this command needs the operator's",
+                dir.display()
+            )));
+        }
         let keys: OperatorKeys = files::read_json(&path)?;
         let signer = Signer::new(keys.cluster, &keys.signing_key)
             .map_err(|cause| Error::malformed(&path, cause))?;

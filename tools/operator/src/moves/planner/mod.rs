@@ -57,7 +57,7 @@ pub enum Refusal {
     )]
     TooFewHolders { needed: usize, left: usize },
     #[error(
-        "a shard's {replicas} replicas and {NOTARIES} notaries need a node each, and there would be only {left}: add nodes first"
+        "a shard's {replicas} replicas and {NOTARIES} notaries need a node each, and there would be only {left}: add nodes first, or do without notaries by `pawl rebalance --notaries 0`"
     )]
     TooFewNodes { replicas: usize, left: usize },
     #[error(

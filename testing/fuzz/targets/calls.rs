@@ -2,12 +2,24 @@
 
 #![no_main]
 
-mod session;
-
 use borsh::BorshDeserialize;
-use pawl_core::Call;
+use pawl_core::{Ask, Call, Key, Operation};
+use pawl_fuzz::session::{self, Kind};
+use pawl_fuzz::{bytes, seed};
 
-libfuzzer_sys::fuzz_target!(|input: &[u8]| {
+fn seeds() -> impl Iterator<Item = Vec<u8>> {
+    let (key, value) = (Key::new(b"a"), Some([1].into()));
+    let asks = [
+        Ask::Peek { key: key.clone(), wants_value: true },
+        Ask::Run(Operation::Read { key: key.clone() }),
+        Ask::Run(Operation::Write { key, version: 1, value, last_epoch: Some(1) }),
+        Ask::Run(Operation::List { bucket: 0 }),
+    ];
+    let shard = pawl_resp::shard_of(pawl_resp::slot(b"a"), 3);
+    asks.into_iter().map(move |ask| bytes(&(0u8, Call { id: 1, shard, membership: 0, ask })))
+}
+
+libfuzzer_sys::fuzz_target!(init: seed!(seeds()), |input: &[u8]| {
     let [setting, input @ ..] = input else { return };
     // A bad frame ends the connection, so whatever reads as a call is given its right length.
     let (mut rest, mut frames) = (input, Vec::new());
@@ -18,5 +30,5 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
 
     let greeting = format!("PAWL.DIRECT {}\r\n", pawl_resp::DIRECT_FORMAT);
     let pieces = [greeting.as_bytes()].into_iter().chain(frames.chunks(1 << (setting >> 4)));
-    session::serve(pieces, false);
+    session::serve(pieces, if setting & 1 == 0 { Kind::Open } else { Kind::Restricted });
 });

@@ -4,9 +4,14 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use libfuzzer_sys::fuzz_target;
+use pawl_fuzz::{bytes, samples, seed};
 use pawl_wire::{Frame, Hello, decode, encode};
 
-fuzz_target!(|input: &[u8]| {
+fn seeds() -> impl Iterator<Item = Vec<u8>> {
+    samples::frames().into_iter().map(|frame| bytes(&frame)).chain([bytes(&samples::hello())])
+}
+
+fuzz_target!(init: seed!(seeds()), |input: &[u8]| {
     round_trip::<Frame>(input);
     // With a true length in front, so that most inputs get as far as the body.
     let framed = [&(input.len() as u32).to_le_bytes(), input].concat();

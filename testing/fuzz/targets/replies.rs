@@ -4,17 +4,21 @@
 #![no_main]
 
 use borsh::BorshDeserialize;
-use pawl_core::{
-    CallId, CallReply, DirectClient, Key, Membership, Operation, Outcome, QuorumRule, Record,
-};
-use pawl_resp::{Welcome, decode_frame};
+use pawl_core::{CallId, CallReply, DirectClient, Key, Operation, Outcome, Record};
+use pawl_fuzz::{bytes, samples, seed};
+use pawl_resp::decode_frame;
 
-libfuzzer_sys::fuzz_target!(|input: &[u8]| {
-    borsh::from_slice::<Welcome>(input).ok();
+/// Each kind of operation, and then each kind of reply to its last two calls.
+fn seeds() -> impl Iterator<Item = Vec<u8>> {
+    let seed =
+        |kind: u8, reply| bytes(&([0, kind, 1, 0, 5, 0], &reply, [5u8, 1], &reply, [4u8, 99]));
+    (0..4).flat_map(move |kind| samples::replies().map(|reply| seed(kind, reply)))
+}
+
+libfuzzer_sys::fuzz_target!(init: seed!(seeds()), |input: &[u8]| {
     decode_frame::<(CallId, CallReply)>(input, usize::MAX).ok();
 
-    let membership = Membership::new(&[0, 1, 2, 3, 4], &[5, 6, 7], QuorumRule::ByRack, |it| it / 2);
-    let mut client = DirectClient::new(vec![membership.unwrap()], 1);
+    let mut client = DirectClient::new(vec![samples::at_rest()], 1);
     (0..6).for_each(|node| client.on_connected(node));
     let (mut input, mut now, mut calls, mut operations) = (input, 0, Vec::new(), Vec::new());
     while let Ok((step, number)) = <(u8, u8)>::deserialize(&mut input) {
@@ -24,7 +28,10 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
                 let operation = match number % 4 {
                     0 => Operation::Read { key },
                     1 => Operation::List { bucket: 0 },
-                    kind => Operation::Write { key, version: u64::from(kind - 2), value: None, last_epoch: None },
+                    kind => {
+                        let version = u64::from(kind - 2);
+                        Operation::Write { key, version, value: None, last_epoch: None }
+                    }
                 };
                 client.submit(operations.len() as u64, 0, operation.clone(), now, &mut calls);
                 operations.push(Some(operation));

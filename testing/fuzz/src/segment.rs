@@ -4,14 +4,13 @@ use std::fs;
 use std::sync::LazyLock;
 use std::time::Duration;
 
-use pawl_core::{Content, Entry, Log, Record, Tag};
+use pawl_core::{Content, Entry, Key, Log, Record, Tag};
 use pawl_disk::{Folder, SealingKey};
+
+use crate::{Edit, edited};
 
 pub const KEY: SealingKey = [7; 32];
 const ENTRIES: u8 = 12;
-
-/// Its kind, its place, its length and its new bytes.
-pub type Edit = (u8, u16, u16, Vec<u8>);
 
 static SEGMENT: LazyLock<Vec<u8>> = LazyLock::new(|| {
     let state = tempfile::tempdir().unwrap();
@@ -27,18 +26,7 @@ static SEGMENT: LazyLock<Vec<u8>> = LazyLock::new(|| {
 });
 
 pub fn edited_segment(edits: Vec<Edit>) -> Vec<u8> {
-    let mut file = SEGMENT.clone();
-    for (kind, at, length, bytes) in edits.into_iter().take(8) {
-        let start = usize::from(at) % (file.len() + 1);
-        let end = file.len().min(start + usize::from(length));
-        match kind % 4 {
-            0 => drop(file.splice(start..end, bytes)),
-            1 => file[start..].iter_mut().zip(bytes).for_each(|(old, new)| *old = new),
-            2 => file.extend(file[start..end].repeat(usize::from(kind / 16))),
-            _ => file.truncate(start),
-        }
-    }
-    file
+    edited(&SEGMENT, edits)
 }
 
 pub fn assert_genuine(found: &Entry) {
@@ -46,8 +34,13 @@ pub fn assert_genuine(found: &Entry) {
 }
 
 fn entry(number: u8) -> Entry {
-    Entry::Keep(match number {
-        5 => Record::without_value(&[number], Tag::MAX, Content::Value),
-        _ => Record::new(&[number], Tag::MAX, Some(&[number; 40])),
-    })
+    let whole = Record::new(&[number], Tag::MAX, Some(&[number; 40]));
+    match number {
+        3 => Entry::Clear,
+        5 => Entry::Keep(Record::without_value(&[number], Tag::MAX, Content::Value)),
+        6 => Entry::Keep(Record::new(&[number], Tag::MAX, None)),
+        7 => Entry::Replace(Key::new(&[number]), Some(whole)),
+        8 => Entry::Replace(Key::new(&[number]), None),
+        _ => Entry::Keep(whole),
+    }
 }

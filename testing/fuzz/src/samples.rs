@@ -1,0 +1,122 @@
+//! A genuine plan, and a genuine example of each thing that is sent.
+
+use std::sync::LazyLock;
+
+use pawl_core::{
+    Action, Answer, CallReply, Content, Exposure, Key, Membership, Message, Order, Outcome, Page,
+    Peeked, Pull, QuorumRule, Reading, Record, Report, Request, Side, Source, Standing, Summary,
+    Tag,
+};
+use pawl_plan::{OperatorFolder, PlanArgs};
+use pawl_trust::{Amendment, Manifest, Member, PublicKey};
+use pawl_wire::{Alarm, Frame, Hello, Lane, Orders, Status};
+
+use crate::session::peeked;
+
+/// Eight nodes, with notaries and quorums by rack. `testing/fuzz/run` removes its folder.
+pub static PLAN: LazyLock<OperatorFolder> = LazyLock::new(|| {
+    let dir = tempfile::tempdir().unwrap().keep();
+    let racks = "a a b b c c d d".split(' ').map(String::from).collect();
+    pawl_plan::plan(&PlanArgs { racks, ..PlanArgs::loopback(&dir, 8, 2, 7000) }).unwrap();
+    OperatorFolder::open(&dir).unwrap()
+});
+
+const TAG: Tag = Tag { epoch: 1, version: 1, counter: 0, writer: 1 };
+
+pub fn at_rest() -> Membership {
+    Membership::new(&[0, 1, 2, 3, 4], &[5, 6, 7], QuorumRule::ByRack, |node| node / 2).unwrap()
+}
+
+pub fn moving() -> Membership {
+    let new = Side::new(&[2, 3, 8], &[], QuorumRule::Counted { write: 2 }, |_| 0).unwrap();
+    at_rest().preparing_for(&new).unwrap()
+}
+
+/// The one after the plan's. It adds a node and begins a move.
+pub fn next_manifest() -> Manifest {
+    let mut manifest = Manifest::clone(&PLAN.manifest);
+    let added = Member::planned(PublicKey([9; 32]), "e".into(), false);
+    manifest.nodes.push(Member { addresses: Some(PLAN.addresses[0].clone()), ..added });
+    manifest.set_membership(0, moving());
+    manifest.serial += 1;
+    manifest
+}
+
+pub fn amendment() -> Amendment {
+    Amendment::between(&PLAN.manifest, &PLAN.sign(next_manifest())).unwrap()
+}
+
+pub fn hello() -> Hello {
+    let access = Some(PLAN.access.signed().clone());
+    Hello { manifest_serial: 0, incarnation: 1, lane: Lane::Status, access }
+}
+
+pub fn replies() -> [CallReply; 7] {
+    let peeked = |is_settling| Peeked { reading: reading(), ..peeked(is_settling) };
+    [
+        CallReply::Peeked(Some(peeked(false))),
+        CallReply::Peeked(Some(peeked(true))),
+        CallReply::FollowUp(peeked(false)),
+        CallReply::Ran(Outcome::Read(Some(record()))),
+        CallReply::Ran(Outcome::Written { existed: true }),
+        CallReply::Ran(Outcome::Listed(vec![Key::new(b"a")])),
+        CallReply::Moved(0, Box::new(moving())),
+    ]
+}
+
+pub fn frames() -> Vec<Frame> {
+    let (round, shard, key) = (1, 0, || Key::new(b"a"));
+    let summary = Summary { key: key(), newest: TAG, settled: TAG, content: Content::Bare };
+    let page = |page| Message::Page { round, shard, page: Some(page) };
+    let store = Request::Store { epoch: 1, record: record() };
+    let messages = [
+        Message::Request { round, shard, membership: 0, request: store },
+        Message::Reply { round, reply: Ok((1, Answer::Read(reading()))) },
+        Message::Pull { round, shard, source: Source::Any, pull: Pull::Search(vec![(key(), TAG)]) },
+        page(Page::Index { summaries: vec![summary], finished: 1, after: Some(key()) }),
+        page(Page::Found { covered: 1, records: vec![record()] }),
+    ];
+    let report = Report {
+        shard,
+        incarnation: 1,
+        standing: Standing::Fenced { ballot: 2, intact: Some(1), gathered: true },
+        membership: 0,
+        obeyed: 0,
+        digest: 1,
+        usage: Default::default(),
+        highest_epoch: 1,
+        lost: 1,
+        kept_values: 0,
+    };
+    let status = Status {
+        incarnation: 1,
+        reports: vec![report],
+        alarms: vec![Alarm::Cloned(1)],
+        access_serial: 1,
+        manifest_serial: 1,
+        release: "0.2.0".into(),
+        format: pawl_wire::FORMAT_VERSION,
+        quota_bytes: u64::MAX,
+        is_stopping: false,
+        absent_peers: vec![3],
+    };
+    let action = Action::Gather { sources: vec![1], lift_below: Some(1), reset: Some(record()) };
+    let order = Order { shard, incarnation: 1, ballot: 2, action };
+    let others = [
+        Frame::Status(Box::new(status)),
+        Frame::Orders(Box::new(PLAN.sign(Orders { replicas: vec![order], exit: Some(1) }))),
+        Frame::Access(Box::new(PLAN.access.signed().clone())),
+        Frame::LostKeys(Some(vec![key()])),
+        Frame::Manifest(Box::new(PLAN.sign(next_manifest()))),
+        Frame::Amendment(Box::new(amendment())),
+    ];
+    messages.into_iter().map(Frame::Message).chain(others).collect()
+}
+
+fn record() -> Record {
+    Record::new(&[0], TAG, Some(b"value"))
+}
+
+fn reading() -> Reading {
+    Reading { exposed: Exposure::firm(TAG), settled: Some(record()), ..Reading::default() }
+}

@@ -1,0 +1,180 @@
+//! A node or a proxy that ends each operation at once, and a session with it.
+
+use pawl_core::{Failure, Key, Membership, NodeId, Operation, Outcome, Peeked, ShardId, Tag};
+use pawl_resp::{Identity, Replicas, Server, Session, Topology};
+use pawl_trust::{Access, PasswordHash, Role, User};
+
+/// What every listing holds.
+pub const KEYS: [&[u8]; 7] = [b"", b"a", b"a*", b"a\\b", b"ab", b"b?[", b"{a}b"];
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Kind {
+    /// Anyone may do anything.
+    Open,
+    /// The cluster has no user at all.
+    Locked,
+    /// The client has logged in as a user who may only read, and only keys that begin with `a`.
+    Restricted,
+    Proxy,
+    /// It has reached no node yet, so it knows of no shard.
+    UnconnectedProxy,
+}
+
+/// Passes each piece to a new session, and returns the replies to the last.
+pub fn serve<'a>(pieces: impl Iterator<Item = &'a [u8]>, kind: Kind) -> Vec<u8> {
+    let reader = User {
+        name: "reader".into(),
+        role: Role::Reader,
+        prefixes: vec!["a".into()],
+        password: PasswordHash::of(b"secret"),
+        previous_password: None,
+    };
+    let (access, login): (_, &[u8]) = match kind {
+        Kind::Locked => (Some(Access { serial: 1, users: Vec::new() }), b""),
+        Kind::Restricted => (Some(Access { serial: 1, users: vec![reader] }), b"AUTH secret\r\n"),
+        _ => (None, b""),
+    };
+    let membership = Membership::counted(&[0, 1, 2], 2).unwrap();
+    let mut node = Node { kind, access, membership, tickets: Vec::new(), watches: Vec::new() };
+    let (mut session, mut out) = (Session::new(1), Vec::new());
+
+    for piece in [login].into_iter().chain(pieces) {
+        out.clear();
+        session.receive(piece, &mut node, &mut out);
+        while !session.is_idle() {
+            out.clear();
+            if let Some((ticket, outcome)) = node.tickets.pop() {
+                session.complete(ticket, outcome, &mut node, &mut out);
+            } else if let Some(ticket) = node.watches.pop() {
+                session.follow_up(
+                    ticket,
+                    (ticket % 2 == 0).then(|| peeked(false)),
+                    &node,
+                    &mut out,
+                );
+            } else {
+                session.resume(&mut node, &mut out);
+            }
+        }
+    }
+    out
+}
+
+pub fn peeked(is_settling: bool) -> Peeked {
+    Peeked {
+        epoch: 1,
+        membership: 0,
+        reading: Default::default(),
+        is_settling,
+        is_read_only: false,
+    }
+}
+
+struct Node {
+    kind: Kind,
+    access: Option<Access>,
+    membership: Membership,
+    tickets: Vec<(u32, Outcome)>,
+    watches: Vec<u32>,
+}
+
+impl Node {
+    fn is_proxy(&self) -> bool {
+        matches!(self.kind, Kind::Proxy | Kind::UnconnectedProxy)
+    }
+
+    fn assert_may_read(&self, key: &[u8]) {
+        assert!(self.kind != Kind::Locked, "a stranger read a register");
+        assert!(self.kind != Kind::Restricted || key.starts_with(b"a"), "a user left its prefix");
+    }
+}
+
+impl Replicas for Node {
+    fn readable_shard(&self) -> ShardId {
+        0
+    }
+
+    fn peek(&mut self, shard: ShardId, key: &[u8], wants_value: bool) -> Option<Peeked> {
+        self.assert_may_read(key);
+        (shard != 2).then(|| peeked(wants_value))
+    }
+
+    fn watch(&mut self, ticket: u32, _: ShardId, _: Key, _: Tag) {
+        self.watches.push(ticket);
+    }
+}
+
+impl Server for Node {
+    fn replicas(&mut self) -> Option<&mut dyn Replicas> {
+        if self.is_proxy() { None } else { Some(self) }
+    }
+
+    fn refuse_as_unconnected(&mut self) -> Option<String> {
+        (self.kind == Kind::UnconnectedProxy).then(|| "no node answers".into())
+    }
+
+    fn submit(&mut self, ticket: u32, shard: ShardId, operation: Operation) {
+        assert!(usize::from(shard) < self.shard_count(), "there is no such shard");
+        assert!(self.kind != Kind::Locked, "a stranger started an operation");
+        match &operation {
+            // A welcome begins with a read of the empty key, whose value is not shown.
+            Operation::Read { key } if !key.is_empty() => self.assert_may_read(key),
+            Operation::Write { .. } => assert!(self.kind != Kind::Restricted, "a reader wrote"),
+            _ => {}
+        }
+        let outcome = match operation {
+            _ if shard == 2 => Outcome::Failed(Failure::Overloaded),
+            Operation::Read { .. } if shard == 1 => Outcome::Failed(Failure::Lost),
+            Operation::Read { .. } => Outcome::Read(None),
+            Operation::Write { .. } => Outcome::Written { existed: true },
+            Operation::List { .. } => Outcome::Listed(KEYS.map(Key::new).into()),
+        };
+        self.tickets.push((ticket, outcome));
+    }
+
+    fn shed(&mut self) -> bool {
+        self.tickets.len() >= 8
+    }
+
+    fn access(&self) -> Option<&Access> {
+        self.access.as_ref()
+    }
+
+    fn shard_count(&self) -> usize {
+        if self.kind == Kind::UnconnectedProxy { 0 } else { 3 }
+    }
+
+    fn identity(&self) -> Identity<'_> {
+        if self.is_proxy() {
+            Identity::Proxy { host: "localhost", port: 6379 }
+        } else {
+            Identity::Node(self)
+        }
+    }
+
+    fn facts(&self) -> Vec<(&'static str, String)> {
+        Vec::new()
+    }
+}
+
+impl Topology for Node {
+    fn node_count(&self) -> usize {
+        3
+    }
+
+    fn this_node(&self) -> NodeId {
+        0
+    }
+
+    fn membership(&self, _: ShardId) -> &Membership {
+        &self.membership
+    }
+
+    fn is_live(&self, node: NodeId) -> bool {
+        node != 1
+    }
+
+    fn client_address(&self, node: NodeId) -> (String, u16) {
+        ("localhost".to_owned(), node)
+    }
+}

@@ -1,0 +1,95 @@
+//! The whole client library against nodes on loopback that say anything. Each connection gets a
+//! welcome and then replies. Every request must end. The clock is simulated.
+
+#![no_main]
+
+use std::net::{SocketAddr, TcpListener};
+use std::sync::LazyLock;
+use std::time::Duration;
+
+use borsh::BorshDeserialize;
+use pawl_client::{Client, Config};
+use pawl_core::{CallId, CallReply};
+use pawl_fuzz::{bytes, samples, seed};
+use pawl_resp::{Welcome, encode_frame};
+use tokio::io::AsyncWriteExt;
+use tokio::time::{sleep, timeout};
+
+/// What one connection is sent, and whether it is then closed.
+type Speech = (Welcome, Vec<(CallId, CallReply)>, bool);
+
+static LISTENER: LazyLock<TcpListener> = LazyLock::new(|| {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    listener.set_nonblocking(true).unwrap();
+    listener
+});
+
+fn seeds() -> impl Iterator<Item = Vec<u8>> {
+    let welcome = |node| Welcome {
+        node,
+        memberships: vec![samples::at_rest()],
+        addresses: vec![(String::new(), 0); 9],
+    };
+    let first_call: CallId = 1 << 16;
+    let answers = samples::replies().map(|reply| {
+        let speech = |node| bytes(&(welcome(node), vec![(first_call, &reply)], false));
+        [vec![0], (0..5).flat_map(speech).collect()].concat()
+    });
+    answers.into_iter().chain([[b"\x01+OK\r\n", &bulk(&welcome(0))[..]].concat()])
+}
+
+libfuzzer_sys::fuzz_target!(init: seed!(seeds()), |input: &[u8]| {
+    let [setting, input @ ..] = input else { return };
+    let address = LISTENER.local_addr().unwrap();
+    // No input may choose whom the client dials. A pinned client ignores what is advertised.
+    let (config, speeches) = match Config::insecure(vec![address.into()]) {
+        config if setting & 1 == 0 => (config, speeches(input, address)),
+        config => (config.only(address.into()), vec![(input.to_vec(), Vec::new(), false)]),
+    };
+    while LISTENER.accept().is_ok() {}
+    let mut runtime = tokio::runtime::Builder::new_current_thread();
+    runtime.enable_all().start_paused(true).build().unwrap().block_on(async {
+        tokio::spawn(speak(speeches));
+        let Ok(client) = Client::connect(config).await else { return };
+        let requests = async {
+            let (read, ..) = tokio::join!(
+                client.get([0]),
+                client.rotate("a", 1, "b"),
+                client.set("b", None),
+                client.list(0),
+            );
+            read.iter().for_each(|register| _ = register.value());
+        };
+        timeout(Duration::from_millis(2_100), requests).await.expect("every request ends");
+    });
+});
+
+fn speeches(mut input: &[u8], address: SocketAddr) -> Vec<(Vec<u8>, Vec<u8>, bool)> {
+    let encode = |(mut welcome, replies, closes): Speech| {
+        welcome.addresses.fill((address.ip().to_string(), address.port()));
+        let mut frames = Vec::new();
+        replies.iter().for_each(|reply| encode_frame(&mut frames, reply));
+        (bulk(&welcome), frames, closes)
+    };
+    std::iter::from_fn(|| Speech::deserialize(&mut input).ok()).take(12).map(encode).collect()
+}
+
+async fn speak(speeches: Vec<(Vec<u8>, Vec<u8>, bool)>) {
+    let listener = tokio::net::TcpListener::from_std(LISTENER.try_clone().unwrap()).unwrap();
+    for (welcome, frames, closes) in speeches {
+        let (mut socket, _) = listener.accept().await.unwrap();
+        socket.set_nodelay(true).unwrap();
+        tokio::spawn(async move {
+            socket.write_all(&welcome).await.ok();
+            // By now the client has stopped waiting for other nodes, and has made its calls.
+            sleep(Duration::from_millis(600)).await;
+            socket.write_all(&frames).await.ok();
+            sleep(Duration::from_secs(if closes { 0 } else { 60 })).await;
+        });
+    }
+}
+
+fn bulk(welcome: &Welcome) -> Vec<u8> {
+    let body = bytes(welcome);
+    [format!("${}\r\n", body.len()).as_bytes(), &body, b"\r\n"].concat()
+}

@@ -179,4 +179,15 @@ mod tests {
             assert_eq!(floor(&[(0, exposure(&[])), (2, exposure(&confirms))]), Some(2));
         }
     }
+
+    #[test]
+    fn an_unsettled_record_below_the_floor_is_no_answer() {
+        let (behind, ahead) = (exposure(&[(1, None)]), exposure(&[(2, None)]));
+        let unsettled = Some(Record::new(b"key", behind.firm, None));
+        let mut readings = Readings::default();
+        readings.hear(0, 1, Reading { exposed: behind, unsettled, ..Reading::default() });
+        readings.hear(1, 1, Reading { exposed: ahead, ..Reading::default() });
+        let membership = Membership::counted(&[0, 1, 2], 2).unwrap();
+        assert_eq!(readings.verdict(&membership), Verdict::Missing(ahead.firm));
+    }
 }

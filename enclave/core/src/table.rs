@@ -349,4 +349,40 @@ pub(crate) mod tests {
         table.remove(b"one more");
         assert_eq!((table.digest(), table.usage()), before);
     }
+
+    #[test]
+    fn the_totals_do_not_depend_on_the_way_to_a_state() {
+        let (mut direct, mut roundabout) = (filled(0), filled(0));
+        direct.insert(&record(2), true);
+        for (counter, is_settled) in [(1, false), (1, true), (2, false), (2, true)] {
+            roundabout.insert(&record(counter), is_settled);
+        }
+        let totals = |it: &Table| (it.digest(), it.totals.secret_digest, it.totals.unsettled);
+        assert_eq!(totals(&roundabout), totals(&direct));
+    }
+
+    #[test]
+    fn what_is_adopted_ends_up_settled_and_whole() {
+        let (whole, bare) =
+            (record(1), Record::without_value(b"key", record(1).tag(), Content::Value));
+        for held in [None, Some((&whole, false)), Some((&bare, true))] {
+            for is_settled in [false, true] {
+                let (mut ours, mut theirs) = (filled(0), filled(0));
+                held.map(|(record, is_settled)| ours.insert(record, is_settled));
+                theirs.insert(&whole, is_settled);
+                ours.adopt(&theirs);
+                assert_eq!(ours.get(b"key").unwrap().settled(), Some(&whole));
+            }
+        }
+    }
+
+    #[test]
+    fn the_quota_counts_a_sixth_more_than_the_records_and_80_bytes_for_each() {
+        let parts = [Usage { registers: 3, bytes: 200 }, Usage { registers: 7, bytes: 400 }];
+        assert_eq!(parts.into_iter().sum::<Usage>().memory_bytes(), 600 + 100 + 800);
+    }
+
+    fn record(counter: u64) -> Record {
+        Record::new(b"key", Tag { counter, ..Tag::NONE }, Some(b"value"))
+    }
 }

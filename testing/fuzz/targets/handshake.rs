@@ -32,7 +32,7 @@ libfuzzer_sys::fuzz_target!(init: seed!(seeds()), |input: &[u8]| {
     let has_key = setting & 1 == 1;
     let caller = TcpStream::connect(LISTENER.local_addr().unwrap()).unwrap();
     thread::scope(|scope| {
-        scope.spawn(|| call(caller, has_key, input).ok());
+        let caller = scope.spawn(|| call(caller, has_key, input).ok());
         let (socket, _) = LISTENER.accept().unwrap();
         if let Ok((mut channel, _)) = Channel::accept(&NODE, socket, &samples::hello()) {
             assert!(has_key && channel.peer == Identity::Operator, "a stranger was let in");
@@ -40,6 +40,8 @@ libfuzzer_sys::fuzz_target!(init: seed!(seeds()), |input: &[u8]| {
             assert!((ours.oldest..=ours.newest).contains(&channel.format));
             while channel.receive::<Frame>().is_ok() {}
         }
+        // The scope would not wait for the thread to free its locals, which looks like a leak.
+        caller.join().unwrap();
     });
 });
 

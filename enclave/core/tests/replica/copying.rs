@@ -1,0 +1,70 @@
+use super::*;
+
+const COPY: Action = Action::Copy { membership: 0 };
+
+#[test]
+fn an_order_of_a_move_is_ignored_under_another_membership() {
+    let mut rig = Rig::serving(ME, &[]);
+    rig.obey(3, Action::Confirm { membership: 1 });
+    rig.obey(4, Action::Copy { membership: 1 });
+    assert_eq!((rig.report().obeyed, rig.replica.is_copying()), (0, false));
+}
+
+#[test]
+fn a_new_membership_ends_a_copy() {
+    let mut rig = Rig::serving(ME, &[]);
+    rig.obey(3, COPY);
+    assert!(rig.replica.is_copying());
+    assert!(rig.replica.adopt(&membership().preparing_for(membership().side()).unwrap()));
+    assert!(!rig.replica.is_copying());
+}
+
+/// The operator repeats its order at every step, and a large copy takes many.
+#[test]
+fn only_a_higher_ballot_begins_a_copy_again() {
+    let (mut rig, mut peers) = (Rig::serving(ME, &[]), [(1, Rig::serving(1, &[record(1)]))]);
+    rig.obey(3, COPY);
+    for _ in 0..10 {
+        rig.obey(4, COPY);
+        rig.obey(3, COPY);
+        rig.exchange(&mut peers);
+    }
+    rig.obey(4, COPY);
+    assert_eq!((rig.report().obeyed, rig.replica.is_copying()), (4, false));
+}
+
+#[test]
+fn a_replica_asks_for_no_page_while_its_disk_is_behind() {
+    let (mut rig, peers) = (Rig::recovering(ME, &[]), [1, 2].map(|it| (it, Rig::serving(it, &[]))));
+    for is_backlogged in [true, false] {
+        rig.disk.is_backlogged = is_backlogged;
+        rig.poll(&peers);
+        assert_eq!(rig.asked.is_empty(), is_backlogged);
+    }
+}
+
+#[test]
+fn compaction_leaves_room_for_what_has_been_copied_so_far_and_none_for_a_notary() {
+    let other = Record::new(b"other", tag(1), None);
+    let mut peers = [1, 2].map(|it| (it, Rig::serving(it, std::slice::from_ref(&other))));
+    let mut rig = Rig::recovering(ME, &[record(1)]);
+    (0..3).for_each(|_| rig.exchange(&mut peers));
+    assert_eq!((rig.report().usage.registers, rig.replica.live_usage().registers), (1, 2));
+
+    let mut notary = Rig::serving(5, &[]);
+    notary.store(&record(1));
+    assert_eq!(notary.replica.live_usage().registers, 0);
+}
+
+#[test]
+fn a_replica_turns_to_the_notaries_when_the_replicas_keep_failing_it() {
+    let peers = [1, 2, 5, 6].map(|it| (it, Rig::serving(it, &[])));
+    let mut rig = Rig::recovering(ME, &[]);
+    let asks_a_notary = |_| {
+        rig.poll(&peers);
+        let Some((to, Message::Pull { round, .. })) = rig.asked.pop() else { panic!("it gave up") };
+        rig.receive(to, Message::Page { round, shard: 0, page: None });
+        membership().is_notary(to)
+    };
+    assert_eq!((0..10).position(asks_a_notary), Some(4));
+}

@@ -1,0 +1,71 @@
+use pawl_core::lost_registers;
+
+use super::*;
+
+#[test]
+fn an_older_write_does_not_mend_a_bare_tag() {
+    for epoch in [EPOCH - 1, EPOCH] {
+        // Lifted into the bare tag's epoch, the first would outrank it.
+        let older = Tag { epoch, ..tag(if epoch < EPOCH { 9 } else { 1 }) };
+        let rig = recovered(&[Record::new(KEY, older, Some(b"older"))], &[bare(KEY, 5)]);
+        assert_eq!(rig.report().lost, 1);
+    }
+}
+
+#[test]
+fn a_higher_bare_tag_on_the_disk_does_not_stand_in_for_the_witnesses() {
+    let rig = recovered(&[bare(KEY, 9)], &[bare(KEY, 5)]);
+    assert_eq!(rig.replica.peek(KEY, true).unwrap().reading.exposed.highest(), tag(5));
+}
+
+#[test]
+fn a_replica_searches_for_lost_values_before_it_serves() {
+    let mut peers = Vec::from([5, 6].map(|it| (it, Rig::serving(it, &[]))));
+    for (_, notary) in &mut peers {
+        notary.store(&record(1));
+        let (epoch, key) = (EPOCH, Key::new(KEY));
+        notary.receive(
+            1,
+            Message::Settle { shard: 0, epoch, key, tag: tag(1), on_enough_disks: true },
+        );
+    }
+    peers.push((1, Rig::recovering(1, &[record(1)])));
+    assert_eq!(recovered_among(&[], &mut peers).report().lost, 0);
+}
+
+#[test]
+fn lost_keys_are_listed_in_order_and_in_pages() {
+    let rig = Rig::serving(ME, &[bare(b"c", 1), bare(b"a", 1), record(1), bare(b"b", 1)]);
+    let keys = |keys: &[&[u8]]| Some(Vec::from_iter(keys.iter().copied().map(Key::new)));
+    assert_eq!(rig.replica.lost_keys(None, 2), keys(&[b"a", b"b"]));
+    assert_eq!(rig.replica.lost_keys(Some(b"b"), 2), keys(&[b"c"]));
+    assert_eq!(Rig::recovering(ME, &[bare(b"a", 1)]).replica.lost_keys(None, 2), None);
+}
+
+#[test]
+fn a_shard_has_lost_no_more_than_its_best_serving_replica() {
+    let lost = [bare(b"a", 1), bare(b"b", 1), bare(b"c", 1)];
+    let reports = [
+        (0, Rig::serving(0, &lost).report()),
+        (1, Rig::serving(1, &lost[..2]).report()),
+        (2, Rig::recovering(2, &[]).report()),
+        (5, Rig::serving(5, &[]).report()),
+    ];
+    assert_eq!(lost_registers(&membership(), &reports), 2);
+}
+
+/// Starts from `disk`, and both other replicas hold `witnessed`.
+fn recovered(disk: &[Record], witnessed: &[Record]) -> Rig {
+    recovered_among(disk, &mut [1, 2].map(|it| (it, Rig::serving(it, witnessed))))
+}
+
+/// As it is at the moment when it begins to serve.
+fn recovered_among(disk: &[Record], peers: &mut [(NodeId, Rig)]) -> Rig {
+    let mut rig = Rig::recovering(ME, disk);
+    let has_recovered = (0..20).any(|_| {
+        rig.exchange(peers);
+        rig.replica.is_serving()
+    });
+    assert!(has_recovered);
+    rig
+}

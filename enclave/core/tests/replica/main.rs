@@ -1,0 +1,134 @@
+//! A replica alone, with the test playing its peers and its disk. These are the checks that another
+//! check nearly always hides in a whole run. Such runs are in `pawl-sim`.
+
+mod copying;
+mod lost;
+mod requests;
+
+use std::cell::Cell;
+use std::sync::Arc;
+
+use pawl_core::{
+    Action, Answer, Confirmation, Content, Entry, Epoch, Key, Log, Membership, Message, NodeId,
+    Order, Position, Pull, QuorumRule, Record, Refusal, Replica, Report, Request, Settings,
+    ShardId, Source, Tag,
+};
+
+const ME: NodeId = 0;
+const KEY: &[u8] = b"key";
+const EPOCH: Epoch = 2;
+
+struct Rig {
+    replica: Replica,
+    disk: Disk,
+    /// The pulls that have not been answered, oldest first.
+    asked: Vec<(NodeId, Message)>,
+}
+
+/// Flushes at once, and keeps nothing.
+#[derive(Default)]
+struct Disk {
+    appended: Cell<Position>,
+    is_backlogged: bool,
+}
+
+impl Log for Disk {
+    fn append(&self, _: ShardId, _: Entry) -> Position {
+        self.appended.update(|position| position + 1);
+        self.appended.get()
+    }
+
+    fn durable(&self) -> Position {
+        self.appended.get()
+    }
+
+    fn is_backlogged(&self) -> bool {
+        self.is_backlogged
+    }
+}
+
+impl Rig {
+    fn loading(node: NodeId, disk: &[Record]) -> Rig {
+        let settings = Arc::new(Settings::new(vec![membership()], [0; 32]));
+        let mut replica = Replica::new(&settings, node, 0, u128::from(node) << 100);
+        if !replica.is_notary() {
+            replica.load(disk.iter().cloned().map(Entry::Keep));
+        }
+        Rig { replica, disk: Disk::default(), asked: Vec::new() }
+    }
+
+    fn recovering(node: NodeId, disk: &[Record]) -> Rig {
+        let mut rig = Rig::loading(node, disk);
+        if !rig.replica.is_notary() {
+            rig.replica.finish_loading();
+        }
+        rig
+    }
+
+    /// The operator has vouched for its disk.
+    fn serving(node: NodeId, disk: &[Record]) -> Rig {
+        let mut rig = Rig::recovering(node, disk);
+        rig.obey(EPOCH, Action::Fence { abandoned: Vec::new() });
+        rig.obey(EPOCH, Action::Gather { sources: vec![node], lift_below: None, reset: None });
+        rig.poll(&[]);
+        rig.obey(EPOCH, Action::Vouch { digest: rig.report().digest });
+        assert!(rig.replica.is_serving());
+        rig
+    }
+
+    fn report(&self) -> Report {
+        self.replica.report(&self.disk)
+    }
+
+    fn obey(&mut self, ballot: Epoch, action: Action) {
+        let order = Order { shard: 0, incarnation: self.report().incarnation, ballot, action };
+        self.replica.obey(&order, 0, &self.disk);
+    }
+
+    fn poll(&mut self, peers: &[(NodeId, Rig)]) {
+        let reports = Vec::from_iter(peers.iter().map(|(node, peer)| (*node, peer.report())));
+        self.replica.poll(0, &reports, false, &self.disk, &mut self.asked);
+    }
+
+    /// Has the peers answer all that has been asked, and then polls.
+    fn exchange(&mut self, peers: &mut [(NodeId, Rig)]) {
+        for (to, pull) in std::mem::take(&mut self.asked) {
+            let (_, peer) = peers.iter_mut().find(|it| it.0 == to).expect("it is a peer");
+            let page = peer.receive(ME, pull).expect("a pull is answered");
+            self.receive(to, page);
+        }
+        self.poll(peers);
+    }
+
+    fn receive(&mut self, from: NodeId, message: Message) -> Option<Message> {
+        self.replica.receive(from, message, &self.disk).map(|response| response.message)
+    }
+
+    fn ask(&mut self, from: NodeId, request: Request) -> Result<Answer, Refusal> {
+        match self.receive(from, Message::Request { round: 1, shard: 0, membership: 0, request }) {
+            Some(Message::Reply { reply, .. }) => reply.map(|(_, answer)| answer),
+            other => panic!("{other:?} is no reply"),
+        }
+    }
+
+    fn store(&mut self, record: &Record) {
+        self.ask(1, Request::Store { epoch: EPOCH, record: record.clone() }).unwrap();
+    }
+}
+
+/// Any two of the replicas 0 to 2 are a quorum, and so are any two of the notaries 5 to 7.
+fn membership() -> Membership {
+    Membership::new(&[0, 1, 2], &[5, 6, 7], QuorumRule::Counted { write: 2 }, |_| 0).unwrap()
+}
+
+fn tag(counter: u64) -> Tag {
+    Tag { epoch: EPOCH, counter, ..Tag::NONE }
+}
+
+fn record(counter: u64) -> Record {
+    Record::new(KEY, tag(counter), Some(b"value"))
+}
+
+fn bare(key: &[u8], counter: u64) -> Record {
+    Record::without_value(key, tag(counter), Content::Value)
+}

@@ -1,0 +1,109 @@
+use pawl_core::{Exposure, Incarnation, Reading};
+
+use super::*;
+
+#[test]
+fn a_confirm_for_another_incarnation_is_refused_though_the_record_is_held() {
+    let mut rig = Rig::serving(ME, &[]);
+    rig.store(&record(1));
+    let incarnation = rig.report().incarnation;
+    assert_eq!(confirm(&mut rig, 1, Some(!incarnation)), Err(Refusal::Outdated));
+    assert_eq!(confirm(&mut rig, 1, Some(incarnation)), Ok(Answer::Confirmed));
+}
+
+#[test]
+fn a_read_is_sent_only_the_records_that_it_could_return() {
+    let mut rig = Rig::serving(ME, &[record(1)]);
+    (2..=4).for_each(|counter| rig.store(&record(counter)));
+    let sent = |rig: &mut Rig, have| match rig.ask(1, read(have)) {
+        Ok(Answer::Read(reading)) => (reading.settled, reading.unsettled),
+        other => panic!("{other:?}"),
+    };
+    assert_eq!(sent(&mut rig, 0), (Some(record(1)), None));
+    confirm(&mut rig, 3, None).unwrap();
+    assert_eq!(sent(&mut rig, 1), (None, Some(record(3))));
+    assert_eq!(sent(&mut rig, 3), (None, None));
+}
+
+#[test]
+fn the_secret_digest_goes_only_to_its_own_node_and_a_match_exposes_the_same_tag() {
+    let mut rig = Rig::serving(ME, &[record(1)]);
+    assert!(matches!(rig.ask(1, read(0)), Ok(Answer::Read(_))));
+    let Ok(Answer::AtRest(_, digest)) = rig.ask(ME, read(0)) else { panic!("it is at rest") };
+
+    let compare = Request::Compare { key: Key::new(KEY), have: tag(1), digest };
+    let same = Reading { exposed: Exposure::firm(tag(1)), ..Reading::default() };
+    assert_eq!(Rig::serving(1, &[record(1)]).ask(ME, compare), Ok(Answer::Read(same)));
+}
+
+#[test]
+fn at_the_quota_there_is_room_for_a_rewrite_that_is_no_larger() {
+    let mut rig = Rig::serving(ME, &[record(1)]);
+    rig.replica.set_at_quota(true);
+    for (growth, has_room) in [(0, true), (1, false)] {
+        let size_bytes = record(1).size_bytes() as u32 + growth;
+        let answer = rig.ask(1, Request::Query { key: Key::new(KEY), version: 0, size_bytes });
+        assert!(matches!(answer, Ok(Answer::Newest { no_room, .. }) if no_room != has_room));
+    }
+}
+
+#[test]
+fn a_peek_carries_a_large_value_only_if_it_is_wanted() {
+    let large = Record::new(b"large", tag(1), Some(&[0; 1_000]));
+    let rig = Rig::serving(ME, &[record(1), large]);
+    let has_value =
+        |key, is_wanted| rig.replica.peek(key, is_wanted).unwrap().reading.settled.is_some();
+    assert!(has_value(KEY, false) && has_value(b"large", true) && !has_value(b"large", false));
+}
+
+#[test]
+fn a_follow_up_is_promised_while_a_write_is_exposed_and_made_once_it_has_ended() {
+    let key = || Key::new(KEY);
+    let settle =
+        Message::Settle { shard: 0, epoch: EPOCH, key: key(), tag: tag(2), on_enough_disks: true };
+    for end in [settle, Message::Retract { shard: 0, key: key(), attempt: 2 }] {
+        let mut rig = Rig::serving(ME, &[record(1)]);
+        let is_settling = |rig: &Rig| rig.replica.peek(KEY, true).unwrap().is_settling;
+        rig.store(&record(2));
+        assert!(!is_settling(&rig));
+        confirm(&mut rig, 2, None).unwrap();
+        assert!(is_settling(&rig) && rig.replica.follow_up(KEY, tag(2)).is_none());
+        rig.receive(1, end);
+        assert!(rig.replica.follow_up(KEY, tag(2)).is_some());
+
+        // A later write makes no promise of a second follow-up.
+        rig.store(&record(3));
+        confirm(&mut rig, 3, None).unwrap();
+        assert!(rig.replica.follow_up(KEY, tag(2)).is_none_or(|it| !it.is_settling));
+    }
+}
+
+#[test]
+fn a_replica_offers_nothing_until_it_has_read_all_of_its_disk() {
+    let pull = Message::Pull { round: 1, shard: 0, source: Source::Any, pull: Pull::Digests };
+    let page = Rig::loading(ME, &[record(1)]).receive(1, pull);
+    assert_eq!(page, Some(Message::Page { round: 1, shard: 0, page: None }));
+}
+
+#[test]
+fn only_reads_are_urgent_and_only_requests_are_owed_a_reply() {
+    let request = |request| Message::Request { round: 1, shard: 0, membership: 0, request };
+    let kind = |message: Message| (message.is_of_a_read(), message.expects_reply());
+    assert_eq!(kind(request(read(0))), (true, true));
+    assert_eq!(kind(request(Request::Store { epoch: EPOCH, record: record(1) })), (false, true));
+    assert_eq!(kind(Message::Retract { shard: 0, key: Key::new(KEY), attempt: 1 }), (false, false));
+}
+
+fn read(have: u64) -> Request {
+    Request::Read { key: Key::new(KEY), have: tag(have) }
+}
+
+/// The attempt has the record's counter for its name.
+fn confirm(
+    rig: &mut Rig,
+    counter: u64,
+    incarnation: Option<Incarnation>,
+) -> Result<Answer, Refusal> {
+    let confirmation = Confirmation { tag: tag(counter), attempt: counter.into(), decider: None };
+    rig.ask(1, Request::Confirm { epoch: EPOCH, key: Key::new(KEY), incarnation, confirmation })
+}

@@ -2,7 +2,6 @@
 """Runs 200 shards as 1,000 processes of one replica each, under load, then rolls 180 back."""
 
 import argparse
-import os
 import shutil
 import tempfile
 import time
@@ -27,8 +26,6 @@ class OneReplicaEach(clusters.Pawl):
 
 def main():
     options = parse_options()
-    # With huge pages, the allocator takes 30 MB for each process before it holds anything.
-    os.environ["MIMALLOC_ALLOW_THP"] = "0"
     folder = Path(tempfile.mkdtemp(dir=options.under))
     site = clusters.Site(folder / "cluster", options.base_port, *clusters.split_cores())
     shape = clusters.Shape(nodes=SHARDS * REPLICAS, rack=True)

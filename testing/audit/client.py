@@ -2,8 +2,10 @@
 
 import json
 import re
+import subprocess
 import time
 import zlib
+from pathlib import Path
 from typing import NamedTuple
 
 import redis
@@ -40,11 +42,11 @@ class Request(NamedTuple):
 
 
 class Client:
-    """Talks to one node, or in cluster mode if `node` is None."""
+    """Talks to one node or proxy, or in cluster mode if `node` is None."""
 
-    def __init__(self, folder, name, node, protocol=3):
+    def __init__(self, folder, name, node, protocol=3, **settings):
         self.target, self.file = folder.target(), folder.ops_file(name)
-        self.name, self.node, self.protocol = name, node, protocol
+        self.name, self.node, self.settings = name, node, settings | {"protocol": protocol}
         self.link = None
 
     def send(self, *requests):
@@ -67,7 +69,7 @@ class Client:
         if len(requests) > 1:
             ops = [op._replace(pipelined=True) for op in ops]
         self.file.writelines(json.dumps(op) + "\n" for op in ops)
-        if any(op.outcome == "lost" for op in ops):
+        if any(op.outcome == "no reply" for op in ops):
             self._disconnect()
         if not ops[0].answered:
             time.sleep(0.01)
@@ -78,6 +80,8 @@ class Client:
         self.file.close()
 
     def _exchange(self, commands):
+        if commands[0][0] == "PAWL.SCAN":
+            return [scan(self.link, commands[0][1].rpartition(":")[0] + ":*")]
         if len(commands) == 1:
             return [self.link.execute_command(*commands[0])]
         pipeline = self.link.pipeline(transaction=False)
@@ -88,9 +92,9 @@ class Client:
     def _connect(self):
         if self.link is None:
             try:
-                self.link = connect(self.target, self.node, protocol=self.protocol)
+                self.link = connect(self.target, self.node, **self.settings)
                 if self.node is not None:
-                    self.link.ping()
+                    self.link.connection_pool.release(self.link.connection_pool.get_connection())
             except FAILURES:
                 self._disconnect()
                 time.sleep(0.1)
@@ -102,24 +106,62 @@ class Client:
             link.close()
 
 
+class CommandLine(Client):
+    """Runs `pawl get`, `set` and `del` in place of the Redis commands. Each run is a new instance of the library."""
+
+    def _connect(self):
+        return True
+
+    def _exchange(self, commands):
+        [[command, key, *rest]] = commands
+        flags = [f"--version={rest.pop(0)}"] if command in ("PAWL.SET", "PAWL.DEL") else []
+        words = ["get", "--json"] if command == "PAWL.GET" else [command[-3:].lower(), *flags]
+        words += [f"--dir={Path(self.target['credentials']).parent}", key, *rest]
+        result = subprocess.run([self.target["pawl"], *words], capture_output=True, text=True)
+        if result.returncode:
+            text = result.stderr.removeprefix("error: ")
+            raise (redis.ResponseError if text.split()[0].isupper() else redis.ConnectionError)(text)
+        if command == "PAWL.GET":
+            line = json.loads(result.stdout)
+            return [[line.get("version", 0), line["value"].encode() if "value" in line else None]]
+        return [{"SET": True, "DEL": 0}.get(command, b"OK")]
+
+
 def connect(target, node, **overrides):
     """Uses the settings that docs/clients.md recommends."""
     settings = {"retry": Retry(NoBackoff(), 0), "socket_connect_timeout": 1, "socket_timeout": 3}
-    if target["credentials"]:
-        with open(f"{target['credentials']}/writer.password") as file:
-            settings |= {"username": "writer", "password": file.read().strip()}
-        settings |= {"connection_class": trusting_only(f"{target['credentials']}/ca.pem")}
+    if isinstance(node, str):
+        address = target["proxies"][int(node.removeprefix("proxy"))]
+    else:
+        address = None if node is None else target["addresses"][node]
+        if target["credentials"]:
+            settings |= login(target, "writer")
+            settings |= {"connection_class": trusting_only(f"{target['credentials']}/ca.pem")}
     settings |= overrides
     if node is None:
         return RedisCluster(startup_nodes=[ClusterNode(*address) for address in target["addresses"]], **settings)
-    host, port = target["addresses"][node]
-    return redis.Redis.from_pool(redis.ConnectionPool(host=host, port=port, **settings))
+    # In RESP2 this leaves no greeting but AUTH, so even a node that knows it is cut off gets the request.
+    settings |= {"host": address[0], "port": address[1], "driver_info": None}
+    return redis.Redis.from_pool(redis.ConnectionPool(**settings))
+
+
+def login(target, user):
+    return {"username": user, "password": Path(target["credentials"], f"{user}.password").read_text().strip()}
+
+
+def scan(link, pattern):
+    cursor, keys = 0, []
+    while True:
+        cursor, some = link.execute_command("PAWL.SCAN", cursor, "MATCH", pattern)
+        keys += some
+        if not int(cursor):
+            return keys
 
 
 def value_bytes(key, name):
     """Every byte follows from the key and the name, so a torn value or another key's is noticed."""
     seed = zlib.crc32(f"{key} {name}".encode())
-    return (f"{name} ".encode() + seed.to_bytes(4, "big") * 1024)[: SIZES[seed % len(SIZES)]]
+    return f"{name} {f'{seed:08x}' * 512}".encode()[: SIZES[seed % len(SIZES)]]
 
 
 def value_name(key, data):
@@ -141,6 +183,8 @@ def interpret(request, reply):
             return list(map(interpret_value, request.keys, reply))
         case "PAWL.GET", [int(version), bytes() | None as data]:
             return [("ok", version, value_name(key, data))]
+        case "PAWL.SCAN", list() if set(reply) <= {key.encode() for key in request.keys}:
+            return [("ok", 0, key.encode() in reply or None) for key in request.keys]
         case "EXISTS", 0 | 1:
             return [("ok", 0, True if reply else None)]
         case ("DEL", 0 | 1) | ("SET", True) | ("PAWL.SET" | "PAWL.DEL", b"OK"):
@@ -161,6 +205,6 @@ def interpret_error(error):
         return (PREFIXES[type(error)],)
     if version := re.match(r"STALE\D*(\d+)", text):
         return "STALE", int(version[1])
-    if text.startswith("UNCERTAIN"):
-        return ("UNCERTAIN",)
-    return ("lost",) if isinstance(error, NO_REPLY) else (f"unexpected: {error!r}",)
+    if prefix := re.match("UNCERTAIN|LOST|TRYAGAIN|CLUSTERDOWN", text):
+        return (prefix[0],)
+    return ("no reply",) if isinstance(error, NO_REPLY) else (f"unexpected: {error!r}",)

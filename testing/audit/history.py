@@ -11,22 +11,22 @@ from typing import NamedTuple
 from redis.crc import key_slot
 
 SECOND = 10**9
-WRITES = {"SET", "DEL", "PAWL.SET", "PAWL.DEL"}
-REFUSALS = {"TRYAGAIN", "CLUSTERDOWN", "OOM"}
+WRITES = {"SET", "DEL", "PAWL.SET", "PAWL.DEL", "RESET"}
+REFUSALS = {"TRYAGAIN", "CLUSTERDOWN", "OOM", "LOST"}
 
 
 class Op(NamedTuple):
     """One register's share of a command. An MGET or a pipeline makes several, with the same times."""
 
     client: str
-    node: int | None  # None in cluster mode, where the library chooses
+    node: int | str | None  # a node, a proxy's name, "command" for `pawl get` and `set`, or None in cluster mode
     command: str
     key: str
     version: int  # offered by a write; 0 for a plain one
     value: str | None  # the name of the value offered; None for a delete
     start: int
     end: int
-    outcome: str  # "ok", an error's prefix, "lost" for no reply, or "unexpected: ..."
+    outcome: str  # "ok", an error's prefix, "no reply", or "unexpected: ..."
     seen_version: int = 0  # read, or named by STALE
     seen: str | bool | None = None  # the name of the value read; True if only known to exist
     pipelined: bool = False
@@ -41,7 +41,7 @@ class Op(NamedTuple):
 
     @property
     def uncertain(self):
-        return self.writes and self.outcome in ("UNCERTAIN", "lost")
+        return self.writes and self.outcome in ("UNCERTAIN", "no reply")
 
 
 class Mark(NamedTuple):
@@ -50,7 +50,7 @@ class Mark(NamedTuple):
     kind: str
     start: int
     end: int
-    nodes: list[int] | None = None
+    nodes: list[int | str] | None = None
     shards: list[int] | None = None
 
 
@@ -91,3 +91,7 @@ class Folder:
 
 def shard_of(key, shards):
     return key_slot(key.encode()) * shards // 16384
+
+
+def entrances(target):
+    return [*range(len(target["addresses"])), *(f"proxy{index}" for index in range(len(target["proxies"])))]

@@ -1,6 +1,7 @@
-"""The hostile host: runs real nodes, and owns their processes, disks and links."""
+"""The hostile host: runs real nodes and proxies, and owns their processes, disks and links."""
 
 import json
+import re
 import shutil
 import signal
 import subprocess
@@ -9,49 +10,60 @@ from collections import Counter
 from contextlib import closing, suppress
 from http.client import HTTPConnection, HTTPException
 
-from network import DROPPED, HELD, OPEN, Network
-
-NODES = [0, 1, 2, 3, 4]
-OUTSIDER = 5  # A sixth node, with no replica, for the scenarios that ask for one.
-OPERATOR = 6
-PARTIES = [*NODES, OUTSIDER, OPERATOR]
-SHARDS = 8
-BAD_DISKS = ["old", "empty", "damaged", "torn", "mixed", "foreign"]
+import disks
+from layouts import NOTARIES, Shard
+from network import DROPPED, HELD, HIDDEN, LOOPBACK, OPEN, PARTIES, PROXIES, Network
 
 
 class Host:
-    def __init__(self, folder, options, write_quorum, random, outsider):
-        self.folder, self.options, self.random = folder, options, random
-        self.dir = folder.path / "cluster"
-        self.processes, self.snapshots = {}, []
+    """A node runs from a copy of its folder, as on its own machine, so the operator's later changes miss that copy."""
+
+    def __init__(self, folder, options, layout, spare, random):
+        self.folder, self.options, self.layout, self.random = folder, options, layout, random
+        self.root = folder.path / "machines"
+        self.dir = self.root / "cluster"
+        self.processes, self.commands, self.snapshots = {}, [], []
         self.faults, self.crashes = Counter(), []
-        self.nodes = [*NODES, OUTSIDER] if outsider else NODES
-        plan = [f"--shards={SHARDS}", f"--base-port={options.base_port}", f"--write-quorum={write_quorum}"]
-        if outsider:
-            placement = folder.path / "placement.json"
-            placement.write_text(json.dumps([random.sample(NODES, len(NODES)) for _ in range(SHARDS)]))
-            plan.append(f"--placement={placement}")
-        if not self.operate("plan", f"--nodes={len(self.nodes)}", *plan):
+        self.nodes, self.racks = list(range(len(layout.racks))), list(layout.racks)
+        self.diskless = set(NOTARIES if layout.notaries_only else [])
+        self.leaving = set()  # These may exit by themselves.
+        possible = range(len(self.nodes) + spare)
+        self.addresses = [(LOOPBACK, options.base_port + HIDDEN + 3 * node) for node in possible]
+        self.proxies = [(LOOPBACK, options.base_port + 2 * HIDDEN + index) for index in range(len(PROXIES))]
+        self.network = Network(options.base_port, possible)
+        self.root.mkdir()
+        if not self.operate("plan", f"--base-port={options.base_port}", *layout.plan_flags(self.root, random)):
             raise RuntimeError(f"pawl plan failed; see {folder.path}/operator.log")
-        self.addresses = [("127.0.0.1", options.base_port + 3 * node) for node in self.nodes]
-        self.network = Network([port + 1 for _, port in self.addresses], len(PARTIES), options.base_port + 20)
-        for party in [*self.nodes, OPERATOR]:
-            self._route_through_proxies(party)
+        for node in self.nodes:
+            self._install(node)
+        shutil.copytree(self.dir / "observer", self.root / "observer")
 
     def close(self):
         self._end(list(self.processes))
+        for command in self.commands:
+            command.kill()
+            command.wait()
         self.network.close()
+
+    def others(self, nodes):
+        return [node for node in self.nodes if node not in nodes]
+
+    # Processes
 
     def start(self, nodes, under=()):
         for node in nodes:
-            self.folder.note(f"start {node}")
-            with open(self.folder.path / f"node-{node}.log", "a") as log:
-                command = [*under, self.options.pawl, "node", f"--dir={self.dir}/node-{node}", "--workers=2"]
-                self.processes[node] = subprocess.Popen(command, stdout=log, stderr=log)
+            self._start(node, [*under, self.options.pawl, "node", f"--dir={self.root}/node-{node}", "--workers=2"])
 
-    def kill(self, nodes):
-        self._count("kill", nodes)
-        self._end(nodes)
+    def start_proxy(self, proxy, *flags):
+        shutil.copytree(self.dir / "clients", self.root / proxy / "clients", dirs_exist_ok=True)
+        host, port = self.proxies[PROXIES.index(proxy)]
+        threads = 2 if proxy == PROXIES[0] else 1
+        flags = [f"--dir={self.root / proxy}", f"--listen={host}:{port}", f"--threads={threads}", *flags]
+        self._start(proxy, [self.options.pawl, "proxy", *flags])
+
+    def kill(self, parties):
+        self._count("kill", parties)
+        self._end(parties)
 
     def restart(self, nodes, disk=None):
         """All are dead before any starts. With no `disk`, each gets a bad one at random."""
@@ -60,19 +72,27 @@ class Host:
         self.start(nodes)
 
     def await_exit(self):
-        for node in NODES:
-            self.processes[node].wait(10)
-        self.processes.clear()
+        for node in self.nodes:
+            self.processes.pop(node).wait(10)
 
-    def pause(self, nodes):
-        self._count("pause", nodes)
-        for node in nodes:
-            self.processes[node].send_signal(signal.SIGSTOP)
+    def pause(self, parties):
+        self._count("pause", parties)
+        for party in parties:
+            self.processes[party].send_signal(signal.SIGSTOP)
 
-    def cut(self, side, state=DROPPED):
-        self._count("partition", [side])
-        self.network.set(side, others(side), state)
-        self.network.set(others(side), side, state)
+    def wake(self):
+        self.folder.note("wake")
+        for process in self.processes.values():
+            process.send_signal(signal.SIGCONT)
+
+    # Links
+
+    def cut(self, side, state=DROPPED, rest=None):
+        """Parts `side` from `rest`, which by default is the other nodes. Proxies then still reach both."""
+        rest = self.others(side) if rest is None else rest
+        self._count("partition", [(side, rest, state)])
+        self.network.set(side, rest, state)
+        self.network.set(rest, side, state)
 
     def cut_one_way(self, senders, receivers):
         self._count("one-way cut", [(senders, receivers)])
@@ -82,41 +102,37 @@ class Host:
         self._count("slow link", [(senders, receivers, seconds)])
         self.network.set(senders, receivers, seconds)
 
-    def mend_links(self):
+    def mend_links(self, senders=PARTIES, receivers=PARTIES):
         self.folder.note("mend links")
-        self.network.set(PARTIES, PARTIES, OPEN)
+        self.network.set(senders, receivers, OPEN)
 
-    def wake(self):
-        self.folder.note("wake")
-        for process in self.processes.values():
-            process.send_signal(signal.SIGCONT)
+    # Disks
+
+    def state(self, node):
+        return self.root / f"node-{node}/state"
 
     def snapshot(self):
-        """Copies every state folder, even from under a running node."""
-        snapshot = self.dir / f"snapshot-{len(self.snapshots)}"
-        for node in NODES:
-            with suppress(shutil.Error):  # Compaction may take a file away meanwhile.
-                shutil.copytree(self.state(node), snapshot / str(node))
+        """Copies every state folder, with the manifest in it, even from under a running node."""
+        snapshot = self.root / f"snapshot-{len(self.snapshots)}"
+        for node in self.nodes:
+            disks.copy(self.state(node), snapshot / str(node))
         self.snapshots.append(snapshot)
         return snapshot
 
     def restore(self, nodes, snapshot):
-        self._count("restored disk", nodes)
+        self._count("restored disk", [node for node in nodes if node not in self.diskless])
         for node in nodes:
-            self._replace(node, snapshot / str(node))
+            disks.replace(self.state(node), snapshot / str(node))
 
     def spoil(self, nodes, disk=None):
-        for node in nodes:
-            kind = disk or self.random.choice(BAD_DISKS)
+        for node in sorted(set(nodes) - self.diskless):
+            kind = disk or self.random.choice(disks.BAD_DISKS)
             self._count(f"{kind} disk", [node])
-            self._spoil(node, kind)
+            earlier = [snapshot / str(node) for snapshot in self.snapshots]
+            foreign = [snapshot / str(other) for snapshot in self.snapshots for other in self.others([node])]
+            disks.spoil(self.state(node), kind, earlier, foreign, self.random)
 
-    def state(self, node):
-        return self.dir / f"node-{node}/state"
-
-    def bytes_written(self, node):
-        """Not the files' sizes, since they end in unused zeros."""
-        return sum(len(path.read_bytes().rstrip(b"\0")) for path in self.state(node).glob("*.seg"))
+    # What can be seen from outside
 
     def ready(self, node):
         host, port = self.addresses[node]
@@ -125,57 +141,71 @@ class Host:
             return http.getresponse().status == 200
         return False
 
-    def status(self):
-        result = subprocess.run([self.options.pawl, "status", f"--dir={self.dir}", "--json"], capture_output=True)
-        return json.loads(result.stdout)["shards"]
+    def shards(self):
+        """Asks as the observer, since the operator's `status` would bring old manifests up to date."""
+        status = json.loads(self.ask("status", "--json", dir=self.root / "observer").stdout)
+        return [Shard(shard, self.racks, self.layout.write_quorum) for shard in status["shards"]]
 
-    def begin_operating(self, command, *flags):
-        self.folder.note(f"pawl {command} {' '.join(flags)}")
-        with open(self.folder.path / "operator.log", "a") as log:
-            words = [self.options.pawl, command, f"--dir={self.dir}", *flags]
-            return subprocess.Popen(words, stdin=subprocess.DEVNULL, stdout=log, stderr=log)
+    def ask(self, *words, dir=None):
+        command = [self.options.pawl, *words, f"--dir={dir or self.dir}"]
+        return subprocess.run(command, stdin=subprocess.DEVNULL, capture_output=True, text=True, timeout=60)
 
-    def operate(self, command, *flags):
-        process = self.begin_operating(command, *flags)
-        try:
-            return process.wait(60) == 0
-        finally:
-            process.kill()
+    # The operator
 
-    def _spoil(self, node, kind):
-        def earlier(owner):
-            return self.random.choice(self.snapshots) / str(owner)
+    def begin_operating(self, *words, party="operator"):
+        self.commands.append(self._spawn(party, [self.options.pawl, *words, f"--dir={self.dir}"], "operator"))
+        return self.commands[-1]
 
-        match kind:
-            case "old":
-                self._replace(node, earlier(node))
-            case "foreign":
-                self._replace(node, earlier(self.random.choice(others([node]))))
-            case "empty":
-                shutil.rmtree(self.state(node), ignore_errors=True)
-            case "mixed":
-                for source in (earlier(node), earlier(node), earlier(self.random.choice(NODES))):
-                    shutil.copytree(source, self.state(node), dirs_exist_ok=True)
-                for path in sorted(self.state(node).iterdir()):
-                    if self.random.random() < 0.3:
-                        path.unlink()
-            case "damaged" | "torn":
-                for path in sorted(self.state(node).glob("*")):
-                    data = bytearray(path.read_bytes())
-                    # Files end in unused zeros, where damage would test little.
-                    at = self.random.randrange(len(data.rstrip(b"\0")) + 1)
-                    data[at : at + 16 if kind == "damaged" else None] = self.random.randbytes(16)
-                    path.write_bytes(data)
+    def operate(self, *words):
+        return self.begin_operating(*words).wait(60) == 0
 
-    def _replace(self, node, source):
-        shutil.rmtree(self.state(node), ignore_errors=True)
-        shutil.copytree(source, self.state(node))
+    def add(self, like):
+        """Adds and starts a node in the rack of node `like`, and of the same kind."""
+        node, flags = len(self.racks), ["--notary"] * (like in self.diskless)
+        if not self.operate("add", f"--rack={self.racks[like]}", *flags):
+            raise RuntimeError(f"pawl add failed; see {self.folder.path}/operator.log")
+        self.faults["node added"] += 1
+        self.nodes.append(node)
+        self.racks.append(self.racks[like])
+        if flags:
+            self.diskless.add(node)
+        self._install(node)
+        self.start([node])
+        return node
 
-    def _end(self, nodes):
-        ending = {node: self.processes.pop(node) for node in nodes if node in self.processes}
-        for node, process in ending.items():
-            if process.poll() is not None:
-                self.crashes.append(f"node {node} exited by itself, with {process.returncode}")
+    def retirement(self, nodes):
+        self.leaving |= set(nodes)
+        return ["retire", "--yes", *(f"--node={node}" for node in nodes)]
+
+    def retired(self, nodes):
+        self.faults["node retired"] += len(nodes)
+        self.nodes = self.others(nodes)
+
+    def _install(self, node):
+        shutil.copytree(self.dir / f"node-{node}", self.root / f"node-{node}")
+        path = self.root / f"node-{node}/addresses.toml"
+        listen, separator, known = path.read_text().partition("[[nodes]]")
+        path.write_text(re.sub(r':(\d+)"', lambda port: f':{int(port[1]) + HIDDEN}"', listen) + separator + known)
+
+    def _start(self, party, command):
+        self.processes[party] = self._spawn(party, command, party if party in PROXIES else f"node-{party}")
+
+    def _spawn(self, party, command, log):
+        self.folder.note(f"start {party}" + (f": {' '.join(command[1:-1])}" if log == "operator" else ""))
+        with open(self.folder.path / f"{log}.log", "a") as file:
+            return subprocess.Popen(
+                command,
+                stdin=subprocess.DEVNULL,
+                stdout=file,
+                stderr=file,
+                preexec_fn=lambda: self.network.enrol(party),
+            )
+
+    def _end(self, parties):
+        ending = {party: self.processes.pop(party) for party in parties if party in self.processes}
+        for party, process in ending.items():
+            if process.poll() is not None and not (party in self.leaving and process.returncode in (0, 1)):
+                self.crashes.append(f"{party} exited by itself, with {process.returncode}")
             process.kill()
         for process in ending.values():
             process.wait()
@@ -183,19 +213,6 @@ class Host:
     def _count(self, fault, victims):
         self.faults[fault] += len(victims)
         self.folder.note(f"{fault} {victims}")
-
-    def _route_through_proxies(self, party):
-        path = self.dir / ("addresses.toml" if party == OPERATOR else f"node-{party}/addresses.toml")
-        listen, separator, peers = path.read_text().partition("[[nodes]]")
-        for node, port in enumerate(self.network.peer_ports):
-            if f':{port}"' not in peers:
-                raise RuntimeError(f"{path} does not name port {port}, so its links cannot be cut")
-            peers = peers.replace(f':{port}"', f':{self.network.port(party, node)}"')
-        path.write_text(listen + separator + peers)
-
-
-def others(nodes):
-    return [node for node in NODES if node not in nodes]
 
 
 def wait_until(condition, seconds):
@@ -205,3 +222,9 @@ def wait_until(condition, seconds):
             return False
         time.sleep(0.05)
     return True
+
+
+def repeat_for(seconds):
+    deadline = time.monotonic() + seconds
+    while time.monotonic() < deadline:
+        yield

@@ -2,16 +2,18 @@
 
 from collections import Counter, defaultdict
 
-from history import REFUSALS, SECOND, shard_of
-from linearizability import minimise, violation
+from history import REFUSALS, SECOND, entrances, shard_of
+from linearizability import minimise, rank_by_resets, violation
 
 MARKS = {
     "silent": "nothing may be answered",
     "halted": "every reply must be CLUSTERDOWN",
     "no-writes": "no plain write may be acknowledged",
     "reads": "every read must be answered, unless a write to its register was caught in flight",
+    "serves": "every request must be answered, except a plain write through a proxy",
     "may-halt": "CLUSTERDOWN is allowed, as it is nowhere else",
-    "healed": "faults have stopped, so each shard and each node must read and write within 10 s",
+    "rolled-back": "the values written now will be on no disk, so they may be LOST, as no others may",
+    "healed": "faults have stopped, so each shard, node and proxy must read and write within 10 s",
 }
 HEALING_LIMIT = 10 * SECOND
 # From the last moment at which a write can be caught by a failure to the start of a "reads" mark.
@@ -33,10 +35,12 @@ class Verdict:
             self.fail("the history is empty", [])
         self._check_registers()
         self._check_errors()
+        self._check_losses()
+        self._check_listings()
         for mark in marks:
             if mark.kind == "healed":
                 self._check_healing(mark)
-            elif mark.kind != "may-halt":
+            elif mark.kind not in ("may-halt", "rolled-back"):
                 self._check_span(mark)
 
     def fail(self, reason, ops):
@@ -49,7 +53,7 @@ class Verdict:
             "outcomes": Counter(op.outcome for op in self.ops),
             "writes": Counter(op.outcome for op in self.ops if op.writes),
             "answered": Counter(op.command for op in answered),
-            "answered_in_cluster_mode": sum(op.node is None for op in answered),
+            "answered_by": Counter(way_in(op) for op in answered),
             "answered_in_pipelines": sum(op.pipelined for op in answered),
             "operations_in_marks": self.covered,
             "seconds_to_heal": self.healing,
@@ -60,6 +64,7 @@ class Verdict:
 
     def _check_registers(self):
         for key, ops in sorted(self.registers.items(), key=lambda item: len(item[1])):
+            ops = rank_by_resets([op for op in ops if op.command != "PAWL.SCAN"])
             if violation(ops):
                 self.bad_registers += 1
                 if self.bad_registers <= EXAMPLES:
@@ -73,8 +78,8 @@ class Verdict:
             "a read got a write's error",
             [op for op in self.ops if not op.writes and op.outcome in ("STALE", "UNCERTAIN")],
         )
-        # In cluster mode the library may make this error up itself.
-        down = [op for op in self.ops if op.outcome == "CLUSTERDOWN" and op.node is not None]
+        # In cluster mode the library may make this error up itself, and an MGET may get it for another key.
+        down = [op for op in self.ops if op.outcome == "CLUSTERDOWN" and op.node is not None and op.command != "MGET"]
         self._forbid(
             "CLUSTERDOWN from a shard that was not halted",
             [
@@ -84,6 +89,33 @@ class Verdict:
             ],
         )
 
+    def _check_losses(self):
+        lost = [op for op in self.ops if op.outcome == "LOST" and op.command != "MGET"]
+        self._forbid("LOST, though the value was on a disk", [op for op in lost if not self._may_be_lost(op)])
+
+    def _may_be_lost(self, op):
+        """It needs a value that was rolled back, and that no later write had replaced. A delete is never lost."""
+        writes = [other for other in self.registers[op.key] if other.writes]
+        replaced = max((write.start for write in writes if write.outcome == "ok" and write.end < op.start), default=0)
+        return any(
+            write.start <= min(mark.end, op.end) and (mark.end if write.uncertain else write.end) >= max(mark.start, replaced)
+            for mark in self.marks
+            if mark.kind == "rolled-back"
+            for write in writes
+            if write.value and (write.outcome == "ok" or write.uncertain)
+        )
+
+    def _check_listings(self):
+        wrong = []
+        for op in self.ops:
+            if op.command == "PAWL.SCAN" and op.outcome == "ok":
+                ops = [other for other in self.registers[op.key] if other.command != "PAWL.SCAN"]
+                must = any(o.outcome == "ok" and o.end < op.start and (o.value or o.version or o.seen) for o in ops)
+                may = any(o.writes and o.start <= op.end and (o.outcome == "ok" or o.uncertain) for o in ops)
+                if not (may if op.seen else not must):
+                    wrong.append(op)
+        self._forbid("a listing missed a key that was written, or showed one that was not", wrong)
+
     def _check_span(self, mark):
         """Only what lies wholly inside a mark is bound by it."""
         inside = [op for op in self.ops if mark.start <= op.start and op.end <= mark.end and self._names(mark, op)]
@@ -91,11 +123,14 @@ class Verdict:
             case "silent":
                 wrong = [op for op in inside if op.answered]
             case "halted":
-                inside = [op for op in inside if op.node is not None and op.outcome != "lost"]
+                inside = [op for op in inside if op.node is not None and op.outcome != "no reply"]
                 wrong = [op for op in inside if op.outcome != "CLUSTERDOWN"]
             case "no-writes":
                 inside = [op for op in inside if op.writes and not op.version]
                 wrong = [op for op in inside if op.outcome == "ok"]
+            case "serves":
+                inside = [op for op in inside if way_in(op) == "node" or op.version or not op.writes]
+                wrong = [op for op in inside if not op.answered]
             case "reads":
                 inside = [op for op in inside if op.command in ("GET", "PAWL.GET", "EXISTS") and not op.pipelined]
                 wrong = [op for op in inside if not op.answered and not self._caught_in_flight(op.key, mark)]
@@ -114,9 +149,9 @@ class Verdict:
                 for place in (("shard", self.shards[op.key]), ("node", op.node)):
                     first[place, op.writes] = min(op.end, first.get((place, op.writes), op.end))
         places = [("shard", shard) for shard in mark.shards or range(self.target["shards"])]
-        places += [("node", node) for node in mark.nodes or range(len(self.target["addresses"]))]
+        places += [("node", node) for node in mark.nodes or entrances(self.target)]
         took, place = max(
-            (first.get((p, writes), float("inf")) - mark.start, p) for p in places for writes in (False, True)
+            (first.get((p, writes), float("inf")) - mark.start, str(p)) for p in places for writes in (False, True)
         )
         self.healing.append(round(took / SECOND, 2))
         if took > HEALING_LIMIT:
@@ -147,3 +182,7 @@ class Verdict:
     def _forbid(self, reason, ops):
         if ops:
             self.fail(f"{reason} ({len(ops)} operations)", ops[:EXAMPLES])
+
+
+def way_in(op):
+    return "node" if isinstance(op.node, int) else (op.node or "cluster mode").rstrip("0123456789")

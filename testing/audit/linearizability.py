@@ -28,6 +28,21 @@ def violation(ops):
     return None if PlainSearch(plain).succeeds() else "no order of the writes explains the reads"
 
 
+def rank_by_resets(ops):
+    """Renumbers versions so that they only rise: each reset begins a range above all that was offered before it.
+
+    A write from before a reset that takes effect after it is then a version that went back.
+    This needs each version to be offered in one range only, which scenarios that reset see to.
+    """
+    resets = [op.start for op in ops if op.command == "RESET"]
+    if not resets:
+        return ops
+    ranks = {0: 0}
+    for op in sorted(ops, key=lambda op: op.start):
+        ranks.setdefault(op.version, op.version + 10**20 * sum(start <= op.start for start in resets))
+    return [op._replace(version=ranks[op.version], seen_version=ranks.get(op.seen_version, op.seen_version)) for op in ops]
+
+
 def minimise(ops):
     """Drops operations while a violation remains, but never a write that could explain a read that is kept."""
     size = len(ops)

@@ -1,10 +1,11 @@
-"""Checks Pawl's promises from outside, with stock clients. Exits 1 if any is broken.
+"""Checks Pawl's promises from outside, through stock clients, proxies and the command line. Exits 1 if any is broken.
 
 With no command, it tests its own checker and then runs every scenario on this machine.
-`record`, `mark` and `check` are for a cluster elsewhere; run all three on one machine.
+`record`, `mark`, `sweep` and `check` are for a cluster elsewhere; run them all on one machine.
 """
 
 import argparse
+import itertools
 import json
 import os
 import signal
@@ -14,11 +15,12 @@ import time
 import unittest
 from pathlib import Path
 
-from history import SECOND, Folder, Mark, now
+import scenarios  # noqa: F401 (importing it lists them)
+from history import SECOND, Folder, Mark, entrances, now
 from judge import MARKS, Verdict
+from layouts import LAYOUTS
 from recorder import Recorder, describe_target
-from scenarios import SCENARIOS
-from trial import Trial
+from trial import SCENARIOS, Trial
 
 ROOT = Path(__file__).resolve().parents[2]
 
@@ -31,45 +33,45 @@ def local(options):
         options.pawl = ROOT / "target/release/pawl"
     os.sched_setaffinity(0, sorted(os.sched_getaffinity(0))[-options.cores :])
     results = {}
-    for write_quorum in options.write_quorum:
-        for name in options.scenario:
-            folder = Folder(options.out.resolve() / f"w{write_quorum}-{name}")
-            result = Trial(folder, options, write_quorum, outsider=name == "outside-writer").run(SCENARIOS[name])
-            result["passed"] = (
-                result["registers_not_linearizable"] > 0 if name == "control" else not result["violations"]
-            )
+    for layout, name in itertools.product(options.layout, options.scenario):
+        if layout in SCENARIOS[name].layouts:
+            folder = Folder(options.out.resolve() / f"{layout}-{name}")
+            results[folder.path.name] = result = Trial(folder, options, LAYOUTS[layout], SCENARIOS[name]).run()
             report(folder, result)
-            if result["passed"]:
-                for path in folder.path.glob("*.ops"):
-                    path.unlink()
-            results[folder.path.name] = result
             (options.out / "results.json").write_text(json.dumps(results, indent=1))
     failed = [name for name, result in results.items() if not result["passed"]]
     print(f"{len(results) - len(failed)} of {len(results)} passed. Records are in {options.out}.", *failed)
-    return not failed
+    return results and not failed
 
 
 def record(options):
-    addresses = [(host, int(port)) for host, _, port in (address.rpartition(":") for address in options.addresses)]
     folder = Folder(options.folder)
-    folder.create(describe_target(addresses, options.shards, options.credentials, options.registers))
-    recorder = Recorder(folder, options.processes)
+    target = describe_target(options.addresses, options.proxies, options.shards, options.credentials, options)
+    folder.create(target)
+    recorder = Recorder(folder, options.processes, entrances(target)[len(options.addresses) :])
     recorder.start()
     print("Recording; faults may begin.", flush=True)
     deadline = time.monotonic() + options.seconds
     while time.monotonic() < deadline and not (folder.path / "stop").exists():
         time.sleep(0.2)
     recorder.stop()
-    print(f"The last sweep left {recorder.sweep(range(len(addresses)))} reads unanswered.")
-    return check(options)
+    missed = recorder.sweep(options.sweep or entrances(target))
+    print(f"The last sweep left {missed} reads unanswered.")
+    return check(options) and not missed
 
 
 def mark(options):
-    start = now()
+    start = now() + int(options.after * SECOND)
     Folder(options.folder).mark(
         Mark(options.kind, start, start + int(options.seconds * SECOND), options.nodes, options.shards)
     )
     return True
+
+
+def sweep(options):
+    missed = Recorder(Folder(options.folder), 0, []).sweep(options.nodes)
+    print(f"The sweep left {missed} reads unanswered.")
+    return not missed
 
 
 def check(options):
@@ -91,6 +93,15 @@ def report(folder, result):
     sys.stdout.flush()
 
 
+def address(text):
+    host, _, port = text.rpartition(":")
+    return host, int(port)
+
+
+def entrance(text):
+    return text if text.startswith("proxy") else int(text)
+
+
 def parse():
     load = argparse.ArgumentParser(add_help=False)
     load.add_argument("--processes", type=int, default=4, help="recording processes (4)")
@@ -98,13 +109,13 @@ def parse():
 
     top = argparse.ArgumentParser("testing/audit/run", description=__doc__, parents=[load])
     top.set_defaults(command=local)
-    top.add_argument("--write-quorum", type=int, nargs="+", choices=[4, 3], default=[4, 3], help="(both)")
+    top.add_argument("--layout", nargs="+", choices=LAYOUTS, default=list(LAYOUTS), help="kinds of cluster (all)")
     top.add_argument("--scenario", nargs="+", choices=SCENARIOS, default=list(SCENARIOS), help="(all)")
-    top.add_argument("--seconds", type=float, default=30, help="length of random-faults; restart-loop takes half (30)")
+    top.add_argument("--seconds", type=float, default=30, help="length of the scenarios that draw faults (30)")
     top.add_argument("--seed", type=int, default=1, help="chooses victims and faults, but not the timing (1)")
     top.add_argument("--pawl", type=Path, help="the binary to test (builds this tree)")
     top.add_argument("--cores", type=int, default=8, help="cores for nodes and load together (8)")
-    top.add_argument("--base-port", type=int, default=20000, help="first of 70 ports (20000)")
+    top.add_argument("--base-port", type=int, default=20000, help="first of 110 ports (20000)")
     top.add_argument("--out", type=Path, default=ROOT / time.strftime("out/audit-%Y%m%d-%H%M%S"), help="a new folder")
     commands = top.add_subparsers()
 
@@ -115,9 +126,11 @@ def parse():
         return parser
 
     parser = command(record, "put recorded load on a running cluster, then check it", load)
-    parser.add_argument(
-        "--addresses", nargs="+", required=True, metavar="HOST:PORT", help="client ports, from node 0 on"
-    )
+    addresses = {"type": address, "nargs": "+", "metavar": "HOST:PORT"}
+    parser.add_argument("--addresses", **addresses, required=True, help="from node 0 on, with any that will be added")
+    parser.add_argument("--proxies", **addresses, default=[], help="they are then called proxy0, proxy1 and so on")
+    parser.add_argument("--pawl", type=Path, help="also use this binary's get, set and del; needs --credentials")
+    parser.add_argument("--sweep", type=entrance, nargs="+", help="nodes and proxies that read all at the end (all)")
     parser.add_argument("--shards", type=int, required=True, help="as planned")
     parser.add_argument("--credentials", metavar="D/clients", help="leave out for --insecure-clients")
     parser.add_argument("--seconds", type=float, default=120, help="or until FOLDER/stop exists (120)")
@@ -125,8 +138,12 @@ def parse():
     parser = command(mark, "say what must hold from now on, by this machine's clock")
     parser.add_argument("kind", choices=MARKS, help="; ".join(f"{kind}: {text}" for kind, text in MARKS.items()))
     parser.add_argument("--seconds", type=float, default=5, help="for how long; healed ignores it (5)")
-    parser.add_argument("--nodes", type=int, nargs="+", help="only for plain clients of these nodes")
+    parser.add_argument("--after", type=float, default=0, help="begin this many seconds from now (0)")
+    parser.add_argument("--nodes", type=entrance, nargs="+", help="only for plain clients of these nodes and proxies")
     parser.add_argument("--shards", type=int, nargs="+", help="only for these shards")
+
+    parser = command(sweep, "read every cold register now, before the load overwrites what a fault has lost")
+    parser.add_argument("--nodes", type=entrance, nargs="+", default=[0], help="through these nodes or proxies (0)")
 
     command(check, "judge a recorded history again")
     return top.parse_args()

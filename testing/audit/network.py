@@ -1,55 +1,82 @@
-"""A proxy on every link between nodes, and from the operator to each, that can hold, slow or drop its bytes."""
+"""A relay in front of each node's peer and client ports, which can hold, slow or drop the bytes of any link.
+
+Nodes and proxies learn addresses from each other, so they cannot each be given relays of their own.
+Instead a relay asks the kernel which process has called it.
+"""
 
 import multiprocessing
+import os
 import socket
+import struct
 import threading
 import time
 from contextlib import suppress
 
-OPEN, HELD, DROPPED = 0.0, -1.0, -2.0  # A positive state is a delay, in seconds.
+# A positive state is a delay, in seconds. A trap stays open until a large value comes, and then holds.
+OPEN, HELD, DROPPED, TRAP = 0.0, -1.0, -2.0, -3.0
+LARGE = 4096
+HIDDEN = 50  # A node really listens this far above the ports that it is known by.
+LOOPBACK = "127.0.0.1"
+
+MOST_NODES = 16
+PROXIES = ["proxy0", "proxy1", "proxy2", "proxy3"]
+COMMANDS = ["operator", "other operator"]  # Two, so that one command's orders can be held while another runs.
+PARTIES = [*range(MOST_NODES), *PROXIES, *COMMANDS, "anyone else"]
 
 
 class Network:
-    """The parties are the nodes and then the operator. Each direction of each link has its own state."""
+    """Each direction of each link has its own state."""
 
-    def __init__(self, peer_ports, parties, first_port):
-        self.peer_ports, self.parties, self.first_port = peer_ports, parties, first_port
-        self.states = multiprocessing.RawArray("d", self.parties**2)
-        self.processes = [
-            multiprocessing.Process(target=self._serve, args=(party,), daemon=True) for party in range(self.parties)
-        ]
+    def __init__(self, base_port, nodes):
+        self.base_port = base_port
+        self.states = multiprocessing.RawArray("d", len(PARTIES) ** 2)
+        self.pids = multiprocessing.RawArray("i", len(PARTIES))
+        self.processes = [multiprocessing.Process(target=self._serve, args=(node,), daemon=True) for node in nodes]
         for process in self.processes:
             process.start()
 
-    def port(self, dialler, node):
-        return self.first_port + dialler * self.parties + node
+    def enrol(self, party):
+        """A new process calls this before it becomes `party`, so its very first connection is recognised."""
+        for index, other in enumerate(PARTIES):
+            if other == party or self.pids[index] == os.getpid():  # Process ids are used again.
+                self.pids[index] = os.getpid() if other == party else 0
 
     def set(self, senders, receivers, state):
         for sender in senders:
             for receiver in receivers:
-                self.states[sender * self.parties + receiver] = state
+                self.states[link(sender, receiver)] = state
 
     def close(self):
         for process in self.processes:
             process.kill()
             process.join()
 
-    def _serve(self, dialler):
-        for node in range(len(self.peer_ports)):
-            spawn(self._accept, dialler, node)
+    def _serve(self, node):
+        for port in (self.base_port + 3 * node, self.base_port + 3 * node + 1):
+            spawn(self._accept, node, port)
         threading.Event().wait()
 
-    def _accept(self, dialler, node):
-        listener = socket.create_server(("127.0.0.1", self.port(dialler, node)))
+    def _accept(self, node, port):
+        listener = socket.create_server((LOOPBACK, port))
         while True:
-            near, _ = listener.accept()
+            near, (_, from_port) = listener.accept()
             try:
-                far = socket.create_connection(("127.0.0.1", self.peer_ports[node]))
+                far = socket.create_connection((LOOPBACK, port + HIDDEN))
+                caller = self._owner(socket_inode(from_port, port))
             except OSError:
                 near.close()
                 continue
-            spawn(self._carry, near, far, dialler * self.parties + node)
-            spawn(self._carry, far, near, node * self.parties + dialler)
+            spawn(self._carry, near, far, link(caller, node))
+            spawn(self._carry, far, near, link(node, caller))
+
+    def _owner(self, inode):
+        for party, pid in zip(PARTIES, self.pids, strict=True):
+            with suppress(OSError):
+                for file in os.listdir(f"/proc/{pid}/fd"):
+                    with suppress(OSError):
+                        if os.readlink(f"/proc/{pid}/fd/{file}") == f"socket:[{inode}]":
+                            return party
+        return PARTIES[-1]
 
     def _carry(self, source, sink, link):
         """Held bytes arrive late, even after their sender has died, as a hostile network may arrange."""
@@ -57,16 +84,36 @@ class Network:
             sink.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
             while True:
                 data = source.recv(1 << 18)
+                if self.states[link] == TRAP and len(data) >= LARGE:
+                    self.states[link] = HELD
                 if (delay := self.states[link]) > 0:
                     time.sleep(delay)
                 while (state := self.states[link]) == HELD:
-                    time.sleep(0.01)
+                    time.sleep(0.02)
                 if not data or state == DROPPED:
                     break
                 sink.sendall(data)
         for end in (source, sink):
             with suppress(OSError):
                 end.shutdown(socket.SHUT_RDWR)
+
+
+def link(sender, receiver):
+    return PARTIES.index(sender) * len(PARTIES) + PARTIES.index(receiver)
+
+
+def socket_inode(from_port, to_port):
+    """Looks up one loopback connection as `ss` does. The layouts are in sock_diag(7)."""
+    sock_diag, by_family, request, any_state, any_cookie = 4, 20, 1, 2**32 - 1, b"\xff" * 8
+    address = socket.inet_aton(LOOPBACK)
+    query = struct.pack("=BBxxI", socket.AF_INET, socket.IPPROTO_TCP, any_state)
+    query += struct.pack("!HH16s16sI8s", from_port, to_port, address, address, 0, any_cookie)
+    with socket.socket(socket.AF_NETLINK, socket.SOCK_RAW, sock_diag) as kernel:
+        kernel.send(struct.pack("=IHHII", 16 + len(query), by_family, request, 0, 0) + query)
+        reply = kernel.recv(1024)
+    if struct.unpack_from("=H", reply, 4) != (by_family,) or not (inode := struct.unpack_from("=I", reply, 84)[0]):
+        raise OSError("the caller has gone")
+    return inode
 
 
 def spawn(function, *arguments):

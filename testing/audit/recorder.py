@@ -1,4 +1,4 @@
-"""The load: several processes of recording clients. It needs only the nodes' client addresses.
+"""The load: several processes of recording clients. It needs only the addresses of the nodes and proxies.
 
 A few hot registers make races. Many cold ones keep a lost write from being overwritten before it is read.
 """
@@ -9,8 +9,9 @@ import random
 import signal
 import time
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing
 
-from client import Client, Request
+from client import Client, CommandLine, Request
 from history import SECOND, now, shard_of
 
 # "kept" and "versioned" registers are never deleted, so no uncertain delete can excuse a nil.
@@ -18,8 +19,8 @@ FAMILIES = ["plain", "kept", "versioned", "retired"]
 
 
 class Recorder:
-    def __init__(self, folder, processes):
-        self.folder, self.target = folder, folder.target()
+    def __init__(self, folder, processes, proxies):
+        self.folder, self.target, self.proxies = folder, folder.target(), proxies
         self.stopping = multiprocessing.Event()
         self.processes = [
             multiprocessing.Process(target=self._run, args=(index, processes), daemon=True)
@@ -50,6 +51,14 @@ class Recorder:
             client.close()
         return missed
 
+    def answers(self, nodes):
+        """Whether each of `nodes` answers a read."""
+        for node in nodes:
+            with closing(Client(self.folder, "sweep", node)) as client:
+                if not any(op.answered for op in client.send(Request("GET", [f"{self.target['prefix']}:unused"]))):
+                    return False
+        return True
+
     def _fill(self):
         client = Client(self.folder, "fill", 0)
         workload = Workload(client)
@@ -62,15 +71,19 @@ class Recorder:
         signal.signal(signal.SIGINT, signal.SIG_IGN)
         nodes = range(len(self.target["addresses"]))
         # Readers have connections of their own, so that reads go on while writes wait for a quorum.
-        roles = [(role, node) for role in ("mixed", "mixed", "mixed", "reader", "probe") for node in nodes]
-        roles += [("mixed", None), ("reader", None)] * processes
+        roles = [(role, node) for role in ("mixed", "mixed", "reader", "probe") for node in nodes]
+        roles += [(role, proxy) for role in ["mixed"] * 4 + ["reader"] * 2 + ["probe"] for proxy in self.proxies]
+        roles += [("mixed", None), ("reader", None)] * 2
+        if self.target["pawl"]:
+            roles.append(("command", "command"))
         mine = list(enumerate(roles))[index::processes]
         with ThreadPoolExecutor(len(mine)) as pool:
             for thread in [pool.submit(self._play, number, *role) for number, role in mine]:
                 thread.result()
 
     def _play(self, number, role, node):
-        client = Client(self.folder, f"{role}{number}", node, protocol=2 + number // 2 % 2)
+        kind = CommandLine if role == "command" else Client
+        client = kind(self.folder, f"{role}{number}", node, protocol=random.choice([2, 3]) if role == "mixed" else 2)
         step = getattr(Workload(client), role)
         while not self.stopping.is_set():
             step()
@@ -78,7 +91,7 @@ class Recorder:
 
 
 class Workload:
-    """What one client sends. `mixed`, `reader` and `probe` are its roles."""
+    """What one client sends. `mixed`, `reader`, `command` and `probe` are its roles."""
 
     def __init__(self, client):
         self.client, self.target = client, client.target
@@ -94,12 +107,16 @@ class Workload:
             self._send(self._late_write())
         elif draw < 0.55 and self.client.node is not None:
             self._send(*self._pipeline())
+        elif draw < 0.56 and self.client.node is not None:
+            self._send(self._listing())
         else:
             self.reader()
 
     def reader(self):
         key = self._key()
-        if random.random() < 0.1:
+        if random.random() < 0.05:  # Only a scenario writes this one, so its versions are not kept for re-sending.
+            self.client.send(Request("PAWL.GET", [watched_key(self.target)]))
+        elif random.random() < 0.1:
             tag = key[: key.index("}") + 1]
             keys = [f"{tag}:{family}" for family in FAMILIES[:3]]
             if self.client.node is not None:
@@ -107,6 +124,11 @@ class Workload:
             self._send(Request("MGET", random.sample(keys, len(keys))))
         else:
             self._send(self._read(key))
+
+    def command(self):
+        key = self._key()
+        self._send(random.choice([self.write(key), Request("PAWL.GET", [key])]))
+        time.sleep(0.05)
 
     def probe(self):
         """Writes and reads each shard at a steady pace, which is how the return of service is timed."""
@@ -132,6 +154,11 @@ class Workload:
         key, version = self.versions_seen.popitem()
         return random.choice([versioned_write(key, version), Request("PAWL.SET", [key], version, f"v{version}-rival")])
 
+    def _listing(self):
+        """Lists, by their prefix, registers that are being written for the first time or lately were."""
+        group = now() // (SECOND // 10) - random.choice([0, 1, 2, 30])
+        return Request("PAWL.SCAN", [f"{self.target['prefix']}:{{new{group}}}:{family}" for family in FAMILIES])
+
     def _pipeline(self):
         """Several commands on a register of this client's own, whose order is thus known, among shared ones."""
         own = f"{self.target['prefix']}:{{{self.client.name}}}:{random.choice(FAMILIES)}"
@@ -150,7 +177,7 @@ class Workload:
 
     def _find_probe_keys(self):
         shards, nodes, node = self.target["shards"], len(self.target["addresses"]), self.client.node
-        wanted = range(shards) if shards <= max(nodes, 16) else range(node, shards, nodes)
+        wanted = range(shards) if shards <= 16 else range(node if isinstance(node, int) else 0, shards, nodes)
         keys = (f"{self.target['prefix']}:{{probe{node}.{count}}}:kept" for count in itertools.count())
         return [next(key for key in keys if shard_of(key, shards) == shard) for shard in wanted]
 
@@ -161,13 +188,15 @@ class Workload:
                 self.versions_seen[op.key] = version
 
 
-def describe_target(addresses, shards, credentials, registers):
+def describe_target(addresses, proxies, shards, credentials, options):
     """The prefix keeps each recording to registers of its own, which therefore start empty."""
     return {
         "addresses": addresses,
+        "proxies": proxies,
         "shards": shards,
-        "credentials": credentials,
-        "registers": registers,
+        "credentials": credentials and str(credentials),
+        "pawl": options.pawl and str(options.pawl),
+        "registers": options.registers,
         "prefix": f"audit{random.SystemRandom().getrandbits(32):08x}",
         "began": now(),
     }
@@ -178,6 +207,10 @@ def versioned_write(key, version):
     if family_of(key) == "retired" and version % 3 == 0:
         return Request("PAWL.DEL", [key], version)
     return Request("PAWL.SET", [key], version, f"v{version}")
+
+
+def watched_key(target):
+    return f"{target['prefix']}:{{watched}}:versioned"
 
 
 def cold_keys(target):

@@ -6,7 +6,7 @@ import unittest
 
 from history import SECOND, Mark, Op
 from judge import Verdict
-from linearizability import minimise, violation
+from linearizability import minimise, rank_by_resets, violation
 
 NAMES = map(str, itertools.count())
 
@@ -18,6 +18,22 @@ def write(start, end, value, outcome="ok", version=0, blocker=0):
 
 def read(start, end, seen, version=0, outcome="ok"):
     return Op(next(NAMES), 0, "GET", "k", 0, None, start, end, outcome, version, seen)
+
+
+def reset(start, end, version):
+    return write(start, end, f"v{version}", version=version)._replace(command="RESET")
+
+
+def listing(start, end, listed):
+    return read(start, end, listed)._replace(command="PAWL.SCAN")
+
+
+def lost(start, end):
+    return read(start, end, None, outcome="LOST")
+
+
+def violations(ops, *marks):
+    return Verdict(ops, marks, {"shards": 1, "addresses": [0], "proxies": []}).violations
 
 
 def pipeline(*ops):
@@ -35,8 +51,8 @@ DOCTORED = {
     "invented value": [A, read(2, 3, "z")],
     "TRYAGAIN took effect": [write(0, 1, "a", "TRYAGAIN"), read(2, 3, "a")],
     "CLUSTERDOWN took effect": [A, write(2, 3, None, "CLUSTERDOWN"), read(4, 5, None)],
-    "uncertain write twice": [write(0, 1, "a", "lost"), read(2, 3, "a"), write(4, 5, "b"), read(6, 7, "a")],
-    "uncertain delete twice": [A, write(2, 3, None, "lost"), read(4, 5, None), write(6, 7, "b"), read(8, 9, None)],
+    "uncertain write twice": [write(0, 1, "a", "no reply"), read(2, 3, "a"), write(4, 5, "b"), read(6, 7, "a")],
+    "uncertain delete twice": [A, write(2, 3, None, "no reply"), read(4, 5, None), write(6, 7, "b"), read(8, 9, None)],
     "retired version read": [V1, V2, read(4, 5, "v1", 1)],
     "retired version accepted": [V2, write(4, 5, "v1", version=1)],
     "plain write over a version": [V1, write(2, 3, "a")],
@@ -45,6 +61,11 @@ DOCTORED = {
     "STALE from a lower version": [V1, write(2, 3, "v2", "STALE", 2, 1)],
     "STALE from nowhere": [V1, write(2, 3, "v2", "STALE", 2, 3)],
     "refused version read": [write(0, 1, "v1", "TRYAGAIN", 1), read(2, 3, "v1", 1)],
+    "LOST write took effect": [write(0, 1, "a", "LOST"), read(2, 3, "a")],
+    "reset undone": [V2, reset(4, 5, 1), read(6, 7, "v2", 2)],
+    "reset replayed": [V2, reset(4, 5, 1), write(6, 7, "v3", version=3), read(8, 9, "v1", 1)],
+    "held write after a reset": [write(0, 1, "v2", "UNCERTAIN", 2), reset(4, 5, 1), read(6, 7, "v2", 2)],
+    "still STALE after a reset": [write(0, 1, "v9", version=9), reset(4, 5, 1), write(6, 7, "v2", "STALE", 2, 9)],
     "pipeline out of order": pipeline(write(0, 9, "a"), write(0, 9, "b"), read(0, 9, "a")),
 }
 
@@ -53,8 +74,30 @@ class Checker(unittest.TestCase):
     def test_doctored_histories_fail_even_when_minimised(self):
         for name, ops in DOCTORED.items():
             with self.subTest(name):
-                self.assertTrue(violation(ops))
-                self.assertTrue(violation(minimise(ops)))
+                self.assertTrue(violation(rank_by_resets(ops)))
+                self.assertTrue(violation(minimise(rank_by_resets(ops))))
+
+    def test_only_a_reset_lets_a_version_go_back(self):
+        self.assertFalse(violations([V2, reset(4, 5, 1), read(6, 7, "v1", 1)]))
+        self.assertTrue(violations([V2, write(4, 5, "v1", version=1), read(6, 7, "v1", 1)]))
+
+    def test_lost_needs_a_value_that_was_rolled_back(self):
+        rolled_back, b = Mark("rolled-back", 2, 6), write(2, 3, "b")
+        self.assertFalse(violations([A, b, lost(9, 9)], rolled_back))
+        self.assertTrue(violations([A, b, lost(9, 9)]))
+        for name, ops in {
+            "on the old disks": [A],
+            "refused": [A, write(2, 3, "b", "TRYAGAIN")],
+            "deleted": [b, write(4, 5, None)],
+            "mended": [b, write(7, 8, "c")],
+        }.items():
+            with self.subTest(name):
+                self.assertTrue(violations([*ops, lost(9, 9)], rolled_back))
+
+    def test_a_listing_has_the_keys_that_were_written(self):
+        self.assertFalse(violations([A, listing(2, 3, True), listing(0, 3, None)]))
+        self.assertTrue(violations([A, listing(2, 3, None)]))
+        self.assertTrue(violations([write(0, 1, "a", "TRYAGAIN"), listing(2, 3, True)]))
 
     def test_each_mark_can_fail(self):
         late = 11 * SECOND
@@ -64,11 +107,13 @@ class Checker(unittest.TestCase):
             ("halted", [A, refused]),
             ("no-writes", [A]),
             ("reads", [read(0, 1, None), refused]),
+            ("serves", [A, refused]),
+            ("serves", [A, write(2, 3, "v1", "UNCERTAIN", 1)._replace(node="proxy0")]),
             ("healed", [read(0, 1, None), write(late, late, "a")]),
             ("may-halt", [A, read(10, 11, None, outcome="CLUSTERDOWN")]),
         ]:
             with self.subTest(kind):
-                self.assertTrue(Verdict(ops, [Mark(kind, 0, 9)], {"shards": 1, "addresses": [0]}).violations)
+                self.assertTrue(violations(ops, Mark(kind, 0, 9)))
 
     def test_agrees_with_trying_every_order(self):
         draw, verdicts = random.Random(0), []
@@ -89,7 +134,7 @@ def random_history(draw):
 
     for count in range(draw.randint(1, 5)):
         version = draw.choice(versions)
-        outcome = draw.choice(["ok", "ok", "ok", "lost", "lost", "TRYAGAIN"] + ["STALE"] * (len(versions) > 1))
+        outcome = draw.choice(["ok", "ok", "ok", "no reply", "no reply", "TRYAGAIN"] + ["STALE"] * (len(versions) > 1))
         value = f"v{version}" if version else draw.choice([None, f"p{count}", f"p{count}"])
         ops.append(write(*span(), value, outcome, version, draw.choice([1, 2]) if outcome == "STALE" else 0))
     for source in draw.choices(ops, k=draw.randint(1, 3)):

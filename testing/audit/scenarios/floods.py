@@ -7,14 +7,16 @@ from contextlib import ExitStack, closing, suppress
 from itertools import product
 
 from client import Client, Request
-from host import others, wait_until
+from host import wait_until
 from recorder import Workload
+from trial import scenario
 
 CLIENTS = 300  # Over 128 for each of a node's two workers.
 KEYS, DEPTH, KEPT = 4, 48, 16
 STRANGERS = 200  # For each peer port, which allows 128 handshakes at once.
 
 
+@scenario("w4 w3")
 def floods(trial, host):
     """One node gets deep pipelines over slow links. Then it restarts while strangers crowd the other peer ports."""
     [node] = trial.pick(1)
@@ -26,9 +28,9 @@ def floods(trial, host):
     trial.heal()
 
     with ExitStack() as strangers:
-        for _, witness in product(range(STRANGERS), others([node])):
+        for _, witness in product(range(STRANGERS), host.others([node])):
             with suppress(OSError):
-                strangers.enter_context(socket.create_connection(("127.0.0.1", host.network.peer_ports[witness]), 1))
+                strangers.enter_context(socket.create_connection(("127.0.0.1", host.addresses[witness][1] + 1), 1))
         host.restart([node], "old")
         trial.expect(wait_until(lambda: host.ready(node), 3), "silent strangers keep no peer out")
     trial.heal()

@@ -6,29 +6,31 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing, contextmanager
 
 from client import Client, Request
-from host import OUTSIDER, others
+from layouts import REPLICAS
 from recorder import FAMILIES, Workload
+from trial import scenario
 
 GIVES_UP = 2.5  # A coordinator waits 1.8 s for silent replicas, and only then retracts.
 WRITERS = 8
 
 
+@scenario("w4 w3")
 def surviving_writer(trial, host):
     """The writer's node holds a replica, which decides its rounds."""
     outages(trial, host, *trial.pick(1))
 
 
+@scenario("w4 w3", spare=1)
 def outside_writer(trial, host):
     """The writer's node holds no replica, so only its retraction can free a register."""
-    outages(trial, host, OUTSIDER)
+    outages(trial, host, host.add(like=0))
 
 
 def outages(trial, host, writer):
-    prefix = trial.folder.target()["prefix"]
-    groups = [[f"{prefix}:{{sole{group}}}:{family}" for family in FAMILIES] for group in range(WRITERS)]
+    groups = [[trial.key(f"sole{group}", family) for family in FAMILIES] for group in range(WRITERS)]
     keys = [key for group in groups for key in group]
     for turn, fault in enumerate([host.kill, host.pause] * 2):
-        victims = trial.pick(trial.write_quorum - 1, others([writer]))
+        victims = trial.pick(trial.layout.write_quorum - 1, [node for node in REPLICAS if node != writer])
         host.slow(host.nodes, host.nodes, 0.005)  # So that writes spend much of their time being confirmed.
         with writing(trial.folder, writer, groups, turn):
             time.sleep(1)

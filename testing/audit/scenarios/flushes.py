@@ -7,8 +7,10 @@ import subprocess
 from pathlib import Path
 
 from host import wait_until
+from trial import scenario
 
 
+@scenario("w4")
 def copied_disk(trial, host):
     """A node restarts on a copy of its own state. A power cut would empty the copy, unless the node flushes it."""
     install_strace()

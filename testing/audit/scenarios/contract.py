@@ -2,8 +2,8 @@
 
 import redis
 
-from client import FAILURES, connect
-from host import NODES
+from client import FAILURES, connect, login, scan
+from trial import LOADED_PROXIES, scenario
 
 SECRET = b"a value that no disk may show"
 REFUSED = [
@@ -30,13 +30,21 @@ REFUSED = [
 ]
 
 
+@scenario("w4 zones")
 def contract(trial, host):
-    """Limits, unsupported commands, versions, logins and sealing."""
-    target = trial.folder.target()
-    for protocol in (2, 3):
-        check_commands(trial, connect(target, 0, protocol=protocol), connect(target, 1, protocol=protocol), protocol)
+    """Limits, unsupported commands, versions, listings, logins and sealing."""
+    target = trial.target
+    for ways in ((0, 1), LOADED_PROXIES[:2]):
+        for protocol in (2, 3):
+            one, other = (connect(target, way, protocol=protocol) for way in ways)
+            check_commands(trial, one, other, f"versions {protocol} {ways}")
+        check_listings(trial, host, one)
 
-    reader = {"username": "reader", "password": (host.dir / "clients/reader.password").read_text().strip()}
+    trial.require(host.operate("user", "add", "narrow", "--role=reader", "--prefix=list:{a}"), "a user can be added")
+    narrow = connect(target, 0, **login(target, "narrow"))
+    trial.expect(set(scan(narrow, "list:*")) == {b"list:{a}*1", b"list:{a}:2"}, "a user lists only its own prefixes")
+    trial.expect(fails(narrow, "GET", "list:{b}:1"), "a user reads only its own prefixes")
+    reader = login(target, "reader")
     trial.expect(connect(target, 2, **reader).get("limits") == SECRET, "a reader can read")
     for who, settings in {
         "a reader": reader,
@@ -50,10 +58,24 @@ def contract(trial, host):
 
     disks = b"".join(path.read_bytes() for path in host.snapshot().glob("*/*"))
     trial.expect(disks and SECRET not in disks and target["prefix"].encode() not in disks, "disks show no key or value")
-    trial.sweep(NODES)
+    trial.sweep(trial.entrances())
 
 
-def check_commands(trial, one, other, protocol):
+def check_listings(trial, host, link):
+    keys = [b"list:{a}*1", b"list:{a}:2", b"list:{b}:1", b"list:untagged", b"list"]
+    for key in keys:
+        link.set(key, "x")
+    link.delete(keys[1])
+    for pattern, count in (("list*", 5), ("list:*", 4), ("list:{*", 3), ("list:{a}*", 2), (r"list:{a}\**", 1)):
+        trial.expect(sorted(scan(link, pattern)) == sorted(keys[:count]), f"{pattern} lists its keys, once each")
+    for pattern in ("list", "*list", "l?st*", "l[i]st*", "l*t*"):
+        trial.expect(fails(link, "PAWL.SCAN", 0, "MATCH", pattern), f"{pattern} is refused")
+    cold = [key for key in scan(link, f"{trial.target['prefix']}:{{cold*") if key.endswith(b"kept")]
+    trial.expect(len(cold) == trial.target["registers"] // 4, "a prefix with no whole tag lists every shard")
+    trial.expect(len(host.ask("export", "--prefix=list:{b").stdout.splitlines()) == 1, "an export takes a prefix")
+
+
+def check_commands(trial, one, other, versioned):
     one.set("limits", SECRET)
     for command in REFUSED:
         trial.expect(fails(one, *command, error=redis.ResponseError), f"{command!r:.60} is refused")
@@ -67,7 +89,7 @@ def check_commands(trial, one, other, protocol):
     trial.expect([one.delete(key, "counter"), other.delete(key)] == [1, 0], "DEL counts what it saw")
     trial.expect(len(other.mget(range(1024))) == 1024, "a command takes 1,024 keys")
 
-    key, top = f"versions{protocol}", 2**63 - 1
+    key, top = versioned, 2**63 - 1
     trial.expect(other.execute_command("PAWL.GET", key) == [0, None], "a new register has version 0")
     for client in (one, other):
         trial.expect(not fails(client, "PAWL.DEL", key, top), "the highest version can be written, and re-sent")

@@ -1,0 +1,79 @@
+"""The kinds of cluster that are tested, and their quorums as docs/protocol.md defines them."""
+
+import json
+from typing import NamedTuple
+
+SHARDS = 8
+REPLICAS, NOTARIES = [0, 1, 2, 3, 4], [5, 6, 7]
+
+
+class Layout(NamedTuple):
+    """Unless Pawl chooses the placement, every shard has the same members, so that faults can be aimed exactly."""
+
+    racks: str  # A letter for each node.
+    write_quorum: int | None  # None for quorums by rack.
+    notaries: bool = False
+    notaries_only: bool = False
+    placed_by_pawl: bool = False
+
+    def plan_flags(self, folder, random):
+        hosts, placement = folder / "hosts.txt", folder / "placement.json"
+        roles = ["notary" if self.notaries_only and node in NOTARIES else "" for node in range(len(self.racks))]
+        hosts.write_text("".join(f"127.0.0.1 {rack} {role}\n" for rack, role in zip(self.racks, roles, strict=True)))
+        flags = [f"--hosts={hosts}", f"--shards={SHARDS}", f"--notaries={3 * self.notaries}"]
+        if self.write_quorum:
+            flags.append(f"--write-quorum={self.write_quorum}")
+        if not self.placed_by_pawl:
+            shards = [random.sample(REPLICAS, len(REPLICAS)) for _ in range(SHARDS)]
+            if self.notaries:
+                shards = [{"replicas": replicas, "notaries": NOTARIES} for replicas in shards]
+            placement.write_text(json.dumps(shards))
+            flags.append(f"--placement={placement}")
+        return flags
+
+
+LAYOUTS = {
+    "w4": Layout("abcde", 4),
+    "w3": Layout("abcde", 3),
+    "notaries": Layout("abcdefgh", 4, notaries=True, notaries_only=True),
+    "racks": Layout("aabbcabc", None, notaries=True),
+    "zones": Layout("abcabcabc", None, notaries=True, placed_by_pawl=True),
+}
+
+
+class Shard:
+    """A shard as `pawl status` showed it. Each rule says what the nodes in `up` are enough for."""
+
+    def __init__(self, status, racks, write_quorum):
+        self.number, self.state, self.lost = status["shard"], status["state"], status["lost"]
+        self.racks, self.write_quorum = racks, write_quorum
+        self.replicas, self.notaries = nodes_of(status["replicas"]), nodes_of(status["notaries"])
+        move = status.get("move", {"stage": None, "joining": [], "leaving": []})
+        self.stage, self.moving = move["stage"], nodes_of(move["joining"] + move["leaving"])
+        self.serving = nodes_of(m for m in status["replicas"] + status["notaries"] if m["state"] == "serving")
+
+    def replicas_read(self, up):
+        if self.write_quorum:
+            return len(self.replicas & up) > len(self.replicas) - self.write_quorum
+        return len(self._racks(self.replicas & up)) >= 2
+
+    def reads(self, up):
+        return self.replicas_read(up) or len(self.notaries & up) >= 2
+
+    def writes(self, up):
+        if self.notaries and len(self.notaries & up) < 2:
+            return False
+        if self.write_quorum:
+            return len(self.replicas & up) >= self.write_quorum
+        return len(self._racks(self.replicas - up)) <= 1
+
+    def heals(self, up):
+        """In a move, only members of both sides are counted, since either side may be the one that is read."""
+        return self.reads(up & self.serving - self.moving)
+
+    def _racks(self, nodes):
+        return {self.racks[node] for node in nodes}
+
+
+def nodes_of(members):
+    return {member["node"] for member in members}

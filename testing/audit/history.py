@@ -83,6 +83,12 @@ class Folder:
         with open(self.path / "faults.log", "a") as file:
             print(now(), text, file=file)
 
+    def save_result(self, result, name="result.json"):
+        (self.path / name).write_text(json.dumps(result, indent=1))
+
+    def result(self):
+        return json.loads((self.path / "result.json").read_text())
+
     def _rows(self, pattern):
         for path in sorted(self.path.glob(pattern)):
             with open(path) as file:

@@ -5,9 +5,10 @@ With no command, it tests its own checker and then runs every scenario on this m
 """
 
 import argparse
-import itertools
 import json
+import multiprocessing.connection
 import os
+import shutil
 import signal
 import subprocess
 import sys
@@ -19,7 +20,9 @@ import scenarios  # noqa: F401 (importing it lists them)
 from history import SECOND, Folder, Mark, entrances, now
 from judge import MARKS, Verdict
 from layouts import LAYOUTS
+from network import PORTS
 from recorder import Recorder, describe_target
+from table import table
 from trial import SCENARIOS, Trial
 
 ROOT = Path(__file__).resolve().parents[2]
@@ -29,19 +32,57 @@ def local(options):
     if not unittest.main("test_checker", argv=["audit"], exit=False).result.wasSuccessful():
         return False
     if not options.pawl:
-        subprocess.run(["cargo", "build", "--release", "--bin", "pawl"], cwd=ROOT, check=True)
-        options.pawl = ROOT / "target/release/pawl"
-    os.sched_setaffinity(0, sorted(os.sched_getaffinity(0))[-options.cores :])
-    results = {}
-    for layout, name in itertools.product(options.layout, options.scenario):
-        if layout in SCENARIOS[name].layouts:
-            folder = Folder(options.out.resolve() / f"{layout}-{name}")
-            results[folder.path.name] = result = Trial(folder, options, LAYOUTS[layout], SCENARIOS[name]).run()
-            report(folder, result)
-            (options.out / "results.json").write_text(json.dumps(results, indent=1))
-    failed = [name for name, result in results.items() if not result["passed"]]
-    print(f"{len(results) - len(failed)} of {len(results)} passed. Records are in {options.out}.", *failed)
-    return results and not failed
+        subprocess.run(["cargo", "build", "--release", "--locked", "--bin", "pawl"], cwd=ROOT, check=True)
+    options.out = options.out.resolve()
+    options.out.mkdir(parents=True)
+    # A copy, so that a build cannot change it in the middle of a run, and a failure can be tried again on it.
+    options.pawl = Path(shutil.copy(options.pawl or ROOT / "target/release/pawl", options.out))
+    began, results = time.monotonic(), []
+    for result in play_all(chosen(options.scenarios), options):
+        report(result["folder"], result)
+        results.append(result)
+    (options.out / "table.md").write_text(text := table(results))
+    failed = [result["folder"] for result in results if not result["passed"]]
+    print(f"\n{text}\n{len(results) - len(failed)} of {len(results)} passed in {time.monotonic() - began:.0f} s.")
+    print(f"The records are in {options.out}.", *failed, sep="\n  ")
+    return not failed
+
+
+def chosen(names):
+    """The pairs of a scenario and a layout that `names` stand for."""
+    pairs = [(name, layout) for name, scenario in SCENARIOS.items() for layout in scenario.layouts]
+    if unknown := set(names) - {word for pair in pairs for word in (*pair, ":".join(pair))}:
+        sys.exit(f"There is no scenario or layout called {', '.join(unknown)}. See --help.")
+    return [pair for pair in pairs if not names or {*pair, ":".join(pair)} & set(names)]
+
+
+def play_all(pairs, options):
+    """Plays several trials at once. Each has a process, a share of the cores and a range of ports to itself."""
+    cores = sorted(os.sched_getaffinity(0))
+    jobs = min(len(pairs), max(1, len(cores) // options.cores))
+    waiting, free, running = list(pairs), list(range(jobs)), {}
+    try:
+        while waiting or running:
+            while waiting and free:
+                job, (name, layout) = free.pop(), waiting.pop(0)
+                folder = Folder(options.out / f"{name}-{layout}")
+                process = multiprocessing.Process(target=play, args=(folder, name, layout, options, job, cores[job::jobs]))
+                process.start()
+                running[process.sentinel] = process, job, folder
+            for sentinel in multiprocessing.connection.wait(running):
+                process, job, folder = running.pop(sentinel)
+                free.append(job)
+                yield folder.result()
+    finally:
+        for process, _, _ in running.values():
+            process.terminate()
+
+
+def play(folder, name, layout, options, job, cores):
+    os.sched_setaffinity(0, cores)
+    options.base_port += PORTS * job
+    result = Trial(folder, options, LAYOUTS[layout], SCENARIOS[name]).run()
+    folder.save_result(result | {"folder": folder.path.name, "scenario": name, "layout": layout})
 
 
 def record(options):
@@ -78,14 +119,14 @@ def check(options):
     folder = Folder(options.folder)
     result = Verdict(folder.ops(), folder.marks(), folder.target()).summary()
     result["passed"] = not result["violations"]
-    report(folder, result)
+    folder.save_result(result, "verdict.json")
+    report(folder.path.name, result)
     return result["passed"]
 
 
-def report(folder, result):
-    (folder.path / "result.json").write_text(json.dumps(result, indent=1))
+def report(name, result):
     print(
-        f"{'pass' if result['passed'] else 'FAIL'}  {folder.path.name}: {result['operations']:,} operations,",
+        f"{'pass' if result['passed'] else 'FAIL'}  {name}: {result['operations']:,} operations,",
         f"{result['registers_not_linearizable']} registers not linearizable, healed in {result['seconds_to_heal']} s",
     )
     for violation in [] if result["passed"] else result["violations"]:
@@ -109,13 +150,19 @@ def parse():
 
     top = argparse.ArgumentParser("testing/audit/run", description=__doc__, parents=[load])
     top.set_defaults(command=local)
-    top.add_argument("--layout", nargs="+", choices=LAYOUTS, default=list(LAYOUTS), help="kinds of cluster (all)")
-    top.add_argument("--scenario", nargs="+", choices=SCENARIOS, default=list(SCENARIOS), help="(all)")
+    top.add_argument(
+        "--only",
+        dest="scenarios",
+        nargs="+",
+        default=[],
+        metavar="NAME",
+        help=f"a SCENARIO:LAYOUT, or either alone. Scenarios: {', '.join(SCENARIOS)}. Layouts: {', '.join(LAYOUTS)}",
+    )
     top.add_argument("--seconds", type=float, default=30, help="length of the scenarios that draw faults (30)")
     top.add_argument("--seed", type=int, default=1, help="chooses victims and faults, but not the timing (1)")
     top.add_argument("--pawl", type=Path, help="the binary to test (builds this tree)")
-    top.add_argument("--cores", type=int, default=8, help="cores for nodes and load together (8)")
-    top.add_argument("--base-port", type=int, default=20000, help="first of 110 ports (20000)")
+    top.add_argument("--cores", type=int, default=4, help="for each trial; as many run at once as fit (4)")
+    top.add_argument("--base-port", type=int, default=20000, help=f"each trial that runs takes {PORTS} (20000)")
     top.add_argument("--out", type=Path, default=ROOT / time.strftime("out/audit-%Y%m%d-%H%M%S"), help="a new folder")
     commands = top.add_subparsers()
 

@@ -16,6 +16,7 @@ from contextlib import suppress
 OPEN, HELD, DROPPED, TRAP = 0.0, -1.0, -2.0, -3.0
 LARGE = 4096
 HIDDEN = 50  # A node really listens this far above the ports that it is known by.
+PORTS = 110  # That many again, and then the proxies' ports.
 LOOPBACK = "127.0.0.1"
 
 MOST_NODES = 16

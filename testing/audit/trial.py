@@ -4,6 +4,7 @@ import random
 import shutil
 import subprocess
 import time
+import traceback
 from contextlib import closing, contextmanager
 
 from client import Client
@@ -46,21 +47,26 @@ class Trial:
         self.recorder = Recorder(folder, options.processes, LOADED_PROXIES)
 
     def run(self):
+        began = time.monotonic()
         try:
             self._play()
         except (Broken, subprocess.TimeoutExpired) as error:
             self.failures.append(str(error))
+        except Exception:  # The other trials go on, and this one's records are kept like those of any failure.
+            self.failures.append(traceback.format_exc())
         finally:
             self.host.close()
         verdict = Verdict(self.folder.ops(), self.folder.marks(), self.target)
         for failure in self.failures + self.host.crashes:
             verdict.fail(failure, [])
-        passed = verdict.bad_registers > 0 if self.scenario.control else not verdict.violations
+        caught = verdict.bad_registers > 0 and not self.failures + self.host.crashes
+        passed = caught if self.scenario.control else not verdict.violations
         if passed:
             shutil.rmtree(self.host.root)
             for path in self.folder.path.glob("*.ops"):
                 path.unlink()
-        return verdict.summary() | {"faults": self.host.faults, "expectations": self.expectations, "passed": passed}
+        counts = {"faults": self.host.faults, "expectations": self.expectations, "seconds": round(time.monotonic() - began)}
+        return verdict.summary() | counts | {"passed": passed}
 
     def expect(self, holds, promise):
         self.expectations += 1

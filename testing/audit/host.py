@@ -35,7 +35,7 @@ class Host:
         if not self.operate("plan", f"--base-port={options.base_port}", *layout.plan_flags(self.root, random)):
             raise RuntimeError(f"pawl plan failed; see {folder.path}/operator.log")
         for node in self.nodes:
-            self._install(node)
+            self._install(node, node)
         shutil.copytree(self.dir / "observer", self.root / "observer")
 
     def close(self):
@@ -64,6 +64,20 @@ class Host:
     def kill(self, parties):
         self._count("kill", parties)
         self._end(parties)
+
+    def refuses_to_start(self, node):
+        self.start([node])
+        process = self.processes.pop(node)
+        refused = wait_until(process.poll, 5)
+        process.kill()
+        process.wait()
+        return refused
+
+    def terminate(self, node):
+        """A clean stop, as by `systemctl`. Returns the exit code."""
+        self._count("clean stop", [node])
+        self.processes[node].terminate()
+        return self.processes.pop(node).wait(10)
 
     def restart(self, nodes, disk=None):
         """All are dead before any starts. With no `disk`, each gets a bad one at random."""
@@ -169,9 +183,15 @@ class Host:
         self.racks.append(self.racks[like])
         if flags:
             self.diskless.add(node)
-        self._install(node)
+        self._install(node, node)
         self.start([node])
         return node
+
+    def clone(self, node, place):
+        """Starts a second copy of `node`, on the ports of the spare node `place`."""
+        self._count("clone", [node])
+        self._install(node, place)
+        self.start([place])
 
     def retirement(self, nodes):
         self.leaving |= set(nodes)
@@ -181,11 +201,11 @@ class Host:
         self.faults["node retired"] += len(nodes)
         self.nodes = self.others(nodes)
 
-    def _install(self, node):
-        shutil.copytree(self.dir / f"node-{node}", self.root / f"node-{node}")
-        path = self.root / f"node-{node}/addresses.toml"
+    def _install(self, node, place):
+        shutil.copytree(self.dir / f"node-{node}", self.root / f"node-{place}")
+        path, shift = self.root / f"node-{place}/addresses.toml", HIDDEN + 3 * (place - node)
         listen, separator, known = path.read_text().partition("[[nodes]]")
-        path.write_text(re.sub(r':(\d+)"', lambda port: f':{int(port[1]) + HIDDEN}"', listen) + separator + known)
+        path.write_text(re.sub(r':(\d+)"', lambda port: f':{int(port[1]) + shift}"', listen) + separator + known)
 
     def _start(self, party, command):
         self.processes[party] = self._spawn(party, command, party if party in PROXIES else f"node-{party}")

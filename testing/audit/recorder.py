@@ -97,7 +97,7 @@ class Workload:
         self.client, self.target = client, client.target
         self.names = (f"p{client.name}.{count}" for count in itertools.count())
         self.versions_seen = {}
-        self.probe_keys = []
+        self.probe_keys = None
 
     def mixed(self):
         draw = random.random()
@@ -131,9 +131,10 @@ class Workload:
         time.sleep(0.05)
 
     def probe(self):
-        """Writes and reads each shard at a steady pace, which is how the return of service is timed."""
-        self.probe_keys = self.probe_keys or self._find_probe_keys()
-        self._send(*(request for key in self.probe_keys for request in (self.write(key), Request("GET", [key]))))
+        """Writes and reads each shard in turn at a steady pace, which is how the return of service is timed."""
+        self.probe_keys = self.probe_keys or itertools.cycle(self._find_probe_keys())
+        keys = itertools.islice(self.probe_keys, min(8, self.target["shards"]))
+        self._send(*(request for key in keys for request in (self.write(key), Request("GET", [key]))))
         time.sleep(0.1)
 
     def write(self, key):
@@ -176,10 +177,9 @@ class Workload:
         return f"{self.target['prefix']}:{{{group}}}:{random.choice(FAMILIES)}"
 
     def _find_probe_keys(self):
-        shards, nodes, node = self.target["shards"], len(self.target["addresses"]), self.client.node
-        wanted = range(shards) if shards <= 16 else range(node if isinstance(node, int) else 0, shards, nodes)
+        shards, node = self.target["shards"], self.client.node
         keys = (f"{self.target['prefix']}:{{probe{node}.{count}}}:kept" for count in itertools.count())
-        return [next(key for key in keys if shard_of(key, shards) == shard) for shard in wanted]
+        return [next(key for key in keys if shard_of(key, shards) == shard) for shard in random.sample(range(shards), shards)]
 
     def _send(self, *requests):
         for op in self.client.send(*requests):

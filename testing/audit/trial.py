@@ -19,11 +19,11 @@ from recorder import Recorder, describe_target
 SCENARIOS = {}
 
 
-def scenario(layouts=" ".join(LAYOUTS), spare=0, control=False):
+def scenario(promise, layouts=" ".join(LAYOUTS), spare=0, control=False):
     """Lists a scenario. It may add `spare` nodes. A control passes only if a register is found not linearizable."""
 
     def register(function):
-        function.layouts, function.spare, function.control = layouts.split(), spare, control
+        function.promise, function.layouts, function.spare, function.control = promise, layouts.split(), spare, control
         SCENARIOS[function.__name__.replace("_", "-")] = function
         return function
 

@@ -1,3 +1,5 @@
 """The faults. Each scenario starts with a whole cluster under load, and two old snapshots of its disks."""
 
-from . import access, contract, floods, flushes, halts, losses, moves, outages, resets, restarts, survivors  # noqa: F401
+# The results are listed in this order.
+from . import restarts, outages, survivors, halts, losses, resets, moves  # noqa: F401, I001
+from . import contract, access, floods, flushes, controls  # noqa: F401

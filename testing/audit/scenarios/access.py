@@ -1,5 +1,6 @@
 """What the operator has taken away must stay away, even from nodes that never heard or have forgotten."""
 
+import json
 import shutil
 import time
 
@@ -11,7 +12,7 @@ from trial import QUIET_PROXY, scenario
 from .contract import fails
 
 
-@scenario("w4 notaries zones")
+@scenario("A revoked password stays revoked, whatever is rolled back", "w4 notaries zones")
 def revocation(trial, host):
     """A user is removed while some nodes are cut off. Then as many as may restart do so, with the old list."""
     trial.require(host.operate("user", "add", "leaked", "--role=writer"), "a user can be added")
@@ -43,7 +44,7 @@ def revocation(trial, host):
     trial.expect(connect(trial.target, 0).get("secret") == b"x", "nothing was written")
 
 
-@scenario("w4 zones")
+@scenario("The read-only folder changes nothing, and can be shut out", "w4 zones")
 def observer(trial, host):
     """The read-only folder shows status and changes nothing. A copy is shut out, and a peer format can be required."""
     leaked = host.root / "leaked"
@@ -64,3 +65,27 @@ def observer(trial, host):
     trial.heal()
     trial.expect(host.ask("lost", dir=leaked).returncode, "it stays shut out after old manifests have come back")
     trial.expect(not host.ask("lost", dir=host.dir / "observer").returncode, "the new folder works")
+
+
+@scenario("A node does not start on a manifest or a list of users that the host has edited", "w4 zones")
+def forgeries(trial, host):
+    """The node starts on the same file without the edit, so it is not the file's new layout that it refuses."""
+    edits = [
+        ("manifest.json", lambda body: body.update(insecure_clients=True)),
+        ("manifest.json", lambda body: body.update(serial=body["serial"] + 1)),
+        ("manifest.json", lambda body: body["nodes"][1].update(retired=True)),
+        ("access.json", lambda body: body["users"][0].update(role="writer")),
+    ]
+    for name, edit in edits:
+        path = host.root / "node-0" / name
+        signed = json.loads(path.read_text())
+        genuine = json.dumps(signed)
+        edit(signed["body"])
+        host.kill([0])
+        host.faults["forged file"] += 1
+        path.write_text(json.dumps(signed))
+        trial.expect(host.refuses_to_start(0), f"a node refuses an edited {name}")
+        path.write_text(genuine)
+        host.start([0])
+        trial.heal(sweep=False)
+    trial.sweep([0])

@@ -30,7 +30,7 @@ REFUSED = [
 ]
 
 
-@scenario("w4 zones")
+@scenario("Limits, unsupported commands, listings, logins and sealed disks are as documented", "w4 zones")
 def contract(trial, host):
     """Limits, unsupported commands, versions, listings, logins and sealing."""
     target = trial.target

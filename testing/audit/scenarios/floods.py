@@ -16,7 +16,7 @@ KEYS, DEPTH, KEPT = 4, 48, 16
 STRANGERS = 200  # For each peer port, which allows 128 handshakes at once.
 
 
-@scenario("w4 w3")
+@scenario("Overload is shed, and silent strangers keep no peer out", "w4 w3")
 def floods(trial, host):
     """One node gets deep pipelines over slow links. Then it restarts while strangers crowd the other peer ports."""
     [node] = trial.pick(1)

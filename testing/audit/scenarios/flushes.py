@@ -10,7 +10,7 @@ from host import wait_until
 from trial import scenario
 
 
-@scenario("w4")
+@scenario("A node flushes what it loads before it serves", "w4")
 def copied_disk(trial, host):
     """A node restarts on a copy of its own state. A power cut would empty the copy, unless the node flushes it."""
     install_strace()

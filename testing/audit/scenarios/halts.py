@@ -11,7 +11,7 @@ from trial import scenario
 FOREVER = 2**63
 
 
-@scenario()
+@scenario("No answer is wrong, however fast nodes restart")
 def no_bound(trial, host):
     """Restarts go round all nodes, ever faster, until recovery cannot keep up. No answer may be wrong on the way."""
     trial.folder.mark(Mark("may-halt", now(), FOREVER))
@@ -25,7 +25,7 @@ def no_bound(trial, host):
     trial.stays_halted()
 
 
-@scenario()
+@scenario("Exactly the shards past the bound halt, and a salvage loses nothing")
 def past_the_bound(trial, host):
     """One more restart than the bound allows. Exactly the shards with no read quorum halt, and a salvage loses nothing."""
     for _ in range(2):
@@ -45,7 +45,7 @@ def past_the_bound(trial, host):
         trial.heal()
 
 
-@scenario("w4 w3 notaries racks")
+@scenario("Old or empty disks that agree are not believed", "w4 w3 notaries racks")
 def all_restart(trial, host):
     """All return with matching old disks, then with empty ones, and at last with just enough true ones."""
     bad = trial.most(Shard.replicas_read)
@@ -69,7 +69,7 @@ def all_restart(trial, host):
         trial.heal("salvage", "--yes")
 
 
-@scenario("w4 w3 notaries racks")
+@scenario("A resume needs one true disk, and refuses without it", "w4 w3 notaries racks")
 def stop_and_resume(trial, host):
     """After a planned stop the host offers old disks, and then just one true one."""
     with trial.span("may-halt"):
@@ -87,7 +87,7 @@ def stop_and_resume(trial, host):
         trial.heal("resume")
 
 
-@scenario("w4 w3 racks")
+@scenario("A stop's disks are good for one resume", "w4 w3 racks")
 def hidden_resume(trial, host):
     """The host hides a resume's success, lets writes through, and puts the stop's disks back for the retry."""
     with trial.span("may-halt"):
@@ -116,7 +116,7 @@ def hidden_resume(trial, host):
         trial.heal("salvage", "--yes")
 
 
-@scenario("w4 w3 notaries zones")
+@scenario("An interrupted salvage can be run again", "w4 w3 notaries zones")
 def broken_salvage(trial, host):
     """Salvages are killed part of the way through, and the power fails again. At last, all but a few disks go bad."""
     with trial.span("may-halt"):
@@ -132,7 +132,7 @@ def broken_salvage(trial, host):
         trial.salvage_from_few_true_disks()
 
 
-@scenario("w4 w3 racks")
+@scenario("A salvage that never finished spoils no later one", "w4 w3 racks")
 def mistaken_salvage(trial, host):
     """A salvage of five old disks is killed between its gather and its vouch. The next has most of those disks."""
     old, bad = host.snapshots[0], trial.most(Shard.replicas_read)
@@ -159,18 +159,6 @@ def mistaken_salvage(trial, host):
             host.kill(host.nodes)
         host.mend_links()
         host.restore(host.others(bad), true)
-        host.start(host.nodes)
-        trial.stays_halted()
-        trial.heal("salvage", "--yes")
-
-
-@scenario("w4 w3 racks", control=True)
-def control(trial, host):
-    """A salvage of five old disks, which is documented to lose writes. The check must catch it."""
-    time.sleep(1)
-    with trial.span("may-halt"):
-        host.kill(host.nodes)
-        host.restore(host.nodes, host.snapshots[0])
         host.start(host.nodes)
         trial.stays_halted()
         trial.heal("salvage", "--yes")

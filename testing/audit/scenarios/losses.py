@@ -11,7 +11,7 @@ from trial import LOADED_PROXIES, scenario
 EACH = 12
 
 
-@scenario("notaries racks")
+@scenario("A value on no disk is `LOST` and never old, and a write or a true disk mends it", "notaries racks")
 def lost_registers(trial, host):
     """Old disks lose the newest values. Some are written anew, and one true disk brings back the rest."""
     keys, true = lose(trial, host, "old")
@@ -46,7 +46,7 @@ def lost_registers(trial, host):
     check_lost(trial, host, keys, [])
 
 
-@scenario("notaries racks", spare=1)
+@scenario("A loss outlasts a stop and a salvage, and holds up a move", "notaries racks", spare=1)
 def all_lost(trial, host):
     """Empty disks lose every value. That survives a stop and a salvage, and holds up a move until all is rewritten."""
     keys, _ = lose(trial, host, "empty")
@@ -69,7 +69,7 @@ def all_lost(trial, host):
     trial.heal()
 
 
-@scenario("notaries racks")
+@scenario("A value is not `LOST` while a disk that has it is away", "notaries racks")
 def last_disk_away(trial, host):
     """The one disk that has the newest values is out of reach while the others recover. They are not LOST.
 

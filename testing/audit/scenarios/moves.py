@@ -17,7 +17,7 @@ STAGES = ["preparing", "joint", "handover"]
 EVERY_NODE = list(range(MOST_NODES))
 
 
-@scenario(spare=3)
+@scenario("Moves fail no request, and can be interrupted or called off", spare=3)
 def grow_and_shrink(trial, host):
     """With no fault, moves cost no request. The command is killed at each stage, and one move is called off."""
     old = trial.pick(3)
@@ -40,7 +40,7 @@ def grow_and_shrink(trial, host):
     trial.heal()
 
 
-@scenario("w4 w3 notaries racks", spare=3)
+@scenario("Restarts, a reset, a stop and a salvage are safe at each stage of a move", "w4 w3 notaries racks", spare=3)
 def halt_in_move(trial, host):
     """At each stage of a move come restarts up to the bound, a reset, a planned stop, and a salvage."""
     register = Register(trial)
@@ -68,7 +68,7 @@ def halt_in_move(trial, host):
         trial.heal()
 
 
-@scenario("w4 notaries zones", spare=3)
+@scenario("A manifest that is delivered late restarts no move", "w4 notaries zones", spare=3)
 def held_move(trial, host):
     """The manifest that ends each stage is held back while the move is abandoned, and is delivered afterwards."""
     for stage in STAGES:
@@ -88,7 +88,7 @@ def held_move(trial, host):
         trial.heal()
 
 
-@scenario("w4 w3 notaries racks", spare=8)
+@scenario("Retired nodes answer nothing, even all together on their old disks", "w4 w3 notaries racks", spare=8)
 def old_cluster(trial, host):
     """Every node is replaced while it is cut off, so that each keeps running with what it last knew.
 
@@ -122,7 +122,7 @@ def old_cluster(trial, host):
         trial.heal()
 
 
-@scenario("w4", spare=3)
+@scenario("A cluster gains and gives up racks and notaries while it serves", "w4", spare=3)
 def change_rules(trial, host):
     """A cluster with counted quorums gains racks and notaries, survives what only those survive, and gives them up."""
     with trial.span("serves", trial.entrances()):
@@ -143,7 +143,7 @@ def change_rules(trial, host):
     trial.heal()
 
 
-@scenario(spare=3)
+@scenario("Moves are safe amid random faults", spare=3)
 def random_moves(trial, host):
     """Nodes are added and retired amid random faults within the bound. The command is killed, cut off and slowed too."""
     for _ in range(3):

@@ -5,12 +5,13 @@ from contextlib import ExitStack
 
 from client import FAILURES, Request, connect
 from history import SECOND
+from host import wait_until
 from layouts import Shard
 from network import HELD
 from trial import LOADED_PROXIES, scenario
 
 
-@scenario()
+@scenario("What is left serves exactly as the quorums say")
 def quorums(trial, host):
     """The most that leave a write quorum go, then one more, then the most that leave a read quorum, and one more."""
     for rule in (Shard.writes, Shard.reads):
@@ -42,7 +43,7 @@ def due(shard, up, shards):
     return ["silent"]
 
 
-@scenario("w4 racks zones")
+@scenario("The loss of a rack fails no request elsewhere", "w4 racks zones")
 def rack_outage(trial, host):
     """One rack after another loses power, freezes, goes silent, or is cut from the nodes but not the proxies."""
     faults = {
@@ -62,7 +63,26 @@ def rack_outage(trial, host):
             trial.heal()
 
 
-@scenario("w4 notaries zones")
+@scenario("Nodes restarted one at a time fail no request elsewhere, and `--can-stop` is right", "w4 notaries zones")
+def rolling_restart(trial, host):
+    """The runbook's upgrade. While each node is down, the operator asks whether another may be stopped too."""
+    for node in host.nodes:
+        shards, [second] = host.shards(), trial.pick(1, host.others([node]))
+        trial.require(wait_until(lambda node=node: can_stop(host, node), 10), "a whole cluster can spare any node")
+        with trial.span("serves", trial.entrances(without=[node])):
+            trial.expect(host.terminate(node) == 0, "a node exits cleanly on SIGTERM")
+            enough = all(shard.writes(set(host.others([node, second]))) for shard in shards)
+            trial.expect(can_stop(host, second) == enough, f"--can-stop says {enough} of {second} while {node} is down")
+            host.start([node])
+            trial.heal(sweep=False)
+    trial.sweep(trial.pick(1))
+
+
+def can_stop(host, node):
+    return not host.ask("status", f"--can-stop={node}").returncode
+
+
+@scenario("A node that is cut off refuses at once", "w4 notaries zones")
 def cut_off(trial, host):
     """A node that hears no peer soon refuses at once, and tells clients to leave."""
     [node] = trial.pick(1)

@@ -43,14 +43,14 @@ class Register:
             meanwhile()
             command.kill()
         outcome = "UNCERTAIN" if command.wait(90) else "ok"
-        self.trial.host.faults["reset" if outcome == "ok" else "interrupted reset"] += 1
+        self.trial.host.faults["completed reset" if outcome == "ok" else "interrupted reset"] += 1
         with self.trial.folder.ops_file("operator") as file:
             op = Op("operator", "command", "RESET", self.key, version, f"v{version}", start, now(), outcome)
             print(json.dumps(op), file=file)
         self.trial.require(meanwhile or outcome == "ok", "a reset succeeds")
 
 
-@scenario("w4 w3 notaries racks")
+@scenario("No old disk undoes a reset", "w4 w3 notaries racks")
 def reset(trial, host):
     """Members that missed a reset, and disks from before or just after it, come back in recoveries and salvages."""
     register = Register(trial)
@@ -79,18 +79,25 @@ def reset(trial, host):
         trial.expect(not host.ask("set", key, "plain").returncode, "the register takes plain writes again")
 
 
-@scenario("w4 racks")
+@scenario("A reset in a split network is refused, and changes nothing", "w4 racks")
 def reset_in_partition(trial, host):
-    """A write quorum is all that a reset needs. Here the operator also reaches members that are cut off from it."""
+    """The operator reaches a write quorum, and also members that are cut off from it. A stop is refused likewise."""
     register = Register(trial)
+    register.freeze()
+    host.cut(minority := trial.most(Shard.writes))
+    time.sleep(2)
+    with trial.span("serves", trial.entrances(without=minority)):
+        for words in (["reset", register.key, "refused", "--version=1", "--yes"], ["stop"]):
+            trial.expect(not host.operate(*words), f"a {words[0]} is refused while the network is split")
+        time.sleep(1)
+    trial.heal()
     with trial.span("may-halt"):
-        register.freeze()
-        host.cut(trial.most(Shard.writes))
         register.reset()
         trial.heal()
+    register.rotate()
 
 
-@scenario("w4 notaries zones")
+@scenario("A reset cannot be replayed", "w4 notaries zones")
 def held_reset(trial, host):
     """A reset's orders are held back part of the way through, and delivered after another reset and a write."""
     register = Register(trial)
@@ -114,7 +121,7 @@ def held_reset(trial, host):
             register.rotate()
 
 
-@scenario("w4 racks")
+@scenario("A proxy's late copy of a write cannot undo a reset", "w4 racks")
 def held_write(trial, host):
     """A proxy's copies of a mistaken write are held back, and delivered after a reset. They must not take effect."""
     register = Register(trial)

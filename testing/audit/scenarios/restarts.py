@@ -10,7 +10,7 @@ from network import DROPPED, HELD
 from trial import LOADED_PROXIES, scenario
 
 
-@scenario("w4 w3 racks")
+@scenario("Any state folder is safe to restart on", "w4 w3 racks")
 def bad_disks(trial, host):
     """Each node in turn restarts on each kind of bad disk, until no first copy of anything is left."""
     for turn, disk in enumerate(BAD_DISKS * 2):
@@ -21,7 +21,7 @@ def bad_disks(trial, host):
     trial.heal()
 
 
-@scenario("w4 w3 notaries racks")
+@scenario("A restarted member serves nothing until it has recovered", "w4 w3 notaries racks")
 def lone_restart(trial, host):
     """Restarted members are shut in with a proxy, and with as many serving ones as are still no read quorum."""
     for disk in ("old", "current"):
@@ -40,7 +40,7 @@ def lone_restart(trial, host):
         trial.heal()
 
 
-@scenario("w4 w3 notaries racks")
+@scenario("An acknowledged write beats a stale majority", "w4 w3 notaries racks")
 def stale_majority(trial, host):
     """Writes reach exactly a write quorum, and all of it rolls back but for one replica and one notary.
 
@@ -59,7 +59,7 @@ def stale_majority(trial, host):
     trial.heal()
 
 
-@scenario("notaries racks")
+@scenario("Two notaries, or two replicas, are enough to heal a shard", "notaries racks")
 def near_the_bound(trial, host):
     """Only two notaries remember, and then only two replicas. Each time three disks are bad, and nobody is called."""
     for turn in range(4):
@@ -72,7 +72,7 @@ def near_the_bound(trial, host):
         trial.heal()
 
 
-@scenario("notaries racks")
+@scenario("A write made in an outage survives the rollback of its disks", "notaries racks")
 def write_in_outage(trial, host):
     """Writes are taken while members are off, and then every replica restarts, with all but one disk of them old.
 
@@ -91,7 +91,7 @@ def write_in_outage(trial, host):
         trial.heal()
 
 
-@scenario()
+@scenario("Restarts in the middle of recovery are safe")
 def restart_loop(trial, host):
     """As many as the bound allows keep restarting, often in the middle of a recovery that slow links draw out."""
     victims, bad = trial.most(Shard.heals), trial.may_spoil()
@@ -102,7 +102,7 @@ def restart_loop(trial, host):
     trial.heal()
 
 
-@scenario()
+@scenario("Within the bound, a shard heals from any faults")
 def random_faults(trial, host):
     """Anything goes, so long as a read quorum keeps its memory."""
     for _ in range(2):

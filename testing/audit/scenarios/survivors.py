@@ -14,13 +14,13 @@ GIVES_UP = 2.5  # A coordinator waits 1.8 s for silent replicas, and only then r
 WRITERS = 8
 
 
-@scenario("w4 w3")
+@scenario("An outage that spares the writer's node leaves its registers readable", "w4 w3")
 def surviving_writer(trial, host):
     """The writer's node holds a replica, which decides its rounds."""
     outages(trial, host, *trial.pick(1))
 
 
-@scenario("w4 w3", spare=1)
+@scenario("The same holds if that node has no replica", "w4 w3", spare=1)
 def outside_writer(trial, host):
     """The writer's node holds no replica, so only its retraction can free a register."""
     outages(trial, host, host.add(like=0))

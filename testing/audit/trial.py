@@ -101,9 +101,9 @@ class Trial:
         self.host.spoil(set(nodes) & set(bad), disk)
         self.host.start(nodes)
 
-    def salvage_from_few_true_disks(self, sweep=True):
+    def salvage_from_few_true_disks(self, disk=None, sweep=True):
         """All restart, with as many bad disks as the static bound allows."""
-        self.restart(self.host.nodes, self.most(Shard.replicas_read))
+        self.restart(self.host.nodes, self.most(Shard.replicas_read), disk)
         self.stays_halted()
         self.heal("salvage", "--yes", sweep=sweep)
 

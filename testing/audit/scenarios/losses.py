@@ -56,7 +56,7 @@ def all_lost(trial, host):
         host.start(host.nodes)
         trial.heal("resume", sweep=False)
         check_lost(trial, host, keys, lost)
-        trial.salvage_from_few_true_disks(sweep=False)
+        trial.salvage_from_few_true_disks("empty", sweep=False)  # An old disk would rightly bring values back.
     check_lost(trial, host, keys, lost)
 
     host.add(like=0)

@@ -34,7 +34,7 @@ def grow_and_shrink(trial, host):
         trial.expect(set(host.nodes) == members(host), "every new node is given shards")
         trial.retire(old)
         trial.expect(set(host.nodes) == members(host), "retired nodes are in no shard")
-        trial.expect(wait_until(lambda: all(host.processes[n].poll() == 0 for n in old), 10), "retired nodes exit")
+        await_exit(trial, host, old)
     trial.heal()
     host.restart(trial.most(Shard.heals, trial.may_spoil()), "empty")  # These know only their first manifest.
     trial.heal()
@@ -120,6 +120,19 @@ def old_cluster(trial, host):
             time.sleep(3)
     with trial.span("silent", old):
         trial.heal()
+
+
+@scenario("Nodes that are rolled back to before the others were added still heal", "w4", spare=3)
+def first_manifest(trial, host):
+    """Three of the five first nodes are replaced. The other two then restart, and know of no node that remembers."""
+    for node in (replaced := trial.pick(3)):
+        host.add(like=node)
+    trial.retire(replaced)
+    await_exit(trial, host, replaced)  # Until then they would pass the newest manifest on.
+    host.kill(founders := host.nodes[:2])
+    host.restore(founders, host.snapshots[0])
+    host.start(founders)
+    trial.heal()
 
 
 @scenario("A cluster gains and gives up racks and notaries while it serves", "w4", spare=3)
@@ -208,6 +221,10 @@ def pause_at(trial, host, words, stage, party):
     trial.require(wait_until(step, 30), f"a move is interrupted in the stage {stage}")
     host.faults["command killed"] += 1
     return command
+
+
+def await_exit(trial, host, retired):
+    trial.expect(wait_until(lambda: all(host.processes[n].poll() == 0 for n in retired), 10), "retired nodes exit")
 
 
 def members(host):

@@ -18,6 +18,7 @@ A page tells what was known when it was written. [The documents](../docs) tell w
 - [Baseline](baseline.md): the first measurements, against which later changes are judged.
 - [Threads](threads.md): where the CPU went, and why more workers made reads slower.
 - [Less work for each request](less-work.md): fewer messages and lookups, who runs the write loop, and the floor that is left.
+- [Huge pages](huge-pages.md): why reads stalled for milliseconds whenever a node grew.
 - [Read routing](read-routing.md): which second replica a read asks, and how long it waits.
 - [Reading in one round trip](direct-reads.md): the client library's choices, and two ways in which a hedged write went wrong.
 - [Many quiet clients](quiet-clients.md): how the library fed the congestion that it met, and how it now tells that from a dead node.

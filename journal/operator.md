@@ -16,6 +16,11 @@ excludes.
 **`stop` rehearses first.** Otherwise one halted shard would be found only after the healthy ones
 had been frozen.
 
+**`stop` and `reset` refuse while the network is split.** The independent check cut the nodes into two groups, both of which the operator could
+reach, and ran `pawl reset`. The rehearsal passed, since it asks only whether a write quorum answers the operator. But the replicas then
+have to fetch from one another, so the shard stayed frozen until the cut was mended. Each node's status now lists the peers that it cannot hear, and
+both commands stop before their first order if two nodes that answer cannot reach each other. A split that begins later can still freeze a shard until it ends.
+
 **A second `init` is known by having nothing to send.** A "finished" flag would need one more write,
 which could itself be interrupted.
 

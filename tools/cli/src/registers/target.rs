@@ -28,12 +28,18 @@ pub struct Target {
 impl Target {
     pub fn connect(&self) -> Result<Blocking> {
         let connected = Blocking::connect(self.config()?);
-        let is_refused = matches!(connected, Err(ConnectError::Refused { .. }));
-        connected.context(match (&self.dir, &self.address) {
-            _ if is_refused => "cannot connect",
-            (None, Some(_)) => "cannot connect (if the node wants TLS, give --dir)",
+        let summary = match (&connected, &self.dir, &self.address) {
+            // A login reads one shard, which need not be the one that the user is after.
+            (Err(ConnectError::Refused { reason, .. }), ..)
+                if reason.starts_with("CLUSTERDOWN") =>
+            {
+                "cannot log in (to see all the shards that are halted, try `pawl status`)"
+            }
+            (Err(ConnectError::Refused { .. }), ..) => "cannot connect",
+            (_, None, Some(_)) => "cannot connect (if the node wants TLS, give --dir)",
             _ => "cannot connect (to see whether the cluster is running, try `pawl status`)",
-        })
+        };
+        connected.context(summary)
     }
 
     /// A node lets a client in only after a read by a quorum. This sits out a brief lack of one.

@@ -67,3 +67,24 @@ memory for their threads. We did nothing about it.
 
 What is left of a move's step is about 3 ms of CPU on each node for each manifest, on the keeper's and the loader's threads. When 20 nodes share a machine, they all
 spend it in the same instant, and half of the reads of the next 10 ms took over 3 ms. We have not measured it on separate machines.
+
+## A node that knew nobody
+
+The independent check grew a cluster, retired three of its first five nodes, and restarted the other two with empty disks. They fell back on the manifest of the
+first day, and so refused the key of every node that had a newer one. No answer was wrong, but no shard took a write until an operator's command came by.
+We had known that a node can be left with only retired peers, and had told the operator to run `pawl status`. We had missed that a host can bring this about at will,
+within the bound under which we promise to heal.
+
+| Option | |
+|---|---|
+| State it as an exception to the fifth promise | Every cluster that has replaced its machines would be exposed to it |
+| Keep the newest manifest outside `state/` | The host can put back any file |
+| Let TLS accept any key, and check the key afterwards | One mistake after the handshake would then let a stranger in |
+| Give each added node a certificate from the operator | It needs a second kind of credential, and a retired node's would never expire |
+| **A node that is refused calls again without TLS, and hands over its manifest** | Chosen |
+
+The manifest is signed and lies on every host's disk, so this gives the host nothing that it could not do with a file. The price is that a stranger on the peer port can now make a node decode a manifest and check
+one signature. A node reads one such manifest at a time, for 3 s at most. So a stranger who never lets go can delay this way of healing, and `pawl status` then still works.
+
+Our own fault tests could not have found this. They watch a cluster with `pawl status`, which hands every node the newest manifest. And on one machine, the operator's
+commands rewrite the manifest in each node's folder. The first form of the new test passed without the fix for that second reason.

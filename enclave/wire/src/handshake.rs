@@ -15,7 +15,7 @@ use crate::{FORMAT_VERSION, Formats};
 /// Short, because the kernel resends a lost SYN ever more slowly, and a healed network must be
 /// noticed within seconds.
 const CONNECT_TIMEOUT: Duration = Duration::from_millis(1500);
-const IO_TIMEOUT: Duration = Duration::from_secs(3);
+pub(crate) const IO_TIMEOUT: Duration = Duration::from_secs(3);
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub struct Hello {
@@ -59,6 +59,20 @@ pub enum Error {
     TooNew(u32),
 }
 
+impl Error {
+    /// Whether the peer may have refused this end's key. Its alert can be overtaken by its reset.
+    pub fn may_be_unknown_key(&self) -> bool {
+        use io::ErrorKind::{BrokenPipe, ConnectionReset, InvalidData};
+        let Error::Io(error) = self else { return false };
+        matches!(error.kind(), InvalidData | BrokenPipe | ConnectionReset)
+    }
+}
+
+pub(crate) fn connect(roster: &Roster, node: NodeId) -> io::Result<TcpStream> {
+    let address = &roster.addresses[usize::from(node)].peer;
+    TcpStream::connect_timeout(&address.resolve()?, CONNECT_TIMEOUT)
+}
+
 /// An authenticated connection to a node, the operator or the observer of the same cluster.
 pub struct Channel {
     pub socket: TcpStream,
@@ -72,9 +86,7 @@ impl Channel {
     /// Returns the channel and the peer's hello.
     pub fn dial(roster: &Roster, node: NodeId, hello: &Hello) -> Result<(Channel, Hello), Error> {
         let tls = roster.peer_tls.dial(node)?;
-        let address = &roster.addresses[usize::from(node)].peer;
-        let socket = TcpStream::connect_timeout(&address.resolve()?, CONNECT_TIMEOUT)?;
-        Channel::open(roster, socket, tls.into(), hello)
+        Channel::open(roster, connect(roster, node)?, tls.into(), hello)
     }
 
     pub fn accept(

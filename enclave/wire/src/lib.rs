@@ -1,10 +1,12 @@
 //! What travels on the peer port: between nodes, and between the operator and a node.
 //!
 //! A connection is mutual TLS, then [`Formats`] and a [`Hello`] each way, then [`Frame`]s.
+//! The one exception is an [`introduction`].
 
 mod formats;
 mod frame;
 mod handshake;
+pub mod introduction;
 
 pub use formats::{FORMAT_VERSION, Formats};
 pub use frame::{

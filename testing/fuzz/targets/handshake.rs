@@ -1,5 +1,6 @@
 //! The opening of a peer connection, on loopback. The bytes go either inside genuine TLS, where
 //! they are the formats, the hello and frames, or straight to the socket, as a stranger's would.
+//! A stranger's may be an introduction.
 
 #![no_main]
 
@@ -11,20 +12,22 @@ use std::thread;
 use pawl_fuzz::samples::{self, PLAN};
 use pawl_fuzz::seed;
 use pawl_trust::{Identity, NodeFolder};
-use pawl_wire::{Channel, FORMAT_VERSION, Formats, Frame, encode};
+use pawl_wire::{Channel, FORMAT_VERSION, Formats, Frame, encode, introduction};
 
 static NODE: LazyLock<NodeFolder> =
     LazyLock::new(|| NodeFolder::open(&pawl_plan::node_dir(&PLAN.dir, 0)).unwrap());
 static LISTENER: LazyLock<TcpListener> =
     LazyLock::new(|| TcpListener::bind("127.0.0.1:0").unwrap());
 
-fn seeds() -> [Vec<u8>; 2] {
+fn seeds() -> [Vec<u8>; 3] {
     let (mut stranger, mut operator) = (vec![0], vec![1]);
     PLAN.peer_tls.dial(0).unwrap().write_tls(&mut stranger).unwrap();
     [FORMAT_VERSION + 1, FORMAT_VERSION].iter().for_each(|format| encode(format, &mut operator));
     encode(&samples::hello(), &mut operator);
     encode(&Frame::Survey, &mut operator);
-    [stranger, operator]
+    let mut introducer = [b"\0M", &1u64.to_le_bytes()[..]].concat();
+    encode(&PLAN.sign(samples::next_manifest()), &mut introducer);
+    [stranger, operator, introducer]
 }
 
 libfuzzer_sys::fuzz_target!(init: seed!(seeds()), |input: &[u8]| {
@@ -34,7 +37,12 @@ libfuzzer_sys::fuzz_target!(init: seed!(seeds()), |input: &[u8]| {
     thread::scope(|scope| {
         let caller = scope.spawn(|| call(caller, has_key, input).ok());
         let (socket, _) = LISTENER.accept().unwrap();
-        if let Ok((mut channel, _)) = Channel::accept(&NODE, socket, &samples::hello()) {
+        if introduction::is_coming(&socket).is_ok_and(|it| it) {
+            let offered = introduction::receive(&socket, 0).ok().flatten();
+            let adopted = offered.and_then(|manifest| NODE.successor(manifest));
+            assert!(adopted.is_none_or(|it| *it.manifest == samples::next_manifest()));
+            drop(socket);
+        } else if let Ok((mut channel, _)) = Channel::accept(&NODE, socket, &samples::hello()) {
             assert!(has_key && channel.peer == Identity::Operator, "a stranger was let in");
             let ours = Formats::under(&NODE.manifest);
             assert!((ours.oldest..=ours.newest).contains(&channel.format));

@@ -2,7 +2,7 @@
 //! dead machine or a handshake.
 
 use std::io::ErrorKind;
-use std::net::TcpListener;
+use std::net::{TcpListener, TcpStream};
 use std::sync::Arc;
 use std::thread;
 use std::time::Duration;
@@ -10,7 +10,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use pawl_core::NodeId;
 use pawl_trust::Identity;
-use pawl_wire::{Channel, Error, Hello, Lane};
+use pawl_wire::{Channel, Error, Hello, Lane, introduction};
 
 use super::pending_handshakes::PendingHandshakes;
 use crate::connection::Link;
@@ -27,12 +27,11 @@ pub(crate) fn accept(node: &Arc<Node>, listener: &TcpListener) -> anyhow::Result
         let Some(number) = pending.lock().enter(&socket, from.ip(), node.now()) else { continue };
         let (node, inside) = (Arc::clone(node), Arc::clone(&pending));
         let has_begun = spawn(move || {
-            let layout = node.layout();
-            let opened =
-                Channel::accept(&layout.roster, socket, &node.hello(Lane::Status, &layout));
+            let answered = answer(&node, socket);
             inside.lock().leave(number);
-            match opened.and_then(|(channel, hello)| admit(&node, channel, hello)) {
-                Ok(link) => node.mailbox(link.lane).post(Mail::Accepted(link)),
+            match answered {
+                Ok(Some(link)) => node.mailbox(link.lane).post(Mail::Accepted(link)),
+                Ok(None) => {}
                 Err(error) => log_failure(&from.ip(), &error),
             }
         });
@@ -42,6 +41,20 @@ pub(crate) fn accept(node: &Arc<Node>, listener: &TcpListener) -> anyhow::Result
     }
 }
 
+/// Gives no link if the caller came only to hand over a manifest.
+fn answer(node: &Node, socket: TcpStream) -> Result<Option<Box<Link>>, Error> {
+    if introduction::is_coming(&socket)? {
+        if let Some(manifest) = introduction::receive(&socket, node.manifest_serial())? {
+            node.offer_manifest(manifest);
+        }
+        return Ok(None);
+    }
+    let layout = node.layout();
+    let (channel, hello) =
+        Channel::accept(&layout.roster, socket, &node.hello(Lane::Status, &layout))?;
+    admit(node, channel, hello).map(Some)
+}
+
 /// The result comes to `lane`'s mailbox. False if the dial could not even begin.
 pub(super) fn dial(node: &Arc<Node>, peer: NodeId, lane: Lane) -> bool {
     let node = Arc::clone(node);
@@ -49,6 +62,14 @@ pub(super) fn dial(node: &Arc<Node>, peer: NodeId, lane: Lane) -> bool {
         let layout = node.layout();
         let address = &layout.roster.addresses[usize::from(peer)].peer;
         let opened = Channel::dial(&layout.roster, peer, &node.hello(lane, &layout));
+        // The status loop dials every peer that matters, and goes on until it is let in. A plan's
+        // manifest is news to nobody.
+        if opened.as_ref().is_err_and(Error::may_be_unknown_key)
+            && lane == Lane::Status
+            && layout.serial() > 0
+        {
+            introduction::send(&layout.roster, peer).ok();
+        }
         let link = opened.and_then(|(channel, hello)| admit(&node, channel, hello));
         let link = link.inspect_err(|error| log_failure(address, error));
         node.mailbox(lane).post(Mail::Dialled(peer, link.ok()));

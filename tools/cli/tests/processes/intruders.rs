@@ -9,7 +9,7 @@ use std::{fs, io, thread};
 use pawl_chaos::cluster::{Cluster, Ports, ReplicaState};
 use pawl_core::{Action, Order};
 use pawl_plan::OperatorFolder;
-use pawl_trust::{Addresses, Listen, NodeFolder};
+use pawl_trust::{Addresses, Listen, Manifest, NodeFolder, Signed};
 use pawl_wire::{Channel, FORMAT_VERSION, Frame, Orders};
 
 use crate::support::*;
@@ -44,6 +44,27 @@ fn peers_of_another_cluster_make_up_no_quorum() {
 fn several_addresses_of_one_node_count_once() {
     let cluster = launch();
     assert_gets_nowhere_by(&cluster, |_| cluster.peer_address(1));
+}
+
+#[test]
+fn a_stranger_can_hand_over_only_a_manifest_that_the_operator_signed() {
+    let cluster = launch();
+    let operator = OperatorFolder::open(&cluster.dir()).unwrap();
+    let hand_over = |manifest: &Signed<Manifest>| {
+        let mut bytes = [b"M", &u64::MAX.to_le_bytes()[..]].concat();
+        pawl_wire::encode(manifest, &mut bytes);
+        let mut socket = TcpStream::connect(cluster.peer_address(0)).unwrap();
+        socket.write_all(&bytes).unwrap();
+        let mut reply = Vec::new();
+        socket.read_to_end(&mut reply).unwrap();
+        assert_eq!(reply, b"", "a stranger is told nothing");
+        cluster.log(0).contains("adopted a newer manifest")
+    };
+    let mut next = Manifest::clone(&operator.manifest);
+    next.serial = 1;
+    let forged = Signed::from_parts(operator.authority.cluster, next.clone(), [7; 64]);
+    assert!(!hand_over(&forged));
+    assert!(hand_over(&operator.sign(next)));
 }
 
 #[test]

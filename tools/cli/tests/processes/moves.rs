@@ -137,6 +137,23 @@ fn a_cluster_grows_and_shrinks_while_it_is_written_to() {
 }
 
 #[test]
+fn the_last_of_the_first_nodes_heals_from_an_empty_disk_with_no_operator() {
+    let cluster = launch_with_data(&plan(&[]));
+    let manifest_path = cluster.node_dir(0).join("manifest.json");
+    let first_manifest = fs::read(&manifest_path).unwrap();
+    (0..4).for_each(|_| _ = add_and_start(&cluster, &[]));
+    succeeds(&cluster, "retire --node 1 --node 2 --node 3 --node 4 --yes");
+    (1..5).for_each(|node| cluster.wait_for_exit(node).unwrap());
+
+    // It is back to a manifest in which it knows nobody alive. No command may run from here on,
+    // since each hands the nodes the newest manifest.
+    fs::write(manifest_path, first_manifest).unwrap();
+    cluster.restart(0, &Disk::Empty).unwrap();
+    eventually("recovery", || http_get(&cluster, 0, "/readyz") == "ready\n");
+    assert_holds(&cluster, 0, 1);
+}
+
+#[test]
 fn a_dead_node_is_replaced_by_a_new_identity_and_cannot_come_back() {
     let cluster = launch_with_data(&plan_with_notaries(&[]));
     let (old_disk, dir) = (cluster.snapshot(3).unwrap(), cluster.node_dir(3));

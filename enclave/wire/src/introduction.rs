@@ -1,0 +1,74 @@
+//! How a node makes itself known to a peer whose manifest is too old to name it.
+//!
+//! A node that restarts on an old or empty disk may know only nodes that have since been retired,
+//! or that have forgotten as much as it has. It then refuses the key of everyone who could bring it
+//! up to date. So a node that is refused calls again without TLS, and hands over its manifest.
+//!
+//! Anyone may do that. The manifest counts only if the operator signed it and it is newer, and the
+//! host could as well have put it in the node's folder.
+
+use std::io::{self, ErrorKind, Read, Write};
+use std::net::TcpStream;
+use std::sync::Mutex;
+use std::time::Instant;
+
+use pawl_core::NodeId;
+use pawl_trust::{Manifest, Roster, Signed};
+
+use crate::frame::{body_length, encode};
+use crate::handshake::{IO_TIMEOUT, connect};
+
+/// No TLS connection begins with this byte. The manifest's serial and then the manifest follow it.
+const OPENING: u8 = b'M';
+
+/// Only one is read at a time, so that strangers can tie up the memory of only one manifest.
+static READING: Mutex<()> = Mutex::new(());
+
+/// Hands this roster's manifest to a node. There is no reply.
+pub fn send(roster: &Roster, node: NodeId) -> io::Result<()> {
+    let mut bytes = vec![OPENING];
+    bytes.extend(roster.manifest.serial.to_le_bytes());
+    encode(roster.manifest.signed(), &mut bytes);
+    let mut socket = connect(roster, node)?;
+    socket.set_write_timeout(Some(IO_TIMEOUT))?;
+    socket.write_all(&bytes)
+}
+
+/// Waits for the caller's first byte, and leaves it to be read.
+pub fn is_coming(socket: &TcpStream) -> io::Result<bool> {
+    let mut first = [0];
+    socket.set_read_timeout(Some(IO_TIMEOUT))?;
+    socket.peek(&mut first)?;
+    Ok(first == [OPENING])
+}
+
+/// Gives the manifest, not yet verified. Gives `None` if it is no newer than `known_serial`, or if
+/// another is being read. The caller tries again for as long as it is refused.
+pub fn receive(socket: &TcpStream, known_serial: u64) -> io::Result<Option<Signed<Manifest>>> {
+    let mut caller = TimeLimited { socket, began: Instant::now() };
+    let (mut opening, mut serial, mut length) = ([0], [0; 8], [0; 4]);
+    caller.read_exact(&mut opening)?;
+    caller.read_exact(&mut serial)?;
+    if u64::from_le_bytes(serial) <= known_serial {
+        return Ok(None);
+    }
+    let Ok(_reading) = READING.try_lock() else { return Ok(None) };
+    caller.read_exact(&mut length)?;
+    let mut body = vec![0; body_length(length)?];
+    caller.read_exact(&mut body)?;
+    borsh::from_slice(&body).map(Some)
+}
+
+/// A socket with one time limit for all reads together, so that a trickle of bytes ends too.
+struct TimeLimited<'a> {
+    socket: &'a TcpStream,
+    began: Instant,
+}
+
+impl Read for TimeLimited<'_> {
+    fn read(&mut self, bytes: &mut [u8]) -> io::Result<usize> {
+        let left = IO_TIMEOUT.checked_sub(self.began.elapsed()).ok_or(ErrorKind::TimedOut)?;
+        self.socket.set_read_timeout(Some(left))?;
+        self.socket.read(bytes)
+    }
+}

@@ -46,6 +46,18 @@ pub fn amendment() -> Amendment {
     Amendment::between(&PLAN.manifest, &PLAN.sign(next_manifest())).unwrap()
 }
 
+pub fn orders() -> Orders {
+    let actions = [
+        Action::Fence { abandoned: vec![1] },
+        Action::Gather { sources: vec![1], lift_below: Some(1), reset: Some(record()) },
+        Action::Vouch { digest: 1 },
+        Action::Confirm { membership: 1 },
+        Action::Copy { membership: 1 },
+    ];
+    let order = |action| Order { shard: 0, incarnation: 1, ballot: 2, action };
+    Orders { replicas: actions.map(order).into(), exit: Some(1) }
+}
+
 pub fn hello() -> Hello {
     let access = Some(PLAN.access.signed().clone());
     Hello { manifest_serial: 0, incarnation: 1, lane: Lane::Status, access }
@@ -100,11 +112,9 @@ pub fn frames() -> Vec<Frame> {
         is_stopping: false,
         absent_peers: vec![3],
     };
-    let action = Action::Gather { sources: vec![1], lift_below: Some(1), reset: Some(record()) };
-    let order = Order { shard, incarnation: 1, ballot: 2, action };
     let others = [
         Frame::Status(Box::new(status)),
-        Frame::Orders(Box::new(PLAN.sign(Orders { replicas: vec![order], exit: Some(1) }))),
+        Frame::Orders(Box::new(PLAN.sign(orders()))),
         Frame::Access(Box::new(PLAN.access.signed().clone())),
         Frame::LostKeys(Some(vec![key()])),
         Frame::Manifest(Box::new(PLAN.sign(next_manifest()))),

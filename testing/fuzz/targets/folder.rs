@@ -4,14 +4,21 @@
 #![no_main]
 
 use std::fs;
+use std::path::Path;
+use std::sync::LazyLock;
 
 use pawl_client::folder::ClientSettings;
 use pawl_fuzz::samples::PLAN;
 use pawl_fuzz::{Edit, edited};
 use pawl_plan::{OperatorFolder, open_observer};
-use pawl_trust::NodeFolder;
+use pawl_trust::{Manifest, NodeFolder};
 
-const FILES: [(&str, fn()); 14] = [
+/// A copy of the manifest of `OLD_PLAN`, which is in the first format.
+const OLD_MANIFEST: &str = "old-manifest.json";
+const OLD_PLAN: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../tools/plan/tests/format-1");
+
+const FILES: [(&str, fn()); 15] = [
+    (OLD_MANIFEST, open_old_manifest),
     ("node-0/manifest.json", open_as_node),
     ("node-0/access.json", open_as_node),
     ("node-0/addresses.toml", open_as_node),
@@ -28,7 +35,7 @@ const FILES: [(&str, fn()); 14] = [
     ("observer/manifest.json", || drop(open_observer(&PLAN.dir.join("observer")))),
 ];
 
-libfuzzer_sys::fuzz_target!(|input: (u8, Vec<Edit>)| {
+libfuzzer_sys::fuzz_target!(init: copy_old_manifest(), |input: (u8, Vec<Edit>)| {
     let (name, open) = FILES[usize::from(input.0) % FILES.len()];
     // What a node saves in its state folder is a copy of what it was given.
     let genuine = fs::read(PLAN.dir.join(name.replace("state/", ""))).unwrap();
@@ -39,6 +46,18 @@ libfuzzer_sys::fuzz_target!(|input: (u8, Vec<Edit>)| {
         fs::write(PLAN.dir.join(name), genuine).unwrap();
     }
 });
+
+fn copy_old_manifest() {
+    fs::copy(Path::new(OLD_PLAN).join("manifest.json"), PLAN.dir.join(OLD_MANIFEST)).unwrap();
+}
+
+fn open_old_manifest() {
+    static OLD: LazyLock<OperatorFolder> =
+        LazyLock::new(|| OperatorFolder::open(Path::new(OLD_PLAN)).unwrap());
+    if let Ok(manifest) = Manifest::load(&PLAN.dir.join(OLD_MANIFEST), &OLD.authority) {
+        assert!(*manifest == *OLD.manifest);
+    }
+}
 
 fn open_as_node() {
     if let Ok(node) = NodeFolder::open(&PLAN.dir.join("node-0")) {

@@ -41,6 +41,31 @@ fn an_operation_ends_though_the_clock_goes_back() {
     assert_eq!(rig.outcome(), Some(Outcome::Failed(Failure::NoQuorum)));
 }
 
+#[test]
+fn a_shard_is_called_halted_only_when_the_members_that_are_not_stranded_are_no_read_quorum() {
+    let mut rig = Rig::new(OUTSIDER);
+    rig.submit(write());
+    (0..3).for_each(|node| rig.reply(node, Err(Refusal::Stranded)));
+    assert_eq!(rig.outcome(), None);
+    rig.reply(3, Err(Refusal::Stranded));
+    assert_eq!(rig.outcome(), Some(Outcome::Failed(Failure::Halted)));
+}
+
+#[test]
+fn a_node_that_is_cut_off_from_a_shard_refuses_only_what_cannot_take_effect() {
+    let mut rig = Rig::new(OUTSIDER);
+    rig.submit(write());
+    rig.answer(&[0, 1, 2, 3], &unwritten(false));
+    for (ticket, shard, operation) in [(1, 1, write()), (2, 1, read()), (3, 2, read())] {
+        rig.coordinator.submit(ticket, shard, operation, rig.now, &mut rig.out);
+    }
+    rig.coordinator.refuse_waiting(|shard| shard == 1, rig.now, &mut rig.out);
+
+    let mut outcomes = Vec::new();
+    rig.coordinator.take_outcomes(&mut outcomes);
+    assert_eq!(outcomes, [1, 2].map(|ticket| (ticket, Outcome::Failed(Failure::NoQuorum))));
+}
+
 /// The first `alive` replicas answer every request, but never with anything of use.
 fn time_to_refusal(operation: Operation, alive: NodeId, are_others_cut_off: bool) -> Micros {
     let mut rig = Rig::new(OUTSIDER);

@@ -61,6 +61,14 @@ fn an_unreachable_peer_is_avoided_until_it_answers_a_probe() {
 }
 
 #[test]
+fn a_peer_that_the_heartbeat_finds_silent_is_not_asked_first() {
+    let mut rig = warmed_up(OUTSIDER, [100; 5]);
+    rig.coordinator.on_silent(0);
+    rig.submit(read());
+    assert_eq!(rig.waiting(), [1, 2]);
+}
+
+#[test]
 fn a_slow_peer_is_avoided_but_a_slightly_slower_one_is_not() {
     let mut rig = warmed_up(OUTSIDER, [4_000, 1_400, 1_000, 1_000, 1_000]);
     rig.submit(read());

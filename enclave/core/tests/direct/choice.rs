@@ -101,6 +101,20 @@ fn a_dead_node_is_replaced_though_the_budget_is_spent() {
     assert!(!rig.peeked_at().contains(&4));
 }
 
+/// The library replaces a connection by these two.
+#[test]
+fn a_node_is_silent_only_once_another_has_answered_and_a_slow_reply_raises_the_bar() {
+    let mut rig = Rig::connected_to(&[0, 2]);
+    rig.submit(read());
+    rig.now += 200 * MILLISECOND;
+    assert!(!rig.client.is_silent(2, rig.now));
+
+    rig.show(0, settled(1));
+    assert_eq!(rig.client.tolerated_silence(), 400 * MILLISECOND);
+    assert!(!rig.client.is_silent(2, rig.now + 199 * MILLISECOND));
+    assert!(rig.client.is_silent(2, rig.now + 200 * MILLISECOND));
+}
+
 #[test]
 fn reads_earn_no_second_copies_of_writes() {
     let mut rig = Rig::new();

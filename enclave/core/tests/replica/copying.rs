@@ -60,11 +60,13 @@ fn compaction_leaves_room_for_what_has_been_copied_so_far_and_none_for_a_notary(
 fn a_replica_turns_to_the_notaries_when_the_replicas_keep_failing_it() {
     let peers = [1, 2, 5, 6].map(|it| (it, Rig::serving(it, &[])));
     let mut rig = Rig::recovering(ME, &[]);
-    let asks_a_notary = |_| {
-        rig.poll(&peers);
-        let Some((to, Message::Pull { round, .. })) = rig.asked.pop() else { panic!("it gave up") };
-        rig.receive(to, Message::Page { round, shard: 0, page: None });
-        membership().is_notary(to)
-    };
+    let asks_a_notary = |_| membership().is_notary(rig.refuse_next_pull(&peers));
     assert_eq!((0..10).position(asks_a_notary), Some(4));
+}
+
+#[test]
+fn a_replica_moves_on_from_a_witness_that_has_failed_it() {
+    let peers = [1, 2].map(|it| (it, Rig::serving(it, &[])));
+    let mut rig = Rig::recovering(ME, &[]);
+    assert_ne!(rig.refuse_next_pull(&peers), rig.refuse_next_pull(&peers));
 }

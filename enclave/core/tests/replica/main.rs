@@ -100,6 +100,16 @@ impl Rig {
         self.poll(peers);
     }
 
+    /// Polls, and returns the peer that was asked.
+    fn refuse_next_pull(&mut self, peers: &[(NodeId, Rig)]) -> NodeId {
+        self.poll(peers);
+        let Some((to, Message::Pull { round, .. })) = self.asked.pop() else {
+            panic!("it gave up")
+        };
+        self.receive(to, Message::Page { round, shard: 0, page: None });
+        to
+    }
+
     fn receive(&mut self, from: NodeId, message: Message) -> Option<Message> {
         self.replica.receive(from, message, &self.disk).map(|response| response.message)
     }

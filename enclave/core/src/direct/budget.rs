@@ -58,3 +58,20 @@ impl Budget {
         left.map(|left| self.credits = left).is_some()
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn ten_requests_earn_a_hedge_once_the_reserve_is_spent() {
+        let mut budgets = Budgets::new();
+        let budget = budgets.of(Hedged::Peek);
+        assert!(budget.spend(48));
+        for _ in 0..10 {
+            assert!(!budget.spend(1));
+            budget.on_request(0);
+        }
+        assert!(budget.spend(1));
+    }
+}

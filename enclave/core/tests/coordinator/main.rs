@@ -2,6 +2,7 @@
 //! Runs with real replicas are in `pawl-sim`.
 
 mod limits;
+mod moves;
 mod notaries;
 mod reads;
 mod writes;
@@ -81,6 +82,14 @@ impl Rig {
             }
         }
     }
+}
+
+/// A read that has met an unsettled record, and has sent it to be stored.
+fn finishing_read() -> Rig {
+    let mut rig = Rig::new(OUTSIDER);
+    rig.submit(read());
+    (0..4).for_each(|_| rig.answer(&[0, 1], &unsettled()));
+    rig
 }
 
 fn read() -> Operation {

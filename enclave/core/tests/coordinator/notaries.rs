@@ -1,6 +1,6 @@
 //! Notaries may be far away, so they are asked only when they are needed.
 
-use pawl_core::{Outbox, QuorumRule};
+use pawl_core::{Failure, Outbox, QuorumRule};
 
 use super::*;
 
@@ -63,6 +63,22 @@ fn a_write_queries_notaries_that_were_at_their_quota() {
 
     rig.submit(write());
     assert_eq!(rig.waiting(), EVERYONE);
+}
+
+/// A notary may have kept the value.
+#[test]
+fn a_register_is_called_lost_only_once_every_notary_that_is_there_has_answered() {
+    let exposed = Exposure::firm(record(1).tag());
+    let bare = Answer::Read(Reading { exposed, lacks_value: true, ..Reading::default() });
+    let mut rig = after_a_write(8, &STORED);
+    rig.coordinator.on_unreachable(7);
+    rig.submit(read());
+    rig.wake();
+    rig.wake();
+    rig.answer(&[0, 1, 2, 3, 4, 5], &bare);
+    assert_eq!(rig.outcome(), None);
+    rig.answer(&[6], &bare);
+    assert_eq!(rig.outcome(), Some(Outcome::Failed(Failure::Lost)));
 }
 
 #[test]

@@ -162,6 +162,16 @@ fn confirmations_meant_for_an_earlier_read_do_not_finish_a_later_one() {
 }
 
 #[test]
+fn a_replica_that_was_left_in_an_old_epoch_does_not_stop_a_read_from_finishing() {
+    let mut rig = finishing_read();
+    let (_, probe, _) = *rig.asked.iter().find(|it| matches!(it.2, Request::Read { .. })).unwrap();
+    rig.coordinator.on_reply(4, probe, Ok((0, settled())), rig.now, &mut rig.out);
+    rig.answer(&[0, 1, 2, 3], &STORED);
+    rig.answer(&[0, 1, 2, 3], &Answer::Confirmed);
+    assert_eq!(rig.outcome(), Some(Outcome::Read(Some(record(2)))));
+}
+
+#[test]
 fn a_listing_starts_again_in_a_newer_epoch() {
     let keys = |key: &[u8]| Answer::Keys { keys: vec![Key::new(key)], more: false };
     let mut rig = Rig::new(OUTSIDER);

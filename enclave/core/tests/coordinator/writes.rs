@@ -1,4 +1,4 @@
-use pawl_core::Failure;
+use pawl_core::{Content, Failure};
 
 use super::*;
 
@@ -30,19 +30,40 @@ fn a_write_needs_room_on_a_write_quorum() {
 
 #[test]
 fn a_settled_blocker_is_an_answer_only_once_a_read_quorum_has_replied() {
-    let blocker = |version| Answer::Newest {
-        tag: record(version).tag(),
-        is_settled: true,
-        has_value: true,
-        no_room: false,
-        blocker: Some(record(version)),
-    };
+    let blocker = |version| blocked_by(record(version), true);
     let mut rig = Rig::new(OUTSIDER);
     rig.submit(write());
     rig.answer(&[0], &blocker(1));
     assert_eq!(rig.outcome(), None);
     rig.answer(&[1], &blocker(2));
     assert_eq!(rig.outcome(), Some(Outcome::Stale { version: 2 }));
+}
+
+#[test]
+fn an_unsettled_blocker_is_finished_only_once_a_write_quorum_seems_to_be_up() {
+    let mut rig = Rig::new(OUTSIDER);
+    rig.submit(write());
+    rig.answer(&[0, 1, 2], &blocked_by(record(1), false));
+    assert_eq!(rig.waiting(), [3, 4]);
+    rig.answer(&[3], &unwritten(false));
+    assert!(matches!(rig.asked.last(), Some((_, _, Request::Store { .. }))));
+}
+
+#[test]
+fn a_write_is_told_of_a_loss_only_if_every_replica_has_the_newest_tag_bare() {
+    let bare = |version| Record::without_value(b"key", record(version).tag(), Content::Value);
+    let (lost, stale) = (Outcome::Failed(Failure::Lost), Outcome::Stale { version: 2 });
+    for (odd, outcome) in [(bare(2), Some(lost)), (bare(1), None), (record(2), Some(stale))] {
+        for odd_node in 0..5 {
+            let mut rig = Rig::new(OUTSIDER);
+            rig.submit(write());
+            for node in 0..5 {
+                let held = if node == odd_node { odd.clone() } else { bare(2) };
+                rig.answer(&[node], &blocked_by(held, true));
+            }
+            assert_eq!(rig.outcome(), outcome, "node {odd_node} has {odd:?}");
+        }
+    }
 }
 
 #[test]
@@ -95,14 +116,14 @@ fn a_round_is_seldom_sent_again_to_a_replica_that_is_working_through_a_queue() {
         for answer in &[unwritten(false), STORED][..answered] {
             rig.answer(&[0, 1, 2, 3], answer);
         }
-        rig.asked.clear();
-        for _ in 0..10 {
+        for timeouts in 1..=10 {
+            rig.asked.clear();
             let due = rig.coordinator.wake_at().unwrap();
             rig.coordinator.on_reply(0, earlier, Ok((1, settled())), due - 1, &mut rig.out);
             rig.wake();
+            let is_sent = [0, 1].map(|node| rig.waiting().contains(&node));
+            assert_eq!(is_sent, [[4, 8].contains(&timeouts), true], "after {answered} rounds");
         }
-        let sent_to = |node| rig.waiting().into_iter().filter(|&to| to == node).count();
-        assert_eq!((sent_to(0), sent_to(1)), (2, 10), "after {answered} rounds");
     }
 }
 
@@ -216,6 +237,11 @@ fn only_so_many_abandoned_writes_are_finished_at_once() {
         rig.coordinator.finish_abandoned(1, 1, record(version), rig.now, &mut rig.out);
     }
     assert_eq!(rig.out.len(), 512 * 5);
+}
+
+fn blocked_by(blocker: Record, is_settled: bool) -> Answer {
+    let (tag, blocker) = (blocker.tag(), Some(blocker));
+    Answer::Newest { tag, is_settled, has_value: true, no_room: false, blocker }
 }
 
 /// Node 2 has just made a write, which every replica has stored, and begins another.

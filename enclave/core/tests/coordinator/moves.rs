@@ -1,0 +1,74 @@
+//! A quorum is of one membership, so work that is under way begins its phase again in a new one.
+
+use super::*;
+
+#[test]
+fn confirmations_from_before_a_new_membership_do_not_complete_a_write() {
+    let mut rig = Rig::new(OUTSIDER);
+    rig.submit(write());
+    rig.answer(&[0, 1, 2, 3], &unwritten(false));
+    rig.answer(&[0, 1, 2, 3], &STORED);
+    rig.answer(&[0, 1, 2], &Answer::Confirmed);
+    let late = rig.asked.clone();
+    rig.move_to(&[0, 1, 2, 3, 6]);
+    assert_eq!(rig.waiting(), [0, 1, 2, 3, 6]);
+
+    rig.asked = late;
+    rig.answer(&[3], &Answer::Confirmed);
+    assert_eq!(rig.outcome(), None);
+}
+
+#[test]
+fn tags_from_before_a_new_membership_do_not_choose_a_writes_own() {
+    let mut rig = Rig::new(OUTSIDER);
+    rig.submit(write());
+    rig.answer(&[0, 1, 2], &unwritten(false));
+    rig.move_to(&[0, 1, 2, 3, 6]);
+    rig.answer(&[3], &unwritten(false));
+    assert!(rig.asked.iter().all(|(_, _, request)| matches!(request, Request::Query { .. })));
+}
+
+#[test]
+fn a_write_does_not_wait_for_a_decider_that_has_left() {
+    let (mut rig, quorum) = (Rig::new(0), [1, 2, 3, 4]);
+    rig.submit(write());
+    rig.answer(&quorum, &unwritten(false));
+    rig.move_to(&[1, 2, 3, 4, 6]);
+    rig.answer(&quorum, &STORED);
+    rig.answer(&quorum, &Answer::Confirmed);
+    assert_eq!(rig.outcome(), Some(Outcome::Written { existed: false }));
+}
+
+#[test]
+fn a_read_goes_on_finishing_its_record_under_a_new_membership() {
+    let mut rig = finishing_read();
+    rig.move_to(&[0, 1, 2, 3, 6]);
+    rig.answer(&[0, 1, 2, 6], &STORED);
+    rig.answer(&[0, 1, 2, 6], &Answer::Confirmed);
+    assert_eq!(rig.outcome(), Some(Outcome::Read(Some(record(2)))));
+}
+
+#[test]
+fn keys_from_before_a_new_membership_do_not_end_a_listing() {
+    let (mut rig, none) = (Rig::new(OUTSIDER), Answer::Keys { keys: Vec::new(), more: false });
+    rig.submit(Operation::List { bucket: 0 });
+    rig.answer(&[0], &none);
+    let late = rig.asked.clone();
+    rig.move_to(&[0, 1, 2, 3, 6]);
+
+    rig.asked = late;
+    rig.answer(&[1], &none);
+    assert_eq!(rig.outcome(), None);
+}
+
+impl Rig {
+    /// Forgets the requests that were made before.
+    fn move_to(&mut self, replicas: &[NodeId]) {
+        let side = Membership::counted(replicas, 4).unwrap().side().clone();
+        let memberships = vec![Membership::of(1, side, None).unwrap(); 5];
+        let settings = Arc::new(Settings::new(memberships, [0; 32]));
+        self.asked.clear();
+        self.coordinator.adopt(&settings, self.now, &mut self.out);
+        self.collect();
+    }
+}

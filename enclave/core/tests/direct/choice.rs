@@ -36,6 +36,20 @@ fn a_slow_replica_is_avoided_and_later_tried_again() {
 }
 
 #[test]
+fn a_replica_that_has_refused_is_left_alone_for_a_second() {
+    let mut rig = Rig::new();
+    rig.submit(read());
+    let refuser = rig.peeked_at()[0];
+    rig.reply(refuser, CallReply::Peeked(None));
+    rig.show_all(&settled(1));
+    assert_eq!(rig.outcomes(), [found(1)]);
+
+    assert_eq!(peeks_by_node(&mut rig, 100, |_| 0)[usize::from(refuser)], 0);
+    rig.pass(SECOND);
+    assert!(peeks_by_node(&mut rig, 100, |_| 0)[usize::from(refuser)] > 0);
+}
+
+#[test]
 fn a_hedge_goes_to_another_rack() {
     let mut rig = Rig::new();
     for _ in 0..15 {

@@ -203,6 +203,26 @@ fn a_versioned_write_that_every_node_refuses_after_a_wait_is_refused_cleanly() {
 }
 
 #[test]
+fn only_a_write_that_is_being_refused_gives_up_its_last_tries() {
+    let list = Operation::List { bucket: 0 };
+    for (operation, ending, is_sent) in [
+        (write(5), Some(NO_QUORUM), false),
+        (write(5), Some(UNCERTAIN), true),
+        (write(5), None, true),
+        (list, Some(NO_QUORUM), true),
+    ] {
+        let mut rig = Rig::new();
+        rig.submit(operation);
+        rig.show_all(&settled(4));
+        rig.now += 1_500 * MILLISECOND;
+        ending.into_iter().for_each(|outcome| rig.end(0, outcome));
+        rig.asked.clear();
+        rig.wake();
+        assert_eq!(rig.coordinators().len(), usize::from(is_sent));
+    }
+}
+
+#[test]
 fn a_write_that_was_overtaken_is_a_success_if_it_began_above_the_floor() {
     let (mut rig, first, second) = hedged(4);
     rig.end(second, Outcome::Stale { version: 6 });
@@ -279,6 +299,15 @@ fn a_write_that_is_behind_is_answered_from_its_peek_and_never_sent() {
         rig.show_all(&settled(floor));
         assert_eq!((rig.outcomes(), rig.coordinators()), (vec![outcome], vec![]));
     }
+}
+
+#[test]
+fn a_user_who_may_only_read_is_not_told_that_its_write_took_effect() {
+    let (mut rig, value) = (Rig::new(), record(5).value().map(Box::from));
+    rig.submit(Operation::Write { key: Key::new(b"key"), version: 5, value, last_epoch: None });
+    rig.show(0, Peeked { is_read_only: true, ..settled(5) });
+    rig.show_all(&settled(5));
+    assert_eq!((rig.outcomes(), rig.coordinators()), (vec![], vec![0]));
 }
 
 #[test]

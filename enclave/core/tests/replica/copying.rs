@@ -28,6 +28,7 @@ fn only_a_higher_ballot_begins_a_copy_again() {
         rig.obey(4, COPY);
         rig.obey(3, COPY);
         rig.exchange(&mut peers);
+        assert_ne!(rig.report().obeyed, 3);
     }
     rig.obey(4, COPY);
     assert_eq!((rig.report().obeyed, rig.replica.is_copying()), (4, false));
@@ -69,4 +70,14 @@ fn a_replica_moves_on_from_a_witness_that_has_failed_it() {
     let peers = [1, 2].map(|it| (it, Rig::serving(it, &[])));
     let mut rig = Rig::recovering(ME, &[]);
     assert_ne!(rig.refuse_next_pull(&peers), rig.refuse_next_pull(&peers));
+}
+
+#[test]
+fn a_replica_catches_up_from_each_peer_that_differs_in_turn() {
+    let peers = [1, 2].map(|it| (it, Rig::serving(it, &[record(1)])));
+    let mut rig = Rig::serving(ME, &[]);
+    let first = rig.refuse_next_pull(&peers);
+    rig.poll(&peers);
+    rig.now += 5_000_000;
+    assert_ne!(rig.refuse_next_pull(&peers), first);
 }

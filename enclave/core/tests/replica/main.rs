@@ -9,8 +9,8 @@ use std::cell::Cell;
 use std::sync::Arc;
 
 use pawl_core::{
-    Action, Answer, Confirmation, Content, Entry, Epoch, Key, Log, Membership, Message, NodeId,
-    Order, Position, Pull, QuorumRule, Record, Refusal, Replica, Report, Request, Settings,
+    Action, Answer, Confirmation, Content, Entry, Epoch, Key, Log, Membership, Message, Micros,
+    NodeId, Order, Position, Pull, QuorumRule, Record, Refusal, Replica, Report, Request, Settings,
     ShardId, Source, Tag,
 };
 
@@ -21,6 +21,7 @@ const EPOCH: Epoch = 2;
 struct Rig {
     replica: Replica,
     disk: Disk,
+    now: Micros,
     /// The pulls that have not been answered, oldest first.
     asked: Vec<(NodeId, Message)>,
 }
@@ -54,7 +55,7 @@ impl Rig {
         if !replica.is_notary() {
             replica.load(disk.iter().cloned().map(Entry::Keep));
         }
-        Rig { replica, disk: Disk::default(), asked: Vec::new() }
+        Rig { replica, disk: Disk::default(), now: 0, asked: Vec::new() }
     }
 
     fn recovering(node: NodeId, disk: &[Record]) -> Rig {
@@ -82,12 +83,12 @@ impl Rig {
 
     fn obey(&mut self, ballot: Epoch, action: Action) {
         let order = Order { shard: 0, incarnation: self.report().incarnation, ballot, action };
-        self.replica.obey(&order, 0, &self.disk);
+        self.replica.obey(&order, self.now, &self.disk);
     }
 
     fn poll(&mut self, peers: &[(NodeId, Rig)]) {
         let reports = Vec::from_iter(peers.iter().map(|(node, peer)| (*node, peer.report())));
-        self.replica.poll(0, &reports, false, &self.disk, &mut self.asked);
+        self.replica.poll(self.now, &reports, false, &self.disk, &mut self.asked);
     }
 
     /// Has the peers answer all that has been asked, and then polls.

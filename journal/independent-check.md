@@ -3,8 +3,8 @@
 The simulator, the harness and the history checker grew up with the server, and may share its blind spots. So `testing/audit/`
 was written from the documents and the binary alone. It was run on commit 698b523,
 [again](#the-second-run) after the speed work, [a third time](#the-third-run) after the fix that this called for, and
-[a fourth](#the-fourth-run) after the protocol changed.
-[The results](../docs/verification.md) have the counts.
+[a fourth](#the-fourth-run) after the protocol changed. It was then extended to [racks, notaries, proxies and moves](#racks-notaries-proxies-and-moves).
+[The current results](../docs/verification.md) are in the documents, and [the earlier ones](#earlier-results) are at the end of this page.
 
 ## Choices
 
@@ -118,3 +118,152 @@ scenarios. All 38 runs passed, and so did three on five machines. Each new scena
 - **An acknowledged write can block its register too, it seems.** In one rack event, a blocked register had no uncertain
   write. A lost node had acknowledged one in the last milliseconds before the cut, and presumably its settle never left.
   The README's "just completing" covers that. The protocol's "within the round trip in which that write is confirmed" is a little narrow.
+
+## Racks, notaries, proxies and moves
+
+The second design added quorums by rack, notaries, direct reads, resets and moves. The check was extended to all of them, again from
+the documents and the binary alone.
+
+- **Faults are aimed by the documented quorums.** `layouts.py` has its own copy of the rules, taken from the protocol's table. A scenario asks
+  for the most nodes that can go while a shard still writes, reads or heals, and then takes those, or one more. So one scenario serves five layouts.
+- **A relay asks the kernel who has called it.** Nodes and proxies learn addresses from each other, so they cannot each be told of
+  a relay of their own. This lets a scenario hold one command's orders back, and deliver them after another command has finished.
+- **`LOST` is not a free excuse.** The judge allows it only for a value that a scenario has declared rolled back, and that no later write replaced.
+- **A second control.** A salvage of old disks loses hundreds of writes at once, which is easy to see. A clone gives only stale reads, from two nodes,
+  while every disk is honest.
+- **The table is printed by the check,** because it has to be repeated after every fix, and figures that are copied by hand drift.
+
+### Found in Pawl
+
+**After a cluster had grown and shrunk, a rollback within the bound never healed.** On commit 747ce65, `grow-and-shrink` added three nodes to five,
+retired three of the first five, and restarted the other two and one newcomer with empty disks. Two replicas still remembered each shard. But the two first
+nodes fell back on the manifest that they were installed with, which named only each other and retired nodes. So they refused every node that could have
+told them more, and no shard took a write. No answer was wrong. Only one of the five layouts drew those victims, so `first-manifest` now aims at them.
+Since commit 667637f a node whose key is refused hands over its signed manifest, and both scenarios pass.
+
+### Found in the check
+
+- `all-lost` failed once because 12 lost registers were answered again after a salvage, with their current values. The scenario had drawn an old disk
+  from before the loss, and such a disk is documented to mend a register. That step now uses empty disks.
+- `reset-in-partition` failed on both its layouts because it expected a reset to succeed in a split network, as the runbook said until commit fa97366. It now
+  demands the documented refusal, that the shard serves meanwhile, and that the reset succeeds afterwards.
+- `first-manifest` at first passed on the build that has the fault. A retired node had not yet exited, and passed the manifest on. It now waits for them.
+
+## Earlier results
+
+These were the contents of [the results page](../docs/verification.md) before there were notaries. The numbers of promises are those of
+`testing/audit/promises.md` at commit 747ce65. Since then `all-five` has become `all-restart`, `control` has become `old-salvage`, and `rack` has become `quorums`.
+
+### Results for commit 99b1ee5
+
+This commit gives a write that is still making progress at 1.8 s up to 0.2 s more. **On one machine, no promise was broken
+in 3.3 million operations.** All 19 scenarios passed with each write quorum, unchanged and at the first attempt, with both
+quorums at once on the same 8 cores. There were 713,213 acknowledged writes, 490 kills and 34 pauses, and service returned
+within 0.48 s. The control was caught both times. No scenario aims at the extra 0.2 s, or times a refusal.
+
+It was not checked on five machines. Those runs, and the tables below, are of commit 9486c95 unless they name another.
+
+### Results for commit 9486c95
+
+**No promise was broken in 6.0 million operations, on one machine and on five.** No run of this commit failed and was repeated.
+Two new scenarios were [too weak at first](#the-fourth-run), and were run again once stricter.
+Commit d7c918f then changed how recoveries take turns. It passed all 38 runs on one machine, with 4.4 million more operations,
+and was not checked on five.
+
+#### One machine
+
+Five nodes, 8 shards, about 4,000 registers and client TLS. Forty percent of requests went to eight hot registers. Each
+write quorum had 8 cores of a shared machine, and passed all 19 scenarios. Pairs of figures are for write quorum 4 / 3.
+
+| Promise | Test | Operations checked | Faults injected | Result |
+|---|---|---|---|---|
+| Acknowledged writes survive, registers are linearizable, deletes and versions hold (1-4) | Every history | 1,940,214 / 1,915,665, with 346,359 / 442,010 acknowledged writes | 268 / 229 kills, 234 / 195 bad or restored disks, 19 / 11 cuts, 21 / 14 pauses, 28 / 30 slow links | Pass |
+| Errors mean what they say (5, 6) | Every history | 63,808 / 62,322 refused writes, and 10,558 / 9,631 uncertain ones | The same | Pass |
+| Pipelines, `MGET`, cluster mode (7-9) | Every history | Answered: 409,400 / 480,261 in pipelines, 361,417 / 307,619 in `MGET`, 341,631 / 354,328 in cluster mode | The same | Pass |
+| Limits, logins, sealed disks (10, 31, 32) | `contract` | 117 assertions each | None | Pass |
+| A restarted replica serves nothing (14, 35) | `lone-restart` | 389 / 466 sent to the side with too few witnesses | Old and current disks behind a partition | Pass: none answered |
+| Any state folder is safe (15) | `bad-disks` | 50,822 / 44,768 | 12 restarts, on six kinds of disk | Pass |
+| A write beats a stale majority (16) | `stale-majority` | 75,931 / 65,596 | 3 of 4 / 2 of 3 holders rolled back, the last paused | Pass |
+| Reads go on in a rack event, and no write without a quorum (17) | `rack` | 631 / 30,544 reads, and 148 plain writes with quorum 4 | 3 / 2 nodes off, then 2 others | Pass, but 45 / 0 reads were refused for a write caught in flight |
+| A surviving coordinator blocks no read (47) | `surviving-writer` | 512 / 768 reads of its 32 hot registers | 3 / 2 other replicas killed twice, and frozen twice | Pass: none refused |
+| Nor for long, if it holds no replica (48) | `outside-writer`, on six nodes | 768 / 1,024 such reads | The same | Pass: 85 / 0 refused just after a freeze, and none after 2.5 s |
+| Service returns within 10 s (18, 28) | Every scenario that heals | 27 / 27 returns | All of these | Pass: at worst 0.30 s / 0.23 s |
+| Restart loops within the bound (18) | `restart-loop` | 147,213 / 223,664 | 56 / 30 restarts on bad disks | Pass |
+| Past the bound, it halts and refuses (19, 24) | `no-bound`, `past-the-bound`, `all-five` | 204,650 / 195,830 | 67 / 65 kills; all five old; all five empty; a second `init` | Pass |
+| Stop and resume, with a cheating host (25, 26) | `stop-and-resume`, `hidden-resume` | 151,100 / 137,552 | No true disk; one true disk; a hidden success, then the stop's disks again | Pass |
+| Salvage within the static bound (27) | `broken-salvage`, and two above | 144,046 / 107,514 | 6 salvages killed or overtaken by a power cut, then 3 / 2 bad disks | Pass |
+| A salvage that never vouched spoils nothing (49) | `mistaken-salvage` | 138,356 / 116,395 | One on five old disks is killed after its lift; the next has 3 / 2 of those disks | Pass |
+| Overload is shed, and strangers keep no peer out (50, 51) | `floods`, made stricter | 185,409 / 131,487, not counted above | 300 pipelines of 48 writes; a restart with 800 silent connections on the peer ports | Pass: 300 / 299 pipelines shed |
+| A node flushes what it loads (37) | `copied-disk`, under `strace` | 38,721 / 38,498 | A restart on a copy of its own state | Pass |
+| The check can fail | `control` | 72,290 / 57,527, not counted | A salvage of five old disks | Caught: 1,313 / 1,098 registers |
+
+Each of the four new scenarios fails on a build from before the change that it tests. The checker rejects 26 doctored
+histories, and agrees with trying every order on 20,000 small random ones.
+
+#### Five machines, with power loss
+
+Each node had a virtual machine with 2 cores and ext4, and the recorder had a sixth. Write quorum 4, 200 shards, client TLS
+and the same load. A power loss killed the node without closing its connections, and dropped what it had not flushed.
+
+| Promise | Test | Operations checked | Faults injected | Result |
+|---|---|---|---|---|
+| 1-9, 15, 18 | Random faults for 220 s | 840,064 | 56 power losses, 33 of them three at a time; 41 old and 8 empty disks; 8 partitions, 5 lossy links, 4 pauses | Pass. Served 2.7 s after the last |
+| 17, 18, 47 | Four rack events of 12 s, two of them silent | 432,978 | 12 power losses; 9 old and 3 empty disks | Pass. Served again within 2.1 s |
+| A write is flushed before it is acknowledged (22), and 19, 27, 28 | All five lose power, then `pawl salvage --yes` | 604,160 | 5 times, with 0, 3, 3, 3 and 3 disks then old or empty | Pass. Served within 1.9 s of the command |
+
+In the rack events, 32 hot registers were written only through a survivor, and all 18,272 reads of them were answered.
+The other registers were written through every node, and each event blocked one or two. That cost 333 of 3,264 reads.
+Two of the five salvages were built so that one disk decided: a node was cut off, another's disk was slowed, and the other
+three lost their disks with the power.
+
+Three tests with power loss were run on earlier commits, and not repeated:
+
+| Promise | Test | Commit | Operations checked | Result |
+|---|---|---|---|---|
+| A recovered disk counts as true (37) | Copied state folders, then all five lose power, and a salvage | 2c265cc | 867,094 in three runs | Pass. On f2a0db7 it [fails](#on-commit-f2a0db7-a-salvage-lost-writes) |
+| Stop and resume (25) | All five lose power after `pawl stop`, and four disks are old | f2a0db7 | 112,349 | Pass |
+| The check can see a missing flush | `fsync` and `fdatasync` made to do nothing, by `LD_PRELOAD` | f2a0db7 | 108,743 | Caught: 3,293 registers |
+
+### Earlier failures
+
+#### On commit f2a0db7, a salvage lost writes
+
+One test of 274,141 operations left 1,018 registers with a broken history. The other 3.3 million operations broke no promise.
+
+A node took all that it loaded as being on disk, but flushed only its newest segment. If the others were just copied into
+place, as by a restore or a move to a new disk, they were only in the page cache. Each node here was killed, had its own
+current state folder copied back with `cp -r`, and recovered. Two to five seconds later all five lost power.
+
+```text
+474.488 s   PAWL.DEL of a register, version 9131448: OK
+            nodes 0 to 2 restart on copies and recover; then nodes 3 and 4
+            all five lose power, and every copied segment but the newest is left with 0 bytes
+            pawl salvage --yes succeeds
+496.806 s   PAWL.GET of that register: version 0
+```
+
+[The protocol](../docs/protocol.md#the-bounds) says that a disk stops counting as rolled back once its replica has recovered, so
+nothing should have been lost. It took a power loss past the dynamic bound before the kernel had written the copies back.
+A node now flushes every segment that it loads, and `copied-disk` guards that. [The second run](#the-second-run) has more.
+
+#### On commit 698b523, reads were refused
+
+That run found no wrong answer in 917,165 operations, but `rack` failed with both write quorums: 1 of 1,188 and 8 of 3,591
+reads were refused without cause. With only a read quorum left, a survivor that stalled for 0.4 s made reads fail.
+
+```text
+4440.198 s   nodes 0, 2 and 4 are killed; 1 and 3 go on serving
+4444.410 s   PAWL.GET of a register with no write in flight, at node 1
+4444.816 s   TRYAGAIN
+```
+
+A request now waits 1.8 s for a silent replica. The scenario is unchanged, and passes above.
+
+### Where a document said more than was shown
+
+- **43**, that a read shares no queue with a write or with recovery, is about queues, and not delay. Reads share each shard's lock, and a read p99 of 100 to 400 ms was measured during recovery.
+- **45**, that 99% of reads are served in a rack event, depends on which registers are caught in mid-write. Here, with far hotter keys than the customer's, written through
+  every node, 7% of reads were refused on one machine and 10% on five.
+- **46**, the measured figures. The runs on separate machines were short, and most were of earlier commits.
+
+The wording of 1, 18, 41, 43 and 50 was narrowed after this check questioned it. Promise 37 was false until commit 2c265cc.

@@ -2,9 +2,11 @@
 
 from collections import Counter
 
+from history import SECOND
+from judge import HEALING_LIMIT
 from trial import SCENARIOS
 
-# Each column of faults, and the endings of the names that the host counts them under.
+# Each kind of fault in the table, and the endings of the names that the host counts them under.
 FAULTS = {
     "kills": ("kill",),
     "clean stops": ("clean stop",),
@@ -37,6 +39,7 @@ def general_rows(results):
     broken = sum(result["registers_not_linearizable"] for result in results)
     order = f"**Failed** in {broken:,} registers" if broken else "Pass"
     heals = [seconds for result in results for seconds in result["seconds_to_heal"]]
+    late = sum(seconds * SECOND > HEALING_LIMIT for seconds in heals)
     every = f"All {len(results)} histories"
     yield (
         "**An acknowledged write is never lost, and each register is linearizable**",
@@ -66,7 +69,7 @@ def general_rows(results):
             "Every scenario that heals",
             f"{len(heals):,} returns to service",
             "The same",
-            f"{'Pass' if max(heals) <= 10 else '**Failed**'}: {max(heals):.1f} s at worst",
+            f"**Failed** {late} times" if late else f"Pass, in {max(heals):.1f} s at worst",
         )
 
 

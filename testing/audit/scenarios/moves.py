@@ -122,10 +122,13 @@ def old_cluster(trial, host):
         trial.heal()
 
 
-@scenario("Nodes that are rolled back to before the others were added still heal", "w4", spare=3)
+@scenario("Nodes that are rolled back to before the others were added still heal", "w4 notaries", spare=6)
 def first_manifest(trial, host):
-    """Three of the five first nodes are replaced. The other two then restart, and know of no node that remembers."""
-    for node in (replaced := trial.pick(3)):
+    """All but two of the first nodes are replaced. Those two then restart, and know of no node that remembers.
+
+    Where there are nodes that are notaries only, one of them is kept, since it forgets the manifest at every start.
+    """
+    for node in (replaced := trial.pick(len(host.nodes) - 2, host.others(sorted(host.diskless)[:1]))):
         host.add(like=node)
     trial.retire(replaced)
     await_exit(trial, host, replaced)  # Until then they would pass the newest manifest on.

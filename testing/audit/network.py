@@ -63,10 +63,13 @@ class Network:
             near, (_, from_port) = listener.accept()
             try:
                 far = socket.create_connection((LOOPBACK, port + HIDDEN))
-                caller = self._owner(socket_inode(from_port, port))
             except OSError:
                 near.close()
                 continue
+            try:
+                caller = self._owner(socket_inode(from_port, port))
+            except OSError:  # It has hung up, but its bytes are due. They take the worst link, so that they pass no cut.
+                caller = min(PARTIES, key=lambda party: self.states[link(party, node)])
             spawn(self._carry, near, far, link(caller, node))
             spawn(self._carry, far, near, link(node, caller))
 

@@ -24,7 +24,7 @@ A page tells what was known when it was written. [The documents](../docs) tell w
 - [Many quiet clients](quiet-clients.md): how the library fed the congestion that it met, and how it now tells that from a dead node.
 - [Storage](storage.md): one sealed log for each node, and what a flush costs.
 - [Empty disks](empty-disks.md): what sets the time to refill a rack, and how to need less of it.
-- [Hardening](hardening.md): overload, floods and clients that hold on.
+- [Hardening](hardening.md): overload, floods, clients that hold on, and fuzzing.
 - [A program that is only the node](node-binary.md): what left the enclave, what stayed, and the random numbers that we could not reach.
 
 ## Using and running it

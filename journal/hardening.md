@@ -115,7 +115,7 @@ than they are given, and refusing one costs nearly as much as serving it.
 ## Fuzzing
 
 `testing/fuzz/run` gives each target two minutes under AddressSanitizer. An allocation above 8 MB fails, as
-does an input that takes 5 s. Property tests cover the same three decoders on stable Rust.
+does an input that takes 5 s. It began with four targets, and property tests cover the same three decoders.
 
 | Target | Also checks | Inputs | Failures |
 |---|---|---|---|
@@ -131,3 +131,33 @@ has authenticated is trusted.
 
 At `99b1ee5` a minute of each found nothing: 149,702, 1,010,022, 104,063 and 6,378 inputs. The `client` target had stopped compiling some
 time before, unnoticed, since nothing built it. CI now does.
+
+### Every parser
+
+There are now 16 targets, and they build with the stable compiler. Most begin from genuine inputs, or edit a genuine file, so that the search starts past the
+length checks and seals. At `717e267` each ran for 13 minutes in two parts, and `handshake` for 15 in three, from an empty corpus and on shared cores.
+**None failed**, in 50.8 million inputs. The edges are libFuzzer's count at the end, and include those of libraries, so they do not compare between targets.
+
+| Target | What it reads | Also checks | CPU, s | Inputs | Edges |
+|---|---|---|---|---|---|
+| `client` | Redis commands, at a node and at the proxy | No user exceeds its role or its prefixes | 479 | 609,006 | 2,762 |
+| `scan` | The pattern of `PAWL.SCAN` | It lists what Redis's rule matches | 480 | 8,276,405 | 691 |
+| `calls` | A direct client's frames | The same as `client` | 473 | 1,050,677 | 1,429 |
+| `replies` | Replies to a direct client's logic | Each operation ends once, as its own kind | 472 | 126,237 | 2,450 |
+| `welcome` | All that nodes send to the library | Every request ends in time | 479 | 162,121 | 7,448 |
+| `handshake` | The opening of a peer connection | No stranger is let in | 320 | 242,520 | 9,225 |
+| `peer` | Frames and hellos | What decodes encodes to the same bytes | 492 | 8,124,786 | 3,177 |
+| `orders` | The operator's signed orders | Only the signed bytes pass | 482 | 14,585,003 | 491 |
+| `manifest` | Manifests and amendments | The quorums of any that is read meet | 487 | 2,760,917 | 5,231 |
+| `folder` | The files of a node, a client, the observer and the operator's keys | What is signed comes out unchanged or not at all | 481 | 244,035 | 9,440 |
+| `addresses` | `addresses.toml` | It survives being saved | 485 | 1,014,989 | 3,140 |
+| `plan` | A hosts file and a placement | A plan that is made opens | 1,054 | 121,120 | 9,695 |
+| `segment` | An edited segment | No entry is invented | 479 | 712,870 | 894 |
+| `state` | A folder of them | The same, and damage is no error | 655 | 20,993 | 1,587 |
+| `import` | A line of `pawl import` | It survives being exported | 479 | 11,201,046 | 1,937 |
+| `http` | A request to the HTTP port | The port lives on | 580 | 1,544,155 | 3,776 |
+
+To see that a target can fail, we made every signature pass, and took out the check of a record's lengths. `orders`, `folder` and `segment` each failed within a minute.
+
+Most targets still gained a few edges in their second part, so these runs are not exhaustive. The operator's ledger and other private records have no target, since only the
+operator writes them. The proxy's target covers its session, and not its sockets.

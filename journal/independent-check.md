@@ -141,6 +141,15 @@ nodes fell back on the manifest that they were installed with, which named only 
 told them more, and no shard took a write. No answer was wrong. Only one of the five layouts drew those victims, so `first-manifest` now aims at them.
 Since commit 667637f a node whose key is refused hands over its signed manifest, and both scenarios pass.
 
+**A value stayed on one disk for seconds, while the shard was reported whole.** On commit 717e267, `last-disk-away` failed in one of its first six trials. Four replicas had recovered
+with bare tags while the only holder of the values was frozen. It thawed, and 3.8 s later it was restarted empty. Then 110 registers in two of the eight shards were `LOST`,
+because the others had not yet fetched them. In twelve further trials, a wipe after 1 or 2 s lost values once in six, and one after 4 or 8 s never did. Meanwhile
+`pawl status` and `--can-stop` showed nothing amiss, and only `pawl lost` said that the replicas were still comparing.
+
+**A proxy did not follow a move.** On commit cd25d80, `old-cluster` failed in one of its first sixteen trials. The nodes were cut off and retired in three groups, and the proxies could
+reach all of them throughout. One thread of one proxy never connected to a newcomer, and refused everything once the last of the first nodes had gone. Thirty-six trials of
+just those retirements, each with four instances of the library, showed it twice more.
+
 ### Found in the check
 
 - `all-lost` failed once because 12 lost registers were answered again after a salvage, with their current values. The scenario had drawn an old disk
@@ -148,6 +157,8 @@ Since commit 667637f a node whose key is refused hands over its signed manifest,
 - `reset-in-partition` failed on both its layouts because it expected a reset to succeed in a split network, as the runbook said until commit fa97366. It now
   demands the documented refusal, that the shard serves meanwhile, and that the reset succeeds afterwards.
 - `first-manifest` at first passed on the build that has the fault. A retired node had not yet exited, and passed the manifest on. It now waits for them.
+- `first-manifest` then took 22 s to heal on a build that has the fix. The relay dropped any connection whose caller had already hung up, and that is how a manifest
+  is handed over. With no relay the same steps healed in half a second, six times out of six. The relay now delivers such bytes, unless a link to that node is cut.
 
 ## Earlier results
 

@@ -25,6 +25,7 @@ marks! {
     DirectRead,
     DirectReadRelayed,
     DirectReadShared,
+    DirectReadHeld,
     FollowedUp,
     /// A direct client asked another node because one was late.
     Hedged,

@@ -9,17 +9,19 @@ mod call;
 mod nodes;
 mod peek;
 mod relay;
+mod rounds;
 mod task;
 
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 
-use hashbrown::{HashMap, HashSet};
+use hashbrown::HashSet;
 use slab::Slab;
 
 use self::budget::{Budgets, Hedged};
 pub use self::call::{Ask, Call, CallId, CallReply, Calls, Peeked};
 use self::nodes::Nodes;
+use self::rounds::{Place, Rounds};
 use self::task::Task;
 use crate::voters::Voters;
 use crate::{Failure, Key, Membership, Micros, NodeId, Operation, Outcome, ShardId, Ticket};
@@ -27,6 +29,8 @@ use crate::{Failure, Key, Membership, Micros, NodeId, Operation, Outcome, ShardI
 const MAX_TASKS: usize = 1 << 16;
 /// Ends before the shortest timeout of any stock client, for those that come through a proxy.
 const LONGEST_WAIT: Micros = 1_800_000;
+/// A round that is held back must be left most of that time.
+const LONGEST_HOLD: Micros = 250_000;
 
 /// Its clock must never go back.
 #[derive(Clone)]
@@ -40,8 +44,7 @@ pub struct DirectClient {
     begun: u64,
     /// An entry is void unless its time is the one that its task is stored with.
     timers: BinaryHeap<Reverse<(Micros, CallId)>>,
-    /// The reads whose first calls have not left yet.
-    unsent: HashMap<Key, CallId>,
+    rounds: Rounds,
     /// The registers that a node is reading for this client.
     relayed: HashSet<Key>,
     outcomes: Vec<(Ticket, Outcome)>,
@@ -56,6 +59,8 @@ pub struct DirectCounts {
     pub relayed: u64,
     /// Reads that joined another read's round.
     pub shared: u64,
+    /// Rounds of reading that waited to begin, because their key had enough under way.
+    pub held: u64,
     /// Second replies from replicas that had met a write.
     pub follow_ups: u64,
     pub hedges: u64,
@@ -64,11 +69,12 @@ pub struct DirectCounts {
 }
 
 impl DirectCounts {
-    pub fn named(self) -> [(&'static str, u64); 6] {
+    pub fn named(self) -> [(&'static str, u64); 7] {
         [
             ("peeked", self.peeked),
             ("relayed", self.relayed),
             ("shared", self.shared),
+            ("held", self.held),
             ("follow_ups", self.follow_ups),
             ("hedges", self.hedges),
             ("hedges_withheld", self.hedges_withheld),
@@ -83,6 +89,7 @@ struct Context<'a> {
     membership: &'a Membership,
     nodes: &'a mut Nodes,
     budgets: &'a mut Budgets,
+    rounds: &'a mut Rounds,
     relayed: &'a mut HashSet<Key>,
     counts: &'a mut DirectCounts,
     now: Micros,
@@ -100,7 +107,7 @@ impl DirectClient {
             tasks: Slab::new(),
             begun: 0,
             timers: BinaryHeap::new(),
-            unsent: HashMap::new(),
+            rounds: Rounds::default(),
             relayed: HashSet::new(),
             outcomes: Vec::new(),
         }
@@ -119,10 +126,14 @@ impl DirectClient {
         now: Micros,
         out: &mut dyn Calls,
     ) {
-        let read = if let Operation::Read { key } = &operation { Some(key.clone()) } else { None };
+        let place = match &operation {
+            Operation::Read { key } => self.rounds.place(key),
+            _ => Place::Begin,
+        };
         // No replica has been asked yet, so every reply will be made after this read began too.
-        if let Some(&id) = read.as_ref().and_then(|key| self.unsent.get(key))
+        if let Place::Join(id) = place
             && let Some(slot) = self.slot_of(id)
+            && !self.tasks[slot].0.is_overdue(now)
         {
             self.counts.shared += 1;
             return self.tasks[slot].0.tickets.push(ticket);
@@ -133,19 +144,24 @@ impl DirectClient {
         self.begun += 1;
         self.budgets.of(Hedged::Peek).on_request(now);
         let id = self.begun * MAX_TASKS as u64 + self.tasks.vacant_key() as u64;
-        self.unsent.extend(read.map(|key| (key, id)));
-        let DirectClient { memberships, nodes, budgets, relayed, counts, .. } = self;
-        let membership = &memberships[usize::from(shard)];
-        let context =
-            &mut Context { id, shard, membership, nodes, budgets, relayed, counts, now, out };
-        let slot = self.tasks.insert((Task::begin(ticket, operation, context), 0));
+        let mut task = Task::new(id, ticket, shard, operation, now);
+        if let (Place::Hold, Some(key)) = (place, task.read_key()) {
+            self.counts.held += 1;
+            self.rounds.on_held(key, id);
+            // The rounds ahead of it may be stuck where a new one would not be.
+            let replicas = self.memberships[usize::from(shard)].replicas().iter();
+            let connected = replicas.filter(|&&node| self.nodes.is_connected(node));
+            let patience = connected.map(|&node| self.nodes.patience(node)).max();
+            task.begin_at(now.saturating_add(patience.unwrap_or(0).min(LONGEST_HOLD)));
+        }
+        let slot = self.tasks.insert((task, 0));
         self.step(slot, now, out, |_, _| {});
     }
 
     /// Must be called before any of the calls made so far leaves. A read that begins later may not
     /// share their replies, since those could be older than it is.
     pub fn before_sending(&mut self) {
-        self.unsent.clear();
+        self.rounds.before_sending();
         self.nodes.draw_again();
     }
 
@@ -257,6 +273,11 @@ impl DirectClient {
         self.tasks.get(slot).is_some_and(|(task, _)| task.id == id).then_some(slot)
     }
 
+    fn release(&mut self, held: CallId, now: Micros, out: &mut dyn Calls) {
+        let slot = self.slot_of(held).expect("a round does not end before it has begun");
+        self.step(slot, now, out, |task, _| task.begin_at(now));
+    }
+
     /// Gives a task an event, and then either ends it or sees that it will be woken.
     fn step(
         &mut self,
@@ -265,17 +286,29 @@ impl DirectClient {
         out: &mut dyn Calls,
         event: impl FnOnce(&mut Task, &mut Context),
     ) {
-        let DirectClient { memberships, nodes, budgets, relayed, counts, tasks, .. } = self;
+        let DirectClient { memberships, nodes, budgets, rounds, relayed, counts, tasks, .. } = self;
         let (task, timer) = &mut tasks[slot];
         let (id, shard) = (task.id, task.shard);
         let membership = &memberships[usize::from(shard)];
-        let context =
-            &mut Context { id, shard, membership, nodes, budgets, relayed, counts, now, out };
+        let context = &mut Context {
+            id,
+            shard,
+            membership,
+            nodes,
+            budgets,
+            rounds,
+            relayed,
+            counts,
+            now,
+            out,
+        };
         event(task, context);
         if let Some(outcome) = task.advance(context) {
             let (task, _) = tasks.remove(slot);
             task.relayed_read().map(|key| relayed.remove(key));
+            let held = task.read_key().and_then(|key| rounds.on_ended(key));
             self.outcomes.extend(task.tickets.into_iter().map(|ticket| (ticket, outcome.clone())));
+            held.into_iter().for_each(|id| self.release(id, now, out));
         } else if std::mem::replace(timer, task.due_at()) != *timer {
             self.timers.push(Reverse((*timer, task.id)));
         }

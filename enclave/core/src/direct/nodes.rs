@@ -17,6 +17,9 @@ use crate::{Micros, NodeId, RackId};
 const SHORTEST_SILENCE: Micros = 100_000;
 /// A long wait that did end in a reply is forgotten by one part in this many with each later reply.
 const SILENCE_MEMORY: u64 = 128;
+/// A node that falls silent this soon after it ended a silence is probably busy, and serving its
+/// clients by turns.
+const RELAPSE: Micros = 1_000_000;
 /// How long a node is asked last after it has refused a request, or been slow to coordinate one.
 const AVOIDANCE: Micros = 1_000_000;
 /// How long it may take to open a connection again, once it has closed.
@@ -60,8 +63,9 @@ struct Node {
     /// When each unanswered peek was sent, oldest first.
     owed: VecDeque<Micros>,
     heard_at: Micros,
-    /// When it last ended a silence.
+    /// When it last ended a silence, and how long that had been.
     woke_at: Micros,
+    last_silence: Micros,
     avoided_until: Micros,
     /// The same, counting only refusals and failures.
     refusing_until: Micros,
@@ -129,7 +133,7 @@ impl Nodes {
         self.tolerated_silence = self.tolerated_silence.max(2 * silence.min(LONGEST_WAIT));
         // What a frozen node answers on waking says nothing of how long it usually takes.
         if silence >= SHORTEST_SILENCE {
-            node.woke_at = now;
+            (node.woke_at, node.last_silence) = (now, silence.min(LONGEST_WAIT));
         }
         if sent_at < node.woke_at {
             return;
@@ -193,9 +197,16 @@ impl Nodes {
 
     /// Taken to be dead: it has sent nothing for long, though another node has answered a peek that
     /// left no earlier than its own.
-    pub fn is_silent(&self, node: NodeId, now: Micros) -> bool {
-        self.silence(node, now) >= self.tolerated_silence.max(SHORTEST_SILENCE)
-            && self.is_overtaken(self.all[usize::from(node)].owed[0])
+    pub fn is_silent(&self, id: NodeId, now: Micros) -> bool {
+        let silence = self.silence(id, now);
+        if silence < self.tolerated_silence.max(SHORTEST_SILENCE) {
+            return false;
+        }
+        // The replies of many idle nodes soon wear `tolerated_silence` down, so the few that hold a
+        // hot shard are also judged by their own past.
+        let node = &self.all[usize::from(id)];
+        let is_relapse = now.abs_diff(node.woke_at) < silence.saturating_add(RELAPSE);
+        !(is_relapse && silence < 2 * node.last_silence) && self.is_overtaken(node.owed[0])
     }
 
     pub fn tolerated_silence(&self) -> Micros {

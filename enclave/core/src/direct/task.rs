@@ -22,7 +22,9 @@ pub(super) struct Task {
     pub shard: ShardId,
     /// More than one if reads of a key were sent together.
     pub tickets: SmallVec<[Ticket; 1]>,
-    pub started: Micros,
+    started: Micros,
+    /// When it is to make its first calls. `None` once it has.
+    begins_at: Option<Micros>,
     longest_wait: Micros,
     operation: Operation,
     /// A node has said that the client's user may not write.
@@ -32,30 +34,51 @@ pub(super) struct Task {
 }
 
 impl Task {
-    pub fn begin(ticket: Ticket, operation: Operation, context: &mut Context) -> Task {
+    pub fn new(
+        id: CallId,
+        ticket: Ticket,
+        shard: ShardId,
+        operation: Operation,
+        now: Micros,
+    ) -> Task {
         let is_plain_write = matches!(operation, Operation::Write { version: 0, .. });
-        let longest_wait = if is_plain_write { LONGEST_PLAIN_WRITE_WAIT } else { LONGEST_WAIT };
-        let peek = match &operation {
-            Operation::Read { key } => Some(Peek::begin(key.clone(), true, None, context)),
+        Task {
+            id,
+            shard,
+            tickets: [ticket].into(),
+            started: now,
+            begins_at: Some(now),
+            longest_wait: if is_plain_write { LONGEST_PLAIN_WRITE_WAIT } else { LONGEST_WAIT },
+            operation,
+            is_read_only: false,
+            peek: None,
+            relay: None,
+        }
+    }
+
+    /// Only for a task that has not begun.
+    pub fn begin_at(&mut self, time: Micros) {
+        self.begins_at = Some(time);
+    }
+
+    /// Whether it should have begun by now. After a pause of the process, it may have no time left.
+    pub fn is_overdue(&self, now: Micros) -> bool {
+        self.begins_at.is_some_and(|at| at < now)
+    }
+
+    fn begin(&mut self, context: &mut Context) {
+        self.begins_at = None;
+        self.peek = match &self.operation {
+            Operation::Read { key } => {
+                context.rounds.on_begun(key, self.id);
+                Some(Peek::begin(key.clone(), true, None, context))
+            }
             Operation::Write { key, .. } => {
                 let coordinator = choose_coordinator(&Voters::default(), context);
                 Some(Peek::begin(key.clone(), false, coordinator, context))
             }
             Operation::List { .. } => None,
         };
-        let (id, shard, tickets, started) =
-            (context.id, context.shard, [ticket].into(), context.now);
-        Task {
-            id,
-            shard,
-            tickets,
-            started,
-            longest_wait,
-            operation,
-            is_read_only: false,
-            peek,
-            relay: None,
-        }
     }
 
     pub fn on_reply(&mut self, from: NodeId, reply: CallReply, context: &mut Context) {
@@ -102,6 +125,11 @@ impl Task {
 
     /// Follows each of the events above. Gives the outcome if there is one now.
     pub fn advance(&mut self, context: &mut Context) -> Option<Outcome> {
+        match self.begins_at {
+            Some(at) if context.now < at => return None,
+            Some(_) => self.begin(context),
+            None => {}
+        }
         let mut start = None;
         match (&self.operation, &mut self.peek) {
             (Operation::Read { .. }, Some(peek)) => {
@@ -154,17 +182,18 @@ impl Task {
         outcome.or_else(|| self.is_over(context.now).then(give_up))
     }
 
+    pub fn read_key(&self) -> Option<&Key> {
+        if let Operation::Read { key } = &self.operation { Some(key) } else { None }
+    }
+
     pub fn relayed_read(&self) -> Option<&Key> {
-        match &self.operation {
-            Operation::Read { key } if self.relay.is_some() => Some(key),
-            _ => None,
-        }
+        self.read_key().filter(|_| self.relay.is_some())
     }
 
     pub fn due_at(&self) -> Micros {
         let peek = self.peek.as_ref().and_then(|peek| peek.due_at);
         let relay = self.relay.as_ref().and_then(|relay| relay.due_at);
-        [peek, relay]
+        [self.begins_at, peek, relay]
             .into_iter()
             .flatten()
             .fold(self.started.saturating_add(self.longest_wait), Micros::min)

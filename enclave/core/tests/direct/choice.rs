@@ -2,6 +2,11 @@
 
 use super::*;
 
+/// Reads of different keys never share a round.
+fn read_of(key: u32) -> Operation {
+    Operation::Read { key: Key::new(&key.to_le_bytes()) }
+}
+
 /// Makes one read after another, each node taking its own time. Gives the peeks that each got.
 fn peeks_by_node(rig: &mut Rig, reads: usize, delay: impl Fn(NodeId) -> Micros) -> [usize; 5] {
     let mut peeks = [0; 5];
@@ -79,7 +84,7 @@ fn a_broken_connection_is_replaced_at_once() {
 fn overload(rig: &mut Rig) -> usize {
     let mut calls = 0;
     for _ in 0..2 {
-        (0..500).for_each(|_| rig.submit(read()));
+        (0..500).for_each(|key| rig.submit(read_of(key)));
         rig.pass(90 * MILLISECOND);
         calls += rig.asked.len();
         rig.show_all(&settled(1));
@@ -100,7 +105,7 @@ fn hedges_stay_within_their_budget_when_every_node_is_slow() {
 #[test]
 fn a_dead_node_is_replaced_though_the_budget_is_spent() {
     let mut rig = Rig::new();
-    (0..1_000).for_each(|_| rig.submit(read()));
+    (0..1_000).for_each(|key| rig.submit(read_of(key)));
     for _ in 0..150 {
         for node in rig.peeked_at().into_iter().filter(|&node| node != 4) {
             rig.show(node, settled(1));
@@ -111,7 +116,7 @@ fn a_dead_node_is_replaced_though_the_budget_is_spent() {
     assert_eq!(rig.outcomes(), vec![found(1); 1_000]);
 
     rig.asked.clear();
-    (0..100).for_each(|_| rig.submit(read()));
+    (0..100).for_each(|key| rig.submit(read_of(key)));
     assert!(!rig.peeked_at().contains(&4));
 }
 
@@ -152,8 +157,8 @@ fn reads_earn_no_second_copies_of_writes() {
 fn a_busy_client_keeps_most_of_its_budget_for_faults() {
     let (mut rig, mut due) = (Rig::new(), Vec::new());
     let mut last_due = [0; 5];
-    for _ in 0..60_000 {
-        rig.submit(read());
+    for key in 0..60_000 {
+        rig.submit(read_of(key));
         rig.pass(50);
         for (node, call) in rig.asked.drain(..) {
             let period = (23 + 6 * u64::from(node)) * MILLISECOND;
@@ -168,4 +173,36 @@ fn a_busy_client_keeps_most_of_its_budget_for_faults() {
     }
     let counts = rig.client.counts();
     assert!(counts.hedges + counts.hedges_withheld < counts.peeked / 15, "{counts:?}");
+}
+
+/// The replicas of shard 0 have so many clients that each comes to this one only every 300 ms.
+/// Those of shard 1 answer at once.
+#[test]
+fn busy_replicas_are_not_taken_for_dead_beside_idle_ones() {
+    const IDLE: [NodeId; 5] = [10, 11, 12, 13, 14];
+    let shard = |nodes| Membership::new(nodes, &[5, 6, 7], QuorumRule::ByRack, rack).unwrap();
+    let mut rig = Rig::new();
+    rig.client = DirectClient::new(vec![shard(&REPLICAS), shard(&IDLE)], 1);
+    REPLICAS.into_iter().chain(IDLE).for_each(|node| rig.client.on_connected(node));
+    let mut run = |milliseconds: std::ops::Range<u32>| {
+        for time in milliseconds {
+            rig.submit(read_of(time));
+            for key in 0..10 {
+                rig.client.submit(0, 1, read_of(u32::MAX - key), rig.now, &mut rig.asked);
+                rig.client.before_sending();
+                let idle = rig.peeked_at().into_iter().filter(|node| IDLE.contains(node));
+                idle.for_each(|node| _ = rig.show(node, settled(1)));
+            }
+            let has_turn = |node: &NodeId| (time + 60 * u32::from(*node)) % 300 == 0;
+            let busy = rig.peeked_at().into_iter().filter(has_turn);
+            busy.for_each(|node| _ = rig.show(node, settled(1)));
+            rig.pass(MILLISECOND);
+        }
+        let is_silent = |&node: &NodeId| rig.client.is_silent(node, rig.now);
+        (REPLICAS.into_iter().filter(is_silent).count(), rig.client.counts().relayed)
+    };
+    let (_, relayed_while_learning) = run(0..1_000);
+    for time in (1_000..2_000).step_by(50) {
+        assert_eq!(run(time..time + 50), (0, relayed_while_learning));
+    }
 }

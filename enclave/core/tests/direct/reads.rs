@@ -126,6 +126,48 @@ fn reads_share_a_round_only_until_it_is_sent() {
 }
 
 #[test]
+fn a_hot_key_has_few_rounds_under_way_and_its_other_reads_share_the_next() {
+    let mut rig = Rig::connected_to(&[0, 2]);
+    (0..10).for_each(|_| rig.submit(read()));
+    assert_eq!(rig.asked.len(), 2 * 4);
+
+    rig.show(0, settled(1));
+    rig.show(2, settled(1));
+    assert_eq!(rig.outcomes(), [found(1)]);
+    assert_eq!(rig.asked.len(), 2 * 4, "the held round has taken the place of the first");
+
+    // Version 2 may have been acknowledged by now, so this read must not join that round.
+    rig.client.before_sending();
+    rig.submit(read());
+    rig.show_all(&settled(1));
+    assert_eq!(rig.outcomes(), vec![found(1); 9]);
+    rig.show_all(&settled(2));
+    assert_eq!(rig.outcomes(), [found(2)]);
+}
+
+#[test]
+fn a_round_is_held_back_no_longer_than_a_reply_may_take() {
+    let mut rig = Rig::connected_to(&[0, 2]);
+    (0..5).for_each(|_| rig.submit(read()));
+    rig.pass(3 * MILLISECOND - 1);
+    assert_eq!(rig.asked.len(), 2 * 4);
+    rig.pass(1);
+    assert_eq!(rig.asked.len(), 2 * 5);
+}
+
+#[test]
+fn a_read_does_not_join_a_held_round_whose_time_ran_out_while_the_process_was_paused() {
+    let mut rig = Rig::connected_to(&[0, 2]);
+    (0..5).for_each(|_| rig.submit(read()));
+    rig.now += 5 * SECOND;
+    rig.submit(read());
+    rig.wake();
+    assert_eq!(rig.outcomes().len(), 5);
+    rig.show_all(&settled(1));
+    assert_eq!(rig.outcomes(), [found(1)]);
+}
+
+#[test]
 fn a_read_that_meets_a_write_waits_for_the_follow_up() {
     let mut rig = reading_from_a_pair();
     rig.show(0, settled(1));

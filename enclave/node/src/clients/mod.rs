@@ -111,9 +111,9 @@ impl Clients {
     /// Reads once each of the clients that have waited longest, and starts their requests.
     pub fn receive(&mut self, exchange: &mut Exchange) {
         self.requests.refresh_access();
-        let enough = self.requests.submitted + OPERATIONS_PER_TURN;
+        let enough = self.requests.taken_on + OPERATIONS_PER_TURN;
         for _ in 0..CLIENTS_PER_TURN {
-            let next = self.ready.pop_front_if(|_| self.requests.submitted < enough);
+            let next = self.ready.pop_front_if(|_| self.requests.taken_on < enough);
             let Some((slot, since)) = next else { break };
             // A client that has left since it was queued may have passed its slot on.
             let Some(client) = self.all.get_mut(slot).filter(|client| client.is_ready) else {

@@ -23,8 +23,8 @@ pub(super) struct Requests {
     /// This turn's, for the write loop.
     writes: Vec<Write>,
     pending: Slab<Pending>,
-    /// Counts operations.
-    pub submitted: u64,
+    /// Counts operations and peeks.
+    pub taken_on: u64,
     pub shedder: Shedder,
     pub follow_ups: FollowUps,
     /// This worker's copy, so that checking a request takes no lock.
@@ -53,7 +53,7 @@ impl Requests {
             worker,
             writes: Vec::new(),
             pending: Slab::new(),
-            submitted: 0,
+            taken_on: 0,
             shedder: Shedder::default(),
             follow_ups: FollowUps::default(),
             access: node.access(),
@@ -108,6 +108,7 @@ impl pawl_resp::Replicas for Serving<'_> {
     }
 
     fn peek(&mut self, shard: ShardId, key: &[u8], wants_value: bool) -> Option<Peeked> {
+        self.requests.taken_on += 1;
         self.requests.meter().peeks.add(1);
         // Its copy is falling behind, and so may be its list of users.
         if self.requests.node.reach.is_cut_off_from(shard) {
@@ -132,7 +133,7 @@ impl pawl_resp::Server for Serving<'_> {
     fn submit(&mut self, ticket: u32, shard: ShardId, operation: Operation) {
         let now = self.exchange.links.now;
         self.requests.shedder.on_operation(self.backlog, now);
-        self.requests.submitted += 1;
+        self.requests.taken_on += 1;
         let pending = Pending { slot: self.slot, ticket, began: now };
         let ticket = self.requests.pending.insert(pending) as u32;
         let (worker, access_serial) = (self.requests.worker, self.requests.access.serial);

@@ -58,9 +58,23 @@ impl Client {
 }
 
 impl World {
-    /// Sometimes a read is made twice at once, so that the two share a round.
+    /// Sometimes a read is made twice at once, so that the two share a round. Now and then it is made
+    /// again and again, so that a round is held back for later reads to join.
     pub fn submit_directly(&mut self, client: usize, key: usize, intent: Intent) -> Ticket {
+        if matches!(intent, Intent::Read) && self.misfortune(0.03) {
+            (0..4).for_each(|_| _ = self.submit_together(client, key, intent, 1));
+        }
         let copies = 1 + usize::from(matches!(intent, Intent::Read) && self.misfortune(0.2));
+        self.submit_together(client, key, intent, copies)
+    }
+
+    fn submit_together(
+        &mut self,
+        client: usize,
+        key: usize,
+        intent: Intent,
+        copies: usize,
+    ) -> Ticket {
         let (now, mut out, mut last) = (self.agenda.now(), Out::new(), 0);
         for _ in 0..copies {
             let (ticket, shard, operation) = self.oracle.on_request(None, key, intent);
@@ -156,6 +170,7 @@ impl World {
             self.coverage.add(Mark::DirectRead, counts.peeked);
             self.coverage.add(Mark::DirectReadRelayed, counts.relayed);
             self.coverage.add(Mark::DirectReadShared, counts.shared);
+            self.coverage.add(Mark::DirectReadHeld, counts.held);
             self.coverage.add(Mark::FollowedUp, counts.follow_ups);
             self.coverage.add(Mark::Hedged, counts.hedges);
         }

@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use anstream::println;
 use anyhow::ensure;
-use pawl_core::{NodeId, ShardId, ShardState};
+use pawl_core::{Membership, NodeId, Report, ShardId, ShardState, lost_registers};
 
 pub use self::health::Health;
 use crate::fleet::Fleet;
@@ -80,20 +80,81 @@ fn can_stop(survey: &Survey, node: NodeId) -> anyhow::Result<bool> {
     ensure!(usize::from(node) < nodes, "there is no node {node}: they run from 0 to {}", nodes - 1);
 
     let stays = |other| other != node && survey.status(other).is_ok_and(|it| !it.is_stopping);
-    let needs_it = |&shard: &ShardId| {
-        let mut reports = survey.reports(shard);
-        reports.retain(|&(other, _)| stays(other));
-        ShardState::of(manifest.membership(shard), &reports) != ShardState::Serving
+    let loses = |loss| {
+        let is_hit = |&shard: &ShardId| {
+            Loss::of(manifest.membership(shard), &survey.reports(shard), stays) == Some(loss)
+        };
+        Vec::from_iter(manifest.shard_ids().filter(is_hit))
     };
-    let needy: Vec<_> = manifest.shard_ids().filter(needs_it).collect();
-    if needy.is_empty() {
+    let (without_quorum, without_values) = (loses(Loss::WriteQuorum), loses(Loss::Values));
+    if !without_quorum.is_empty() {
+        println!(
+            "No: without node {node} there is no write quorum for {}. See `{}`.",
+            words::list("shard", without_quorum),
+            words::command("status", &survey.roster.dir)
+        );
+    } else if !without_values.is_empty() {
+        println!(
+            "No: node {node} has values of {} that the other replicas have yet to fetch from it. \
+             Ask again in a few seconds.",
+            words::list("shard", without_values)
+        );
+    } else {
         println!("Yes: every shard keeps its reads and writes without node {node}.");
         return Ok(true);
     }
-    println!(
-        "No: without node {node} there is no write quorum for {}. See `{}`.",
-        words::list("shard", needy),
-        words::command("status", &survey.roster.dir)
-    );
     Ok(false)
+}
+
+/// What a shard would lose, if only some of its members stayed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Loss {
+    WriteQuorum,
+    Values,
+}
+
+impl Loss {
+    fn of(
+        membership: &Membership,
+        reports: &[(NodeId, Report)],
+        stays: impl Fn(NodeId) -> bool,
+    ) -> Option<Loss> {
+        let staying = Vec::from_iter(reports.iter().copied().filter(|&(node, _)| stays(node)));
+        if ShardState::of(membership, &staying) != ShardState::Serving {
+            return Some(Loss::WriteQuorum);
+        }
+        (lost_registers(membership, &staying) > lost_registers(membership, reports))
+            .then_some(Loss::Values)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use pawl_core::{QuorumRule, Standing, Usage};
+
+    use super::*;
+
+    #[test]
+    fn a_node_is_needed_while_it_alone_has_some_values() {
+        let rule = QuorumRule::Counted { write: 4 };
+        let membership = Membership::new(&[0, 1, 2, 3, 4], &[], rule, |_| 0).unwrap();
+        let report = |lost| Report {
+            shard: 0,
+            incarnation: 0,
+            membership: membership.number(),
+            obeyed: 0,
+            lost,
+            kept_values: 0,
+            standing: Standing::Serving { epoch: 1, writable: true },
+            digest: 0,
+            usage: Usage::default(),
+            highest_epoch: 1,
+        };
+        let without_first = |lost: [u64; 5]| {
+            Loss::of(&membership, &Vec::from_iter((0..).zip(lost.map(report))), |node| node != 0)
+        };
+        assert_eq!(without_first([0, 7, 7, 7, 7]), Some(Loss::Values));
+        assert_eq!(without_first([0, 0, 7, 7, 7]), None);
+        assert_eq!(without_first([7, 7, 7, 7, 7]), None, "it does not have them either");
+    }
 }

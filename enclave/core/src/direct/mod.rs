@@ -29,7 +29,8 @@ use crate::{Failure, Key, Membership, Micros, NodeId, Operation, Outcome, ShardI
 const MAX_TASKS: usize = 1 << 16;
 /// Ends before the shortest timeout of any stock client, for those that come through a proxy.
 const LONGEST_WAIT: Micros = 1_800_000;
-/// A round that is held back must be left most of that time.
+/// A round that is held back must be left most of that time. One that is older than this, as after
+/// a pause of the process, takes no more reads, since they would share its deadline.
 const LONGEST_HOLD: Micros = 250_000;
 
 /// Its clock must never go back.
@@ -133,7 +134,7 @@ impl DirectClient {
         // No replica has been asked yet, so every reply will be made after this read began too.
         if let Place::Join(id) = place
             && let Some(slot) = self.slot_of(id)
-            && !self.tasks[slot].0.is_overdue(now)
+            && self.tasks[slot].0.age(now) <= LONGEST_HOLD
         {
             self.counts.shared += 1;
             return self.tasks[slot].0.tickets.push(ticket);
@@ -204,9 +205,8 @@ impl DirectClient {
         let Some(held) = held.filter(|held| held.number() < membership.number()) else { return };
         *held = membership.clone();
         let of_shard = self.tasks.iter().filter(|(_, (task, _))| task.shard == shard);
-        for slot in of_shard.map(|(slot, _)| slot).collect::<Vec<_>>() {
-            self.step(slot, now, out, Task::on_new_membership);
-        }
+        let ids = of_shard.map(|(_, (task, _))| task.id).collect();
+        self.step_each(ids, now, out, Task::on_new_membership);
     }
 
     /// The node must have said, over an authenticated connection, that this is its number.
@@ -217,9 +217,8 @@ impl DirectClient {
     /// Nothing more will come of the calls that were sent to `node`.
     pub fn on_disconnected(&mut self, node: NodeId, now: Micros, out: &mut dyn Calls) {
         self.nodes.on_disconnected(node, now);
-        for slot in self.tasks.iter().map(|(slot, _)| slot).collect::<Vec<_>>() {
-            self.step(slot, now, out, |task, context| task.on_disconnected(node, context));
-        }
+        let ids = self.tasks.iter().map(|(_, (task, _))| task.id).collect();
+        self.step_each(ids, now, out, |task, context| task.on_disconnected(node, context));
     }
 
     /// For how long `node` has owed a reply and sent none.
@@ -271,6 +270,21 @@ impl DirectClient {
     fn slot_of(&self, id: CallId) -> Option<usize> {
         let slot = (id % MAX_TASKS as u64) as usize;
         self.tasks.get(slot).is_some_and(|(task, _)| task.id == id).then_some(slot)
+    }
+
+    /// A task that ends may release a held one, which may end before its turn here has come.
+    fn step_each(
+        &mut self,
+        ids: Vec<CallId>,
+        now: Micros,
+        out: &mut dyn Calls,
+        event: impl Fn(&mut Task, &mut Context),
+    ) {
+        for id in ids {
+            if let Some(slot) = self.slot_of(id) {
+                self.step(slot, now, out, &event);
+            }
+        }
     }
 
     fn release(&mut self, held: CallId, now: Micros, out: &mut dyn Calls) {

@@ -133,7 +133,7 @@ impl Nodes {
         self.tolerated_silence = self.tolerated_silence.max(2 * silence.min(LONGEST_WAIT));
         // What a frozen node answers on waking says nothing of how long it usually takes.
         if silence >= SHORTEST_SILENCE {
-            (node.woke_at, node.last_silence) = (now, silence.min(LONGEST_WAIT));
+            (node.woke_at, node.last_silence) = (now, silence);
         }
         if sent_at < node.woke_at {
             return;
@@ -206,7 +206,9 @@ impl Nodes {
         // hot shard are also judged by their own past.
         let node = &self.all[usize::from(id)];
         let is_relapse = now.abs_diff(node.woke_at) < silence.saturating_add(RELAPSE);
-        !(is_relapse && silence < 2 * node.last_silence) && self.is_overtaken(node.owed[0])
+        // If it has died after all, its reads must be left time to ask another.
+        let excused = node.last_silence.saturating_mul(2).min(LONGEST_WAIT / 2);
+        !(is_relapse && silence < excused) && self.is_overtaken(node.owed[0])
     }
 
     pub fn tolerated_silence(&self) -> Micros {

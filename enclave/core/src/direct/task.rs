@@ -61,9 +61,8 @@ impl Task {
         self.begins_at = Some(time);
     }
 
-    /// Whether it should have begun by now. After a pause of the process, it may have no time left.
-    pub fn is_overdue(&self, now: Micros) -> bool {
-        self.begins_at.is_some_and(|at| at < now)
+    pub fn age(&self, now: Micros) -> Micros {
+        now.abs_diff(self.started)
     }
 
     fn begin(&mut self, context: &mut Context) {
@@ -118,8 +117,9 @@ impl Task {
         if let Some(peek) = self.peek.as_mut().filter(|peek| is_due(peek.due_at, now)) {
             peek.on_timeout(context);
         }
+        let time_left = self.longest_wait - self.age(now);
         if let Some(relay) = self.relay.as_mut().filter(|relay| is_due(relay.due_at, now)) {
-            relay.on_timeout(self.longest_wait - now.abs_diff(self.started), context);
+            relay.on_timeout(time_left, context);
         }
     }
 
@@ -200,7 +200,7 @@ impl Task {
     }
 
     fn is_over(&self, now: Micros) -> bool {
-        now.abs_diff(self.started) >= self.longest_wait
+        self.age(now) >= self.longest_wait
     }
 }
 

@@ -98,7 +98,7 @@ impl Crowd {
                 let client = self.rng.random_range(0..CLIENTS);
                 let shard = self.rng.random_range(0..=NODES - 5);
                 for key in 0..if self.rng.random() { 3 } else { 1 } {
-                    let read = Operation::Read { key: Key::new(&[key]) };
+                    let read = Operation::Read { key: Key::new(&[key, shard as u8]) };
                     self.clients[client].submit(now, shard, read, now, &mut out);
                     self.tally(now).reads += 1;
                 }

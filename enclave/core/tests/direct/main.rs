@@ -3,6 +3,7 @@
 
 mod choice;
 mod crowd;
+mod held;
 mod reads;
 mod writes;
 

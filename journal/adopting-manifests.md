@@ -83,8 +83,11 @@ within the bound under which we promise to heal.
 | Give each added node a certificate from the operator | It needs a second kind of credential, and a retired node's would never expire |
 | **A node that is refused calls again without TLS, and hands over its manifest** | Chosen |
 
-The manifest is signed and lies on every host's disk, so this gives the host nothing that it could not do with a file. The price is that a stranger on the peer port can now make a node decode a manifest and check
-one signature. A node reads one such manifest at a time, for 3 s at most. So a stranger who never lets go can delay this way of healing, and `pawl status` then still works.
+The manifest is signed and lies on every host's disk, so this gives the host nothing that it could not do with a file. The price is that a stranger on the peer port can now make a node read up to 4 MB and check
+one signature. A node does that for one caller at a time, and reads for 3 s at most. So a stranger who never lets go can delay this way of healing, and `pawl status` then still works.
+
+**The first form decoded the manifest before it checked the signature, and a second reader broke it twice.** Forgeries queued for the lock under which a manifest is adopted, and took a node from
+17 MB to 3.8 GB in 10 s. And one with a million members kept the decoder busy for over 25 s. The signature is now checked on the bytes, so a stranger's reach no parser.
 
 Our own fault tests could not have found this. They watch a cluster with `pawl status`, which hands every node the newest manifest. And on one machine, the operator's
 commands rewrite the manifest in each node's folder. The first form of the new test passed without the fix for that second reason.

@@ -7,6 +7,9 @@ use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use crate::{ClusterId, Error, PublicKey, files};
 
+/// Begins whatever the operator signs.
+const DOMAIN: &str = "pawl operator statement 1";
+
 /// Something that the operator can sign.
 pub trait Signable: BorshSerialize {
     /// Unique to the type, so that a signature on one kind of statement is void on any other.
@@ -55,8 +58,18 @@ impl<T: Signable> Signed<T> {
     /// The bytes that a signature covers. Borsh has one encoding for each value, so the layout of a
     /// JSON file plays no part.
     pub fn message(cluster: ClusterId, body: &T) -> Vec<u8> {
-        borsh::to_vec(&("pawl operator statement 1", T::PURPOSE, cluster, body))
-            .expect("plain data serialises")
+        borsh::to_vec(&(DOMAIN, T::PURPOSE, cluster, body)).expect("plain data serialises")
+    }
+
+    /// Checks the signature of an encoded statement without decoding it, so that a stranger's bytes
+    /// need reach no parser.
+    pub fn is_genuine(encoded: &[u8], authority: &Authority) -> bool {
+        let Some((cluster_and_body, signature)) = encoded.split_last_chunk::<64>() else {
+            return false;
+        };
+        let mut message = borsh::to_vec(&(DOMAIN, T::PURPOSE)).expect("plain data serialises");
+        message.extend(cluster_and_body);
+        authority.operator.signed(&message, signature)
     }
 
     pub fn from_parts(cluster: ClusterId, body: T, signature: [u8; 64]) -> Signed<T> {

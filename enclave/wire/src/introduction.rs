@@ -21,7 +21,8 @@ use crate::handshake::{IO_TIMEOUT, connect};
 /// No TLS connection begins with this byte. The manifest's serial and then the manifest follow it.
 const OPENING: u8 = b'M';
 
-/// Only one is read at a time, so that strangers can tie up the memory of only one manifest.
+/// Only one is read and checked at a time, so that strangers can tie up the memory of only one
+/// manifest, and one core at the most.
 static READING: Mutex<()> = Mutex::new(());
 
 /// Hands this roster's manifest to a node. There is no reply.
@@ -42,21 +43,22 @@ pub fn is_coming(socket: &TcpStream) -> io::Result<bool> {
     Ok(first == [OPENING])
 }
 
-/// Gives the manifest, not yet verified. Gives `None` if it is no newer than `known_serial`, or if
-/// another is being read. The caller tries again for as long as it is refused.
-pub fn receive(socket: &TcpStream, known_serial: u64) -> io::Result<Option<Signed<Manifest>>> {
+/// Gives the manifest if it is newer than the roster's and has the operator's signature. Gives `None`
+/// too if another is being read, for the caller tries again for as long as it is refused.
+pub fn receive(socket: &TcpStream, roster: &Roster) -> io::Result<Option<Signed<Manifest>>> {
     let mut caller = TimeLimited { socket, began: Instant::now() };
     let (mut opening, mut serial, mut length) = ([0], [0; 8], [0; 4]);
     caller.read_exact(&mut opening)?;
     caller.read_exact(&mut serial)?;
-    if u64::from_le_bytes(serial) <= known_serial {
+    if u64::from_le_bytes(serial) <= roster.manifest.serial {
         return Ok(None);
     }
     let Ok(_reading) = READING.try_lock() else { return Ok(None) };
     caller.read_exact(&mut length)?;
     let mut body = vec![0; body_length(length)?];
     caller.read_exact(&mut body)?;
-    borsh::from_slice(&body).map(Some)
+    let is_genuine = Signed::<Manifest>::is_genuine(&body, &roster.authority);
+    is_genuine.then(|| borsh::from_slice(&body)).transpose()
 }
 
 /// A socket with one time limit for all reads together, so that a trickle of bytes ends too.

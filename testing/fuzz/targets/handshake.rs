@@ -38,9 +38,8 @@ libfuzzer_sys::fuzz_target!(init: seed!(seeds()), |input: &[u8]| {
         let caller = scope.spawn(|| call(caller, has_key, input).ok());
         let (socket, _) = LISTENER.accept().unwrap();
         if introduction::is_coming(&socket).is_ok_and(|it| it) {
-            let offered = introduction::receive(&socket, 0).ok().flatten();
-            let adopted = offered.and_then(|manifest| NODE.successor(manifest));
-            assert!(adopted.is_none_or(|it| *it.manifest == samples::next_manifest()));
+            let offered = introduction::receive(&socket, &NODE).ok().flatten();
+            assert!(offered.is_none_or(|it| it == PLAN.sign(samples::next_manifest())));
             drop(socket);
         } else if let Ok((mut channel, _)) = Channel::accept(&NODE, socket, &samples::hello()) {
             assert!(has_key && channel.peer == Identity::Operator, "a stranger was let in");

@@ -43,13 +43,13 @@ pub(crate) fn accept(node: &Arc<Node>, listener: &TcpListener) -> anyhow::Result
 
 /// Gives no link if the caller came only to hand over a manifest.
 fn answer(node: &Node, socket: TcpStream) -> Result<Option<Box<Link>>, Error> {
-    if introduction::is_coming(&socket)? {
-        if let Some(manifest) = introduction::receive(&socket, node.manifest_serial())? {
+    let (is_introduction, layout) = (introduction::is_coming(&socket)?, node.layout());
+    if is_introduction {
+        if let Some(manifest) = introduction::receive(&socket, &layout.roster)? {
             node.offer_manifest(manifest);
         }
         return Ok(None);
     }
-    let layout = node.layout();
     let (channel, hello) =
         Channel::accept(&layout.roster, socket, &node.hello(Lane::Status, &layout))?;
     admit(node, channel, hello).map(Some)

@@ -64,6 +64,8 @@ pub(crate) struct Driver {
     dials: JoinSet<(NodeId, u32, Dialled)>,
     /// The last dial that reached a node was refused for its password.
     is_locked_out: bool,
+    /// The node that last answered a peek from a serving replica.
+    last_served_by: Option<NodeId>,
     inbox: mpsc::Receiver<Request>,
     /// By ticket.
     waiting: Slab<oneshot::Sender<Outcome>>,
@@ -95,6 +97,7 @@ impl Driver {
             dials_before_refresh: rand::random_range(DIALS_BEFORE_REFRESH),
             dials: JoinSet::new(),
             is_locked_out: false,
+            last_served_by: None,
             inbox,
             waiting: Slab::new(),
             timer: Box::pin(sleep(IDLE)),
@@ -150,6 +153,9 @@ impl Driver {
         let (now, mut has_moved) = (self.now(), false);
         for (node, id, reply) in self.replies.drain(..) {
             has_moved |= matches!(reply, CallReply::Moved(..));
+            if matches!(reply, CallReply::Peeked(Some(_))) {
+                self.last_served_by = Some(node);
+            }
             self.core.on_reply(node, id, reply, now, &mut self.links);
         }
         // Other shards may have moved too, and the new replicas may be at unknown addresses.
@@ -172,7 +178,8 @@ impl Driver {
         }
         self.return_outcomes();
         let known = self.holders.iter().filter_map(|&node| self.advertised.get(usize::from(node)));
-        self.refresh.begin(&self.config, known.cloned(), context);
+        let in_use = self.last_served_by.and_then(|node| self.advertised.get(usize::from(node)));
+        self.refresh.begin(&self.config, in_use, known.cloned(), context);
         // Only a poll of the dials arranges for the end of a new one to wake this task.
         if self.dials.len() > polled_dials {
             context.waker().wake_by_ref();

@@ -79,10 +79,12 @@ fn can_stop(survey: &Survey, node: NodeId) -> anyhow::Result<bool> {
     let nodes = manifest.nodes.len();
     ensure!(usize::from(node) < nodes, "there is no node {node}: they run from 0 to {}", nodes - 1);
 
-    let stays = |other| other != node && survey.status(other).is_ok_and(|it| !it.is_stopping);
+    let stays = |other| survey.status(other).is_ok_and(|it| !it.is_stopping);
     let loses = |loss| {
         let is_hit = |&shard: &ShardId| {
-            Loss::of(manifest.membership(shard), &survey.reports(shard), stays) == Some(loss)
+            let mut reports = survey.reports(shard);
+            reports.retain(|&(other, _)| other == node || stays(other));
+            Loss::of(manifest.membership(shard), &reports, node) == Some(loss)
         };
         Vec::from_iter(manifest.shard_ids().filter(is_hit))
     };
@@ -106,7 +108,7 @@ fn can_stop(survey: &Survey, node: NodeId) -> anyhow::Result<bool> {
     Ok(false)
 }
 
-/// What a shard would lose, if only some of its members stayed.
+/// What a shard would lose, if one of its members left.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Loss {
     WriteQuorum,
@@ -114,15 +116,12 @@ enum Loss {
 }
 
 impl Loss {
-    fn of(
-        membership: &Membership,
-        reports: &[(NodeId, Report)],
-        stays: impl Fn(NodeId) -> bool,
-    ) -> Option<Loss> {
-        let staying = Vec::from_iter(reports.iter().copied().filter(|&(node, _)| stays(node)));
+    fn of(membership: &Membership, reports: &[(NodeId, Report)], leaver: NodeId) -> Option<Loss> {
+        let staying = Vec::from_iter(reports.iter().copied().filter(|&(node, _)| node != leaver));
         if ShardState::of(membership, &staying) != ShardState::Serving {
             return Some(Loss::WriteQuorum);
         }
+        // Reports have only counts, so this misses replicas that lack equally many, but other, values.
         (lost_registers(membership, &staying) > lost_registers(membership, reports))
             .then_some(Loss::Values)
     }
@@ -150,9 +149,8 @@ mod tests {
             usage: Usage::default(),
             highest_epoch: 1,
         };
-        let without_first = |lost: [u64; 5]| {
-            Loss::of(&membership, &Vec::from_iter((0..).zip(lost.map(report))), |node| node != 0)
-        };
+        let without_first =
+            |lost: [u64; 5]| Loss::of(&membership, &Vec::from_iter((0..).zip(lost.map(report))), 0);
         assert_eq!(without_first([0, 7, 7, 7, 7]), Some(Loss::Values));
         assert_eq!(without_first([0, 0, 7, 7, 7]), None);
         assert_eq!(without_first([7, 7, 7, 7, 7]), None, "it does not have them either");

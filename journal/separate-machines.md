@@ -1,6 +1,7 @@
 # What separate machines showed
 
-The figures are in [docs/separate-machines.md](../docs/separate-machines.md).
+The current figures are in [docs/separate-machines.md](../docs/separate-machines.md). This page has what we learned, and then every earlier set of runs, oldest first.
+Each set used other machines, so compare ratios between them and not times.
 
 ## A cut-off node drew all the clients
 
@@ -38,9 +39,199 @@ customer's clients do not pipeline.
 Five one-core nodes had a read p99 of 80 ms at 30,000 requests a second, with Pawl using 15% of the core. The tunnel and
 the hypervisor took most of the rest. The tunnel has one thread on a machine, so the load went on many small machines.
 
+## Runs with stock clients, before the library
+
+These runs are of older commits and plain clients, with twelve load machines of 4 cores. The next two sections are of `25f5974`. The others
+predate notaries and quorums by rack, and are of `6af9824`, or where marked † of `bfd7ad4` with the slot-map fix described below. The checker's allowance was 1.1 to 3.6 ms.
+
+| Target | Result | |
+|---|---|---|
+| One of three zones loses power: nothing is refused | None refused in six cuts. 12,000 to 14,000 requests sent to the lost nodes failed in each | Met |
+| The site with every replica loses power: all shards serve within 10 s of the restart, unaided | 3.8 to 5.3 s, and no register lost | Met |
+| Rack event: 99% of reads served while the power is off | 99.2 to 99.5%. An earlier build served 98.9% | Met, narrowly |
+| The other 140 shards refuse nothing | None refused, but about 4,300 reads already sent to the rack timed out | Met |
+| Their read p99 within 5 times the healthy figure in every second | Up to 2.2 s for the first three seconds, and about twice after that | **Missed** |
+| Writes back within 10 s, and within 2 s from a recent snapshot | 1.6 to 2.6 s; 1.7 s from a recent snapshot | Met |
+
+### One of three zones loses power
+
+The 20 nodes were in zones of 7, 7 and 6, with the default plan: quorums by rack, and notaries among those nodes. Each zone had one run of
+70 s at the customer's load, with stock clients. It lost power twice, which dropped its unflushed writes, and restarted 14 s later each time.
+The first cut was silent. After the second the machines answered with resets. Each history, of 9.3 million operations, was linearizable.
+
+| Zone | A, silent | B, silent | C, silent | A, resets | B, resets | C, resets |
+|---|---|---|---|---|---|---|
+| **Requests refused, or failed at a surviving node** | **0** | **0** | **0** | **0** | **0** | **0** |
+| Reads sent to a lost node, which failed | 13,021 | 12,888 | 11,084 | 13,021 | 12,841 | 11,075 |
+| Writes, the same | 691 | 698 | 543 | 692 | 712 | 536 |
+| Longest that any shard served no read | 4.1 s | 1.9 s | 2.1 s | 0.6 s | 0.6 s | 0.6 s |
+| Longest that any shard served no write | 4.3 s | 2.1 s | 2.5 s | 0.8 s | 0.8 s | 0.9 s |
+
+One request failed on each connection to a lost node, and all were due within a second of the cut. The pauses fell on the shards whose
+clients were waiting for a new slot map. The last row includes the wait for a shard's next write to be sent.
+Zone A's 4 s fits the load generator, which then tried the nodes in order for its map, and waited 0.55 s on each of that zone's seven.
+
+Below is the p99 of the reads served in each second, in ms. The cuts came at 7.8 and 40.2 s, and the restarts at 22.5 and 54.4 s.
+
+| Zone | Seconds 0 to 7 | 8 | 9 | 10 | 11 to 21, off | 22 to 39 | 40 | 41 | 42 to 53, off | 54 to 69 |
+|---|---|---|---|---|---|---|---|---|---|---|
+| A | 15 to 24 | 4,182 | 3,463 | 2,740 | 2,022 at first; 38 to 151 from second 15 | 36 to 184 | 449 | 182 | 76 to 164 | 35 to 148 |
+| B | 18 to 68 | 1,928 | 996 | 68 | 13 to 20 | 16 to 92 | 1,010 | 319 | 12 to 18 | 17 to 65 |
+| C | 13 to 19 | 2,025 | 1,214 | 223 | 16 to 31 | 15 to 19 | 151 | 26 | 22 to 50 | 13 to 32 |
+
+These machines were noisier than those of the later sections. In 60 s with no fault, read p99 was 18 ms, and from 12 to 47 in single
+seconds. A bare `PING` had a p50 of 2.2 ms and a p99 of 11. Why zone A's run stayed slower after its first cut is not known.
+
+### A whole site loses power
+
+All 20 nodes were on one site, with counted quorums. Three more machines of the same size were notaries only, each a round trip of
+10 ms from the site and from the others. In each run of 60 s all 20 lost power in second 10, and restarted 14 s later. No operator's
+command was given. Times are from the first node's restart, as the clients saw them.
+
+| | Silent | With resets | Silent, and 12 disks rolled back |
+|---|---|---|---|
+| The last refused read | 3.8 s | 4.1 s | 4.8 s |
+| **Every shard writing (target 10 s)** | **3.8 s** | **4.1 s** | **5.3 s** |
+| The last failure of any kind | 3.8 s | 5.2 s | 6.0 s |
+| Read p99 back under 40 ms, with the clients' backlog served | 6 s | 6 s | 7 s |
+| Lost registers | 0 | 0 | 0 |
+| History of 6.5 million operations | Linearizable | Linearizable | Linearizable |
+
+The rollback took three of every shard's five replicas back by six minutes, to before any of the load. After each run, every
+register that it had written was read back.
+
+**Distant notaries add about 15 ms to a write**, against near ones, and 16 ms against none. Reads do not ask them, and their p99 moves
+with `PING`'s. Each cell has three runs of 60 s with no fault and no failure, in ms. "Near" is the same three machines with no delay added.
+
+| Notaries | Write p50 | Write p99 | Read p50 | Read p99 | `PING` p50 | `PING` p99 |
+|---|---|---|---|---|---|---|
+| None | 11.0, 10.6, 10.1 | 38, 27, 24 | 4.0, 3.8, 3.8 | 16, 13, 14 | 1.8, 1.8, 1.7 | 9, 8, 11 |
+| Near | 12.4, 12.4, 12.8 | 36, 29, 49 | 4.3, 4.3, 4.5 | 17, 14, 28 | 2.0, 1.9, 2.0 | 11, 9, 20 |
+| 10 ms away | 26.9, 27.4, 25.3 | 57, 56, 39 | 4.6, 5.1, 4.1 | 19, 20, 13 | 2.1, 2.2, 1.8 | 11, 11, 9 |
+
+With notaries at either distance, the median read was about 0.5 ms slower than with none, and the median `PING` 0.2 ms.
+
+### Faults, at the customer's load
+
+**The rack event.** Four machines held 3 of 5 replicas of 60 shards, placed as by `pawl chaos`. They were cut off, so that
+they sent no resets, and lost power, which dropped their unflushed writes. They restarted 13 s later with cold caches.
+
+| Disks on return | Reads served in those 13 s | Refused reads a second | Last failed write, after the restart | Every replica serving |
+|---|---|---|---|---|
+| Rolled back to a fifth of the data | 99.5% | 25 | 2.6 s | 2.9 s |
+| Rolled back by about a minute | 99.2% | 380 | 1.7 s | 1.7 s |
+| As the power cut left them | 99.4% | 165 | 1.6 s | 1.6 s |
+| By seconds, on the earlier commit `99081a3` | 98.9% | 720 | 2.2 s | Not recorded |
+
+About 7,500 reads in each run had gone to the rack before anyone knew that it was silent, and timed out. Others waited up
+to 2.2 s for the slot map to change. After that the other shards' read p99 was 10 to 15 ms, recovery included, against 6.
+
+The steady refusals fit [registers whose write was caught before it settled](../docs/protocol.md#reading), which need a write
+quorum to be read again. Their share is a matter of luck: the hottest register alone is 3.3% of all reads.
+
+**A partition** cut the same four machines from the other nodes for 12 s, while clients could still reach everyone. The
+first run served only 63% of reads, because the cut-off nodes' slot map named themselves for every shard.
+[That was fixed](#a-cut-off-node-drew-all-the-clients), and such a node now [hands out no map](../docs/clients.md#a-node-that-is-cut-off). The second † served 99.0%. The other 140 shards refused 12,700 requests in
+the first three seconds and none later. The 60 had a write quorum on neither side, and wrote again within a second of the repair.
+
+**A slow disk.** One node was held to 20 operations and 1 MiB a second for 12 s, and its flushes took up to a second.
+Nothing failed. Over the 22 s run read p99 was 7.1 ms and write p99 15.8 ms. Reads through that node had three bad seconds,
+with a p99 of 40 to 259 ms.
+
+### The rack event with every register at 4 KB
+
+These runs are of commit `9486c95`, with `testing/workloads/all-4kb.toml`: 2 GB on each node. The nodes had their default three
+workers, and ten machines sent the customer's load. With no fault they served all 126,000 requests a second, with a read
+p99 of 41 ms against `PING`'s 22. Then came three runs of 60 s, the only ones on those machines. In each the rack was cut off and lost
+power in second 7, had its state deleted, and restarted 14 s later, in second 21.
+
+| | Run 1 | Run 2 | Run 3 |
+|---|---|---|---|
+| Reads served in the 14 s, of 1.7 million (target 99%) | 99.4% | 99.5% | 99.6% |
+| Reads sent to the silent rack, which timed out | 7,369 | 7,433 | 7,425 |
+| Reads refused by the 60 shards: power off, and after the restart | 2,242 and 629 | 203 and 113 | 11 and 3 |
+| Requests refused by the other 140 | 0 | 0 | 0 |
+| **Every shard writing, after the restart (target 10 s)** | **7.4 s** | **9.4 s** | **8.6 s** |
+| Every replica serving | 13.2 s | 14.6 s | 15.9 s |
+| `PING` p99: before the cut, and from the restart until writes were back | 17 and 15 ms | 13 and 15 ms | 15 and 19 ms |
+| History of 8 million operations, with 3.4 to 3.5 ms allowed for clocks | Linearizable | Linearizable | Linearizable |
+
+No other read failed. Those that timed out date from about the first second of the cut. Some 4,100 of them in each run were
+for the other 140 shards, which lost 200 to 250 writes in the same way. The refused reads were of one to three registers.
+
+Below is the p99 of the reads served in each second, in ms. As with smaller values, the other shards **miss** the target of
+five times their healthy figure for three seconds after the cut. They meet it throughout the recovery.
+
+| Run and shards | Seconds 0 to 7 | 8 | 9 | 10 | 11 to 20, power off | 21 to 37, recovery | 38 to 59 |
+|---|---|---|---|---|---|---|---|
+| 1, the 60 | 30 to 39 | 2,204 | 1,690 | 719 | 20 to 42 | 18 to 55 | 16 to 23 |
+| 1, the 140 | 29 to 37 | 2,126 | 1,616 | 650 | 20 to 34 | 19 to 48 | 18 to 25 |
+| 2, the 60 | 17 to 37 | 2,275 | 1,508 | 524 | 21 to 26 | 22 to 51 | 17 to 19 |
+| 2, the 140 | 19 to 37 | 2,185 | 1,426 | 451 | 21 to 24 | 23 to 42 | 17 to 21 |
+| 3, the 60 | 20 to 35 | 2,179 | 1,270 | 283 | 26 to 32 | 28 to 70 | 21 to 36 |
+| 3, the 140 | 20 to 35 | 2,099 | 1,198 | 216 | 24 to 28 | 27 to 54 | 19 to 32 |
+
+**The 10 s were met with little to spare.** A plain write and flush of 2 GiB on the rack's disks ran at 190 to 270 MB/s before
+the runs and 300 to 400 after, which is 5 to 11 s. One TCP stream between idle machines carried 100 to 180 MB/s, and four into
+one machine 490. A recovering node began at 250 to 390 MB/s, about its disk's speed. It did not keep that up: part-way through,
+most fell below 100 MB/s, one of them for five seconds, and then rose again. The cause is not confirmed. It fits a node
+holding back the replicas that no write waits for, until its last slow copy of the others ends.
+
+**Repeated on faster machines.** Commit `d7c918f` lets the last shards of a recovery take turns, to remove that slowdown. Six
+more runs, all shown, used a fresh set of machines. The rack restarted 14.5 s after the cut, alternately with `99b1ee5`, which
+has the change, and with the earlier build. The other 16 nodes ran `99b1ee5` throughout. The rack's disks wrote and flushed
+2 GiB at 410 to 430 MB/s before the runs and 440 to 490 after.
+
+| Run, and the rack's build | 1, new | 2, old | 3, new | 4, old | 5, new | 6, old |
+|---|---|---|---|---|---|---|
+| Reads served while the power was off | 99.6% | 99.6% | 99.6% | 99.6% | 99.6% | 99.6% |
+| Requests refused by the other 140 | 0 | 0 | 0 | 0 | 0 | 0 |
+| Half of the 60 shards writing | 3.5 s | 2.9 s | 3.6 s | 3.1 s | 3.9 s | 3.1 s |
+| **Every shard writing (target 10 s)** | **3.8 s** | 4.3 s | **4.2 s** | 4.2 s | **4.3 s** | 4.6 s |
+| Every replica serving | 5.6 s | 6.5 s | 6.3 s | 6.9 s | 6.6 s | 6.9 s |
+
+All six histories were linearizable, with 2.6 to 2.8 ms allowed for clocks. About 7,400 reads sent to the silent rack timed out
+in each, as before. **The halved times are not the change's doing**, since the old build was nearly as fast here. With the change
+the last shard wrote up to 0.5 s sooner, which is within the spread between runs, and the median shard about 0.7 s later. Neither
+build fell below 200 MB/s part-way through, so these runs do not show whether the change cures the slowdown on slower machines.
+
+### 5, 20 and 100 nodes, with stock clients †
+
+Closed loop, two runs of 5 s each, with the same number of requests in flight for each node. The 100 nodes had 48 load machines.
+
+| Nodes | Equally popular merchants, a second | For each node | Pawl's CPU a request | The rest of the machine's | The customer's skew, a second |
+|---|---|---|---|---|---|
+| 5 | 776,000 to 783,000 | 156,000 | 8 µs | 9 µs | 456,000 to 461,000 |
+| 20 | 1,900,000 to 2,270,000 | 104,000 | 8 to 9 µs | 14 µs | 754,000 to 781,000 |
+| 100 | 8,385,000 to 8,460,000 | 84,000 | 10 to 11 µs | 17 µs | 750,000 to 782,000 |
+
+The even load kept 3,072 requests in flight for each node, 128 deep. The skewed one kept 2,400, 4 deep.
+
+With an even load, twenty times the nodes gave eleven times the throughput. A request needs the same messages at any size,
+but a node of five sends them to four peers, and a node of a hundred to dozens. Fewer share a packet, and most of the added
+cost is outside Pawl, where packets are paid for. With the customer's skew nothing is gained past 20 nodes. At 100, the
+median read took 3.6 ms while the p99, queued for the hottest node, took 3 to 4 s.
+
+**On paper, 1,000 nodes would need:**
+
+- Reads of a hot shard spread over its five replicas. Any node serves any key, but the slot map names one.
+- About 2,000 shards, to keep ten replicas on a node. A node then shares shards with at most 40 others.
+- Cluster clients. Plain ones make every worker link to every node, which is thousands of TLS links for each node.
+- A way to learn of distant failures. Above 128 nodes, each watches only its neighbours, and its slot map assumes that the rest are well.
+
+### 1,000 processes on one machine
+
+`testing/benchmarks/thousand.py --under /dev/shm` runs the customer's literal shape: a process for each replica. It was run once to
+the end, on 32 cores that other work was also using, with the state in memory, so flushes cost nothing.
+
+The processes started and were initialised in 5.8 s, and took 2 million registers in 102 s. They served 30,000 requests a
+second over 40,000 connections with no failure and a clean history, at 338 µs of CPU a request and 30 GB resident. Read
+p50 was 43 ms and p99 979 ms, with the generator itself starved. Then 180 were killed and rolled back, and served again
+1.9 s after their restart. The shape works, but nothing shares a packet or a flush in it. Put many shards on a node.
+
 ## The library's first runs, at `eb65af4`
 
-[The runs at `838521b`](../docs/separate-machines.md) replace these. They used other machines of the same sizes: one cluster of 20 nodes with 16 load machines for latency, and beside it
+[The runs at `838521b`](#the-second-runs-at-838521b) replaced these, which used other machines of the same sizes: one cluster of 20 nodes with 16 load machines for latency, and beside it
 another with 12 for faults and throughput. The hypervisor stole up to 19% of some machines' time, and in a few runs 26 to 40% of one's. The checker allowed 3.4 to 5.9 ms for clocks,
 and found no wrong answer. Times are in ms, and CPU is in µs a request.
 
@@ -85,7 +276,7 @@ The instances did not recover while the load lasted. With 1,008, one load machin
 
 ### Faults failed no read
 
-Each column is one run of the [same seven faults](../docs/separate-machines.md#faults-through-the-library-and-the-proxy), with 24 instances or proxies. A cell is the read p99 of the worst second.
+Each column is one run of the [same seven faults](#faults-through-the-library-and-the-proxy), with 24 instances or proxies. A cell is the read p99 of the worst second.
 
 | | Library | Proxy | Library, 3 times the load | Proxy, 3 times |
 |---|---|---|---|---|
@@ -124,3 +315,183 @@ Each row is one run of 60 s through the library. The first three kept 9,216 requ
 - **Overload outlasted its cause.** After two short overloads of a slightly earlier build, nodes kept a core busy with no load, still finishing abandoned writes when they
   were wiped a minute or more later. Heartbeats share that thread, so nodes called each other unreachable.
 - **The hedge budget did not hold at ten times.** There were 58 hedges for every 100 reads, where it allows 10.
+
+## The second runs, at `838521b`
+
+Twenty nodes held ten times the customer's load for a minute at a time, and served the ordinary one to 4,008 instances of the library. Through the library or the proxy,
+the loss of a machine or a zone failed no read. But once, [a zone that was cut off from its peers failed 412 `PAWL.SET`s](#writes-that-went-to-a-cut-off-zone).
+Read p99 was 1.25 times Redis Cluster's through the library and 2.1 times through the proxy, on machines too noisy to be sure of either. None of these runs gave a wrong answer.
+
+| Target | Result at `838521b` | |
+|---|---|---|
+| Read p99 through the library within 1.3 times Redis Cluster's | 10.3 ms against 8.3, or 1.25 times, as medians of three. One turn was 1.6 times | Met, within the noise |
+| Through the proxy within 1.5 times | 17.3 ms, or 2.1 times | **Missed** |
+| Write p50 within four bare round trips and a flush | 18.9 ms against 13.8 | **Missed** |
+| A machine or a zone is silent, frozen or cut off, and recovers: no read fails | None in 49 faults | Met |
+| No `PAWL.SET` fails | None in 48 of them, and 412 in one | **Missed** |
+| The worst second's read p99 within 3 times the healthy figure, at the customer's load | 2.4 times at most | Met |
+| The same at three times the load | 2.8 times at most | Met, narrowly |
+| Ten times the load with no failure | None in three runs of 60 s, at a read p99 of 112 to 130 ms | Met, with little to spare |
+| With the customer's skew, 80% of the throughput of even traffic | 90% | Met |
+| The same with a hot merchant under rotation | 85% | Met |
+| On 100 machines, 50% | Not measured | |
+
+### The machines
+
+The 20 nodes were in zones of 7, 7 and 6, with 200 shards, notaries and 2 million registers. Client TLS, peer TLS, sealing and flushes were on.
+Each node had a virtual machine with 4 AMD EPYC cores and 16 GB, and ran with `--workers 2`. The load came from 16 machines of 8 cores. Only one run was under way at a time.
+
+- **The network is tunnelled in software, on the machines' own cores, and slows as it carries more packets.** So each figure has the bare
+  round trip beside it: a `PING` from the same load machines to the same nodes during the same run. Expect lower latency from a real network.
+- **The machines were noisy.** In most runs the hypervisor stole over 20% of some machine's time, and in a few over 40%. Which machines it was, and how much, changed from minute to minute.
+  That sets much of every p99 here, Redis's too. Processors also vary between machines.
+- **No figure includes an enclave's overhead.**
+
+Every run lasted at least 60 s, and none was thrown away. During several, a few machines were profiled for 5 s.
+Each run's recordings were joined and checked as one history. The load machines' clocks were set from one of them before
+each run, and compared with it before and after. The worst difference that those round trips left possible became the
+checker's allowance: 3.3 to 4.1 ms, and up to 6.3 in the longer runs with faults. A read that was stale by less than that could have gone unnoticed.
+
+### The three ways, beside Redis Cluster
+
+The load is `customer-fetches.toml`: 126,000 requests a second, with half of the reads fetching a whole merchant. Redis 7.0.15 had a node on each of the same
+20 machines, with no replicas, TLS or persistence. The first three ways took three turns of 60 s, and stock clients had one run after them. No request failed.
+Times are in ms, and CPU is in µs a request.
+
+| Way | Read p50 | Read p99 | `PING` p50 | `PING` p99 | Write p50 | Write p99 | CPU: nodes | Programs | Proxies |
+|---|---|---|---|---|---|---|---|---|---|
+| Redis Cluster, 40,000 connections | 1.4, 1.5, 1.6 | **8.3, 6.5, 10.9** | 1.4, 1.5, 1.6 | 8.4, 6.5, 10.9 | 1.4 to 1.6 | 6.5 to 10.9 | 26 to 28 | 44 | |
+| Library, 32 instances | 2.1, 2.5, 2.8 | **8.5, 10.3, 13.6** | 1.9, 2.3, 2.5 | 7.9, 10.7, 13.5 | 12 to 16 | 25 to 46 | 86 to 88 | 76 | |
+| 32 proxies, 1,250 programs each | 2.5, 2.5, 3.6 | **11.6, 25.2, 17.3** | 2.2, 2.2, 3.2 | 9.2, 16.8, 13.9 | 15 to 20 | 32 to 52 | 86 to 89 | 46 | 88 to 93 |
+| Stock clients, 40,000 connections | 7.1 | **26.5** | 3.3 | 17.0 | 19 | 52 | 94 | 51 | |
+
+The programs' CPU includes making up requests and judging the answers.
+
+**These runs cannot settle either target for read p99.** Turn by turn, the library's was 1.0, 1.6 and 1.25 times Redis's, and the proxy's 1.4, 3.9 and 1.6 times.
+A load machine's p99 followed the time that was stolen from it, with a correlation of 0.7 to 0.99 in each of these runs. In the proxy's worst run, one that lost 40% had a p99 of 58 ms, and the four that lost least had about 6.
+
+| | Redis Cluster | Library | Proxy |
+|---|---|---|---|
+| Most stolen from one load machine | 16%, 12%, 15% | 10%, 25%, 25% | 20%, 40%, 26% |
+| Read p99 of the median load machine | 5.0, 5.9, 9.9 | 6.2, 7.8, 9.2 | 7.3, 6.7, 13.0 |
+| Read p99 of the median second | 6.4, 5.8, 10.2 | 6.3, 10.0, 11.2 | 11.0, 16.3, 16.0 |
+
+Noise that slows both sides flatters a ratio. On quieter machines Redis's p99 [was 5.3 ms](#the-librarys-first-runs-at-eb65af4).
+The medians are steadier, and there the library and the proxy both took about 1.7 times as long as Redis.
+
+**A read takes one round trip, but Pawl's traffic makes the round trip slower.** The library's read p99 is within a tenth of that of a `PING` beside it. But the median `PING` is about half as slow
+again as one beside Redis's load, because a read is two requests and a write is 20 messages even without notaries. The median node's machine took in 25,000 packets a second, against Redis's 11,000.
+It kept 2.1 cores busy, of which Pawl's process was 0.55, and the tunnel most of the rest. The proxy adds a process that the hypervisor can hold up, and 0.1 to 0.2 ms beyond the library at the median.
+
+**A write took 18.9 ms at the median, where four bare round trips and a flush are 13.8.** That is the run with stock clients, whose `PING` took 3.26 ms. By `pawl_flush_duration_seconds`,
+a flush took 0.8 ms on average on the median node, and 1.4 on the slowest. A write is four round trips, but three are between two busy nodes, and two of those wait for the slowest member of a write quorum.
+A stock client's read shows the same: it is two round trips, and took 7.1 ms. We did not time a write's rounds one by one.
+A write through the library has a fifth round trip, and took about 6.5 times as long as a `PING`.
+
+#### Many quiet instances
+
+The same load, spread more thinly, in one run each. Rows marked * are of [`eb65af4`](#many-quiet-instances-collapsed), on other machines, and have not been repeated.
+
+| Way | Reads that failed | Read p50 | Read p99 | `PING` p50 | `PING` p99 | CPU: nodes | Proxies | Hedges for 100 reads of a register |
+|---|---|---|---|---|---|---|---|---|
+| Library, 1,008 instances | 0 | 5.2 | 24 | 4.5 | 21 | 87 | | 2.0 |
+| Library, 4,008 instances | 0 | 4.9 | 21 | 4.2 | 19 | 89 | | 2.0 |
+| 512 proxies, 16 programs each | 0 | 3.9 | 22 | 3.3 | 19 | 89 | 164 | 1.5 |
+| 1,024 proxies, 4 programs each* | 0 | 8.5 | 2,857 | | 39 | 112 | 243 | |
+| Library, 16,000 instances* | **99%** | 67 | 1,760 | | 5,018 | | | |
+
+**A few thousand instances no longer collapse.** Before [the library was changed](quiet-clients.md), 1,008 failed 4% of their reads and 4,008 failed 78%.
+Now no read or write failed. A read takes twice as long as with 32 instances, and so does a `PING`, since no two requests share a packet.
+The median node's machine took in 31,000 and 34,000 packets a second. No fault was tried with this many instances.
+
+#### What to deploy
+
+| 40,000 instances that use | Connections at each node |
+|---|---|
+| The library | 40,000 |
+| A proxy on each machine | One for each machine, and for each further thread of its proxy |
+| Stock cluster clients | Up to 40,000, since each connects to every node that it has a key for. The run above spread 40,000 over all the nodes |
+
+**Run a proxy on each machine that has many instances, whatever their language.** Link the library into services with up to a few thousand instances in all, which saves about 60 µs of CPU a request.
+Up to 4,008 instances and 512 proxies were seen to work, but faults were tried with only 32 of either. 40,000 instances of the library have never been run.
+Quiet instances also cost more: each read is six packets, and every instance makes a TLS handshake with a node that comes back.
+
+### Faults, through the library and the proxy
+
+Each column is one run of 125 s of the same workload, with 32 instances or proxies. Each fault lasted 7 s. The machine is the one that coordinates
+the hottest merchant's writes, and the zone is its zone, which has two of that merchant's five replicas. A fault's cell is the read p99 of the worst
+second, in ms, from the start of that fault until the start of the next. "Healthy" is the median of the eight seconds before the first.
+
+| | Library | Library, again | Proxy | Library, 3 times the load | Again | Proxy, 3 times | Again |
+|---|---|---|---|---|---|---|---|
+| Healthy | 21 | 15 | 20 | 24 | 29 | 25 | 28 |
+| `PING` p50 and p99, over the whole run | 3.6 and 22 | 3.5 and 17 | 3.3 and 20 | 7.5 and 24 | 7.8 and 26 | 7.3 and 22 | 7.4 and 25 |
+| Machine silent | 25 | 28 | 28 | 26 | 42 | 56 | 30 |
+| Machine frozen | 21 | 22 | 26 | 25 | 29 | 56 | 32 |
+| Machine cut off from its peers | 24 | 22 | 24 | 26 | 39 | 39 | 27 |
+| Zone silent | 31 | 17 | 45 | 47 | 30 | 41 | 50 |
+| Zone frozen | 34 | 22 | 30 | 67 | 33 | 41 | 42 |
+| Zone cut off from its peers | 29 | 36 | 38 | 46 | 49 | 40 | 55 |
+| Zone silent, loses power and restarts | 41 | 21 | 36 | 46 | 55 | 37 | 53 |
+| The worst, as a multiple of healthy | 2.0 | 2.4 | 2.2 | 2.8 | 1.9 | 2.2 | 1.9 |
+| Reads that failed | 0 | 0 | 0 | 0 | 0 | 0 | 0 |
+| `PAWL.SET`s that failed | 0 | 0 | 0 | 0 | 0 | 0 | **412** |
+| Plain `SET`s that failed | 355 | 391 | 351 | 1,354 | 1,745 | 909 | 6,096 |
+
+At the customer's load the healthy figure was higher than in the runs above, as was `PING`'s. That makes the target of 3 times easier to meet.
+
+A plain `SET` is never sent twice, so those that were at a node when it was lost did fail, and so did those that a cut-off node refused.
+
+#### Writes that went to a cut-off zone
+
+In the run of the last column, writes failed for the whole 7 s that the zone was cut off from its peers, and not only in the first second. The proxies kept sending them to that zone's nodes,
+which refused them at once. Up to 1,300 failed in a second, most of them plain `SET`s. A `PAWL.SET` was sent again and again, and 412 of them ran out of their 1.8 s. All but two ended as `TRYAGAIN`.
+At three times the load the library showed a milder form, in which plain `SET`s went on failing for three to five seconds.
+
+The likely cause is in how the client chooses a write's coordinator. It ranks a replica that is late with a peek below one that has just refused a write, and a cut-off node still answers peeks promptly.
+So while the shard's other replicas are late, every copy goes back to the cut-off zone. In one load machine's recording, the two shards that failed most had two of their other three replicas on machines that were losing 29% and 41% of their time to the hypervisor.
+That is from reading the code beside the recordings. A test of the client has since reproduced that choice, and a node that has refused now ranks below a late one.
+The run has not been repeated with that change.
+
+### Ten times the load, and skew
+
+These runs last 60 s and go through the library, with reads of single registers. Times are in ms.
+
+**Skew costs 10 to 15% of the throughput.** The three loads took three turns, each with 9,216 requests under way from 32 instances. No request failed.
+
+| Load | Thousands served a second | Of even traffic, by the medians | Read p50 | Read p99 | `PING` p99 | Write p99 |
+|---|---|---|---|---|---|---|
+| Even | 821, 805, 832 | | 8.4 to 8.5 | 20, 22, 20 | 20, 24, 21 | 89 to 92 |
+| The customer's skew | 739, 739, 737 | 90% | 9.1 | 27, 27, 26 | 24, 24, 22 | 94 to 97 |
+| A 40% merchant under rotation | 691, 700, 702 | 85% | 9.4 to 9.5 | 31, 28, 29 | 23, 23, 22 | 89 to 95 |
+
+That is throughput at one depth, and not a true peak. The round trip limits it, and the cluster serves more when more is offered, as below. The three loads were not compared at that rate.
+
+**Ten times the load was held, and fifteen times was not.** These have the customer's skew and a fixed rate, from 32, 48 and 64 instances.
+
+| Load | Served a second | Failed | Read p50 | Read p99 | `PING` p50 | `PING` p99 | Write p99 |
+|---|---|---|---|---|---|---|---|
+| Six times, one run | 756,000 | 0 | 14 | 38 | 11 | 30 | 119 |
+| Ten times, three runs | 1,260,000 | 0 | 28, 26, 25 | 113, 112, 130 | 19, 17, 17 | 72, 72, 78 | 289, 259, 259 |
+| Fifteen times, 1,890,000 a second, one run | 1,788,000 | 0.7% of reads, and **97% of writes** | 105 | 1,315 | 44 | 569 | 1,959 |
+
+- **There is little to spare at ten times.** Read p99 rose during each run, from 53 to 91 ms in the first five seconds to as much as 236 ms in a later one. No longer run was made, so it may not hold for long.
+  Writes were slow enough that 7 to 8% of `PAWL.SET`s were overtaken by a higher version and got `STALE`, which is an answer and not a failure.
+- **The tunnel is nearest to its limit.** At ten times, its one thread used 0.8 of a core on the nodes and up to 0.9 on the load machines, and the median node took in 100,000 packets a second.
+  The busiest node's process used 1.2 cores of the four. In profiles of two nodes, no function of Pawl's took more than a few percent.
+- **Past the limit, writes collapse.** At fifteen times only about 2,900 a second were answered, against 60,000 at ten times, and 4.4 million ended as uncertain. So the cluster did not shed the excess and finish the rest. That was not traced.
+  The hedge budget held, at 3 hedges for 100 reads.
+- **The overload did not outlast its cause.** Ten seconds after that run, every shard was serving and no thread of any node used over 5% of a core. No node had called another unreachable.
+  The run with 512 proxies began about 20 s later still, and failed nothing.
+
+## Notes of runs at `f309d0d`
+
+**The recordings and reports of these runs were lost.** What follows is from notes made at the time, and cannot be checked. No other page relies on it.
+
+- In seven runs of the faults, no read and no `PAWL.SET` failed. Four runs missed the target of 3 times the healthy read p99: 3.02, 3.03, 3.09, and 5.5 with 1,008 instances.
+  The notes put that down to time stolen by the hypervisor, or to a stall of 0.1 s in one node.
+- A cut-off zone refused 548 plain `SET`s. The cause has since been mended.
+- Read p99 was 1.06 times Redis Cluster's through the library and 1.42 times through the proxy, but stolen time had raised Redis's own to 15 ms.
+- The proxy's hop cost 0.11 ms at the median. At p99 it cost 0.7 ms on machines that lost little time, and 4.2 ms on those that lost over 10%.
+- At fifteen times the load, 95% of writes failed. Write rounds that were sent again added to the queues that had made them late.
+- Write p50 was 13.4 to 14.3 ms, against a limit of 9.3 to 9.9. A `PING` between nodes took 2.7 ms and a wait for a quorum 3.1 to 4.2, so only one round fewer would have met it.

@@ -28,7 +28,7 @@ Now the keeper holds the third replicas back altogether while a shard waits for 
 
 ## Let the last ones take turns
 
-On [separate machines](../docs/separate-machines.md#the-rack-event-with-every-register-at-4-kb) that took 7.4 to 9.4 s, and each node's
+On [separate machines](separate-machines.md#the-rack-event-with-every-register-at-4-kb) that took 7.4 to 9.4 s, and each node's
 rate sagged half-way. A shard has one page in flight, which at those rates is about 10 MB/s, whatever the disk can do.
 Thirty shards in 24 places are two waves, and we guessed that the second, of six, took as long as the first. So a porter's last 16
 shards now share its 8 places by turns, and end together.

@@ -82,8 +82,8 @@ else, at a later commit: [all passed](../docs/fault-tests.md#their-results-at-fu
 
 
 We repeated the two failures that began this work, at `25f5974`, with power cuts that drop unflushed writes. Both were gone at the first
-attempt: [six cuts of a zone refused nothing](../docs/separate-machines.md#one-of-three-zones-loses-power), and a site that held every
-replica [healed by itself in 3.8 to 5.3 s](../docs/separate-machines.md#a-whole-site-loses-power).
+attempt: [six cuts of a zone refused nothing](separate-machines.md#one-of-three-zones-loses-power), and a site that held every
+replica [healed by itself in 3.8 to 5.3 s](separate-machines.md#a-whole-site-loses-power).
 
 - **Refusing nothing is not the same as delaying nothing.** A silent zone still held up a third of the shards for 2 s, until their stock
   clients had a new slot map. The first zone held them for 4 s. The generator asks the nodes for the map in order, and the first seven

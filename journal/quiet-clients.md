@@ -57,7 +57,7 @@ The old build collapsed as soon as the link was limited, before the stall. What 
 With no limit on the link, a node and then a zone were frozen for 7 s, and no read or `PAWL.SET` failed. In the quietest of four runs, read p99 went from 0.9 ms to at most 2.4 and 2.8 while they were frozen. The old build's was 4 to 6 ms,
 and up to 93 once the frozen zone had made it open 60,000 connections. The new one opened 2,000.
 
-On separate machines, 1,008 and 4,008 instances [then failed no request](../docs/separate-machines.md#many-quiet-instances).
+On separate machines, 1,008 and 4,008 instances [then failed no request](separate-machines.md#many-quiet-instances).
 
 ## What we did not choose
 

@@ -495,3 +495,29 @@ That is throughput at one depth, and not a true peak. The round trip limits it, 
 - The proxy's hop cost 0.11 ms at the median. At p99 it cost 0.7 ms on machines that lost little time, and 4.2 ms on those that lost over 10%.
 - At fifteen times the load, 95% of writes failed. Write rounds that were sent again added to the queues that had made them late.
 - Write p50 was 13.4 to 14.3 ms, against a limit of 9.3 to 9.9. A `PING` between nodes took 2.7 ms and a wait for a quorum 3.1 to 4.2, so only one round fewer would have met it.
+
+## Overload made reads collapse, at `cb9c287`
+
+[The current figures](../docs/separate-machines.md#peak-throughput-skew-and-overload) are of this commit. These were the first runs on 100 machines through the library, and the first to compare skews
+at a true peak. Hedges and relayed reads are the library's own counts over 60 s, for each 100 direct reads.
+
+| Nodes and load | Hedges | Reads relayed | Reads that failed |
+|---|---|---|---|
+| 100, even, 196,608 under way | 0.8 | 0.001 | 0 |
+| 100, the customer's skew, 49,152 under way | 1.5 | 0.01 | 0 |
+| The same with 196,608, two runs | **79, 68** | 15, 13 | 12%, 10% |
+| 100, the hot merchant, 24,576 under way | 7.5 | 0.1 | 0 |
+| The same with 196,608, two runs | **193, 140** | 46, 31 | 35%, 24% |
+| 20, ten times the load | 0.6 | 0.008 | 0 |
+| 20, fifteen times | 13 | 3.3 | 42% |
+
+**On 100 nodes the hedge budget, which allows 10, did not hold.** The registers that failed most were the hottest merchant's. One of its replicas served 7,211 relayed reads in a run, and refused 797,000.
+Those five nodes used over twice the CPU of the median one. The likely cause is in the code that charges for a hedge. It was free if the late node counted as silent, which needs only a long
+silence and an answer from some other node. With skew, 95 nodes answer promptly while five are swamped. `709e4a6` gives a busy replica longer, and gathers a hot key's reads into fewer rounds.
+
+**At fifteen times the load the failures moved from writes to reads.** At `838521b`, 0.7% of reads and 97% of writes had failed. Now 42% and 53% did, and the cluster served 1,078,000 requests a second where it can hold 1,260,000.
+The nodes answered 235 million peeks for 63 million reads served, against 2.1 for each at ten times. So nearly half of that work was of no use to anybody.
+
+**The depths came from trials of 6 s** with even traffic, which were checked like the rest. On 10 nodes, 16,384 requests under way served 920,000 a second. With 40,960 and 81,920 they served 912,000 and 962,000, and writes failed.
+So every cluster of 4-core machines was given about 1,640 for each node. On 100 nodes, 24,576 under way served 888,000, and each doubling then gave 1,271,000, 1,701,000 and 2,260,000. With 344,064 they served 2,499,000, and 132 writes failed.
+Only two depths of each skewed load were tried there, so their peaks may lie between those. The shallower runs had 32 load machines, and the others 48.

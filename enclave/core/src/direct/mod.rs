@@ -127,17 +127,19 @@ impl DirectClient {
         now: Micros,
         out: &mut dyn Calls,
     ) {
-        let place = match &operation {
+        let mut place = match &operation {
             Operation::Read { key } => self.rounds.place(key),
             _ => Place::Begin,
         };
         // No replica has been asked yet, so every reply will be made after this read began too.
         if let Place::Join(id) = place
             && let Some(slot) = self.slot_of(id)
-            && self.tasks[slot].0.age(now) <= LONGEST_HOLD
         {
-            self.counts.shared += 1;
-            return self.tasks[slot].0.tickets.push(ticket);
+            if self.tasks[slot].0.age(now) <= LONGEST_HOLD {
+                self.counts.shared += 1;
+                return self.tasks[slot].0.tickets.push(ticket);
+            }
+            place = Place::Hold;
         }
         if self.tasks.len() >= MAX_TASKS {
             return self.outcomes.push((ticket, Outcome::Failed(Failure::Overloaded)));
@@ -288,7 +290,7 @@ impl DirectClient {
     }
 
     fn release(&mut self, held: CallId, now: Micros, out: &mut dyn Calls) {
-        let slot = self.slot_of(held).expect("a round does not end before it has begun");
+        let slot = self.slot_of(held).expect("a round that has ended is not held");
         self.step(slot, now, out, |task, _| task.begin_at(now));
     }
 
@@ -320,7 +322,7 @@ impl DirectClient {
         if let Some(outcome) = task.advance(context) {
             let (task, _) = tasks.remove(slot);
             task.relayed_read().map(|key| relayed.remove(key));
-            let held = task.read_key().and_then(|key| rounds.on_ended(key));
+            let held = task.read_key().and_then(|key| rounds.on_ended(key, id, task.has_begun()));
             self.outcomes.extend(task.tickets.into_iter().map(|ticket| (ticket, outcome.clone())));
             held.into_iter().for_each(|id| self.release(id, now, out));
         } else if std::mem::replace(timer, task.due_at()) != *timer {
@@ -333,6 +335,19 @@ impl Context<'_> {
     fn call(&mut self, node: NodeId, ask: Ask) {
         let membership = self.membership.number();
         self.out.send(node, Call { id: self.id, shard: self.shard, membership, ask });
+    }
+
+    /// Whether the shard's replicas cannot be asked for want of room. Any other fault is for the
+    /// task to find.
+    fn is_shard_full(&self) -> bool {
+        let Context { membership, nodes, now, .. } = self;
+        let has_room = |node| {
+            membership.is_replica(node)
+                && nodes.is_promising(node, *now)
+                && !nodes.is_full(node, *now)
+        };
+        membership.replicas().iter().any(|&node| nodes.is_full(node, *now))
+            && !membership.is_read_quorum(has_room)
     }
 
     /// Asking another node in place of dead ones adds no load, so it is not charged to the budget.

@@ -27,6 +27,14 @@ const RECONNECTION: Micros = 250_000;
 /// A node that this many peeks have passed over is tried again, since it may be faster now.
 const PEEKS_BEFORE_RETRIAL: u64 = 1_024;
 
+/// A node whose reply took this long has a queue.
+const QUEUED: Micros = 250_000;
+/// It may then owe only as many peeks as it can answer in this time. A longer queue would end in
+/// replies that come after their reads have given up, and the node would work for nothing.
+const LONGEST_QUEUE: Micros = 500_000;
+/// A client with so few is not the cause of the queue.
+const SMALLEST_WINDOW: usize = 16;
+
 /// The margin is steered so that this share of replies are late. That is about the share of
 /// requests that are hedged when all is well.
 const LATE_SHARE: f32 = 0.02;
@@ -60,8 +68,10 @@ struct Node {
     rack: Option<RackId>,
     /// A running mean. It is 0 until the first reply.
     round_trip: Micros,
-    /// When each unanswered peek was sent, oldest first.
-    owed: VecDeque<Micros>,
+    /// Oldest first.
+    owed: VecDeque<Owed>,
+    /// The most peeks that it should owe, while it has a queue.
+    window: Option<usize>,
     heard_at: Micros,
     /// When it last ended a silence, and how long that had been.
     woke_at: Micros,
@@ -71,6 +81,14 @@ struct Node {
     refusing_until: Micros,
     /// The count of all peeks when this node was last sent one.
     last_peek: u64,
+}
+
+/// An unanswered peek.
+#[derive(Clone, Copy)]
+struct Owed {
+    sent_at: Micros,
+    /// How many the node owed already.
+    ahead: usize,
 }
 
 impl Nodes {
@@ -109,22 +127,25 @@ impl Nodes {
         if self.peeks - std::mem::replace(&mut node.last_peek, self.peeks) > PEEKS_BEFORE_RETRIAL {
             node.round_trip /= 2;
         }
-        node.owed.push_back(now);
+        node.owed.push_back(Owed { sent_at: now, ahead: node.owed.len() });
         node.rack = rack;
     }
 
     pub fn on_peeked(&mut self, id: NodeId, now: Micros) {
         let silence = self.silence(id, now);
         let node = &mut self.all[usize::from(id)];
-        let Some(sent_at) = node.owed.pop_front() else { return };
+        let Some(Owed { sent_at, ahead }) = node.owed.pop_front() else { return };
         node.heard_at = now;
+        let waited = now.abs_diff(sent_at);
+        node.window = (waited >= QUEUED)
+            .then(|| SMALLEST_WINDOW.max((ahead as u64 * LONGEST_QUEUE / waited) as usize));
         self.doubted.take_if(|(rack, _)| node.rack == Some(*rack));
         // A quiet client would take minutes to steer its way down to a fast network's margin.
         if self.newest.is_none() {
-            self.margin = (now.abs_diff(sent_at) as f32).clamp(NARROWEST_MARGIN, FIRST_MARGIN);
+            self.margin = (waited as f32).clamp(NARROWEST_MARGIN, FIRST_MARGIN);
         }
         if self.newest.is_none_or(|(newest, _)| newest < sent_at) {
-            self.newest = Some((sent_at, now.abs_diff(sent_at)));
+            self.newest = Some((sent_at, waited));
         }
         // Replies that were under way together tell much the same story, so they share its weight.
         // Otherwise a busy client would follow every ripple, and be surprised by the next.
@@ -140,11 +161,11 @@ impl Nodes {
         }
         // With no mean to be late by, a first reply says nothing about the margin.
         if node.round_trip == 0 {
-            node.round_trip = now.abs_diff(sent_at);
+            node.round_trip = waited;
             return;
         }
         let patience = node.round_trip + self.margin as Micros;
-        let took = now.abs_diff(sent_at).min(2 * patience);
+        let took = waited.min(2 * patience);
         let weight = 8 * together;
         node.round_trip = ((weight - 1) * node.round_trip + took + weight / 2) / weight;
         let step = if took > patience { 1.0 - LATE_SHARE } else { -LATE_SHARE };
@@ -192,7 +213,7 @@ impl Nodes {
     /// For how long this node has owed a reply and sent none.
     pub fn silence(&self, node: NodeId, now: Micros) -> Micros {
         let Some(node) = self.all.get(usize::from(node)) else { return 0 };
-        node.owed.front().map_or(0, |&sent_at| now.abs_diff(sent_at.max(node.heard_at)))
+        node.owed.front().map_or(0, |it| now.abs_diff(it.sent_at.max(node.heard_at)))
     }
 
     /// Taken to be dead: it has sent nothing for long, though another node has answered a peek that
@@ -208,7 +229,7 @@ impl Nodes {
         let is_relapse = now.abs_diff(node.woke_at) < silence.saturating_add(RELAPSE);
         // If it has died after all, its reads must be left time to ask another.
         let excused = node.last_silence.saturating_mul(2).min(LONGEST_WAIT / 2);
-        !(is_relapse && silence < excused) && self.is_overtaken(node.owed[0])
+        !(is_relapse && silence < excused) && self.is_overtaken(node.owed[0].sent_at)
     }
 
     pub fn tolerated_silence(&self) -> Micros {
@@ -231,14 +252,21 @@ impl Nodes {
 
     pub fn is_late(&self, id: NodeId, now: Micros) -> bool {
         let node = &self.all[usize::from(id)];
-        let owed_since = node.owed.front().map(|&sent_at| sent_at.max(node.woke_at));
+        let owed_since = node.owed.front().map(|it| it.sent_at.max(node.woke_at));
         owed_since.is_some_and(|since| now.abs_diff(since) > self.patience(id))
+    }
+
+    /// Whether it is alive, but owes as much as it can answer in good time.
+    pub fn is_full(&self, id: NodeId, now: Micros) -> bool {
+        let Some(node) = self.all.get(usize::from(id)) else { return false };
+        node.window.is_some_and(|window| node.owed.len() >= window) && !self.is_silent(id, now)
     }
 
     /// Lower is better: 0 if all is well with the node, and highest if it seems to be dead.
     pub fn suspicion(&self, id: NodeId, now: Micros) -> u8 {
         match self.is_late(id, now) {
-            true if self.is_silent(id, now) => 3,
+            true if self.is_silent(id, now) => 4,
+            _ if self.is_full(id, now) => 3,
             true => 2,
             false => u8::from(self.is_avoided(id, now)),
         }

@@ -59,11 +59,12 @@ impl Rounds {
     }
 
     /// Gives the round that has been waiting for this one to end, if there is one.
-    pub fn on_ended(&mut self, key: &Key) -> Option<CallId> {
+    pub fn on_ended(&mut self, key: &Key, id: CallId, had_begun: bool) -> Option<CallId> {
         let of_key = self.of_keys.get_mut(key)?;
-        of_key.under_way -= 1;
-        let held = of_key.held;
-        if of_key.under_way == 0 && held.is_none() {
+        of_key.under_way -= u32::from(had_begun);
+        of_key.held.take_if(|held| *held == id && !had_begun);
+        let held = of_key.held.filter(|_| had_begun);
+        if of_key.under_way == 0 && of_key.held.is_none() {
             self.of_keys.remove(key);
         }
         held

@@ -15,6 +15,9 @@ use crate::{Failure, Key, Micros, NodeId, Operation, Outcome, ShardId, Ticket, V
 /// A plain write has only its one node, which also gives up at 1.8 s. Waiting for that turns what
 /// would be an uncertain outcome into a clean refusal.
 const LONGEST_PLAIN_WRITE_WAIT: Micros = 2_000_000;
+const SHORTEST_WAIT_FOR_ROOM: Micros = 5_000;
+/// What is left of [`LONGEST_WAIT`] must cover the node's queue.
+const LONGEST_WAIT_FOR_ROOM: Micros = 800_000;
 
 #[derive(Clone)]
 pub(super) struct Task {
@@ -63,6 +66,18 @@ impl Task {
 
     pub fn age(&self, now: Micros) -> Micros {
         now.abs_diff(self.started)
+    }
+
+    /// Looks again ever more seldom. So under an overload the newest tasks go first, and have the
+    /// time to finish, while the excess is refused before it has cost a node anything.
+    fn wait_for_room(&mut self, context: &mut Context) -> Option<Outcome> {
+        let age = self.age(context.now);
+        self.begins_at = Some(context.now.saturating_add((age / 4).max(SHORTEST_WAIT_FOR_ROOM)));
+        (age >= LONGEST_WAIT_FOR_ROOM).then_some(Outcome::Failed(Failure::Overloaded))
+    }
+
+    pub fn has_begun(&self) -> bool {
+        self.begins_at.is_none()
     }
 
     fn begin(&mut self, context: &mut Context) {
@@ -127,6 +142,7 @@ impl Task {
     pub fn advance(&mut self, context: &mut Context) -> Option<Outcome> {
         match self.begins_at {
             Some(at) if context.now < at => return None,
+            Some(_) if context.is_shard_full() => return self.wait_for_room(context),
             Some(_) => self.begin(context),
             None => {}
         }

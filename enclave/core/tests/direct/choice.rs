@@ -206,3 +206,34 @@ fn busy_replicas_are_not_taken_for_dead_beside_idle_ones() {
         assert_eq!(run(time..time + 50), (0, relayed_while_learning));
     }
 }
+
+/// Each replica answers one peek a millisecond, so the five can serve 2,500 reads a second.
+#[test]
+fn an_overload_is_refused_at_the_client_and_the_rest_is_served() {
+    let (mut rig, mut queues) = (Rig::new(), [(); 5].map(|()| std::collections::VecDeque::new()));
+    let mut run = |seconds: u32, reads_a_millisecond| {
+        let (mut served, mut failed) = (0, 0);
+        for time in 0..seconds * 1_000 {
+            (0..reads_a_millisecond).for_each(|key| rig.submit(read_of(time * 10 + key)));
+            for (node, call) in rig.asked.drain(..).filter(|(_, call)| is_peek(call)) {
+                queues[usize::from(node)].push_back(call.id);
+            }
+            for (node, id) in
+                (0..).zip(&mut queues).filter_map(|(n, it)| Some((n, it.pop_front()?)))
+            {
+                let reply = CallReply::Peeked(Some(settled(1)));
+                rig.client.on_reply(node, id, reply, rig.now, &mut rig.asked);
+            }
+            rig.pass(MILLISECOND);
+            for outcome in rig.outcomes() {
+                *if outcome == found(1) { &mut served } else { &mut failed } += 1;
+            }
+        }
+        (served / seconds, failed)
+    };
+    run(4, 5);
+    let (served, _) = run(4, 5);
+    assert!(served >= 2_000, "{served} a second at twice the capacity");
+    run(2, 1);
+    assert_eq!(run(2, 1).1, 0, "the refusals end with the overload");
+}

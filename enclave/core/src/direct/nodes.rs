@@ -28,10 +28,10 @@ const RECONNECTION: Micros = 250_000;
 const PEEKS_BEFORE_RETRIAL: u64 = 1_024;
 
 /// A node whose reply took this long has a queue.
-const QUEUED: Micros = 250_000;
+const QUEUED: Micros = 400_000;
 /// It may then owe only as many peeks as it can answer in this time. A longer queue would end in
 /// replies that come after their reads have given up, and the node would work for nothing.
-const LONGEST_QUEUE: Micros = 500_000;
+const LONGEST_QUEUE: Micros = 800_000;
 /// A client with so few is not the cause of the queue.
 const SMALLEST_WINDOW: usize = 16;
 

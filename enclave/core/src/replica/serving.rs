@@ -33,7 +33,8 @@ pub(super) struct Serving {
     catch_up: Option<Transfer>,
     catch_up_at: Option<Micros>,
     catch_ups: usize,
-    search: Option<Search>,
+    /// With the member that it is of, and that member's life.
+    search: Option<(Search, NodeId, Incarnation)>,
     /// The lives of other members that have been searched for this replica's lost registers.
     searched: Vec<Incarnation>,
     release: Release,
@@ -197,7 +198,7 @@ impl Serving {
             self.catch_up = Some(transfer);
         }
         if let Some(mut search) = self.search.take() {
-            search.on_page(arrival, self);
+            search.0.on_page(arrival, self);
             self.search = Some(search);
         }
         if let Some(mut copy) = self.copy.take() {
@@ -259,7 +260,7 @@ impl Serving {
         if self.catch_up.is_none() && is_due(due, CATCH_UP_INTERVAL, context.now) {
             self.catch_up_at = Some(context.now.saturating_add(CATCH_UP_INTERVAL));
             self.catch_up = self.choose_peer(peers, context);
-            // That search may have failed, or the member may have come by a record since.
+            // That member may have refused, or may have come by a record since.
             self.searched.drain(..self.searched.len().min(1));
         }
         self.catch_up.take_if(|transfer| transfer.poll(context) != Progress::Running);
@@ -272,16 +273,29 @@ impl Serving {
             return;
         }
         self.searched.retain(|&life| peers.iter().any(|(_, report)| report.incarnation == life));
-        while self.search.as_mut().is_none_or(|search| search.poll(context) != Progress::Running) {
+        loop {
+            let mut last = None;
+            if let Some((search, peer, life)) = &mut self.search {
+                match search.poll(context) {
+                    Progress::Running => return,
+                    Progress::TimedOut => self.searched.retain(|searched| searched != life),
+                    Progress::Done | Progress::Refused => {}
+                }
+                last = Some(*peer);
+            }
+            // Members take turns, so that one that keeps timing out holds up no other.
             let is_new = |report: &Report| {
                 report.standing != Standing::Loading && !self.searched.contains(&report.incarnation)
             };
-            let Some((peer, report)) = peers.iter().find(|(_, report)| is_new(report)) else {
+            let new = peers.iter().filter(|(_, report)| is_new(report));
+            let Some(&(peer, report)) = new.min_by_key(|&&(peer, _)| (Some(peer) <= last, peer))
+            else {
                 self.search = None;
                 return;
             };
             self.searched.push(report.incarnation);
-            self.search = Some(Search::new(*peer, self.epoch, &self.table));
+            let search = Search::new(peer, self.epoch, &self.table);
+            self.search = Some((search, peer, report.incarnation));
         }
     }
 

@@ -34,6 +34,26 @@ fn a_replica_searches_for_lost_values_before_it_serves() {
 }
 
 #[test]
+fn a_search_that_times_out_is_made_again_as_soon_as_the_others_have_had_their_turn() {
+    let mut rig = Rig::serving(ME, &[bare(KEY, 1)]);
+    // Neither serves, so nothing comes of catching up.
+    let mut peers = [(1, Rig::recovering(1, &[])), (2, Rig::recovering(2, &[record(1)]))];
+    rig.poll(&peers);
+    // The replica that has the value hears nothing, until well after its search has timed out.
+    for _ in 0..40 {
+        rig.asked.retain(|&(to, _)| to != 2);
+        rig.now += 100_000;
+        rig.exchange(&mut peers);
+    }
+    assert_eq!(rig.report().lost, 1);
+    for _ in 0..9 {
+        rig.now += 100_000;
+        rig.exchange(&mut peers);
+    }
+    assert_eq!(rig.report().lost, 0);
+}
+
+#[test]
 fn lost_keys_are_listed_in_order_and_in_pages() {
     let rig = Rig::serving(ME, &[bare(b"c", 1), bare(b"a", 1), record(1), bare(b"b", 1)]);
     let keys = |keys: &[&[u8]]| Some(Vec::from_iter(keys.iter().copied().map(Key::new)));

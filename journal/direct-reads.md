@@ -115,3 +115,9 @@ node that was about to close too, and ended as `UNCERTAIN`. The test of a passwo
 We could have refused to send any write without an epoch. But a client that can reach only one node never has a quorum to peek at, and must still write. We could
 have taken the epoch from a single reply, but that replica may be behind, and in this case there is often no reply at all. So a versioned write now goes on
 peeking for as long as a connection has closed within the last 250 ms. The same test then failed in none of 160 runs.
+
+## A client that missed a move
+
+The independent check cut off and retired all five of a cluster's first nodes within ten seconds. In 2 of 36 trials, one of four clients never found the new ones, and so was dead for good.
+It had heard of the move at once, but needed a map for the addresses. It asked for that once a second, at a node drawn at random, and most of those were cut off or gone.
+It now asks the node that last served it a read, and takes turns with the others only if that fails.

@@ -117,3 +117,12 @@ The first two of `1f44aee` came first, and the rest took turns.
 
 The median read and the CPU are level. The ranges of p99 overlap, and it follows `PING`'s in both builds. But its median is still 17% higher, and this
 machine is too noisy to tell that from nothing. The question needs a quiet one.
+
+## A value on one disk, while every shard looked whole
+
+The independent check froze the one replica that still had some values, and let the other four recover from the notaries with bare tags. It thawed that replica, waited until every node was ready, and wiped it.
+In one run of three the values were lost, because the others had not yet fetched them. No promise was broken, since every copy had been destroyed, but `pawl status --can-stop` had said yes.
+It now refuses a node that has values which the others lack.
+
+That showed a second fault: once in twelve trials it was still refusing after 10 s. A search that timed out counted as made, and members are searched anew only one every 5 s, so the holder's turn could be 35 s away.
+We had seen that in the code while mending the first fault, and wrongly judged it too rare to matter. A search that times out is now made again as soon as the other members have had their turn.

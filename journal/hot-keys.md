@@ -47,7 +47,8 @@ The client now reckons, from each slow reply, how many peeks that node can answe
 The last row is the price. A client that keeps nearly a second of work under way, and waits for its answers, used to get them all. We kept 0.8 s, which costs it least. The other is in `e343669`.
 
 We did not build refusing at the node. It cannot see the queue, which is mostly in the network and in sockets' buffers.
-A client may always have 16 peeks at a node, so an overload that comes from tens of thousands of quiet clients is not held back.
+A client may always have 128 peeks at a node, so an overload that comes from thousands of quiet clients is not held back. That figure was 16 in the runs above.
+The simulator's seed 16,147 then had a client refuse a request when it had only a few dozen under way, after its nodes had stalled.
 
 ## What a second reader found
 

@@ -32,8 +32,8 @@ const QUEUED: Micros = 400_000;
 /// It may then owe only as many peeks as it can answer in this time. A longer queue would end in
 /// replies that come after their reads have given up, and the node would work for nothing.
 const LONGEST_QUEUE: Micros = 800_000;
-/// A client with so few is not the cause of the queue.
-const SMALLEST_WINDOW: usize = 16;
+/// A client with so few is not the cause of the queue, and the node may only have stalled.
+const SMALLEST_WINDOW: usize = 128;
 
 /// The margin is steered so that this share of replies are late. That is about the share of
 /// requests that are hedged when all is well.

@@ -160,6 +160,11 @@ class Host:
         status = json.loads(self.ask("status", "--json", dir=self.root / "observer").stdout)
         return [Shard(shard, self.racks, self.layout.write_quorum) for shard in status["shards"]]
 
+    def can_stop(self, node):
+        answer = self.ask("status", f"--can-stop={node}")
+        self.folder.note(f"can-stop {node}: {answer.stdout + answer.stderr!r}")
+        return not answer.returncode
+
     def ask(self, *words, dir=None):
         command = [self.options.pawl, *words, f"--dir={dir or self.dir}"]
         return subprocess.run(command, stdin=subprocess.DEVNULL, capture_output=True, text=True, timeout=60)

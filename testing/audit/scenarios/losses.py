@@ -4,6 +4,7 @@ import time
 
 from client import Request
 from history import Mark, now
+from host import wait_until
 from layouts import NOTARIES, REPLICAS
 from recorder import batches, versioned_write
 from trial import LOADED_PROXIES, scenario
@@ -73,7 +74,7 @@ def all_lost(trial, host):
 def last_disk_away(trial, host):
     """The one disk that has the newest values is out of reach while the others recover. They are not LOST.
 
-    Once it has been back, the others must have taken the values, since it is then rolled back too.
+    It comes back, and is wiped as soon as `--can-stop` allows. By then the others must have taken the values.
     """
     for frozen in (True, False):
         missed, *rolled_back, last = trial.pick(5, REPLICAS)
@@ -86,7 +87,8 @@ def last_disk_away(trial, host):
         host.start([missed, *rolled_back])
         time.sleep(4)
         host.start([] if frozen else [last])
-        trial.heal()
+        host.wake()
+        trial.require(wait_until(lambda last=last: host.ready(last) and host.can_stop(last), 10), "it can soon be spared")
         host.restart([last], "empty")
         trial.heal()
 

@@ -68,18 +68,14 @@ def rolling_restart(trial, host):
     """The runbook's upgrade. While each node is down, the operator asks whether another may be stopped too."""
     for node in host.nodes:
         shards, [second] = host.shards(), trial.pick(1, host.others([node]))
-        trial.require(wait_until(lambda node=node: can_stop(host, node), 10), "a whole cluster can spare any node")
+        trial.require(wait_until(lambda node=node: host.can_stop(node), 10), "a whole cluster can spare any node")
         with trial.span("serves", trial.entrances(without=[node])):
             trial.expect(host.terminate(node) == 0, "a node exits cleanly on SIGTERM")
             enough = all(shard.writes(set(host.others([node, second]))) for shard in shards)
-            trial.expect(can_stop(host, second) == enough, f"--can-stop says {enough} of {second} while {node} is down")
+            trial.expect(host.can_stop(second) == enough, f"--can-stop says {enough} of {second} while {node} is down")
             host.start([node])
             trial.heal(sweep=False)
     trial.sweep(trial.pick(1))
-
-
-def can_stop(host, node):
-    return not host.ask("status", f"--can-stop={node}").returncode
 
 
 @scenario("A node that is cut off refuses at once", "w4 notaries zones")

@@ -145,10 +145,20 @@ Since commit 667637f a node whose key is refused hands over its signed manifest,
 with bare tags while the only holder of the values was frozen. It thawed, and 3.8 s later it was restarted empty. Then 110 registers in two of the eight shards were `LOST`,
 because the others had not yet fetched them. In twelve further trials, a wipe after 1 or 2 s lost values once in six, and one after 4 or 8 s never did. Meanwhile
 `pawl status` and `--can-stop` showed nothing amiss, and only `pawl lost` said that the replicas were still comparing.
+Since commit b3837c2, `--can-stop` refuses such a node, and the scenario wipes it as soon as that command allows. In 1 of the first 12 trials it then refused for the whole ten seconds, because
+[a search that had timed out was not repeated](notaries.md#a-value-on-one-disk-while-every-shard-looked-whole). With that mended, 30 further trials passed.
 
 **A proxy did not follow a move.** On commit cd25d80, `old-cluster` failed in one of its first sixteen trials. The nodes were cut off and retired in three groups, and the proxies could
 reach all of them throughout. One thread of one proxy never connected to a newcomer, and refused everything once the last of the first nodes had gone. Thirty-six trials of
-just those retirements, each with four instances of the library, showed it twice more.
+just those retirements, each with four instances of the library, showed it twice more. With [the fix](direct-reads.md#a-client-that-missed-a-move) it still happened in 1 of 108 such trials, on commit afd3398. That proxy
+served busily through two retirements and six seconds, and dialled no newcomer in that time.
+
+**A step of a move can have two notaries in one rack.** On separate machines, a rack lost power during a rebalance, and one shard of 200 refused 12 writes until it was back. Its first and last placements
+both survive the loss of any rack. With no faults, we then watched the manifest while nine nodes grew to twelve. From a `--placement` that gave every shard the same members, 31 of 200 shards passed through a side with
+two notaries in one rack. From the placement that `pawl plan` chooses, none did. No scenario on one machine cuts a rack during a move while demanding service.
+
+**A proxy says `TRYAGAIN` while the whole cluster is halted.** On separate machines, every request through a proxy waited 1.8 s and got `TRYAGAIN`, while the nodes answered `CLUSTERDOWN` at once. On one machine the
+check demands `CLUSTERDOWN` for only 1.5 s at a time, so no such request had ever fitted inside the demand.
 
 ### Found in the check
 
@@ -159,6 +169,21 @@ just those retirements, each with four instances of the library, showed it twice
 - `first-manifest` at first passed on the build that has the fault. A retired node had not yet exited, and passed the manifest on. It now waits for them.
 - `first-manifest` then took 22 s to heal on a build that has the fix. The relay dropped any connection whose caller had already hung up, and that is how a manifest
   is handed over. With no relay the same steps healed in half a second, six times out of six. The relay now delivers such bytes, unless a link to that node is cut.
+- **The first control with power loss was not caught.** A cluster whose flushes did nothing lost no write in three power losses. Its segments were open with `O_DIRECT`, and those virtual disks keep such
+  writes. So the real clusters' passes in that round said nothing about flushing either. With a preloaded library that takes the flag away, and one cluster at a time on the machines, the control broke 986 registers, and the real clusters none.
+
+### Every full run
+
+| Commit | Trials passed | What failed |
+|---|---|---|
+| 747ce65 | 116 of 120 | `grow-and-shrink`, and three trials by mistakes of the check |
+| cb9c287 | 125 of 127 | `grow-and-shrink` and `first-manifest` |
+| 717e267 | 126 of 128 | `last-disk-away`, and `first-manifest` by the fault in the relay |
+| cd25d80 | 127 of 128 | `old-cluster` |
+| cd25d80, with seed 2 | 92 of 92 | Nothing. It was stopped early, when there was a newer commit to check |
+| afd3398 | 131 of 131 | Nothing |
+
+No answer was wrong in any of them, outside the controls.
 
 ## Earlier results
 

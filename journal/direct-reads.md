@@ -121,3 +121,4 @@ peeking for as long as a connection has closed within the last 250 ms. The same 
 The independent check cut off and retired all five of a cluster's first nodes within ten seconds. In 2 of 36 trials, one of four clients never found the new ones, and so was dead for good.
 It had heard of the move at once, but needed a map for the addresses. It asked for that once a second, at a node drawn at random, and most of those were cut off or gone.
 It now asks the node that last served it a read, and takes turns with the others only if that fails.
+It does that only while it lacks an address. A second reader showed that otherwise one node with an old map could keep a client from ever asking another.

@@ -178,7 +178,11 @@ impl Driver {
         }
         self.return_outcomes();
         let known = self.holders.iter().filter_map(|&node| self.advertised.get(usize::from(node)));
-        let in_use = self.last_served_by.and_then(|node| self.advertised.get(usize::from(node)));
+        // A node that serves a shard which has moved knows the newcomers' addresses.
+        let lacks_address =
+            self.holders.last().is_some_and(|&it| usize::from(it) >= self.advertised.len());
+        let in_use = self.last_served_by.filter(|_| lacks_address);
+        let in_use = in_use.and_then(|node| self.advertised.get(usize::from(node)));
         self.refresh.begin(&self.config, in_use, known.cloned(), context);
         // Only a poll of the dials arranges for the end of a new one to wake this task.
         if self.dials.len() > polled_dials {

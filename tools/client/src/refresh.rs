@@ -21,7 +21,7 @@ pub(crate) struct Refresh {
     /// When the latest attempt begins or began.
     began: Instant,
     is_wanted: bool,
-    /// The latest attempt went to the node in use, and has not succeeded.
+    /// The latest attempt went to the node in use.
     has_tried_in_use: bool,
 }
 
@@ -43,7 +43,7 @@ impl Refresh {
     /// Begins an attempt if one is wanted. Attempts go on until one succeeds.
     ///
     /// `in_use` is the address of a node that has just served a read, which is the best chance while
-    /// nodes are being retired. If that fails, it takes turns with any advertised or configured address.
+    /// nodes are being retired. It may have an old map, so it takes turns with any advertised or configured address.
     pub fn begin(
         &mut self,
         config: &Config,
@@ -75,7 +75,6 @@ impl Refresh {
         let Poll::Ready(Some(ended)) = self.attempt.poll_join_next(context) else { return None };
         let welcome = ended.ok().flatten();
         self.is_wanted |= welcome.is_none();
-        self.has_tried_in_use &= welcome.is_none();
         welcome
     }
 }

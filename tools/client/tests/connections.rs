@@ -124,3 +124,70 @@ async fn a_welcome_without_shards_is_an_error() {
     let (client, _stream) = tokio::join!(Client::connect(config), node.welcome(0, vec![]));
     assert!(client.is_err());
 }
+
+/// Welcomes every caller with the old map, and answers every peek.
+async fn serve_with_an_old_map(node: Node, id: NodeId, addresses: Vec<(String, u16)>) {
+    use pawl_core::{Call, CallReply, Peeked, Reading};
+    let welcome =
+        borsh::to_vec(&Welcome { node: id, memberships: one_shard(), addresses }).unwrap();
+    let bulk = [format!("${}\r\n", welcome.len()).as_bytes(), &welcome, b"\r\n"].concat();
+    let mut connections = tokio::task::JoinSet::new();
+    loop {
+        let (mut stream, bulk) = (node.0.accept().await.unwrap().0, bulk.clone());
+        connections.spawn(async move {
+            let (mut input, mut greeting) = (Vec::new(), [0; 1_024]);
+            _ = stream.read(&mut greeting).await;
+            _ = stream.write_all(&bulk).await;
+            while stream.read_buf(&mut input).await.is_ok_and(|length| length > 0) {
+                while let Some((call, length)) =
+                    pawl_resp::decode_frame::<Call>(&input, 1 << 20).unwrap()
+                {
+                    input.drain(..length);
+                    let (reading, mut out) = (Reading::default(), Vec::new());
+                    let (is_settling, is_read_only) = (false, false);
+                    let peeked =
+                        Peeked { epoch: 1, membership: 0, reading, is_settling, is_read_only };
+                    if matches!(call.ask, pawl_core::Ask::Peek { .. }) {
+                        let reply = (call.id, CallReply::Peeked(Some(peeked)));
+                        pawl_resp::encode_frame(&mut out, &reply);
+                    }
+                    if id == 0 {
+                        tokio::time::sleep(Duration::from_millis(5)).await;
+                    }
+                    _ = stream.write_all(&out).await;
+                }
+            }
+        });
+    }
+}
+
+/// Nodes 1 and 2 have been retired. Node 0 missed the move, and still answers peeks.
+#[tokio::test]
+async fn a_node_with_an_old_map_does_not_keep_clients_from_their_configured_addresses() {
+    let ((stale, mut config), (fresh, other)) = (Node::start().await, Node::start().await);
+    let mut leavers = Vec::new();
+    for _ in 0..2 {
+        let (leaver, its) = Node::start().await;
+        config.addresses.extend(its.addresses);
+        leavers.push(leaver);
+    }
+    let advertised: Vec<_> = config.addresses.iter().map(|it| (it.host.clone(), it.port)).collect();
+    config.addresses.extend(other.addresses);
+    tokio::spawn(serve_with_an_old_map(stale, 0, advertised.clone()));
+    // Node 2 has gone already.
+    leavers.pop();
+    let leaver = tokio::spawn(serve_with_an_old_map(leavers.remove(0), 1, advertised));
+    let mut clients = Vec::new();
+    for _ in 0..20 {
+        let client = Client::connect(config.clone()).await.unwrap();
+        client.get("key").await.unwrap();
+        clients.push(client);
+    }
+    while timeout(Duration::from_millis(100), fresh.0.accept()).await.is_ok() {}
+    leaver.abort();
+    for client in clients {
+        tokio::spawn(async move { while client.get("key").await.is_err() {} });
+    }
+    let asked = timeout(Duration::from_secs(60), fresh.0.accept()).await;
+    assert!(asked.is_ok(), "none of 20 clients asked the node that has the new map");
+}

@@ -55,3 +55,5 @@ The simulator's seed 16,147 then had a client refuse a request when it had only 
 - After a pause of the process, ending one round released a held one, which ended too. A loop over all tasks then met its empty slot, and panicked.
 - A node that was frozen for 1 s, and then died, was excused for 2 s, which is longer than a read waits. A fifth of a burst of reads failed. The excuse now ends at 0.9 s.
 - A new read could join a held round that was about to run out of time.
+- The first limit on a node's queue counted only replicas that had been prompt with writes as having room. So one slow node beside four idle ones shut a shard, and a steady round trip of 0.5 s refused a quarter of the reads.
+- It also took a stall for a queue. One limit remains: on a network whose round trip is over 0.8 s, a busy client refuses reads that it could have had.

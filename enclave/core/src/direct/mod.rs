@@ -343,8 +343,8 @@ impl Context<'_> {
         let Context { membership, nodes, now, .. } = self;
         let has_room = |node| {
             membership.is_replica(node)
-                && nodes.is_promising(node, *now)
-                && !nodes.is_full(node, *now)
+                && nodes.is_connected(node)
+                && !(nodes.is_silent(node, *now) || nodes.is_full(node, *now))
         };
         membership.replicas().iter().any(|&node| nodes.is_full(node, *now))
             && !membership.is_read_quorum(has_room)

@@ -137,8 +137,6 @@ impl Nodes {
         let Some(Owed { sent_at, ahead }) = node.owed.pop_front() else { return };
         node.heard_at = now;
         let waited = now.abs_diff(sent_at);
-        node.window = (waited >= QUEUED)
-            .then(|| SMALLEST_WINDOW.max((ahead as u64 * LONGEST_QUEUE / waited) as usize));
         self.doubted.take_if(|(rack, _)| node.rack == Some(*rack));
         // A quiet client would take minutes to steer its way down to a fast network's margin.
         if self.newest.is_none() {
@@ -156,6 +154,10 @@ impl Nodes {
         if silence >= SHORTEST_SILENCE {
             (node.woke_at, node.last_silence) = (now, silence);
         }
+        // A stall is not a queue, and says nothing of how much the node can answer.
+        let has_stalled = sent_at < node.woke_at && node.last_silence >= QUEUED;
+        node.window = (waited >= QUEUED && !has_stalled)
+            .then(|| SMALLEST_WINDOW.max((ahead as u64 * LONGEST_QUEUE / waited) as usize));
         if sent_at < node.woke_at {
             return;
         }

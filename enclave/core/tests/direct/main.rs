@@ -5,6 +5,7 @@ mod choice;
 mod crowd;
 mod held;
 mod reads;
+mod room;
 mod writes;
 
 use pawl_core::{

@@ -90,3 +90,9 @@ column its clients shared one drawn map, and not the load generator's.
 
 We did not keep it. It did not win with the real libraries, and it needs each instance to have a name of its own, which they do not by
 default. The client library and `pawl proxy` spread a hot merchant without either cost.
+
+## A cut that was never noticed
+
+Twice, on a busy machine, a test cut off a node just after the cluster had started, and the node went on handing out maps for good. The logs were not kept, so the cause is inferred.
+A peer whose machine has refused a connection is *down*, which is no sign of a cut, and it stayed down until it answered. A node that starts before its peers finds them all down. If the cut came
+before it had heard from them, they never fell silent. A test that brings this about on purpose failed. A peer that is down now counts as silent once a dial has waited for a second with no word from it.

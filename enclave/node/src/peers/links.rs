@@ -108,6 +108,11 @@ impl Links {
         matches!(self.outgoing.get(usize::from(peer)), Some(Outgoing::Open { .. }))
     }
 
+    pub fn dialling(&self) -> impl Iterator<Item = NodeId> {
+        let peers = (0..).zip(&self.outgoing);
+        peers.filter_map(|(peer, it)| matches!(it, Outgoing::Dialling { .. }).then_some(peer))
+    }
+
     pub fn send_frame(&mut self, to: NodeId, frame: Frame) {
         if to == self.node.id {
             return self.inbox.push_back((Route { from: Identity::Node(to), link: None }, frame));

@@ -22,6 +22,8 @@ const SILENT: Beats = 5;
 const GONE: Beats = 30;
 /// What a peer is given on top, when this node starts, for a handshake on a busy machine.
 const START_UP: Beats = 20;
+/// A peer that was down is silent instead, once a dial has gone this long with no word from it.
+const UNANSWERED_DIAL: Beats = 20;
 /// The least time between this node's own roll calls, which bounds their cost under overload.
 const ROLL_CALL_INTERVAL: Beats = 4;
 /// Peers that are lost within this time of each other may have been lost to one cause.
@@ -49,8 +51,8 @@ enum State {
     /// It has answered nothing since this beat.
     Asked(Beats),
     /// Its link failed before it had been silent. That takes a word from its machine, so the fault
-    /// is the peer's and not the network's.
-    Down,
+    /// is the peer's and not the network's. A new dial has been waiting for this many beats.
+    Down(Beats),
 }
 
 /// What the status loop is to do at a beat.
@@ -108,10 +110,21 @@ impl Heartbeat {
     }
 
     pub fn on_link_failed(&mut self, to: NodeId) {
-        let is_news = |peer: &&mut Peer| peer.id == to && !peer.is_absent(self.beats);
+        let is_news = |peer: &&mut Peer| peer.id == to && peer.owed(self.beats) < SILENT;
         if let Some(peer) = self.peers.iter_mut().find(is_news) {
-            peer.state = State::Down;
+            peer.state = State::Down(0);
         }
+    }
+
+    /// For each peer that is being dialled, before each beat. Otherwise a node would never notice a
+    /// cut that came while its peers were down.
+    pub fn on_dialling(&mut self, to: NodeId) {
+        let Some(peer) = self.peers.iter_mut().find(|peer| peer.id == to) else { return };
+        peer.state = match peer.state {
+            State::Down(UNANSWERED_DIAL) => State::Asked(self.beats - SILENT),
+            State::Down(waited) => State::Down(waited + 1),
+            other => other,
+        };
     }
 
     pub fn on_roll_call(&mut self) {
@@ -167,12 +180,12 @@ impl Peer {
     fn owed(&self, now: Beats) -> Beats {
         match self.state {
             State::Asked(at) => now.saturating_sub(at),
-            State::Answered | State::Down => 0,
+            State::Answered | State::Down(_) => 0,
         }
     }
 
     fn is_absent(&self, now: Beats) -> bool {
-        self.state == State::Down || self.owed(now) >= SILENT
+        matches!(self.state, State::Down(_)) || self.owed(now) >= SILENT
     }
 }
 

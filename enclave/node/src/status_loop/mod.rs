@@ -183,6 +183,7 @@ impl StatusLoop {
         let (node, links) = (&self.node, &mut self.exchange.links);
         // From the clock and not from the last beat, so that a pause is not made up for in a rush.
         self.beat_at = node.now() + BEAT;
+        links.dialling().for_each(|peer| self.heartbeat.on_dialling(peer));
         let beat = self.heartbeat.beat();
         for peer in beat.pings {
             links.send_frame(peer, Frame::Ping { calls_roll: beat.calls_roll });

@@ -126,6 +126,16 @@ fn a_node_that_stalls_just_after_a_cut_still_notices_it() {
     await_cut_off(&cluster, 0);
 }
 
+#[test]
+fn a_node_that_is_cut_off_while_its_peers_are_down_notices_it() {
+    let cluster = Cluster::launch(&Plan { proxied: vec![End::Node(0)], ..plan(&[]) }).unwrap();
+    cluster.kill(&[1, 2, 3, 4]);
+    eventually("their loss", || (1..5).all(|peer| !names(&cluster, 0, peer)));
+    cluster.network().isolate(End::Node(0));
+    start(&cluster, &[1, 2, 3, 4]);
+    await_cut_off(&cluster, 0);
+}
+
 fn await_cut_off(cluster: &Cluster, node: usize) {
     eventually("a node to hand out no map", || {
         let map = cluster.client(node).unwrap().call(&[b"CLUSTER", b"SLOTS"]).unwrap();

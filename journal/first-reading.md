@@ -31,7 +31,7 @@ Every step could be done, and no relative link or anchor was broken. These are t
 
 ## What needs more than words
 
-All of these have since been mended.
+All but the last of these have since been mended.
 
 - **A versioned write to a read-only shard took 1.8 s and ended as `UNCERTAIN`,** through the library. A node refuses the same write with
   `TRYAGAIN`. The library sent it again after each refusal, so a copy was nearly always unanswered when time ran out. It now stops after 1.2 s.
@@ -41,4 +41,4 @@ All of these have since been mended.
 - **`pawl status` with an observer's folder that was shut out** gave only `AccessDenied` as the reason why every node seemed to be down.
 - **`pawl retire`, when fewer than eight nodes would be left,** advised only adding nodes, though `pawl rebalance --notaries 0` would do too.
 - **`pawl get` on a halted cluster** said "cannot connect", and advised salvaging a shard that need not be the key's. It now points to `pawl status`.
-- **The picture of the status page** showed notaries under "version 0.1.0", a release that had none.
+- **The picture of the status page** shows notaries under "version 0.1.0", a release that had none.

@@ -88,3 +88,20 @@ onto 14 cores: read p99 of 1.1 ms against 1.5, and a tenth less CPU.
 - The first form counted on a replica as long as it answered anything. A full replica with the slowest disk always answers after the
   write has ended, so its "at quota" was never seen, and the quota was passed without limit.
 - The cap on abandoned writes let one shard that could not finish them starve the rest. Each sweep now begins at another shard.
+
+## The long runs, at `58d4926`
+
+Five nodes on a quiet machine of 32 AMD EPYC cores, with stock clients. Each cell has three runs of 60 s, made in turn. No request failed and no answer was wrong.
+
+| | `1f44aee` | `58d4926` | Redis Cluster |
+|---|---|---|---|
+| Four cores a node: read p99, µs | 503, 386, 1,797 | 403, 454, 546 | 346, 348, 421 |
+| Write p99, µs | 5,219, 4,555, 8,343 | 2,477, 2,825, 3,357 | 353, 345, 424 |
+| CPU a request, µs | 87, 81, 90 | 83, 79, 76 | 25, 26, 27 |
+| Resident memory, GB | 11.36, 11.34, 11.36 | 11.39, 11.38, 11.40 | 2.66 |
+| One core a node: read p99, ms | 260, 259, 585 | 5.0, 42, 138 | 0.38, 0.58, 0.51 |
+| Saturated, thousands a second | 150, 121, 116 | 163, 132, 149 | 229, 217, 222 |
+
+The hypervisor stole 0.8 of a core during the third run of `1f44aee` with four cores, and at most 0.08 in the others.
+
+**The 46 µs of the short runs did not carry over.** Those had one worker a node. With the default settings the nodes used ten cores, which fits two polling workers on each. We have not profiled these runs.

@@ -12,7 +12,7 @@ use crate::stage::{Move, Stage, Wanted};
 pub fn play(stage: &mut Stage, new: Option<&Path>) -> anyhow::Result<()> {
     let (cluster, shards) = (stage.cluster, stage.layout.shards());
     let (old, new) = (&cluster.binary(), new.context("it needs --upgrade-to")?);
-    let (old_manifest, old_disk) = (cluster.operators_manifest()?, stage.old_disks(&[0])?);
+    let (first_manifest, first_disk) = (cluster.operators_manifest()?, stage.old_disks(&[0])?);
     let (began, half) = (now_ns(), cluster.nodes().end / 2);
     (0..half).try_for_each(|node| restart_as(stage, node, new, Disk::Honest))?;
     work_with_both_builds(stage, old, new)?;
@@ -23,6 +23,7 @@ pub fn play(stage: &mut Stage, new: Option<&Path>) -> anyhow::Result<()> {
     restart_as(stage, 0, old, Disk::Honest)?;
     expect_formats(stage, 2, "when the host had put the older build back")?;
     restart_as(stage, 0, new, Disk::Honest)?;
+    let (old_manifest, old_disk) = (cluster.operators_manifest()?, stage.old_disks(&[0])?);
     stage.command(&["require-format"])?;
     stage.wait(2)?;
     let service = Wanted::Service { except_at: Vec::new() };
@@ -36,6 +37,21 @@ pub fn play(stage: &mut Stage, new: Option<&Path>) -> anyhow::Result<()> {
     stage.find(None, has_refused, "the older build refused to start under the new manifest");
     cluster.kill(&[0]);
 
+    // It refuses the keys of the nodes that were added since, so they hand it the new manifest.
+    let refusals = || cluster.log(0).matches("a later release").count();
+    let refusals_before = refusals();
+    cluster.give_manifest(0, &first_manifest)?;
+    stage.power_on(&[0], &first_disk)?;
+    cluster.wait_for_exit(0)?;
+    let has_learnt = cluster.failure(0).is_some() && refusals() > refusals_before;
+    stage.find(
+        None,
+        has_learnt,
+        "with its first manifest and disk, it learnt the truth and exited",
+    );
+    cluster.kill(&[0]);
+
+    // This manifest names every node, so only the peer format keeps it out.
     cluster.give_manifest(0, &old_manifest)?;
     stage.power_on(&[0], &old_disk)?;
     cluster.set_binary(new);

@@ -52,13 +52,15 @@ pub fn play(stage: &mut Stage, new: Option<&Path>) -> anyhow::Result<()> {
     cluster.kill(&[0]);
 
     // This manifest names every node, so only the peer format keeps it out.
+    let warnings = || cluster.log(0).matches("upgrade this one").count();
+    let warnings_before = warnings();
     cluster.give_manifest(0, &old_manifest)?;
     stage.power_on(&[0], &old_disk)?;
     cluster.set_binary(new);
     stage.wait(2)?;
     stage.write_canaries()?;
     stage.expect_refusals(&shards, &[0], "with the older build, manifest and disk")?;
-    let is_shut_out = cluster.pid(0).is_some() && cluster.log(0).contains("upgrade this one");
+    let is_shut_out = cluster.pid(0).is_some() && warnings() > warnings_before;
     stage.find(None, is_shut_out, "its peers told the older build that it must be upgraded");
     let on = stage.restart(&[0], &[Disk::Honest])?;
     stage.expect_healing(on)

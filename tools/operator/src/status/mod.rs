@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use anstream::println;
 use anyhow::ensure;
-use pawl_core::{Membership, NodeId, Report, ShardId, ShardState, lost_registers};
+use pawl_core::{Membership, NodeId, Report, ShardState, lost_registers};
 
 pub use self::health::Health;
 use crate::fleet::Fleet;
@@ -80,15 +80,16 @@ fn can_stop(survey: &Survey, node: NodeId) -> anyhow::Result<bool> {
     ensure!(usize::from(node) < nodes, "there is no node {node}: they run from 0 to {}", nodes - 1);
 
     let stays = |other| survey.status(other).is_ok_and(|it| !it.is_stopping);
-    let loses = |loss| {
-        let is_hit = |&shard: &ShardId| {
-            let mut reports = survey.reports(shard);
-            reports.retain(|&(other, _)| other == node || stays(other));
-            Loss::of(manifest.membership(shard), &reports, node) == Some(loss)
-        };
-        Vec::from_iter(manifest.shard_ids().filter(is_hit))
-    };
-    let (without_quorum, without_values) = (loses(Loss::WriteQuorum), loses(Loss::Values));
+    let (mut without_quorum, mut without_values) = (Vec::new(), Vec::new());
+    for shard in manifest.shard_ids() {
+        let mut reports = survey.reports(shard);
+        reports.retain(|&(other, _)| other == node || stays(other));
+        match Loss::of(manifest.membership(shard), &reports, node) {
+            Some(Loss::WriteQuorum) => without_quorum.push(shard),
+            Some(Loss::Values) => without_values.push(shard),
+            None => {}
+        }
+    }
     if !without_quorum.is_empty() {
         println!(
             "No: without node {node} there is no write quorum for {}. See `{}`.",

@@ -156,6 +156,7 @@ served busily through two retirements and six seconds, and dialled no newcomer i
 **A step of a move can have two notaries in one rack.** On separate machines, a rack lost power during a rebalance, and one shard of 200 refused 12 writes until it was back. Its first and last placements
 both survive the loss of any rack. With no faults, we then watched the manifest while nine nodes grew to twelve. From a `--placement` that gave every shard the same members, 31 of 200 shards passed through a side with
 two notaries in one rack. From the placement that `pawl plan` chooses, none did. No scenario on one machine cuts a rack during a move while demanding service.
+The planner has since been [mended](planning-moves.md#what-was-wrong-at-first).
 
 **A proxy says `TRYAGAIN` while the whole cluster is halted.** On separate machines, every request through a proxy waited 1.8 s and got `TRYAGAIN`, while the nodes answered `CLUSTERDOWN` at once. On one machine the
 check demands `CLUSTERDOWN` for only 1.5 s at a time, so no such request had ever fitted inside the demand.

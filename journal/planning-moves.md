@@ -23,6 +23,11 @@ if a node died in between.
   which flaws are unavoidable, rules out most exchanges before judging them, and compares fewer. The same case takes 0.6 s.
 - **A retirement promoted notaries to even out the shares.** Replacing one dead node then took extra moves of nodes that had nothing
   to do with it. Now `retire` changes a node's kind only to keep a shard as safe as it was.
+- **Only the ends of a route were judged by rack.** A notary that was to become a replica left at once, and a node of any rack kept its seat.
+  That could put two notaries in one rack, whose loss then [stopped the shard's writes](independent-check.md) until it was back. No answer was at risk.
+  Now no step may fare worse in a rack's loss than both ends. If the quickest order fails that, the notary waits until its rack has another, which
+  takes up to six moves. If that fails too, the search looks for other seats, and the preview names the shards that were held back. Refusing the whole
+  command would have kept every other shard from moving. Of 1,495 rebalances from random crowded placements, 985 had such a step before, and none has now.
 
 ## What it does not do
 

@@ -20,7 +20,7 @@ use pawl_trust::Manifest;
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::planner::Scope;
-use self::planner::{Request, Site, Tenure};
+use self::planner::{Plan, Request, Site, Tenure};
 use crate::fleet::Fleet;
 use crate::ledgers::Ledgers;
 use crate::revocation::confirm_manifest;
@@ -92,9 +92,9 @@ impl Operation<'_> {
 
     /// Returns whether it went ahead.
     pub fn carry_out(mut self, scope: Scope) -> anyhow::Result<bool> {
-        let routes = self.plan(scope).map_err(|why| anyhow!("{why}.\nNothing was changed."))?;
+        let plan = self.plan(scope).map_err(|why| anyhow!("{why}.\nNothing was changed."))?;
         let is_renaming = self.manifest != *self.fleet.folder().manifest;
-        let has_moves = preview::show(&self.fleet.survey, &routes, &self.intent);
+        let has_moves = preview::show(&self.fleet.survey, &plan, &self.intent);
         if is_renaming {
             println!("The racks will take the names that were given.");
         }
@@ -111,7 +111,7 @@ impl Operation<'_> {
                 Ok(())
             })?;
         }
-        self.make_moves(routes)?;
+        self.make_moves(plan.routes)?;
         if !self.intent.leaving.is_empty() {
             self.shut_out_leavers()?;
         }
@@ -146,8 +146,8 @@ impl Operation<'_> {
         Ok(())
     }
 
-    /// For each shard, the sides that it is to move to once its present move, if any, has ended.
-    fn plan(&mut self, scope: Scope) -> anyhow::Result<Vec<Vec<Side>>> {
+    /// Each shard's route begins where its present move, if any, will end.
+    fn plan(&mut self, scope: Scope) -> anyhow::Result<Plan> {
         let site = |(node, rack): (NodeId, _)| {
             let member = &self.manifest.nodes[usize::from(node)];
             let tenure = match (member.retired, self.intent.leaving.contains(&node)) {
@@ -167,10 +167,10 @@ impl Operation<'_> {
         let sides = self.manifest.memberships().iter().map(|it| it.destination().clone());
         let notaries = self.intent.notaries.filter(|_| scope == Scope::Everything);
         let request = Request { sites: &sites, sides: &Vec::from_iter(sides), scope, notaries };
-        let routes = planner::plan(&request)?;
-        checks::can_begin(&mut self.fleet, &routes)?;
-        checks::has_room(&self.fleet.survey, &routes)?;
-        Ok(routes)
+        let plan = planner::plan(&request)?;
+        checks::can_begin(&mut self.fleet, &plan.routes)?;
+        checks::has_room(&self.fleet.survey, &plan.routes)?;
+        Ok(plan)
     }
 
     fn make_moves(&mut self, routes: Vec<Vec<Side>>) -> anyhow::Result<()> {

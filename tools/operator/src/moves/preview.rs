@@ -3,13 +3,14 @@
 use anstream::println;
 use pawl_core::{NodeId, QuorumRule, ShardId, Side};
 
-use super::planner::outlasts_a_rack;
+use super::planner::{Plan, outlasts_a_rack};
 use super::{Intent, checks, newcomers};
 use crate::survey::Survey;
 use crate::words;
 
 /// Returns whether there is anything to move.
-pub fn show(survey: &Survey, routes: &[Vec<Side>], intent: &Intent) -> bool {
+pub fn show(survey: &Survey, plan: &Plan, intent: &Intent) -> bool {
+    let Plan { routes, held_back } = plan;
     let manifest = &survey.roster.manifest;
     let before = |shard: ShardId| manifest.membership(shard).destination();
     let after = |shard: ShardId| routes[usize::from(shard)].last().unwrap_or(before(shard));
@@ -39,6 +40,11 @@ pub fn show(survey: &Survey, routes: &[Vec<Side>], intent: &Intent) -> bool {
     mention("WARNING: these write without any one rack now, and will not afterwards", &|shard| {
         outlasts_a_rack(before(shard)) && !outlasts_a_rack(after(shard))
     });
+    if mention("Held back from a better place", &|shard| held_back.contains(&shard)) {
+        println!(
+            "On the way there, the loss of one rack could stop their writes. To go further, add a node to each small rack and rebalance again."
+        );
+    }
     if !intent.leaving.is_empty() {
         let nodes = words::list("node", intent.leaving.iter().copied());
         println!("To be shut out for good: {nodes}.");

@@ -37,6 +37,8 @@ pub struct Slight {
 
 pub struct Standard<'a> {
     request: &'a Request<'a>,
+    /// Whether seats are out of reach unless the route to them is safe from the loss of a rack.
+    pub needs_safe_routes: bool,
     /// How many nodes of each rack can hold a replica.
     rack_sizes: Vec<usize>,
     /// With no rack named, neighbours in the list of nodes may share one.
@@ -55,6 +57,7 @@ impl<'a> Standard<'a> {
         let notaries_only = request.staying().count() - request.holders().count();
         Standard {
             request,
+            needs_safe_routes: true,
             rack_sizes: sizes.into_values().collect(),
             spacing,
             racks,
@@ -89,9 +92,11 @@ impl<'a> Standard<'a> {
     pub fn judge(&self, shard: usize, seats: &Seats) -> Flaws {
         let (request, Seats { replicas, notaries }) = (self.request, seats);
         let racks = replicas.len() - self.surplus(replicas, 1);
+        let will_do =
+            |route: Vec<_>| !self.needs_safe_routes || route::is_safe(request, shard, &route);
         let grave = Grave {
             is_out_of_reach: seats.changes_of_kind(&request.sides[shard]) > 0
-                && route::to(request, shard, seats).is_none(),
+                && !route::to(request, shard, seats).is_some_and(will_do),
             vacancies: request.vacancies(shard, seats),
             racks_short: RACKS_FOR_QUORUMS.saturating_sub(racks),
             stops_with_a_rack: !request.side(shard, seats).is_some_and(|it| outlasts_a_rack(&it)),

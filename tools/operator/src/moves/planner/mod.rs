@@ -69,12 +69,17 @@ pub enum Refusal {
     NoWay(ShardId),
 }
 
-/// For each shard, the sides to move to in turn. There are none if it can stay as it is.
-pub fn plan(request: &Request) -> Result<Vec<Vec<Side>>, Refusal> {
+pub struct Plan {
+    /// For each shard, the sides to move to in turn. There are none if it can stay as it is.
+    pub routes: Vec<Vec<Side>>,
+    /// The shards that could be placed better, but only by a step that a rack's loss would stop.
+    pub held_back: Vec<ShardId>,
+}
+
+pub fn plan(request: &Request) -> Result<Plan, Refusal> {
     request.count_nodes()?;
     let mut draft = Draft::new(request);
-    // Evening out may free the very node that some shard lacked.
-    while mend::all(&mut draft) | even::out(&mut draft) {}
+    improve(&mut draft);
 
     let lacks_racks = |&shard: &usize| {
         let is_by_rack = |side: &Side| side.rule() == QuorumRule::ByRack;
@@ -90,7 +95,27 @@ pub fn plan(request: &Request) -> Result<Vec<Vec<Side>>, Refusal> {
     };
     let routes = request.shards().map(route).collect::<Result<_, _>>()?;
     let short: Vec<_> = request.shards().filter(lacks_racks).map(|it| it as ShardId).collect();
-    if short.is_empty() { Ok(routes) } else { Err(Refusal::TooFewRacks(short)) }
+    if !short.is_empty() {
+        return Err(Refusal::TooFewRacks(short));
+    }
+    Ok(Plan { routes, held_back: held_back(draft) })
+}
+
+fn improve(draft: &mut Draft) {
+    // Evening out may free the very node that some shard lacked.
+    while mend::all(draft) | even::out(draft) {}
+}
+
+/// Goes on from a finished draft with no care for the steps, to see what that care has cost.
+fn held_back(mut draft: Draft) -> Vec<ShardId> {
+    draft.standard.needs_safe_routes = false;
+    improve(&mut draft);
+    let request = draft.request;
+    let is_unsafe = |&shard: &usize| {
+        let route = route::to(request, shard, draft.seats(shard));
+        route.is_some_and(|route| !route::is_safe(request, shard, &route))
+    };
+    request.shards().filter(is_unsafe).map(|shard| shard as ShardId).collect()
 }
 
 /// Whether the shard would go on writing while any one rack was off.

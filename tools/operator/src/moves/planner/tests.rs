@@ -1,6 +1,7 @@
 use pawl_core::Membership;
 use pawl_plan::PlanArgs;
 use rand::rngs::StdRng;
+use rand::seq::SliceRandom;
 use rand::{RngExt, SeedableRng};
 
 use super::*;
@@ -41,6 +42,17 @@ impl Cluster {
         Cluster { sites: sites(racks), sides }
     }
 
+    /// Each shard's five replicas and then its notaries, as `--placement` could give them.
+    fn by_hand(racks: &str, shards: &[[NodeId; 8]]) -> Option<Cluster> {
+        let sites = sites(racks);
+        let side = |members: &[NodeId; 8]| {
+            let rack = |node: NodeId| sites[usize::from(node)].rack;
+            Side::new(&members[..5], &members[5..], QuorumRule::ByRack, rack).ok()
+        };
+        let sides = shards.iter().map(side).collect::<Option<_>>()?;
+        Some(Cluster { sites, sides })
+    }
+
     fn grow(&mut self, racks: &str) -> Work {
         self.sites.extend(sites(racks));
         self.follow(Scope::Everything, None).unwrap()
@@ -58,12 +70,22 @@ impl Cluster {
         Ok(work)
     }
 
-    /// Makes every move of the plan, and checks that the core would allow it.
+    fn plan(&self, scope: Scope, notaries: Option<usize>) -> Result<Plan, Refusal> {
+        plan(&Request { sites: &self.sites, sides: &self.sides, scope, notaries })
+    }
+
+    /// Makes every move of the plan, and checks that the core would allow it, and that a shard
+    /// which outlasts a rack at both ends does so on the way.
     fn follow(&mut self, scope: Scope, notaries: Option<usize>) -> Result<Work, Refusal> {
-        let routes = plan(&Request { sites: &self.sites, sides: &self.sides, scope, notaries })?;
+        let routes = self.plan(scope, notaries)?.routes;
         let mut work = Work::default();
         for (side, route) in self.sides.iter_mut().zip(routes) {
+            let rack = |node: NodeId| self.sites[usize::from(node)].rack;
+            let renamed = Side::new(side.replicas(), side.notaries(), side.rule(), rack);
+            let must_outlast = renamed.is_ok_and(|it| outlasts_a_rack(&it))
+                && route.last().is_some_and(outlasts_a_rack);
             for next in route {
+                assert!(!must_outlast || outlasts_a_rack(&next), "{side:?} to {next:?}");
                 Membership::of(0, side.clone(), None).unwrap().preparing_for(&next).unwrap();
                 for node in next.members().iter().filter(|it| !side.members().contains(it)) {
                     let site = self.sites[usize::from(*node)];
@@ -172,6 +194,50 @@ fn a_replica_that_must_become_a_notary_takes_two_moves() {
     let mut cluster = Cluster { sites: racks.clone(), sides: vec![side] };
     assert_eq!(cluster.retire([2]).unwrap(), Work { moves: 2, replicas: 1, notaries: 1 });
     assert!(cluster.is_by_rack());
+}
+
+#[test]
+fn a_crowded_placement_is_evened_out_by_steps_that_outlast_a_rack() {
+    let mut cluster = Cluster::by_hand("abcabcabcabc", &[[0, 1, 2, 3, 4, 5, 6, 7]; 60]).unwrap();
+    assert!(cluster.plan(Scope::Everything, None).unwrap().held_back.is_empty());
+    cluster.grow("");
+    cluster.assert_even();
+}
+
+#[test]
+fn a_shard_with_no_safe_way_is_held_back_and_named_until_nodes_are_added() {
+    // In a rack of two, one node is the replica and one the notary, and neither has a stand-in.
+    let mut cluster = Cluster::by_hand("aaaaabbcc", &[[0, 1, 2, 5, 7, 3, 6, 8]; 10]).unwrap();
+    cluster.grow("");
+    assert_eq!(cluster.load(6, Side::replicas), 0);
+    assert!(!cluster.plan(Scope::Everything, None).unwrap().held_back.is_empty());
+
+    cluster.grow("bc");
+    assert_ne!(cluster.load(6, Side::replicas), 0);
+    assert!(cluster.plan(Scope::Everything, None).unwrap().held_back.is_empty());
+}
+
+#[test]
+fn no_step_from_any_placement_is_worse_by_rack_than_both_its_ends() {
+    let mut rng = StdRng::seed_from_u64(14);
+    let layouts = ["abcabcab", "abcabcabc", "abcabcabca", "abcdabcda", "aabbccddee", "aaaaabbcc"];
+    let mut further_steps = 0;
+    for racks in layouts.repeat(200) {
+        let mut nodes = Vec::from_iter(0..racks.len() as NodeId);
+        let mut shards = Vec::new();
+        for _ in 0..2 {
+            nodes.shuffle(&mut rng);
+            shards.extend(vec![*nodes.first_chunk().unwrap(); rng.random_range(1..10)]);
+        }
+        let Some(mut cluster) = Cluster::by_hand(racks, &shards) else { continue };
+        cluster.sites.extend(sites(["", "a", "c", "ab", "abc", "d", "A"][rng.random_range(0..7)]));
+        if rng.random_bool(0.3) {
+            let refusal = cluster.retire([nodes[0].into()]).err();
+            assert!(!matches!(refusal, Some(Refusal::NoWay(_))));
+        }
+        further_steps += cluster.grow("").moves.saturating_sub(shards.len());
+    }
+    assert!(further_steps > 1000, "only {further_steps}");
 }
 
 #[test]

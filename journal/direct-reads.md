@@ -122,3 +122,15 @@ The independent check cut off and retired all five of a cluster's first nodes wi
 It had heard of the move at once, but needed a map for the addresses. It asked for that once a second, at a node drawn at random, and most of those were cut off or gone.
 It now asks the node that last served it a read, and takes turns with the others only if that fails.
 It does that only while it lacks an address. A second reader showed that otherwise one node with an old map could keep a client from ever asking another.
+
+That still failed in 1 of 108 trials. A map needs a new connection and a read by a quorum, so each attempt at a node that is cut off can cost seconds, and no choice of node removes the race.
+A node now sends the addresses on the open connection, ahead of the news of the move, so a client that knows of a replica knows where to look for it. It sends them once for each growth of the cluster,
+and not with each `Moved`, of which a busy connection gets thousands. They are hints as before: the client still checks the certificate, and the number that the node gives.
+The new frame made the format 2. Both sides still speak format 1, in which the client asks for a map as above.
+A client that makes no call during the whole replacement can still be left behind. Nodes could push the news to idle connections, but that would not reach one that is paused or cut off.
+
+## A halt of every shard
+
+No node lets a client in while it can read no shard, so requests found no connection and ended as `TRYAGAIN`. Only the refused dials said `CLUSTERDOWN`.
+A request that runs out of time is now reported as halted if, while it waited, a node refused a dial in that way and none answered anything.
+Refusing at once would be quicker, but dials are up to a second apart, so a proxy would go on telling programs to call the operator just after a salvage had succeeded.

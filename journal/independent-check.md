@@ -151,7 +151,7 @@ Since commit b3837c2, `--can-stop` refuses such a node, and the scenario wipes i
 **A proxy did not follow a move.** On commit cd25d80, `old-cluster` failed in one of its first sixteen trials. The nodes were cut off and retired in three groups, and the proxies could
 reach all of them throughout. One thread of one proxy never connected to a newcomer, and refused everything once the last of the first nodes had gone. Thirty-six trials of
 just those retirements, each with four instances of the library, showed it twice more. With [the fix](direct-reads.md#a-client-that-missed-a-move) it still happened in 1 of 108 such trials, on commit afd3398. That proxy
-served busily through two retirements and six seconds, and dialled no newcomer in that time.
+served busily through two retirements and six seconds, and dialled no newcomer in that time. Since then, nodes send the newcomers' addresses with the news of a move.
 
 **A step of a move can have two notaries in one rack.** On separate machines, a rack lost power during a rebalance, and one shard of 200 refused 12 writes until it was back. Its first and last placements
 both survive the loss of any rack. With no faults, we then watched the manifest while nine nodes grew to twelve. From a `--placement` that gave every shard the same members, 31 of 200 shards passed through a side with
@@ -159,7 +159,7 @@ two notaries in one rack. From the placement that `pawl plan` chooses, none did.
 The planner has since been [mended](planning-moves.md#what-was-wrong-at-first).
 
 **A proxy says `TRYAGAIN` while the whole cluster is halted.** On separate machines, every request through a proxy waited 1.8 s and got `TRYAGAIN`, while the nodes answered `CLUSTERDOWN` at once. On one machine the
-check demands `CLUSTERDOWN` for only 1.5 s at a time, so no such request had ever fitted inside the demand.
+check demands `CLUSTERDOWN` for only 1.5 s at a time, so no such request had ever fitted inside the demand. A proxy [now says `CLUSTERDOWN`](direct-reads.md#a-halt-of-every-shard).
 
 ### Found in the check
 

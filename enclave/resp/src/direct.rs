@@ -17,7 +17,10 @@ use crate::login::Login;
 use crate::{Server, Topology, shard_of, slot};
 
 /// The argument of `PAWL.DIRECT`. It is raised with any change to the frames.
-pub const DIRECT_FORMAT: &str = "1";
+pub const DIRECT_FORMAT: &str = "2";
+/// Nodes and libraries speak this too, so that either can be upgraded first. It lacks only
+/// [`CallReply::Addresses`].
+pub const PREVIOUS_DIRECT_FORMAT: &str = "1";
 
 /// Room for the largest write.
 const MAX_CALL_BYTES: usize = 5 << 10;
@@ -50,10 +53,11 @@ pub trait Replicas {
 }
 
 /// One direct client's calls that are still to be answered, by ticket.
-#[derive(Default)]
 pub(crate) struct Direct {
     calls: Slab<(CallId, Pending)>,
     listings: usize,
+    /// How many nodes' addresses the client has been given, or `None` if it can take no more.
+    addresses_given: Option<usize>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -87,17 +91,20 @@ pub fn decode_frame<T: BorshDeserialize>(
 
 impl Welcome {
     pub(crate) fn of(server: &dyn Topology) -> Welcome {
-        let (shards, nodes) =
-            (0..server.shard_count() as ShardId, 0..server.node_count() as NodeId);
+        let shards = 0..server.shard_count() as ShardId;
         Welcome {
             node: server.this_node(),
             memberships: shards.map(|shard| server.membership(shard).clone()).collect(),
-            addresses: nodes.map(|node| server.client_address(node)).collect(),
+            addresses: addresses(server),
         }
     }
 }
 
 impl Direct {
+    pub fn new(addresses_given: Option<usize>) -> Direct {
+        Direct { calls: Slab::new(), listings: 0, addresses_given }
+    }
+
     pub fn unanswered(&self) -> usize {
         self.calls.len()
     }
@@ -121,6 +128,10 @@ impl Direct {
         if let crate::Identity::Node(node) = server.identity()
             && node.membership(shard).number() > membership
         {
+            if self.addresses_given.is_some_and(|given| given < node.node_count()) {
+                self.addresses_given = Some(node.node_count());
+                encode_frame(out, &(id, CallReply::Addresses(addresses(node))));
+            }
             let moved = CallReply::Moved(shard, Box::new(node.membership(shard).clone()));
             encode_frame(out, &(id, moved));
         }
@@ -186,6 +197,10 @@ impl Direct {
         };
         encode_frame(out, &(id, reply));
     }
+}
+
+fn addresses(server: &dyn Topology) -> Vec<(String, u16)> {
+    (0..server.node_count() as NodeId).map(|node| server.client_address(node)).collect()
 }
 
 /// A key in the wrong shard would be a second register of the same name.

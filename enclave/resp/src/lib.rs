@@ -22,7 +22,9 @@ mod session;
 mod slot;
 mod wire;
 
-pub use direct::{DIRECT_FORMAT, Replicas, Welcome, decode_frame, encode_frame};
+pub use direct::{
+    DIRECT_FORMAT, PREVIOUS_DIRECT_FORMAT, Replicas, Welcome, decode_frame, encode_frame,
+};
 pub use refusal::Refusal;
 pub use server::{Identity, Isolation, Server, Topology};
 pub use session::Session;

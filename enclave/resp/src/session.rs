@@ -15,7 +15,10 @@ use crate::direct::Direct;
 use crate::pipeline::Pipeline;
 use crate::refusal::Refusal;
 use crate::request::{self, Malformed, Remainder, Request};
-use crate::{DIRECT_FORMAT, Identity, Isolation, MAX_KEYS, Server, Welcome, keyed, scan};
+use crate::{
+    DIRECT_FORMAT, Identity, Isolation, MAX_KEYS, PREVIOUS_DIRECT_FORMAT, Server, Welcome, keyed,
+    scan,
+};
 
 /// In every call, `out` is the connection's unsent output, and replies are appended to it.
 pub struct Session {
@@ -41,7 +44,7 @@ const MAX_UNSENT_BYTES: usize = 64 << 10;
 enum Running {
     Keyed(Keyed),
     Scan(Box<scan::Scan>),
-    Welcome,
+    Welcome { takes_addresses: bool },
     Shed,
 }
 
@@ -117,7 +120,7 @@ impl Session {
                 Running::Scan(scan) => {
                     login.require().and_then(|()| scan::answer(&scan, steps, login, replies))
                 }
-                Running::Welcome => login.require().and_then(|()| {
+                Running::Welcome { takes_addresses } => login.require().and_then(|()| {
                     if *steps[0].outcome() != Outcome::Failed(Failure::Lost) {
                         keyed::check(steps)?;
                     }
@@ -125,7 +128,8 @@ impl Session {
                         return Err(Refusal::DirectFormat);
                     };
                     replies.bulk(borsh::to_vec(&Welcome::of(node)).expect("it is plain data"));
-                    self.direct = Some(Box::default());
+                    self.direct =
+                        Some(Box::new(Direct::new(takes_addresses.then(|| node.node_count()))));
                     Ok(())
                 }),
                 Running::Shed => Err(Refusal::Overloaded),
@@ -243,7 +247,7 @@ impl Session {
             self.connection.closing = taken.is_err();
             return Ok(taken.unwrap_or(Some(input.len())).ok_or(Awaiting::Input));
         }
-        if self.pipeline.last().is_some_and(|running| matches!(running, Running::Welcome)) {
+        if self.pipeline.last().is_some_and(|running| matches!(running, Running::Welcome { .. })) {
             return Ok(Err(Awaiting::Pipeline));
         }
         let limit = match self.connection.login.require() {
@@ -322,10 +326,13 @@ impl Session {
             // read by a quorum, now, makes sure that the password was good when the client came.
             Verb::Direct => {
                 self.await_empty_pipeline()?;
-                let replicas = server.replicas().filter(|_| is(arguments[0], DIRECT_FORMAT));
+                let takes_addresses = is(arguments[0], DIRECT_FORMAT);
+                let is_spoken = takes_addresses || is(arguments[0], PREVIOUS_DIRECT_FORMAT);
+                let replicas = server.replicas().filter(|_| is_spoken);
                 let shard = replicas.ok_or(Refusal::DirectFormat)?.readable_shard();
                 let read = Operation::Read { key: Key::new(b"") };
-                self.pipeline.start(Running::Welcome, iter::once((shard, read)), server);
+                let welcome = Running::Welcome { takes_addresses };
+                self.pipeline.start(welcome, iter::once((shard, read)), server);
             }
             Verb::Local(verb) => {
                 self.await_empty_pipeline()?;

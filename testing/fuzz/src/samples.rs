@@ -63,7 +63,7 @@ pub fn hello() -> Hello {
     Hello { manifest_serial: 0, incarnation: 1, lane: Lane::Status, access }
 }
 
-pub fn replies() -> [CallReply; 7] {
+pub fn replies() -> [CallReply; 8] {
     let peeked = |is_settling| Peeked { reading: reading(), ..peeked(is_settling) };
     [
         CallReply::Peeked(Some(peeked(false))),
@@ -73,6 +73,7 @@ pub fn replies() -> [CallReply; 7] {
         CallReply::Ran(Outcome::Written { existed: true }),
         CallReply::Ran(Outcome::Listed(vec![Key::new(b"a")])),
         CallReply::Moved(0, Box::new(moving())),
+        CallReply::Addresses(vec![(String::new(), 0); 12]),
     ]
 }
 

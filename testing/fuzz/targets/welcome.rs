@@ -66,9 +66,15 @@ libfuzzer_sys::fuzz_target!(init: seed!(seeds()), |input: &[u8]| {
 
 fn speeches(mut input: &[u8], address: SocketAddr) -> Vec<(Vec<u8>, Vec<u8>, bool)> {
     let encode = |(mut welcome, replies, closes): Speech| {
-        welcome.addresses.fill((address.ip().to_string(), address.port()));
+        let here = (address.ip().to_string(), address.port());
+        welcome.addresses.fill(here.clone());
         let mut frames = Vec::new();
-        replies.iter().for_each(|reply| encode_frame(&mut frames, reply));
+        for mut reply in replies {
+            if let CallReply::Addresses(addresses) = &mut reply.1 {
+                addresses.fill(here.clone());
+            }
+            encode_frame(&mut frames, &reply);
+        }
         (bulk(&welcome), frames, closes)
     };
     std::iter::from_fn(|| Speech::deserialize(&mut input).ok()).take(12).map(encode).collect()

@@ -5,7 +5,7 @@ use std::pin::Pin;
 use std::time::Duration;
 
 use pawl_resp::client::{Reply, encode_command, parse_reply};
-use pawl_resp::{DIRECT_FORMAT, Welcome};
+use pawl_resp::{DIRECT_FORMAT, PREVIOUS_DIRECT_FORMAT, Welcome};
 use pawl_trust::Address;
 use rand::seq::SliceRandom;
 use rustls::pki_types::ServerName;
@@ -88,7 +88,20 @@ async fn open(
             Box::pin(TlsConnector::from(credentials.tls).connect(name, socket).await?)
         }
     };
-    encode_command(&mut greeting, &[b"PAWL.DIRECT", DIRECT_FORMAT.as_bytes()]);
+    let mut welcome = greet(&mut stream, greeting, DIRECT_FORMAT).await?;
+    if welcome.as_ref().is_err_and(|reason| reason.starts_with("ERR PAWL.DIRECT")) {
+        welcome = greet(&mut stream, Vec::new(), PREVIOUS_DIRECT_FORMAT).await?;
+    }
+    Ok(welcome.map(|welcome| (stream, welcome)))
+}
+
+/// Sends the commands in `greeting`, and then asks to be welcomed in `format`.
+async fn greet(
+    stream: &mut Stream,
+    mut greeting: Vec<u8>,
+    format: &str,
+) -> io::Result<Result<Welcome, String>> {
+    encode_command(&mut greeting, &[b"PAWL.DIRECT", format.as_bytes()]);
     stream.write_all(&greeting).await?;
     stream.flush().await?;
 
@@ -100,7 +113,7 @@ async fn open(
                 if welcome.memberships.is_empty() {
                     return Err(io::Error::new(io::ErrorKind::InvalidData, "it names no shard"));
                 }
-                return Ok(Ok((stream, welcome)));
+                return Ok(Ok(welcome));
             }
             Some((Reply::Error(text), _)) => return Ok(Err(String::from_utf8_lossy(text).into())),
             Some((_, length)) => drop(input.drain(..length)),

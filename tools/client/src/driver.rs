@@ -37,6 +37,8 @@ const LONGEST_SILENCE: Micros = 3_000_000;
 /// each draws its own number of failed dials after which to ask.
 const DIALS_BEFORE_REFRESH: Range<u32> = 8..24;
 const REVIEW_INTERVAL: Micros = 500_000;
+/// A request that fails for want of any node has waited at least this long.
+const FRUITLESS_WAIT: Micros = 1_800_000;
 const REQUESTS_PER_TURN: usize = 1_024;
 const IDLE: Duration = Duration::from_secs(3_600);
 
@@ -50,7 +52,7 @@ pub(crate) struct Driver {
     core: DirectClient,
     links: Links,
     config: Config,
-    /// Indexed by node, as the last welcome gave them.
+    /// Indexed by node, as a node last gave them.
     advertised: Vec<Address>,
     /// The one node to use, if the configuration allows no other.
     pinned: Option<NodeId>,
@@ -64,6 +66,10 @@ pub(crate) struct Driver {
     dials: JoinSet<(NodeId, u32, Dialled)>,
     /// The last dial that reached a node was refused for its password.
     is_locked_out: bool,
+    /// When a node last refused a dial because it could read no shard, and the one that it tried is halted.
+    halted_at: Option<Micros>,
+    /// When a node last let this client in, or sent it a reply.
+    heard_at: Micros,
     /// The node that last answered a peek from a serving replica.
     last_served_by: Option<NodeId>,
     inbox: mpsc::Receiver<Request>,
@@ -97,6 +103,8 @@ impl Driver {
             dials_before_refresh: rand::random_range(DIALS_BEFORE_REFRESH),
             dials: JoinSet::new(),
             is_locked_out: false,
+            halted_at: None,
+            heard_at: 0,
             last_served_by: None,
             inbox,
             waiting: Slab::new(),
@@ -108,7 +116,7 @@ impl Driver {
             replies: Vec::new(),
             outcomes: Vec::new(),
         };
-        driver.learn_addresses(&welcome);
+        learn_addresses(&mut driver.advertised, &welcome.addresses);
         if driver.config.is_pinned || holders(&welcome.memberships).contains(&welcome.node) {
             driver.on_connected(welcome.node, stream);
         }
@@ -151,14 +159,19 @@ impl Driver {
         let mut failed = Vec::new();
         self.links.receive(context, &mut self.replies, &mut failed);
         let (now, mut has_moved) = (self.now(), false);
+        if !self.replies.is_empty() {
+            self.heard_at = now;
+        }
         for (node, id, reply) in self.replies.drain(..) {
-            has_moved |= matches!(reply, CallReply::Moved(..));
-            if matches!(reply, CallReply::Peeked(Some(_))) {
-                self.last_served_by = Some(node);
+            match &reply {
+                CallReply::Peeked(Some(_)) => self.last_served_by = Some(node),
+                CallReply::Moved(..) => has_moved = true,
+                CallReply::Addresses(given) => learn_addresses(&mut self.advertised, given),
+                _ => {}
             }
             self.core.on_reply(node, id, reply, now, &mut self.links);
         }
-        // Other shards may have moved too, and the new replicas may be at unknown addresses.
+        // Other shards may have moved too.
         if has_moved {
             self.refresh.want();
             self.follow_memberships();
@@ -176,9 +189,9 @@ impl Driver {
                 break;
             }
         }
-        self.return_outcomes();
+        self.return_outcomes(now);
         let known = self.holders.iter().filter_map(|&node| self.advertised.get(usize::from(node)));
-        // A node that serves a shard which has moved knows the newcomers' addresses.
+        // In the previous format, a move comes without addresses. A node that serves the shard has them.
         let lacks_address =
             self.holders.last().is_some_and(|&it| usize::from(it) >= self.advertised.len());
         let in_use = self.last_served_by.filter(|_| lacks_address);
@@ -219,10 +232,17 @@ impl Driver {
         true
     }
 
-    fn return_outcomes(&mut self) {
+    /// While every shard is halted no node lets a client in, so only a dial can learn of the halt. A
+    /// request still waits its whole time, since the operator may have just ended it.
+    fn return_outcomes(&mut self, now: Micros) {
         self.stats.lock().counts = self.core.counts();
         self.core.take_outcomes(&mut self.outcomes);
-        for (ticket, outcome) in self.outcomes.drain(..) {
+        let is_recent = |at| now < at + FRUITLESS_WAIT;
+        let is_halted = self.halted_at.is_some_and(is_recent) && !is_recent(self.heard_at);
+        for (ticket, mut outcome) in self.outcomes.drain(..) {
+            if is_halted && outcome == Outcome::Failed(Failure::NoQuorum) {
+                outcome = Outcome::Failed(Failure::Halted);
+            }
             self.waiting.remove(ticket as usize).send(outcome).ok();
         }
     }
@@ -274,7 +294,7 @@ impl Driver {
     }
 
     fn on_connected(&mut self, node: NodeId, stream: Stream) {
-        self.is_locked_out = false;
+        (self.is_locked_out, self.heard_at) = (false, self.now());
         self.links.open(node, stream);
         self.core.on_connected(node);
         self.count_connections();
@@ -287,7 +307,7 @@ impl Driver {
     }
 
     fn on_welcome(&mut self, welcome: &Welcome) {
-        self.learn_addresses(welcome);
+        learn_addresses(&mut self.advertised, &welcome.addresses);
         let now = self.now();
         for (shard, membership) in (0..).zip(&welcome.memberships) {
             self.core.adopt(shard, membership, now, &mut self.links);
@@ -325,6 +345,9 @@ impl Driver {
             Err(error) => {
                 if let ConnectError::Refused { reason, .. } = &error {
                     self.is_locked_out = reason.starts_with("WRONGPASS");
+                    if reason.starts_with("CLUSTERDOWN") {
+                        self.halted_at = Some(self.now());
+                    }
                 }
                 tracing::debug!(node, %error, "cannot connect to a node");
             }
@@ -342,13 +365,6 @@ impl Driver {
             one.number() != other.number() || one == other
         };
         ours.len() == theirs.len() && ours.iter().zip(theirs).all(agree)
-    }
-
-    /// A node with an old manifest knows fewer, and the others are kept.
-    fn learn_addresses(&mut self, welcome: &Welcome) {
-        let address = |(host, port): &(String, u16)| Address { host: host.clone(), port: *port };
-        let common = self.advertised.len().min(welcome.addresses.len());
-        self.advertised.splice(..common, welcome.addresses.iter().map(address));
     }
 
     /// The nodes' hosts choose the advertised address, and the configured one may be out of date. So
@@ -374,6 +390,12 @@ impl Driver {
             (node, failures, dial::dial(address, credentials).await)
         });
     }
+}
+
+/// A node with an old manifest knows fewer, and the others are kept.
+fn learn_addresses(known: &mut Vec<Address>, given: &[(String, u16)]) {
+    let address = |(host, port): &(String, u16)| Address { host: host.clone(), port: *port };
+    known.splice(..known.len().min(given.len()), given.iter().map(address));
 }
 
 fn holders(memberships: &[Membership]) -> BTreeSet<NodeId> {

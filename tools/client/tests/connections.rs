@@ -28,12 +28,15 @@ impl Node {
     }
 
     async fn welcome(&self, node: NodeId, memberships: Vec<Membership>) -> TcpStream {
-        let welcome = borsh::to_vec(&Welcome { node, memberships, addresses: vec![] }).unwrap();
-        let bulk = [format!("${}\r\n", welcome.len()).as_bytes(), &welcome, b"\r\n"].concat();
         let mut stream = self.accept().await;
-        stream.write_all(&bulk).await.unwrap();
+        stream.write_all(&welcome(node, memberships)).await.unwrap();
         stream
     }
+}
+
+fn welcome(node: NodeId, memberships: Vec<Membership>) -> Vec<u8> {
+    let welcome = borsh::to_vec(&Welcome { node, memberships, addresses: vec![] }).unwrap();
+    [format!("${}\r\n", welcome.len()).as_bytes(), &welcome, b"\r\n"].concat()
 }
 
 fn one_shard() -> Vec<Membership> {
@@ -123,6 +126,26 @@ async fn a_welcome_without_shards_is_an_error() {
     let (node, config) = Node::start().await;
     let (client, _stream) = tokio::join!(Client::connect(config), node.welcome(0, vec![]));
     assert!(client.is_err());
+}
+
+#[tokio::test]
+async fn a_node_of_the_previous_format_is_spoken_to_in_that() {
+    let (node, config) = Node::start().await;
+    let older_node = async {
+        let mut stream = node.accept().await;
+        let refusal =
+            b"-ERR PAWL.DIRECT needs a node, not a proxy, and a library that speaks format 1\r\n";
+        for (format, reply) in [(2, refusal.to_vec()), (1, welcome(0, one_shard()))] {
+            let expected = format!("*2\r\n$11\r\nPAWL.DIRECT\r\n$1\r\n{format}\r\n");
+            let mut greeting = vec![0; expected.len()];
+            stream.read_exact(&mut greeting).await.unwrap();
+            assert_eq!(greeting, expected.as_bytes());
+            stream.write_all(&reply).await.unwrap();
+        }
+        stream
+    };
+    let (client, _stream) = tokio::join!(Client::connect(config), older_node);
+    assert_eq!(client.unwrap().stats().connected, 1);
 }
 
 /// Welcomes every caller with the old map, and answers every peek.

@@ -47,6 +47,9 @@ pub enum CallReply {
     Ran(Outcome),
     /// The shard's membership, ahead of the reply to a call that named an older one.
     Moved(ShardId, Box<Membership>),
+    /// Each node's host and client port, ahead of a `Moved`, if nodes have been added since this
+    /// connection was last told. So a client that has heard of a replica knows where to look for it.
+    Addresses(Vec<(String, u16)>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]

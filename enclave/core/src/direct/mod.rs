@@ -188,6 +188,7 @@ impl DirectClient {
             CallReply::FollowUp(_) => self.counts.follow_ups += 1,
             CallReply::Ran(_) => {}
             CallReply::Moved(shard, membership) => return self.adopt(*shard, membership, now, out),
+            CallReply::Addresses(_) => return,
         }
         if let Some(slot) = self.slot_of(id) {
             self.step(slot, now, out, |task, context| task.on_reply(from, reply, context));

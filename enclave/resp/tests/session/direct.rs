@@ -1,8 +1,8 @@
 //! A connection that has left RESP with `PAWL.DIRECT`.
 
 use pawl_core::{
-    Ask, BUCKETS, Call, CallId, CallReply, Failure, Key, MAX_VALUE_BYTES, MAX_VERSION, Operation,
-    Outcome, Peeked, Reading,
+    Ask, BUCKETS, Call, CallId, CallReply, Failure, Key, MAX_VALUE_BYTES, MAX_VERSION, Membership,
+    Operation, Outcome, Peeked, Reading,
 };
 use pawl_plan::OperatorFolder;
 use pawl_resp::client::{Reply, parse_reply};
@@ -19,7 +19,7 @@ const FORBIDDEN: CallReply = CallReply::Ran(Outcome::Failed(Failure::Forbidden))
 const OVERLOADED: CallReply = CallReply::Ran(Outcome::Failed(Failure::Overloaded));
 
 fn entered(mut client: Client) -> Client {
-    client.expect(&[("PAWL.DIRECT 1", "$")]);
+    client.expect(&[("PAWL.DIRECT 2", "$")]);
     client.node.peeked = Some(peeked(false));
     client
 }
@@ -132,6 +132,25 @@ fn a_peek_overtakes_a_write_and_frames_may_come_in_pieces() {
     client.apply(0);
     assert_eq!(replies(&mut client), [CallReply::Peeked(Some(peeked(false))), WRITTEN]);
     assert!(client.session.is_idle());
+}
+
+#[test]
+fn new_addresses_come_once_ahead_of_a_move_and_never_in_the_previous_format() {
+    for (format, is_told) in [("2", true), ("1", false)] {
+        let mut client = Client::new();
+        client.expect(&[(&format!("PAWL.DIRECT {format}"), "$")]);
+        let (call, new) = (peek("k"), Membership::counted(&[1, 2, 3, 4, 7], 4).unwrap());
+        let membership = &mut client.node.memberships[usize::from(call.shard)];
+        *membership = membership.preparing_for(new.side()).unwrap();
+        let answer =
+            [CallReply::Moved(call.shard, membership.clone().into()), CallReply::Peeked(None)];
+        client.node.node_count = 8;
+
+        client.send(frames([&call, &call]));
+        let addresses = (7000..7008).map(|port| ("10.0.0.1".into(), port)).collect();
+        let told = is_told.then_some(CallReply::Addresses(addresses));
+        assert_eq!(replies(&mut client), [told.as_slice(), &answer, &answer].concat());
+    }
 }
 
 #[test]

@@ -12,6 +12,7 @@ pub struct Node {
     pub registers: HashMap<Key, Record>,
     pub access: Option<Access>,
     pub memberships: Vec<Membership>,
+    pub node_count: usize,
     pub dead: Vec<NodeId>,
     pub rebuilding: Vec<NodeId>,
     pub isolation: Isolation,
@@ -35,6 +36,7 @@ impl Client {
             registers: HashMap::new(),
             access: None,
             memberships: vec![Membership::counted(&[0, 1, 2, 3, 4], 4).unwrap(); 4],
+            node_count: 7,
             dead: Vec::new(),
             rebuilding: Vec::new(),
             isolation: Isolation::None,
@@ -175,7 +177,7 @@ impl Server for Node {
 
 impl Topology for Node {
     fn node_count(&self) -> usize {
-        7
+        self.node_count
     }
 
     fn this_node(&self) -> NodeId {

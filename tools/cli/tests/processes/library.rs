@@ -185,6 +185,42 @@ fn a_plain_write_is_never_sent_twice() {
     }
 }
 
+/// The nodes that stay take no new connection, so no fresh map can say where the newcomer is.
+#[test]
+fn a_move_is_followed_with_only_the_connections_that_are_open() {
+    let (cluster, is_shut) = (Cluster::plan(&plan(&[])).unwrap(), Arc::default());
+    let mut addresses = ALL.map(|node| cluster.client_address(node));
+    addresses[1..].iter_mut().for_each(|address| *address = gate(*address, &is_shut));
+    launch_at(&cluster, addresses);
+    let mut clients = Clients::new(&cluster, "writer");
+    is_shut.store(true, SeqCst);
+
+    start(&cluster, &[cluster.add(&[]).unwrap()]);
+    succeeds(&cluster, "retire --node 0 --yes");
+    clients.await_connections(4);
+    eventually("a read", || clients.library.wait(clients.library.get("key")).is_ok());
+    heals(&mut clients.local, "GET key", "nil");
+    clients.await_connections(5);
+}
+
+#[test]
+fn a_halt_of_every_shard_is_reported_for_as_long_as_it_lasts() {
+    let cluster = launch();
+    let Clients { library, local, .. } = &mut Clients::new(&cluster, "writer");
+    assert_eq!(ask(local, "SET key value"), "OK");
+    cluster.kill(&ALL);
+    assert_eq!(ask(local, "GET key"), "TRYAGAIN");
+
+    start(&cluster, &ALL);
+    heals(local, "GET key", "CLUSTERDOWN");
+    assert_eq!(ask(local, "SET key other"), "CLUSTERDOWN");
+    assert_eq!(library.wait(library.rotate("versioned", 1, "value")), Err(Error::Halted));
+
+    succeeds(&cluster, "salvage --yes");
+    assert_ne!(ask(local, "GET key"), "CLUSTERDOWN");
+    heals(local, "GET key", "value");
+}
+
 /// The library, and a stock client of a proxy, each connected to all five replicas.
 struct Clients {
     library: Blocking,
@@ -268,6 +304,19 @@ fn launch_at(cluster: &Cluster, addresses: [SocketAddr; 5]) {
     start(cluster, &ALL);
     succeeds(cluster, "init");
     cluster.wait_until_whole().unwrap();
+}
+
+/// Gives an address that leads to `node`, but for no connection that comes once it `is_shut`.
+fn gate(node: SocketAddr, is_shut: &Arc<AtomicBool>) -> SocketAddr {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let (address, is_shut) = (listener.local_addr().unwrap(), Arc::clone(is_shut));
+    thread::spawn(move || {
+        for client in listener.incoming().flatten().filter(|_| !is_shut.load(SeqCst)) {
+            let Ok(node) = TcpStream::connect(node) else { continue };
+            thread::spawn(move || relay(&client, &node, &Mutex::default()));
+        }
+    });
+    address
 }
 
 /// A value is one of these and a digit. It says what becomes of the connection that first carries it.

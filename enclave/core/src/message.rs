@@ -194,11 +194,12 @@ impl Message {
         }
     }
 
-    pub fn is_of_a_read(&self) -> bool {
+    pub fn may_hold_up_a_read(&self) -> bool {
         matches!(
             self,
             Message::Request { request: Request::Read { .. } | Request::Compare { .. }, .. }
                 | Message::Reply { reply: Ok((_, Answer::Read(_))), .. }
+                | Message::Settle { .. }
         )
     }
 

@@ -91,8 +91,10 @@ impl Loop {
             self.node.write_loop.collect().into_iter().for_each(|write| self.begin(write));
         }
         self.exchange.receive();
-        self.return_outcomes();
+        // The settles leave first. If this node died between the two, a write could be acknowledged
+        // and yet be unreadable at the replicas that are left.
         self.exchange.flush();
+        self.return_outcomes();
         Ok(())
     }
 

@@ -86,12 +86,15 @@ fn a_replica_offers_nothing_until_it_has_read_all_of_its_disk() {
 }
 
 #[test]
-fn only_reads_are_urgent_and_only_requests_are_owed_a_reply() {
+fn only_reads_and_settles_are_urgent_and_only_requests_are_owed_a_reply() {
     let request = |request| Message::Request { round: 1, shard: 0, membership: 0, request };
-    let kind = |message: Message| (message.is_of_a_read(), message.expects_reply());
+    let kind = |message: Message| (message.may_hold_up_a_read(), message.expects_reply());
     assert_eq!(kind(request(read(0))), (true, true));
     assert_eq!(kind(request(Request::Store { epoch: EPOCH, record: record(1) })), (false, true));
     assert_eq!(kind(Message::Retract { shard: 0, key: Key::new(KEY), attempt: 1 }), (false, false));
+    let (key, tag) = (Key::new(KEY), tag(1));
+    let settle = Message::Settle { shard: 0, epoch: EPOCH, key, tag, on_enough_disks: true };
+    assert_eq!(kind(settle), (true, false));
 }
 
 fn read(have: u64) -> Request {

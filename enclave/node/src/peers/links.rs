@@ -355,7 +355,7 @@ impl Links {
     fn queue(&mut self, slot: usize, frame: &Frame) {
         let open = &mut self.open[slot];
         open.link.queue(frame);
-        open.is_urgent |= matches!(frame, Frame::Message(message) if message.is_of_a_read());
+        open.is_urgent |= matches!(frame, Frame::Message(message) if message.may_hold_up_a_read());
         self.mark_unflushed(slot);
     }
 

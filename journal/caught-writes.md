@@ -75,6 +75,33 @@ are equivalent or touch only timing and counters.
 `rack-event-empty` failed once at the small size, during the work on 0.2.0, with 98.5% of reads served. The evidence shows this very case: a write to
 one hot register was at its coordinator, node 0, as that node died, and all 52 refused reads were of that register.
 
-To learn how often that happens, we played the same seed 120 more times. None met it, and the worst served 99.56%. We left the test
-as it is. Counted quorums [cannot avoid the case](#what-cannot-be-had), and a looser limit would hide a window that had grown. With the rack
+To learn how often that happens, we played the same seed 120 more times. None met it, and the worst served 99.56%. At first we left the test
+as it was. Counted quorums [cannot avoid the case](#what-cannot-be-had), and a looser limit would hide a window that had grown. With the rack
 declared, the survivors are a write quorum and finish the write.
+
+## The 99% was the wrong test at the small size
+
+Then `rack-event` failed in CI, with 98.678% of 4,009 reads served. The output did not say how the 53 had failed, and the evidence stayed on that
+machine, so we cannot be sure of its cause. We played it 240 times at `10ecde5`, six at a time on ten cores, and listed every failed read.
+
+| Play | Served | Sent to a dead node | Refused |
+|---|---|---|---|
+| The worst | 98.576% | 16 | 50, all of one register |
+| The second | 98.680% | 56 | 0 |
+| The third | 98.751% | 42 | 11, all of one register |
+| The other 237 | 99.005% or more | Up to 42 | Up to 25, of one register, in four plays |
+
+No read failed in any other way. In each of the six plays with refusals, a write to that register had been at a node as it died. No store with
+these quorums [can answer such a read](#what-cannot-be-had). Nor can any answer a read that was sent to a dead process. In the second play those were sent over 70 ms, which we take to be the time that
+the kernel needed to close the sockets. So the test failed by chance, and yet it could have passed a store that refused one read in 200 for no reason.
+
+**The test now demands every read,** with two excuses. Its connection died under it as its node did. Or it was refused, and a write to its merchant had lost
+its connection in that way.
+
+**Our first replacement stopped there, and was too weak.** An independent check planted defects in the store. When the coordinator took 250 ms too long over
+confirming, the old test failed in 32 plays of 32 and the new one in none: a longer window catches more writes, and each became an excuse. With 50 ms the old one failed in 12.
+So the excuses are now limited too. At the full size the 99% is still demanded. The small test cuts the rack ten times, and those cuts may leave at most four merchants
+unreadable between them. Of 480 cuts of the true store on a busy machine, 13 left any.
+
+Writing down the second excuse showed a small fault in the node. It handed a write's acknowledgement to the client's thread before it sent the
+settles. Had it died in between, an acknowledged write would have been unreadable at the two survivors. We never saw that happen. The settles now leave first.

@@ -51,14 +51,14 @@ cores; and clients reconnect to those nodes and send them requests while they ar
 We built a version that lowers the loaders' priority, but the machine was too busy to finish either
 of its runs, so it was not kept.
 
-## The small rack event can miss its 99% on a busy machine (open)
+## The small rack event could miss its 99% on a busy machine
 
 With a load average above 100 on 32 cores, `rack-event-empty` served 98.997% of 4,289 reads. No read
 was refused: all 43 failures were connections lost to the three dead nodes, in the second of the cut.
 A killed process keeps its sockets until the kernel has freed its memory, and the load goes on
 sending to them and never sends a request twice. That loss is paid once, and 43 reads are about 70 ms
 of those nodes' traffic. The small size keeps the power off for only 2 s, so it weighs five times
-what it would in a 10 s outage. The limit and the timing are unchanged.
+what it would in a 10 s outage. The test [was later replaced](caught-writes.md#the-99-was-the-wrong-test-at-the-small-size).
 
 ## Mistakes in the harness
 

@@ -16,7 +16,7 @@ use crate::layout::{Layout, rack_name};
 use crate::monitor::{self, Glance};
 use crate::report::{Report, Setting, Timeline};
 use crate::scenario::Scenario;
-use crate::stage::{Notes, Stage, loss, worst_cut};
+use crate::stage::{Notes, Stage, loss, outage, worst_cut};
 use crate::{Args, evidence};
 
 /// An error means that the trial could not begin, or its load broke. All else is a finding.
@@ -46,6 +46,7 @@ pub fn run(scenario: Scenario, args: &Args, interrupted: &AtomicBool) -> anyhow:
         play(scenario, stage, &options, args).inspect_err(|_| drop(keep_logs()))?;
     let mut findings = Vec::from_iter(worst_cut(&notes.demands, &load, shards));
     findings.append(&mut notes.findings);
+    findings.extend(outage::judge(&notes.outages, &load, args.size));
     findings.extend(notes.demands.iter().map(|demand| demand.judge(&load, shards)));
     findings.extend(monitor::growth(&glances));
     let timeline = Timeline::new(&load, glances, &notes, shards);

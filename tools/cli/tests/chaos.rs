@@ -23,7 +23,7 @@ macro_rules! trials {
 }
 
 trials! {
-    reads_go_on_through_a_rack_event: "rack-event", &[];
+    reads_go_on_through_a_rack_event: "rack-event --repeat=10", &[];
     a_rack_recovers_onto_empty_disks: "rack-event-empty", &[];
     a_write_on_four_survives_three_rollbacks: "stale-majority", SILENCE;
     a_write_on_three_survives_two_rollbacks: "stale-majority --write-quorum=3", SILENCE;

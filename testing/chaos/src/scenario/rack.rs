@@ -63,11 +63,9 @@ fn play(stage: &mut Stage, disks: &[Disk]) -> anyhow::Result<()> {
 
     let off = stage.power_off(&layout.rack);
     stage.wait(4)?;
-    stage.demand(Wanted::Reads, &layout.shards(), off, "while the power was off");
-
     let on = stage.power_on(&layout.rack, disks)?;
     stage.expect_healing(on)?;
-    stage.demand(Wanted::Reads, &layout.shards(), on, "during recovery");
+    stage.demand_reads_without_the_rack(on);
     stage.wait(1)?;
     let service = Wanted::Service { except_at: Vec::new() };
     stage.demand(service, &spared, off, "from the power cut to the end");

@@ -8,7 +8,7 @@ use pawl_load::{Class, Ending, Recording, Sample, Stats};
 
 use crate::findings::{Finding, Promise};
 
-/// How long the library may take to see that a dead node's connection has closed.
+/// How long a client may take to see that a dead node's connection has closed.
 const NOTICE_NS: u64 = 100_000_000;
 const SLOWDOWN_ALLOWED: f64 = 2.0;
 const SECOND_NS: u64 = 1_000_000_000;
@@ -26,8 +26,6 @@ pub struct Demand {
 pub enum Wanted {
     /// No request that both began and ended in the period was answered.
     Silence(Promise),
-    /// At least 99% of reads were answered, whichever node they went to.
-    Reads,
     /// Every request was answered, unless its connection died under it or it went to one of these.
     Service { except_at: Vec<usize> },
     /// Every request was answered, unless it was under way on one of the `lost` nodes as they went.
@@ -53,13 +51,6 @@ impl Demand {
                 let due = due.served + due.failed;
                 let text = format!("{count} shards served {served} of {due} requests {when}");
                 Finding::new(*promise, served == 0, text)
-            }
-            Wanted::Reads => {
-                let reads = stats(&|sample| sample.class == Class::Read);
-                let total = reads.served + reads.failed;
-                let percent = 100.0 * reads.served as f64 / total as f64;
-                let text = format!("{percent:.3}% of {total} reads were served {when}");
-                Finding::new(None, percent >= 99.0, text)
             }
             Wanted::Service { except_at } => {
                 let counts = |sample: &Sample| !except_at.contains(&sample.node.into());
@@ -166,19 +157,20 @@ impl Demand {
         if sample.node != Sample::NOWHERE {
             return sample.ending == Ending::Disconnected;
         }
-        let was_under_way = |death: &Range<u64>| {
-            sample.due_ns < death.end + NOTICE_NS && sample.ended_ns() > death.start
-        };
         (sample.class, sample.ending) == (Class::PlainWrite, Ending::Uncertain)
-            && self.deaths_ns.iter().any(was_under_way)
+            && self.deaths_ns.iter().any(|death| was_under_way(sample, death))
     }
 }
 
-fn is_clean(stats: &Stats) -> bool {
+pub(super) fn was_under_way(request: &Sample, death_ns: &Range<u64>) -> bool {
+    request.due_ns < death_ns.end + NOTICE_NS && request.ended_ns() > death_ns.start
+}
+
+pub(super) fn is_clean(stats: &Stats) -> bool {
     stats.served > 0 && stats.failed == 0
 }
 
-fn tell(name: &str, Stats { served, failed, endings, latency }: &Stats) -> String {
+pub(super) fn tell(name: &str, Stats { served, failed, endings, latency }: &Stats) -> String {
     let kinds = if *failed > 0 { format!(" {endings:?}") } else { String::new() };
     let (all, [p99, max]) =
         (served + failed, [latency.p99_us, latency.max_us].map(|us| us as f64 / 1e3));

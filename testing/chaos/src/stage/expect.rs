@@ -1,8 +1,9 @@
 //! What a scenario can expect of the cluster. A miss is recorded, and the scenario goes on.
 
+use pawl_load::Way;
 use pawl_load::clock::now_ns;
 
-use super::{Demand, Heal, Stage, Wanted, seconds_since};
+use super::{Demand, Heal, Outage, Stage, Wanted, seconds_since};
 use crate::cluster::{Answer, ReplicaState, ShardState, Status, wait_for};
 use crate::findings::Promise;
 
@@ -18,6 +19,16 @@ impl Stage<'_> {
         let (during_ns, deaths_ns) = (since_ns..until_ns, self.deaths_ns.clone());
         self.notes.demands.push(Demand { wanted, shards, during_ns, deaths_ns, when });
         until_ns
+    }
+
+    /// Demands reads of every shard, from the latest power cut, which took the rack, until now.
+    pub fn demand_reads_without_the_rack(&mut self, back_ns: u64) {
+        self.notes.outages.push(Outage {
+            lost: matches!(self.load.way, Way::Stock).then(|| self.layout.rack.clone()),
+            death_ns: self.deaths_ns.last().expect("the power was cut").clone(),
+            back_ns,
+            healed_ns: now_ns(),
+        });
     }
 
     /// The faults ended at `since_ns`. Waits until every shard serves and every replica is back.

@@ -6,6 +6,7 @@ mod expect;
 mod finishing;
 pub mod loss;
 mod moves;
+pub mod outage;
 mod registers;
 mod request;
 
@@ -29,6 +30,7 @@ use self::canaries::Canaries;
 pub use self::demand::{Demand, Wanted, worst_cut};
 use self::loss::{Audit, Loss};
 pub use self::moves::Move;
+use self::outage::Outage;
 use crate::Args;
 use crate::cluster::{Cluster, Disk, Snapshot};
 use crate::findings::{Finding, Promise};
@@ -61,6 +63,7 @@ pub struct Notes {
     pub heals: Vec<Heal>,
     pub findings: Vec<Finding>,
     pub demands: Vec<Demand>,
+    pub outages: Vec<Outage>,
     pub losses: Vec<Loss>,
     pub audits: Vec<Audit>,
     /// Reads of whole shards, made beside the load.

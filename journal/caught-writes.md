@@ -100,8 +100,11 @@ its connection in that way.
 
 **Our first replacement stopped there, and was too weak.** An independent check planted defects in the store. When the coordinator took 250 ms too long over
 confirming, the old test failed in 32 plays of 32 and the new one in none: a longer window catches more writes, and each became an excuse. With 50 ms the old one failed in 12.
-So the excuses are now limited too. At the full size the 99% is still demanded. The small test cuts the rack ten times, and those cuts may leave at most four merchants
-unreadable between them. Of 480 cuts of the true store on a busy machine, 13 left any.
+So the excuses are now limited too. At the full size the 99% is still demanded. The small test of `rack-event` cuts the rack ten times, and those cuts may leave at most four
+merchants unreadable between them. Of 480 single cuts of the true store on a busy machine, 13 left any, and 20 fell below the 99%.
+
+A second independent check accepted that. With confirming 50 ms late, the new test failed 14 plays of 14 and the old one 3. With one read in 200 refused, it
+failed both plays and the old one neither. Neither test notices if the decider is removed, which is left to the scripted tests and the simulator.
 
 Writing down the second excuse showed a small fault in the node. It handed a write's acknowledgement to the client's thread before it sent the
 settles. Had it died in between, an acknowledged write would have been unreadable at the two survivors. We never saw that happen. The settles now leave first.

@@ -60,6 +60,11 @@ sending to them and never sends a request twice. That loss is paid once, and 43 
 of those nodes' traffic. The small size keeps the power off for only 2 s, so it weighs five times
 what it would in a 10 s outage. The test [was later replaced](caught-writes.md#the-99-was-the-wrong-test-at-the-small-size).
 
+## A proxy that never served (cause unproven)
+
+One small trial with `--proxies 2` waited two minutes for a proxy to serve, before any fault, and kept no evidence. Another program on that machine was
+taking ports from the harness's range at the time, so the proxy may have found its port in use and exited. The harness now notices an exit at once, quotes the proxy and keeps the logs.
+
 ## Mistakes in the harness
 
 - It accepted any "halted" in a node's log as a report of the halt. Every node logs that before

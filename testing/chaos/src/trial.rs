@@ -40,7 +40,8 @@ pub fn run(scenario: Scenario, args: &Args, interrupted: &AtomicBool) -> anyhow:
     let preloaded = preload(&options).inspect_err(|_| drop(keep_logs()))?;
 
     let start_proxy = |&address| cluster.start_proxy(address, options.workload.connections);
-    let _proxies = proxies.iter().map(start_proxy).collect::<anyhow::Result<Vec<_>>>()?;
+    let started = proxies.iter().map(start_proxy).collect::<anyhow::Result<Vec<_>>>();
+    let _proxies = started.inspect_err(|_| drop(keep_logs()))?;
     let stage = Stage::new(&cluster, &layout, &options, args, interrupted);
     let (load, glances, mut notes) =
         play(scenario, stage, &options, args).inspect_err(|_| drop(keep_logs()))?;

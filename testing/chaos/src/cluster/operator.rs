@@ -36,12 +36,14 @@ impl Cluster {
     /// Starts `pawl proxy`, and waits until it can serve.
     pub fn start_proxy(&self, address: SocketAddr, clients: usize) -> anyhow::Result<Running> {
         let flags = [format!("--listen={address}"), format!("--max-clients={}", clients + 100)];
-        let proxy = self.begin(&["proxy", &flags[0], &flags[1]])?;
+        let mut proxy = self.begin(&["proxy", &flags[0], &flags[1]])?;
         wait_for("a proxy to serve", || {
+            ensure!(!proxy.has_exited(), "it has exited");
             let answer =
                 Client::connect(address, PATIENCE).and_then(|mut it| it.call(&[b"GET", b"-"]));
             Ok(answer.ok().filter(|answer| *answer == Answer::Nil))
-        })?;
+        })
+        .with_context(|| format!("{} did not start, and said: {}", proxy.name, proxy.stderr()))?;
         Ok(proxy)
     }
 

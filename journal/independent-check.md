@@ -152,6 +152,8 @@ Since commit b3837c2, `--can-stop` refuses such a node, and the scenario wipes i
 reach all of them throughout. One thread of one proxy never connected to a newcomer, and refused everything once the last of the first nodes had gone. Thirty-six trials of
 just those retirements, each with four instances of the library, showed it twice more. With [the fix](direct-reads.md#a-client-that-missed-a-move) it still happened in 1 of 108 such trials, on commit afd3398. That proxy
 served busily through two retirements and six seconds, and dialled no newcomer in that time. Since then, nodes send the newcomers' addresses with the news of a move.
+On commit 14e6f94, 107 of 108 such trials passed, and the other never began because its ports were taken. That is too few to tell at the old rate, so the evidence is
+`a_move_is_followed_with_only_the_connections_that_are_open`, which lets no map get through and fails without the fix.
 
 **A step of a move can have two notaries in one rack.** On separate machines, a rack lost power during a rebalance, and one shard of 200 refused 12 writes until it was back. Its first and last placements
 both survive the loss of any rack. With no faults, we then watched the manifest while nine nodes grew to twelve. From a `--placement` that gave every shard the same members, 31 of 200 shards passed through a side with

@@ -57,3 +57,18 @@ The simulator's seed 16,147 then had a client refuse a request when it had only 
 - A new read could join a held round that was about to run out of time.
 - The first limit on a node's queue counted only replicas that had been prompt with writes as having room. So one slow node beside four idle ones shut a shard, and a steady round trip of 0.5 s refused a quarter of the reads.
 - It also took a stall for a queue. One limit remains: on a network whose round trip is over 0.8 s, a busy client refuses reads that it could have had.
+
+## Mending that brought the collapse back
+
+We gave stalls their excuse without repeating the overload. Just before the final runs we did repeat it, and of 450,000 requests offered a second only 10,000 were served.
+Behind a deep queue a client hears nothing for half a second at a time. Each such silence passed for a stall, and lifted the limit. The simulator had not noticed, since it judges answers and not how many there are.
+These are single runs of 8 s on the narrowed network, with 450,000 offered:
+
+| A reply that waited through a stall | Served a second | A true stall fails no read |
+|---|---|---|
+| Lifts the limit, and the smallest limit is 16 and not 128 | 13,000 | Not tried |
+| Leaves the limit as it is | 114,000 | Yes |
+| Counts like any other | 137,000 | No |
+| **Counts only if it also waited long outside the stall** | 144,000 | Yes |
+
+A scripted test now has nodes that serve by turns, and counts what is served.

@@ -154,10 +154,13 @@ impl Nodes {
         if silence >= SHORTEST_SILENCE {
             (node.woke_at, node.last_silence) = (now, silence);
         }
-        // A stall is not a queue, and says nothing of how much the node can answer.
+        // A stall is not a queue, so a wait that it explains leaves the window as it is. It must not
+        // lift it, because a node that is far behind leaves each of its clients in silence for long.
         let has_stalled = sent_at < node.woke_at && node.last_silence >= QUEUED;
-        node.window = (waited >= QUEUED && !has_stalled)
-            .then(|| SMALLEST_WINDOW.max((ahead as u64 * LONGEST_QUEUE / waited) as usize));
+        if !has_stalled || waited.saturating_sub(node.last_silence) >= QUEUED {
+            node.window = (waited >= QUEUED)
+                .then(|| SMALLEST_WINDOW.max((ahead as u64 * LONGEST_QUEUE / waited) as usize));
+        }
         if sent_at < node.woke_at {
             return;
         }

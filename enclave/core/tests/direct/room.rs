@@ -1,4 +1,4 @@
-//! One busy client, whose nodes have time to spare but meet a fault.
+//! One busy client, whose nodes meet a fault or are given too much.
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -127,4 +127,15 @@ fn one_slow_node_fails_no_read_while_four_are_idle() {
 fn a_stall_that_lets_a_few_replies_through_fails_no_read() {
     let rate = Box::new(|_, time| if during(time, 1_501) && time != 2_500 { 0 } else { 20 });
     assert_no_read_fails(Run { rate, ..Run::calm() });
+}
+
+/// A node that is far behind serves its clients by turns, so each of them meets long silences. Here
+/// the nodes can answer 40,000 of the 120,000 reads.
+#[test]
+fn nodes_that_serve_an_overload_by_turns_do_not_work_for_nothing() {
+    let has_turn = |node, time: u32| (time + 90 * u32::from(node)).is_multiple_of(500);
+    let rate = Box::new(move |node, time| if has_turn(node, time) { 1_000 } else { 0 });
+    let failures = Run { rate, reads_a_ms: 15, ..Run::calm() }.failures();
+    let failed: u32 = failures.iter().filter(|it| it.0.starts_with("read")).map(|it| it.1).sum();
+    assert!(120_000 - failed > 20_000, "{failures:?}");
 }

@@ -1,6 +1,7 @@
 //! Runs clients' operations against the replicas. Any node may coordinate any operation, even
 //! while its own replicas recover, and a node may run several coordinators at once.
 
+mod admission;
 mod finish;
 mod latency;
 mod list;
@@ -14,13 +15,11 @@ use std::sync::Arc;
 
 use slab::Slab;
 
+use self::admission::{Admission, Waiting};
 use self::finish::Finish;
 use self::latency::Latencies;
-use self::list::List;
-use self::read::Read;
 use self::round::{Context, LONGEST_RETRY_INTERVAL, Reply, Retry};
 use self::work::Work;
-use self::write::Write;
 use crate::time::is_due;
 use crate::unique::Unique;
 use crate::voters::Voters;
@@ -41,21 +40,25 @@ const LONGEST_WAIT: Micros = 1_800_000;
 /// A tick looks at every task, and in an outage thousands wait, each for its own moment.
 const SHORTEST_TICK: Micros = 500;
 
-const MAX_TASKS: usize = 32_768;
+const MAX_OPERATIONS: usize = 32_768;
 /// Room for more than this is given back after a burst, since a tick looks at the empty slots too.
 const RESTING_TASKS: usize = 1_024;
 /// Finishing abandoned writes is not urgent, and an overload leaves many. Those past this number
 /// wait for a later sweep, so that the work cannot keep a cluster overloaded.
 const MAX_ABANDONED: usize = 512;
 /// A shard that is down fills up with waiting operations, and must leave room for the others.
-const MAX_TASKS_PER_SHARD: u32 = 8_192;
+const MAX_OPERATIONS_PER_SHARD: u32 = 8_192;
 
 #[derive(Clone)]
 pub struct Coordinator {
     settings: Arc<Settings>,
     shared: Shared,
     tasks: Slab<Task>,
-    tasks_per_shard: Vec<u32>,
+    /// These two count the writes that wait to begin as well.
+    operations: usize,
+    operations_per_shard: Vec<u32>,
+    /// Indexed by shard.
+    admissions: Vec<Admission>,
     outcomes: Vec<(Ticket, Outcome)>,
     wake_at: Option<Micros>,
 }
@@ -102,7 +105,9 @@ impl Coordinator {
                 read_counts: ReadCounts::default(),
             },
             tasks: Slab::new(),
-            tasks_per_shard: vec![0; settings.memberships.len()],
+            operations: 0,
+            operations_per_shard: vec![0; settings.memberships.len()],
+            admissions: vec![Admission::default(); settings.memberships.len()],
             outcomes: Vec::new(),
             wake_at: None,
         }
@@ -119,13 +124,17 @@ impl Coordinator {
         now: Micros,
         out: &mut dyn Outbox,
     ) {
-        self.begin(Some(ticket), shard, now, out, |context| match operation {
-            Operation::Read { key } => Work::Read(Read::begin(key, context)),
-            Operation::Write { key, version, value, last_epoch } => {
-                Work::Write(Box::new(Write::begin(key, version, value, last_epoch, context)))
-            }
-            Operation::List { bucket } => Work::List(Box::new(List::begin(bucket, context))),
-        });
+        if !self.make_room(shard) {
+            self.outcomes.push((ticket, Outcome::Failed(Failure::Overloaded)));
+        } else if matches!(operation, Operation::Write { .. }) {
+            let write = Waiting { ticket, write: operation, came_at: now };
+            self.admissions[usize::from(shard)].push(write);
+            self.admit_writes(shard, now, out);
+        } else {
+            self.begin(Some(ticket), shard, now, now, out, |context| {
+                Work::begin(operation, context)
+            });
+        }
     }
 
     /// Completes a write that its own coordinator left half done, so that reads need not.
@@ -137,8 +146,8 @@ impl Coordinator {
         now: Micros,
         out: &mut dyn Outbox,
     ) {
-        if self.tasks.len() < MAX_ABANDONED {
-            self.begin(None, shard, now, out, |context| {
+        if self.tasks.len() < MAX_ABANDONED && self.make_room(shard) {
+            self.begin(None, shard, now, now, out, |context| {
                 Work::Abandoned(Box::new(Finish::begin(epoch, record, context)))
             });
         }
@@ -177,15 +186,20 @@ impl Coordinator {
             }
             _ => {}
         }
-        if reply == Err(Refusal::Stranded) && task.is_halted_without(from, membership) {
-            let failure = task.work.failure(Failure::Halted);
-            self.end(slot, failure);
-            return;
-        }
-        let context =
-            &mut self.shared.context(&self.settings, slot, task.shard, &mut task.retry, now, out);
-        let outcome = task.work.on_reply(Reply { from, round, answer: reply.ok() }, context);
+        let shard = task.shard;
+        let outcome = if reply == Err(Refusal::Stranded) && task.is_halted_without(from, membership)
+        {
+            Some(task.work.failure(Failure::Halted))
+        } else {
+            let context =
+                &mut self.shared.context(&self.settings, slot, shard, &mut task.retry, now, out);
+            task.work.on_reply(Reply { from, round, answer: reply.ok() }, context)
+        };
+        let has_ended = outcome.is_some();
         self.advance(slot, outcome);
+        if has_ended {
+            self.admit_writes(shard, now, out);
+        }
     }
 
     /// Takes up newer memberships. Work on a shard that has one begins its phase again, since a
@@ -222,6 +236,7 @@ impl Coordinator {
         now: Micros,
         out: &mut dyn Outbox,
     ) {
+        self.refuse_queued(&is_chosen, Failure::NoQuorum);
         let is_refused = |task: &Task| is_chosen(task.shard) && !task.work.may_take_effect();
         let slots: Vec<usize> =
             self.tasks.iter().filter(|(_, task)| is_refused(task)).map(|(slot, _)| slot).collect();
@@ -230,6 +245,7 @@ impl Coordinator {
 
     /// Refuses every write that has stored nothing yet.
     pub fn withdraw_writes(&mut self) {
+        self.refuse_queued(|_| true, Failure::Withdrawn);
         let is_unstored =
             |task: &Task| matches!(&task.work, Work::Write(write) if !write.may_take_effect());
         let slots: Vec<usize> =
@@ -259,15 +275,9 @@ impl Coordinator {
             .collect();
         for slot in due {
             let task = &mut self.tasks[slot];
-            let waited = now.abs_diff(task.started);
-            let context = &mut self.shared.context(
-                &self.settings,
-                slot,
-                task.shard,
-                &mut task.retry,
-                now,
-                out,
-            );
+            let (shard, waited) = (task.shard, now.abs_diff(task.started));
+            let context =
+                &mut self.shared.context(&self.settings, slot, shard, &mut task.retry, now, out);
             // If this process was itself held up, the time has gone and the replicas are not to
             // blame. A write that was moving gets a few more tries before it is called uncertain.
             let is_moving = task.work.may_take_effect() && !context.retry.is_at_slowest();
@@ -280,6 +290,8 @@ impl Coordinator {
                 context.retry.back_off(now, task.started.saturating_add(BRIEF_WAIT));
                 task.work.retry(context);
             }
+            // Writes wait only behind others of their shard, so they need no timers of their own.
+            self.admit_writes(shard, now, out);
         }
         let next = self.tasks.iter().map(|(_, task)| task.retry.at).min();
         self.wake_at = next.map(|next| next.max(now.saturating_add(SHORTEST_TICK)));
@@ -295,28 +307,58 @@ impl Coordinator {
         std::mem::take(&mut self.shared.read_counts)
     }
 
+    /// Counts one more operation, unless there are too many.
+    fn make_room(&mut self, shard: ShardId) -> bool {
+        let of_shard = &mut self.operations_per_shard[usize::from(shard)];
+        let has_room = self.operations < MAX_OPERATIONS && *of_shard < MAX_OPERATIONS_PER_SHARD;
+        self.operations += usize::from(has_room);
+        *of_shard += u32::from(has_room);
+        has_room
+    }
+
+    fn conclude(&mut self, ticket: Option<Ticket>, shard: ShardId, outcome: Outcome) {
+        self.operations -= 1;
+        self.operations_per_shard[usize::from(shard)] -= 1;
+        self.outcomes.extend(ticket.map(|ticket| (ticket, outcome)));
+    }
+
+    fn admit_writes(&mut self, shard: ShardId, now: Micros, out: &mut dyn Outbox) {
+        while let Some(write) = self.admissions[usize::from(shard)].expire(now) {
+            self.conclude(Some(write.ticket), shard, Outcome::Failed(Failure::Overloaded));
+        }
+        while let Some(Waiting { ticket, write, came_at }) =
+            self.admissions[usize::from(shard)].admit(self.tasks.len(), now)
+        {
+            self.begin(Some(ticket), shard, came_at, now, out, |context| {
+                Work::begin(write, context)
+            });
+        }
+    }
+
+    fn refuse_queued(&mut self, is_chosen: impl Fn(ShardId) -> bool, failure: Failure) {
+        for shard in (0..self.admissions.len() as ShardId).filter(|&shard| is_chosen(shard)) {
+            for Waiting { ticket, .. } in self.admissions[usize::from(shard)].take_waiting() {
+                self.conclude(Some(ticket), shard, Outcome::Failed(failure));
+            }
+        }
+    }
+
     fn begin(
         &mut self,
         ticket: Option<Ticket>,
         shard: ShardId,
+        started: Micros,
         now: Micros,
         out: &mut dyn Outbox,
         work: impl FnOnce(&mut Context) -> Work,
     ) {
-        let of_shard = &mut self.tasks_per_shard[usize::from(shard)];
-        if self.tasks.len() >= MAX_TASKS || *of_shard >= MAX_TASKS_PER_SHARD {
-            return self
-                .outcomes
-                .extend(ticket.map(|ticket| (ticket, Outcome::Failed(Failure::Overloaded))));
-        }
-        *of_shard += 1;
         let (slot, mut retry) = (self.tasks.vacant_key(), Retry::default());
         let work =
             work(&mut self.shared.context(&self.settings, slot, shard, &mut retry, now, out));
         self.tasks.insert(Task {
             ticket,
             shard,
-            started: now,
+            started,
             retry,
             stranded: Voters::default(),
             work,
@@ -351,8 +393,10 @@ impl Coordinator {
 
     fn end(&mut self, slot: usize, outcome: Outcome) -> Task {
         let task = self.tasks.remove(slot);
-        self.tasks_per_shard[usize::from(task.shard)] -= 1;
-        self.outcomes.extend(task.ticket.map(|ticket| (ticket, outcome)));
+        if matches!(task.work, Work::Write(_)) {
+            self.admissions[usize::from(task.shard)].on_ended();
+        }
+        self.conclude(task.ticket, task.shard, outcome);
         if self.tasks.is_empty() {
             self.wake_at = None;
             if self.tasks.capacity() > RESTING_TASKS {

@@ -5,7 +5,7 @@ use super::list::List;
 use super::read::Read;
 use super::round::{Context, Reply};
 use super::write::Write;
-use crate::{Failure, Outcome, RoundId};
+use crate::{Failure, Operation, Outcome, RoundId};
 
 #[derive(Clone, Hash)]
 #[expect(clippy::large_enum_variant, reason = "nearly all are reads, which then allocate nothing")]
@@ -17,6 +17,16 @@ pub(super) enum Work {
 }
 
 impl Work {
+    pub fn begin(operation: Operation, context: &mut Context) -> Work {
+        match operation {
+            Operation::Read { key } => Work::Read(Read::begin(key, context)),
+            Operation::Write { key, version, value, last_epoch } => {
+                Work::Write(Box::new(Write::begin(key, version, value, last_epoch, context)))
+            }
+            Operation::List { bucket } => Work::List(Box::new(List::begin(bucket, context))),
+        }
+    }
+
     pub fn awaits(&self, round: RoundId) -> bool {
         match self {
             Work::Read(read) => read.awaits(round),

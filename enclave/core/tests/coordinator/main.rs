@@ -1,6 +1,7 @@
 //! A coordinator alone, with the test playing the replicas: whom it asks, and when it gives up.
 //! Runs with real replicas are in `pawl-sim`.
 
+mod admission;
 mod limits;
 mod moves;
 mod notaries;

@@ -1,0 +1,109 @@
+//! More writes than the replicas can do.
+
+use std::collections::VecDeque;
+
+use pawl_core::{Failure, ShardId, Ticket};
+
+use super::*;
+
+const HELD_FROM: Ticket = 512;
+
+impl Rig {
+    /// Each write's ticket is its number. Gives how many of them began.
+    fn flood(&mut self, shard: ShardId, tickets: std::ops::Range<Ticket>) -> usize {
+        self.asked.clear();
+        for ticket in tickets {
+            self.coordinator.submit(ticket, shard, write(), self.now, &mut self.out);
+        }
+        self.collect();
+        self.asked.iter().filter(|(node, ..)| *node == 0).count()
+    }
+
+    fn outcomes(&mut self) -> Vec<(Ticket, Outcome)> {
+        let mut outcomes = Vec::new();
+        self.coordinator.take_outcomes(&mut outcomes);
+        outcomes
+    }
+}
+
+/// Offers writes for 8 s to replicas that each answer `answers_a_ms` requests a millisecond, in order.
+/// From the third second on, answers take `delay_ms` to arrive. Gives the counts of those written, refused and uncertain.
+fn offer(writes_a_ms: u64, answers_a_ms: usize, delay_ms: Micros) -> [u64; 3] {
+    let mut rig = Rig::new(OUTSIDER);
+    let mut queues: [VecDeque<(RoundId, Request)>; 5] = Default::default();
+    let (mut on_way, mut counts) = (VecDeque::new(), [0; 3]);
+    for time in 0..11_000 {
+        rig.now += MILLISECOND;
+        for ticket in (0..writes_a_ms).filter(|_| time < 8_000) {
+            rig.coordinator.submit(ticket, (time % 5) as ShardId, write(), rig.now, &mut rig.out);
+        }
+        for (node, queue) in (0..).zip(&mut queues) {
+            for (round, request) in queue.drain(..queue.len().min(answers_a_ms)) {
+                let answer = match request {
+                    Request::Query { .. } => unwritten(false),
+                    Request::Store { .. } => STORED,
+                    _ => Answer::Confirmed,
+                };
+                let delay = if time < 2_000 { 0 } else { delay_ms * MILLISECOND };
+                on_way.push_back((rig.now + delay, node, round, answer));
+            }
+        }
+        while let Some((_, node, round, answer)) = on_way.pop_front_if(|it| it.0 <= rig.now) {
+            rig.coordinator.on_reply(node, round, Ok((1, answer)), rig.now, &mut rig.out);
+        }
+        rig.coordinator.tick(rig.now, &mut rig.out);
+        rig.collect();
+        for (node, round, request) in rig.asked.drain(..) {
+            queues[usize::from(node)].push_back((round, request));
+        }
+        for (_, outcome) in rig.outcomes() {
+            counts[match outcome {
+                Outcome::Written { .. } => 0,
+                Outcome::Failed(Failure::Overloaded | Failure::NoQuorum) => 1,
+                _ => 2,
+            }] += 1;
+        }
+    }
+    assert_eq!(counts.iter().sum::<u64>(), 8_000 * writes_a_ms);
+    counts
+}
+
+/// A write takes three answers from a replica, so these can do 16,000 in the time.
+#[test]
+fn an_overload_costs_the_excess_and_leaves_no_write_in_doubt() {
+    let [written, _, uncertain] = offer(6, 6, 1);
+    assert!(written > 12_000 && uncertain == 0, "{written} written, {uncertain} uncertain");
+}
+
+#[test]
+fn writes_that_turn_slow_but_meet_no_queue_are_all_done() {
+    assert_eq!(offer(10, 1_000, 100), [80_000, 0, 0]);
+}
+
+#[test]
+fn a_shard_that_is_stuck_holds_back_only_its_own_writes() {
+    let mut rig = Rig::new(OUTSIDER);
+    assert_eq!(rig.flood(1, 0..2_000), HELD_FROM as usize);
+    assert_eq!(rig.flood(2, 2_000..2_004), 4);
+    while rig.coordinator.wake_at().is_some() {
+        rig.wake();
+    }
+    let outcomes = rig.outcomes();
+    let count = |failure| outcomes.iter().filter(|it| it.1 == Outcome::Failed(failure)).count();
+    assert_eq!([Failure::NoQuorum, Failure::Overloaded].map(count), [516, 1_488]);
+}
+
+#[test]
+fn writes_that_wait_are_withdrawn_and_refused_with_the_rest() {
+    let mut rig = Rig::new(OUTSIDER);
+    rig.flood(1, 0..HELD_FROM + 10);
+    rig.coordinator.withdraw_writes();
+    let is_withdrawn =
+        |(_, outcome): &(_, Outcome)| *outcome == Outcome::Failed(Failure::Withdrawn);
+    assert_eq!(rig.outcomes().into_iter().filter(is_withdrawn).count(), HELD_FROM as usize + 10);
+
+    rig.flood(1, 0..HELD_FROM + 10);
+    rig.flood(2, 1_000..1_010);
+    rig.coordinator.refuse_waiting(|shard| shard == 1, rig.now, &mut rig.out);
+    assert_eq!(rig.outcomes().len(), HELD_FROM as usize + 10);
+}

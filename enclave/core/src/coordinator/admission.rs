@@ -10,9 +10,9 @@ use std::collections::VecDeque;
 use super::Ticket;
 use crate::{Micros, Operation};
 
-/// A coordinator with fewer tasks than this holds nothing back. It is not the cause of an overload,
+/// A coordinator with fewer writes under way holds nothing back. It is not the cause of an overload,
 /// and its writes may be slow only because a disk is, or because a notary is far away.
-const FEW_TASKS: usize = 512;
+const FEW_WRITES: usize = 512;
 const PERIOD: Micros = 400_000;
 /// On top of the recent count, so that a quiet shard can begin, and then double its pace each round.
 const SPARE: usize = 4;
@@ -43,11 +43,14 @@ impl Admission {
         self.waiting.push_back(write);
     }
 
-    /// Gives a write that is to begin now. `tasks` counts the coordinator's, of all shards.
-    pub fn admit(&mut self, tasks: usize, now: Micros) -> Option<Waiting> {
+    /// Gives a write that is to begin now. `in_all_shards` counts those under way.
+    pub fn admit(&mut self, in_all_shards: usize, now: Micros) -> Option<Waiting> {
+        if self.waiting.is_empty() {
+            self.waiting.shrink_to(SPARE);
+        }
         let is_long = now.abs_diff(self.waiting.front()?.came_at) >= LONG_QUEUE;
         let allowed = SPARE + self.pace(now);
-        if tasks >= FEW_TASKS && self.under_way >= allowed {
+        if in_all_shards >= FEW_WRITES && self.under_way >= allowed {
             return None;
         }
         self.under_way += 1;
@@ -68,12 +71,12 @@ impl Admission {
         self.ended += 1;
     }
 
-    /// How many writes end in a period. It falls slowly, since a stall ends none and is no overload.
+    /// How many writes end in a period.
     fn pace(&mut self, now: Micros) -> usize {
         let elapsed = now.abs_diff(self.period_began);
         if elapsed >= PERIOD {
             let ended = std::mem::take(&mut self.ended) as u64 * PERIOD / elapsed;
-            (self.period_began, self.pace) = (now, (ended as usize).max(self.pace * 7 / 8));
+            (self.period_began, self.pace) = (now, ended as usize);
         }
         self.ended.max(self.pace)
     }

@@ -59,6 +59,8 @@ pub struct Coordinator {
     operations_per_shard: Vec<u32>,
     /// Indexed by shard.
     admissions: Vec<Admission>,
+    /// How many of the tasks are writes.
+    writes: usize,
     outcomes: Vec<(Ticket, Outcome)>,
     wake_at: Option<Micros>,
 }
@@ -108,6 +110,7 @@ impl Coordinator {
             operations: 0,
             operations_per_shard: vec![0; settings.memberships.len()],
             admissions: vec![Admission::default(); settings.memberships.len()],
+            writes: 0,
             outcomes: Vec::new(),
             wake_at: None,
         }
@@ -236,7 +239,10 @@ impl Coordinator {
         now: Micros,
         out: &mut dyn Outbox,
     ) {
-        self.refuse_queued(&is_chosen, Failure::NoQuorum);
+        // Asked once for each shard, since another thread may change the answer.
+        let chosen: Vec<bool> = (0..self.admissions.len() as ShardId).map(is_chosen).collect();
+        let is_chosen = |shard: ShardId| chosen[usize::from(shard)];
+        self.refuse_queued(is_chosen, Failure::NoQuorum);
         let is_refused = |task: &Task| is_chosen(task.shard) && !task.work.may_take_effect();
         let slots: Vec<usize> =
             self.tasks.iter().filter(|(_, task)| is_refused(task)).map(|(slot, _)| slot).collect();
@@ -327,8 +333,9 @@ impl Coordinator {
             self.conclude(Some(write.ticket), shard, Outcome::Failed(Failure::Overloaded));
         }
         while let Some(Waiting { ticket, write, came_at }) =
-            self.admissions[usize::from(shard)].admit(self.tasks.len(), now)
+            self.admissions[usize::from(shard)].admit(self.writes, now)
         {
+            self.writes += 1;
             self.begin(Some(ticket), shard, came_at, now, out, |context| {
                 Work::begin(write, context)
             });
@@ -395,6 +402,7 @@ impl Coordinator {
         let task = self.tasks.remove(slot);
         if matches!(task.work, Work::Write(_)) {
             self.admissions[usize::from(task.shard)].on_ended();
+            self.writes -= 1;
         }
         self.conclude(task.ticket, task.shard, outcome);
         if self.tasks.is_empty() {
@@ -430,7 +438,8 @@ impl Shared {
     }
 }
 
-/// For the model checker, which must tell states apart. Latencies only steer, so are left out.
+/// For the model checker, which must tell states apart. Latencies only steer, so are left out. So
+/// are the queues of writes, which stay empty at its sizes.
 impl Hash for Coordinator {
     fn hash<H: Hasher>(&self, state: &mut H) {
         self.tasks.iter().for_each(|task| task.hash(state));

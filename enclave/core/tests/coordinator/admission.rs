@@ -1,5 +1,6 @@
 //! More writes than the replicas can do.
 
+use std::cell::Cell;
 use std::collections::VecDeque;
 
 use pawl_core::{Failure, ShardId, Ticket};
@@ -81,16 +82,16 @@ fn writes_that_turn_slow_but_meet_no_queue_are_all_done() {
 }
 
 #[test]
-fn a_shard_that_is_stuck_holds_back_only_its_own_writes() {
+fn a_shard_that_is_stuck_leaves_the_others_a_few_writes_at_a_time() {
     let mut rig = Rig::new(OUTSIDER);
     assert_eq!(rig.flood(1, 0..2_000), HELD_FROM as usize);
-    assert_eq!(rig.flood(2, 2_000..2_004), 4);
+    assert_eq!(rig.flood(2, 2_000..2_005), 4);
     while rig.coordinator.wake_at().is_some() {
         rig.wake();
     }
     let outcomes = rig.outcomes();
     let count = |failure| outcomes.iter().filter(|it| it.1 == Outcome::Failed(failure)).count();
-    assert_eq!([Failure::NoQuorum, Failure::Overloaded].map(count), [516, 1_488]);
+    assert_eq!([Failure::NoQuorum, Failure::Overloaded].map(count), [516, 1_489]);
 }
 
 #[test]
@@ -106,4 +107,24 @@ fn writes_that_wait_are_withdrawn_and_refused_with_the_rest() {
     rig.flood(2, 1_000..1_010);
     rig.coordinator.refuse_waiting(|shard| shard == 1, rig.now, &mut rig.out);
     assert_eq!(rig.outcomes().len(), HELD_FROM as usize + 10);
+}
+
+#[test]
+fn reads_that_wait_hold_back_no_write() {
+    let mut rig = Rig::new(OUTSIDER);
+    (0..1_000).for_each(|_| rig.submit(read()));
+    assert_eq!(rig.flood(2, 0..250), 250);
+}
+
+/// The node's answer comes from another thread, and can change between two calls.
+#[test]
+fn a_shard_that_is_cut_off_during_a_refusal_leaves_no_write_without_an_outcome() {
+    let mut rig = Rig::new(OUTSIDER);
+    rig.flood(1, 0..600);
+    let was_asked = Cell::new(false);
+    rig.coordinator.refuse_waiting(|it| it == 1 && was_asked.replace(true), rig.now, &mut rig.out);
+    while rig.coordinator.wake_at().is_some() {
+        rig.wake();
+    }
+    assert_eq!(rig.outcomes().len(), 600);
 }

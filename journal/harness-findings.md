@@ -65,6 +65,18 @@ what it would in a 10 s outage. The test [was later replaced](caught-writes.md#t
 One small trial with `--proxies 2` waited two minutes for a proxy to serve, before any fault, and kept no evidence. Another program on that machine was
 taking ports from the harness's range at the time, so the proxy may have found its port in use and exited. The harness now notices an exit at once, quotes the proxy and keeps the logs.
 
+## A lost write that the scenario itself had erased
+
+At the full size, `dropped-reply` at `5f6b8d2` reported 14,562 registers as not linearizable. The scenario kills `pawl resume` as soon as any shard takes a write, puts back the stopped disks and runs it again.
+It then puts back the disks from in between, and salvages. It took for granted that the first command had vouched for every shard.
+
+This time that command had reached only 17 of the 200. The second refused those 17, and rightly resumed the other 183, which took writes for five seconds. The scenario then rolled back all five
+disks of those shards and salvaged them, which is documented to lose writes. So the test was wrong, and the store was not: no register was answered in both
+spells of service, and the kept history is linearizable both up to that rollback and without the second spell.
+
+The history now forks there. It must be linearizable up to the last rollback, and also as a whole without the answers that this rollback undid. The shards that had resumed must still serve nothing on the stopped disks.
+When the first command reaches every shard, nothing is taken out, and the test is the same as before.
+
 ## Mistakes in the harness
 
 - It accepted any "halted" in a node's log as a report of the halt. Every node logs that before

@@ -16,7 +16,7 @@ use crate::layout::{Layout, rack_name};
 use crate::monitor::{self, Glance};
 use crate::report::{Report, Setting, Timeline};
 use crate::scenario::Scenario;
-use crate::stage::{Notes, Stage, loss, outage, worst_cut};
+use crate::stage::{Notes, Stage, loss, outage, undone, worst_cut};
 use crate::{Args, evidence};
 
 /// An error means that the trial could not begin, or its load broke. All else is a finding.
@@ -74,7 +74,9 @@ pub fn run(scenario: Scenario, args: &Args, interrupted: &AtomicBool) -> anyhow:
     findings.extend(notes.audits.iter().map(|audit| audit.judge(&history.ops)));
     findings.extend(panics(&cluster));
 
-    let verdict = pawl_check::check(history.clone());
+    let mut lasting = history.clone();
+    findings.extend(notes.undone_ns.iter().map(|it| undone::judge_and_remove(it, &mut lasting)));
+    let verdict = pawl_check::check(lasting);
     findings.splice(..0, Finding::of_history(&verdict, corrupt_replies));
     let report = Report::new(setting, findings, verdict, timeline);
     if !report.passed {

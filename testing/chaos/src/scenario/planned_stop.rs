@@ -58,7 +58,7 @@ pub fn with_a_dropped_reply(stage: &mut Stage) -> anyhow::Result<()> {
     let resumed = stage.cluster.status()?.shards_in(ShardState::Serving);
     stage.power_off(&nodes);
     let true_disks = stage.copy_disks(&nodes)?;
-    stage.power_on(&nodes, &stopped_disks)?;
+    let rolled_back = stage.power_on(&nodes, &stopped_disks)?;
     drop(stopped_disks);
     stage.await_settled()?;
     stage.mark("pawl resume, again");
@@ -67,7 +67,10 @@ pub fn with_a_dropped_reply(stage: &mut Stage) -> anyhow::Result<()> {
     stage.find(None, refused, format!("a second resume {verb} the stopped disks"));
     stage.expect_silence(&resumed, &nodes, "on the stopped disks")?;
 
-    stage.restart(&nodes, &true_disks)?;
+    // The first command may have been killed before it vouched for some shards. The second has then
+    // rightly resumed those, and what they have been sent since is not on the true disks.
+    let restored = stage.restart(&nodes, &true_disks)?;
+    stage.notes.undone_ns.push(rolled_back..restored);
     stage.await_settled()?;
     let given = stage.command(&["salvage", "--yes"])?;
     stage.expect_healing(given)

@@ -9,6 +9,7 @@ mod moves;
 pub mod outage;
 mod registers;
 mod request;
+pub mod undone;
 
 use std::ops::Range;
 use std::process::ExitStatus;
@@ -64,6 +65,7 @@ pub struct Notes {
     pub findings: Vec<Finding>,
     pub demands: Vec<Demand>,
     pub outages: Vec<Outage>,
+    pub undone_ns: Vec<Range<u64>>,
     pub losses: Vec<Loss>,
     pub audits: Vec<Audit>,
     /// Reads of whole shards, made beside the load.

@@ -70,12 +70,12 @@ taking ports from the harness's range at the time, so the proxy may have found i
 At the full size, `dropped-reply` at `5f6b8d2` reported 14,562 registers as not linearizable. The scenario kills `pawl resume` as soon as any shard takes a write, puts back the stopped disks and runs it again.
 It then puts back the disks from in between, and salvages. It took for granted that the first command had vouched for every shard.
 
-This time that command had reached only 17 of the 200. The second refused those 17, and rightly resumed the other 183, which took writes for five seconds. The scenario then rolled back all five
-disks of those shards and salvaged them, which is documented to lose writes. So the test was wrong, and the store was not: no register was answered in both
+This time only 17 of the 200 had begun to serve. The second command left those halted, and rightly resumed the other 183, which took writes for five seconds. The scenario then rolled back all five
+disks of those shards and salvaged them, which is documented to lose writes. So the test was wrong, and the store was not. No shard answered in both
 spells of service, and the kept history is linearizable both up to that rollback and without the second spell.
 
-The history now forks there. It must be linearizable up to the last rollback, and also as a whole without the answers that this rollback undid. The shards that had resumed must still serve nothing on the stopped disks.
-When the first command reaches every shard, nothing is taken out, and the test is the same as before.
+The history now forks there, and both branches are checked. An independent check planted a second vouch for one shard that `pawl status` was made to miss, and that alone let it pass in 1 run of 15.
+So the test also demands that no shard answers in both spells.
 
 ## Mistakes in the harness
 

@@ -49,6 +49,7 @@ pub fn run(scenario: Scenario, args: &Args, interrupted: &AtomicBool) -> anyhow:
     findings.append(&mut notes.findings);
     findings.extend(outage::judge(&notes.outages, &load, args.size));
     findings.extend(notes.demands.iter().map(|demand| demand.judge(&load, shards)));
+    findings.extend(notes.undone.iter().map(|it| it.judge_shards(&load.samples, shards)));
     findings.extend(monitor::growth(&glances));
     let timeline = Timeline::new(&load, glances, &notes, shards);
     let failed_requests = evidence::failed_requests(&load, shards);
@@ -75,7 +76,9 @@ pub fn run(scenario: Scenario, args: &Args, interrupted: &AtomicBool) -> anyhow:
     findings.extend(panics(&cluster));
 
     let mut lasting = history.clone();
-    findings.extend(notes.undone_ns.iter().map(|it| undone::judge_and_remove(it, &mut lasting)));
+    for it in &notes.undone {
+        findings.extend(undone::judge_and_remove(&it.period_ns, &mut lasting));
+    }
     let verdict = pawl_check::check(lasting);
     findings.splice(..0, Finding::of_history(&verdict, corrupt_replies));
     let report = Report::new(setting, findings, verdict, timeline);

@@ -7,7 +7,7 @@ use rand::RngExt;
 
 use super::all;
 use crate::cluster::{Disk, End, Link, ShardState};
-use crate::stage::Stage;
+use crate::stage::{Stage, Undone};
 
 /// Draws a command's rounds out, so that a fault can fall between them.
 const SLOW: Link = Link::Slow(Duration::from_millis(150));
@@ -39,7 +39,7 @@ pub fn with_a_dropped_reply(stage: &mut Stage) -> anyhow::Result<()> {
     stage.snapshots(&[])?;
     stage.stop()?;
     let stopped_disks = stage.copy_disks(&nodes)?;
-    stage.power_on(&nodes, &all(Disk::Honest, &nodes))?;
+    let first_spell_began_ns = stage.power_on(&nodes, &all(Disk::Honest, &nodes))?;
     stage.await_settled()?;
 
     // Replies are held back, so the command dies after its vouch has landed but before it hears so.
@@ -70,7 +70,11 @@ pub fn with_a_dropped_reply(stage: &mut Stage) -> anyhow::Result<()> {
     // The first command may have been killed before it vouched for some shards. The second has then
     // rightly resumed those, and what they have been sent since is not on the true disks.
     let restored = stage.restart(&nodes, &true_disks)?;
-    stage.notes.undone_ns.push(rolled_back..restored);
+    stage.notes.undone.push(Undone {
+        first_spell_began_ns,
+        resumed,
+        period_ns: rolled_back..restored,
+    });
     stage.await_settled()?;
     let given = stage.command(&["salvage", "--yes"])?;
     stage.expect_healing(given)

@@ -32,6 +32,7 @@ pub use self::demand::{Demand, Wanted, worst_cut};
 use self::loss::{Audit, Loss};
 pub use self::moves::Move;
 use self::outage::Outage;
+pub use self::undone::Undone;
 use crate::Args;
 use crate::cluster::{Cluster, Disk, Snapshot};
 use crate::findings::{Finding, Promise};
@@ -65,7 +66,7 @@ pub struct Notes {
     pub findings: Vec<Finding>,
     pub demands: Vec<Demand>,
     pub outages: Vec<Outage>,
-    pub undone_ns: Vec<Range<u64>>,
+    pub undone: Vec<Undone>,
     pub losses: Vec<Loss>,
     pub audits: Vec<Audit>,
     /// Reads of whole shards, made beside the load.

@@ -16,6 +16,7 @@ A page tells what was known when it was written. [The documents](../docs) tell w
 ## The server
 
 - [Baseline](baseline.md): the first measurements, against which later changes are judged.
+- [Earlier benchmarks](earlier-benchmarks.md): release 0.1.0 beside Redis Cluster and etcd.
 - [Threads](threads.md): where the CPU went, and why more workers made reads slower.
 - [Less work for each request](less-work.md): fewer messages and lookups, who runs the write loop, and the floor that is left.
 - [Huge pages](huge-pages.md): why reads stalled for milliseconds whenever a node grew.
@@ -48,6 +49,7 @@ A page tells what was known when it was written. [The documents](../docs) tell w
 - [The simulator's findings](simulator-findings.md): bugs in the protocol, and in the simulator.
 - [Mutation testing](mutation-testing.md): whether the tests notice a wrong protocol.
 - [The harness's findings](harness-findings.md): what rolling back real nodes showed, and what is still open.
+- [Earlier runs of the fault tests](earlier-fault-runs.md): every full-size run before the current ones.
 - [Testing moves and upgrades](testing-moves.md): a scenario that tested too little, a second peer format, and what more nodes buy.
 - [The load generator](load-generator.md): timing 40,000 connections while checking every answer.
 - [The history checker](history-checker.md): deciding linearizability without a search.

@@ -20,4 +20,4 @@ the customer's load and 15.0 million saturated.
 
 Since then read p99 has fallen to 0.39 of the baseline's and CPU to 0.87. Write p99 has risen to 1.71
 times, the price of [keeping writes out of the reads' way](threads.md). The rest is in
-[the benchmarks](../docs/benchmarks.md).
+[the benchmarks](earlier-benchmarks.md).

@@ -1,7 +1,7 @@
 # What the rollback harness found
 
 No run has given a wrong answer, other than on the build that is made to trust its disk. What it
-found concerns availability, and the harness itself. `docs/fault-tests.md` has the figures.
+found concerns availability, and the harness itself. [The earlier runs](earlier-fault-runs.md) have the figures.
 
 ## A slow peer was taken for a dead one (fixed)
 

@@ -70,7 +70,7 @@ notary has forgotten anything, it takes false disks on four of the five replicas
 
 Our first full-size runs shared their machine with builds and tests, and five of six failed on time or on requests that found no
 connection. A quarter of the load passed. We left the scenarios' limits alone, and ran each once more on a machine that did nothing
-else, at a later commit: [all passed](../docs/fault-tests.md#their-results-at-full-size). So we blame the lack of CPU, but have no profile of the failures.
+else, at a later commit: [all passed](earlier-fault-runs.md#racks-and-notaries). So we blame the lack of CPU, but have no profile of the failures.
 
 - With 580,000 registers lost, it took the harness about 90 s to list them twice and read each once. With none lost, it reads as many
   in 3 s. Either `LOST` or the listing is slow, and we have not profiled which.
@@ -92,7 +92,7 @@ replica [healed by itself in 3.8 to 5.3 s](separate-machines.md#a-whole-site-los
   and 0.3 s more until every replica served. So the 10 s depend on the data that a node holds, and larger nodes were not tried.
 - **We expected distant notaries to add 20 ms to a write,** for two round trips. They added 15. The rounds that they lengthen
   already took some time, for the near replicas and their flush. We kept the simple design, and did not build the variant with stamps.
-- **Read p99 on one machine is [18% above that of `1f44aee`](../docs/benchmarks.md#what-notaries-cost).** We suspected the order of the runs,
+- **Read p99 on one machine is [18% above that of `1f44aee`](earlier-benchmarks.md#what-notaries-cost).** We suspected the order of the runs,
   but the gap stayed on a second machine with the order reversed. The replicas were placed alike. Two of three runs without notaries
   were as slow, so the cause may be any change between the two commits. The next section has what a profile found.
 

@@ -18,7 +18,7 @@ Three quarters of the time was in the kernel. Counting TCP segments, with and wi
 ## What was tried
 
 Five nodes on four cores each, the customer's load, one run of 5 s for each row, on machines of one type. Redis Cluster's p99 alongside
-them ran from 0.29 to 1.07 ms, so differences under about 100 µs mean little. Repeated runs of the result are in `docs/benchmarks.md`.
+them ran from 0.29 to 1.07 ms, so differences under about 100 µs mean little. Repeated runs of the result are in [the earlier benchmarks](earlier-benchmarks.md).
 
 | Workers | Change | Read p50 | Read p99 | Write p99 | CPU, µs |
 |---|---|---|---|---|---|

@@ -31,7 +31,7 @@ Every step could be done, and no relative link or anchor was broken. These are t
 
 ## What needs more than words
 
-All but the last of these have since been mended.
+All of these have since been mended.
 
 - **A versioned write to a read-only shard took 1.8 s and ended as `UNCERTAIN`,** through the library. A node refuses the same write with
   `TRYAGAIN`. The library sent it again after each refusal, so a copy was nearly always unanswered when time ran out. It now stops after 1.2 s.

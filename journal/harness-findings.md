@@ -75,7 +75,7 @@ disks of those shards and salvaged them, which is documented to lose writes. So 
 spells of service, and the kept history is linearizable both up to that rollback and without the second spell.
 
 The history now forks there, and both branches are checked. An independent check planted a second vouch for one shard that `pawl status` was made to miss, and that alone let it pass in 1 run of 15.
-So the test also demands that no shard answers in both spells.
+So the test also demands that no shard answers in both spells. A second check then saw it fail in all 22 runs with that defect.
 
 ## Mistakes in the harness
 

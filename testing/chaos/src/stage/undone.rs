@@ -20,7 +20,7 @@ pub struct Undone {
 }
 
 impl Undone {
-    /// Nothing may be undone of a shard that served in the first spell, by any account.
+    /// Nothing may be undone of a shard that served in the first spell, as status or the load saw it.
     pub fn judge_shards(&self, samples: &[Sample], shard_count: usize) -> Finding {
         let answering = |during: Range<u64>| -> BTreeSet<usize> {
             let answers = samples.iter().filter(|it| !it.ending.is_failure());

@@ -22,7 +22,8 @@ pub struct Report {
     pub highest_epoch: Epoch,
     /// How many registers a replica has only the bare tag of. A notary reports none.
     pub lost: u64,
-    /// How many values a notary keeps because they are on too few disks. A replica reports none.
+    /// How many values a notary keeps because they are not known to be on enough disks, settled or
+    /// not. A replica reports none.
     pub kept_values: u64,
 }
 
@@ -102,10 +103,10 @@ pub fn serving_peers(reports: &[(NodeId, Report)]) -> (Epoch, Vec<NodeId>) {
     (highest, epochs.filter(|&(_, epoch)| epoch == highest).map(|(node, _)| node).collect())
 }
 
-/// At most this many of a shard's registers have a value that no serving replica holds. The figure
-/// is exact once the replicas have searched each other, which takes them moments.
+/// At most this many of a shard's registers have a value that no serving replica of either side
+/// holds. The figure is exact once the replicas have searched each other, which takes them moments.
 pub fn lost_registers(membership: &Membership, reports: &[(NodeId, Report)]) -> u64 {
     let (_, serving) = serving_peers(reports);
-    let counts = |node: &NodeId| serving.contains(node) && membership.replicas().contains(node);
+    let counts = |node: &NodeId| serving.contains(node) && membership.is_replica(*node);
     reports.iter().filter(|(node, _)| counts(node)).map(|(_, it)| it.lost).min().unwrap_or(0)
 }

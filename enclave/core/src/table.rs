@@ -71,7 +71,7 @@ pub(crate) struct Totals {
     /// Of the newest records.
     bytes: u64,
     registers: u32,
-    unsettled: u32,
+    pub unsettled: u32,
     /// Those whose newest record is a bare tag.
     pub bare: u32,
     /// Those whose settled record has a value.

@@ -59,6 +59,8 @@ marks! {
     ValuesReleased,
     /// A stop, resume or salvage gathered a bare tag.
     LostRegisterGathered,
+    /// A member was not allowed to stop or to drop its copy, and did have the last one of a value.
+    LastCopyKept,
     /// Recovery or gathering took a record off a disk.
     RecordDropped,
     /// A replica gave up an old epoch or a forgotten fence.

@@ -4,7 +4,8 @@ use std::sync::Arc;
 
 use pawl_core::{
     Answer, Coordinator, Entry, Epoch, Key, Log, MembershipNumber, Message, Micros, NodeId, Order,
-    Position, Replica, Report, Request, Response, RoundId, Settings, ShardId, Source, Tag,
+    Page, Position, Pull, Record, Replica, Report, Request, Response, RoundId, Settings, ShardId,
+    Source, Tag,
 };
 
 use crate::Image;
@@ -114,6 +115,29 @@ impl Node {
             } => Some(View { epoch, membership, exposed: reading.exposed.highest() }),
             _ => None,
         }
+    }
+
+    /// The lowest record at or above `tag` whose value this node has, in memory or else on its disk.
+    pub fn value_from(&mut self, shard: ShardId, key: &Key, tag: Tag) -> Option<Tag> {
+        let pull = Pull::Search(vec![(key.clone(), tag)]);
+        let search = Message::Pull { round: RoundId::default(), shard, source: Source::Any, pull };
+        let replica = self.replicas[usize::from(shard)].as_mut()?;
+        match replica.receive(self.id, search, &self.disk)?.message {
+            Message::Page { page: Some(Page::Found { records, .. }), .. } => {
+                records.first().map(Record::tag).filter(|&found| found >= tag)
+            }
+            _ => self.value_on_disk_from(shard, key, tag),
+        }
+    }
+
+    pub fn value_on_disk_from(&self, shard: ShardId, key: &Key, tag: Tag) -> Option<Tag> {
+        let record = self.disk.record(shard, key).filter(|record| !record.is_bare());
+        record.map(Record::tag).filter(|&found| found >= tag)
+    }
+
+    /// `None` unless it is a replica that serves.
+    pub fn lost_keys(&self, shard: ShardId) -> Option<Vec<Key>> {
+        self.replicas[usize::from(shard)].as_ref()?.lost_keys(None, usize::MAX)
     }
 
     pub fn is_serving(&self, shard: ShardId) -> bool {

@@ -170,7 +170,7 @@ fn advice(survey: &Survey, obstacle: Obstacle) -> String {
         Obstacle::Stopped => format!("Run `{resume}`, and then run this again."),
         Obstacle::NotRemembered => format!("`{salvage}` shows what the disks hold."),
         Obstacle::LostRegisters => format!(
-            "Bring all of its replicas back, or write anew the registers that `{lost}` lists. \
+            "Bring all of its replicas and notaries back, or write anew the registers that `{lost}` lists. \
              Then run this again."
         ),
         Obstacle::NoMatchingDisk => format!(

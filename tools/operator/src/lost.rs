@@ -1,12 +1,11 @@
 //! `pawl lost`.
 
-use std::collections::BTreeMap;
 use std::io::{self, BufWriter, Write};
 use std::path::PathBuf;
 
 use anstream::{eprintln, println};
 use anyhow::ensure;
-use pawl_core::{Key, NodeId, ShardId};
+use pawl_core::{Holdings, ShardId};
 
 use crate::caller::Caller;
 use crate::fleet::Fleet;
@@ -24,40 +23,36 @@ pub struct Args {
     dir: PathBuf,
 }
 
-/// What one shard's serving replicas lack.
-#[derive(Default)]
-struct Lists {
-    replicas: Vec<NodeId>,
-    /// For each key, how many of those replicas have only its bare tag.
-    lacking: BTreeMap<Key, usize>,
+/// Asks replicas which values they lack. Only one that reports a loss is dialled.
+pub(crate) struct Inquiry {
+    survey: Survey,
+    callers: Vec<Caller>,
 }
 
 pub fn run(args: &Args) -> anyhow::Result<()> {
     let fleet = Fleet::look(&args.dir)?;
-    let caller = |node| Caller::new(fleet.credential(), node);
-    let mut callers: Vec<_> = fleet.survey.roster.manifest.node_ids().map(caller).collect();
-    let mut survey = fleet.survey;
+    let mut inquiry = Inquiry::new(&fleet);
     let mut output = BufWriter::new(io::stdout().lock());
     let (mut unjudged, mut incomplete, mut changing) = (Vec::new(), Vec::new(), Vec::new());
-    for shard in survey.roster.manifest.shard_ids() {
-        let lists = Lists::fetch(&mut survey, &mut callers, shard);
-        if lists.replicas.is_empty() || !survey.has_witnesses(shard) {
+    for shard in fleet.survey.roster.manifest.shard_ids() {
+        let holdings = inquiry.holdings(shard);
+        if holdings.is_empty() || !inquiry.survey.has_witnesses(shard) {
             unjudged.push(shard);
             continue;
         }
-        let lost: Vec<_> = lists.lacked_by_all().collect();
+        let lost = holdings.lacked_by_all();
         for key in &lost {
             writeln!(output, "{}", escape(key))?;
         }
-        let is_whole = lists.replicas.len() == survey.membership(shard).replicas().len();
-        incomplete.extend((!lost.is_empty() && !is_whole).then_some(shard));
-        changing.extend((lost.len() < lists.lacking.len()).then_some(shard));
+        incomplete.extend((!lost.is_empty() && !holdings.is_complete()).then_some(shard));
+        changing.extend((lost != holdings.lacked_by_some()).then_some(shard));
     }
     output.flush()?;
 
     if !incomplete.is_empty() {
         eprintln!(
-            "A replica of {} is away or recovering, and its disk may yet hold the values.",
+            "A member of {} is away, is recovering or keeps values in memory, and may yet hold the \
+             values.",
             words::list("shard", incomplete)
         );
     }
@@ -89,30 +84,23 @@ pub(crate) fn mention(survey: &Survey) {
     }
 }
 
-impl Lists {
-    fn fetch(survey: &mut Survey, callers: &mut [Caller], shard: ShardId) -> Lists {
-        let mut lists = Lists::default();
-        for node in survey.serving_replicas(shard) {
-            let keys = match survey.report(node, shard) {
-                Some(report) if report.lost == 0 => Ok(Some(Vec::new())),
-                _ => callers[usize::from(node)].lost_keys(shard),
-            };
-            match keys {
-                Ok(Some(keys)) => {
-                    lists.replicas.push(node);
-                    keys.into_iter().for_each(|key| *lists.lacking.entry(key).or_default() += 1);
-                }
-                Ok(None) => {}
-                // Its other shards need not wait for it again.
-                Err(error) => survey.record(node, Contact::Failed(error.to_string())),
-            }
-        }
-        lists
+impl Inquiry {
+    pub fn new(fleet: &Fleet) -> Inquiry {
+        let caller = |node| Caller::new(fleet.credential(), node);
+        let callers = fleet.survey.roster.manifest.node_ids().map(caller).collect();
+        Inquiry { survey: fleet.survey.clone(), callers }
     }
 
-    fn lacked_by_all(&self) -> impl Iterator<Item = &Key> {
-        let lost = self.lacking.iter().filter(|&(_, &count)| count == self.replicas.len());
-        lost.map(|(key, _)| key)
+    pub fn holdings(&mut self, shard: ShardId) -> Holdings {
+        let (membership, reports) =
+            (self.survey.membership(shard).clone(), self.survey.reports(shard));
+        Holdings::of(&membership, &reports, |node| {
+            self.callers[usize::from(node)].lost_keys(shard).unwrap_or_else(|error| {
+                // Its other shards need not wait for it again.
+                self.survey.record(node, Contact::Failed(error.to_string()));
+                None
+            })
+        })
     }
 }
 
@@ -142,12 +130,5 @@ mod tests {
         assert_eq!(escape("m:{caf\u{e9}}:\"a b\"".as_bytes()), "m:{caf\u{e9}}:\"a b\"");
         assert_eq!(escape(b"a\r\n\x1b\xff\\x0a"), r"a\x0d\x0a\x1b\xff\\x0a");
         assert_eq!(escape("\u{2028}".as_bytes()), r"\xe2\x80\xa8");
-    }
-
-    #[test]
-    fn a_register_is_not_lost_while_one_replica_has_its_value() {
-        let lacking = [(Key::new(b"found"), 2), (Key::new(b"lost"), 3)].into();
-        let lists = Lists { replicas: vec![0, 1, 4], lacking };
-        assert!(lists.lacked_by_all().eq([&Key::new(b"lost")]));
     }
 }

@@ -244,13 +244,11 @@ impl Read {
         }
     }
 
-    /// Every replica must say so, since one that is away may have the record on its disk. The
-    /// notaries that are there are waited for, in case one of them has kept the value.
+    /// Every member must say so. One that is away may have the record on its disk, if it is a replica
+    /// of either side, or in its memory, if it is a notary.
     fn is_lost(&self, floor: Tag, context: &Context) -> bool {
         let lacks_it = |&node: &NodeId| self.readings.bare_tag(node) >= Some(floor);
-        let is_done_with = |&node: &NodeId| self.readings.includes(node) || context.is_absent(node);
-        context.membership.replicas().iter().all(lacks_it)
-            && context.membership.notaries().iter().all(is_done_with)
+        context.membership.members().iter().all(lacks_it)
     }
 
     fn has_heard_a_replica(&self, context: &Context) -> bool {

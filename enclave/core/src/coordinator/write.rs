@@ -49,8 +49,8 @@ pub(super) struct Query {
 struct Seen {
     heard: Voters,
     without_room: Voters,
-    /// The replicas whose newest record is the bare tag of `newest`.
-    without_value: Voters,
+    /// The members whose newest record is a bare tag, with that tag.
+    bare: Vec<(NodeId, Tag)>,
     newest: Tag,
     is_settled: bool,
     has_value: bool,
@@ -190,8 +190,8 @@ impl Query {
             _ if !membership.is_read_quorum(has_told) => Step::Wait,
             // Without the value there is no telling whether this write is the one in force.
             Some(blocker) if blocker.is_bare() => {
-                let is_lost =
-                    membership.replicas().iter().all(|&node| seen.without_value.contains(node));
+                let lacks_it = |&node: &NodeId| seen.bare.contains(&(node, seen.newest));
+                let is_lost = membership.members().iter().all(lacks_it);
                 if is_lost { Step::Answer(Outcome::Failed(Failure::Lost)) } else { Step::Wait }
             }
             Some(blocker) if seen.is_settled => Step::Answer(self.verdict(blocker)),
@@ -226,16 +226,12 @@ impl Query {
         if no_room {
             seen.without_room.insert(reply.from);
         }
+        let is_bare = |blocker: &Option<Record>| blocker.as_ref().is_some_and(Record::is_bare);
+        seen.bare.retain(|&(node, _)| node != reply.from);
+        seen.bare.extend(is_bare(&blocker).then_some((reply.from, tag)));
         // A notary's tag is left out, since it would look like a lost value. The replicas will do.
         if membership.is_notary(reply.from) || tag < seen.newest {
             return;
-        }
-        let is_bare = |blocker: &Option<Record>| blocker.as_ref().is_some_and(Record::is_bare);
-        if tag > seen.newest {
-            seen.without_value = Voters::default();
-        }
-        if is_bare(&blocker) {
-            seen.without_value.insert(reply.from);
         }
         if (tag, !is_bare(&blocker), is_settled)
             > (seen.newest, !is_bare(&seen.blocker), seen.is_settled)

@@ -135,6 +135,11 @@ impl Membership {
         is_early.then(|| self.next(self.side.clone(), None))
     }
 
+    /// The members that drop their copies when they are given `next`.
+    pub fn leavers_for(&self, next: &Membership) -> Vec<NodeId> {
+        self.members.iter().copied().filter(|&node| !next.contains(node)).collect()
+    }
+
     /// The next step of a move. Only [`crate::Mover`] knows when that is safe.
     pub(crate) fn advanced(&self) -> Membership {
         let (side, (stage, other)) =

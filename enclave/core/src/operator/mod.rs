@@ -8,9 +8,11 @@
 //! During a move the membership stays as it is. Its write quorum meets every read quorum that could
 //! still be in use, and the move carries on in the new epoch.
 
+mod holdings;
 mod ledger;
 mod mover;
 
+pub use self::holdings::Holdings;
 use self::ledger::Vouch;
 pub use self::ledger::{Action, Ledger, Order};
 pub use self::mover::{MoveStep, Mover};
@@ -54,7 +56,7 @@ pub enum Obstacle {
     AlreadyInitialised,
     #[error("too few of its replicas remember its state, and no planned stop is on record")]
     NotRemembered,
-    #[error("some of its registers are lost, and a replica that is away may have their values")]
+    #[error("some of its registers are lost, and a member that is away may have their values")]
     LostRegisters,
     #[error("no disk matches the digest recorded at the planned stop")]
     NoMatchingDisk,
@@ -277,12 +279,23 @@ impl Procedure {
                 let has_lost = !among(&intact, &|report| report.lost > 0).is_empty();
                 if !self.membership.is_read_quorum(|node| intact.contains(&node)) {
                     Err(Obstacle::NotRemembered)
-                } else if has_lost && intact != replicas {
-                    // That disk may hold a higher record in a lost one's place, which would be of
-                    // no use in the next epoch.
-                    Err(Obstacle::LostRegisters)
-                } else {
+                } else if !has_lost {
                     Ok(intact)
+                } else {
+                    // Any member may have the value. One that is left out would lose it when it stops,
+                    // or may hold a higher record in its place, which is of no use in the next epoch.
+                    let mut all = among(members, &is_intact);
+                    all.sort_by_key(|&node| self.membership.is_notary(node));
+                    let empty = among(members, &|report| report.kept_values == 0);
+                    let is_covered = |node: &NodeId| {
+                        all.contains(node)
+                            || (self.membership.is_notary(*node) && empty.contains(node))
+                    };
+                    if members.iter().all(is_covered) {
+                        Ok(all)
+                    } else {
+                        Err(Obstacle::LostRegisters)
+                    }
                 }
             }
             (Goal::Salvage, _) => {

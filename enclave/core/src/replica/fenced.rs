@@ -115,7 +115,15 @@ impl Fenced {
                 let current = transfer.get_or_insert_with(|| {
                     let puller =
                         Puller::new(peer, Source::Fenced { ballot: self.ballot }, *failures);
-                    Transfer::new(puller, !context.me.is_notary, self.rebuild.cached().settings())
+                    let (settings, is_replica) =
+                        (self.rebuild.cached().settings(), !context.me.is_notary);
+                    let mut transfer = Transfer::new(puller, is_replica, settings);
+                    // What a notary keeps is gone once it stops, and may be the last copy.
+                    let lacks_values = is_replica && self.rebuild.proven().totals().bare > 0;
+                    if lacks_values && context.membership.is_notary(peer) {
+                        transfer.ignore_digests(settings);
+                    }
+                    transfer
                 });
                 match current.poll(context) {
                     Progress::Running => return,

@@ -321,8 +321,11 @@ impl Replica {
         };
         let (table, _) = self.tables();
         let totals = table.totals();
-        let (lost, kept_values) =
-            if self.me.is_notary { (0, totals.settled_values) } else { (totals.bare, 0) };
+        let (lost, kept_values) = if self.me.is_notary {
+            (0, totals.settled_values + totals.unsettled)
+        } else {
+            (totals.bare, 0)
+        };
         Report {
             shard: self.me.shard,
             incarnation: self.me.incarnation,

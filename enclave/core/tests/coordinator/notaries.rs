@@ -67,7 +67,7 @@ fn a_write_queries_notaries_that_were_at_their_quota() {
 
 /// A notary may have kept the value.
 #[test]
-fn a_register_is_called_lost_only_once_every_notary_that_is_there_has_answered() {
+fn a_register_is_called_lost_only_once_every_notary_has_answered() {
     let exposed = Exposure::firm(record(1).tag());
     let bare = Answer::Read(Reading { exposed, lacks_value: true, ..Reading::default() });
     let mut rig = after_a_write(8, &STORED);
@@ -75,9 +75,9 @@ fn a_register_is_called_lost_only_once_every_notary_that_is_there_has_answered()
     rig.submit(read());
     rig.wake();
     rig.wake();
-    rig.answer(&[0, 1, 2, 3, 4, 5], &bare);
+    rig.answer(&[0, 1, 2, 3, 4, 5, 6], &bare);
     assert_eq!(rig.outcome(), None);
-    rig.answer(&[6], &bare);
+    rig.answer(&[7], &bare);
     assert_eq!(rig.outcome(), Some(Outcome::Failed(Failure::Lost)));
 }
 

@@ -12,8 +12,8 @@ use std::hash::{Hash, Hasher};
 use std::sync::Arc;
 
 use pawl_core::{
-    Ledger, Membership, MembershipNumber, Message, Micros, NodeId, Pull, Report, Request, Settings,
-    ShardState, Standing,
+    Holdings, Ledger, Membership, MembershipNumber, Message, Micros, NodeId, Pull, Report, Request,
+    Settings, ShardState, Standing,
 };
 
 use self::clients::Client;
@@ -210,6 +210,12 @@ impl Script {
             .iter()
             .filter_map(|&node| Some((node, self.nodes[usize::from(node)].report(0)?)))
             .collect()
+    }
+
+    /// As an operator would find them who can reach only `nodes`.
+    pub fn holdings(&self, nodes: &[NodeId]) -> Holdings {
+        let lost_keys = |node: NodeId| self.nodes[usize::from(node)].lost_keys(0);
+        Holdings::of(self.membership(), &self.reports(nodes), lost_keys)
     }
 
     pub fn state(&self) -> ShardState {

@@ -1,6 +1,8 @@
 //! Clients, who ask any node, in bursts so that their requests overlap.
 
-use pawl_core::{Failure, MoveStage, NodeId, Outcome, QuorumRule, ShardState, Ticket};
+use pawl_core::{
+    Failure, MoveStage, NodeId, Operation, Outcome, QuorumRule, ShardId, ShardState, Ticket,
+};
 
 use super::agenda::Event;
 use super::oracle::Intent;
@@ -40,12 +42,27 @@ impl World {
         if !self.machine(id).is_on || self.agenda.now() < self.machine(id).paused_until {
             return None;
         }
-        let (ticket, shard, operation) = self.oracle.on_request(Some(id), key, intent);
+        let (ticket, shard, operation) = self.open_request(Some(id), key, intent);
         self.trace(format_args!("REQUEST {ticket} at {id}: key {key}, {intent:?}"));
         let (clock, mut out) = (self.clock(id), Sent::new());
         self.machine(id).node.coordinator.submit(ticket, shard, operation, clock, &mut out);
         self.follow_up(id, out);
         Some(ticket)
+    }
+
+    /// `node` is `None` for a direct client's request.
+    pub fn open_request(
+        &mut self,
+        node: Option<NodeId>,
+        key: usize,
+        intent: Intent,
+    ) -> (Ticket, ShardId, Operation) {
+        let (ticket, shard, operation) = self.oracle.on_request(node, key, intent);
+        if let Operation::Read { key } | Operation::Write { key, .. } = &operation {
+            let holders = self.holders(key, shard);
+            self.holders_at_request.insert(ticket, (key.clone(), holders));
+        }
+        (ticket, shard, operation)
     }
 
     pub fn take_outcomes(&mut self, id: NodeId) {
@@ -68,6 +85,11 @@ impl World {
     pub fn judge(&mut self, ticket: Ticket, outcome: &Outcome) {
         self.trace(format_args!("OUTCOME {ticket}: {outcome:x?}"));
         let shard = self.oracle.on_outcome(ticket, outcome);
+        if let Some((key, holders)) = self.holders_at_request.remove(&ticket)
+            && *outcome == Outcome::Failed(Failure::Lost)
+        {
+            self.assert_is_lost(&key, shard, &holders);
+        }
         self.coverage.hit(match outcome {
             Outcome::Read(_) => match self.true_state(shard) {
                 ShardState::ReadOnly if self.do_replicas_suffice(shard, None) => Mark::ReadInOutage,

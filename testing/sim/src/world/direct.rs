@@ -77,7 +77,7 @@ impl World {
     ) -> Ticket {
         let (now, mut out, mut last) = (self.agenda.now(), Out::new(), 0);
         for _ in 0..copies {
-            let (ticket, shard, operation) = self.oracle.on_request(None, key, intent);
+            let (ticket, shard, operation) = self.open_request(None, key, intent);
             self.trace(format_args!("REQUEST {ticket} by client {client}: key {key}, {intent:?}"));
             self.clients[client].core.submit(ticket, shard, operation, now, &mut out);
             last = ticket;

@@ -5,6 +5,7 @@ mod calm;
 mod clients;
 mod direct;
 mod faults;
+mod last_copies;
 mod machine;
 mod moves;
 mod network;
@@ -12,13 +13,17 @@ mod operator;
 mod oracle;
 mod plan;
 
+use std::collections::BTreeMap;
 use std::fmt;
 use std::sync::Arc;
 
-use pawl_core::{Membership, Micros, NodeId, Report, Settings, ShardId, ShardState, serving_peers};
+use pawl_core::{
+    Key, Membership, Micros, NodeId, Report, Settings, ShardId, ShardState, Ticket, serving_peers,
+};
 
 use self::agenda::{Agenda, Event};
 use self::direct::{Caller, Client, ClientEvent};
+use self::last_copies::Holder;
 use self::machine::Machine;
 use self::operator::Operator;
 use self::oracle::Oracle;
@@ -56,6 +61,8 @@ struct World {
     clients: Vec<Client>,
     /// Those who have asked a coordinator to run an operation.
     callers: Vec<Caller>,
+    /// For each open request, its register and the members that had the value when it began.
+    holders_at_request: BTreeMap<Ticket, (Key, Vec<Holder>)>,
     /// Copies of every disk, each set taken at one moment.
     snapshots: Vec<Vec<Image>>,
     /// For each shard, every report that might yet be passed off as current.
@@ -80,6 +87,7 @@ impl World {
                 .map(|_| Client::new(&settings, plan.nodes, dice.entropy() as u64))
                 .collect(),
             callers: Vec::new(),
+            holders_at_request: BTreeMap::new(),
             snapshots: vec![vec![Image::new(); plan.nodes]],
             old_reports: vec![Vec::new(); plan.shards],
             operator: Operator::new(&plan),
@@ -114,7 +122,10 @@ impl World {
                 Event::Request | Event::ExtraRequest | Event::Fault if self.is_calm => {}
                 Event::Request => self.make_requests(),
                 Event::ExtraRequest => self.make_request(),
-                Event::Fault => self.inject_fault(),
+                Event::Fault => {
+                    self.ask_who_can_stop();
+                    self.inject_fault();
+                }
             }
         }
     }

@@ -201,7 +201,10 @@ impl World {
         }
         let Desk { gathering, vouched, .. } = *self.desk(shard);
         match action {
-            Action::Gather { .. } if gathering.is_none_or(|(last, _)| last < ballot) => {
+            Action::Gather { sources, .. } if gathering.is_none_or(|(last, _)| last < ballot) => {
+                if matches!(goal, Goal::Stop | Goal::Reset | Goal::Resume) && !was_stopped {
+                    self.assert_gathering_drops_no_value(shard, ballot, sources);
+                }
                 let membership = self.membership(shard);
                 let is_true = |id: NodeId| {
                     membership.is_replica(id)

@@ -8,6 +8,7 @@ mod deciders;
 mod epochs;
 mod fenced_notaries;
 mod kept_values;
+mod last_copies;
 mod lost_registers;
 mod move_steps;
 mod moved_values;

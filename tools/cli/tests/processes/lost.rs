@@ -36,7 +36,7 @@ fn a_true_disk_that_returns_mends_them() {
     assert_eq!(ask(client, "GET plain"), "TRYAGAIN");
     assert_eq!(listed(&cluster), LOST);
     assert_says(&succeeds(&cluster, "lost"), "may yet hold the values");
-    assert_says(&fails(&cluster, "stop"), "a replica that is away may have their values");
+    assert_says(&fails(&cluster, "stop"), "that is away may have their values");
 
     // Each write reached one of these two, since they are in different racks.
     for node in [3, 4] {

@@ -4,6 +4,7 @@ mod bench;
 mod cuts;
 mod dev;
 mod intruders;
+mod last_copies;
 mod library;
 mod logins;
 mod lost;

@@ -4,10 +4,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use anyhow::ensure;
-use pawl_core::{NodeId, ShardId, ShardState, Side, Usage};
+use pawl_core::{Membership, NodeId, ShardId, ShardState, Side, Usage};
 
 use super::newcomers;
 use crate::fleet::Fleet;
+use crate::lost::Inquiry;
 use crate::survey::Survey;
 use crate::words;
 
@@ -82,4 +83,25 @@ pub fn size(survey: &Survey, shard: ShardId, is_replica: bool) -> Usage {
         if is_replica || has_no_notary { membership.replicas() } else { membership.notaries() };
     let sizes = alike.iter().filter_map(|&node| Some(survey.report(node, shard)?.usage));
     sizes.max_by_key(|usage| usage.bytes).unwrap_or_default()
+}
+
+/// The newcomers drop their copies when these memberships call their moves off.
+pub fn can_abandon(fleet: &Fleet, abandoned: &[(ShardId, Membership)]) -> anyhow::Result<()> {
+    let (mut inquiry, mut shards, mut nodes) = (Inquiry::new(fleet), Vec::new(), BTreeSet::new());
+    for (shard, next) in abandoned {
+        let newcomers = fleet.survey.membership(*shard).leavers_for(next);
+        let needed = inquiry.holdings(*shard).needed_among(&newcomers);
+        shards.extend((!needed.is_empty()).then_some(*shard));
+        nodes.extend(needed);
+    }
+    ensure!(
+        shards.is_empty(),
+        "{} may have the last copy of values that the old members of {} cannot show, and would drop \
+         it.\n  Let them all run and reach each other, and run this again. `{}` says what is wrong.\n  \
+         If that cannot be done, --accept-loss gives those values up.\nNothing was changed.",
+        words::list("node", nodes),
+        words::list("shard", shards),
+        words::command("status", &fleet.folder().dir)
+    );
+    Ok(())
 }

@@ -121,7 +121,7 @@ impl Operation<'_> {
         Ok(true)
     }
 
-    pub fn abandon(mut self) -> anyhow::Result<()> {
+    pub fn abandon(mut self, accepts_loss: bool) -> anyhow::Result<()> {
         let memberships = || (0..).zip(self.manifest.memberships());
         let early: Vec<_> =
             memberships().filter_map(|(shard, it)| Some((shard, it.abandoned()?))).collect();
@@ -134,6 +134,12 @@ impl Operation<'_> {
         preview::show_abandonment(early.iter().map(|it| it.0).collect(), late);
         if !consent::is_given(self.args.yes, "call it off")? {
             return Ok(());
+        }
+
+        if !accepts_loss {
+            // The answer may have taken a while.
+            self.fleet.poll();
+            checks::can_abandon(&self.fleet, &early)?;
         }
 
         // A node that the manifest has shut out stays so, and that has yet to be confirmed.

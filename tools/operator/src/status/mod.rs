@@ -12,11 +12,11 @@ use std::time::Duration;
 
 use anstream::println;
 use anyhow::ensure;
-use pawl_core::{Membership, NodeId, Report, ShardState, lost_registers};
+use pawl_core::{NodeId, ShardState};
 
 pub use self::health::Health;
 use crate::fleet::Fleet;
-use crate::survey::Survey;
+use crate::lost::Inquiry;
 use crate::words;
 
 const WATCH_INTERVAL: Duration = Duration::from_millis(500);
@@ -37,7 +37,7 @@ pub struct Args {
     /// Keep running, and print again whenever something changes
     #[arg(long)]
     watch: bool,
-    /// Exit 0 only if every shard would keep its reads and writes without this node
+    /// Exit 0 only if every shard would keep its reads, its writes and its values without this node
     #[arg(long, value_name = "NODE", conflicts_with_all = ["json", "watch"])]
     can_stop: Option<NodeId>,
 }
@@ -45,7 +45,7 @@ pub struct Args {
 pub fn run(args: &Args) -> anyhow::Result<ExitCode> {
     let mut fleet = Fleet::look(&args.dir)?;
     let is_well = match args.can_stop {
-        Some(node) => can_stop(&fleet.survey, node)?,
+        Some(node) => can_stop(&fleet, node)?,
         None => show(&mut fleet, args)?,
     };
     Ok(if is_well { ExitCode::SUCCESS } else { ExitCode::FAILURE })
@@ -74,7 +74,8 @@ fn show(fleet: &mut Fleet, args: &Args) -> anyhow::Result<bool> {
     }
 }
 
-fn can_stop(survey: &Survey, node: NodeId) -> anyhow::Result<bool> {
+fn can_stop(fleet: &Fleet, node: NodeId) -> anyhow::Result<bool> {
+    let (survey, mut inquiry) = (&fleet.survey, Inquiry::new(fleet));
     let manifest = &survey.roster.manifest;
     let nodes = manifest.nodes.len();
     ensure!(usize::from(node) < nodes, "there is no node {node}: they run from 0 to {}", nodes - 1);
@@ -83,11 +84,15 @@ fn can_stop(survey: &Survey, node: NodeId) -> anyhow::Result<bool> {
     let (mut without_quorum, mut without_values) = (Vec::new(), Vec::new());
     for shard in manifest.shard_ids() {
         let mut reports = survey.reports(shard);
-        reports.retain(|&(other, _)| other == node || stays(other));
-        match Loss::of(manifest.membership(shard), &reports, node) {
-            Some(Loss::WriteQuorum) => without_quorum.push(shard),
-            Some(Loss::Values) => without_values.push(shard),
-            None => {}
+        reports.retain(|&(other, _)| other != node && stays(other));
+        let membership = manifest.membership(shard);
+        if ShardState::of(membership, &reports) != ShardState::Serving {
+            without_quorum.push(shard);
+        } else if membership.contains(node) {
+            let is_stopping = |&other: &NodeId| survey.status(other).is_ok() && !stays(other);
+            let leavers = membership.members().iter().copied().filter(is_stopping).chain([node]);
+            let needed = inquiry.holdings(shard).needed_among(&Vec::from_iter(leavers));
+            without_values.extend(needed.contains(&node).then_some(shard));
         }
     }
     if !without_quorum.is_empty() {
@@ -98,62 +103,14 @@ fn can_stop(survey: &Survey, node: NodeId) -> anyhow::Result<bool> {
         );
     } else if !without_values.is_empty() {
         println!(
-            "No: node {node} has values of {} that the other replicas have yet to fetch from it. \
-             Ask again in a few seconds.",
-            words::list("shard", without_values)
+            "No: node {node} may have the last copy of values that are missing from {}. Once it \
+             runs and reaches its peers, they fetch those within seconds. See `{}`.",
+            words::list("shard", without_values),
+            words::command("lost", &survey.roster.dir)
         );
     } else {
         println!("Yes: every shard keeps its reads and writes without node {node}.");
         return Ok(true);
     }
     Ok(false)
-}
-
-/// What a shard would lose, if one of its members left.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-enum Loss {
-    WriteQuorum,
-    Values,
-}
-
-impl Loss {
-    fn of(membership: &Membership, reports: &[(NodeId, Report)], leaver: NodeId) -> Option<Loss> {
-        let staying = Vec::from_iter(reports.iter().copied().filter(|&(node, _)| node != leaver));
-        if ShardState::of(membership, &staying) != ShardState::Serving {
-            return Some(Loss::WriteQuorum);
-        }
-        // Reports have only counts, so this misses replicas that lack equally many, but other, values.
-        (lost_registers(membership, &staying) > lost_registers(membership, reports))
-            .then_some(Loss::Values)
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use pawl_core::{QuorumRule, Standing, Usage};
-
-    use super::*;
-
-    #[test]
-    fn a_node_is_needed_while_it_alone_has_some_values() {
-        let rule = QuorumRule::Counted { write: 4 };
-        let membership = Membership::new(&[0, 1, 2, 3, 4], &[], rule, |_| 0).unwrap();
-        let report = |lost| Report {
-            shard: 0,
-            incarnation: 0,
-            membership: membership.number(),
-            obeyed: 0,
-            lost,
-            kept_values: 0,
-            standing: Standing::Serving { epoch: 1, writable: true },
-            digest: 0,
-            usage: Usage::default(),
-            highest_epoch: 1,
-        };
-        let without_first =
-            |lost: [u64; 5]| Loss::of(&membership, &Vec::from_iter((0..).zip(lost.map(report))), 0);
-        assert_eq!(without_first([0, 7, 7, 7, 7]), Some(Loss::Values));
-        assert_eq!(without_first([0, 0, 7, 7, 7]), None);
-        assert_eq!(without_first([7, 7, 7, 7, 7]), None, "it does not have them either");
-    }
 }

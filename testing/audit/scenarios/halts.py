@@ -56,7 +56,8 @@ def all_restart(trial, host):
             host.restore(host.nodes, old)
             host.start(host.nodes)
             trial.stays_halted()
-            host.operate("salvage")  # With no --yes, it must only report.
+            trial.expect(not host.operate("salvage"), "a salvage without a yes does not succeed")
+            trial.expect(host.operate("salvage", "--dry-run"), "a dry run of a salvage succeeds")
             trial.expect(not host.operate("resume", "--wait=5"), "resume is refused when there was no stop")
             host.restart(host.nodes, "empty")
             trial.expect(not host.operate("init", "--wait=5"), "a second init is refused")

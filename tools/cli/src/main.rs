@@ -10,8 +10,8 @@ use std::process::ExitCode;
 use anstream::{eprintln, print};
 use clap::{CommandFactory, Parser};
 use pawl_operator::{
-    add, certificate, init, lost, observer, rebalance, require_format, reset, resume, retire,
-    salvage, status, stop, user,
+    NoConsent, add, certificate, init, lost, observer, rebalance, require_format, reset, resume,
+    retire, salvage, status, stop, user,
 };
 
 #[global_allocator]
@@ -56,6 +56,10 @@ enum Command {
 
 fn main() -> ExitCode {
     run(Command::parse()).unwrap_or_else(|error| {
+        if error.is::<NoConsent>() {
+            eprintln!("{error}");
+            return ExitCode::from(2);
+        }
         eprintln!("error: {error:#}");
         ExitCode::FAILURE
     })

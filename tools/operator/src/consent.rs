@@ -1,20 +1,54 @@
 //! The question that a command asks once it has shown what it will do.
 
-use std::io::{self, IsTerminal, Write};
+use std::io::{self, IsTerminal};
 
-use anstream::{print, println};
+use anstream::{eprint, eprintln};
 
-/// `yes` is the flag. With neither that nor a terminal, the answer is no.
-pub(crate) fn is_given(yes: bool, purpose: &str) -> io::Result<bool> {
+/// The flags of every command that asks before it acts.
+#[derive(Debug, clap::Args)]
+pub struct Consent {
+    /// Agree without being asked. If this is needed and there is no terminal, the exit code is 2
+    #[arg(long)]
+    yes: bool,
+    /// Only report, and change nothing, even with --yes
+    #[arg(long)]
+    dry_run: bool,
+}
+
+/// An error, so that a script cannot take a command that did nothing for one that succeeded.
+#[derive(Debug, thiserror::Error)]
+#[error("Nothing was changed. To go ahead, run this again with --yes.")]
+pub struct NoConsent;
+
+impl Consent {
+    /// Whether the command will go ahead whatever it finds.
+    pub fn is_given_already(&self) -> bool {
+        self.yes && !self.dry_run
+    }
+
+    /// Whether to go ahead. It is false only in a dry run, and a refusal is [`NoConsent`].
+    pub fn ask(&self, purpose: &str) -> anyhow::Result<bool> {
+        if !self.yes && !self.dry_run && !is_typed(purpose)? {
+            return Err(NoConsent.into());
+        }
+        Ok(self.without_asking())
+    }
+
+    /// Whether to go ahead with something that needs no yes. A dry run still must not.
+    pub fn without_asking(&self) -> bool {
+        if self.dry_run {
+            eprintln!("Nothing was changed, since this is a dry run.");
+        }
+        !self.dry_run
+    }
+}
+
+/// The question goes to standard error, where it is seen even if the output is piped.
+fn is_typed(purpose: &str) -> io::Result<bool> {
     let mut answer = String::new();
-    if !yes && io::stdin().is_terminal() {
-        print!("Type yes to {purpose}: ");
-        io::stdout().flush()?;
+    if io::stdin().is_terminal() {
+        eprint!("Type yes to {purpose}: ");
         io::stdin().read_line(&mut answer)?;
     }
-    let is_given = yes || answer.trim() == "yes";
-    if !is_given {
-        println!("Nothing was changed. To go ahead, run this again with --yes.");
-    }
-    Ok(is_given)
+    Ok(answer.trim() == "yes")
 }

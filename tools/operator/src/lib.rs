@@ -31,6 +31,7 @@ mod survey;
 pub mod user;
 mod words;
 
+pub use consent::{Consent, NoConsent};
 pub use ledgers::is_initialised;
 pub use start::Start;
 pub use words::command as command_line;

@@ -10,7 +10,7 @@ use pawl_core::{Goal, MAX_KEY_BYTES, MAX_VALUE_BYTES, MAX_VERSION, Procedure, Re
 use crate::drive::{drive_procedures, require_links};
 use crate::fleet::Fleet;
 use crate::ledgers::Ledgers;
-use crate::{consent, words};
+use crate::{Consent, words};
 
 /// Put a register back to a lower version, after a mistake has raised it too far
 ///
@@ -32,9 +32,8 @@ pub struct Args {
     /// The operator's folder, from `pawl plan` or `pawl dev`
     #[arg(long, default_value = pawl_plan::DEFAULT_DIR, value_name = "D")]
     dir: PathBuf,
-    /// Agree without being asked. Without this or a terminal, it only reports
-    #[arg(long)]
-    yes: bool,
+    #[command(flatten)]
+    consent: Consent,
 }
 
 pub fn run(args: &Args) -> anyhow::Result<()> {
@@ -60,7 +59,7 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
         if version == 0 { "no version".to_owned() } else { format!("version {version}") },
         length.map_or("no value".to_owned(), |length| format!("a {length}-byte value")),
     );
-    if !consent::is_given(args.yes, "reset it")? {
+    if !args.consent.ask("reset it")? {
         return Ok(());
     }
 

@@ -11,7 +11,7 @@ use crate::drive::drive;
 use crate::fleet::Fleet;
 use crate::ledgers::Ledgers;
 use crate::survey::Survey;
-use crate::{consent, lost, words};
+use crate::{Consent, lost, words};
 
 /// Short, since a shard is to serve within ten seconds of the command.
 const PATIENCE: Duration = Duration::from_secs(3);
@@ -39,9 +39,8 @@ pub struct Args {
     /// Salvage this shard; may be repeated [default: every halted shard]
     #[arg(long = "shard", value_name = "K")]
     pub shards: Vec<ShardId>,
-    /// Agree without being asked. Without this or a terminal, it only reports
-    #[arg(long)]
-    pub yes: bool,
+    #[command(flatten)]
+    pub consent: Consent,
 }
 
 pub fn run(args: &Args) -> anyhow::Result<()> {
@@ -58,7 +57,7 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
         return Ok(());
     }
     show(&fleet.survey, &ledgers, &shards);
-    if !consent::is_given(args.yes, "salvage on that assumption")? {
+    if !args.consent.ask("salvage on that assumption")? {
         return Ok(());
     }
     drive(&mut fleet, &mut ledgers, Goal::Salvage, shards.iter().copied())?;

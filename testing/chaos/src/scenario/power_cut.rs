@@ -11,7 +11,9 @@ use crate::stage::{Stage, Wanted};
 pub fn with_honest_disks(stage: &mut Stage) -> anyhow::Result<()> {
     cut(stage, &[])?;
     stage.mark("pawl salvage, without a yes");
-    stage.cluster.operate(&["salvage"])?;
+    let code = stage.cluster.operate(&["salvage"])?.status.code();
+    let verb = if code == Some(2) { "exited" } else { "did not exit" };
+    stage.find(None, code == Some(2), format!("a salvage without a yes {verb} with 2"));
     let status = stage.cluster.status()?;
     let untouched = status.shards.iter().all(|shard| shard.state == ShardState::Halted);
     let verb = if untouched { "left every shard halted" } else { "changed a shard" };

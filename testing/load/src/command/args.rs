@@ -4,6 +4,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::Context;
+use pawl_operator::Consent;
 use pawl_trust::Address;
 
 use crate::{Credentials, Options, Routing, Target, Way, Workload};
@@ -16,7 +17,7 @@ use crate::{Credentials, Options, Routing, Target, Way, Workload};
 /// --connections and --rate for a small one.
 ///
 /// The command uses only the registers bench:{0}:*, bench:{1}:* and so on, and leaves them behind.
-/// If the cluster holds any other data, it asks before it begins.
+/// If the cluster holds any other data, it asks before it begins. With --yes it does not look.
 #[derive(Debug, clap::Args)]
 #[command(next_help_heading = "Cluster")]
 pub struct Args {
@@ -38,9 +39,8 @@ pub struct Args {
     /// How a request finds its node
     #[arg(long, value_enum, default_value_t = Routing::Cluster)]
     pub routing: Routing,
-    /// Load the cluster even if it holds other data, without looking or asking
-    #[arg(long)]
-    pub yes: bool,
+    #[command(flatten)]
+    pub consent: Consent,
 
     /// Go through the client library, as this many instances that each connect to every node
     #[arg(long, value_name = "COUNT", help_heading = "Through the library or the proxy")]
@@ -137,6 +137,7 @@ pub struct Args {
     pub save: Option<PathBuf>,
     /// Send nothing: report on and check these recordings as one run
     #[arg(long, num_args = 1.., value_name = "FILE", help_heading = "Several machines")]
+    #[arg(conflicts_with = "dry_run")]
     pub merge: Vec<PathBuf>,
     /// How far the machines' clocks may differ. A read that is stale by less can go unnoticed
     #[arg(long, default_value_t = 1000, value_name = "MICROSECONDS")]

@@ -34,8 +34,8 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     let (mut recording, observed) = if args.merge.is_empty() {
         let mut options = args.options()?;
         options.target = options.target.discover()?;
-        if !args.yes {
-            consent::obtain(&options.target)?;
+        if !consent::obtain(&args.consent, &options.target)? {
+            return Ok(ExitCode::SUCCESS);
         }
         let (recording, observed) = record(&args, &options)?;
         (recording, Some(observed))

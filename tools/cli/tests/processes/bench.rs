@@ -124,9 +124,10 @@ fn only_other_data_calls_for_a_yes() {
     let cluster = launch();
     let client = &mut connect(&cluster, 0);
     assert_eq!(ask(client, "SET m:{0}:fence on"), "OK");
-    let refusal = fails(&cluster, PRELOAD);
+    let refusal = lacks_consent(&cluster, PRELOAD);
     assert_says(&refusal, "m:{0}:fence");
     assert_says(&refusal, "--yes");
+    assert_says(&succeeds(&cluster, &format!("{PRELOAD} --dry-run")), "m:{0}:fence");
     assert_eq!(ask(client, "EXISTS bench:{0}:fence"), "0");
 
     succeeds(&cluster, &format!("{PRELOAD} --yes"));
@@ -136,6 +137,7 @@ fn only_other_data_calls_for_a_yes() {
     // A node that is down does not hide what the cluster holds, and a deleted key is not data.
     assert_eq!(ask(client, "DEL m:{0}:fence"), "1");
     cluster.kill(&[0]);
+    assert_says(&succeeds(&cluster, &format!("{PRELOAD} --dry-run")), "Nothing was changed");
     succeeds(&cluster, PRELOAD);
 }
 
@@ -153,7 +155,7 @@ fn a_terminal_is_asked() {
         bench.args(PRELOAD.split(' ')).args(["--nodes", &cluster.client_address(0).to_string()]);
         let output = bench.stdin(terminal).output().unwrap();
         assert_says(&String::from_utf8_lossy(&output.stderr), "Type yes");
-        assert_eq!(output.status.success(), goes_ahead);
+        assert_eq!(output.status.code(), Some(if goes_ahead { 0 } else { 2 }));
     }
 }
 

@@ -123,6 +123,8 @@ fn a_cluster_grows_and_shrinks_while_it_is_written_to() {
     let cluster = launch_with_data(&Plan { shards: 7, ..plan(&[]) });
     let writer = Writer::start(&cluster, 2);
     let added = [(); 2].map(|()| add_and_start(&cluster, &[]));
+    assert_says(&lacks_consent(&cluster, "rebalance"), "10 new replicas");
+    assert_says(&succeeds(&cluster, "rebalance --yes --dry-run"), "10 new replicas");
     assert_says(&succeeds(&cluster, "rebalance --yes"), "10 new replicas");
     assert_eq!(shares(whole(&cluster).replicas()), (0..7).map(|node| (node, 5)).collect());
     assert_says(&succeeds(&cluster, "rebalance --yes"), "nothing to move");
@@ -238,6 +240,8 @@ fn a_move_past_its_handover_is_finished_and_says_what_it_waits_for() {
     let cluster = launch_with_a_spare_node();
     move_until(&cluster, MoveStage::Handover);
     cluster.kill(&[1, 2]);
+    lacks_consent(&cluster, "rebalance --abandon");
+    assert_says(&succeeds(&cluster, "rebalance --abandon --dry-run"), "Nothing was changed");
     let said = fails(&cluster, "rebalance --abandon --yes --wait=1");
     assert_says(&said, "Past the handover");
     assert_says(&said, "it must take writes again");
@@ -304,7 +308,8 @@ fn what_is_refused_or_only_shown_changes_nothing() {
         "add nodes first",
     );
     assert_says(&fails(&cluster, "rebalance --racks=a,b --yes"), "each of nodes 0-5");
-    assert_says(&succeeds(&cluster, "retire --node 5"), "Nothing was changed");
+    assert_says(&lacks_consent(&cluster, "retire --node 5"), "Nothing was changed");
+    assert_says(&succeeds(&cluster, "retire --node 5 --dry-run"), "Nothing was changed");
     assert_says(&succeeds(&cluster, "rebalance --abandon --yes"), "No move is under way");
     assert_eq!(manifest(&cluster), before);
 }

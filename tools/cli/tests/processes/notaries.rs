@@ -130,7 +130,7 @@ fn five_replicas_and_two_notaries_halt_and_the_third_turns_a_loss_into_lost() {
     assert_says(&fails(&cluster, "status"), "0 of 5 replicas and 1 of 3 notaries remember it");
     assert_eq!(ask(client, "GET kept"), "CLUSTERDOWN");
 
-    let shown = succeeds(&cluster, "salvage");
+    let shown = succeeds(&cluster, "salvage --dry-run");
     assert_says(&shown, "at least 2 replicas in different racks have true disks");
     assert_says(&shown, "A notary still remembers shards 0-1");
     assert_says(&succeeds(&cluster, "salvage --yes"), "has the value of 1 register.");

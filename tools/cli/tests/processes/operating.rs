@@ -87,7 +87,7 @@ fn salvage_needs_a_yes_and_outweighs_three_old_disks() {
     eventually("a halt", || cluster.status().unwrap().shards_in(ShardState::Halted).len() == 4);
 
     assert_says(
-        &succeeds(&cluster, "salvage"),
+        &lacks_consent(&cluster, "salvage"),
         "ASSUMES, for shards 0-3, that at least 2 replicas",
     );
     assert_says(&fails(&cluster, "stop"), "Nothing was changed");
@@ -106,7 +106,7 @@ fn a_slow_salvage_that_succeeds_logs_no_error() {
     start(&cluster, &ALL);
     eventually("every node to log the halt", || !errors().contains(&0));
     cluster.network().set_incoming(End::Operator, Link::Slow(Duration::from_millis(500)));
-    assert_says(&succeeds(&cluster, "salvage"), "Nothing was changed");
+    assert_says(&succeeds(&cluster, "salvage --dry-run"), "Nothing was changed");
 
     let errors_of_the_halt = errors();
     assert_says(&succeeds(&cluster, "salvage --yes"), "Salvaged");

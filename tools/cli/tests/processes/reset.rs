@@ -15,7 +15,11 @@ fn a_frozen_register_goes_back_and_the_others_are_untouched() {
     let mut client = connect(&cluster, 0);
     heals(&mut client, FREEZE, "OK");
     heals(&mut client, "PAWL.SET {key}:other 9 kept", "OK");
-    assert_says(&succeeds(&cluster, "reset key right --version=7"), "Nothing was changed");
+    assert_says(&lacks_consent(&cluster, "reset key right --version=7"), "Nothing was changed");
+    assert_says(
+        &succeeds(&cluster, "reset key right --version=7 --dry-run"),
+        "will have version 7",
+    );
     assert_eq!(ask(&mut client, "PAWL.SET key 8 next"), "STALE");
 
     succeeds(&cluster, "reset key right --version=7 --yes");

@@ -113,6 +113,16 @@ pub fn fails(cluster: &Cluster, command: &str) -> String {
     operate(cluster, command, false)
 }
 
+/// For a command that needs a yes and has none. A script must be able to tell that from a failure.
+#[track_caller]
+pub fn lacks_consent(cluster: &Cluster, command: &str) -> String {
+    let Finished { name, status, stdout, stderr } =
+        cluster.operate(&Vec::from_iter(command.split(' '))).unwrap();
+    assert_eq!(status.code(), Some(2), "{name} ended with {status}:\n{stdout}{stderr}");
+    assert_says(&stderr, "run this again with --yes");
+    stdout + &stderr
+}
+
 #[track_caller]
 pub fn assert_says(text: &str, phrase: &str) {
     assert!(text.contains(phrase), "no {phrase:?} in:\n{text}");

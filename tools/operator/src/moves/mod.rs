@@ -24,7 +24,7 @@ use self::planner::{Plan, Request, Site, Tenure};
 use crate::fleet::Fleet;
 use crate::ledgers::Ledgers;
 use crate::revocation::confirm_manifest;
-use crate::{consent, words};
+use crate::{Consent, words};
 
 const INTENT: &str = "moves.json";
 /// An emptied node goes on coordinating for this long, while clients reload their slot maps.
@@ -35,9 +35,8 @@ pub(crate) struct MoveArgs {
     /// The operator's folder, from `pawl plan` or `pawl dev`
     #[arg(long, default_value = pawl_plan::DEFAULT_DIR, value_name = "D")]
     dir: PathBuf,
-    /// Agree without being asked. Without this or a terminal, it only reports
-    #[arg(long)]
-    yes: bool,
+    #[command(flatten)]
+    consent: Consent,
     /// How many shards move at a time. More finish sooner, and leave less for live traffic
     #[arg(long, default_value_t = 4, value_name = "N", value_parser = clap::value_parser!(u16).range(1..))]
     at_once: u16,
@@ -99,7 +98,9 @@ impl Operation<'_> {
             println!("The racks will take the names that were given.");
         }
         let has_work = has_moves || is_renaming || !self.intent.leaving.is_empty();
-        if has_work && !consent::is_given(self.args.yes, "go ahead")? {
+        let consent = &self.args.consent;
+        let goes_ahead = if has_work { consent.ask("go ahead")? } else { consent.without_asking() };
+        if !goes_ahead {
             return Ok(false);
         }
 
@@ -132,7 +133,7 @@ impl Operation<'_> {
             return Ok(());
         }
         preview::show_abandonment(early.iter().map(|it| it.0).collect(), late);
-        if !consent::is_given(self.args.yes, "call it off")? {
+        if !self.args.consent.ask("call it off")? {
             return Ok(());
         }
 

@@ -64,8 +64,10 @@ impl Target {
     }
 
     pub(crate) fn client_config(&self) -> anyhow::Result<Config> {
-        if let (Some(folder), Some(credentials)) = (&self.folder, &self.credentials) {
-            return Ok(Config::from_folder(folder, &credentials.user)?);
+        if let Some(folder) = &self.folder {
+            // Only the folder says which node has which address. Without TLS, no user logs in.
+            let user = self.credentials.as_ref().map_or("", |it| &it.user);
+            return Ok(Config::from_folder(folder, user)?);
         }
         anyhow::ensure!(self.tls.is_none(), "for TLS, the library needs the cluster's folder");
         let address =

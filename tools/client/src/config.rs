@@ -4,6 +4,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
+use pawl_core::NodeId;
 use pawl_trust::Address;
 use rustls::ClientConfig;
 
@@ -14,6 +15,8 @@ use crate::folder::ClientSettings;
 pub struct Config {
     /// The client ports of some nodes. One that answers is enough, since it names the others.
     pub addresses: Vec<Address>,
+    /// The nodes that the folder has left out of `addresses`.
+    retired: Vec<NodeId>,
     pub(crate) credentials: Option<Credentials>,
     pub(crate) is_pinned: bool,
 }
@@ -30,22 +33,30 @@ pub(crate) struct Credentials {
 impl Config {
     /// Reads the `clients` folder that `pawl plan` wrote in `dir`, to log in as `user`.
     pub fn from_folder(dir: impl AsRef<Path>, user: &str) -> Result<Config, ConnectError> {
-        let ClientSettings { addresses, tls, user, password, password_file } =
+        let ClientSettings { addresses, retired, tls, user, password, password_file } =
             ClientSettings::load_as(dir.as_ref(), user)?;
         let credentials = |(tls, password)| Credentials { tls, user, password, password_file };
-        Ok(Config { addresses, credentials: tls.zip(password).map(credentials), is_pinned: false })
+        let credentials = tls.zip(password).map(credentials);
+        Ok(Config { addresses, retired, credentials, is_pinned: false })
     }
 
     /// For a cluster that was planned with `--insecure-clients`. Nothing then stops the host from
     /// posing as a node.
     pub fn insecure(addresses: Vec<Address>) -> Config {
-        Config { addresses, credentials: None, is_pinned: false }
+        Config { addresses, retired: Vec::new(), credentials: None, is_pinned: false }
     }
 
     /// Uses no node but this one, which then coordinates every request. That gives up the reads in
     /// one round trip, and the client is down whenever the node is.
     pub fn only(self, address: Address) -> Config {
         Config { addresses: vec![address], is_pinned: true, ..self }
+    }
+
+    /// Where to look for a node. The addresses are taken to be in the order of the nodes' numbers,
+    /// which is safe if they are not, since a node's welcome says which one it is.
+    pub(crate) fn address_of(&self, node: NodeId) -> Option<&Address> {
+        let listed = (0..=node).filter(|it| !self.retired.contains(it));
+        listed.zip(&self.addresses).find_map(|(it, address)| (it == node).then_some(address))
     }
 }
 

@@ -373,11 +373,11 @@ impl Driver {
         if !self.holders.contains(&node) {
             return;
         }
-        let lists = [&self.advertised, &self.config.addresses];
         let known: Vec<_> = if self.config.is_pinned {
             self.config.addresses.iter().collect()
         } else {
-            lists.iter().filter_map(|list| list.get(usize::from(node))).collect()
+            let advertised = self.advertised.get(usize::from(node));
+            advertised.into_iter().chain(self.config.address_of(node)).collect()
         };
         let Some(turn) = (failures as usize).checked_rem(known.len()) else {
             return self.refresh.want();

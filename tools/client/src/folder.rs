@@ -28,6 +28,8 @@ pub const OPERATOR_KEYS: &str = "operator/keys.json";
 pub struct ClientSettings {
     /// The client port of each node that has not been retired.
     pub addresses: Vec<Address>,
+    /// The nodes that `addresses` leaves out.
+    pub retired: Vec<NodeId>,
     /// `None` if the cluster takes insecure clients.
     pub tls: Option<Arc<ClientConfig>>,
     pub user: String,
@@ -60,16 +62,17 @@ impl ClientSettings {
             Err(Error::Missing { .. }) => None,
             loaded => Some(loaded?.nodes.into_iter().map(|node| node.client).collect()),
         };
-        let (insecure_clients, addresses) =
+        let (insecure_clients, addresses, retired) =
             match (files::read_json(&dir.join(CLIENT_CLUSTER)), edited) {
                 (Ok(ClusterFile { insecure_clients, addresses, retired }), edited) => {
                     let all = (0..).zip(edited.unwrap_or(addresses));
                     let active = all.filter(|(node, _)| !retired.contains(node));
-                    (insecure_clients, active.map(|(_, address)| address).collect())
+                    (insecure_clients, active.map(|(_, address)| address).collect(), retired)
                 }
                 // Release 0.1 wrote no such file. Only the operator's own keys can then turn TLS off.
                 (Err(Error::Missing { .. }), Some(addresses)) => {
-                    (operators_manifest(dir).is_some_and(|it| it.insecure_clients), addresses)
+                    let manifest = operators_manifest(dir);
+                    (manifest.is_some_and(|it| it.insecure_clients), addresses, Vec::new())
                 }
                 (Err(error), _) => return Err(error),
             };
@@ -78,7 +81,8 @@ impl ClientSettings {
             password = Some(read_password(&password_file)?);
             tls = Some(client_config(&dir.join(CLIENT_CA))?);
         }
-        Ok(ClientSettings { addresses, tls, user: user.to_owned(), password, password_file })
+        let user = user.to_owned();
+        Ok(ClientSettings { addresses, retired, tls, user, password, password_file })
     }
 
     /// Begins a TLS session with the node at this address, if the cluster uses TLS.

@@ -203,6 +203,20 @@ fn a_move_is_followed_with_only_the_connections_that_are_open() {
     clients.await_connections(5);
 }
 
+/// As behind NAT, no address that a node advertises leads anywhere.
+#[test]
+fn after_a_retirement_every_node_is_still_found_at_its_configured_address() {
+    let cluster = Cluster::plan(&plan(&[])).unwrap();
+    let added = cluster.add(&[]).unwrap();
+    for node in 0..=added {
+        edit_addresses(&cluster, node, |it| it.nodes.iter_mut().for_each(|it| it.client.port = 1));
+        start(&cluster, &[node]);
+    }
+    succeeds(&cluster, "init");
+    succeeds(&cluster, "retire --node 0 --yes");
+    Clients::new(&cluster, "writer").work_through(|_| {});
+}
+
 #[test]
 fn a_halt_of_every_shard_is_reported_for_as_long_as_it_lasts() {
     let cluster = launch();

@@ -218,7 +218,7 @@ impl Driver {
                 Poll::Ready(0) => return false,
                 Poll::Ready(count) => room -= count,
             }
-            let is_refused = self.is_locked_out && self.links.connected().next().is_none();
+            let is_refused = self.is_refused_everywhere();
             for Request { shard, operation, reply } in self.requests.drain(..) {
                 if is_refused {
                     reply.send(Outcome::Failed(Failure::Forbidden)).ok();
@@ -232,16 +232,25 @@ impl Driver {
         true
     }
 
+    fn is_refused_everywhere(&self) -> bool {
+        self.is_locked_out && self.links.connected().next().is_none()
+    }
+
     /// While every shard is halted no node lets a client in, so only a dial can learn of the halt. A
     /// request still waits its whole time, since the operator may have just ended it.
+    ///
+    /// Likewise a node hangs up on a password that has been revoked, and only a dial learns why.
     fn return_outcomes(&mut self, now: Micros) {
         self.stats.lock().counts = self.core.counts();
         self.core.take_outcomes(&mut self.outcomes);
         let is_recent = |at| now < at + FRUITLESS_WAIT;
         let is_halted = self.halted_at.is_some_and(is_recent) && !is_recent(self.heard_at);
+        let is_refused = self.is_refused_everywhere();
         for (ticket, mut outcome) in self.outcomes.drain(..) {
-            if is_halted && outcome == Outcome::Failed(Failure::NoQuorum) {
-                outcome = Outcome::Failed(Failure::Halted);
+            match &mut outcome {
+                Outcome::Failed(it @ Failure::NoQuorum) if is_refused => *it = Failure::Forbidden,
+                Outcome::Failed(it @ Failure::NoQuorum) if is_halted => *it = Failure::Halted,
+                _ => {}
             }
             self.waiting.remove(ticket as usize).send(outcome).ok();
         }

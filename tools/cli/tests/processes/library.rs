@@ -110,10 +110,9 @@ fn a_revoked_password_stops_working() {
     let Clients { library, local, .. } = &mut Clients::new(&cluster, "writer");
     assert_eq!(ask(local, "SET key value"), "OK");
     assert!(!succeeds(&cluster, "user remove writer").contains("Not reached"));
-    assert!(library.wait(library.get("key")).is_err());
-    assert_ne!(ask(local, "GET key"), "value");
-    eventually("the reason", || library.wait(library.get("key")) == Err(Error::Forbidden));
-    heals(local, "SET key stolen", "NOPERM");
+    assert_eq!(library.wait(library.get("key")), Err(Error::Forbidden));
+    assert_eq!(ask(local, "GET key"), "NOPERM");
+    assert_eq!(ask(local, "SET key stolen"), "NOPERM");
 }
 
 #[test]

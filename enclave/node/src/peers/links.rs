@@ -113,6 +113,14 @@ impl Links {
         peers.filter_map(|(peer, it)| matches!(it, Outgoing::Dialling { .. }).then_some(peer))
     }
 
+    /// Lets the next frame dial the peer at once. False if there is a link or a dial already.
+    pub fn hasten_dial(&mut self, peer: NodeId) -> bool {
+        let outgoing = self.outgoing.get_mut(usize::from(peer));
+        let Some(Outgoing::Closed { redial_at }) = outgoing else { return false };
+        *redial_at = self.now;
+        true
+    }
+
     pub fn send_frame(&mut self, to: NodeId, frame: Frame) {
         if to == self.node.id {
             return self.inbox.push_back((Route { from: Identity::Node(to), link: None }, frame));

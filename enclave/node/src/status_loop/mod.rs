@@ -152,6 +152,9 @@ impl StatusLoop {
                     status.reports.iter_mut().for_each(|report| report.digest = 0);
                 }
                 self.exchange.links.reply(route, Frame::Status(Box::new(status)));
+                if let Identity::Node(peer) = from {
+                    self.dial_back(peer);
+                }
             }
             (Identity::Operator, Frame::Orders(orders)) => self.obey(*orders),
             (Identity::Operator | Identity::Observer, Frame::ListLost { shard, after }) => {
@@ -161,6 +164,14 @@ impl StatusLoop {
                 self.exchange.links.reply(route, Frame::LostKeys(keys));
             }
             (from, _) => tracing::warn!(?from, "ignored a frame that its sender may not send"),
+        }
+    }
+
+    /// A peer that has just started would otherwise count as down, and be left out of the slot map,
+    /// until the next tick. Its survey is not taken for an answer, since a cut may go only one way.
+    fn dial_back(&mut self, peer: NodeId) {
+        if self.watched.binary_search(&peer).is_ok() && self.exchange.links.hasten_dial(peer) {
+            self.exchange.links.send_frame(peer, Frame::Survey);
         }
     }
 
@@ -273,6 +284,9 @@ impl StatusLoop {
         *self.node.recovery_plan.write() = recovery_plan;
         if was_rebuilding && self.rebuilding.is_empty() {
             tracing::info!("every replica and notary is serving");
+            // The ticks slow down now, and peers that started with this node were last seen loading.
+            let links = &mut self.exchange.links;
+            self.watched.iter().for_each(|&peer| links.send_frame(peer, Frame::Survey));
         }
     }
 

@@ -1,7 +1,7 @@
 //! A node that is cut off sends its clients elsewhere, and one whose peers have failed does not.
 
 use std::io::{Read, Write};
-use std::net::TcpStream;
+use std::net::{TcpListener, TcpStream};
 use std::thread::sleep;
 use std::time::Duration;
 
@@ -9,6 +9,7 @@ use pawl_chaos::cluster::{Answer, Client, Cluster, End, Link, Members, Plan};
 use pawl_core::{Ask, Call, CallId, CallReply, Key};
 use pawl_resp::client::{encode_command, parse_reply};
 use pawl_resp::{DIRECT_FORMAT, decode_frame, encode_frame, shard_of, slot};
+use pawl_trust::NodeFolder;
 
 use crate::support::*;
 
@@ -134,6 +135,23 @@ fn a_node_that_is_cut_off_while_its_peers_are_down_notices_it() {
     cluster.network().isolate(End::Node(0));
     start(&cluster, &[1, 2, 3, 4]);
     await_cut_off(&cluster, 0);
+}
+
+/// Otherwise a node that started before its peers has only itself in its map just after `init`.
+#[test]
+fn a_peer_that_makes_itself_heard_is_dialled_without_waiting_for_the_next_survey() {
+    let cluster = launch();
+    cluster.kill(&[1, 2, 3, 4]);
+    let peer = NodeFolder::open(&cluster.node_dir(1)).unwrap();
+    let port = TcpListener::bind(peer.listen.peer).unwrap();
+    port.set_nonblocking(true).unwrap();
+    let (mut link, mut dials) = (link_to(&peer, 0).unwrap(), 0);
+    // Each dial fails. The node's own surveys would make only 20 in this time.
+    within(HEALING, "40 dials", || {
+        survey(&mut link);
+        dials += usize::from(port.accept().is_ok());
+        (dials == 40).then_some(())
+    });
 }
 
 fn await_cut_off(cluster: &Cluster, node: usize) {

@@ -6,7 +6,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use pawl_client::{Client, Config, Stats};
+use pawl_client::{Client, Config, ConnectError, Stats};
 use pawl_core::DirectCounts;
 use rustix::time::{ClockId, clock_gettime};
 use tokio::sync::SetOnce;
@@ -49,6 +49,7 @@ impl Worker {
 
     /// Tries until a node lets it in. From then on the client reconnects by itself.
     pub async fn connect(self: Arc<Self>, config: Config) {
+        let mut logged = None;
         while self.client().is_none() {
             match Client::connect(config.clone()).await {
                 Ok(client) => {
@@ -58,7 +59,10 @@ impl Worker {
                 Err(error) => {
                     // It goes into replies, where a line break would forge another.
                     let cause = error.to_string().replace(char::is_control, " ");
-                    if self.failure.lock().replace(cause).is_none() {
+                    *self.failure.lock() = Some(cause);
+                    let kind = Some(kind_of(&error));
+                    if kind != logged {
+                        logged = kind;
                         tracing::warn!(%error, "cannot join the cluster yet, and will keep trying");
                     }
                 }
@@ -71,6 +75,15 @@ impl Worker {
     /// So that a program which starts together with the proxy is not refused.
     pub async fn await_first_attempt(&self) {
         timeout(FIRST_ATTEMPT_WAIT, self.has_tried.wait()).await.ok();
+    }
+}
+
+/// Each attempt picks its node and its shard at random, so the whole text would seldom repeat.
+fn kind_of(error: &ConnectError) -> String {
+    match error {
+        ConnectError::Refused { reason, .. } => reason.split(' ').take(1).collect(),
+        ConnectError::Unreachable { cause, .. } => cause.kind().to_string(),
+        other => other.to_string(),
     }
 }
 

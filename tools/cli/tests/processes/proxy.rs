@@ -73,6 +73,10 @@ fn it_starts_before_the_cluster_and_says_why_it_cannot_serve() {
         let reply = redis::cmd("GET").arg("key").exec(client);
         reply.unwrap_err().to_string().contains("pawl init")
     });
+    eventually("both reasons in the log", || {
+        let log = proxy.process.stderr();
+        log.contains("no node could be reached") && log.contains("pawl init")
+    });
     succeeds(&cluster, "init");
     heals(client, "GET key", "nil");
     assert_says(&proxy.http_get("/readyz"), "200");

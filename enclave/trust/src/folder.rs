@@ -2,6 +2,7 @@
 
 use std::{
     collections::BTreeSet,
+    fs,
     ops::Deref,
     path::{Path, PathBuf},
     sync::Arc,
@@ -48,7 +49,15 @@ impl Deref for NodeFolder {
 
 impl NodeFolder {
     pub fn open(dir: &Path) -> Result<NodeFolder, Error> {
-        NodeFolder::open_in(Arc::new(FileEnclave::open(&dir.join(ENCLAVE))?), dir)
+        let enclave = FileEnclave::open(&dir.join(ENCLAVE)).map_err(|error| match error {
+            Error::Missing { .. } if has_node_folders(dir) => Error::Request(format!(
+                "{} is the folder of the whole plan: run node I with --dir {}",
+                dir.display(),
+                dir.join("node-I").display()
+            )),
+            other => other,
+        })?;
+        NodeFolder::open_in(Arc::new(enclave), dir)
     }
 
     /// As [`Self::open`], with another enclave than the file in the folder.
@@ -130,4 +139,9 @@ impl NodeFolder {
         files::create_dir(&self.state_dir, Visibility::Public)?;
         files::write(&self.state_dir.join(name), text, Visibility::Public)
     }
+}
+
+fn has_node_folders(dir: &Path) -> bool {
+    let mut entries = fs::read_dir(dir).into_iter().flatten().flatten();
+    entries.any(|entry| entry.file_name().as_encoded_bytes().starts_with(b"node-"))
 }

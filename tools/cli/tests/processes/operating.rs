@@ -165,6 +165,12 @@ fn a_command_does_its_work_though_nobody_reads_its_output() {
 }
 
 #[test]
+fn a_node_that_is_given_the_folder_of_the_plan_suggests_its_own() {
+    let cluster = Cluster::plan(&plan(&[])).unwrap();
+    assert_says(&fails(&cluster, "node"), &cluster.dir().join("node-I").display().to_string());
+}
+
+#[test]
 fn a_peer_format_is_required_only_once_every_node_speaks_it() {
     let cluster = launch();
     let lowest =

@@ -64,6 +64,20 @@ def test_notaries_and_lost_registers_are_shown(cluster, page):
     assert "secret" not in page.content()
 
 
+@pytest.mark.parametrize("cluster", [WITH_NOTARIES], indirect=True)
+def test_a_shard_that_serves_with_less_margin_does_not_look_healthy(cluster, page):
+    margin = page.locator("#totals div", has_text="restarts to halt")
+    expect(page.locator("#shards .notary[data-state=serving]")).to_have_count(3 * SHARDS)
+    expect(margin).to_have_attribute("data-state", "serving")
+    expect(page.locator(".shard.weakened")).to_have_count(0)
+
+    cluster.kill(0)
+    expect(margin.locator("dd")).to_have_text("5")
+    expect(margin).to_have_attribute("data-state", "weakened", timeout=5_000)
+    expect(page.locator(".shard.weakened[data-state=serving]")).to_have_count(SHARDS)
+    expect(page.get_by_role("status")).to_contain_text("5 more restarts would halt a shard")
+
+
 def test_a_page_that_has_lost_its_node_does_not_look_healthy(cluster, page):
     cluster.kill(VIEWER)
     expect(page.get_by_role("status")).to_contain_text("This node does not answer")

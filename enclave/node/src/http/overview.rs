@@ -36,6 +36,8 @@ pub(super) struct Shard {
     pub state: ShardState,
     /// The fewest serving members whose restart would leave too few to witness a recovery.
     pub restarts_to_halt: usize,
+    /// The same, if every member were serving.
+    restarts_to_halt_when_whole: usize,
     pub lost: u64,
     /// The most that any one of its notaries keeps.
     kept_values: u64,
@@ -102,6 +104,7 @@ impl Shard {
             shard,
             state: ShardState::of(membership, &reports),
             restarts_to_halt: membership.restarts_to_halt(|node| serving.contains(&node)),
+            restarts_to_halt_when_whole: membership.restarts_to_halt(|_| true),
             lost: lost_registers(membership, &reports),
             kept_values: reports.iter().map(|(_, report)| report.kept_values).max().unwrap_or(0),
             rule: membership.rule(),

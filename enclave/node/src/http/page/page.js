@@ -15,6 +15,8 @@ const count = (n, noun, plural = `${noun}s`) => `${n} ${n === 1 ? noun : plural}
 const sum = (items, field) => items.reduce((total, item) => total + item[field], 0);
 const membersOf = (shard) => [...shard.replicas, ...shard.notaries];
 const isAtTheBound = (shard) => shard.restarts_to_halt === 1;
+const isWeakened = (shard) => shard.restarts_to_halt < shard.restarts_to_halt_when_whole;
+const leastMargin = (shards) => shards.reduce((least, shard) => Math.min(least, shard.restarts_to_halt), Infinity);
 const ruleOf = ({ rule }) => rule.counted ? `writes to ${rule.counted.write} replicas` : "quorums by rack";
 
 /** Children that are strings become text, never markup. */
@@ -59,8 +61,9 @@ function verdict({ shards }) {
       "No serving replica has their values. “pawl lost” lists them, and writing one anew mends it."];
   }
   if (missing.length) {
-    return ["recovering", "Every shard serves reads and writes",
-      `${missing.map((part) => count(...part)).join(" and ")} down or recovering. Restart no other node yet.`];
+    return [shards.some(isWeakened) ? "weakened" : "recovering", "Every shard serves reads and writes",
+      `${missing.map((part) => count(...part)).join(" and ")} down or recovering. ` +
+      `${count(leastMargin(shards), "more restart")} would halt a shard, so restart no other node yet.`];
   }
   const hasNotaries = shards.some((shard) => shard.notaries.length);
   return ["serving", "Every shard serves reads and writes", `Every replica ${hasNotaries ? "and notary " : ""}is serving.`];
@@ -81,10 +84,10 @@ function showTotals({ shards }) {
     return isShown ? [made] : [];
   };
   const hasNotaries = shards.some((shard) => shard.notaries.length);
-  const margin = shards.reduce((least, shard) => Math.min(least, shard.restarts_to_halt), Infinity);
+  const isMarginLow = shards.some((shard) => isWeakened(shard) || isAtTheBound(shard));
   byId("totals").replaceChildren(
     ...SHARD_STATES.flatMap((state) => tile(state, state, shards.filter((shard) => shard.state === state).length)),
-    ...tile(margin > 1 ? "serving" : "read-only", "restarts to halt", margin, shards.length > 0),
+    ...tile(isMarginLow ? "weakened" : "serving", "restarts to halt", leastMargin(shards), shards.length > 0),
     ...tile("recovering", "values kept", sum(shards, "kept_values"), hasNotaries),
     ...tile("lost", "lost registers", sum(shards, "lost"), hasNotaries));
 }
@@ -125,6 +128,7 @@ function showShards({ shards }) {
     const bars = tile.querySelectorAll("i");
     tile.dataset.state = shard.state;
     tile.classList.toggle("at-the-bound", isAtTheBound(shard));
+    tile.classList.toggle("weakened", isWeakened(shard));
     tile.classList.toggle("has-lost", shard.lost > 0);
     const lines = membersOf(shard).map(({ node, state, percent }, seat) => {
       paint(bars[seat], state, percent);

@@ -1,11 +1,12 @@
 //! Runs one [`Procedure`] for each shard, all in step, so that a step costs one flush and one poll.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::thread;
 use std::time::{Duration, Instant};
 
+use anstream::println;
 use anyhow::bail;
-use pawl_core::{Goal, NodeId, Obstacle, Procedure, Report, ShardId, Step};
+use pawl_core::{Goal, NodeId, Obstacle, Procedure, Report, ShardId, Standing, Step};
 use pawl_wire::Orders;
 
 use crate::fleet::{Fleet, PACE};
@@ -45,7 +46,9 @@ pub(crate) fn drive_procedures(
         fleet.reread_folder()?;
         let (mut next, before) = (ledgers.shards().to_vec(), running.len());
         let mut orders = BTreeMap::<NodeId, Orders>::new();
+        let failing = fleet.survey.failing_disks();
         running.retain(|&shard, procedure| {
+            procedure.set_failing_disks(failing.iter().copied());
             let mut reports = fleet.survey.reports(shard);
             if goal == Goal::Salvage {
                 reports.retain(|(node, report)| was_agreed_to(&shown, *node, report));
@@ -64,13 +67,17 @@ pub(crate) fn drive_procedures(
         ledgers.save(next)?;
 
         if running.is_empty() {
-            return refuse_if_blocked(&fleet.survey, goal, blocked);
+            refuse_if_blocked(&fleet.survey, goal, blocked)?;
+            mention_failing_disks(&failing);
+            return Ok(());
         }
         if running.len() < before {
             progressed_at = Instant::now();
         } else if progressed_at.elapsed() > MOST_TIME_WITHOUT_PROGRESS {
             let shards = Vec::from_iter(running.into_keys());
-            let advice = links_advice(&fleet.survey, &shards).unwrap_or_else(|| {
+            let advice = links_advice(&fleet.survey, &shards);
+            let advice = advice.or_else(|| gathering_advice(&fleet.survey, &shards));
+            let advice = advice.unwrap_or_else(|| {
                 let status = words::command("status", &fleet.folder().dir);
                 format!("See `{status}`; it is safe to run this command again.")
             });
@@ -83,8 +90,10 @@ pub(crate) fn drive_procedures(
 
 /// The first step of each shard, with nothing saved or sent.
 pub(crate) fn rehearse(survey: &Survey, ledgers: &Ledgers, goal: Goal) -> Vec<(ShardId, Step)> {
+    let failing = survey.failing_disks();
     let step = |(shard, mut ledger)| {
         let mut procedure = Procedure::new(survey.membership(shard), shard, goal);
+        procedure.set_failing_disks(failing.iter().copied());
         (shard, procedure.step(&mut ledger, &survey.reports(shard)))
     };
     (0..).zip(ledgers.shards().iter().cloned()).map(step).collect()
@@ -95,6 +104,19 @@ pub(crate) fn preflight(survey: &Survey, ledgers: &Ledgers, goal: Goal) -> anyho
     let steps = rehearse(survey, ledgers, goal);
     let blocked = steps.iter().filter_map(|(shard, step)| Some((*shard, obstacle(step)?)));
     refuse_if_blocked(survey, goal, blocked.collect())
+}
+
+/// The same for one procedure.
+pub(crate) fn preflight_procedure(
+    survey: &Survey,
+    ledgers: &Ledgers,
+    goal: Goal,
+    (shard, mut procedure): (ShardId, Procedure),
+) -> anyhow::Result<()> {
+    procedure.set_failing_disks(survey.failing_disks());
+    let mut ledger = ledgers.shards()[usize::from(shard)].clone();
+    let step = procedure.step(&mut ledger, &survey.reports(shard));
+    refuse_if_blocked(survey, goal, Vec::from_iter(obstacle(&step).map(|it| (shard, it))))
 }
 
 /// For a command that is about to fence shards that serve. All who are fenced must copy from one
@@ -119,6 +141,31 @@ fn links_advice(survey: &Survey, shards: &[ShardId]) -> Option<String> {
             "Mend the network, or stop the nodes on the smaller side, and run this again: {cuts}."
         )
     })
+}
+
+/// A disk that hangs gives no error, and so raises no alarm.
+fn gathering_advice(survey: &Survey, shards: &[ShardId]) -> Option<String> {
+    let reports = shards.iter().flat_map(|&shard| survey.reports(shard));
+    let late =
+        reports.filter(|it| matches!(it.1.standing, Standing::Fenced { gathered: false, .. }));
+    let late = BTreeSet::from_iter(late.map(|(node, _)| node));
+    (!late.is_empty()).then(|| {
+        format!(
+            "It was waiting for {} to copy and flush. Mend any disk that hangs, or stop its node, \
+             and run this again.",
+            words::list("node", late)
+        )
+    })
+}
+
+fn mention_failing_disks(failing: &[NodeId]) {
+    if !failing.is_empty() {
+        println!(
+            "Not waited for, because of a full or failing disk: {}. \
+             A node catches up by itself once its disk takes writes.",
+            words::list("node", failing.iter().copied())
+        );
+    }
 }
 
 /// A yes covers the disks that were shown. A replica that has restarted since may hold another,
@@ -164,6 +211,10 @@ fn advice(survey: &Survey, obstacle: Obstacle) -> String {
         Obstacle::NoWriteQuorum => {
             format!("Start {}, and run this again.", words::list("node", survey.absent()))
         }
+        Obstacle::FailingDisks => format!(
+            "Make room for {} to write, and run this again.",
+            words::list("node", survey.failing_disks())
+        ),
         Obstacle::AlreadyInitialised => {
             format!("A second init would erase it. `{status}` says what it needs.")
         }

@@ -7,7 +7,7 @@ use anstream::println;
 use anyhow::{anyhow, ensure};
 use pawl_core::{Goal, MAX_KEY_BYTES, MAX_VALUE_BYTES, MAX_VERSION, Procedure, Record, Tag};
 
-use crate::drive::{drive_procedures, require_links};
+use crate::drive::{drive_procedures, preflight_procedure, require_links};
 use crate::fleet::Fleet;
 use crate::ledgers::Ledgers;
 use crate::{Consent, words};
@@ -68,6 +68,8 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
     require_links(&mut fleet, &[shard])?;
     let record = Record::new(key, Tag { version, ..Tag::NONE }, value);
     let procedure = Procedure::reset(fleet.survey.membership(shard), shard, record);
+    preflight_procedure(&fleet.survey, &ledgers, Goal::Reset, (shard, procedure.clone()))
+        .map_err(|refusal| anyhow!("{refusal}\nNothing was changed."))?;
     drive_procedures(&mut fleet, &mut ledgers, Goal::Reset, [(shard, procedure)].into()).map_err(
         |failure| {
             anyhow!(

@@ -110,6 +110,13 @@ impl Survey {
         self.present().flat_map(|(_, status)| status.alarms.iter().copied()).collect()
     }
 
+    /// Those that say so themselves. A report shows it only while its replica serves.
+    pub fn failing_disks(&self) -> Vec<NodeId> {
+        let failing =
+            self.present().filter(|(node, it)| it.alarms.contains(&Alarm::DiskFailing(*node)));
+        failing.map(|(node, _)| node).collect()
+    }
+
     pub fn is_complete(&self) -> bool {
         self.absent().next().is_none()
     }

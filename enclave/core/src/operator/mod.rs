@@ -5,6 +5,9 @@
 //! when all were, which ended the old epoch. Then record the digest, or *vouch* for it. The goals
 //! differ only in whose state is gathered.
 //!
+//! A replica whose disk is failing is fenced and serves as a source like any other, since it may have
+//! the last copy of a value. But it cannot flush, so the others conclude without it.
+//!
 //! During a move the membership stays as it is. Its write quorum meets every read quorum that could
 //! still be in use, and the move carries on in the new epoch.
 
@@ -52,6 +55,8 @@ pub enum Step {
 pub enum Obstacle {
     #[error("those of its replicas and notaries that can be reached are no write quorum")]
     NoWriteQuorum,
+    #[error("without the replicas whose disks are full or failing, it has no write quorum")]
+    FailingDisks,
     #[error("it has been initialised already")]
     AlreadyInitialised,
     #[error("too few of its replicas remember its state, and no planned stop is on record")]
@@ -77,6 +82,8 @@ pub struct Procedure {
     /// epoch could go on, a record left on some disk would outrank the writes that came after it.
     has_ended_epoch: bool,
     attempt: Option<Attempt>,
+    /// The replicas that are not expected to flush anything.
+    failing: Vec<NodeId>,
     /// Set once this run may begin no further attempt. After a vouch, clients may have written and
     /// the host may have restored the old disks, so vouching again could erase those writes.
     spent: bool,
@@ -101,6 +108,7 @@ impl Procedure {
             reset: None,
             has_ended_epoch: false,
             attempt: None,
+            failing: Vec::new(),
             spent: false,
         }
     }
@@ -109,6 +117,12 @@ impl Procedure {
     /// and the value of `record` are used. If it is cut short, it may or may not take effect.
     pub fn reset(membership: &Membership, shard: ShardId, record: Record) -> Procedure {
         Procedure { reset: Some(record), ..Procedure::new(membership, shard, Goal::Reset) }
+    }
+
+    /// Names the nodes whose disks take no writes, for the steps from now on. This only decides whom
+    /// to wait for, so a wrong list is safe.
+    pub fn set_failing_disks(&mut self, nodes: impl IntoIterator<Item = NodeId>) {
+        self.failing = nodes.into_iter().filter(|&node| self.membership.is_replica(node)).collect();
     }
 
     /// `reports` has one entry for each of the shard's members that can be reached. A salvage
@@ -154,8 +168,11 @@ impl Procedure {
         if self.spent {
             return Err(Obstacle::Interrupted);
         }
-        let is_recovering =
-            |(_, report): &(NodeId, Report)| matches!(report.standing, Standing::Recovering { .. });
+        self.require_disks(reports)?;
+        // A recovery ends with a flush, so one on a failing disk is not worth waiting for.
+        let is_recovering = |(node, report): &(NodeId, Report)| {
+            matches!(report.standing, Standing::Recovering { .. }) && !self.failing.contains(node)
+        };
         match self.sources(ledger, reports) {
             // The fence will undo a salvage's lifts, and a disk may match after that.
             Err(Obstacle::NoMatchingDisk) if !ledger.unvouched.is_empty() => {}
@@ -193,16 +210,19 @@ impl Procedure {
             return Ok(Step::Send(Vec::new()));
         }
 
-        let all = |wanted: fn(bool) -> bool| {
-            is_whole
-                && present.iter().all(|(_, report)| {
-                    matches!(report.standing, Standing::Fenced { ballot, gathered, .. } if ballot == attempt.ballot && wanted(gathered))
-                })
-        };
-        if all(|gathered| gathered) {
-            return self.conclude(attempt, ledger, &present);
+        let is_fenced = |(_, report): &(NodeId, Report)| matches!(report.standing, Standing::Fenced { ballot, .. } if ballot == attempt.ballot);
+        let all_are_fenced = is_whole && present.iter().all(is_fenced);
+        let (gathered, gathering): (Vec<_>, Vec<_>) =
+            present.iter().partition(|(_, report)| has_gathered(report));
+        if all_are_fenced && gathering.iter().all(|(node, _)| self.failing.contains(node)) {
+            // Only those that have flushed count, both as the fence and as the new epoch's holders.
+            attempt.members.retain(|(node, _)| gathered.iter().any(|it| it.0 == *node));
+            if !self.membership.is_write_quorum(|node| gathered.iter().any(|it| it.0 == node)) {
+                return Err(Obstacle::FailingDisks);
+            }
+            return self.conclude(attempt, ledger, &gathered);
         }
-        if attempt.sources.is_none() && all(|_| true) {
+        if attempt.sources.is_none() && all_are_fenced {
             attempt.sources = Some(self.sources(ledger, &present)?);
             ledger.unvouched.extend((self.goal == Goal::Salvage).then_some(attempt.ballot));
         }
@@ -245,6 +265,13 @@ impl Procedure {
         ledger.vouch = Some(Vouch { epoch: attempt.ballot, members: attempt.members, digest });
         self.spent = true;
         Ok(Step::Send(self.undelivered(ledger, members)))
+    }
+
+    /// Fencing a shard that could not then gather would halt it.
+    fn require_disks(&self, reports: Reports) -> Result<(), Obstacle> {
+        let can_flush =
+            |node| !self.failing.contains(&node) && reports.iter().any(|it| it.0 == node);
+        self.membership.is_write_quorum(can_flush).then_some(()).ok_or(Obstacle::FailingDisks)
     }
 
     /// Whose state the members are to gather, in order. Replicas come first, since they have values.
@@ -330,6 +357,10 @@ impl Procedure {
             |incarnation| Order { shard: self.shard, incarnation, ballot, action: action.clone() };
         to.iter().map(|&(node, incarnation)| (node, order(incarnation))).collect()
     }
+}
+
+fn has_gathered(report: &Report) -> bool {
+    matches!(report.standing, Standing::Fenced { gathered: true, .. })
 }
 
 /// The epoch that a replica has served in without losing its memory since.

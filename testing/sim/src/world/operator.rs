@@ -158,6 +158,9 @@ impl World {
         mut procedure: Box<Procedure>,
         reports: &[(NodeId, Report)],
     ) {
+        let machines = (0..).zip(&self.machines);
+        let stalled = machines.filter(|(_, machine)| machine.node.disk.is_backlogged);
+        procedure.set_failing_disks(stalled.map(|(id, _)| id));
         let ledger = &mut self.desk(shard).ledger;
         let was_stopped = ledger.stopped().is_some();
         let step = procedure.step(ledger, reports);
@@ -177,6 +180,7 @@ impl World {
             }
             Step::Done if goal == Goal::Reset => self.oracle.assert_reset_took_effect(shard),
             Step::Done | Step::Blocked(Obstacle::NoWriteQuorum | Obstacle::Stopped) => {}
+            Step::Blocked(Obstacle::FailingDisks) => {}
             Step::Blocked(Obstacle::AlreadyInitialised) => {
                 self.coverage.hit(Mark::SecondInitRefused)
             }

@@ -6,6 +6,7 @@
 mod comparisons;
 mod deciders;
 mod epochs;
+mod failing_disks;
 mod fenced_notaries;
 mod kept_values;
 mod last_copies;

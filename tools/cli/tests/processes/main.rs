@@ -3,6 +3,8 @@
 mod bench;
 mod cuts;
 mod dev;
+#[cfg(target_os = "linux")]
+mod full_disks;
 mod intruders;
 mod last_copies;
 mod library;

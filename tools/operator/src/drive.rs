@@ -132,11 +132,7 @@ pub(crate) fn require_links(fleet: &mut Fleet, shards: &[ShardId]) -> anyhow::Re
 }
 
 fn links_advice(survey: &Survey, shards: &[ShardId]) -> Option<String> {
-    let cuts = words::group(survey.broken_links(shards)).into_iter().map(|(peers, nodes)| {
-        format!("{} cannot reach {}", words::list("node", nodes), words::list("node", peers))
-    });
-    let cuts = Vec::from_iter(cuts).join("; ");
-    (!cuts.is_empty()).then(|| {
+    survey.describe_cuts(shards).map(|cuts| {
         format!(
             "Mend the network, or stop the nodes on the smaller side, and run this again: {cuts}."
         )

@@ -16,7 +16,7 @@ mod ledgers;
 pub mod lost;
 mod moves;
 pub mod observer;
-
+mod reach;
 pub mod rebalance;
 pub mod require_format;
 pub mod reset;

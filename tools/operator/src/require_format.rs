@@ -4,6 +4,7 @@ use std::path::PathBuf;
 
 use anstream::println;
 use anyhow::ensure;
+use pawl_core::ShardId;
 use pawl_wire::FORMAT_VERSION;
 
 use crate::fleet::Fleet;
@@ -42,6 +43,20 @@ pub fn run(&Args { format, ref dir }: &Args) -> anyhow::Result<()> {
             away.is_empty(),
             "too few members of {} can be reached to see what they run. Nothing was changed",
             words::list("shard", away)
+        );
+        // A node that is out of sight may run the older build, and be what holds a shard together.
+        let survey = &fleet.survey;
+        let is_split = |&shard: &ShardId| {
+            let reports = survey.reports(shard);
+            reports.len() < survey.membership(shard).members().len()
+                && survey.is_split(shard, &reports)
+        };
+        let split = Vec::from_iter(survey.roster.manifest.shard_ids().filter(is_split));
+        ensure!(
+            split.is_empty(),
+            "the members of {} that can be reached are cut off from one another, and may need the \
+             others. Nothing was changed",
+            words::list("shard", split)
         );
         fleet.change_manifest(|manifest| {
             manifest.lowest_peer_format = format;

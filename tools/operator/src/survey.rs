@@ -77,10 +77,6 @@ impl Survey {
         members.filter_map(|&node| Some((node, *self.report(node, shard)?))).collect()
     }
 
-    pub fn state(&self, shard: ShardId) -> ShardState {
-        ShardState::of(self.membership(shard), &self.reports(shard))
-    }
-
     /// The members that serve in the latest epoch. One in an older epoch is about to find out.
     pub fn serving(&self, shard: ShardId) -> Vec<NodeId> {
         serving_peers(&self.reports(shard)).1
@@ -133,21 +129,6 @@ impl Survey {
     pub fn shards_without_write_quorum(&self, counts: impl Fn(NodeId) -> bool) -> Vec<ShardId> {
         let shards = self.roster.manifest.shard_ids();
         shards.filter(|&shard| !self.membership(shard).is_write_quorum(&counts)).collect()
-    }
-
-    /// Each member of these shards that fails to reach some fellow members, with those. Only the
-    /// nodes that answer the operator count.
-    pub fn broken_links(&self, shards: &[ShardId]) -> Vec<(NodeId, Vec<NodeId>)> {
-        let share_a_shard = |one, other| {
-            let mut memberships = shards.iter().map(|&shard| self.membership(shard));
-            memberships.any(|it| it.contains(one) && it.contains(other))
-        };
-        let unreached = self.present().map(|(node, status)| {
-            let peers = status.absent_peers.iter().copied();
-            let matters = |&peer: &NodeId| share_a_shard(node, peer) && self.status(peer).is_ok();
-            (node, Vec::from_iter(peers.filter(matters)))
-        });
-        unreached.filter(|(_, peers)| !peers.is_empty()).collect()
     }
 
     pub fn is_loading(&self) -> bool {

@@ -18,6 +18,7 @@ mod one_core;
 mod operating;
 mod overload;
 mod proxy;
+mod reach;
 mod reset;
 mod revocation;
 mod rollback;

@@ -16,7 +16,8 @@ use crate::words;
 const GRACE: Duration = Duration::from_secs(10);
 const MIB: u64 = 1 << 20;
 
-/// The nodes that are to receive must be running, and the shards that are to move must take writes.
+/// The nodes that are to receive must be running and connected, and the shards that are to move must
+/// take writes.
 pub fn can_begin(fleet: &mut Fleet, routes: &[Vec<Side>]) -> anyhow::Result<()> {
     let moving = || (0..).zip(routes).filter(|(_, route)| !route.is_empty());
     let absent = |survey: &Survey| {
@@ -27,7 +28,17 @@ pub fn can_begin(fleet: &mut Fleet, routes: &[Vec<Side>]) -> anyhow::Result<()> 
         let shards = moving().map(|(shard, _)| shard);
         Vec::from_iter(shards.filter(|&shard| survey.state(shard) != ShardState::Serving))
     };
-    fleet.wait_until(GRACE, |survey| absent(survey).is_empty() && ailing(survey).is_empty());
+    let cut_off = |survey: &Survey| {
+        let all = moving().flat_map(|(shard, route)| {
+            newcomers(survey.membership(shard), route).into_iter().map(move |it| (it.0, shard))
+        });
+        BTreeSet::from_iter(
+            all.filter(|&(node, shard)| survey.is_cut_off(node, shard)).map(|it| it.0),
+        )
+    };
+    fleet.wait_until(GRACE, |survey| {
+        absent(survey).is_empty() && ailing(survey).is_empty() && cut_off(survey).is_empty()
+    });
 
     let (absent, ailing) = (absent(&fleet.survey), ailing(&fleet.survey));
     ensure!(
@@ -48,6 +59,12 @@ pub fn can_begin(fleet: &mut Fleet, routes: &[Vec<Side>]) -> anyhow::Result<()> 
         absent.is_empty(),
         "shards would move to {}, which cannot be reached: start what is missing, or retire it",
         words::list("node", absent)
+    );
+    let cut_off = cut_off(&fleet.survey);
+    ensure!(
+        cut_off.is_empty(),
+        "shards would move to {}, which cannot reach their members: mend the network",
+        words::list("node", cut_off)
     );
     Ok(())
 }

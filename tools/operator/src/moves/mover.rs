@@ -118,7 +118,7 @@ impl Moves {
                 return true;
             }
             let ledger = &mut changed[usize::from(shard)];
-            match mover.step(ledger, survey.membership(shard), &survey.reports(shard)) {
+            match mover.step(ledger, survey.membership(shard), &survey.connected_reports(shard)) {
                 MoveStep::Send(sends) => {
                     for (node, order) in sends {
                         orders.entry(node).or_default().replicas.push(order);

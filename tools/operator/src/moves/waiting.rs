@@ -16,7 +16,7 @@ pub fn to_begin(survey: &Survey, shard: ShardId, new: &Side) -> Option<String> {
     if survey.lost_registers(shard) > 0 {
         return Some(LOST.to_owned());
     }
-    lack_of_members(survey, new)
+    lack_of_members(survey, shard, new)
 }
 
 pub fn to_advance(survey: &Survey, shard: ShardId) -> String {
@@ -41,8 +41,8 @@ pub fn to_advance(survey: &Survey, shard: ShardId) -> String {
     "its new members must finish copying it".to_owned()
 }
 
-fn lack_of_members(survey: &Survey, new: &Side) -> Option<String> {
-    let is_up = |node| survey.status(node).is_ok();
+fn lack_of_members(survey: &Survey, shard: ShardId, new: &Side) -> Option<String> {
+    let is_up = |node| survey.status(node).is_ok() && !survey.is_cut_off(node, shard);
     let absent = new.members().iter().copied().filter(|&node| !is_up(node));
     (!new.is_write_quorum(is_up) || !new.has_enough_disks(is_up))
         .then(|| format!("{} cannot be reached", words::list("node", absent)))

@@ -40,6 +40,10 @@ pub(super) fn of(survey: &Survey, shard: ShardId, ledger: Option<&Ledger>) -> Op
     };
     let (reason, remedy) = match survey.state(shard) {
         ShardState::Serving => return None,
+        _ if survey.is_split(shard, &survey.reports(shard)) => (
+            "its members are cut off from one another".to_owned(),
+            "Mend the network, and restart nothing: they still remember the shard.".to_owned(),
+        ),
         ShardState::ReadOnly if membership.is_write_quorum(|node| serving.contains(&node)) => (
             format!(
                 "too few disks keep up with writes, which need {}",

@@ -1,5 +1,7 @@
 //! The state of a cluster at one moment. `status --json` prints exactly this.
 
+use std::collections::BTreeMap;
+
 use pawl_core::{Ledger, MoveStage, NodeId, Report, ShardId, ShardState, Side, Standing};
 use pawl_wire::Alarm;
 use serde::Serialize;
@@ -17,6 +19,8 @@ pub struct Health {
     pub(super) alarms: Vec<Raised>,
     #[serde(skip)]
     pub(super) lost_command: String,
+    #[serde(skip)]
+    pub(super) cuts: Option<String>,
 }
 
 #[derive(Serialize)]
@@ -68,6 +72,8 @@ pub(super) struct Node {
     pub node: NodeId,
     pub address: String,
     pub reachable: bool,
+    /// The running nodes that share a shard with it, and do not answer it.
+    pub cannot_reach: Vec<NodeId>,
     pub flapping: bool,
     pub rack: String,
     #[serde(flatten)]
@@ -94,10 +100,13 @@ impl Health {
     pub(crate) fn of(fleet: &Fleet) -> anyhow::Result<Health> {
         let survey = &fleet.survey;
         let (folder, alarms) = (&survey.roster, survey.alarms());
+        let shards = Vec::from_iter(folder.manifest.shard_ids());
+        let broken_links = BTreeMap::from_iter(survey.broken_links(&shards));
         let node = |node: NodeId| Node {
             node,
             address: folder.addresses[usize::from(node)].peer.to_string(),
             reachable: survey.status(node).is_ok(),
+            cannot_reach: broken_links.get(&node).cloned().unwrap_or_default(),
             flapping: alarms.contains(&Alarm::Flapping(node)),
             rack: folder.manifest.nodes[usize::from(node)].rack.clone(),
             build: survey.status(node).ok().map(|status| Build {
@@ -114,6 +123,7 @@ impl Health {
             nodes: folder.manifest.active_node_ids().map(node).collect(),
             alarms: alarms.iter().map(Raised::of).collect(),
             lost_command: words::command("lost", &folder.dir),
+            cuts: survey.describe_cuts(&shards),
         })
     }
 

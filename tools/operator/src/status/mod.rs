@@ -20,6 +20,8 @@ use crate::lost::Inquiry;
 use crate::words;
 
 const WATCH_INTERVAL: Duration = Duration::from_millis(500);
+/// A node that has just started counts as absent to its peers until they have dialled it again.
+const REDIAL_PATIENCE: Duration = Duration::from_secs(1);
 const CLEAR_SCREEN: &str = "\x1b[H\x1b[2J";
 
 /// Show which shards serve, and for the others why not and what to run
@@ -43,7 +45,7 @@ pub struct Args {
 }
 
 pub fn run(args: &Args) -> anyhow::Result<ExitCode> {
-    let mut fleet = Fleet::look(&args.dir)?;
+    let mut fleet = look(&args.dir, args.can_stop)?;
     let is_well = match args.can_stop {
         Some(node) => can_stop(&fleet, node)?,
         None => show(&mut fleet, args)?,
@@ -53,7 +55,20 @@ pub fn run(args: &Args) -> anyhow::Result<ExitCode> {
 
 /// Asks the nodes once.
 pub fn health(dir: &Path) -> anyhow::Result<Health> {
-    Health::of(&Fleet::look(dir)?)
+    Health::of(&look(dir, None)?)
+}
+
+/// Gives the links a moment to come up, but only if the answer would be worse for their being down.
+fn look(dir: &Path, leaver: Option<NodeId>) -> anyhow::Result<Fleet> {
+    let mut fleet = Fleet::look(dir)?;
+    fleet.wait_until(REDIAL_PATIENCE, |survey| {
+        survey.roster.manifest.shard_ids().all(|shard| {
+            let mut reports = survey.reports(shard);
+            reports.retain(|&(node, _)| Some(node) != leaver);
+            !survey.is_split(shard, &reports)
+        })
+    });
+    Ok(fleet)
 }
 
 fn show(fleet: &mut Fleet, args: &Args) -> anyhow::Result<bool> {
@@ -86,7 +101,9 @@ fn can_stop(fleet: &Fleet, node: NodeId) -> anyhow::Result<bool> {
         let mut reports = survey.reports(shard);
         reports.retain(|&(other, _)| other != node && stays(other));
         let membership = manifest.membership(shard);
-        if ShardState::of(membership, &reports) != ShardState::Serving {
+        if ShardState::of(membership, &reports) != ShardState::Serving
+            || survey.is_split(shard, &reports)
+        {
             without_quorum.push(shard);
         } else if membership.contains(node) {
             let is_stopping = |&other: &NodeId| survey.status(other).is_ok() && !stays(other);
@@ -96,11 +113,15 @@ fn can_stop(fleet: &Fleet, node: NodeId) -> anyhow::Result<bool> {
         }
     }
     if !without_quorum.is_empty() {
+        let cuts = survey.describe_cuts(&without_quorum);
         println!(
             "No: without node {node} there is no write quorum for {}. See `{}`.",
             words::list("shard", without_quorum),
             words::command("status", &survey.roster.dir)
         );
+        if let Some(cuts) = cuts {
+            println!("Links are cut: {cuts}.");
+        }
     } else if !without_values.is_empty() {
         println!(
             "No: node {node} may have the last copy of values that are missing from {}. Once it \

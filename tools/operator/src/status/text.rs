@@ -106,6 +106,9 @@ impl Health {
         for (error, nodes) in group(errors) {
             write!(f, "\nUnreachable, {}: {error}.", list("node", nodes))?;
         }
+        if let Some(cuts) = &self.cuts {
+            write!(f, "\nLinks are cut: {cuts}.")?;
+        }
         // Without witnesses nothing is really recovering, and the shard's line has said so.
         if self.shards.iter().any(|shard| shard.state != ShardState::Halted) {
             self.write_recovering(f, "replicas", |shard| &shard.replicas)?;

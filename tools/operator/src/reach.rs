@@ -1,0 +1,80 @@
+//! What a survey says about the links between the nodes.
+//!
+//! The operator may reach nodes that cannot reach one another. Each of those reports that it serves,
+//! and none can find a quorum, so the members' states alone do not say what a shard can do.
+
+use pawl_core::{NodeId, Report, ShardId, ShardState};
+
+use crate::survey::Survey;
+use crate::words;
+
+impl Survey {
+    /// A cut never makes a shard halted, since those that it hides still remember.
+    pub fn state(&self, shard: ShardId) -> ShardState {
+        self.state_among(shard, &self.reports(shard))
+    }
+
+    /// The shard's state if it had only these members.
+    pub fn state_among(&self, shard: ShardId, reports: &[(NodeId, Report)]) -> ShardState {
+        let state = |reports: &[_]| ShardState::of(self.membership(shard), reports);
+        let if_connected = state(reports);
+        if matches!(if_connected, ShardState::Unavailable | ShardState::Halted) {
+            return if_connected;
+        }
+        let only = |keeps: &dyn Fn(NodeId) -> bool| {
+            Vec::from_iter(reports.iter().copied().filter(|&(node, _)| keeps(node)))
+        };
+        let seen_by = |node| state(&only(&|peer| self.reaches(node, peer)));
+        // Clients may come to any member, so one that reaches a write quorum is not enough.
+        if state(&only(&|node| seen_by(node) == ShardState::Serving)) == ShardState::Serving {
+            return ShardState::Serving;
+        }
+        let can_read = |node| matches!(seen_by(node), ShardState::Serving | ShardState::ReadOnly);
+        if only(&can_read).is_empty() { ShardState::Unavailable } else { ShardState::ReadOnly }
+    }
+
+    /// Whether these members would do more for the shard if they could all reach one another.
+    pub fn is_split(&self, shard: ShardId, reports: &[(NodeId, Report)]) -> bool {
+        self.state_among(shard, reports) != ShardState::of(self.membership(shard), reports)
+    }
+
+    /// Whether a write quorum of the shard is running, and this node fails to reach one.
+    pub fn is_cut_off(&self, node: NodeId, shard: ShardId) -> bool {
+        let is_reached = |peer| self.report(peer, shard).is_some() && self.reaches(node, peer);
+        self.has_write_quorum(shard) && !self.membership(shard).is_write_quorum(is_reached)
+    }
+
+    /// The reports of the members that are not cut off. The others are as good as unreachable.
+    pub fn connected_reports(&self, shard: ShardId) -> Vec<(NodeId, Report)> {
+        let mut reports = self.reports(shard);
+        reports.retain(|&(node, _)| !self.is_cut_off(node, shard));
+        reports
+    }
+
+    /// Each member of these shards that fails to reach some fellow members, with those. Only the
+    /// nodes that answer the operator count.
+    pub fn broken_links(&self, shards: &[ShardId]) -> Vec<(NodeId, Vec<NodeId>)> {
+        let share_a_shard = |one, other| {
+            let mut memberships = shards.iter().map(|&shard| self.membership(shard));
+            memberships.any(|it| it.contains(one) && it.contains(other))
+        };
+        let unreached = self.present().map(|(node, status)| {
+            let peers = status.absent_peers.iter().copied();
+            let matters = |&peer: &NodeId| share_a_shard(node, peer) && self.status(peer).is_ok();
+            (node, Vec::from_iter(peers.filter(matters)))
+        });
+        unreached.filter(|(_, peers)| !peers.is_empty()).collect()
+    }
+
+    /// "nodes 0-3 cannot reach node 4; node 4 cannot reach nodes 0-3", if any link is broken.
+    pub fn describe_cuts(&self, shards: &[ShardId]) -> Option<String> {
+        let cuts = words::group(self.broken_links(shards)).into_iter().map(|(peers, nodes)| {
+            format!("{} cannot reach {}", words::list("node", nodes), words::list("node", peers))
+        });
+        Some(Vec::from_iter(cuts).join("; ")).filter(|cuts| !cuts.is_empty())
+    }
+
+    fn reaches(&self, node: NodeId, peer: NodeId) -> bool {
+        self.status(node).is_ok_and(|status| !status.absent_peers.contains(&peer))
+    }
+}

@@ -2,6 +2,7 @@
 
 use pawl_core::Goal::{Resume, Salvage, Stop};
 use pawl_core::{Action, MAX_VERSION, NodeId, Order, Outcome, Procedure, Record, Step, Tag};
+use pawl_sim::Image;
 use pawl_sim::script::*;
 
 use crate::{ONE_BIG_RACK, WRITTEN, value};
@@ -105,6 +106,23 @@ fn a_reset_that_is_cut_short_never_replaces_a_later_write() {
     assert_eq!(shard.read(&EVERYONE), value("eight"));
 }
 
+/// A repeat of the write in force stores nothing, so it leaves no record of the new epoch.
+#[test]
+fn only_a_write_that_stores_a_record_shuts_out_a_reset_that_was_cut_short() {
+    for (version, written, salvaged) in [(7, "seven", "three"), (8, "eight", "eight")] {
+        let (mut shard, hidden) = resumed_without_the_reset();
+        assert_eq!(shard.write(version, written, &EVERYONE), WRITTEN);
+        assert_eq!(salvage_with(&mut shard, hidden), value(salvaged));
+    }
+}
+
+#[test]
+fn a_finished_reset_shuts_out_one_that_was_cut_short() {
+    let (mut shard, hidden) = resumed_without_the_reset();
+    assert_eq!(shard.carry_on(&mut reset_to(&shard, "other"), &EVERYONE), Step::Done);
+    assert_eq!(salvage_with(&mut shard, hidden), value("other"));
+}
+
 #[test]
 fn the_value_of_an_earlier_reset_does_not_mend_a_later_one() {
     let mut shard = frozen();
@@ -123,6 +141,30 @@ fn frozen() -> Script {
     let mut shard = Script::with_notaries(ONE_BIG_RACK);
     assert_eq!(shard.write(MAX_VERSION, "frozen", &EVERYONE), WRITTEN);
     shard
+}
+
+/// "seven" is in force. Also returns an old disk of A, which alone has the reset's record.
+fn resumed_without_the_reset() -> (Script, Image) {
+    let mut shard = Script::with_notaries(ONE_BIG_RACK);
+    assert_eq!(shard.write(7, "seven", &EVERYONE), WRITTEN);
+    let mut procedure = reset(&shard);
+    let mut orders = withhold_record(&mut shard, &mut procedure);
+    orders.retain(|(node, _)| *node == A);
+    shard.obey(&orders, &EVERYONE);
+    let hidden = shard.disk(A);
+
+    shard.restart(A, EMPTY);
+    assert_eq!(shard.operate(Resume, &EVERYONE), Step::Done);
+    assert_eq!(shard.read(&EVERYONE), value("seven"));
+    (shard, hidden)
+}
+
+/// Salvages with `disk` as A's and the others' as they are, and reads.
+fn salvage_with(shard: &mut Script, disk: Image) -> Option<String> {
+    shard.roll_back(&EVERYONE, &shard.disks());
+    shard.restart(A, disk);
+    assert_eq!(shard.operate(Salvage, &EVERYONE), Step::Done);
+    shard.read(&EVERYONE)
 }
 
 fn reset(shard: &Script) -> Procedure {

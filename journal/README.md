@@ -12,6 +12,7 @@ A page tells what was known when it was written. [The documents](../docs) tell w
 - [Epochs](epochs.md): one procedure for init, stop, resume and salvage.
 - [Quorums by rack, and notaries](notaries.md): writing through a rack outage, and healing when every replica restarts.
 - [Moves and resets](moves.md): where they depart from the design, and the seven faults that a hostile reading found.
+- [What the operator's commands go by](last-copies.md): who holds what and who reaches whom, in place of the members' states.
 
 ## The server
 

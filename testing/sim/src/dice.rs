@@ -3,6 +3,7 @@
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::seq::SliceRandom;
 use rand::{RngExt, SeedableRng};
+use rand_distr::Zipf;
 
 pub struct Dice(Xoshiro256PlusPlus);
 
@@ -13,6 +14,17 @@ impl Dice {
 
     pub fn chance(&mut self, probability: f64) -> bool {
         probability > 0.0 && self.0.random_bool(probability)
+    }
+
+    /// From 0 up to 1.
+    pub fn fraction(&mut self) -> f64 {
+        self.0.random()
+    }
+
+    /// From 1 to `count`.
+    pub fn zipf(&mut self, count: u32, exponent: f64) -> u32 {
+        self.0.sample(Zipf::new(f64::from(count), exponent).expect("the exponent is positive"))
+            as u32
     }
 
     pub fn below(&mut self, limit: usize) -> usize {

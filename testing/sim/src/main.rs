@@ -31,6 +31,8 @@ enum Command {
     Replay { seed: u64 },
     /// Explore every state of one write, some restarts and some reads
     Model(pawl_sim::Case),
+    /// Put a crowd of quiet clients through one case, and print what was served in each second
+    Crowd(pawl_sim::crowd::Trial),
 }
 
 fn main() {
@@ -43,6 +45,7 @@ fn main() {
             println!("{seeds} seeds passed in {:.1?} on {threads} threads", began.elapsed());
         }
         Command::Replay { seed } => print!("{}", pawl_sim::simulate(seed, true)),
+        Command::Crowd(trial) => print!("{}", trial.play()),
         Command::Model(case) => {
             let pawl_sim::Explored { states, depth } = case.check(threads);
             println!("{states} states are safe, to depth {depth}, in {:.1?}", began.elapsed());

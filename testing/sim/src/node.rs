@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use pawl_core::{
     Answer, Coordinator, Entry, Epoch, Key, Log, MembershipNumber, Message, Micros, NodeId, Order,
-    Page, Position, Pull, Record, Replica, Report, Request, Response, RoundId, Settings, ShardId,
-    Source, Tag,
+    Outbox, Page, Position, Pull, Record, Replica, Report, Request, Response, RoundId, Settings,
+    ShardId, Source, Tag,
 };
 
 use crate::Image;
@@ -144,7 +144,7 @@ impl Node {
         self.replicas[usize::from(shard)].as_ref().is_some_and(Replica::is_serving)
     }
 
-    pub fn receive(&mut self, from: NodeId, message: Message, now: Micros, out: &mut Sent) {
+    pub fn receive(&mut self, from: NodeId, message: Message, now: Micros, out: &mut dyn Outbox) {
         if let Message::Reply { round, reply } = message {
             return self.coordinator.on_reply(from, round, reply, now, out);
         }
@@ -186,7 +186,7 @@ impl Node {
         count
     }
 
-    pub fn flush(&mut self, entries: usize, out: &mut Sent) {
+    pub fn flush(&mut self, entries: usize, out: &mut dyn Outbox) {
         self.disk.flush(entries);
         let durable = self.disk.durable();
         if let Some((old, _)) = self.compaction.take_if(|(_, after)| *after <= durable) {
@@ -210,9 +210,9 @@ impl Node {
         self.compaction = Some((self.disk.flushed.len(), self.disk.appended()));
     }
 
-    fn release(&mut self, out: &mut Sent) {
+    fn release(&mut self, out: &mut dyn Outbox) {
         let durable = self.disk.durable();
         let ready = self.held.extract_if(.., |(_, response)| response.after <= durable);
-        out.extend(ready.map(|(to, response)| (to, response.message)));
+        ready.for_each(|(to, response)| out.send(to, response.message));
     }
 }

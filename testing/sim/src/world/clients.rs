@@ -4,7 +4,7 @@ use pawl_core::{
     Failure, MoveStage, NodeId, Operation, Outcome, QuorumRule, ShardId, ShardState, Ticket,
 };
 
-use super::agenda::Event;
+use super::events::Event;
 use super::oracle::Intent;
 use super::{MILLISECOND, World};
 use crate::Mark;

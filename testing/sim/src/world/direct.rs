@@ -8,7 +8,7 @@ use pawl_core::{
     Settings, ShardId, Tag, Ticket,
 };
 
-use super::agenda::{Event, Stimulus};
+use super::events::{Event, Stimulus};
 use super::oracle::Intent;
 use super::{MILLISECOND, World};
 use crate::Mark;

@@ -2,7 +2,7 @@
 
 use pawl_core::{Goal, Micros, NodeId, ShardId};
 
-use super::agenda::Event;
+use super::events::Event;
 use super::machine::SANE_CLOCK;
 use super::{MILLISECOND, SECOND, World};
 use crate::{Image, Mark};

@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use pawl_core::{Action, Entry, Message, Micros, NodeId, Report, Settings, Standing};
 
-use super::agenda::{Event, Stimulus, Timer};
 use super::direct::Watch;
+use super::events::{Event, Stimulus, Timer};
 use super::network::LONGEST_DELAY;
 use super::plan::Plan;
 use super::{MILLISECOND, SECOND, World};

@@ -1,9 +1,9 @@
 //! One seeded run: a cluster, its clients, its operator, and a host that is out to break it.
 
-mod agenda;
 mod calm;
 mod clients;
 mod direct;
+mod events;
 mod faults;
 mod last_copies;
 mod machine;
@@ -21,13 +21,14 @@ use pawl_core::{
     Key, Membership, Micros, NodeId, Report, Settings, ShardId, ShardState, Ticket, serving_peers,
 };
 
-use self::agenda::{Agenda, Event};
 use self::direct::{Caller, Client, ClientEvent};
+use self::events::Event;
 use self::last_copies::Holder;
 use self::machine::Machine;
 use self::operator::Operator;
 use self::oracle::Oracle;
 use self::plan::Plan;
+use crate::agenda::Agenda;
 use crate::dice::Dice;
 use crate::{Coverage, Image};
 
@@ -56,7 +57,7 @@ struct World {
     /// All that the operator has signed, oldest first.
     manifests: Vec<Arc<Settings>>,
     dice: Dice,
-    agenda: Agenda,
+    agenda: Agenda<Event>,
     machines: Vec<Machine>,
     clients: Vec<Client>,
     /// Those who have asked a coordinator to run an operation.

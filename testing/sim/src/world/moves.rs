@@ -7,8 +7,8 @@ use pawl_core::{
     ShardId,
 };
 
-use super::agenda::{Event, Stimulus};
 use super::calm::PROMISE;
+use super::events::{Event, Stimulus};
 use super::operator::Command;
 use super::plan::Layout;
 use super::{MILLISECOND, SECOND, World};

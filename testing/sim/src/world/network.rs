@@ -6,7 +6,7 @@ use pawl_core::{
     Answer, Message, Micros, NodeId, Page, Pull, Record, Refusal, Report, Request, ShardId,
 };
 
-use super::agenda::{Event, Stimulus};
+use super::events::{Event, Stimulus};
 use super::{MILLISECOND, SECOND, World};
 use crate::Mark;
 use crate::node::Sent;

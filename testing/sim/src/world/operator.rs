@@ -5,7 +5,7 @@ use pawl_core::{
     Report, ShardId, ShardState, Step,
 };
 
-use super::agenda::{Event, Stimulus};
+use super::events::{Event, Stimulus};
 use super::plan::Plan;
 use super::{MILLISECOND, World};
 use crate::Mark;

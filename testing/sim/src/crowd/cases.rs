@@ -1,0 +1,99 @@
+//! What a crowd is put through. Each case has the usual load before and after it.
+
+use pawl_core::NodeId;
+
+use super::{Crowd, MILLISECOND, NODES, SECOND, Seconds, Traffic, ZONES};
+
+/// The seconds of usual load before a case begins.
+pub const LEAD_IN: usize = 3;
+const TAIL: u64 = 5;
+/// Merchants that nobody had heard of.
+const SALES: [u32; 8] = [5_001, 5_002, 5_003, 5_004, 5_005, 5_006, 5_007, 5_008];
+
+#[derive(Clone, Copy, Debug, clap::ValueEnum)]
+pub enum Case {
+    /// Nothing changes but the load
+    Steady,
+    /// One merchant takes 38% of the reads and of the writes
+    Hot,
+    /// The same, by a Zipf exponent of 1.5, so that the runners-up are hot too
+    HotZipf,
+    /// Another merchant is the hot one every two seconds
+    HotMoving,
+    /// Three merchants take 20% each
+    HotThree,
+    /// Only the writes
+    Writes,
+    /// No packet leaves any node for half a second
+    Stall,
+    /// Every packet takes 50 ms longer, though no queue has formed
+    Delay,
+    /// One zone's nodes stand still, and then carry on
+    ZoneFrozen,
+    /// One node has a quarter of its packets
+    NodeSlow,
+}
+
+#[derive(Clone, Debug, clap::Args)]
+pub struct Trial {
+    pub case: Case,
+    /// The load during the case, as a multiple of the usual 15,000 requests a second
+    #[arg(long, default_value_t = 1.0)]
+    pub load: f64,
+    /// How long the case lasts
+    #[arg(long, default_value_t = 10)]
+    pub seconds: u64,
+    #[arg(long, default_value_t = 1_000)]
+    pub clients: usize,
+    /// How many packets a node may send in a second, or 0 for no limit
+    #[arg(long, default_value_t = 6_000)]
+    pub packets: u64,
+    #[arg(long, default_value_t = 1)]
+    pub seed: u64,
+}
+
+impl Trial {
+    pub fn of(case: Case, seconds: u64) -> Trial {
+        Trial { case, load: 1.0, seconds, clients: 1_000, packets: 6_000, seed: 1 }
+    }
+
+    pub fn play(&self) -> Seconds {
+        let packets = Some(self.packets).filter(|&packets| packets > 0);
+        let mut crowd = Crowd::new(self.clients, packets, self.seed);
+        crowd.run(LEAD_IN as u64, Traffic::usual(1.0));
+        for second in 0..self.seconds {
+            let traffic = self.disturb(&mut crowd, second);
+            crowd.run(1, traffic);
+        }
+        for node in 0..NODES {
+            (crowd.link(node).packets_a_second, crowd.link(node).delay) = (packets, 0);
+        }
+        crowd.run(TAIL, Traffic::usual(1.0));
+        crowd.finish()
+    }
+
+    /// Gives the traffic for this second of the case.
+    fn disturb(&self, crowd: &mut Crowd, second: u64) -> Traffic {
+        let (usual, now) = (Traffic::usual(self.load), crowd.now());
+        let zone = (0..NODES).filter(|node: &NodeId| node.is_multiple_of(ZONES));
+        match self.case {
+            Case::Hot => return usual.with_hot(&SALES[..1], 0.38),
+            Case::HotZipf => return Traffic { zipf: 1.5, ..usual },
+            Case::HotMoving => {
+                return usual.with_hot(&[SALES[second as usize / 2 % SALES.len()]], 0.38);
+            }
+            Case::HotThree => return usual.with_hot(&SALES[..3], 0.6),
+            Case::Writes => return Traffic { reads_a_second: 0.0, ..usual },
+            Case::Stall if second == 0 => {
+                (0..NODES).for_each(|node| crowd.link(node).stalled_until = now + SECOND / 2)
+            }
+            Case::Delay => (0..NODES).for_each(|node| crowd.link(node).delay = 50 * MILLISECOND),
+            Case::ZoneFrozen if second == 0 => {
+                zone.for_each(|node| crowd.freeze(node, self.seconds * SECOND))
+            }
+            Case::NodeSlow => crowd.link(1).packets_a_second = Some(self.packets / 4),
+            Case::Steady | Case::Stall | Case::ZoneFrozen => {}
+        }
+        usual
+    }
+}

@@ -1,0 +1,129 @@
+//! The crowd itself: real clients, their requests, and the history of every answer.
+
+use pawl_check::{Kind, NIL, Op};
+use pawl_core::{Call, Failure, Key, Micros, NodeId, Operation, Outcome, Record, ShardId, Ticket};
+
+use super::network::{End, Lane, Payload, Way};
+use super::traffic::{REGISTERS, Wish};
+use super::{Crowd, Event, SHARDS};
+
+/// A request under way. Each of its operations has its place in the history as its ticket.
+pub struct Open {
+    began: Micros,
+    operations: u32,
+    /// The worst so far.
+    failure: Option<Failure>,
+}
+
+type Out = Vec<(NodeId, Call)>;
+
+impl Crowd {
+    pub(super) fn make_request(&mut self) {
+        let (now, client) = (self.now(), self.dice.below(self.clients.len()));
+        let (registers, is_write) = match self.traffic.draw(&mut self.dice) {
+            Wish::Read(registers) => (registers, false),
+            Wish::Write(register) => (register..register + 1, true),
+        };
+        let request = self.open.insert(Open {
+            began: now,
+            operations: registers.len() as u32,
+            failure: None,
+        });
+        let mut out = Out::new();
+        for register in registers {
+            let ticket = self.history.len() as Ticket;
+            let (key, value) = (Key::new(&register.to_le_bytes()), ticket + 1);
+            let version = if is_write && register % REGISTERS == 0 { value } else { 0 };
+            let (kind, operation) = if is_write {
+                let value = Some(value.to_le_bytes().into());
+                (Kind::Write, Operation::Write { key, version, value, last_epoch: None })
+            } else {
+                (Kind::VersionedRead, Operation::Read { key })
+            };
+            let (outcome, invoked_ns) = (pawl_check::Outcome::Uncertain, now);
+            let op =
+                Op { key: register, kind, outcome, version, value, invoked_ns, completed_ns: now };
+            self.history.push((op, request));
+            self.clients[client].0.submit(ticket, shard_of(register), operation, now, &mut out);
+        }
+        self.end_client_turn(client, out);
+    }
+
+    pub(super) fn client_receives(&mut self, client: usize, from: NodeId, payloads: Vec<Payload>) {
+        let (now, mut out) = (self.now(), Out::new());
+        for payload in payloads {
+            let Payload::Reply(id, reply) = payload else {
+                unreachable!("clients get only replies")
+            };
+            self.clients[client].0.on_reply(from, id, reply, now, &mut out);
+        }
+        self.end_client_turn(client, out);
+    }
+
+    pub(super) fn tick_client(&mut self, client: usize) {
+        let (now, mut out) = (self.now(), Out::new());
+        let (core, tick_at) = &mut self.clients[client];
+        if tick_at.take_if(|at| *at <= now).is_some() {
+            core.tick(now, &mut out);
+            self.end_client_turn(client, out);
+        }
+    }
+
+    fn end_client_turn(&mut self, client: usize, out: Out) {
+        let (now, mut outcomes) = (self.now(), Vec::new());
+        let (core, tick_at) = &mut self.clients[client];
+        core.before_sending();
+        core.take_outcomes(&mut outcomes);
+        if let Some(at) = core.wake_at().filter(|&at| tick_at.is_none_or(|set| at < set)) {
+            *tick_at = Some(at);
+            self.agenda.add(at.saturating_sub(now), Event::ClientTick(client));
+        }
+        for (node, call) in out {
+            let way =
+                Way { from: End::Client(client as u32), to: End::Node(node), lane: Lane::Reads };
+            self.write(way, Payload::Call(call));
+        }
+        outcomes.into_iter().for_each(|(ticket, outcome)| self.record(ticket, outcome));
+    }
+
+    fn record(&mut self, ticket: Ticket, outcome: Outcome) {
+        let now = self.now();
+        let (op, request) = &mut self.history[ticket as usize];
+        let open = &mut self.open[*request];
+        op.completed_ns = now;
+        op.outcome = match outcome {
+            Outcome::Read(record) => {
+                let value = record.as_ref().and_then(Record::value);
+                op.value =
+                    value.map_or(NIL, |it| u64::from_le_bytes(it.try_into().expect("8 bytes")));
+                op.version = record.map_or(0, |record| record.tag().version);
+                pawl_check::Outcome::Ok
+            }
+            Outcome::Written { .. } | Outcome::Listed(_) => pawl_check::Outcome::Ok,
+            Outcome::Stale { .. } => pawl_check::Outcome::Stale,
+            Outcome::Failed(failure) => match *open.failure.insert(failure) {
+                Failure::Uncertain => pawl_check::Outcome::Uncertain,
+                _ => pawl_check::Outcome::Refused,
+            },
+        };
+        open.operations -= 1;
+        if open.operations > 0 {
+            return;
+        }
+        let (is_write, Open { began, failure, .. }) =
+            (op.kind == Kind::Write, self.open.remove(*request));
+        let tally = self.tally(began);
+        let requests = if is_write { &mut tally.writes } else { &mut tally.reads };
+        match failure {
+            None => requests.served.push(now - began),
+            Some(Failure::Uncertain) => requests.uncertain += 1,
+            Some(_) => requests.refused.push(now - began),
+        }
+    }
+}
+
+/// Scatters the merchants, as their keys' hashes would.
+fn shard_of(register: u32) -> ShardId {
+    ((register / REGISTERS).wrapping_mul(0x9e37_79b9).rotate_right(16) % u32::from(SHARDS))
+        as ShardId
+}

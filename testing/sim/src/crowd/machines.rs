@@ -1,0 +1,210 @@
+//! The nodes of a crowd's cluster: the real protocol, behind a server that takes no time.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use pawl_core::{
+    Answer, Ask, Call, CallId, CallReply, Goal, Key, Ledger, Message, Micros, NodeId, Outbox,
+    Procedure, Request, Settings, Step, Tag,
+};
+use slab::Slab;
+
+use super::network::{End, Lane, Payload, Way};
+use super::{Crowd, Event, MILLISECOND};
+use crate::Image;
+use crate::node::{Node, Sent};
+
+const FLUSH_TIME: Micros = MILLISECOND;
+/// How long a server keeps an unhurried message.
+const UNHURRIED: Micros = 5 * MILLISECOND;
+
+pub struct Machine {
+    node: Node,
+    /// By the coordinator's ticket.
+    calls: Slab<Caller>,
+    /// The peeks that are owed a follow-up, by the write that they met.
+    watches: BTreeMap<(Key, Tag), Vec<Caller>>,
+    tick_at: Option<Micros>,
+    is_flushing: bool,
+    pub frozen_until: Micros,
+}
+
+/// The way back to a client, and its call.
+type Caller = (Way, CallId);
+
+#[derive(Default)]
+struct Out {
+    hurried: Sent,
+    unhurried: Sent,
+}
+
+impl Outbox for Out {
+    fn send(&mut self, to: NodeId, message: Message) {
+        self.hurried.push((to, message));
+    }
+
+    fn send_unhurried(&mut self, to: NodeId, message: Message) {
+        self.unhurried.push((to, message));
+    }
+}
+
+/// Nodes whose shards all serve, and are empty.
+pub fn initialised(settings: &Arc<Settings>, count: NodeId) -> Vec<Machine> {
+    let start = |id| Node::start(settings, id, (u128::from(id) + 1) << 96, Image::new());
+    let mut nodes = Vec::from_iter((0..count).map(start));
+    nodes.iter_mut().for_each(Node::load);
+    for (shard, membership) in (0..).zip(&settings.memberships) {
+        let (mut init, mut ledger) =
+            (Procedure::new(membership, shard, Goal::Init), Ledger::default());
+        loop {
+            let report = |&id: &NodeId| Some((id, nodes[usize::from(id)].report(shard)?));
+            let reports = Vec::from_iter(membership.members().iter().filter_map(report));
+            let Step::Send(orders) = init.step(&mut ledger, &reports) else { break };
+            for (id, order) in orders {
+                nodes[usize::from(id)].obey(&order, 0);
+                nodes[usize::from(id)].poll(shard, 0, &[], &mut Sent::new());
+            }
+        }
+    }
+    let machine = |node| Machine {
+        node,
+        calls: Slab::new(),
+        watches: BTreeMap::new(),
+        tick_at: None,
+        is_flushing: false,
+        frozen_until: 0,
+    };
+    nodes.into_iter().map(machine).collect()
+}
+
+impl Crowd {
+    pub(super) fn node_receives(&mut self, id: NodeId, way: Way, payloads: Vec<Payload>) {
+        let mut out = Out::default();
+        for payload in payloads {
+            match (way.from, payload) {
+                (End::Node(from), Payload::Message(message)) => {
+                    self.deliver(id, from, message, &mut out)
+                }
+                (_, Payload::Call(call)) => self.answer(id, way.back(), call, &mut out),
+                _ => unreachable!("nobody else sends a node anything"),
+            }
+        }
+        self.end_node_turn(id, out);
+    }
+
+    pub(super) fn tick_node(&mut self, id: NodeId) {
+        let (now, mut out) = (self.now(), Out::default());
+        if self.machine(id).tick_at.take_if(|at| *at <= now).is_some() {
+            self.machine(id).node.coordinator.tick(now, &mut out);
+            self.end_node_turn(id, out);
+        }
+    }
+
+    pub(super) fn flush_disk(&mut self, id: NodeId, entries: usize) {
+        let (machine, mut out) = (self.machine(id), Out::default());
+        machine.is_flushing = false;
+        machine.node.flush(entries, &mut out);
+        machine.node.disk.flushed.clear();
+        self.end_node_turn(id, out);
+    }
+
+    pub(super) fn machine(&mut self, id: NodeId) -> &mut Machine {
+        &mut self.machines[usize::from(id)]
+    }
+
+    fn deliver(&mut self, id: NodeId, from: NodeId, message: Message, out: &mut Out) {
+        let ended = match &message {
+            Message::Settle { shard, key, .. } | Message::Retract { shard, key, .. } => {
+                Some((*shard, key.clone()))
+            }
+            _ => None,
+        };
+        let (now, Machine { node, watches, .. }) = (self.now(), self.machine(id));
+        node.receive(from, message, now, out);
+        let Some((shard, key)) = ended else { return };
+        let (replica, mut due) = (node.replicas[usize::from(shard)].as_ref(), Vec::new());
+        let is_due = |(key, tag): &(Key, Tag), callers: &mut Vec<Caller>| {
+            let peeked = replica.and_then(|replica| replica.follow_up(key, *tag));
+            peeked
+                .map(|peeked| due.extend(callers.iter().map(|&it| (it, peeked.clone()))))
+                .is_some()
+        };
+        watches.extract_if((key.clone(), Tag::NONE)..=(key, Tag::MAX), is_due).for_each(drop);
+        due.into_iter()
+            .for_each(|(caller, peeked)| self.reply(caller, CallReply::FollowUp(peeked)));
+    }
+
+    fn answer(&mut self, id: NodeId, back: Way, call: Call, out: &mut Out) {
+        let (now, machine, shard) = (self.now(), self.machine(id), call.shard);
+        match call.ask {
+            Ask::Peek { key, wants_value } => {
+                let replica = machine.node.replicas[usize::from(shard)].as_ref();
+                let peeked = replica.and_then(|replica| replica.peek(&key, wants_value));
+                if let Some(peeked) = peeked.as_ref().filter(|peeked| peeked.is_settling) {
+                    let tag = peeked.reading.exposed.highest();
+                    machine.watches.entry((key, tag)).or_default().push((back, call.id));
+                }
+                self.reply((back, call.id), CallReply::Peeked(peeked));
+            }
+            Ask::Run(operation) => {
+                let ticket = machine.calls.insert((back, call.id)) as u64;
+                machine.node.coordinator.submit(ticket, shard, operation, now, out);
+            }
+        }
+    }
+
+    fn reply(&mut self, (way, call): Caller, reply: CallReply) {
+        self.write(way, Payload::Reply(call, reply));
+    }
+
+    fn end_node_turn(&mut self, id: NodeId, mut out: Out) {
+        let way = |to, message: &Message| Way {
+            from: End::Node(id),
+            to: End::Node(to),
+            lane: lane(message),
+        };
+        while !(out.hurried.is_empty() && out.unhurried.is_empty()) {
+            let Out { hurried, unhurried } = std::mem::take(&mut out);
+            let all = hurried.into_iter().map(|it| (it, true));
+            for ((to, message), is_hurried) in
+                all.chain(unhurried.into_iter().map(|it| (it, false)))
+            {
+                if to == id {
+                    self.deliver(id, id, message, &mut out);
+                } else if is_hurried {
+                    self.write(way(to, &message), Payload::Message(message));
+                } else {
+                    self.write_unhurried(way(to, &message), Payload::Message(message), UNHURRIED);
+                }
+            }
+        }
+        let (Machine { node, calls, .. }, mut outcomes) = (self.machine(id), Vec::new());
+        node.coordinator.take_outcomes(&mut outcomes);
+        let ran = |(ticket, outcome)| (calls.remove(ticket as usize), CallReply::Ran(outcome));
+        let replies = Vec::from_iter(outcomes.into_iter().map(ran));
+        replies.into_iter().for_each(|(caller, reply)| self.reply(caller, reply));
+        self.set_node_timers(id);
+    }
+
+    fn set_node_timers(&mut self, id: NodeId) {
+        let (now, machine) = (self.now(), &mut self.machines[usize::from(id)]);
+        let wake_at = machine.node.coordinator.wake_at().map(|at| at.max(now + 1));
+        if let Some(at) = wake_at.filter(|&at| machine.tick_at.is_none_or(|set| at < set)) {
+            machine.tick_at = Some(at);
+            self.agenda.add(at - now, Event::NodeTick(id));
+        }
+        let entries = machine.node.disk.unflushed();
+        if entries > 0 && !std::mem::replace(&mut machine.is_flushing, true) {
+            self.agenda.add(FLUSH_TIME, Event::DiskFlushed(id, entries));
+        }
+    }
+}
+
+/// A server's workers read, and another loop writes.
+fn lane(message: &Message) -> Lane {
+    match message {
+        Message::Request { request: Request::Read { .. } | Request::Compare { .. }, .. }
+        | Message::Reply { reply: Ok((_, Answer::Read(_))), .. } => Lane::Reads,
+        _ => Lane::Writes,
+    }
+}

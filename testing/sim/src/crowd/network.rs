@@ -1,0 +1,183 @@
+//! Connections over links that carry only so many packets a second, whatever their size.
+//!
+//! It has the three habits of Linux's TCP that decide how many packets there are. A connection has
+//! one packet at a time in its node's queue, and what is written meanwhile leaves in the next. A
+//! packet that gets no answer is acknowledged by a bare one. And nothing is lost or reordered.
+
+use std::collections::BTreeMap;
+
+use pawl_core::{Call, CallId, CallReply, Message, Micros, NodeId};
+
+use super::{Crowd, Event, MILLISECOND, SECOND};
+
+const FLIGHT: Micros = 100;
+/// A link that has been idle may send this many packets at once.
+const BURST: u64 = 40;
+const ACKNOWLEDGEMENT_DELAY: Micros = 40 * MILLISECOND;
+/// Linux goes by bytes. This count gives about as many packets for a write as real nodes send.
+const MOST_UNACKNOWLEDGED: u8 = 3;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum End {
+    Node(NodeId),
+    Client(u32),
+}
+
+/// Two nodes have a connection for each.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Lane {
+    Reads,
+    Writes,
+}
+
+/// One direction of one connection.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Way {
+    pub from: End,
+    pub to: End,
+    pub lane: Lane,
+}
+
+pub enum Payload {
+    Message(Message),
+    Call(Call),
+    Reply(CallId, CallReply),
+}
+
+#[derive(Default)]
+pub struct Network {
+    sockets: BTreeMap<Way, Socket>,
+    /// Those that have been written to in this turn.
+    written: Vec<Way>,
+    /// Indexed by node.
+    pub links: Vec<Link>,
+}
+
+#[derive(Clone, Default)]
+pub struct Link {
+    /// `None` for no limit.
+    pub packets_a_second: Option<u64>,
+    /// Added to the flight of every packet that leaves.
+    pub delay: Micros,
+    /// Nothing leaves before this.
+    pub stalled_until: Micros,
+    free_at_ns: u64,
+}
+
+#[derive(Default)]
+struct Socket {
+    unsent: Vec<Payload>,
+    /// When its last packet leaves the queue.
+    busy_until: Micros,
+    flush_at: Option<Micros>,
+    /// Packets that have come the other way since it last sent one, and when the first did.
+    unacknowledged: (u8, Micros),
+}
+
+impl Way {
+    pub fn back(self) -> Way {
+        Way { from: self.to, to: self.from, ..self }
+    }
+}
+
+impl Link {
+    /// When a packet that is queued now leaves.
+    fn depart(&mut self, now: Micros) -> Micros {
+        let now = now.max(self.stalled_until);
+        let cost_ns = self.packets_a_second.map_or(0, |rate| SECOND * 1_000 / rate);
+        self.free_at_ns =
+            self.free_at_ns.max((now * 1_000).saturating_sub(BURST * cost_ns)) + cost_ns;
+        now.max(self.free_at_ns / 1_000)
+    }
+}
+
+impl Crowd {
+    /// It leaves with the rest of this turn's.
+    pub(super) fn write(&mut self, way: Way, payload: Payload) {
+        self.network.sockets.entry(way).or_default().unsent.push(payload);
+        self.network.written.push(way);
+    }
+
+    /// It leaves with the next packet, or after `longest`.
+    pub(super) fn write_unhurried(&mut self, way: Way, payload: Payload, longest: Micros) {
+        self.network.sockets.entry(way).or_default().unsent.push(payload);
+        self.flush_at(way, self.now() + longest);
+    }
+
+    pub(super) fn end_turn(&mut self) {
+        while let Some(way) = self.network.written.pop() {
+            self.flush(way);
+        }
+    }
+
+    pub(super) fn on_flush_due(&mut self, way: Way) {
+        let now = self.now();
+        if self.socket(way).flush_at.take_if(|at| *at <= now).is_some() {
+            self.flush(way);
+        }
+    }
+
+    /// Call it once the receiver has had its turn.
+    pub(super) fn acknowledge(&mut self, arrived_by: Way) {
+        let (now, way) = (self.now(), arrived_by.back());
+        let socket = self.socket(way);
+        if matches!(way.from, End::Client(_)) || socket.busy_until >= now {
+            return;
+        }
+        let (count, since) = &mut socket.unacknowledged;
+        *count += 1;
+        if *count == 1 {
+            *since = now;
+            self.agenda.add(ACKNOWLEDGEMENT_DELAY, Event::Acknowledge(way));
+        } else if *count == MOST_UNACKNOWLEDGED {
+            self.send_packet(way);
+        }
+    }
+
+    pub(super) fn on_acknowledgement_due(&mut self, way: Way) {
+        let (count, since) = self.socket(way).unacknowledged;
+        if count > 0 && self.now() >= since + ACKNOWLEDGEMENT_DELAY {
+            self.send_packet(way);
+        }
+    }
+
+    fn flush(&mut self, way: Way) {
+        let now = self.now();
+        let socket = self.socket(way);
+        if socket.unsent.is_empty() {
+            return;
+        }
+        if let at = socket.busy_until
+            && at > now
+        {
+            return self.flush_at(way, at);
+        }
+        let payloads = std::mem::take(&mut socket.unsent);
+        let (leaves_at, flight) = self.send_packet(way);
+        let socket = self.socket(way);
+        (socket.busy_until, socket.flush_at) = (leaves_at, None);
+        self.agenda.add(leaves_at - now + flight, Event::Packet(way, payloads));
+    }
+
+    fn flush_at(&mut self, way: Way, at: Micros) {
+        let socket = self.socket(way);
+        if socket.flush_at.is_none_or(|set| at < set) {
+            socket.flush_at = Some(at);
+            self.agenda.add(at - self.now(), Event::Flush(way));
+        }
+    }
+
+    /// Gives when it leaves, and how long it then flies. Only the nodes' packets are limited.
+    fn send_packet(&mut self, way: Way) -> (Micros, Micros) {
+        let now = self.now();
+        self.socket(way).unacknowledged.0 = 0;
+        let End::Node(node) = way.from else { return (now, FLIGHT) };
+        self.tally(now).count_packet(node);
+        let link = &mut self.network.links[usize::from(node)];
+        (link.depart(now), FLIGHT + link.delay)
+    }
+
+    fn socket(&mut self, way: Way) -> &mut Socket {
+        self.network.sockets.entry(way).or_default()
+    }
+}

@@ -46,4 +46,4 @@ pub use recording::{Class, Ending, Recording, Sample};
 pub use stats::{Latency, Stats};
 pub use sweep::{preload, read_back, read_once};
 pub use target::{Credentials, Routing, Target, Tls};
-pub use workload::{Register, Workload};
+pub use workload::{Phase, Register, Workload};

@@ -128,6 +128,8 @@ impl Load {
         options.workload.validate()?;
         ensure!(options.number < Options::MAX_LOADS, "the load's number is too high");
         ensure!(options.pipeline > 0, "the pipeline must hold a request");
+        let has_phases = matches!(task, Task::Workload) && !options.workload.phases.is_empty();
+        ensure!(!(has_phases && options.closed_loop), "a closed loop cannot have phases");
         let mut options = options.clone();
         options.target = match &options.way {
             Way::Proxy(addresses) => Target::proxies(addresses).discover()?,

@@ -11,7 +11,7 @@ use pawl_check::{History, Initial};
 use serde::Serialize;
 
 use crate::Costs;
-use crate::stats::{Stats, Tally};
+use crate::stats::{Latency, Stats, Tally};
 
 #[derive(Clone, Debug)]
 pub struct Recording {
@@ -95,6 +95,11 @@ impl Ending {
     pub fn is_failure(self) -> bool {
         !matches!(self, Self::Ok | Self::Stale)
     }
+
+    /// Whether the server answered that it would not serve the request.
+    pub fn is_refusal(self) -> bool {
+        matches!(self, Self::TryAgain | Self::ClusterDown | Self::Oom | Self::Lost | Self::Err)
+    }
 }
 
 impl Sample {
@@ -128,6 +133,34 @@ impl Recording {
             }
         }
         tallies.into_iter().map(Tally::finish).collect()
+    }
+
+    /// How many requests were served in each second from `start_ns` on, whenever they were due.
+    /// Unlike [`Recording::timeline`], this gives an overloaded server no credit for its backlog.
+    pub fn throughput(&self, include: impl Fn(&Sample) -> bool) -> Vec<usize> {
+        let seconds = self.by_second(Sample::ended_ns, |s| !s.ending.is_failure() && include(s));
+        seconds.iter().map(Vec::len).collect()
+    }
+
+    /// How long the refusals took, for the requests that were due in each second.
+    pub fn refusals(&self, include: impl Fn(&Sample) -> bool) -> Vec<Latency> {
+        let seconds = self.by_second(|s| s.due_ns, |s| s.ending.is_refusal() && include(s));
+        seconds.iter().map(|it| it.iter().map(|s| u64::from(s.latency_us)).collect()).collect()
+    }
+
+    fn by_second(
+        &self,
+        time_ns: fn(&Sample) -> u64,
+        include: impl Fn(&Sample) -> bool,
+    ) -> Vec<Vec<&Sample>> {
+        const SECOND_NS: u64 = 1_000_000_000;
+        let span = self.start_ns..self.stop_ns;
+        let count = span.end.saturating_sub(span.start).div_ceil(SECOND_NS);
+        let mut seconds = vec![Vec::new(); count as usize];
+        for sample in self.samples.iter().filter(|s| span.contains(&time_ns(s)) && include(s)) {
+            seconds[((time_ns(sample) - span.start) / SECOND_NS) as usize].push(sample);
+        }
+        seconds
     }
 
     /// Wrong answers of the kind that needs no history to spot.
@@ -187,5 +220,41 @@ impl Recording {
             error_example,
             costs,
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn late_answers_and_refusals_are_told_apart() {
+        let sample = |(ending, latency_us)| Sample {
+            due_ns: 0,
+            latency_us,
+            lateness_us: 0,
+            key: 0,
+            slot: 0,
+            node: 0,
+            class: Class::VersionedWrite,
+            ending,
+        };
+        let ends = [
+            (Ending::Ok, 50_000),
+            (Ending::Stale, 1_500_000),
+            (Ending::Ok, 2_500_000),
+            (Ending::TryAgain, 300),
+            (Ending::Timeout, 1_000_000),
+        ];
+        let recording = Recording {
+            start_ns: 0,
+            stop_ns: 2_000_000_000,
+            samples: ends.map(sample).into(),
+            ..Recording::merge(Vec::new(), Duration::ZERO)
+        };
+        let Stats { served, failed, latency, .. } = recording.stats(|_| true);
+        assert_eq!((served, latency.late, failed), (3, 2, 2));
+        assert_eq!(recording.refusals(|_| true)[0].max_us, 300);
+        assert_eq!(recording.throughput(|_| true), [1, 1]);
     }
 }

@@ -26,7 +26,11 @@ pub struct Latency {
     pub p99_us: u64,
     pub p999_us: u64,
     pub max_us: u64,
+    /// How many took over 50 ms.
+    pub late: u64,
 }
+
+const LATE_US: u64 = 50_000;
 
 impl FromIterator<u64> for Latency {
     fn from_iter<I: IntoIterator<Item = u64>>(times_us: I) -> Self {
@@ -72,6 +76,7 @@ impl Tally {
             p99_us: at(0.99),
             p999_us: at(0.999),
             max_us: self.times_us.max(),
+            late: self.times_us.len() - self.times_us.count_between(0, LATE_US),
         };
         Stats { latency, ..self.counts }
     }

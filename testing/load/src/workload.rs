@@ -26,6 +26,18 @@ pub struct Workload {
     pub hot_writes_per_s: f64,
     pub rotations_per_s: f64,
     pub registers: Vec<Register>,
+    pub phases: Vec<Phase>,
+}
+
+/// A departure from the workload, which lasts until the next phase begins.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Phase {
+    pub from_s: f64,
+    pub rate_factor: f64,
+    pub zipf: Option<f64>,
+    pub hot_merchants: Vec<u32>,
+    pub hot_share: f64,
 }
 
 /// One of the registers that every merchant has.
@@ -43,6 +55,19 @@ impl Default for Workload {
     /// The customer's.
     fn default() -> Self {
         Self::parse("").expect("the built-in workload is valid")
+    }
+}
+
+impl Default for Phase {
+    /// Changes nothing.
+    fn default() -> Self {
+        Self {
+            from_s: 0.0,
+            rate_factor: 1.0,
+            zipf: None,
+            hot_merchants: Vec::new(),
+            hot_share: 0.0,
+        }
     }
 }
 
@@ -110,6 +135,21 @@ impl Workload {
                 value::MIN_BYTES
             );
         }
+        ensure!(self.phases.is_sorted_by_key(|it| it.from_s), "the phases must be in order");
+        for Phase { from_s, rate_factor, zipf, hot_merchants, hot_share } in &self.phases {
+            let numbers = [*from_s, *rate_factor, zipf.unwrap_or_default()];
+            ensure!(numbers.into_iter().all(usable), "a phase's numbers must be 0 or more");
+            ensure!((0.0..=1.0).contains(hot_share), "a share must be 0 to 1");
+            ensure!(
+                hot_merchants.is_empty() == (*hot_share == 0.0),
+                "a phase must have both `hot_merchants` and `hot_share`, or neither"
+            );
+            ensure!(
+                hot_merchants.iter().all(|&merchant| merchant < self.merchants),
+                "a hot merchant's number must be below {}",
+                self.merchants
+            );
+        }
         Ok(())
     }
 
@@ -169,6 +209,14 @@ mod tests {
     fn mistakes_are_refused() {
         for text in ["merchant = 5", "merchants = 0", "delete_share = 2.0", "registers = []"] {
             assert!(Workload::parse(text).is_err(), "{text}");
+        }
+        for phases in [
+            "{ from_s = 2 }, { from_s = 1 }",
+            "{ rate_factor = -1 }",
+            "{ hot_share = 0.5 }",
+            "{ hot_share = 0.5, hot_merchants = [666_667] }",
+        ] {
+            assert!(Workload::parse(&format!("phases = [{phases}]")).is_err(), "{phases}");
         }
     }
 }

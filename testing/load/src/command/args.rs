@@ -49,7 +49,7 @@ pub struct Args {
     /// Go through these `pawl proxy` processes, with the connections spread over them
     #[arg(long, value_delimiter = ',', value_name = "HOST:PORT")]
     #[arg(help_heading = "Through the library or the proxy")]
-    #[arg(conflicts_with_all = ["instances", "routing", "hit_nodes"])]
+    #[arg(conflicts_with_all = ["instances", "routing"])]
     pub proxies: Vec<Address>,
 
     /// A file of changes to the built-in workload; see testing/workloads/customer.toml
@@ -116,7 +116,7 @@ pub struct Args {
     /// Report the CPU time and memory of these server processes
     #[arg(long, value_delimiter = ',', help_heading = "Results")]
     pub pids: Vec<u32>,
-    /// Report requests meant for these nodes, by number, apart from the others
+    /// Report requests meant for these nodes or proxies, by number, apart from the others
     #[arg(long, value_delimiter = ',', value_name = "NODES", help_heading = "Results")]
     pub hit_nodes: Vec<u16>,
     /// Report requests for these shards apart from the others

@@ -65,6 +65,11 @@ struct Group {
     worst_read_second: Option<WorstSecond>,
     read_timeline: Vec<Stats>,
     write_timeline: Vec<Stats>,
+    /// The timelines count a request in the second that it was due, and these when it was served.
+    read_throughput: Vec<usize>,
+    write_throughput: Vec<usize>,
+    read_refusals: Vec<Latency>,
+    write_refusals: Vec<Latency>,
     /// When the last write to fail ended, which is about when writes came back.
     last_write_failure_s: Option<f64>,
 }
@@ -201,6 +206,10 @@ impl Group {
             worst_read_second: WorstSecond::of(&read_timeline),
             read_timeline,
             write_timeline: recording.timeline(Duration::from_secs(1), write),
+            read_throughput: recording.throughput(read),
+            write_throughput: recording.throughput(write),
+            read_refusals: recording.refusals(read),
+            write_refusals: recording.refusals(write),
         }
     }
 }

@@ -1,0 +1,64 @@
+"""A loopback of our own, on which each node may send only so many packets a second."""
+
+import ctypes
+import json
+import os
+
+from launcher import run
+
+CLONE_NEWNET = 0x40000000
+# The queue limits bytes, so every packet counts as at least this many.
+PACKET_BYTES = 10_000
+BURST_PACKETS = 40
+UNLIMITED = 10_000_000
+# The cluster's 20 nodes, and one that a case may add.
+NODES = range(21)
+
+
+def gid(node):
+    """The group id by which a node's packets are known."""
+    return 61_000 + node
+
+
+class Network:
+    """Moves this process, and all that it starts from now on, into a new network namespace."""
+
+    def __init__(self):
+        if ctypes.CDLL(None, use_errno=True).unshare(CLONE_NEWNET) != 0:
+            raise OSError(f"cannot make a network namespace: {os.strerror(ctypes.get_errno())}")
+        run("ip", "link", "set", "lo", "up")
+        sizes = f"stab mpu {PACKET_BYTES} mtu 70000 tsize 512 linklayer ethernet"
+        _tc([f"qdisc add dev lo root handle 1: {sizes} htb"])
+        self.limit(None)
+        _tc(f"qdisc add dev lo parent {_class(node)} pfifo limit 5000" for node in NODES)
+        classes = ", ".join(f'{gid(node)} : "{_class(node)}"' for node in NODES)
+        _nft(
+            "add table ip narrow",
+            "add chain ip narrow out { type filter hook output priority 0; }",
+            f"add rule ip narrow out meta priority set meta skgid map {{ {classes} }}",
+        )
+
+    def limit(self, packets_per_s, nodes=NODES):
+        """With None, packets are only counted."""
+        bits = (packets_per_s or UNLIMITED) * PACKET_BYTES * 8
+        burst = f"{BURST_PACKETS * PACKET_BYTES // 1000}k" if packets_per_s else "1000m"
+        shape = f"htb rate {bits}bit burst {burst} cburst {burst} quantum 60000"
+        _tc(f"class replace dev lo parent 1: classid {_class(node)} {shape}" for node in nodes)
+
+    def queues(self):
+        """For each node: the `packets` that it has sent, its `drops`, and `qlen` now waiting."""
+        queues = json.loads(run("tc", "-s", "-j", "qdisc", "show", "dev", "lo"))
+        by_class = {queue.get("parent"): queue for queue in queues}
+        return [by_class[_class(node)] for node in NODES]
+
+
+def _class(node):
+    return f"1:{node + 1:x}"
+
+
+def _tc(commands):
+    run("tc", "-batch", "-", input="\n".join(commands) + "\n")
+
+
+def _nft(*commands):
+    run("nft", "-f", "-", input="\n".join(commands) + "\n")

@@ -1,0 +1,112 @@
+"""The processes under test: the nodes, and the crowd of proxies."""
+
+import asyncio
+import os
+import subprocess
+import time
+import urllib.request
+from concurrent.futures import ThreadPoolExecutor
+
+from launcher import PawlNodes, Servers, joined, spawn
+from network import gid
+
+# So that nothing outlives a harness that is killed. The signal comes when the *thread* that
+# started the process ends, so only the main thread may start one.
+TIED = ["setpriv", "--pdeathsig", "KILL"]
+PATIENCE_S = 90
+
+
+def zone(node):
+    return f"zone-{node % 3}"
+
+
+class Nodes(PawlNodes):
+    def __init__(self, folder, binary):
+        super().__init__(folder, base_port=7000, count=20)
+        self.binary = binary
+
+    def form(self):
+        self.plan("--shards", 200, "--notaries", 3, "--racks", joined(map(zone, self.nodes)))
+        super().form()
+
+    def command(self, node):
+        return [*TIED, "--regid", gid(node), "--clear-groups", *super().command(node)]
+
+    def page(self, node, path):
+        """None unless the node answers 200. Each call costs it about five packets."""
+        direct = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+        try:
+            with direct.open(f"http://{self.http(node)}{path}", timeout=5) as reply:
+                return reply.read().decode()
+        except OSError:
+            return None
+
+    def metrics(self):
+        with ThreadPoolExecutor(len(self.nodes)) as pool:
+            return list(pool.map(lambda node: self.page(node, "/metrics"), self.nodes))
+
+
+class Proxies(Servers):
+    def __init__(self, folder, binary, plan):
+        super().__init__(folder, base_port=10_000, count=1000)
+        self.binary = binary
+        self.plan = plan
+        # Those that wait to be released, and the pipe whose end releases them.
+        self.held = {}
+        self.gate = None
+
+    def __exit__(self, *_):
+        super().__exit__()
+        self.processes, self.held = self.held, {}
+        super().__exit__()
+
+    def form(self):
+        self.hold(self.nodes)
+        self.release()
+        self.seconds_to_serve(self.nodes)
+
+    def command(self, proxy):
+        return [self.binary, "proxy", "--dir", self.plan, "--listen", f"127.0.0.1:{self.port(proxy)}"]
+
+    def hold(self, proxies):
+        """Making a thousand processes takes seconds, so they are made first and released at once."""
+        closed, self.gate = os.pipe()
+        wait = [*TIED, "sh", "-c", 'read _; exec "$@"', "sh"]
+        with open(self.folder / "proxies.log", "a") as log, open(closed) as gate:
+            for proxy in proxies:
+                streams = {"stdin": gate, "stdout": log, "stderr": subprocess.STDOUT}
+                self.held[proxy] = spawn([*wait, *self.command(proxy)], None, **streams)
+
+    def release(self):
+        self.processes, self.held = self.processes | self.held, {}
+        os.close(self.gate)
+
+    def seconds_to_serve(self, proxies):
+        """Waits until each has served a read, and returns how long each took."""
+        began = time.monotonic()
+
+        async def time_one(proxy):
+            while not await self._serves(proxy):
+                await asyncio.sleep(0.1)
+            return time.monotonic() - began
+
+        async def time_all():
+            return await asyncio.wait_for(asyncio.gather(*map(time_one, proxies)), PATIENCE_S)
+
+        try:
+            return asyncio.run(time_all())
+        except asyncio.TimeoutError:
+            raise TimeoutError(f"some proxy served no read within {PATIENCE_S} s") from None
+
+    async def _serves(self, proxy):
+        """Each asks for a key of its own, which nobody writes, so that no shard is made hot."""
+        key = f"absent:{proxy}"
+        try:
+            reader, writer = await asyncio.open_connection("127.0.0.1", self.port(proxy))
+            try:
+                writer.write(f"*2\r\n$3\r\nGET\r\n${len(key)}\r\n{key}\r\n".encode())
+                return await reader.readline() == b"$-1\r\n"
+            finally:
+                writer.close()
+        except OSError:
+            return False

@@ -1,0 +1,103 @@
+"""Prints results for people."""
+
+from pathlib import Path
+
+from figures import KINDS
+
+WORDS = {True: "met", False: "MISSED", None: "unjudged"}
+
+
+def print_result(result):
+    _print_table([_second(second) for second in result["seconds"]])
+    _print_nodes(result["summary"]["nodes"])
+    _print_summary(result)
+    print()
+    for line in result["verdict"]:
+        print(f"{WORDS[line['met']]:9}{line['target']}: {line['found']}")
+
+
+def print_overview(results):
+    print(f"\nEvery answer was right. The results are in {Path(results[0]['folder']).parent}.")
+    for result in results:
+        print(f"{WORDS[result['met']]:9}{Path(result['folder']).name}")
+
+
+def _second(second):
+    read, write = second["read"], second["write"]
+    return [
+        ("", "s", second["second"]),
+        ("reads", "served", read["served"]),
+        ("", "refused", read["refused"]),
+        ("", "silent", read["uncertain"]),
+        ("", "late", read["late"]),
+        ("ms", "p50", read["p50_ms"]),
+        ("ms", "p99", read["p99_ms"]),
+        ("| writes", "served", write["served"]),
+        ("", "stale", write["stale"]),
+        ("", "refused", write["refused"]),
+        ("", "uncertain", write["uncertain"]),
+        ("", "late", write["late"]),
+        ("ms", "p50", write["p50_ms"]),
+        ("ms", "p99", write["p99_ms"]),
+        ("| refusal", "p99 ms", max(read["refusal_p99_ms"], write["refusal_p99_ms"])),
+        ("", "unsent", read["unsent"] + write["unsent"]),
+        ("| packets", "total", sum(second["packets"])),
+        ("", "busiest", max(second["packets"])),
+        ("| cores", "nodes", float(sum(second["node_cpu_s"]))),
+        ("", "proxies", float(second["proxy_cpu_s"])),
+    ]
+
+
+def _print_nodes(nodes):
+    rows = [
+        ("packets a second", lambda node: round(node["packets_per_s"])),
+        ("most in a second", lambda node: node["most_packets"]),
+        ("most seen queued", lambda node: node["most_queued"]),
+        ("dropped", lambda node: node["dropped"]),
+        ("% of a core", lambda node: round(100 * node["cores"])),
+    ]
+    _print_table(
+        [
+            [("", "node", name), *(("", str(at), figure(node)) for at, node in enumerate(nodes))]
+            for name, figure in rows
+        ]
+    )
+
+
+def _print_summary(result):
+    summary, load = result["summary"], result["load"]
+    print(f"\nIn the main phase of {result['main_s']} s:")
+    for kind in KINDS:
+        if summary[kind]["served"] + summary[kind]["failed"]:
+            print(
+                "  {kind}s: {completed_per_s:,.0f} served a second, {failed:,} failed, {stale:,} "
+                "stale, {late:,} late; p50 {median_p50_ms:,.1f} ms and p99 {median_p99_ms:,.1f} in "
+                "the median second, p99 {worst_p99_ms:,.1f} in the worst".format(
+                    kind=kind, **summary[kind]
+                )
+            )
+    print(
+        "  packets: {packets_per_request:.2f} a request, or {packets_per_request_less_idle:.2f} "
+        "without the {idle_packets_per_s:,.0f} a second that the nodes send when idle\n"
+        "  CPU a request: {node_cpu_us_per_request:.0f} µs in the nodes ({node_cores:.2f} cores, "
+        "{idle_node_cores:.2f} when idle), {proxy_cpu_us_per_request:.0f} µs in the proxies".format(
+            **summary
+        )
+    )
+    print(f"The load itself was late by {load['lateness_p99_ms']:.1f} ms at p99, which is included.")
+    for remark in load["error_example"], load["read_back_error"]:
+        if remark:
+            print(f"One of the errors: {remark}")
+    print(f"This cluster's history so far is {load['check']}.")
+
+
+def _print_table(rows):
+    """Each cell is two lines of heading and a value."""
+    columns = [[*cells[0][:2], *(_text(cell[2]) for cell in cells)] for cells in zip(*rows)]
+    widths = [max(map(len, column)) for column in columns]
+    lines = (" ".join(map(str.rjust, line, widths)).rstrip() for line in zip(*columns))
+    print("", *filter(None, lines), sep="\n")
+
+
+def _text(value):
+    return f"{value:.1f}" if isinstance(value, float) else str(value)

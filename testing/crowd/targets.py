@@ -1,0 +1,93 @@
+"""Each target takes a result, and yields the lines of its verdict."""
+
+import json
+from pathlib import Path
+from statistics import median
+
+from figures import KINDS
+
+
+def nothing_fails(result):
+    for kind in KINDS:
+        if result["load"]["workload"][f"{kind}s_per_s"]:
+            yield _none_failed(f"No {kind} fails", result["load"][kind])
+
+
+def calm(result):
+    yield from nothing_fails(result)
+    yield _p99_under(50, "read", _undisturbed(result), "in every second")
+
+
+def flash_sale(result):
+    yield from nothing_fails(result)
+    yield _p99_under(50, "read", _span(result, 2), "from 2 s after the change")
+
+
+def overload(result):
+    summary, main = result["summary"], _span(result, 0, result["main_s"])
+    for kind in KINDS:
+        yield _as_many_as_at_the_brink(result, kind)
+    for kind in KINDS:
+        yield _p99_under(250, kind, main, "in every second of the overload")
+    others = sum(
+        second[kind]["failed"] - second[kind]["endings"].get("TRYAGAIN", 0)
+        for second in main
+        for kind in KINDS
+    ) - sum(second["write"]["endings"].get("UNCERTAIN", 0) for second in main)
+    yield _line("The rest get TRYAGAIN, but for UNCERTAIN writes", others == 0, f"{others:,} did not")
+    slowest = max(second[kind]["refusal_p99_ms"] for second in main for kind in KINDS)
+    found = f"{slowest:,.1f} ms at worst"
+    yield _line("The refusals' p99 is under 50 ms in every second", slowest < 50, found)
+    writes = summary["write"]
+    share = writes["uncertain"] / (writes["served"] + writes["failed"])
+    yield _line("Fewer than 1% of writes are uncertain", share < 0.01, f"{share:.2%}")
+    yield _p99_under(50, "read", _span(result, result["main_s"] + 3), "from 3 s after the end")
+
+
+def cheap_writes(result):
+    yield from nothing_fails(result)
+    packets = result["summary"]["packets_per_request"]
+    yield _line("The nodes send at most 32 packets a write", packets <= 32, f"{packets:.1f}")
+
+
+def _as_many_as_at_the_brink(result, kind):
+    target = f"At least 95% as many {kind}s are served as in load-1.4"
+    served = result["summary"][kind]["completed_per_s"]
+    paths = Path(result["folder"]).parent.glob("load-1.4-*/result.json")
+    runs = [json.loads(path.read_text()) for path in paths]
+    runs = [run for run in runs if run["builds"] == result["builds"]]
+    if not runs:
+        return _line(target, None, f"{served:,.0f} a second; run load-1.4 first, to the same --out")
+    share = served / median(run["summary"][kind]["completed_per_s"] for run in runs)
+    return _line(target, share >= 0.95, f"{share:.0%}, which is {served:,.0f} a second")
+
+
+def _none_failed(target, requests):
+    failed, total = requests["failed"], requests["served"] + requests["failed"]
+    return _line(target, failed == 0, f"{failed:,} of {total:,} failed")
+
+
+def _p99_under(limit_ms, kind, seconds, when):
+    def p99_ms(second):
+        # A second in which everything failed has no latency, and must not pass for a fast one.
+        requests = second[kind]
+        return float("inf") if requests["failed"] and not requests["served"] else requests["p99_ms"]
+
+    worst = max(seconds, key=p99_ms)
+    over = sum(p99_ms(second) >= limit_ms for second in seconds)
+    found = f"{p99_ms(worst):,.1f} ms in second {worst['second']}; over in {over} of {len(seconds)}"
+    return _line(f"{kind.capitalize()} p99 is under {limit_ms} ms {when}", over == 0, found)
+
+
+def _undisturbed(result):
+    """As the first second begins, the load asks all the proxies for their counters at once."""
+    return result["seconds"][1:]
+
+
+def _span(result, start, end=float("inf")):
+    return [second for second in result["seconds"] if start <= second["second"] < end]
+
+
+def _line(target, met, found):
+    """`met` is None if it could not be judged."""
+    return {"target": target, "met": met, "found": found}

@@ -1,9 +1,15 @@
 """What each case does, and which target judges it."""
 
+import contextlib
 from dataclasses import dataclass, field
+from functools import partial
 from typing import Callable
 
+import deploys
+import logins
+import outages
 import targets
+from trial import under_load
 
 
 @dataclass(frozen=True)
@@ -19,6 +25,14 @@ class Case:
     phases: tuple = ()
     turn_s: int = 3
     tail_s: int = 3
+    # The main phase lasts at least so long, whatever --seconds says.
+    least_s: int = 0
+    # Given the rig, this context prepares, and yields a function. That is called with the
+    # `MainPhase` as the lead-in begins, does what is to happen, and returns what it found.
+    event: Callable = lambda _: contextlib.nullcontext(lambda _: {})
+    # Proxies whose requests are also counted apart from the others'.
+    apart: range = range(0)
+    procedure: Callable = under_load
 
 
 def hot(share, *merchants):
@@ -33,6 +47,16 @@ def overload(factor, target):
 def writes_only(name, rate, target):
     load = {"reads_per_s": 0, "writes_per_s": rate}
     return Case(name, f"Only {rate:,} writes a second, with no limit", target, None, load, tail_s=1)
+
+
+def outage(name, description, event):
+    least_s = outages.OUTAGE_S + outages.RETURN_S
+    return Case(name, description, targets.outage, packets=8000, least_s=least_s, event=event)
+
+
+def deploy(name, description, target, during_moves):
+    event = partial(deploys.restarts, during_moves=during_moves)
+    return Case(name, description, target, least_s=20, event=event, apart=deploys.FIFTH)
 
 
 # Merchants from here on are usually idle, so all of a hot one's traffic is new.
@@ -79,5 +103,44 @@ _ALL = [
     writes_only("packets-write", 1400, targets.cheap_writes),
     writes_only("packets-write-350", 350, targets.nothing_fails),
     writes_only("packets-write-5600", 5600, targets.nothing_fails),
+    outage(
+        "zone-frozen",
+        "A zone freezes for 10 s, and restarts on old copies of its disks",
+        partial(outages.frozen, with_old_disks=True),
+    ),
+    outage(
+        "zone-empty",
+        "A zone freezes for 10 s, and restarts on empty disks",
+        partial(outages.frozen, with_old_disks=False),
+    ),
+    outage("zone-silent", "All of a zone's packets are lost for 10 s", outages.silent),
+    outage("zone-cut", "A zone is cut off from the other zones for 10 s", outages.cut),
+    outage(
+        "node-slow",
+        "One node has a quarter of its packets, until 15 s before the end",
+        partial(outages.slow, packets=8000),
+    ),
+    deploy(
+        "deploy",
+        "A fifth of the proxies restart at once, and later all of them",
+        targets.deploy,
+        during_moves=False,
+    ),
+    deploy(
+        "deploy-moving",
+        "As deploy, while shards move to a new node",
+        targets.deploy_during_moves,
+        during_moves=True,
+    ),
+    Case(
+        "login",
+        "What a new client costs the nodes, with no limit",
+        targets.cheap_logins,
+        packets=None,
+        # The packets of writes vary from run to run by a third of what the logins cost.
+        load={"writes_per_s": 0},
+        tail_s=0,
+        procedure=logins.cost_of_new_clients,
+    ),
 ]
 CASES = {case.name: case for case in _ALL}

@@ -3,14 +3,22 @@
 from statistics import median
 
 KINDS = ("read", "write")
+# The requests through the proxies of `Case.apart`, and through the others.
+GROUPS = {"hit": "first_fifth", "other": "rest"}
 REFUSALS = ("TRYAGAIN", "CLUSTERDOWN", "OOM", "LOST", "ERR")
 COUNTS = ("served", "completed", "stale", "late", "failed", "refused", "uncertain", "unsent")
 
 
 def each_second(report, readings, first):
     """Second 0 is the first of the main phase."""
+    groups = {GROUPS[name]: group for name, group in report["groups"].items()}
     return [
-        {"second": first + index, **_requests_in(report, index), **reading}
+        {
+            "second": first + index,
+            **_requests_in(report, index),
+            **{name: _requests_in(group, index) for name, group in groups.items()},
+            **reading,
+        }
         for index, reading in enumerate(readings)
     ]
 

@@ -4,15 +4,15 @@ import ctypes
 import json
 import os
 
-from launcher import run
+from launcher import joined, run
 
 CLONE_NEWNET = 0x40000000
 # The queue limits bytes, so every packet counts as at least this many.
 PACKET_BYTES = 10_000
 BURST_PACKETS = 40
 UNLIMITED = 10_000_000
-# The cluster's 20 nodes, and one that a case may add.
-NODES = range(21)
+# The cluster's 20 nodes, and two that a case may add.
+NODES = range(22)
 
 
 def gid(node):
@@ -45,11 +45,44 @@ class Network:
         shape = f"htb rate {bits}bit burst {burst} cburst {burst} quantum 60000"
         _tc(f"class replace dev lo parent 1: classid {_class(node)} {shape}" for node in nodes)
 
+    def silence(self, nodes, ports):
+        """Loses all that the nodes send, and all that is sent to them. They listen on `ports`."""
+        _lose(f"meta skgid {_set(map(gid, nodes))}", f"tcp dport {_set(ports)}")
+
+    def cut(self, side, other_side, peer_port):
+        def dialled(callers, callees):
+            return f"meta skgid {_set(map(gid, callers))} tcp dport {_set(map(peer_port, callees))}"
+
+        _lose(dialled(side, other_side), dialled(other_side, side))
+
+    def heal(self):
+        _nft("delete table ip fault")
+
     def queues(self):
         """For each node: the `packets` that it has sent, its `drops`, and `qlen` now waiting."""
         queues = json.loads(run("tc", "-s", "-j", "qdisc", "show", "dev", "lo"))
         by_class = {queue.get("parent"): queue for queue in queues}
         return [by_class[_class(node)] for node in NODES]
+
+
+def _lose(*matches):
+    """Loses both directions of each connection on which a matching packet is sent.
+
+    Packets are dropped as they arrive, because TCP is told of one that is dropped as it leaves.
+    """
+    _nft(
+        "add table ip fault",
+        "add set ip fault lost { type inet_service . inet_service; flags dynamic; size 1000000; }",
+        "add chain ip fault out { type filter hook output priority 0; }",
+        *(f"add rule ip fault out {it} add @lost {{ tcp sport . tcp dport }}" for it in matches),
+        "add chain ip fault in { type filter hook input priority 0; }",
+        "add rule ip fault in tcp sport . tcp dport @lost drop",
+        "add rule ip fault in tcp dport . tcp sport @lost drop",
+    )
+
+
+def _set(items):
+    return f"{{ {joined(items)} }}"
 
 
 def _class(node):

@@ -26,7 +26,7 @@ class Rig:
         self.network = network
         self.options = options
         self.histories = []
-        # Set once a case has changed the cluster for good.
+        # Set once a case has disturbed it, since the proxies go on shunning nodes that were slow.
         self.is_spent = False
 
     def __enter__(self):
@@ -55,7 +55,7 @@ class Rig:
         self.cleanup.__exit__(*error)
 
     def settle(self):
-        """Lets the last case's queues drain, and its nodes recover."""
+        """Waits until every node is ready, and the last queues have drained."""
         self.network.limit(None)
         deadline = time.monotonic() + PATIENCE_S
         while not all(self.nodes.page(node, "/readyz") for node in self.nodes.nodes):
@@ -91,7 +91,8 @@ class Rig:
         if report["corrupt_replies"]:
             raise WrongAnswer(f"No write explains {report['corrupt_replies']} of the replies.")
         # All together, since an uncertain write of one case may take effect in the next.
-        check = subprocess.run([self.bench, "check", *self.histories], capture_output=True, text=True)
+        command = [self.bench, "check", *self.histories]
+        check = subprocess.run(command, capture_output=True, text=True)
         if check.stdout.startswith("NOT LINEARIZABLE"):
             raise WrongAnswer(check.stdout)
         if check.returncode != 0:
@@ -108,7 +109,8 @@ class Rig:
             *(*TIED, self.bench, "bench", "--yes", "--dir", self.nodes.dir, "--workload", workload),
             *("--json", "--no-check", "--history", self.histories[-1], *flags),
         ]
-        with spawn(command, None, stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True) as load:
+        pipe = subprocess.PIPE
+        with spawn(command, None, stdout=pipe, stderr=pipe, text=True) as load:
             try:
                 yield load
             finally:

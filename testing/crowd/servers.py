@@ -1,8 +1,8 @@
 """The processes under test: the nodes, and the crowd of proxies."""
 
 import asyncio
+import contextlib
 import os
-import subprocess
 import time
 import urllib.request
 from concurrent.futures import ThreadPoolExecutor
@@ -33,7 +33,7 @@ class Nodes(PawlNodes):
         return [*TIED, "--regid", gid(node), "--clear-groups", *super().command(node)]
 
     def page(self, node, path):
-        """None unless the node answers 200. Each call costs it about five packets."""
+        """None unless the node answers 200. Each call costs it packets."""
         direct = urllib.request.build_opener(urllib.request.ProxyHandler({}))
         try:
             with direct.open(f"http://{self.http(node)}{path}", timeout=5) as reply:
@@ -41,9 +41,15 @@ class Nodes(PawlNodes):
         except OSError:
             return None
 
-    def metrics(self):
-        with ThreadPoolExecutor(len(self.nodes)) as pool:
-            return list(pool.map(lambda node: self.page(node, "/metrics"), self.nodes))
+    def metrics(self, nodes):
+        with ThreadPoolExecutor(len(nodes)) as pool:
+            return list(pool.map(lambda node: self.page(node, "/metrics"), nodes))
+
+    def add(self):
+        node = len(self.nodes)
+        self.pawl("add", "--rack", zone(node))
+        self.start(node)
+        self.nodes = range(node + 1)
 
 
 class Proxies(Servers):
@@ -51,35 +57,39 @@ class Proxies(Servers):
         super().__init__(folder, base_port=10_000, count=1000)
         self.binary = binary
         self.plan = plan
-        # Those that wait to be released, and the pipe whose end releases them.
-        self.held = {}
-        self.gate = None
-
-    def __exit__(self, *_):
-        super().__exit__()
-        self.processes, self.held = self.held, {}
-        super().__exit__()
 
     def form(self):
-        self.hold(self.nodes)
-        self.release()
+        with self.held(self.nodes) as release:
+            release()
         self.seconds_to_serve(self.nodes)
 
     def command(self, proxy):
-        return [self.binary, "proxy", "--dir", self.plan, "--listen", f"127.0.0.1:{self.port(proxy)}"]
+        address = f"127.0.0.1:{self.port(proxy)}"
+        return [self.binary, "proxy", "--dir", self.plan, "--listen", address]
 
-    def hold(self, proxies):
-        """Making a thousand processes takes seconds, so they are made first and released at once."""
-        closed, self.gate = os.pipe()
+    @contextlib.contextmanager
+    def held(self, proxies):
+        """Making many processes takes time, so this does it first, and yields what starts them."""
+        waiting = {}
         wait = [*TIED, "sh", "-c", 'read _; exec "$@"', "sh"]
-        with open(self.folder / "proxies.log", "a") as log, open(closed) as gate:
-            for proxy in proxies:
-                streams = {"stdin": gate, "stdout": log, "stderr": subprocess.STDOUT}
-                self.held[proxy] = spawn([*wait, *self.command(proxy)], None, **streams)
+        reading, writing = os.pipe()
 
-    def release(self):
-        self.processes, self.held = self.processes | self.held, {}
-        os.close(self.gate)
+        def release():
+            self.processes |= waiting
+            waiting.clear()
+            gate.close()
+
+        with open(reading) as stdin, open(writing, "w") as gate:
+            try:
+                with open(self.folder / "proxies.log", "a") as log:
+                    for proxy in proxies:
+                        command = [*wait, *self.command(proxy)]
+                        waiting[proxy] = spawn(command, None, stdin=stdin, stdout=log, stderr=log)
+                yield release
+            finally:
+                for process in waiting.values():
+                    process.kill()
+                    process.wait()
 
     def seconds_to_serve(self, proxies):
         """Waits until each has served a read, and returns how long each took."""

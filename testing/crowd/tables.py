@@ -1,5 +1,6 @@
 """Prints results for people."""
 
+import json
 from pathlib import Path
 
 from figures import KINDS
@@ -9,6 +10,8 @@ WORDS = {True: "met", False: "MISSED", None: "unjudged"}
 
 def print_result(result):
     _print_table([_second(second) for second in result["seconds"]])
+    if "rest" in result["seconds"][0]:
+        _print_table([_second_by_proxies(second) for second in result["seconds"]])
     _print_nodes(result["summary"]["nodes"])
     _print_summary(result)
     print()
@@ -48,6 +51,19 @@ def _second(second):
     ]
 
 
+def _second_by_proxies(second):
+    cells = [("", "s", second["second"])]
+    for heading, group in ("first fifth:", second["first_fifth"]), ("the rest:", second["rest"]):
+        for kind in KINDS:
+            cells += [
+                (f"| {heading} {kind}s", "served", group[kind]["served"]),
+                ("", "failed", group[kind]["failed"]),
+                ("", "late", group[kind]["late"]),
+                ("ms", "p99", group[kind]["p99_ms"]),
+            ]
+    return cells
+
+
 def _print_nodes(nodes):
     rows = [
         ("packets a second", lambda node: round(node["packets_per_s"])),
@@ -80,11 +96,12 @@ def _print_summary(result):
         "  packets: {packets_per_request:.2f} a request, or {packets_per_request_less_idle:.2f} "
         "without the {idle_packets_per_s:,.0f} a second that the nodes send when idle\n"
         "  CPU a request: {node_cpu_us_per_request:.0f} µs in the nodes ({node_cores:.2f} cores, "
-        "{idle_node_cores:.2f} when idle), {proxy_cpu_us_per_request:.0f} µs in the proxies".format(
-            **summary
-        )
+        "{idle_node_cores:.2f} when idle), {proxy_cpu_us_per_request:.0f} µs in the "
+        "proxies".format(**summary)
     )
-    print(f"The load itself was late by {load['lateness_p99_ms']:.1f} ms at p99, which is included.")
+    if result["event"]:
+        print(f"Also found: {json.dumps(_rounded(result['event']))}")
+    print(f"The load itself was late by {load['lateness_p99_ms']:.1f} ms at p99, which counts.")
     for remark in load["error_example"], load["read_back_error"]:
         if remark:
             print(f"One of the errors: {remark}")
@@ -97,6 +114,10 @@ def _print_table(rows):
     widths = [max(map(len, column)) for column in columns]
     lines = (" ".join(map(str.rjust, line, widths)).rstrip() for line in zip(*columns))
     print("", *filter(None, lines), sep="\n")
+
+
+def _rounded(found):
+    return json.loads(json.dumps(found), parse_float=lambda text: round(float(text), 1))
 
 
 def _text(value):

@@ -34,7 +34,7 @@ def overload(result):
         for second in main
         for kind in KINDS
     ) - sum(second["write"]["endings"].get("UNCERTAIN", 0) for second in main)
-    yield _line("The rest get TRYAGAIN, but for UNCERTAIN writes", others == 0, f"{others:,} did not")
+    yield _line("The rest get TRYAGAIN, or UNCERTAIN", others == 0, f"{others:,} did not")
     slowest = max(second[kind]["refusal_p99_ms"] for second in main for kind in KINDS)
     found = f"{slowest:,.1f} ms at worst"
     yield _line("The refusals' p99 is under 50 ms in every second", slowest < 50, found)
@@ -50,12 +50,67 @@ def cheap_writes(result):
     yield _line("The nodes send at most 32 packets a write", packets <= 32, f"{packets:.1f}")
 
 
+def outage(result):
+    yield _none_failed("No read fails", result["load"]["read"])
+    yield _none_failed("No PAWL.SET fails", result["load"]["versioned_write"])
+    yield _p99_under(50, "read", _undisturbed(result), "in every second")
+    ready_s, serving_s = map(result["event"].get, ("ready_after_s", "serving_after_s"))
+    found = f"ready {_after(ready_s)}, and half of its reads back {_after(serving_s)}"
+    yield _line("It serves again within 10 s", serving_s is not None and serving_s <= 10, found)
+
+
+def deploy(result):
+    waves = result["event"]["waves"]
+    kept = [
+        {"second": second["second"], **second["rest"]}
+        for second in _undisturbed(result)
+        # A request that is due just before the second wave may die with its proxy.
+        if second["second"] < waves[1]["second"] - 1
+    ]
+    for kind in KINDS:
+        counts = {name: sum(second[kind][name] for second in kept) for name in ("served", "failed")}
+        yield _none_failed(f"No {kind} fails through a proxy that kept running", counts)
+    yield _p99_under(50, "read", kept, "through those proxies")
+    for wave in waves:
+        target = f"{wave['proxies']:,} new proxies serve within 2 s"
+        found = "half after {median_s:.1f} s, and the last after {slowest_s:.1f} s".format(**wave)
+        yield _line(target, wave["slowest_s"] <= 2, found)
+
+
+def deploy_during_moves(result):
+    yield from deploy(result)
+    moving = sum(wave["shards_were_moving"] for wave in result["event"]["waves"])
+    yield _line("Both waves meet a rebalance", moving == 2, f"{moving} did")
+
+
+def cheap_logins(result):
+    """The yardstick is the first other build that ran this case to the same --out."""
+    others = [run for run in _runs_beside(result, "login") if run["builds"] != result["builds"]]
+    for name, unit in ("packets", "packets"), ("cpu_ms", "ms of CPU"):
+        target = f"A new client costs at most a third as many {unit} as before"
+        cost = result["event"]["after_warm_up"][name]
+        found = f"{cost:.1f} in all, and {result['event']['at_start'][name]:.1f} at its start"
+        if others:
+            share = cost / others[0]["event"]["after_warm_up"][name]
+            found += f"; {share:.0%} of the cost with {others[0]['builds']['pawl']}"
+            yield _line(target, share <= 1 / 3, found)
+        else:
+            yield _line(target, None, f"{found}; run the old build first, to the same --out")
+
+
+def _runs_beside(result, case):
+    paths = sorted(Path(result["folder"]).parent.glob(f"{case}-*/result.json"))
+    return [json.loads(path.read_text()) for path in paths]
+
+
+def _after(seconds):
+    return "not by the end" if seconds is None else f"after {seconds:.1f} s"
+
+
 def _as_many_as_at_the_brink(result, kind):
     target = f"At least 95% as many {kind}s are served as in load-1.4"
     served = result["summary"][kind]["completed_per_s"]
-    paths = Path(result["folder"]).parent.glob("load-1.4-*/result.json")
-    runs = [json.loads(path.read_text()) for path in paths]
-    runs = [run for run in runs if run["builds"] == result["builds"]]
+    runs = [run for run in _runs_beside(result, "load-1.4") if run["builds"] == result["builds"]]
     if not runs:
         return _line(target, None, f"{served:,.0f} a second; run load-1.4 first, to the same --out")
     share = served / median(run["summary"][kind]["completed_per_s"] for run in runs)

@@ -4,13 +4,21 @@ import contextlib
 import itertools
 import json
 import time
+from typing import NamedTuple
 
 import figures
+from launcher import joined
 from meter import Meter
 from rig import WARMUP_S
 
 IDLE_S = 2
 LEAD_IN_S = 3
+
+
+class MainPhase(NamedTuple):
+    # By time.monotonic.
+    start: float
+    seconds: int
 
 
 def run_case(rig, case, options):
@@ -27,28 +35,35 @@ def run_case(rig, case, options):
     }
     with _metrics_and_logs(rig, folder):
         rig.network.limit(case.packets)
-        result |= _under_load(rig, case, options.seconds)
+        result |= case.procedure(rig, case, max(options.seconds, case.least_s))
     result["verdict"] = list(case.target(result))
-    result["met"] = all(line["met"] is not False for line in result["verdict"])
+    judged = [line["met"] for line in result["verdict"]]
+    result["met"] = False if False in judged else None if None in judged else True
+    rig.is_spent = bool(case.phases or result["event"])
     (folder / "result.json").write_text(json.dumps(result) + "\n")
     return result
 
 
-def _under_load(rig, case, main_s):
+def under_load(rig, case, main_s, *flags):
     total_s = LEAD_IN_S + main_s + case.tail_s
-    with Meter(rig) as meter:
+    if case.apart:
+        flags += ("--hit-nodes", joined(case.apart))
+    with case.event(rig) as act, Meter(rig) as meter:
         time.sleep(IDLE_S)
         idle = meter.take()
-        with rig.load(case.load | {"phases": _phases(case, main_s)}, total_s) as load:
+        with rig.load(case.load | {"phases": _phases(case, main_s)}, total_s, *flags) as load:
             began = time.monotonic()
             meter.take()
-            readings = meter.each_second(began, total_s).result()
+            readings = meter.each_second(began, total_s)
+            found = act(MainPhase(began + LEAD_IN_S, main_s))
+            readings = readings.result()
             report = rig.report_of(load)
     seconds = figures.each_second(report, readings, first=-LEAD_IN_S)
     main = seconds[LEAD_IN_S : LEAD_IN_S + main_s]
     return {
         "main_s": main_s,
         "summary": figures.summary(main, idle, IDLE_S),
+        "event": found,
         "seconds": seconds,
         "load": figures.whole_run(report),
     }
@@ -71,7 +86,7 @@ def _new_folder(out, name):
 @contextlib.contextmanager
 def _metrics_and_logs(rig, folder):
     def scrape(moment):
-        for node, text in enumerate(rig.nodes.metrics()):
+        for node, text in enumerate(rig.nodes.metrics(rig.nodes.nodes)):
             (folder / f"node-{node}.{moment}.metrics").write_text(text or "")
 
     logged = {log: log.stat().st_size for log in rig.folder.glob("*.log")}

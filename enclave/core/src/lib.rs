@@ -7,6 +7,7 @@
 //! - A [`DirectClient`] is a client that reads from the replicas by itself.
 //! - A [`Replica`] holds one shard on one node, and rebuilds it from witnesses after a restart.
 //!   A notary is a `Replica` too: one with no disk, which forgets each value once it is safe.
+//! - A [`Heartbeat`] finds out which nodes are silent or busy, and gives that as [`Advice`].
 //! - A [`Procedure`] is the operator's side of `init`, `stop`, `resume` and `salvage`.
 //! - A [`Mover`] is the operator's side of moving a shard to other nodes.
 //!
@@ -27,9 +28,10 @@ mod record;
 mod register;
 mod replica;
 mod report;
+mod rounds;
 mod settings;
 mod table;
-mod time;
+mod timing;
 mod unique;
 mod voters;
 
@@ -54,5 +56,8 @@ pub use replica::{Replica, Response};
 pub use report::{Report, ShardState, Standing, lost_registers, serving_peers};
 pub use settings::{BUCKETS, Settings};
 pub use table::{Digest, Usage};
-pub use time::Micros;
+pub use timing::{
+    Advice, BEAT, BRIEF_WAIT, Beat, Condition, DEAD_CONNECTION, DEADLINE, Heartbeat, INTERVAL,
+    Load, MEMORY, Micros, Probe, SLOW_ROUND, TARGET, hot_shard,
+};
 pub use unique::{Incarnation, RoundId};

@@ -62,6 +62,24 @@ pub enum Failure {
     Uncertain,
 }
 
+impl Operation {
+    pub fn key(&self) -> Option<&Key> {
+        match self {
+            Operation::Read { key } | Operation::Write { key, .. } => Some(key),
+            Operation::List { .. } => None,
+        }
+    }
+
+    pub fn is_write(&self) -> bool {
+        matches!(self, Operation::Write { .. })
+    }
+
+    /// 0 unless it is a versioned write.
+    pub(crate) fn version(&self) -> u64 {
+        if let Operation::Write { version, .. } = *self { version } else { 0 }
+    }
+}
+
 impl Outcome {
     /// The answer to a write when `blocker`, whose version is at least the write's, is in force.
     pub(crate) fn of_blocked_write(

@@ -5,11 +5,12 @@
 //! so one connection carries reads that take microseconds beside writes that wait for a disk.
 
 use std::io;
+use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use pawl_core::{
-    Ask, BUCKETS, Call, CallId, CallReply, Failure, Key, MAX_VALUE_BYTES, MAX_VERSION, Membership,
-    NodeId, Operation, Outcome, Peeked, ShardId, Tag,
+    Advice, Ask, BUCKETS, Call, CallId, CallReply, Failure, Key, MAX_VALUE_BYTES, MAX_VERSION,
+    Membership, NodeId, Operation, Outcome, Peeked, ShardId, Tag,
 };
 use slab::Slab;
 
@@ -17,10 +18,10 @@ use crate::login::Login;
 use crate::{Server, Topology, shard_of, slot};
 
 /// The argument of `PAWL.DIRECT`. It is raised with any change to the frames.
-pub const DIRECT_FORMAT: &str = "2";
+pub const DIRECT_FORMAT: &str = "3";
 /// Nodes and libraries speak this too, so that either can be upgraded first. It lacks only
-/// [`CallReply::Addresses`].
-pub const PREVIOUS_DIRECT_FORMAT: &str = "1";
+/// [`CallReply::Advice`].
+pub const PREVIOUS_DIRECT_FORMAT: &str = "2";
 
 /// Room for the largest write.
 const MAX_CALL_BYTES: usize = 5 << 10;
@@ -48,6 +49,8 @@ pub trait Replicas {
     /// What this node's replica says of a register, if it has one that serves.
     fn peek(&mut self, shard: ShardId, key: &[u8], wants_value: bool) -> Option<Peeked>;
 
+    fn advice(&self) -> &Arc<Advice>;
+
     /// Asks for one call of [`crate::Session::follow_up`], once `tag` is settled or it is too late.
     fn watch(&mut self, ticket: u32, shard: ShardId, key: Key, tag: Tag);
 }
@@ -56,8 +59,10 @@ pub trait Replicas {
 pub(crate) struct Direct {
     calls: Slab<(CallId, Pending)>,
     listings: usize,
-    /// How many nodes' addresses the client has been given, or `None` if it can take no more.
-    addresses_given: Option<usize>,
+    /// How many nodes' addresses the client has been given.
+    addresses_given: usize,
+    /// What it was last given, or `None` if it takes none.
+    advice: Option<Arc<Advice>>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -101,8 +106,20 @@ impl Welcome {
 }
 
 impl Direct {
-    pub fn new(addresses_given: Option<usize>) -> Direct {
-        Direct { calls: Slab::new(), listings: 0, addresses_given }
+    pub fn new(addresses_given: usize, takes_advice: bool) -> Direct {
+        let advice = takes_advice.then(Arc::default);
+        Direct { calls: Slab::new(), listings: 0, addresses_given, advice }
+    }
+
+    /// Goes ahead of a reply, and so shares its packet. A login that has been revoked is told nothing.
+    pub fn advise(&mut self, login: &Login, server: &mut impl Server, out: &mut Vec<u8>) {
+        let advice = server.replicas().expect("only a node welcomes a direct client").advice();
+        if let Some(given) =
+            self.advice.as_mut().filter(|given| *given != advice && login.require().is_ok())
+        {
+            *given = Arc::clone(advice);
+            encode_frame(out, &(CallId::default(), CallReply::Advice(Advice::clone(advice))));
+        }
     }
 
     pub fn unanswered(&self) -> usize {
@@ -128,8 +145,8 @@ impl Direct {
         if let crate::Identity::Node(node) = server.identity()
             && node.membership(shard).number() > membership
         {
-            if self.addresses_given.is_some_and(|given| given < node.node_count()) {
-                self.addresses_given = Some(node.node_count());
+            if self.addresses_given < node.node_count() {
+                self.addresses_given = node.node_count();
                 encode_frame(out, &(id, CallReply::Addresses(addresses(node))));
             }
             let moved = CallReply::Moved(shard, Box::new(node.membership(shard).clone()));
@@ -167,6 +184,7 @@ impl Direct {
                 return Ok(Some(length));
             }
         };
+        self.advise(login, server, out);
         encode_frame(out, &(id, reply));
         Ok(Some(length))
     }

@@ -44,7 +44,7 @@ const MAX_UNSENT_BYTES: usize = 64 << 10;
 enum Running {
     Keyed(Keyed),
     Scan(Box<scan::Scan>),
-    Welcome { takes_addresses: bool },
+    Welcome { takes_advice: bool },
     Shed,
 }
 
@@ -99,6 +99,7 @@ impl Session {
         // The quorum that answered may have brought the news that this login is revoked.
         self.connection.login.refresh(server.access());
         if let Some(direct) = &mut self.direct {
+            direct.advise(&self.connection.login, server, out);
             return direct.complete(
                 ticket,
                 Some(CallReply::Ran(outcome)),
@@ -120,7 +121,7 @@ impl Session {
                 Running::Scan(scan) => {
                     login.require().and_then(|()| scan::answer(&scan, steps, login, replies))
                 }
-                Running::Welcome { takes_addresses } => login.require().and_then(|()| {
+                Running::Welcome { takes_advice } => login.require().and_then(|()| {
                     if *steps[0].outcome() != Outcome::Failed(Failure::Lost) {
                         keyed::check(steps)?;
                     }
@@ -128,8 +129,7 @@ impl Session {
                         return Err(Refusal::DirectFormat);
                     };
                     replies.bulk(borsh::to_vec(&Welcome::of(node)).expect("it is plain data"));
-                    self.direct =
-                        Some(Box::new(Direct::new(takes_addresses.then(|| node.node_count()))));
+                    self.direct = Some(Box::new(Direct::new(node.node_count(), takes_advice)));
                     Ok(())
                 }),
                 Running::Shed => Err(Refusal::Overloaded),
@@ -326,12 +326,12 @@ impl Session {
             // read by a quorum, now, makes sure that the password was good when the client came.
             Verb::Direct => {
                 self.await_empty_pipeline()?;
-                let takes_addresses = is(arguments[0], DIRECT_FORMAT);
-                let is_spoken = takes_addresses || is(arguments[0], PREVIOUS_DIRECT_FORMAT);
+                let takes_advice = is(arguments[0], DIRECT_FORMAT);
+                let is_spoken = takes_advice || is(arguments[0], PREVIOUS_DIRECT_FORMAT);
                 let replicas = server.replicas().filter(|_| is_spoken);
                 let shard = replicas.ok_or(Refusal::DirectFormat)?.readable_shard();
                 let read = Operation::Read { key: Key::new(b"") };
-                let welcome = Running::Welcome { takes_addresses };
+                let welcome = Running::Welcome { takes_advice };
                 self.pipeline.start(welcome, iter::once((shard, read)), server);
             }
             Verb::Local(verb) => {

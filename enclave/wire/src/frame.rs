@@ -3,7 +3,7 @@
 use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use pawl_core::{Incarnation, Key, Message, NodeId, Order, Report, ShardId};
+use pawl_core::{Incarnation, Key, Message, NodeId, Order, Probe, Report, ShardId};
 use pawl_trust::{Access, Amendment, Manifest, Signable, Signed};
 
 /// Above the largest page, and above the status of a node with the most shards there can be.
@@ -28,8 +28,7 @@ pub enum Frame {
     /// The next keys in order, or `None` if no replica of that shard serves here. A page of fewer
     /// than [`LOST_KEYS_PER_PAGE`] is the last.
     LostKeys(Option<Vec<Key>>),
-    /// Asks for a `Pong`. If it `calls_roll`, some node is late, and the receiver should ping all
-    /// its own peers.
+    /// What format 8 has in place of a `Probe`. It asks for a `Pong`.
     Ping {
         calls_roll: bool,
     },
@@ -39,6 +38,9 @@ pub enum Frame {
     Manifest(Box<Signed<Manifest>>),
     /// The same in short, for a node that is known to have the manifest before it.
     Amendment(Box<Amendment>),
+    /// The heartbeat. It asks for an `Echo`.
+    Probe(Probe),
+    Echo(Probe),
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -83,6 +85,18 @@ pub struct Orders {
 
 impl Signable for Orders {
     const PURPOSE: &str = "orders";
+}
+
+impl Frame {
+    /// What to send instead on a link of this format, if that has no such frame.
+    pub fn stand_in(&self, format: u32) -> Option<Frame> {
+        match *self {
+            Frame::Probe(Probe { calls_roll, .. }) if format < 9 => {
+                Some(Frame::Ping { calls_roll })
+            }
+            _ => None,
+        }
+    }
 }
 
 impl Status {

@@ -8,7 +8,7 @@ mod frame;
 mod handshake;
 pub mod introduction;
 
-pub use formats::{FORMAT_VERSION, Formats};
+pub use formats::{FORMAT_VERSION, Formats, OLDEST_FORMAT};
 pub use frame::{
     Alarm, Frame, LOST_KEYS_PER_PAGE, MAX_FRAME_BYTES, Orders, Status, decode, encode,
 };

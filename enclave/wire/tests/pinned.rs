@@ -8,14 +8,20 @@ use std::{env, fs};
 
 use borsh::BorshSerialize;
 use pawl_core::{
-    Action, Answer, Confirmation, Content, Exposure, Key, Message, Order, Page, Pull, Reading,
-    Record, Refusal, Report, Request, Source, Standing, Summary, Tag, Usage,
+    Action, Answer, Condition, Confirmation, Content, Exposure, Key, Message, Order, Page, Probe,
+    Pull, Reading, Record, Refusal, Report, Request, Source, Standing, Summary, Tag, Usage,
 };
 use pawl_trust::{Access, Amendment, Manifest, Signed};
 use pawl_wire::{Alarm, FORMAT_VERSION, Frame, Hello, Lane, Orders, Status, decode, encode};
 use serde_json::json;
 
 const TAG: Tag = Tag { epoch: 1, version: 2, counter: 3, writer: 4 };
+const PROBE: Probe = Probe {
+    sent_at: 1,
+    condition: Condition { pressure: 2, is_away: true, queue_ms: 4 },
+    hot_shard: Some(3),
+    calls_roll: true,
+};
 const PINNED: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/pinned.txt");
 
 #[test]
@@ -49,6 +55,8 @@ fn name(frame: &Frame) -> &'static str {
         Frame::ListLost { .. } => "list-lost",
         Frame::LostKeys(_) => "lost-keys",
         Frame::Ping { .. } => "ping",
+        Frame::Probe(_) => "probe",
+        Frame::Echo(_) => "echo",
         Frame::Pong => "pong",
         Frame::Manifest(_) => "manifest",
         Frame::Amendment(_) => "amendment",
@@ -76,6 +84,8 @@ fn frames() -> Vec<Frame> {
         Frame::ListLost { shard: 1, after: Some(key()) },
         Frame::LostKeys(Some(vec![key()])),
         Frame::Ping { calls_roll: true },
+        Frame::Probe(PROBE),
+        Frame::Echo(PROBE),
         Frame::Pong,
         Frame::Manifest(Box::new(signed(after))),
         Frame::Amendment(Box::new(amendment)),

@@ -1,6 +1,10 @@
 //! A node or a proxy that ends each operation at once, and a session with it.
 
-use pawl_core::{Failure, Key, Membership, NodeId, Operation, Outcome, Peeked, ShardId, Tag};
+use std::sync::Arc;
+
+use pawl_core::{
+    Advice, Condition, Failure, Key, Membership, NodeId, Operation, Outcome, Peeked, ShardId, Tag,
+};
 use pawl_resp::{Identity, Replicas, Server, Session, Topology};
 use pawl_trust::{Access, PasswordHash, Role, User};
 
@@ -35,7 +39,9 @@ pub fn serve<'a>(pieces: impl Iterator<Item = &'a [u8]>, kind: Kind) -> Vec<u8> 
         _ => (None, b""),
     };
     let membership = Membership::counted(&[0, 1, 2], 2).unwrap();
-    let mut node = Node { kind, access, membership, tickets: Vec::new(), watches: Vec::new() };
+    let advice = Arc::new(Advice::from_iter([(1, Condition::AWAY)]));
+    let mut node =
+        Node { kind, access, membership, advice, tickets: Vec::new(), watches: Vec::new() };
     let (mut session, mut out) = (Session::new(1), Vec::new());
 
     for piece in [login].into_iter().chain(pieces) {
@@ -74,6 +80,7 @@ struct Node {
     kind: Kind,
     access: Option<Access>,
     membership: Membership,
+    advice: Arc<Advice>,
     tickets: Vec<(u32, Outcome)>,
     watches: Vec<u32>,
 }
@@ -97,6 +104,10 @@ impl Replicas for Node {
     fn peek(&mut self, shard: ShardId, key: &[u8], wants_value: bool) -> Option<Peeked> {
         self.assert_may_read(key);
         (shard != 2).then(|| peeked(wants_value))
+    }
+
+    fn advice(&self) -> &Arc<Advice> {
+        &self.advice
     }
 
     fn watch(&mut self, ticket: u32, _: ShardId, _: Key, _: Tag) {

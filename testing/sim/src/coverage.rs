@@ -18,6 +18,8 @@ marks! {
     Compared,
     ReadRepeated,
     ReadFinishing,
+    /// It joined another's round at a coordinator.
+    ReadShared,
     /// Answered while too few replicas served for a write.
     ReadInOutage,
     /// Answered while the serving replicas were no read quorum.
@@ -26,6 +28,10 @@ marks! {
     DirectReadRelayed,
     DirectReadShared,
     DirectReadHeld,
+    /// Advice sent it through a node that was less busy than its replicas.
+    DirectReadDiverted,
+    /// A direct client refused a request, on advice.
+    Shed,
     FollowedUp,
     /// A direct client asked another node because one was late.
     Hedged,

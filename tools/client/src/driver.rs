@@ -12,8 +12,8 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use pawl_core::{
-    CallId, CallReply, DirectClient, Failure, Membership, Micros, NodeId, Operation, Outcome,
-    ShardId, Ticket,
+    BRIEF_WAIT, CallId, CallReply, DEAD_CONNECTION, DEADLINE, DirectClient, Failure, Membership,
+    Micros, NodeId, Operation, Outcome, ShardId, Ticket,
 };
 use pawl_resp::Welcome;
 use pawl_trust::Address;
@@ -31,14 +31,9 @@ use crate::{Config, ConnectError, Stats};
 const GRACE: Duration = Duration::from_millis(500);
 const SHORTEST_REDIAL: Duration = Duration::from_millis(25);
 const LONGEST_REDIAL: Duration = Duration::from_secs(1);
-/// After a partition TCP may take minutes to try again, so a silent connection is replaced.
-const LONGEST_SILENCE: Micros = 3_000_000;
 /// A node that stays away may have been retired. All of its clients lost it at the same moment, so
 /// each draws its own number of failed dials after which to ask.
 const DIALS_BEFORE_REFRESH: Range<u32> = 8..24;
-const REVIEW_INTERVAL: Micros = 500_000;
-/// A request that fails for want of any node has waited at least this long.
-const FRUITLESS_WAIT: Micros = 1_800_000;
 const REQUESTS_PER_TURN: usize = 1_024;
 const IDLE: Duration = Duration::from_secs(3_600);
 
@@ -70,8 +65,6 @@ pub(crate) struct Driver {
     halted_at: Option<Micros>,
     /// When a node last let this client in, or sent it a reply.
     heard_at: Micros,
-    /// The node that last answered a peek from a serving replica.
-    last_served_by: Option<NodeId>,
     inbox: mpsc::Receiver<Request>,
     /// By ticket.
     waiting: Slab<oneshot::Sender<Outcome>>,
@@ -105,7 +98,7 @@ impl Driver {
             is_locked_out: false,
             halted_at: None,
             heard_at: 0,
-            last_served_by: None,
+
             inbox,
             waiting: Slab::new(),
             timer: Box::pin(sleep(IDLE)),
@@ -164,7 +157,6 @@ impl Driver {
         }
         for (node, id, reply) in self.replies.drain(..) {
             match &reply {
-                CallReply::Peeked(Some(_)) => self.last_served_by = Some(node),
                 CallReply::Moved(..) => has_moved = true,
                 CallReply::Addresses(given) => learn_addresses(&mut self.advertised, given),
                 _ => {}
@@ -191,12 +183,7 @@ impl Driver {
         }
         self.return_outcomes(now);
         let known = self.holders.iter().filter_map(|&node| self.advertised.get(usize::from(node)));
-        // In the previous format, a move comes without addresses. A node that serves the shard has them.
-        let lacks_address =
-            self.holders.last().is_some_and(|&it| usize::from(it) >= self.advertised.len());
-        let in_use = self.last_served_by.filter(|_| lacks_address);
-        let in_use = in_use.and_then(|node| self.advertised.get(usize::from(node)));
-        self.refresh.begin(&self.config, in_use, known.cloned(), context);
+        self.refresh.begin(&self.config, known.cloned(), context);
         // Only a poll of the dials arranges for the end of a new one to wake this task.
         if self.dials.len() > polled_dials {
             context.waker().wake_by_ref();
@@ -243,7 +230,7 @@ impl Driver {
     fn return_outcomes(&mut self, now: Micros) {
         self.stats.lock().counts = self.core.counts();
         self.core.take_outcomes(&mut self.outcomes);
-        let is_recent = |at| now < at + FRUITLESS_WAIT;
+        let is_recent = |at| now < at + DEADLINE;
         let is_halted = self.halted_at.is_some_and(is_recent) && !is_recent(self.heard_at);
         let is_refused = self.is_refused_everywhere();
         for (ticket, mut outcome) in self.outcomes.drain(..) {
@@ -273,13 +260,15 @@ impl Driver {
         is_welcomed: bool,
         failed: &mut Vec<(NodeId, io::Error)>,
     ) {
-        if !is_welcomed && now < self.reviewed_at + REVIEW_INTERVAL {
+        if !is_welcomed && now < self.reviewed_at + BRIEF_WAIT {
             return;
         }
         self.reviewed_at = now;
         // Where packets are being lost, a handshake fares worse than the one packet that TCP resends.
-        let longest = LONGEST_SILENCE + 4 * self.core.tolerated_silence();
-        for node in self.links.connected().filter(|&it| self.core.silence(it, now) > longest) {
+        let is_dead = |&node: &NodeId| {
+            self.core.silence(node, now) > DEAD_CONNECTION + 4 * self.core.patience(node)
+        };
+        for node in self.links.connected().filter(is_dead) {
             if is_welcomed || self.config.is_pinned || self.core.is_silent(node, now) {
                 failed.push((node, io::ErrorKind::TimedOut.into()));
             } else {

@@ -134,8 +134,8 @@ async fn a_node_of_the_previous_format_is_spoken_to_in_that() {
     let older_node = async {
         let mut stream = node.accept().await;
         let refusal =
-            b"-ERR PAWL.DIRECT needs a node, not a proxy, and a library that speaks format 1\r\n";
-        for (format, reply) in [(2, refusal.to_vec()), (1, welcome(0, one_shard()))] {
+            b"-ERR PAWL.DIRECT needs a node, not a proxy, and a library that speaks format 2\r\n";
+        for (format, reply) in [(3, refusal.to_vec()), (2, welcome(0, one_shard()))] {
             let expected = format!("*2\r\n$11\r\nPAWL.DIRECT\r\n$1\r\n{format}\r\n");
             let mut greeting = vec![0; expected.len()];
             stream.read_exact(&mut greeting).await.unwrap();

@@ -82,9 +82,12 @@ fn library(stats: &[Stats], out: &mut Exposition) -> fmt::Result {
         [
             ("direct", sum(|it| it.counts.peeked)),
             ("relayed", sum(|it| it.counts.relayed)),
+            ("diverted", sum(|it| it.counts.diverted)),
             ("shared", sum(|it| it.counts.shared)),
         ],
     )?;
+    out.counter("pawl_proxy_shed_total", "Requests held back, because the nodes asked for that.")?
+        .is(sum(|it| it.counts.shed))?;
     out.counter("pawl_proxy_follow_ups_total", "Second replies from replicas that met a write.")?
         .is(sum(|it| it.counts.follow_ups))?;
     out.counter("pawl_proxy_hedges_total", "Times that another node was wanted, as one was late.")?

@@ -14,14 +14,12 @@
 use smallvec::SmallVec;
 
 use super::round::{Context, Reply};
+use crate::timing::SLOW_ROUND;
 use crate::voters::Voters;
 use crate::{
-    Answer, Confirmation, Epoch, Incarnation, Key, Membership, Message, Micros, NodeId, Record,
-    Request, RoundId,
+    Answer, Confirmation, Epoch, Incarnation, Key, Membership, Message, NodeId, Record, Request,
+    RoundId,
 };
-
-/// Long enough for a flush, so that a store is sent twice only when something is wrong.
-const STORE_RETRY: Micros = 25_000;
 
 type Stores = SmallVec<[(NodeId, Incarnation); 8]>;
 
@@ -67,8 +65,12 @@ impl Finish {
             has_retried: false,
         };
         finish.send_stores(context);
-        context.retry_in(STORE_RETRY);
+        context.retry_in(SLOW_ROUND);
         finish
+    }
+
+    pub fn record(&self) -> &Record {
+        &self.record
     }
 
     pub fn awaits(&self, round: RoundId) -> bool {
@@ -108,8 +110,8 @@ impl Finish {
             }
         }
         if self.confirm.is_none() && membership.is_write_quorum(|node| self.has_stored(node)) {
-            let hedges = self.stored.iter().map(|&(node, _)| context.shared.latencies.hedge(node));
-            context.retry_in(2 * hedges.max().unwrap_or(STORE_RETRY));
+            let patience = self.stored.iter().map(|&(node, _)| context.patience(node)).max();
+            context.retry_in(patience.map_or(SLOW_ROUND, |patience| 2 * patience));
             self.begin_confirm(context);
         }
         None
@@ -132,7 +134,7 @@ impl Finish {
         (self.stored, self.awaited, self.confirm) = Default::default();
         self.decider.take_if(|&mut me| !context.membership.is_replica(me));
         self.send_stores(context);
-        context.retry_in(STORE_RETRY);
+        context.retry_in(SLOW_ROUND);
     }
 
     /// Takes `self`, since no reply may complete the record after this.

@@ -4,10 +4,9 @@
 use std::collections::BTreeSet;
 
 use super::round::{Context, EpochCheck, Reply};
+use crate::timing::INTERVAL;
 use crate::voters::Voters;
-use crate::{Answer, Epoch, Key, Micros, Outcome, Request, RoundId};
-
-const LIST_RETRY: Micros = 100_000;
+use crate::{Answer, Epoch, Key, Outcome, Request, RoundId};
 
 #[derive(Clone, Hash)]
 pub(super) struct List {
@@ -31,7 +30,7 @@ impl List {
             membership.notaries().iter().for_each(|&node| spared.insert(node));
         }
         context.ask_all_but(&spared, round, &Request::List { bucket, after: None });
-        context.retry_in(LIST_RETRY);
+        context.retry_in(INTERVAL);
         list
     }
 

@@ -1,12 +1,12 @@
 //! Runs clients' operations against the replicas. Any node may coordinate any operation, even
 //! while its own replicas recover, and a node may run several coordinators at once.
 
-mod admission;
+mod choice;
 mod finish;
-mod latency;
 mod list;
 mod read;
 mod round;
+mod sharing;
 mod work;
 mod write;
 
@@ -15,30 +15,21 @@ use std::sync::Arc;
 
 use slab::Slab;
 
-use self::admission::{Admission, Waiting};
+use self::choice::Choice;
 use self::finish::Finish;
-use self::latency::Latencies;
-use self::round::{Context, LONGEST_RETRY_INTERVAL, Reply, Retry};
+use self::round::{Context, Reply, Retry};
 use self::work::Work;
-use crate::time::is_due;
+use crate::rounds::Rounds;
+use crate::timing::{Admission, BRIEF_WAIT, DEADLINE, GRANULE, INTERVAL, is_due};
 use crate::unique::Unique;
 use crate::voters::Voters;
 use crate::{
-    Answer, Epoch, Failure, Membership, Micros, NodeId, Operation, Outbox, Outcome, Record,
+    Advice, Answer, Epoch, Failure, Membership, Micros, NodeId, Operation, Outbox, Outcome, Record,
     Refusal, RoundId, Settings, ShardId,
 };
 
 /// The caller's name for an operation.
 pub type Ticket = u64;
-
-/// How long an operation waits when too many replicas are known to be gone. It outlasts a short outage,
-/// and ends before the shortest timeout of any stock client.
-const BRIEF_WAIT: Micros = 400_000;
-/// How long it waits when they are only slow or silent.
-const LONGEST_WAIT: Micros = 1_800_000;
-
-/// A tick looks at every task, and in an outage thousands wait, each for its own moment.
-const SHORTEST_TICK: Micros = 500;
 
 const MAX_OPERATIONS: usize = 32_768;
 /// Room for more than this is given back after a burst, since a tick looks at the empty slots too.
@@ -57,10 +48,9 @@ pub struct Coordinator {
     /// These two count the writes that wait to begin as well.
     operations: usize,
     operations_per_shard: Vec<u32>,
-    /// Indexed by shard.
-    admissions: Vec<Admission>,
-    /// How many of the tasks are writes.
-    writes: usize,
+    admission: Admission<(Ticket, Operation)>,
+    /// Those of reads, and those of writes. A round is named by its task's slot.
+    rounds: [Rounds; 2],
     outcomes: Vec<(Ticket, Outcome)>,
     wake_at: Option<Micros>,
 }
@@ -70,7 +60,7 @@ pub struct Coordinator {
 struct Shared {
     node: NodeId,
     unique: Unique,
-    latencies: Latencies,
+    choice: Choice,
     read_counts: ReadCounts,
 }
 
@@ -82,12 +72,16 @@ pub struct ReadCounts {
     pub repeated: u64,
     /// Had to finish another client's write.
     pub finishing: u64,
+    /// Joined another read's round.
+    pub shared: u64,
 }
 
 #[derive(Clone, Hash)]
 struct Task {
     /// `None` when finishing an abandoned write, which nobody waits for.
     ticket: Option<Ticket>,
+    /// The requests that share its round, each with its version if it is a versioned write.
+    riders: Vec<(Ticket, u64)>,
     shard: ShardId,
     started: Micros,
     retry: Retry,
@@ -103,14 +97,14 @@ impl Coordinator {
             shared: Shared {
                 node,
                 unique: Unique::new(entropy),
-                latencies: Latencies::new(settings),
+                choice: Choice::new(settings),
                 read_counts: ReadCounts::default(),
             },
             tasks: Slab::new(),
             operations: 0,
             operations_per_shard: vec![0; settings.memberships.len()],
-            admissions: vec![Admission::default(); settings.memberships.len()],
-            writes: 0,
+            admission: Admission::new(settings.memberships.len(), BRIEF_WAIT),
+            rounds: [Rounds::of_reads(), Rounds::of_writes()],
             outcomes: Vec::new(),
             wake_at: None,
         }
@@ -129,14 +123,11 @@ impl Coordinator {
     ) {
         if !self.make_room(shard) {
             self.outcomes.push((ticket, Outcome::Failed(Failure::Overloaded)));
-        } else if matches!(operation, Operation::Write { .. }) {
-            let write = Waiting { ticket, write: operation, came_at: now };
-            self.admissions[usize::from(shard)].push(write);
+        } else if operation.is_write() {
+            self.admission.push(shard, (ticket, operation), now);
             self.admit_writes(shard, now, out);
         } else {
-            self.begin(Some(ticket), shard, now, now, out, |context| {
-                Work::begin(operation, context)
-            });
+            self.share_or_begin(ticket, shard, operation, now, now, out);
         }
     }
 
@@ -164,9 +155,9 @@ impl Coordinator {
         now: Micros,
         out: &mut dyn Outbox,
     ) {
-        self.shared.latencies.on_reply(from, round, now);
+        self.shared.choice.on_reply(from, round, now);
         if let Ok((_, Answer::Stored { at_quota, .. })) = reply {
-            self.shared.latencies.on_quota(from, at_quota);
+            self.shared.choice.on_quota(from, at_quota);
         }
 
         let slot = self.shared.unique.label(round) as usize;
@@ -179,13 +170,13 @@ impl Coordinator {
         }
         match reply {
             Ok((_, Answer::Stored { .. })) => {
-                self.shared.latencies.on_store_reply(task.shard, from, true)
+                self.shared.choice.on_store_reply(task.shard, from, true)
             }
             Err(Refusal::Backlogged | Refusal::Outdated) => {
-                self.shared.latencies.on_store_reply(task.shard, from, false)
+                self.shared.choice.on_store_reply(task.shard, from, false)
             }
             Err(Refusal::Recovering | Refusal::Stranded) => {
-                self.shared.latencies.on_refusal(task.shard, from, now)
+                self.shared.choice.on_refusal(task.shard, from, now)
             }
             _ => {}
         }
@@ -198,18 +189,18 @@ impl Coordinator {
                 &mut self.shared.context(&self.settings, slot, shard, &mut task.retry, now, out);
             task.work.on_reply(Reply { from, round, answer: reply.ok() }, context)
         };
-        let has_ended = outcome.is_some();
-        self.advance(slot, outcome);
-        if has_ended {
-            self.admit_writes(shard, now, out);
+        let Some(outcome) = outcome else { return self.wake_for(slot) };
+        if let (_, Some(held)) = self.end(slot, outcome) {
+            self.release(held, now, out);
         }
+        self.admit_writes(shard, now, out);
     }
 
     /// Takes up newer memberships. Work on a shard that has one begins its phase again, since a
     /// quorum is of one membership. A record that is being finished keeps its tag.
     pub fn adopt(&mut self, settings: &Arc<Settings>, now: Micros, out: &mut dyn Outbox) {
         let before = std::mem::replace(&mut self.settings, Arc::clone(settings));
-        self.shared.latencies.on_new_memberships(settings);
+        self.shared.choice.on_new_memberships(settings);
         for slot in self.tasks.iter().map(|(slot, _)| slot).collect::<Vec<_>>() {
             let task = &mut self.tasks[slot];
             if settings.membership(task.shard).number() != before.membership(task.shard).number() {
@@ -217,19 +208,19 @@ impl Coordinator {
                 let context =
                     &mut self.shared.context(settings, slot, task.shard, &mut task.retry, now, out);
                 task.work.begin_again(context);
-                self.advance(slot, None);
+                self.wake_for(slot);
             }
         }
     }
 
     /// A hint that nothing sent to `node` will arrive for now, so that reads go elsewhere.
     pub fn on_unreachable(&mut self, node: NodeId) {
-        self.shared.latencies.on_unreachable(node);
+        self.shared.choice.on_unreachable(node);
     }
 
-    /// A hint that `node` has stopped answering. It is asked last, but it is not ruled out.
-    pub fn on_silent(&mut self, node: NodeId) {
-        self.shared.latencies.on_silent(node);
+    /// The nodes that it calls away are asked last, but are not ruled out.
+    pub fn on_advice(&mut self, advice: &Advice) {
+        self.shared.choice.peers.advice = advice.clone();
     }
 
     /// Gives up at once on the chosen shards' operations, except writes that may take effect.
@@ -240,7 +231,8 @@ impl Coordinator {
         out: &mut dyn Outbox,
     ) {
         // Asked once for each shard, since another thread may change the answer.
-        let chosen: Vec<bool> = (0..self.admissions.len() as ShardId).map(is_chosen).collect();
+        let chosen: Vec<bool> =
+            (0..self.operations_per_shard.len() as ShardId).map(is_chosen).collect();
         let is_chosen = |shard: ShardId| chosen[usize::from(shard)];
         self.refuse_queued(is_chosen, Failure::NoQuorum);
         let is_refused = |task: &Task| is_chosen(task.shard) && !task.work.may_take_effect();
@@ -252,8 +244,7 @@ impl Coordinator {
     /// Refuses every write that has stored nothing yet.
     pub fn withdraw_writes(&mut self) {
         self.refuse_queued(|_| true, Failure::Withdrawn);
-        let is_unstored =
-            |task: &Task| matches!(&task.work, Work::Write(write) if !write.may_take_effect());
+        let is_unstored = |task: &Task| task.work.is_write() && !task.work.may_take_effect();
         let slots: Vec<usize> =
             self.tasks.iter().filter(|(_, task)| is_unstored(task)).map(|(slot, _)| slot).collect();
         for slot in slots {
@@ -269,7 +260,7 @@ impl Coordinator {
     /// Hedges, retries and gives up, as each falls due. If the clock can go back, call it now and
     /// then even before [`Coordinator::wake_at`].
     pub fn tick(&mut self, now: Micros, out: &mut dyn Outbox) {
-        let has_come = |deadline| is_due(deadline, LONGEST_RETRY_INTERVAL, now);
+        let has_come = |deadline| is_due(deadline, INTERVAL, now);
         if !self.wake_at.is_some_and(has_come) {
             return;
         }
@@ -280,6 +271,11 @@ impl Coordinator {
             .map(|(slot, _)| slot)
             .collect();
         for slot in due {
+            // The rounds ahead of a held one may be stuck where a new one would not be.
+            if matches!(self.tasks[slot].work, Work::Held(_)) {
+                self.release(slot, now, out);
+                continue;
+            }
             let task = &mut self.tasks[slot];
             let (shard, waited) = (task.shard, now.abs_diff(task.started));
             let context =
@@ -287,7 +283,7 @@ impl Coordinator {
             // If this process was itself held up, the time has gone and the replicas are not to
             // blame. A write that was moving gets a few more tries before it is called uncertain.
             let is_moving = task.work.may_take_effect() && !context.retry.is_at_slowest();
-            if (waited >= LONGEST_WAIT && !is_moving)
+            if (waited >= DEADLINE && !is_moving)
                 || (waited >= BRIEF_WAIT && !task.work.could_succeed(context))
             {
                 self.give_up(slot, now, out);
@@ -300,7 +296,8 @@ impl Coordinator {
             self.admit_writes(shard, now, out);
         }
         let next = self.tasks.iter().map(|(_, task)| task.retry.at).min();
-        self.wake_at = next.map(|next| next.max(now.saturating_add(SHORTEST_TICK)));
+        // A tick looks at every task, and in an outage thousands wait, each for its own moment.
+        self.wake_at = next.map(|next| next.max(now.saturating_add(GRANULE)));
     }
 
     /// Moves the outcomes so far to the end of `into`.
@@ -329,27 +326,25 @@ impl Coordinator {
     }
 
     fn admit_writes(&mut self, shard: ShardId, now: Micros, out: &mut dyn Outbox) {
-        while let Some(write) = self.admissions[usize::from(shard)].expire(now) {
-            self.conclude(Some(write.ticket), shard, Outcome::Failed(Failure::Overloaded));
+        while let Some((ticket, _)) = self.admission.expire(shard, now) {
+            self.conclude(Some(ticket), shard, Outcome::Failed(Failure::Overloaded));
         }
-        while let Some(Waiting { ticket, write, came_at }) =
-            self.admissions[usize::from(shard)].admit(self.writes, now)
-        {
-            self.writes += 1;
-            self.begin(Some(ticket), shard, came_at, now, out, |context| {
-                Work::begin(write, context)
-            });
+        while let Some(((ticket, write), came_at)) = self.admission.admit(shard, now) {
+            self.share_or_begin(ticket, shard, write, came_at, now, out);
         }
     }
 
     fn refuse_queued(&mut self, is_chosen: impl Fn(ShardId) -> bool, failure: Failure) {
-        for shard in (0..self.admissions.len() as ShardId).filter(|&shard| is_chosen(shard)) {
-            for Waiting { ticket, .. } in self.admissions[usize::from(shard)].take_waiting() {
+        for shard in
+            (0..self.operations_per_shard.len() as ShardId).filter(|&shard| is_chosen(shard))
+        {
+            for (ticket, _) in self.admission.take_waiting(shard) {
                 self.conclude(Some(ticket), shard, Outcome::Failed(failure));
             }
         }
     }
 
+    /// Gives the new task's slot.
     fn begin(
         &mut self,
         ticket: Option<Ticket>,
@@ -358,34 +353,24 @@ impl Coordinator {
         now: Micros,
         out: &mut dyn Outbox,
         work: impl FnOnce(&mut Context) -> Work,
-    ) {
+    ) -> usize {
         let (slot, mut retry) = (self.tasks.vacant_key(), Retry::default());
         let work =
             work(&mut self.shared.context(&self.settings, slot, shard, &mut retry, now, out));
-        self.tasks.insert(Task {
-            ticket,
-            shard,
-            started,
-            retry,
-            stranded: Voters::default(),
-            work,
-        });
-        self.advance(slot, None);
+        let (riders, stranded) = Default::default();
+        self.tasks.insert(Task { ticket, riders, shard, started, retry, stranded, work });
+        self.wake_for(slot);
+        slot
     }
 
-    /// Ends a task if it has an outcome, and otherwise sees that it will be woken.
-    fn advance(&mut self, slot: usize, outcome: Option<Outcome>) {
-        if let Some(outcome) = outcome {
-            self.end(slot, outcome);
-        } else {
-            let at = self.tasks[slot].retry.at;
-            self.wake_at = Some(self.wake_at.map_or(at, |wake_at| wake_at.min(at)));
-        }
+    fn wake_for(&mut self, slot: usize) {
+        let at = self.tasks[slot].retry.at;
+        self.wake_at = Some(self.wake_at.map_or(at, |wake_at| wake_at.min(at)));
     }
 
     fn give_up(&mut self, slot: usize, now: Micros, out: &mut dyn Outbox) {
         let failure = self.tasks[slot].work.failure(Failure::NoQuorum);
-        let Task { shard, mut retry, work, .. } = self.end(slot, failure);
+        let (Task { shard, mut retry, work, .. }, _) = self.end(slot, failure);
         if let Some(finish) = work.into_finish() {
             finish.retract(&mut self.shared.context(
                 &self.settings,
@@ -398,11 +383,12 @@ impl Coordinator {
         }
     }
 
-    fn end(&mut self, slot: usize, outcome: Outcome) -> Task {
+    /// Also gives the slot of a held round that has been waiting for this one.
+    fn end(&mut self, slot: usize, outcome: Outcome) -> (Task, Option<usize>) {
         let task = self.tasks.remove(slot);
-        if matches!(task.work, Work::Write(_)) {
-            self.admissions[usize::from(task.shard)].on_ended();
-            self.writes -= 1;
+        let held = self.end_round(slot, &task, &outcome);
+        if task.work.is_write() {
+            self.admission.on_ended(task.shard);
         }
         self.conclude(task.ticket, task.shard, outcome);
         if self.tasks.is_empty() {
@@ -411,7 +397,7 @@ impl Coordinator {
                 self.tasks = Slab::new();
             }
         }
-        task
+        (task, held)
     }
 }
 
@@ -438,8 +424,8 @@ impl Shared {
     }
 }
 
-/// For the model checker, which must tell states apart. Latencies only steer, so are left out. So
-/// are the queues of writes, which stay empty at its sizes.
+/// For the model checker, which must tell states apart. The choice of members only steers, so is left out. So
+/// are the queues of writes, which stay empty at its sizes, and the rounds, which follow from the tasks.
 impl Hash for Coordinator {
     fn hash<H: Hasher>(&self, state: &mut H) {
         self.tasks.iter().for_each(|task| task.hash(state));

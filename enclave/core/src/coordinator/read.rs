@@ -5,8 +5,8 @@
 
 use smallvec::SmallVec;
 
+use super::choice::Route;
 use super::finish::Finish;
-use super::latency::Route;
 use super::round::{Context, Reply};
 use crate::voters::Voters;
 use crate::{
@@ -55,7 +55,7 @@ impl Read {
             hedged: false,
             finish: None,
         };
-        match context.shared.latencies.usual_route(context.shard, context.now) {
+        match context.shared.choice.usual_route(context.shard, context.now) {
             Some(route) => read.planned = route,
             None => read.plan(context),
         }
@@ -70,6 +70,10 @@ impl Read {
     pub fn begin_again(&mut self, context: &mut Context) {
         *self = Read { finish: self.finish.take(), ..Read::begin(self.key.clone(), context) };
         self.finish.iter_mut().for_each(|finish| finish.begin_again(context));
+    }
+
+    pub fn key(&self) -> &Key {
+        &self.key
     }
 
     pub fn is_finishing(&self) -> bool {
@@ -131,7 +135,7 @@ impl Read {
     fn is_only_queued(&self, context: &Context) -> bool {
         let has_replied = |node| self.readings.includes(node);
         let is_coming = |node| {
-            self.hopeful.contains(node) && context.shared.latencies.is_answering(node, context.now)
+            self.hopeful.contains(node) && context.shared.choice.is_answering(node, context.now)
         };
         !context.membership.can_read(has_replied)
             && context.membership.can_read(|node| has_replied(node) || is_coming(node))
@@ -171,17 +175,16 @@ impl Read {
 
     /// A replica that reads have long passed over is asked as well, only to time it again.
     fn plan(&mut self, context: &mut Context) {
-        let (membership, latencies) = (context.membership, &context.shared.latencies);
-        let mut ranked =
-            latencies.rank(context.shard, membership, context.shared.node, context.now);
+        let (membership, choice) = (context.membership, &context.shared.choice);
+        let mut ranked = choice.rank(context.shard, membership, context.shared.node, context.now);
         ranked.retain(|node| !self.asked.contains(*node));
         let needed = self.choose(&ranked, context);
         let is_probed =
-            |node| membership.is_replica(node) && latencies.is_due_for_probe(node, context.now);
+            |node| membership.is_replica(node) && choice.is_due_for_probe(node, context.now);
         let steps = ranked.into_iter().rev().map(|node| (node, needed.contains(&node)));
         self.planned = steps.filter(|&(node, is_needed)| is_needed || is_probed(node)).collect();
         if self.asked.is_empty() {
-            context.shared.latencies.remember_route(context.shard, &self.planned, context.now);
+            context.shared.choice.remember_route(context.shard, &self.planned, context.now);
         }
     }
 
@@ -194,7 +197,7 @@ impl Read {
             self.ask(node, if is_coming { Tag::MAX } else { self.readings.settled_tag() }, context);
             if is_needed {
                 self.hopeful.insert(node);
-                hedge = hedge.max(context.shared.latencies.hedge(node));
+                hedge = hedge.max(context.patience(node));
             } else {
                 self.outstanding -= 1;
             }

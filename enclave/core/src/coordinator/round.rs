@@ -1,12 +1,11 @@
 //! What every kind of task uses to talk to its shard.
 
 use super::Shared;
+use crate::timing::INTERVAL;
 use crate::voters::Voters;
 use crate::{
     Answer, Epoch, Membership, Message, Micros, NodeId, Outbox, Request, RoundId, Settings, ShardId,
 };
-
-pub(super) const LONGEST_RETRY_INTERVAL: Micros = 100_000;
 
 /// A reply from one of the shard's members, to a round that the task awaits.
 pub(super) struct Reply {
@@ -27,13 +26,13 @@ pub(super) struct Retry {
 
 impl Retry {
     pub fn is_at_slowest(&self) -> bool {
-        self.interval >= LONGEST_RETRY_INTERVAL
+        self.interval >= INTERVAL
     }
 
     /// Waits longer than last time, but not past `checkpoint` if that is still to come.
     pub fn back_off(&mut self, now: Micros, checkpoint: Micros) {
         self.timeouts = self.timeouts.saturating_add(1);
-        self.interval = (self.interval * 4).min(LONGEST_RETRY_INTERVAL);
+        self.interval = (self.interval * 4).min(INTERVAL);
         self.at = now.saturating_add(self.interval);
         if now < checkpoint {
             self.at = self.at.min(checkpoint);
@@ -57,14 +56,24 @@ impl Context<'_> {
         self.shared.unique.draw_labelled(self.slot as u32)
     }
 
+    /// How long to wait for `node` before asking others.
+    pub fn patience(&self, node: NodeId) -> Micros {
+        self.shared.choice.peers.patience(node)
+    }
+
+    /// A round may also have to wait for a packet at each end of the slowest link.
     pub fn retry_in(&mut self, interval: Micros) {
+        let (me, advice) = (self.shared.node, &self.shared.choice.peers.advice);
+        let members = if advice.is_all_well() { &[] } else { self.membership.members() };
+        let pace = members.iter().map(|&node| advice.pace_between(me, node)).max();
+        let interval = (interval + 2 * pace.unwrap_or(0)).min(INTERVAL);
         *self.retry = Retry { at: self.now.saturating_add(interval), interval, timeouts: 0 };
     }
 
     pub fn ask(&mut self, node: NodeId, round: RoundId, request: Request) {
         // A replica's reply to a store waits for the disk, so it says nothing of its speed at reads.
         if !matches!(request, Request::Store { .. }) || self.membership.is_notary(node) {
-            self.shared.latencies.on_request(node, round, self.now);
+            self.shared.choice.peers.on_request(node, round, self.now);
         }
         let (shard, membership) = (self.shard, self.membership.number());
         self.out.send(node, Message::Request { round, shard, membership, request });
@@ -84,7 +93,7 @@ impl Context<'_> {
     /// 8th and 16th timeouts none is taken to be waiting.
     pub fn is_queued_at(&self, node: NodeId) -> bool {
         let may_be_lost = self.retry.timeouts >= 4 && self.retry.timeouts.is_power_of_two();
-        !may_be_lost && self.shared.latencies.is_answering(node, self.now)
+        !may_be_lost && self.shared.choice.is_answering(node, self.now)
     }
 
     pub fn tell_all(&mut self, message: &Message) {
@@ -95,12 +104,12 @@ impl Context<'_> {
 
     /// Silence does not rule a member out, since it may be only a stall.
     pub fn may_answer(&self, node: NodeId) -> bool {
-        self.shared.latencies.may_answer(self.shard, node, self.now)
+        self.shared.choice.may_answer(self.shard, node, self.now)
     }
 
     /// Whether a member is cut off, is not serving, or has been silent for long.
     pub fn is_absent(&self, node: NodeId) -> bool {
-        self.shared.latencies.is_absent(self.shard, node, self.now)
+        self.shared.choice.is_absent(self.shard, node, self.now)
     }
 }
 

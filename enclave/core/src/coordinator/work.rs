@@ -5,7 +5,7 @@ use super::list::List;
 use super::read::Read;
 use super::round::{Context, Reply};
 use super::write::Write;
-use crate::{Failure, Operation, Outcome, RoundId};
+use crate::{Failure, Key, Operation, Outcome, RoundId};
 
 #[derive(Clone, Hash)]
 #[expect(clippy::large_enum_variant, reason = "nearly all are reads, which then allocate nothing")]
@@ -14,6 +14,8 @@ pub(super) enum Work {
     Write(Box<Write>),
     List(Box<List>),
     Abandoned(Box<Finish>),
+    /// A read or a write of a key that has enough rounds under way. It has asked nobody anything.
+    Held(Operation),
 }
 
 impl Work {
@@ -33,6 +35,7 @@ impl Work {
             Work::Write(write) => write.awaits(round),
             Work::List(list) => list.awaits(round),
             Work::Abandoned(finish) => finish.awaits(round),
+            Work::Held(_) => false,
         }
     }
 
@@ -44,6 +47,7 @@ impl Work {
             Work::Abandoned(finish) => {
                 finish.on_reply(reply, context).map(|_| Outcome::Written { existed: false })
             }
+            Work::Held(_) => None,
         }
     }
 
@@ -53,6 +57,7 @@ impl Work {
             Work::Write(write) => write.retry(context),
             Work::List(list) => list.retry(context),
             Work::Abandoned(finish) => finish.retry(context),
+            Work::Held(_) => {}
         }
     }
 
@@ -62,6 +67,7 @@ impl Work {
             Work::Write(write) => write.begin_again(context),
             Work::List(list) => list.begin_again(context),
             Work::Abandoned(finish) => finish.begin_again(context),
+            Work::Held(_) => {}
         }
     }
 
@@ -69,7 +75,7 @@ impl Work {
         match self {
             Work::Read(read) => read.into_finish(),
             Work::Write(write) => write.into_finish(),
-            Work::List(_) => None,
+            Work::List(_) | Work::Held(_) => None,
             Work::Abandoned(finish) => Some(*finish),
         }
     }
@@ -81,6 +87,20 @@ impl Work {
             Work::Read(read) if !read.is_finishing() => context.membership.can_read(may_answer),
             Work::List(_) => context.membership.is_read_quorum(may_answer),
             _ => context.membership.is_write_quorum(may_answer),
+        }
+    }
+
+    pub fn is_write(&self) -> bool {
+        matches!(self, Work::Write(_) | Work::Held(Operation::Write { .. }))
+    }
+
+    /// The register of a client's read or write.
+    pub fn key(&self) -> Option<Key> {
+        match self {
+            Work::Read(read) => Some(read.key().clone()),
+            Work::Write(write) => Some(Key::new(write.key())),
+            Work::Held(operation) => operation.key().cloned(),
+            Work::List(_) | Work::Abandoned(_) => None,
         }
     }
 

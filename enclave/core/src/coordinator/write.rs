@@ -2,19 +2,18 @@
 
 use super::finish::Finish;
 use super::round::{Context, EpochCheck, Reply};
+use crate::timing::{MEMORY, SLOW_ROUND, TARGET};
 use crate::voters::Voters;
 use crate::{
     Answer, Epoch, Failure, Key, Membership, Micros, NodeId, Outcome, Record, Request, RoundId,
     Settings, Tag,
 };
 
-const QUERY_RETRY: Micros = 25_000;
-
 /// How recently a member must have been heard, for a write to count on it without asking. For this
 /// long after too many fall silent, writes end as uncertain and not as refused. A replica is cheap
 /// to ask, so it is spared only under load. A notary may be far away.
-const REPLICA_READY_FOR: Micros = 10_000;
-const NOTARY_READY_FOR: Micros = 1_000_000;
+const REPLICA_READY_FOR: Micros = 2 * TARGET;
+const NOTARY_READY_FOR: Micros = MEMORY;
 
 /// However far the host moves the clock, it leaves most of the counter's range unused.
 const HIGHEST_CLOCK: Micros = 1 << 62;
@@ -27,6 +26,8 @@ pub(super) enum Write {
     Finishing {
         finish: Finish,
         then: Outcome,
+        /// The version of the newest record that the query found.
+        found: u64,
     },
 }
 
@@ -85,9 +86,9 @@ impl Write {
             awaited: Voters::default(),
         };
         query.send(|query, node| !query.presumed.contains(node), context);
+        let patience = query.awaited.iter().map(|node| context.patience(node)).max();
         let has_spare_replicas = query.presumed.iter().any(|it| context.membership.is_replica(it));
-        let hedges = query.awaited.iter().map(|node| context.shared.latencies.hedge(node));
-        context.retry_in(hedges.max().filter(|_| has_spare_replicas).unwrap_or(QUERY_RETRY));
+        context.retry_in(patience.filter(|_| has_spare_replicas).unwrap_or(SLOW_ROUND));
         Write::Querying(query)
     }
 
@@ -95,6 +96,33 @@ impl Write {
         match self {
             Write::Querying(query) => query.round == round,
             Write::Finishing { finish, .. } => finish.awaits(round),
+        }
+    }
+
+    pub fn key(&self) -> &[u8] {
+        match self {
+            Write::Querying(query) => &query.key,
+            Write::Finishing { finish, .. } => finish.record().key(),
+        }
+    }
+
+    /// What becomes of a write of this `version` that was waiting when this one began, and was left to
+    /// ride on it. Both are plain, or the rider's version is the lower.
+    ///
+    /// The query began after the rider did. If it found nothing in the rider's way, the rider is
+    /// ordered just before this write, which replaced it before anyone could read it. Nothing of it was
+    /// ever stored, so if this write fails, however it does, the rider is refused cleanly.
+    pub fn outcome_for_rider(&self, version: u64, own: &Outcome) -> Outcome {
+        let (found, in_force) = match self {
+            Write::Querying(query) => (query.seen.newest.version, query.seen.newest.version),
+            Write::Finishing { finish, found, .. } => (*found, finish.record().tag().version),
+        };
+        match own {
+            Outcome::Failed(Failure::Uncertain) => Outcome::Failed(Failure::NoQuorum),
+            Outcome::Written { .. } if (1..=found).contains(&version) => {
+                Outcome::Stale { version: in_force }
+            }
+            own => own.clone(),
         }
     }
 
@@ -113,7 +141,7 @@ impl Write {
     pub fn on_reply(&mut self, reply: Reply, context: &mut Context) -> Option<Outcome> {
         let query = match self {
             Write::Querying(query) => query,
-            Write::Finishing { finish, then } => {
+            Write::Finishing { finish, then, .. } => {
                 return finish.on_reply(reply, context).map(|_| then.clone());
             }
         };
@@ -128,7 +156,7 @@ impl Write {
             Step::Finish(record, then) => (record, then),
         };
         let finish = Finish::begin(query.epoch, record, context);
-        *self = Write::Finishing { finish, then };
+        *self = Write::Finishing { finish, then, found: query.seen.newest.version };
         None
     }
 
@@ -151,6 +179,7 @@ impl Write {
                     context,
                 )
             }
+            Write::Querying(query) if query.awaited.iter().all(|it| context.is_queued_at(it)) => {}
             Write::Querying(query) => query.ask_presumed(context),
             Write::Finishing { finish, .. } => finish.retry(context),
         }
@@ -173,7 +202,7 @@ impl Query {
     fn ask_presumed(&mut self, context: &mut Context) {
         let presumed = std::mem::take(&mut self.presumed);
         self.send(|_, node| presumed.contains(node), context);
-        context.retry_in(QUERY_RETRY);
+        context.retry_in(SLOW_ROUND);
     }
 
     /// A read quorum of replicas is enough to know the newest tag. But nothing is stored until a
@@ -266,13 +295,13 @@ impl Query {
 /// That is the one which this node's reads use, so that the query shares their packets.
 fn presume(context: &Context) -> Voters {
     let Context { shard, membership, now, .. } = *context;
-    let latencies = &context.shared.latencies;
-    let mut ranked = latencies.rank(shard, membership, context.shared.node, now);
+    let choice = &context.shared.choice;
+    let mut ranked = choice.rank(shard, membership, context.shared.node, now);
     ranked.retain(|node| membership.is_replica(*node));
     let needed = membership.complete_read_quorum(|_| false, &ranked).unwrap_or(ranked);
     let is_spared = |&node: &NodeId| {
         let within = if membership.is_notary(node) { NOTARY_READY_FOR } else { REPLICA_READY_FOR };
-        !needed.contains(&node) && latencies.is_ready(shard, node, within, now)
+        !needed.contains(&node) && choice.is_ready(shard, node, within, now)
     };
     membership.members().iter().copied().filter(is_spared).collect()
 }

@@ -3,7 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
-    Epoch, Key, Membership, MembershipNumber, NodeId, Operation, Outcome, Reading, ShardId,
+    Advice, Epoch, Key, Membership, MembershipNumber, NodeId, Operation, Outcome, Reading, ShardId,
 };
 
 /// Never used twice by one client. Replies repeat it, and may come in any order.
@@ -50,6 +50,9 @@ pub enum CallReply {
     /// Each node's host and client port, ahead of a `Moved`, if nodes have been added since this
     /// connection was last told. So a client that has heard of a replica knows where to look for it.
     Addresses(Vec<(String, u16)>),
+    /// Ahead of a reply, if the node's advice is not what it last gave on this connection. Until
+    /// the first, all is well.
+    Advice(Advice),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]

@@ -4,12 +4,10 @@
 //! hold it up. Only replies to that one read count, and nothing is cached. Whatever else there is
 //! to do, it hands to a node to coordinate.
 
-mod budget;
 mod call;
 mod nodes;
 mod peek;
 mod relay;
-mod rounds;
 mod task;
 
 use std::cmp::Reverse;
@@ -18,27 +16,33 @@ use std::collections::BinaryHeap;
 use hashbrown::HashSet;
 use slab::Slab;
 
-use self::budget::{Budgets, Hedged};
 pub use self::call::{Ask, Call, CallId, CallReply, Calls, Peeked};
-use self::nodes::Nodes;
-use self::rounds::{Place, Rounds};
-use self::task::Task;
+use self::nodes::{Fault, Nodes};
+use self::task::{Stage, Task};
+use crate::rounds::{Place, Rounds};
+use crate::timing::{Admission, BRIEF_WAIT, Budget, INTERVAL};
 use crate::voters::Voters;
 use crate::{Failure, Key, Membership, Micros, NodeId, Operation, Outcome, ShardId, Ticket};
 
 const MAX_TASKS: usize = 1 << 16;
-/// Ends before the shortest timeout of any stock client, for those that come through a proxy.
-const LONGEST_WAIT: Micros = 1_800_000;
-/// A round that is held back must be left most of that time. One that is older than this, as after
-/// a pause of the process, takes no more reads, since they would share its deadline.
-const LONGEST_HOLD: Micros = 250_000;
+/// A round that is held back must be left most of its time. One that is older than this, as after a
+/// pause of the process, takes no more reads, since they would share its deadline.
+const LONGEST_HOLD: Micros = BRIEF_WAIT / 2;
+/// A client that begins this many requests in an interval is not one of a crowd. It shares packets and
+/// rounds by itself, and hears enough to keep to what the nodes can do. It may also be one that sends
+/// only as fast as it is answered, and would just fail the faster if it refused itself.
+const BUSY_CLIENT: u32 = 128;
 
 /// Its clock must never go back.
 #[derive(Clone)]
 pub struct DirectClient {
     memberships: Vec<Membership>,
     nodes: Nodes,
-    budgets: Budgets,
+    /// Indexed by [`Hedged`].
+    budgets: [Budget; 2],
+    admission: Admission<CallId>,
+    /// The present interval, and how many requests began in it and in the one before.
+    rate: (u64, [u32; 2]),
     counts: DirectCounts,
     /// A call's id is a count of tasks, with the task's slot in its low bits.
     tasks: Slab<(Task, Micros)>,
@@ -51,13 +55,25 @@ pub struct DirectClient {
     outcomes: Vec<(Ticket, Outcome)>,
 }
 
+/// Each kind earns its own hedges. A write costs the nodes many times what a read does, and there
+/// are few enough of them that the reads' budget would pay for two more copies of every one.
+#[derive(Clone, Copy)]
+enum Hedged {
+    Peek,
+    Relay,
+}
+
 /// What a client has done since it began.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct DirectCounts {
     /// Rounds of reading that the replicas' own replies answered.
     pub peeked: u64,
-    /// Rounds of reading that were handed to a node.
+    /// Rounds of reading that were handed to a node, because the replicas' replies gave no answer.
     pub relayed: u64,
+    /// Rounds of reading that were sent through another node, because the replicas were busy.
+    pub diverted: u64,
+    /// Requests that were refused without being sent, because no node had room.
+    pub shed: u64,
     /// Reads that joined another read's round.
     pub shared: u64,
     /// Rounds of reading that waited to begin, because their key had enough under way.
@@ -70,10 +86,12 @@ pub struct DirectCounts {
 }
 
 impl DirectCounts {
-    pub fn named(self) -> [(&'static str, u64); 7] {
+    pub fn named(self) -> [(&'static str, u64); 9] {
         [
             ("peeked", self.peeked),
             ("relayed", self.relayed),
+            ("diverted", self.diverted),
+            ("shed", self.shed),
             ("shared", self.shared),
             ("held", self.held),
             ("follow_ups", self.follow_ups),
@@ -89,7 +107,7 @@ struct Context<'a> {
     shard: ShardId,
     membership: &'a Membership,
     nodes: &'a mut Nodes,
-    budgets: &'a mut Budgets,
+    budgets: &'a mut [Budget; 2],
     rounds: &'a mut Rounds,
     relayed: &'a mut HashSet<Key>,
     counts: &'a mut DirectCounts,
@@ -101,14 +119,16 @@ impl DirectClient {
     /// `memberships` is indexed by shard, and must come from a node. No node is connected yet.
     pub fn new(memberships: Vec<Membership>, entropy: u64) -> DirectClient {
         DirectClient {
+            admission: Admission::new(memberships.len(), 2 * BRIEF_WAIT),
             memberships,
             nodes: Nodes::new(entropy),
-            budgets: Budgets::new(),
+            budgets: Default::default(),
+            rate: Default::default(),
             counts: DirectCounts::default(),
             tasks: Slab::new(),
             begun: 0,
             timers: BinaryHeap::new(),
-            rounds: Rounds::default(),
+            rounds: Rounds::of_reads(),
             relayed: HashSet::new(),
             outcomes: Vec::new(),
         }
@@ -145,17 +165,16 @@ impl DirectClient {
             return self.outcomes.push((ticket, Outcome::Failed(Failure::Overloaded)));
         }
         self.begun += 1;
-        self.budgets.of(Hedged::Peek).on_request(now);
+        self.count_request(now);
         let id = self.begun * MAX_TASKS as u64 + self.tasks.vacant_key() as u64;
         let mut task = Task::new(id, ticket, shard, operation, now);
         if let (Place::Hold, Some(key)) = (place, task.read_key()) {
             self.counts.held += 1;
             self.rounds.on_held(key, id);
             // The rounds ahead of it may be stuck where a new one would not be.
-            let replicas = self.memberships[usize::from(shard)].replicas().iter();
-            let connected = replicas.filter(|&&node| self.nodes.is_connected(node));
-            let patience = connected.map(|&node| self.nodes.patience(node)).max();
-            task.begin_at(now.saturating_add(patience.unwrap_or(0).min(LONGEST_HOLD)));
+            let patience =
+                self.nodes.longest_patience(self.memberships[usize::from(shard)].replicas());
+            task.stage = Stage::Held(now.saturating_add(patience.min(LONGEST_HOLD)));
         }
         let slot = self.tasks.insert((task, 0));
         self.step(slot, now, out, |_, _| {});
@@ -179,17 +198,15 @@ impl DirectClient {
         if !self.nodes.is_connected(from) {
             return;
         }
-        match &reply {
-            CallReply::Peeked(Some(_)) => self.nodes.on_peeked(from, now),
-            CallReply::Peeked(None) => {
-                self.nodes.on_peeked(from, now);
-                self.nodes.on_refusal(from, now);
-            }
+        match reply {
+            CallReply::Peeked(Some(_)) | CallReply::Ran(_) => {}
+            CallReply::Peeked(None) => self.nodes.blame(from, Fault::Refused, now),
             CallReply::FollowUp(_) => self.counts.follow_ups += 1,
-            CallReply::Ran(_) => {}
-            CallReply::Moved(shard, membership) => return self.adopt(*shard, membership, now, out),
+            CallReply::Moved(shard, membership) => return self.adopt(shard, &membership, now, out),
+            CallReply::Advice(advice) => return self.nodes.on_advice(from, advice),
             CallReply::Addresses(_) => return,
         }
+        self.nodes.on_reply(from, id, now);
         if let Some(slot) = self.slot_of(id) {
             self.step(slot, now, out, |task, context| task.on_reply(from, reply, context));
         }
@@ -226,17 +243,17 @@ impl DirectClient {
 
     /// For how long `node` has owed a reply and sent none.
     pub fn silence(&self, node: NodeId, now: Micros) -> Micros {
-        self.nodes.silence(node, now)
+        self.nodes.peers.silence(node, now)
     }
 
     /// Whether `node` seems to be dead, and not just behind a network that is slow for every node.
     pub fn is_silent(&self, node: NodeId, now: Micros) -> bool {
-        self.nodes.is_silent(node, now)
+        self.nodes.peers.is_silent(node, now)
     }
 
-    /// A silence that live nodes have lately come close to, so that it is no sign of a fault.
-    pub fn tolerated_silence(&self) -> Micros {
-        self.nodes.tolerated_silence()
+    /// How long a reply from `node` may take before it is late.
+    pub fn patience(&self, node: NodeId) -> Micros {
+        self.nodes.peers.patience(node)
     }
 
     /// When [`DirectClient::tick`] next has something to do.
@@ -290,12 +307,19 @@ impl DirectClient {
         }
     }
 
-    fn release(&mut self, held: CallId, now: Micros, out: &mut dyn Calls) {
-        let slot = self.slot_of(held).expect("a round that has ended is not held");
-        self.step(slot, now, out, |task, _| task.begin_at(now));
+    fn count_request(&mut self, now: Micros) {
+        self.budgets[Hedged::Peek as usize].on_request(now);
+        self.nodes.forget_old_advice(now);
+        let (interval, counts) = &mut self.rate;
+        match (now / INTERVAL).abs_diff(std::mem::replace(interval, now / INTERVAL)) {
+            0 => counts[0] += 1,
+            1 => *counts = [1, counts[0]],
+            _ => *counts = [1, 0],
+        }
+        self.nodes.peers.is_quiet = counts.iter().all(|&count| count < BUSY_CLIENT);
     }
 
-    /// Gives a task an event, and then either ends it or sees that it will be woken.
+    /// Gives a task an event. If that ends it, or its wait, then others of its shard may begin.
     fn step(
         &mut self,
         slot: usize,
@@ -303,10 +327,46 @@ impl DirectClient {
         out: &mut dyn Calls,
         event: impl FnOnce(&mut Task, &mut Context),
     ) {
+        let Task { shard, stage, .. } = self.tasks[slot].0;
+        if matches!(stage, Stage::Held(until) if now >= until) {
+            self.begin_or_queue(slot, now, out);
+        } else {
+            self.apply(slot, now, out, |task, context| {
+                event(task, context);
+                None
+            });
+        }
+        while let Some(slot) = self.admission.expire(shard, now).and_then(|id| self.slot_of(id)) {
+            self.apply(slot, now, out, |_, _| Some(Outcome::Failed(Failure::Overloaded)));
+        }
+        while let Some(slot) = self.admission.admit(shard, now).and_then(|it| self.slot_of(it.0)) {
+            self.apply(slot, now, out, Task::begin);
+        }
+    }
+
+    fn begin_or_queue(&mut self, slot: usize, now: Micros, out: &mut dyn Calls) {
+        let task = &mut self.tasks[slot].0;
+        if self.admission.admit_at_once(task.shard, now) {
+            return self.apply(slot, now, out, Task::begin);
+        }
+        task.stage = Stage::Queued(self.admission.push(task.shard, task.id, now));
+        task.read_key().into_iter().for_each(|key| self.rounds.on_held(key, task.id));
+        self.apply(slot, now, out, |_, _| None);
+    }
+
+    /// Runs `event`, and then either ends the task or sees that it will be woken.
+    fn apply(
+        &mut self,
+        slot: usize,
+        now: Micros,
+        out: &mut dyn Calls,
+        event: impl FnOnce(&mut Task, &mut Context) -> Option<Outcome>,
+    ) {
         let DirectClient { memberships, nodes, budgets, rounds, relayed, counts, tasks, .. } = self;
         let (task, timer) = &mut tasks[slot];
         let (id, shard) = (task.id, task.shard);
         let membership = &memberships[usize::from(shard)];
+
         let context = &mut Context {
             id,
             shard,
@@ -319,15 +379,24 @@ impl DirectClient {
             now,
             out,
         };
-        event(task, context);
-        if let Some(outcome) = task.advance(context) {
-            let (task, _) = tasks.remove(slot);
-            task.relayed_read().map(|key| relayed.remove(key));
-            let held = task.read_key().and_then(|key| rounds.on_ended(key, id, task.has_begun()));
-            self.outcomes.extend(task.tickets.into_iter().map(|ticket| (ticket, outcome.clone())));
-            held.into_iter().for_each(|id| self.release(id, now, out));
-        } else if std::mem::replace(timer, task.due_at()) != *timer {
-            self.timers.push(Reverse((*timer, task.id)));
+        let Some(outcome) = event(task, context).or_else(|| task.advance(context)) else {
+            if std::mem::replace(timer, task.due_at()) != *timer {
+                self.timers.push(Reverse((*timer, id)));
+            }
+            return;
+        };
+        let (task, _) = tasks.remove(slot);
+        let had_begun = task.stage == Stage::Begun;
+        if had_begun {
+            self.admission.on_ended(shard);
+        }
+        task.relayed_read().map(|key| relayed.remove(key));
+        let held = task.read_key().and_then(|key| rounds.on_ended(key, id, had_begun));
+        self.outcomes.extend(task.tickets.into_iter().map(|ticket| (ticket, outcome.clone())));
+        if let Some(slot) = held.and_then(|id| self.slot_of(id))
+            && matches!(self.tasks[slot].0.stage, Stage::Held(_))
+        {
+            self.begin_or_queue(slot, now, out);
         }
     }
 }
@@ -338,23 +407,13 @@ impl Context<'_> {
         self.out.send(node, Call { id: self.id, shard: self.shard, membership, ask });
     }
 
-    /// Whether the shard's replicas cannot be asked for want of room. Any other fault is for the
-    /// task to find.
-    fn is_shard_full(&self) -> bool {
-        let Context { membership, nodes, now, .. } = self;
-        let has_room = |node| {
-            membership.is_replica(node)
-                && nodes.is_connected(node)
-                && !(nodes.is_silent(node, *now) || nodes.is_full(node, *now))
-        };
-        membership.replicas().iter().any(|&node| nodes.is_full(node, *now))
-            && !membership.is_read_quorum(has_room)
-    }
-
-    /// Asking another node in place of dead ones adds no load, so it is not charged to the budget.
+    /// Asking another node in place of dead ones adds no load, so it is not charged to the budget. A
+    /// node that is silent under pressure is more likely swamped than dead.
     fn may_hedge(&mut self, hedged: Hedged, late: &Voters) -> bool {
-        let alive = late.iter().filter(|&node| !self.nodes.is_silent(node, self.now));
-        let is_allowed = self.budgets.of(hedged).spend(alive.count());
+        let peers = &self.nodes.peers;
+        let is_dead = |node| peers.is_away(node, self.now) && peers.advice.of(node).pressure == 0;
+        let alive = late.iter().filter(|&node| !is_dead(node));
+        let is_allowed = self.budgets[hedged as usize].spend(alive.count());
         *if is_allowed { &mut self.counts.hedges } else { &mut self.counts.hedges_withheld } += 1;
         is_allowed
     }

@@ -1,15 +1,9 @@
 //! A read by the client itself: peek at a read quorum of replicas, and apply the read rule.
 
-use super::budget::Hedged;
-use super::{Ask, Context, Peeked};
+use super::{Ask, Context, Hedged, Peeked};
+use crate::timing::{BRIEF_WAIT, SLOW_ROUND, TARGET};
 use crate::voters::Voters;
 use crate::{Key, Micros, NodeId, Readings, Verdict};
-
-/// A follow-up waits for a write's last round, which may be to a notary on another site.
-const FOLLOW_UP_PATIENCE: Micros = 25_000;
-/// How long to wait when no node at all answers. There is time for every replica and a relay.
-const BLIND_PATIENCE: Micros = 250_000;
-const RETRY_PAUSE: Micros = 10_000;
 
 #[derive(Clone)]
 pub(super) struct Peek {
@@ -72,7 +66,7 @@ impl Peek {
     pub fn retry_soon(&mut self, now: Micros) {
         let may_count = |&node: &NodeId| self.readings.includes(node) || self.late.contains(node);
         self.asked = self.asked.iter().filter(may_count).collect();
-        self.due_at = Some(now.saturating_add(RETRY_PAUSE));
+        self.due_at = Some(now.saturating_add(TARGET));
     }
 
     pub fn awaits(&self, node: NodeId) -> bool {
@@ -129,15 +123,13 @@ impl Peek {
             return;
         } else if !self.may_be_the_network(context)
             && !self.is_best_left_waiting(context)
-            && context.may_hedge(Hedged::Peek, &self.awaited)
+            && (context.nodes.peers.is_left_behind(self.asked_at)
+                || context.may_hedge(Hedged::Peek, &self.awaited))
         {
-            for node in std::mem::take(&mut self.awaited).iter() {
-                self.late.insert(node);
-                context.nodes.doubt_rack_of(node, self.asked_at, context.now);
-            }
+            std::mem::take(&mut self.awaited).iter().for_each(|node| self.late.insert(node));
         } else {
             let patience = longest_patience(&self.awaited, context);
-            self.due_at = patience.map(|patience| context.now.saturating_add(4 * patience));
+            self.due_at = patience.map(|patience| context.now.saturating_add(2 * patience));
             return;
         }
         self.advance(context);
@@ -150,8 +142,8 @@ impl Peek {
     /// No node has done better than those that are late. They may all be dead, so this holds a
     /// hedge back only for a time.
     fn may_be_the_network(&self, context: &Context) -> bool {
-        !context.nodes.is_overtaken(self.asked_at)
-            && context.now.abs_diff(self.asked_at) < BLIND_PATIENCE
+        !context.nodes.peers.is_overtaken(self.asked_at)
+            && context.now.abs_diff(self.asked_at) < BRIEF_WAIT / 2
     }
 
     /// When a rack is down, one replica may be in every quorum, and so be slow. A relay would then
@@ -164,7 +156,7 @@ impl Peek {
                     && membership.is_replica(node)
                     && nodes.is_promising(node, *now))
         };
-        let is_alive = |node| self.awaited.contains(node) && !nodes.is_silent(node, *now);
+        let is_alive = |node| self.awaited.contains(node) && !nodes.peers.is_silent(node, *now);
         !membership.is_read_quorum(could_stand_in)
             && membership.is_read_quorum(|node| could_stand_in(node) || is_alive(node))
             && self.awaited.iter().all(is_alive)
@@ -177,9 +169,9 @@ impl Peek {
             Verdict::TooFew => self.recruit(&Voters::default(), context),
             _ if !(self.needs_value && self.awaited.is_empty()) => {}
             _ if !self.settling.is_empty() => {
-                let patience = longest_patience(&self.settling, context);
-                let wait = patience.filter(|_| !self.has_looked_further);
-                self.due_at = Some(context.now.saturating_add(wait.unwrap_or(FOLLOW_UP_PATIENCE)));
+                // A follow-up waits for a write's last round, which may be to a notary on another site.
+                let wait = longest_patience(&self.settling, context).unwrap_or(0).max(SLOW_ROUND);
+                self.due_at = Some(context.now.saturating_add(wait));
                 return;
             }
             // The replica that sent the value was behind one that sent only the tag.
@@ -204,11 +196,7 @@ impl Peek {
             return;
         }
         let unasked = membership.replicas().iter().copied().filter(|&it| !self.asked.contains(it));
-        let doubted = context.nodes.doubted_rack(context.now);
-        let is_doubtful = |node| {
-            membership.side().rack(node) == doubted
-                || self.late.iter().any(|late| membership.share_a_rack(late, node))
-        };
+        let is_doubtful = |node| self.late.iter().any(|late| membership.share_a_rack(late, node));
         let ranked = context.nodes.rank(unasked, is_doubtful, context.now);
         for node in membership.complete_read_quorum(is_hopeful, &ranked).unwrap_or_default() {
             self.ask(node, context);
@@ -226,11 +214,11 @@ impl Peek {
         self.awaited.insert(node);
         self.asked_at = context.now;
         self.due_at = self.late_at(context);
-        context.nodes.on_peek(node, context.membership.side().rack(node), context.now);
+        context.nodes.on_peek(node, context.id, context.now);
         context.call(node, Ask::Peek { key: self.key.clone(), wants_value });
     }
 }
 
 fn longest_patience(nodes: &Voters, context: &Context) -> Option<Micros> {
-    nodes.iter().map(|node| context.nodes.patience(node)).max()
+    nodes.iter().map(|node| context.nodes.peers.patience(node)).max()
 }

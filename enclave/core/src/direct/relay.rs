@@ -6,17 +6,14 @@
 //! version back, so its copies are good for one epoch only. If that epoch is not known, it is sent
 //! again only after a clean refusal.
 
-use super::budget::Hedged;
-use super::{Ask, Context};
+use super::nodes::Fault;
+use super::{Ask, Context, Hedged};
+use crate::timing::{BRIEF_WAIT, INTERVAL, TARGET};
 use crate::voters::Voters;
 use crate::{Failure, Micros, NodeId, Operation, Outcome, Record};
 
-/// Long enough for a flush and three round trips, so that a second copy means a fault.
-const HEDGE_AFTER: Micros = 100_000;
-/// The pause before another try, which doubles each time. The first follows at once.
-const FIRST_PAUSE: Micros = 10_000;
-/// A node waits 400 ms for the replicas that are gone, and only then refuses.
-const TIME_TO_REFUSE: Micros = 600_000;
+/// A node waits briefly for the replicas that are gone, and only then refuses.
+const TIME_TO_REFUSE: Micros = BRIEF_WAIT + 2 * INTERVAL;
 
 #[derive(Clone)]
 pub(super) struct Relay {
@@ -42,7 +39,13 @@ pub(super) enum Start {
 }
 
 impl Relay {
-    pub fn begin(operation: Operation, start: Start, context: &mut Context) -> Relay {
+    /// The first copy goes to `first`, if there is one.
+    pub fn begin(
+        operation: Operation,
+        start: Start,
+        first: Option<NodeId>,
+        context: &mut Context,
+    ) -> Relay {
         let mut relay = Relay {
             operation,
             awaited: Voters::default(),
@@ -52,8 +55,8 @@ impl Relay {
             start,
             due_at: None,
         };
-        context.budgets.of(Hedged::Relay).on_request(context.now);
-        relay.send_copy(context);
+        context.budgets[Hedged::Relay as usize].on_request(context.now);
+        relay.send_copy(first, context);
         relay
     }
 
@@ -78,24 +81,27 @@ impl Relay {
                 return;
             }
         }
-        context.nodes.on_refusal(from, context.now);
+        context.nodes.blame(from, Fault::Refused, context.now);
         if self.awaited.is_empty() && self.verdict.is_none() {
-            let pause = self.copies.checked_sub(2).map_or(0, |tries| FIRST_PAUSE << tries.min(5));
+            // The first try follows at once, and then the pause doubles.
+            let pause = self.copies.checked_sub(2).map_or(0, |tries| TARGET << (tries + 1).min(6));
             self.due_at = Some(context.now.saturating_add(pause));
         }
     }
 
     pub fn on_timeout(&mut self, time_left: Micros, context: &mut Context) {
-        self.awaited.iter().for_each(|node| context.nodes.avoid(node, context.now));
+        self.awaited
+            .iter()
+            .for_each(|node| context.nodes.blame(node, Fault::SlowToCoordinate, context.now));
         if time_left < TIME_TO_REFUSE && self.is_being_refused() {
             // Another copy would still be out at the end, and make a clean refusal uncertain.
             self.due_at = None;
         } else if self.awaited.is_empty()
             || (self.may_repeat() && context.may_hedge(Hedged::Relay, &self.awaited))
         {
-            self.send_copy(context);
+            self.send_copy(None, context);
         } else {
-            self.due_at = Some(context.now.saturating_add(HEDGE_AFTER));
+            self.due_at = Some(context.now.saturating_add(INTERVAL));
         }
     }
 
@@ -106,7 +112,7 @@ impl Relay {
             // One copy met a higher version, and another may have been in force before that. It
             // makes no difference: this write began first, so it took effect and was replaced.
             Some(Outcome::Stale { version })
-                if self.start == Start::Ahead && *version > self.version() =>
+                if self.start == Start::Ahead && *version > self.operation.version() =>
             {
                 return Some(Outcome::Written { existed: true });
             }
@@ -123,10 +129,6 @@ impl Relay {
             _ if self.may_have_written() => Outcome::Failed(Failure::Uncertain),
             _ => Outcome::Failed(Failure::NoQuorum),
         }
-    }
-
-    fn version(&self) -> u64 {
-        if let Operation::Write { version, .. } = self.operation { version } else { 0 }
     }
 
     /// The caller is never given an outcome of the wrong kind, whatever comes from the network.
@@ -163,10 +165,13 @@ impl Relay {
             && (self.is_in_doubt || !self.awaited.is_empty())
     }
 
-    fn send_copy(&mut self, context: &mut Context) {
-        let mut wait = FIRST_PAUSE;
-        if let Some(node) = choose_coordinator(&self.awaited, context) {
-            wait = HEDGE_AFTER << self.awaited.iter().count().min(3);
+    /// A copy is late after an interval, which is long enough for a flush, and three round trips.
+    fn send_copy(&mut self, to: Option<NodeId>, context: &mut Context) {
+        let mut wait = TARGET;
+        if let Some(node) = to.or_else(|| choose_coordinator(&self.awaited, context)) {
+            let patience = INTERVAL
+                + 3 * context.nodes.longest_patience(context.membership.replicas()).min(INTERVAL);
+            wait = patience << self.awaited.iter().count().min(3);
             self.awaited.insert(node);
             self.copies += 1;
             context.call(node, Ask::Run(self.operation.clone()));
@@ -180,7 +185,7 @@ impl Relay {
 pub(super) fn choose_coordinator(awaited: &Voters, context: &Context) -> Option<NodeId> {
     let Context { membership, nodes, now, .. } = context;
     let replicas = membership.replicas().iter().copied().filter(|&it| nodes.is_connected(it));
-    let is_late = |node: &NodeId| awaited.contains(*node) || nodes.is_late(*node, *now);
+    let is_late = |node: &NodeId| awaited.contains(*node) || nodes.peers.is_late(*node, *now);
     let is_doubtful =
         |node| replicas.clone().filter(is_late).any(|it| membership.share_a_rack(it, node));
     let standing = |&node: &NodeId| (nodes.suspicion_as_coordinator(node, *now), is_doubtful(node));

@@ -6,18 +6,26 @@
 
 use smallvec::SmallVec;
 
+use super::nodes::Way;
 use super::peek::Peek;
 use super::relay::{Relay, Start, choose_coordinator};
-use super::{CallId, CallReply, Context, LONGEST_WAIT};
+use super::{CallId, CallReply, Context};
+use crate::timing::{BRIEF_WAIT, DEADLINE, INTERVAL};
 use crate::voters::Voters;
 use crate::{Failure, Key, Micros, NodeId, Operation, Outcome, ShardId, Ticket, Verdict};
 
-/// A plain write has only its one node, which also gives up at 1.8 s. Waiting for that turns what
-/// would be an uncertain outcome into a clean refusal.
-const LONGEST_PLAIN_WRITE_WAIT: Micros = 2_000_000;
-const SHORTEST_WAIT_FOR_ROOM: Micros = 5_000;
-/// What is left of [`LONGEST_WAIT`] must cover the node's queue.
-const LONGEST_WAIT_FOR_ROOM: Micros = 800_000;
+/// A plain write has only its one node, which also gives up at the deadline. Waiting for that turns
+/// what would be an uncertain outcome into a clean refusal.
+const LONGEST_PLAIN_WRITE_WAIT: Micros = DEADLINE + 2 * INTERVAL;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Stage {
+    /// Its key has enough rounds under way. It waits for one to end, but no longer than until then.
+    Held(Micros),
+    /// Its shard has enough under way. It is refused at this time unless it has been admitted.
+    Queued(Micros),
+    Begun,
+}
 
 #[derive(Clone)]
 pub(super) struct Task {
@@ -26,8 +34,7 @@ pub(super) struct Task {
     /// More than one if reads of a key were sent together.
     pub tickets: SmallVec<[Ticket; 1]>,
     started: Micros,
-    /// When it is to make its first calls. `None` once it has.
-    begins_at: Option<Micros>,
+    pub stage: Stage,
     longest_wait: Micros,
     operation: Operation,
     /// A node has said that the client's user may not write.
@@ -50,8 +57,8 @@ impl Task {
             shard,
             tickets: [ticket].into(),
             started: now,
-            begins_at: Some(now),
-            longest_wait: if is_plain_write { LONGEST_PLAIN_WRITE_WAIT } else { LONGEST_WAIT },
+            stage: Stage::Held(now),
+            longest_wait: if is_plain_write { LONGEST_PLAIN_WRITE_WAIT } else { DEADLINE },
             operation,
             is_read_only: false,
             peek: None,
@@ -59,40 +66,38 @@ impl Task {
         }
     }
 
-    /// Only for a task that has not begun.
-    pub fn begin_at(&mut self, time: Micros) {
-        self.begins_at = Some(time);
-    }
-
     pub fn age(&self, now: Micros) -> Micros {
         now.abs_diff(self.started)
     }
 
-    /// Looks again ever more seldom. So under an overload the newest tasks go first, and have the
-    /// time to finish, while the excess is refused before it has cost a node anything.
-    fn wait_for_room(&mut self, context: &mut Context) -> Option<Outcome> {
-        let age = self.age(context.now);
-        self.begins_at = Some(context.now.saturating_add((age / 4).max(SHORTEST_WAIT_FOR_ROOM)));
-        (age >= LONGEST_WAIT_FOR_ROOM).then_some(Outcome::Failed(Failure::Overloaded))
-    }
-
-    pub fn has_begun(&self) -> bool {
-        self.begins_at.is_none()
-    }
-
-    fn begin(&mut self, context: &mut Context) {
-        self.begins_at = None;
-        self.peek = match &self.operation {
-            Operation::Read { key } => {
-                context.rounds.on_begun(key, self.id);
-                Some(Peek::begin(key.clone(), true, None, context))
+    /// Makes its first calls, unless the nodes have asked that it be held back.
+    pub fn begin(&mut self, context: &mut Context) -> Option<Outcome> {
+        self.stage = Stage::Begun;
+        self.read_key().into_iter().for_each(|key| context.rounds.on_begun(key, self.id));
+        match (
+            &self.operation,
+            context.nodes.choose_way(context.membership, self.operation.is_write(), context.now),
+        ) {
+            (_, Way::HeldBack) => {
+                context.counts.shed += self.tickets.len() as u64;
+                return Some(Outcome::Failed(Failure::Overloaded));
             }
-            Operation::Write { key, .. } => {
+            (Operation::Read { .. }, Way::Through(node)) => {
+                context.counts.diverted += 1;
+                let relay =
+                    Relay::begin(self.operation.clone(), Start::Unknown, Some(node), context);
+                self.relay = Some(Box::new(relay));
+            }
+            (Operation::Read { key }, Way::Direct) => {
+                self.peek = Some(Peek::begin(key.clone(), true, None, context))
+            }
+            (Operation::Write { key, .. }, _) => {
                 let coordinator = choose_coordinator(&Voters::default(), context);
-                Some(Peek::begin(key.clone(), false, coordinator, context))
+                self.peek = Some(Peek::begin(key.clone(), false, coordinator, context));
             }
-            Operation::List { .. } => None,
-        };
+            (Operation::List { .. }, _) => {}
+        }
+        None
     }
 
     pub fn on_reply(&mut self, from: NodeId, reply: CallReply, context: &mut Context) {
@@ -140,11 +145,8 @@ impl Task {
 
     /// Follows each of the events above. Gives the outcome if there is one now.
     pub fn advance(&mut self, context: &mut Context) -> Option<Outcome> {
-        match self.begins_at {
-            Some(at) if context.now < at => return None,
-            Some(_) if context.is_shard_full() => return self.wait_for_room(context),
-            Some(_) => self.begin(context),
-            None => {}
+        if self.stage != Stage::Begun {
+            return None;
         }
         let mut start = None;
         match (&self.operation, &mut self.peek) {
@@ -168,7 +170,10 @@ impl Task {
                 if version > 0
                     && peek.due_at.is_none()
                     && peek.readings.floor(context.membership).is_none()
-                    && context.nodes.may_be_reconnecting(context.now)
+                    && context
+                        .nodes
+                        .disconnected_at
+                        .is_some_and(|at| context.now.abs_diff(at) < BRIEF_WAIT / 2)
                 {
                     peek.retry_soon(context.now);
                 }
@@ -189,7 +194,7 @@ impl Task {
                 *last_epoch = peek.filter(has_quorum).map(|peek| peek.readings.epoch());
             }
             let start = start.unwrap_or(Start::Unknown);
-            self.relay = Some(Box::new(Relay::begin(self.operation.clone(), start, context)));
+            self.relay = Some(Box::new(Relay::begin(self.operation.clone(), start, None, context)));
             context.relayed.extend(self.relayed_read().cloned());
         }
         let outcome = self.relay.as_ref().and_then(|relay| relay.outcome());
@@ -209,7 +214,10 @@ impl Task {
     pub fn due_at(&self) -> Micros {
         let peek = self.peek.as_ref().and_then(|peek| peek.due_at);
         let relay = self.relay.as_ref().and_then(|relay| relay.due_at);
-        [self.begins_at, peek, relay]
+        if let Stage::Held(at) | Stage::Queued(at) = self.stage {
+            return at;
+        }
+        [peek, relay]
             .into_iter()
             .flatten()
             .fold(self.started.saturating_add(self.longest_wait), Micros::min)

@@ -6,7 +6,7 @@
 use super::Context;
 use super::pull::{Arrival, Progress, Puller};
 use crate::table::Table;
-use crate::time::is_due;
+use crate::timing::is_due;
 use crate::voters::Voters;
 use crate::{Epoch, Key, Micros, NodeId, Page, Pull, Report, Standing, Tag};
 

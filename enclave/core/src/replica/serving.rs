@@ -9,7 +9,7 @@ use super::witnesses::Witnesses;
 use super::{Context, Me};
 use crate::register::Register;
 use crate::table::Table;
-use crate::time::is_due;
+use crate::timing::is_due;
 use crate::{
     Answer, Content, Entry, Epoch, Exposure, Incarnation, Key, Log, MembershipNumber, Micros,
     NodeId, Peeked, Position, Reading, Record, Refusal, Report, Request, RoundId, ShardId,

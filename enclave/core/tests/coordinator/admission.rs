@@ -14,7 +14,7 @@ impl Rig {
     fn flood(&mut self, shard: ShardId, tickets: std::ops::Range<Ticket>) -> usize {
         self.asked.clear();
         for ticket in tickets {
-            self.coordinator.submit(ticket, shard, write(), self.now, &mut self.out);
+            self.coordinator.submit(ticket, shard, write_of(ticket), self.now, &mut self.out);
         }
         self.collect();
         self.asked.iter().filter(|(node, ..)| *node == 0).count()
@@ -36,7 +36,8 @@ fn offer(writes_a_ms: u64, answers_a_ms: usize, delay_ms: Micros) -> [u64; 3] {
     for time in 0..11_000 {
         rig.now += MILLISECOND;
         for ticket in (0..writes_a_ms).filter(|_| time < 8_000) {
-            rig.coordinator.submit(ticket, (time % 5) as ShardId, write(), rig.now, &mut rig.out);
+            let write = write_of(time * writes_a_ms + ticket);
+            rig.coordinator.submit(ticket, (time % 5) as ShardId, write, rig.now, &mut rig.out);
         }
         for (node, queue) in (0..).zip(&mut queues) {
             for (round, request) in queue.drain(..queue.len().min(answers_a_ms)) {
@@ -112,7 +113,7 @@ fn writes_that_wait_are_withdrawn_and_refused_with_the_rest() {
 #[test]
 fn reads_that_wait_hold_back_no_write() {
     let mut rig = Rig::new(OUTSIDER);
-    (0..1_000).for_each(|_| rig.submit(read()));
+    (0..1_000).for_each(|key| rig.submit(read_of(key)));
     assert_eq!(rig.flood(2, 0..250), 250);
 }
 

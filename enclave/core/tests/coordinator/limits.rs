@@ -18,8 +18,9 @@ fn an_operation_waits_briefly_for_replicas_that_are_gone_and_longer_for_slow_one
 fn a_shard_that_is_full_of_waiting_operations_leaves_room_for_others() {
     let mut rig = Rig::new(OUTSIDER);
     let fill = |rig: &mut Rig, shard| {
-        let is_admitted = |_: &u64| {
-            rig.coordinator.submit(0, shard, read(), rig.now, &mut Vec::new());
+        let is_admitted = |&key: &u64| {
+            let read = read_of(key << 8 | u64::from(shard));
+            rig.coordinator.submit(0, shard, read, rig.now, &mut Vec::new());
             rig.outcome() != Some(Outcome::Failed(Failure::Overloaded))
         };
         (0..100_000).take_while(is_admitted).count()

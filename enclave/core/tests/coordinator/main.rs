@@ -6,6 +6,7 @@ mod limits;
 mod moves;
 mod notaries;
 mod reads;
+mod sharing;
 mod writes;
 
 use std::sync::Arc;
@@ -104,6 +105,16 @@ fn write() -> Operation {
         value: Some([1; 10].into()),
         last_epoch: None,
     }
+}
+
+/// Requests of different keys never share a round.
+fn read_of(key: u64) -> Operation {
+    Operation::Read { key: Key::new(&key.to_le_bytes()) }
+}
+
+fn write_of(key: u64) -> Operation {
+    let (key, value) = (Key::new(&key.to_le_bytes()), Some([1; 10].into()));
+    Operation::Write { key, version: 0, value, last_epoch: None }
 }
 
 fn record(version: u64) -> Record {

@@ -1,3 +1,5 @@
+use pawl_core::{Advice, Condition};
+
 use super::*;
 
 #[test]
@@ -63,7 +65,7 @@ fn an_unreachable_peer_is_avoided_until_it_answers_a_probe() {
 #[test]
 fn a_peer_that_the_heartbeat_finds_silent_is_not_asked_first() {
     let mut rig = warmed_up(OUTSIDER, [100; 5]);
-    rig.coordinator.on_silent(0);
+    rig.coordinator.on_advice(&Advice::from_iter([(0, Condition::AWAY)]));
     rig.submit(read());
     assert_eq!(rig.waiting(), [1, 2]);
 }

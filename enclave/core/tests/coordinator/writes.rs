@@ -184,11 +184,11 @@ fn a_write_queries_replicas_that_have_been_quiet_or_have_refused_a_store() {
     let mut rig = second_write();
     rig.answer(&[2, 3], &unwritten(false));
     rig.reply(4, Err(Refusal::Backlogged));
-    rig.submit(write());
+    rig.submit(write_of(1));
     assert_eq!(rig.waiting(), [2, 3, 4]);
 
     rig.now += 10 * MILLISECOND;
-    rig.submit(write());
+    rig.submit(write_of(2));
     assert_eq!(rig.waiting(), [0, 1, 2, 3, 4]);
 }
 

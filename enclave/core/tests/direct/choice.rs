@@ -129,9 +129,10 @@ fn a_node_is_silent_only_once_another_has_answered_and_a_slow_reply_raises_the_b
     assert!(!rig.client.is_silent(2, rig.now));
 
     rig.show(0, settled(1));
-    assert_eq!(rig.client.tolerated_silence(), 400 * MILLISECOND);
-    assert!(!rig.client.is_silent(2, rig.now + 199 * MILLISECOND));
-    assert!(rig.client.is_silent(2, rig.now + 200 * MILLISECOND));
+
+    assert_eq!(rig.client.patience(2), 300 * MILLISECOND);
+    assert!(!rig.client.is_silent(2, rig.now + 399 * MILLISECOND));
+    assert!(rig.client.is_silent(2, rig.now + 400 * MILLISECOND));
 }
 
 #[test]

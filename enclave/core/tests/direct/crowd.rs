@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use pawl_core::Condition;
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 
@@ -45,6 +46,7 @@ struct Crowd {
     /// When the last packet arrives, by client, node and direction. A connection keeps its order.
     arrivals: BTreeMap<(usize, NodeId, bool), Micros>,
     is_silent: fn(NodeId) -> bool,
+    silent_since: Micros,
     /// By the second.
     tallies: Vec<Tally>,
 }
@@ -74,6 +76,7 @@ impl Crowd {
             jitter: MILLISECOND / 2,
             arrivals: BTreeMap::new(),
             is_silent: |_| false,
+            silent_since: 0,
             tallies: Vec::new(),
         }
     }
@@ -113,6 +116,13 @@ impl Crowd {
                 return self.carry((client, node, false), Event::Replies(client, node, calls));
             }
             Event::Replies(client, node, calls) => {
+                // The heartbeat takes this long to find a silence.
+                let is_known = |&node: &NodeId| {
+                    (self.is_silent)(node) && now >= self.silent_since + SECOND / 2
+                };
+                let advice =
+                    (0..NODES).filter(is_known).map(|node| (node, Condition::AWAY)).collect();
+                self.clients[client].on_reply(node, 0, CallReply::Advice(advice), now, &mut out);
                 for call in calls {
                     let reply = match is_peek(&call) {
                         true => CallReply::Peeked(Some(settled(1))),
@@ -236,7 +246,7 @@ fn a_crowd_rides_out_a_silent_machine_or_zone() {
     for (is_silent, begins) in faults.into_iter().flat_map(|fault| [(fault, 3), (fault, 30)]) {
         let mut crowd = Crowd::new();
         crowd.run_until(begins);
-        crowd.is_silent = is_silent;
+        (crowd.is_silent, crowd.silent_since) = (is_silent, crowd.now);
         crowd.run_until(begins + 12);
         let healthy = crowd.over(begins - 2..begins).p99();
         for second in begins..begins + 10 {

@@ -1,11 +1,8 @@
 //! The peeks of one worker's clients that met a write, and are owed a second reply when it ends.
 
-use pawl_core::{Key, Micros, Peeked, ShardId, Tag};
+use pawl_core::{BRIEF_WAIT, Key, Micros, Peeked, ShardId, Tag};
 
 use crate::state::Shards;
-
-/// By then the client has asked a node to coordinate its read, which will finish the write.
-const LONGEST_WAIT: Micros = 50_000;
 
 #[derive(Default)]
 pub(super) struct FollowUps(Vec<Watched>);
@@ -27,7 +24,8 @@ impl FollowUps {
         match self.0.iter_mut().find(|watched| watched.tag == tag && watched.key == key) {
             Some(watched) => watched.callers.push(caller),
             None => {
-                let (until, callers) = (now + LONGEST_WAIT, vec![caller]);
+                // By then the client has asked a node to coordinate its read, which will finish the write.
+                let (until, callers) = (now + BRIEF_WAIT / 2, vec![caller]);
                 self.0.push(Watched { shard, key, tag, until, callers });
             }
         }

@@ -112,6 +112,7 @@ impl Clients {
     pub fn receive(&mut self, exchange: &mut Exchange) {
         self.requests.refresh_access();
         let enough = self.requests.taken_on + OPERATIONS_PER_TURN;
+        let (mut arrivals, mut last_came_at) = (0, 0);
         for _ in 0..CLIENTS_PER_TURN {
             let next = self.ready.pop_front_if(|_| self.requests.taken_on < enough);
             let Some((slot, since)) = next else { break };
@@ -120,6 +121,7 @@ impl Clients {
                 continue;
             };
             client.is_ready = false;
+            (arrivals, last_came_at) = (arrivals + 1, since);
             self.buffers.lend(&mut client.output);
             if client.can_resume() {
                 let server = &mut self.requests.serve(slot, &mut client.backlog, exchange);
@@ -140,6 +142,9 @@ impl Clients {
                 }
             }
             self.touch(slot);
+        }
+        if arrivals > 0 {
+            self.requests.meter().count_arrivals(arrivals, exchange.links.now - last_came_at);
         }
     }
 

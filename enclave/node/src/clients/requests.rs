@@ -4,8 +4,8 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use pawl_core::{
-    Failure, Key, Membership, Micros, NodeId, Operation, Outcome, Peeked, ShardId, ShardState, Tag,
-    Ticket,
+    Advice, Failure, Key, Membership, Micros, NodeId, Operation, Outcome, Peeked, ShardId,
+    ShardState, Tag, Ticket,
 };
 use pawl_resp::Isolation;
 use pawl_trust::{Access, Verified};
@@ -118,6 +118,10 @@ impl pawl_resp::Replicas for Serving<'_> {
         // The login was checked before the peek. Since then another thread may have learnt of its
         // revocation, and stored a later write.
         node.shards.peek(shard, key, wants_value).filter(|_| node.access_serial() == access.serial)
+    }
+
+    fn advice(&self) -> &Arc<Advice> {
+        &self.exchange.links.advice
     }
 
     fn watch(&mut self, ticket: u32, shard: ShardId, key: Key, tag: Tag) {

@@ -83,7 +83,10 @@ impl Link {
         self.announce();
         // Nothing sends an access list again, and later replies must not arrive without it.
         if self.output.len() < MAX_UNSENT_BYTES || matches!(frame, Frame::Access(_)) {
-            pawl_wire::encode(frame, &mut self.output);
+            pawl_wire::encode(
+                frame.stand_in(self.format).as_ref().unwrap_or(frame),
+                &mut self.output,
+            );
         }
     }
 

@@ -1,4 +1,5 @@
-//! Refuses the excess when a crowd of deep pipelines offers more than the node can serve.
+//! Refuses the excess when a crowd of deep pipelines offers more than the node can serve. Stock clients
+//! take no advice, so the node has to do this for them.
 //!
 //! Holding back suits a bulk loader, which sends no faster than it is answered. A crowd that sends
 //! regardless would only queue until its own timeouts. A node cannot see which kind a client is, so
@@ -6,18 +7,18 @@
 
 use std::collections::btree_map::{BTreeMap, Entry};
 
-use pawl_core::Micros;
+use pawl_core::{BRIEF_WAIT, MEMORY, Micros};
 
 /// How many unanswered operations a client may always have. With more, it is *deep*.
 const SHARE: usize = 16;
 /// More deep clients than this, on one worker, are a crowd. Each counts until the end of the next
 /// period: a count at one instant would miss them, since they tend to be answered together.
 const CROWD: usize = 128;
-const PERIOD: Micros = 1_000_000;
+const PERIOD: Micros = MEMORY;
 /// A crowd is left alone until input waits this long for its outcome.
-const SLOW: Micros = 500_000;
+const SLOW: Micros = BRIEF_WAIT;
 /// Shedding hides the slowness that began it, so it lasts this long and must then be earned again.
-const SPELL: Micros = 3_000_000;
+const SPELL: Micros = 3 * PERIOD;
 
 #[derive(Default)]
 pub(crate) struct Shedder {

@@ -15,6 +15,7 @@ pub(super) fn gather(node: &Node, out: &mut Exposition) -> fmt::Result {
     let view = node.view.read().clone();
     process(node, out)?;
     requests(&node.meters, out)?;
+    pressure(node, out)?;
     shards(node, &view, out)?;
     storage(node, own_reports(node, &view), out)?;
     peers(node, &view, out)
@@ -48,6 +49,7 @@ fn requests(meters: &[Meter], out: &mut Exposition) -> fmt::Result {
         ("one-round", sum(|meter| &meter.one_round)),
         ("repeated", sum(|meter| &meter.repeated)),
         ("finishing", sum(|meter| &meter.finishing)),
+        ("shared", sum(|meter| &meter.shared)),
     ];
     out.counter("pawl_reads_total", "Reads answered, by what it took.")?.by("path", paths)?;
     out.counter("pawl_wrong_passwords_total", "Logins refused for a wrong name or password.")?
@@ -67,6 +69,26 @@ fn requests(meters: &[Meter], out: &mut Exposition) -> fmt::Result {
         ("stale", sum(|meter| &meter.stale)),
     ];
     out.counter("pawl_refusals_total", "Operations that ended in an error.")?.by("reason", reasons)
+}
+
+fn pressure(node: &Node, out: &mut Exposition) -> fmt::Result {
+    let (own, ratio) = (node.reach.advice().of(node.id), |percent| f64::from(percent) / 100.0);
+    out.gauge(
+        "pawl_busy_ratio",
+        "The share of its requests that this node asks clients to send another way.",
+    )?
+    .is(ratio(own.busy_percent()))?;
+    out.gauge(
+        "pawl_shed_ratio",
+        "The share that it asks them to hold back, if there is no other way.",
+    )?
+    .is(ratio(own.shed_percent()))?;
+    let hot = node.reach.hot_shards.lock().clone();
+    out.gauge("pawl_shard_hot", "1 while the shard has most of the reads of a node that is busy.")?
+        .by(
+            "shard",
+            hot.into_iter().filter(|&shard| node.shards.is_on_disk(shard)).map(|shard| (shard, 1)),
+        )
 }
 
 /// Only the shards that this node holds, so that each has as many reporters as members.

@@ -19,6 +19,7 @@ pub(super) struct Overview<'a> {
     nodes: Vec<Machine<'a>>,
     /// In a large cluster, only those whose members this node watches.
     shards: Vec<Shard>,
+    hot_shards: Vec<ShardId>,
     alarms: Vec<Notice>,
 }
 
@@ -28,6 +29,8 @@ struct Machine<'a> {
     rack: &'a str,
     is_notary_only: bool,
     is_reachable: bool,
+    busy_percent: u8,
+    shed_percent: u8,
 }
 
 #[derive(Serialize)]
@@ -63,6 +66,7 @@ impl Overview<'_> {
     pub fn of<'a>(node: &Node, layout: &'a Layout) -> Overview<'a> {
         // A copy, because the status loop must not wait for a visitor.
         let (view, manifest) = (node.view.read().clone(), layout.manifest());
+        let advice = node.reach.advice();
         let is_shown = |&shard: &ShardId| {
             let members = manifest.membership(shard).members();
             members.contains(&node.id) || members.iter().all(|&peer| view.has_asked(peer))
@@ -72,6 +76,8 @@ impl Overview<'_> {
             rack: &manifest.nodes[usize::from(id)].rack,
             is_notary_only: manifest.nodes[usize::from(id)].notary_only,
             is_reachable: view.status(id).is_some(),
+            busy_percent: advice.of(id).busy_percent(),
+            shed_percent: advice.of(id).shed_percent(),
         };
         let statuses = manifest.node_ids().filter_map(|id| view.status(id));
         let alarms: BTreeSet<_> = statuses.flat_map(|status| &status.alarms).collect();
@@ -82,6 +88,7 @@ impl Overview<'_> {
             shard_count: manifest.memberships().len(),
             nodes: manifest.node_ids().filter(|&id| view.has_asked(id)).map(machine).collect(),
             shards: shards.map(|shard| Shard::of(layout, &view, shard)).collect(),
+            hot_shards: node.reach.hot_shards.lock().clone(),
             alarms: alarms.into_iter().map(Notice::of).collect(),
         }
     }

@@ -44,6 +44,7 @@ pub(crate) struct Exchange {
     /// Operations that were refused without being begun.
     refused: Vec<(Ticket, Outcome)>,
     announced_serial: u64,
+    advice_serial: u64,
 }
 
 impl Exchange {
@@ -67,6 +68,7 @@ impl Exchange {
             others: Vec::new(),
             refused: Vec::new(),
             announced_serial: node.access_serial(),
+            advice_serial: 0,
         })
     }
 
@@ -82,6 +84,10 @@ impl Exchange {
         match self.poll.poll(&mut self.events, timeout) {
             Err(error) if error.kind() != io::ErrorKind::Interrupted => return Err(error),
             _ => self.links.now = self.node.now(),
+        }
+        if let Some(advice) = self.node.reach.advice_since(&mut self.advice_serial) {
+            self.coordinator.on_advice(&advice);
+            self.links.advice = advice;
         }
         let mut was_called = false;
         for event in &self.events {
@@ -234,7 +240,7 @@ impl Exchange {
             match mail {
                 Mail::Accepted(link) => self.links.on_accepted(*link),
                 Mail::Dialled(peer, link) => self.links.on_dialled(peer, link.map(|link| *link)),
-                Mail::Silent(peer) => self.coordinator.on_silent(peer),
+
                 Mail::Gone(peer) => self.links.give_up(peer),
                 Mail::CutOff => {
                     let is_cut_off = |shard| self.node.reach.is_cut_off_from(shard);

@@ -1,14 +1,14 @@
 //! One event loop's links. It dials a peer when it first has something to send, and replies go
 //! back on the link that the request came by.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use mio::Registry;
 use mio::event::Event;
-use pawl_core::{Message, Micros, NodeId, Outbox};
+use pawl_core::{Advice, DEAD_CONNECTION, INTERVAL, Message, Micros, NodeId, Outbox, TARGET};
 use pawl_trust::Identity;
-use pawl_wire::{Frame, Lane};
+use pawl_wire::{Frame, Lane, OLDEST_FORMAT};
 use slab::Slab;
 
 use super::handshake;
@@ -19,12 +19,9 @@ use crate::state::Node;
 /// The tokens below this are left to the event loop's other sockets.
 pub(super) const FIRST_LINK_TOKEN: usize = 1 << 30;
 
-const REDIAL_INTERVAL: Micros = 100_000;
-/// After a partition TCP may take minutes to try again, so a silent link is replaced. If the whole
-/// peer is silent, the status loop's heartbeat ends the link sooner.
-const LONGEST_SILENCE: Micros = 3_000_000;
-/// How long an unhurried message waits for a packet to share.
-const LONGEST_HOLD: Micros = 5_000;
+/// A paced link sends at once when this many frames would share the packet. Holding them would save
+/// little more, and would slow clients that send only as fast as they are answered.
+const ENOUGH_FRAMES: usize = 16;
 const MAX_BYTES_WHILE_DIALLING: usize = 256 << 10;
 const READ_BYTES: usize = 128 << 10;
 const MOST_OBSERVER_LINKS: usize = 32;
@@ -43,8 +40,10 @@ pub(crate) struct Links {
     shared: Vec<Option<usize>>,
     readable: Vec<usize>,
     unflushed: Vec<usize>,
-    /// For each unhurried message, when it must leave and its link.
-    unhurried: VecDeque<(Micros, usize)>,
+    /// The links that hold frames back, each with when they must leave.
+    holding: BTreeSet<(Micros, usize)>,
+    /// It sets the pace of each link.
+    pub advice: Arc<Advice>,
     scratch: Box<[u8]>,
     /// The time of this turn.
     pub now: Micros,
@@ -69,6 +68,11 @@ struct Open {
     is_unflushed: bool,
     /// A client's read is waiting for something that is unflushed.
     is_urgent: bool,
+    flushed_at: Micros,
+    /// How many have been queued since then.
+    frames: usize,
+    /// Its entry in [`Links::holding`].
+    holds_until: Option<Micros>,
 }
 
 #[derive(Clone)]
@@ -92,7 +96,8 @@ impl Links {
             layout,
             readable: Vec::new(),
             unflushed: Vec::new(),
-            unhurried: VecDeque::new(),
+            holding: BTreeSet::new(),
+            advice: Arc::default(),
             scratch: vec![0; READ_BYTES].into(),
             now: node.now(),
             inbox: VecDeque::new(),
@@ -129,7 +134,7 @@ impl Links {
         let Some(slot) = self.slot_to(to) else { return self.send_when_dialled(to, &frame) };
         let expects_reply = !matches!(&frame, Frame::Message(it) if !it.expects_reply());
         let owed_since = &mut self.open[slot].link.owed_since;
-        if expects_reply && self.now - *owed_since.get_or_insert(self.now) > LONGEST_SILENCE {
+        if expects_reply && self.now - *owed_since.get_or_insert(self.now) > DEAD_CONNECTION {
             self.close(slot, &"it has gone silent");
             // The heartbeat takes a lost link for a reset by the peer, and so for no sign of a cut.
             // After a stall of this node, that news would come before it had judged the silence.
@@ -160,7 +165,8 @@ impl Links {
         if let Outgoing::Dialling { output } = outgoing
             && output.len() < MAX_BYTES_WHILE_DIALLING
         {
-            pawl_wire::encode(frame, output)
+            // The format is not agreed yet.
+            pawl_wire::encode(frame.stand_in(OLDEST_FORMAT).as_ref().unwrap_or(frame), output)
         }
     }
 
@@ -203,9 +209,11 @@ impl Links {
         if link.peer == Identity::Observer {
             self.make_room_for_observer();
         }
-        // Two workers share one link, so that a packet carries both requests and replies.
+        // Two loops of one kind share a link, so that a packet carries both requests and replies.
         let sharer = match (link.peer, link.lane) {
-            (Identity::Node(peer), Lane::Worker(_)) if link.lane == self.lane => Some(peer),
+            (Identity::Node(peer), Lane::Worker(_) | Lane::Writes) if link.lane == self.lane => {
+                Some(peer)
+            }
             _ => None,
         };
         let slot = self.add(link, false);
@@ -226,7 +234,7 @@ impl Links {
     }
 
     pub(super) fn on_dialled(&mut self, peer: NodeId, link: Option<Link>) {
-        let closed = Outgoing::Closed { redial_at: self.now + REDIAL_INTERVAL };
+        let closed = Outgoing::Closed { redial_at: self.now + INTERVAL };
         let waiting = std::mem::replace(&mut self.outgoing[usize::from(peer)], closed);
         match (link.and_then(|link| self.add(link, true)), waiting) {
             (Some(slot), Outgoing::Dialling { output }) => {
@@ -249,10 +257,9 @@ impl Links {
     }
 
     pub(super) fn flush(&mut self) {
-        while let Some((_, slot)) = self.unhurried.pop_front_if(|(due, _)| *due <= self.now) {
-            if self.open.get(slot).is_some_and(|open| !open.link.output.is_empty()) {
-                self.mark_unflushed(slot);
-            }
+        while let Some(&(_, slot)) = self.holding.first().filter(|(until, _)| *until <= self.now) {
+            self.hold(slot, None);
+            self.mark_unflushed(slot);
         }
         self.flush_if(|_| true);
     }
@@ -270,12 +277,45 @@ impl Links {
                 return true;
             }
             (open.is_unflushed, open.is_urgent) = (false, false);
-            if let Err(error) = open.link.flush() {
-                self.close(slot, &error);
-            }
+            self.flush_at_pace(slot);
             false
         });
         self.unflushed = unflushed;
+    }
+
+    /// The heartbeat is never held, since it is what measures the queue.
+    fn flush_at_pace(&mut self, slot: usize) {
+        let open = &mut self.open[slot];
+        let pace = match open.link.peer {
+            Identity::Node(peer) if self.lane != Lane::Status && open.frames < ENOUGH_FRAMES => {
+                self.advice.pace_between(self.node.id, peer)
+            }
+            _ => 0,
+        };
+        if let due = open.flushed_at + pace
+            && self.now < due
+        {
+            return self.hold_at_most(slot, due);
+        }
+        if std::mem::take(&mut open.frames) > 0 {
+            open.flushed_at = self.now;
+        }
+        let flushed = open.link.flush();
+        self.hold(slot, None);
+        flushed.unwrap_or_else(|error| self.close(slot, &error));
+    }
+
+    fn hold_at_most(&mut self, slot: usize, until: Micros) {
+        if self.open[slot].holds_until.is_none_or(|held| until < held) {
+            self.hold(slot, Some(until));
+        }
+    }
+
+    fn hold(&mut self, slot: usize, until: Option<Micros>) {
+        if let Some(before) = std::mem::replace(&mut self.open[slot].holds_until, until) {
+            self.holding.remove(&(before, slot));
+        }
+        self.holding.extend(until.map(|until| (until, slot)));
     }
 
     /// Reads each link once, into the inbox.
@@ -295,9 +335,9 @@ impl Links {
         self.readable = readable;
     }
 
-    /// When the oldest unhurried message must leave.
+    /// When the first of the frames that are held back must leave.
     pub(super) fn flush_at(&self) -> Option<Micros> {
-        self.unhurried.front().map(|&(due, _)| due)
+        self.holding.first().map(|&(until, _)| until)
     }
 
     pub(super) fn has_work(&self) -> bool {
@@ -348,6 +388,9 @@ impl Links {
             is_dialled,
             is_unflushed: false,
             is_urgent: false,
+            flushed_at: 0,
+            frames: 0,
+            holds_until: None,
         });
         self.readable.push(slot);
         // The manifest and the list may have changed since the hello.
@@ -363,6 +406,7 @@ impl Links {
     fn queue(&mut self, slot: usize, frame: &Frame) {
         let open = &mut self.open[slot];
         open.link.queue(frame);
+        open.frames += 1;
         open.is_urgent |= matches!(frame, Frame::Message(message) if message.may_hold_up_a_read());
         self.mark_unflushed(slot);
     }
@@ -374,6 +418,7 @@ impl Links {
     }
 
     fn close(&mut self, slot: usize, why: &dyn std::fmt::Display) {
+        self.hold(slot, None);
         let Open { link, is_dialled, .. } = self.open.remove(slot);
         tracing::debug!(peer = ?link.peer, %why, "closed a link");
         let Identity::Node(peer) = link.peer else { return };
@@ -397,7 +442,8 @@ impl Outbox for Links {
         match self.slot_to(to) {
             Some(slot) => {
                 self.open[slot].link.queue(&Frame::Message(message));
-                self.unhurried.push_back((self.now + LONGEST_HOLD, slot));
+                self.open[slot].frames += 1;
+                self.hold_at_most(slot, self.now + TARGET);
             }
             None => self.send(to, message),
         }

@@ -24,9 +24,7 @@ pub(crate) enum Mail {
     Accepted(Box<Link>),
     /// The end of a dial that this loop asked for.
     Dialled(NodeId, Option<Box<Link>>),
-    /// The peer has missed its heartbeats, and should not be counted on.
-    Silent(NodeId),
-    /// It has been silent for so long that the link to it is given up.
+    /// The peer has been silent for so long that the link to it is given up.
     Gone(NodeId),
     /// This node has been cut off from some shards.
     CutOff,

@@ -1,5 +1,7 @@
 //! What one thread has counted, for `/metrics`.
 
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
 use pawl_core::{Failure, Micros, Outcome, ReadCounts};
 use pawl_metrics::{Count, Durations};
 
@@ -13,6 +15,7 @@ pub(crate) struct Meter {
     pub one_round: Count,
     pub repeated: Count,
     pub finishing: Count,
+    pub shared: Count,
     pub stale: Count,
     pub no_quorum: Count,
     pub overloaded: Count,
@@ -21,6 +24,9 @@ pub(crate) struct Meter {
     pub out_of_memory: Count,
     pub uncertain: Count,
     pub wrong_passwords: Count,
+    /// Since the last beat: how many times a client's input was read, and the least that one had waited.
+    arrivals: AtomicU64,
+    least_wait: AtomicU64,
 }
 
 impl Meter {
@@ -43,5 +49,18 @@ impl Meter {
         self.one_round.add(counts.one_round);
         self.repeated.add(counts.repeated);
         self.finishing.add(counts.finishing);
+        self.shared.add(counts.shared);
+    }
+
+    pub fn count_arrivals(&self, count: u64, least_wait: Micros) {
+        self.least_wait.fetch_min(least_wait, Relaxed);
+        self.arrivals.fetch_add(count, Relaxed);
+    }
+
+    /// Gives the two figures of [`Meter::count_arrivals`], and begins them anew.
+    pub fn take_arrivals(&self) -> (u64, Micros) {
+        let (count, least_wait) =
+            (self.arrivals.swap(0, Relaxed), self.least_wait.swap(Micros::MAX, Relaxed));
+        (count, if least_wait == Micros::MAX { 0 } else { least_wait })
     }
 }

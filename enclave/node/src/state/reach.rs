@@ -1,9 +1,11 @@
-//! Whom this node can reach, as the status loop's heartbeat last found. Every request looks here,
-//! so it takes no lock. A wrong or an old entry can cost a refusal, and nothing more.
+//! Whom this node can reach and who is busy, as the status loop's heartbeat last found. Every request
+//! looks here, and takes no lock. A wrong or an old entry can cost a refusal, and nothing more.
 
-use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed};
 
-use pawl_core::{NodeId, ShardId};
+use parking_lot::Mutex;
+use pawl_core::{Advice, NodeId, ShardId};
 use pawl_resp::Isolation;
 
 use crate::layout::Layout;
@@ -14,6 +16,11 @@ pub(crate) struct Reach {
     /// For each shard, whether this node cannot read it and is itself the one that is cut off.
     cut_off: Vec<AtomicBool>,
     cut_off_shards: AtomicUsize,
+    advice: Mutex<Arc<Advice>>,
+    /// Counts its changes.
+    advice_serial: AtomicU64,
+    /// The shards that have made some node busy.
+    pub hot_shards: Mutex<Vec<ShardId>>,
 }
 
 impl Reach {
@@ -21,7 +28,32 @@ impl Reach {
     pub fn new(shards: usize) -> Reach {
         let nodes = usize::from(NodeId::MAX) + 1;
         let flags = |count| (0..count).map(|_| AtomicBool::new(false)).collect();
-        Reach { absent: flags(nodes), cut_off: flags(shards), cut_off_shards: AtomicUsize::new(0) }
+        Reach {
+            absent: flags(nodes),
+            cut_off: flags(shards),
+            cut_off_shards: AtomicUsize::new(0),
+            advice: Mutex::default(),
+            advice_serial: AtomicU64::new(0),
+            hot_shards: Mutex::default(),
+        }
+    }
+
+    pub fn advice(&self) -> Arc<Advice> {
+        Arc::clone(&self.advice.lock())
+    }
+
+    /// `None` unless it has changed since `serial`, which is brought up to date.
+    pub fn advice_since(&self, serial: &mut u64) -> Option<Arc<Advice>> {
+        let latest = self.advice_serial.load(Relaxed);
+        (std::mem::replace(serial, latest) != latest).then(|| self.advice())
+    }
+
+    pub fn publish_advice(&self, advice: Advice) {
+        let mut published = self.advice.lock();
+        if **published != advice {
+            *published = Arc::new(advice);
+            self.advice_serial.fetch_add(1, Relaxed);
+        }
     }
 
     pub fn is_absent(&self, node: NodeId) -> bool {

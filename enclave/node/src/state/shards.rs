@@ -6,7 +6,7 @@ use std::sync::{Arc, OnceLock};
 use parking_lot::Mutex;
 use pawl_core::{
     Entry, Log, Membership, Message, NodeId, Peeked, Position, Record, Refusal, Replica, Report,
-    Response, Settings, ShardId, Tag, Usage,
+    Response, Settings, ShardId, Tag, Usage, hot_shard,
 };
 use pawl_disk::{DiskLog, Live};
 use pawl_trust::Enclave;
@@ -36,6 +36,8 @@ struct Slot {
     /// A bit for each worker that waits for a write to end, by its index modulo 64. The replica's
     /// lock orders the setting of a bit with the end of the write.
     watchers: AtomicU64,
+    /// Peeks and coordinators' reads, since the last beat.
+    reads: AtomicU64,
 }
 
 /// The node answers its peers while it reads its disk, before there is a log to append to. A node
@@ -155,11 +157,22 @@ impl Shards {
             (None, Message::Settle { .. } | Message::Retract { .. }) if !can_wait => return None,
             (None, _) => slot.replica.lock(),
         };
+        if matches!(message, Message::Request { .. }) && message.may_hold_up_a_read() {
+            slot.reads.fetch_add(1, Relaxed);
+        }
         replica.as_mut()?.receive(from, message, &self.log)
     }
 
     pub fn peek(&self, shard: ShardId, key: &[u8], wants_value: bool) -> Option<Peeked> {
-        self.serving(shard)?.replica.lock().as_ref()?.peek(key, wants_value)
+        let slot = self.serving(shard)?;
+        slot.reads.fetch_add(1, Relaxed);
+        slot.replica.lock().as_ref()?.peek(key, wants_value)
+    }
+
+    /// By the reads since the last call.
+    pub fn take_hot_shard(&self) -> Option<ShardId> {
+        let read = (0..).zip(&self.slots).filter(|(_, slot)| slot.reads.load(Relaxed) > 0);
+        hot_shard(read.map(|(shard, slot)| (shard, slot.reads.swap(0, Relaxed))))
     }
 
     /// If there is no follow-up yet, `worker` becomes one of the shard's watchers.

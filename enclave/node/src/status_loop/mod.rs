@@ -2,7 +2,7 @@
 //! orders.
 
 mod danger_log;
-mod heartbeat;
+
 mod recovery_order;
 mod wrong_passwords;
 
@@ -11,18 +11,20 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use mio::Poll;
-use pawl_core::{Micros, NodeId, Replica, ShardId, ShardState, Usage};
+use pawl_core::{
+    BEAT, Heartbeat, Load, Micros, NodeId, Probe, Replica, ShardId, ShardState, Usage,
+};
 use pawl_resp::Isolation;
 use pawl_trust::{Identity, Manifest, Signed};
 use pawl_wire::{Alarm, FORMAT_VERSION, Frame, LOST_KEYS_PER_PAGE, Lane, Orders, Status};
 
 use self::danger_log::DangerLog;
-use self::heartbeat::{BEAT, Heartbeat};
+
 use self::recovery_order::{Case, Need, RecoveryOrder};
 use self::wrong_passwords::WrongPasswords;
 use crate::layout::is_newcomer;
 use crate::peers::{Exchange, Route};
-use crate::state::{Mail, Mailbox, Node, RecoveryPlan};
+use crate::state::{Mail, Mailbox, Meter, Node, RecoveryPlan};
 
 /// How often the status loop looks at its replicas and asks its peers how they are.
 const CALM_TICK: Micros = 500_000;
@@ -130,11 +132,16 @@ impl StatusLoop {
                 self.node.view.write().record(from, status, self.exchange.links.now)
             }
             (Identity::Node(from), Frame::Pong) => self.heartbeat.on_answer(from),
-            (Identity::Node(_), Frame::Ping { calls_roll }) => {
+            (Identity::Node(from), Frame::Ping { calls_roll }) => {
+                self.heartbeat.on_probe(from, Probe { calls_roll, ..Probe::default() });
                 self.exchange.links.reply(route, Frame::Pong);
-                if calls_roll {
-                    self.heartbeat.on_roll_call();
-                }
+            }
+            (Identity::Node(from), Frame::Probe(probe)) => {
+                let echo = self.heartbeat.on_probe(from, probe);
+                self.exchange.links.reply(route, Frame::Echo(echo));
+            }
+            (Identity::Node(from), Frame::Echo(echo)) => {
+                self.heartbeat.on_echo(from, echo, self.exchange.links.now)
             }
             (from, Frame::Survey) => {
                 // Peers make do with the last tick's, which saves taking every lock for each.
@@ -195,18 +202,26 @@ impl StatusLoop {
         // From the clock and not from the last beat, so that a pause is not made up for in a rush.
         self.beat_at = node.now() + BEAT;
         links.dialling().for_each(|peer| self.heartbeat.on_dialling(peer));
-        let beat = self.heartbeat.beat();
-        for peer in beat.pings {
-            links.send_frame(peer, Frame::Ping { calls_roll: beat.calls_roll });
+        let is_unready = node.is_stopping.load(Relaxed)
+            || (!self.rebuilding.is_empty()
+                && node.view.read().is_rebuilding(node.id, &self.exchange.layout.settings));
+        let mut load =
+            Load { hot_shard: node.shards.take_hot_shard(), is_unready, ..Load::default() };
+        for (arrivals, least_wait) in node.meters.iter().map(Meter::take_arrivals) {
+            load.arrivals += arrivals;
+            load.least_wait = load.least_wait.max(least_wait);
         }
+        let beat = self.heartbeat.beat(load, node.now());
+        beat.probed.into_iter().for_each(|peer| links.send_frame(peer, Frame::Probe(beat.probe)));
         for mailbox in node.mailboxes() {
-            beat.newly_silent.iter().for_each(|&peer| mailbox.post(Mail::Silent(peer)));
             beat.newly_gone.iter().for_each(|&peer| mailbox.post(Mail::Gone(peer)));
         }
+        *node.reach.hot_shards.lock() = self.heartbeat.hot_shards();
     }
 
     fn publish_reach(&mut self) {
         let (node, is_cut_off) = (&self.node, self.heartbeat.is_cut_off());
+        node.reach.publish_advice(self.heartbeat.advice());
         let found = (Vec::from_iter(self.heartbeat.absent()), is_cut_off);
         if self.published.as_ref() == Some(&found) {
             return;

@@ -1,8 +1,8 @@
 //! A connection that has left RESP with `PAWL.DIRECT`.
 
 use pawl_core::{
-    Ask, BUCKETS, Call, CallId, CallReply, Failure, Key, MAX_VALUE_BYTES, MAX_VERSION, Membership,
-    Operation, Outcome, Peeked, Reading,
+    Advice, Ask, BUCKETS, Call, CallId, CallReply, Condition, Failure, Key, MAX_VALUE_BYTES,
+    MAX_VERSION, Membership, Operation, Outcome, Peeked, Reading,
 };
 use pawl_plan::OperatorFolder;
 use pawl_resp::client::{Reply, parse_reply};
@@ -19,7 +19,7 @@ const FORBIDDEN: CallReply = CallReply::Ran(Outcome::Failed(Failure::Forbidden))
 const OVERLOADED: CallReply = CallReply::Ran(Outcome::Failed(Failure::Overloaded));
 
 fn entered(mut client: Client) -> Client {
-    client.expect(&[("PAWL.DIRECT 2", "$")]);
+    client.expect(&[("PAWL.DIRECT 3", "$")]);
     client.node.peeked = Some(peeked(false));
     client
 }
@@ -82,7 +82,10 @@ fn frames<'a>(calls: impl IntoIterator<Item = &'a Call>) -> Vec<u8> {
 
 fn replies(client: &mut Client) -> Vec<CallReply> {
     let mut replies = Vec::new();
-    while let Some(((ID, reply), length)) = decode_frame(&client.out, usize::MAX).unwrap() {
+    while let Some(((id, reply), length)) =
+        decode_frame::<(CallId, _)>(&client.out, usize::MAX).unwrap()
+    {
+        assert_eq!(id, if matches!(reply, CallReply::Advice(_)) { 0 } else { ID });
         client.out.drain(..length);
         replies.push(reply);
     }
@@ -93,7 +96,7 @@ fn replies(client: &mut Client) -> Vec<CallReply> {
 #[test]
 fn the_welcome_waits_for_a_read_by_a_quorum_and_so_do_the_calls_behind_it() {
     let mut client = Client::new();
-    client.send([encode("PAWL.DIRECT 1"), frames(&[peek("k")])].concat());
+    client.send([encode("PAWL.DIRECT 3"), frames(&[peek("k")])].concat());
     assert!(matches!(client.node.running[..], [(_, _, Operation::Read { .. })]));
     assert_eq!(client.out, b"");
 
@@ -108,7 +111,7 @@ fn the_welcome_waits_for_a_read_by_a_quorum_and_so_do_the_calls_behind_it() {
 #[test]
 fn there_is_no_welcome_without_a_quorum_or_for_another_format() {
     let mut client = Client::new();
-    client.send(encode("PAWL.DIRECT 1"));
+    client.send(encode("PAWL.DIRECT 3"));
     client.end(0, Outcome::Failed(Failure::NoQuorum));
     assert!(client.settle().starts_with("-TRYAGAIN"));
     client.expect(&[("PAWL.DIRECT 0", "-ERR"), ("PAWL.DIRECT", "-ERR"), ("PING", "+PONG")]);
@@ -117,8 +120,8 @@ fn there_is_no_welcome_without_a_quorum_or_for_another_format() {
 #[test]
 fn there_is_no_welcome_for_a_stranger_or_if_the_quorum_brings_a_revocation() {
     let (mut client, password, mut operator, _dir) = secured(Role::Reader);
-    client.expect(&[("PAWL.DIRECT 1", "-NOAUTH"), (&format!("AUTH app {password}"), "+OK")]);
-    client.send(encode("PAWL.DIRECT 1"));
+    client.expect(&[("PAWL.DIRECT 3", "-NOAUTH"), (&format!("AUTH app {password}"), "+OK")]);
+    client.send(encode("PAWL.DIRECT 3"));
     revoke(&mut client, &mut operator);
     assert!(client.settle().starts_with("-NOAUTH"));
 }
@@ -135,21 +138,34 @@ fn a_peek_overtakes_a_write_and_frames_may_come_in_pieces() {
 }
 
 #[test]
-fn new_addresses_come_once_ahead_of_a_move_and_never_in_the_previous_format() {
-    for (format, is_told) in [("2", true), ("1", false)] {
+fn new_addresses_come_once_ahead_of_a_move() {
+    let mut client = entered(Client::new());
+    let (call, new) = (peek("k"), Membership::counted(&[1, 2, 3, 4, 7], 4).unwrap());
+    let membership = &mut client.node.memberships[usize::from(call.shard)];
+    *membership = membership.preparing_for(new.side()).unwrap();
+    let answer = [CallReply::Moved(call.shard, membership.clone().into()), CallReply::Peeked(None)];
+    (client.node.node_count, client.node.peeked) = (8, None);
+
+    client.send(frames([&call, &call]));
+    let addresses = (7000..7008).map(|port| ("10.0.0.1".into(), port)).collect();
+    assert_eq!(
+        replies(&mut client),
+        [&[CallReply::Addresses(addresses)][..], &answer, &answer].concat()
+    );
+}
+
+#[test]
+fn advice_comes_ahead_of_a_reply_when_it_has_changed_and_never_in_the_previous_format() {
+    for (format, is_told) in [("3", true), ("2", false)] {
         let mut client = Client::new();
         client.expect(&[(&format!("PAWL.DIRECT {format}"), "$")]);
-        let (call, new) = (peek("k"), Membership::counted(&[1, 2, 3, 4, 7], 4).unwrap());
-        let membership = &mut client.node.memberships[usize::from(call.shard)];
-        *membership = membership.preparing_for(new.side()).unwrap();
-        let answer =
-            [CallReply::Moved(call.shard, membership.clone().into()), CallReply::Peeked(None)];
-        client.node.node_count = 8;
-
-        client.send(frames([&call, &call]));
-        let addresses = (7000..7008).map(|port| ("10.0.0.1".into(), port)).collect();
-        let told = is_told.then_some(CallReply::Addresses(addresses));
-        assert_eq!(replies(&mut client), [told.as_slice(), &answer, &answer].concat());
+        for advice in [Advice::from_iter([(3, Condition::AWAY)]), Advice::default()] {
+            client.node.advice = advice.clone().into();
+            client.send(frames(&[peek("k"), peek("k")]));
+            let told = is_told.then_some(CallReply::Advice(advice));
+            let answers = [CallReply::Peeked(None), CallReply::Peeked(None)];
+            assert_eq!(replies(&mut client), [told.as_slice(), &answers].concat());
+        }
     }
 }
 

@@ -1,8 +1,11 @@
 //! A session and a node whose operations end when, and how, the test says.
 
 use std::collections::HashMap;
+use std::sync::Arc;
 
-use pawl_core::{Key, Membership, NodeId, Operation, Outcome, Peeked, Record, ShardId, Tag};
+use pawl_core::{
+    Advice, Key, Membership, NodeId, Operation, Outcome, Peeked, Record, ShardId, Tag,
+};
 use pawl_resp::client::encode_command;
 use pawl_resp::{Identity, Isolation, Replicas, Server, Session, Topology, shard_of, slot};
 use pawl_trust::Access;
@@ -17,6 +20,7 @@ pub struct Node {
     pub rebuilding: Vec<NodeId>,
     pub isolation: Isolation,
     pub is_shedding: bool,
+    pub advice: Arc<Advice>,
     /// The reply to any peek.
     pub peeked: Option<Peeked>,
     /// The tickets of the peeks that are owed a follow-up.
@@ -41,6 +45,7 @@ impl Client {
             rebuilding: Vec::new(),
             isolation: Isolation::None,
             is_shedding: false,
+            advice: Arc::default(),
             peeked: None,
             watches: Vec::new(),
         };
@@ -134,6 +139,10 @@ impl Replicas for Node {
 
     fn peek(&mut self, _: ShardId, _: &[u8], _: bool) -> Option<Peeked> {
         self.peeked.clone()
+    }
+
+    fn advice(&self) -> &Arc<Advice> {
+        &self.advice
     }
 
     fn watch(&mut self, ticket: u32, _: ShardId, _: Key, _: Tag) {

@@ -3,17 +3,19 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use hashbrown::HashMap;
 use pawl_core::{
-    Answer, Ask, Call, CallId, CallReply, Goal, Key, Ledger, Message, Micros, NodeId, Outbox,
-    Procedure, Request, Settings, Step, Tag,
+    Advice, Answer, Ask, BEAT, Call, CallId, CallReply, Goal, Heartbeat, Key, Ledger, Load,
+    Message, Micros, NodeId, Outbox, Procedure, Request, Settings, ShardId, Step, Tag, hot_shard,
 };
 use slab::Slab;
 
 use super::network::{End, Lane, Payload, Way};
-use super::{Crowd, Event, MILLISECOND};
+use super::{Crowd, Event, MILLISECOND, NODES, ZONES};
 use crate::Image;
 use crate::node::{Node, Sent};
 
+const BEATS_PER_SURVEY: u64 = 500 * MILLISECOND / BEAT;
 const FLUSH_TIME: Micros = MILLISECOND;
 /// How long a server keeps an unhurried message.
 const UNHURRIED: Micros = 5 * MILLISECOND;
@@ -24,6 +26,13 @@ pub struct Machine {
     calls: Slab<Caller>,
     /// The peeks that are owed a follow-up, by the write that they met.
     watches: BTreeMap<(Key, Tag), Vec<Caller>>,
+    heartbeat: Heartbeat,
+    advice: Advice,
+    /// What each client was last told.
+    advised: HashMap<End, Advice>,
+    arrivals: u64,
+    /// Since the last beat.
+    reads: BTreeMap<ShardId, u64>,
     tick_at: Option<Micros>,
     is_flushing: bool,
     pub frozen_until: Micros,
@@ -66,30 +75,79 @@ pub fn initialised(settings: &Arc<Settings>, count: NodeId) -> Vec<Machine> {
             }
         }
     }
-    let machine = |node| Machine {
+    let heartbeat = |id| {
+        let peers = Vec::from_iter((0..count).filter(|&peer| peer != id));
+        Heartbeat::new(id, &peers, |peer| peer % ZONES != id % ZONES)
+    };
+    let machine = |(id, node)| Machine {
         node,
+        heartbeat: heartbeat(id),
+        advice: Advice::default(),
+        advised: HashMap::new(),
+        arrivals: 0,
+        reads: BTreeMap::new(),
         calls: Slab::new(),
         watches: BTreeMap::new(),
         tick_at: None,
         is_flushing: false,
         frozen_until: 0,
     };
-    nodes.into_iter().map(machine).collect()
+    (0..).zip(nodes).map(machine).collect()
 }
 
 impl Crowd {
     pub(super) fn node_receives(&mut self, id: NodeId, way: Way, payloads: Vec<Payload>) {
-        let mut out = Out::default();
+        let (now, mut out) = (self.now(), Out::default());
+        self.machine(id).arrivals += u64::from(matches!(way.from, End::Client(_)));
         for payload in payloads {
             match (way.from, payload) {
                 (End::Node(from), Payload::Message(message)) => {
                     self.deliver(id, from, message, &mut out)
+                }
+                (End::Node(from), Payload::Probe(probe)) => {
+                    let echo = self.machine(id).heartbeat.on_probe(from, probe);
+                    self.write(way.back(), Payload::Echo(echo));
+                }
+                (End::Node(from), Payload::Echo(echo)) => {
+                    self.machine(id).heartbeat.on_echo(from, echo, now)
                 }
                 (_, Payload::Call(call)) => self.answer(id, way.back(), call, &mut out),
                 _ => unreachable!("nobody else sends a node anything"),
             }
         }
         self.end_node_turn(id, out);
+    }
+
+    /// A probe of every peer stands in for the surveys of a real node.
+    pub(super) fn beat(&mut self, id: NodeId, count: u64) {
+        let (now, machine) = (self.now(), &mut self.machines[usize::from(id)]);
+        let hot_shard = hot_shard(std::mem::take(&mut machine.reads).into_iter());
+        let load =
+            Load { hot_shard, arrivals: std::mem::take(&mut machine.arrivals), ..Load::default() };
+        let mut beat = machine.heartbeat.beat(load, now);
+        if count.is_multiple_of(BEATS_PER_SURVEY) {
+            machine.heartbeat.on_survey();
+            beat.probed = (0..NODES).filter(|&peer| peer != id).collect();
+        }
+        machine.advice = machine.heartbeat.advice();
+        machine.node.coordinator.on_advice(&machine.advice);
+        let (probe, condition) = (beat.probe, machine.advice.of(id));
+        self.tally(now).note_pressure(condition.pressure);
+        for peer in beat.probed {
+            let way = Way { from: End::Node(id), to: End::Node(peer), lane: Lane::Status };
+            self.write(way, Payload::Probe(probe));
+        }
+        self.agenda.add(BEAT, Event::Beat(id, count + 1));
+    }
+
+    /// The least time between two packets.
+    pub(super) fn pace(&self, way: Way) -> Micros {
+        match way {
+            Way { from: End::Node(from), to: End::Node(to), lane: Lane::Reads | Lane::Writes } => {
+                self.machines[usize::from(from)].advice.pace_between(from, to)
+            }
+            _ => 0,
+        }
     }
 
     pub(super) fn tick_node(&mut self, id: NodeId) {
@@ -113,6 +171,9 @@ impl Crowd {
     }
 
     fn deliver(&mut self, id: NodeId, from: NodeId, message: Message, out: &mut Out) {
+        if let (Lane::Reads, Some(shard)) = (lane(&message), message.shard()) {
+            *self.machine(id).reads.entry(shard).or_default() += 1;
+        }
         let ended = match &message {
             Message::Settle { shard, key, .. } | Message::Retract { shard, key, .. } => {
                 Some((*shard, key.clone()))
@@ -138,6 +199,7 @@ impl Crowd {
         let (now, machine, shard) = (self.now(), self.machine(id), call.shard);
         match call.ask {
             Ask::Peek { key, wants_value } => {
+                *machine.reads.entry(shard).or_default() += 1;
                 let replica = machine.node.replicas[usize::from(shard)].as_ref();
                 let peeked = replica.and_then(|replica| replica.peek(&key, wants_value));
                 if let Some(peeked) = peeked.as_ref().filter(|peeked| peeked.is_settling) {
@@ -154,6 +216,14 @@ impl Crowd {
     }
 
     fn reply(&mut self, (way, call): Caller, reply: CallReply) {
+        let End::Node(id) = way.from else { unreachable!("only nodes reply") };
+        let Machine { advice, advised, .. } = self.machine(id);
+        let given = advised.entry(way.to).or_default();
+        if given != advice {
+            given.clone_from(advice);
+            let note = CallReply::Advice(advice.clone());
+            self.write(way, Payload::Reply(call, note));
+        }
         self.write(way, Payload::Reply(call, reply));
     }
 

@@ -14,7 +14,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use pawl_check::{History, Initial, Kind, Op, Outcome};
-use pawl_core::{DirectClient, Membership, Micros, NodeId, QuorumRule, Settings, ShardId};
+use pawl_core::{BEAT, DirectClient, Membership, Micros, NodeId, QuorumRule, Settings, ShardId};
 use slab::Slab;
 
 pub use self::cases::{Case, LEAD_IN, Trial};
@@ -55,7 +55,10 @@ enum Event {
     Packet(Way, Vec<Payload>),
     Flush(Way),
     Acknowledge(Way),
+    Retransmit(Way),
     NodeTick(NodeId),
+    /// With how many the node has made.
+    Beat(NodeId, u64),
     DiskFlushed(NodeId, usize),
     ClientTick(usize),
 }
@@ -88,6 +91,11 @@ impl Crowd {
         };
         crowd.network.links = vec![Link::default(); NODES.into()];
         (0..NODES).for_each(|node| crowd.link(node).packets_a_second = packets_a_second);
+        for node in 0..NODES {
+            crowd
+                .agenda
+                .add(crowd.dice.below(BEAT as usize) as Micros, Event::Beat(node, node.into()));
+        }
         crowd.agenda.add(0, Event::Request);
         crowd
     }
@@ -160,7 +168,9 @@ impl Crowd {
             }
             Event::Flush(way) => self.on_flush_due(way),
             Event::Acknowledge(way) => self.on_acknowledgement_due(way),
+            Event::Retransmit(way) => _ = self.send_packet(way),
             Event::NodeTick(id) => self.tick_node(id),
+            Event::Beat(id, count) => self.beat(id, count),
             Event::DiskFlushed(id, entries) => self.flush_disk(id, entries),
             Event::ClientTick(client) => self.tick_client(client),
         }
@@ -180,6 +190,7 @@ impl Event {
         match *self {
             Event::Packet(Way { to: End::Node(id), .. }, _)
             | Event::NodeTick(id)
+            | Event::Beat(id, _)
             | Event::DiskFlushed(id, _) => Some(id),
             _ => None,
         }

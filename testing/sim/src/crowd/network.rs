@@ -1,37 +1,41 @@
 //! Connections over links that carry only so many packets a second, whatever their size.
 //!
-//! It has the three habits of Linux's TCP that decide how many packets there are. A connection has
-//! one packet at a time in its node's queue, and what is written meanwhile leaves in the next. A
-//! packet that gets no answer is acknowledged by a bare one. And nothing is lost or reordered.
+//! It has the habits of Linux's TCP that decide how many packets there are. While a connection has a
+//! packet in its node's queue, what is written next waits for that one to leave, or for one to come. A
+//! packet that gets no answer is acknowledged by a bare one. One that is long in the queue is sent
+//! again. Nothing is lost or reordered.
 
-use std::collections::BTreeMap;
+use hashbrown::HashMap;
 
-use pawl_core::{Call, CallId, CallReply, Message, Micros, NodeId};
+use pawl_core::{Call, CallId, CallReply, Message, Micros, NodeId, Probe};
 
 use super::{Crowd, Event, MILLISECOND, SECOND};
 
 const FLIGHT: Micros = 100;
 /// A link that has been idle may send this many packets at once.
 const BURST: u64 = 40;
+const RETRANSMISSION_TIMEOUT: Micros = 200 * MILLISECOND;
 const ACKNOWLEDGEMENT_DELAY: Micros = 40 * MILLISECOND;
 /// Linux goes by bytes. This count gives about as many packets for a write as real nodes send.
 const MOST_UNACKNOWLEDGED: u8 = 3;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum End {
     Node(NodeId),
     Client(u32),
 }
 
 /// Two nodes have a connection for each.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Lane {
     Reads,
     Writes,
+    /// It is never paced.
+    Status,
 }
 
 /// One direction of one connection.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct Way {
     pub from: End,
     pub to: End,
@@ -42,11 +46,13 @@ pub enum Payload {
     Message(Message),
     Call(Call),
     Reply(CallId, CallReply),
+    Probe(Probe),
+    Echo(Probe),
 }
 
 #[derive(Default)]
 pub struct Network {
-    sockets: BTreeMap<Way, Socket>,
+    sockets: HashMap<Way, Socket>,
     /// Those that have been written to in this turn.
     written: Vec<Way>,
     /// Indexed by node.
@@ -67,9 +73,10 @@ pub struct Link {
 #[derive(Default)]
 struct Socket {
     unsent: Vec<Payload>,
-    /// When its last packet leaves the queue.
-    busy_until: Micros,
+    /// What is written waits until then.
+    corked_until: Micros,
     flush_at: Option<Micros>,
+    flushed_at: Micros,
     /// Packets that have come the other way since it last sent one, and when the first did.
     unacknowledged: (u8, Micros),
 }
@@ -120,8 +127,10 @@ impl Crowd {
     /// Call it once the receiver has had its turn.
     pub(super) fn acknowledge(&mut self, arrived_by: Way) {
         let (now, way) = (self.now(), arrived_by.back());
+        self.socket(way).corked_until = 0;
+        self.flush(way);
         let socket = self.socket(way);
-        if matches!(way.from, End::Client(_)) || socket.busy_until >= now {
+        if matches!(way.from, End::Client(_)) || socket.flushed_at == now {
             return;
         }
         let (count, since) = &mut socket.unacknowledged;
@@ -142,12 +151,12 @@ impl Crowd {
     }
 
     fn flush(&mut self, way: Way) {
-        let now = self.now();
+        let (now, pace) = (self.now(), self.pace(way));
         let socket = self.socket(way);
         if socket.unsent.is_empty() {
             return;
         }
-        if let at = socket.busy_until
+        if let at = socket.corked_until.max(socket.flushed_at + pace)
             && at > now
         {
             return self.flush_at(way, at);
@@ -155,7 +164,11 @@ impl Crowd {
         let payloads = std::mem::take(&mut socket.unsent);
         let (leaves_at, flight) = self.send_packet(way);
         let socket = self.socket(way);
-        (socket.busy_until, socket.flush_at) = (leaves_at, None);
+        (socket.corked_until, socket.flushed_at, socket.flush_at) = (leaves_at, now, None);
+        // A link between nodes is busy enough for its timeout to follow the queue.
+        if leaves_at - now >= RETRANSMISSION_TIMEOUT && matches!(way.to, End::Client(_)) {
+            self.agenda.add(RETRANSMISSION_TIMEOUT, Event::Retransmit(way));
+        }
         self.agenda.add(leaves_at - now + flight, Event::Packet(way, payloads));
     }
 
@@ -168,7 +181,7 @@ impl Crowd {
     }
 
     /// Gives when it leaves, and how long it then flies. Only the nodes' packets are limited.
-    fn send_packet(&mut self, way: Way) -> (Micros, Micros) {
+    pub(super) fn send_packet(&mut self, way: Way) -> (Micros, Micros) {
         let now = self.now();
         self.socket(way).unacknowledged.0 = 0;
         let End::Node(node) = way.from else { return (now, FLIGHT) };

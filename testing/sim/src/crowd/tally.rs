@@ -12,6 +12,8 @@ pub struct Tally {
     pub writes: Requests,
     /// Indexed by node.
     pub packets: Vec<u64>,
+    /// The highest of any node.
+    pub pressure: u8,
 }
 
 /// A fetch of a whole merchant is one request, and is served only if all its reads are.
@@ -30,7 +32,12 @@ impl Tally {
         self.packets[index] += 1;
     }
 
+    pub(super) fn note_pressure(&mut self, pressure: u8) {
+        self.pressure = self.pressure.max(pressure);
+    }
+
     pub(super) fn add(mut self, other: &Tally) -> Tally {
+        self.note_pressure(other.pressure);
         for (sum, more) in [(&mut self.reads, &other.reads), (&mut self.writes, &other.writes)] {
             sum.served.extend(&more.served);
             sum.refused.extend(&more.refused);
@@ -75,6 +82,10 @@ impl fmt::Display for Tally {
         }
         let (all, most) =
             (self.packets.iter().sum::<u64>(), self.packets.iter().max().unwrap_or(&0));
-        write!(f, "{} uncertain. Packets: {all}, at most {most}.", self.writes.uncertain)
+        write!(
+            f,
+            "{} uncertain. Packets: {all}, at most {most}. Pressure: {}.",
+            self.writes.uncertain, self.pressure
+        )
     }
 }

@@ -20,7 +20,15 @@ impl World {
 
     pub fn make_request(&mut self) {
         let (id, key) = (self.any_node(), self.dice.below(self.plan.keys));
-        let intent = match self.dice.below(20) {
+        // Now and then a node is given so many at once that they share rounds.
+        for _ in 0..if self.misfortune(self.plan.bursts) { 12 } else { 1 } {
+            let intent = self.any_intent(key);
+            self.submit(id, key, intent);
+        }
+    }
+
+    fn any_intent(&mut self, key: usize) -> Intent {
+        match self.dice.below(20) {
             0 => Intent::List,
             1..=10 => Intent::Read,
             11 => self.oracle.last_versioned_write(key).unwrap_or(Intent::Read),
@@ -30,8 +38,7 @@ impl World {
                 let version = if self.dice.chance(self.plan.versioned) { version } else { 0 };
                 self.oracle.new_write(version, self.dice.chance(0.15))
             }
-        };
-        self.submit(id, key, intent);
+        }
     }
 
     /// Returns the ticket, unless the node cannot take requests now.
@@ -75,6 +82,7 @@ impl World {
         let counts = machine.node.coordinator.take_read_counts();
         self.coverage.add(Mark::ReadRepeated, counts.repeated);
         self.coverage.add(Mark::ReadFinishing, counts.finishing);
+        self.coverage.add(Mark::ReadShared, counts.shared);
         for (ticket, outcome) in outcomes {
             if let Some(outcome) = self.return_outcome(id, ticket, outcome) {
                 self.judge(ticket, &outcome);
@@ -120,6 +128,7 @@ impl World {
             Outcome::Failed(Failure::Halted) => Mark::RefusedHalted,
             Outcome::Failed(Failure::OutOfMemory) => Mark::RefusedOutOfMemory,
             Outcome::Failed(Failure::Lost) => Mark::RefusedLost,
+            Outcome::Failed(Failure::Overloaded) if self.plan.advice > 0.0 => Mark::Shed,
             Outcome::Failed(Failure::Overloaded) => panic!("a few requests were too many"),
             Outcome::Failed(Failure::Withdrawn) => panic!("nobody withdrew a write"),
             Outcome::Failed(Failure::Forbidden) => panic!("there are no users here"),

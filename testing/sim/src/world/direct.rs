@@ -4,8 +4,8 @@
 //! client finds that out some time later.
 
 use pawl_core::{
-    Ask, Call, CallId, CallReply, DirectClient, Key, MembershipNumber, Micros, NodeId, Outcome,
-    Settings, ShardId, Tag, Ticket,
+    Advice, Ask, Call, CallId, CallReply, Condition, DirectClient, Key, MembershipNumber, Micros,
+    NodeId, Outcome, Settings, ShardId, Tag, Ticket,
 };
 
 use super::events::{Event, Stimulus};
@@ -117,6 +117,11 @@ impl World {
             self.reply_to(caller, id, CallReply::Moved(caller.shard, Box::new(membership)));
         }
         self.trace(format_args!("client {} -> {id} {:x} {ask:x?}", caller.client, caller.id));
+        if self.misfortune(self.plan.advice) {
+            let advice = self.any_advice();
+            self.machine(id).node.coordinator.on_advice(&advice);
+            self.reply_to(caller, id, CallReply::Advice(advice));
+        }
         match ask {
             Ask::Peek { key, wants_value } => {
                 let machine = self.machine(id);
@@ -171,9 +176,20 @@ impl World {
             self.coverage.add(Mark::DirectReadRelayed, counts.relayed);
             self.coverage.add(Mark::DirectReadShared, counts.shared);
             self.coverage.add(Mark::DirectReadHeld, counts.held);
+            self.coverage.add(Mark::DirectReadDiverted, counts.diverted);
             self.coverage.add(Mark::FollowedUp, counts.follow_ups);
             self.coverage.add(Mark::Hedged, counts.hedges);
         }
+    }
+
+    /// It has nothing to do with the truth, since no answer may rest on it.
+    fn any_advice(&mut self) -> Advice {
+        let condition = |node| {
+            let (pressure, is_away) =
+                (self.dice.pick(&[0, 0, 50, 100, 150]), self.dice.chance(0.1));
+            (node, Condition { pressure, is_away, queue_ms: 0 })
+        };
+        (0..self.plan.nodes as NodeId).map(condition).collect()
     }
 
     fn look(&mut self, client: usize, out: &mut Out) {

@@ -32,6 +32,10 @@ pub struct Plan {
     /// When the faults stop.
     pub calm_at: Micros,
     pub request_gap: Micros,
+    /// The chance that a request is the first of many for one register.
+    pub bursts: f64,
+    /// The chance that a call brings new advice.
+    pub advice: f64,
     pub versioned: f64,
     pub faults: Vec<Fault>,
     pub fault_gap: Micros,
@@ -138,6 +142,8 @@ impl Plan {
             lateness: dice.pick(&[0.0, 0.02, 0.1, 0.3]),
             stale_reports: dice.pick(&[0.0, 0.05, 0.3]),
             operator_crash: dice.pick(&[0.0, 0.0, 0.1]),
+            bursts: dice.pick(&[0.0, 0.0, 0.1]),
+            advice: dice.pick(&[0.0, 0.0, 0.2]),
         }
     }
 

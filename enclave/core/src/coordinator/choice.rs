@@ -1,0 +1,201 @@
+//! Which members a coordinator asks first. Nothing here bears on safety.
+
+use smallvec::SmallVec;
+
+use crate::timing::{GRANULE, INTERVAL, Peers, SLOW_ROUND, is_due};
+use crate::{Membership, Micros, NodeId, RoundId, Settings, ShardId};
+
+/// How long a replica that has said it is not serving is left alone. It outlasts one retry.
+const REFUSAL_MEMORY: Micros = INTERVAL * 3 / 2;
+
+/// Whom a read asks, last first, each with whether its reply is needed.
+pub(super) type Route = SmallVec<[(NodeId, bool); 4]>;
+
+#[derive(Clone)]
+pub(super) struct Choice {
+    pub peers: Peers,
+    /// For each shard, the way that its last read went, and when that was chosen.
+    routes: Vec<Option<(Route, Micros)>>,
+    /// Indexed by node.
+    links: Vec<Link>,
+    /// For each shard, the members that have said anything of their part in it.
+    seats: Vec<Vec<(NodeId, Seat)>>,
+}
+
+/// The last that one member said about one shard.
+#[derive(Clone, Copy)]
+enum Seat {
+    /// It is not serving, and is avoided until this time.
+    Refusing(Micros),
+    /// It stored a record, when its link had failed this many times.
+    Ready(u32),
+    /// It has refused a request, so a write should ask first.
+    Doubtful,
+}
+
+#[derive(Clone, Default)]
+struct Link {
+    /// It has failed since the node's last reply.
+    is_broken: bool,
+    failures: u32,
+    /// By the node's last store reply, for any shard.
+    is_at_quota: bool,
+}
+
+impl Choice {
+    pub fn new(settings: &Settings) -> Choice {
+        let seats = vec![Vec::new(); settings.memberships.len()];
+        let mut choice =
+            Choice { peers: Peers::default(), routes: Vec::new(), links: Vec::new(), seats };
+        choice.on_new_memberships(settings);
+        choice
+    }
+
+    pub fn on_new_memberships(&mut self, settings: &Settings) {
+        self.routes = vec![None; settings.memberships.len()];
+        let members = settings.memberships.iter().flat_map(Membership::members);
+        let nodes = members.max().map_or(0, |&last| usize::from(last) + 1);
+        self.links.resize(nodes.max(self.links.len()), Link::default());
+    }
+
+    pub fn on_reply(&mut self, node: NodeId, round: RoundId, now: Micros) {
+        let Some(link) = self.links.get_mut(usize::from(node)) else { return };
+        link.is_broken = false;
+        self.peers.on_reply(node, round, now);
+    }
+
+    pub fn on_refusal(&mut self, shard: ShardId, node: NodeId, now: Micros) {
+        self.set_seat(shard, node, Seat::Refusing(now.saturating_add(REFUSAL_MEMORY)));
+    }
+
+    pub fn on_store_reply(&mut self, shard: ShardId, node: NodeId, has_stored: bool) {
+        let failures = self.links[usize::from(node)].failures;
+        self.set_seat(shard, node, if has_stored { Seat::Ready(failures) } else { Seat::Doubtful });
+    }
+
+    /// The slowest member's store replies all come after their writes have ended, and must count too.
+    pub fn on_quota(&mut self, node: NodeId, is_at_quota: bool) {
+        if let Some(link) = self.links.get_mut(usize::from(node)) {
+            link.is_at_quota = is_at_quota;
+        }
+    }
+
+    pub fn on_unreachable(&mut self, node: NodeId) {
+        if let Some(link) = self.links.get_mut(usize::from(node)) {
+            (link.is_broken, link.failures) = (true, link.failures.wrapping_add(1));
+        }
+    }
+
+    /// The members, best first for a read. Among the replicas that are within a factor of two of the
+    /// fastest the order is fixed, so that a node's reads travel to the same peer and share packets. A
+    /// replica goes by a distance that is the same from both ends, so that those packets also carry its
+    /// replies to that peer's reads. Notaries come after every replica that is not absent.
+    pub fn rank(
+        &self,
+        shard: ShardId,
+        membership: &Membership,
+        me: NodeId,
+        now: Micros,
+    ) -> SmallVec<[NodeId; 8]> {
+        let mut ranked = SmallVec::from_slice(membership.replicas());
+        if ranked.contains(&me) {
+            ranked.sort_unstable_by_key(|&node| node ^ me);
+        } else {
+            ranked.rotate_left(usize::from(me) % membership.replicas().len());
+        }
+        let is_rival = |&&node: &&NodeId| node != me && !self.is_absent(shard, node, now);
+        let fastest =
+            ranked.iter().filter(is_rival).map(|&node| self.peers.expected(node, now)).min();
+        let good = 2 * fastest.unwrap_or(0) + GRANULE / 4;
+        ranked.extend_from_slice(membership.notaries());
+        ranked.sort_by_cached_key(|&node| {
+            let time = if node == me { 0 } else { good.max(self.peers.expected(node, now)) };
+            (self.is_absent(shard, node, now), membership.is_notary(node), time)
+        });
+        ranked
+    }
+
+    /// Choosing a route takes longer than all the rest of a read, so one without probes is kept.
+    pub fn remember_route(&mut self, shard: ShardId, route: &Route, now: Micros) {
+        let is_plain = route.iter().all(|&(_, is_needed)| is_needed);
+        self.routes[usize::from(shard)] = is_plain.then(|| (route.clone(), now));
+    }
+
+    /// `None` if it is old, or one of its members is late or absent.
+    pub fn usual_route(&self, shard: ShardId, now: Micros) -> Option<Route> {
+        let (route, chosen_at) = self.routes[usize::from(shard)].as_ref()?;
+        let is_well = |&(node, _): &(NodeId, bool)| {
+            !(self.peers.is_late(node, now) || self.is_absent(shard, node, now))
+        };
+        (now.abs_diff(*chosen_at) < SLOW_ROUND && route.iter().all(is_well)).then(|| route.clone())
+    }
+
+    /// Whether a replica that reads pass over should be timed again.
+    pub fn is_due_for_probe(&self, node: NodeId, now: Micros) -> bool {
+        self.peers.unasked_for(node, now) >= 2 * INTERVAL
+    }
+
+    /// Whether replies from `node` are still coming in, however old their requests.
+    pub fn is_answering(&self, node: NodeId, now: Micros) -> bool {
+        !self.links[usize::from(node)].is_broken && self.peers.is_answering(node, now)
+    }
+
+    pub fn may_answer(&self, shard: ShardId, node: NodeId, now: Micros) -> bool {
+        let is_refusing = matches!(self.seat(shard, node), Some(Seat::Refusing(until)) if !is_due(until, REFUSAL_MEMORY, now));
+        !(is_refusing || self.links[usize::from(node)].is_broken)
+    }
+
+    pub fn is_absent(&self, shard: ShardId, node: NodeId, now: Micros) -> bool {
+        !self.may_answer(shard, node, now) || self.peers.is_away(node, now)
+    }
+
+    /// Whether there is good reason to think that this member would store a record. A restart
+    /// breaks the link, so what it last said of the shard stands for as long as the link does. It
+    /// must also have been heard `within` this time.
+    pub fn is_ready(&self, shard: ShardId, node: NodeId, within: Micros, now: Micros) -> bool {
+        let link = &self.links[usize::from(node)];
+        matches!(self.seat(shard, node), Some(Seat::Ready(then)) if then == link.failures)
+            && !link.is_at_quota
+            && self.peers.quiet_for(node, now) < within
+            && !self.is_absent(shard, node, now)
+    }
+
+    fn seat(&self, shard: ShardId, node: NodeId) -> Option<Seat> {
+        self.seats[usize::from(shard)].iter().find(|it| it.0 == node).map(|it| it.1)
+    }
+
+    fn set_seat(&mut self, shard: ShardId, node: NodeId, seat: Seat) {
+        let seats = &mut self.seats[usize::from(shard)];
+        match seats.iter_mut().find(|it| it.0 == node) {
+            Some((_, held)) => *held = seat,
+            None => seats.push((node, seat)),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::timing::MEMORY;
+    use crate::unique::Unique;
+
+    #[test]
+    fn only_a_failed_link_or_a_refusal_rules_a_replica_out() {
+        let (replicas, slow) = ([0, 1, 2], 0);
+        let settings = Settings::new(vec![Membership::counted(&replicas, 2).unwrap()], [0; 32]);
+        let possible = |choice: &Choice, now| {
+            replicas.iter().filter(|&&node| choice.may_answer(0, node, now)).count()
+        };
+        let (mut choice, mut unique) = (Choice::new(&settings), Unique::new(1));
+        let (old, new) = (unique.draw(), unique.draw());
+        replicas.iter().for_each(|&node| choice.peers.on_request(node, new, 0));
+        choice.on_reply(slow, old, MEMORY);
+        assert_eq!(possible(&choice, 2 * MEMORY), 3);
+        choice.on_unreachable(slow);
+        assert_eq!(possible(&choice, 2 * MEMORY), 2);
+        choice.on_refusal(0, 1, 2 * MEMORY);
+        assert_eq!(possible(&choice, 2 * MEMORY), 1);
+        choice.on_reply(slow, new, 3 * MEMORY);
+        assert_eq!(possible(&choice, 3 * MEMORY), 3);
+    }
+}

@@ -1,0 +1,108 @@
+//! What a node knows of every node's condition, and passes on to its clients.
+//!
+//! A quiet client hears from each node only every few seconds, so it cannot find out in time by itself.
+//! A node's *pressure* is a share and not a flag. If all its clients left a node at once it would stop
+//! being busy, and they would all come back.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use super::{Micros, TARGET};
+use crate::NodeId;
+
+/// At full pressure, each link of a node sends a packet no more often than this.
+const FULL_PACE: Micros = 2 * TARGET;
+
+/// Indexed by node. It ends after the last of which there is anything to say, so it is usually empty.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub struct Advice(Vec<Condition>);
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub struct Condition {
+    /// Up to [`Condition::FULL`], the percentage of its requests that should go another way if there
+    /// is one. Past that, the percentage that should not be sent even if there is none.
+    pub pressure: u8,
+    /// It is silent, or is not ready for clients.
+    pub is_away: bool,
+    /// How long its standing queue is.
+    pub queue_ms: u8,
+}
+
+/// A request's luck, from 0 to 99. One draw is held against every node, so that a request is turned away
+/// no more often than the least busy of its ways asks for.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Draw(u8);
+
+/// How a node would take a request with some draw. The better come first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Welcome {
+    Gladly,
+    IfNeedBe,
+    Not,
+}
+
+impl Advice {
+    pub fn of(&self, node: NodeId) -> Condition {
+        self.0.get(usize::from(node)).copied().unwrap_or_default()
+    }
+
+    pub fn is_all_well(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    /// The least time between two packets on a link between these nodes. What is written meanwhile
+    /// gathers in the next. A packet costs its receiver too, so the busier end decides.
+    pub fn pace_between(&self, one: NodeId, other: NodeId) -> Micros {
+        self.of(one).pace().max(self.of(other).pace())
+    }
+}
+
+impl FromIterator<(NodeId, Condition)> for Advice {
+    fn from_iter<I: IntoIterator<Item = (NodeId, Condition)>>(conditions: I) -> Advice {
+        let mut all = Vec::new();
+        for (node, condition) in conditions.into_iter().filter(|it| it.1 != Condition::default()) {
+            all.resize(all.len().max(usize::from(node) + 1), Condition::default());
+            all[usize::from(node)] = condition;
+        }
+        Advice(all)
+    }
+}
+
+impl Condition {
+    pub const FULL: u8 = 100;
+    pub const AWAY: Condition = Condition { pressure: 0, is_away: true, queue_ms: 0 };
+
+    /// The percentage of its requests that should go another way if there is one.
+    pub fn busy_percent(self) -> u8 {
+        self.pressure.min(Condition::FULL)
+    }
+
+    /// The percentage that should be held back if there is none.
+    pub fn shed_percent(self) -> u8 {
+        (self.pressure - self.busy_percent()).min(Condition::FULL)
+    }
+
+    /// A second packet that joined the same queue would arrive little sooner than if it had waited.
+    pub(super) fn pace(self) -> Micros {
+        let full = FULL_PACE.max(Micros::from(self.queue_ms) * 1_000);
+        full * Micros::from(self.busy_percent()) / Micros::from(Condition::FULL)
+    }
+
+    pub(crate) fn welcome(self, Draw(draw): Draw) -> Welcome {
+        match (self.busy_percent() > draw, self.shed_percent() > draw) {
+            (false, _) => Welcome::Gladly,
+            (true, false) => Welcome::IfNeedBe,
+            (true, true) => Welcome::Not,
+        }
+    }
+}
+
+impl Draw {
+    pub fn of(random: u64) -> Draw {
+        Draw((random % u64::from(Condition::FULL)) as u8)
+    }
+
+    /// Rotations are shed last: none until half of the reads are.
+    pub fn for_a_write(self) -> Draw {
+        Draw(self.0.midpoint(Condition::FULL))
+    }
+}

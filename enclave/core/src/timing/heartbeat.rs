@@ -1,0 +1,394 @@
+//! Finds out within half a second which nodes have fallen silent and which are busy, and whether it is
+//! this node that has been cut off. What it finds steers requests and clients, and never decides an answer.
+//!
+//! At each beat a node probes only the next live node in a ring, so the cost does not grow with the
+//! cluster. If that one is late, the node calls a roll: it and everyone it can reach probe all their
+//! peers, once. So each node judges for itself, and one bad link takes nobody out of other maps.
+//!
+//! A node that is not well probes every peer once in each interval. That tells them all of its condition.
+//! And the quickest of those round trips has met no queue but its own.
+//!
+//! Silence is counted in beats that this node has made, so a pause of its own, however long, counts
+//! as one beat against its peers.
+
+use std::collections::BTreeSet;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use super::pressure::{Load, Pressure};
+use super::{Advice, BEAT, BRIEF_WAIT, Condition, DEADLINE, INTERVAL, MEMORY, Micros};
+use crate::{NodeId, ShardId};
+
+type Beats = u64;
+
+/// A probe that has gone unanswered for this long is reason for a roll call.
+const LATE: Beats = INTERVAL / BEAT;
+/// After this long, the peer is silent. With the roll call, that takes less than [`BRIEF_WAIT`].
+const SILENT: Beats = (BRIEF_WAIT - INTERVAL * 3 / 2) / BEAT;
+/// After this long, its links are given up. A stall that is shorter must not fail a request.
+const GONE: Beats = (DEADLINE - 3 * INTERVAL) / BEAT;
+/// What a handshake is given on a busy machine. Peers that are lost within this time of each other
+/// may have been lost to one cause.
+const A_WHILE: Beats = MEMORY / BEAT;
+/// A delay that has lasted this long, whatever the remedies, is the network's own.
+const PATH_MEMORY: Beats = 10 * A_WHILE;
+
+pub struct Heartbeat {
+    me: NodeId,
+    /// In the order of the ring, from this node on.
+    peers: Vec<Peer>,
+    beats: Beats,
+    next_roll_call: Beats,
+    is_roll_call_wanted: bool,
+    is_cut_off: bool,
+    is_unready: bool,
+    pressure: Pressure,
+    hot_shard: Option<ShardId>,
+    /// Of the round trips since the last beat, by how little one was longer than its path's quickest.
+    least_delay: Option<Micros>,
+}
+
+#[derive(Clone, Copy)]
+struct Peer {
+    id: NodeId,
+    /// Whether an answer from it shows that this node is not cut off.
+    is_outside: bool,
+    state: State,
+    /// What it last said of itself, and until when that stands.
+    said: Probe,
+    said_until: Beats,
+    /// Since the last beat.
+    has_grown_busier: bool,
+    /// The quickest round trip in this span of [`PATH_MEMORY`], and in the one before.
+    quickest: [Micros; 2],
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum State {
+    Answered,
+    /// It has answered nothing since this beat.
+    Asked(Beats),
+    /// Its link failed before it had been silent. That takes a word from its machine, so the fault
+    /// is the peer's and not the network's. A new dial has been waiting for this many beats.
+    Down(Beats),
+}
+
+/// What a node sends, and what its peer sends back with its own condition.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Probe {
+    /// By the clock of the node that began the exchange.
+    pub sent_at: Micros,
+    pub condition: Condition,
+    /// If the node is busy, the shard that has most of its reads.
+    pub hot_shard: Option<ShardId>,
+    /// Some node is late, so the receiver should probe all its own peers.
+    pub calls_roll: bool,
+}
+
+/// What the node is to do at a beat.
+#[derive(Debug, Default, PartialEq, Eq)]
+pub struct Beat {
+    pub probe: Probe,
+    pub probed: Vec<NodeId>,
+    pub newly_gone: Vec<NodeId>,
+}
+
+impl Heartbeat {
+    /// `watched` is in rising order. A node is cut off only if no peer that `is_outside` answers.
+    pub fn new(me: NodeId, watched: &[NodeId], is_outside: impl Fn(NodeId) -> bool) -> Heartbeat {
+        let (before, after) = watched.split_at(watched.partition_point(|&peer| peer < me));
+        let peer = |&id| Peer {
+            id,
+            is_outside: is_outside(id),
+            state: State::Asked(A_WHILE),
+            said: Probe::default(),
+            said_until: 0,
+            has_grown_busier: false,
+            quickest: [Micros::MAX; 2],
+        };
+        Heartbeat {
+            me,
+            peers: after.iter().chain(before).map(peer).collect(),
+            beats: 0,
+            next_roll_call: 0,
+            is_roll_call_wanted: false,
+            is_cut_off: false,
+            is_unready: false,
+            pressure: Pressure::default(),
+            hot_shard: None,
+            least_delay: None,
+        }
+    }
+
+    /// Watches those of `fresh` from now on, and keeps what it knows of the peers that stay.
+    pub fn change_peers(&mut self, fresh: Heartbeat) {
+        let before = std::mem::replace(&mut self.peers, fresh.peers);
+        for peer in &mut self.peers {
+            match before.iter().find(|known| known.id == peer.id) {
+                Some(&known) => *peer = Peer { is_outside: peer.is_outside, ..known },
+                None => peer.state = State::Asked(self.beats + A_WHILE),
+            }
+        }
+    }
+
+    /// A node that is cut off finds everyone else silent, so it speaks only of itself.
+    pub fn advice(&self) -> Advice {
+        let of_peer = |peer: &Peer| {
+            let said = peer.last_word(self.beats).condition;
+            (peer.id, Condition { is_away: said.is_away || peer.is_absent(self.beats), ..said })
+        };
+        let peers = self.peers.iter().filter(|_| !self.is_cut_off).map(of_peer);
+        peers.chain([(self.me, self.condition())]).collect()
+    }
+
+    /// The shards that have made some node busy, in order.
+    pub fn hot_shards(&self) -> Vec<ShardId> {
+        let of_peers = self.peers.iter().filter_map(|peer| peer.last_word(self.beats).hot_shard);
+        Vec::from_iter(BTreeSet::from_iter(of_peers.chain(self.hot_shard)))
+    }
+
+    /// The peers that are silent or down.
+    pub fn absent(&self) -> impl Iterator<Item = NodeId> {
+        self.peers.iter().filter(|peer| peer.is_absent(self.beats)).map(|peer| peer.id)
+    }
+
+    pub fn is_cut_off(&self) -> bool {
+        self.is_cut_off
+    }
+
+    /// The node has surveyed every peer, which shows a silence as well as a probe does.
+    pub fn on_survey(&mut self) {
+        self.peers.iter_mut().for_each(|peer| peer.ask(self.beats));
+    }
+
+    /// Gives what to send back. A probe is not taken for an answer, since a cut may go only one way.
+    pub fn on_probe(&mut self, from: NodeId, probe: Probe) -> Probe {
+        self.is_roll_call_wanted |= probe.calls_roll;
+        self.note(from, probe);
+        self.probe(probe.sent_at, false)
+    }
+
+    /// `echo` is what the peer has sent back for a probe.
+    pub fn on_echo(&mut self, from: NodeId, echo: Probe, now: Micros) {
+        self.on_answer(from);
+        let Some(peer) = self.note(from, echo) else { return };
+        let took = now.abs_diff(echo.sent_at);
+        peer.quickest[0] = peer.quickest[0].min(took);
+        let delay = took - peer.quickest[0].min(peer.quickest[1]);
+        self.least_delay = Some(self.least_delay.map_or(delay, |least| least.min(delay)));
+    }
+
+    pub fn on_answer(&mut self, from: NodeId) {
+        if let Some(peer) = self.peers.iter_mut().find(|peer| peer.id == from) {
+            peer.state = State::Answered;
+            self.is_cut_off &= !peer.is_outside;
+        }
+    }
+
+    pub fn on_link_failed(&mut self, to: NodeId) {
+        let is_news = |peer: &&mut Peer| peer.id == to && peer.owed(self.beats) < SILENT;
+        if let Some(peer) = self.peers.iter_mut().find(is_news) {
+            peer.state = State::Down(0);
+        }
+    }
+
+    /// For each peer that is being dialled, before each beat. Otherwise a node would never notice a
+    /// cut that came while its peers were down.
+    pub fn on_dialling(&mut self, to: NodeId) {
+        let Some(peer) = self.peers.iter_mut().find(|peer| peer.id == to) else { return };
+        peer.state = match peer.state {
+            State::Down(A_WHILE) => State::Asked(self.beats - SILENT),
+            State::Down(waited) => State::Down(waited + 1),
+            other => other,
+        };
+    }
+
+    pub fn beat(&mut self, load: Load, time: Micros) -> Beat {
+        self.beats += 1;
+        let now = self.beats;
+        let before = self.condition();
+        self.pressure.beat(self.least_delay.take(), load);
+        // Clients that leave one replica of a hot shard would fall on the others, one after another.
+        for peer in &mut self.peers {
+            let is_fellow = load.hot_shard.is_some() && load.hot_shard == peer.said.hot_shard;
+            if std::mem::take(&mut peer.has_grown_busier) && is_fellow {
+                self.pressure.rise_to(peer.said.condition.busy_percent());
+            }
+        }
+        // Once its reads are shared, the shard that made this node busy may no longer stand out.
+        let is_busy = self.condition().pressure > 0;
+        self.hot_shard = load.hot_shard.or(self.hot_shard).filter(|_| is_busy);
+        (self.is_unready, self.is_cut_off) = (load.is_unready, self.judge_cut_off());
+        let Condition { pressure, is_away, .. } = self.condition();
+        // A queue grows for as long as its news is on the way.
+        let has_news = pressure > before.pressure || is_away != before.is_away;
+        if now.is_multiple_of(PATH_MEMORY) {
+            self.peers.iter_mut().for_each(|it| it.quickest = [Micros::MAX, it.quickest[0]]);
+        }
+
+        let next = self.peers.iter().position(|peer| !peer.is_absent(now));
+        let is_next_late = next.is_some_and(|next| self.peers[next].owed(now) >= LATE);
+        // The pause bounds what roll calls cost under an overload.
+        let is_roll_call = now >= self.next_roll_call && (is_next_late || self.is_roll_call_wanted);
+        if is_roll_call {
+            (self.next_roll_call, self.is_roll_call_wanted) = (now + 2 * LATE, false);
+        }
+        let calls_roll = is_roll_call && is_next_late;
+        let mut beat = Beat { probe: self.probe(time, calls_roll), ..Beat::default() };
+        let is_unwell = self.is_unready || self.pressure.is_suspected();
+        for (index, peer) in self.peers.iter_mut().enumerate() {
+            beat.newly_gone.extend((peer.owed(now) == GONE).then_some(peer.id));
+            let has_turn =
+                Some(index) == next || (is_unwell && (now + index as Beats).is_multiple_of(LATE));
+            // Probes do not wait for one another, so that a long queue is not taken for a silence.
+            let has_link = !matches!(peer.state, State::Down(_)) && peer.owed(now) < GONE;
+            if has_link && (has_turn || is_roll_call || has_news) {
+                peer.ask(now);
+                beat.probed.push(peer.id);
+            }
+        }
+        beat
+    }
+
+    fn condition(&self) -> Condition {
+        Condition { is_away: self.is_unready || self.is_cut_off, ..self.pressure.condition() }
+    }
+
+    fn probe(&self, sent_at: Micros, calls_roll: bool) -> Probe {
+        Probe { sent_at, condition: self.condition(), hot_shard: self.hot_shard, calls_roll }
+    }
+
+    fn note(&mut self, from: NodeId, said: Probe) -> Option<&mut Peer> {
+        let peer = self.peers.iter_mut().find(|peer| peer.id == from)?;
+        peer.has_grown_busier |=
+            said.condition.pressure > peer.last_word(self.beats).condition.pressure;
+        (peer.said, peer.said_until) = (said, self.beats + BRIEF_WAIT / BEAT);
+        Some(peer)
+    }
+
+    /// No node can tell for certain a cut from the loss of everyone else. But peers that fail do so
+    /// a rack at a time, or with a reset, and a cut silences them all at once.
+    fn judge_cut_off(&self) -> bool {
+        let outside = || self.peers.iter().filter(|peer| peer.is_outside);
+        let has_just_fallen_silent =
+            |peer: &&Peer| (SILENT..SILENT + A_WHILE).contains(&peer.owed(self.beats));
+        outside().all(|peer| peer.is_absent(self.beats))
+            && (self.is_cut_off
+                || 2 * outside().filter(has_just_fallen_silent).count() > outside().count())
+    }
+}
+
+impl Peer {
+    fn ask(&mut self, now: Beats) {
+        if self.state == State::Answered {
+            self.state = State::Asked(now);
+        }
+    }
+
+    /// A node that is well again says nothing more, so its last word lapses.
+    fn last_word(&self, now: Beats) -> Probe {
+        if now < self.said_until { self.said } else { Probe::default() }
+    }
+
+    fn owed(&self, now: Beats) -> Beats {
+        match self.state {
+            State::Asked(at) => now.saturating_sub(at),
+            State::Answered | State::Down(_) => 0,
+        }
+    }
+
+    fn is_absent(&self, now: Beats) -> bool {
+        matches!(self.state, State::Down(_)) || self.owed(now) >= SILENT
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const HALF_A_SECOND: Beats = 500_000 / BEAT;
+
+    /// Nodes in racks of five, that have all heard from each other.
+    fn cluster(size: NodeId) -> Vec<Heartbeat> {
+        let node = |me| {
+            let peers = Vec::from_iter((0..size).filter(|&peer| peer != me));
+            let mut node = Heartbeat::new(me, &peers, |peer| peer / 5 != me / 5);
+            peers.iter().for_each(|&peer| node.on_answer(peer));
+            node
+        };
+        (0..size).map(node).collect()
+    }
+
+    /// Returns how many probes were sent.
+    fn run(nodes: &mut [Heartbeat], beats: Beats, is_open: impl Fn(NodeId, NodeId) -> bool) -> u64 {
+        let mut sent = 0;
+        for _ in 0..beats {
+            let made = Vec::from_iter(nodes.iter_mut().map(|node| node.beat(Load::default(), 0)));
+            for (from, beat) in (0..).zip(made) {
+                sent += beat.probed.len() as u64;
+                for to in beat.probed.into_iter().filter(|&to| is_open(from, to)) {
+                    let echo = nodes[usize::from(to)].on_probe(from, beat.probe);
+                    nodes[usize::from(from)].on_echo(to, echo, 0);
+                }
+            }
+        }
+        sent
+    }
+
+    fn cut_off(nodes: &[Heartbeat]) -> Vec<usize> {
+        (0..nodes.len()).filter(|&node| nodes[node].is_cut_off()).collect()
+    }
+
+    #[test]
+    fn a_healthy_node_sends_one_probe_for_each_beat() {
+        assert_eq!(run(&mut cluster(100), 40, |_, _| true), 100 * 40);
+    }
+
+    #[test]
+    fn both_sides_of_a_cut_know_in_half_a_second_and_only_the_small_one_is_cut_off() {
+        for side in [7..8, 5..10] {
+            let nodes = &mut cluster(20);
+            for beats in [HALF_A_SECOND, 100] {
+                run(nodes, beats, |from, to| side.contains(&from) == side.contains(&to));
+                assert_eq!(cut_off(nodes), Vec::from_iter(side.clone().map(usize::from)));
+                for (_, node) in (0..).zip(&*nodes).filter(|(id, _)| !side.contains(id)) {
+                    assert!(node.absent().eq(side.clone()));
+                }
+            }
+            nodes[7].on_answer(0);
+            assert!(!nodes[7].is_cut_off());
+        }
+    }
+
+    #[test]
+    fn one_bad_link_concerns_only_its_ends() {
+        let nodes = &mut cluster(20);
+        run(nodes, 100, |from, to| (from.min(to), from.max(to)) != (3, 4));
+        // Node 4 does not probe node 3, so it takes a survey to show it.
+        nodes[4].on_survey();
+        run(nodes, SILENT, |from, to| (from.min(to), from.max(to)) != (3, 4));
+        assert!((0..20).filter(|&node| nodes[node].absent().count() > 0).eq([3, 4]));
+    }
+
+    #[test]
+    fn a_node_whose_peers_fail_in_turn_or_with_resets_is_not_cut_off() {
+        let nodes = &mut cluster(20);
+        run(nodes, 100, |from, to| from < 10 && to < 10);
+        run(nodes, 100, |from, to| from < 5 && to < 5);
+        assert_eq!((nodes[0].absent().count(), nodes[0].is_cut_off()), (15, false));
+
+        let nodes = &mut cluster(20);
+        (1..20).for_each(|peer| nodes[0].on_link_failed(peer));
+        run(nodes, 100, |_, _| false);
+        assert!(!nodes[0].is_cut_off());
+    }
+
+    #[test]
+    fn a_node_that_starts_gives_its_peers_a_second() {
+        let nodes = &mut [Heartbeat::new(0, &[1, 2], |_| true)];
+        run(nodes, 2 * HALF_A_SECOND, |_, _| false);
+        assert_eq!(nodes[0].absent().count(), 0);
+        run(nodes, HALF_A_SECOND, |_, _| false);
+        assert!(nodes[0].is_cut_off());
+    }
+}

@@ -1,0 +1,59 @@
+//! When to ask, whom, and how much. The coordinator and the client both use this, and nothing else
+//! in them judges time. The host may lie about the clock, so nothing here bears on safety.
+//!
+//! | Question | Answer |
+//! |---|---|
+//! | When is a reply late, and a node silent? | [`Peers`], by RFC 6298 |
+//! | May another node be asked as well? | [`Budget`] |
+//! | How much may be under way at once? | [`Admission`], by Little's law |
+//! | Which nodes are gone, and which are busy? | [`Heartbeat`], whose findings are [`Advice`] |
+//! | How busy is this node? | `Pressure`, by CoDel's test for a standing queue |
+
+mod admission;
+mod advice;
+mod budget;
+mod heartbeat;
+mod peers;
+mod pressure;
+mod round_trip;
+
+pub(crate) use self::admission::Admission;
+pub use self::advice::{Advice, Condition};
+pub(crate) use self::advice::{Draw, Welcome};
+pub(crate) use self::budget::Budget;
+pub use self::heartbeat::{Beat, Heartbeat, Probe};
+pub(crate) use self::peers::Peers;
+pub use self::pressure::{Load, hot_shard};
+
+/// A reading of the host's clock.
+pub type Micros = u64;
+
+/// Every request has an outcome by then, which is before the shortest timeout of any stock client.
+pub const DEADLINE: Micros = 1_800_000;
+/// Anything shorter is a hiccup. It takes this long to tell that a queue stands, or that a node is
+/// silent.
+pub const INTERVAL: Micros = 100_000;
+/// A queue that never drains below this within an [`INTERVAL`] is a standing one.
+pub const TARGET: Micros = 5_000;
+/// No timer is finer.
+pub(crate) const GRANULE: Micros = 1_000;
+
+/// How often a node looks at its peers and its queue.
+pub const BEAT: Micros = INTERVAL / 4;
+/// A round that waits for a disk, or for another write, is sent again no sooner.
+pub const SLOW_ROUND: Micros = INTERVAL / 4;
+/// The heartbeat has found a fault by then. A request waits this long for members that are gone.
+pub const BRIEF_WAIT: Micros = 4 * INTERVAL;
+/// How long a node is held to something that it did.
+pub const MEMORY: Micros = 10 * INTERVAL;
+/// After a partition TCP may take minutes to try again, so a connection that has owed a reply for this
+/// long is replaced. Every request on it has ended by then.
+pub const DEAD_CONNECTION: Micros = DEADLINE + MEMORY;
+
+const _: () = assert!(GRANULE < TARGET && TARGET < SLOW_ROUND && 4 * BRIEF_WAIT < DEADLINE);
+
+/// Whether a deadline that was set at most `longest_wait` ahead has come. One that is far further
+/// off than that shows that the clock has gone back, and waiting for it could take for ever.
+pub(crate) fn is_due(deadline: Micros, longest_wait: Micros, now: Micros) -> bool {
+    now >= deadline || deadline - now > 2 * longest_wait
+}

@@ -1,0 +1,142 @@
+//! What one coordinator or client has seen of each node.
+//!
+//! The clock cannot tell a dead node from a congested network, where asking more nodes does harm. So
+//! a node is judged beside the others: it is late or silent only if they have done much better.
+
+use super::round_trip::RoundTrip;
+use super::{Advice, DEADLINE, INTERVAL, Micros, TARGET};
+use crate::NodeId;
+
+/// Names a request, so that its reply can be timed.
+type RequestId = u128;
+
+/// A reply from a busy node may wait for a whole write, each of whose messages waits for a packet.
+const PACED_HOPS: Micros = 10;
+
+#[derive(Clone, Default)]
+pub(crate) struct Peers {
+    /// Indexed by node. It ends after the last that has been asked.
+    all: Vec<Peer>,
+    /// Of the timed requests that have been answered, when the newest left and how long it took.
+    newest: Option<(Micros, Micros)>,
+    pub advice: Advice,
+    /// The owner is one of a crowd of clients, each of which makes few requests.
+    pub is_quiet: bool,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Peer {
+    round_trip: RoundTrip,
+    /// One request at a time is timed, as in TCP. Those that are under way together tell one story.
+    timed: Option<(RequestId, Micros)>,
+    /// The last request, until it is answered, and since when the node has owed one and been silent.
+    /// A connection keeps its order, so with that reply the node has answered everything.
+    owed: Option<(RequestId, Micros)>,
+    asked_at: Micros,
+    heard_at: Micros,
+}
+
+impl Peers {
+    /// Only for a request that is answered at once, and not after a flush or a round of its own.
+    pub fn on_request(&mut self, node: NodeId, id: RequestId, now: Micros) {
+        let peer = self.entry(node);
+        peer.timed.take_if(|&mut (_, at)| now.abs_diff(at) >= DEADLINE);
+        peer.timed.get_or_insert((id, now));
+        peer.owed = Some((id, peer.owed.map_or(now, |(_, since)| since)));
+        peer.asked_at = now;
+    }
+
+    pub fn on_reply(&mut self, node: NodeId, id: RequestId, now: Micros) {
+        let peer = self.entry(node);
+        peer.heard_at = now;
+        peer.owed = peer.owed.filter(|&(last, _)| last != id).map(|(last, _)| (last, now));
+        let timed = peer.timed.take_if(|(timed, _)| *timed == id || peer.owed.is_none());
+        if let Some((_, sent_at)) = timed.filter(|&(timed, _)| timed == id) {
+            peer.round_trip.record(now.abs_diff(sent_at));
+            self.newest = self.newest.max(Some((sent_at, now.abs_diff(sent_at))));
+        }
+    }
+
+    /// For a new connection, which owes nothing.
+    pub fn forget(&mut self, node: NodeId) {
+        *self.entry(node) = Peer::default();
+    }
+
+    /// How long a reply may take before it is late. A quiet client's means take minutes to follow a
+    /// network that has slowed, but its newest reply shows that at once.
+    pub fn patience(&self, node: NodeId) -> Micros {
+        let newest = self.newest.map_or(0, |(_, took)| took.min(DEADLINE) * 3 / 2);
+        // A crowd's hedges must not begin before a node can see its own queue, or they will swell it.
+        let unseen_queue = if self.is_quiet { 2 * TARGET } else { 0 };
+        let paced = (PACED_HOPS * self.advice.of(node).pace()).min(2 * INTERVAL);
+        self.of(node).round_trip.timeout().max(unseen_queue).max(newest) + paced
+    }
+
+    /// How long its next reply is likely to take.
+    pub fn expected(&self, node: NodeId, now: Micros) -> Micros {
+        self.overdue(node, now).unwrap_or(self.of(node).round_trip.usual())
+    }
+
+    pub fn is_late(&self, node: NodeId, now: Micros) -> bool {
+        self.overdue(node, now).is_some()
+    }
+
+    /// Whether replies are still coming in, however old their requests.
+    pub fn is_answering(&self, node: NodeId, now: Micros) -> bool {
+        self.quiet_for(node, now) < self.patience(node).min(INTERVAL)
+    }
+
+    pub fn quiet_for(&self, node: NodeId, now: Micros) -> Micros {
+        now.abs_diff(self.of(node).heard_at)
+    }
+
+    pub fn unasked_for(&self, node: NodeId, now: Micros) -> Micros {
+        now.abs_diff(self.of(node).asked_at)
+    }
+
+    /// For how long it has owed a reply and sent none.
+    pub fn silence(&self, node: NodeId, now: Micros) -> Micros {
+        self.of(node).owed.map_or(0, |(_, since)| now.abs_diff(since))
+    }
+
+    /// Taken to be dead: it has sent nothing for long, though another node has answered a request
+    /// that left no earlier. If it has died, its requests must be left the time to ask another.
+    pub fn is_silent(&self, node: NodeId, now: Micros) -> bool {
+        self.of(node).owed.is_some_and(|(_, since)| {
+            let tolerated = || (2 * self.patience(node)).min(DEADLINE / 2);
+            let silence = now.abs_diff(since);
+            silence >= INTERVAL && silence >= tolerated() && self.is_overtaken(since)
+        })
+    }
+
+    /// Silent, by what was seen here or by advice.
+    pub fn is_away(&self, node: NodeId, now: Micros) -> bool {
+        self.advice.of(node).is_away || self.is_silent(node, now)
+    }
+
+    /// Whether a request that left at this time or later has been answered.
+    pub fn is_overtaken(&self, sent_at: Micros) -> bool {
+        self.newest.is_some_and(|(newest, _)| sent_at <= newest)
+    }
+
+    /// Whether a request has been answered that left so much later that the nodes which still owe
+    /// this one must be to blame. It has about the time left to ask others.
+    pub fn is_left_behind(&self, sent_at: Micros) -> bool {
+        self.is_overtaken(sent_at.saturating_add(DEADLINE / 2))
+    }
+
+    fn overdue(&self, node: NodeId, now: Micros) -> Option<Micros> {
+        let (_, sent_at) = self.of(node).timed?;
+        Some(now.abs_diff(sent_at)).filter(|&waited| waited >= self.patience(node))
+    }
+
+    fn of(&self, node: NodeId) -> Peer {
+        self.all.get(usize::from(node)).copied().unwrap_or_default()
+    }
+
+    fn entry(&mut self, node: NodeId) -> &mut Peer {
+        let index = usize::from(node);
+        self.all.resize(self.all.len().max(index + 1), Peer::default());
+        &mut self.all[index]
+    }
+}

@@ -1,0 +1,148 @@
+//! How busy this node is.
+//!
+//! A queue *stands* if even the least delay over some time is above the target, which is CoDel's test
+//! (RFC 8289). A stall drains, so its least delay falls again, and an overload's does not.
+//!
+//! The pressure rises at once and eases slowly, as TCP's window does the other way round. Its first
+//! remedies harm nobody: messages share packets, and reads go by other nodes. Only when those are spent
+//! are clients told to hold requests back, and then no more than the *surge*, which is the load beyond
+//! what this node has carried with ease. So a network that has merely slowed costs no request.
+
+use super::{BEAT, BRIEF_WAIT, Condition, DEADLINE, INTERVAL, MEMORY, Micros, TARGET};
+use crate::ShardId;
+
+/// Clients have heard of a rise by then, and acted on it.
+const ADVICE_LAG: Micros = 3 * INTERVAL;
+/// How long a calm takes to undo the whole of a node's business. Shedding takes twice as long.
+const EASING: Micros = 3 * MEMORY;
+/// Once its messages share packets, a node can take this much more than it has carried with ease.
+const HEADROOM: f32 = 4.0 / 3.0;
+/// So many times the load that was carried with ease leave no doubt about a queue's cause.
+const FLOOD: f32 = 2.0;
+
+/// What a node has been through since its last beat.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Load {
+    /// See [`hot_shard`].
+    pub hot_shard: Option<ShardId>,
+    /// The least time that its clients' input waited to be read.
+    pub least_wait: Micros,
+    /// How many times it read a client's input.
+    pub arrivals: u64,
+    /// It is recovering or stopping, so clients should go elsewhere.
+    pub is_unready: bool,
+}
+
+#[derive(Clone, Default)]
+pub(super) struct Pressure {
+    /// Shares, from 0 to 1. Nothing is shed until the node is fully busy.
+    busy: f32,
+    shed: f32,
+    /// The least delay in the last beat that had a sample, and in the last two.
+    least: Micros,
+    standing: Micros,
+    /// For how long the queue has stood, or has not.
+    spell: Micros,
+    /// How long the clients still need to act on the last cut.
+    lag: Micros,
+    /// Arrivals in a beat: the last, a running mean, and the highest mean that met no queue at all.
+    last_arrivals: f32,
+    arrivals: f32,
+    carried: f32,
+}
+
+impl Pressure {
+    /// `least_delay` is that of the round trips to peers since the last beat, if there were any. The
+    /// queue may be in the outgoing link, where only they can see it.
+    pub fn beat(&mut self, least_delay: Option<Micros>, load: Load) {
+        let arrivals = load.arrivals as f32;
+        // What piled up in a stall arrives in one beat, and a flood goes on.
+        let sustained = arrivals.min(std::mem::replace(&mut self.last_arrivals, arrivals));
+        self.arrivals += (arrivals - self.arrivals) * beat_in(BRIEF_WAIT);
+        self.lag = self.lag.saturating_sub(BEAT);
+        let Some(least) = least_delay.map(|delay| delay.max(load.least_wait)) else { return };
+
+        let is_flood = self.carried > 0.0 && sustained > FLOOD * self.carried;
+        let (before, was_standing) = (self.least, self.is_standing());
+        self.least = least;
+        self.standing = if is_flood { least } else { least.min(before) };
+        self.spell = if self.is_standing() == was_standing { self.spell + BEAT } else { BEAT };
+        if !self.is_suspected() {
+            self.carried += (self.arrivals - self.carried).max(0.0) * beat_in(MEMORY);
+        } else if self.standing >= DEADLINE / 2 {
+            // Requests are about to fail, so the node can no longer carry what it once did.
+            self.carried = self.carried.min(self.arrivals / 2.0);
+        }
+        if self.is_standing() {
+            self.rise(is_flood.then_some(sustained));
+        } else {
+            self.ease();
+        }
+        // The surge is over, and what is being held back would fit.
+        self.shed = (self.shed + self.surge().clamp(-1.0, 0.0) * beat_in(MEMORY)).max(0.0);
+    }
+
+    /// For a node that knows that it will soon be as busy as a peer is.
+    pub fn rise_to(&mut self, percent: u8) {
+        let busy = f32::from(percent) / f32::from(Condition::FULL);
+        if busy > self.busy {
+            self.busy = busy;
+            self.spell *= Micros::from(self.is_standing());
+        }
+    }
+
+    /// Whether the last beat saw any sign of a queue.
+    pub fn is_suspected(&self) -> bool {
+        self.busy > 0.0 || self.least > TARGET
+    }
+
+    pub fn condition(&self) -> Condition {
+        let pressure = ((self.busy + self.shed) * f32::from(Condition::FULL)).round() as u8;
+        let queue = if pressure > 0 { self.standing.min(INTERVAL) } else { 0 };
+        Condition { pressure, is_away: false, queue_ms: (queue / 1_000) as u8 }
+    }
+
+    fn rise(&mut self, flood: Option<f32>) {
+        self.busy = (self.busy + (self.standing - TARGET) as f32 / TARGET as f32).min(1.0);
+        self.arrivals = self.arrivals.max(flood.unwrap_or(0.0));
+        if self.busy < 1.0 || self.surge() <= 0.0 || (self.lag > 0 && self.shed > 0.0) {
+            return;
+        }
+        // A queue that has grown to this length in this time is fed by so much too much.
+        let growing_for = (self.spell + BEAT).min(ADVICE_LAG / 2);
+        let excess = self.standing as f32 / (self.standing + growing_for) as f32;
+        // The delay is known a queue late, by when a flood has made the queue far longer.
+        let cut = if flood.is_some() && self.shed == 0.0 { FLOOD * excess } else { excess };
+        self.shed += (1.0 - self.shed) * cut.min(self.surge());
+        self.lag = ADVICE_LAG + self.standing;
+    }
+
+    /// Gently at first, since the limit is near, and faster the longer the calm lasts.
+    fn ease(&mut self) {
+        let (share, span) =
+            if self.shed > 0.0 { (&mut self.shed, 2 * EASING) } else { (&mut self.busy, EASING) };
+        *share = (*share - 2.0 * beat_in(span) * self.spell as f32 / span as f32).max(0.0);
+    }
+
+    fn is_standing(&self) -> bool {
+        self.standing > TARGET
+    }
+
+    /// As a share of the arrivals. It is negative if the node has carried more than it now gets.
+    fn surge(&self) -> f32 {
+        1.0 - HEADROOM * self.carried / self.arrivals.max(1.0)
+    }
+}
+
+/// The shard that draws most of a node's reads, given how many each has had.
+pub fn hot_shard(reads: impl Iterator<Item = (ShardId, u64)>) -> Option<ShardId> {
+    let add =
+        |(all, hottest), (shard, reads)| (all + reads, std::cmp::max(hottest, (reads, shard)));
+    let (all, (most, shard)) = reads.fold((0, (0, 0)), add);
+    (2 * most > all).then_some(shard)
+}
+
+/// What share of `span` one beat is.
+fn beat_in(span: Micros) -> f32 {
+    BEAT as f32 / span as f32
+}

@@ -1,0 +1,172 @@
+//! Requests of one register that share a round.
+
+use pawl_core::{Failure, Ticket};
+
+use super::*;
+
+const WRITTEN: Outcome = Outcome::Written { existed: false };
+
+impl Rig {
+    /// Keeps the requests that are unanswered.
+    fn add(&mut self, ticket: Ticket, operation: Operation) {
+        self.coordinator.submit(ticket, 1, operation, self.now, &mut self.out);
+        self.collect();
+    }
+
+    /// In the order of their tickets.
+    fn sorted_outcomes(&mut self) -> Vec<Outcome> {
+        let mut outcomes = Vec::new();
+        self.coordinator.take_outcomes(&mut outcomes);
+        outcomes.sort_by_key(|(ticket, _)| *ticket);
+        outcomes.into_iter().map(|(_, outcome)| outcome).collect()
+    }
+
+    /// Answers every request that has been made so far, but none that those answers lead to.
+    fn answer_each(&mut self, answer: impl Fn(&Request) -> Answer) {
+        for (node, round, request) in std::mem::take(&mut self.asked) {
+            self.coordinator.on_reply(
+                node,
+                round,
+                Ok((1, answer(&request))),
+                self.now,
+                &mut self.out,
+            );
+        }
+        self.collect();
+    }
+
+    /// Plays replicas whose newest version is `found` until nothing is asked. Gives the records stored.
+    fn serve_writes(&mut self, found: u64) -> Vec<Record> {
+        let mut stored = Vec::new();
+        while !self.asked.is_empty() {
+            for (_, _, request) in self.asked.iter().filter(|(node, ..)| *node == 0) {
+                if let Request::Store { record, .. } = request {
+                    stored.push(record.clone());
+                }
+            }
+            self.answer_each(|request| match *request {
+                Request::Query { version, .. } => newest(found, version),
+                Request::Store { .. } => STORED,
+                _ => Answer::Confirmed,
+            });
+        }
+        stored
+    }
+}
+
+fn newest(found: u64, asked: u64) -> Answer {
+    let blocker = (found > 0 && found >= asked).then(|| record(found));
+    let tag = if found > 0 { record(found).tag() } else { Tag::NONE };
+    Answer::Newest { tag, is_settled: true, has_value: false, no_room: false, blocker }
+}
+
+fn set(version: u64, value: &str) -> Operation {
+    let (key, value) = (Key::new(b"key"), Some(value.as_bytes().into()));
+    Operation::Write { key, version, value, last_epoch: None }
+}
+
+/// The first is under way when the others come, and its outcome is left out.
+fn play(found: u64, writes: impl IntoIterator<Item = Operation>) -> (Vec<Outcome>, Vec<Record>) {
+    let mut rig = Rig::new(OUTSIDER);
+    (0..).zip(writes).for_each(|(ticket, write)| rig.add(ticket, write));
+    let stored = rig.serve_writes(found);
+    (rig.sorted_outcomes().split_off(1), stored)
+}
+
+fn values(records: &[Record]) -> Vec<&str> {
+    let mut values =
+        Vec::from_iter(records.iter().map(|it| str::from_utf8(it.value().unwrap()).unwrap()));
+    values.sort_unstable();
+    values
+}
+
+#[test]
+fn a_hot_key_has_few_rounds_under_way_and_its_other_reads_share_the_next() {
+    let mut rig = Rig::new(OUTSIDER);
+    (0..100).for_each(|ticket| rig.add(ticket, read()));
+    rig.answer_each(|_| settled());
+    assert_eq!(rig.sorted_outcomes().len(), 4);
+    assert_eq!(rig.waiting().len(), 2);
+    rig.answer_each(|_| settled());
+    assert_eq!(rig.sorted_outcomes(), vec![Outcome::Read(Some(record(1))); 96]);
+}
+
+/// A write may have been acknowledged since a replica made its reply to that round.
+#[test]
+fn a_read_does_not_join_a_round_that_has_begun() {
+    for earlier in [1, 5] {
+        let mut rig = Rig::new(OUTSIDER);
+        (0..earlier).for_each(|ticket| rig.add(ticket, read()));
+        if earlier > 4 {
+            rig.answer_each(|_| settled());
+        }
+        let before = std::mem::take(&mut rig.asked);
+        rig.add(earlier, read());
+        let own = std::mem::replace(&mut rig.asked, before);
+        rig.answer_each(|_| settled());
+        assert_eq!(rig.sorted_outcomes().len(), earlier as usize);
+
+        rig.asked = own;
+        rig.answer_each(|_| settled());
+        assert_eq!(rig.sorted_outcomes().len(), 1);
+    }
+}
+
+#[test]
+fn a_round_is_held_only_briefly_behind_ones_that_are_stuck() {
+    let mut rig = Rig::new(OUTSIDER);
+    (0..2).for_each(|ticket| rig.add(ticket, set(ticket + 1, "value")));
+    let is_second =
+        |(.., request): &(_, _, Request)| matches!(request, Request::Query { version: 2, .. });
+    while !rig.asked.iter().any(is_second) {
+        rig.wake();
+    }
+    assert_eq!(rig.now, START + 25 * MILLISECOND);
+}
+
+#[test]
+fn of_the_writes_that_wait_together_only_the_highest_or_the_latest_is_stored() {
+    let (outcomes, stored) = play(0, [set(1, "1"), set(3, "3"), set(4, "4"), set(2, "2")]);
+    assert_eq!((outcomes, values(&stored)), (vec![WRITTEN; 3], vec!["1", "4"]));
+
+    let (outcomes, stored) = play(0, ["a", "b", "c", "d"].map(|value| set(0, value)));
+    assert_eq!((outcomes, values(&stored)), (vec![WRITTEN; 3], vec!["a", "d"]));
+}
+
+#[test]
+fn a_rider_that_the_query_finds_outdated_is_stale() {
+    let (outcomes, _) = play(5, [set(1, "1"), set(4, "4"), set(5, "5"), set(6, "6"), set(7, "7")]);
+    let stale = Outcome::Stale { version: 7 };
+    assert_eq!(outcomes, [stale.clone(), stale, WRITTEN, WRITTEN]);
+}
+
+#[test]
+fn two_values_of_one_version_and_a_plain_write_among_versioned_ones_go_alone() {
+    for other in [set(2, "other"), set(0, "other")] {
+        let (_, stored) = play(0, [set(1, "1"), set(2, "2"), other]);
+        assert_eq!(values(&stored), ["1", "2", "other"]);
+    }
+    let (_, stored) = play(0, [set(0, "1"), set(0, "2"), set(3, "other")]);
+    assert_eq!(values(&stored), ["1", "2", "other"]);
+}
+
+#[test]
+fn a_write_that_is_good_for_one_epoch_does_not_ride_on_one_that_is_good_for_another() {
+    let late =
+        Operation::Write { key: Key::new(b"key"), version: 2, value: None, last_epoch: Some(0) };
+    let (outcomes, _) = play(0, [set(1, "1"), set(3, "3"), late]);
+    assert_eq!(outcomes, [WRITTEN, Outcome::Failed(Failure::NoQuorum)]);
+}
+
+#[test]
+fn a_rider_is_refused_cleanly_when_the_write_that_it_rides_on_is_uncertain() {
+    let mut rig = Rig::new(OUTSIDER);
+    (0..3).for_each(|ticket| rig.add(ticket, set(ticket + 1, "value")));
+    while rig.coordinator.wake_at().is_some() {
+        rig.asked.retain(|(.., request)| matches!(request, Request::Query { .. }));
+        rig.answer_each(|_| unwritten(false));
+        rig.wake();
+    }
+    let failures = [Failure::Uncertain, Failure::NoQuorum, Failure::Uncertain];
+    assert_eq!(rig.sorted_outcomes(), failures.map(Outcome::Failed));
+}

@@ -1,0 +1,72 @@
+//! What a thousand quiet clients are served when each node may send 6,000 packets a second.
+//! The counts repeat exactly. `pawl-sim crowd` prints any of these runs second by second.
+
+use std::ops::Range;
+
+use pawl_sim::crowd::{Case, LEAD_IN, MILLISECOND, Seconds, Trial};
+
+/// Counted from when the case begins.
+fn seconds(range: Range<usize>) -> Range<usize> {
+    LEAD_IN + range.start..LEAD_IN + range.end
+}
+
+fn play(trial: Trial) -> Seconds {
+    let run = trial.play();
+    println!("{trial:?}\n{run}");
+    run
+}
+
+#[test]
+fn with_packets_to_spare_a_read_is_one_round_trip_and_no_node_is_busy() {
+    let run = play(Trial { packets: 0, ..Trial::of(Case::Steady, 0) });
+    let all = run.over(0..LEAD_IN + 5);
+    assert_eq!((all.failed(), all.pressure), (0, 0));
+    assert!(all.reads.p99() < MILLISECOND / 2);
+}
+
+#[test]
+fn a_hot_merchant_fails_no_request() {
+    for case in [Case::Hot, Case::HotZipf, Case::HotThree] {
+        let run = play(Trial::of(case, 4));
+        assert_eq!(run.over(seconds(0..9)).failed(), 0);
+        assert!(run.worst_read_p99(seconds(0..9)) < 50 * MILLISECOND);
+    }
+}
+
+#[test]
+fn nor_does_one_that_keeps_changing() {
+    let run = play(Trial::of(Case::HotMoving, 8));
+    let during = run.over(seconds(0..8));
+    assert_eq!(run.over(seconds(0..13)).failed(), 0);
+    assert!(during.reads.p99() < 50 * MILLISECOND);
+}
+
+#[test]
+fn an_overload_costs_only_the_excess() {
+    let at = |load| play(Trial { load, ..Trial::of(Case::Steady, 6) });
+    let carried = at(1.4).over(seconds(0..6));
+    assert_eq!(carried.failed(), 0);
+    for run in [2.0, 4.0].map(at) {
+        let (all, settled) = (run.over(seconds(0..6)), run.over(seconds(2..6)));
+        assert!(all.reads.served.len() >= carried.reads.served.len());
+        assert!(all.writes.served.len() >= carried.writes.served.len());
+        assert!(settled.reads.p99().max(settled.writes.p99()) < 250 * MILLISECOND);
+        assert!(all.reads.refusal_p99() < MILLISECOND);
+        assert!(100 * all.writes.uncertain < all.writes.served.len());
+        assert_eq!(run.over(seconds(9..11)).failed(), 0);
+        assert!(run.worst_read_p99(seconds(6..11)) < 50 * MILLISECOND);
+    }
+}
+
+#[test]
+fn a_stall_is_soon_forgotten() {
+    let run = play(Trial::of(Case::Stall, 1));
+    let all = run.over(seconds(0..6));
+    assert!(200 * all.failed() < all.reads.served.len());
+    assert!(run.worst_read_p99(seconds(2..6)) < 50 * MILLISECOND);
+}
+
+#[test]
+fn a_slow_network_is_not_taken_for_an_overload() {
+    assert_eq!(play(Trial::of(Case::Delay, 4)).over(seconds(0..9)).failed(), 0);
+}

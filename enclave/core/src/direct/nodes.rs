@@ -157,7 +157,7 @@ impl Nodes {
         };
         let relays = SmallVec::<[_; 32]>::from_iter(self.connected().filter(has_room));
         let shares = relays.len().max(self.connected().count().div_ceil(MOST_RELAY_SHARES));
-        match relays.get(self.luck(u64::MAX) as usize % shares) {
+        match relays.get(self.luck(u64::MAX) as usize % shares.max(1)) {
             Some(&node) => Way::Through(node),
             None if direct == Welcome::Not => Way::HeldBack,
             None => Way::Direct,

@@ -9,7 +9,7 @@ use std::mem::replace;
 use super::work::Work;
 use super::{Coordinator, Task, Ticket};
 use crate::rounds::Place;
-use crate::timing::SLOW_ROUND;
+use crate::timing::{BRIEF_WAIT, SLOW_ROUND};
 use crate::{Key, Micros, Operation, Outbox, Outcome, ShardId};
 
 impl Coordinator {
@@ -24,13 +24,13 @@ impl Coordinator {
     ) {
         let (key, kind) = (operation.key().cloned(), usize::from(operation.is_write()));
         match key.as_ref().map_or(Place::Begin, |key| self.rounds[kind].place(key)) {
-            Place::Join(slot) if self.tasks[slot as usize].can_take(shard, &operation) => {
+            Place::Join(slot) if self.tasks[slot as usize].can_take(shard, &operation, came_at) => {
                 if operation.is_write() {
                     self.admission.on_ended(shard);
                 } else {
                     self.shared.read_counts.shared += 1;
                 }
-                self.tasks[slot as usize].take(ticket, operation);
+                self.tasks[slot as usize].take(ticket, operation, came_at);
             }
             Place::Hold => {
                 let slot = self.begin(Some(ticket), shard, came_at, now, out, |context| {
@@ -90,23 +90,27 @@ impl Coordinator {
 impl Task {
     /// Two values of one version each need an answer of their own, and so does a plain write among
     /// versioned ones. A rider must not outlive its epoch on a write that may.
-    fn can_take(&self, shard: ShardId, new: &Operation) -> bool {
+    ///
+    /// A round has one deadline, so those that share it must have come at about the same time.
+    fn can_take(&self, shard: ShardId, new: &Operation, came_at: Micros) -> bool {
         let Work::Held(held) = &self.work else { return false };
         self.shard == shard
+            && came_at.abs_diff(self.started) <= BRIEF_WAIT / 2
             && match (held, new) {
                 (
                     &Operation::Write { version: one, last_epoch: own, .. },
                     &Operation::Write { version: other, last_epoch, .. },
                 ) => {
-                    last_epoch == own
-                        && if one == 0 { other == 0 } else { other != 0 && other != one }
+                    let is_new = other != one && self.riders.iter().all(|rider| rider.1 != other);
+                    last_epoch == own && if one == 0 { other == 0 } else { other != 0 && is_new }
                 }
                 _ => true,
             }
     }
 
     /// The highest version is the one that is stored, and of plain writes the latest.
-    fn take(&mut self, ticket: Ticket, new: Operation) {
+    fn take(&mut self, ticket: Ticket, new: Operation, came_at: Micros) {
+        self.started = self.started.min(came_at);
         let Work::Held(held) = &mut self.work else { unreachable!("it is held") };
         let rider = match &mut self.ticket {
             Some(own) if new.version() >= held.version() => {

@@ -110,15 +110,18 @@ impl Write {
     /// ride on it. Both are plain, or the rider's version is the lower.
     ///
     /// The query began after the rider did. If it found nothing in the rider's way, the rider is
-    /// ordered just before this write, which replaced it before anyone could read it. Nothing of it was
-    /// ever stored, so if this write fails, however it does, the rider is refused cleanly.
+    /// ordered just before the first record that outranks it, which is this one at the latest. Nothing of
+    /// it was ever stored, so if this write fails, however it does, the rider is refused cleanly.
     pub fn outcome_for_rider(&self, version: u64, own: &Outcome) -> Outcome {
         let (found, in_force) = match self {
             Write::Querying(query) => (query.seen.newest.version, query.seen.newest.version),
             Write::Finishing { finish, found, .. } => (*found, finish.record().tag().version),
         };
         match own {
-            Outcome::Failed(Failure::Uncertain) => Outcome::Failed(Failure::NoQuorum),
+            // The rider may be small enough to fit, so it is worth trying again.
+            Outcome::Failed(Failure::Uncertain | Failure::OutOfMemory) => {
+                Outcome::Failed(Failure::NoQuorum)
+            }
             Outcome::Written { .. } if (1..=found).contains(&version) => {
                 Outcome::Stale { version: in_force }
             }

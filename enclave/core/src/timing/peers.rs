@@ -74,7 +74,7 @@ impl Peers {
 
     /// How long its next reply is likely to take.
     pub fn expected(&self, node: NodeId, now: Micros) -> Micros {
-        self.overdue(node, now).unwrap_or(self.of(node).round_trip.usual())
+        self.overdue(node, now).unwrap_or(self.of(node).round_trip.usual()).min(DEADLINE)
     }
 
     pub fn is_late(&self, node: NodeId, now: Micros) -> bool {

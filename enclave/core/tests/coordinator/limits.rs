@@ -35,6 +35,15 @@ fn a_shard_that_is_full_of_waiting_operations_leaves_room_for_others() {
 }
 
 #[test]
+fn reads_that_share_a_round_count_towards_that_limit() {
+    let mut rig = Rig::new(OUTSIDER);
+    (0..8_192).for_each(|_| rig.submit(read()));
+    assert_eq!(rig.outcome(), None);
+    rig.submit(read());
+    assert_eq!(rig.outcome(), Some(Outcome::Failed(Failure::Overloaded)));
+}
+
+#[test]
 fn an_operation_ends_though_the_clock_goes_back() {
     let mut rig = Rig::new(OUTSIDER);
     rig.submit(read());

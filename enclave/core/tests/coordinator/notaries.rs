@@ -15,6 +15,15 @@ fn a_healthy_read_asks_no_notary() {
     // Not even a notary on the coordinator's own node.
     for node in [0, 5] {
         let mut rig = after_a_write(node, &STORED);
+        // Nor when all but one of the replicas are slower than the notaries.
+        for _ in 0..8 {
+            rig.now += 300 * MILLISECOND;
+            rig.submit(read());
+            while let Some(asked) = rig.waiting().into_iter().min() {
+                rig.now += if asked > 0 { MILLISECOND } else { 0 };
+                rig.answer(&[asked], &settled());
+            }
+        }
         rig.submit(read());
         while let Some(&asked) = rig.waiting().first() {
             assert!(REPLICAS.contains(&asked), "node {node} asked notary {asked}");

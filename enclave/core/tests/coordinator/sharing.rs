@@ -44,18 +44,17 @@ impl Rig {
                     stored.push(record.clone());
                 }
             }
-            self.answer_each(|request| match *request {
-                Request::Query { version, .. } => newest(found, version),
-                Request::Store { .. } => STORED,
-                _ => Answer::Confirmed,
-            });
+            self.answer_each(|request| healthy(request, found));
         }
         stored
     }
 }
 
-fn newest(found: u64, asked: u64) -> Answer {
-    let blocker = (found > 0 && found >= asked).then(|| record(found));
+fn healthy(request: &Request, found: u64) -> Answer {
+    let &Request::Query { version, .. } = request else {
+        return if matches!(request, Request::Store { .. }) { STORED } else { Answer::Confirmed };
+    };
+    let blocker = (found > 0 && found >= version).then(|| record(found));
     let tag = if found > 0 { record(found).tag() } else { Tag::NONE };
     Answer::Newest { tag, is_settled: true, has_value: false, no_room: false, blocker }
 }
@@ -169,4 +168,44 @@ fn a_rider_is_refused_cleanly_when_the_write_that_it_rides_on_is_uncertain() {
     }
     let failures = [Failure::Uncertain, Failure::NoQuorum, Failure::Uncertain];
     assert_eq!(rig.sorted_outcomes(), failures.map(Outcome::Failed));
+}
+
+#[test]
+fn two_values_of_one_version_do_not_both_ride() {
+    let (_, stored) = play(0, [set(1, "1"), set(5, "5"), set(3, "rider"), set(3, "other")]);
+    assert_eq!(values(&stored), ["1", "5", "other"]);
+}
+
+#[test]
+fn a_rider_is_not_told_that_there_is_no_room_for_another_write() {
+    let mut rig = Rig::new(OUTSIDER);
+    (0..3).for_each(|ticket| rig.add(ticket, set(0, "value")));
+    while !rig.asked.is_empty() {
+        rig.answer_each(|_| unwritten(true));
+    }
+    let failures = [Failure::OutOfMemory, Failure::NoQuorum, Failure::OutOfMemory];
+    assert_eq!(rig.sorted_outcomes(), failures.map(Outcome::Failed));
+}
+
+/// Behind a long queue the newest go first, so an old write comes to its key after a fresh one.
+#[test]
+fn a_write_that_has_queued_keeps_its_deadline() {
+    const OLD: Ticket = 1_000;
+    let mut rig = Rig::new(OUTSIDER);
+    (0..512).for_each(|key| rig.add(key, write_of(key)));
+    rig.add(OLD, set(0, "old"));
+    while rig.now < START + 1_200 * MILLISECOND {
+        rig.wake();
+    }
+    (1..=2).for_each(|later| rig.add(OLD + later, set(0, "new")));
+    for _ in 0..4 {
+        rig.asked.retain(|it| !matches!(&it.2, Request::Query { key, .. } if **key == *b"key"));
+        rig.answer_each(|request| healthy(request, 0));
+    }
+    let mut outcomes = Vec::new();
+    while !outcomes.iter().any(|&(ticket, _)| ticket == OLD) {
+        rig.wake();
+        rig.coordinator.take_outcomes(&mut outcomes);
+    }
+    assert!(rig.now < START + 2_000 * MILLISECOND);
 }

@@ -46,7 +46,8 @@ struct Crowd {
     /// When the last packet arrives, by client, node and direction. A connection keeps its order.
     arrivals: BTreeMap<(usize, NodeId, bool), Micros>,
     is_silent: fn(NodeId) -> bool,
-    silent_since: Micros,
+    /// When the heartbeat will have found that. Nodes of the previous release give no advice.
+    advised_from: Micros,
     /// By the second.
     tallies: Vec<Tally>,
 }
@@ -76,7 +77,7 @@ impl Crowd {
             jitter: MILLISECOND / 2,
             arrivals: BTreeMap::new(),
             is_silent: |_| false,
-            silent_since: 0,
+            advised_from: Micros::MAX,
             tallies: Vec::new(),
         }
     }
@@ -116,10 +117,7 @@ impl Crowd {
                 return self.carry((client, node, false), Event::Replies(client, node, calls));
             }
             Event::Replies(client, node, calls) => {
-                // The heartbeat takes this long to find a silence.
-                let is_known = |&node: &NodeId| {
-                    (self.is_silent)(node) && now >= self.silent_since + SECOND / 2
-                };
+                let is_known = |&node: &NodeId| (self.is_silent)(node) && now >= self.advised_from;
                 let advice =
                     (0..NODES).filter(is_known).map(|node| (node, Condition::AWAY)).collect();
                 self.clients[client].on_reply(node, 0, CallReply::Advice(advice), now, &mut out);
@@ -246,7 +244,7 @@ fn a_crowd_rides_out_a_silent_machine_or_zone() {
     for (is_silent, begins) in faults.into_iter().flat_map(|fault| [(fault, 3), (fault, 30)]) {
         let mut crowd = Crowd::new();
         crowd.run_until(begins);
-        (crowd.is_silent, crowd.silent_since) = (is_silent, crowd.now);
+        crowd.is_silent = is_silent;
         crowd.run_until(begins + 12);
         let healthy = crowd.over(begins - 2..begins).p99();
         for second in begins..begins + 10 {
@@ -255,4 +253,14 @@ fn a_crowd_rides_out_a_silent_machine_or_zone() {
             assert!(tally.p99() <= 3 * healthy);
         }
     }
+}
+
+#[test]
+fn with_advice_a_silent_zone_is_soon_hardly_felt() {
+    let mut crowd = Crowd::new();
+    crowd.run_until(10);
+    (crowd.is_silent, crowd.advised_from) = (|node| node % RACKS == 0, crowd.now + SECOND / 2);
+    crowd.run_until(22);
+    assert_eq!(crowd.over(10..20).failed, 0);
+    assert!(crowd.over(13..20).p99() <= crowd.over(8..10).p99() * 3 / 2);
 }

@@ -4,6 +4,7 @@ use pawl_core::{
     Failure, MoveStage, NodeId, Operation, Outcome, QuorumRule, ShardId, ShardState, Ticket,
 };
 
+use super::direct::Client;
 use super::events::Event;
 use super::oracle::Intent;
 use super::{MILLISECOND, World};
@@ -128,8 +129,11 @@ impl World {
             Outcome::Failed(Failure::Halted) => Mark::RefusedHalted,
             Outcome::Failed(Failure::OutOfMemory) => Mark::RefusedOutOfMemory,
             Outcome::Failed(Failure::Lost) => Mark::RefusedLost,
-            Outcome::Failed(Failure::Overloaded) if self.plan.advice > 0.0 => Mark::Shed,
-            Outcome::Failed(Failure::Overloaded) => panic!("a few requests were too many"),
+            Outcome::Failed(Failure::Overloaded) => {
+                let shed = self.clients.iter().map(Client::shed).sum();
+                assert!(self.coverage.count(Mark::Shed) < shed, "a few requests were too many");
+                Mark::Shed
+            }
             Outcome::Failed(Failure::Withdrawn) => panic!("nobody withdrew a write"),
             Outcome::Failed(Failure::Forbidden) => panic!("there are no users here"),
         });

@@ -55,6 +55,11 @@ impl Client {
         let core = DirectClient::new(settings.memberships.clone(), entropy);
         Client { core, connections: vec![None; nodes], opened: 0, tick_at: None }
     }
+
+    /// How many requests it has refused on advice.
+    pub fn shed(&self) -> u64 {
+        self.core.counts().shed
+    }
 }
 
 impl World {

@@ -99,6 +99,33 @@ groups:
           summary: "Clients keep getting errors: {{ $labels.reason }}."
           runbook: docs/runbook.md#slow-or-refused-requests
 
+      # Clients make these refusals themselves, so the rule above cannot see them. A node's shares rise
+      # and fall within seconds, so these three rules go by means.
+      - alert: PawlShedding
+        expr: avg_over_time(pawl_shed_ratio[1m]) > 0.01
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} is overloaded, and has clients refuse some requests."
+          runbook: docs/runbook.md#requests-are-being-shed
+
+      - alert: PawlNodeBusy
+        expr: avg_over_time(pawl_busy_ratio[1m]) > 0.25
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has a standing queue, and sends clients to other nodes."
+          runbook: docs/runbook.md#a-node-is-busy
+
+      # The series is absent while the shard is not hot, so its mean would always be 1.
+      - alert: PawlShardHot
+        expr: max by (shard) (sum_over_time(pawl_shard_hot[1m]) / on (instance) group_left count_over_time(pawl_ready[1m])) > 0.5
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: Shard {{ $labels.shard }} has most of the reads of a busy node.
+          runbook: docs/runbook.md#a-shard-is-hot
+
       - alert: PawlWrongPasswords
         expr: sum(increase(pawl_wrong_passwords_total[5m])) > 20
         labels: {severity: warning}

@@ -141,3 +141,34 @@ tests:
         eval_time: 6m
         exp_samples: [{labels: '{alertname="PawlWrongPasswords"}', value: 1}]
       - {expr: *firing, eval_time: 12m}
+
+  - name: shedding fires if it lasts, even with pauses, and one burst does not
+    interval: 10s
+    input_series:
+      - {series: *up, values: 1x14}
+      - {series: 'pawl_shed_ratio{instance="a"}', values: 0 0.5 0 0.3 0 0.4 0 0.5 0 0.3 0 0.4 0 0.5 0}
+      - {series: 'pawl_shed_ratio{instance="b"}', values: 0 0.9 0x12}
+    promql_expr_test:
+      - {expr: *firing, eval_time: 2m}
+      - expr: *firing
+        eval_time: 130s
+        exp_samples: [{labels: '{alertname="PawlShedding"}', value: 1}]
+
+  - name: a node that stays busy fires, and so does its hot shard, but not one that is hot now and then
+    interval: 20s
+    input_series:
+      - {series: *up, values: 1x18}
+      - {series: 'pawl_ready{instance="a"}', values: 1x18}
+      - {series: 'pawl_ready{instance="b"}', values: 1x18}
+      - {series: 'pawl_busy_ratio{instance="a"}', values: 0.8x18}
+      - {series: 'pawl_busy_ratio{instance="b"}', values: 0.1x18}
+      - {series: 'pawl_shard_hot{instance="a",shard="7"}', values: 1x18}
+      - {series: 'pawl_shard_hot{instance="b",shard="7"}', values: 1x18}
+      - {series: 'pawl_shard_hot{instance="b",shard="8"}', values: 1 _ _ 1 _ _ 1 _ _ 1 _ _ 1 _ _ 1 _ _ 1}
+    promql_expr_test:
+      - {expr: *firing, eval_time: 4m}
+      - expr: *firing
+        eval_time: 6m
+        exp_samples:
+          - {labels: '{alertname="PawlNodeBusy"}', value: 1}
+          - {labels: '{alertname="PawlShardHot"}', value: 1}

@@ -99,6 +99,35 @@ def test_a_replica_fills_as_it_recovers(page):
     page.unroute_all(behavior="wait")
 
 
+def test_busy_nodes_shedding_and_hot_shards_are_shown_until_they_end(page):
+    # A test cannot overload a node to a known degree, so the report is edited here too.
+    def report(pressures, hot_shards):
+        def edit(route):
+            overview = route.fetch().json()
+            assert "hot_shards" in overview
+            overview["hot_shards"] = hot_shards
+            for node in overview["nodes"]:
+                assert {"busy_percent", "shed_percent"} <= node.keys()
+                node["busy_percent"], node["shed_percent"] = pressures.get(node["node"], (0, 0))
+            route.fulfill(json=overview)
+
+        page.route("**/overview.json", edit)
+
+    report({1: (40, 0), 2: (100, 25)}, [3])
+    expect(page.locator("#pressure li")).to_contain_text(
+        ["Node 2 is shedding. Clients refuse up to 25%", "Nodes 1 and 2 are busy", "Shard 3 is hot"]
+    )
+    expect(page.locator(".node small")).to_have_text(["ready", "busy 40%", "sheds 25%", "ready", "ready"])
+    expect(page.locator("#shards .hot:visible")).to_have_count(1)
+    expect(page.locator(".shard").nth(3).locator(".hot")).to_be_visible()
+
+    report({}, [])
+    expect(page.locator("#pressure li")).to_have_count(0)
+    expect(page.locator(".node[data-state=serving]")).to_have_count(NODES)
+    expect(page.locator("#shards .hot:visible")).to_have_count(0)
+    page.unroute_all(behavior="wait")
+
+
 def test_pointing_at_a_node_picks_out_its_replicas(page):
     page.locator("#node-2").hover()
     expect(page.locator("#shards .replica:not(.dimmed)")).to_have_count(SHARDS)

@@ -2,6 +2,7 @@
 
 const REFRESH_MS = 500;
 const TIMEOUT_MS = 2000;
+const MOST_NAMED = 8;
 const SHARD_STATES = ["serving", "read-only", "unavailable", "halted"];
 const ALARMS = {
   "cloned": "is running twice, which can give stale reads. Stop one copy now.",
@@ -92,6 +93,29 @@ function showTotals({ shards }) {
     ...tile("lost", "lost registers", sum(shards, "lost"), hasNotaries));
 }
 
+/** Such as "Nodes 1 and 4 are". */
+function subject(noun, numbers) {
+  const rest = numbers.length > MOST_NAMED ? [`${numbers.length - MOST_NAMED} more`] : [];
+  const list = new Intl.ListFormat("en-GB").format([...numbers.slice(0, MOST_NAMED).map(String), ...rest]);
+  return numbers.length === 1 ? `${noun} ${list} is` : `${noun}s ${list} are`;
+}
+
+function showPressure({ nodes, hot_shards }) {
+  const line = (state, noun, numbers, text) => {
+    if (!numbers.length) return [];
+    const made = element("li", "", `${subject(noun, numbers)} ${text}`);
+    made.dataset.state = state;
+    return [made];
+  };
+  const nodesWith = (field) => nodes.filter((node) => node[field]).map(({ node }) => node);
+  const mostShed = Math.max(...nodes.map(({ shed_percent }) => shed_percent));
+  byId("pressure").replaceChildren(
+    ...line("shedding", "Node", nodesWith("shed_percent"),
+      `shedding. Clients refuse up to ${mostShed}% of the requests that have no other way. Send less, and restart nothing.`),
+    ...line("busy", "Node", nodesWith("busy_percent"), "busy. Clients read through other nodes where they can."),
+    ...line("busy", "Shard", hot_shards, "hot. A hot shard has most of the reads of a busy node."));
+}
+
 /** Builds the tiles once, so that a refresh disturbs neither a tooltip nor the pointer. */
 function layOut({ shards, nodes }) {
   const bar = (role) => ({ node }) => {
@@ -100,7 +124,8 @@ function layOut({ shards, nodes }) {
     return made;
   };
   byId("shards").replaceChildren(...shards.map(({ shard, replicas, notaries }) => element("div", "shard",
-    element("p", "", element("span", "", shard), element("b", "lost", "×"), element("b", "bound", "!")),
+    element("p", "", element("span", "", shard),
+      element("b", "hot", "▲"), element("b", "lost", "×"), element("b", "bound", "!")),
     element("div", "replicas", ...replicas.map(bar("replica"))),
     element("div", "notaries", ...notaries.map(bar("notary"))))));
   const racks = [...Map.groupBy(nodes, ({ rack }) => rack)];
@@ -122,7 +147,7 @@ function dimMembers(test) {
   for (const bar of byId("shards").querySelectorAll("i")) bar.classList.toggle("dimmed", test(bar));
 }
 
-function showShards({ shards }) {
+function showShards({ shards, hot_shards }) {
   shards.forEach((shard, index) => {
     const tile = byId("shards").children[index];
     const bars = tile.querySelectorAll("i");
@@ -130,6 +155,7 @@ function showShards({ shards }) {
     tile.classList.toggle("at-the-bound", isAtTheBound(shard));
     tile.classList.toggle("weakened", isWeakened(shard));
     tile.classList.toggle("has-lost", shard.lost > 0);
+    tile.classList.toggle("is-hot", hot_shards.includes(shard.shard));
     const lines = membersOf(shard).map(({ node, state, percent }, seat) => {
       paint(bars[seat], state, percent);
       const role = seat < shard.replicas.length ? "replica" : "notary";
@@ -138,21 +164,25 @@ function showShards({ shards }) {
     if (shard.restarts_to_halt) lines.push(`${count(shard.restarts_to_halt, "more restart")} would halt it`);
     if (shard.kept_values) lines.push(`its notaries keep ${count(shard.kept_values, "value")}`);
     if (shard.lost) lines.push(`${count(shard.lost, "register")} lost`);
+    if (hot_shards.includes(shard.shard)) lines.push("it has most of the reads of a busy node");
     tile.title = [`Shard ${shard.shard}: ${shard.state}, ${ruleOf(shard)}`, ...lines].join("\n");
   });
 }
 
 function showNodes({ shards, nodes }) {
   const held = Map.groupBy(shards.flatMap(membersOf), ({ node }) => node);
-  for (const { node, is_reachable } of nodes) {
+  for (const { node, is_reachable, busy_percent, shed_percent } of nodes) {
     const members = held.get(node) ?? [];
     const percent = members.length ? Math.floor(sum(members, "percent") / members.length) : 100;
     const worst = ["stranded", "recovering"].find((bad) => members.some(({ state }) => state === bad));
-    const state = is_reachable ? worst ?? "serving" : "unreachable";
+    const pressure = shed_percent ? "shedding" : busy_percent ? "busy" : "serving";
+    const state = is_reachable ? worst ?? pressure : "unreachable";
     const tile = byId(`node-${node}`);
-    paint(tile, state, percent);
-    tile.lastChild.textContent =
-      { serving: "ready", recovering: `${percent}%`, stranded: "waiting", unreachable: "down" }[state];
+    paint(tile, state, { busy: busy_percent, shedding: shed_percent }[state] ?? percent);
+    tile.lastChild.textContent = {
+      serving: "ready", busy: `busy ${busy_percent}%`, shedding: `sheds ${shed_percent}%`,
+      recovering: `${percent}%`, stranded: "waiting", unreachable: "down",
+    }[state];
   }
 }
 
@@ -170,6 +200,7 @@ function show(overview) {
     ...alarms.map(({ alarm, node }) => element("li", "", `Node ${node} ${ALARMS[alarm]}`)));
   showVerdict(...verdict(overview));
   showTotals(overview);
+  showPressure(overview);
   showShards(overview);
   showNodes(overview);
 }

@@ -13,7 +13,7 @@ An operation gives up after 0.4 s if too few replicas seem to be alive, and othe
 that test while it was sending replies all the time, and with one replica out, one such peer was
 enough. Now a peer also counts if it has answered anything since the operation began. The scenario
 is unchanged. The explanation comes from the timeline and the code; the unit test in
-`coordinator/latency.rs` pins the rule.
+`coordinator/latency.rs`, which has since become `coordinator/choice.rs`, pins the rule.
 
 ## Hot keys caught in flight (mostly mended)
 

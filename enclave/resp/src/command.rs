@@ -170,7 +170,7 @@ static COMMANDS: [Command; 24] = {
         keyed("del", Del, -2, "Deletes registers that have no version."),
         keyed("exists", Exists, -2, "Counts the registers that hold a value."),
         Command { name: "pawl.scan", verb: Verb::Scan, arity: -2, summary: "cursor [MATCH prefix*] [COUNT buckets]: lists keys, deleted ones too." },
-        Command { name: "pawl.direct", verb: Verb::Direct, arity: 2, summary: "format: for Pawl's own client library." },
+        Command { name: "pawl.direct", verb: Verb::Direct, arity: -2, summary: "format [digest]: for Pawl's own client library." },
         local("ping", Local::Ping, -1, "Checks the connection."),
         local("echo", Local::Echo, 2, "Returns its argument."),
         local("hello", Local::Hello, -1, "Chooses RESP2 or RESP3, and may log in."),

@@ -13,14 +13,15 @@ use pawl_core::{
     Membership, NodeId, Operation, Outcome, Peeked, ShardId, Tag,
 };
 use slab::Slab;
+use xxhash_rust::xxh3::xxh3_128;
 
 use crate::login::Login;
 use crate::{Server, Topology, shard_of, slot};
 
 /// The argument of `PAWL.DIRECT`. It is raised with any change to the frames.
 pub const DIRECT_FORMAT: &str = "3";
-/// Nodes and libraries speak this too, so that either can be upgraded first. It lacks only
-/// [`CallReply::Advice`].
+/// Nodes and libraries speak this too, so that either can be upgraded first. It has no
+/// advice, and no welcome without a map.
 pub const PREVIOUS_DIRECT_FORMAT: &str = "2";
 
 /// Room for the largest write.
@@ -30,12 +31,13 @@ const MAX_CALLS: usize = 4_096;
 /// A listing has no limit on its length. This is what four of the longest `PAWL.SCAN`s ask for.
 const MAX_LISTINGS: usize = 256;
 
-/// What a node tells a client that has entered this protocol.
+/// What a node tells a client that has entered this protocol. Its [`Advice`] follows in the same reply.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Welcome {
     /// A client believes this, and not the address that it dialled.
     pub node: NodeId,
-    /// Indexed by shard.
+    /// Indexed by shard. This and the addresses are the *map*, which is left empty for a client that
+    /// has given its digest.
     pub memberships: Vec<Membership>,
     /// Each node's host and client port. The host may have changed these.
     pub addresses: Vec<(String, u16)>,
@@ -51,6 +53,13 @@ pub trait Replicas {
 
     fn advice(&self) -> &Arc<Advice>;
 
+    /// Gives a number to a login that has just been made.
+    fn count_login(&mut self) -> u64;
+
+    /// Whether a read that was submitted after that login, by any client, has been answered. Its
+    /// quorum has then brought this node every revocation from before the login.
+    fn has_checked(&self, login: u64) -> bool;
+
     /// Asks for one call of [`crate::Session::follow_up`], once `tag` is settled or it is too late.
     fn watch(&mut self, ticket: u32, shard: ShardId, key: Key, tag: Tag);
 }
@@ -63,10 +72,18 @@ pub(crate) struct Direct {
     addresses_given: usize,
     /// What it was last given, or `None` if it takes none.
     advice: Option<Arc<Advice>>,
+    /// The number of its login, until that is known to have been checked.
+    unchecked: Option<u64>,
 }
 
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, PartialEq, Eq)]
 enum Pending {
+    /// A peek that waits for its login to be checked.
+    Peek {
+        shard: ShardId,
+        key: Key,
+        wants_value: bool,
+    },
     FollowUp,
     Read,
     Listing,
@@ -95,25 +112,47 @@ pub fn decode_frame<T: BorshDeserialize>(
 }
 
 impl Welcome {
-    pub(crate) fn of(server: &dyn Topology) -> Welcome {
-        let shards = 0..server.shard_count() as ShardId;
-        Welcome {
-            node: server.this_node(),
-            memberships: shards.map(|shard| server.membership(shard).clone()).collect(),
-            addresses: addresses(server),
-        }
+    /// Of the map.
+    pub fn digest(&self) -> String {
+        digest_of(self.memberships.iter(), &self.addresses)
     }
 }
 
+fn digest_of<'a>(
+    memberships: impl Iterator<Item = &'a Membership>,
+    addresses: &[(String, u16)],
+) -> String {
+    let map = borsh::to_vec(&(Vec::from_iter(memberships), addresses)).expect("it is plain data");
+    format!("{:x}", xxh3_128(&map))
+}
+
 impl Direct {
-    pub fn new(addresses_given: usize, takes_advice: bool) -> Direct {
-        let advice = takes_advice.then(Arc::default);
-        Direct { calls: Slab::new(), listings: 0, addresses_given, advice }
+    /// Also gives the welcome. `digest` is that of the map which the client has.
+    pub fn enter(
+        unchecked: Option<u64>,
+        takes_advice: bool,
+        digest: Option<&[u8]>,
+        server: &mut impl Server,
+    ) -> (Direct, Vec<u8>) {
+        let advice = takes_advice.then(|| Arc::clone(replicas(server).advice()));
+        let crate::Identity::Node(node) = server.identity() else {
+            unreachable!("it has replicas")
+        };
+        let (addresses, addresses_given) = (addresses(node), node.node_count());
+        let memberships = (0..server.shard_count() as ShardId).map(|shard| node.membership(shard));
+        let mut welcome =
+            Welcome { node: node.this_node(), memberships: vec![], addresses: vec![] };
+        if digest.is_none_or(|it| it != digest_of(memberships.clone(), &addresses).as_bytes()) {
+            (welcome.memberships, welcome.addresses) = (memberships.cloned().collect(), addresses);
+        }
+        let mut bytes = borsh::to_vec(&welcome).expect("it is plain data");
+        advice.iter().for_each(|it| Advice::serialize(it, &mut bytes).expect("it is plain data"));
+        (Direct { calls: Slab::new(), listings: 0, addresses_given, advice, unchecked }, bytes)
     }
 
     /// Goes ahead of a reply, and so shares its packet. A login that has been revoked is told nothing.
-    pub fn advise(&mut self, login: &Login, server: &mut impl Server, out: &mut Vec<u8>) {
-        let advice = server.replicas().expect("only a node welcomes a direct client").advice();
+    fn advise(&mut self, login: &Login, server: &mut impl Server, out: &mut Vec<u8>) {
+        let advice = replicas(server).advice();
         if let Some(given) =
             self.advice.as_mut().filter(|given| *given != advice && login.require().is_ok())
         {
@@ -153,23 +192,19 @@ impl Direct {
             encode_frame(out, &(id, moved));
         }
         let is_listing = matches!(ask, Ask::Run(Operation::List { .. }));
-        let has_room =
-            self.calls.len() < MAX_CALLS && !(is_listing && self.listings >= MAX_LISTINGS);
+        let has_room = self.has_room() && !(is_listing && self.listings >= MAX_LISTINGS);
         let refusal = |failure| CallReply::Ran(Outcome::Failed(failure));
         let reply = match ask {
+            Ask::Peek { key, .. } if !login.covers(&key) => CallReply::Peeked(None),
+            Ask::Peek { key, wants_value } if self.is_checked(server) => {
+                self.peek(id, shard, key, wants_value, login, server)
+            }
+            Ask::Peek { .. } if !has_room => CallReply::Peeked(None),
+            // A peek asks no quorum, so it would not bring this node the news of a revocation.
             Ask::Peek { key, wants_value } => {
-                let replicas = server.replicas().expect("only a node welcomes a direct client");
-                let mut peeked =
-                    login.covers(&key).then(|| replicas.peek(shard, &key, wants_value));
-                if let Some(Some(Peeked { reading, is_settling, is_read_only, .. })) = &mut peeked {
-                    *is_read_only = !login.may_write();
-                    *is_settling &= has_room;
-                    if *is_settling {
-                        let ticket = self.calls.insert((id, Pending::FollowUp)) as u32;
-                        replicas.watch(ticket, shard, key, reading.exposed.highest());
-                    }
-                }
-                CallReply::Peeked(peeked.flatten())
+                let ticket = self.calls.insert((id, Pending::Peek { shard, key, wants_value }));
+                server.submit(ticket as u32, shard, check_of_logins());
+                return Ok(Some(length));
             }
             Ask::Run(operation) if !is_permitted(&operation, login) => refusal(Failure::Forbidden),
             Ask::Run(_) if !has_room || server.shed() => refusal(Failure::Overloaded),
@@ -190,6 +225,29 @@ impl Direct {
     }
 
     /// `login` must be fresh, since a quorum may have brought the news that it is revoked.
+    pub fn on_outcome(
+        &mut self,
+        ticket: u32,
+        outcome: Outcome,
+        login: &Login,
+        server: &mut impl Server,
+        out: &mut Vec<u8>,
+    ) {
+        self.advise(login, server, out);
+        let (id, Pending::Peek { shard, key, wants_value }) = self.calls[ticket as usize].clone()
+        else {
+            return self.complete(ticket, Some(CallReply::Ran(outcome)), login, out);
+        };
+        self.calls.remove(ticket as usize);
+        let reply = if self.is_checked(server) && login.require().is_ok() && login.covers(&key) {
+            self.peek(id, shard, key, wants_value, login, server)
+        } else {
+            CallReply::Peeked(None)
+        };
+        encode_frame(out, &(id, reply));
+    }
+
+    /// `login` must be fresh here too.
     pub fn complete(
         &mut self,
         ticket: u32,
@@ -215,6 +273,45 @@ impl Direct {
         };
         encode_frame(out, &(id, reply));
     }
+
+    fn has_room(&self) -> bool {
+        self.calls.len() < MAX_CALLS
+    }
+
+    fn is_checked(&mut self, server: &mut impl Server) -> bool {
+        self.unchecked.take_if(|login| replicas(server).has_checked(*login));
+        self.unchecked.is_none()
+    }
+
+    fn peek(
+        &mut self,
+        id: CallId,
+        shard: ShardId,
+        key: Key,
+        wants_value: bool,
+        login: &Login,
+        server: &mut impl Server,
+    ) -> CallReply {
+        let mut peeked = replicas(server).peek(shard, &key, wants_value);
+        if let Some(Peeked { reading, is_settling, is_read_only, .. }) = &mut peeked {
+            *is_read_only = !login.may_write();
+            *is_settling &= self.has_room();
+            if *is_settling {
+                let ticket = self.calls.insert((id, Pending::FollowUp)) as u32;
+                replicas(server).watch(ticket, shard, key, reading.exposed.highest());
+            }
+        }
+        CallReply::Peeked(peeked)
+    }
+}
+
+/// A read whose only use is its quorum.
+pub(crate) fn check_of_logins() -> Operation {
+    Operation::Read { key: Key::new(b"") }
+}
+
+fn replicas(server: &mut impl Server) -> &mut dyn Replicas {
+    server.replicas().expect("only a node welcomes a direct client")
 }
 
 fn addresses(server: &dyn Topology) -> Vec<(String, u16)> {

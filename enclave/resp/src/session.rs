@@ -7,18 +7,15 @@
 
 use std::{iter, mem};
 
-use pawl_core::{CallReply, Failure, Key, Operation, Outcome, Peeked};
+use pawl_core::{CallReply, Failure, Outcome, Peeked};
 
 use crate::command::{Command, Keyed, Local, Verb, is};
 use crate::connection::Connection;
-use crate::direct::Direct;
+use crate::direct::{Direct, check_of_logins};
 use crate::pipeline::Pipeline;
 use crate::refusal::Refusal;
 use crate::request::{self, Malformed, Remainder, Request};
-use crate::{
-    DIRECT_FORMAT, Identity, Isolation, MAX_KEYS, PREVIOUS_DIRECT_FORMAT, Server, Welcome, keyed,
-    scan,
-};
+use crate::{DIRECT_FORMAT, Isolation, MAX_KEYS, PREVIOUS_DIRECT_FORMAT, Server, keyed, scan};
 
 /// In every call, `out` is the connection's unsent output, and replies are appended to it.
 pub struct Session {
@@ -99,13 +96,7 @@ impl Session {
         // The quorum that answered may have brought the news that this login is revoked.
         self.connection.login.refresh(server.access());
         if let Some(direct) = &mut self.direct {
-            direct.advise(&self.connection.login, server, out);
-            return direct.complete(
-                ticket,
-                Some(CallReply::Ran(outcome)),
-                &self.connection.login,
-                out,
-            );
+            return direct.on_outcome(ticket, outcome, &self.connection.login, server, out);
         }
         let (replies, login) = (&mut self.connection.replies(out), &self.connection.login);
         let mut answered = false;
@@ -125,11 +116,9 @@ impl Session {
                     if *steps[0].outcome() != Outcome::Failed(Failure::Lost) {
                         keyed::check(steps)?;
                     }
-                    let Identity::Node(node) = server.identity() else {
-                        return Err(Refusal::DirectFormat);
-                    };
-                    replies.bulk(borsh::to_vec(&Welcome::of(node)).expect("it is plain data"));
-                    self.direct = Some(Box::new(Direct::new(node.node_count(), takes_advice)));
+                    let (direct, welcome) = Direct::enter(None, takes_advice, None, server);
+                    replies.bulk(welcome);
+                    self.direct = Some(Box::new(direct));
                     Ok(())
                 }),
                 Running::Shed => Err(Refusal::Overloaded),
@@ -322,17 +311,26 @@ impl Session {
                 let (scan, operations) = scan::operations(arguments, shards)?;
                 self.pipeline.start(Running::Scan(Box::new(scan)), operations, server);
             }
-            // A peek asks no quorum, so it would not bring this node the news of a revocation. One
-            // read by a quorum, now, makes sure that the password was good when the client came.
             Verb::Direct => {
                 self.await_empty_pipeline()?;
                 let takes_advice = is(arguments[0], DIRECT_FORMAT);
                 let is_spoken = takes_advice || is(arguments[0], PREVIOUS_DIRECT_FORMAT);
                 let replicas = server.replicas().filter(|_| is_spoken);
-                let shard = replicas.ok_or(Refusal::DirectFormat)?.readable_shard();
-                let read = Operation::Read { key: Key::new(b"") };
-                let welcome = Running::Welcome { takes_advice };
-                self.pipeline.start(welcome, iter::once((shard, read)), server);
+                let replicas = replicas.ok_or(Refusal::DirectFormat)?;
+                let login = replicas.count_login();
+                if let (true, Some(digest)) = (takes_advice, arguments.get(1)) {
+                    let (direct, welcome) = Direct::enter(Some(login), true, Some(digest), server);
+                    self.connection.replies(out).bulk(welcome);
+                    self.direct = Some(Box::new(direct));
+                } else {
+                    // A new client is told now of a revocation or a halt that only a quorum can show.
+                    let read = (replicas.readable_shard(), check_of_logins());
+                    self.pipeline.start(
+                        Running::Welcome { takes_advice },
+                        iter::once(read),
+                        server,
+                    );
+                }
             }
             Verb::Local(verb) => {
                 self.await_empty_pipeline()?;

@@ -110,6 +110,14 @@ impl Replicas for Node {
         &self.advice
     }
 
+    fn count_login(&mut self) -> u64 {
+        1
+    }
+
+    fn has_checked(&self, _: u64) -> bool {
+        self.tickets.is_empty()
+    }
+
     fn watch(&mut self, ticket: u32, _: ShardId, _: Key, _: Tag) {
         self.watches.push(ticket);
     }

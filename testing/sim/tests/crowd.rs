@@ -70,3 +70,35 @@ fn a_stall_is_soon_forgotten() {
 fn a_slow_network_is_not_taken_for_an_overload() {
     assert_eq!(play(Trial::of(Case::Delay, 4)).over(seconds(0..9)).failed(), 0);
 }
+
+#[test]
+fn a_zone_comes_back_without_being_noticed() {
+    for case in [Case::ZoneFrozen, Case::ZoneReturns] {
+        let run = play(Trial { packets: 8_000, ..Trial::of(case, 4) });
+        assert_eq!(run.over(seconds(0..9)).reads.failed(), 0);
+        assert_eq!(run.over(seconds(1..9)).failed(), 0);
+        assert!(run.worst_read_p99(seconds(0..9)) < 50 * MILLISECOND);
+        assert_has_its_share(&run, 0, seconds(8..9));
+    }
+}
+
+#[test]
+fn so_does_a_slow_node() {
+    let run = play(Trial { packets: 8_000, ..Trial::of(Case::NodeSlow, 4) });
+    assert_eq!(run.over(seconds(0..9)).failed(), 0);
+    assert!(run.worst_read_p99(seconds(0..9)) < 50 * MILLISECOND);
+    assert_has_its_share(&run, 1, seconds(8..9));
+}
+
+#[test]
+fn a_deploy_fails_no_request() {
+    let run = play(Trial::of(Case::Deploy, 6));
+    assert_eq!(run.over(seconds(0..11)).failed(), 0);
+    assert!(run.worst_read_p99(seconds(0..3)) < 50 * MILLISECOND);
+    assert!(run.worst_read_p99(seconds(4..11)) < 50 * MILLISECOND);
+}
+
+fn assert_has_its_share(run: &Seconds, node: usize, second: Range<usize>) {
+    let [before, after] = [LEAD_IN - 1..LEAD_IN, second].map(|it| run.over(it).packets[node]);
+    assert!(after > before * 3 / 4, "it sent {before} packets a second, and now sends {after}");
+}

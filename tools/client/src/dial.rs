@@ -1,13 +1,16 @@
 //! Opening a connection: TLS, the login, and the node's welcome.
 
-use std::io;
+use std::io::{self, Write};
 use std::pin::Pin;
 use std::time::Duration;
 
+use borsh::BorshDeserialize;
+use pawl_core::Advice;
 use pawl_resp::client::{Reply, encode_command, parse_reply};
 use pawl_resp::{DIRECT_FORMAT, PREVIOUS_DIRECT_FORMAT, Welcome};
 use pawl_trust::Address;
 use rand::seq::SliceRandom;
+use rustls::ClientConnection;
 use rustls::pki_types::ServerName;
 use socket2::{SockRef, TcpKeepalive};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufReader};
@@ -35,7 +38,13 @@ pub(crate) trait Io: AsyncRead + AsyncWrite + Send {}
 impl<T: AsyncRead + AsyncWrite + Send> Io for T {}
 pub(crate) type Stream = Pin<Box<dyn Io>>;
 
-pub(crate) type Dialled = Result<(Stream, Welcome), ConnectError>;
+pub(crate) type Dialled = Result<Opened, ConnectError>;
+
+pub(crate) struct Opened {
+    pub stream: Stream,
+    pub welcome: Welcome,
+    pub advice: Advice,
+}
 
 /// Connects to whichever node answers first.
 pub(crate) async fn any(config: &Config) -> Dialled {
@@ -44,7 +53,7 @@ pub(crate) async fn any(config: &Config) -> Dialled {
     let (mut attempts, mut failure) = (JoinSet::new(), ConnectError::NoAddress);
     while !(untried.is_empty() && attempts.is_empty()) {
         if let Some(address) = untried.pop() {
-            attempts.spawn(dial(address, config.credentials.clone()));
+            attempts.spawn(dial(address, config.credentials.clone(), None));
         }
         let head_start = HEAD_START * (1 << attempts.len().saturating_sub(1).min(7));
         match timeout(head_start, attempts.join_next()).await {
@@ -59,8 +68,13 @@ pub(crate) async fn any(config: &Config) -> Dialled {
     Err(failure)
 }
 
-pub(crate) async fn dial(address: Address, credentials: Option<Credentials>) -> Dialled {
-    let opened = timeout(HANDSHAKE_TIMEOUT, open(&address, credentials)).await;
+/// A node whose map has this `digest` leaves it out of its welcome.
+pub(crate) async fn dial(
+    address: Address,
+    credentials: Option<Credentials>,
+    digest: Option<String>,
+) -> Dialled {
+    let opened = timeout(HANDSHAKE_TIMEOUT, open(&address, credentials, digest)).await;
     match opened.unwrap_or_else(|elapsed| Err(elapsed.into())) {
         Ok(Ok(connection)) => Ok(connection),
         Ok(Err(reason)) => Err(ConnectError::Refused { address, reason }),
@@ -72,48 +86,62 @@ pub(crate) async fn dial(address: Address, credentials: Option<Credentials>) -> 
 async fn open(
     address: &Address,
     credentials: Option<Credentials>,
-) -> io::Result<Result<(Stream, Welcome), String>> {
+    digest: Option<String>,
+) -> io::Result<Result<Opened, String>> {
     let socket =
         timeout(CONNECT_TIMEOUT, TcpStream::connect((&*address.host, address.port))).await??;
     socket.set_nodelay(true)?;
     SockRef::from(&socket).set_tcp_keepalive(&TcpKeepalive::new().with_time(KEEPALIVE))?;
-    let mut greeting = Vec::new();
+    let mut greeting = entry(DIRECT_FORMAT, digest.as_deref());
     let mut stream: Stream = match credentials {
         None => Box::pin(socket),
         Some(credentials) => {
-            let (user, password) = (&credentials.user, credentials.password());
-            encode_command(&mut greeting, &[b"AUTH", user.as_bytes(), password.as_bytes()]);
+            let (user, password, mut login) =
+                (&credentials.user, credentials.password(), Vec::new());
+            encode_command(&mut login, &[b"AUTH", user.as_bytes(), password.as_bytes()]);
+            login.append(&mut greeting);
+            // rustls keeps this until it has verified the node, and sends it in the handshake's last
+            // packet. A packet of its own would cost the node an acknowledgement.
+            let queue =
+                |tls: &mut ClientConnection| tls.writer().write_all(&login).expect("it is short");
             let name = ServerName::try_from(address.host.clone()).map_err(io::Error::other)?;
             let socket = BufReader::with_capacity(TLS_READ_BYTES, socket);
-            Box::pin(TlsConnector::from(credentials.tls).connect(name, socket).await?)
+            Box::pin(TlsConnector::from(credentials.tls).connect_with(name, socket, queue).await?)
         }
     };
-    let mut welcome = greet(&mut stream, greeting, DIRECT_FORMAT).await?;
-    if welcome.as_ref().is_err_and(|reason| reason.starts_with("ERR PAWL.DIRECT")) {
-        welcome = greet(&mut stream, Vec::new(), PREVIOUS_DIRECT_FORMAT).await?;
+    let mut reply = greet(&mut stream, &greeting).await?;
+    if reply.as_ref().is_err_and(|reason| reason.starts_with("ERR ")) {
+        reply = greet(&mut stream, &entry(PREVIOUS_DIRECT_FORMAT, None)).await?;
     }
-    Ok(welcome.map(|welcome| (stream, welcome)))
+    if digest.is_none() && reply.as_ref().is_ok_and(|(welcome, _)| welcome.memberships.is_empty()) {
+        return Err(io::Error::new(io::ErrorKind::InvalidData, "it names no shard"));
+    }
+    Ok(reply.map(|(welcome, advice)| Opened { stream, welcome, advice }))
 }
 
-/// Sends the commands in `greeting`, and then asks to be welcomed in `format`.
+/// The command that asks to be welcomed in `format`.
+fn entry(format: &str, digest: Option<&str>) -> Vec<u8> {
+    let (words, mut command) = (["PAWL.DIRECT", format].into_iter().chain(digest), Vec::new());
+    encode_command(&mut command, &Vec::from_iter(words.map(str::as_bytes)));
+    command
+}
+
+/// Sends what is left of the greeting, and waits for the welcome.
 async fn greet(
     stream: &mut Stream,
-    mut greeting: Vec<u8>,
-    format: &str,
-) -> io::Result<Result<Welcome, String>> {
-    encode_command(&mut greeting, &[b"PAWL.DIRECT", format.as_bytes()]);
-    stream.write_all(&greeting).await?;
+    greeting: &[u8],
+) -> io::Result<Result<(Welcome, Advice), String>> {
+    stream.write_all(greeting).await?;
     stream.flush().await?;
 
     let mut input = Vec::new();
     loop {
         match parse_reply(&input).map_err(io::Error::other)? {
-            Some((Reply::Bulk(welcome), _)) => {
-                let welcome: Welcome = borsh::from_slice(welcome)?;
-                if welcome.memberships.is_empty() {
-                    return Err(io::Error::new(io::ErrorKind::InvalidData, "it names no shard"));
-                }
-                return Ok(Ok(welcome));
+            Some((Reply::Bulk(mut rest), _)) => {
+                let welcome = Welcome::deserialize(&mut rest)?;
+                let advice =
+                    if rest.is_empty() { Advice::default() } else { borsh::from_slice(rest)? };
+                return Ok(Ok((welcome, advice)));
             }
             Some((Reply::Error(text), _)) => return Ok(Err(String::from_utf8_lossy(text).into())),
             Some((_, length)) => drop(input.drain(..length)),

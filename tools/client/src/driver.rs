@@ -12,8 +12,8 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use pawl_core::{
-    BRIEF_WAIT, CallId, CallReply, DEAD_CONNECTION, DEADLINE, DirectClient, Failure, Membership,
-    Micros, NodeId, Operation, Outcome, ShardId, Ticket,
+    Advice, BRIEF_WAIT, CallId, CallReply, DEAD_CONNECTION, DEADLINE, DirectClient, Failure,
+    Membership, Micros, NodeId, Operation, Outcome, ShardId, Ticket,
 };
 use pawl_resp::Welcome;
 use pawl_trust::Address;
@@ -22,15 +22,13 @@ use tokio::sync::{mpsc, oneshot};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, Sleep, sleep, timeout};
 
-use crate::dial::{self, Dialled, Stream};
+use crate::dial::{self, Dialled, Opened, Stream};
 use crate::link::Links;
 use crate::refresh::Refresh;
 use crate::{Config, ConnectError, Stats};
 
-/// How long `connect` waits for the other nodes, once one has answered.
+/// How long `connect` waits for the nodes that it may dial at once, after one has answered.
 const GRACE: Duration = Duration::from_millis(500);
-const SHORTEST_REDIAL: Duration = Duration::from_millis(25);
-const LONGEST_REDIAL: Duration = Duration::from_secs(1);
 /// A node that stays away may have been retired. All of its clients lost it at the same moment, so
 /// each draws its own number of failed dials after which to ask.
 const DIALS_BEFORE_REFRESH: Range<u32> = 8..24;
@@ -49,11 +47,13 @@ pub(crate) struct Driver {
     config: Config,
     /// Indexed by node, as a node last gave them.
     advertised: Vec<Address>,
+    /// Of the last map that a node gave.
+    digest: String,
     /// The one node to use, if the configuration allows no other.
     pinned: Option<NodeId>,
     /// The nodes that hold replicas, on either side of a move, or else the pinned one.
     holders: BTreeSet<NodeId>,
-    /// Those that have a dial under way.
+    /// Those that have a dial under way, or waiting for its turn.
     dialling: BTreeSet<NodeId>,
     refresh: Refresh,
     dials_before_refresh: u32,
@@ -83,13 +83,14 @@ impl Driver {
         inbox: mpsc::Receiver<Request>,
         stats: Arc<Mutex<Stats>>,
     ) -> Result<Driver, ConnectError> {
-        let (stream, welcome) = dial::any(&config).await?;
+        let Opened { stream, welcome, advice } = dial::any(&config).await?;
         let mut driver = Driver {
             core: DirectClient::new(welcome.memberships.clone(), rand::random()),
             links: Links::default(),
             pinned: config.is_pinned.then_some(welcome.node),
             config,
             advertised: Vec::new(),
+            digest: welcome.digest(),
             holders: BTreeSet::new(),
             dialling: BTreeSet::new(),
             refresh: Refresh::new(),
@@ -111,10 +112,10 @@ impl Driver {
         };
         learn_addresses(&mut driver.advertised, &welcome.addresses);
         if driver.config.is_pinned || holders(&welcome.memberships).contains(&welcome.node) {
-            driver.on_connected(welcome.node, stream);
+            driver.on_connected(welcome.node, stream, advice);
         }
         driver.follow_memberships();
-        let mut others = driver.dialling.clone();
+        let mut others = driver.begin_dials();
         let first_attempts = async {
             while !others.is_empty()
                 && let Some(Ok((node, failures, dialled))) = driver.dials.join_next().await
@@ -143,7 +144,6 @@ impl Driver {
         {
             self.on_dialled(node, failures, dialled);
         }
-        let polled_dials = self.dials.len();
         let welcome = self.refresh.take_welcome(context);
         welcome.iter().for_each(|welcome| self.on_welcome(welcome));
         // The runtime looks at the sockets before it fires a timer, so a timer that has fired by
@@ -183,9 +183,10 @@ impl Driver {
         }
         self.return_outcomes(now);
         let known = self.holders.iter().filter_map(|&node| self.advertised.get(usize::from(node)));
-        self.refresh.begin(&self.config, known.cloned(), context);
+        let window = || Duration::from_micros(self.core.dial_window(now));
+        self.refresh.begin(&self.config, &self.digest, window, known.cloned(), context);
         // Only a poll of the dials arranges for the end of a new one to wake this task.
-        if self.dials.len() > polled_dials {
+        if !self.begin_dials().is_empty() {
             context.waker().wake_by_ref();
         }
         self.set_timer(context);
@@ -244,8 +245,10 @@ impl Driver {
     }
 
     fn set_timer(&mut self, context: &mut Context) {
+        let wake_at =
+            self.core.wake_at().into_iter().chain(self.core.next_dial_at(self.now())).min();
         let after = |at| self.began + Duration::from_micros(at);
-        let deadline = self.core.wake_at().map_or_else(|| Instant::now() + IDLE, after);
+        let deadline = wake_at.map_or_else(|| Instant::now() + IDLE, after);
         self.timer.as_mut().reset(deadline);
         if self.timer.as_mut().poll(context).is_ready() {
             context.waker().wake_by_ref();
@@ -291,10 +294,11 @@ impl Driver {
         }
     }
 
-    fn on_connected(&mut self, node: NodeId, stream: Stream) {
+    fn on_connected(&mut self, node: NodeId, stream: Stream, advice: Advice) {
         (self.is_locked_out, self.heard_at) = (false, self.now());
         self.links.open(node, stream);
         self.core.on_connected(node);
+        self.core.on_welcome(node, advice, self.heard_at);
         self.count_connections();
     }
 
@@ -305,6 +309,10 @@ impl Driver {
     }
 
     fn on_welcome(&mut self, welcome: &Welcome) {
+        if welcome.memberships.is_empty() {
+            return;
+        }
+        self.digest = welcome.digest();
         learn_addresses(&mut self.advertised, &welcome.addresses);
         let now = self.now();
         for (shard, membership) in (0..).zip(&welcome.memberships) {
@@ -328,18 +336,20 @@ impl Driver {
         self.dialling.remove(&node);
         match dialled {
             // Its replies would be judged by quorums that are not its own.
-            Ok((_, welcome)) if !self.is_of_one_plan(&welcome) => {
+            Ok(Opened { welcome, .. }) if !self.is_of_one_plan(&welcome) => {
                 tracing::warn!(
                     node,
                     "a node follows another plan than the one this client began with"
                 )
             }
             // An address may lead to the wrong node, which must not then be counted twice.
-            Ok((stream, welcome)) if welcome.node == node => {
-                self.on_connected(node, stream);
+            Ok(Opened { stream, welcome, advice }) if welcome.node == node => {
+                self.on_connected(node, stream, advice);
                 return self.on_welcome(&welcome);
             }
-            Ok((_, welcome)) => tracing::warn!(node, found = welcome.node, "an address is wrong"),
+            Ok(Opened { welcome, .. }) => {
+                tracing::warn!(node, found = welcome.node, "an address is wrong")
+            }
             Err(error) => {
                 if let ConnectError::Refused { reason, .. } = &error {
                     self.is_locked_out = reason.starts_with("WRONGPASS");
@@ -356,37 +366,50 @@ impl Driver {
         self.dial(node, failures.saturating_add(1));
     }
 
-    /// A move gives a membership a new number, so two of one number are never different.
+    /// A move gives a membership a new number, so two of one number are never different. A node
+    /// that gives no map has the client's own.
     fn is_of_one_plan(&self, welcome: &Welcome) -> bool {
         let (ours, theirs) = (self.core.memberships(), &welcome.memberships);
         let agree = |(one, other): (&Membership, &Membership)| {
             one.number() != other.number() || one == other
         };
-        ours.len() == theirs.len() && ours.iter().zip(theirs).all(agree)
+        theirs.is_empty() || (ours.len() == theirs.len() && ours.iter().zip(theirs).all(agree))
+    }
+
+    fn dial(&mut self, node: NodeId, failures: u32) {
+        if self.holders.contains(&node) {
+            self.dialling.insert(node);
+            self.core.want_dial(node, failures, self.now());
+        }
+    }
+
+    /// Gives the nodes whose turn had come.
+    fn begin_dials(&mut self) -> BTreeSet<NodeId> {
+        let mut begun = BTreeSet::new();
+        while let Some((node, failures)) = self.core.take_due_dial(self.now()) {
+            let Some(address) = self.address_of(node, failures) else {
+                self.dialling.remove(&node);
+                self.refresh.want();
+                continue;
+            };
+            let dial =
+                dial::dial(address, self.config.credentials.clone(), Some(self.digest.clone()));
+            self.dials.spawn(async move { (node, failures, dial.await) });
+            begun.insert(node);
+        }
+        begun
     }
 
     /// The nodes' hosts choose the advertised address, and the configured one may be out of date. So
-    /// the two take turns. The pause is uneven, so that many clients do not all come back at once.
-    fn dial(&mut self, node: NodeId, failures: u32) {
-        if !self.holders.contains(&node) {
-            return;
-        }
+    /// the two take turns.
+    fn address_of(&self, node: NodeId, failures: u32) -> Option<Address> {
         let known: Vec<_> = if self.config.is_pinned {
             self.config.addresses.iter().collect()
         } else {
             let advertised = self.advertised.get(usize::from(node));
             advertised.into_iter().chain(self.config.address_of(node)).collect()
         };
-        let Some(turn) = (failures as usize).checked_rem(known.len()) else {
-            return self.refresh.want();
-        };
-        self.dialling.insert(node);
-        let (address, credentials) = (known[turn].clone(), self.config.credentials.clone());
-        let pause = (SHORTEST_REDIAL * ((1 << failures.min(8)) - 1)).min(LONGEST_REDIAL);
-        self.dials.spawn(async move {
-            sleep(pause.mul_f32(rand::random_range(0.5..1.0))).await;
-            (node, failures, dial::dial(address, credentials).await)
-        });
+        Some(known[(failures as usize).checked_rem(known.len())?].clone())
     }
 }
 

@@ -13,7 +13,7 @@ use crate::{Config, dial};
 
 /// A welcome costs a node a handshake, and all of its clients hear of a move at once.
 const INTERVAL: Duration = Duration::from_secs(1);
-const MOST_JITTER: Duration = Duration::from_millis(250);
+const SHORTEST_WINDOW: Duration = Duration::from_millis(250);
 
 pub(crate) struct Refresh {
     /// At most one.
@@ -33,11 +33,13 @@ impl Refresh {
         self.is_wanted |= self.attempt.is_empty() || self.began <= Instant::now();
     }
 
-    /// Begins an attempt if one is wanted. Attempts go on until one succeeds.
+    /// Begins an attempt if one is wanted, at some time in the `window`. Attempts go on until one
+    /// succeeds.
     pub fn begin(
         &mut self,
         config: &Config,
-
+        digest: &str,
+        window: impl FnOnce() -> Duration,
         advertised: impl Iterator<Item = Address>,
         context: &Context,
     ) {
@@ -48,12 +50,13 @@ impl Refresh {
         let others = advertised.filter(|it| !config.addresses.contains(it));
         let addresses = others.chain(config.addresses.iter().cloned());
         let Some(address) = addresses.choose(&mut rand::rng()) else { return };
-        let credentials = config.credentials.clone();
-        let at = Instant::now().max(self.began + INTERVAL) + MOST_JITTER.mul_f32(rand::random());
+        let (credentials, digest) = (config.credentials.clone(), digest.to_owned());
+        let at = Instant::now().max(self.began + INTERVAL)
+            + window().max(SHORTEST_WINDOW).mul_f32(rand::random());
         self.began = at;
         self.attempt.spawn(async move {
             sleep_until(at).await;
-            dial::dial(address, credentials).await.ok().map(|(_, welcome)| welcome)
+            dial::dial(address, credentials, Some(digest)).await.ok().map(|opened| opened.welcome)
         });
         // Only a poll of the attempt arranges for its end to wake the task.
         context.waker().wake_by_ref();

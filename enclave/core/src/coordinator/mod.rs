@@ -220,7 +220,7 @@ impl Coordinator {
 
     /// The nodes that it calls away are asked last, but are not ruled out.
     pub fn on_advice(&mut self, advice: &Advice) {
-        self.shared.choice.peers.advice = advice.clone();
+        self.shared.choice.peers.heed(advice);
     }
 
     /// Gives up at once on the chosen shards' operations, except writes that may take effect.

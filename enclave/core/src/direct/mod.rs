@@ -5,6 +5,7 @@
 //! to do, it hands to a node to coordinate.
 
 mod call;
+mod dials;
 mod nodes;
 mod peek;
 mod relay;
@@ -17,12 +18,15 @@ use hashbrown::HashSet;
 use slab::Slab;
 
 pub use self::call::{Ask, Call, CallId, CallReply, Calls, Peeked};
+use self::dials::{Dials, is_short_of_connections};
 use self::nodes::{Fault, Nodes};
 use self::task::{Stage, Task};
 use crate::rounds::{Place, Rounds};
 use crate::timing::{Admission, BRIEF_WAIT, Budget, INTERVAL};
 use crate::voters::Voters;
-use crate::{Failure, Key, Membership, Micros, NodeId, Operation, Outcome, ShardId, Ticket};
+use crate::{
+    Advice, Failure, Key, Membership, Micros, NodeId, Operation, Outcome, ShardId, Ticket,
+};
 
 const MAX_TASKS: usize = 1 << 16;
 /// A round that is held back must be left most of its time. One that is older than this, as after a
@@ -38,6 +42,7 @@ const BUSY_CLIENT: u32 = 128;
 pub struct DirectClient {
     memberships: Vec<Membership>,
     nodes: Nodes,
+    dials: Dials,
     /// Indexed by [`Hedged`].
     budgets: [Budget; 2],
     admission: Admission<CallId>,
@@ -122,6 +127,7 @@ impl DirectClient {
             admission: Admission::new(memberships.len(), 2 * BRIEF_WAIT),
             memberships,
             nodes: Nodes::new(entropy),
+            dials: Dials::default(),
             budgets: Default::default(),
             rate: Default::default(),
             counts: DirectCounts::default(),
@@ -232,6 +238,33 @@ impl DirectClient {
     /// The node must have said, over an authenticated connection, that this is its number.
     pub fn on_connected(&mut self, node: NodeId) {
         self.nodes.on_connected(node);
+    }
+
+    /// For the advice that comes with a node's welcome.
+    pub fn on_welcome(&mut self, node: NodeId, advice: Advice, now: Micros) {
+        self.nodes.on_advice(node, advice);
+        self.nodes.heed(node, now);
+    }
+
+    /// [`DirectClient::take_due_dial`] will give this node once, when its turn has come.
+    pub fn want_dial(&mut self, node: NodeId, failures: u32, now: Micros) {
+        self.dials.want(node, failures, &mut self.nodes, now);
+    }
+
+    /// Gives a node to dial now, and how many dials to it have failed.
+    pub fn take_due_dial(&mut self, now: Micros) -> Option<(NodeId, u32)> {
+        self.nodes.forget_old_advice(now);
+        self.dials.take_due(&mut self.nodes, now)
+    }
+
+    pub fn next_dial_at(&self, now: Micros) -> Option<Micros> {
+        self.dials.next(&self.nodes, now).map(|(_, at)| at)
+    }
+
+    /// Over how long to spread any other dial that the whole crowd may want at once.
+    pub fn dial_window(&self, now: Micros) -> Micros {
+        let is_urgent = !self.nodes.peers.is_quiet || is_short_of_connections(&self.nodes, now);
+        if is_urgent { 0 } else { self.nodes.dial_window }
     }
 
     /// Nothing more will come of the calls that were sent to `node`.

@@ -21,10 +21,13 @@ pub(super) struct Nodes {
     all: Vec<Node>,
     /// When the advice in `peers` was last borne out by a reply.
     advised_at: Micros,
+    /// The longest that any connected node asks for. One that has just started knows of no crowd.
+    pub dial_window: Micros,
     /// When a connection last closed.
     pub disconnected_at: Option<Micros>,
     peeks: u64,
     random: u64,
+    draws: u64,
 }
 
 #[derive(Clone, Default)]
@@ -56,14 +59,17 @@ pub(super) enum Way {
 
 impl Nodes {
     pub fn new(entropy: u64) -> Nodes {
-        let peers = Peers::default();
+        let mut peers = Peers::default();
+        peers.is_quiet = true;
         Nodes {
             peers,
             all: Vec::new(),
             advised_at: 0,
+            dial_window: 0,
             disconnected_at: None,
             peeks: 0,
             random: entropy,
+            draws: 0,
         }
     }
 
@@ -88,14 +94,20 @@ impl Nodes {
 
     pub fn on_advice(&mut self, node: NodeId, advice: Advice) {
         self.all[usize::from(node)].advice = advice;
+        self.dial_window = self.all.iter().map(|it| it.advice.dial_window()).max().unwrap_or(0);
     }
 
-    /// A node that is not well may be the one that is wrong about the others, so it is not believed.
     pub fn on_reply(&mut self, node: NodeId, id: CallId, now: Micros) {
         self.peers.on_reply(node, id.into(), now);
+        self.heed(node, now);
+    }
+
+    /// Takes up the advice that `node` last gave. One that is not well may be the one that is wrong
+    /// about the others, so it is not believed.
+    pub fn heed(&mut self, node: NodeId, now: Micros) {
         let advice = &self.all[usize::from(node)].advice;
         if !advice.of(node).is_away || self.peers.advice.is_all_well() {
-            self.peers.advice.clone_from(advice);
+            self.peers.heed(advice);
             self.advised_at = now;
         }
     }
@@ -205,11 +217,17 @@ impl Nodes {
         self.random = xxh3_64(&self.random.to_le_bytes());
     }
 
+    /// 0 if `limit` is.
+    pub fn draw_below(&mut self, limit: u64) -> u64 {
+        self.draws += 1;
+        self.luck(!self.draws) % limit.max(1)
+    }
+
     fn draw(&self) -> Draw {
         Draw::of(self.random)
     }
 
-    fn luck(&self, matter: u64) -> u64 {
+    pub fn luck(&self, matter: u64) -> u64 {
         xxh3_64_with_seed(&matter.to_le_bytes(), self.random)
     }
 

@@ -191,5 +191,6 @@ pub(super) fn choose_coordinator(awaited: &Voters, context: &Context) -> Option<
     let standing = |&node: &NodeId| (nodes.suspicion_as_coordinator(node, *now), is_doubtful(node));
     let is_free = |node: &NodeId| !awaited.contains(*node);
     let best = replicas.clone().filter(is_free).min_by_key(standing);
-    best.or_else(|| nodes.connected().filter(is_free).min_by_key(standing))
+    let spread = |node: &NodeId| (standing(node), nodes.luck((*node).into()));
+    best.or_else(|| nodes.connected().filter(is_free).min_by_key(spread))
 }

@@ -6,15 +6,23 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use super::{Micros, TARGET};
+use super::{GRANULE, Micros, TARGET};
 use crate::NodeId;
 
 /// At full pressure, each link of a node sends a packet no more often than this.
 const FULL_PACE: Micros = 2 * TARGET;
+/// Fewer clients may all dial at once. Counting in steps also keeps the advice from changing with each.
+const CROWD_STEP: u64 = 256;
+/// A crowd that dials a node gives it a login this often.
+const LOGIN_PACE: Micros = 2 * GRANULE;
 
-/// Indexed by node. It ends after the last of which there is anything to say, so it is usually empty.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
-pub struct Advice(Vec<Condition>);
+pub struct Advice {
+    /// Indexed by node. It ends after the last of which there is anything to say, so it is usually empty.
+    conditions: Vec<Condition>,
+    /// How many clients the node has lately had, in steps of [`CROWD_STEP`].
+    crowd: u16,
+}
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub struct Condition {
@@ -42,11 +50,20 @@ pub(crate) enum Welcome {
 
 impl Advice {
     pub fn of(&self, node: NodeId) -> Condition {
-        self.0.get(usize::from(node)).copied().unwrap_or_default()
+        self.conditions.get(usize::from(node)).copied().unwrap_or_default()
     }
 
     pub fn is_all_well(&self) -> bool {
-        self.0.is_empty()
+        self.conditions.is_empty()
+    }
+
+    pub fn for_a_crowd_of(self, clients: u64) -> Advice {
+        Advice { crowd: (clients / CROWD_STEP).try_into().unwrap_or(u16::MAX), ..self }
+    }
+
+    /// The time over which the crowd is to spread its dials to any one node.
+    pub(crate) fn dial_window(&self) -> Micros {
+        Micros::from(self.crowd) * CROWD_STEP * LOGIN_PACE
     }
 
     /// The least time between two packets on a link between these nodes. What is written meanwhile
@@ -63,7 +80,7 @@ impl FromIterator<(NodeId, Condition)> for Advice {
             all.resize(all.len().max(usize::from(node) + 1), Condition::default());
             all[usize::from(node)] = condition;
         }
-        Advice(all)
+        Advice { conditions: all, crowd: 0 }
     }
 }
 
@@ -85,6 +102,12 @@ impl Condition {
     pub(super) fn pace(self) -> Micros {
         let full = FULL_PACE.max(Micros::from(self.queue_ms) * 1_000);
         full * Micros::from(self.busy_percent()) / Micros::from(Condition::FULL)
+    }
+
+    /// How much of its usual window bulk work may use at this node. It gives way to a standing queue.
+    pub fn share_of(self, window: usize) -> usize {
+        let queue = TARGET.max(Micros::from(self.queue_ms) * 1_000);
+        (window * TARGET as usize / queue as usize).max(1)
     }
 
     pub(crate) fn welcome(self, Draw(draw): Draw) -> Welcome {

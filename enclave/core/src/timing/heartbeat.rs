@@ -43,6 +43,9 @@ pub struct Heartbeat {
     is_cut_off: bool,
     is_unready: bool,
     pressure: Pressure,
+    /// The most clients in this span of [`PATH_MEMORY`], and in the one before. Those that have just
+    /// gone may be about to come back.
+    most_clients: [u64; 2],
     hot_shard: Option<ShardId>,
     /// Of the round trips since the last beat, by how little one was longer than its path's quickest.
     least_delay: Option<Micros>,
@@ -115,6 +118,7 @@ impl Heartbeat {
             is_cut_off: false,
             is_unready: false,
             pressure: Pressure::default(),
+            most_clients: [0; 2],
             hot_shard: None,
             least_delay: None,
         }
@@ -138,7 +142,8 @@ impl Heartbeat {
             (peer.id, Condition { is_away: said.is_away || peer.is_absent(self.beats), ..said })
         };
         let peers = self.peers.iter().filter(|_| !self.is_cut_off).map(of_peer);
-        peers.chain([(self.me, self.condition())]).collect()
+        let advice = Advice::from_iter(peers.chain([(self.me, self.condition())]));
+        advice.for_a_crowd_of(self.most_clients[0].max(self.most_clients[1]))
     }
 
     /// The shards that have made some node busy, in order.
@@ -224,7 +229,9 @@ impl Heartbeat {
         let has_news = pressure > before.pressure || is_away != before.is_away;
         if now.is_multiple_of(PATH_MEMORY) {
             self.peers.iter_mut().for_each(|it| it.quickest = [Micros::MAX, it.quickest[0]]);
+            self.most_clients = [0, self.most_clients[0]];
         }
+        self.most_clients[0] = self.most_clients[0].max(load.clients);
 
         let next = self.peers.iter().position(|peer| !peer.is_absent(now));
         let is_next_late = next.is_some_and(|next| self.peers[next].owed(now) >= LATE);
@@ -340,8 +347,8 @@ mod tests {
     }
 
     #[test]
-    fn a_healthy_node_sends_one_probe_for_each_beat() {
-        assert_eq!(run(&mut cluster(100), 40, |_, _| true), 100 * 40);
+    fn a_healthy_node_sends_forty_probes_a_second() {
+        assert_eq!(run(&mut cluster(100), 2 * HALF_A_SECOND, |_, _| true), 100 * 40);
     }
 
     #[test]

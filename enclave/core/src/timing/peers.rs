@@ -4,7 +4,7 @@
 //! a node is judged beside the others: it is late or silent only if they have done much better.
 
 use super::round_trip::RoundTrip;
-use super::{Advice, DEADLINE, INTERVAL, Micros, TARGET};
+use super::{Advice, Condition, DEADLINE, INTERVAL, Micros, TARGET};
 use crate::NodeId;
 
 /// Names a request, so that its reply can be timed.
@@ -55,6 +55,20 @@ impl Peers {
             peer.round_trip.record(now.abs_diff(sent_at));
             self.newest = self.newest.max(Some((sent_at, now.abs_diff(sent_at))));
         }
+    }
+
+    /// A node that is well again is timed afresh. Otherwise a quiet client would shun it for minutes.
+    pub fn heed(&mut self, advice: &Advice) {
+        if self.advice == *advice {
+            return;
+        }
+        let is_well = |advice: &Advice, node| advice.of(node) == Condition::default();
+        for (node, peer) in (0..).zip(&mut self.all) {
+            if is_well(advice, node) && !is_well(&self.advice, node) {
+                peer.round_trip = RoundTrip::default();
+            }
+        }
+        self.advice.clone_from(advice);
     }
 
     /// For a new connection, which owes nothing.

@@ -27,8 +27,9 @@ pub struct Load {
     pub hot_shard: Option<ShardId>,
     /// The least time that its clients' input waited to be read.
     pub least_wait: Micros,
-    /// How many times it read a client's input.
+    /// How many times it found requests in a client's input.
     pub arrivals: u64,
+    pub clients: u64,
     /// It is recovering or stopping, so clients should go elsewhere.
     pub is_unready: bool,
 }

@@ -3,6 +3,7 @@
 
 mod choice;
 mod crowd;
+mod dials;
 mod held;
 mod reads;
 mod room;

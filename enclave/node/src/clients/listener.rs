@@ -10,6 +10,7 @@ use mio::net::{TcpListener, TcpStream};
 use mio::{Events, Interest, Poll, Token};
 use rustls::{Connection, ServerConnection};
 use slab::Slab;
+use socket2::SockRef;
 
 use crate::connection::{Client, Stream};
 use crate::state::Node;
@@ -40,6 +41,8 @@ impl Listener {
         max_clients: usize,
     ) -> io::Result<Listener> {
         listener.set_nonblocking(true)?;
+        // Linux would acknowledge each of a new connection's first packets with one of its own.
+        SockRef::from(&listener).set_tcp_quickack(false)?;
         let (mut listener, poll) = (TcpListener::from_std(listener), Poll::new()?);
         poll.registry().register(&mut listener, LISTENER, Interest::READABLE)?;
         Ok(Listener { node, listener, poll, handshakes: Slab::new(), max_clients, admitted: 0 })

@@ -121,7 +121,7 @@ impl Clients {
                 continue;
             };
             client.is_ready = false;
-            (arrivals, last_came_at) = (arrivals + 1, since);
+            let taken_on = self.requests.taken_on;
             self.buffers.lend(&mut client.output);
             if client.can_resume() {
                 let server = &mut self.requests.serve(slot, &mut client.backlog, exchange);
@@ -140,6 +140,10 @@ impl Clients {
                     }
                     Err(_) => client.stream = None,
                 }
+            }
+            // A login or a goodbye is no load that advice could hold back.
+            if self.requests.taken_on > taken_on {
+                (arrivals, last_came_at) = (arrivals + 1, since);
             }
             self.touch(slot);
         }

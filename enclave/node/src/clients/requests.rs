@@ -44,6 +44,8 @@ struct Pending {
     slot: usize,
     ticket: u32,
     began: Micros,
+    /// The last before it began.
+    login: u64,
 }
 
 impl Requests {
@@ -78,7 +80,10 @@ impl Requests {
 
     /// Counts an outcome, and says whose it is: the client's slot and its session's own ticket.
     pub fn finish(&mut self, ticket: Ticket, outcome: &Outcome, now: Micros) -> (usize, u32) {
-        let Pending { slot, ticket, began } = self.pending.remove(ticket as usize);
+        let Pending { slot, ticket, began, login } = self.pending.remove(ticket as usize);
+        if matches!(outcome, Outcome::Read(_) | Outcome::Failed(Failure::Lost)) {
+            self.node.logins.on_read(login);
+        }
         self.meter().count_outcome(outcome, now - began);
         (slot, ticket)
     }
@@ -124,6 +129,14 @@ impl pawl_resp::Replicas for Serving<'_> {
         &self.exchange.links.advice
     }
 
+    fn count_login(&mut self) -> u64 {
+        self.requests.node.logins.count()
+    }
+
+    fn has_checked(&self, login: u64) -> bool {
+        self.requests.node.logins.is_checked(login)
+    }
+
     fn watch(&mut self, ticket: u32, shard: ShardId, key: Key, tag: Tag) {
         self.requests.follow_ups.add((self.slot, ticket), shard, key, tag, self.exchange.links.now);
     }
@@ -138,7 +151,8 @@ impl pawl_resp::Server for Serving<'_> {
         let now = self.exchange.links.now;
         self.requests.shedder.on_operation(self.backlog, now);
         self.requests.taken_on += 1;
-        let pending = Pending { slot: self.slot, ticket, began: now };
+        let login = self.requests.node.logins.latest();
+        let pending = Pending { slot: self.slot, ticket, began: now, login };
         let ticket = self.requests.pending.insert(pending) as u32;
         let (worker, access_serial) = (self.requests.worker, self.requests.access.serial);
         if matches!(operation, Operation::Write { .. })

@@ -135,7 +135,7 @@ impl RecoveryLoop {
             if node.shards.is_serving(shard) {
                 node.status_loop.wake();
             }
-            if self.pacer.is_full(self.exchange.links.now) {
+            if self.pacer.is_full(&self.exchange.links) {
                 break;
             }
         }

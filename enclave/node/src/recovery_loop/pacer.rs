@@ -1,5 +1,5 @@
-//! Sets the pace of recovery and catch-up: a few pages in flight, and for a replica only while the
-//! disk keeps up.
+//! Sets the pace of recovery and catch-up: a few pages in flight, fewer while a witness has a standing
+//! queue, and for a replica only while the disk keeps up.
 
 use std::collections::{HashMap, VecDeque};
 
@@ -16,7 +16,8 @@ const OVERDUE: Micros = 100_000;
 
 #[derive(Default)]
 pub(super) struct Pacer {
-    asked_at: HashMap<ShardId, Micros>,
+    /// Each with its witness.
+    asked_at: HashMap<ShardId, (Micros, NodeId)>,
     /// Serving members that were polled while too many pages were in flight. One may be searching
     /// for lost registers or releasing values, which should not wait for the next round.
     deferred: VecDeque<ShardId>,
@@ -33,12 +34,14 @@ impl Pacer {
     }
 
     pub fn has_just_asked(&self, shard: ShardId, now: Micros) -> bool {
-        self.asked_at.get(&shard) == Some(&now)
+        self.asked_at.get(&shard).is_some_and(|&(asked_at, _)| asked_at == now)
     }
 
-    pub fn is_full(&mut self, now: Micros) -> bool {
-        self.asked_at.retain(|_, asked_at| now < *asked_at + OVERDUE);
-        self.asked_at.len() >= MAX_PAGES_IN_FLIGHT
+    pub fn is_full(&mut self, links: &Links) -> bool {
+        self.asked_at.retain(|_, (asked_at, _)| links.now < *asked_at + OVERDUE);
+        let window =
+            |&(_, witness): &(_, NodeId)| links.advice.of(witness).share_of(MAX_PAGES_IN_FLIGHT);
+        self.asked_at.values().map(window).any(|window| self.asked_at.len() >= window)
     }
 
     pub fn poll(&mut self, node: &Node, shard: ShardId, links: &mut Links) {
@@ -49,7 +52,7 @@ impl Pacer {
             // It has nothing to do yet, and notaries should not wait while the loader has its lock.
             None => return,
         };
-        let is_full = self.is_full(now);
+        let is_full = self.is_full(links);
         if is_full && shards.is_serving(shard) && !self.deferred.contains(&shard) {
             self.deferred.push_back(shard);
         }
@@ -62,7 +65,7 @@ impl Pacer {
     }
 
     pub fn poll_deferred(&mut self, node: &Node, links: &mut Links) {
-        while !self.is_full(links.now)
+        while !self.is_full(links)
             && let Some(shard) = self.deferred.pop_front()
         {
             self.poll(node, shard, links);
@@ -73,7 +76,7 @@ impl Pacer {
 impl Outbox for CountingOutbox<'_> {
     fn send(&mut self, to: NodeId, message: Message) {
         if let Message::Pull { shard, .. } = message {
-            self.pacer.asked_at.insert(shard, self.links.now);
+            self.pacer.asked_at.insert(shard, (self.links.now, to));
         }
         self.links.send(to, message);
     }

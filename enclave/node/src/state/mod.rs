@@ -1,5 +1,6 @@
 //! What all of a node's threads share. It knows nothing of the event loops that use it.
 
+mod logins;
 mod mailbox;
 mod meter;
 mod peer_restarts;
@@ -19,6 +20,7 @@ use pawl_metrics::Durations;
 use pawl_trust::{Access, Amendment, Manifest, NodeFolder, Signed, Verified};
 use pawl_wire::{Hello, Lane};
 
+use self::logins::Logins;
 pub(crate) use self::mailbox::{MAIL, Mail, Mailbox, WorkQueue, WorkerMail, Write};
 pub(crate) use self::meter::Meter;
 use self::peer_restarts::PeerRestarts;
@@ -49,6 +51,7 @@ pub(crate) struct Node {
     /// Written by the log's thread.
     pub flushes: Durations,
     pub clients: AtomicUsize,
+    pub logins: Logins,
     pub is_stopping: AtomicBool,
     /// Tells the main thread to stop the node.
     pub stop: SyncSender<anyhow::Result<()>>,
@@ -103,6 +106,7 @@ impl Node {
             recovery_plan: RwLock::default(),
             peer_restarts: Mutex::default(),
             clients: AtomicUsize::new(0),
+            logins: Logins::default(),
             is_stopping: AtomicBool::new(false),
             stop,
             access: RwLock::new(Arc::new(folder.access.clone())),

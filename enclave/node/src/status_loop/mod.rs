@@ -205,8 +205,12 @@ impl StatusLoop {
         let is_unready = node.is_stopping.load(Relaxed)
             || (!self.rebuilding.is_empty()
                 && node.view.read().is_rebuilding(node.id, &self.exchange.layout.settings));
-        let mut load =
-            Load { hot_shard: node.shards.take_hot_shard(), is_unready, ..Load::default() };
+        let mut load = Load {
+            hot_shard: node.shards.take_hot_shard(),
+            clients: node.clients.load(Relaxed) as u64,
+            is_unready,
+            ..Load::default()
+        };
         for (arrivals, least_wait) in node.meters.iter().map(Meter::take_arrivals) {
             load.arrivals += arrivals;
             load.least_wait = load.least_wait.max(least_wait);

@@ -102,7 +102,7 @@ fn the_welcome_waits_for_a_read_by_a_quorum_and_so_do_the_calls_behind_it() {
 
     client.apply(0);
     let Ok(Some((Reply::Bulk(welcome), length))) = parse_reply(&client.out) else { panic!() };
-    let welcome: Welcome = borsh::from_slice(welcome).unwrap();
+    let (welcome, _): (Welcome, Advice) = borsh::from_slice(welcome).unwrap();
     assert_eq!((welcome.node, &welcome.memberships), (6, &client.node.memberships));
     client.out.drain(..length);
     assert_eq!(replies(&mut client), [CallReply::Peeked(None)]);
@@ -124,6 +124,55 @@ fn there_is_no_welcome_for_a_stranger_or_if_the_quorum_brings_a_revocation() {
     client.send(encode("PAWL.DIRECT 3"));
     revoke(&mut client, &mut operator);
     assert!(client.settle().starts_with("-NOAUTH"));
+}
+
+/// Enters as a client that has a map already.
+fn rejoin(client: &mut Client, digest: &str) -> Welcome {
+    client.send(encode(&format!("PAWL.DIRECT 3 {digest}")));
+    let Ok(Some((Reply::Bulk(welcome), _))) = parse_reply(&client.out) else { panic!() };
+    let (welcome, _): (Welcome, Advice) = borsh::from_slice(welcome).unwrap();
+    client.out.clear();
+    client.node.peeked = Some(peeked(false));
+    welcome
+}
+
+#[test]
+fn a_client_that_has_a_map_is_welcomed_at_once_and_is_sent_only_another_map() {
+    let whole = rejoin(&mut Client::new(), "another");
+    assert_eq!(whole.memberships.len(), 4);
+    let brief = rejoin(&mut Client::new(), &whole.digest());
+    assert_eq!(brief, Welcome { node: 6, memberships: vec![], addresses: vec![] });
+}
+
+#[test]
+fn its_peeks_wait_until_a_quorum_has_been_read_since_it_came() {
+    let mut client = Client::new();
+    client.node.logins = 7;
+    client.node.checked_logins = 7;
+    rejoin(&mut client, "any");
+    client.send(frames(&[peek("k")]));
+    assert_eq!(replies(&mut client), []);
+    client.end(0, Outcome::Failed(Failure::NoQuorum));
+    assert_eq!(replies(&mut client), [CallReply::Peeked(None)]);
+
+    client.send(frames(&[peek("k")]));
+    client.node.checked_logins = 8;
+    client.apply(0);
+    client.send(frames(&[peek("k")]));
+    assert_eq!(replies(&mut client), vec![CallReply::Peeked(Some(peeked(false))); 2]);
+    assert!(client.session.is_idle());
+}
+
+#[test]
+fn such_a_peek_shows_nothing_if_the_quorum_brings_a_revocation() {
+    let (mut client, password, mut operator, _dir) = secured(Role::Reader);
+    client.expect(&[(&format!("AUTH app {password}"), "+OK")]);
+    rejoin(&mut client, "any");
+    client.send(frames(&[peek("m:1")]));
+    revoke(&mut client, &mut operator);
+    client.node.checked_logins = 1;
+    client.apply(0);
+    assert_eq!(replies(&mut client), [CallReply::Peeked(None)]);
 }
 
 #[test]

@@ -21,6 +21,8 @@ pub struct Node {
     pub isolation: Isolation,
     pub is_shedding: bool,
     pub advice: Arc<Advice>,
+    pub logins: u64,
+    pub checked_logins: u64,
     /// The reply to any peek.
     pub peeked: Option<Peeked>,
     /// The tickets of the peeks that are owed a follow-up.
@@ -46,6 +48,8 @@ impl Client {
             isolation: Isolation::None,
             is_shedding: false,
             advice: Arc::default(),
+            logins: 0,
+            checked_logins: 0,
             peeked: None,
             watches: Vec::new(),
         };
@@ -143,6 +147,15 @@ impl Replicas for Node {
 
     fn advice(&self) -> &Arc<Advice> {
         &self.advice
+    }
+
+    fn count_login(&mut self) -> u64 {
+        self.logins += 1;
+        self.logins
+    }
+
+    fn has_checked(&self, login: u64) -> bool {
+        login <= self.checked_logins
     }
 
     fn watch(&mut self, ticket: u32, _: ShardId, _: Key, _: Tag) {

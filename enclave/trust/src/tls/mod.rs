@@ -7,13 +7,16 @@ mod pins;
 use std::fmt;
 use std::sync::{Arc, LazyLock};
 
-use rustls::crypto::{CryptoProvider, GetRandomFailed, SecureRandom, ring::cipher_suite};
+use rustls::crypto::ring::{cipher_suite, kx_group};
+use rustls::crypto::{CryptoProvider, GetRandomFailed, SecureRandom};
 
 use crate::Enclave;
 pub use clients::read_certificate;
 pub use peers::{Identity, PeerTls};
 
-/// AES-128-GCM comes first, as the cheapest on a processor with AES instructions.
+/// AES-128-GCM comes first, as the cheapest on a processor with AES instructions. X25519 is as strong as
+/// that and as the keys that sign. P-384 is left out, since it costs several times as much and rustls
+/// picks it whenever both ends have it.
 pub static PROVIDER: LazyLock<Arc<CryptoProvider>> = LazyLock::new(|| {
     let cipher_suites = vec![
         cipher_suite::TLS13_AES_128_GCM_SHA256,
@@ -25,7 +28,8 @@ pub static PROVIDER: LazyLock<Arc<CryptoProvider>> = LazyLock::new(|| {
         reason = "ring has no post-quantum key exchange; the threat model says so"
     )]
     let ring = rustls::crypto::ring::default_provider();
-    Arc::new(CryptoProvider { cipher_suites, ..ring })
+    let kx_groups = vec![kx_group::X25519, kx_group::SECP256R1];
+    Arc::new(CryptoProvider { cipher_suites, kx_groups, ..ring })
 });
 
 pub static VERSIONS: &[&rustls::SupportedProtocolVersion] = &[&rustls::version::TLS13];

@@ -30,6 +30,10 @@ pub enum Case {
     Delay,
     /// One zone's nodes stand still, and then carry on
     ZoneFrozen,
+    /// The same, but their clients have lost their connections, as if the nodes had restarted
+    ZoneReturns,
+    /// A fifth of the clients restart at once, and half-way through all of them
+    Deploy,
     /// One node has a quarter of its packets
     NodeSlow,
 }
@@ -88,11 +92,18 @@ impl Trial {
                 (0..NODES).for_each(|node| crowd.link(node).stalled_until = now + SECOND / 2)
             }
             Case::Delay => (0..NODES).for_each(|node| crowd.link(node).delay = 50 * MILLISECOND),
-            Case::ZoneFrozen if second == 0 => {
+            Case::ZoneFrozen | Case::ZoneReturns if second == 0 => {
                 zone.for_each(|node| crowd.freeze(node, self.seconds * SECOND))
             }
+            Case::ZoneReturns if second == 2 => zone.for_each(|node| crowd.hang_up(node)),
+            Case::Deploy if second == 0 => {
+                (0..self.clients / 5).for_each(|it| crowd.restart_client(it))
+            }
+            Case::Deploy if second == self.seconds / 2 => {
+                (0..self.clients).for_each(|it| crowd.restart_client(it))
+            }
             Case::NodeSlow => crowd.link(1).packets_a_second = Some(self.packets / 4),
-            Case::Steady | Case::Stall | Case::ZoneFrozen => {}
+            Case::Steady | Case::Stall | Case::ZoneFrozen | Case::ZoneReturns | Case::Deploy => {}
         }
         usual
     }

@@ -19,7 +19,7 @@ type Out = Vec<(NodeId, Call)>;
 
 impl Crowd {
     pub(super) fn make_request(&mut self) {
-        let (now, client) = (self.now(), self.dice.below(self.clients.len()));
+        let (now, client) = (self.now(), self.dice.pick(&self.places));
         let (registers, is_write) = match self.traffic.draw(&mut self.dice) {
             Wish::Read(registers) => (registers, false),
             Wish::Write(register) => (register..register + 1, true),
@@ -52,10 +52,13 @@ impl Crowd {
     pub(super) fn client_receives(&mut self, client: usize, from: NodeId, payloads: Vec<Payload>) {
         let (now, mut out) = (self.now(), Out::new());
         for payload in payloads {
-            let Payload::Reply(id, reply) = payload else {
-                unreachable!("clients get only replies")
-            };
-            self.clients[client].0.on_reply(from, id, reply, now, &mut out);
+            match payload {
+                Payload::Reply(id, reply) => {
+                    self.clients[client].0.on_reply(from, id, reply, now, &mut out)
+                }
+                Payload::Handshake(left, advice) => self.on_handshake(client, from, left, advice),
+                _ => unreachable!("clients get nothing else"),
+            }
         }
         self.end_client_turn(client, out);
     }
@@ -69,12 +72,14 @@ impl Crowd {
         }
     }
 
-    fn end_client_turn(&mut self, client: usize, out: Out) {
+    pub(super) fn end_client_turn(&mut self, client: usize, out: Out) {
+        self.begin_dials(client);
         let (now, mut outcomes) = (self.now(), Vec::new());
         let (core, tick_at) = &mut self.clients[client];
         core.before_sending();
         core.take_outcomes(&mut outcomes);
-        if let Some(at) = core.wake_at().filter(|&at| tick_at.is_none_or(|set| at < set)) {
+        let wake_at = core.wake_at().into_iter().chain(core.next_dial_at(now)).min();
+        if let Some(at) = wake_at.filter(|&at| tick_at.is_none_or(|set| at < set)) {
             *tick_at = Some(at);
             self.agenda.add(at.saturating_sub(now), Event::ClientTick(client));
         }

@@ -98,7 +98,7 @@ pub fn initialised(settings: &Arc<Settings>, count: NodeId) -> Vec<Machine> {
 impl Crowd {
     pub(super) fn node_receives(&mut self, id: NodeId, way: Way, payloads: Vec<Payload>) {
         let (now, mut out) = (self.now(), Out::default());
-        self.machine(id).arrivals += u64::from(matches!(way.from, End::Client(_)));
+        self.machine(id).arrivals += u64::from(matches!(payloads[..], [Payload::Call(_), ..]));
         for payload in payloads {
             match (way.from, payload) {
                 (End::Node(from), Payload::Message(message)) => {
@@ -111,6 +111,11 @@ impl Crowd {
                 (End::Node(from), Payload::Echo(echo)) => {
                     self.machine(id).heartbeat.on_echo(from, echo, now)
                 }
+                (client, Payload::Handshake(left, _)) => {
+                    let Machine { advice, advised, .. } = self.machine(id);
+                    let advice = advised.entry(client).insert(advice.clone()).get().clone();
+                    self.write(way.back(), Payload::Handshake(left, advice));
+                }
                 (_, Payload::Call(call)) => self.answer(id, way.back(), call, &mut out),
                 _ => unreachable!("nobody else sends a node anything"),
             }
@@ -122,8 +127,8 @@ impl Crowd {
     pub(super) fn beat(&mut self, id: NodeId, count: u64) {
         let (now, machine) = (self.now(), &mut self.machines[usize::from(id)]);
         let hot_shard = hot_shard(std::mem::take(&mut machine.reads).into_iter());
-        let load =
-            Load { hot_shard, arrivals: std::mem::take(&mut machine.arrivals), ..Load::default() };
+        let (arrivals, clients) = (std::mem::take(&mut machine.arrivals), self.places.len() as u64);
+        let load = Load { hot_shard, arrivals, clients, ..Load::default() };
         let mut beat = machine.heartbeat.beat(load, now);
         if count.is_multiple_of(BEATS_PER_SURVEY) {
             machine.heartbeat.on_survey();

@@ -5,11 +5,13 @@
 
 mod cases;
 mod clients;
+mod dials;
 mod machines;
 mod network;
 mod tally;
 mod traffic;
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -40,6 +42,10 @@ pub struct Crowd {
     machines: Vec<Machine>,
     /// Each with the time of its next tick.
     clients: Vec<(DirectClient, Option<Micros>)>,
+    /// The clients that take requests. One that has been restarted only finishes those that it has.
+    places: Vec<usize>,
+    /// The place that each new client is to take.
+    starting: BTreeMap<usize, usize>,
     traffic: Traffic,
     /// No request begins after this.
     ends_at: Micros,
@@ -80,6 +86,8 @@ impl Crowd {
         let mut crowd = Crowd {
             agenda: Agenda::default(),
             clients: (0..clients).map(client).collect(),
+            places: (0..clients).collect(),
+            starting: BTreeMap::new(),
             dice,
             network: Network::default(),
             machines: machines::initialised(&settings, NODES),

@@ -7,7 +7,7 @@
 
 use hashbrown::HashMap;
 
-use pawl_core::{Call, CallId, CallReply, Message, Micros, NodeId, Probe};
+use pawl_core::{Advice, Call, CallId, CallReply, Message, Micros, NodeId, Probe};
 
 use super::{Crowd, Event, MILLISECOND, SECOND};
 
@@ -48,6 +48,8 @@ pub enum Payload {
     Reply(CallId, CallReply),
     Probe(Probe),
     Echo(Probe),
+    /// With how many round trips a dial has left, and the node's advice on the way back.
+    Handshake(u8, Advice),
 }
 
 #[derive(Default)]

@@ -1,0 +1,72 @@
+//! When a client dials the nodes that it lacks.
+
+use std::ops::Range;
+
+use pawl_core::{Advice, Condition};
+
+use super::*;
+
+/// A crowd of this size is given about 20 s.
+const CROWD: u64 = 10_000;
+
+fn advised(connected: &[NodeId], advice: Advice, wanted: Range<NodeId>) -> Rig {
+    let mut rig = Rig::connected_to(connected);
+    rig.client.on_welcome(connected[0], advice, rig.now);
+    wanted.for_each(|node| rig.client.want_dial(node, 0, rig.now));
+    rig
+}
+
+impl Rig {
+    /// How many dials begin in this time. None of them ends.
+    fn dials_within(&mut self, time: Micros) -> usize {
+        let (end, mut count) = (self.now + time, 0);
+        while let Some(at) = self.client.next_dial_at(self.now).filter(|&at| at <= end) {
+            self.now = self.now.max(at);
+            count += std::iter::from_fn(|| self.client.take_due_dial(self.now)).count();
+        }
+        self.now = end;
+        count
+    }
+}
+
+#[test]
+fn one_of_a_few_clients_dials_every_node_at_once() {
+    assert_eq!(advised(&[0], Advice::default().for_a_crowd_of(200), 1..20).dials_within(0), 19);
+}
+
+#[test]
+fn one_of_a_crowd_spreads_its_dials_over_the_window() {
+    let mut rig = advised(&[0, 1, 2], Advice::default().for_a_crowd_of(CROWD), 3..403);
+    let quarters = [(); 4].map(|()| rig.dials_within(5 * SECOND));
+    assert!(quarters.iter().all(|count| (70..130).contains(count)), "{quarters:?}");
+    assert_eq!(quarters.iter().sum::<usize>(), 400);
+}
+
+#[test]
+fn a_client_that_is_short_of_connections_dials_one_node_in_each_interval() {
+    let mut rig = advised(&[0], Advice::default().for_a_crowd_of(100 * CROWD), 1..20);
+    assert_eq!(rig.dials_within(250 * MILLISECOND), 3);
+    (1..3).for_each(|node| rig.client.on_connected(node));
+    assert_eq!(rig.dials_within(SECOND), 0);
+}
+
+#[test]
+fn a_busy_client_does_not_wait_for_its_turn() {
+    let mut rig = advised(&[0, 1, 2], Advice::default().for_a_crowd_of(CROWD), 3..20);
+    (0..200u8).for_each(|key| rig.submit(Operation::Read { key: Key::new(&[key]) }));
+    assert_eq!(rig.dials_within(0), 17);
+}
+
+#[test]
+fn a_node_that_is_called_away_is_dialled_once_it_is_back_or_after_long() {
+    let away = || Advice::from_iter([(4, Condition::AWAY)]);
+    for (seconds, then) in [(3, Advice::default()), (9, away())] {
+        let mut rig = advised(&[0, 1, 2], away(), 4..5);
+        for _ in 0..seconds {
+            assert_eq!(rig.dials_within(SECOND), 0);
+            rig.client.on_welcome(0, away(), rig.now);
+        }
+        rig.client.on_welcome(0, then, rig.now);
+        assert_eq!(rig.dials_within(SECOND), 1);
+    }
+}

@@ -1,0 +1,58 @@
+//! Clients that restart or lose a node, and the packets that their logins cost.
+
+use pawl_core::{Advice, DirectClient, NodeId};
+
+use super::network::{End, Lane, Payload, Way};
+use super::{Crowd, NODES};
+
+/// One for TCP, one for TLS, and one for the welcome.
+const ROUND_TRIPS: u8 = 3;
+
+impl Crowd {
+    /// The new client takes the place's requests once it has its first connection.
+    pub fn restart_client(&mut self, place: usize) {
+        let memberships = self.clients[0].0.memberships().to_vec();
+        self.starting.insert(self.clients.len(), place);
+        self.clients.push((DirectClient::new(memberships, self.dice.entropy() as u64), None));
+        let first = self.dice.below(NODES.into()) as NodeId;
+        self.dial(self.clients.len() - 1, first, ROUND_TRIPS);
+        self.end_turn();
+    }
+
+    /// Every client finds that its connection to this node has closed.
+    pub fn hang_up(&mut self, node: NodeId) {
+        for client in self.places.clone() {
+            let (now, mut out) = (self.now(), Vec::new());
+            self.clients[client].0.on_disconnected(node, now, &mut out);
+            self.clients[client].0.want_dial(node, 0, now);
+            self.end_client_turn(client, out);
+        }
+        self.end_turn();
+    }
+
+    pub(super) fn begin_dials(&mut self, client: usize) {
+        let now = self.now();
+        while let Some((node, _)) = self.clients[client].0.take_due_dial(now) {
+            self.dial(client, node, ROUND_TRIPS);
+        }
+    }
+
+    /// `left` counts the round trip that has just ended.
+    pub(super) fn on_handshake(&mut self, client: usize, node: NodeId, left: u8, advice: Advice) {
+        if left > 1 {
+            return self.dial(client, node, left - 1);
+        }
+        let (now, core) = (self.now(), &mut self.clients[client].0);
+        core.on_connected(node);
+        core.on_welcome(node, advice, now);
+        if let Some(place) = self.starting.remove(&client) {
+            self.places[place] = client;
+            (0..NODES).filter(|&other| other != node).for_each(|it| core.want_dial(it, 0, now));
+        }
+    }
+
+    fn dial(&mut self, client: usize, node: NodeId, left: u8) {
+        let way = Way { from: End::Client(client as u32), to: End::Node(node), lane: Lane::Reads };
+        self.write(way, Payload::Handshake(left, Advice::default()));
+    }
+}

@@ -104,12 +104,6 @@ impl Condition {
         full * Micros::from(self.busy_percent()) / Micros::from(Condition::FULL)
     }
 
-    /// How much of its usual window bulk work may use at this node. It gives way to a standing queue.
-    pub fn share_of(self, window: usize) -> usize {
-        let queue = TARGET.max(Micros::from(self.queue_ms) * 1_000);
-        (window * TARGET as usize / queue as usize).max(1)
-    }
-
     pub(crate) fn welcome(self, Draw(draw): Draw) -> Welcome {
         match (self.busy_percent() > draw, self.shed_percent() > draw) {
             (false, _) => Welcome::Gladly,

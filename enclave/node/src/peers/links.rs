@@ -283,11 +283,15 @@ impl Links {
         self.unflushed = unflushed;
     }
 
-    /// The heartbeat is never held, since it is what measures the queue.
+    /// The heartbeat is never held, since it is what measures the queue. Nor is a page, which fills its
+    /// packets by itself.
     fn flush_at_pace(&mut self, slot: usize) {
         let open = &mut self.open[slot];
         let pace = match open.link.peer {
-            Identity::Node(peer) if self.lane != Lane::Status && open.frames < ENOUGH_FRAMES => {
+            Identity::Node(peer)
+                if matches!(self.lane, Lane::Worker(_) | Lane::Writes)
+                    && open.frames < ENOUGH_FRAMES =>
+            {
                 self.advice.pace_between(self.node.id, peer)
             }
             _ => 0,

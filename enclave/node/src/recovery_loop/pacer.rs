@@ -1,5 +1,5 @@
-//! Sets the pace of recovery and catch-up: a few pages in flight, fewer while a witness has a standing
-//! queue, and for a replica only while the disk keeps up.
+//! Sets the pace of recovery and catch-up: a few pages in flight, no more behind one from a witness
+//! that is busy, and for a replica only while the disk keeps up.
 
 use std::collections::{HashMap, VecDeque};
 
@@ -39,9 +39,8 @@ impl Pacer {
 
     pub fn is_full(&mut self, links: &Links) -> bool {
         self.asked_at.retain(|_, (asked_at, _)| links.now < *asked_at + OVERDUE);
-        let window =
-            |&(_, witness): &(_, NodeId)| links.advice.of(witness).share_of(MAX_PAGES_IN_FLIGHT);
-        self.asked_at.values().map(window).any(|window| self.asked_at.len() >= window)
+        let is_busy = |&(_, witness): &(_, NodeId)| links.advice.of(witness).pressure > 0;
+        self.asked_at.len() >= MAX_PAGES_IN_FLIGHT || self.asked_at.values().any(is_busy)
     }
 
     pub fn poll(&mut self, node: &Node, shard: ShardId, links: &mut Links) {

@@ -19,6 +19,8 @@ class Case:
     target: Callable
     # A second, for each node. With None they are only counted.
     packets: int | None = 6000
+    # How many the load's connections are spread over.
+    proxies: int = 1000
     # Changes to the usual load, for the whole case. See testing/workloads/customer.toml.
     load: dict = field(default_factory=dict)
     # Changes to it for the main phase. If there are several, they take turns of `turn_s`.
@@ -65,6 +67,14 @@ COLD = 50_000
 _ALL = [
     Case("usual", "15,000 requests a second, with 6,000 packets for each node", targets.calm),
     Case("unlimited", "The usual load, with no limit on packets", targets.calm, packets=None),
+    Case(
+        "few-proxies",
+        "60,000 requests a second through 8 busy proxies, with no limit on packets",
+        targets.calm,
+        packets=None,
+        proxies=8,
+        load={"reads_per_s": 57_144, "writes_per_s": 2_856},
+    ),
     Case(
         "hot",
         "One merchant suddenly takes 38% of the reads and of the writes",

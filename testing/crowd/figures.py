@@ -34,9 +34,12 @@ def whole_run(report):
     }
 
 
-def summary(seconds, idle, idle_s):
+def summary(seconds, p99_ms, idle, idle_s):
     """Of the main phase."""
-    totals = {kind: _total([second[kind] for second in seconds]) for kind in KINDS}
+    totals = {
+        kind: _total([second[kind] for second in seconds]) | {"p99_ms": p99_ms[kind]}
+        for kind in KINDS
+    }
     requests = max(1, sum(totals[kind]["completed"] for kind in KINDS))
     nodes = [_node(seconds, node) for node in range(len(seconds[-1]["packets"]))]
     packets_per_s = sum(node["packets_per_s"] for node in nodes)

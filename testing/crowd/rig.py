@@ -22,9 +22,10 @@ class WrongAnswer(Exception):
 
 
 class Rig:
-    def __init__(self, network, options):
+    def __init__(self, network, options, proxy_count):
         self.network = network
         self.options = options
+        self.proxy_count = proxy_count
         self.histories = []
         # Set once a case has disturbed it, since the proxies go on shunning nodes that were slow.
         self.is_spent = False
@@ -46,13 +47,17 @@ class Rig:
             self.nodes = stack.enter_context(Nodes(self.folder, pawl))
             with self._bench({}, "--preload", "--duration", 0, "--timeout", 30) as preload:
                 self.report_of(preload)
-            self.proxies = stack.enter_context(Proxies(self.folder, proxy_pawl, self.nodes.dir))
+            proxies = Proxies(self.folder, proxy_pawl, self.nodes.dir, self.proxy_count)
+            self.proxies = stack.enter_context(proxies)
             self.cleanup = stack.pop_all()
         print(f"The cluster and its crowd started in {time.monotonic() - began:.0f} s.")
         return self
 
     def __exit__(self, *error):
         self.cleanup.__exit__(*error)
+
+    def suits(self, case):
+        return not self.is_spent and case.proxies == self.proxy_count
 
     def settle(self):
         """Waits until every node is ready, and the last queues have drained."""

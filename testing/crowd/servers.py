@@ -53,8 +53,8 @@ class Nodes(PawlNodes):
 
 
 class Proxies(Servers):
-    def __init__(self, folder, binary, plan):
-        super().__init__(folder, base_port=10_000, count=1000)
+    def __init__(self, folder, binary, plan, count):
+        super().__init__(folder, base_port=10_000, count=count)
         self.binary = binary
         self.plan = plan
 

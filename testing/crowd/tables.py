@@ -15,14 +15,36 @@ def print_result(result):
     _print_nodes(result["summary"]["nodes"])
     _print_summary(result)
     print()
-    for line in result["verdict"]:
-        print(f"{WORDS[line['met']]:9}{line['target']}: {line['found']}")
+    for number, line in enumerate(result["verdict"], 1):
+        print(f"{number:<3}{WORDS[line['met']]:9}{line['target']}: {line['found']}")
 
 
 def print_overview(results):
-    print(f"\nEvery answer was right. The results are in {Path(results[0]['folder']).parent}.")
-    for result in results:
-        print(f"{WORDS[result['met']]:9}{Path(result['folder']).name}")
+    _print_table([_run(result) for result in results])
+
+
+def _run(result):
+    summary, load, verdict = result["summary"], result["load"], result["verdict"]
+    read, write = summary["read"], summary["write"]
+    missed = ",".join(str(at) for at, line in enumerate(verdict, 1) if line["met"] is False)
+    judged = ["{worst_ms:.1f}({seconds_over})".format(**it) for it in verdict if "worst_ms" in it]
+    return [
+        ("", "run", Path(result["folder"]).name),
+        ("lines", "missed", missed or ("none" if result["met"] else WORDS[None])),
+        ("reads", "/s", round(read["completed_per_s"])),
+        ("writes", "/s", round(write["completed_per_s"])),
+        ("failed", "reads", load["read"]["failed"]),
+        ("", "writes", load["write"]["failed"]),
+        ("", "unc.", load["write"]["uncertain"]),
+        ("read", "p99", f"{read['p99_ms']:.2f}"),
+        ("", "median", f"{read['median_p99_ms']:.2f}"),
+        ("", "worst", read["worst_p99_ms"]),
+        ("write", "p99", write["p99_ms"]),
+        ("judged", "worst(over)", " ".join(judged)),
+        ("µs", "node", round(summary["node_cpu_us_per_request"])),
+        ("", "proxy", round(summary["proxy_cpu_us_per_request"])),
+        ("", "packets", f"{summary['packets_per_request']:.2f}"),
+    ]
 
 
 def _second(second):
@@ -87,10 +109,9 @@ def _print_summary(result):
         if summary[kind]["served"] + summary[kind]["failed"]:
             print(
                 "  {kind}s: {completed_per_s:,.0f} served a second, {failed:,} failed, {stale:,} "
-                "stale, {late:,} late; p50 {median_p50_ms:,.1f} ms and p99 {median_p99_ms:,.1f} in "
-                "the median second, p99 {worst_p99_ms:,.1f} in the worst".format(
-                    kind=kind, **summary[kind]
-                )
+                "stale, {late:,} late; p99 {p99_ms:,.1f} ms; p50 {median_p50_ms:,.1f} and p99 "
+                "{median_p99_ms:,.1f} in the median second, p99 {worst_p99_ms:,.1f} in the "
+                "worst".format(kind=kind, **summary[kind])
             )
     print(
         "  packets: {packets_per_request:.2f} a request, or {packets_per_request_less_idle:.2f} "

@@ -28,6 +28,10 @@ def overload(result):
     for kind in KINDS:
         yield _as_many_as_at_the_brink(result, kind)
     for kind in KINDS:
+        target = f"{kind.capitalize()} p99 is under 250 ms over the whole overload"
+        served, p99_ms = summary[kind]["served"], summary[kind]["p99_ms"]
+        yield _line(target, served > 0 and p99_ms < 250, f"{p99_ms:,.1f} ms")
+    for kind in KINDS:
         yield _p99_under(250, kind, main, "in every second of the overload")
     others = sum(
         second[kind]["failed"] - second[kind]["endings"].get("TRYAGAIN", 0)
@@ -131,7 +135,8 @@ def _p99_under(limit_ms, kind, seconds, when):
     worst = max(seconds, key=p99_ms)
     over = sum(p99_ms(second) >= limit_ms for second in seconds)
     found = f"{p99_ms(worst):,.1f} ms in second {worst['second']}; over in {over} of {len(seconds)}"
-    return _line(f"{kind.capitalize()} p99 is under {limit_ms} ms {when}", over == 0, found)
+    line = _line(f"{kind.capitalize()} p99 is under {limit_ms} ms {when}", over == 0, found)
+    return line | {"worst_ms": p99_ms(worst), "seconds_over": over}
 
 
 def _undisturbed(result):

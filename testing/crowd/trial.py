@@ -7,6 +7,7 @@ import time
 from typing import NamedTuple
 
 import figures
+import samples
 from launcher import joined
 from meter import Meter
 from rig import WARMUP_S
@@ -46,6 +47,8 @@ def run_case(rig, case, options):
 
 def under_load(rig, case, main_s, *flags):
     total_s = LEAD_IN_S + main_s + case.tail_s
+    recording = rig.folder / "recording"
+    flags += ("--save", recording)
     if case.apart:
         flags += ("--hit-nodes", joined(case.apart))
     with case.event(rig) as act, Meter(rig) as meter:
@@ -60,9 +63,11 @@ def under_load(rig, case, main_s, *flags):
             report = rig.report_of(load)
     seconds = figures.each_second(report, readings, first=-LEAD_IN_S)
     main = seconds[LEAD_IN_S : LEAD_IN_S + main_s]
+    p99_ms = samples.served_p99_ms(recording, report, range(LEAD_IN_S, LEAD_IN_S + main_s))
+    recording.unlink()
     return {
         "main_s": main_s,
-        "summary": figures.summary(main, idle, IDLE_S),
+        "summary": figures.summary(main, p99_ms, idle, IDLE_S),
         "event": found,
         "seconds": seconds,
         "load": figures.whole_run(report),

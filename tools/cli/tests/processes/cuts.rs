@@ -1,16 +1,14 @@
 //! A node that is cut off sends its clients elsewhere, and one whose peers have failed does not.
 
-use std::io::{Read, Write};
-use std::net::{TcpListener, TcpStream};
+use std::net::TcpListener;
 use std::thread::sleep;
 use std::time::Duration;
 
 use pawl_chaos::cluster::{Answer, Client, Cluster, End, Link, Members, Plan};
-use pawl_core::{Ask, Call, CallId, CallReply, Key};
-use pawl_resp::client::{encode_command, parse_reply};
-use pawl_resp::{DIRECT_FORMAT, decode_frame, encode_frame, shard_of, slot};
+use pawl_resp::{shard_of, slot};
 use pawl_trust::NodeFolder;
 
+use crate::direct::Direct;
 use crate::support::*;
 
 /// Well past the time in which a node finds that it is cut off.
@@ -173,39 +171,5 @@ fn refusal(client: &mut Client, command: &[&[u8]]) -> String {
     match client.call(command).unwrap() {
         Answer::Error(error) => error,
         other => panic!("not refused: {other:?}"),
-    }
-}
-
-/// The client library would hide one node's refusal, so this speaks its protocol by hand.
-struct Direct(TcpStream);
-
-impl Direct {
-    fn connect(cluster: &Cluster, node: usize) -> Direct {
-        let mut direct = Direct(TcpStream::connect(cluster.client_address(node)).unwrap());
-        let mut request = Vec::new();
-        encode_command(&mut request, &[b"PAWL.DIRECT", DIRECT_FORMAT.as_bytes()]);
-        direct.exchange(&request, |input| parse_reply(input).unwrap().map(drop));
-        direct
-    }
-
-    fn can_peek(&mut self, shards: usize) -> bool {
-        let (key, mut request) = (Key::new(b"unwritten"), Vec::new());
-        let (shard, ask) = (shard_of(slot(&key), shards), Ask::Peek { key, wants_value: true });
-        encode_frame(&mut request, &Call { id: CallId::default(), shard, membership: 0, ask });
-        let decode = |input: &[u8]| decode_frame::<(CallId, CallReply)>(input, 1 << 20).unwrap();
-        matches!(self.exchange(&request, decode), ((_, CallReply::Peeked(Some(_))), _))
-    }
-
-    fn exchange<T>(&mut self, request: &[u8], parse: impl Fn(&[u8]) -> Option<T>) -> T {
-        self.0.write_all(request).unwrap();
-        let (mut input, mut chunk) = (Vec::new(), [0; 4096]);
-        loop {
-            let length = self.0.read(&mut chunk).unwrap();
-            assert!(length > 0, "the node hung up");
-            input.extend(&chunk[..length]);
-            if let Some(reply) = parse(&input) {
-                return reply;
-            }
-        }
     }
 }

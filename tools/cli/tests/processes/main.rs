@@ -3,6 +3,7 @@
 mod bench;
 mod cuts;
 mod dev;
+mod direct;
 #[cfg(target_os = "linux")]
 mod full_disks;
 mod intruders;

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use pawl_chaos::cluster::{Cluster, End, Link, Plan};
 
+use crate::direct::Direct;
 use crate::logins::{password, tls_client};
 use crate::support::*;
 
@@ -106,6 +107,30 @@ fn a_removal_needs_two_notaries_and_then_outlives_all_five_replicas() {
     host.roll_back(&ALL);
     host.await_recovery(&ALL);
     assert!(!ALL.iter().any(|&node| host.can_log_in(node)));
+}
+
+/// Node 0 takes its peers for dead, so it does not refuse peeks as a node that is cut off would.
+#[test]
+fn a_revoked_password_that_is_welcomed_by_a_node_with_an_old_list_gets_no_peek() {
+    let host = Host::of(plan(&[]));
+    let (cluster, peers, shards) = (&host.cluster, &ALL[1..], 4);
+    let mut earlier = Direct::connect_with_a_digest(cluster, 0, &host.old_login);
+    eventually("a peek", || earlier.can_peek(shards));
+
+    cluster.kill(peers);
+    cluster.pause(0);
+    start(cluster, peers);
+    assert_says(&succeeds(cluster, "user remove writer"), "Not reached: node 0");
+    cluster.kill(peers);
+    cluster.unpause(0);
+
+    // The threat model allows this. It shows that nothing but the check stops the thief.
+    eventually("a peek on the earlier connection", || earlier.can_peek(shards));
+    let mut thief = Direct::connect_with_a_digest(cluster, 0, &host.old_login);
+    for _ in 0..2 {
+        assert!(!thief.can_peek(shards), "a revoked password was shown a register");
+        assert!(earlier.can_peek(shards));
+    }
 }
 
 #[test]

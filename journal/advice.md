@@ -1,0 +1,70 @@
+# Advice and shared rounds
+
+## The problem
+
+At `fbf301c` all protection against hot keys and overload was in the client, and a quiet client has nothing to batch and hears too little to learn in time.
+In [the narrowed crowd](../docs/crowd.md), one merchant with 38% of the traffic failed 24% of the reads and 68% of the writes. At four times the usual load the cluster had not
+recovered 12 s after the overload ended. Those are single runs of 8 s. [The long runs](crowd-runs.md) have the result, and [the census](timing-constants.md) has the constants.
+
+We first put the crowd into the simulator, with the real client, coordinator and replicas behind a limit on packets. A case takes seconds and repeats exactly, so nearly every
+choice below was made there. Its figures are for 1,000 clients and 6,000 packets a node.
+
+| Simulated | Before, at `f43fbfb` | After |
+|---|---|---|
+| One hot merchant | Read p99 790 ms, 1,466 writes uncertain | 5 to 10 ms, none fails |
+| Twice the load | Read p99 650 ms | 23 ms, with 25,500 reads a second served |
+| Four times the load | Read p99 1,100 ms, 16,361 writes uncertain | 21 ms after the first two seconds, none uncertain |
+
+The later model of TCP is the harsher one, as told below.
+
+## What was wrong, and it was not what we thought
+
+We expected that a hot merchant needs relays. Mostly it needed us to stop making it worse.
+
+- **Early hedges were the amplifier.** A quiet client hedged after about a millisecond, which is before any node can see its own queue. So the hot shard's other replicas got the same reads too.
+  A client that met a write also asked further replicas, outside the budget. Without those two, one hot merchant hardly overloads its replicas at all.
+- **Follow-ups multiply as writes slow down,** since more reads meet a write that is under way. So one register has one write round at a time, and the rest ride on the next. Four at a time was clearly worse.
+
+The first has a price. A quiet client now waits 10 ms before it hedges, where a busy one still goes by its round trips.
+
+| A quiet client's least patience | One hot merchant, read p99 | Four times the load |
+|---|---|---|
+| None | 14 to 20 ms | Read p99 150 ms, 261 writes uncertain |
+| 3 ms | 12 to 15 ms | 21 ms |
+| **10 ms** | **4 to 6 ms** | **21 ms** |
+| 25 ms | Better when the hot merchant changes | A zone's loss costs 26 ms in its first second, and not 11 |
+
+## The controller
+
+| Tried | What happened |
+|---|---|
+| PIE's control law (RFC 8033) | Oscillated. Its share is clamped at both ends, and the crowd acts on it late. The pressure now rises at once and eases slowly |
+| Shed whenever a queue stands | A network that had only slowed by 50 ms lost reads for nothing. A node now sheds only what exceeds four thirds of the load that it has carried with ease. With no such headroom, the same case lost 17,000 reads |
+| Shed only once most nodes are busy | At four times the load the news came too late: read p99 111 ms, and 373 writes uncertain |
+| Cut by the measured delay alone | A delay is known a queue late. At four times the load, read p99 stayed near 700 ms. The first cut in a flood is now doubled |
+| Relay through any node that does not shed | It coupled the nodes' controllers, and was worse in every overload. Only nodes with room relay |
+| Let replicas inherit pressure if a shard has a third of their reads | It spread to every node. It now takes most of the reads, and the same shard at both |
+| Pace busy links at 20, 15 or 10 ms | 15 ms served 28,800 reads a second against 26,400, but a changing hot merchant then missed 50 ms. We kept 10 |
+| Have busy clients shed too | One that sends as fast as it is answered only fails the faster. They keep to their own window |
+
+## Wrong guesses
+
+- **The first model of TCP was too kind.** It gathered writes while a packet was queued, and the controller looked finished. Real nodes then collapsed at four times the load, because an
+  arriving packet flushes the socket, and a packet that waits 200 ms is sent again. The model has both now.
+- **Nodes that were called away escaped shedding,** since hedges around them were free. One that is silent under pressure is now charged for.
+- **Random advice in the seeded runs found a division by zero** within a second, in a client that had advice and no connection.
+- **An independent reading found three faults in riders,** none of them a wrong answer. A write from the queue lost its deadline, a delete could be refused for the size of the write that
+  it rode on, and two values of one version could both ride. It also found six tests that we had weakened in adapting them, and those are mended. A node is now taken for silent after three times the newest reply's time, and not two.
+
+## What is left
+
+- A sudden fourfold load still costs one to three slow seconds, because the queue fills before its news has gone round.
+- The second in which the hot merchant changes is near 50 ms, on either side.
+- A stall of half a second in every link now leaves a slow second behind it, and sheds about 1% of that second's reads.
+- A node that has just started has carried nothing, so it takes any load for a surge, and sheds as soon as a queue stands.
+
+## Datagrams
+
+Reads over UDP were tried for the third design, with a bare echo server and thousands of quiet sockets. A request is two packets in place of three, and on loopback one core served 160,000 a second.
+Between separate machines the server's CPU was the same within a tenth, and latency was better in four pairs of runs out of six.
+That does not pay for a second transport and a cryptographic protocol of our own inside the enclave, so it is not built.

@@ -36,7 +36,9 @@ mod unique;
 mod voters;
 
 pub use coordinator::{Coordinator, ReadCounts, Ticket};
-pub use direct::{Ask, Call, CallId, CallReply, Calls, DirectClient, DirectCounts, Peeked};
+pub use direct::{
+    Ask, Briefing, Call, CallId, CallReply, Calls, DirectClient, DirectCounts, Peeked,
+};
 pub use exposure::{Confirmation, Exposure};
 pub use log::{Entry, Log, Position};
 pub use membership::{

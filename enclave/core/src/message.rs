@@ -11,7 +11,8 @@ use crate::{
 pub trait Outbox {
     fn send(&mut self, to: NodeId, message: Message);
 
-    /// For a message that nobody waits for, which may be held back to share a later one's packet.
+    /// For a message that nobody waits for, which may be held back for a [`crate::SLOW_ROUND`] to share
+    /// a later one's packet.
     fn send_unhurried(&mut self, to: NodeId, message: Message) {
         self.send(to, message);
     }

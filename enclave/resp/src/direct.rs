@@ -9,8 +9,8 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use pawl_core::{
-    Advice, Ask, BUCKETS, Call, CallId, CallReply, Failure, Key, MAX_VALUE_BYTES, MAX_VERSION,
-    Membership, NodeId, Operation, Outcome, Peeked, ShardId, Tag,
+    Advice, Ask, BUCKETS, Briefing, Call, CallId, CallReply, Epoch, Failure, Key, MAX_VALUE_BYTES,
+    MAX_VERSION, Membership, NodeId, Operation, Outcome, Peeked, ShardId, Tag,
 };
 use slab::Slab;
 use xxhash_rust::xxh3::xxh3_128;
@@ -31,7 +31,7 @@ const MAX_CALLS: usize = 4_096;
 /// A listing has no limit on its length. This is what four of the longest `PAWL.SCAN`s ask for.
 const MAX_LISTINGS: usize = 256;
 
-/// What a node tells a client that has entered this protocol. Its [`Advice`] follows in the same reply.
+/// What a node tells a client that has entered this protocol. Its [`Briefing`] follows in the same reply.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Welcome {
     /// A client believes this, and not the address that it dialled.
@@ -52,6 +52,9 @@ pub trait Replicas {
     fn peek(&mut self, shard: ShardId, key: &[u8], wants_value: bool) -> Option<Peeked>;
 
     fn advice(&self) -> &Arc<Advice>;
+
+    /// See [`Briefing::epoch`].
+    fn epoch_of_all(&self) -> Epoch;
 
     /// Gives a number to a login that has just been made.
     fn count_login(&mut self) -> u64;
@@ -146,7 +149,10 @@ impl Direct {
             (welcome.memberships, welcome.addresses) = (memberships.cloned().collect(), addresses);
         }
         let mut bytes = borsh::to_vec(&welcome).expect("it is plain data");
-        advice.iter().for_each(|it| Advice::serialize(it, &mut bytes).expect("it is plain data"));
+        if let Some(advice) = advice.as_deref().cloned() {
+            let briefing = Briefing { advice, epoch: replicas(server).epoch_of_all() };
+            briefing.serialize(&mut bytes).expect("it is plain data");
+        }
         (Direct { calls: Slab::new(), listings: 0, addresses_given, advice, unchecked }, bytes)
     }
 

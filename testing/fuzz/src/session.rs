@@ -110,6 +110,10 @@ impl Replicas for Node {
         &self.advice
     }
 
+    fn epoch_of_all(&self) -> u32 {
+        1
+    }
+
     fn count_login(&mut self) -> u64 {
         1
     }

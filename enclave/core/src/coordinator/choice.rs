@@ -2,7 +2,7 @@
 
 use smallvec::SmallVec;
 
-use crate::timing::{GRANULE, INTERVAL, Peers, SLOW_ROUND, is_due};
+use crate::timing::{GRANULE, INTERVAL, MEMORY, Peers, SLOW_ROUND, is_due};
 use crate::{Membership, Micros, NodeId, RoundId, Settings, ShardId};
 
 /// How long a replica that has said it is not serving is left alone. It outlasts one retry.
@@ -150,13 +150,13 @@ impl Choice {
     }
 
     /// Whether there is good reason to think that this member would store a record. A restart
-    /// breaks the link, so what it last said of the shard stands for as long as the link does. It
-    /// must also have been heard `within` this time.
-    pub fn is_ready(&self, shard: ShardId, node: NodeId, within: Micros, now: Micros) -> bool {
+    /// breaks the link, so what it last said of the shard stands for as long as the link does. When too
+    /// many fall silent, writes end as uncertain and not as refused until the heartbeat has found them.
+    pub fn is_ready(&self, shard: ShardId, node: NodeId, now: Micros) -> bool {
         let link = &self.links[usize::from(node)];
         matches!(self.seat(shard, node), Some(Seat::Ready(then)) if then == link.failures)
             && !link.is_at_quota
-            && self.peers.quiet_for(node, now) < within
+            && self.peers.quiet_for(node, now) < MEMORY
             && !self.is_absent(shard, node, now)
     }
 
@@ -176,7 +176,7 @@ impl Choice {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::timing::MEMORY;
+
     use crate::unique::Unique;
 
     #[test]

@@ -33,6 +33,8 @@ pub(super) struct Finish {
     stored: Stores,
     /// The members that owe a reply to the store.
     awaited: Voters,
+    /// Those that are sent the record unhurried, while the others seem to be enough.
+    spare: Voters,
     confirm: Option<Confirm>,
     /// For rounds to come: this node, if it has a replica that has not refused.
     decider: Option<NodeId>,
@@ -59,6 +61,7 @@ impl Finish {
             store_round: context.new_round(),
             stored: Stores::new(),
             awaited: Voters::default(),
+            spare: choose_spare(context),
             confirm: None,
             decider: Some(context.shared.node).filter(|&me| context.membership.is_replica(me)),
             has_sought_confirmation: false,
@@ -102,6 +105,7 @@ impl Finish {
             }
             _ => {
                 self.decider.take_if(|decider| *decider == from);
+                self.hurry_spare(context);
                 // It has restarted since it stored, so its store reply is worth nothing.
                 if round != self.store_round {
                     self.stored.retain(|&mut (node, _)| node != from);
@@ -119,6 +123,7 @@ impl Finish {
 
     pub fn retry(&mut self, context: &mut Context) {
         self.has_retried = true;
+        self.hurry_spare(context);
         self.send_stores(context);
         if self.is_new_round_promising(context) {
             self.begin_confirm(context);
@@ -131,7 +136,7 @@ impl Finish {
     /// A confirm round is of one membership. The attempt keeps its name, so that a retraction covers
     /// all of it, and a store reply from before is tested by the new round like any other.
     pub fn begin_again(&mut self, context: &mut Context) {
-        (self.stored, self.awaited, self.confirm) = Default::default();
+        (self.stored, self.awaited, self.spare, self.confirm) = Default::default();
         self.decider.take_if(|&mut me| !context.membership.is_replica(me));
         self.send_stores(context);
         context.retry_in(SLOW_ROUND);
@@ -177,8 +182,19 @@ impl Finish {
             let is_queued = self.awaited.contains(node) && context.is_queued_at(node);
             if !(self.has_stored(node) || is_queued) {
                 self.awaited.insert(node);
-                context.ask(node, self.store_round, request.clone());
+                if self.spare.contains(node) {
+                    context.ask_unhurried(node, self.store_round, request.clone());
+                } else {
+                    context.ask(node, self.store_round, request.clone());
+                }
             }
+        }
+    }
+
+    fn hurry_spare(&mut self, context: &mut Context) {
+        for node in std::mem::take(&mut self.spare).iter().filter(|&it| self.awaited.contains(it)) {
+            let request = Request::Store { epoch: self.epoch, record: self.record.clone() };
+            context.ask(node, self.store_round, request);
         }
     }
 
@@ -227,7 +243,8 @@ impl Finish {
         for &node in membership.members() {
             // While the shard is healthy, readers wait only at the replicas that have confirmed.
             let has_confirmed = self.confirm.as_ref().is_some_and(|confirm| confirm.has(node));
-            if !on_enough_disks || (has_confirmed && membership.is_replica(node)) {
+            if !on_enough_disks || (has_confirmed && membership.is_replica(node) && !*SETTLES_LATE)
+            {
                 context.out.send(node, settle.clone());
             } else {
                 context.out.send_unhurried(node, settle.clone());
@@ -235,6 +252,36 @@ impl Finish {
         }
     }
 }
+
+/// In a shard whose members are all ready, the slowest notary is not needed in time. Its store can wait
+/// for a packet that goes there anyway, and its reply then shares one too.
+fn choose_spare(context: &Context) -> Voters {
+    let Context { shard, membership, now, .. } = *context;
+    let (choice, me) = (&context.shared.choice, context.shared.node);
+    if !membership.members().iter().all(|&node| choice.is_ready(shard, node, now)) {
+        return Voters::default();
+    }
+    let mut spare = Voters::default();
+    for node in choice.rank(shard, membership, me, now).into_iter().rev() {
+        let has = |other| other != node && !spare.contains(other);
+        let is_allowed = membership.is_notary(node) || *SPARES_A_REPLICA;
+        if node != me
+            && is_allowed
+            && membership.is_write_quorum(has)
+            && membership.has_enough_disks(has)
+        {
+            spare.insert(node);
+        }
+    }
+    spare
+}
+
+/// An experiment.
+static SPARES_A_REPLICA: std::sync::LazyLock<bool> =
+    std::sync::LazyLock::new(|| std::env::var_os("PAWL_SPARE_REPLICA").is_some());
+/// Another.
+static SETTLES_LATE: std::sync::LazyLock<bool> =
+    std::sync::LazyLock::new(|| std::env::var_os("PAWL_SETTLE_LATE").is_some());
 
 impl Confirm {
     fn has_succeeded(&self, membership: &Membership) -> bool {

@@ -79,6 +79,12 @@ impl Context<'_> {
         self.out.send(node, Message::Request { round, shard, membership, request });
     }
 
+    /// It may wait for a later packet, so it is not timed.
+    pub fn ask_unhurried(&mut self, node: NodeId, round: RoundId, request: Request) {
+        let (shard, membership) = (self.shard, self.membership.number());
+        self.out.send_unhurried(node, Message::Request { round, shard, membership, request });
+    }
+
     pub fn ask_all_but(&mut self, except: &Voters, round: RoundId, request: &Request) {
         for &node in self.membership.members() {
             if !except.contains(node) {

@@ -2,18 +2,12 @@
 
 use super::finish::Finish;
 use super::round::{Context, EpochCheck, Reply};
-use crate::timing::{MEMORY, SLOW_ROUND, TARGET};
+use crate::timing::SLOW_ROUND;
 use crate::voters::Voters;
 use crate::{
     Answer, Epoch, Failure, Key, Membership, Micros, NodeId, Outcome, Record, Request, RoundId,
     Settings, Tag,
 };
-
-/// How recently a member must have been heard, for a write to count on it without asking. For this
-/// long after too many fall silent, writes end as uncertain and not as refused. A replica is cheap
-/// to ask, so it is spared only under load. A notary may be far away.
-const REPLICA_READY_FOR: Micros = 2 * TARGET;
-const NOTARY_READY_FOR: Micros = MEMORY;
 
 /// However far the host moves the clock, it leaves most of the counter's range unused.
 const HIGHEST_CLOCK: Micros = 1 << 62;
@@ -40,7 +34,7 @@ pub(super) struct Query {
     round: RoundId,
     epoch: Epoch,
     seen: Seen,
-    /// Members that are not asked, since they took a store just now and the tag is known without them.
+    /// Members that are not asked, since they are ready for a store and the tag is known without them.
     presumed: Voters,
     /// Those that have been asked and have not replied.
     awaited: Voters,
@@ -302,10 +296,7 @@ fn presume(context: &Context) -> Voters {
     let mut ranked = choice.rank(shard, membership, context.shared.node, now);
     ranked.retain(|node| membership.is_replica(*node));
     let needed = membership.complete_read_quorum(|_| false, &ranked).unwrap_or(ranked);
-    let is_spared = |&node: &NodeId| {
-        let within = if membership.is_notary(node) { NOTARY_READY_FOR } else { REPLICA_READY_FOR };
-        !needed.contains(&node) && choice.is_ready(shard, node, within, now)
-    };
+    let is_spared = |&node: &NodeId| !needed.contains(&node) && choice.is_ready(shard, node, now);
     membership.members().iter().copied().filter(is_spared).collect()
 }
 

@@ -65,3 +65,11 @@ pub struct Peeked {
     /// The client's user may not write, so its writes must go to a node to be refused.
     pub is_read_only: bool,
 }
+
+/// What a node tells a client as it lets it in.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Briefing {
+    pub advice: Advice,
+    /// The node has seen every shard serve in this epoch or a later one. It is 0 until then.
+    pub epoch: Epoch,
+}

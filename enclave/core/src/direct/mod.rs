@@ -6,6 +6,7 @@
 
 mod call;
 mod dials;
+mod epochs;
 mod nodes;
 mod peek;
 mod relay;
@@ -17,16 +18,15 @@ use std::collections::BinaryHeap;
 use hashbrown::HashSet;
 use slab::Slab;
 
-pub use self::call::{Ask, Call, CallId, CallReply, Calls, Peeked};
+pub use self::call::{Ask, Briefing, Call, CallId, CallReply, Calls, Peeked};
 use self::dials::{Dials, is_short_of_connections};
+use self::epochs::Epochs;
 use self::nodes::{Fault, Nodes};
 use self::task::{Stage, Task};
 use crate::rounds::{Place, Rounds};
 use crate::timing::{Admission, BRIEF_WAIT, Budget, INTERVAL};
 use crate::voters::Voters;
-use crate::{
-    Advice, Failure, Key, Membership, Micros, NodeId, Operation, Outcome, ShardId, Ticket,
-};
+use crate::{Failure, Key, Membership, Micros, NodeId, Operation, Outcome, ShardId, Ticket};
 
 const MAX_TASKS: usize = 1 << 16;
 /// A round that is held back must be left most of its time. One that is older than this, as after a
@@ -43,6 +43,7 @@ pub struct DirectClient {
     memberships: Vec<Membership>,
     nodes: Nodes,
     dials: Dials,
+    epochs: Epochs,
     /// Indexed by [`Hedged`].
     budgets: [Budget; 2],
     admission: Admission<CallId>,
@@ -112,6 +113,7 @@ struct Context<'a> {
     shard: ShardId,
     membership: &'a Membership,
     nodes: &'a mut Nodes,
+    epochs: &'a mut Epochs,
     budgets: &'a mut [Budget; 2],
     rounds: &'a mut Rounds,
     relayed: &'a mut HashSet<Key>,
@@ -125,6 +127,7 @@ impl DirectClient {
     pub fn new(memberships: Vec<Membership>, entropy: u64) -> DirectClient {
         DirectClient {
             admission: Admission::new(memberships.len(), 2 * BRIEF_WAIT),
+            epochs: Epochs::new(memberships.len()),
             memberships,
             nodes: Nodes::new(entropy),
             dials: Dials::default(),
@@ -240,8 +243,8 @@ impl DirectClient {
         self.nodes.on_connected(node);
     }
 
-    /// For the advice that comes with a node's welcome.
-    pub fn on_welcome(&mut self, node: NodeId, advice: Advice, now: Micros) {
+    pub fn on_welcome(&mut self, node: NodeId, Briefing { advice, epoch }: Briefing, now: Micros) {
+        self.epochs.on_reached_by_all(epoch);
         self.nodes.on_advice(node, advice);
         self.nodes.heed(node, now);
     }
@@ -395,7 +398,17 @@ impl DirectClient {
         out: &mut dyn Calls,
         event: impl FnOnce(&mut Task, &mut Context) -> Option<Outcome>,
     ) {
-        let DirectClient { memberships, nodes, budgets, rounds, relayed, counts, tasks, .. } = self;
+        let DirectClient {
+            memberships,
+            nodes,
+            epochs,
+            budgets,
+            rounds,
+            relayed,
+            counts,
+            tasks,
+            ..
+        } = self;
         let (task, timer) = &mut tasks[slot];
         let (id, shard) = (task.id, task.shard);
         let membership = &memberships[usize::from(shard)];
@@ -405,6 +418,7 @@ impl DirectClient {
             shard,
             membership,
             nodes,
+            epochs,
             budgets,
             rounds,
             relayed,

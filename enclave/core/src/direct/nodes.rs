@@ -20,7 +20,7 @@ pub(super) struct Nodes {
     /// Indexed by node.
     all: Vec<Node>,
     /// When the advice in `peers` was last borne out by a reply.
-    advised_at: Micros,
+    advised_at: Option<Micros>,
     /// The longest that any connected node asks for. One that has just started knows of no crowd.
     pub dial_window: Micros,
     /// When a connection last closed.
@@ -37,6 +37,8 @@ struct Node {
     advice: Advice,
     /// What it has lately done wrong, and until when that is held against it.
     fault: Option<(Fault, Micros)>,
+    /// It has been blamed since its last reply.
+    is_in_question: bool,
     /// The count of all peeks when this node was last sent one.
     last_peek: u64,
 }
@@ -64,7 +66,7 @@ impl Nodes {
         Nodes {
             peers,
             all: Vec::new(),
-            advised_at: 0,
+            advised_at: None,
             dial_window: 0,
             disconnected_at: None,
             peeks: 0,
@@ -99,6 +101,7 @@ impl Nodes {
 
     pub fn on_reply(&mut self, node: NodeId, id: CallId, now: Micros) {
         self.peers.on_reply(node, id.into(), now);
+        self.all[usize::from(node)].is_in_question = false;
         self.heed(node, now);
     }
 
@@ -108,18 +111,19 @@ impl Nodes {
         let advice = &self.all[usize::from(node)].advice;
         if !advice.of(node).is_away || self.peers.advice.is_all_well() {
             self.peers.heed(advice);
-            self.advised_at = now;
+            self.advised_at = Some(now);
         }
     }
 
     /// A client that holds every request back hears nothing more, so advice has to lapse.
     pub fn forget_old_advice(&mut self, now: Micros) {
-        if now.abs_diff(self.advised_at) >= DEADLINE {
+        if self.advised_at.take_if(|at| now.abs_diff(*at) >= DEADLINE).is_some() {
             self.peers.advice = Advice::default();
         }
     }
 
     pub fn blame(&mut self, node: NodeId, fault: Fault, now: Micros) {
+        self.all[usize::from(node)].is_in_question = true;
         if self.fault(node, now) <= Some(fault) {
             self.all[usize::from(node)].fault = Some((fault, now.saturating_add(MEMORY)));
         }
@@ -142,6 +146,14 @@ impl Nodes {
         self.is_connected(node)
             && !self.peers.is_away(node, now)
             && self.fault(node, now) != Some(Fault::Refused)
+    }
+
+    /// Whether the client would have heard by now if this node had been dead for long.
+    pub fn is_vouched_for(&self, node: NodeId, now: Micros) -> bool {
+        self.advised_at.is_some()
+            && self.is_promising(node, now)
+            && !self.peers.is_late(node, now)
+            && !self.all[usize::from(node)].is_in_question
     }
 
     /// Only pressure turns a read aside. Any other fault is for the read itself to find.

@@ -7,8 +7,8 @@ use super::*;
 const REPLICAS: [NodeId; 5] = [0, 1, 2, 3, 4];
 const NOTARIES: [NodeId; 3] = [5, 6, 7];
 const EVERYONE: [NodeId; 8] = [0, 1, 2, 3, 4, 5, 6, 7];
-/// After this, a write queries every replica again.
-const A_WHILE: Micros = 10 * MILLISECOND;
+/// A read quorum, and the replica that has never been seen to store.
+const QUERIED: [NodeId; 3] = [0, 1, 4];
 
 #[test]
 fn a_healthy_read_asks_no_notary() {
@@ -36,11 +36,11 @@ fn a_healthy_read_asks_no_notary() {
 #[test]
 fn a_write_does_not_query_notaries_that_have_just_stored() {
     let mut rig = after_a_write(0, &STORED);
-    rig.now += A_WHILE;
+    rig.now += 999 * MILLISECOND;
     rig.submit(write());
-    assert_eq!(rig.waiting(), REPLICAS);
+    assert_eq!(rig.waiting(), QUERIED);
 
-    rig.answer(&[0, 1, 2, 3], &unwritten(false));
+    rig.answer(&[0, 1], &unwritten(false));
     assert!(matches!(rig.asked.last(), Some((7, _, Request::Store { .. }))));
 }
 
@@ -52,9 +52,9 @@ fn a_write_queries_a_notary_whose_link_has_failed_since_it_stored() {
     let (_, round, _) = rig.asked[0];
     rig.coordinator.on_reply(6, round, Ok((1, STORED)), rig.now, &mut rig.out);
 
-    rig.now += A_WHILE;
+    rig.now += 999 * MILLISECOND;
     rig.submit(write());
-    assert_eq!(rig.waiting(), [0, 1, 2, 3, 4, 6]);
+    assert_eq!(rig.waiting(), [&QUERIED[..], &[6]].concat());
 }
 
 #[test]
@@ -68,10 +68,8 @@ fn a_write_queries_notaries_that_have_not_been_heard_for_a_second() {
 #[test]
 fn a_write_queries_notaries_that_were_at_their_quota() {
     let mut rig = after_a_write(0, &Answer::Stored { incarnation: 1, at_quota: true });
-    rig.now += A_WHILE;
-
     rig.submit(write());
-    assert_eq!(rig.waiting(), EVERYONE);
+    assert_eq!(rig.waiting(), [QUERIED, NOTARIES].concat());
 }
 
 /// A notary may have kept the value.

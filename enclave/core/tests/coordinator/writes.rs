@@ -187,7 +187,7 @@ fn a_write_queries_replicas_that_have_been_quiet_or_have_refused_a_store() {
     rig.submit(write_of(1));
     assert_eq!(rig.waiting(), [2, 3, 4]);
 
-    rig.now += 10 * MILLISECOND;
+    rig.now += 1_000 * MILLISECOND;
     rig.submit(write_of(2));
     assert_eq!(rig.waiting(), [0, 1, 2, 3, 4]);
 }

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use pawl_core::{Advice, Condition};
+use pawl_core::{Advice, Briefing, Condition};
 
 use super::*;
 
@@ -11,12 +11,16 @@ const CROWD: u64 = 10_000;
 
 fn advised(connected: &[NodeId], advice: Advice, wanted: Range<NodeId>) -> Rig {
     let mut rig = Rig::connected_to(connected);
-    rig.client.on_welcome(connected[0], advice, rig.now);
+    rig.advise(advice);
     wanted.for_each(|node| rig.client.want_dial(node, 0, rig.now));
     rig
 }
 
 impl Rig {
+    fn advise(&mut self, advice: Advice) {
+        self.client.on_welcome(0, Briefing { advice, epoch: 0 }, self.now);
+    }
+
     /// How many dials begin in this time. None of them ends.
     fn dials_within(&mut self, time: Micros) -> usize {
         let (end, mut count) = (self.now + time, 0);
@@ -64,9 +68,9 @@ fn a_node_that_is_called_away_is_dialled_once_it_is_back_or_after_long() {
         let mut rig = advised(&[0, 1, 2], away(), 4..5);
         for _ in 0..seconds {
             assert_eq!(rig.dials_within(SECOND), 0);
-            rig.client.on_welcome(0, away(), rig.now);
+            rig.advise(away());
         }
-        rig.client.on_welcome(0, then, rig.now);
+        rig.advise(then);
         assert_eq!(rig.dials_within(SECOND), 1);
     }
 }

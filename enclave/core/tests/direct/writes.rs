@@ -1,6 +1,6 @@
 //! When a write is sent again, and what the outcomes of its copies add up to.
 
-use pawl_core::Failure;
+use pawl_core::{Briefing, Epoch, Failure};
 
 use super::*;
 
@@ -233,11 +233,7 @@ fn a_write_that_was_overtaken_is_a_success_if_it_began_above_the_floor() {
 #[test]
 fn every_copy_names_the_epoch_of_the_peek() {
     let (rig, ..) = hedged(4);
-    let last_epochs = rig.asked.iter().filter_map(|(_, call)| match call.ask {
-        Ask::Run(Operation::Write { last_epoch, .. }) => Some(last_epoch),
-        _ => None,
-    });
-    assert_eq!(Vec::from_iter(last_epochs), [Some(1); 2]);
+    assert_eq!(last_epochs(&rig), [Some(1); 2]);
 }
 
 #[test]
@@ -352,4 +348,87 @@ fn one_replica_alone_does_not_answer_a_write() {
     assert_eq!(rig.outcomes(), []);
     rig.show_all(&settled(6));
     assert_eq!(rig.outcomes(), [Outcome::Stale { version: 6 }]);
+}
+
+/// A client that has just been let in by a node which has seen every shard reach this epoch.
+fn briefed(epoch: Epoch) -> Rig {
+    let mut rig = Rig::new();
+    rig.client.on_welcome(4, Briefing { epoch, ..Briefing::default() }, rig.now);
+    rig
+}
+
+fn last_epochs(rig: &Rig) -> Vec<Option<Epoch>> {
+    let last_epoch = |(_, call): &(_, Call)| match call.ask {
+        Ask::Run(Operation::Write { last_epoch, .. }) => Some(last_epoch),
+        _ => None,
+    };
+    rig.asked.iter().filter_map(last_epoch).collect()
+}
+
+#[test]
+fn a_write_leaves_at_once_if_the_client_has_just_heard_from_the_cluster() {
+    for (version, peeks, last_epoch) in [(0, 0, None), (5, 2, Some(1))] {
+        let mut rig = briefed(1);
+        rig.submit(write(version));
+        assert_eq!((rig.peeked_at().len(), last_epochs(&rig)), (peeks, vec![last_epoch]));
+
+        let mut rig = briefed(1);
+        rig.pass(2 * SECOND);
+        rig.submit(write(version));
+        assert_eq!(rig.coordinators(), []);
+    }
+}
+
+#[test]
+fn such_a_write_is_sent_again_once_its_peek_has_borne_out_its_epoch() {
+    let mut rig = briefed(1);
+    rig.submit(write(5));
+    rig.disconnect(0);
+    rig.pass(5 * MILLISECOND);
+    assert_eq!((rig.outcomes(), rig.coordinators()), (vec![], vec![]));
+
+    rig.show_all(&settled(4));
+    rig.pass(SECOND / 10);
+    assert_eq!(last_epochs(&rig), [Some(1)]);
+    rig.end(rig.coordinators()[0], Outcome::Stale { version: 6 });
+    assert_eq!(rig.outcomes(), [WRITTEN]);
+}
+
+/// The first copy may have taken effect before a reset, which a second would then undo.
+#[test]
+fn a_write_whose_epoch_has_passed_is_sent_again_only_after_a_clean_refusal() {
+    let mut rig = briefed(1);
+    rig.submit(write(5));
+    rig.show_all(&Peeked { epoch: 2, ..settled(4) });
+    rig.pass(SECOND);
+    assert_eq!(last_epochs(&rig), [Some(1)]);
+
+    rig.end(0, NO_QUORUM);
+    rig.wake();
+    assert_eq!(last_epochs(&rig), [Some(2)]);
+}
+
+#[test]
+fn the_epoch_of_one_shard_is_not_taken_for_that_of_another() {
+    let mut rig = Rig::new();
+    rig.client = DirectClient::new(vec![rig.client.memberships()[0].clone(); 2], 1);
+    REPLICAS.into_iter().for_each(|node| rig.client.on_connected(node));
+    rig.submit(read());
+    rig.show_all(&Peeked { epoch: 7, ..settled(4) });
+    for (shard, expected) in [(1, vec![]), (0, vec![Some(7)])] {
+        rig.client.submit(0, shard, write(5), rig.now, &mut rig.asked);
+        assert_eq!(last_epochs(&rig), expected);
+    }
+}
+
+/// Its peers may be able to reach it, so that no advice calls it away.
+#[test]
+fn a_plain_write_peeks_first_at_a_coordinator_that_has_not_answered_the_last() {
+    let mut rig = briefed(1);
+    rig.submit(write(0));
+    rig.pass(3 * SECOND);
+    rig.asked.clear();
+    rig.client.on_welcome(4, Briefing::default(), rig.now);
+    rig.submit(write(0));
+    assert_eq!((rig.peeked_at()[0], rig.coordinators()), (0, vec![]));
 }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use pawl_core::{
-    Advice, Failure, Key, Membership, Micros, NodeId, Operation, Outcome, Peeked, ShardId,
+    Advice, Epoch, Failure, Key, Membership, Micros, NodeId, Operation, Outcome, Peeked, ShardId,
     ShardState, Tag, Ticket,
 };
 use pawl_resp::Isolation;
@@ -127,6 +127,10 @@ impl pawl_resp::Replicas for Serving<'_> {
 
     fn advice(&self) -> &Arc<Advice> {
         &self.exchange.links.advice
+    }
+
+    fn epoch_of_all(&self) -> Epoch {
+        self.requests.node.epoch_of_all.load(Relaxed)
     }
 
     fn count_login(&mut self) -> u64 {

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use mio::Registry;
 use mio::event::Event;
-use pawl_core::{Advice, DEAD_CONNECTION, INTERVAL, Message, Micros, NodeId, Outbox, TARGET};
+use pawl_core::{Advice, DEAD_CONNECTION, INTERVAL, Message, Micros, NodeId, Outbox, SLOW_ROUND};
 use pawl_trust::Identity;
 use pawl_wire::{Frame, Lane, OLDEST_FORMAT};
 use slab::Slab;
@@ -447,7 +447,7 @@ impl Outbox for Links {
             Some(slot) => {
                 self.open[slot].link.queue(&Frame::Message(message));
                 self.open[slot].frames += 1;
-                self.hold_at_most(slot, self.now + TARGET);
+                self.hold_at_most(slot, self.now + SLOW_ROUND);
             }
             None => self.send(to, message),
         }

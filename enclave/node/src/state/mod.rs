@@ -10,7 +10,7 @@ mod view;
 mod worker_count;
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, AtomicUsize, Ordering::SeqCst};
 use std::sync::mpsc::{self, Receiver, Sender, SyncSender};
 use std::time::{Instant, SystemTime};
 
@@ -52,6 +52,8 @@ pub(crate) struct Node {
     pub flushes: Durations,
     pub clients: AtomicUsize,
     pub logins: Logins,
+    /// Every shard has been seen to serve in this epoch or a later one.
+    pub epoch_of_all: AtomicU32,
     pub is_stopping: AtomicBool,
     /// Tells the main thread to stop the node.
     pub stop: SyncSender<anyhow::Result<()>>,
@@ -107,6 +109,7 @@ impl Node {
             peer_restarts: Mutex::default(),
             clients: AtomicUsize::new(0),
             logins: Logins::default(),
+            epoch_of_all: AtomicU32::new(0),
             is_stopping: AtomicBool::new(false),
             stop,
             access: RwLock::new(Arc::new(folder.access.clone())),

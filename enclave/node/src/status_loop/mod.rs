@@ -13,6 +13,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use mio::Poll;
 use pawl_core::{
     BEAT, Heartbeat, Load, Micros, NodeId, Probe, Replica, ShardId, ShardState, Usage,
+    serving_peers,
 };
 use pawl_resp::Isolation;
 use pawl_trust::{Identity, Manifest, Signed};
@@ -272,6 +273,7 @@ impl StatusLoop {
         }
         self.heartbeat.on_survey();
         self.review();
+        self.publish_epoch();
         self.danger_log.log_changes(&self.node, self.ticked_at);
         if self.ticked_at >= self.swept_at + SWEEP_INTERVAL {
             self.swept_at = self.ticked_at;
@@ -281,6 +283,13 @@ impl StatusLoop {
 
         self.remember_access();
         self.node.worker_count.review(self.ticked_at);
+    }
+
+    fn publish_epoch(&self) {
+        let (view, settings) = (self.node.view.read(), &self.exchange.layout.settings);
+        let epoch = |shard| serving_peers(&view.reports(shard, settings)).0;
+        let lowest = (0..settings.memberships.len() as ShardId).map(epoch).min();
+        self.node.epoch_of_all.fetch_max(lowest.unwrap_or(0), Relaxed);
     }
 
     /// Publishes this node's status, and logs what has changed.

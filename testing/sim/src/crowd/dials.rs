@@ -1,6 +1,6 @@
 //! Clients that restart or lose a node, and the packets that their logins cost.
 
-use pawl_core::{Advice, DirectClient, NodeId};
+use pawl_core::{Advice, Briefing, DirectClient, NodeId};
 
 use super::network::{End, Lane, Payload, Way};
 use super::{Crowd, NODES};
@@ -44,7 +44,7 @@ impl Crowd {
         }
         let (now, core) = (self.now(), &mut self.clients[client].0);
         core.on_connected(node);
-        core.on_welcome(node, advice, now);
+        core.on_welcome(node, Briefing { advice, epoch: 1 }, now);
         if let Some(place) = self.starting.remove(&client) {
             self.places[place] = client;
             (0..NODES).filter(|&other| other != node).for_each(|it| core.want_dial(it, 0, now));

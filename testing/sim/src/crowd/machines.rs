@@ -6,7 +6,8 @@ use std::sync::Arc;
 use hashbrown::HashMap;
 use pawl_core::{
     Advice, Answer, Ask, BEAT, Call, CallId, CallReply, Goal, Heartbeat, Key, Ledger, Load,
-    Message, Micros, NodeId, Outbox, Procedure, Request, Settings, ShardId, Step, Tag, hot_shard,
+    Message, Micros, NodeId, Outbox, Procedure, Request, SLOW_ROUND, Settings, ShardId, Step, Tag,
+    hot_shard,
 };
 use slab::Slab;
 
@@ -17,8 +18,6 @@ use crate::node::{Node, Sent};
 
 const BEATS_PER_SURVEY: u64 = 500 * MILLISECOND / BEAT;
 const FLUSH_TIME: Micros = MILLISECOND;
-/// How long a server keeps an unhurried message.
-const UNHURRIED: Micros = 5 * MILLISECOND;
 
 pub struct Machine {
     node: Node,
@@ -249,7 +248,7 @@ impl Crowd {
                 } else if is_hurried {
                     self.write(way(to, &message), Payload::Message(message));
                 } else {
-                    self.write_unhurried(way(to, &message), Payload::Message(message), UNHURRIED);
+                    self.write_unhurried(way(to, &message), Payload::Message(message), SLOW_ROUND);
                 }
             }
         }

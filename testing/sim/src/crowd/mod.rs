@@ -16,7 +16,9 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use pawl_check::{History, Initial, Kind, Op, Outcome};
-use pawl_core::{BEAT, DirectClient, Membership, Micros, NodeId, QuorumRule, Settings, ShardId};
+use pawl_core::{
+    BEAT, Briefing, DirectClient, Membership, Micros, NodeId, QuorumRule, Settings, ShardId,
+};
 use slab::Slab;
 
 pub use self::cases::{Case, LEAD_IN, Trial};
@@ -81,6 +83,7 @@ impl Crowd {
         let client = |_| {
             let mut client = DirectClient::new(settings.memberships.clone(), dice.entropy() as u64);
             (0..NODES).for_each(|node| client.on_connected(node));
+            client.on_welcome(0, Briefing { epoch: 1, ..Briefing::default() }, 0);
             (client, None)
         };
         let mut crowd = Crowd {

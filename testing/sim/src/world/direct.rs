@@ -4,8 +4,8 @@
 //! client finds that out some time later.
 
 use pawl_core::{
-    Advice, Ask, Call, CallId, CallReply, Condition, DirectClient, Key, MembershipNumber, Micros,
-    NodeId, Outcome, Settings, ShardId, Tag, Ticket,
+    Advice, Ask, Briefing, Call, CallId, CallReply, Condition, DirectClient, Key, MembershipNumber,
+    Micros, NodeId, Outcome, Settings, ShardId, Tag, Ticket,
 };
 
 use super::events::{Event, Stimulus};
@@ -209,6 +209,8 @@ impl World {
                 *opened += 1;
                 *connection = Some((*opened, life));
                 core.on_connected(id);
+                // No shard serves in a lower epoch.
+                core.on_welcome(id, Briefing { epoch: 1, ..Briefing::default() }, now);
             }
         }
         let delay = self.dice.span(LOOK_INTERVAL);

@@ -49,10 +49,10 @@ pub struct Args {
     /// The most threads that serve clients [default: by this node's share of the cores]
     #[arg(long)]
     pub workers: Option<NonZero<u16>>,
-    /// The fewest threads that serve clients. A node adds more as its load needs them. Raising this
-    /// lowers the slowest replies' times, and costs CPU
-    #[arg(long, default_value = "1")]
-    pub min_workers: NonZero<usize>,
+    /// Keep this many of those threads awake, each on a whole core. That shortens the slowest replies.
+    /// Otherwise a node sleeps when it can, and uses a second thread only when one cannot keep up
+    #[arg(long, value_name = "N", default_value_t = 0)]
+    pub dedicated_cores: usize,
     /// Refuse writes once replicas and notaries would hold more than this [default: no limit]
     #[arg(long, value_name = "MIB")]
     pub max_memory: Option<u64>,
@@ -92,7 +92,7 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
     let http_listener = listen(folder.listen.http)?;
     let cores = Cores::of(&folder);
     let workers = args.workers.map_or(cores.workers(), |workers| workers.get().into());
-    let worker_count = WorkerCount::new(cores.share, args.min_workers.get(), workers);
+    let worker_count = WorkerCount::new(cores.share, args.dedicated_cores, workers);
     let max_clients =
         args.max_clients.unwrap_or(usize::MAX).min(room_for_clients(&folder, workers));
 

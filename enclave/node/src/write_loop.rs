@@ -2,7 +2,7 @@
 //!
 //! A write takes some 20 messages where a read takes 2, so even a few writes are most of a node's
 //! peer traffic. This loop has a thread of its own, so that a worker which falls behind can leave
-//! the writes to it. But a worker that is polling anyway takes this loop's turns between its own,
+//! the writes to it. But a worker that is awake anyway takes this loop's turns between its own,
 //! which costs no more CPU and is quicker than waking a thread. A node with one core has no use for
 //! any of this, and its workers coordinate their own writes.
 
@@ -71,17 +71,17 @@ impl WriteLoop {
         }
     }
 
-    /// For a worker with time to spare. It never waits, and returns whether it found any work.
-    pub fn take_spare_turn(&self, now: Micros) -> io::Result<bool> {
+    /// For a worker with time to spare. It never waits.
+    pub fn take_spare_turn(&self, now: Micros) -> io::Result<()> {
         let Some(mut held) = self.0.try_lock().filter(|held| now >= held.workers_rest_until) else {
-            return Ok(false);
+            return Ok(());
         };
         held.take_turn(Some(0))?;
         let ended = held.node.now();
         if ended - now > BEAT {
             held.workers_rest_until = ended + REST_AFTER_LONG_TURN;
         }
-        Ok(held.exchange.had_events())
+        Ok(())
     }
 }
 

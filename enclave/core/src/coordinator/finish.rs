@@ -33,8 +33,8 @@ pub(super) struct Finish {
     stored: Stores,
     /// The members that owe a reply to the store.
     awaited: Voters,
-    /// Those that are sent the record unhurried, while the others seem to be enough.
-    spare: Voters,
+    /// It is sent the record unhurried, while the others seem to be enough.
+    spare: Option<NodeId>,
     confirm: Option<Confirm>,
     /// For rounds to come: this node, if it has a replica that has not refused.
     decider: Option<NodeId>,
@@ -182,7 +182,7 @@ impl Finish {
             let is_queued = self.awaited.contains(node) && context.is_queued_at(node);
             if !(self.has_stored(node) || is_queued) {
                 self.awaited.insert(node);
-                if self.spare.contains(node) {
+                if self.spare == Some(node) {
                     context.ask_unhurried(node, self.store_round, request.clone());
                 } else {
                     context.ask(node, self.store_round, request.clone());
@@ -192,7 +192,7 @@ impl Finish {
     }
 
     fn hurry_spare(&mut self, context: &mut Context) {
-        for node in std::mem::take(&mut self.spare).iter().filter(|&it| self.awaited.contains(it)) {
+        if let Some(node) = self.spare.take().filter(|&it| self.awaited.contains(it)) {
             let request = Request::Store { epoch: self.epoch, record: self.record.clone() };
             context.ask(node, self.store_round, request);
         }
@@ -243,8 +243,7 @@ impl Finish {
         for &node in membership.members() {
             // While the shard is healthy, readers wait only at the replicas that have confirmed.
             let has_confirmed = self.confirm.as_ref().is_some_and(|confirm| confirm.has(node));
-            if !on_enough_disks || (has_confirmed && membership.is_replica(node) && !*SETTLES_LATE)
-            {
+            if !on_enough_disks || (has_confirmed && membership.is_replica(node)) {
                 context.out.send(node, settle.clone());
             } else {
                 context.out.send_unhurried(node, settle.clone());
@@ -255,33 +254,17 @@ impl Finish {
 
 /// In a shard whose members are all ready, the slowest notary is not needed in time. Its store can wait
 /// for a packet that goes there anyway, and its reply then shares one too.
-fn choose_spare(context: &Context) -> Voters {
+fn choose_spare(context: &Context) -> Option<NodeId> {
     let Context { shard, membership, now, .. } = *context;
     let (choice, me) = (&context.shared.choice, context.shared.node);
     if !membership.members().iter().all(|&node| choice.is_ready(shard, node, now)) {
-        return Voters::default();
+        return None;
     }
-    let mut spare = Voters::default();
-    for node in choice.rank(shard, membership, me, now).into_iter().rev() {
-        let has = |other| other != node && !spare.contains(other);
-        let is_allowed = membership.is_notary(node) || *SPARES_A_REPLICA;
-        if node != me
-            && is_allowed
-            && membership.is_write_quorum(has)
-            && membership.has_enough_disks(has)
-        {
-            spare.insert(node);
-        }
-    }
-    spare
+    let is_spare = |&node: &NodeId| {
+        membership.is_notary(node) && node != me && membership.is_write_quorum(|it| it != node)
+    };
+    choice.rank(shard, membership, me, now).into_iter().rfind(is_spare)
 }
-
-/// An experiment.
-static SPARES_A_REPLICA: std::sync::LazyLock<bool> =
-    std::sync::LazyLock::new(|| std::env::var_os("PAWL_SPARE_REPLICA").is_some());
-/// Another.
-static SETTLES_LATE: std::sync::LazyLock<bool> =
-    std::sync::LazyLock::new(|| std::env::var_os("PAWL_SETTLE_LATE").is_some());
 
 impl Confirm {
     fn has_succeeded(&self, membership: &Membership) -> bool {

@@ -212,7 +212,9 @@ impl Nodes {
         for node in candidates.filter(|&node| self.is_connected(node)) {
             let is_forgotten =
                 self.peeks - self.all[usize::from(node)].last_peek > PEEKS_BEFORE_RETRIAL;
-            let time = if is_forgotten { 0 } else { peers.expected(node, now) };
+            // When every node is busy, their queues still tell them apart.
+            let queue = peers.advice.of(node).queue();
+            let time = queue.max(if is_forgotten { 0 } else { peers.expected(node, now) });
             let score = (time + 1) * (256 + self.luck(node.into()) % 256);
             let is_late = peers.is_late(node, now);
             let has_refused = self.fault(node, now) == Some(Fault::Refused);

@@ -98,9 +98,13 @@ impl Condition {
         (self.pressure - self.busy_percent()).min(Condition::FULL)
     }
 
+    pub(crate) fn queue(self) -> Micros {
+        Micros::from(self.queue_ms) * 1_000
+    }
+
     /// A second packet that joined the same queue would arrive little sooner than if it had waited.
     pub(super) fn pace(self) -> Micros {
-        let full = FULL_PACE.max(Micros::from(self.queue_ms) * 1_000);
+        let full = FULL_PACE.max(self.queue());
         full * Micros::from(self.busy_percent()) / Micros::from(Condition::FULL)
     }
 

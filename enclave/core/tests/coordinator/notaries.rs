@@ -90,17 +90,6 @@ fn a_register_is_called_lost_only_once_every_notary_has_answered() {
 
 #[test]
 fn only_the_settles_that_a_reader_may_be_waiting_for_are_hurried() {
-    #[derive(Default)]
-    struct Hurried(Vec<NodeId>);
-
-    impl Outbox for Hurried {
-        fn send(&mut self, to: NodeId, _: Message) {
-            self.0.push(to);
-        }
-
-        fn send_unhurried(&mut self, _: NodeId, _: Message) {}
-    }
-
     // Replicas 0 and 1 share a rack, so the other three can write without them.
     let membership = Membership::new(&REPLICAS, &NOTARIES, QuorumRule::ByRack, |node| node.max(1));
     for (stored_late, expected) in [(&[0][..], &[2, 3, 4][..]), (&[], &EVERYONE)] {
@@ -115,6 +104,35 @@ fn only_the_settles_that_a_reader_may_be_waiting_for_are_hurried() {
         rig.coordinator.on_reply(4, round, Ok((1, Answer::Confirmed)), rig.now, &mut hurried);
         assert_eq!(hurried.0, expected);
     }
+}
+
+#[test]
+fn one_notary_waits_for_a_packet_unless_a_member_is_in_doubt() {
+    for (is_all_well, hurried_stores) in [(true, 7), (false, 8)] {
+        let (mut rig, mut hurried) = (after_a_write(8, &STORED), Hurried::default());
+        rig.submit(write());
+        for answer in [unwritten(false), STORED] {
+            rig.waiting().into_iter().rev().for_each(|node| rig.answer(&[node], &answer));
+        }
+
+        if !is_all_well {
+            rig.coordinator.on_unreachable(0);
+        }
+        rig.coordinator.finish_abandoned(1, 1, record(1), rig.now, &mut hurried);
+        assert_eq!(hurried.0.len(), hurried_stores);
+    }
+}
+
+/// Whom the messages that leave at once are for.
+#[derive(Default)]
+struct Hurried(Vec<NodeId>);
+
+impl Outbox for Hurried {
+    fn send(&mut self, to: NodeId, _: Message) {
+        self.0.push(to);
+    }
+
+    fn send_unhurried(&mut self, _: NodeId, _: Message) {}
 }
 
 /// A coordinator that has made one write, which replica 4 has yet to answer.

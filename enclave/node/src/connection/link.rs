@@ -39,14 +39,7 @@ pub(crate) struct Link {
 impl Link {
     pub fn new(channel: Channel, lane: Lane, known_serial: u64) -> io::Result<Link> {
         channel.socket.set_nonblocking(true)?;
-        let mut stream =
-            Stream::new(TcpStream::from_std(channel.socket), Some(Box::new(channel.tls)))?;
-        // These links carry many small messages, of which the last in each exchange has no reply.
-        if matches!(lane, Lane::Writes | Lane::Status)
-            && std::env::var_os("PAWL_EAGER_ACKS").is_none()
-        {
-            stream.defer_acknowledgements();
-        }
+        let stream = Stream::new(TcpStream::from_std(channel.socket), Some(Box::new(channel.tls)))?;
         Ok(Link {
             peer: channel.peer,
             lane,

@@ -1,8 +1,6 @@
 //! A socket that never blocks, with or without TLS, under edge-triggered polling.
 
 use std::io::{self, BufRead, ErrorKind, Read, Write};
-use std::mem::MaybeUninit;
-use std::ops::Range;
 use std::time::Duration;
 
 use mio::event::Event;
@@ -14,17 +12,12 @@ use socket2::{SockRef, TcpKeepalive};
 /// How much is encrypted ahead of the socket. The rest stays with the caller, who bounds it.
 const TLS_CHUNK_BYTES: usize = 64 << 10;
 
-/// Past this, input is worth an acknowledgement of its own.
-const MOST_LEFT_BYTES: usize = 16 << 10;
-
 pub(crate) struct Stream {
     socket: TcpStream,
     tls: Option<Box<Connection>>,
     readable: bool,
     /// The other end has closed, so reading must go on until it meets that.
     closing: bool,
-    /// See [`Stream::defer_acknowledgements`]. It counts the bytes that have been left in the socket.
-    left: Option<usize>,
 }
 
 impl Stream {
@@ -36,13 +29,7 @@ impl Stream {
         if let Some(tls) = &mut tls {
             tls.set_buffer_limit(None);
         }
-        Ok(Stream { socket, tls, readable: true, closing: false, left: None })
-    }
-
-    /// Linux acknowledges every second packet as soon as a read empties the socket, though a reply may be
-    /// about to do that for nothing. So from now on what is read is left there until the next write.
-    pub fn defer_acknowledgements(&mut self) {
-        self.left = Some(0);
+        Ok(Stream { socket, tls, readable: true, closing: false })
     }
 
     pub fn register(&mut self, registry: &Registry, token: usize) -> io::Result<()> {
@@ -70,15 +57,15 @@ impl Stream {
     /// Reads once, at most `scratch.len()` bytes, and passes on the plaintext in pieces. The end of
     /// the stream is an error.
     pub fn read(&mut self, scratch: &mut [u8], mut consume: impl FnMut(&[u8])) -> io::Result<()> {
-        let new = match self.fill(scratch) {
-            Ok(new) if new.end == 0 => return Err(ErrorKind::UnexpectedEof.into()),
-            Ok(new) => new,
-            Err(error) if error.kind() == ErrorKind::WouldBlock => 0..0,
+        let length = match self.socket.read(scratch) {
+            Ok(0) => return Err(ErrorKind::UnexpectedEof.into()),
+            Ok(length) => length,
+            Err(error) if error.kind() == ErrorKind::WouldBlock => 0,
             Err(error) => return Err(error),
         };
         // A short read has emptied the socket, which saves the call that would say so.
-        self.readable = new.end == scratch.len() || (self.closing && new.end > 0);
-        let mut received = &scratch[new];
+        self.readable = length == scratch.len() || (self.closing && length > 0);
+        let mut received = &scratch[..length];
         let Some(tls) = &mut self.tls else {
             consume(received);
             return Ok(());
@@ -119,41 +106,6 @@ impl Stream {
             }
         };
         output.drain(..sent);
-        if sent > 0 {
-            self.take_left()?;
-        }
         result
-    }
-
-    /// Gives the part of `scratch` that has not been read before.
-    fn fill(&mut self, scratch: &mut [u8]) -> io::Result<Range<usize>> {
-        let Some(old) = self.left.filter(|_| !self.closing) else {
-            self.take_left()?;
-            return Ok(0..self.socket.read(scratch)?);
-        };
-        let length = self.socket.peek(scratch)?;
-        self.left = Some(length);
-        if length > MOST_LEFT_BYTES {
-            self.take_left()?;
-        }
-        Ok(old.min(length)..length)
-    }
-
-    fn take_left(&mut self) -> io::Result<()> {
-        while let Some(left @ 1..) = &mut self.left {
-            let mut space = [MaybeUninit::uninit(); MOST_LEFT_BYTES];
-            match SockRef::from(&self.socket).recv(&mut space[..MOST_LEFT_BYTES.min(*left)])? {
-                0 => return Err(ErrorKind::UnexpectedEof.into()),
-                taken => *left -= taken,
-            }
-        }
-        Ok(())
-    }
-}
-
-/// Closing a socket that has unread input would reset it, and could lose its last words.
-impl Drop for Stream {
-    fn drop(&mut self) {
-        self.take_left().ok();
     }
 }

@@ -3,8 +3,9 @@
 //! Waking a thread and sending a packet cost far more than answering a read. One busy worker shares
 //! those costs among several requests, where four idle ones would each pay them in full.
 //!
-//! Load is the time spent on clients' own requests. Time awake would not do: the rest of a turn
-//! shrinks as batches grow, so a worker is awake nearly always, long before it is full.
+//! Time awake says little, since a worker is awake nearly always, long before it is full. What shows that
+//! it cannot keep up is the length of its turns, which is what its clients wait. What shows that it can be
+//! spared is its *load*: the time spent on clients' own requests, which does not shrink as batches grow.
 
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 
@@ -12,10 +13,10 @@ use pawl_core::Micros;
 
 /// How long a worker measures itself before it judges.
 const PERIOD: Micros = 20_000;
-/// A worker that is this loaded for two periods running calls in more.
-const FULL_PERCENT: u64 = 56;
+/// A worker that spends most of two periods running in turns this long calls in more.
+const LONG_TURN: Micros = 1_000;
 /// Workers are stood down for as long as the rest would be no more loaded than this.
-const COMFORTABLE_PERCENT: u64 = 42;
+const COMFORTABLE_PERCENT: u64 = 56;
 /// Long, because every change moves clients, and that shows in the tail.
 const REVIEW_INTERVAL: Micros = 5_000_000;
 /// A client moves with its next request, so newcomers take about this long to feel their share.
@@ -23,7 +24,8 @@ const SETTLING_TIME: Micros = 150_000;
 
 pub(crate) struct WorkerCount {
     cores: usize,
-    fewest: usize,
+    /// These always take clients, and never sleep.
+    dedicated: usize,
     most: usize,
     active: AtomicUsize,
     /// Of all workers together, since the last review.
@@ -37,16 +39,17 @@ pub(crate) struct WorkerCount {
 pub(crate) struct WorkerLoad {
     began: Micros,
     load: Micros,
+    in_long_turns: Micros,
     was_full: bool,
 }
 
 impl WorkerCount {
-    pub fn new(cores: usize, fewest: usize, most: usize) -> WorkerCount {
-        let (fewest, zero) = (fewest.min(most), || AtomicU64::new(0));
-        let active = AtomicUsize::new(fewest);
+    pub fn new(cores: usize, dedicated: usize, most: usize) -> WorkerCount {
+        let (dedicated, zero) = (dedicated.min(most), || AtomicU64::new(0));
+        let active = AtomicUsize::new(dedicated.max(1));
         WorkerCount {
             cores,
-            fewest,
+            dedicated,
             most,
             active,
             load: zero(),
@@ -60,9 +63,8 @@ impl WorkerCount {
         self.active.load(Relaxed)
     }
 
-    /// Whether the node's other threads would still have a core if this worker never slept.
-    pub fn has_core_for(&self, worker: usize) -> bool {
-        worker < self.active() && self.active() < self.cores
+    pub fn is_dedicated(&self, worker: usize) -> bool {
+        worker < self.dedicated
     }
 
     /// Whether writes are worth a thread of their own.
@@ -79,7 +81,7 @@ impl WorkerCount {
         self.reviewed_at.store(now, Relaxed);
         let capacity = (now - last_review) / 100 * COMFORTABLE_PERCENT;
         let load = self.load.swap(0, Relaxed);
-        let needed = (load.div_ceil(capacity) as usize).max(self.fewest);
+        let needed = (load.div_ceil(capacity) as usize).max(self.dedicated).max(1);
         if needed < self.active() && self.changed_at.load(Relaxed) <= last_review {
             self.resize(needed, now);
         }
@@ -101,17 +103,19 @@ impl WorkerCount {
 }
 
 impl WorkerLoad {
-    pub fn record(&mut self, load: Micros, now: Micros, worker_count: &WorkerCount) {
+    /// `load` is the part of this `turn` that went on clients.
+    pub fn record(&mut self, turn: Micros, load: Micros, now: Micros, worker_count: &WorkerCount) {
         self.load += load;
+        self.in_long_turns += if turn >= LONG_TURN { turn } else { 0 };
         if now - self.began < PERIOD {
             return;
         }
-        let is_full = self.load >= (now - self.began) / 100 * FULL_PERCENT;
+        let is_full = 2 * self.in_long_turns > now - self.began;
         if is_full && self.was_full {
             worker_count.grow(now);
         }
         worker_count.load.fetch_add(self.load, Relaxed);
-        *self = WorkerLoad { began: now, load: 0, was_full: is_full };
+        *self = WorkerLoad { began: now, was_full: is_full, ..WorkerLoad::default() };
     }
 }
 
@@ -125,19 +129,19 @@ mod tests {
         for now in (seconds.start * 1_000_000..seconds.end * 1_000_000).step_by(1_000) {
             let active = worker_count.active();
             let busy = (load * 10 / active as u64).min(1_000);
-            loads[..active].iter_mut().for_each(|load| load.record(busy, now, worker_count));
+            loads[..active].iter_mut().for_each(|load| load.record(busy, busy, now, worker_count));
             worker_count.review(now);
         }
     }
 
     #[test]
     fn the_count_follows_the_load_up_and_down() {
-        let worker_count = WorkerCount::new(9, 1, 8);
-        work(&worker_count, 50, 1..5);
+        let worker_count = WorkerCount::new(9, 0, 8);
+        work(&worker_count, 90, 1..5);
         assert_eq!(worker_count.active(), 1);
         work(&worker_count, 2_000, 5..6);
         assert_eq!(worker_count.active(), 8);
-        work(&worker_count, 110, 6..40);
+        work(&worker_count, 150, 6..40);
         assert_eq!(worker_count.active(), 3);
         work(&worker_count, 0, 40..60);
         assert_eq!(worker_count.active(), 1);

@@ -3,8 +3,6 @@
 //! Each turn reads all that has arrived and then writes once to each socket. So the busier a worker
 //! is, the more reads share a packet, and none ever waits for a batch to fill.
 
-mod busy_poll;
-
 use std::io;
 use std::sync::Arc;
 use std::sync::mpsc::Sender;
@@ -13,7 +11,6 @@ use mio::Poll;
 use pawl_core::Micros;
 use pawl_wire::Lane;
 
-use self::busy_poll::BusyPoll;
 use crate::clients::Clients;
 use crate::peers::Exchange;
 use crate::state::{Node, WorkerLoad, WorkerMail};
@@ -29,7 +26,7 @@ pub(crate) struct Worker {
     exchange: Exchange,
     clients: Clients,
     load: WorkerLoad,
-    busy_poll: BusyPoll,
+
     write_loop: Arc<WriteLoop>,
     draining: Option<Sender<()>>,
 }
@@ -46,7 +43,7 @@ impl Worker {
             exchange: Exchange::new(&node, Lane::Worker(index), poll)?,
             index: index.into(),
             load: WorkerLoad::default(),
-            busy_poll: BusyPoll::default(),
+
             draining: None,
             write_loop,
             node,
@@ -55,23 +52,15 @@ impl Worker {
 
     pub fn run(mut self) -> anyhow::Result<()> {
         loop {
-            let began = self.node.now();
-            let is_polling =
-                self.busy_poll.is_polling(began) && self.node.worker_count.has_core_for(self.index);
-            let longest = if is_polling { Some(0) } else { self.clients.longest_wait(began) };
+            let is_dedicated = self.node.worker_count.is_dedicated(self.index);
+            let longest =
+                if is_dedicated { Some(0) } else { self.clients.longest_wait(self.node.now()) };
             if self.exchange.begin_turn(longest, |event, now| self.clients.on_event(event, now))? {
                 self.read_mail();
             }
-            let polled = self.exchange.links.now;
-            if is_polling {
-                self.busy_poll.on_poll(began, polled);
-            }
             let ended = self.take_turn();
-            if is_polling
-                && ended - polled < SHORT_TURN
-                && self.write_loop.take_spare_turn(ended)?
-            {
-                self.busy_poll.on_events_handled(self.node.now());
+            if ended - self.exchange.links.now < SHORT_TURN {
+                self.write_loop.take_spare_turn(ended)?;
             }
         }
     }
@@ -93,9 +82,13 @@ impl Worker {
 
         let now = self.node.now();
         if self.exchange.had_events() || self.clients.has_work() {
-            self.busy_poll.on_events_handled(now);
             let for_clients = (clients_heard - peers_heard) + (clients_told - peers_told);
-            self.load.record(for_clients, now, &self.node.worker_count);
+            self.load.record(
+                now - self.exchange.links.now,
+                for_clients,
+                now,
+                &self.node.worker_count,
+            );
         }
         if self.draining.is_some() && self.clients.are_idle() {
             self.draining = None;

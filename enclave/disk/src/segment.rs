@@ -17,6 +17,8 @@ use crate::{FORMAT_VERSION, Folder};
 /// Direct writes must be aligned to this, in the file and in memory.
 const BLOCK_BYTES: usize = 4096;
 const ZEROS_AHEAD_BYTES: usize = 256 << 10;
+/// Zeros double what the disk is given, which pays only if they spare it many updates of metadata.
+const SMALL_WRITE_BYTES: usize = ZEROS_AHEAD_BYTES / 8;
 
 pub(crate) struct OpenSegment {
     file: File,
@@ -64,7 +66,7 @@ impl OpenSegment {
         let whole_blocks = buffer.len() - buffer.len() % BLOCK_BYTES;
         let tail = buffer[whole_blocks..].to_vec();
         let mut length = buffer.len().next_multiple_of(BLOCK_BYTES);
-        if self.tail_offset + length as u64 > self.file_bytes {
+        if length <= SMALL_WRITE_BYTES && self.tail_offset + length as u64 > self.file_bytes {
             length = length.max(ZEROS_AHEAD_BYTES);
         }
         self.file.write_all_at(align(buffer, length), self.tail_offset)?;

@@ -26,6 +26,7 @@ A page tells what was known when it was written. [The documents](../docs) tell w
 - [Many quiet clients](quiet-clients.md): how the library fed the congestion that it met, and how it now tells that from a dead node.
 - [A hot merchant, and too much load](hot-keys.md): sharing rounds, busy nodes that looked dead, and replies that came too late.
 - [Too many writes](too-many-writes.md): how an overload wasted nearly every write, and what a coordinator now holds back.
+- [The narrowed crowd, with advice and shared rounds](crowd-runs.md): every run against the three targets, and where the load itself was late.
 - [Storage](storage.md): one sealed log for each node, and what a flush costs.
 - [Empty disks](empty-disks.md): what sets the time to refill a rack, and how to need less of it.
 - [Hardening](hardening.md): overload, floods, clients that hold on, and fuzzing.

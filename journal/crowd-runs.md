@@ -1,0 +1,94 @@
+# The narrowed crowd, with advice and shared rounds
+
+These are all the runs of [the narrowed crowd](../docs/crowd.md) that were made to judge b5f768a, whose Rust code is that of 676cf1a. The build before the work is fbf301c.
+They ran on a 32-core machine that ran nothing else. Each case had a new cluster and a main phase of 60 s. The two builds took turns for three rounds, both with the rig and the load of b5f768a.
+
+    testing/crowd/run --pawl BUILD --bench NEW_BUILD --seconds 60 --out ROUND CASE
+
+Every answer was checked and was right, and no write was uncertain in any run.
+The machine was virtual. Its cores waited for the host's for 21, 88 and 49 s in all in the three rounds of b5f768a, and for 17, 12 and 169 s in those of fbf301c.
+
+Times are in ms. The rates, the p99s, the CPU and the packets are of the main phase, and the failures include the lead-in and the tail. CPU and packets are for each request served.
+*Over* counts the seconds whose read p99 missed the limit: 50 ms from second 2 on for a hot merchant, 250 ms in the main phase of `load-2` and `load-4`, and 50 ms in the other cases.
+
+| Case | Build | Round | Reads a second | Writes a second | Failed reads | Failed writes | Read p99 | In the median second | In the worst | Over | Write p99 | Nodes' µs | Proxies' µs | Packets |
+|---|---|---|---|---|---|---|---|---|---|---|---|---|---|---|
+| `hot` | b5f768a | 1 | 14,278 | 721 | 0 | 0 | 25.2 | 23.4 | 65.7 | 0 | 75.6 | 285 | 239 | 4.30 |
+| `hot` | b5f768a | 2 | 14,286 | 716 | 0 | 0 | 24.4 | 19.9 | 81.1 | 0 | 76.9 | 309 | 261 | 4.31 |
+| `hot` | b5f768a | 3 | 14,290 | 708 | 0 | 0 | 25.3 | 21.7 | 47.3 | 0 | 82.7 | 292 | 244 | 4.30 |
+| `hot-moving` | b5f768a | 1 | 14,267 | 712 | 9 | 0 | 28.9 | 24.9 | 68.0 | 4 | 103.6 | 274 | 228 | 4.35 |
+| `hot-moving` | b5f768a | 2 | 14,257 | 717 | 3,148 | 0 | 30.2 | 25.7 | 75.5 | 3 | 99.6 | 294 | 244 | 4.38 |
+| `hot-moving` | b5f768a | 3 | 14,296 | 707 | 0 | 0 | 32.0 | 25.6 | 75.3 | 6 | 113.0 | 284 | 239 | 4.34 |
+| `hot-three` | b5f768a | 1 | 14,299 | 713 | 0 | 0 | 2.7 | 2.6 | 5.4 | 0 | 17.8 | 260 | 237 | 4.38 |
+| `hot-three` | b5f768a | 2 | 14,312 | 718 | 1,206 | 0 | 9.6 | 2.8 | 31.2 | 0 | 50.5 | 292 | 261 | 4.43 |
+| `hot-three` | b5f768a | 3 | 14,290 | 718 | 243 | 0 | 5.5 | 3.1 | 22.1 | 0 | 31.1 | 284 | 259 | 4.42 |
+| `load-1.4` | b5f768a | 1 | 20,029 | 998 | 0 | 0 | 4.5 | 4.3 | 7.4 | 0 | 19.8 | 265 | 259 | 4.35 |
+| `load-1.4` | b5f768a | 2 | 19,635 | 998 | 23,153 | 0 | 52.2 | 39.9 | 176.3 | 21 | 129.2 | 315 | 291 | 4.23 |
+| `load-1.4` | b5f768a | 3 | 20,031 | 1,004 | 95 | 0 | 4.5 | 4.4 | 6.1 | 0 | 20.3 | 270 | 259 | 4.36 |
+| `load-2` | b5f768a | 1 | 24,830 | 1,429 | 226,461 | 40 | 58.6 | 25.2 | 443.1 | 1 | 286.0 | 285 | 300 | 3.88 |
+| `load-2` | b5f768a | 2 | 21,312 | 1,406 | 439,068 | 1,352 | 295.0 | 30.9 | 715.3 | 7 | 722.9 | 385 | 374 | 4.45 |
+| `load-2` | b5f768a | 3 | 24,868 | 1,423 | 225,429 | 0 | 33.6 | 25.1 | 214.8 | 0 | 114.9 | 266 | 286 | 3.78 |
+| `load-4` | b5f768a | 1 | 19,559 | 1,927 | 2,051,081 | 27,089 | 15,711 | 7,629 | 16,196 | 60 | 15,798 | 454 | 527 | 5.29 |
+| `load-4` | b5f768a | 2 | 18,648 | 1,851 | 2,285,764 | 53,917 | 4,956 | 3,198 | 5,046 | 60 | 5,014 | 461 | 553 | 5.42 |
+| `load-4` | b5f768a | 3 | 24,136 | 2,312 | 1,918,465 | 22,439 | 4,459 | 2,222 | 4,596 | 58 | 4,502 | 327 | 424 | 4.26 |
+| `unlimited` | fbf301c | 1 | 14,261 | 718 | 0 | 0 | 1.43 | 1.42 | 2.1 | 0 | 4.8 | 280 | 249 | 4.51 |
+| `unlimited` | fbf301c | 2 | 14,264 | 713 | 0 | 0 | 1.42 | 1.40 | 1.7 | 0 | 4.7 | 282 | 251 | 4.50 |
+| `unlimited` | fbf301c | 3 | 14,270 | 717 | 0 | 0 | 1.48 | 1.45 | 2.2 | 0 | 5.0 | 296 | 260 | 4.51 |
+| `unlimited` | b5f768a | 1 | 14,300 | 717 | 0 | 0 | 1.27 | 1.26 | 1.4 | 0 | 4.3 | 264 | 224 | 4.52 |
+| `unlimited` | b5f768a | 2 | 14,277 | 718 | 0 | 0 | 1.32 | 1.31 | 1.5 | 0 | 4.5 | 276 | 237 | 4.53 |
+| `unlimited` | b5f768a | 3 | 14,262 | 714 | 0 | 0 | 1.31 | 1.28 | 1.5 | 0 | 4.5 | 273 | 234 | 4.53 |
+| `few-proxies` | fbf301c | 1 | 57,095 | 2,858 | 0 | 0 | 82.6 | 52.9 | 180.9 | 36 | 89.6 | 180 | 107 | 3.80 |
+| `few-proxies` | fbf301c | 2 | 57,077 | 2,853 | 0 | 0 | 84.0 | 46.6 | 177.2 | 31 | 90.6 | 182 | 108 | 3.79 |
+| `few-proxies` | fbf301c | 3 | 57,077 | 2,847 | 0 | 0 | 77.3 | 34.8 | 268.3 | 23 | 93.7 | 183 | 105 | 3.31 |
+| `few-proxies` | b5f768a | 1 | 57,159 | 2,854 | 0 | 0 | 105.9 | 55.2 | 215.9 | 34 | 112.8 | 179 | 106 | 3.79 |
+| `few-proxies` | b5f768a | 2 | 57,140 | 2,846 | 0 | 0 | 77.4 | 42.7 | 191.0 | 27 | 84.5 | 181 | 107 | 3.69 |
+| `few-proxies` | b5f768a | 3 | 57,144 | 2,848 | 0 | 0 | 41.2 | 27.9 | 104.3 | 14 | 48.7 | 177 | 104 | 3.74 |
+
+## A hot merchant: met for one, missed for a moving one and for three
+
+The target is that no request fails, and that read p99 is under 50 ms in every second from 2 s after the change. No write failed in any of these runs.
+
+- `hot` met it in all three rounds. The worst of the judged seconds had 31.5, 33.9 and 41.1 ms.
+- `hot-moving` missed it in all three. The seconds over 50 ms were 12, 24, 48 and 54; then 3, 33 and 36; then 12, 15, 21, 30, 39 and 48. Each is a second in which the hot merchant changed.
+  The rig allows 2 s only after the first change. Reads also failed in two rounds.
+- `hot-three` met the limit on p99 in all three rounds, but reads failed in two.
+
+In those four runs the failures began in the lead-in, at the usual load and before any merchant was hot. They were in second −3 (9 reads), in seconds −3 and −2 (243), and twice in seconds −3 to 1 (3,148 and 1,206).
+`load-1.4` lost reads there too: in round 3 only in second −3, and in round 2 also in the main phase. So 6 of these 12 runs failed reads just after a new crowd began its load. These runs do not show why.
+
+## An overload: missed, but for one round at twice the load
+
+| Case | Round | Reads, against `load-1.4` | Writes | Read p99 | Write p99 | Writes' worst second | Writes' seconds over 250 | Refusals' p99, worst second | Read p99 from 3 s after the end, worst second |
+|---|---|---|---|---|---|---|---|---|---|
+| `load-2` | 1 | 124% | 143% | 58.6 | 286.0 | 1,024 | 2 | 163.3 | 2.7 |
+| `load-2` | 2 | 109% | 141% | 295.0 | 722.9 | 1,428 | 8 | 431.6 | 2.0 |
+| `load-2` | 3 | 124% | 142% | 33.6 | 114.9 | 383.5 | 1 | 48.6 | 2.3 |
+| `load-4` | 1 | 98% | 193% | 15,711 | 15,798 | 16,490 | 60 | 16,171 | 14,066 |
+| `load-4` | 2 | 94.97% | 186% | 4,956 | 5,014 | 5,222 | 60 | 5,030 | 2,396 |
+| `load-4` | 3 | 120% | 230% | 4,459 | 4,502 | 4,661 | 58 | 4,596 | 2,320 |
+
+Each is compared with the `load-1.4` of its own round, which in round 2 was 2% lower than in the others. Every request of these main phases that failed got `TRYAGAIN`.
+
+At twice the load, enough was served and reads recovered in time in every round. Only round 3 had both p99s under 250 ms over the whole 60 s, and prompt refusals. No round had both under 250 ms in every second.
+At four times the load, answers and refusals took seconds in every round, and reads had not recovered 3 s after the end. In round 2 slightly too few reads were served.
+
+## No limit and no hot key: met in the crowd, and p99 undecided through a few proxies
+
+In the crowd, each run of b5f768a had a lower read p99 and less CPU than any of fbf301c. Of 1.9 million rounds of reading in each run, none was handed to a node or diverted.
+There were 2,124 to 2,252 second replies and 5 to 31 hedges, against 2,246 to 2,526 and 1,216 to 1,424 before.
+
+Through 8 proxies the CPU is the same. Of 7.5 million rounds, 16 to 24 were handed to a node, against 16 to 31 before, and none was diverted.
+The median run's read p99 was 77 ms against 83, but the runs range from 41 to 106 ms, and the load was late by nearly as much. So these runs cannot tell the builds' p99s apart.
+
+## Where the load itself was late
+
+Latency counts from when a request was due, so it includes the load's own lateness. That is recorded only up to 65.5 ms. Its p99 was at most 1.1 ms, except in these runs:
+
+| Case | Build | Round 1 | Round 2 | Round 3 |
+|---|---|---|---|---|
+| `load-2` | b5f768a | 5.9 | 65.5 or more | |
+| `load-4` | b5f768a | 65.5 or more | 65.5 or more | 65.5 or more |
+| `few-proxies` | fbf301c | 65.5 or more | 65.5 or more | 56.3 |
+| `few-proxies` | b5f768a | 65.5 or more | 65.5 or more | 37.9 |
+
+So at 60,000 requests a second the load, with its four threads, did not keep to its schedule on this machine, even with no limit on packets. How much of `load-4`'s latency is the load's and how much is Pawl's is not known.

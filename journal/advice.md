@@ -55,13 +55,16 @@ The first has a price. A quiet client now waits 10 ms before it hedges, where a 
 - **Random advice in the seeded runs found a division by zero** within a second, in a client that had advice and no connection.
 - **An independent reading found three faults in riders,** none of them a wrong answer. A write from the queue lost its deadline, a delete could be refused for the size of the write that
   it rode on, and two values of one version could both ride. It also found six tests that we had weakened in adapting them, and those are mended. A node is now taken for silent after three times the newest reply's time, and not two.
+- **The long runs failed reads in their first seconds, before the hot merchant came.** A new cluster had carried nothing, so it took the usual load for a surge, and shed at its first queue of 10 ms. A node now
+  begins to shed only behind a queue of 25 ms, and learns what it can carry while it is busy too. With 50 ms, four times the load collapsed again in one of three simulated runs.
+- **When every node was busy, clients could not tell them apart,** and the longest queues drained last. They now go by the length of the queue too.
 
 ## What is left
 
 - A sudden fourfold load still costs one to three slow seconds, because the queue fills before its news has gone round.
 - The second in which the hot merchant changes is near 50 ms, on either side.
-- A stall of half a second in every link now leaves a slow second behind it, and sheds about 1% of that second's reads.
-- A node that has just started has carried nothing, so it takes any load for a surge, and sheds as soon as a queue stands.
+- A stall of half a second in every link now leaves a slow second behind it, and sheds a few reads.
+- A node that has just started has carried nothing, so it still sheds behind any queue of 25 ms.
 
 ## Datagrams
 

@@ -79,7 +79,7 @@ class Rig:
     @contextlib.contextmanager
     def load(self, changes, seconds, *flags):
         """Sends the usual load with these changes. The block begins as the warm-up ends."""
-        way = ["--proxies", joined(self.proxies.addresses()), "--threads", 4]
+        way = ["--proxies", joined(self.proxies.addresses()), "--threads", 8]
         span = ["--warmup", WARMUP_S, "--duration", seconds]
         with self._bench(changes, *way, *span, *flags) as load:
             said = load.stderr.readline()

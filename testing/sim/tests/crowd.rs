@@ -41,6 +41,12 @@ fn nor_does_one_that_keeps_changing() {
     assert!(during.reads.p99() < 50 * MILLISECOND);
 }
 
+/// The nodes have carried nothing yet, so all of it looks like a surge.
+#[test]
+fn nor_does_one_that_finds_the_cluster_idle() {
+    assert_eq!(play(Trial::of(Case::HotFromIdle, 4)).over(seconds(0..9)).failed(), 0);
+}
+
 #[test]
 fn an_overload_costs_only_the_excess() {
     let at = |load| play(Trial { load, ..Trial::of(Case::Steady, 6) });

@@ -15,6 +15,8 @@ use crate::ShardId;
 const ADVICE_LAG: Micros = 3 * INTERVAL;
 /// How long a calm takes to undo the whole of a node's business. Shedding takes twice as long.
 const EASING: Micros = 3 * MEMORY;
+/// No node begins to shed for a shorter queue.
+const BEARABLE: Micros = BEAT;
 /// Once its messages share packets, a node can take this much more than it has carried with ease.
 const HEADROOM: f32 = 4.0 / 3.0;
 /// So many times the load that was carried with ease leave no doubt about a queue's cause.
@@ -46,7 +48,7 @@ pub(super) struct Pressure {
     spell: Micros,
     /// How long the clients still need to act on the last cut.
     lag: Micros,
-    /// Arrivals in a beat: the last, a running mean, and the highest mean that met no queue at all.
+    /// Arrivals in a beat: the last, a running mean, and the highest mean that met no queue.
     last_arrivals: f32,
     arrivals: f32,
     carried: f32,
@@ -68,8 +70,10 @@ impl Pressure {
         self.least = least;
         self.standing = if is_flood { least } else { least.min(before) };
         self.spell = if self.is_standing() == was_standing { self.spell + BEAT } else { BEAT };
-        if !self.is_suspected() {
-            self.carried += (self.arrivals - self.carried).max(0.0) * beat_in(MEMORY);
+        if least <= TARGET && self.shed == 0.0 {
+            // A busy node is using its headroom already.
+            let with_ease = self.arrivals / if self.busy > 0.0 { HEADROOM } else { 1.0 };
+            self.carried += (with_ease - self.carried).max(0.0) * beat_in(MEMORY);
         } else if self.standing >= DEADLINE / 2 {
             // Requests are about to fail, so the node can no longer carry what it once did.
             self.carried = self.carried.min(self.arrivals / 2.0);
@@ -106,7 +110,9 @@ impl Pressure {
     fn rise(&mut self, flood: Option<f32>) {
         self.busy = (self.busy + (self.standing - TARGET) as f32 / TARGET as f32).min(1.0);
         self.arrivals = self.arrivals.max(flood.unwrap_or(0.0));
-        if self.busy < 1.0 || self.surge() <= 0.0 || (self.lag > 0 && self.shed > 0.0) {
+        // A short queue is left to the harmless remedies. Any rise in a light load is a surge, after all.
+        let is_due = if self.shed > 0.0 { self.lag == 0 } else { self.standing >= BEARABLE };
+        if self.busy < 1.0 || self.surge() <= 0.0 || !is_due {
             return;
         }
         // A queue that has grown to this length in this time is fed by so much too much.

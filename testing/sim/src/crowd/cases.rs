@@ -22,6 +22,8 @@ pub enum Case {
     HotMoving,
     /// Three merchants take 20% each
     HotThree,
+    /// The same as `hot`, but on a cluster that has been idle until then
+    HotFromIdle,
     /// Only the writes
     Writes,
     /// No packet leaves any node for half a second
@@ -64,7 +66,8 @@ impl Trial {
     pub fn play(&self) -> Seconds {
         let packets = Some(self.packets).filter(|&packets| packets > 0);
         let mut crowd = Crowd::new(self.clients, packets, self.seed);
-        crowd.run(LEAD_IN as u64, Traffic::usual(1.0));
+        let before = if matches!(self.case, Case::HotFromIdle) { 0.05 } else { 1.0 };
+        crowd.run(LEAD_IN as u64, Traffic::usual(before));
         for second in 0..self.seconds {
             let traffic = self.disturb(&mut crowd, second);
             crowd.run(1, traffic);
@@ -81,7 +84,7 @@ impl Trial {
         let (usual, now) = (Traffic::usual(self.load), crowd.now());
         let zone = (0..NODES).filter(|node: &NodeId| node.is_multiple_of(ZONES));
         match self.case {
-            Case::Hot => return usual.with_hot(&SALES[..1], 0.38),
+            Case::Hot | Case::HotFromIdle => return usual.with_hot(&SALES[..1], 0.38),
             Case::HotZipf => return Traffic { zipf: 1.5, ..usual },
             Case::HotMoving => {
                 return usual.with_hot(&[SALES[second as usize / 2 % SALES.len()]], 0.38);

@@ -521,3 +521,66 @@ The nodes answered 235 million peeks for 63 million reads served, against 2.1 fo
 **The depths came from trials of 6 s** with even traffic, which were checked like the rest. On 10 nodes, 16,384 requests under way served 920,000 a second. With 40,960 and 81,920 they served 912,000 and 962,000, and writes failed.
 So every cluster of 4-core machines was given about 1,640 for each node. On 100 nodes, 24,576 under way served 888,000, and each doubling then gave 1,271,000, 1,701,000 and 2,260,000. With 344,064 they served 2,499,000, and 132 writes failed.
 Only two depths of each skewed load were tried there, so their peaks may lie between those. The shallower runs had 32 load machines, and the others 48.
+
+## A zone's return in a crowd, at ac31876
+
+**The return went as designed, but the cluster refused reads that it could have served, even with no fault.** At the customer's load the library held back
+21% of its reads before anything was cut, and up to 48% while the zone was off. The library of `b0e99fd`, which takes no advice, failed no read on the same nodes. The narrowed crowd had not shown this.
+
+The 20 nodes were in zones of 7, 7 and 6, with 200 shards, notaries, client TLS and 2 million registers. Each had a virtual machine with 4 AMD EPYC cores, and ran with `--workers 2`.
+Another 32 such machines each ran 500 instances of the library, with `customer-fetches.toml` in an open loop. The crowd had over a minute to connect. A zone of seven then fell silent,
+lost power, and restarted 10 s later. The network is tunnelled in software, and the hypervisor stole up to 40% of the worst-hit node's machine, though only 2 to 6% of the median one's. Processors can differ between machines.
+
+One run was planned. It was never calm, so three more followed on the same cluster to find the cause, and each was made once. In those the load rose in steps over its first 30 s.
+The nodes were of `ac31876` throughout. Times are in ms, and are those of the median second unless they are called the worst. `PING` is the bare round trip from the same load machines.
+CPU is that of the median surviving node, in percent of one core. "Busy" is the median node's `pawl_busy_ratio`, and "shed" is the highest `pawl_shed_ratio`.
+
+| Run | Span | Reads that failed | Writes that failed | Read p50 | Read p99 | Worst p99 | `PING` p50 and p99 | Write p50 | CPU | Busy | Shed |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| 1. 126,000 a second, begun at once | 69 s before the cut | **21%** | 110 | 5.1 | 31 | 55 | 3.4 and 17 | 59 | 54 | 1.0 | 0.97 |
+| | The zone is off | **48%** | 8,444 | 6.2 | 34 | 421 | 3.8 and 21 | 61 | 58 | 1.0 | 0.97 |
+| | 40 s from the restart | **27%** | 12,760 | 6.9 | 40 | 45 | 3.6 and 22 | 59 | 55 | 1.0 | 0.96 |
+| | The next 80 s | **13%** | 3 | 7.9 | 37 | 45 | 3.9 and 17 | 61 | 56 | 1.0 | 0.97 |
+| 2. The same, reached in steps | 45 s before the cut | **0.1%** | 0 | 8.1 | 40 | 47 | 5.1 and 20 | 69 | 61 | 0.91 | 0.50 |
+| | The zone is off | **33%** | 2,015 | 7.9 | 39 | 474 | 5.3 and 26 | 82 | 66 | 1.0 | 0.82 |
+| | 40 s from the restart | **8%** | 1,820 | 8.5 | 43 | 290 | 4.4 and 21 | 70 | 64 | 0.97 | 0.66 |
+| | The next 71 s | **3%** | 0 | 7.0 | 41 | 117 | 4.4 and 26 | 72 | 62 | 1.0 | 0.72 |
+| 3. As run 2, with the library of `b0e99fd` | 29 s before the cut | 0 | 0 | 5.7 | 24 | 27 | 4.4 and 17 | 60 | 62 | 0.41 | 0.80 |
+| | The zone is off | 0 | 148 | 12 | 56 | 89 | 8.7 and 38 | 111 | 77 | 1.0 | 0.98 |
+| | 40 s from the restart | 0 | 0 | 6.0 | 31 | 114 | 4.8 and 23 | 69 | 65 | 1.0 | 0.96 |
+| | The next 37 s | 0 | 0 | 5.8 | 26 | 29 | 4.6 and 19 | 66 | 59 | 0.85 | 0.97 |
+| 4. As run 2, at a third of the load | 30 s before the cut | 0 | 0 | 2.2 | 11 | 15 | 1.8 and 9.9 | 15 | 43 | 0 | 0 |
+| | The zone is off | 0 | 8 | 5.7 | 30 | 37 | 2.6 and 16 | 43 | 53 | 0 | 0 |
+| | 40 s from the restart | 0 | 108 | 2.5 | 14 | 32 | 1.9 and 11 | 18 | 47 | 0 | 0 |
+| | The next 66 s | 0 | 0 | 2.0 | 13 | 24 | 1.7 and 12 | 12 | 44 | 0 | 0 |
+
+Half of the writes that failed in runs 1 and 2 were `PAWL.SET`s, all of them refused. In runs 3 and 4 only plain `SET`s failed.
+
+### Nodes took a slow machine for an overload
+
+- **The refusals came from advice.** Every read that failed was refused, and none timed out. In run 1 the library counted 9.7 million registers and writes as shed, which is about two for each refused request, as the workload would have it.
+- **The nodes were not full.** Before the cut in run 1, no node averaged more than 0.72 of a core, and every node's machine was at least a third idle. A profile of one node's machine found it 57% idle, with 14% in the tunnel, 9% in Pawl's workers and no hot function.
+- **Shedding followed stolen time.** Across the 20 nodes the correlation was 0.92 in run 1 and 0.76 in run 2, though only 0.08 in run 3, where nobody obeyed it. The worst-hit node lost 36% of its time. It asked clients to shed 97%,
+  and went on asking while it answered 400 peeks a second and the others answered up to 35,000. It had often called itself busy before the load began, too. So shedding did not cure the delay, and nothing made the node give it up.
+- **A load that begins at once is taken for a surge.** By the code in `timing/pressure.rs`, a node sheds what exceeds four thirds of the load that it has carried with ease, and it learns that load only while it is not busy at all.
+  On these machines most nodes were busy from the first second, and so could not learn it. That fits run 1 against run 2, but no metric shows the figure, so it was not seen directly. A zone's loss gives each survivor half as much again, which is also more than four thirds.
+- **The machines could carry the load.** In run 3 the nodes advised as much shedding as before, and the old library ignored it. It served every read, with a zone off too, when its read p99 was 56 ms.
+  With all zones up it was also faster than the new library, which was sending about a third of its reads through other nodes.
+
+Writes were slow whenever nodes were busy, with either library: 60 to 70 ms at the median, against 12 to 15 at a third of the load. The likely cause is the pace that busy nodes keep on their links, which is 10 ms or more for each packet.
+No run with older nodes was made to confirm that.
+
+### The return itself
+
+- **The dials were spread as advised.** Each returning node gained about 540 clients a second, and had nearly all 16,000 back within 38 s of its restart. With the old library it accepted up to 6,300 connections in one second, before it was ready.
+- **The zone served again within 10 s.** Its last node took 5.3, 8.1 and 3.0 s in runs 1, 2 and 4. Under the old library's crowd it took 14.6 s.
+- **At a third of the load the crowd hardly noticed.** No read or `PAWL.SET` failed, and read p99 stayed under 37 ms in every second. The median read was back to its old time about 25 s after the restart, and no slow waves followed.
+  At the full load the shedding hides whatever the return may cost, so that question is still open.
+- **Most plain `SET`s that failed in run 4 did so after the restart,** 108 of 116, in its first five seconds. Probably quiet clients still held connections from before the cut, and used them once advice no longer called the node away. This was not traced.
+- **The cut was harder on the new library at the full load.** Read p99 in that second was 421 and 474 ms, against 89 with the old one. Run 2 also had seconds of 290 and 117 ms later, each with a burst of resent packets. Neither was traced.
+- In run 3, six restarting nodes warned for 0.1 s that one more restart would halt some of their shards, before they had heard from their peers.
+
+### The check
+
+Each run's recordings were merged and checked as a history of its own, 130 million operations in all, and each was linearizable. **Run 1 needed an allowance of 15 ms for the clocks,** which were measured to have drifted up to 14.6 ms apart by its end.
+A first check of it with 3 ms reported 250 violations. The clocks' rates were then corrected, and they stayed within 1.4 ms. The later runs were checked with 1.5 to 2 ms. A read that was stale by less than the allowance could have gone unnoticed.

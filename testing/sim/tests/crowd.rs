@@ -77,6 +77,15 @@ fn a_slow_network_is_not_taken_for_an_overload() {
     assert_eq!(play(Trial::of(Case::Delay, 4)).over(seconds(0..9)).failed(), 0);
 }
 
+/// No node is short of packets, so every refusal is a mistake.
+#[test]
+fn nor_are_machines_that_keep_losing_their_cores() {
+    let run = play(Trial { packets: 0, ..Trial::of(Case::Noisy, 8) });
+    let (whole, without_a_zone) = (run.over(seconds(0..4)).reads, run.over(seconds(4..8)).reads);
+    assert!(1_000 * whole.failed() < whole.served.len());
+    assert!(50 * without_a_zone.failed() < without_a_zone.served.len());
+}
+
 #[test]
 fn a_zone_comes_back_without_being_noticed() {
     for case in [Case::ZoneFrozen, Case::ZoneReturns] {

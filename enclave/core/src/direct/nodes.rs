@@ -6,7 +6,7 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use super::CallId;
 use crate::timing::{DEADLINE, Draw, MEMORY, Peers, Welcome, is_due};
-use crate::{Advice, Membership, Micros, NodeId};
+use crate::{Advice, Membership, Micros, NodeId, ShardId};
 
 /// A node that this many peeks have passed over is tried again, since it may be faster now.
 const PEEKS_BEFORE_RETRIAL: u64 = 1_024;
@@ -157,7 +157,13 @@ impl Nodes {
     }
 
     /// Only pressure turns a read aside. Any other fault is for the read itself to find.
-    pub fn choose_way(&self, membership: &Membership, is_write: bool, now: Micros) -> Way {
+    pub fn choose_way(
+        &self,
+        shard: ShardId,
+        membership: &Membership,
+        is_write: bool,
+        now: Micros,
+    ) -> Way {
         if self.peers.advice.is_all_well() || !self.peers.is_quiet {
             return Way::Direct;
         }
@@ -172,7 +178,10 @@ impl Nodes {
         };
         let direct =
             [Welcome::Gladly, Welcome::IfNeedBe, Welcome::Not].into_iter().find(has_quorum);
-        let Some(direct) = direct.filter(|&direct| direct > Welcome::Gladly) else {
+        // A relay costs a hop, which pays only if it has many reads to share a round among.
+        let is_bearable =
+            if self.peers.advice.is_hot(shard) { Welcome::Gladly } else { Welcome::IfNeedBe };
+        let Some(direct) = direct.filter(|&direct| direct > is_bearable) else {
             return Way::Direct;
         };
         let has_room = |&node: &NodeId| {

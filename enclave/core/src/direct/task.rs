@@ -77,7 +77,12 @@ impl Task {
         self.read_key().into_iter().for_each(|key| context.rounds.on_begun(key, self.id));
         match (
             &self.operation,
-            context.nodes.choose_way(context.membership, self.operation.is_write(), context.now),
+            context.nodes.choose_way(
+                self.shard,
+                context.membership,
+                self.operation.is_write(),
+                context.now,
+            ),
         ) {
             (_, Way::HeldBack) => {
                 context.counts.shed += self.tickets.len() as u64;

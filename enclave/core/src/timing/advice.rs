@@ -7,7 +7,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::{GRANULE, Micros, TARGET};
-use crate::NodeId;
+use crate::{NodeId, ShardId};
 
 /// At full pressure, each link of a node sends a packet no more often than this.
 const FULL_PACE: Micros = 2 * TARGET;
@@ -20,6 +20,8 @@ const LOGIN_PACE: Micros = 2 * GRANULE;
 pub struct Advice {
     /// Indexed by node. It ends after the last of which there is anything to say, so it is usually empty.
     conditions: Vec<Condition>,
+    /// The shards that have made some node busy, in order.
+    hot_shards: Vec<ShardId>,
     /// How many clients the node has lately had, in steps of [`CROWD_STEP`].
     crowd: u16,
 }
@@ -57,6 +59,14 @@ impl Advice {
         self.conditions.is_empty()
     }
 
+    pub fn with_hot_shards(self, hot_shards: Vec<ShardId>) -> Advice {
+        Advice { hot_shards, ..self }
+    }
+
+    pub(crate) fn is_hot(&self, shard: ShardId) -> bool {
+        self.hot_shards.contains(&shard)
+    }
+
     pub fn for_a_crowd_of(self, clients: u64) -> Advice {
         Advice { crowd: (clients / CROWD_STEP).try_into().unwrap_or(u16::MAX), ..self }
     }
@@ -80,7 +90,7 @@ impl FromIterator<(NodeId, Condition)> for Advice {
             all.resize(all.len().max(usize::from(node) + 1), Condition::default());
             all[usize::from(node)] = condition;
         }
-        Advice { conditions: all, crowd: 0 }
+        Advice { conditions: all, ..Advice::default() }
     }
 }
 

@@ -16,7 +16,7 @@ use std::collections::BTreeSet;
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::pressure::{Load, Pressure};
-use super::{Advice, BEAT, BRIEF_WAIT, Condition, DEADLINE, INTERVAL, MEMORY, Micros};
+use super::{Advice, BEAT, BRIEF_WAIT, Condition, DEADLINE, INTERVAL, MEMORY, Micros, TARGET};
 use crate::{NodeId, ShardId};
 
 type Beats = u64;
@@ -49,6 +49,9 @@ pub struct Heartbeat {
     hot_shard: Option<ShardId>,
     /// Of the round trips since the last beat, by how little one was longer than its path's quickest.
     least_delay: Option<Micros>,
+    beat_at: Micros,
+    /// When this process last went on after being held up. A probe from before then has not timed a queue.
+    woke_at: Micros,
 }
 
 #[derive(Clone, Copy)]
@@ -121,6 +124,8 @@ impl Heartbeat {
             most_clients: [0; 2],
             hot_shard: None,
             least_delay: None,
+            beat_at: 0,
+            woke_at: 0,
         }
     }
 
@@ -143,7 +148,9 @@ impl Heartbeat {
         };
         let peers = self.peers.iter().filter(|_| !self.is_cut_off).map(of_peer);
         let advice = Advice::from_iter(peers.chain([(self.me, self.condition())]));
-        advice.for_a_crowd_of(self.most_clients[0].max(self.most_clients[1]))
+        advice
+            .with_hot_shards(self.hot_shards())
+            .for_a_crowd_of(self.most_clients[0].max(self.most_clients[1]))
     }
 
     /// The shards that have made some node busy, in order.
@@ -176,7 +183,9 @@ impl Heartbeat {
     /// `echo` is what the peer has sent back for a probe.
     pub fn on_echo(&mut self, from: NodeId, echo: Probe, now: Micros) {
         self.on_answer(from);
-        let Some(peer) = self.note(from, echo) else { return };
+        self.notice_pause(now);
+        let is_timed = echo.sent_at >= self.woke_at;
+        let Some(peer) = self.note(from, echo).filter(|_| is_timed) else { return };
         let took = now.abs_diff(echo.sent_at);
         peer.quickest[0] = peer.quickest[0].min(took);
         let delay = took - peer.quickest[0].min(peer.quickest[1]);
@@ -209,7 +218,8 @@ impl Heartbeat {
     }
 
     pub fn beat(&mut self, load: Load, time: Micros) -> Beat {
-        self.beats += 1;
+        self.notice_pause(time);
+        (self.beats, self.beat_at) = (self.beats + 1, time);
         let now = self.beats;
         let before = self.condition();
         self.pressure.beat(self.least_delay.take(), load);
@@ -255,6 +265,12 @@ impl Heartbeat {
             }
         }
         beat
+    }
+
+    fn notice_pause(&mut self, now: Micros) {
+        if now.abs_diff(self.beat_at) > BEAT + TARGET {
+            self.woke_at = now;
+        }
     }
 
     fn condition(&self) -> Condition {

@@ -41,11 +41,11 @@ pub(super) struct Pressure {
     /// Shares, from 0 to 1. Nothing is shed until the node is fully busy.
     busy: f32,
     shed: f32,
-    /// The least delay in the last beat that had a sample, and in the last two.
-    least: Micros,
+    /// The least delay in each of the last beats that had a sample, newest first.
+    leasts: [Micros; (INTERVAL / BEAT) as usize],
     standing: Micros,
-    /// For how long the queue has stood, or has not.
-    spell: Micros,
+    /// For how long the queue has been too short to make the node busy, and too short to shed for.
+    calm: [Micros; 2],
     /// How long the clients still need to act on the last cut.
     lag: Micros,
     /// Arrivals in a beat: the last, a running mean, and the highest mean that met no queue.
@@ -66,23 +66,41 @@ impl Pressure {
         let Some(least) = least_delay.map(|delay| delay.max(load.least_wait)) else { return };
 
         let is_flood = self.carried > 0.0 && sustained > FLOOD * self.carried;
-        let (before, was_standing) = (self.least, self.is_standing());
-        self.least = least;
-        self.standing = if is_flood { least } else { least.min(before) };
-        self.spell = if self.is_standing() == was_standing { self.spell + BEAT } else { BEAT };
-        if least <= TARGET && self.shed == 0.0 {
-            // A busy node is using its headroom already.
-            let with_ease = self.arrivals / if self.busy > 0.0 { HEADROOM } else { 1.0 };
+        self.leasts.rotate_right(1);
+        self.leasts[0] = least;
+        // A machine that is held up shows a long delay too, but not for a whole interval. Only a flood is
+        // believed sooner, and only as it begins is a request refused on the word of one beat.
+        let least_of = |beats| self.leasts.into_iter().take(beats).min().unwrap_or(0);
+        let lasting = match is_flood {
+            true if sustained > FLOOD * self.arrivals => least,
+            true => least_of(2),
+            false => least_of(self.leasts.len()),
+        };
+        self.standing = if is_flood { least } else { lasting };
+        if least <= TARGET {
+            // The remedies that are in use account for some of the load.
+            let gain = if self.shed > 0.0 {
+                FLOOD
+            } else if self.busy > 0.0 {
+                HEADROOM
+            } else {
+                1.0
+            };
+            let with_ease = self.arrivals / gain;
             self.carried += (with_ease - self.carried).max(0.0) * beat_in(MEMORY);
         } else if self.standing >= DEADLINE / 2 {
             // Requests are about to fail, so the node can no longer carry what it once did.
             self.carried = self.carried.min(self.arrivals / 2.0);
         }
-        if self.is_standing() {
-            self.rise(is_flood.then_some(sustained));
-        } else {
-            self.ease();
+        let is_unbearable = lasting > if self.shed > 0.0 { TARGET } else { BEARABLE };
+        self.calm[0] = if self.standing > TARGET { 0 } else { self.calm[0] + BEAT };
+        self.calm[1] = if is_unbearable { 0 } else { self.calm[1] + BEAT };
+        self.busy =
+            (self.busy + self.standing.saturating_sub(TARGET) as f32 / TARGET as f32).min(1.0);
+        if is_unbearable && self.lag == 0 {
+            self.cut(is_flood.then_some(sustained));
         }
+        self.ease();
         // The surge is over, and what is being held back would fit.
         self.shed = (self.shed + self.surge().clamp(-1.0, 0.0) * beat_in(MEMORY)).max(0.0);
     }
@@ -91,14 +109,13 @@ impl Pressure {
     pub fn rise_to(&mut self, percent: u8) {
         let busy = f32::from(percent) / f32::from(Condition::FULL);
         if busy > self.busy {
-            self.busy = busy;
-            self.spell *= Micros::from(self.is_standing());
+            (self.busy, self.calm[0]) = (busy, 0);
         }
     }
 
     /// Whether the last beat saw any sign of a queue.
     pub fn is_suspected(&self) -> bool {
-        self.busy > 0.0 || self.least > TARGET
+        self.busy > 0.0 || self.leasts[0] > TARGET
     }
 
     pub fn condition(&self) -> Condition {
@@ -107,32 +124,26 @@ impl Pressure {
         Condition { pressure, is_away: false, queue_ms: (queue / 1_000) as u8 }
     }
 
-    fn rise(&mut self, flood: Option<f32>) {
-        self.busy = (self.busy + (self.standing - TARGET) as f32 / TARGET as f32).min(1.0);
+    fn cut(&mut self, flood: Option<f32>) {
         self.arrivals = self.arrivals.max(flood.unwrap_or(0.0));
-        // A short queue is left to the harmless remedies. Any rise in a light load is a surge, after all.
-        let is_due = if self.shed > 0.0 { self.lag == 0 } else { self.standing >= BEARABLE };
-        if self.busy < 1.0 || self.surge() <= 0.0 || !is_due {
-            return;
-        }
-        // A queue that has grown to this length in this time is fed by so much too much.
-        let growing_for = (self.spell + BEAT).min(ADVICE_LAG / 2);
-        let excess = self.standing as f32 / (self.standing + growing_for) as f32;
+        // A queue that has grown to this length is fed by about so much too much.
+        let excess = self.standing as f32 / (self.standing + ADVICE_LAG / 2) as f32;
         // The delay is known a queue late, by when a flood has made the queue far longer.
-        let cut = if flood.is_some() && self.shed == 0.0 { FLOOD * excess } else { excess };
-        self.shed += (1.0 - self.shed) * cut.min(self.surge());
-        self.lag = ADVICE_LAG + self.standing;
+        let cut = if flood.is_some() && self.shed == 0.0 { 2.0 * FLOOD * excess } else { excess };
+        if self.surge() > 0.0 {
+            self.shed += (1.0 - self.shed) * cut.min(self.surge());
+            self.lag = ADVICE_LAG + self.standing;
+        }
     }
 
     /// Gently at first, since the limit is near, and faster the longer the calm lasts.
     fn ease(&mut self) {
-        let (share, span) =
-            if self.shed > 0.0 { (&mut self.shed, 2 * EASING) } else { (&mut self.busy, EASING) };
-        *share = (*share - 2.0 * beat_in(span) * self.spell as f32 / span as f32).max(0.0);
-    }
-
-    fn is_standing(&self) -> bool {
-        self.standing > TARGET
+        let (share, calm, span) = if self.shed > 0.0 {
+            (&mut self.shed, self.calm[1], 2 * EASING)
+        } else {
+            (&mut self.busy, self.calm[0], EASING)
+        };
+        *share = (*share - 2.0 * beat_in(span) * calm as f32 / span as f32).max(0.0);
     }
 
     /// As a share of the arrivals. It is negative if the node has carried more than it now gets.

@@ -36,6 +36,8 @@ pub enum Case {
     ZoneReturns,
     /// A fifth of the clients restart at once, and half-way through all of them
     Deploy,
+    /// From idle, on machines that lose 5% to 35% of their time. Half-way through, a zone stands still
+    Noisy,
     /// One node has a quarter of its packets
     NodeSlow,
 }
@@ -66,7 +68,7 @@ impl Trial {
     pub fn play(&self) -> Seconds {
         let packets = Some(self.packets).filter(|&packets| packets > 0);
         let mut crowd = Crowd::new(self.clients, packets, self.seed);
-        let before = if matches!(self.case, Case::HotFromIdle) { 0.05 } else { 1.0 };
+        let before = if matches!(self.case, Case::HotFromIdle | Case::Noisy) { 0.05 } else { 1.0 };
         crowd.run(LEAD_IN as u64, Traffic::usual(before));
         for second in 0..self.seconds {
             let traffic = self.disturb(&mut crowd, second);
@@ -74,6 +76,7 @@ impl Trial {
         }
         for node in 0..NODES {
             (crowd.link(node).packets_a_second, crowd.link(node).delay) = (packets, 0);
+            crowd.machine(node).stolen = 0.0;
         }
         crowd.run(TAIL, Traffic::usual(1.0));
         crowd.finish()
@@ -105,8 +108,19 @@ impl Trial {
             Case::Deploy if second == self.seconds / 2 => {
                 (0..self.clients).for_each(|it| crowd.restart_client(it))
             }
+            Case::Noisy if second == 0 => (0..NODES).for_each(|node| {
+                crowd.machine(node).stolen = if node % 5 == 1 { 0.35 } else { 0.05 }
+            }),
+            Case::Noisy if second == self.seconds / 2 => {
+                zone.for_each(|node| crowd.freeze(node, (self.seconds - second) * SECOND))
+            }
             Case::NodeSlow => crowd.link(1).packets_a_second = Some(self.packets / 4),
-            Case::Steady | Case::Stall | Case::ZoneFrozen | Case::ZoneReturns | Case::Deploy => {}
+            Case::Steady
+            | Case::Stall
+            | Case::ZoneFrozen
+            | Case::ZoneReturns
+            | Case::Deploy
+            | Case::Noisy => {}
         }
         usual
     }

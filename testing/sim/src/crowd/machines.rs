@@ -6,8 +6,8 @@ use std::sync::Arc;
 use hashbrown::HashMap;
 use pawl_core::{
     Advice, Answer, Ask, BEAT, Call, CallId, CallReply, Goal, Heartbeat, Key, Ledger, Load,
-    Message, Micros, NodeId, Outbox, Procedure, Request, SLOW_ROUND, Settings, ShardId, Step, Tag,
-    hot_shard,
+    Message, Micros, NodeId, Outbox, Procedure, Request, SLOW_ROUND, Settings, ShardId, Step,
+    TARGET, Tag, hot_shard,
 };
 use slab::Slab;
 
@@ -35,6 +35,8 @@ pub struct Machine {
     tick_at: Option<Micros>,
     is_flushing: bool,
     pub frozen_until: Micros,
+    /// The share of its time that a hypervisor takes, in slices of up to two beats.
+    pub stolen: f64,
 }
 
 /// The way back to a client, and its call.
@@ -90,6 +92,7 @@ pub fn initialised(settings: &Arc<Settings>, count: NodeId) -> Vec<Machine> {
         tick_at: None,
         is_flushing: false,
         frozen_until: 0,
+        stolen: 0.0,
     };
     (0..).zip(nodes).map(machine).collect()
 }
@@ -142,6 +145,20 @@ impl Crowd {
             self.write(way, Payload::Probe(probe));
         }
         self.agenda.add(BEAT, Event::Beat(id, count + 1));
+        self.steal_time(id);
+    }
+
+    /// Such a machine's network is in software, so it slows and stops with the machine.
+    fn steal_time(&mut self, id: NodeId) {
+        let stolen = self.machine(id).stolen;
+        if stolen > 0.0 {
+            self.link(id).delay = self.dice.below(TARGET as usize) as Micros;
+        }
+        if stolen > 0.0 && self.dice.chance(stolen) {
+            let time = self.dice.below(2 * BEAT as usize) as Micros;
+            self.freeze(id, time);
+            self.link(id).stalled_until = self.now() + time;
+        }
     }
 
     /// The least time between two packets.

@@ -194,7 +194,8 @@ impl World {
                 (self.dice.pick(&[0, 0, 50, 100, 150]), self.dice.chance(0.1));
             (node, Condition { pressure, is_away, queue_ms: 0 })
         };
-        (0..self.plan.nodes as NodeId).map(condition).collect()
+        let advice = Advice::from_iter((0..self.plan.nodes as NodeId).map(condition));
+        advice.with_hot_shards(vec![0])
     }
 
     fn look(&mut self, client: usize, out: &mut Out) {

@@ -5,8 +5,9 @@ use std::net::{Shutdown, SocketAddr, TcpListener, TcpStream};
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 use std::sync::{Arc, Mutex};
 use std::thread;
+use std::time::{Duration, Instant};
 
-use pawl_chaos::cluster::{Cluster, End, Plan};
+use pawl_chaos::cluster::{Cluster, End, Link, Plan};
 use pawl_client::{Blocking, Config, ConnectError, Error};
 use pawl_core::{Key, Operation, ShardId};
 use pawl_trust::Addresses;
@@ -69,6 +70,30 @@ fn nor_does_a_zone_that_is_frozen_and_then_killed() {
         start(&cluster, &RACK);
         cluster.wait_until_whole().unwrap();
     });
+}
+
+/// A busy machine can only make a write slower, so one that is quick enough shows the count.
+#[test]
+fn a_write_takes_four_round_trips() {
+    const ROUND_TRIP: Duration = Duration::from_millis(40);
+    let proxied = ALL.map(End::Node).into_iter().chain([End::Clients]).collect();
+    let cluster = Cluster::launch(&Plan { proxied, ..plan(&[]) }).unwrap();
+    let Clients { library, local, .. } = &mut Clients::new(&cluster, "writer");
+    cluster.network().set(|_, _| true, Link::Slow(ROUND_TRIP / 2));
+
+    let mut version = 0;
+    let mut is_quick = |what: &str, write: &mut dyn FnMut(u64) -> bool| {
+        eventually(&format!("{what} in fewer than five round trips"), || {
+            // A link holds one burst at a time, so the last write's settles must be out of the way.
+            thread::sleep(2 * ROUND_TRIP);
+            version += 1;
+            let began = Instant::now();
+            write(version) && began.elapsed() < 5 * ROUND_TRIP
+        })
+    };
+    is_quick("rotate", &mut |version| library.wait(library.rotate("key", version, "v")).is_ok());
+    is_quick("set", &mut |_| library.wait(library.set("plain", Some(b"v"))).is_ok());
+    is_quick("PAWL.SET", &mut |version| ask(local, &format!("PAWL.SET key {version} v")) == "OK");
 }
 
 #[test]

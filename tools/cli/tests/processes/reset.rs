@@ -1,8 +1,11 @@
 //! `pawl reset`, the way back from a version that is too high.
 
-use pawl_chaos::cluster::{Cluster, End, Link, Plan};
-use pawl_core::{Action, Order, Record, Tag};
+use std::time::{Duration, Instant};
+
+use pawl_chaos::cluster::{Answer, Cluster, End, Link, Plan};
+use pawl_core::{Action, Briefing, Order, Record, Tag};
 use pawl_plan::OperatorFolder;
+use pawl_resp::{DIRECT_FORMAT, Welcome};
 use pawl_wire::{Frame, Orders};
 
 use crate::support::*;
@@ -92,4 +95,30 @@ fn a_replayed_reset_does_nothing() {
     cluster.restart(4, &pawl_chaos::cluster::Disk::Empty).unwrap();
     cluster.wait_until_whole().unwrap();
     replay();
+}
+
+/// A write that named a higher one could be held up, and take effect after its shard's next reset.
+#[test]
+fn a_welcome_names_no_epoch_that_only_the_shard_which_was_reset_has_reached() {
+    let cluster = launch();
+    let epoch = || {
+        let entry = [b"PAWL.DIRECT", DIRECT_FORMAT.as_bytes()];
+        let Answer::Text(bytes) = cluster.client(0).unwrap().call(&entry).unwrap() else {
+            return None;
+        };
+        Some(borsh::from_slice::<(Welcome, Briefing)>(&bytes).unwrap().1.epoch)
+    };
+    let first = within(HEALING, "an epoch", || epoch().filter(|&epoch| epoch > 0));
+
+    succeeds(&cluster, "reset key right --version=7 --yes");
+    cluster.wait_until_whole().unwrap();
+    let (began, a_few_surveys) = (Instant::now(), Duration::from_secs(2));
+    eventually("a late welcome", || {
+        let is_late = began.elapsed() > a_few_surveys;
+        epoch().inspect(|&epoch| assert_eq!(epoch, first)).is_some() && is_late
+    });
+
+    stop_and_start(&cluster);
+    succeeds(&cluster, "resume");
+    eventually("a higher epoch", || epoch() > Some(first));
 }

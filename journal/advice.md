@@ -59,12 +59,31 @@ The first has a price. A quiet client now waits 10 ms before it hedges, where a 
   begins to shed only behind a queue of 25 ms, and learns what it can carry while it is busy too. With 50 ms, four times the load collapsed again in one of three simulated runs.
 - **When every node was busy, clients could not tell them apart,** and the longest queues drained last. They now go by the length of the queue too.
 
+## Noisy machines
+
+The rig and the simulator had steady machines. [On separate ones](separate-machines.md#a-zones-return-in-a-crowd-at-ac31876), whose hypervisor stole up to 40% of a node's time, the library refused 21% of the
+customer's reads with no fault, and 48% with a zone off. The old library served them all. So advice was worse than none. We gave the simulator such machines, starting from idle, and it refused 12% and 30% in two runs.
+
+| What was wrong | Now |
+|---|---|
+| A node that had been idle took any load for a flood, and in a flood believed one sample | One sample is believed only as a flood begins. Every node is taken to carry 1,000 arrivals a second |
+| It learnt what it could carry only when calm, which it never was | It learns in every beat that meets no queue |
+| It timed probes across its own pauses | Those are dropped. That alone took nine tenths off the refusals that were left |
+| Any busy shard's reads were diverted, which only added a hop | Only a hot shard's, or those that would be shed |
+
+The same runs now refuse nothing. The price is in a true overload, where the queue stands at about 40 ms and not 20, and in some seconds write p99 is over 250 ms.
+An independent reading had found the same fault from the other side: a cluster with ten requests a second shed three quarters of them when its network slowed by 20 ms.
+
+Letting any growing queue be shed, whatever the load, helped a hot merchant at twice the load. But it refused 3,600 reads after a stall, so only a hot shard's replicas may shed more than their surge.
+
+A slow node then relapsed every few seconds. Clients went on shunning it for its old times while its pressure eased, and all came back when that reached zero. A busy node's times are now ignored, since it sets its own share.
+
 ## What is left
 
 - A sudden fourfold load still costs one to three slow seconds, because the queue fills before its news has gone round.
 - The second in which the hot merchant changes is near 50 ms, on either side.
 - A stall of half a second in every link now leaves a slow second behind it, and sheds a few reads.
-- A node that has just started has carried nothing, so it still sheds behind any queue of 25 ms.
+- A busy node paces its links, and on noisy machines most nodes are busy. That probably explains why writes took 60 ms there.
 
 ## Datagrams
 

@@ -47,7 +47,8 @@ Leaving notaries out of the store round would save about four more, and not reac
 
 The write then has to name an epoch before its peek has found one. We first guessed the highest that the client had seen for any shard, and made a second copy wait for the peek.
 That is unsafe even with one copy, since an epoch that the shard has not reached is the very one that its next reset may take. A quiet client has seen few shards, so
-each welcome now gives an epoch that every shard has reached.
+each welcome now gives every shard's epoch. It first gave only the lowest, and an independent reading found that a client which could not peek
+was then refused for good by any shard that had been reset.
 
 ## Cores
 

@@ -53,8 +53,8 @@ pub trait Replicas {
 
     fn advice(&self) -> &Arc<Advice>;
 
-    /// See [`Briefing::epoch`].
-    fn epoch_of_all(&self) -> Epoch;
+    /// See [`Briefing::epochs`].
+    fn epochs(&self) -> Vec<Epoch>;
 
     /// Gives a number to a login that has just been made.
     fn count_login(&mut self) -> u64;
@@ -150,7 +150,7 @@ impl Direct {
         }
         let mut bytes = borsh::to_vec(&welcome).expect("it is plain data");
         if let Some(advice) = advice.as_deref().cloned() {
-            let briefing = Briefing { advice, epoch: replicas(server).epoch_of_all() };
+            let briefing = Briefing { advice, epochs: replicas(server).epochs() };
             briefing.serialize(&mut bytes).expect("it is plain data");
         }
         (Direct { calls: Slab::new(), listings: 0, addresses_given, advice, unchecked }, bytes)

@@ -110,8 +110,8 @@ impl Replicas for Node {
         &self.advice
     }
 
-    fn epoch_of_all(&self) -> u32 {
-        1
+    fn epochs(&self) -> Vec<u32> {
+        Vec::new()
     }
 
     fn count_login(&mut self) -> u64 {

@@ -70,6 +70,6 @@ pub struct Peeked {
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Briefing {
     pub advice: Advice,
-    /// The node has seen every shard serve in this epoch or a later one. It is 0 until then.
-    pub epoch: Epoch,
+    /// Indexed by shard: the highest epoch in which the node has seen it serve, or 0.
+    pub epochs: Vec<Epoch>,
 }

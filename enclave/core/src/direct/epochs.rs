@@ -5,28 +5,24 @@
 
 use crate::{Epoch, ShardId};
 
+/// Indexed by shard.
 #[derive(Clone)]
-pub(super) struct Epochs {
-    /// Indexed by shard.
-    seen: Vec<Epoch>,
-    /// A node has seen every shard serve in this one or a later.
-    of_all: Epoch,
-}
+pub(super) struct Epochs(Vec<Epoch>);
 
 impl Epochs {
     pub fn new(shards: usize) -> Epochs {
-        Epochs { seen: vec![0; shards], of_all: 0 }
+        Epochs(vec![0; shards])
     }
 
     pub fn on_quorum(&mut self, shard: ShardId, epoch: Epoch) {
-        self.seen[usize::from(shard)] = epoch;
+        self.0[usize::from(shard)] = epoch;
     }
 
-    pub fn on_reached_by_all(&mut self, epoch: Epoch) {
-        self.of_all = self.of_all.max(epoch);
+    pub fn on_briefing(&mut self, epochs: &[Epoch]) {
+        self.0.iter_mut().zip(epochs).for_each(|(held, &given)| *held = given.max(*held));
     }
 
     pub fn guess(&self, shard: ShardId) -> Option<Epoch> {
-        Some(self.seen[usize::from(shard)].max(self.of_all)).filter(|&epoch| epoch > 0)
+        Some(self.0[usize::from(shard)]).filter(|&epoch| epoch > 0)
     }
 }

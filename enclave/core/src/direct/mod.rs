@@ -243,8 +243,8 @@ impl DirectClient {
         self.nodes.on_connected(node);
     }
 
-    pub fn on_welcome(&mut self, node: NodeId, Briefing { advice, epoch }: Briefing, now: Micros) {
-        self.epochs.on_reached_by_all(epoch);
+    pub fn on_welcome(&mut self, node: NodeId, Briefing { advice, epochs }: Briefing, now: Micros) {
+        self.epochs.on_briefing(&epochs);
         self.nodes.on_advice(node, advice);
         self.nodes.heed(node, now);
     }

@@ -37,7 +37,7 @@ struct Node {
     advice: Advice,
     /// What it has lately done wrong, and until when that is held against it.
     fault: Option<(Fault, Micros)>,
-    /// It has been blamed since its last reply.
+    /// It has been blamed or called away since its last reply, so its connection may be dead.
     is_in_question: bool,
     /// The count of all peeks when this node was last sent one.
     last_peek: u64,
@@ -112,6 +112,8 @@ impl Nodes {
         if !advice.of(node).is_away || self.peers.advice.is_all_well() {
             self.peers.heed(advice);
             self.advised_at = Some(now);
+            let all = (0..).zip(&mut self.all).filter(|_| !self.peers.advice.is_all_well());
+            all.for_each(|(id, it)| it.is_in_question |= self.peers.advice.of(id).is_away);
         }
     }
 
@@ -221,9 +223,13 @@ impl Nodes {
         for node in candidates.filter(|&node| self.is_connected(node)) {
             let is_forgotten =
                 self.peeks - self.all[usize::from(node)].last_peek > PEEKS_BEFORE_RETRIAL;
-            // When every node is busy, their queues still tell them apart.
-            let queue = peers.advice.of(node).queue();
-            let time = queue.max(if is_forgotten { 0 } else { peers.expected(node, now) });
+            // A busy node sets its own share, and must get it to learn whether it can take more. When
+            // every node is busy, their queues still tell them apart.
+            let time = match peers.advice.of(node) {
+                condition if condition.pressure > 0 => condition.queue().max(peers.newest_took()),
+                _ if is_forgotten => 0,
+                _ => peers.expected(node, now),
+            };
             let score = (time + 1) * (256 + self.luck(node.into()) % 256);
             let is_late = peers.is_late(node, now);
             let has_refused = self.fault(node, now) == Some(Fault::Refused);

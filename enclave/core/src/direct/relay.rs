@@ -27,7 +27,7 @@ pub(super) struct Relay {
     /// A refusal that another try would not change.
     verdict: Option<Outcome>,
     /// `None` until a quorum has answered the write's peek.
-    pub floor: Option<Floor>,
+    floor: Option<Floor>,
     /// When [`Relay::on_timeout`] is due.
     pub due_at: Option<Micros>,
 }
@@ -60,6 +60,14 @@ impl Relay {
         context.budgets[Hedged::Relay as usize].on_request(context.now);
         relay.send_copy(first, context);
         relay
+    }
+
+    /// A copy that had to wait for this may leave now.
+    pub fn on_floor(&mut self, floor: Floor, now: Micros) {
+        self.floor = Some(floor);
+        if self.is_in_doubt && self.awaited.is_empty() && self.verdict.is_none() {
+            self.due_at = Some(now);
+        }
     }
 
     pub fn awaits(&self, node: NodeId) -> bool {
@@ -175,10 +183,10 @@ impl Relay {
 
     /// A copy is late after an interval, which is long enough for a flush, and three round trips.
     fn send_copy(&mut self, to: Option<NodeId>, context: &mut Context) {
-        if let Some(floor) =
-            self.floor.filter(|_| !self.may_have_written() && self.operation.version() > 0)
-        {
-            self.operation = self.operation.clone().good_until(Some(floor.epoch));
+        // A guess that has been refused is not tried again.
+        let is_free = !self.may_have_written() && (self.copies > 0 || self.floor.is_some());
+        if is_free && self.operation.version() > 0 {
+            self.operation = self.operation.clone().good_until(self.floor.map(|floor| floor.epoch));
         }
         let mut wait = TARGET;
         if let Some(node) = to.or_else(|| choose_coordinator(&self.awaited, context)) {

@@ -187,7 +187,8 @@ impl Task {
                 }
             }
             (Operation::Write { .. }, Some(_), Some(relay)) => {
-                (relay.floor, self.peek) = (floor, None)
+                floor.into_iter().for_each(|floor| relay.on_floor(floor, context.now));
+                self.peek = None;
             }
             (&Operation::Write { version, ref value, .. }, Some(peek), None) => {
                 has_peeked_enough = version == 0 || floor.is_some_and(|floor| floor.is_behind);

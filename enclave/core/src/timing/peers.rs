@@ -79,11 +79,16 @@ impl Peers {
     /// How long a reply may take before it is late. A quiet client's means take minutes to follow a
     /// network that has slowed, but its newest reply shows that at once.
     pub fn patience(&self, node: NodeId) -> Micros {
-        let newest = self.newest.map_or(0, |(_, took)| took.min(DEADLINE) * 3 / 2);
+        let newest = self.newest_took() * 3 / 2;
         // A crowd's hedges must not begin before a node can see its own queue, or they will swell it.
         let unseen_queue = if self.is_quiet { 2 * TARGET } else { 0 };
         let paced = (PACED_HOPS * self.advice.of(node).pace()).min(2 * INTERVAL);
         self.of(node).round_trip.timeout().max(unseen_queue).max(newest) + paced
+    }
+
+    /// How long the newest reply from any node took.
+    pub fn newest_took(&self) -> Micros {
+        self.newest.map_or(0, |(_, took)| took.min(DEADLINE))
     }
 
     /// How long its next reply is likely to take.

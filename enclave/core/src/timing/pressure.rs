@@ -17,6 +17,8 @@ const ADVICE_LAG: Micros = 3 * INTERVAL;
 const EASING: Micros = 3 * MEMORY;
 /// No node begins to shed for a shorter queue.
 const BEARABLE: Micros = BEAT;
+/// Any node can carry this many arrivals in a beat, though it may never have been given them.
+const FEW: f32 = 25.0;
 /// Once its messages share packets, a node can take this much more than it has carried with ease.
 const HEADROOM: f32 = 4.0 / 3.0;
 /// So many times the load that was carried with ease leave no doubt about a queue's cause.
@@ -58,14 +60,14 @@ impl Pressure {
     /// `least_delay` is that of the round trips to peers since the last beat, if there were any. The
     /// queue may be in the outgoing link, where only they can see it.
     pub fn beat(&mut self, least_delay: Option<Micros>, load: Load) {
-        let arrivals = load.arrivals as f32;
+        let (arrivals, is_hot) = (load.arrivals as f32, load.hot_shard.is_some());
         // What piled up in a stall arrives in one beat, and a flood goes on.
         let sustained = arrivals.min(std::mem::replace(&mut self.last_arrivals, arrivals));
         self.arrivals += (arrivals - self.arrivals) * beat_in(BRIEF_WAIT);
         self.lag = self.lag.saturating_sub(BEAT);
         let Some(least) = least_delay.map(|delay| delay.max(load.least_wait)) else { return };
 
-        let is_flood = self.carried > 0.0 && sustained > FLOOD * self.carried;
+        let is_flood = sustained > FLOOD * self.carried.max(FEW);
         self.leasts.rotate_right(1);
         self.leasts[0] = least;
         // A machine that is held up shows a long delay too, but not for a whole interval. Only a flood is
@@ -76,7 +78,13 @@ impl Pressure {
             true => least_of(2),
             false => least_of(self.leasts.len()),
         };
-        self.standing = if is_flood { least } else { lasting };
+        self.standing = if is_flood {
+            least
+        } else if self.calm[0] < 2 * EASING {
+            least_of(2)
+        } else {
+            lasting
+        };
         if least <= TARGET {
             // The remedies that are in use account for some of the load.
             let gain = if self.shed > 0.0 {
@@ -88,8 +96,8 @@ impl Pressure {
             };
             let with_ease = self.arrivals / gain;
             self.carried += (with_ease - self.carried).max(0.0) * beat_in(MEMORY);
-        } else if self.standing >= DEADLINE / 2 {
-            // Requests are about to fail, so the node can no longer carry what it once did.
+        } else if lasting >= DEADLINE / 2 {
+            // Requests will soon fail, so the node can no longer carry what it once did.
             self.carried = self.carried.min(self.arrivals / 2.0);
         }
         let is_unbearable = lasting > if self.shed > 0.0 { TARGET } else { BEARABLE };
@@ -98,11 +106,13 @@ impl Pressure {
         self.busy =
             (self.busy + self.standing.saturating_sub(TARGET) as f32 / TARGET as f32).min(1.0);
         if is_unbearable && self.lag == 0 {
-            self.cut(is_flood.then_some(sustained));
+            self.cut(is_flood.then_some(sustained), is_hot);
         }
         self.ease();
         // The surge is over, and what is being held back would fit.
-        self.shed = (self.shed + self.surge().clamp(-1.0, 0.0) * beat_in(MEMORY)).max(0.0);
+        if !is_hot {
+            self.shed = (self.shed + self.surge().clamp(-1.0, 0.0) * beat_in(MEMORY)).max(0.0);
+        }
     }
 
     /// For a node that knows that it will soon be as busy as a peer is.
@@ -124,14 +134,16 @@ impl Pressure {
         Condition { pressure, is_away: false, queue_ms: (queue / 1_000) as u8 }
     }
 
-    fn cut(&mut self, flood: Option<f32>) {
+    fn cut(&mut self, flood: Option<f32>, is_hot: bool) {
         self.arrivals = self.arrivals.max(flood.unwrap_or(0.0));
         // A queue that has grown to this length is fed by about so much too much.
         let excess = self.standing as f32 / (self.standing + ADVICE_LAG / 2) as f32;
         // The delay is known a queue late, by when a flood has made the queue far longer.
         let cut = if flood.is_some() && self.shed == 0.0 { 2.0 * FLOOD * excess } else { excess };
-        if self.surge() > 0.0 {
-            self.shed += (1.0 - self.shed) * cut.min(self.surge());
+        // Most of a hot shard's load comes through other nodes, and so is not among the arrivals.
+        let most = if is_hot && self.shed > 0.0 { 1.0 } else { self.surge() };
+        if most > 0.0 {
+            self.shed += (1.0 - self.shed) * cut.min(most);
             self.lag = ADVICE_LAG + self.standing;
         }
     }
@@ -148,16 +160,16 @@ impl Pressure {
 
     /// As a share of the arrivals. It is negative if the node has carried more than it now gets.
     fn surge(&self) -> f32 {
-        1.0 - HEADROOM * self.carried / self.arrivals.max(1.0)
+        1.0 - HEADROOM * self.carried.max(FEW) / self.arrivals.max(1.0)
     }
 }
 
-/// The shard that draws most of a node's reads, given how many each has had.
+/// The shard that draws most of a node's reads, given how many each has had in a beat.
 pub fn hot_shard(reads: impl Iterator<Item = (ShardId, u64)>) -> Option<ShardId> {
     let add =
         |(all, hottest), (shard, reads)| (all + reads, std::cmp::max(hottest, (reads, shard)));
     let (all, (most, shard)) = reads.fold((0, (0, 0)), add);
-    (2 * most > all).then_some(shard)
+    (2 * most > all && all as f32 > FEW).then_some(shard)
 }
 
 /// What share of `span` one beat is.

@@ -20,14 +20,10 @@ fn a_healthy_read_asks_no_notary() {
             rig.now += 300 * MILLISECOND;
             rig.submit(read());
             while let Some(asked) = rig.waiting().into_iter().min() {
+                assert!(REPLICAS.contains(&asked), "node {node} asked notary {asked}");
                 rig.now += if asked > 0 { MILLISECOND } else { 0 };
                 rig.answer(&[asked], &settled());
             }
-        }
-        rig.submit(read());
-        while let Some(&asked) = rig.waiting().first() {
-            assert!(REPLICAS.contains(&asked), "node {node} asked notary {asked}");
-            rig.answer(&[asked], &settled());
         }
         assert_eq!(rig.outcome(), Some(Outcome::Read(Some(record(1)))));
     }

@@ -18,7 +18,7 @@ fn advised(connected: &[NodeId], advice: Advice, wanted: Range<NodeId>) -> Rig {
 
 impl Rig {
     fn advise(&mut self, advice: Advice) {
-        self.client.on_welcome(0, Briefing { advice, epoch: 0 }, self.now);
+        self.client.on_welcome(0, Briefing { advice, epochs: vec![] }, self.now);
     }
 
     /// How many dials begin in this time. None of them ends.

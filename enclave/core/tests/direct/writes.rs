@@ -1,6 +1,6 @@
 //! When a write is sent again, and what the outcomes of its copies add up to.
 
-use pawl_core::{Briefing, Epoch, Failure};
+use pawl_core::{Advice, Briefing, Condition, Epoch, Failure};
 
 use super::*;
 
@@ -350,10 +350,10 @@ fn one_replica_alone_does_not_answer_a_write() {
     assert_eq!(rig.outcomes(), [Outcome::Stale { version: 6 }]);
 }
 
-/// A client that has just been let in by a node which has seen every shard reach this epoch.
+/// A client that has just been let in by a node which has seen the shard reach this epoch.
 fn briefed(epoch: Epoch) -> Rig {
     let mut rig = Rig::new();
-    rig.client.on_welcome(4, Briefing { epoch, ..Briefing::default() }, rig.now);
+    rig.client.on_welcome(4, Briefing { epochs: vec![epoch], ..Briefing::default() }, rig.now);
     rig
 }
 
@@ -431,4 +431,41 @@ fn a_plain_write_peeks_first_at_a_coordinator_that_has_not_answered_the_last() {
     rig.client.on_welcome(4, Briefing::default(), rig.now);
     rig.submit(write(0));
     assert_eq!((rig.peeked_at()[0], rig.coordinators()), (0, vec![]));
+}
+
+/// A client with one connection has no quorum to peek at, so nothing corrects its guess.
+#[test]
+fn a_client_that_cannot_peek_still_writes_to_a_shard_that_has_been_reset() {
+    let mut rig = Rig::connected_to(&[0]);
+    rig.client.on_welcome(0, Briefing { epochs: vec![1], ..Briefing::default() }, rig.now);
+    rig.submit(write(5));
+    for _ in 0..200 {
+        rig.show_all(&Peeked { epoch: 2, ..settled(4) });
+        for epoch in last_epochs(&rig) {
+            rig.end(0, if epoch == Some(1) { NO_QUORUM } else { WRITTEN });
+        }
+        rig.pass(10 * MILLISECOND);
+    }
+    assert_eq!(rig.outcomes(), [WRITTEN]);
+}
+
+#[test]
+fn a_write_whose_connection_closed_is_sent_again_as_soon_as_its_peek_allows() {
+    let mut rig = briefed(1);
+    rig.submit(write(5));
+    rig.disconnect(0);
+    rig.pass(MILLISECOND);
+    rig.show_all(&settled(4));
+    rig.pass(50 * MILLISECOND);
+    assert_eq!(last_epochs(&rig), [Some(1)]);
+}
+
+#[test]
+fn a_plain_write_peeks_first_at_a_coordinator_that_has_been_away() {
+    let mut rig = Rig::connected_to(&[0, 9]);
+    for advice in [Advice::from_iter([(0, Condition::AWAY)]), Advice::default()] {
+        rig.client.on_welcome(9, Briefing { advice, epochs: vec![1] }, rig.now);
+    }
+    rig.submit(write(0));
+    assert_eq!((rig.peeked_at(), rig.coordinators()), (vec![0], vec![]));
 }

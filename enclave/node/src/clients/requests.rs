@@ -129,8 +129,8 @@ impl pawl_resp::Replicas for Serving<'_> {
         &self.exchange.links.advice
     }
 
-    fn epoch_of_all(&self) -> Epoch {
-        self.requests.node.epoch_of_all.load(Relaxed)
+    fn epochs(&self) -> Vec<Epoch> {
+        self.requests.node.epochs.lock().clone()
     }
 
     fn count_login(&mut self) -> u64 {

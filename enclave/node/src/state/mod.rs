@@ -10,12 +10,12 @@ mod view;
 mod worker_count;
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, AtomicUsize, Ordering::SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::SeqCst};
 use std::sync::mpsc::{self, Receiver, Sender, SyncSender};
 use std::time::{Instant, SystemTime};
 
 use parking_lot::{Mutex, RwLock};
-use pawl_core::{Incarnation, Micros, NodeId, Replica, ShardId};
+use pawl_core::{Epoch, Incarnation, Micros, NodeId, Replica, ShardId};
 use pawl_metrics::Durations;
 use pawl_trust::{Access, Amendment, Manifest, NodeFolder, Signed, Verified};
 use pawl_wire::{Hello, Lane};
@@ -52,8 +52,8 @@ pub(crate) struct Node {
     pub flushes: Durations,
     pub clients: AtomicUsize,
     pub logins: Logins,
-    /// Every shard has been seen to serve in this epoch or a later one.
-    pub epoch_of_all: AtomicU32,
+    /// Indexed by shard: the highest epoch in which it was serving at the last tick, or 0.
+    pub epochs: Mutex<Vec<Epoch>>,
     pub is_stopping: AtomicBool,
     /// Tells the main thread to stop the node.
     pub stop: SyncSender<anyhow::Result<()>>,
@@ -109,7 +109,7 @@ impl Node {
             peer_restarts: Mutex::default(),
             clients: AtomicUsize::new(0),
             logins: Logins::default(),
-            epoch_of_all: AtomicU32::new(0),
+            epochs: Mutex::default(),
             is_stopping: AtomicBool::new(false),
             stop,
             access: RwLock::new(Arc::new(folder.access.clone())),

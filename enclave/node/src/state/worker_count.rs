@@ -129,7 +129,9 @@ mod tests {
         for now in (seconds.start * 1_000_000..seconds.end * 1_000_000).step_by(1_000) {
             let active = worker_count.active();
             let busy = (load * 10 / active as u64).min(1_000);
-            loads[..active].iter_mut().for_each(|load| load.record(busy, busy, now, worker_count));
+            loads[..active]
+                .iter_mut()
+                .for_each(|load| load.record(busy, busy * 3 / 4, now, worker_count));
             worker_count.review(now);
         }
     }
@@ -141,7 +143,7 @@ mod tests {
         assert_eq!(worker_count.active(), 1);
         work(&worker_count, 2_000, 5..6);
         assert_eq!(worker_count.active(), 8);
-        work(&worker_count, 150, 6..40);
+        work(&worker_count, 200, 6..40);
         assert_eq!(worker_count.active(), 3);
         work(&worker_count, 0, 40..60);
         assert_eq!(worker_count.active(), 1);

@@ -273,7 +273,7 @@ impl StatusLoop {
         }
         self.heartbeat.on_survey();
         self.review();
-        self.publish_epoch();
+        self.publish_epochs();
         self.danger_log.log_changes(&self.node, self.ticked_at);
         if self.ticked_at >= self.swept_at + SWEEP_INTERVAL {
             self.swept_at = self.ticked_at;
@@ -285,11 +285,10 @@ impl StatusLoop {
         self.node.worker_count.review(self.ticked_at);
     }
 
-    fn publish_epoch(&self) {
+    fn publish_epochs(&self) {
         let (view, settings) = (self.node.view.read(), &self.exchange.layout.settings);
         let epoch = |shard| serving_peers(&view.reports(shard, settings)).0;
-        let lowest = (0..settings.memberships.len() as ShardId).map(epoch).min();
-        self.node.epoch_of_all.fetch_max(lowest.unwrap_or(0), Relaxed);
+        *self.node.epochs.lock() = (0..settings.memberships.len() as ShardId).map(epoch).collect();
     }
 
     /// Publishes this node's status, and logs what has changed.

@@ -3,7 +3,7 @@
 use pawl_core::{Advice, Briefing, DirectClient, NodeId};
 
 use super::network::{End, Lane, Payload, Way};
-use super::{Crowd, NODES};
+use super::{Crowd, NODES, SHARDS};
 
 /// One for TCP, one for TLS, and one for the welcome.
 const ROUND_TRIPS: u8 = 3;
@@ -44,7 +44,7 @@ impl Crowd {
         }
         let (now, core) = (self.now(), &mut self.clients[client].0);
         core.on_connected(node);
-        core.on_welcome(node, Briefing { advice, epoch: 1 }, now);
+        core.on_welcome(node, Briefing { advice, epochs: vec![1; SHARDS.into()] }, now);
         if let Some(place) = self.starting.remove(&client) {
             self.places[place] = client;
             (0..NODES).filter(|&other| other != node).for_each(|it| core.want_dial(it, 0, now));

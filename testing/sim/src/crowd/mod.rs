@@ -83,7 +83,11 @@ impl Crowd {
         let client = |_| {
             let mut client = DirectClient::new(settings.memberships.clone(), dice.entropy() as u64);
             (0..NODES).for_each(|node| client.on_connected(node));
-            client.on_welcome(0, Briefing { epoch: 1, ..Briefing::default() }, 0);
+            client.on_welcome(
+                0,
+                Briefing { epochs: vec![1; SHARDS.into()], ..Briefing::default() },
+                0,
+            );
             (client, None)
         };
         let mut crowd = Crowd {

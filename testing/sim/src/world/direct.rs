@@ -5,7 +5,7 @@
 
 use pawl_core::{
     Advice, Ask, Briefing, Call, CallId, CallReply, Condition, DirectClient, Key, MembershipNumber,
-    Micros, NodeId, Outcome, Settings, ShardId, Tag, Ticket,
+    Micros, NodeId, Outcome, Settings, ShardId, Tag, Ticket, serving_peers,
 };
 
 use super::events::{Event, Stimulus};
@@ -200,6 +200,8 @@ impl World {
 
     fn look(&mut self, client: usize, out: &mut Out) {
         let now = self.agenda.now();
+        let epochs =
+            Vec::from_iter(self.shards().map(|shard| serving_peers(&self.reports(shard, None)).0));
         let Client { core, connections, opened, .. } = &mut self.clients[client];
         for ((id, connection), machine) in (0..).zip(connections).zip(&self.machines) {
             let life = machine.is_on.then_some(machine.life);
@@ -210,8 +212,11 @@ impl World {
                 *opened += 1;
                 *connection = Some((*opened, life));
                 core.on_connected(id);
-                // No shard serves in a lower epoch.
-                core.on_welcome(id, Briefing { epoch: 1, ..Briefing::default() }, now);
+                core.on_welcome(
+                    id,
+                    Briefing { epochs: epochs.clone(), ..Briefing::default() },
+                    now,
+                );
             }
         }
         let delay = self.dice.span(LOOK_INTERVAL);

@@ -406,3 +406,32 @@ fn copy(mut from: &TcpStream, mut to: &TcpStream, may_pass: impl Fn(&[u8]) -> bo
     }
     to.shutdown(Shutdown::Write).ok();
 }
+
+#[test]
+fn a_pinned_client_rotates_a_register_that_has_been_reset() {
+    let cluster = launch();
+    succeeds(&cluster, "reset key right --version=7 --yes");
+    cluster.wait_until_whole().unwrap();
+    thread::sleep(Duration::from_secs(1));
+    let library =
+        Blocking::connect(config(&cluster, "writer").only(cluster.client_address(0).into()))
+            .unwrap();
+    assert_eq!(library.wait(library.rotate("key", 8, "next")), Ok(()));
+}
+
+#[test]
+fn a_network_that_has_merely_slowed_costs_no_request() {
+    let proxied = ALL.map(End::Node).into_iter().chain([End::Clients]).collect();
+    let cluster = Cluster::launch(&Plan { proxied, ..plan(&[]) }).unwrap();
+    let Clients { library, .. } = &mut Clients::new(&cluster, "writer");
+    cluster.network().set(|_, _| true, Link::Slow(Duration::from_millis(20)));
+    let (mut failures, began) = (Vec::new(), Instant::now());
+    for version in 1..30 {
+        thread::sleep(Duration::from_millis(80));
+        let write = library.wait(library.rotate("key", version, "v")).err();
+        failures.extend(write.map(|it| ("write", began.elapsed(), it)));
+        let read = library.wait(library.get("key")).err();
+        failures.extend(read.map(|it| ("read", began.elapsed(), it)));
+    }
+    assert_eq!(failures, [], "{:?}", library.stats());
+}

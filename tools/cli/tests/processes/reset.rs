@@ -1,7 +1,5 @@
 //! `pawl reset`, the way back from a version that is too high.
 
-use std::time::{Duration, Instant};
-
 use pawl_chaos::cluster::{Answer, Cluster, End, Link, Plan};
 use pawl_core::{Action, Briefing, Order, Record, Tag};
 use pawl_plan::OperatorFolder;
@@ -101,24 +99,19 @@ fn a_replayed_reset_does_nothing() {
 #[test]
 fn a_welcome_names_no_epoch_that_only_the_shard_which_was_reset_has_reached() {
     let cluster = launch();
-    let epoch = || {
+    let epochs = || {
         let entry = [b"PAWL.DIRECT", DIRECT_FORMAT.as_bytes()];
         let Answer::Text(bytes) = cluster.client(0).unwrap().call(&entry).unwrap() else {
             return None;
         };
-        Some(borsh::from_slice::<(Welcome, Briefing)>(&bytes).unwrap().1.epoch)
+        Some(borsh::from_slice::<(Welcome, Briefing)>(&bytes).unwrap().1.epochs)
     };
-    let first = within(HEALING, "an epoch", || epoch().filter(|&epoch| epoch > 0));
+    let is_known = |epochs: &Vec<u32>| epochs.iter().min() > Some(&0);
+    let first = within(HEALING, "the epochs", || epochs().filter(is_known));
 
     succeeds(&cluster, "reset key right --version=7 --yes");
-    cluster.wait_until_whole().unwrap();
-    let (began, a_few_surveys) = (Instant::now(), Duration::from_secs(2));
-    eventually("a late welcome", || {
-        let is_late = began.elapsed() > a_few_surveys;
-        epoch().inspect(|&epoch| assert_eq!(epoch, first)).is_some() && is_late
-    });
-
-    stop_and_start(&cluster);
-    succeeds(&cluster, "resume");
-    eventually("a higher epoch", || epoch() > Some(first));
+    let later =
+        within(HEALING, "a new epoch", || epochs().filter(|it| is_known(it) && *it != first));
+    assert!(first.len() > 1);
+    assert_eq!(first.iter().zip(&later).filter(|(before, after)| before != after).count(), 1);
 }

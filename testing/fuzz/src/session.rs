@@ -110,6 +110,10 @@ impl Replicas for Node {
         &self.advice
     }
 
+    fn epochs(&self) -> Vec<u32> {
+        Vec::new()
+    }
+
     fn count_login(&mut self) -> u64 {
         1
     }

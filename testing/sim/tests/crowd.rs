@@ -41,6 +41,12 @@ fn nor_does_one_that_keeps_changing() {
     assert!(during.reads.p99() < 50 * MILLISECOND);
 }
 
+/// The nodes have carried nothing yet, so all of it looks like a surge.
+#[test]
+fn nor_does_one_that_finds_the_cluster_idle() {
+    assert_eq!(play(Trial::of(Case::HotFromIdle, 4)).over(seconds(0..9)).failed(), 0);
+}
+
 #[test]
 fn an_overload_costs_only_the_excess() {
     let at = |load| play(Trial { load, ..Trial::of(Case::Steady, 6) });
@@ -69,6 +75,15 @@ fn a_stall_is_soon_forgotten() {
 #[test]
 fn a_slow_network_is_not_taken_for_an_overload() {
     assert_eq!(play(Trial::of(Case::Delay, 4)).over(seconds(0..9)).failed(), 0);
+}
+
+/// No node is short of packets, so every refusal is a mistake.
+#[test]
+fn nor_are_machines_that_keep_losing_their_cores() {
+    let run = play(Trial { packets: 0, ..Trial::of(Case::Noisy, 8) });
+    let (whole, without_a_zone) = (run.over(seconds(0..4)).reads, run.over(seconds(4..8)).reads);
+    assert!(1_000 * whole.failed() < whole.served.len());
+    assert!(50 * without_a_zone.failed() < without_a_zone.served.len());
 }
 
 #[test]

@@ -6,7 +6,7 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use super::CallId;
 use crate::timing::{DEADLINE, Draw, MEMORY, Peers, Welcome, is_due};
-use crate::{Advice, Membership, Micros, NodeId};
+use crate::{Advice, Membership, Micros, NodeId, ShardId};
 
 /// A node that this many peeks have passed over is tried again, since it may be faster now.
 const PEEKS_BEFORE_RETRIAL: u64 = 1_024;
@@ -20,7 +20,7 @@ pub(super) struct Nodes {
     /// Indexed by node.
     all: Vec<Node>,
     /// When the advice in `peers` was last borne out by a reply.
-    advised_at: Micros,
+    advised_at: Option<Micros>,
     /// The longest that any connected node asks for. One that has just started knows of no crowd.
     pub dial_window: Micros,
     /// When a connection last closed.
@@ -37,6 +37,8 @@ struct Node {
     advice: Advice,
     /// What it has lately done wrong, and until when that is held against it.
     fault: Option<(Fault, Micros)>,
+    /// It has been blamed or called away since its last reply, so its connection may be dead.
+    is_in_question: bool,
     /// The count of all peeks when this node was last sent one.
     last_peek: u64,
 }
@@ -64,7 +66,7 @@ impl Nodes {
         Nodes {
             peers,
             all: Vec::new(),
-            advised_at: 0,
+            advised_at: None,
             dial_window: 0,
             disconnected_at: None,
             peeks: 0,
@@ -99,6 +101,7 @@ impl Nodes {
 
     pub fn on_reply(&mut self, node: NodeId, id: CallId, now: Micros) {
         self.peers.on_reply(node, id.into(), now);
+        self.all[usize::from(node)].is_in_question = false;
         self.heed(node, now);
     }
 
@@ -108,18 +111,21 @@ impl Nodes {
         let advice = &self.all[usize::from(node)].advice;
         if !advice.of(node).is_away || self.peers.advice.is_all_well() {
             self.peers.heed(advice);
-            self.advised_at = now;
+            self.advised_at = Some(now);
+            let all = (0..).zip(&mut self.all).filter(|_| !self.peers.advice.is_all_well());
+            all.for_each(|(id, it)| it.is_in_question |= self.peers.advice.of(id).is_away);
         }
     }
 
     /// A client that holds every request back hears nothing more, so advice has to lapse.
     pub fn forget_old_advice(&mut self, now: Micros) {
-        if now.abs_diff(self.advised_at) >= DEADLINE {
+        if self.advised_at.take_if(|at| now.abs_diff(*at) >= DEADLINE).is_some() {
             self.peers.advice = Advice::default();
         }
     }
 
     pub fn blame(&mut self, node: NodeId, fault: Fault, now: Micros) {
+        self.all[usize::from(node)].is_in_question = true;
         if self.fault(node, now) <= Some(fault) {
             self.all[usize::from(node)].fault = Some((fault, now.saturating_add(MEMORY)));
         }
@@ -144,8 +150,22 @@ impl Nodes {
             && self.fault(node, now) != Some(Fault::Refused)
     }
 
+    /// Whether the client would have heard by now if this node had been dead for long.
+    pub fn is_vouched_for(&self, node: NodeId, now: Micros) -> bool {
+        self.advised_at.is_some()
+            && self.is_promising(node, now)
+            && !self.peers.is_late(node, now)
+            && !self.all[usize::from(node)].is_in_question
+    }
+
     /// Only pressure turns a read aside. Any other fault is for the read itself to find.
-    pub fn choose_way(&self, membership: &Membership, is_write: bool, now: Micros) -> Way {
+    pub fn choose_way(
+        &self,
+        shard: ShardId,
+        membership: &Membership,
+        is_write: bool,
+        now: Micros,
+    ) -> Way {
         if self.peers.advice.is_all_well() || !self.peers.is_quiet {
             return Way::Direct;
         }
@@ -160,7 +180,10 @@ impl Nodes {
         };
         let direct =
             [Welcome::Gladly, Welcome::IfNeedBe, Welcome::Not].into_iter().find(has_quorum);
-        let Some(direct) = direct.filter(|&direct| direct > Welcome::Gladly) else {
+        // A relay costs a hop, which pays only if it has many reads to share a round among.
+        let is_bearable =
+            if self.peers.advice.is_hot(shard) { Welcome::Gladly } else { Welcome::IfNeedBe };
+        let Some(direct) = direct.filter(|&direct| direct > is_bearable) else {
             return Way::Direct;
         };
         let has_room = |&node: &NodeId| {
@@ -200,7 +223,13 @@ impl Nodes {
         for node in candidates.filter(|&node| self.is_connected(node)) {
             let is_forgotten =
                 self.peeks - self.all[usize::from(node)].last_peek > PEEKS_BEFORE_RETRIAL;
-            let time = if is_forgotten { 0 } else { peers.expected(node, now) };
+            // A busy node sets its own share, and must get it to learn whether it can take more. When
+            // every node is busy, their queues still tell them apart.
+            let time = match peers.advice.of(node) {
+                condition if condition.pressure > 0 => condition.queue().max(peers.newest_took()),
+                _ if is_forgotten => 0,
+                _ => peers.expected(node, now),
+            };
             let score = (time + 1) * (256 + self.luck(node.into()) % 256);
             let is_late = peers.is_late(node, now);
             let has_refused = self.fault(node, now) == Some(Fault::Refused);

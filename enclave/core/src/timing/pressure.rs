@@ -15,6 +15,10 @@ use crate::ShardId;
 const ADVICE_LAG: Micros = 3 * INTERVAL;
 /// How long a calm takes to undo the whole of a node's business. Shedding takes twice as long.
 const EASING: Micros = 3 * MEMORY;
+/// No node begins to shed for a shorter queue.
+const BEARABLE: Micros = BEAT;
+/// Any node can carry this many arrivals in a beat, though it may never have been given them.
+const FEW: f32 = 25.0;
 /// Once its messages share packets, a node can take this much more than it has carried with ease.
 const HEADROOM: f32 = 4.0 / 3.0;
 /// So many times the load that was carried with ease leave no doubt about a queue's cause.
@@ -39,14 +43,14 @@ pub(super) struct Pressure {
     /// Shares, from 0 to 1. Nothing is shed until the node is fully busy.
     busy: f32,
     shed: f32,
-    /// The least delay in the last beat that had a sample, and in the last two.
-    least: Micros,
+    /// The least delay in each of the last beats that had a sample, newest first.
+    leasts: [Micros; (INTERVAL / BEAT) as usize],
     standing: Micros,
-    /// For how long the queue has stood, or has not.
-    spell: Micros,
+    /// For how long the queue has been too short to make the node busy, and too short to shed for.
+    calm: [Micros; 2],
     /// How long the clients still need to act on the last cut.
     lag: Micros,
-    /// Arrivals in a beat: the last, a running mean, and the highest mean that met no queue at all.
+    /// Arrivals in a beat: the last, a running mean, and the highest mean that met no queue.
     last_arrivals: f32,
     arrivals: f32,
     carried: f32,
@@ -56,45 +60,72 @@ impl Pressure {
     /// `least_delay` is that of the round trips to peers since the last beat, if there were any. The
     /// queue may be in the outgoing link, where only they can see it.
     pub fn beat(&mut self, least_delay: Option<Micros>, load: Load) {
-        let arrivals = load.arrivals as f32;
+        let (arrivals, is_hot) = (load.arrivals as f32, load.hot_shard.is_some());
         // What piled up in a stall arrives in one beat, and a flood goes on.
         let sustained = arrivals.min(std::mem::replace(&mut self.last_arrivals, arrivals));
         self.arrivals += (arrivals - self.arrivals) * beat_in(BRIEF_WAIT);
         self.lag = self.lag.saturating_sub(BEAT);
         let Some(least) = least_delay.map(|delay| delay.max(load.least_wait)) else { return };
 
-        let is_flood = self.carried > 0.0 && sustained > FLOOD * self.carried;
-        let (before, was_standing) = (self.least, self.is_standing());
-        self.least = least;
-        self.standing = if is_flood { least } else { least.min(before) };
-        self.spell = if self.is_standing() == was_standing { self.spell + BEAT } else { BEAT };
-        if !self.is_suspected() {
-            self.carried += (self.arrivals - self.carried).max(0.0) * beat_in(MEMORY);
-        } else if self.standing >= DEADLINE / 2 {
-            // Requests are about to fail, so the node can no longer carry what it once did.
+        let is_flood = sustained > FLOOD * self.carried.max(FEW);
+        self.leasts.rotate_right(1);
+        self.leasts[0] = least;
+        // A machine that is held up shows a long delay too, but not for a whole interval. Only a flood is
+        // believed sooner, and only as it begins is a request refused on the word of one beat.
+        let least_of = |beats| self.leasts.into_iter().take(beats).min().unwrap_or(0);
+        let lasting = match is_flood {
+            true if sustained > FLOOD * self.arrivals => least,
+            true => least_of(2),
+            false => least_of(self.leasts.len()),
+        };
+        self.standing = if is_flood {
+            least
+        } else if self.calm[0] < 2 * EASING {
+            least_of(2)
+        } else {
+            lasting
+        };
+        if least <= TARGET {
+            // The remedies that are in use account for some of the load.
+            let gain = if self.shed > 0.0 {
+                FLOOD
+            } else if self.busy > 0.0 {
+                HEADROOM
+            } else {
+                1.0
+            };
+            let with_ease = self.arrivals / gain;
+            self.carried += (with_ease - self.carried).max(0.0) * beat_in(MEMORY);
+        } else if lasting >= DEADLINE / 2 {
+            // Requests will soon fail, so the node can no longer carry what it once did.
             self.carried = self.carried.min(self.arrivals / 2.0);
         }
-        if self.is_standing() {
-            self.rise(is_flood.then_some(sustained));
-        } else {
-            self.ease();
+        let is_unbearable = lasting > if self.shed > 0.0 { TARGET } else { BEARABLE };
+        self.calm[0] = if self.standing > TARGET { 0 } else { self.calm[0] + BEAT };
+        self.calm[1] = if is_unbearable { 0 } else { self.calm[1] + BEAT };
+        self.busy =
+            (self.busy + self.standing.saturating_sub(TARGET) as f32 / TARGET as f32).min(1.0);
+        if is_unbearable && self.lag == 0 {
+            self.cut(is_flood.then_some(sustained), is_hot);
         }
+        self.ease();
         // The surge is over, and what is being held back would fit.
-        self.shed = (self.shed + self.surge().clamp(-1.0, 0.0) * beat_in(MEMORY)).max(0.0);
+        if !is_hot {
+            self.shed = (self.shed + self.surge().clamp(-1.0, 0.0) * beat_in(MEMORY)).max(0.0);
+        }
     }
 
     /// For a node that knows that it will soon be as busy as a peer is.
     pub fn rise_to(&mut self, percent: u8) {
         let busy = f32::from(percent) / f32::from(Condition::FULL);
         if busy > self.busy {
-            self.busy = busy;
-            self.spell *= Micros::from(self.is_standing());
+            (self.busy, self.calm[0]) = (busy, 0);
         }
     }
 
     /// Whether the last beat saw any sign of a queue.
     pub fn is_suspected(&self) -> bool {
-        self.busy > 0.0 || self.least > TARGET
+        self.busy > 0.0 || self.leasts[0] > TARGET
     }
 
     pub fn condition(&self) -> Condition {
@@ -103,44 +134,42 @@ impl Pressure {
         Condition { pressure, is_away: false, queue_ms: (queue / 1_000) as u8 }
     }
 
-    fn rise(&mut self, flood: Option<f32>) {
-        self.busy = (self.busy + (self.standing - TARGET) as f32 / TARGET as f32).min(1.0);
+    fn cut(&mut self, flood: Option<f32>, is_hot: bool) {
         self.arrivals = self.arrivals.max(flood.unwrap_or(0.0));
-        if self.busy < 1.0 || self.surge() <= 0.0 || (self.lag > 0 && self.shed > 0.0) {
-            return;
-        }
-        // A queue that has grown to this length in this time is fed by so much too much.
-        let growing_for = (self.spell + BEAT).min(ADVICE_LAG / 2);
-        let excess = self.standing as f32 / (self.standing + growing_for) as f32;
+        // A queue that has grown to this length is fed by about so much too much.
+        let excess = self.standing as f32 / (self.standing + ADVICE_LAG / 2) as f32;
         // The delay is known a queue late, by when a flood has made the queue far longer.
-        let cut = if flood.is_some() && self.shed == 0.0 { FLOOD * excess } else { excess };
-        self.shed += (1.0 - self.shed) * cut.min(self.surge());
-        self.lag = ADVICE_LAG + self.standing;
+        let cut = if flood.is_some() && self.shed == 0.0 { 2.0 * FLOOD * excess } else { excess };
+        // Most of a hot shard's load comes through other nodes, and so is not among the arrivals.
+        let most = if is_hot && self.shed > 0.0 { 1.0 } else { self.surge() };
+        if most > 0.0 {
+            self.shed += (1.0 - self.shed) * cut.min(most);
+            self.lag = ADVICE_LAG + self.standing;
+        }
     }
 
     /// Gently at first, since the limit is near, and faster the longer the calm lasts.
     fn ease(&mut self) {
-        let (share, span) =
-            if self.shed > 0.0 { (&mut self.shed, 2 * EASING) } else { (&mut self.busy, EASING) };
-        *share = (*share - 2.0 * beat_in(span) * self.spell as f32 / span as f32).max(0.0);
-    }
-
-    fn is_standing(&self) -> bool {
-        self.standing > TARGET
+        let (share, calm, span) = if self.shed > 0.0 {
+            (&mut self.shed, self.calm[1], 2 * EASING)
+        } else {
+            (&mut self.busy, self.calm[0], EASING)
+        };
+        *share = (*share - 2.0 * beat_in(span) * calm as f32 / span as f32).max(0.0);
     }
 
     /// As a share of the arrivals. It is negative if the node has carried more than it now gets.
     fn surge(&self) -> f32 {
-        1.0 - HEADROOM * self.carried / self.arrivals.max(1.0)
+        1.0 - HEADROOM * self.carried.max(FEW) / self.arrivals.max(1.0)
     }
 }
 
-/// The shard that draws most of a node's reads, given how many each has had.
+/// The shard that draws most of a node's reads, given how many each has had in a beat.
 pub fn hot_shard(reads: impl Iterator<Item = (ShardId, u64)>) -> Option<ShardId> {
     let add =
         |(all, hottest), (shard, reads)| (all + reads, std::cmp::max(hottest, (reads, shard)));
     let (all, (most, shard)) = reads.fold((0, (0, 0)), add);
-    (2 * most > all).then_some(shard)
+    (2 * most > all && all as f32 > FEW).then_some(shard)
 }
 
 /// What share of `span` one beat is.

@@ -7,8 +7,8 @@ use super::*;
 const REPLICAS: [NodeId; 5] = [0, 1, 2, 3, 4];
 const NOTARIES: [NodeId; 3] = [5, 6, 7];
 const EVERYONE: [NodeId; 8] = [0, 1, 2, 3, 4, 5, 6, 7];
-/// After this, a write queries every replica again.
-const A_WHILE: Micros = 10 * MILLISECOND;
+/// A read quorum, and the replica that has never been seen to store.
+const QUERIED: [NodeId; 3] = [0, 1, 4];
 
 #[test]
 fn a_healthy_read_asks_no_notary() {
@@ -20,14 +20,10 @@ fn a_healthy_read_asks_no_notary() {
             rig.now += 300 * MILLISECOND;
             rig.submit(read());
             while let Some(asked) = rig.waiting().into_iter().min() {
+                assert!(REPLICAS.contains(&asked), "node {node} asked notary {asked}");
                 rig.now += if asked > 0 { MILLISECOND } else { 0 };
                 rig.answer(&[asked], &settled());
             }
-        }
-        rig.submit(read());
-        while let Some(&asked) = rig.waiting().first() {
-            assert!(REPLICAS.contains(&asked), "node {node} asked notary {asked}");
-            rig.answer(&[asked], &settled());
         }
         assert_eq!(rig.outcome(), Some(Outcome::Read(Some(record(1)))));
     }
@@ -36,11 +32,11 @@ fn a_healthy_read_asks_no_notary() {
 #[test]
 fn a_write_does_not_query_notaries_that_have_just_stored() {
     let mut rig = after_a_write(0, &STORED);
-    rig.now += A_WHILE;
+    rig.now += 999 * MILLISECOND;
     rig.submit(write());
-    assert_eq!(rig.waiting(), REPLICAS);
+    assert_eq!(rig.waiting(), QUERIED);
 
-    rig.answer(&[0, 1, 2, 3], &unwritten(false));
+    rig.answer(&[0, 1], &unwritten(false));
     assert!(matches!(rig.asked.last(), Some((7, _, Request::Store { .. }))));
 }
 
@@ -52,9 +48,9 @@ fn a_write_queries_a_notary_whose_link_has_failed_since_it_stored() {
     let (_, round, _) = rig.asked[0];
     rig.coordinator.on_reply(6, round, Ok((1, STORED)), rig.now, &mut rig.out);
 
-    rig.now += A_WHILE;
+    rig.now += 999 * MILLISECOND;
     rig.submit(write());
-    assert_eq!(rig.waiting(), [0, 1, 2, 3, 4, 6]);
+    assert_eq!(rig.waiting(), [&QUERIED[..], &[6]].concat());
 }
 
 #[test]
@@ -68,10 +64,8 @@ fn a_write_queries_notaries_that_have_not_been_heard_for_a_second() {
 #[test]
 fn a_write_queries_notaries_that_were_at_their_quota() {
     let mut rig = after_a_write(0, &Answer::Stored { incarnation: 1, at_quota: true });
-    rig.now += A_WHILE;
-
     rig.submit(write());
-    assert_eq!(rig.waiting(), EVERYONE);
+    assert_eq!(rig.waiting(), [QUERIED, NOTARIES].concat());
 }
 
 /// A notary may have kept the value.
@@ -92,17 +86,6 @@ fn a_register_is_called_lost_only_once_every_notary_has_answered() {
 
 #[test]
 fn only_the_settles_that_a_reader_may_be_waiting_for_are_hurried() {
-    #[derive(Default)]
-    struct Hurried(Vec<NodeId>);
-
-    impl Outbox for Hurried {
-        fn send(&mut self, to: NodeId, _: Message) {
-            self.0.push(to);
-        }
-
-        fn send_unhurried(&mut self, _: NodeId, _: Message) {}
-    }
-
     // Replicas 0 and 1 share a rack, so the other three can write without them.
     let membership = Membership::new(&REPLICAS, &NOTARIES, QuorumRule::ByRack, |node| node.max(1));
     for (stored_late, expected) in [(&[0][..], &[2, 3, 4][..]), (&[], &EVERYONE)] {
@@ -117,6 +100,35 @@ fn only_the_settles_that_a_reader_may_be_waiting_for_are_hurried() {
         rig.coordinator.on_reply(4, round, Ok((1, Answer::Confirmed)), rig.now, &mut hurried);
         assert_eq!(hurried.0, expected);
     }
+}
+
+#[test]
+fn one_notary_waits_for_a_packet_unless_a_member_is_in_doubt() {
+    for (is_all_well, hurried_stores) in [(true, 7), (false, 8)] {
+        let (mut rig, mut hurried) = (after_a_write(8, &STORED), Hurried::default());
+        rig.submit(write());
+        for answer in [unwritten(false), STORED] {
+            rig.waiting().into_iter().rev().for_each(|node| rig.answer(&[node], &answer));
+        }
+
+        if !is_all_well {
+            rig.coordinator.on_unreachable(0);
+        }
+        rig.coordinator.finish_abandoned(1, 1, record(1), rig.now, &mut hurried);
+        assert_eq!(hurried.0.len(), hurried_stores);
+    }
+}
+
+/// Whom the messages that leave at once are for.
+#[derive(Default)]
+struct Hurried(Vec<NodeId>);
+
+impl Outbox for Hurried {
+    fn send(&mut self, to: NodeId, _: Message) {
+        self.0.push(to);
+    }
+
+    fn send_unhurried(&mut self, _: NodeId, _: Message) {}
 }
 
 /// A coordinator that has made one write, which replica 4 has yet to answer.

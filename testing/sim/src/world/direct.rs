@@ -4,8 +4,8 @@
 //! client finds that out some time later.
 
 use pawl_core::{
-    Advice, Ask, Call, CallId, CallReply, Condition, DirectClient, Key, MembershipNumber, Micros,
-    NodeId, Outcome, Settings, ShardId, Tag, Ticket,
+    Advice, Ask, Briefing, Call, CallId, CallReply, Condition, DirectClient, Key, MembershipNumber,
+    Micros, NodeId, Outcome, Settings, ShardId, Tag, Ticket, serving_peers,
 };
 
 use super::events::{Event, Stimulus};
@@ -194,11 +194,14 @@ impl World {
                 (self.dice.pick(&[0, 0, 50, 100, 150]), self.dice.chance(0.1));
             (node, Condition { pressure, is_away, queue_ms: 0 })
         };
-        (0..self.plan.nodes as NodeId).map(condition).collect()
+        let advice = Advice::from_iter((0..self.plan.nodes as NodeId).map(condition));
+        advice.with_hot_shards(vec![0])
     }
 
     fn look(&mut self, client: usize, out: &mut Out) {
         let now = self.agenda.now();
+        let epochs =
+            Vec::from_iter(self.shards().map(|shard| serving_peers(&self.reports(shard, None)).0));
         let Client { core, connections, opened, .. } = &mut self.clients[client];
         for ((id, connection), machine) in (0..).zip(connections).zip(&self.machines) {
             let life = machine.is_on.then_some(machine.life);
@@ -209,6 +212,11 @@ impl World {
                 *opened += 1;
                 *connection = Some((*opened, life));
                 core.on_connected(id);
+                core.on_welcome(
+                    id,
+                    Briefing { epochs: epochs.clone(), ..Briefing::default() },
+                    now,
+                );
             }
         }
         let delay = self.dice.span(LOOK_INTERVAL);

@@ -5,8 +5,9 @@ use std::net::{Shutdown, SocketAddr, TcpListener, TcpStream};
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 use std::sync::{Arc, Mutex};
 use std::thread;
+use std::time::{Duration, Instant};
 
-use pawl_chaos::cluster::{Cluster, End, Plan};
+use pawl_chaos::cluster::{Cluster, End, Link, Plan};
 use pawl_client::{Blocking, Config, ConnectError, Error};
 use pawl_core::{Key, Operation, ShardId};
 use pawl_trust::Addresses;
@@ -69,6 +70,30 @@ fn nor_does_a_zone_that_is_frozen_and_then_killed() {
         start(&cluster, &RACK);
         cluster.wait_until_whole().unwrap();
     });
+}
+
+/// A busy machine can only make a write slower, so one that is quick enough shows the count.
+#[test]
+fn a_write_takes_four_round_trips() {
+    const ROUND_TRIP: Duration = Duration::from_millis(40);
+    let proxied = ALL.map(End::Node).into_iter().chain([End::Clients]).collect();
+    let cluster = Cluster::launch(&Plan { proxied, ..plan(&[]) }).unwrap();
+    let Clients { library, local, .. } = &mut Clients::new(&cluster, "writer");
+    cluster.network().set(|_, _| true, Link::Slow(ROUND_TRIP / 2));
+
+    let mut version = 0;
+    let mut is_quick = |what: &str, write: &mut dyn FnMut(u64) -> bool| {
+        eventually(&format!("{what} in fewer than five round trips"), || {
+            // A link holds one burst at a time, so the last write's settles must be out of the way.
+            thread::sleep(2 * ROUND_TRIP);
+            version += 1;
+            let began = Instant::now();
+            write(version) && began.elapsed() < 5 * ROUND_TRIP
+        })
+    };
+    is_quick("rotate", &mut |version| library.wait(library.rotate("key", version, "v")).is_ok());
+    is_quick("set", &mut |_| library.wait(library.set("plain", Some(b"v"))).is_ok());
+    is_quick("PAWL.SET", &mut |version| ask(local, &format!("PAWL.SET key {version} v")) == "OK");
 }
 
 #[test]
@@ -380,4 +405,33 @@ fn copy(mut from: &TcpStream, mut to: &TcpStream, may_pass: impl Fn(&[u8]) -> bo
         }
     }
     to.shutdown(Shutdown::Write).ok();
+}
+
+#[test]
+fn a_pinned_client_rotates_a_register_that_has_been_reset() {
+    let cluster = launch();
+    succeeds(&cluster, "reset key right --version=7 --yes");
+    cluster.wait_until_whole().unwrap();
+    thread::sleep(Duration::from_secs(1));
+    let library =
+        Blocking::connect(config(&cluster, "writer").only(cluster.client_address(0).into()))
+            .unwrap();
+    assert_eq!(library.wait(library.rotate("key", 8, "next")), Ok(()));
+}
+
+#[test]
+fn a_network_that_has_merely_slowed_costs_no_request() {
+    let proxied = ALL.map(End::Node).into_iter().chain([End::Clients]).collect();
+    let cluster = Cluster::launch(&Plan { proxied, ..plan(&[]) }).unwrap();
+    let Clients { library, .. } = &mut Clients::new(&cluster, "writer");
+    cluster.network().set(|_, _| true, Link::Slow(Duration::from_millis(20)));
+    let (mut failures, began) = (Vec::new(), Instant::now());
+    for version in 1..30 {
+        thread::sleep(Duration::from_millis(80));
+        let write = library.wait(library.rotate("key", version, "v")).err();
+        failures.extend(write.map(|it| ("write", began.elapsed(), it)));
+        let read = library.wait(library.get("key")).err();
+        failures.extend(read.map(|it| ("read", began.elapsed(), it)));
+    }
+    assert_eq!(failures, [], "{:?}", library.stats());
 }

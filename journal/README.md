@@ -29,7 +29,7 @@ A page tells what was known when it was written. [The documents](../docs) tell w
 - [Advice and shared rounds](advice.md): how our own hedges made a hot merchant an overload, and the controllers that we tried.
 - [Timing constants](timing-constants.md): every constant, detector and controller on the read and write paths, before and after advice.
 - [A zone's return, and a deploy](returns.md): what a login really cost, and who sets the pace of dials.
-- [The narrowed crowd, with advice and shared rounds](crowd-runs.md): every run against the three targets, and where the load itself was late.
+- [The narrowed crowd, with advice and shared rounds](crowd-runs.md): every run against the targets for overloads, outages, deploys and logins, and where the load itself was late.
 - [A cheaper write, and cores that sleep](cheaper-writes.md): what each packet was, three savings that lost, and a disk that was written twice.
 - [Storage](storage.md): one sealed log for each node, and what a flush costs.
 - [Empty disks](empty-disks.md): what sets the time to refill a rack, and how to need less of it.

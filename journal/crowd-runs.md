@@ -92,3 +92,70 @@ Latency counts from when a request was due, so it includes the load's own latene
 | `few-proxies` | b5f768a | 65.5 or more | 65.5 or more | 37.9 |
 
 So at 60,000 requests a second the load, with its four threads, did not keep to its schedule on this machine, even with no limit on packets. How much of `load-4`'s latency is the load's and how much is Pawl's is not known.
+
+## A zone's return, a deploy and a login: mostly missed
+
+These are all the runs that were made to judge c96c4e4, whose Rust code outside the tests is that of ac31876. [The journal](returns.md) describes that work.
+They ran on a 32-core machine that ran nothing else, in three rounds. Each case had a new cluster and its shortest main phase, which is 25 s for an outage and 20 s for a deploy.
+Before each round, fbf301c ran `login` with the same rig and load.
+
+    testing/crowd/run --pawl BUILD --bench NEW_BUILD --seconds 4 --out ROUND CASE
+
+Every answer was checked and was right. **The machine was virtual, and its host was busy.** Its cores waited for the host's for 502, 109 and 28 s in all, in rounds of about 350 s.
+The outages did worst in the round with the longest wait, and best in that with the shortest. Wherever reads took more than half a second, the load itself was late by 65.5 ms or more at p99, which is the most that it records.
+So these runs cannot say how much of a miss is Pawl's and how much the machine's. Nothing was profiled.
+
+Times are in ms unless they say otherwise. Failures include the lead-in and the tail.
+
+### Outages: met for a slow node, in one round of three for a silent or cut zone, and never for a restart
+
+The target is that no read or `PAWL.SET` fails, that read p99 is under 50 ms in every second, and that the zone serves again within 10 s. The fault ends in second 10. Each run had about 443,000 reads.
+
+| Case | Round | Target | Failed reads | Failed `PAWL.SET`s | All failed writes | Worst read p99 | In second | Seconds over, of 30 | Ready after, s | Serves after, s | The load's lateness |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| `zone-frozen` | 1 | Missed | 292 | 0 | 1 | 290 | 10 | 2 | 1.2 | 1.7 | 42.4 |
+| `zone-frozen` | 2 | Missed | 331 | 0 | 0 | 441 | 10 | 2 | 1.6 | 2.2 | 63.0 |
+| `zone-frozen` | 3 | Missed | 77 | 0 | 0 | 142 | 10 | 2 | 1.2 | 5.8 | 10.8 |
+| `zone-empty` | 1 | Missed | 145,204 | 422 | 808 | 3,529 | 25 | 27 | 3.9 | Not by the end | 65.5 or more |
+| `zone-empty` | 2 | Missed | 3,159 | 0 | 0 | 1,912 | 13 | 17 | 6.1 | Not by the end | 65.5 or more |
+| `zone-empty` | 3 | Missed | 1 | 0 | 0 | 134 | 11 | 2 | 3.3 | 3.8 | 0.8 |
+| `zone-silent` | 1 | Missed | 73,304 | 48 | 112 | 2,466 | 15 | 26 | 0.6 | 1.8 | 65.5 or more |
+| `zone-silent` | 2 | Missed | 546 | 0 | 1 | 1,107 | 11 | 5 | 0.5 | 1.7 | 65.5 or more |
+| `zone-silent` | 3 | Met | 0 | 0 | 1 | 38.4 | 11 | 0 | 0.5 | 1.6 | 0.4 |
+| `zone-cut` | 1 | Missed | 12,473 | 25 | 175 | 1,009 | −1 | 3 | 0.5 | 0.5 | 65.5 or more |
+| `zone-cut` | 2 | Missed | 0 | 0 | 47 | 1,338 | 21 | 8 | 0.5 | 1.1 | 65.5 or more |
+| `zone-cut` | 3 | Met | 0 | 0 | 35 | 19.7 | 11 | 0 | 0.5 | 1.6 | 0.4 |
+| `node-slow` | 1 | Met | 0 | 0 | 0 | 12.2 | 0 | 0 | 0.5 | 3.5 | 0.5 |
+| `node-slow` | 2 | Met | 0 | 0 | 0 | 12.1 | 0 | 0 | 0.5 | 1.5 | 0.4 |
+| `node-slow` | 3 | Met | 0 | 0 | 0 | 12.1 | 0 | 0 | 0.5 | 2.5 | 0.3 |
+
+In round 1 of `zone-cut` the worst second came before the fault, so the fault did not cause it. `zone-frozen` was worst in the second of the restart in every round.
+Round 3 of `zone-empty` missed although the load was on time, as [the earlier single runs](returns.md#recovery) did.
+
+### Deploys: missed in every round
+
+The target is that proxies which kept running fail nothing and keep read p99 under 50 ms, and that new proxies serve within 2 s. A fifth restart in second 0, and all in second 10.
+The proxies that kept running are judged until then, on about 127,000 reads and 6,300 writes. The failures of all proxies include the requests that died with one.
+
+| Case | Round | Kept: failed reads | Failed writes | Worst read p99 | In second | Seconds over, of 11 | The last of 200 serves after, s | The last of 1,000, s | All: failed reads | Failed writes | Worst read p99 |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| `deploy` | 1 | 271 | 23 | 1,624 | 8 | 3 | 0.2 | 3.9 | 4,398 | 271 | 3,949 |
+| `deploy` | 2 | 0 | 0 | 86.6 | 0 | 1 | 0.5 | 1.2 | 4,740 | 208 | 1,695 |
+| `deploy` | 3 | 0 | 0 | 135 | 0 | 1 | 0.2 | 1.4 | 6,570 | 202 | 1,833 |
+| `deploy-moving` | 1 | 4,548 | 186 | 4,162 | 8 | 10 | 0.6 | 3.0 | 14,939 | 346 | 5,329 |
+| `deploy-moving` | 2 | 2,724 | 0 | 145 | 0 | 1 | 0.4 | 1.0 | 25,623 | 410 | 1,842 |
+| `deploy-moving` | 3 | 4 | 0 | 186 | 0 | 4 | 0.2 | 2.2 | 7,332 | 230 | 2,103 |
+
+The load was late by 65.5 ms or more in all six runs. In round 3 of `deploy-moving` no shard was moving when the second wave came.
+
+### A login: met for CPU in two rounds of three, and missed for packets
+
+The target is a third of what a new client cost before. These figures are for all 20 nodes together, and include the client's first reads.
+
+| Round | Packets, fbf301c | c96c4e4 | Share | CPU, fbf301c | c96c4e4 | Share |
+|---|---|---|---|---|---|---|
+| 1 | 183.1 | 83.8 | 46% | 36.5 | 11.0 | 30% |
+| 2 | 199.6 | 85.0 | 43% | 38.9 | 10.3 | 26% |
+| 3 | 182.4 | 88.1 | 48% | 35.6 | 12.9 | 36% |
+
+That is more than the [68 packets](returns.md#the-floor) of earlier single runs on another machine, while fbf301c's count is about the same on both. These runs do not show why.

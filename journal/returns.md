@@ -48,5 +48,11 @@ Pausing between pages would meet the target, but a cluster that is busy for othe
 
 ## The floor
 
-A connection now costs a node three packets: one each for TCP, TLS and the welcome. So a client of 20 nodes costs at least 60, and a third of 182 is 60.7. We measure 68. Only fewer connections could do better,
+A connection now costs a node three packets: one each for TCP, TLS and the welcome. So a client of 20 nodes costs at least 60, and a third of 182 is 60.7. We measured 68 in a single run, and 84 to 88 in [the long runs](crowd-runs.md), and have not found what makes the difference. Only fewer connections could do better,
 and then a read could not hedge to any replica.
+
+## What an independent reading found
+
+- **A fetched map's digest was kept without checking that it was of the same plan.** That plan's nodes then sent no map, and so passed the check. It took a cluster without TLS, planned afresh at the same addresses.
+- **A client whose connections had all gone silent waited for its turn to ask,** which in a crowd of 16,000 took up to 33 s. That question no longer waits.
+- **A fetch that gave a digest needed no quorum,** so a node that was cut off could answer it with an old map. It gives none now.

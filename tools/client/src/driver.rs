@@ -184,7 +184,7 @@ impl Driver {
         self.return_outcomes(now);
         let known = self.holders.iter().filter_map(|&node| self.advertised.get(usize::from(node)));
         let window = || Duration::from_micros(self.core.dial_window(now));
-        self.refresh.begin(&self.config, &self.digest, window, known.cloned(), context);
+        self.refresh.begin(&self.config, window, known.cloned(), context);
         // Only a poll of the dials arranges for the end of a new one to wake this task.
         if !self.begin_dials().is_empty() {
             context.waker().wake_by_ref();
@@ -275,7 +275,7 @@ impl Driver {
             if is_welcomed || self.config.is_pinned || self.core.is_silent(node, now) {
                 failed.push((node, io::ErrorKind::TimedOut.into()));
             } else {
-                self.refresh.want();
+                self.refresh.want_urgently();
             }
         }
     }
@@ -309,7 +309,7 @@ impl Driver {
     }
 
     fn on_welcome(&mut self, welcome: &Welcome) {
-        if welcome.memberships.is_empty() {
+        if welcome.memberships.is_empty() || !self.is_of_one_plan(welcome) {
             return;
         }
         self.digest = welcome.digest();

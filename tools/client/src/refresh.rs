@@ -21,11 +21,18 @@ pub(crate) struct Refresh {
     /// When the latest attempt begins or began.
     began: Instant,
     is_wanted: bool,
+    /// Until an attempt succeeds, none waits for its turn in the window.
+    is_urgent: bool,
 }
 
 impl Refresh {
     pub fn new() -> Refresh {
-        Refresh { attempt: JoinSet::new(), began: Instant::now(), is_wanted: false }
+        Refresh {
+            attempt: JoinSet::new(),
+            began: Instant::now(),
+            is_wanted: false,
+            is_urgent: false,
+        }
     }
 
     /// Asks for a welcome that is made after now.
@@ -33,12 +40,20 @@ impl Refresh {
         self.is_wanted |= self.attempt.is_empty() || self.began <= Instant::now();
     }
 
+    /// For a client that no node answers. It takes the place of an attempt that is waiting for its turn.
+    pub fn want_urgently(&mut self) {
+        if !std::mem::replace(&mut self.is_urgent, true) && self.began > Instant::now() {
+            (self.attempt, self.began) = (JoinSet::new(), Instant::now());
+        }
+        self.want();
+    }
+
     /// Begins an attempt if one is wanted, at some time in the `window`. Attempts go on until one
     /// succeeds.
     pub fn begin(
         &mut self,
         config: &Config,
-        digest: &str,
+
         window: impl FnOnce() -> Duration,
         advertised: impl Iterator<Item = Address>,
         context: &Context,
@@ -50,13 +65,15 @@ impl Refresh {
         let others = advertised.filter(|it| !config.addresses.contains(it));
         let addresses = others.chain(config.addresses.iter().cloned());
         let Some(address) = addresses.choose(&mut rand::rng()) else { return };
-        let (credentials, digest) = (config.credentials.clone(), digest.to_owned());
+        let credentials = config.credentials.clone();
+        let window = if self.is_urgent { Duration::ZERO } else { window() };
         let at = Instant::now().max(self.began + INTERVAL)
-            + window().max(SHORTEST_WINDOW).mul_f32(rand::random());
+            + window.max(SHORTEST_WINDOW).mul_f32(rand::random());
         self.began = at;
         self.attempt.spawn(async move {
             sleep_until(at).await;
-            dial::dial(address, credentials, Some(digest)).await.ok().map(|opened| opened.welcome)
+            // With no digest the node must read by a quorum, so one that is cut off cannot end the attempts.
+            dial::dial(address, credentials, None).await.ok().map(|opened| opened.welcome)
         });
         // Only a poll of the attempt arranges for its end to wake the task.
         context.waker().wake_by_ref();
@@ -66,6 +83,7 @@ impl Refresh {
         let Poll::Ready(Some(ended)) = self.attempt.poll_join_next(context) else { return None };
         let welcome = ended.ok().flatten();
         self.is_wanted |= welcome.is_none();
+        self.is_urgent &= welcome.is_none();
         welcome
     }
 }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use pawl_client::{Client, Config};
-use pawl_core::{Membership, NodeId};
+use pawl_core::{Advice, Briefing, Membership, NodeId};
 use pawl_resp::Welcome;
 use pawl_trust::Address;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -213,4 +213,65 @@ async fn a_node_with_an_old_map_does_not_keep_clients_from_their_configured_addr
     }
     let asked = timeout(Duration::from_secs(60), fresh.0.accept()).await;
     assert!(asked.is_ok(), "none of 20 clients asked the node that has the new map");
+}
+
+fn bulk(welcome: &Welcome, crowd: u64) -> Vec<u8> {
+    let mut body = borsh::to_vec(welcome).unwrap();
+    let advice = Advice::default().for_a_crowd_of(crowd);
+    body.extend(borsh::to_vec(&Briefing { advice, epochs: vec![] }).unwrap());
+    [format!("${}\r\n", body.len()).as_bytes(), &body, b"\r\n"].concat()
+}
+
+/// Plays a real node's welcome: no map if the digest matches.
+async fn greet(mut stream: TcpStream, mut welcome: Welcome, crowd: u64) -> TcpStream {
+    let mut greeting = [0; 1_024];
+    let length = stream.read(&mut greeting).await.unwrap_or(0);
+    if String::from_utf8_lossy(&greeting[..length]).contains(&welcome.digest()) {
+        welcome.memberships.clear();
+    }
+    _ = stream.write_all(&bulk(&welcome, crowd)).await;
+    stream
+}
+
+#[tokio::test]
+async fn a_refresh_does_not_make_another_plan_pass() {
+    let (node, client) = cut_off().await;
+    let memberships = vec![Membership::counted(&[0, 1, 3], 2).unwrap()];
+    let (other, mut open) = (Welcome { node: 0, memberships, addresses: vec![] }, vec![]);
+    let serve = async {
+        loop {
+            open.push(greet(node.accept().await, other.clone(), 0).await)
+        }
+    };
+    timeout(Duration::from_secs(6), serve).await.ok();
+    assert_eq!(client.stats().connected, 0);
+}
+
+#[tokio::test]
+async fn a_client_of_a_crowd_whose_connections_are_all_dead_dials_within_ten_seconds() {
+    let mut clients = tokio::task::JoinSet::new();
+    for crowd in [0, 16_000].into_iter().flat_map(|it| [it; 10]) {
+        clients.spawn(async move {
+            let started = [Node::start().await, Node::start().await, Node::start().await];
+            let addresses = started.iter().map(|(_, it)| it.addresses[0].clone()).collect();
+            let nodes = started.map(|(node, _)| node);
+            let hi = async |node: NodeId| {
+                let welcome = Welcome { node, memberships: one_shard(), addresses: vec![] };
+                greet(nodes[usize::from(node)].accept().await, welcome, crowd).await
+            };
+            let (client, _a, _b, _c) =
+                tokio::join!(Client::connect(Config::insecure(addresses)), hi(0), hi(1), hi(2));
+            let (client, began) = (client.unwrap(), std::time::Instant::now());
+            tokio::select! {
+                _ = async { while client.get("key").await.is_err() {} } => {}
+                _ = nodes[0].0.accept() => {}
+                _ = nodes[1].0.accept() => {}
+                _ = nodes[2].0.accept() => {}
+            }
+            (crowd, began.elapsed().as_secs())
+        });
+    }
+    let mut waits = clients.join_all().await;
+    waits.sort();
+    assert!(waits.iter().all(|it| it.1 < 10), "{waits:?}");
 }

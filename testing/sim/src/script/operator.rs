@@ -32,7 +32,9 @@ impl Script {
     }
 
     pub fn procedure(&self, goal: Goal) -> Procedure {
-        Procedure::new(self.membership(), 0, goal)
+        let mut procedure = Procedure::new(self.membership(), 0, goal);
+        procedure.set_clone_safe(self.is_clone_safe);
+        procedure
     }
 
     /// A whole command, by an operator who can reach only `nodes`.

@@ -49,6 +49,7 @@ A page tells what was known when it was written. [The documents](../docs) tell w
 - [Separate machines](separate-machines.md): what showed only once the nodes had a real network between them, and every earlier set of runs there.
 - [Adopting manifests](adopting-manifests.md): changing a running node's shards without slowing its reads, which at first it did.
 - [Planning moves](planning-moves.md): choosing where shards go, and spacing notaries when no rack is named.
+- [A second copy of a node](clones.md): a drafted rule against clones, and what it still lacks.
 
 ## Looking for bugs
 

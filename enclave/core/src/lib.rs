@@ -28,12 +28,10 @@ mod record;
 mod register;
 mod replica;
 mod report;
-mod roll;
 mod rounds;
 mod settings;
 mod table;
 mod timing;
-mod trailing;
 mod unique;
 mod voters;
 
@@ -57,13 +55,11 @@ pub use operator::{
 pub use read_rule::{Reading, Readings, Verdict};
 pub use record::{Epoch, Key, MAX_KEY_BYTES, MAX_VALUE_BYTES, MAX_VERSION, Record, Tag};
 pub use replica::{Replica, Response};
-pub use report::{Report, ShardState, Standing, lost_registers, serving_peers, with_one_roll};
-pub use roll::{Life, Roll};
+pub use report::{Report, ShardState, Standing, lost_registers, serving_peers};
 pub use settings::{BUCKETS, Settings};
 pub use table::{Digest, Usage};
 pub use timing::{
     Advice, BEAT, BRIEF_WAIT, Beat, Condition, DEAD_CONNECTION, DEADLINE, Heartbeat, INTERVAL,
     Load, MEMORY, Micros, Probe, SLOW_ROUND, TARGET, hot_shard,
 };
-pub use trailing::Trailing;
 pub use unique::{Incarnation, RoundId};

@@ -25,9 +25,6 @@ pub struct Report {
     /// How many values a notary keeps because they are not known to be on enough disks, settled or
     /// not. A replica reports none.
     pub kept_values: u64,
-    /// The digest of its roll, or 0 if it has none. A status carries these apart from its reports.
-    #[borsh(skip)]
-    pub roll: u64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
@@ -48,11 +45,6 @@ pub enum Standing {
         ballot: Epoch,
         intact: Option<Epoch>,
         gathered: bool,
-    },
-    /// In a shard that is safe against clones, too few members serve to admit this life. It could
-    /// recover in this epoch, if the operator said that its earlier lives are off.
-    Unadmitted {
-        epoch: Epoch,
     },
 }
 
@@ -101,16 +93,6 @@ impl Standing {
     pub fn is_stranded(self) -> bool {
         matches!(self, Standing::Recovering { lacks_witnesses: true, .. } | Standing::Fenced { .. })
     }
-}
-
-/// Leaves out the members that serve with another roll than most do. None of the rest knows a later life
-/// of another, so the operator may count them as a quorum. The others will soon agree, or stop serving.
-pub fn with_one_roll(reports: &[(NodeId, Report)]) -> Vec<(NodeId, Report)> {
-    let roll =
-        |(_, report): &(NodeId, Report)| report.standing.serving_epoch().map(|_| report.roll);
-    let rolls = reports.iter().filter_map(roll);
-    let commonest = rolls.clone().max_by_key(|&one| rolls.clone().filter(|&it| it == one).count());
-    reports.iter().filter(|it| [None, commonest].contains(&roll(it))).copied().collect()
 }
 
 /// The highest epoch in which a replica serves (0 if none does), and the nodes that serve in it.

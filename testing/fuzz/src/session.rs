@@ -72,7 +72,7 @@ pub fn peeked(is_settling: bool) -> Peeked {
         membership: 0,
         reading: Default::default(),
         is_settling,
-        is_read_only: false, roll: None.into(),
+        is_read_only: false,
     }
 }
 

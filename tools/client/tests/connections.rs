@@ -168,14 +168,8 @@ async fn serve_with_an_old_map(node: Node, id: NodeId, addresses: Vec<(String, u
                     input.drain(..length);
                     let (reading, mut out) = (Reading::default(), Vec::new());
                     let (is_settling, is_read_only) = (false, false);
-                    let peeked = Peeked {
-                        epoch: 1,
-                        membership: 0,
-                        reading,
-                        is_settling,
-                        is_read_only,
-                        roll: None.into(),
-                    };
+                    let peeked =
+                        Peeked { epoch: 1, membership: 0, reading, is_settling, is_read_only };
                     if matches!(call.ask, pawl_core::Ask::Peek { .. }) {
                         let reply = (call.id, CallReply::Peeked(Some(peeked)));
                         pawl_resp::encode_frame(&mut out, &reply);

@@ -224,7 +224,6 @@ fn advice(survey: &Survey, obstacle: Obstacle) -> String {
             "Start a node with the disk that it stopped with, and run this again. \
              If there is none, `{salvage}` shows what the disks hold."
         ),
-        Obstacle::NotAdmitted => format!("`{status}` shows which members wait to be admitted."),
         Obstacle::Interrupted => "Once the nodes are steady, run this again.".to_owned(),
     }
 }

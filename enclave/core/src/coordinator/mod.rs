@@ -25,7 +25,7 @@ use crate::unique::Unique;
 use crate::voters::Voters;
 use crate::{
     Advice, Answer, Epoch, Failure, Membership, Micros, NodeId, Operation, Outbox, Outcome, Record,
-    Refusal, Roll, RoundId, Settings, ShardId,
+    Refusal, RoundId, Settings, ShardId,
 };
 
 /// The caller's name for an operation.
@@ -44,8 +44,6 @@ const MAX_OPERATIONS_PER_SHARD: u32 = 8_192;
 pub struct Coordinator {
     settings: Arc<Settings>,
     shared: Shared,
-    /// Indexed by shard. See [`crate::roll`].
-    rolls: Vec<Roll>,
     tasks: Slab<Task>,
     /// These two count the writes that wait to begin as well.
     operations: usize,
@@ -102,7 +100,6 @@ impl Coordinator {
                 choice: Choice::new(settings),
                 read_counts: ReadCounts::default(),
             },
-            rolls: vec![Roll::default(); settings.memberships.len()],
             tasks: Slab::new(),
             operations: 0,
             operations_per_shard: vec![0; settings.memberships.len()],
@@ -158,10 +155,6 @@ impl Coordinator {
         now: Micros,
         out: &mut dyn Outbox,
     ) {
-        let (roll, mut reply) = match reply {
-            Ok((epoch, Answer::WithRoll(roll, answer))) => (Some(roll), Ok((epoch, *answer))),
-            reply => (None, reply),
-        };
         self.shared.choice.on_reply(from, round, now);
         if let Ok((_, Answer::Stored { at_quota, .. })) = reply {
             self.shared.choice.on_quota(from, at_quota);
@@ -174,17 +167,6 @@ impl Coordinator {
         let membership = self.settings.membership(task.shard);
         if !membership.contains(from) {
             return;
-        }
-        if let Some(hearing) =
-            roll.map(|roll| self.rolls[usize::from(task.shard)].hear(from, &roll))
-        {
-            if !hearing.renewed.is_empty() {
-                let shard = task.shard;
-                return self.begin_again(|it| it == shard, now, out);
-            }
-            if hearing.is_outlived {
-                reply = Err(Refusal::Recovering);
-            }
         }
         match reply {
             Ok((_, Answer::Stored { .. })) => {
@@ -219,8 +201,16 @@ impl Coordinator {
     pub fn adopt(&mut self, settings: &Arc<Settings>, now: Micros, out: &mut dyn Outbox) {
         let before = std::mem::replace(&mut self.settings, Arc::clone(settings));
         self.shared.choice.on_new_memberships(settings);
-        let has_moved = |it| settings.membership(it).number() != before.membership(it).number();
-        self.begin_again(has_moved, now, out);
+        for slot in self.tasks.iter().map(|(slot, _)| slot).collect::<Vec<_>>() {
+            let task = &mut self.tasks[slot];
+            if settings.membership(task.shard).number() != before.membership(task.shard).number() {
+                task.stranded = Voters::default();
+                let context =
+                    &mut self.shared.context(settings, slot, task.shard, &mut task.retry, now, out);
+                task.work.begin_again(context);
+                self.wake_for(slot);
+            }
+        }
     }
 
     /// A hint that nothing sent to `node` will arrive for now, so that reads go elsewhere.
@@ -318,30 +308,6 @@ impl Coordinator {
     /// The counts since the last call.
     pub fn take_read_counts(&mut self) -> ReadCounts {
         std::mem::take(&mut self.shared.read_counts)
-    }
-
-    /// The replies that the chosen shards' tasks have in hand count no longer.
-    fn begin_again(
-        &mut self,
-        is_chosen: impl Fn(ShardId) -> bool,
-        now: Micros,
-        out: &mut dyn Outbox,
-    ) {
-        let chosen = self.tasks.iter().filter(|(_, task)| is_chosen(task.shard));
-        for slot in Vec::from_iter(chosen.map(|(slot, _)| slot)) {
-            let task = &mut self.tasks[slot];
-            task.stranded = Voters::default();
-            let context = &mut self.shared.context(
-                &self.settings,
-                slot,
-                task.shard,
-                &mut task.retry,
-                now,
-                out,
-            );
-            task.work.begin_again(context);
-            self.wake_for(slot);
-        }
     }
 
     /// Counts one more operation, unless there are too many.
@@ -463,6 +429,6 @@ impl Shared {
 impl Hash for Coordinator {
     fn hash<H: Hasher>(&self, state: &mut H) {
         self.tasks.iter().for_each(|task| task.hash(state));
-        (&self.shared.unique, &self.outcomes, &self.rolls).hash(state);
+        (&self.shared.unique, &self.outcomes).hash(state);
     }
 }

@@ -64,8 +64,6 @@ pub struct Peeked {
     pub is_settling: bool,
     /// The client's user may not write, so its writes must go to a node to be refused.
     pub is_read_only: bool,
-    /// If the shard is safe against clones.
-    pub roll: crate::Trailing<crate::Roll>,
 }
 
 /// What a node tells a client as it lets it in.

@@ -44,8 +44,6 @@ pub struct DirectClient {
     nodes: Nodes,
     dials: Dials,
     epochs: Epochs,
-    /// Indexed by shard. See [`crate::roll`].
-    rolls: Vec<crate::Roll>,
     /// Indexed by [`Hedged`].
     budgets: [Budget; 2],
     admission: Admission<CallId>,
@@ -130,7 +128,6 @@ impl DirectClient {
         DirectClient {
             admission: Admission::new(memberships.len(), 2 * BRIEF_WAIT),
             epochs: Epochs::new(memberships.len()),
-            rolls: vec![Default::default(); memberships.len()],
             memberships,
             nodes: Nodes::new(entropy),
             dials: Dials::default(),
@@ -219,7 +216,6 @@ impl DirectClient {
             CallReply::Addresses(_) => return,
         }
         self.nodes.on_reply(from, id, now);
-        let reply = self.check_roll(from, id, reply, now, out);
         if let Some(slot) = self.slot_of(id) {
             self.step(slot, now, out, |task, context| task.on_reply(from, reply, context));
         }
@@ -325,34 +321,6 @@ impl DirectClient {
 
     pub fn counts(&self) -> DirectCounts {
         self.counts
-    }
-
-    /// Gives a refusal in place of a reply from a life that has been outlived.
-    fn check_roll(
-        &mut self,
-        from: NodeId,
-        id: CallId,
-        reply: CallReply,
-        now: Micros,
-        out: &mut dyn Calls,
-    ) -> CallReply {
-        let (CallReply::Peeked(Some(peeked)) | CallReply::FollowUp(peeked)) = &reply else {
-            return reply;
-        };
-        let (Some(roll), Some(slot)) = (&peeked.roll.0, self.slot_of(id)) else { return reply };
-        let shard = self.tasks[slot].0.shard;
-        let hearing = self.rolls[usize::from(shard)].hear(from, roll);
-        if !hearing.renewed.is_empty() {
-            let is_void =
-                |task: &&Task| task.shard == shard && task.has_heard_any(&hearing.renewed);
-            let ids = self.tasks.iter().map(|(_, (task, _))| task).filter(is_void).map(|it| it.id);
-            self.step_each(ids.collect(), now, out, Task::on_new_membership);
-        }
-        if hearing.is_outlived {
-            self.nodes.blame(from, Fault::Refused, now);
-            return CallReply::Peeked(None);
-        }
-        reply
     }
 
     fn slot_of(&self, id: CallId) -> Option<usize> {

@@ -224,10 +224,6 @@ impl Task {
         outcome.or_else(|| self.is_over(context.now).then(give_up))
     }
 
-    pub fn has_heard_any(&self, nodes: &Voters) -> bool {
-        self.peek.as_ref().is_some_and(|peek| nodes.iter().any(|node| peek.readings.includes(node)))
-    }
-
     pub fn read_key(&self) -> Option<&Key> {
         if let Operation::Read { key } = &self.operation { Some(key) } else { None }
     }

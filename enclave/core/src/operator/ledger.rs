@@ -28,10 +28,6 @@ pub enum Action {
     Confirm { membership: MembershipNumber },
     /// Under this membership, copy a read quorum afresh, find every value, flush, expose and report.
     Copy { membership: MembershipNumber },
-    /// A vouch that makes the epoch safe against clones, with these members' lives as its roll.
-    VouchForLives { digest: Digest, members: Vec<(NodeId, Incarnation)> },
-    /// Your earlier lives are off, so recover in this epoch though too few serve to admit you.
-    Readmit,
 }
 
 /// What the operator's folder keeps for one shard. It must be on disk before any order from the
@@ -53,8 +49,6 @@ pub(super) struct Vouch {
     pub epoch: Epoch,
     pub members: Vec<(NodeId, Incarnation)>,
     pub digest: Digest,
-    #[serde(default)]
-    pub is_clone_safe: bool,
 }
 
 impl Ledger {

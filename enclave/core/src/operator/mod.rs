@@ -65,8 +65,6 @@ pub enum Obstacle {
     LostRegisters,
     #[error("no disk matches the digest recorded at the planned stop")]
     NoMatchingDisk,
-    #[error("too few of its members have been admitted to be sure that no other copy still serves")]
-    NotAdmitted,
     #[error("it has been stopped")]
     Stopped,
     #[error("its replicas restarted or went away part of the way through")]
@@ -83,8 +81,6 @@ pub struct Procedure {
     /// A reset first gathers without its record, which shows that the old epoch has ended. If that
     /// epoch could go on, a record left on some disk would outrank the writes that came after it.
     has_ended_epoch: bool,
-    /// Whether the epoch that it opens is to be safe against clones.
-    is_clone_safe: bool,
     attempt: Option<Attempt>,
     /// The replicas that are not expected to flush anything.
     failing: Vec<NodeId>,
@@ -111,7 +107,6 @@ impl Procedure {
             goal,
             reset: None,
             has_ended_epoch: false,
-            is_clone_safe: false,
             attempt: None,
             failing: Vec::new(),
             spent: false,
@@ -122,11 +117,6 @@ impl Procedure {
     /// and the value of `record` are used. If it is cut short, it may or may not take effect.
     pub fn reset(membership: &Membership, shard: ShardId, record: Record) -> Procedure {
         Procedure { reset: Some(record), ..Procedure::new(membership, shard, Goal::Reset) }
-    }
-
-    /// It does not matter what the epoch before was. That is ended by its own rules.
-    pub fn set_clone_safe(&mut self, is_clone_safe: bool) {
-        self.is_clone_safe = is_clone_safe;
     }
 
     /// Names the nodes whose disks take no writes, for the steps from now on. This only decides whom
@@ -232,13 +222,7 @@ impl Procedure {
             }
             return self.conclude(attempt, ledger, &gathered);
         }
-        // A life that has been outlived finds that out as the rolls come to agree, and is no longer intact.
-        let mut rolls = present.iter().map(|(_, report)| report.roll).filter(|&roll| roll != 0);
-        let do_rolls_agree = rolls.next().is_none_or(|first| rolls.all(|roll| roll == first));
-        if attempt.sources.is_none()
-            && all_are_fenced
-            && (do_rolls_agree || self.goal == Goal::Salvage)
-        {
+        if attempt.sources.is_none() && all_are_fenced {
             attempt.sources = Some(self.sources(ledger, &present)?);
             ledger.unvouched.extend((self.goal == Goal::Salvage).then_some(attempt.ballot));
         }
@@ -278,8 +262,7 @@ impl Procedure {
         // The shard is about to move on, so from here an old digest would be a way to roll it back.
         ledger.stopped = None;
         ledger.unvouched.retain(|&ballot| ballot != attempt.ballot);
-        let (epoch, is_clone_safe) = (attempt.ballot, self.is_clone_safe);
-        ledger.vouch = Some(Vouch { epoch, members: attempt.members, digest, is_clone_safe });
+        ledger.vouch = Some(Vouch { epoch: attempt.ballot, members: attempt.members, digest });
         self.spent = true;
         Ok(Step::Send(self.undelivered(ledger, members)))
     }
@@ -320,16 +303,9 @@ impl Procedure {
                 let latest = latest.filter(|&latest| latest >= ledger.last_epoch());
                 let is_intact = |it: &Report| latest.is_some() && remembered_epoch(it) == latest;
                 let intact = among(replicas, &is_intact);
-                let admitted = among(members, &|report| is_intact(report) && report.roll != 0);
-                let has_rolls = !admitted.is_empty();
                 let has_lost = !among(&intact, &|report| report.lost > 0).is_empty();
                 if !self.membership.is_read_quorum(|node| intact.contains(&node)) {
                     Err(Obstacle::NotRemembered)
-                } else if has_rolls
-                    && !self.membership.is_write_quorum(|node| admitted.contains(&node))
-                {
-                    // A fence around a life that was never admitted does not stop the one before it.
-                    Err(Obstacle::NotAdmitted)
                 } else if !has_lost {
                     Ok(intact)
                 } else {
@@ -368,13 +344,7 @@ impl Procedure {
             })
             .map(|(node, report)| (*node, report.incarnation))
             .collect();
-        let action = match *vouch {
-            Vouch { is_clone_safe: true, digest, ref members, .. } => {
-                Action::VouchForLives { digest, members: members.clone() }
-            }
-            Vouch { digest, .. } => Action::Vouch { digest },
-        };
-        self.orders(&waiting, vouch.epoch, &action)
+        self.orders(&waiting, vouch.epoch, &Action::Vouch { digest: vouch.digest })
     }
 
     fn orders(

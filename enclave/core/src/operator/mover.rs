@@ -16,7 +16,6 @@
 use super::{Action, Ledger, Order, Reports};
 use crate::{
     Epoch, Incarnation, Membership, MoveStage, NodeId, Report, ShardId, Standing, serving_peers,
-    with_one_roll,
 };
 
 /// A round begins again with other members if it has stood still for this many steps.
@@ -61,7 +60,7 @@ impl Mover {
         let is_current = |(node, report): &&(NodeId, Report)| {
             serving.contains(node) && report.membership == membership.number()
         };
-        let current = with_one_roll(&Vec::from_iter(reports.iter().filter(is_current).copied()));
+        let current: Vec<_> = reports.iter().filter(is_current).copied().collect();
         let is_up = |node| current.iter().any(|it| it.0 == node);
         let is_time = match (membership.moving(), &mut self.round) {
             (None, _) if membership.is_write_quorum(is_up) => return MoveStep::Done,

@@ -1,7 +1,6 @@
 //! A member that the operator holds still. It does not store, confirm or witness, so once a
 //! write quorum is fenced at one instant, the old epoch can never read, write or recover again.
 
-use super::lives::Lives;
 use super::pull::{Arrival, Progress, Puller};
 use super::rebuild::Rebuild;
 use super::serving::Serving;
@@ -18,8 +17,6 @@ pub(super) struct Fenced {
     pub rebuild: Rebuild,
     ballot: Epoch,
     intact: Option<Epoch>,
-    /// Only while it is intact.
-    pub lives: Option<Lives>,
     since: Micros,
     stage: Stage,
     /// What a notary held before it began to gather. It takes the sources' records as bare tags,
@@ -43,22 +40,8 @@ enum Stage {
 }
 
 impl Fenced {
-    pub fn new(
-        rebuild: Rebuild,
-        ballot: Epoch,
-        intact: Option<Epoch>,
-        lives: Option<Lives>,
-        now: Micros,
-    ) -> Fenced {
-        Fenced {
-            rebuild,
-            ballot,
-            intact,
-            lives,
-            since: now,
-            stage: Stage::Idle,
-            before_gathering: None,
-        }
+    pub fn new(rebuild: Rebuild, ballot: Epoch, intact: Option<Epoch>, now: Micros) -> Fenced {
+        Fenced { rebuild, ballot, intact, since: now, stage: Stage::Idle, before_gathering: None }
     }
 
     pub fn ballot(&self) -> Epoch {
@@ -67,11 +50,6 @@ impl Fenced {
 
     pub fn intact(&self) -> Option<Epoch> {
         self.intact
-    }
-
-    /// What it remembers can no longer be taken for all that its member has held.
-    pub fn disown(&mut self) {
-        (self.intact, self.lives) = (None, None);
     }
 
     pub fn is_forgotten(&self, now: Micros) -> bool {
@@ -118,7 +96,7 @@ impl Fenced {
         }
         // From here it may lose what it remembered, or mix it with what a salvage finds on disks.
         if !is_source || lift_below.is_some() {
-            self.disown();
+            self.intact = None;
         }
         let sources = sources.iter().rev().copied().filter(|&source| source != me.node).collect();
         self.stage = Stage::Gathering { sources, lift_below, reset, transfer: None, failures: 0 };
@@ -180,9 +158,9 @@ impl Fenced {
     /// Opens the new epoch, if this replica holds exactly what the operator has vouched for. Every
     /// record counts as settled: the operator has seen a write quorum flush this same state.
     /// The digest is of the union before any lift, which is the same for every member.
-    pub fn vouch(&mut self, digest: Digest, lives: Option<Lives>) -> Option<Serving> {
+    pub fn vouch(&mut self, digest: Digest) -> Option<Serving> {
         let holds_it =
             matches!(self.stage, Stage::Gathered) && self.rebuild.cached().digest() == digest;
-        holds_it.then(|| Serving::new(self.ballot, self.rebuild.take_proven(), lives))
+        holds_it.then(|| Serving::new(self.ballot, self.rebuild.take_proven()))
     }
 }

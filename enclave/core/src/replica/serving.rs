@@ -1,6 +1,5 @@
 //! A member that is known to hold everything it has ever helped to complete.
 
-use super::lives::Lives;
 use super::pull::{Arrival, Progress, Puller};
 use super::rebuild::Rebuild;
 use super::release::Release;
@@ -42,7 +41,6 @@ pub(super) struct Serving {
     /// The ballot of the last order of a move that has been carried out.
     pub obeyed: Epoch,
     copy: Option<Box<Copying>>,
-    pub lives: Option<Lives>,
 }
 
 /// The step of a move in which the new side takes over what the old side alone completed.
@@ -56,7 +54,7 @@ struct Copying {
 
 impl Serving {
     /// All of `table` must be on disk.
-    pub fn new(epoch: Epoch, table: Table, lives: Option<Lives>) -> Serving {
+    pub fn new(epoch: Epoch, table: Table) -> Serving {
         Serving {
             epoch,
             table,
@@ -70,7 +68,6 @@ impl Serving {
             release: Release::default(),
             obeyed: 0,
             copy: None,
-            lives,
         }
     }
 
@@ -182,19 +179,11 @@ impl Serving {
 
     pub fn on_new_membership(&mut self) {
         self.copy = None;
-        self.lives.iter_mut().for_each(Lives::on_new_membership);
-    }
-
-    pub fn forget_witnesses(&mut self, me: NodeId) {
-        if let Some(copy) = self.copy.as_mut().filter(|copy| copy.logged.is_none()) {
-            copy.witnesses = Witnesses::including(me);
-        }
     }
 
     /// Does the background work.
     pub fn poll(&mut self, peers: &[(NodeId, Report)], context: &mut Context) {
         self.carry_on_copying(peers, context);
-        self.lives.iter_mut().for_each(|lives| lives.compare(peers, context));
         self.catch_up(peers, context);
         if context.me.is_notary {
             self.release.poll(&mut self.table, self.epoch, peers, context);
@@ -229,14 +218,7 @@ impl Serving {
         let is_settling = exposed.highest() > Tag::of(settled.as_ref()) && !lacks_value;
         let settled = settled.filter(|it| wants_value || it.size_bytes() <= SMALL_RECORD_BYTES);
         let reading = Reading { exposed, settled, unsettled: None, lacks_value };
-        Peeked {
-            epoch: self.epoch,
-            membership,
-            reading,
-            is_settling,
-            is_read_only: false,
-            roll: None.into(),
-        }
+        Peeked { epoch: self.epoch, membership, reading, is_settling, is_read_only: false }
     }
 
     fn query(&self, key: &[u8], version: u64, size_bytes: usize, me: Me) -> Answer {
@@ -255,18 +237,6 @@ impl Serving {
 
     fn carry_on_copying(&mut self, peers: &[(NodeId, Report)], context: &mut Context) {
         let Some(copy) = &mut self.copy else { return };
-        // Two lives of a newcomer are both admitted by the old side. The new one must know which has
-        // copied, or the other could answer reads beside a replica that has not.
-        if let Some(lives) = &mut self.lives {
-            lives.seek_enrolment(peers, context);
-            if !context
-                .membership
-                .destination()
-                .is_write_quorum(|node| lives.enrollers().contains(node))
-            {
-                return;
-            }
-        }
         // The leavers may have the only values of its bare tags, so a replica waits for its search.
         if copy.logged.is_none()
             && copy.witnesses.poll(self.epoch, peers, self.table.settings(), context)

@@ -155,6 +155,6 @@ pub(super) fn percent_recovered(standing: Standing) -> u8 {
     match standing {
         Standing::Serving { .. } => 100,
         Standing::Recovering { percent, .. } => percent,
-        Standing::Loading | Standing::Fenced { .. } | Standing::Unadmitted { .. } => 0,
+        Standing::Loading | Standing::Fenced { .. } => 0,
     }
 }

@@ -143,7 +143,6 @@ mod tests {
                 highest_epoch: 0,
                 lost: 0,
                 kept_values: 0,
-                roll: 0,
             };
             (node, report)
         };

@@ -5,7 +5,6 @@
 //! comes straight back.
 
 mod clients;
-mod clones;
 mod moves;
 mod operator;
 
@@ -50,8 +49,6 @@ pub struct Script {
     pub behind: Option<MembershipNumber>,
     /// The next request has a copy of this one's coordinator, with all that it has heard.
     pub after: Option<Job>,
-    /// Whether the operator's procedures open epochs that are safe against clones.
-    pub is_clone_safe: bool,
     /// The operator's latest.
     settings: Arc<Settings>,
     /// The settings that the operator has replaced.
@@ -102,7 +99,6 @@ impl Script {
             home: None,
             behind: None,
             after: None,
-            is_clone_safe: false,
             replaced: Vec::new(),
             saved: vec![0; count],
             nodes: ids.map(|id| boot(&settings, id, 0, EMPTY)).collect(),

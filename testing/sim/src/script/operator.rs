@@ -32,9 +32,7 @@ impl Script {
     }
 
     pub fn procedure(&self, goal: Goal) -> Procedure {
-        let mut procedure = Procedure::new(self.membership(), 0, goal);
-        procedure.set_clone_safe(self.is_clone_safe);
-        procedure
+        Procedure::new(self.membership(), 0, goal)
     }
 
     /// A whole command, by an operator who can reach only `nodes`.

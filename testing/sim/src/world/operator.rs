@@ -180,7 +180,7 @@ impl World {
             }
             Step::Done if goal == Goal::Reset => self.oracle.assert_reset_took_effect(shard),
             Step::Done | Step::Blocked(Obstacle::NoWriteQuorum | Obstacle::Stopped) => {}
-            Step::Blocked(Obstacle::FailingDisks | Obstacle::NotAdmitted) => {}
+            Step::Blocked(Obstacle::FailingDisks) => {}
             Step::Blocked(Obstacle::AlreadyInitialised) => {
                 self.coverage.hit(Mark::SecondInitRefused)
             }

@@ -584,3 +584,31 @@ No run with older nodes was made to confirm that.
 
 Each run's recordings were merged and checked as a history of its own, 130 million operations in all, and each was linearizable. **Run 1 needed an allowance of 15 ms for the clocks,** which were measured to have drifted up to 14.6 ms apart by its end.
 A first check of it with 3 ms reported 250 violations. The clocks' rates were then corrected, and they stayed within 1.4 ms. The later runs were checked with 1.5 to 2 ms. A read that was stale by less than the allowance could have gone unnoticed.
+
+### The same again, at dda3630
+
+**With [the mended advice](advice.md#noisy-machines), none of 18 million reads failed, and the library shed nothing.** Run 1 was repeated once, with nodes and library of `dda3630`, on fresh machines in the same layout.
+They were about as noisy as before. Before the cut the hypervisor stole 32% of the worst-hit node's machine, and 8% of the median one's. A second run on the same cluster had no fault, but one merchant suddenly took 38% of the reads and writes.
+The columns are as above, so "shed" is the highest ratio in the median second.
+
+| Run | Span | Reads that failed | Writes that failed | Read p50 | Read p99 | Worst p99 | `PING` p50 and p99 | Write p50 | CPU | Busy | Shed |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| 5. As run 1 | 70 s before the cut | 0 | 0 | 6.1 | 32 | 58 | 4.3 and 20 | 52 | 51 | 0.36 | 0 |
+| | The zone is off | 0 | **436** | 8.5 | 63 | **341** | 6.3 and 34 | 77 | 58 | 1.0 | 0 |
+| | 40 s from the restart | 0 | 0 | 6.6 | 33 | 68 | 4.5 and 19 | 50 | 53 | 0.38 | 0 |
+| | The next 29 s | 0 | 0 | 5.6 | 25 | 38 | 4.1 and 18 | 41 | 51 | 0.15 | 0 |
+| 6. The same load, and a hot merchant | 30 s before it | 0 | 0 | 5.1 | 23 | 43 | 3.9 and 18 | 34 | 48 | 0 | 0 |
+| | 45 s with it | 0 | 0 | 5.9 | 41 | 75 | 3.1 and 15 | 44 | 47 | 0.09 | 0 |
+
+The zone's last node served 7.7 s after its restart, and each had nearly all of its clients back in about 40 s. No request failed during the return, and no slow waves followed it.
+Both histories were linearizable, with 37 and 19 million operations. The clocks' rates were corrected beforehand, and the allowances were 2.2 and 2.1 ms, which were the measured bounds at each run's end.
+
+These things went badly.
+
+- **The cut still costs two slow seconds and some writes.** Read p99 was 341 ms in its second and 120 in the next, where the old library's worst in run 3 was 89. Of the writes due in those two seconds, 422 plain `SET`s and 14 `PAWL.SET`s ended uncertain, against 148 and none in run 3.
+  The run's slowest read took 1.2 s. Read p99 was also 123 ms in the second when the network came back. None of this was traced, and run 3 was on other machines.
+- **Writes are still slow.** Their median was 34 to 52 ms with all zones up, against 12 to 15 at a third of the load in run 4. It was 34 ms even while the median node was not busy at all, though some node nearly always was. The pace on busy links is still the unconfirmed suspect.
+- **Reads miss a p99 of 10 ms here throughout,** but so does a bare `PING`. These machines cannot show whether that target is met.
+- **The hot merchant nearly doubled read p99 for as long as it stayed,** while the bare round trip got no slower. Other nodes coordinated about 57,000 reads a second, swinging between 17,000 and 92,000.
+  Five nodes, presumably its replicas, were busy at about 0.64 while each used under half a core. So diverting may have cost more than it saved, but no run without it was made.
+- **One node still advised shedding for four seconds,** up to 0.46, about 27 s after its restart. It was losing 31 to 49% of its time to the hypervisor. No client shed anything because of it.

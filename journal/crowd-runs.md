@@ -159,3 +159,30 @@ The target is a third of what a new client cost before. These figures are for al
 | 3 | 182.4 | 88.1 | 48% | 35.6 | 12.9 | 36% |
 
 That is more than the [68 packets](returns.md#the-floor) of earlier single runs on another machine, while fbf301c's count is about the same on both. These runs do not show why.
+
+### The outages and deploys again, on a quieter host and with a profile
+
+These are all the runs of 6c1253e, with the same command. All but the first ran under `perf`, which costs them something. Every answer was right.
+In the outages the load was late by at most 1.0 ms at p99, so these misses are not the load's. *Queued* is the longest queue that was seen at any node's limit.
+
+| Case | Failed reads | Failed `PAWL.SET`s | All failed writes | Worst read p99 | Seconds over | Queued | Serves after, s |
+|---|---|---|---|---|---|---|---|
+| `zone-frozen` | 0 | 1 | 34 | 67.3 | 1 | 0 | 1.2 |
+| `zone-frozen` | 0 | 0 | 30 | 54.5 | 1 | 39 | 1.2 |
+| `zone-frozen` | 0 | 0 | 26 | 76.7 | 1 | 217 | 1.7 |
+| `zone-empty` | 0 | 0 | 36 | 123.5 | 2 | 257 | 3.2 |
+| `zone-empty` | 0 | 1 | 32 | 65.7 | 1 | 262 | 2.7 |
+| `zone-silent` | 0 | 0 | 28 | 12.4 | 0 | 1 | 0.5 |
+| `zone-cut` | 0 | 0 | 64 | 10.3 | 0 | 55 | 1.0 |
+| `deploy`, the proxies that kept running | 0 | 0 | 0 | 52.4 | 1 | 474 | 0.9 |
+| `deploy-moving`, the same | 0 | 0 | 0 | 43.2 | 0 | 688 | 1.2 |
+
+In `deploy-moving` only the first wave met a moving shard.
+
+- **A restart misses only in its first second or two.** In the first of them the nodes send about 100,000 packets where they sent 52,000, and use 8.5 to 11 cores where they used about 3.
+- **With old disks, the limit on packets is not needed for the miss,** since one run missed with no queue seen. In the profiled run the machine went from 7 busy cores to 25.
+  Of the busiest half second, the proxies took 31%, loading the disks 16%, the nodes' workers 15%, recovery 14% and handshakes 10%. The profile names threads only, since the binary had no symbols.
+- **With empty disks, queues stand at several nodes,** write p50 is 120 to 140 ms in that second, and recovery is 20% of the profile. That agrees with [the earlier runs](returns.md#recovery).
+- **Restarting every proxy fills this machine:** up to 31 of its 32 cores, of which the starting proxies take 68%.
+- **A zone's freezing now fails about 30 writes, where c96c4e4 failed at most one in most runs.** They end uncertain in the second of the freeze. We take that for the price of [a write with fewer round trips](cheaper-writes.md#round-trips).
+  In two runs one of them was a `PAWL.SET`, which misses the target. Those two were not traced.

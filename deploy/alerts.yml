@@ -37,6 +37,27 @@ groups:
           summary: Shard {{ $labels.shard }} refuses writes.
           runbook: docs/runbook.md#a-rack-loses-power
 
+      # Only a clone-safe cluster raises these two. A rolling restart is one restart from the bound each time.
+      - alert: PawlReadmitNeeded
+        expr: |
+          max by (shard, node) (pawl_shard_unadmitted)
+            unless on (shard) max by (shard) (pawl_shard_state{state="serving"}) == 1
+        for: 5s
+        labels: {severity: critical}
+        annotations:
+          summary: Shard {{ $labels.shard }} takes no writes until node {{ $labels.node }} is readmitted.
+          runbook: docs/runbook.md#a-shard-waits-for-readmission
+
+      - alert: PawlOneRestartFromReadmit
+        expr: |
+          count by (shard) (pawl_shard_one_restart_from_readmit)
+            >= count by (shard) (pawl_shard_state{state="serving"} == 1)
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: One more restart could stop the writes of shard {{ $labels.shard }} until you readmit. Restart nothing that is serving.
+          runbook: docs/runbook.md#a-shard-waits-for-readmission
+
       # A node that sees no serving replica reports none, so the best view would hide them. The
       # wait lets replicas that have just recovered search each other's disks.
       - alert: PawlRegistersLost
@@ -53,7 +74,7 @@ groups:
         expr: max by (node) (pawl_alarm{alarm="cloned"})
         labels: {severity: critical}
         annotations:
-          summary: Two copies of node {{ $labels.node }} are running, which can give stale reads.
+          summary: Two copies of node {{ $labels.node }} are running, which can give stale reads unless the cluster is clone-safe.
           runbook: docs/runbook.md#alarms
 
       - alert: PawlNodeAlarm

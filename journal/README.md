@@ -31,6 +31,7 @@ A page tells what was known when it was written. [The documents](../docs) tell w
 - [A zone's return, and a deploy](returns.md): what a login really cost, and who sets the pace of dials.
 - [The narrowed crowd, with advice and shared rounds](crowd-runs.md): every run against the targets for overloads, outages, deploys and logins, and where the load itself was late.
 - [A cheaper write, and cores that sleep](cheaper-writes.md): what each packet was, three savings that lost, and a disk that was written twice.
+- [How near a read is to what the machine allows](roofline.md): the floor in packets, system calls and CPU, and what each mechanism for a crowd gains by itself.
 - [Storage](storage.md): one sealed log for each node, and what a flush costs.
 - [Empty disks](empty-disks.md): what sets the time to refill a rack, and how to need less of it.
 - [Hardening](hardening.md): overload, floods, clients that hold on, and fuzzing.
@@ -49,7 +50,7 @@ A page tells what was known when it was written. [The documents](../docs) tell w
 - [Separate machines](separate-machines.md): what showed only once the nodes had a real network between them, and every earlier set of runs there.
 - [Adopting manifests](adopting-manifests.md): changing a running node's shards without slowing its reads, which at first it did.
 - [Planning moves](planning-moves.md): choosing where shards go, and spacing notaries when no rack is named.
-- [A second copy of a node](clones.md): a drafted rule against clones, and what it still lacks.
+- [A second copy of a node](clones.md): the choices behind clone-safe clusters, the faults on the way, and what they cost.
 
 ## Looking for bugs
 

@@ -45,6 +45,7 @@ The first has a price. A quiet client now waits 10 ms before it hedges, where a 
 | Relay through any node that does not shed | It coupled the nodes' controllers, and was worse in every overload. Only nodes with room relay |
 | Let replicas inherit pressure if a shard has a third of their reads | It spread to every node. It now takes most of the reads, and the same shard at both |
 | Pace busy links at 20, 15 or 10 ms | 15 ms served 28,800 reads a second against 26,400, but a changing hot merchant then missed 50 ms. We kept 10 |
+| Pace them at 5 ms, and longer only while shedding | Kept, in place of 10 ms throughout. See [below](#a-lighter-pace) |
 | Have busy clients shed too | One that sends as fast as it is answered only fails the faster. They keep to their own window |
 
 ## Wrong guesses
@@ -77,6 +78,53 @@ An independent reading had found the same fault from the other side: a cluster w
 Letting any growing queue be shed, whatever the load, helped a hot merchant at twice the load. But it refused 3,600 reads after a stall, so only a hot shard's replicas may shed more than their surge.
 
 A slow node then relapsed every few seconds. Clients went on shunning it for its old times while its pressure eased, and all came back when that reached zero. A busy node's times are now ignored, since it sets its own share.
+
+## A lighter pace
+
+With a hot merchant the busiest node sent only about 4,000 of its 6,000 packets, while writes took 20 ms and the reads that met them 25. So the pace was costing more than it had to. `ad3bd54` has the old one.
+
+| A busy link's least pace | 10 ms | **5 ms, and up to 15 with shedding** | 10 ms, easing off faster |
+|---|---|---|---|
+| Simulated, four seeds: a moving hot merchant, mean read p99 | 25 | 16 | 24 |
+| One hot merchant at 1.5 times the load | 29 | 16 | 28 |
+| Noisy machines, and reads refused | 69, and 1,137 | 58, and 356 | 68, and 119 |
+| Reads a second at four times the load | 27,900 | 28,100 | 27,500 |
+| Real nodes, four runs of 36 s with a moving hot merchant: read p99 in the median second | 24 to 26 | 11 to 13 | 21 to 24 |
+| Seconds over 50 ms, of 148 | 4 | 9 | 5 |
+
+A flat 5 ms served only 24,200 reads at four times the load, so the pace grows with the shedding. The choice halves the usual second's p99, and has more slow seconds when the merchant changes. We took it because a sale lasts longer than its first second.
+
+## A queue that outran its advice
+
+On a machine about 40% slower than the earlier ones, [four times the load](crowd-runs.md#the-runs-that-judge-the-work) collapsed the cluster in both runs of `8a9f6ed`. In one, four nodes kept queues of thousands of packets
+for the whole minute, 30,000 writes ended uncertain, and reads were slow for 11 s after the end. The simulator did the same at six times the load, which no test had asked for.
+
+A trace of each beat showed that the nodes decide within 80 ms. By then the queue is hundreds of milliseconds long, and the advice must wait in it. From there three things kept it standing.
+
+- **A cut was only enough to stop the queue from growing.** It was limited to the surge, so nothing drained what had piled up.
+- **Clients that were stuck behind the queue sent less,** so the node took the surge to be over, and eased off.
+- **Its peers forgot that it was shedding,** since its next word was in the queue too.
+
+`ee11e20` has every remedy that we tried. These are simulated, with two or three seeds of 6 s each. Each cell is the mean read p99 of the last four seconds in ms, and then the uncertain writes.
+
+| | Six times the load | Four times, with 5,200 packets |
+|---|---|---|
+| As it was | 1,160 and 4,836 | 235 and 345 |
+| Alone: each further 25 ms of queue sheds the same share again | 892 and 2,047 | 64 and 0 |
+| Alone: no easing off while the queue stands | 1,133 and 4,732 | 76 and 267 |
+| Alone: peers call a late node that was shedding fully shut | 683 and 3,046 | 153 and 99 |
+| Alone: cut by how fast the delay grows | 1,323 and 4,522 | 257 and 314 |
+| Alone: cut again after 100 ms, not 300 | 1,120 and 3,318 | 89 and 158 |
+| Alone: a client avoids a shedding node that has owed it a reply for 100 ms | 869 and 3,034 | 91 and 102 |
+| The first two | 371 and 1,716 | 64 and 0 |
+| The first three | 167 and 1,486 | 71 and 0 |
+| **The first two, and peers only keep a late node's last word** | **167 and 1,552** | **46 and 0** |
+
+The choice needs no new constant. Shedding in proportion to the queue, whatever the share, did as well, but refused five times as many reads after a stall.
+The client's own rule would do nothing for a crowd of 40,000, whose members seldom have a reply owing. We had expected the slope of the delay to be the answer, since it gives the excess exactly, but the size of the first cut was not the trouble.
+
+**The first second stays slow, and no advice can mend that.** If the load is R times what a node carries and it decides after T, its news leaves at R × T, and the queue is then R × (R − 1) × T long.
+For the busiest nodes at four times the usual load, R is about 3, so a decision in 60 ms means a queue of 360 ms. That is what the simulator shows.
 
 ## What is left
 

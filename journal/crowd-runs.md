@@ -1,6 +1,88 @@
 # The narrowed crowd, with advice and shared rounds
 
-These are all the runs of [the narrowed crowd](../docs/crowd.md) that were made to judge b5f768a, whose Rust code is that of 676cf1a. The build before the work is fbf301c.
+## The runs that judge the work
+
+These are of `3c36bcf`, in [the narrowed crowd](../docs/crowd.md), on a 32-core machine that ran nothing else. Each case had three runs of 60 s, each on a new cluster, and each cell has all three. Every answer was checked and was right.
+This machine needed about 40% more CPU for a request than that of [the first runs](#the-first-runs). Times are in ms. The worst second and the seconds over the limit leave out a sale's first two.
+
+| Case | Thousands of reads a second | Failed reads | Uncertain writes | Read p99 | In the median second | In the worst | Seconds over | Write p99 |
+|---|---|---|---|---|---|---|---|---|
+| `hot` | 14.3; 14.3; 14.3 | 0; 0; 0 | 0; 0; 0 | 17.2; 23.4; 15.2 | 13.3; 14.3; 13.0 | 34.7; 135; 28.3 | 0; 1; 0 | 81.9; 89.4; 64.4 |
+| `hot-moving` | 14.3; 14.3; 14.3 | 0; 0; 0 | 0; 0; 0 | 33.1; 20.2; 25.4 | 14.0; 13.9; 13.5 | 210; 90.0; 113 | 5; 3; 5 | 114; 83.6; 102 |
+| `hot-three` | 14.3; 14.3; 14.3 | 0; 0; 0 | 0; 0; 0 | 3.9; 6.1; 4.5 | 3.4; 4.5; 4.1 | 73.0; 12.0; 7.6 | 1; 0; 0 | 16.3; 23.8; 18.0 |
+| `load-1.4` | 20.0; 20.0; 20.0 | 0; 0; 0 | 0; 0; 0 | 9.4; 25.2; 10.1 | 9.0; 13.2; 9.4 | 34.3; 255; 15.4 | 0; 1; 0 | 27.6; 91.0; 36.0 |
+| `load-2` | 25.5; 25.7; 24.8 | 183,787; 173,381; 225,137 | 0; 0; 0 | 53.4; 64.8; 94.0 | 47.3; 47.6; 67.5 | 110; 269; 383 | 0; 1; 2 | 203; 253; 359 |
+| `load-4` | 18.8; 20.4; 20.2 | 2,306,875; 2,210,348; 2,221,072 | 1,616; 69; 0 | 1,044; 323; 233 | 160; 95.5; 114 | 2,074; 1,300; 891 | 24; 8; 9 | 1,385; 854; 675 |
+
+**A hot merchant fails no request, and its usual second is far under 50 ms. The limit on every second is missed.** One merchant met it in two runs of three, three merchants in two, and a moving one in none.
+Of the moving one's 13 slow seconds, 11 are those in which the merchant changed. Its new replicas' queues fill [before their advice can leave](advice.md#a-queue-that-outran-its-advice), and TCP sends 50 to 320 segments again.
+The other two, and the one slow second in each of the other cases, came with no change and no queue of over 21 packets at the second's end. Such seconds also come with no limit on packets, so we take them for this machine's. They were not traced.
+
+**An overload no longer collapses the cluster, but four times the load misses the limits on time.**
+
+| Target | Twice the load | Four times |
+|---|---|---|
+| 95% as many reads as at 1.4 times | Met, with 124% to 128% | Met in two runs, with 94%, 102% and 101% |
+| The same for writes | Met, with 143% | Met, with 184% to 202% |
+| Read p99 under 250 ms | Met | Met in one run |
+| Write p99 under 250 ms | Met in one run | Missed |
+| Refusals at once, as a p99 under 50 ms in every second | Met in one run | Missed |
+| Under 1% of writes uncertain | Met, with none | Met, with 0.94%, 0.04% and none |
+| Read p99 under 50 ms from 3 s after the end | Met | Met |
+
+- **The first second** of four times the load leaves 2,400 to 5,000 packets queued at the busiest node. That is the floor of any advice.
+- **Later slow seconds are the rig's limit.** In them the busiest node sends only 4,750 to 5,800 of its 6,000 packets although it has a queue, and all twenty send within a tenth of the same. Every packet on the machine passes one queueing discipline, and in a profile 70% of the machine was busy.
+  A refusal is late because it waits for one of the load's connections, which slow requests hold.
+- **A write is three rounds on paced links.** Its median is 70 to 150 ms while requests are shed. We keep that, since [the pace is what saves the reads](roofline.md#what-each-mechanism-gains-by-itself).
+
+The runs of `8a9f6ed`, just before, were stopped in their third round, once [they had shown a collapse](advice.md#a-queue-that-outran-its-advice). Its `load-4` had a read p99 of 6,543 and 1,657 ms, and 29,979 and 8,083 uncertain writes.
+Its `load-2` had 70 and 156 ms. Its hot merchants failed nothing, and were over 50 ms in 2, 2 and 0 seconds, the moving one in 3, 6 and 5, and three of them in 1, 0 and 2.
+
+**With no limit and no hot key, reads are no slower and cost no more.** `dc805c2` took turns with `fbf301c` on the faster machine, for three runs of 60 s. No request failed.
+
+| | Read p99 | At `fbf301c` | Nodes' µs a request | At `fbf301c` |
+|---|---|---|---|---|
+| `unlimited` | 1.34, 1.42, 1.23 | 1.31, 1.32, 1.48 | 288, 299, 275 | 287, 288, 291 |
+| `few-proxies` | 15.1, 16.7, 14.5 | 26.1, 16.9, 15.1 | 177, 176, 179 | 174, 177, 176 |
+
+### A zone's return, a deploy and a login
+
+These are of the same commit and machine, again with three runs of 60 s. Every answer was right.
+
+| Case | Failed reads | Failed `PAWL.SET`s | Failed plain `SET`s | Worst read p99 as the fault began or ended | In any second | Seconds over 50 ms | Serves after, s |
+|---|---|---|---|---|---|---|---|
+| `zone-frozen` | 0; 12; 0 | 0; 0; 0 | 27; 41; 34 | 176; 181; 334 | 176; 181; 334 | 2; 2; 3 | 1.7; 1.7; 2.2 |
+| `zone-empty` | 0; 0; 370 | 0; 0; 1 | 27; 26; 36 | 77.2; 119; 954 | 77.2; 119; 954 | 2; 3; 4 | 3.7; 3.3; 4.8 |
+| `zone-silent` | 0; 0; 0 | 0; 0; 0 | 48; 35; 27 | 19.7; 23.4; 63.0 | 266; 129; 63.0 | 1; 1; 1 | 0.5; 1.6; 1.6 |
+| `zone-cut` | 0; 0; 0 | 0; 0; 0 | 65; 53; 41 | 23.0; 17.2; 69.2 | 23.0; 17.2; 69.2 | 0; 0; 1 | 1.6; 1.6; 0.5 |
+| `node-slow` | 0; 0; 0 | 0; 0; 0 | 0; 0; 0 | 13.4; 12.2; 222 | 13.4; 230; 222 | 0; 1; 1 | 2.0; 1.5; 4.1 |
+
+**A zone always served again within 10 s, and no `PAWL.SET` was uncertain. But its restart still costs two or three slow seconds,** and in two runs of six some reads were refused.
+In the second of the restart the nodes send 100,000 packets and use 11 cores, where they had used about 6. Seven nodes load their disks and copy from their witnesses, while a thousand clients log in.
+Queues of 180 to 1,200 packets stand at some nodes. [Slower recovery](returns.md#recovery) would hide that, at the cost of the ten seconds.
+
+A silent zone, a cut one and a slow node failed no read or `PAWL.SET`, and met the limit on every second in three runs of nine. Four of the other six missed in one second in which the hypervisor stole three to six times its usual share, and no queue stood.
+The other two missed as the zone came back, with 63 and 69 ms.
+
+| Case | Failures through proxies that kept running | Their read p99 as a fifth restart | The last of 200 serves after, s | The last of 1,000 | Slow seconds after all restart | All failed reads | Uncertain writes |
+|---|---|---|---|---|---|---|---|
+| `deploy` | 0; 0; 0 | 97.5; 105; 233 | 0.2; 0.3; 0.3 | 2.3; 2.0; 2.3 | 6; 8; 6 | 5,760; 9,672; 8,853 | 604; 1,292; 898 |
+| `deploy-moving` | 0; 0; 0 | 164; 174; 116 | 0.5; 0.4; 0.3 | 1.9; 1.9; 1.3 | 7; 5; 7 | 5,863; 2,841; 10,723 | 751; 210; 1,089 |
+
+**Proxies that keep running fail nothing, and have one slow second. Restarting all of them at once costs five to eight,** and then the cluster recovers by itself.
+The starting proxies take 16 cores of this machine. Their logins are about 70,000 packets, and until they have their connections they read through other nodes, which takes more packets than a direct read. So queues of 2,000 to 3,000 stand for three seconds.
+The failed reads include those that died with their proxy. [The deployment guide](../docs/deployment.md#7-run-a-proxy-beside-your-programs) says to restart them in waves.
+
+| A new client, for all 20 nodes | `3c36bcf` | `fbf301c` | Share |
+|---|---|---|---|
+| Packets | 64, 79, 78 | 188, 192, 197 | 34%, 41%, 40% |
+| CPU, ms | 13.1, 14.3, 13.1 | 28.6, 31.9, 27.6 | 46%, 45%, 47% |
+
+**A third is missed.** [The floor](returns.md#the-floor) is 60 packets, which is 31%. The CPU was 26% to 36% on the faster machine. What is left is 20 TLS handshakes, at 0.7 ms each here.
+
+## The first runs
+
+These are all the runs that were made to judge b5f768a, whose Rust code is that of 676cf1a. The build before the work is fbf301c.
 They ran on a 32-core machine that ran nothing else. Each case had a new cluster and a main phase of 60 s. The two builds took turns for three rounds, both with the rig and the load of b5f768a.
 
     testing/crowd/run --pawl BUILD --bench NEW_BUILD --seconds 60 --out ROUND CASE
@@ -44,7 +126,7 @@ Times are in ms. The rates, the p99s, the CPU and the packets are of the main ph
 | `few-proxies` | b5f768a | 2 | 57,140 | 2,846 | 0 | 0 | 77.4 | 42.7 | 191.0 | 27 | 84.5 | 181 | 107 | 3.69 |
 | `few-proxies` | b5f768a | 3 | 57,144 | 2,848 | 0 | 0 | 41.2 | 27.9 | 104.3 | 14 | 48.7 | 177 | 104 | 3.74 |
 
-## A hot merchant: met for one, missed for a moving one and for three
+### A hot merchant: met for one, missed for a moving one and for three
 
 The target is that no request fails, and that read p99 is under 50 ms in every second from 2 s after the change. No write failed in any of these runs.
 
@@ -56,7 +138,7 @@ The target is that no request fails, and that read p99 is under 50 ms in every s
 In those four runs the failures began in the lead-in, at the usual load and before any merchant was hot. They were in second −3 (9 reads), in seconds −3 and −2 (243), and twice in seconds −3 to 1 (3,148 and 1,206).
 `load-1.4` lost reads there too: in round 3 only in second −3, and in round 2 also in the main phase. So 6 of these 12 runs failed reads just after a new crowd began its load. These runs do not show why.
 
-## An overload: missed, but for one round at twice the load
+### An overload: missed, but for one round at twice the load
 
 | Case | Round | Reads, against `load-1.4` | Writes | Read p99 | Write p99 | Writes' worst second | Writes' seconds over 250 | Refusals' p99, worst second | Read p99 from 3 s after the end, worst second |
 |---|---|---|---|---|---|---|---|---|---|
@@ -72,7 +154,7 @@ Each is compared with the `load-1.4` of its own round, which in round 2 was 2% l
 At twice the load, enough was served and reads recovered in time in every round. Only round 3 had both p99s under 250 ms over the whole 60 s, and prompt refusals. No round had both under 250 ms in every second.
 At four times the load, answers and refusals took seconds in every round, and reads had not recovered 3 s after the end. In round 2 slightly too few reads were served.
 
-## No limit and no hot key: met in the crowd, and p99 undecided through a few proxies
+### No limit and no hot key: met in the crowd, and p99 undecided through a few proxies
 
 In the crowd, each run of b5f768a had a lower read p99 and less CPU than any of fbf301c. Of 1.9 million rounds of reading in each run, none was handed to a node or diverted.
 There were 2,124 to 2,252 second replies and 5 to 31 hedges, against 2,246 to 2,526 and 1,216 to 1,424 before.
@@ -80,7 +162,7 @@ There were 2,124 to 2,252 second replies and 5 to 31 hedges, against 2,246 to 2,
 Through 8 proxies the CPU is the same. Of 7.5 million rounds, 16 to 24 were handed to a node, against 16 to 31 before, and none was diverted.
 The median run's read p99 was 77 ms against 83, but the runs range from 41 to 106 ms, and the load was late by nearly as much. So these runs cannot tell the builds' p99s apart.
 
-## Where the load itself was late
+### Where the load itself was late
 
 Latency counts from when a request was due, so it includes the load's own lateness. That is recorded only up to 65.5 ms. Its p99 was at most 1.1 ms, except in these runs:
 
@@ -93,7 +175,7 @@ Latency counts from when a request was due, so it includes the load's own latene
 
 So at 60,000 requests a second the load, with its four threads, did not keep to its schedule on this machine, even with no limit on packets. How much of `load-4`'s latency is the load's and how much is Pawl's is not known.
 
-## A zone's return, a deploy and a login: mostly missed
+## The first runs of outages, deploys and logins
 
 These are all the runs that were made to judge c96c4e4, whose Rust code outside the tests is that of ac31876. [The journal](returns.md) describes that work.
 They ran on a 32-core machine that ran nothing else, in three rounds. Each case had a new cluster and its shortest main phase, which is 25 s for an outage and 20 s for a deploy.
@@ -185,4 +267,4 @@ In `deploy-moving` only the first wave met a moving shard.
 - **With empty disks, queues stand at several nodes,** write p50 is 120 to 140 ms in that second, and recovery is 20% of the profile. That agrees with [the earlier runs](returns.md#recovery).
 - **Restarting every proxy fills this machine:** up to 31 of its 32 cores, of which the starting proxies take 68%.
 - **A zone's freezing now fails about 30 writes, where c96c4e4 failed at most one in most runs.** They end uncertain in the second of the freeze. We take that for the price of [a write with fewer round trips](cheaper-writes.md#round-trips).
-  In two runs one of them was a `PAWL.SET`, which misses the target. Those two were not traced.
+  In two runs one of them was a `PAWL.SET`, which misses the target. [An announced write](cheaper-writes.md#round-trips) has since mended those.

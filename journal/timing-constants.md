@@ -39,7 +39,7 @@ The count is by hand, with the same rule on both sides.
 | The hedge budget | **5.** `CREDITS_PER_CALL`, `PERIOD`, `PEEKS_IN_RESERVE`, `RELAYS_IN_RESERVE`, savings halve | **3.** `REQUESTS_PER_HEDGE`, `RESERVE`, savings halve |
 | Shared rounds | **2.** `MOST_UNDER_WAY`, `LONGEST_HOLD` | **3.** `READS_UNDER_WAY`, 1 write under way, *`LONGEST_HOLD`* |
 | Admission and windows | **11.** `FEW_WRITES`, `PERIOD`, `SPARE`, `LONG_QUEUE`, `LONGEST_QUEUE`, `QUEUED`, the client's `LONGEST_QUEUE`, `SMALLEST_WINDOW`, `SHORTEST_WAIT_FOR_ROOM`, `LONGEST_WAIT_FOR_ROOM`, look again at 1/4 of its age | **5.** `FEW`, `SPARE`, *`LONGEST_QUEUE`*, *newest first after 2 brief waits*, *the client's period of 2 brief waits* |
-| Pressure and pacing | **0.** None | **12.** `HEADROOM`, `FLOOD`, *`ADVICE_LAG`*, *growth over half of that*, *`EASING`*, *twice that for shedding*, *relearn at half the deadline*, to half the arrivals, hot at half the reads, writes shed from half, *`FULL_PACE`*, `ENOUGH_FRAMES` |
+| Pressure and pacing | **0.** None | **12.** `HEADROOM`, `FLOOD`, *`ADVICE_LAG`*, *growth over half of that*, *`EASING`*, *twice that for shedding*, *relearn at half the deadline*, to half the arrivals, hot at half the reads, writes shed from half, *a pace of one to three targets*, `ENOUGH_FRAMES` |
 | The heartbeat | **9.** `BEAT`, *`LATE`*, *`SILENT`*, *`GONE`*, *`START_UP`*, *`UNANSWERED_DIAL`*, *`ROLL_CALL_INTERVAL`*, *`TOGETHER`*, cut off at half the peers | **8.** *`BEAT`*, *`LATE`*, *`SILENT`*, *`GONE`*, *`A_WHILE`*, *`PATH_MEMORY`*, *roll calls twice the late time apart*, cut off at half the peers |
 | Links, and the library's silent connections | **7.** `REDIAL_INTERVAL`, `LONGEST_HOLD`, `LONGEST_SILENCE`, the library's `LONGEST_SILENCE`, `REVIEW_INTERVAL`, `FRUITLESS_WAIT`, 4 × the tolerated silence | **1.** 4 × patience |
 | The shedder of deep pipelines | **5.** `SHARE`, `CROWD`, `PERIOD`, `SLOW`, `SPELL` | **5.** `SHARE`, `CROWD`, *`PERIOD`*, *`SLOW`*, *`SPELL`* |

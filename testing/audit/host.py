@@ -26,6 +26,7 @@ class Host:
         self.faults, self.crashes = Counter(), []
         self.nodes, self.racks = list(range(len(layout.racks))), list(layout.racks)
         self.diskless = set(NOTARIES if layout.notaries_only else [])
+        self.clones = {}  # For each node that was replaced, the place of its clone.
         self.leaving = set()  # These may exit by themselves.
         possible = range(len(self.nodes) + spare)
         self.addresses = [(LOOPBACK, options.base_port + HIDDEN + 3 * node) for node in possible]
@@ -108,6 +109,15 @@ class Host:
         self.network.set(side, rest, state)
         self.network.set(rest, side, state)
 
+    def group(self, *groups):
+        """From now on only parties that share a group reach each other."""
+        self._count("partition", [groups])
+        for party in PARTIES:
+            near = {other for group in groups if party in group for other in group}
+            self.network.set([party], set(PARTIES) - near, DROPPED)
+        for group in groups:
+            self.network.set(group, group, OPEN)
+
     def cut_one_way(self, senders, receivers):
         self._count("one-way cut", [(senders, receivers)])
         self.network.set(senders, receivers, HELD)
@@ -155,10 +165,19 @@ class Host:
             return http.getresponse().status == 200
         return False
 
+    def metric(self, node, name):
+        """The value for each set of labels."""
+        host, port = self.addresses[node]
+        with suppress(OSError, HTTPException), closing(HTTPConnection(host, port + 2, timeout=3)) as http:
+            http.request("GET", "/metrics")
+            lines = re.findall(rf"^{name}(\{{.*\}})? (\S+)$", http.getresponse().read().decode(), re.MULTILINE)
+            return {labels: float(value) for labels, value in lines}
+        return {}
+
     def shards(self):
         """Asks as the observer, since the operator's `status` would bring old manifests up to date."""
         status = json.loads(self.ask("status", "--json", dir=self.root / "observer").stdout)
-        return [Shard(shard, self.racks, self.layout.write_quorum) for shard in status["shards"]]
+        return [Shard(shard, self.racks, self.layout) for shard in status["shards"]]
 
     def can_stop(self, node):
         answer = self.ask("status", f"--can-stop={node}")
@@ -197,6 +216,28 @@ class Host:
         self._count("clone", [node])
         self._install(node, place)
         self.start([place])
+
+    def replace(self, nodes):
+        """Clones `nodes` with their disks, as an orchestrator might. Whoever is cut from one then reaches its clone."""
+        self._count("clone", nodes)
+        for place, node in enumerate(nodes, len(self.racks)):
+            self.clones[node] = self.network.places[node] = place
+            self._install(node, place)
+            disks.copy(self.state(node), self.state(place))
+        self.start(self.clones.values())
+        return list(self.clones.values())
+
+    def keep_clones(self):
+        """Turns the old copies off for good. From now on their clones are known by the numbers of their places."""
+        self.kill(list(self.clones))
+        self.nodes = [self.clones.get(node, node) for node in self.nodes]
+
+    def drop_clones(self):
+        self.kill(list(self.clones.values()))
+        for node, place in self.clones.items():
+            self.network.places[node] = node
+            shutil.rmtree(self.root / f"node-{place}")
+        self.clones = {}
 
     def retirement(self, nodes):
         self.leaving |= set(nodes)

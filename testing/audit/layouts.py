@@ -15,6 +15,7 @@ class Layout(NamedTuple):
     notaries: bool = False
     notaries_only: bool = False
     placed_by_pawl: bool = False
+    clone_safe: bool = False
 
     def plan_flags(self, folder, random):
         hosts, placement = folder / "hosts.txt", folder / "placement.json"
@@ -23,6 +24,8 @@ class Layout(NamedTuple):
         flags = [f"--hosts={hosts}", f"--shards={SHARDS}", f"--notaries={3 * self.notaries}"]
         if self.write_quorum:
             flags.append(f"--write-quorum={self.write_quorum}")
+        if self.clone_safe:
+            flags.append("--clone-safe")
         if not self.placed_by_pawl:
             shards = [random.sample(REPLICAS, len(REPLICAS)) for _ in range(SHARDS)]
             if self.notaries:
@@ -39,18 +42,21 @@ LAYOUTS = {
     "racks": Layout("aabbcabc", None, notaries=True),
     "zones": Layout("abcabcabc", None, notaries=True, placed_by_pawl=True),
 }
+DEFAULT_LAYOUTS = " ".join(LAYOUTS)
+LAYOUTS |= {f"safe-{name}": layout._replace(clone_safe=True) for name, layout in LAYOUTS.items()}
 
 
 class Shard:
     """A shard as `pawl status` showed it. Each rule says what the nodes in `up` are enough for."""
 
-    def __init__(self, status, racks, write_quorum):
+    def __init__(self, status, racks, layout):
         self.number, self.state, self.lost = status["shard"], status["state"], status["lost"]
-        self.racks, self.write_quorum = racks, write_quorum
+        self.racks, self.write_quorum, self.clone_safe = racks, layout.write_quorum, layout.clone_safe
         self.replicas, self.notaries = nodes_of(status["replicas"]), nodes_of(status["notaries"])
         move = status.get("move", {"stage": None, "joining": [], "leaving": []})
         self.stage, self.moving = move["stage"], nodes_of(move["joining"] + move["leaving"])
-        self.serving = nodes_of(m for m in status["replicas"] + status["notaries"] if m["state"] == "serving")
+        members = status["replicas"] + status["notaries"] + move["joining"]
+        self.serving = nodes_of(member for member in members if member["state"] == "serving")
 
     def replicas_read(self, up):
         if self.write_quorum:
@@ -69,7 +75,7 @@ class Shard:
 
     def heals(self, up):
         """In a move, only members of both sides are counted, since either side may be the one that is read."""
-        return self.reads(up & self.serving - self.moving)
+        return (self.writes if self.clone_safe else self.reads)(up & self.serving - self.moving)
 
     def _racks(self, nodes):
         return {self.racks[node] for node in nodes}

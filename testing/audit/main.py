@@ -81,7 +81,7 @@ def play_all(pairs, options):
 def play(folder, name, layout, options, job, cores):
     os.sched_setaffinity(0, cores)
     options.base_port += PORTS * job
-    result = Trial(folder, options, LAYOUTS[layout], SCENARIOS[name]).run()
+    result = Trial(folder, options, layout, SCENARIOS[name]).run()
     folder.save_result(result | {"folder": folder.path.name, "scenario": name, "layout": layout})
 
 

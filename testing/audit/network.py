@@ -4,6 +4,7 @@ Nodes and proxies learn addresses from each other, so they cannot each be given 
 Instead a relay asks the kernel which process has called it.
 """
 
+import itertools
 import multiprocessing
 import os
 import socket
@@ -32,6 +33,8 @@ class Network:
         self.base_port = base_port
         self.states = multiprocessing.RawArray("d", len(PARTIES) ** 2)
         self.pids = multiprocessing.RawArray("i", len(PARTIES))
+        self.places = multiprocessing.RawArray("i", range(MOST_NODES))  # Where a node's clone takes calls for it.
+        self.matched = set()
         self.processes = [multiprocessing.Process(target=self._serve, args=(node,), daemon=True) for node in nodes]
         for process in self.processes:
             process.start()
@@ -62,25 +65,32 @@ class Network:
         while True:
             near, (_, from_port) = listener.accept()
             try:
-                far = socket.create_connection((LOOPBACK, port + HIDDEN))
-            except OSError:
-                near.close()
-                continue
-            try:
                 caller = self._owner(socket_inode(from_port, port))
             except OSError:  # It has hung up, but its bytes are due. They take the worst link, so that they pass no cut.
                 caller = min(PARTIES, key=lambda party: self.states[link(party, node)])
-            spawn(self._carry, near, far, link(caller, node))
-            spawn(self._carry, far, near, link(node, caller))
+            # A clone that has replaced the node takes the call if the node is off, or is cut from the caller.
+            for place in [node] * (self.states[link(caller, node)] != DROPPED) + [self.places[node]]:
+                with suppress(OSError):
+                    far = socket.create_connection((LOOPBACK, port + HIDDEN + 3 * (place - node)))
+                    spawn(self._carry, near, far, link(caller, place))
+                    spawn(self._carry, far, near, link(place, caller))
+                    break
+            else:
+                near.close()
 
     def _owner(self, inode):
-        for party, pid in zip(PARTIES, self.pids, strict=True):
+        """A caller that is cut off keeps dialling on the same few files, so those that matched before are tried first."""
+        for index, file in itertools.chain(list(self.matched), self._files()):
             with suppress(OSError):
-                for file in os.listdir(f"/proc/{pid}/fd"):
-                    with suppress(OSError):
-                        if os.readlink(f"/proc/{pid}/fd/{file}") == f"socket:[{inode}]":
-                            return party
+                if os.readlink(f"/proc/{self.pids[index]}/fd/{file}") == f"socket:[{inode}]":
+                    self.matched.add((index, file))
+                    return PARTIES[index]
         return PARTIES[-1]
+
+    def _files(self):
+        for index, pid in enumerate(self.pids):
+            with suppress(OSError):
+                yield from ((index, file) for file in os.listdir(f"/proc/{pid}/fd"))
 
     def _carry(self, source, sink, link):
         """Held bytes arrive late, even after their sender has died, as a hostile network may arrange."""

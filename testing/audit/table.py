@@ -24,8 +24,9 @@ FAULTS = {
 
 
 def table(results):
-    real = [result for result in results if not SCENARIOS[result["scenario"]].control]
-    by_scenario = [[result for result in results if result["scenario"] == name] for name in SCENARIOS]
+    real = [result for result in results if not result["control"]]
+    groups = [(name, control) for control in (False, True) for name in SCENARIOS]
+    by_scenario = [[result for result in results if (result["scenario"], result["control"]) == group] for group in groups]
     heading = [("Promise", "Test", "Operations checked", "Faults injected", "Result"), ("---",) * 5]
     rows = [*heading, *(general_rows(real) if real else []), *map(scenario_row, filter(None, by_scenario))]
     return "".join(f"| {' | '.join(row)} |\n" for row in rows)
@@ -74,17 +75,20 @@ def general_rows(results):
 
 
 def scenario_row(results):
-    name = results[0]["scenario"]
+    name, control = results[0]["scenario"], results[0]["control"]
     order = SCENARIOS[name].layouts.index
     results = sorted(results, key=lambda result: order(result["layout"]))
     if failed := [result["layout"] for result in results if not result["passed"]]:
         verdict = f"**Failed** on {', '.join(failed)}"
-    elif SCENARIOS[name].control:
+    elif control:
         verdict = f"Caught in {' / '.join(format(r['registers_not_linearizable'], ',') for r in results)} registers"
     else:
         verdict = "Pass"
     test = f"`{name}` on {', '.join(result['layout'] for result in results)}"
-    return SCENARIOS[name].promise, test, f"{sum(r['operations'] for r in results):,}", faults(results), verdict
+    promise = SCENARIOS[name].promise
+    if control and SCENARIOS[name].layouts != SCENARIOS[name].controls:
+        promise = "The check sees a stale read in a default cluster"
+    return promise, test, f"{sum(r['operations'] for r in results):,}", faults(results), verdict
 
 
 def faults(results):

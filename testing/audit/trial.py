@@ -11,7 +11,7 @@ from client import Client
 from history import Mark, now
 from host import Host, wait_until
 from judge import Verdict
-from layouts import LAYOUTS, SHARDS, Shard
+from layouts import DEFAULT_LAYOUTS, LAYOUTS, SHARDS, Shard
 from network import PROXIES
 from recorder import Recorder, describe_target
 
@@ -19,11 +19,15 @@ from recorder import Recorder, describe_target
 SCENARIOS = {}
 
 
-def scenario(promise, layouts=" ".join(LAYOUTS), spare=0, control=False):
-    """Lists a scenario. It may add `spare` nodes. A control passes only if a register is found not linearizable."""
+def scenario(promise, layouts=DEFAULT_LAYOUTS, spare=0, controls=""):
+    """Lists a scenario. It may add `spare` nodes.
+
+    On the layouts in `controls` it is a control, and passes only if a register is found not linearizable.
+    """
 
     def register(function):
-        function.promise, function.layouts, function.spare, function.control = promise, layouts.split(), spare, control
+        function.promise, function.spare, function.controls = promise, spare, controls.split()
+        function.layouts = layouts.split() + function.controls
         SCENARIOS[function.__name__.replace("_", "-")] = function
         return function
 
@@ -36,12 +40,13 @@ class Broken(Exception):
 
 class Trial:
     def __init__(self, folder, options, layout, scenario):
-        self.folder, self.options, self.layout, self.scenario = folder, options, layout, scenario
+        self.folder, self.options, self.layout, self.scenario = folder, options, LAYOUTS[layout], scenario
+        self.control = layout in scenario.controls
         self.random = random.Random(f"{options.seed} {folder.path.name}")
         self.failures, self.expectations = [], 0
         self.away = []  # Proxies of which no service is expected.
         folder.path.mkdir(parents=True)
-        self.host = host = Host(folder, options, layout, scenario.spare, self.random)
+        self.host = host = Host(folder, options, self.layout, scenario.spare, self.random)
         self.target = describe_target(host.addresses, host.proxies, SHARDS, host.dir / "clients", options)
         folder.create(self.target)
         self.recorder = Recorder(folder, options.processes, LOADED_PROXIES)
@@ -60,13 +65,13 @@ class Trial:
         for failure in self.failures + self.host.crashes:
             verdict.fail(failure, [])
         caught = verdict.bad_registers > 0 and not self.failures + self.host.crashes
-        passed = caught if self.scenario.control else not verdict.violations
+        passed = caught if self.control else not verdict.violations
         if passed:
             shutil.rmtree(self.host.root)
             for path in self.folder.path.glob("*.ops"):
                 path.unlink()
         counts = {"faults": self.host.faults, "expectations": self.expectations, "seconds": round(time.monotonic() - began)}
-        return verdict.summary() | counts | {"passed": passed}
+        return verdict.summary() | counts | {"passed": passed, "control": self.control}
 
     def expect(self, holds, promise):
         self.expectations += 1

@@ -27,6 +27,7 @@ class Shape:
     nodes: int = 5
     tls: bool = False
     write_quorum: int = 4
+    clone_safe: bool = False
     rack: bool = False
     # Three declared racks, in which the plan chooses the quorums.
     zones: bool = False
@@ -102,6 +103,8 @@ class Pawl(Cluster, PawlNodes):
             flags += ["--notaries", self.shape.notaries]
         if not self.shape.tls:
             flags.append("--insecure-clients")
+        if self.shape.clone_safe:
+            flags.append("--clone-safe")
         if self.shape.rack:
             placement = self.folder / "placement.json"
             placement.write_text(json.dumps(self._rack_placement()))

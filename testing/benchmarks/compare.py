@@ -6,6 +6,7 @@ Each run prints a line of JSON, which is also added to the results file. A summa
 
 import argparse
 import contextlib
+import dataclasses
 import itertools
 import json
 import math
@@ -155,6 +156,7 @@ def new_cluster(options, system, shape):
         return clusters.EtcdWithGateways(site, shape)
     if system == "baseline":
         return clusters.Pawl(site, shape, options.baseline, options.baseline_workers)
+    shape = dataclasses.replace(shape, clone_safe=options.clone_safe)
     return clusters.Pawl(site, shape, options.pawl, options.workers)
 
 
@@ -173,6 +175,7 @@ def parse_options():
     add("--seconds", type=int, default=10, help="measured in each run (10)")
     add("--scale", type=float, default=1, help="multiplies merchants, connections and rates (1)")
     add("--workers", type=int, help="for each Pawl node (its own choice)")
+    add("--clone-safe", action="store_true", help="plan Pawl so, but not the baseline")
     add("--no-spin", action="store_true", help="let the generator sleep between requests")
     add("--pawl", type=Path, help="a built binary to use (this tree's, built now)")
     add("--baseline", type=Path, help="another Pawl binary, which takes turns too")

@@ -48,7 +48,8 @@ def overload(factor, target):
 
 def writes_only(name, rate, target):
     load = {"reads_per_s": 0, "writes_per_s": rate}
-    return Case(name, f"Only {rate:,} writes a second, with no limit", target, None, load, tail_s=1)
+    description = f"Only {rate:,} writes a second, with no limit"
+    return Case(name, description, target, packets=None, load=load, tail_s=1)
 
 
 def outage(name, description, event):

@@ -1,7 +1,9 @@
 """Counts packets and CPU time from outside, which costs the nodes nothing."""
 
+import os
 import time
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 
 class Meter:
@@ -9,11 +11,13 @@ class Meter:
         self.rig = rig
         self.queues = rig.network.queues()
         self.cpu_s = {}
+        self.totals = _machine_totals()
         self.take()
 
     def take(self):
         """What has been spent since the last call. The lists have an entry for each node."""
         before, self.queues = self.queues, self.rig.network.queues()
+        earlier, self.totals = self.totals, _machine_totals()
         nodes = self.rig.nodes
 
         def rise(name):
@@ -26,6 +30,7 @@ class Meter:
             "queued": [self.queues[node]["qlen"] for node in nodes.nodes],
             "node_cpu_s": [self._cpu_s(nodes.processes.get(node)) for node in nodes.nodes],
             "proxy_cpu_s": sum(map(self._cpu_s, list(self.rig.proxies.processes.values()))),
+            **{name: total - earlier[name] for name, total in self.totals.items()},
         }
 
     def each_second(self, began, seconds):
@@ -58,6 +63,14 @@ class Meter:
             return 0
         before, self.cpu_s[process] = self.cpu_s.get(process, 0), total
         return round(total - before, 6)
+
+
+def _machine_totals():
+    """These two tell a slow second that was the machine's fault from one that was a queue's."""
+    stolen_ticks = int(Path("/proc/stat").read_text().split()[8])
+    lines = Path("/proc/net/snmp").read_text().splitlines()
+    tcp = dict(zip(*(line.split() for line in lines if line.startswith("Tcp:"))))
+    return {"stolen_s": stolen_ticks / os.sysconf("SC_CLK_TCK"), "resent": int(tcp["RetransSegs"])}
 
 
 def sleep_until(moment):

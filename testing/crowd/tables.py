@@ -68,8 +68,11 @@ def _second(second):
         ("", "unsent", read["unsent"] + write["unsent"]),
         ("| packets", "total", sum(second["packets"])),
         ("", "busiest", max(second["packets"])),
+        ("", "queued", max(second["queued"])),
+        ("", "resent", second["resent"]),
         ("| cores", "nodes", float(sum(second["node_cpu_s"]))),
         ("", "proxies", float(second["proxy_cpu_s"])),
+        ("", "stolen", float(second["stolen_s"])),
     ]
 
 

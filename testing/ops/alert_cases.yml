@@ -172,3 +172,22 @@ tests:
         exp_samples:
           - {labels: '{alertname="PawlNodeBusy"}', value: 1}
           - {labels: '{alertname="PawlShardHot"}', value: 1}
+
+  - name: a clone-safe shard is one restart from the bound for long, and then past it
+    interval: 30s
+    input_series:
+      - {series: *up, values: 1x6}
+      - {series: 'pawl_shard_state{instance="a",shard="7",state="serving"}', values: 1 1 1 1 0 0 1}
+      - {series: 'pawl_shard_state{instance="b",shard="7",state="serving"}', values: 1 1 1 1 0 0 1}
+      - {series: 'pawl_shard_one_restart_from_readmit{instance="a",shard="7"}', values: 1 1 1 1 stale}
+      - {series: 'pawl_shard_one_restart_from_readmit{instance="b",shard="7"}', values: _ 1 1 1 stale}
+      - {series: 'pawl_shard_unadmitted{instance="a",shard="7",node="2"}', values: _ _ _ _ 1 1 1}
+    promql_expr_test:
+      - {expr: *firing, eval_time: 80s}
+      - expr: *firing
+        eval_time: 90s
+        exp_samples: [{labels: '{alertname="PawlOneRestartFromReadmit"}', value: 1}]
+      - expr: *firing
+        eval_time: 150s
+        exp_samples: [{labels: '{alertname="PawlReadmitNeeded"}', value: 1}]
+      - {expr: *firing, eval_time: 180s}

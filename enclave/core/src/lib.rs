@@ -28,17 +28,17 @@ mod record;
 mod register;
 mod replica;
 mod report;
+mod roll;
 mod rounds;
 mod settings;
 mod table;
 mod timing;
+mod trailing;
 mod unique;
 mod voters;
 
-pub use coordinator::{Coordinator, ReadCounts, Ticket};
-pub use direct::{
-    Ask, Briefing, Call, CallId, CallReply, Calls, DirectClient, DirectCounts, Peeked,
-};
+pub use coordinator::{Coordinator, ReadCounts, Ticket, WriteName};
+pub use direct::{Ask, Call, CallId, CallReply, Calls, DirectClient, DirectCounts, Peeked};
 pub use exposure::{Confirmation, Exposure};
 pub use log::{Entry, Log, Position};
 pub use membership::{
@@ -55,11 +55,16 @@ pub use operator::{
 pub use read_rule::{Reading, Readings, Verdict};
 pub use record::{Epoch, Key, MAX_KEY_BYTES, MAX_VALUE_BYTES, MAX_VERSION, Record, Tag};
 pub use replica::{Replica, Response};
-pub use report::{Report, ShardState, Standing, lost_registers, serving_peers};
+pub use report::{
+    Report, ShardState, Standing, awaiting_readmission, is_partly_frozen, latest_lives,
+    lost_registers, serving_peers,
+};
+pub use roll::{Life, Roll};
 pub use settings::{BUCKETS, Settings};
 pub use table::{Digest, Usage};
 pub use timing::{
     Advice, BEAT, BRIEF_WAIT, Beat, Condition, DEAD_CONNECTION, DEADLINE, Heartbeat, INTERVAL,
     Load, MEMORY, Micros, Probe, SLOW_ROUND, TARGET, hot_shard,
 };
+pub use trailing::Trailing;
 pub use unique::{Incarnation, RoundId};

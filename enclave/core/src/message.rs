@@ -3,8 +3,8 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
-    Confirmation, Digest, Epoch, Incarnation, Key, MembershipNumber, NodeId, Reading, Record,
-    RoundId, ShardId, Tag,
+    Confirmation, Digest, Epoch, Incarnation, Key, Life, MembershipNumber, NodeId, Reading, Record,
+    Roll, RoundId, ShardId, Tag,
 };
 
 /// Where messages go. A node sends to itself as it does to any other.
@@ -105,6 +105,8 @@ pub enum Answer {
     /// In place of `Read`, to the replica's own node, if no write of the register is under way. The
     /// digest is of the whole shard.
     AtRest(Reading, Digest),
+    /// Any of the above, from a shard that is safe against clones.
+    WithRoll(Roll, Box<Answer>),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
@@ -147,6 +149,8 @@ pub enum Pull {
     Search(Vec<(Key, Tag)>),
     /// Whether these records, or higher ones, are on the disk.
     Flushed(Vec<(Key, Tag)>),
+    /// Asks for the roll, and that the sender's life be put on it.
+    Enrol(Option<Life>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
@@ -161,6 +165,10 @@ pub enum Page {
     Found { covered: u16, records: Vec<Record> },
     /// One for each record that was asked about.
     Flushed(Vec<bool>),
+    /// The reply to an `Enrol`, which says nothing but for its roll.
+    Enrolled,
+    /// Any of the above, from a shard that is safe against clones.
+    WithRoll(Roll, Box<Page>),
 }
 
 /// A register without its values.
@@ -199,12 +207,17 @@ impl Message {
         matches!(
             self,
             Message::Request { request: Request::Read { .. } | Request::Compare { .. }, .. }
-                | Message::Reply { reply: Ok((_, Answer::Read(_))), .. }
                 | Message::Settle { .. }
-        )
+        ) || matches!(self, Message::Reply { reply: Ok((_, answer)), .. } if matches!(answer.without_roll(), Answer::Read(_)))
     }
 
     pub fn expects_reply(&self) -> bool {
         matches!(self, Message::Request { .. } | Message::Pull { .. })
+    }
+}
+
+impl Answer {
+    pub fn without_roll(&self) -> &Answer {
+        if let Answer::WithRoll(_, answer) = self { answer } else { self }
     }
 }

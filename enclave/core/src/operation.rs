@@ -63,13 +63,6 @@ pub enum Failure {
 }
 
 impl Operation {
-    /// The same, but if it is a write it is refused after this epoch.
-    pub(crate) fn good_until(mut self, epoch: Option<Epoch>) -> Operation {
-        if let Operation::Write { last_epoch, .. } = &mut self {
-            *last_epoch = epoch;
-        }
-        self
-    }
     pub fn key(&self) -> Option<&Key> {
         match self {
             Operation::Read { key } | Operation::Write { key, .. } => Some(key),

@@ -51,6 +51,9 @@ pub struct Args {
     pub workers: Option<NonZero<u16>>,
     /// Keep this many of those threads awake, each on a whole core. That shortens the slowest replies.
     /// Otherwise a node sleeps when it can, and uses a second thread only when one cannot keep up
+    // With 2, read p99 at the customer's load was 0.4 ms in place of 2 to 9, on a noisy virtual
+    // machine. It is off because that took 40% more CPU.
+    // Turn it on where a node has cores to itself. See journal/cheaper-writes.md.
     #[arg(long, value_name = "N", default_value_t = 0)]
     pub dedicated_cores: usize,
     /// Refuse writes once replicas and notaries would hold more than this [default: no limit]

@@ -99,8 +99,9 @@ impl Loop {
     }
 
     fn begin(&mut self, write: Write) {
-        let ticket = Ticket::from(write.worker) << 32 | Ticket::from(write.ticket);
-        self.exchange.submit(ticket, write.shard, write.operation, write.access_serial);
+        let ticket =
+            write.ticket.map(|ticket| Ticket::from(write.worker) << 32 | Ticket::from(ticket));
+        self.exchange.submit(ticket, write.name, write.shard, write.operation, write.access_serial);
     }
 
     fn until_next_beat(&mut self) -> Micros {

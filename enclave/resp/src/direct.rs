@@ -9,8 +9,8 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use pawl_core::{
-    Advice, Ask, BUCKETS, Briefing, Call, CallId, CallReply, Epoch, Failure, Key, MAX_VALUE_BYTES,
-    MAX_VERSION, Membership, NodeId, Operation, Outcome, Peeked, ShardId, Tag,
+    Advice, Ask, BUCKETS, Call, CallId, CallReply, Failure, Key, MAX_VALUE_BYTES, MAX_VERSION,
+    Membership, NodeId, Operation, Outcome, Peeked, ShardId, Tag, WriteName,
 };
 use slab::Slab;
 use xxhash_rust::xxh3::xxh3_128;
@@ -21,7 +21,7 @@ use crate::{Server, Topology, shard_of, slot};
 /// The argument of `PAWL.DIRECT`. It is raised with any change to the frames.
 pub const DIRECT_FORMAT: &str = "3";
 /// Nodes and libraries speak this too, so that either can be upgraded first. It has no
-/// advice, and no welcome without a map.
+/// advice, no announcements, and no welcome without a map.
 pub const PREVIOUS_DIRECT_FORMAT: &str = "2";
 
 /// Room for the largest write.
@@ -31,7 +31,7 @@ const MAX_CALLS: usize = 4_096;
 /// A listing has no limit on its length. This is what four of the longest `PAWL.SCAN`s ask for.
 const MAX_LISTINGS: usize = 256;
 
-/// What a node tells a client that has entered this protocol. Its [`Briefing`] follows in the same reply.
+/// What a node tells a client that has entered this protocol. Its [`Advice`] follows in the same reply.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Welcome {
     /// A client believes this, and not the address that it dialled.
@@ -53,8 +53,14 @@ pub trait Replicas {
 
     fn advice(&self) -> &Arc<Advice>;
 
-    /// See [`Briefing::epochs`].
-    fn epochs(&self) -> Vec<Epoch>;
+    /// See [`pawl_core::Coordinator::prepare`].
+    fn prepare(&mut self, name: WriteName, shard: ShardId, write: Operation);
+
+    /// As [`Server::submit`], for a write that may have been prepared.
+    fn submit_named(&mut self, ticket: u32, name: WriteName, shard: ShardId, write: Operation);
+
+    /// If so, a peek's reply has a roll, which the previous format cannot carry.
+    fn is_clone_safe(&self) -> bool;
 
     /// Gives a number to a login that has just been made.
     fn count_login(&mut self) -> u64;
@@ -69,6 +75,8 @@ pub trait Replicas {
 
 /// One direct client's calls that are still to be answered, by ticket.
 pub(crate) struct Direct {
+    /// No other connection to this node has it.
+    number: u64,
     calls: Slab<(CallId, Pending)>,
     listings: usize,
     /// How many nodes' addresses the client has been given.
@@ -149,11 +157,14 @@ impl Direct {
             (welcome.memberships, welcome.addresses) = (memberships.cloned().collect(), addresses);
         }
         let mut bytes = borsh::to_vec(&welcome).expect("it is plain data");
-        if let Some(advice) = advice.as_deref().cloned() {
-            let briefing = Briefing { advice, epochs: replicas(server).epochs() };
-            briefing.serialize(&mut bytes).expect("it is plain data");
+        if let Some(advice) = advice.as_deref() {
+            advice.serialize(&mut bytes).expect("it is plain data");
         }
-        (Direct { calls: Slab::new(), listings: 0, addresses_given, advice, unchecked }, bytes)
+        let number = replicas(server).count_login();
+        (
+            Direct { number, calls: Slab::new(), listings: 0, addresses_given, advice, unchecked },
+            bytes,
+        )
     }
 
     /// Goes ahead of a reply, and so shares its packet. A login that has been revoked is told nothing.
@@ -212,6 +223,12 @@ impl Direct {
                 server.submit(ticket as u32, shard, check_of_logins());
                 return Ok(Some(length));
             }
+            Ask::Announce(write) => {
+                if is_permitted(&write, login) && has_room {
+                    replicas(server).prepare((self.number, id), shard, write);
+                }
+                return Ok(Some(length));
+            }
             Ask::Run(operation) if !is_permitted(&operation, login) => refusal(Failure::Forbidden),
             Ask::Run(_) if !has_room || server.shed() => refusal(Failure::Overloaded),
             Ask::Run(operation) => {
@@ -221,7 +238,13 @@ impl Direct {
                     Operation::Write { .. } => Pending::Write,
                 };
                 self.listings += usize::from(is_listing);
-                server.submit(self.calls.insert((id, pending)) as u32, shard, operation);
+                let ticket = self.calls.insert((id, pending)) as u32;
+                match operation {
+                    Operation::Write { version: 1.., .. } => {
+                        replicas(server).submit_named(ticket, (self.number, id), shard, operation)
+                    }
+                    _ => server.submit(ticket, shard, operation),
+                }
                 return Ok(Some(length));
             }
         };
@@ -329,12 +352,14 @@ fn is_well_formed(Call { shard, ask, .. }: &Call, shards: usize) -> bool {
     let is_home = |key: &Key| shard_of(slot(key), shards) == *shard;
     match ask {
         Ask::Peek { key, .. } | Ask::Run(Operation::Read { key }) => is_home(key),
-        Ask::Run(Operation::Write { key, version, value, .. }) => {
+        Ask::Run(Operation::Write { key, version, value, .. })
+        | Ask::Announce(Operation::Write { key, version, value, .. }) => {
             is_home(key)
                 && *version <= MAX_VERSION
                 && value.as_ref().is_none_or(|value| value.len() <= MAX_VALUE_BYTES)
         }
         Ask::Run(Operation::List { bucket }) => usize::from(*shard) < shards && *bucket < BUCKETS,
+        Ask::Announce(_) => false,
     }
 }
 

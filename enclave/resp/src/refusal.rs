@@ -82,6 +82,10 @@ pub enum Refusal {
         "ERR PAWL.DIRECT needs a node, not a proxy, and a library that speaks format {DIRECT_FORMAT}"
     )]
     DirectFormat,
+    #[error(
+        "ERR this cluster is clone-safe, which needs a library or a proxy of release 0.3 or later"
+    )]
+    LibraryTooOld,
     #[error("ERR DB index is out of range: there is only 0")]
     Database,
 

@@ -317,6 +317,9 @@ impl Session {
                 let is_spoken = takes_advice || is(arguments[0], PREVIOUS_DIRECT_FORMAT);
                 let replicas = server.replicas().filter(|_| is_spoken);
                 let replicas = replicas.ok_or(Refusal::DirectFormat)?;
+                if !takes_advice && replicas.is_clone_safe() {
+                    return Err(Refusal::LibraryTooOld.into());
+                }
                 let login = replicas.count_login();
                 if let (true, Some(digest)) = (takes_advice, arguments.get(1)) {
                     let (direct, welcome) = Direct::enter(Some(login), true, Some(digest), server);

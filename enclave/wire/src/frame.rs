@@ -3,7 +3,7 @@
 use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use pawl_core::{Incarnation, Key, Message, NodeId, Order, Probe, Report, ShardId};
+use pawl_core::{Incarnation, Key, Message, NodeId, Order, Probe, Report, ShardId, Trailing};
 use pawl_trust::{Access, Amendment, Manifest, Signable, Signed};
 
 /// Above the largest page, and above the status of a node with the most shards there can be.
@@ -16,7 +16,7 @@ pub enum Frame {
     Message(Message),
     /// Asks for a `Status`.
     Survey,
-    Status(Box<Status>),
+    Status(#[borsh(serialize_with = "write_status", deserialize_with = "read_status")] Box<Status>),
     Orders(Box<Signed<Orders>>),
     /// The sender's access list, which has changed since its hello.
     Access(Box<Signed<Access>>),
@@ -64,10 +64,26 @@ pub struct Status {
     pub absent_peers: Vec<NodeId>,
 }
 
+/// The reports' rolls follow a status only if there are any, so that an older release can read the rest.
+fn write_status<W: io::Write>(status: &Status, writer: &mut W) -> io::Result<()> {
+    let rolls: Vec<u64> = status.reports.iter().map(|report| report.roll).collect();
+    let has_rolls = rolls.iter().any(|&roll| roll != 0);
+    (status, Trailing(has_rolls.then_some(rolls))).serialize(writer)
+}
+
+fn read_status<R: io::Read>(reader: &mut R) -> io::Result<Box<Status>> {
+    let (mut status, Trailing(rolls)) =
+        <(Box<Status>, Trailing<Vec<u64>>)>::deserialize_reader(reader)?;
+    for (report, roll) in status.reports.iter_mut().zip(rolls.unwrap_or_default()) {
+        report.roll = roll;
+    }
+    Ok(status)
+}
+
 /// Something that a node has noticed and the operator should hear of.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub enum Alarm {
-    /// Two copies of this node are running. That is outside the model, and can give stale reads.
+    /// Two copies of this node are running. That can give stale reads, unless the cluster is clone-safe.
     Cloned(NodeId),
     /// This node keeps restarting.
     Flapping(NodeId),

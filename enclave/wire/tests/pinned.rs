@@ -173,6 +173,7 @@ fn status() -> Status {
         highest_epoch: 8,
         lost: 9,
         kept_values: 10,
+        roll: 0,
     };
     let standings = [
         Standing::Loading,

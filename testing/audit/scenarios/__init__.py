@@ -2,4 +2,4 @@
 
 # The results are listed in this order.
 from . import restarts, outages, survivors, crowds, halts, losses, resets, moves  # noqa: F401, I001
-from . import contract, access, floods, flushes, controls  # noqa: F401
+from . import clones, contract, access, floods, flushes, controls  # noqa: F401

@@ -2,10 +2,13 @@
 
 import time
 
+from host import wait_until
 from trial import scenario
 
+from .clones import ask_old_side, hide, unadmitted
 
-@scenario("The check sees a lost write", "w4 w3 racks", control=True)
+
+@scenario("The check sees a lost write", layouts="", controls="w4 w3 racks")
 def old_salvage(trial, host):
     """A salvage of five old disks."""
     time.sleep(1)
@@ -17,9 +20,11 @@ def old_salvage(trial, host):
         trial.heal("salvage", "--yes")
 
 
-@scenario("The check sees a stale read", "w4", spare=1, control=True)
-def clone(trial, host):
-    """Node 0 is shut in with node 1, while a second copy of it makes up a write quorum with the other three."""
-    host.cut([0, 1], rest=[2, 3, 4, 5])
-    host.clone(0, 5)
-    time.sleep(5)
+@scenario("The check sees a stale read after a false word to `readmit`", layouts="", spare=1, controls="safe-w4")
+def false_readmit(trial, host):
+    """The operator readmits a clone, while the old copy is still running beside a replica that knows no better."""
+    hide(host, [0, 1])
+    [clone] = host.replace([0])
+    trial.require(wait_until(lambda: unadmitted(host, clone), 10), "the clone waits for readmission")
+    trial.require(host.operate("readmit", "--yes"), "readmit takes the operator's word")
+    ask_old_side(trial, host, [0, 1])

@@ -70,7 +70,7 @@ def all_restart(trial, host):
         trial.heal("salvage", "--yes")
 
 
-@scenario("A resume needs one true disk, and refuses without it", "w4 w3 notaries racks")
+@scenario("A resume needs one true disk, and refuses without it", "w4 w3 notaries racks safe-racks")
 def stop_and_resume(trial, host):
     """After a planned stop the host offers old disks, and then just one true one."""
     with trial.span("may-halt"):

@@ -5,7 +5,7 @@ import time
 
 from history import Mark, now
 from host import repeat_for, wait_until
-from layouts import Shard
+from layouts import DEFAULT_LAYOUTS, Shard
 from network import DROPPED, MOST_NODES
 from trial import LOADED_PROXIES, scenario
 
@@ -17,7 +17,7 @@ STAGES = ["preparing", "joint", "handover"]
 EVERY_NODE = list(range(MOST_NODES))
 
 
-@scenario("Moves fail no request, and can be interrupted or called off", spare=3)
+@scenario("Moves fail no request, and can be interrupted or called off", f"{DEFAULT_LAYOUTS} safe-w4 safe-zones", spare=3)
 def grow_and_shrink(trial, host):
     """With no fault, moves cost no request. The command is killed at each stage, and one move is called off."""
     old = trial.pick(3)
@@ -204,12 +204,12 @@ def move_amid_faults(trial, host, words, bad):
     command.kill()
 
 
-def interrupt(trial, host, words, stage):
-    pause_at(trial, host, words, stage, "operator").kill()
+def interrupt(trial, host, words, stage, at_once=4):
+    pause_at(trial, host, words, stage, "operator", at_once).kill()
     host.mend_links()
 
 
-def pause_at(trial, host, words, stage, party):
+def pause_at(trial, host, words, stage, party, at_once=4):
     """Lets a command run for one round trip at a time, and leaves it paused when some shard is at `stage`."""
 
     def step():
@@ -220,7 +220,7 @@ def pause_at(trial, host, words, stage, party):
         return any(shard.stage == stage for shard in host.shards())
 
     host.slow(host.nodes, [party], 0.1)
-    command = host.begin_operating(*words, "--at-once=4", party=party)
+    command = host.begin_operating(*words, f"--at-once={at_once}", party=party)
     trial.require(wait_until(step, 30), f"a move is interrupted in the stage {stage}")
     host.faults["command killed"] += 1
     return command

@@ -43,7 +43,7 @@ def due(shard, up, shards):
     return ["silent"]
 
 
-@scenario("The loss of a rack fails no request elsewhere", "w4 racks zones")
+@scenario("The loss of a rack fails no request elsewhere", "w4 racks zones safe-racks safe-zones")
 def rack_outage(trial, host):
     """One rack after another loses power, freezes, goes silent, or is cut from the nodes but not the proxies."""
     faults = {
@@ -63,7 +63,10 @@ def rack_outage(trial, host):
             trial.heal()
 
 
-@scenario("Nodes restarted one at a time fail no request elsewhere, and `--can-stop` is right", "w4 notaries zones")
+@scenario(
+    "Nodes restarted one at a time fail no request elsewhere, and `--can-stop` is right",
+    "w4 notaries zones safe-w4 safe-zones",
+)
 def rolling_restart(trial, host):
     """The runbook's upgrade. While each node is down, the operator asks whether another may be stopped too."""
     for node in host.nodes:

@@ -5,7 +5,7 @@ from functools import partial
 
 from disks import BAD_DISKS
 from host import repeat_for, wait_until
-from layouts import NOTARIES, REPLICAS, Shard
+from layouts import DEFAULT_LAYOUTS, NOTARIES, REPLICAS, Shard
 from network import DROPPED, HELD
 from trial import LOADED_PROXIES, scenario
 
@@ -102,9 +102,9 @@ def restart_loop(trial, host):
     trial.heal()
 
 
-@scenario("Within the bound, a shard heals from any faults")
+@scenario("Within the bound, a shard heals from any faults", f"{DEFAULT_LAYOUTS} safe-w4 safe-w3 safe-racks safe-zones")
 def random_faults(trial, host):
-    """Anything goes, so long as a read quorum keeps its memory."""
+    """Anything goes, so long as a read quorum keeps its memory, or in a clone-safe cluster a write quorum."""
     for _ in range(2):
         bad = trial.may_spoil()
         for _ in repeat_for(trial.options.seconds / 2):

@@ -37,6 +37,9 @@ pub struct Args {
     /// How many of a shard's 5 replicas a write needs, in the layouts that declare no rack
     #[arg(long, default_value_t = 4, value_parser = clap::value_parser!(u8).range(3..=4))]
     pub(crate) write_quorum: u8,
+    /// Plan clone-safe clusters. Only the scenarios that leave a write quorum running can then pass
+    #[arg(long)]
+    pub(crate) clone_safe: bool,
     /// Fixes the faults and the load, though not how the processes interleave
     #[arg(long, default_value_t = 1)]
     pub(crate) seed: u64,

@@ -100,6 +100,7 @@ fn plan(scenario: Scenario, args: &Args, layout: &Layout) -> anyhow::Result<Plan
         write_quorum: (!layout.is_by_rack()).then_some(layout.write_quorum),
         placement: Some(layout.placement.clone()).filter(|placement| !placement.is_empty()),
         base_port: args.base_port,
+        clone_safe: args.clone_safe,
         proxied: scenario.proxied(layout),
         ..Plan::new(binary, layout.nodes, args.size.shards())
     })

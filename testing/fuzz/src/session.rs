@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use pawl_core::{
+use pawl_core::{WriteName, 
     Advice, Condition, Failure, Key, Membership, NodeId, Operation, Outcome, Peeked, ShardId, Tag,
 };
 use pawl_resp::{Identity, Replicas, Server, Session, Topology};
@@ -72,7 +72,7 @@ pub fn peeked(is_settling: bool) -> Peeked {
         membership: 0,
         reading: Default::default(),
         is_settling,
-        is_read_only: false,
+        is_read_only: false, roll: None.into(),
     }
 }
 
@@ -110,9 +110,11 @@ impl Replicas for Node {
         &self.advice
     }
 
-    fn epochs(&self) -> Vec<u32> {
-        Vec::new()
-    }
+    fn is_clone_safe(&self) -> bool { false }
+
+fn prepare(&mut self, _: WriteName, _: ShardId, _: Operation) {}
+
+fn submit_named(&mut self, ticket: u32, _: WriteName, shard: ShardId, write: Operation) { self.submit(ticket, shard, write) }
 
     fn count_login(&mut self) -> u64 {
         1

@@ -12,6 +12,7 @@ fn seeds() -> impl Iterator<Item = Vec<u8>> {
     let asks = [
         Ask::Peek { key: key.clone(), wants_value: true },
         Ask::Run(Operation::Read { key: key.clone() }),
+        Ask::Announce(Operation::Write { key: key.clone(), version: 1, value: None, last_epoch: None }),
         Ask::Run(Operation::Write { key, version: 1, value, last_epoch: Some(1) }),
         Ask::Run(Operation::List { bucket: 0 }),
     ];

@@ -28,7 +28,7 @@ libfuzzer_sys::fuzz_target!(init: seed!(seeds()), |input: &[u8]| {
         Some(scratch.path().join(name))
     });
     let optional = |flag: &u8| usize::from(flag % 32).checked_sub(1);
-    let args = PlanArgs {
+    let args = PlanArgs { clone_safe: false,
         hosts,
         placement,
         nodes: None,

@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use pawl_core::{
     Answer, Coordinator, Entry, Epoch, Key, Log, MembershipNumber, Message, Micros, NodeId, Order,
-    Outbox, Page, Position, Pull, Record, Replica, Report, Request, Response, RoundId, Settings,
-    ShardId, Source, Tag,
+    Outbox, Page, Position, Pull, Record, Replica, Report, Request, Response, Roll, RoundId,
+    Settings, ShardId, Source, Tag,
 };
 
 use crate::Image;
@@ -20,6 +20,7 @@ pub struct View {
     pub epoch: Epoch,
     pub membership: MembershipNumber,
     pub exposed: Tag,
+    pub roll: Option<Roll>,
 }
 
 #[derive(Clone, Hash)]
@@ -108,13 +109,15 @@ impl Node {
         let membership = replica.report(&self.disk).membership;
         let request = Request::Read { key: key.clone(), have: Tag::MAX };
         let read = Message::Request { round: RoundId::default(), shard, membership, request };
-        match replica.receive(self.id, read, &self.disk)?.message {
-            Message::Reply {
-                reply: Ok((epoch, Answer::Read(reading) | Answer::AtRest(reading, _))),
-                ..
-            } => Some(View { epoch, membership, exposed: reading.exposed.highest() }),
-            _ => None,
-        }
+        let response = replica.receive(self.id, read, &self.disk)?;
+        let Message::Reply { reply: Ok((epoch, answer)), .. } = response.message else {
+            return None;
+        };
+        let (Answer::Read(reading) | Answer::AtRest(reading, _)) = answer.without_roll() else {
+            unreachable!("it was asked to read")
+        };
+        let roll = if let Answer::WithRoll(roll, _) = &answer { Some(roll.clone()) } else { None };
+        Some(View { epoch, membership, exposed: reading.exposed.highest(), roll })
     }
 
     /// The lowest record at or above `tag` whose value this node has, in memory or else on its disk.

@@ -24,6 +24,16 @@ fn with_packets_to_spare_a_read_is_one_round_trip_and_no_node_is_busy() {
     assert!(all.reads.p99() < MILLISECOND / 2);
 }
 
+/// A round trip takes 0.2 ms here, and a flush 1. Half of the writes are versioned, and a few of either
+/// kind wait for another's flush.
+#[test]
+fn a_write_takes_four_round_trips_and_a_flush() {
+    let run = play(Trial { packets: 0, load: 0.2, clients: 200, ..Trial::of(Case::Steady, 3) });
+    let times = run.over(seconds(0..3)).writes.served;
+    let prompt = times.iter().filter(|&&time| time <= 4 * 200 + MILLISECOND).count();
+    assert!(3 * prompt > 2 * times.len(), "{prompt} of {}", times.len());
+}
+
 #[test]
 fn a_hot_merchant_fails_no_request() {
     for case in [Case::Hot, Case::HotZipf, Case::HotThree] {
@@ -62,6 +72,14 @@ fn an_overload_costs_only_the_excess() {
         assert_eq!(run.over(seconds(9..11)).failed(), 0);
         assert!(run.worst_read_p99(seconds(6..11)) < 50 * MILLISECOND);
     }
+}
+
+/// Queues of over a second form before any client has heard, and the advice must then wait in them.
+#[test]
+fn a_flood_that_outruns_its_advice_does_not_last() {
+    let run = play(Trial { load: 6.0, ..Trial::of(Case::Steady, 6) });
+    assert!(run.worst_read_p99(seconds(4..6)) < 250 * MILLISECOND);
+    assert_eq!(run.over(seconds(4..6)).writes.uncertain, 0);
 }
 
 #[test]

@@ -10,8 +10,8 @@ use std::process::ExitCode;
 use anstream::{eprintln, print};
 use clap::{CommandFactory, Parser};
 use pawl_operator::{
-    NoConsent, add, certificate, init, lost, observer, rebalance, require_format, reset, resume,
-    retire, salvage, status, stop, user,
+    NoConsent, add, certificate, init, lost, observer, readmit, rebalance, require_format, reset,
+    resume, retire, salvage, status, stop, user,
 };
 
 #[global_allocator]
@@ -35,6 +35,7 @@ enum Command {
     Stop(stop::Args),
     Resume(resume::Args),
     Salvage(salvage::Args),
+    Readmit(readmit::Args),
     Add(add::Args),
     Rebalance(rebalance::Args),
     Retire(retire::Args),
@@ -78,6 +79,7 @@ fn run(command: Command) -> anyhow::Result<ExitCode> {
         Command::Stop(args) => stop::run(&args)?,
         Command::Resume(args) => resume::run(&args)?,
         Command::Salvage(args) => salvage::run(&args)?,
+        Command::Readmit(args) => readmit::run(&args)?,
         Command::Add(args) => add::run(&args)?,
         Command::Rebalance(args) => rebalance::run(&args)?,
         Command::Retire(args) => retire::run(&args)?,

@@ -56,6 +56,10 @@ trials! {
     a_rolling_restart_of_three_zones_refuses_nothing: "rolling-restart --layout=zones", &[];
     random_faults_with_racks_and_notaries: "random --layout=rack", &[];
 
+    a_clone_safe_rack_can_go_and_nothing_is_refused: "declared-rack --clone-safe --instances=8", &[];
+    a_clone_safe_rolling_restart_refuses_nothing: "rolling-restart --clone-safe", &[];
+    a_clone_safe_cluster_grows_and_shrinks: "grow-and-shrink --clone-safe", &[];
+
     a_cluster_grows_and_shrinks_and_nothing_is_refused: "grow-and-shrink", &[];
     a_move_can_be_killed_at_every_step_under_the_library: "move-interrupted --instances=8", &[];
     a_move_outlasts_the_outage_of_each_zone: "move-in-outage", &[];

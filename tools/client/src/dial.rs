@@ -5,7 +5,7 @@ use std::pin::Pin;
 use std::time::Duration;
 
 use borsh::BorshDeserialize;
-use pawl_core::Briefing;
+use pawl_core::Advice;
 use pawl_resp::client::{Reply, encode_command, parse_reply};
 use pawl_resp::{DIRECT_FORMAT, PREVIOUS_DIRECT_FORMAT, Welcome};
 use pawl_trust::Address;
@@ -43,7 +43,8 @@ pub(crate) type Dialled = Result<Opened, ConnectError>;
 pub(crate) struct Opened {
     pub stream: Stream,
     pub welcome: Welcome,
-    pub briefing: Briefing,
+    /// `None` from a node that speaks only the previous format.
+    pub advice: Option<Advice>,
 }
 
 /// Connects to whichever node answers first.
@@ -116,7 +117,7 @@ async fn open(
     if digest.is_none() && reply.as_ref().is_ok_and(|(welcome, _)| welcome.memberships.is_empty()) {
         return Err(io::Error::new(io::ErrorKind::InvalidData, "it names no shard"));
     }
-    Ok(reply.map(|(welcome, briefing)| Opened { stream, welcome, briefing }))
+    Ok(reply.map(|(welcome, advice)| Opened { stream, welcome, advice }))
 }
 
 /// The command that asks to be welcomed in `format`.
@@ -130,7 +131,7 @@ fn entry(format: &str, digest: Option<&str>) -> Vec<u8> {
 async fn greet(
     stream: &mut Stream,
     greeting: &[u8],
-) -> io::Result<Result<(Welcome, Briefing), String>> {
+) -> io::Result<Result<(Welcome, Option<Advice>), String>> {
     stream.write_all(greeting).await?;
     stream.flush().await?;
 
@@ -139,9 +140,8 @@ async fn greet(
         match parse_reply(&input).map_err(io::Error::other)? {
             Some((Reply::Bulk(mut rest), _)) => {
                 let welcome = Welcome::deserialize(&mut rest)?;
-                let briefing =
-                    if rest.is_empty() { Briefing::default() } else { borsh::from_slice(rest)? };
-                return Ok(Ok((welcome, briefing)));
+                let advice = if rest.is_empty() { None } else { Some(borsh::from_slice(rest)?) };
+                return Ok(Ok((welcome, advice)));
             }
             Some((Reply::Error(text), _)) => return Ok(Err(String::from_utf8_lossy(text).into())),
             Some((_, length)) => drop(input.drain(..length)),

@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use pawl_core::{
-    BRIEF_WAIT, Briefing, CallId, CallReply, DEAD_CONNECTION, DEADLINE, DirectClient, Failure,
+    Advice, BRIEF_WAIT, CallId, CallReply, DEAD_CONNECTION, DEADLINE, DirectClient, Failure,
     Membership, Micros, NodeId, Operation, Outcome, ShardId, Ticket,
 };
 use pawl_resp::Welcome;
@@ -83,7 +83,7 @@ impl Driver {
         inbox: mpsc::Receiver<Request>,
         stats: Arc<Mutex<Stats>>,
     ) -> Result<Driver, ConnectError> {
-        let Opened { stream, welcome, briefing } = dial::any(&config).await?;
+        let Opened { stream, welcome, advice } = dial::any(&config).await?;
         let mut driver = Driver {
             core: DirectClient::new(welcome.memberships.clone(), rand::random()),
             links: Links::default(),
@@ -112,7 +112,7 @@ impl Driver {
         };
         learn_addresses(&mut driver.advertised, &welcome.addresses);
         if driver.config.is_pinned || holders(&welcome.memberships).contains(&welcome.node) {
-            driver.on_connected(welcome.node, stream, briefing);
+            driver.on_connected(welcome.node, stream, advice);
         }
         driver.follow_memberships();
         let mut others = driver.begin_dials();
@@ -294,11 +294,11 @@ impl Driver {
         }
     }
 
-    fn on_connected(&mut self, node: NodeId, stream: Stream, briefing: Briefing) {
+    fn on_connected(&mut self, node: NodeId, stream: Stream, advice: Option<Advice>) {
         (self.is_locked_out, self.heard_at) = (false, self.now());
-        self.links.open(node, stream);
+        self.links.open(node, stream, advice.is_some());
         self.core.on_connected(node);
-        self.core.on_welcome(node, briefing, self.heard_at);
+        self.core.on_welcome(node, advice.unwrap_or_default(), self.heard_at);
         self.count_connections();
     }
 
@@ -343,8 +343,8 @@ impl Driver {
                 )
             }
             // An address may lead to the wrong node, which must not then be counted twice.
-            Ok(Opened { stream, welcome, briefing }) if welcome.node == node => {
-                self.on_connected(node, stream, briefing);
+            Ok(Opened { stream, welcome, advice }) if welcome.node == node => {
+                self.on_connected(node, stream, advice);
                 return self.on_welcome(&welcome);
             }
             Ok(Opened { welcome, .. }) => {

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::task::{Context, Poll, Wake, Waker};
 
 use parking_lot::Mutex;
-use pawl_core::{Call, CallId, CallReply, Calls, NodeId};
+use pawl_core::{Ask, Call, CallId, CallReply, Calls, NodeId};
 use pawl_resp::{decode_frame, encode_frame};
 use tokio::io::ReadBuf;
 
@@ -29,6 +29,7 @@ pub(crate) struct Links {
 
 struct Link {
     stream: Stream,
+    takes_announcements: bool,
     waker: Waker,
     /// The start of a frame whose end has not come.
     input: Vec<u8>,
@@ -42,12 +43,18 @@ struct Ready(Mutex<(Vec<NodeId>, Option<Waker>)>);
 struct LinkWaker(NodeId, Arc<Ready>);
 
 impl Links {
-    pub fn open(&mut self, node: NodeId, stream: Stream) {
+    pub fn open(&mut self, node: NodeId, stream: Stream, takes_announcements: bool) {
         let index = usize::from(node);
         self.all.resize_with(self.all.len().max(index + 1), || None);
         let waker = Waker::from(Arc::new(LinkWaker(node, Arc::clone(&self.ready))));
         waker.wake_by_ref();
-        self.all[index] = Some(Link { stream, waker, input: Vec::new(), output: Vec::new() });
+        self.all[index] = Some(Link {
+            stream,
+            takes_announcements,
+            waker,
+            input: Vec::new(),
+            output: Vec::new(),
+        });
     }
 
     pub fn close(&mut self, node: NodeId) {
@@ -90,6 +97,9 @@ impl Links {
 impl Calls for Links {
     fn send(&mut self, to: NodeId, call: Call) {
         let link = self.all[usize::from(to)].as_mut().expect("calls go only to connected nodes");
+        if matches!(call.ask, Ask::Announce(_)) && !link.takes_announcements {
+            return;
+        }
         if link.output.is_empty() || link.output.len() > MAX_UNSENT_BYTES {
             self.unflushed.push(to);
         }

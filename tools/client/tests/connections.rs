@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use pawl_client::{Client, Config};
-use pawl_core::{Advice, Briefing, Membership, NodeId};
+use pawl_core::{Advice, Membership, NodeId};
 use pawl_resp::Welcome;
 use pawl_trust::Address;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -168,8 +168,14 @@ async fn serve_with_an_old_map(node: Node, id: NodeId, addresses: Vec<(String, u
                     input.drain(..length);
                     let (reading, mut out) = (Reading::default(), Vec::new());
                     let (is_settling, is_read_only) = (false, false);
-                    let peeked =
-                        Peeked { epoch: 1, membership: 0, reading, is_settling, is_read_only };
+                    let peeked = Peeked {
+                        epoch: 1,
+                        membership: 0,
+                        reading,
+                        is_settling,
+                        is_read_only,
+                        roll: None.into(),
+                    };
                     if matches!(call.ask, pawl_core::Ask::Peek { .. }) {
                         let reply = (call.id, CallReply::Peeked(Some(peeked)));
                         pawl_resp::encode_frame(&mut out, &reply);
@@ -218,7 +224,7 @@ async fn a_node_with_an_old_map_does_not_keep_clients_from_their_configured_addr
 fn bulk(welcome: &Welcome, crowd: u64) -> Vec<u8> {
     let mut body = borsh::to_vec(welcome).unwrap();
     let advice = Advice::default().for_a_crowd_of(crowd);
-    body.extend(borsh::to_vec(&Briefing { advice, epochs: vec![] }).unwrap());
+    body.extend(borsh::to_vec(&advice).unwrap());
     [format!("${}\r\n", body.len()).as_bytes(), &body, b"\r\n"].concat()
 }
 

@@ -38,7 +38,12 @@ pub(crate) fn drive_procedures(
     goal: Goal,
     mut running: BTreeMap<ShardId, Procedure>,
 ) -> anyhow::Result<()> {
-    let shown = fleet.survey.clone();
+    let (shown, is_clone_safe) = (fleet.survey.clone(), fleet.folder().is_clone_safe()?);
+    for (&shard, procedure) in &mut running {
+        // Only a planned stop may turn it off, even if the record of the choice is lost.
+        procedure
+            .set_clone_safe(is_clone_safe || ledgers.shards()[usize::from(shard)].is_clone_safe());
+    }
     let (mut blocked, mut progressed_at) = (Vec::new(), Instant::now());
     loop {
         // A vouch needs no witness, so nobody else would tell a restarted node of a manifest that was
@@ -192,6 +197,7 @@ fn refuse_if_blocked(
         Goal::Resume => "resume",
         Goal::Salvage => "salvage",
         Goal::Reset => "reset a register of",
+        Goal::Readmit => "readmit enough members of",
     };
     let lines = words::group(blocked).into_iter().map(|(obstacle, shards)| {
         let shards = words::list("shard", shards);
@@ -201,8 +207,9 @@ fn refuse_if_blocked(
 }
 
 fn advice(survey: &Survey, obstacle: Obstacle) -> String {
-    let [status, salvage, lost, resume] = ["status", "salvage", "lost", "resume"]
-        .map(|name| words::command(name, &survey.roster.dir));
+    let [status, salvage, lost, resume, readmit] =
+        ["status", "salvage", "lost", "resume", "readmit"]
+            .map(|name| words::command(name, &survey.roster.dir));
     match obstacle {
         Obstacle::NoWriteQuorum => {
             format!("Start {}, and run this again.", words::list("node", survey.absent()))
@@ -223,6 +230,9 @@ fn advice(survey: &Survey, obstacle: Obstacle) -> String {
         Obstacle::NoMatchingDisk => format!(
             "Start a node with the disk that it stopped with, and run this again. \
              If there is none, `{salvage}` shows what the disks hold."
+        ),
+        Obstacle::NotAdmitted => format!(
+            "Bring back any node that is only cut off. `{readmit}` names those that have restarted, and lets them in."
         ),
         Obstacle::Interrupted => "Once the nodes are steady, run this again.".to_owned(),
     }

@@ -36,7 +36,7 @@ impl Ledgers {
         match lock.try_lock() {
             Err(TryLockError::WouldBlock) => {
                 bail!(
-                    "another init, stop, resume, salvage, reset or move is running: wait for it, or end it"
+                    "another init, stop, resume, salvage, readmit, reset or move is running: wait for it, or end it"
                 )
             }
             other => other.with_context(cannot_lock)?,

@@ -17,6 +17,7 @@ pub mod lost;
 mod moves;
 pub mod observer;
 mod reach;
+pub mod readmit;
 pub mod rebalance;
 pub mod require_format;
 pub mod reset;

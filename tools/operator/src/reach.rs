@@ -3,7 +3,7 @@
 //! The operator may reach nodes that cannot reach one another. Each of those reports that it serves,
 //! and none can find a quorum, so the members' states alone do not say what a shard can do.
 
-use pawl_core::{NodeId, Report, ShardId, ShardState};
+use pawl_core::{NodeId, Report, ShardId, ShardState, awaiting_readmission};
 
 use crate::survey::Survey;
 use crate::words;
@@ -49,6 +49,11 @@ impl Survey {
         let mut reports = self.reports(shard);
         reports.retain(|&(node, _)| !self.is_cut_off(node, shard));
         reports
+    }
+
+    /// The nodes that wait for `pawl readmit`. A member that is cut off will not come to their help.
+    pub fn unadmitted(&self, shard: ShardId) -> Vec<NodeId> {
+        awaiting_readmission(self.membership(shard), &self.connected_reports(shard))
     }
 
     /// Each member of these shards that fails to reach some fellow members, with those. Only the

@@ -9,6 +9,7 @@ use pawl_wire::FORMAT_VERSION;
 
 use crate::fleet::Fleet;
 use crate::revocation::confirm_manifest;
+use crate::survey::Survey;
 use crate::words;
 
 /// Shut out every build that speaks only older peer formats, once an upgrade is complete
@@ -28,14 +29,7 @@ pub struct Args {
 
 pub fn run(&Args { format, ref dir }: &Args) -> anyhow::Result<()> {
     let mut fleet = Fleet::connect(dir)?;
-    let older = fleet.survey.present().filter(|(_, status)| status.format < format);
-    let older = Vec::from_iter(older.map(|(node, _)| node));
-    ensure!(
-        older.is_empty(),
-        "a build that does not speak peer format {format} still runs on {}: upgrade first. \
-         Nothing was changed",
-        words::list("node", older)
-    );
+    refuse_older_builds(&fleet.survey, format)?;
     ensure!(format <= FORMAT_VERSION, "peer format {format} would shut out this program too");
     if fleet.folder().manifest.lowest_peer_format != format {
         let away = fleet.survey.shards_without_write_quorum(|it| fleet.survey.status(it).is_ok());
@@ -70,5 +64,17 @@ pub fn run(&Args { format, ref dir }: &Args) -> anyhow::Result<()> {
         let nodes = words::list("node", unconfirmed);
         println!("Not reached, and unable to return with an older build: {nodes}.");
     }
+    Ok(())
+}
+
+pub(crate) fn refuse_older_builds(survey: &Survey, format: u32) -> anyhow::Result<()> {
+    let older = survey.present().filter(|(_, status)| status.format < format);
+    let older = Vec::from_iter(older.map(|(node, _)| node));
+    ensure!(
+        older.is_empty(),
+        "a build that does not speak peer format {format} still runs on {}: upgrade first. \
+         Nothing was changed",
+        words::list("node", older)
+    );
     Ok(())
 }

@@ -5,11 +5,12 @@ use std::time::Duration;
 use anstream::println;
 use anyhow::ensure;
 use pawl_core::{Goal, Ledger};
+use pawl_plan::CLONE_SAFE_FORMAT;
 
 use crate::drive::drive;
 use crate::fleet::Fleet;
 use crate::ledgers::Ledgers;
-use crate::{Start, lost, words};
+use crate::{Start, lost, require_format, words};
 
 const GRACE: Duration = Duration::from_secs(3);
 
@@ -21,9 +22,16 @@ const GRACE: Duration = Duration::from_secs(3);
 pub struct Args {
     #[command(flatten)]
     pub start: Start,
+    /// From now on, let no second copy of a node cause a wrong answer, as `pawl plan --clone-safe` does.
+    /// None may be running now
+    #[arg(long, conflicts_with = "no_clone_safe")]
+    pub clone_safe: bool,
+    /// From now on, heal from more restarts without the operator, and do not defend against clones
+    #[arg(long)]
+    pub no_clone_safe: bool,
 }
 
-pub fn run(Args { start }: &Args) -> anyhow::Result<()> {
+pub fn run(&Args { ref start, clone_safe, no_clone_safe }: &Args) -> anyhow::Result<()> {
     let mut fleet = Fleet::connect(&start.dir)?;
     let mut ledgers = Ledgers::lock(fleet.folder())?;
     ensure!(
@@ -32,9 +40,33 @@ pub fn run(Args { start }: &Args) -> anyhow::Result<()> {
         words::command("init", &fleet.folder().dir)
     );
     fleet.muster(start.patience(), GRACE);
+    if clone_safe || no_clone_safe {
+        choose_safety(&mut fleet, &ledgers, clone_safe)?;
+    }
     let shards = fleet.folder().manifest.shard_ids();
     drive(&mut fleet, &mut ledgers, Goal::Resume, shards)?;
-    println!("Resumed: every shard serves.");
+    let safety = if fleet.folder().is_clone_safe()? { ", and is safe against clones" } else { "" };
+    println!("Resumed: every shard serves{safety}.");
     lost::mention(&fleet.survey);
     Ok(())
+}
+
+/// An epoch keeps the rules that it was opened with, so the choice can change only between two of them.
+fn choose_safety(fleet: &mut Fleet, ledgers: &Ledgers, clone_safe: bool) -> anyhow::Result<()> {
+    if fleet.folder().is_clone_safe()? == clone_safe {
+        return Ok(());
+    }
+    ensure!(
+        ledgers.shards().iter().all(|ledger| ledger.stopped().is_some()),
+        "that can change only across a planned stop: run `{}` first. Nothing was changed",
+        words::command("stop", &fleet.folder().dir)
+    );
+    if clone_safe && fleet.folder().manifest.lowest_peer_format < CLONE_SAFE_FORMAT {
+        require_format::refuse_older_builds(&fleet.survey, CLONE_SAFE_FORMAT)?;
+        fleet.change_manifest(|manifest| {
+            manifest.lowest_peer_format = CLONE_SAFE_FORMAT;
+            Ok(())
+        })?;
+    }
+    Ok(fleet.folder().set_clone_safe(clone_safe)?)
 }

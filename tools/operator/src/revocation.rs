@@ -8,11 +8,12 @@
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
-use pawl_core::{NodeId, ShardId};
+use pawl_core::{Ledger, NodeId, ShardId, latest_lives};
 use pawl_plan::OperatorFolder;
 use pawl_wire::Status;
 
 use crate::fleet::Fleet;
+use crate::ledgers::Ledgers;
 use crate::survey::Survey;
 use crate::words;
 
@@ -34,11 +35,19 @@ pub(crate) fn confirm_manifest(folder: &OperatorFolder, risk: &str) -> anyhow::R
     ensure!(
         unconfirmed_shards.is_empty(),
         "{risk}: no write quorum of {} confirmed the change.\n  \
-         Start or reconnect {}, and run this again until it succeeds.",
+         {}, and run this again until it succeeds.",
         words::list("shard", unconfirmed_shards),
-        words::list("node", unconfirmed_nodes)
+        remedy(folder, &unconfirmed_nodes)
     );
     Ok(unconfirmed_nodes)
+}
+
+/// For a change that some shard has not confirmed. If every node has, they wait to be admitted.
+pub(crate) fn remedy(folder: &OperatorFolder, unconfirmed_nodes: &[NodeId]) -> String {
+    match unconfirmed_nodes {
+        [] => format!("Do what `{}` says", words::command("status", &folder.dir)),
+        nodes => format!("Start or reconnect {}", words::list("node", nodes.iter().copied())),
+    }
 }
 
 /// Sends the folder's list and manifest to the nodes, and finds those that had the change at one
@@ -60,7 +69,7 @@ pub(crate) fn confirm(
 
     let is_confirmed = |node| has_kept_change(&second, node);
     Ok(Confirmation {
-        unconfirmed_shards: second.shards_without_write_quorum(is_confirmed),
+        unconfirmed_shards: unconfirmed_shards(&second, &Ledgers::read(folder)?, is_confirmed),
         unconfirmed_nodes: folder
             .manifest
             .active_node_ids()
@@ -75,9 +84,25 @@ fn round(
     folder: &OperatorFolder,
     counts: impl Fn(&Survey, NodeId) -> bool,
 ) -> anyhow::Result<Survey> {
-    let mut fleet = Fleet::connect(&folder.dir)?;
+    let (mut fleet, ledgers) = (Fleet::connect(&folder.dir)?, Ledgers::read(folder)?);
     fleet.wait_until(PATIENCE, |survey| {
-        survey.shards_without_write_quorum(|node| counts(survey, node)).is_empty()
+        unconfirmed_shards(survey, &ledgers, |node| counts(survey, node)).is_empty()
     });
     Ok(fleet.survey)
+}
+
+/// In a shard that is safe against clones, a process may be a decoy beside the life that answers clients.
+fn unconfirmed_shards(
+    survey: &Survey,
+    ledgers: &[Ledger],
+    counts: impl Fn(NodeId) -> bool,
+) -> Vec<ShardId> {
+    let is_confirmed = |shard: ShardId| {
+        let mut reports = survey.reports(shard);
+        reports.retain(|(_, report)| report.membership == survey.membership(shard).number());
+        let latest = latest_lives(&reports);
+        let is_true = |node| !ledgers[usize::from(shard)].is_clone_safe() || latest.contains(&node);
+        survey.membership(shard).is_write_quorum(|node| counts(node) && is_true(node))
+    };
+    survey.roster.manifest.shard_ids().filter(|&shard| !is_confirmed(shard)).collect()
 }

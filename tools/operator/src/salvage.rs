@@ -137,6 +137,9 @@ fn show(survey: &Survey, ledgers: &Ledgers, shards: &[ShardId]) {
         "That cannot be checked, even where the copies agree. If it is false, acknowledged writes\n\
          are lost for good, and retired values are served again."
     );
+    if shards.iter().any(|&shard| ledgers.shards()[usize::from(shard)].is_clone_safe()) {
+        println!("It also ASSUMES that no other copy of any of these nodes is running.");
+    }
     let has_notary_that_remembers = |&shard: &ShardId| {
         let mut notaries = survey.membership(shard).notaries().iter();
         notaries.any(|&node| survey.report(node, shard).is_some_and(remembers))

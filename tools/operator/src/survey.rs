@@ -94,6 +94,10 @@ impl Survey {
         self.membership(shard).is_read_quorum(|node| serving.contains(&node))
     }
 
+    pub fn is_clone_safe(&self, shard: ShardId) -> bool {
+        self.reports(shard).iter().any(|(_, report)| report.roll != 0)
+    }
+
     pub fn lost_registers(&self, shard: ShardId) -> u64 {
         lost_registers(self.membership(shard), &self.reports(shard))
     }

@@ -141,10 +141,16 @@ fn revoke(folder: &OperatorFolder, command: &str) -> anyhow::Result<()> {
             .with_context(|| format!("{warning}. Mend what follows, and run `{again}` again"))?;
     let nodes = words::list("node", unconfirmed_nodes.iter().copied());
     ensure!(
+        unconfirmed_shards.is_empty() || !unconfirmed_nodes.is_empty(),
+        "{warning}: too few admitted members of {} serve to confirm the change.\n  {}, and run `{again}` again until it succeeds.",
+        words::list("shard", unconfirmed_shards),
+        revocation::remedy(folder, &[])
+    );
+    ensure!(
         unconfirmed_shards.is_empty(),
         "{warning}: no write quorum of {} confirmed the change, because {nodes} did not answer, or \
          restarted meanwhile.\n  Start or reconnect the missing nodes, and run `{again}` again \
-         until it succeeds.",
+         until it succeeds. In a clone-safe cluster, only nodes that have been admitted count.",
         words::list("shard", unconfirmed_shards)
     );
     println!(

@@ -14,6 +14,6 @@ mod users;
 
 pub use folder::{OBSERVER, node_dir};
 pub use observer::open_observer;
-pub use operator::OperatorFolder;
+pub use operator::{CLONE_SAFE_FORMAT, OperatorFolder};
 pub use pawl_client::folder::DEFAULT_DIR;
 pub use planner::{NewNode, PlanArgs, Planned, plan};

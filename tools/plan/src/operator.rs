@@ -33,6 +33,10 @@ const REMOVED_USERS: &str = "removed-users.json";
 /// Tells the end of a rotation that is run again from one that no rotation came before.
 const UNCONFIRMED_ROTATIONS: &str = "unconfirmed-rotations.json";
 
+pub(crate) const OPTIONS: &str = "options.json";
+/// No earlier peer format has rolls.
+pub const CLONE_SAFE_FORMAT: u32 = 9;
+
 /// The top of a plan, with the keys that command the cluster.
 pub struct OperatorFolder {
     /// Dials peer ports as [`Identity::Operator`](pawl_trust::Identity::Operator).
@@ -60,6 +64,12 @@ pub(crate) struct DigestKey(#[serde(with = "hex")] pub [u8; 32]);
 #[derive(Default, Serialize, Deserialize)]
 struct AddedNodes {
     certified_keys: BTreeMap<String, SubjectKey>,
+}
+
+/// These are not in the manifest, since a host can hand a node an old one. A vouch carries them.
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct Options {
+    pub clone_safe: bool,
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -118,6 +128,15 @@ impl OperatorFolder {
     /// Replaces a record whole, and returns once it is on disk.
     pub fn write_record(&self, name: &str, record: &impl Serialize) -> Result<(), Error> {
         files::write(&self.private_dir().join(name), &files::to_json(record), Visibility::Secret)
+    }
+
+    /// Whether the epochs that the operator opens are to be safe against clones.
+    pub fn is_clone_safe(&self) -> Result<bool, Error> {
+        Ok(self.read_record::<Options>(OPTIONS)?.unwrap_or_default().clone_safe)
+    }
+
+    pub fn set_clone_safe(&self, clone_safe: bool) -> Result<(), Error> {
+        self.write_record(OPTIONS, &Options { clone_safe })
     }
 
     /// The list of users as it is now. Another command may have changed it since `open`.

@@ -4,6 +4,7 @@
 mod choice;
 mod finish;
 mod list;
+mod preparing;
 mod read;
 mod round;
 mod sharing;
@@ -13,10 +14,12 @@ mod write;
 use std::hash::{Hash, Hasher};
 use std::sync::Arc;
 
+use hashbrown::HashMap;
 use slab::Slab;
 
 use self::choice::Choice;
 use self::finish::Finish;
+pub use self::preparing::WriteName;
 use self::round::{Context, Reply, Retry};
 use self::work::Work;
 use crate::rounds::Rounds;
@@ -25,7 +28,7 @@ use crate::unique::Unique;
 use crate::voters::Voters;
 use crate::{
     Advice, Answer, Epoch, Failure, Membership, Micros, NodeId, Operation, Outbox, Outcome, Record,
-    Refusal, RoundId, Settings, ShardId,
+    Refusal, Roll, RoundId, Settings, ShardId,
 };
 
 /// The caller's name for an operation.
@@ -51,6 +54,8 @@ pub struct Coordinator {
     admission: Admission<(Ticket, Operation)>,
     /// Those of reads, and those of writes. A round is named by its task's slot.
     rounds: [Rounds; 2],
+    /// The slots of the tasks that are [`Work::Prepared`].
+    prepared: HashMap<WriteName, usize>,
     outcomes: Vec<(Ticket, Outcome)>,
     wake_at: Option<Micros>,
 }
@@ -78,7 +83,7 @@ pub struct ReadCounts {
 
 #[derive(Clone, Hash)]
 struct Task {
-    /// `None` when finishing an abandoned write, which nobody waits for.
+    /// `None` if nobody waits for it, as for an abandoned write or an announced one.
     ticket: Option<Ticket>,
     /// The requests that share its round, each with its version if it is a versioned write.
     riders: Vec<(Ticket, u64)>,
@@ -86,6 +91,8 @@ struct Task {
     started: Micros,
     retry: Retry,
     stranded: Voters,
+    /// What its replies have shown of their senders' lives, if the shard is safe against clones.
+    roll: Option<Roll>,
     work: Work,
 }
 
@@ -105,6 +112,7 @@ impl Coordinator {
             operations_per_shard: vec![0; settings.memberships.len()],
             admission: Admission::new(settings.memberships.len(), BRIEF_WAIT),
             rounds: [Rounds::of_reads(), Rounds::of_writes()],
+            prepared: HashMap::new(),
             outcomes: Vec::new(),
             wake_at: None,
         }
@@ -155,6 +163,10 @@ impl Coordinator {
         now: Micros,
         out: &mut dyn Outbox,
     ) {
+        let (roll, mut reply) = match reply {
+            Ok((epoch, Answer::WithRoll(roll, answer))) => (Some(roll), Ok((epoch, *answer))),
+            reply => (None, reply),
+        };
         self.shared.choice.on_reply(from, round, now);
         if let Ok((_, Answer::Stored { at_quota, .. })) = reply {
             self.shared.choice.on_quota(from, at_quota);
@@ -167,6 +179,13 @@ impl Coordinator {
         let membership = self.settings.membership(task.shard);
         if !membership.contains(from) {
             return;
+        }
+        let hearing = Roll::hear_in_a_round(&mut task.roll, from, roll);
+        if !hearing.renewed.is_empty() {
+            return self.begin_again(slot, now, out);
+        }
+        if hearing.is_outlived {
+            reply = Err(Refusal::Recovering);
         }
         match reply {
             Ok((_, Answer::Stored { .. })) => {
@@ -189,7 +208,18 @@ impl Coordinator {
                 &mut self.shared.context(&self.settings, slot, shard, &mut task.retry, now, out);
             task.work.on_reply(Reply { from, round, answer: reply.ok() }, context)
         };
+        self.after_step(slot, outcome, now, out);
+    }
+
+    fn after_step(
+        &mut self,
+        slot: usize,
+        outcome: Option<Outcome>,
+        now: Micros,
+        out: &mut dyn Outbox,
+    ) {
         let Some(outcome) = outcome else { return self.wake_for(slot) };
+        let shard = self.tasks[slot].shard;
         if let (_, Some(held)) = self.end(slot, outcome) {
             self.release(held, now, out);
         }
@@ -202,13 +232,9 @@ impl Coordinator {
         let before = std::mem::replace(&mut self.settings, Arc::clone(settings));
         self.shared.choice.on_new_memberships(settings);
         for slot in self.tasks.iter().map(|(slot, _)| slot).collect::<Vec<_>>() {
-            let task = &mut self.tasks[slot];
-            if settings.membership(task.shard).number() != before.membership(task.shard).number() {
-                task.stranded = Voters::default();
-                let context =
-                    &mut self.shared.context(settings, slot, task.shard, &mut task.retry, now, out);
-                task.work.begin_again(context);
-                self.wake_for(slot);
+            let shard = self.tasks[slot].shard;
+            if settings.membership(shard).number() != before.membership(shard).number() {
+                self.begin_again(slot, now, out);
             }
         }
     }
@@ -244,6 +270,9 @@ impl Coordinator {
     /// Refuses every write that has stored nothing yet.
     pub fn withdraw_writes(&mut self) {
         self.refuse_queued(|_| true, Failure::Withdrawn);
+        Vec::from_iter(self.prepared.values().copied())
+            .into_iter()
+            .for_each(|slot| self.forget(slot));
         let is_unstored = |task: &Task| task.work.is_write() && !task.work.may_take_effect();
         let slots: Vec<usize> =
             self.tasks.iter().filter(|(_, task)| is_unstored(task)).map(|(slot, _)| slot).collect();
@@ -274,6 +303,10 @@ impl Coordinator {
             // The rounds ahead of a held one may be stuck where a new one would not be.
             if matches!(self.tasks[slot].work, Work::Held(_)) {
                 self.release(slot, now, out);
+                continue;
+            }
+            if matches!(self.tasks[slot].work, Work::Prepared(..)) {
+                self.forget(slot);
                 continue;
             }
             let task = &mut self.tasks[slot];
@@ -308,6 +341,14 @@ impl Coordinator {
     /// The counts since the last call.
     pub fn take_read_counts(&mut self) -> ReadCounts {
         std::mem::take(&mut self.shared.read_counts)
+    }
+
+    /// The replies that the task has in hand count no longer.
+    fn begin_again(&mut self, slot: usize, now: Micros, out: &mut dyn Outbox) {
+        let Task { shard, retry, stranded, work, .. } = &mut self.tasks[slot];
+        *stranded = Voters::default();
+        work.begin_again(&mut self.shared.context(&self.settings, slot, *shard, retry, now, out));
+        self.wake_for(slot);
     }
 
     /// Counts one more operation, unless there are too many.
@@ -357,8 +398,8 @@ impl Coordinator {
         let (slot, mut retry) = (self.tasks.vacant_key(), Retry::default());
         let work =
             work(&mut self.shared.context(&self.settings, slot, shard, &mut retry, now, out));
-        let (riders, stranded) = Default::default();
-        self.tasks.insert(Task { ticket, riders, shard, started, retry, stranded, work });
+        let (riders, stranded, roll) = Default::default();
+        self.tasks.insert(Task { ticket, riders, shard, started, retry, stranded, roll, work });
         self.wake_for(slot);
         slot
     }
@@ -386,6 +427,9 @@ impl Coordinator {
     /// Also gives the slot of a held round that has been waiting for this one.
     fn end(&mut self, slot: usize, outcome: Outcome) -> (Task, Option<usize>) {
         let task = self.tasks.remove(slot);
+        if let Work::Prepared(name, _) = task.work {
+            self.prepared.remove(&name);
+        }
         let held = self.end_round(slot, &task, &outcome);
         if task.work.is_write() {
             self.admission.on_ended(task.shard);

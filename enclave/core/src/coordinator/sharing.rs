@@ -81,7 +81,7 @@ impl Coordinator {
         Some(rounds.on_ended(&task.work.key()?, slot as u64, had_begun)? as usize)
     }
 
-    fn on_begun(&mut self, kind: usize, key: Option<Key>, slot: usize) {
+    pub(super) fn on_begun(&mut self, kind: usize, key: Option<Key>, slot: usize) {
         key.iter().for_each(|key| self.rounds[kind].on_begun(key, slot as u64));
         self.rounds[kind].before_sending();
     }

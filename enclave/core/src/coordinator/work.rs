@@ -2,9 +2,10 @@
 
 use super::finish::Finish;
 use super::list::List;
+use super::preparing::WriteName;
 use super::read::Read;
 use super::round::{Context, Reply};
-use super::write::Write;
+use super::write::{Query, Write};
 use crate::{Failure, Key, Operation, Outcome, RoundId};
 
 #[derive(Clone, Hash)]
@@ -16,6 +17,8 @@ pub(super) enum Work {
     Abandoned(Box<Finish>),
     /// A read or a write of a key that has enough rounds under way. It has asked nobody anything.
     Held(Operation),
+    /// The query of a write that has only been announced.
+    Prepared(WriteName, Box<Query>),
 }
 
 impl Work {
@@ -35,6 +38,7 @@ impl Work {
             Work::Write(write) => write.awaits(round),
             Work::List(list) => list.awaits(round),
             Work::Abandoned(finish) => finish.awaits(round),
+            Work::Prepared(_, query) => query.awaits(round),
             Work::Held(_) => false,
         }
     }
@@ -47,6 +51,10 @@ impl Work {
             Work::Abandoned(finish) => {
                 finish.on_reply(reply, context).map(|_| Outcome::Written { existed: false })
             }
+            Work::Prepared(_, query) => {
+                query.hear(reply, context.membership);
+                None
+            }
             Work::Held(_) => None,
         }
     }
@@ -57,7 +65,7 @@ impl Work {
             Work::Write(write) => write.retry(context),
             Work::List(list) => list.retry(context),
             Work::Abandoned(finish) => finish.retry(context),
-            Work::Held(_) => {}
+            Work::Held(_) | Work::Prepared(..) => {}
         }
     }
 
@@ -67,6 +75,7 @@ impl Work {
             Work::Write(write) => write.begin_again(context),
             Work::List(list) => list.begin_again(context),
             Work::Abandoned(finish) => finish.begin_again(context),
+            Work::Prepared(_, query) => query.begin_again(context),
             Work::Held(_) => {}
         }
     }
@@ -75,7 +84,7 @@ impl Work {
         match self {
             Work::Read(read) => read.into_finish(),
             Work::Write(write) => write.into_finish(),
-            Work::List(_) | Work::Held(_) => None,
+            Work::List(_) | Work::Held(_) | Work::Prepared(..) => None,
             Work::Abandoned(finish) => Some(*finish),
         }
     }
@@ -100,7 +109,7 @@ impl Work {
             Work::Read(read) => Some(read.key().clone()),
             Work::Write(write) => Some(Key::new(write.key())),
             Work::Held(operation) => operation.key().cloned(),
-            Work::List(_) | Work::Abandoned(_) => None,
+            Work::List(_) | Work::Abandoned(_) | Work::Prepared(..) => None,
         }
     }
 

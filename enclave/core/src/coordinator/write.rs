@@ -5,8 +5,8 @@ use super::round::{Context, EpochCheck, Reply};
 use crate::timing::SLOW_ROUND;
 use crate::voters::Voters;
 use crate::{
-    Answer, Epoch, Failure, Key, Membership, Micros, NodeId, Outcome, Record, Request, RoundId,
-    Settings, Tag,
+    Answer, Epoch, Failure, Key, Membership, Micros, NodeId, Operation, Outcome, Record, Request,
+    RoundId, Settings, Tag,
 };
 
 /// However far the host moves the clock, it leaves most of the counter's range unused.
@@ -68,27 +68,12 @@ impl Write {
         last_epoch: Option<Epoch>,
         context: &mut Context,
     ) -> Write {
-        let mut query = Query {
-            key,
-            version,
-            value,
-            last_epoch,
-            round: context.new_round(),
-            epoch: 0,
-            seen: Seen::default(),
-            presumed: presume(context),
-            awaited: Voters::default(),
-        };
-        query.send(|query, node| !query.presumed.contains(node), context);
-        let patience = query.awaited.iter().map(|node| context.patience(node)).max();
-        let has_spare_replicas = query.presumed.iter().any(|it| context.membership.is_replica(it));
-        context.retry_in(patience.filter(|_| has_spare_replicas).unwrap_or(SLOW_ROUND));
-        Write::Querying(query)
+        Write::Querying(Query::begin(key, version, value, last_epoch, context))
     }
 
     pub fn awaits(&self, round: RoundId) -> bool {
         match self {
-            Write::Querying(query) => query.round == round,
+            Write::Querying(query) => query.awaits(round),
             Write::Finishing { finish, .. } => finish.awaits(round),
         }
     }
@@ -136,13 +121,18 @@ impl Write {
     }
 
     pub fn on_reply(&mut self, reply: Reply, context: &mut Context) -> Option<Outcome> {
-        let query = match self {
-            Write::Querying(query) => query,
+        match self {
+            Write::Querying(query) => query.hear(reply, context.membership),
             Write::Finishing { finish, then, .. } => {
                 return finish.on_reply(reply, context).map(|_| then.clone());
             }
-        };
-        query.hear(reply, context.membership);
+        }
+        self.advance(context)
+    }
+
+    /// Does what the replies to its query so far call for.
+    pub fn advance(&mut self, context: &mut Context) -> Option<Outcome> {
+        let Write::Querying(query) = self else { return None };
         let (record, then) = match query.decide(context) {
             Step::Wait if query.awaited.is_empty() && !query.presumed.is_empty() => {
                 query.ask_presumed(context);
@@ -159,9 +149,7 @@ impl Write {
 
     pub fn begin_again(&mut self, context: &mut Context) {
         match self {
-            Write::Querying(Query { key, version, value, last_epoch, .. }) => {
-                *self = Write::begin(key.clone(), *version, value.take(), *last_epoch, context)
-            }
+            Write::Querying(query) => query.begin_again(context),
             Write::Finishing { finish, .. } => finish.begin_again(context),
         }
     }
@@ -184,6 +172,57 @@ impl Write {
 }
 
 impl Query {
+    pub fn begin(
+        key: Key,
+        version: u64,
+        value: Option<Box<[u8]>>,
+        last_epoch: Option<Epoch>,
+        context: &mut Context,
+    ) -> Query {
+        let mut query = Query {
+            key,
+            version,
+            value,
+            last_epoch,
+            round: context.new_round(),
+            epoch: 0,
+            seen: Seen::default(),
+            presumed: presume(context),
+            awaited: Voters::default(),
+        };
+        query.send(|query, node| !query.presumed.contains(node), context);
+        query.set_retry(context);
+        query
+    }
+
+    pub fn begin_again(&mut self, context: &mut Context) {
+        *self = Query::begin(
+            self.key.clone(),
+            self.version,
+            self.value.take(),
+            self.last_epoch,
+            context,
+        );
+    }
+
+    pub fn awaits(&self, round: RoundId) -> bool {
+        self.round == round
+    }
+
+    pub fn set_retry(&self, context: &mut Context) {
+        let patience = self.awaited.iter().map(|node| context.patience(node)).max();
+        let has_spare_replicas = self.presumed.iter().any(|it| context.membership.is_replica(it));
+        context.retry_in(patience.filter(|_| has_spare_replicas).unwrap_or(SLOW_ROUND));
+    }
+
+    /// False unless this is the write that was announced. Its client's password may have been revoked since
+    /// the query, which vouches only for what was sent before it.
+    pub fn take_up(&mut self, write: &Operation) -> bool {
+        let Operation::Write { key, version, value, last_epoch } = write else { return false };
+        self.last_epoch = *last_epoch;
+        (key, *version, value) == (&self.key, self.version, &self.value)
+    }
+
     fn send(&mut self, is_chosen: impl Fn(&Query, NodeId) -> bool, context: &mut Context) {
         let size_bytes = Record::size_for(&self.key, self.value.as_deref()) as u32;
         for &node in context.membership.members() {
@@ -235,7 +274,7 @@ impl Query {
         }
     }
 
-    fn hear(&mut self, reply: Reply, membership: &Membership) {
+    pub fn hear(&mut self, reply: Reply, membership: &Membership) {
         self.awaited.remove(reply.from);
         let Some((epoch, Answer::Newest { tag, is_settled, has_value, no_room, blocker })) =
             reply.answer

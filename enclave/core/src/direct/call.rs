@@ -3,7 +3,8 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
-    Advice, Epoch, Key, Membership, MembershipNumber, NodeId, Operation, Outcome, Reading, ShardId,
+    Advice, Epoch, Key, Membership, MembershipNumber, NodeId, Operation, Outcome, Reading, Roll,
+    ShardId, Trailing,
 };
 
 /// Never used twice by one client. Replies repeat it, and may come in any order.
@@ -36,6 +37,8 @@ pub enum Ask {
     Peek { key: Key, wants_value: bool },
     /// The node is to coordinate this, as it would for a Redis client.
     Run(Operation),
+    /// A versioned write that a `Run` of the same call may follow. There is no reply, and it may be dropped.
+    Announce(Operation),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
@@ -64,12 +67,6 @@ pub struct Peeked {
     pub is_settling: bool,
     /// The client's user may not write, so its writes must go to a node to be refused.
     pub is_read_only: bool,
-}
-
-/// What a node tells a client as it lets it in.
-#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Briefing {
-    pub advice: Advice,
-    /// Indexed by shard: the highest epoch in which the node has seen it serve, or 0.
-    pub epochs: Vec<Epoch>,
+    /// If the shard is safe against clones.
+    pub roll: Trailing<Roll>,
 }

@@ -6,7 +6,6 @@
 
 mod call;
 mod dials;
-mod epochs;
 mod nodes;
 mod peek;
 mod relay;
@@ -18,15 +17,16 @@ use std::collections::BinaryHeap;
 use hashbrown::HashSet;
 use slab::Slab;
 
-pub use self::call::{Ask, Briefing, Call, CallId, CallReply, Calls, Peeked};
+pub use self::call::{Ask, Call, CallId, CallReply, Calls, Peeked};
 use self::dials::{Dials, is_short_of_connections};
-use self::epochs::Epochs;
 use self::nodes::{Fault, Nodes};
 use self::task::{Stage, Task};
 use crate::rounds::{Place, Rounds};
 use crate::timing::{Admission, BRIEF_WAIT, Budget, INTERVAL};
 use crate::voters::Voters;
-use crate::{Failure, Key, Membership, Micros, NodeId, Operation, Outcome, ShardId, Ticket};
+use crate::{
+    Advice, Failure, Key, Membership, Micros, NodeId, Operation, Outcome, ShardId, Ticket,
+};
 
 const MAX_TASKS: usize = 1 << 16;
 /// A round that is held back must be left most of its time. One that is older than this, as after a
@@ -43,7 +43,6 @@ pub struct DirectClient {
     memberships: Vec<Membership>,
     nodes: Nodes,
     dials: Dials,
-    epochs: Epochs,
     /// Indexed by [`Hedged`].
     budgets: [Budget; 2],
     admission: Admission<CallId>,
@@ -113,7 +112,6 @@ struct Context<'a> {
     shard: ShardId,
     membership: &'a Membership,
     nodes: &'a mut Nodes,
-    epochs: &'a mut Epochs,
     budgets: &'a mut [Budget; 2],
     rounds: &'a mut Rounds,
     relayed: &'a mut HashSet<Key>,
@@ -125,11 +123,12 @@ struct Context<'a> {
 impl DirectClient {
     /// `memberships` is indexed by shard, and must come from a node. No node is connected yet.
     pub fn new(memberships: Vec<Membership>, entropy: u64) -> DirectClient {
+        let mut nodes = Nodes::new(entropy);
+        nodes.follow(&memberships);
         DirectClient {
             admission: Admission::new(memberships.len(), 2 * BRIEF_WAIT),
-            epochs: Epochs::new(memberships.len()),
             memberships,
-            nodes: Nodes::new(entropy),
+            nodes,
             dials: Dials::default(),
             budgets: Default::default(),
             rate: Default::default(),
@@ -207,6 +206,9 @@ impl DirectClient {
         if !self.nodes.is_connected(from) {
             return;
         }
+        if matches!(reply, CallReply::Peeked(_)) {
+            self.nodes.on_peeked(from);
+        }
         match reply {
             CallReply::Peeked(Some(_)) | CallReply::Ran(_) => {}
             CallReply::Peeked(None) => self.nodes.blame(from, Fault::Refused, now),
@@ -233,6 +235,7 @@ impl DirectClient {
         let held = self.memberships.get_mut(usize::from(shard));
         let Some(held) = held.filter(|held| held.number() < membership.number()) else { return };
         *held = membership.clone();
+        self.nodes.follow(&self.memberships);
         let of_shard = self.tasks.iter().filter(|(_, (task, _))| task.shard == shard);
         let ids = of_shard.map(|(_, (task, _))| task.id).collect();
         self.step_each(ids, now, out, Task::on_new_membership);
@@ -243,8 +246,7 @@ impl DirectClient {
         self.nodes.on_connected(node);
     }
 
-    pub fn on_welcome(&mut self, node: NodeId, Briefing { advice, epochs }: Briefing, now: Micros) {
-        self.epochs.on_briefing(&epochs);
+    pub fn on_welcome(&mut self, node: NodeId, advice: Advice, now: Micros) {
         self.nodes.on_advice(node, advice);
         self.nodes.heed(node, now);
     }
@@ -398,17 +400,7 @@ impl DirectClient {
         out: &mut dyn Calls,
         event: impl FnOnce(&mut Task, &mut Context) -> Option<Outcome>,
     ) {
-        let DirectClient {
-            memberships,
-            nodes,
-            epochs,
-            budgets,
-            rounds,
-            relayed,
-            counts,
-            tasks,
-            ..
-        } = self;
+        let DirectClient { memberships, nodes, budgets, rounds, relayed, counts, tasks, .. } = self;
         let (task, timer) = &mut tasks[slot];
         let (id, shard) = (task.id, task.shard);
         let membership = &memberships[usize::from(shard)];
@@ -418,7 +410,6 @@ impl DirectClient {
             shard,
             membership,
             nodes,
-            epochs,
             budgets,
             rounds,
             relayed,

@@ -19,6 +19,8 @@ pub(super) struct Nodes {
     pub peers: Peers,
     /// Indexed by node.
     all: Vec<Node>,
+    /// Indexed by node: whether it is a member of any shard. One that is not may have been retired.
+    in_use: Vec<bool>,
     /// When the advice in `peers` was last borne out by a reply.
     advised_at: Option<Micros>,
     /// The longest that any connected node asks for. One that has just started knows of no crowd.
@@ -41,6 +43,9 @@ struct Node {
     is_in_question: bool,
     /// The count of all peeks when this node was last sent one.
     last_peek: u64,
+    /// Its peeks that have had no reply, and how many of those there were when calls last left.
+    unanswered: u64,
+    backlog: u64,
 }
 
 /// The worse comes last. A node that is cut off from its peers refuses every copy of a write.
@@ -66,6 +71,7 @@ impl Nodes {
         Nodes {
             peers,
             all: Vec::new(),
+            in_use: Vec::new(),
             advised_at: None,
             dial_window: 0,
             disconnected_at: None,
@@ -73,6 +79,18 @@ impl Nodes {
             random: entropy,
             draws: 0,
         }
+    }
+
+    pub fn follow(&mut self, memberships: &[Membership]) {
+        self.in_use.clear();
+        for &node in memberships.iter().flat_map(Membership::members) {
+            self.in_use.resize(self.in_use.len().max(usize::from(node) + 1), false);
+            self.in_use[usize::from(node)] = true;
+        }
+    }
+
+    pub fn is_in_use(&self, node: NodeId) -> bool {
+        self.in_use.get(usize::from(node)) == Some(&true)
     }
 
     pub fn on_connected(&mut self, node: NodeId) {
@@ -90,8 +108,15 @@ impl Nodes {
 
     pub fn on_peek(&mut self, node: NodeId, id: CallId, now: Micros) {
         self.peeks += 1;
-        self.all[usize::from(node)].last_peek = self.peeks;
+        let it = &mut self.all[usize::from(node)];
+        (it.last_peek, it.unanswered) = (self.peeks, it.unanswered + 1);
         self.peers.on_request(node, id.into(), now);
+    }
+
+    pub fn on_peeked(&mut self, node: NodeId) {
+        let it = &mut self.all[usize::from(node)];
+        it.unanswered = it.unanswered.saturating_sub(1);
+        it.backlog = it.backlog.min(it.unanswered);
     }
 
     pub fn on_advice(&mut self, node: NodeId, advice: Advice) {
@@ -188,7 +213,7 @@ impl Nodes {
         };
         let has_room = |&node: &NodeId| {
             let is_prompt = self.is_promising(node, now) && !self.peers.is_late(node, now);
-            is_prompt && welcome(node) == Welcome::Gladly
+            is_prompt && self.is_in_use(node) && welcome(node) == Welcome::Gladly
         };
         let relays = SmallVec::<[_; 32]>::from_iter(self.connected().filter(has_room));
         let shares = relays.len().max(self.connected().count().div_ceil(MOST_RELAY_SHARES));
@@ -230,7 +255,10 @@ impl Nodes {
                 _ if is_forgotten => 0,
                 _ => peers.expected(node, now),
             };
-            let score = (time + 1) * (256 + self.luck(node.into()) % 256);
+            // Its times are known only a queue late, and until then a busy client would give it everything.
+            // A quiet one has too little under way to know of any queue.
+            let ahead = if peers.is_quiet { 0 } else { self.all[usize::from(node)].backlog };
+            let score = (time + 1) * (ahead + 1) * (256 + self.luck(node.into()) % 256);
             let is_late = peers.is_late(node, now);
             let has_refused = self.fault(node, now) == Some(Fault::Refused);
             let suspicion = (peers.is_away(node, now), is_late, has_refused, is_doubtful(node));
@@ -244,6 +272,7 @@ impl Nodes {
     /// way, and share their packets.
     pub fn draw_again(&mut self) {
         self.random = xxh3_64(&self.random.to_le_bytes());
+        self.all.iter_mut().for_each(|it| it.backlog = it.unanswered);
     }
 
     /// 0 if `limit` is.

@@ -1,9 +1,10 @@
 //! A read by the client itself: peek at a read quorum of replicas, and apply the read rule.
 
+use super::nodes::Fault;
 use super::{Ask, Context, Hedged, Peeked};
 use crate::timing::{BRIEF_WAIT, SLOW_ROUND, TARGET};
 use crate::voters::Voters;
-use crate::{Key, Micros, NodeId, Readings, Verdict};
+use crate::{Key, Micros, NodeId, Readings, Roll, Verdict};
 
 #[derive(Clone)]
 pub(super) struct Peek {
@@ -11,6 +12,8 @@ pub(super) struct Peek {
     /// False if the floor alone is wanted.
     needs_value: bool,
     pub readings: Readings,
+    /// What the replies have shown of their senders' lives, if the shard is safe against clones.
+    roll: Option<Roll>,
     asked: Voters,
     /// Those that owe a reply, and have not been hedged.
     awaited: Voters,
@@ -28,31 +31,38 @@ pub(super) struct Peek {
 }
 
 impl Peek {
-    /// `first` is asked even if others would be better.
-    pub fn begin(
-        key: Key,
-        needs_value: bool,
-        first: Option<NodeId>,
-        context: &mut Context,
-    ) -> Peek {
-        let mut peek = Peek {
-            key,
-            needs_value,
-            readings: Readings::default(),
-            asked: Voters::default(),
-            awaited: Voters::default(),
-            asked_at: 0,
-            late: Voters::default(),
-            asked_for_value: Voters::default(),
-            settling: Voters::default(),
-            has_looked_further: false,
-            due_at: None,
-        };
-        if let Some(node) = first.filter(|&node| context.membership.is_replica(node)) {
+    pub fn for_a_read(key: Key, context: &mut Context) -> Peek {
+        let mut peek = Peek { needs_value: true, ..Peek::new(key) };
+        peek.advance(context);
+        peek
+    }
+
+    /// It asks `coordinator` even if others would be better, to learn whether that is alive.
+    pub fn before_a_write(key: Key, coordinator: Option<NodeId>, context: &mut Context) -> Peek {
+        let mut peek = Peek::new(key);
+        if let Some(node) = coordinator.filter(|&node| context.membership.is_replica(node)) {
             peek.ask(node, context);
         }
         peek.advance(context);
         peek
+    }
+
+    fn new(key: Key) -> Peek {
+        Peek {
+            key,
+            needs_value: false,
+            readings: Readings::default(),
+            roll: None,
+            asked: Voters::default(),
+            awaited: Voters::default(),
+            asked_at: 0,
+            late: Voters::default(),
+
+            asked_for_value: Voters::default(),
+            settling: Voters::default(),
+            has_looked_further: false,
+            due_at: None,
+        }
     }
 
     /// The floor was not enough after all.
@@ -78,7 +88,15 @@ impl Peek {
         for set in [&mut self.awaited, &mut self.late, &mut self.settling] {
             set.remove(from);
         }
-        let peeked = peeked.filter(|it| it.membership == context.membership.number());
+        let mut peeked = peeked.filter(|it| it.membership == context.membership.number());
+        let roll = peeked.as_mut().and_then(|it| it.roll.0.take());
+        let hearing = Roll::hear_in_a_round(&mut self.roll, from, roll);
+        if hearing.renewed.iter().any(|node| self.readings.includes(node)) {
+            return self.begin_again(context);
+        }
+        if peeked.take_if(|_| hearing.is_outlived).is_some() {
+            context.nodes.blame(from, Fault::Refused, context.now);
+        }
         if let Some(Peeked { epoch, mut reading, is_settling, .. }) = peeked {
             reading.settled.take_if(|record| record.is_bare());
             if is_settling {
@@ -93,9 +111,9 @@ impl Peek {
         self.advance(context);
     }
 
-    /// A quorum is of one membership, so the replies in hand are void. Those still to come count if
-    /// they are made under the new one.
-    pub fn on_new_membership(&mut self, context: &mut Context) {
+    /// A quorum is of one membership, and of its members' latest lives. So news of either voids the
+    /// replies in hand. Those still to come are judged by that news.
+    pub fn begin_again(&mut self, context: &mut Context) {
         (self.readings, self.settling) = Default::default();
         for node in self.asked.clone().iter() {
             if !(self.awaited.contains(node) || self.late.contains(node)) {

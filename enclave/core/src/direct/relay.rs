@@ -3,15 +3,14 @@
 //! A read or a listing may be sent any number of times. So may a versioned write, but it is refused
 //! cleanly only if every copy was. A plain write is never sent twice: a late copy could put back a
 //! value that has been replaced. A versioned one could do that too once the operator had put its
-//! version back, so its copies are good for one epoch only. The first may name a guess. Unless a
-//! peek has shown that to be the current epoch, the write is sent again only after a clean refusal. So
-//! all the copies that may still take effect name one epoch.
+//! version back, so its copies are good for one epoch only. If that epoch is not known, it is sent
+//! again only after a clean refusal.
 
 use super::nodes::Fault;
 use super::{Ask, Context, Hedged};
 use crate::timing::{BRIEF_WAIT, INTERVAL, TARGET};
 use crate::voters::Voters;
-use crate::{Epoch, Failure, Micros, NodeId, Operation, Outcome, Record};
+use crate::{Failure, Micros, NodeId, Operation, Outcome, Record};
 
 /// A node waits briefly for the replicas that are gone, and only then refuses.
 const TIME_TO_REFUSE: Micros = BRIEF_WAIT + 2 * INTERVAL;
@@ -26,25 +25,24 @@ pub(super) struct Relay {
     is_in_doubt: bool,
     /// A refusal that another try would not change.
     verdict: Option<Outcome>,
-    /// `None` until a quorum has answered the write's peek.
-    floor: Option<Floor>,
+    start: Start,
     /// When [`Relay::on_timeout`] is due.
     pub due_at: Option<Micros>,
 }
 
-/// What a read quorum showed of the register, after a versioned write began.
-#[derive(Clone, Copy)]
-pub(super) struct Floor {
-    pub epoch: Epoch,
-    /// Its version is below the write's.
-    pub is_behind: bool,
+/// What was seen of the register after a versioned write began, and before any copy of it left.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Start {
+    /// A floor below the write's version.
+    Ahead,
+    Unknown,
 }
 
 impl Relay {
     /// The first copy goes to `first`, if there is one.
     pub fn begin(
         operation: Operation,
-        floor: Option<Floor>,
+        start: Start,
         first: Option<NodeId>,
         context: &mut Context,
     ) -> Relay {
@@ -54,20 +52,12 @@ impl Relay {
             copies: 0,
             is_in_doubt: false,
             verdict: None,
-            floor,
+            start,
             due_at: None,
         };
         context.budgets[Hedged::Relay as usize].on_request(context.now);
         relay.send_copy(first, context);
         relay
-    }
-
-    /// A copy that had to wait for this may leave now.
-    pub fn on_floor(&mut self, floor: Floor, now: Micros) {
-        self.floor = Some(floor);
-        if self.is_in_doubt && self.awaited.is_empty() && self.verdict.is_none() {
-            self.due_at = Some(now);
-        }
     }
 
     pub fn awaits(&self, node: NodeId) -> bool {
@@ -83,6 +73,8 @@ impl Relay {
         match outcome.filter(|outcome| self.may_end_in(outcome)) {
             None | Some(Outcome::Failed(Failure::Uncertain)) => self.is_in_doubt = true,
             Some(Outcome::Failed(Failure::NoQuorum | Failure::Withdrawn)) => {}
+            // It may have asked members that the shard has left long ago.
+            Some(Outcome::Failed(Failure::Halted)) if is_outsider(from, context) => {}
             Some(outcome) => {
                 self.verdict
                     .take_if(|held| matches!(held, Outcome::Failed(_)) || outcome.is_success());
@@ -106,9 +98,8 @@ impl Relay {
         if time_left < TIME_TO_REFUSE && self.is_being_refused() {
             // Another copy would still be out at the end, and make a clean refusal uncertain.
             self.due_at = None;
-        } else if self.copies == 0
-            || (self.may_repeat()
-                && (self.awaited.is_empty() || context.may_hedge(Hedged::Relay, &self.awaited)))
+        } else if self.awaited.is_empty()
+            || (self.may_repeat() && context.may_hedge(Hedged::Relay, &self.awaited))
         {
             self.send_copy(None, context);
         } else {
@@ -123,8 +114,7 @@ impl Relay {
             // One copy met a higher version, and another may have been in force before that. It
             // makes no difference: this write began first, so it took effect and was replaced.
             Some(Outcome::Stale { version })
-                if self.floor_of_its_epoch().is_some_and(|floor| floor.is_behind)
-                    && *version > self.operation.version() =>
+                if self.start == Start::Ahead && *version > self.operation.version() =>
             {
                 return Some(Outcome::Written { existed: true });
             }
@@ -159,13 +149,9 @@ impl Relay {
     fn may_repeat(&self) -> bool {
         match self.operation {
             Operation::Write { version: 0, .. } => false,
-            _ => !self.may_have_written() || self.floor_of_its_epoch().is_some(),
+            Operation::Write { last_epoch: None, .. } => !self.may_have_written(),
+            _ => true,
         }
-    }
-
-    fn floor_of_its_epoch(&self) -> Option<Floor> {
-        let Operation::Write { last_epoch, .. } = self.operation else { return None };
-        self.floor.filter(|floor| last_epoch == Some(floor.epoch))
     }
 
     /// Whether this is a write of which some copies have ended, and all of those in a clean refusal.
@@ -183,11 +169,6 @@ impl Relay {
 
     /// A copy is late after an interval, which is long enough for a flush, and three round trips.
     fn send_copy(&mut self, to: Option<NodeId>, context: &mut Context) {
-        // A guess that has been refused is not tried again.
-        let is_free = !self.may_have_written() && (self.copies > 0 || self.floor.is_some());
-        if is_free && self.operation.version() > 0 {
-            self.operation = self.operation.clone().good_until(self.floor.map(|floor| floor.epoch));
-        }
         let mut wait = TARGET;
         if let Some(node) = to.or_else(|| choose_coordinator(&self.awaited, context)) {
             let patience = INTERVAL
@@ -214,4 +195,9 @@ pub(super) fn choose_coordinator(awaited: &Voters, context: &Context) -> Option<
     let best = replicas.clone().filter(is_free).min_by_key(standing);
     let spread = |node: &NodeId| (standing(node), nodes.luck((*node).into()));
     best.or_else(|| nodes.connected().filter(is_free).min_by_key(spread))
+}
+
+/// Whether this node holds nothing, though the client is connected to others that do.
+fn is_outsider(node: NodeId, Context { nodes, .. }: &Context) -> bool {
+    !nodes.is_in_use(node) && nodes.connected().any(|other| nodes.is_in_use(other))
 }

@@ -1,16 +1,16 @@
 //! One operation of a direct client, from its first calls to its outcome.
 //!
-//! A read peeks, and is relayed to a node only if that gives no answer. A write is relayed at once
-//! if its coordinator is vouched for. A versioned one peeks beside that, which tells whether it may be
-//! sent again, and what a refusal of a second copy means. Otherwise a write peeks first, and so finds a
-//! node that is alive.
+//! A read peeks, and is relayed to a node only if that gives no answer. A versioned write peeks first, and
+//! is then relayed. So one that is behind is never sent, and if there has to be a second copy, the peek tells
+//! what a refusal of that copy means. Its coordinator is told of it at once, and makes its query meanwhile.
+//! A plain write is relayed at once if its coordinator is vouched for, and otherwise peeks to find one alive.
 
 use smallvec::SmallVec;
 
 use super::nodes::Way;
 use super::peek::Peek;
-use super::relay::{Floor, Relay, choose_coordinator};
-use super::{CallId, CallReply, Context};
+use super::relay::{Relay, Start, choose_coordinator};
+use super::{Ask, CallId, CallReply, Context};
 use crate::timing::{BRIEF_WAIT, DEADLINE, INTERVAL};
 use crate::voters::Voters;
 use crate::{Failure, Key, Micros, NodeId, Operation, Outcome, ShardId, Ticket, Verdict};
@@ -90,24 +90,27 @@ impl Task {
             }
             (Operation::Read { .. }, Way::Through(node)) => {
                 context.counts.diverted += 1;
-                let relay = Relay::begin(self.operation.clone(), None, Some(node), context);
+                let relay =
+                    Relay::begin(self.operation.clone(), Start::Unknown, Some(node), context);
                 self.relay = Some(Box::new(relay));
             }
             (Operation::Read { key }, Way::Direct) => {
-                self.peek = Some(Peek::begin(key.clone(), true, None, context))
+                self.peek = Some(Peek::for_a_read(key.clone(), context))
             }
-            (Operation::Write { key, version, .. }, _) => {
-                let coordinator = choose_coordinator(&Voters::default(), context);
-                let guess = context.epochs.guess(self.shard).filter(|_| *version > 0);
-                let leaves_now = (*version == 0 || guess.is_some())
-                    && coordinator.is_some_and(|it| context.nodes.is_vouched_for(it, context.now));
-                if *version > 0 || !leaves_now {
-                    self.peek = Some(Peek::begin(key.clone(), false, coordinator, context));
+            (&Operation::Write { ref key, version, .. }, _) => {
+                let (write, coordinator) =
+                    (self.operation.clone(), choose_coordinator(&Voters::default(), context));
+                if version == 0
+                    && coordinator.is_some_and(|it| context.nodes.is_vouched_for(it, context.now))
+                {
+                    self.relay =
+                        Some(Box::new(Relay::begin(write, Start::Unknown, coordinator, context)));
+                    return None;
                 }
-                if leaves_now {
-                    let write = self.operation.clone().good_until(guess);
-                    self.relay = Some(Box::new(Relay::begin(write, None, coordinator, context)));
+                if let Some(node) = coordinator.filter(|_| version > 0) {
+                    context.call(node, Ask::Announce(write));
                 }
+                self.peek = Some(Peek::before_a_write(key.clone(), coordinator, context));
             }
             (Operation::List { .. }, _) => {}
         }
@@ -129,7 +132,7 @@ impl Task {
     }
 
     pub fn on_new_membership(&mut self, context: &mut Context) {
-        self.peek.iter_mut().for_each(|peek| peek.on_new_membership(context));
+        self.peek.iter_mut().for_each(|peek| peek.begin_again(context));
     }
 
     pub fn on_disconnected(&mut self, node: NodeId, context: &mut Context) {
@@ -162,63 +165,56 @@ impl Task {
         if self.stage != Stage::Begun {
             return None;
         }
-        let floor = self.peek.as_ref().and_then(|peek| {
-            let (tag, epoch) = (peek.readings.floor(context.membership)?, peek.readings.epoch());
-            context.epochs.on_quorum(self.shard, epoch);
-            Some(Floor { epoch, is_behind: tag.version < self.operation.version() })
-        });
-        let mut has_peeked_enough = false;
-        match (&self.operation, &mut self.peek, &mut self.relay) {
-            (Operation::Read { .. }, Some(peek), _) => {
+        let mut start = None;
+        match (&self.operation, &mut self.peek) {
+            (Operation::Read { .. }, Some(peek)) => {
                 if let Verdict::Current(record) = peek.readings.verdict(context.membership) {
                     context.counts.peeked += 1;
                     return Some(Outcome::Read(record.cloned()));
                 }
             }
-            // Without an epoch a write cannot be sent again if its connection closes too, as they all
-            // do when a password is revoked.
-            (&Operation::Write { version, .. }, Some(peek), _) if floor.is_none() => {
-                let is_recent = |at| context.now.abs_diff(at) < BRIEF_WAIT / 2;
+            (&Operation::Write { version, ref value, .. }, Some(peek)) => {
+                // No copy is sent of a write that cannot take effect now. One that was held up
+                // could do so later, once a reset or a salvage had put the version back.
+                if let Verdict::Current(Some(record)) = peek.readings.verdict(context.membership)
+                    && (1..=record.tag().version).contains(&version)
+                    && !self.is_read_only
+                {
+                    return Some(Outcome::of_blocked_write(version, value.as_deref(), record));
+                }
+                // A write that leaves without an epoch cannot be sent again if its connection closes
+                // too, as they all do when a password is revoked.
                 if version > 0
                     && peek.due_at.is_none()
-                    && context.nodes.disconnected_at.is_some_and(is_recent)
+                    && peek.readings.floor(context.membership).is_none()
+                    && context
+                        .nodes
+                        .disconnected_at
+                        .is_some_and(|at| context.now.abs_diff(at) < BRIEF_WAIT / 2)
                 {
                     peek.retry_soon(context.now);
                 }
-            }
-            (Operation::Write { .. }, Some(_), Some(relay)) => {
-                floor.into_iter().for_each(|floor| relay.on_floor(floor, context.now));
-                self.peek = None;
-            }
-            (&Operation::Write { version, ref value, .. }, Some(peek), None) => {
-                has_peeked_enough = version == 0 || floor.is_some_and(|floor| floor.is_behind);
-                if !has_peeked_enough {
-                    peek.need_value(context);
-                }
-                // No copy is sent of a write that is known to be too late.
-                if let Verdict::Current(record) = peek.readings.verdict(context.membership) {
-                    let blocker = record.filter(|it| (1..=it.tag().version).contains(&version));
-                    if let Some(blocker) = blocker.filter(|_| !self.is_read_only) {
-                        return Some(Outcome::of_blocked_write(version, value.as_deref(), blocker));
-                    }
-                    has_peeked_enough = true;
-                }
+                start = start_of(version, peek, context)
             }
             _ => {}
         }
         let is_peeking =
-            !has_peeked_enough && self.peek.as_ref().is_some_and(|it| it.due_at.is_some());
+            start.is_none() && self.peek.as_ref().is_some_and(|it| it.due_at.is_some());
         if !is_peeking && self.relay.is_none() && !self.is_over(context.now) {
             // A replica's late reply may still answer a read. A write has no more use for one.
             let is_read = matches!(self.operation, Operation::Read { .. });
             context.counts.relayed += u64::from(is_read);
-            self.peek.take_if(|_| !is_read);
-            self.relay = Some(Box::new(Relay::begin(self.operation.clone(), floor, None, context)));
+            let peek = self.peek.take_if(|_| !is_read);
+            // Only a quorum shows that the epoch is current.
+            let has_quorum = |peek: &Peek| peek.readings.floor(context.membership).is_some();
+            if let Operation::Write { version: 1.., last_epoch, .. } = &mut self.operation {
+                *last_epoch = peek.filter(has_quorum).map(|peek| peek.readings.epoch());
+            }
+            let start = start.unwrap_or(Start::Unknown);
+            self.relay = Some(Box::new(Relay::begin(self.operation.clone(), start, None, context)));
             context.relayed.extend(self.relayed_read().cloned());
         }
-        // The peek may yet allow another copy.
-        let is_final = |it: &Outcome| !is_peeking || *it != Outcome::Failed(Failure::Uncertain);
-        let outcome = self.relay.as_ref().and_then(|relay| relay.outcome()).filter(is_final);
+        let outcome = self.relay.as_ref().and_then(|relay| relay.outcome());
         let give_up =
             || self.relay.as_ref().map_or(Outcome::Failed(Failure::NoQuorum), |it| it.give_up());
         outcome.or_else(|| self.is_over(context.now).then(give_up))
@@ -246,5 +242,19 @@ impl Task {
 
     fn is_over(&self, now: Micros) -> bool {
         self.age(now) >= self.longest_wait
+    }
+}
+
+/// Where a write of this version stands, once its peek has shown that.
+fn start_of(version: u64, peek: &mut Peek, context: &mut Context) -> Option<Start> {
+    let floor = peek.readings.floor(context.membership)?;
+    if version == 0 {
+        Some(Start::Unknown)
+    } else if floor.version < version {
+        Some(Start::Ahead)
+    } else {
+        peek.need_value(context);
+        let is_current = matches!(peek.readings.verdict(context.membership), Verdict::Current(_));
+        is_current.then_some(Start::Unknown)
     }
 }

@@ -140,6 +140,14 @@ impl Membership {
         self.members.iter().copied().filter(|&node| !next.contains(node)).collect()
     }
 
+    /// Whether this is Joint, and `later` reads from another side because of this very move. If that
+    /// were abandoned, the next could hand over no sooner than four steps from here.
+    pub(crate) fn is_handed_over_by(&self, later: &Membership) -> bool {
+        matches!(self.moving, Some((MoveStage::Joint, _)))
+            && later.side != self.side
+            && later.number < self.number + 4
+    }
+
     /// The next step of a move. Only [`crate::Mover`] knows when that is safe.
     pub(crate) fn advanced(&self) -> Membership {
         let (side, (stage, other)) =
@@ -211,6 +219,12 @@ impl Membership {
     /// The fewest of these members that would have to restart for the rest to be no read quorum.
     pub fn restarts_to_halt(&self, has: impl Fn(NodeId) -> bool) -> usize {
         self.side.restarts_to_halt(has)
+    }
+
+    /// Whether these members are a write quorum that one restart could end.
+    pub fn is_barely_a_write_quorum(&self, has: impl Fn(NodeId) -> bool) -> bool {
+        let is_needed = |&one: &NodeId| !self.is_write_quorum(|node| node != one && has(node));
+        self.is_write_quorum(&has) && self.members.iter().any(is_needed)
     }
 
     /// Whom to add to `has` to make a read quorum, favouring the first of `candidates`. Each one

@@ -30,7 +30,9 @@ impl Holdings {
         let (mut lacking, mut empty_notaries) = (BTreeMap::new(), Vec::new());
         for &(node, report) in reports.iter().filter(|(node, _)| serving.contains(node)) {
             if membership.is_notary(node) {
-                empty_notaries.extend((report.kept_values == 0).then_some(node));
+                // Under another membership it may be a replica, which counts no value as kept.
+                let is_empty = report.kept_values == 0 && report.membership == membership.number();
+                empty_notaries.extend(is_empty.then_some(node));
             } else if let Some(keys) =
                 if report.lost == 0 { Some(Vec::new()) } else { lost_keys(node) }
             {

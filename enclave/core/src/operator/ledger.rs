@@ -3,7 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-use crate::{Digest, Epoch, Incarnation, MembershipNumber, NodeId, Record, ShardId};
+use crate::{Digest, Epoch, Incarnation, MembershipNumber, NodeId, Record, Roll, ShardId};
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub struct Order {
@@ -28,6 +28,11 @@ pub enum Action {
     Confirm { membership: MembershipNumber },
     /// Under this membership, copy a read quorum afresh, find every value, flush, expose and report.
     Copy { membership: MembershipNumber },
+    /// A vouch that makes the epoch safe against clones, with these members' lives as its roll.
+    VouchForLives { digest: Digest, members: Vec<(NodeId, Incarnation)> },
+    /// No other life of yours is running, so recover in this epoch though too few serve to admit you.
+    /// `reported` is the digest in the report that this answers.
+    Readmit { readmitted: Roll, reported: u64 },
 }
 
 /// What the operator's folder keeps for one shard. It must be on disk before any order from the
@@ -42,6 +47,9 @@ pub struct Ledger {
     /// The ballots of salvages that ordered a gathering, and have not been vouched for.
     #[serde(default)]
     pub(super) unvouched: Vec<Epoch>,
+    /// The lives that have been let in on the operator's word since the last vouch.
+    #[serde(default, skip_serializing_if = "Roll::is_empty")]
+    pub(super) readmitted: Roll,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -49,11 +57,24 @@ pub(super) struct Vouch {
     pub epoch: Epoch,
     pub members: Vec<(NodeId, Incarnation)>,
     pub digest: Digest,
+    #[serde(default)]
+    pub is_clone_safe: bool,
+}
+
+impl Action {
+    pub fn is_vouch(&self) -> bool {
+        matches!(self, Action::Vouch { .. } | Action::VouchForLives { .. })
+    }
 }
 
 impl Ledger {
     pub fn is_initialised(&self) -> bool {
         self.vouch.is_some()
+    }
+
+    /// Whether its present epoch is safe against clones. A stopped shard has none.
+    pub fn is_clone_safe(&self) -> bool {
+        self.stopped.is_none() && self.vouch.as_ref().is_some_and(|vouch| vouch.is_clone_safe)
     }
 
     /// The last that was vouched for, or 0.

@@ -14,14 +14,16 @@
 mod holdings;
 mod ledger;
 mod mover;
+mod readmission;
 
 pub use self::holdings::Holdings;
 use self::ledger::Vouch;
 pub use self::ledger::{Action, Ledger, Order};
 pub use self::mover::{MoveStep, Mover};
+use crate::report::commonest_roll;
 use crate::{
-    Digest, Epoch, Incarnation, Membership, NodeId, Record, Report, ShardId, Standing, Tag,
-    serving_peers,
+    Digest, Epoch, Incarnation, Membership, NodeId, Record, Report, Roll, ShardId, Standing, Tag,
+    awaiting_readmission, is_partly_frozen, latest_lives, serving_peers,
 };
 
 /// An attempt is given up once one of its members has been missing for this many steps.
@@ -41,6 +43,9 @@ pub enum Goal {
     /// Gathers as a stop does, then again with one register replaced, and vouches.
     /// See [`Procedure::reset`].
     Reset,
+    /// Lets in the new lives of nodes that have no other. If a stop has frozen the shard, resumes it as
+    /// well. See [`Procedure::readmit`].
+    Readmit,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -65,6 +70,10 @@ pub enum Obstacle {
     LostRegisters,
     #[error("no disk matches the digest recorded at the planned stop")]
     NoMatchingDisk,
+    #[error(
+        "too few of its members have stayed up to be sure that no other copy of a node still serves it"
+    )]
+    NotAdmitted,
     #[error("it has been stopped")]
     Stopped,
     #[error("its replicas restarted or went away part of the way through")]
@@ -81,6 +90,10 @@ pub struct Procedure {
     /// A reset first gathers without its record, which shows that the old epoch has ended. If that
     /// epoch could go on, a record left on some disk would outrank the writes that came after it.
     has_ended_epoch: bool,
+    /// Whether the epoch that it opens is to be safe against clones.
+    is_clone_safe: bool,
+    /// The nodes of which the operator says that no other copy is running.
+    alone: Vec<NodeId>,
     attempt: Option<Attempt>,
     /// The replicas that are not expected to flush anything.
     failing: Vec<NodeId>,
@@ -107,6 +120,8 @@ impl Procedure {
             goal,
             reset: None,
             has_ended_epoch: false,
+            is_clone_safe: false,
+            alone: Vec::new(),
             attempt: None,
             failing: Vec::new(),
             spent: false,
@@ -117,6 +132,16 @@ impl Procedure {
     /// and the value of `record` are used. If it is cut short, it may or may not take effect.
     pub fn reset(membership: &Membership, shard: ShardId, record: Record) -> Procedure {
         Procedure { reset: Some(record), ..Procedure::new(membership, shard, Goal::Reset) }
+    }
+
+    /// On the operator's word that, from now until it ends, each of `alone` is running only once.
+    pub fn readmit(membership: &Membership, shard: ShardId, alone: Vec<NodeId>) -> Procedure {
+        Procedure { alone, ..Procedure::new(membership, shard, Goal::Readmit) }
+    }
+
+    /// It does not matter what the epoch before was. That is ended by its own rules.
+    pub fn set_clone_safe(&mut self, is_clone_safe: bool) {
+        self.is_clone_safe = is_clone_safe;
     }
 
     /// Names the nodes whose disks take no writes, for the steps from now on. This only decides whom
@@ -146,18 +171,24 @@ impl Procedure {
         let (epoch, serving) = serving_peers(reports);
         let needs_fence = self.goal == Goal::Stop || (self.goal == Goal::Reset && !self.spent);
         let is_outdated = self.goal == Goal::Reset && epoch < ledger.last_epoch();
+        let latest = latest_lives(reports);
         let is_open =
-            self.membership.is_write_quorum(|node| serving.contains(&node)) && !is_outdated;
+            self.membership.is_write_quorum(|node| latest.contains(&node)) && !is_outdated;
         if (self.goal == Goal::Stop && ledger.stopped.is_some()) || (is_open && !needs_fence) {
             return Ok(Step::Done);
         }
         // A reset that was cut short would leave no disk that matches the stop's digest.
-        if self.goal == Goal::Reset && ledger.stopped.is_some() {
+        if matches!(self.goal, Goal::Reset | Goal::Readmit) && ledger.stopped.is_some() {
             return Err(Obstacle::Stopped);
         }
-        let undelivered = self.undelivered(ledger, reports);
+        let mut undelivered = self.undelivered(ledger, reports);
+        undelivered.extend(readmission::orders(ledger, self.shard, &self.alone, reports));
+        if undelivered.is_empty() && !awaiting_readmission(&self.membership, reports).is_empty() {
+            return Err(Obstacle::NotAdmitted);
+        }
         let has_witnesses = self.membership.is_read_quorum(|node| serving.contains(&node));
-        let is_healing = has_witnesses && !needs_fence;
+        let is_healing =
+            has_witnesses && !needs_fence && !is_partly_frozen(&self.membership, reports);
         let is_loading = reports.iter().any(|(_, report)| report.standing == Standing::Loading);
         if !undelivered.is_empty() || is_healing || is_loading {
             return Ok(Step::Send(undelivered));
@@ -177,7 +208,10 @@ impl Procedure {
             // The fence will undo a salvage's lifts, and a disk may match after that.
             Err(Obstacle::NoMatchingDisk) if !ledger.unvouched.is_empty() => {}
             // The replicas that a stop needs are on their way back.
-            Err(_) if has_witnesses && reports.iter().any(is_recovering) => {
+            Err(_)
+                if are_comparing_rolls(reports)
+                    || (has_witnesses && reports.iter().any(is_recovering)) =>
+            {
                 return Ok(Step::Send(Vec::new()));
             }
             sources => drop(sources?),
@@ -223,7 +257,10 @@ impl Procedure {
             return self.conclude(attempt, ledger, &gathered);
         }
         if attempt.sources.is_none() && all_are_fenced {
-            attempt.sources = Some(self.sources(ledger, &present)?);
+            attempt.sources = match self.sources(ledger, &present) {
+                Err(_) if are_comparing_rolls(&present) => None,
+                sources => Some(sources?),
+            };
             ledger.unvouched.extend((self.goal == Goal::Salvage).then_some(attempt.ballot));
         }
         let lift_below = (self.goal == Goal::Salvage).then_some(ledger.last_epoch());
@@ -260,9 +297,10 @@ impl Procedure {
             return Ok(Step::Send(Vec::new()));
         }
         // The shard is about to move on, so from here an old digest would be a way to roll it back.
-        ledger.stopped = None;
+        (ledger.stopped, ledger.readmitted) = (None, Roll::default());
         ledger.unvouched.retain(|&ballot| ballot != attempt.ballot);
-        ledger.vouch = Some(Vouch { epoch: attempt.ballot, members: attempt.members, digest });
+        let (epoch, is_clone_safe) = (attempt.ballot, self.is_clone_safe);
+        ledger.vouch = Some(Vouch { epoch, members: attempt.members, digest, is_clone_safe });
         self.spent = true;
         Ok(Step::Send(self.undelivered(ledger, members)))
     }
@@ -296,16 +334,27 @@ impl Procedure {
                 matching.first().map(|&node| vec![node]).ok_or(Obstacle::NoMatchingDisk)
             }
             // A read quorum that has never forgotten holds every complete write.
-            (Goal::Stop | Goal::Resume | Goal::Reset, _) => {
+            (Goal::Stop | Goal::Resume | Goal::Reset | Goal::Readmit, _) => {
                 let latest =
                     reports.iter().filter_map(|(_, report)| remembered_epoch(report)).max();
                 // Only a salvage may revive what the last vouch did not see, since only it lifts.
                 let latest = latest.filter(|&latest| latest >= ledger.last_epoch());
-                let is_intact = |it: &Report| latest.is_some() && remembered_epoch(it) == latest;
+                let remembers = |it: &Report| latest.is_some() && remembered_epoch(it) == latest;
+                // Members with one roll know no later life of one another. It is 0 if there are no rolls.
+                let roll =
+                    commonest_roll(reports.iter().map(|it| &it.1).filter(|it| remembers(it)));
+                let is_intact = |it: &Report| remembers(it) && it.roll == roll;
                 let intact = among(replicas, &is_intact);
+                let mut admitted = among(members, &|report| report.roll == roll);
+                admitted.extend(among(&self.alone, &|_| true));
                 let has_lost = !among(&intact, &|report| report.lost > 0).is_empty();
                 if !self.membership.is_read_quorum(|node| intact.contains(&node)) {
                     Err(Obstacle::NotRemembered)
+                } else if roll != 0
+                    && !self.membership.is_write_quorum(|node| admitted.contains(&node))
+                {
+                    // A fence around a life that was never admitted does not stop the one before it.
+                    Err(Obstacle::NotAdmitted)
                 } else if !has_lost {
                     Ok(intact)
                 } else {
@@ -344,7 +393,13 @@ impl Procedure {
             })
             .map(|(node, report)| (*node, report.incarnation))
             .collect();
-        self.orders(&waiting, vouch.epoch, &Action::Vouch { digest: vouch.digest })
+        let action = match *vouch {
+            Vouch { is_clone_safe: true, digest, ref members, .. } => {
+                Action::VouchForLives { digest, members: members.clone() }
+            }
+            Vouch { digest, .. } => Action::Vouch { digest },
+        };
+        self.orders(&waiting, vouch.epoch, &action)
     }
 
     fn orders(
@@ -357,6 +412,17 @@ impl Procedure {
             |incarnation| Order { shard: self.shard, incarnation, ballot, action: action.clone() };
         to.iter().map(|&(node, incarnation)| (node, order(incarnation))).collect()
     }
+}
+
+/// The rolls of one epoch soon agree, unless some member finds that it has been outlived.
+fn are_comparing_rolls(reports: Reports) -> bool {
+    let latest = reports.iter().filter_map(|(_, report)| remembered_epoch(report)).max();
+    let reports = reports
+        .iter()
+        .map(|it| &it.1)
+        .filter(|it| latest.is_some() && remembered_epoch(it) == latest);
+    let roll = commonest_roll(reports.clone());
+    reports.into_iter().any(|report| report.roll != roll)
 }
 
 fn has_gathered(report: &Report) -> bool {

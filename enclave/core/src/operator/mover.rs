@@ -15,7 +15,7 @@
 
 use super::{Action, Ledger, Order, Reports};
 use crate::{
-    Epoch, Incarnation, Membership, MoveStage, NodeId, Report, ShardId, Standing, serving_peers,
+    Epoch, Incarnation, Membership, MoveStage, NodeId, Report, ShardId, Standing, latest_lives,
 };
 
 /// A round begins again with other members if it has stood still for this many steps.
@@ -56,7 +56,7 @@ impl Mover {
         membership: &Membership,
         reports: Reports,
     ) -> MoveStep {
-        let (_, serving) = serving_peers(reports);
+        let serving = latest_lives(reports);
         let is_current = |(node, report): &&(NodeId, Report)| {
             serving.contains(node) && report.membership == membership.number()
         };
@@ -90,7 +90,12 @@ impl Mover {
             (Some(_), Some(Round::Copying { ballot })) => {
                 let has_copied =
                     |node| current.iter().any(|it| it.0 == node && it.1.obeyed == *ballot);
+                // With rolls, the new side's other members begin again at the handover, and need admitting.
+                let new = membership.destination().members();
+                let carries_on = |node| has_copied(node) || (is_up(node) && !new.contains(&node));
                 is_new_side_ready(membership, reports, &has_copied)
+                    && (current.iter().all(|it| it.1.roll == 0)
+                        || membership.is_write_quorum(carries_on))
             }
         };
         if is_time {

@@ -1,6 +1,7 @@
 //! A member that the operator holds still. It does not store, confirm or witness, so once a
 //! write quorum is fenced at one instant, the old epoch can never read, write or recover again.
 
+use super::lives::Lives;
 use super::pull::{Arrival, Progress, Puller};
 use super::rebuild::Rebuild;
 use super::serving::Serving;
@@ -17,6 +18,8 @@ pub(super) struct Fenced {
     pub rebuild: Rebuild,
     ballot: Epoch,
     intact: Option<Epoch>,
+    /// Of the epoch that it served in, unless it has been outlived.
+    pub lives: Option<Lives>,
     since: Micros,
     stage: Stage,
     /// What a notary held before it began to gather. It takes the sources' records as bare tags,
@@ -40,8 +43,22 @@ enum Stage {
 }
 
 impl Fenced {
-    pub fn new(rebuild: Rebuild, ballot: Epoch, intact: Option<Epoch>, now: Micros) -> Fenced {
-        Fenced { rebuild, ballot, intact, since: now, stage: Stage::Idle, before_gathering: None }
+    pub fn new(
+        rebuild: Rebuild,
+        ballot: Epoch,
+        intact: Option<Epoch>,
+        lives: Option<Lives>,
+        now: Micros,
+    ) -> Fenced {
+        Fenced {
+            rebuild,
+            ballot,
+            intact,
+            lives,
+            since: now,
+            stage: Stage::Idle,
+            before_gathering: None,
+        }
     }
 
     pub fn ballot(&self) -> Epoch {
@@ -50,6 +67,17 @@ impl Fenced {
 
     pub fn intact(&self) -> Option<Epoch> {
         self.intact
+    }
+
+    /// A later life may have held more. And this one's roll would now pass it off as that one.
+    pub fn on_outlived(&mut self) {
+        (self.intact, self.lives) = (None, None);
+    }
+
+    /// Whether it was admitted to this epoch, or may be about to be vouched into it.
+    pub fn has_a_part_in(&self, epoch: Epoch) -> bool {
+        self.lives.as_ref().is_some_and(|lives| lives.epoch() == epoch)
+            || (self.ballot == epoch && matches!(self.stage, Stage::Gathered))
     }
 
     pub fn is_forgotten(&self, now: Micros) -> bool {
@@ -158,9 +186,9 @@ impl Fenced {
     /// Opens the new epoch, if this replica holds exactly what the operator has vouched for. Every
     /// record counts as settled: the operator has seen a write quorum flush this same state.
     /// The digest is of the union before any lift, which is the same for every member.
-    pub fn vouch(&mut self, digest: Digest) -> Option<Serving> {
+    pub fn vouch(&mut self, digest: Digest, lives: Option<Lives>) -> Option<Serving> {
         let holds_it =
             matches!(self.stage, Stage::Gathered) && self.rebuild.cached().digest() == digest;
-        holds_it.then(|| Serving::new(self.ballot, self.rebuild.take_proven()))
+        holds_it.then(|| Serving::new(self.ballot, self.rebuild.take_proven(), lives))
     }
 }

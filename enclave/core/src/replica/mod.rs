@@ -13,6 +13,7 @@
 //! nothing, and once a record is settled and on enough disks it keeps only the bare tag.
 
 mod fenced;
+mod lives;
 mod pull;
 mod rebuild;
 mod recovering;
@@ -25,16 +26,18 @@ mod witnesses;
 use std::sync::Arc;
 
 use self::fenced::Fenced;
+use self::lives::Lives;
 use self::rebuild::Rebuild;
 use self::recovering::Recovering;
 use self::serving::Serving;
 use crate::log::NoDisk;
 use crate::table::Table;
+use crate::timing::MEMORY;
 use crate::unique::Unique;
 use crate::{
-    Action, Entry, Epoch, Incarnation, Key, Log, Membership, Message, Micros, NodeId, Order,
-    Outbox, Page, Peeked, Position, Pull, Record, Refusal, Report, Settings, ShardId, Source,
-    Standing, Tag, Usage, serving_peers,
+    Action, Answer, Entry, Epoch, Incarnation, Key, Log, Membership, Message, Micros, NodeId,
+    Order, Outbox, Page, Peeked, Position, Pull, Record, Refusal, Report, Roll, RoundId, Settings,
+    ShardId, Source, Standing, Tag, Usage, serving_peers,
 };
 
 #[derive(Clone, Hash)]
@@ -42,6 +45,8 @@ pub struct Replica {
     me: Me,
     membership: Arc<Membership>,
     unique: Unique,
+    /// It has been outlived since the last poll, and must pause before it begins again.
+    must_pause: bool,
     state: State,
 }
 
@@ -93,7 +98,7 @@ impl Replica {
         } else {
             State::Loading(table)
         };
-        Replica { me, membership, unique, state }
+        Replica { me, membership, unique, must_pause: false, state }
     }
 
     /// A notary has no disk, so it begins by recovering, and must not be loaded.
@@ -144,6 +149,9 @@ impl Replica {
         if membership.number() <= self.membership.number() {
             return true;
         }
+        if !self.can_carry_on_under(membership) {
+            self.begin_again();
+        }
         self.membership = Arc::new(membership.clone());
         match &mut self.state {
             State::Recovering(recovering) => recovering.on_new_membership(),
@@ -151,6 +159,24 @@ impl Replica {
             State::Loading(_) | State::Fenced(_) => {}
         }
         membership.contains(self.me.node) && membership.is_notary(self.me.node) == self.me.is_notary
+    }
+
+    /// Whether this life may go on if it is given a later membership, or must begin again.
+    ///
+    /// Rolls expose an earlier life only among the quorums that admitted the later one. On a side with
+    /// other quorums, two earlier lives could be a read quorum by themselves. So a life crosses to a new
+    /// side only if it has copied in that very move, which no life can do once it has been outlived.
+    /// To be admitted by both sides and to recover after that is as good.
+    pub fn can_carry_on_under(&self, next: &Membership) -> bool {
+        let (State::Serving(Serving { lives: Some(lives), .. })
+        | State::Recovering(Recovering { lives: Some(lives), .. })) = &self.state
+        else {
+            return true;
+        };
+        let is_proven = lives.proven_under == Some(self.membership.number());
+        let crosses =
+            next.side() != self.membership.side() && next.side().members().contains(&self.me.node);
+        !crosses || (is_proven && self.membership.is_handed_over_by(next))
     }
 
     /// Handles any message for this shard. A `Reply` belongs to a coordinator, and is ignored.
@@ -168,18 +194,42 @@ impl Replica {
                     State::Loading(_) | State::Recovering(_) => Err(Refusal::Recovering),
                 };
                 let after = result.as_ref().map_or(0, |&(_, _, after)| after);
-                let reply = result.map(|(epoch, answer, _)| (epoch, answer));
+                let reply = result.map(|(epoch, answer, _)| match self.roll() {
+                    Some(roll) => (epoch, Answer::WithRoll(roll, Box::new(answer))),
+                    None => (epoch, answer),
+                });
                 Some(Response { message: Message::Reply { round, reply }, after })
             }
             Message::Pull { round, shard, source, pull } => {
+                // Only a member that serves admits another. One that recovers may yet forget it.
+                if let (
+                    &Pull::Enrol(Some(life)),
+                    State::Serving(Serving { lives: Some(lives), .. }),
+                ) = (&pull, &mut self.state)
+                    && lives.enrol(from, life)
+                {
+                    self.forget_witnesses();
+                }
+                let is_witnessed =
+                    matches!((source, &pull), (Source::Serving { .. }, _) | (_, Pull::Enrol(_)));
                 let page = self.offer(source).map(|table| serve(table, pull));
                 let after = match (&page, &self.state) {
                     (Some(Page::Flushed(_)), State::Serving(serving)) => serving.logged(),
                     _ => 0,
                 };
+                let page = page.map(|page| match self.roll().filter(|_| is_witnessed) {
+                    Some(roll) => Page::WithRoll(roll, Box::new(page)),
+                    None => page,
+                });
                 Some(Response { message: Message::Page { round, shard, page }, after })
             }
             Message::Page { round, page, shard } => {
+                let page = match page {
+                    Some(Page::WithRoll(roll, page)) => {
+                        self.hear(from, round, &roll).then_some(*page)
+                    }
+                    page => page,
+                };
                 let arrival = &mut pull::Arrival { from, round, page, shard, log };
                 match &mut self.state {
                     State::Loading(_) => {}
@@ -210,7 +260,10 @@ impl Replica {
         let (State::Serving(serving), false) = (&self.state, self.me.is_notary) else {
             return None;
         };
-        Some(serving.peek(key, wants_value, self.membership.number()))
+        Some(Peeked {
+            roll: self.roll().into(),
+            ..serving.peek(key, wants_value, self.membership.number())
+        })
     }
 
     /// The follow-up to a peek that found `tag` exposed, once that is settled or retracted. It is
@@ -235,9 +288,13 @@ impl Replica {
         out: &mut dyn Outbox,
     ) {
         if self.is_left_behind(now, peers) {
-            // As safe as a crash, which is all that this is. The memory now counts as a disk.
-            self.me.incarnation = self.unique.draw();
-            self.state = State::Recovering(Recovering::new(self.dismantle()));
+            self.begin_again();
+        }
+        // Two live copies of one node would otherwise do nothing but outlive each other.
+        if let (true, State::Recovering(recovering)) =
+            (std::mem::take(&mut self.must_pause), &mut self.state)
+        {
+            recovering.pause(MEMORY + self.unique.draw() as Micros % (3 * MEMORY), now);
         }
         let log = self.own(log);
         let context = &mut Context {
@@ -257,7 +314,10 @@ impl Replica {
                 }
             }
             State::Serving(serving) => serving.poll(peers, context),
-            State::Fenced(fenced) => fenced.poll(context),
+            State::Fenced(fenced) => {
+                fenced.lives.iter_mut().for_each(|lives| lives.compare(peers, context));
+                fenced.poll(context)
+            }
         }
     }
 
@@ -278,22 +338,37 @@ impl Replica {
                     State::Fenced(fenced) if fenced.ballot() < order.ballot => fenced.intact(),
                     _ => return,
                 };
+                let lives = self.roll().and_then(|_| self.lives().cloned());
                 // Before this ballot's other members can copy anything from here.
                 let mut rebuild = self.dismantle();
                 rebuild.lower_versions(abandoned, self.me.shard, log);
-                self.state = State::Fenced(Fenced::new(rebuild, order.ballot, intact, now));
+                self.state = State::Fenced(Fenced::new(rebuild, order.ballot, intact, lives, now));
             }
             (Action::Gather { sources, lift_below, reset }, State::Fenced(fenced))
                 if fenced.ballot() == order.ballot =>
             {
                 fenced.gather(self.me, sources, *lift_below, reset.clone());
             }
-            (Action::Vouch { digest }, State::Fenced(fenced))
-                if fenced.ballot() == order.ballot =>
-            {
-                if let Some(serving) = fenced.vouch(*digest) {
+            (
+                Action::Vouch { digest } | Action::VouchForLives { digest, .. },
+                State::Fenced(fenced),
+            ) if fenced.ballot() == order.ballot => {
+                let lives = match &order.action {
+                    Action::VouchForLives { members, .. } => Some(Lives::vouched(
+                        self.me.node,
+                        order.ballot,
+                        Roll::vouched(order.ballot, members),
+                    )),
+                    _ => None,
+                };
+                if let Some(serving) = fenced.vouch(*digest, lives) {
                     self.state = State::Serving(serving);
                 }
+            }
+            (Action::Readmit { readmitted, reported }, State::Recovering(recovering))
+                if recovering.epoch() == order.ballot =>
+            {
+                recovering.readmit(readmitted, *reported)
             }
             (&Action::Confirm { membership }, State::Serving(serving))
                 if membership == self.membership.number() =>
@@ -312,7 +387,7 @@ impl Replica {
     pub fn report(&self, log: &dyn Log) -> Report {
         let standing = match &self.state {
             State::Loading(_) => Standing::Loading,
-            State::Recovering(recovering) => recovering.standing(),
+            State::Recovering(recovering) => recovering.standing(&self.membership),
             State::Serving(serving) => Standing::Serving {
                 epoch: serving.epoch(),
                 writable: !self.own(log).is_backlogged(),
@@ -337,6 +412,7 @@ impl Replica {
             digest: table.digest(),
             usage: table.usage(),
             highest_epoch: table.highest_epoch(),
+            roll: self.roll().map_or(0, |roll| roll.digest()),
         }
     }
 
@@ -401,6 +477,56 @@ impl Replica {
         }
     }
 
+    /// As safe as a crash, which is all that this is. The memory now counts as a disk.
+    fn begin_again(&mut self) {
+        self.me.incarnation = self.unique.draw();
+        self.state = State::Recovering(Recovering::new(self.dismantle()));
+    }
+
+    /// Only a member that serves, or has and is now fenced, shows its roll.
+    fn roll(&self) -> Option<Roll> {
+        match &self.state {
+            State::Serving(Serving { lives, .. }) | State::Fenced(Fenced { lives, .. }) => {
+                lives.as_ref().map(|lives| lives.roll().clone())
+            }
+            State::Loading(_) | State::Recovering(_) => None,
+        }
+    }
+
+    fn lives(&mut self) -> Option<&mut Lives> {
+        match &mut self.state {
+            State::Serving(Serving { lives, .. })
+            | State::Fenced(Fenced { lives, .. })
+            | State::Recovering(Recovering { lives, .. }) => lives.as_mut(),
+            State::Loading(_) => None,
+        }
+    }
+
+    /// Takes in the roll that came with a page, and says whether the page may be used.
+    fn hear(&mut self, from: NodeId, round: RoundId, roll: &Roll) -> bool {
+        let Some(lives) = self.lives() else { return false };
+        let finding = lives.hear(from, round, roll);
+        let (is_outlived, is_admitted) = (lives.is_outlived(), lives.is_admitted());
+        match &mut self.state {
+            State::Fenced(fenced) if is_outlived => fenced.on_outlived(),
+            _ if is_outlived => {
+                self.begin_again();
+                self.must_pause = true;
+            }
+            _ if finding.is_news => self.forget_witnesses(),
+            _ => {}
+        }
+        finding.is_from_a_witness && is_admitted
+    }
+
+    fn forget_witnesses(&mut self) {
+        match &mut self.state {
+            State::Recovering(recovering) => recovering.forget_witnesses(),
+            State::Serving(serving) => serving.forget_witnesses(self.me.node),
+            State::Loading(_) | State::Fenced(_) => {}
+        }
+    }
+
     fn own<'a>(&self, log: &'a dyn Log) -> &'a dyn Log {
         if self.me.is_notary { &NoDisk } else { log }
     }
@@ -428,7 +554,14 @@ impl Replica {
         self.membership.is_read_quorum(|node| witnesses.contains(&node))
             && match &self.state {
                 State::Serving(serving) => serving.epoch() < epoch,
-                State::Fenced(fenced) => fenced.ballot() <= epoch || fenced.is_forgotten(now),
+                State::Fenced(fenced) => {
+                    // It could not be admitted again, and a vouch or a resume can still use it as it is.
+                    let is_needed =
+                        peers.iter().any(|(node, it)| witnesses.contains(node) && it.roll != 0)
+                            && fenced.has_a_part_in(epoch)
+                            && !self.membership.is_write_quorum(|node| witnesses.contains(&node));
+                    !is_needed && (fenced.ballot() <= epoch || fenced.is_forgotten(now))
+                }
                 State::Loading(_) | State::Recovering(_) => false,
             }
     }
@@ -486,5 +619,6 @@ fn serve(table: &Table, pull: Pull) -> Page {
         Pull::Fetch { keys } => transfer::fetch(table, &keys),
         Pull::Search(wanted) => search::serve(table, &wanted),
         Pull::Flushed(records) => release::serve(table, &records),
+        Pull::Enrol(_) => Page::Enrolled,
     }
 }

@@ -5,18 +5,24 @@
 //! tag whenever it serves. A recovering member may have forgotten, so it is never a witness.
 
 use super::Context;
+use super::lives::Lives;
 use super::pull::{Arrival, Progress};
 use super::rebuild::Rebuild;
 use super::search::Search;
 use super::serving::Serving;
 use super::witnesses::Witnesses;
-use crate::{Epoch, NodeId, Report, Standing, serving_peers};
+use crate::timing::is_due;
+use crate::{Epoch, Membership, Micros, NodeId, Report, Roll, Standing, serving_peers};
 
 #[derive(Clone, Hash)]
 pub(super) struct Recovering {
     pub rebuild: Rebuild,
     /// The epoch that all the witnesses serve in.
     epoch: Epoch,
+    /// Of that epoch, if it is safe against clones.
+    pub lives: Option<Lives>,
+    /// An outlived member does nothing until then, and for no longer than this.
+    pause: Option<(Micros, Micros)>,
     stage: Stage,
 }
 
@@ -33,7 +39,21 @@ enum Stage {
 
 impl Recovering {
     pub fn new(rebuild: Rebuild) -> Recovering {
-        Recovering { rebuild, epoch: 0, stage: Stage::Copying(Witnesses::default()) }
+        Recovering {
+            rebuild,
+            epoch: 0,
+            lives: None,
+            pause: None,
+            stage: Stage::Copying(Witnesses::default()),
+        }
+    }
+
+    pub fn pause(&mut self, time: Micros, now: Micros) {
+        self.pause = Some((now.saturating_add(time), time));
+    }
+
+    pub fn epoch(&self) -> Epoch {
+        self.epoch
     }
 
     pub fn lacks_witnesses(&self) -> bool {
@@ -42,12 +62,29 @@ impl Recovering {
 
     /// The witnesses so far answered under another membership, and may be no quorum of this one.
     pub fn on_new_membership(&mut self) {
+        self.lives.iter_mut().for_each(Lives::on_new_membership);
+        self.forget_witnesses();
+    }
+
+    /// Once it is admitted it has begun to count witnesses, by a roll that only their pages may change.
+    pub fn readmit(&mut self, readmitted: &Roll, reported: u64) {
+        self.lives
+            .iter_mut()
+            .filter(|it| !it.is_admitted())
+            .for_each(|it| it.readmit(readmitted, reported));
+    }
+
+    pub fn forget_witnesses(&mut self) {
         if let Stage::Copying(witnesses) = &mut self.stage {
             *witnesses = Witnesses::default();
         }
     }
 
-    pub fn standing(&self) -> Standing {
+    pub fn standing(&self, membership: &Membership) -> Standing {
+        let waiting = self.lives.as_ref().and_then(|lives| lives.unadmitted(membership));
+        if let Some(standing) = waiting.filter(|_| !self.lacks_witnesses()) {
+            return standing;
+        }
         let percent = match &self.stage {
             Stage::Copying(it) => (it.percent(self.rebuild.cached().settings()) * 9 / 10) as u8,
             Stage::Searching { .. } => 95,
@@ -68,6 +105,10 @@ impl Recovering {
 
     /// Returns the member's next state once recovery is complete.
     pub fn poll(&mut self, peers: &[(NodeId, Report)], context: &mut Context) -> Option<Serving> {
+        self.pause.take_if(|&mut (until, time)| is_due(until, time, context.now));
+        if self.pause.is_some() {
+            return None;
+        }
         self.copy(peers, context);
         self.search(context);
         // The static bound counts on a serving replica's disk to hold what its memory does.
@@ -77,17 +118,32 @@ impl Recovering {
         let mut table = self.rebuild.take_concluded();
         // An earlier incarnation may have confirmed any record that is not settled yet.
         table.expose_unsettled();
-        Some(Serving::new(self.epoch, table))
+        Some(Serving::new(self.epoch, table, self.lives.take()))
     }
 
     fn copy(&mut self, peers: &[(NodeId, Report)], context: &mut Context) {
         let Stage::Copying(witnesses) = &mut self.stage else { return };
-        let (epoch, _) = serving_peers(peers);
+        let (epoch, serving) = serving_peers(peers);
         if epoch > self.epoch && witnesses.is_between_passes() {
             (self.epoch, self.rebuild) = (epoch, self.rebuild.restart());
             *witnesses = Witnesses::default();
+            // A wrong guess is safe. No page with a roll is believed by a life that has none.
+            let has_roll = |(_, report): &(NodeId, Report)| {
+                report.standing.serving_epoch() == Some(epoch) && report.roll != 0
+            };
+            self.lives = peers.iter().any(has_roll).then(|| Lives::new(context.me.node, epoch));
         }
 
+        if let Some(lives) = &mut self.lives {
+            lives.seek_enrolment(peers, context);
+            // With too few to be witnesses it goes on, to find that it is stranded.
+            if !lives.is_admitted()
+                && context.membership.is_read_quorum(|node| serving.contains(&node))
+            {
+                *witnesses = Witnesses::default();
+                return;
+            }
+        }
         if !witnesses.poll(self.epoch, peers, self.rebuild.cached().settings(), context) {
             return;
         }

@@ -1,5 +1,6 @@
 //! A member that is known to hold everything it has ever helped to complete.
 
+use super::lives::Lives;
 use super::pull::{Arrival, Progress, Puller};
 use super::rebuild::Rebuild;
 use super::release::Release;
@@ -41,6 +42,7 @@ pub(super) struct Serving {
     /// The ballot of the last order of a move that has been carried out.
     pub obeyed: Epoch,
     copy: Option<Box<Copying>>,
+    pub lives: Option<Lives>,
 }
 
 /// The step of a move in which the new side takes over what the old side alone completed.
@@ -54,7 +56,7 @@ struct Copying {
 
 impl Serving {
     /// All of `table` must be on disk.
-    pub fn new(epoch: Epoch, table: Table) -> Serving {
+    pub fn new(epoch: Epoch, table: Table, lives: Option<Lives>) -> Serving {
         Serving {
             epoch,
             table,
@@ -68,6 +70,8 @@ impl Serving {
             release: Release::default(),
             obeyed: 0,
             copy: None,
+
+            lives,
         }
     }
 
@@ -181,9 +185,16 @@ impl Serving {
         self.copy = None;
     }
 
+    pub fn forget_witnesses(&mut self, me: NodeId) {
+        if let Some(copy) = self.copy.as_mut().filter(|copy| copy.logged.is_none()) {
+            copy.witnesses = Witnesses::including(me);
+        }
+    }
+
     /// Does the background work.
     pub fn poll(&mut self, peers: &[(NodeId, Report)], context: &mut Context) {
         self.carry_on_copying(peers, context);
+        self.lives.iter_mut().for_each(|lives| lives.compare(peers, context));
         self.catch_up(peers, context);
         if context.me.is_notary {
             self.release.poll(&mut self.table, self.epoch, peers, context);
@@ -218,7 +229,14 @@ impl Serving {
         let is_settling = exposed.highest() > Tag::of(settled.as_ref()) && !lacks_value;
         let settled = settled.filter(|it| wants_value || it.size_bytes() <= SMALL_RECORD_BYTES);
         let reading = Reading { exposed, settled, unsettled: None, lacks_value };
-        Peeked { epoch: self.epoch, membership, reading, is_settling, is_read_only: false }
+        Peeked {
+            epoch: self.epoch,
+            membership,
+            reading,
+            is_settling,
+            is_read_only: false,
+            roll: None.into(),
+        }
     }
 
     fn query(&self, key: &[u8], version: u64, size_bytes: usize, me: Me) -> Answer {
@@ -249,6 +267,8 @@ impl Serving {
         if copy.logged.is_some_and(|logged| logged <= context.log.durable()) {
             self.obeyed = self.obeyed.max(copy.ballot);
             self.copy = None;
+            let number = context.membership.number();
+            self.lives.iter_mut().for_each(|lives| lives.proven_under = Some(number));
         }
     }
 

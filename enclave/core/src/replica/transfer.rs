@@ -84,7 +84,9 @@ impl Transfer {
     pub fn on_page(&mut self, arrival: &mut Arrival, target: &mut impl Target) {
         let (shard, log) = (arrival.shard, arrival.log);
         match self.puller.accept(arrival) {
-            None | Some(Page::Found { .. } | Page::Flushed(_)) => {}
+            None
+            | Some(Page::Found { .. } | Page::Flushed(_) | Page::Enrolled | Page::WithRoll(..)) => {
+            }
             Some(Page::Digests(theirs)) => {
                 let ours: Vec<Digest> = target.known().digests().collect();
                 self.puller.is_refused = theirs.len() != ours.len();

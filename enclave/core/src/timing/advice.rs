@@ -9,8 +9,6 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use super::{GRANULE, Micros, TARGET};
 use crate::{NodeId, ShardId};
 
-/// At full pressure, each link of a node sends a packet no more often than this.
-const FULL_PACE: Micros = 2 * TARGET;
 /// Fewer clients may all dial at once. Counting in steps also keeps the advice from changing with each.
 const CROWD_STEP: u64 = 256;
 /// A crowd that dials a node gives it a login this often.
@@ -113,9 +111,11 @@ impl Condition {
     }
 
     /// A second packet that joined the same queue would arrive little sooner than if it had waited.
+    /// Waiting longer than that slows writes and their readers, which pays only while requests are shed.
     pub(super) fn pace(self) -> Micros {
-        let full = FULL_PACE.max(self.queue());
-        full * Micros::from(self.busy_percent()) / Micros::from(Condition::FULL)
+        let part = |time, percent| time * Micros::from(percent) / Micros::from(Condition::FULL);
+        let least = TARGET + part(2 * TARGET, self.shed_percent());
+        part(least.max(self.queue()), self.busy_percent())
     }
 
     pub(crate) fn welcome(self, Draw(draw): Draw) -> Welcome {

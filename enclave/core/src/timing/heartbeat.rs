@@ -308,9 +308,12 @@ impl Peer {
         }
     }
 
-    /// A node that is well again says nothing more, so its last word lapses.
+    /// A node that is well again says nothing more, so its last word lapses. But one that was shedding
+    /// and is now late is probably stuck in its own queue, and must not get its clients back.
     fn last_word(&self, now: Beats) -> Probe {
-        if now < self.said_until { self.said } else { Probe::default() }
+        let is_swamped =
+            self.said.condition.shed_percent() > 0 && (LATE..GONE).contains(&self.owed(now));
+        if now < self.said_until || is_swamped { self.said } else { Probe::default() }
     }
 
     fn owed(&self, now: Beats) -> Beats {

@@ -109,8 +109,9 @@ impl Pressure {
             self.cut(is_flood.then_some(sustained), is_hot);
         }
         self.ease();
-        // The surge is over, and what is being held back would fit.
-        if !is_hot {
+        // The surge is over, and what is being held back would fit. While the queue stands, few arrivals
+        // show only that the clients are stuck behind it.
+        if !is_hot && !is_unbearable {
             self.shed = (self.shed + self.surge().clamp(-1.0, 0.0) * beat_in(MEMORY)).max(0.0);
         }
     }
@@ -128,9 +129,13 @@ impl Pressure {
         self.busy > 0.0 || self.leasts[0] > TARGET
     }
 
+    /// A cut only stops a queue from growing. So that it drains too, each further [`BEARABLE`] of it sheds
+    /// the same share again. That part is gone with the queue, and need not be eased off.
     pub fn condition(&self) -> Condition {
-        let pressure = ((self.busy + self.shed) * f32::from(Condition::FULL)).round() as u8;
-        let queue = if pressure > 0 { self.standing.min(INTERVAL) } else { 0 };
+        let queue = self.standing.min(INTERVAL);
+        let shed = 1.0 - (1.0 - self.shed).powf((queue as f32 / BEARABLE as f32).max(1.0));
+        let pressure = ((self.busy + shed) * f32::from(Condition::FULL)).round() as u8;
+        let queue = if pressure > 0 { queue } else { 0 };
         Condition { pressure, is_away: false, queue_ms: (queue / 1_000) as u8 }
     }
 

@@ -2,6 +2,7 @@
 //! Runs with real replicas are in `pawl-sim`.
 
 mod admission;
+mod announced;
 mod limits;
 mod moves;
 mod notaries;

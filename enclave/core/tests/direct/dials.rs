@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use pawl_core::{Advice, Briefing, Condition};
+use pawl_core::{Advice, Condition};
 
 use super::*;
 
@@ -18,7 +18,7 @@ fn advised(connected: &[NodeId], advice: Advice, wanted: Range<NodeId>) -> Rig {
 
 impl Rig {
     fn advise(&mut self, advice: Advice) {
-        self.client.on_welcome(0, Briefing { advice, epochs: vec![] }, self.now);
+        self.client.on_welcome(0, advice, self.now);
     }
 
     /// How many dials begin in this time. None of them ends.

@@ -23,6 +23,7 @@ struct Rig {
     now: Micros,
     /// The calls that have not been answered, oldest first.
     asked: Vec<(NodeId, Call)>,
+    announced_to: Vec<NodeId>,
 }
 
 impl Rig {
@@ -34,11 +35,14 @@ impl Rig {
         let membership = Membership::new(&REPLICAS, &[5, 6, 7], QuorumRule::ByRack, rack).unwrap();
         let mut client = DirectClient::new(vec![membership], 0x9e37_79b9_7f4a_7c15);
         nodes.iter().for_each(|&node| client.on_connected(node));
-        Rig { client, now: 1_000 * SECOND, asked: Vec::new() }
+        Rig { client, now: 1_000 * SECOND, asked: Vec::new(), announced_to: Vec::new() }
     }
 
     fn submit(&mut self, operation: Operation) {
         self.client.submit(0, 0, operation, self.now, &mut self.asked);
+        let announcements =
+            self.asked.extract_if(.., |(_, call)| matches!(call.ask, Ask::Announce(_)));
+        self.announced_to.extend(announcements.map(|(node, _)| node));
         self.client.before_sending();
     }
 
@@ -126,5 +130,12 @@ fn found(version: u64) -> Outcome {
 fn settled(version: u64) -> Peeked {
     let (exposed, settled) = (Exposure::firm(record(version).tag()), Some(record(version)));
     let reading = Reading { exposed, settled, ..Reading::default() };
-    Peeked { epoch: 1, membership: 0, reading, is_settling: false, is_read_only: false }
+    Peeked {
+        epoch: 1,
+        membership: 0,
+        reading,
+        is_settling: false,
+        is_read_only: false,
+        roll: None.into(),
+    }
 }

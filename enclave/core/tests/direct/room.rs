@@ -46,6 +46,7 @@ impl Run {
                             on_way[usize::from(node)].push_back((at, call.id));
                             continue;
                         }
+                        Ask::Announce(_) => continue,
                         Ask::Run(Operation::Read { .. }) => found(1),
                         Ask::Run(_) => Outcome::Written { existed: true },
                     };
@@ -53,7 +54,7 @@ impl Run {
                     relays.push_back((at, node, call.id, outcome));
                 }
             }
-            let Rig { client, now, asked } = &mut rig;
+            let Rig { client, now, asked, .. } = &mut rig;
             for (node, replies) in (0..).zip(&mut on_way) {
                 while let Some((_, id)) = replies.pop_front_if(|it| it.0 <= time) {
                     client.on_reply(node, id, CallReply::Peeked(Some(settled(1))), *now, asked);

@@ -1,6 +1,6 @@
 //! When a write is sent again, and what the outcomes of its copies add up to.
 
-use pawl_core::{Advice, Briefing, Condition, Epoch, Failure};
+use pawl_core::{Advice, Condition, Epoch, Failure};
 
 use super::*;
 
@@ -350,10 +350,10 @@ fn one_replica_alone_does_not_answer_a_write() {
     assert_eq!(rig.outcomes(), [Outcome::Stale { version: 6 }]);
 }
 
-/// A client that has just been let in by a node which has seen the shard reach this epoch.
-fn briefed(epoch: Epoch) -> Rig {
+/// A client that has just been let in by a node.
+fn advised() -> Rig {
     let mut rig = Rig::new();
-    rig.client.on_welcome(4, Briefing { epochs: vec![epoch], ..Briefing::default() }, rig.now);
+    rig.client.on_welcome(4, Advice::default(), rig.now);
     rig
 }
 
@@ -366,78 +366,42 @@ fn last_epochs(rig: &Rig) -> Vec<Option<Epoch>> {
 }
 
 #[test]
-fn a_write_leaves_at_once_if_the_client_has_just_heard_from_the_cluster() {
-    for (version, peeks, last_epoch) in [(0, 0, None), (5, 2, Some(1))] {
-        let mut rig = briefed(1);
-        rig.submit(write(version));
-        assert_eq!((rig.peeked_at().len(), last_epochs(&rig)), (peeks, vec![last_epoch]));
+fn a_plain_write_leaves_at_once_if_the_client_has_just_heard_from_the_cluster() {
+    let mut rig = advised();
+    rig.submit(write(0));
+    assert_eq!((rig.peeked_at(), rig.coordinators()), (vec![], vec![0]));
 
-        let mut rig = briefed(1);
-        rig.pass(2 * SECOND);
-        rig.submit(write(version));
-        assert_eq!(rig.coordinators(), []);
-    }
+    let mut rig = advised();
+    rig.pass(2 * SECOND);
+    rig.submit(write(0));
+    assert_eq!(rig.coordinators(), []);
 }
 
 #[test]
-fn such_a_write_is_sent_again_once_its_peek_has_borne_out_its_epoch() {
-    let mut rig = briefed(1);
+fn a_versioned_write_is_announced_to_the_node_that_will_be_given_it() {
+    let mut rig = advised();
     rig.submit(write(5));
-    rig.disconnect(0);
-    rig.pass(5 * MILLISECOND);
-    assert_eq!((rig.outcomes(), rig.coordinators()), (vec![], vec![]));
-
+    assert_eq!(rig.coordinators(), []);
     rig.show_all(&settled(4));
-    rig.pass(SECOND / 10);
-    assert_eq!(last_epochs(&rig), [Some(1)]);
-    rig.end(rig.coordinators()[0], Outcome::Stale { version: 6 });
-    assert_eq!(rig.outcomes(), [WRITTEN]);
-}
-
-/// The first copy may have taken effect before a reset, which a second would then undo.
-#[test]
-fn a_write_whose_epoch_has_passed_is_sent_again_only_after_a_clean_refusal() {
-    let mut rig = briefed(1);
-    rig.submit(write(5));
-    rig.show_all(&Peeked { epoch: 2, ..settled(4) });
-    rig.pass(SECOND);
-    assert_eq!(last_epochs(&rig), [Some(1)]);
-
-    rig.end(0, NO_QUORUM);
-    rig.wake();
-    assert_eq!(last_epochs(&rig), [Some(2)]);
-}
-
-#[test]
-fn the_epoch_of_one_shard_is_not_taken_for_that_of_another() {
-    let mut rig = Rig::new();
-    rig.client = DirectClient::new(vec![rig.client.memberships()[0].clone(); 2], 1);
-    REPLICAS.into_iter().for_each(|node| rig.client.on_connected(node));
-    rig.submit(read());
-    rig.show_all(&Peeked { epoch: 7, ..settled(4) });
-    for (shard, expected) in [(1, vec![]), (0, vec![Some(7)])] {
-        rig.client.submit(0, shard, write(5), rig.now, &mut rig.asked);
-        assert_eq!(last_epochs(&rig), expected);
-    }
+    assert_eq!((rig.coordinators(), rig.announced_to), (vec![0], vec![0]));
 }
 
 /// Its peers may be able to reach it, so that no advice calls it away.
 #[test]
 fn a_plain_write_peeks_first_at_a_coordinator_that_has_not_answered_the_last() {
-    let mut rig = briefed(1);
+    let mut rig = advised();
     rig.submit(write(0));
     rig.pass(3 * SECOND);
     rig.asked.clear();
-    rig.client.on_welcome(4, Briefing::default(), rig.now);
+    rig.client.on_welcome(4, Advice::default(), rig.now);
     rig.submit(write(0));
     assert_eq!((rig.peeked_at()[0], rig.coordinators()), (0, vec![]));
 }
 
-/// A client with one connection has no quorum to peek at, so nothing corrects its guess.
 #[test]
 fn a_client_that_cannot_peek_still_writes_to_a_shard_that_has_been_reset() {
     let mut rig = Rig::connected_to(&[0]);
-    rig.client.on_welcome(0, Briefing { epochs: vec![1], ..Briefing::default() }, rig.now);
+    rig.client.on_welcome(0, Advice::default(), rig.now);
     rig.submit(write(5));
     for _ in 0..200 {
         rig.show_all(&Peeked { epoch: 2, ..settled(4) });
@@ -450,22 +414,45 @@ fn a_client_that_cannot_peek_still_writes_to_a_shard_that_has_been_reset() {
 }
 
 #[test]
-fn a_write_whose_connection_closed_is_sent_again_as_soon_as_its_peek_allows() {
-    let mut rig = briefed(1);
-    rig.submit(write(5));
-    rig.disconnect(0);
-    rig.pass(MILLISECOND);
-    rig.show_all(&settled(4));
-    rig.pass(50 * MILLISECOND);
-    assert_eq!(last_epochs(&rig), [Some(1)]);
-}
-
-#[test]
 fn a_plain_write_peeks_first_at_a_coordinator_that_has_been_away() {
     let mut rig = Rig::connected_to(&[0, 9]);
     for advice in [Advice::from_iter([(0, Condition::AWAY)]), Advice::default()] {
-        rig.client.on_welcome(9, Briefing { advice, epochs: vec![1] }, rig.now);
+        rig.client.on_welcome(9, advice, rig.now);
     }
     rig.submit(write(0));
     assert_eq!((rig.peeked_at(), rig.coordinators()), (vec![0], vec![]));
+}
+
+#[test]
+fn a_write_that_is_behind_is_not_left_uncertain_by_a_dead_rack() {
+    let mut rig = advised();
+    rig.submit(write(5));
+    let mut outcomes = Vec::new();
+    while outcomes.is_empty() {
+        rig.asked.retain(|(node, _)| rack(*node) != 0);
+        if rig.asked.is_empty() {
+            rig.wake()
+        } else {
+            rig.show_all(&settled(6))
+        }
+        rig.now += 1;
+        outcomes = rig.outcomes();
+    }
+    assert_eq!(outcomes, [Outcome::Stale { version: 6 }]);
+}
+
+/// Node 9 has been retired, and still asks the members that it last knew.
+#[test]
+fn a_node_that_holds_nothing_is_not_believed_that_a_shard_is_halted() {
+    let mut rig = Rig::connected_to(&[0, 9]);
+    rig.submit(write(5));
+    rig.disconnect(0);
+    rig.client.on_connected(5);
+    rig.pass(SECOND / 4);
+    while !rig.coordinators().contains(&9) {
+        rig.wake();
+        rig.coordinators().into_iter().filter(|&it| it != 9).for_each(|it| rig.end(it, NO_QUORUM));
+    }
+    rig.end(9, Outcome::Failed(Failure::Halted));
+    assert_eq!(rig.outcomes(), []);
 }

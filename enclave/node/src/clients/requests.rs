@@ -4,8 +4,8 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use pawl_core::{
-    Advice, Epoch, Failure, Key, Membership, Micros, NodeId, Operation, Outcome, Peeked, ShardId,
-    ShardState, Tag, Ticket,
+    Advice, Failure, Key, Membership, Micros, NodeId, Operation, Outcome, Peeked, ShardId,
+    ShardState, Tag, Ticket, WriteName,
 };
 use pawl_resp::Isolation;
 use pawl_trust::{Access, Verified};
@@ -98,6 +98,39 @@ impl Requests {
     }
 }
 
+impl Serving<'_> {
+    /// Gives the coordinator's ticket for one of the session's.
+    fn take_on(&mut self, ticket: u32) -> u32 {
+        let now = self.exchange.links.now;
+        self.requests.shedder.on_operation(self.backlog, now);
+        self.requests.taken_on += 1;
+        let login = self.requests.node.logins.latest();
+        self.requests.pending.insert(Pending { slot: self.slot, ticket, began: now, login }) as u32
+    }
+
+    fn hand_over(
+        &mut self,
+        ticket: Option<u32>,
+        name: Option<WriteName>,
+        shard: ShardId,
+        operation: Operation,
+    ) {
+        let (worker, access_serial) = (self.requests.worker, self.requests.access.serial);
+        if operation.is_write() && self.requests.node.worker_count.has_spare_core() {
+            self.requests.writes.push(Write {
+                worker,
+                ticket,
+                name,
+                access_serial,
+                shard,
+                operation,
+            });
+        } else {
+            self.exchange.submit(ticket.map(Ticket::from), name, shard, operation, access_serial);
+        }
+    }
+}
+
 impl pawl_resp::Replicas for Serving<'_> {
     fn readable_shard(&self) -> ShardId {
         let (node, view) = (&self.requests.node, self.requests.node.view.read());
@@ -129,8 +162,17 @@ impl pawl_resp::Replicas for Serving<'_> {
         &self.exchange.links.advice
     }
 
-    fn epochs(&self) -> Vec<Epoch> {
-        self.requests.node.epochs.lock().clone()
+    fn is_clone_safe(&self) -> bool {
+        self.requests.node.is_clone_safe.load(Relaxed)
+    }
+
+    fn prepare(&mut self, name: WriteName, shard: ShardId, write: Operation) {
+        self.hand_over(None, Some(name), shard, write);
+    }
+
+    fn submit_named(&mut self, ticket: u32, name: WriteName, shard: ShardId, write: Operation) {
+        let ticket = self.take_on(ticket);
+        self.hand_over(Some(ticket), Some(name), shard, write);
     }
 
     fn count_login(&mut self) -> u64 {
@@ -152,20 +194,8 @@ impl pawl_resp::Server for Serving<'_> {
     }
 
     fn submit(&mut self, ticket: u32, shard: ShardId, operation: Operation) {
-        let now = self.exchange.links.now;
-        self.requests.shedder.on_operation(self.backlog, now);
-        self.requests.taken_on += 1;
-        let login = self.requests.node.logins.latest();
-        let pending = Pending { slot: self.slot, ticket, began: now, login };
-        let ticket = self.requests.pending.insert(pending) as u32;
-        let (worker, access_serial) = (self.requests.worker, self.requests.access.serial);
-        if matches!(operation, Operation::Write { .. })
-            && self.requests.node.worker_count.has_spare_core()
-        {
-            self.requests.writes.push(Write { worker, ticket, access_serial, shard, operation });
-        } else {
-            self.exchange.submit(ticket.into(), shard, operation, access_serial);
-        }
+        let ticket = self.take_on(ticket);
+        self.hand_over(Some(ticket), None, shard, operation);
     }
 
     fn shed(&mut self) -> bool {

@@ -104,6 +104,17 @@ fn shards(node: &Node, view: &View, out: &mut Exposition) -> fmt::Result {
         node.shards.held().iter().map(|&id| Shard::of(&layout, view, id)).collect();
     out.gauge("pawl_shard_restarts_to_halt", "The fewest restarts that would halt the shard.")?
         .by("shard", shards.iter().map(|shard| (shard.shard, shard.restarts_to_halt)))?;
+    out.gauge("pawl_shard_one_restart_from_readmit", "1 if the shard is clone-safe, and one more restart could stop its writes until `pawl readmit`.")?
+.by("shard", shards.iter().filter(|it| it.is_one_restart_from_readmit).map(|it| (it.shard, 1)))?;
+    let mut unadmitted = out.gauge(
+        "pawl_shard_unadmitted",
+        "1 while the shard's member on that node waits for `pawl readmit`.",
+    )?;
+    for (shard, node) in
+        shards.iter().flat_map(|it| it.unadmitted.iter().map(|node| (it.shard, node)))
+    {
+        unadmitted.sample([("shard", &*shard.to_string()), ("node", &node.to_string())], 1)?;
+    }
     out.gauge("pawl_shard_lost_registers", "Registers whose value no serving replica has.")?
         .by("shard", shards.iter().map(|shard| (shard.shard, shard.lost)))?;
     let mut absent = out.gauge("pawl_shard_absent_members", "Members not seen to be serving.")?;

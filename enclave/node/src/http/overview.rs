@@ -3,7 +3,8 @@
 use std::collections::BTreeSet;
 
 use pawl_core::{
-    NodeId, QuorumRule, Report, ShardId, ShardState, Standing, lost_registers, serving_peers,
+    NodeId, QuorumRule, Report, ShardId, ShardState, Standing, awaiting_readmission,
+    lost_registers, serving_peers,
 };
 use pawl_wire::Alarm;
 use serde::Serialize;
@@ -41,6 +42,11 @@ pub(super) struct Shard {
     pub restarts_to_halt: usize,
     /// The same, if every member were serving.
     restarts_to_halt_when_whole: usize,
+    is_clone_safe: bool,
+    /// One more restart, and it would write again only after `pawl readmit`.
+    pub is_one_restart_from_readmit: bool,
+    /// The nodes that wait for that command.
+    pub unadmitted: Vec<NodeId>,
     pub lost: u64,
     /// The most that any one of its notaries keeps.
     kept_values: u64,
@@ -107,8 +113,13 @@ impl Shard {
         let member = |&node: &NodeId| {
             Member::of(node, view.status(node).and_then(|it| it.report(shard)), can_recover)
         };
+        let is_clone_safe = reports.iter().any(|(_, report)| report.roll != 0);
         Shard {
             shard,
+            is_clone_safe,
+            is_one_restart_from_readmit: is_clone_safe
+                && membership.is_barely_a_write_quorum(|node| serving.contains(&node)),
+            unadmitted: awaiting_readmission(membership, &reports),
             state: ShardState::of(membership, &reports),
             restarts_to_halt: membership.restarts_to_halt(|node| serving.contains(&node)),
             restarts_to_halt_when_whole: membership.restarts_to_halt(|_| true),
@@ -133,6 +144,7 @@ impl Member {
             Some(Standing::Serving { .. }) => "serving",
             // One that has just started says that it lacks witnesses until it has met them.
             Some(standing) if standing.is_stranded() && !can_recover => "stranded",
+            Some(Standing::Unadmitted { .. }) => "unadmitted",
             Some(_) => "recovering",
         };
         Member { node, state, percent: standing.map_or(0, percent_recovered) }
@@ -155,6 +167,6 @@ pub(super) fn percent_recovered(standing: Standing) -> u8 {
     match standing {
         Standing::Serving { .. } => 100,
         Standing::Recovering { percent, .. } => percent,
-        Standing::Loading | Standing::Fenced { .. } => 0,
+        Standing::Loading | Standing::Fenced { .. } | Standing::Unadmitted { .. } => 0,
     }
 }

@@ -8,7 +8,7 @@ use mio::event::Event;
 use mio::{Events, Poll, Token};
 use pawl_core::{
     Coordinator, Failure, Log, Message, Micros, NodeId, Operation, Outcome, Position, Response,
-    ShardId, Ticket,
+    ShardId, Ticket, WriteName,
 };
 use pawl_trust::Identity;
 use pawl_wire::{Frame, Lane};
@@ -120,22 +120,33 @@ impl Exchange {
 
     /// Begins an operation that the access list of this serial allowed. It is refused at once if
     /// this node is cut off from its shard, or if it is a write and that list has been replaced.
+    ///
+    /// A write that has a name and no ticket is only announced.
     pub fn submit(
         &mut self,
-        ticket: Ticket,
+        ticket: Option<Ticket>,
+        name: Option<WriteName>,
         shard: ShardId,
         operation: Operation,
         access_serial: u64,
     ) {
-        if matches!(operation, Operation::Write { .. }) && access_serial < self.node.access_serial()
-        {
-            return self.refused.push((ticket, Outcome::Failed(Failure::Withdrawn)));
+        let refusal = if operation.is_write() && access_serial < self.node.access_serial() {
+            Some(Failure::Withdrawn)
+        } else {
+            self.node.reach.is_cut_off_from(shard).then_some(Failure::NoQuorum)
+        };
+        if let Some(failure) = refusal {
+            return self.refused.extend(ticket.map(|ticket| (ticket, Outcome::Failed(failure))));
         }
-
-        if self.node.reach.is_cut_off_from(shard) {
-            return self.refused.push((ticket, Outcome::Failed(Failure::NoQuorum)));
+        let (coordinator, now, out) = (&mut self.coordinator, self.links.now, &mut self.links);
+        match (ticket, name) {
+            (Some(ticket), Some(name)) => {
+                coordinator.submit_named(ticket, name, shard, operation, now, out)
+            }
+            (Some(ticket), None) => coordinator.submit(ticket, shard, operation, now, out),
+            (None, Some(name)) => coordinator.prepare(name, shard, operation, now, out),
+            (None, None) => {}
         }
-        self.coordinator.submit(ticket, shard, operation, self.links.now, &mut self.links);
     }
 
     /// Moves the outcomes so far to the end of `into`.

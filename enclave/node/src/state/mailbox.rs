@@ -6,7 +6,7 @@ use std::sync::mpsc::Sender;
 
 use mio::{Poll, Token, Waker};
 use parking_lot::Mutex;
-use pawl_core::{NodeId, Operation, Outcome, Position, ShardId};
+use pawl_core::{NodeId, Operation, Outcome, Position, ShardId, WriteName};
 
 use crate::connection::{Client, Link};
 
@@ -43,7 +43,9 @@ pub(crate) enum WorkerMail {
 /// A client's write, on its way from a worker.
 pub(crate) struct Write {
     pub worker: u16,
-    pub ticket: u32,
+    /// `None` if it is only announced.
+    pub ticket: Option<u32>,
+    pub name: Option<WriteName>,
     /// Of the access list that allowed it.
     pub access_serial: u64,
     pub shard: ShardId,

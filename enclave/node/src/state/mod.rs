@@ -15,7 +15,7 @@ use std::sync::mpsc::{self, Receiver, Sender, SyncSender};
 use std::time::{Instant, SystemTime};
 
 use parking_lot::{Mutex, RwLock};
-use pawl_core::{Epoch, Incarnation, Micros, NodeId, Replica, ShardId};
+use pawl_core::{Incarnation, Micros, NodeId, Replica, ShardId};
 use pawl_metrics::Durations;
 use pawl_trust::{Access, Amendment, Manifest, NodeFolder, Signed, Verified};
 use pawl_wire::{Hello, Lane};
@@ -52,8 +52,8 @@ pub(crate) struct Node {
     pub flushes: Durations,
     pub clients: AtomicUsize,
     pub logins: Logins,
-    /// Indexed by shard: the highest epoch in which it was serving at the last tick, or 0.
-    pub epochs: Mutex<Vec<Epoch>>,
+    /// Whether some member has lately shown a roll. It only turns away clients that could not read one.
+    pub is_clone_safe: AtomicBool,
     pub is_stopping: AtomicBool,
     /// Tells the main thread to stop the node.
     pub stop: SyncSender<anyhow::Result<()>>,
@@ -109,7 +109,7 @@ impl Node {
             peer_restarts: Mutex::default(),
             clients: AtomicUsize::new(0),
             logins: Logins::default(),
-            epochs: Mutex::default(),
+            is_clone_safe: AtomicBool::default(),
             is_stopping: AtomicBool::new(false),
             stop,
             access: RwLock::new(Arc::new(folder.access.clone())),

@@ -45,7 +45,8 @@ impl PeerRestarts {
             if !lives.is_cloned(now) {
                 tracing::error!(
                     peer,
-                    "two copies of a node are running, which can give stale reads; stop one now"
+                    "two copies of a node are running, which can give stale reads unless the cluster is \
+                     clone-safe; stop one now"
                 );
             }
             lives.cloned_at = Some(now);

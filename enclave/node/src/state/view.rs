@@ -38,6 +38,11 @@ impl View {
         members.filter_map(|&node| Some((node, *self.status(node)?.report(shard)?))).collect()
     }
 
+    pub fn has_seen_a_roll(&self) -> bool {
+        let statuses = (0..self.nodes.len() as NodeId).filter_map(|node| self.status(node));
+        statuses.flat_map(|status| &status.reports).any(|report| report.roll != 0)
+    }
+
     pub fn takes_clients(&self, node: NodeId) -> bool {
         match self.heard(node) {
             Heard::Nothing => true,

@@ -4,7 +4,8 @@ use std::collections::BTreeMap;
 use std::mem::replace;
 
 use pawl_core::{
-    Epoch, Membership, Micros, NodeId, Report, ShardId, ShardState, Standing, serving_peers,
+    Epoch, Membership, Micros, NodeId, Report, ShardId, ShardState, Standing, awaiting_readmission,
+    serving_peers,
 };
 
 use crate::state::Node;
@@ -30,6 +31,8 @@ enum Condition {
     #[default]
     HasSpareWitness,
     AtTheBound,
+    /// It is clone-safe, and too few members stayed up to admit the others.
+    AwaitsReadmission,
     /// Its members reopen together, but their reports come one by one and would look like danger.
     Reopening,
     Halted(Cause),
@@ -64,6 +67,11 @@ impl DangerLog {
                 Condition::AtTheBound => {
                     tracing::warn!(?shards, "one more restart halts these shards")
                 }
+                Condition::AwaitsReadmission => tracing::error!(
+                    ?shards,
+                    "too few members stayed up to admit those that restarted; these shards take no \
+                     writes until you run `pawl readmit`"
+                ),
                 Condition::Reopening => {}
                 Condition::Halted(Cause::Fenced) => tracing::warn!(
                     ?shards,
@@ -102,7 +110,9 @@ impl History {
             self.seen_since = now;
         }
         let is_ripe = match condition {
-            Condition::Halted(_) => now >= self.seen_since + HALT_GRACE,
+            Condition::Halted(_) | Condition::AwaitsReadmission => {
+                now >= self.seen_since + HALT_GRACE
+            }
             Condition::Reopening => false,
             Condition::HasSpareWitness | Condition::AtTheBound => true,
         };
@@ -115,6 +125,9 @@ impl Condition {
     fn of(membership: &Membership, reports: &[(NodeId, Report)]) -> Option<Condition> {
         let (_, serving) = serving_peers(reports);
         match ShardState::of(membership, reports) {
+            _ if !awaiting_readmission(membership, reports).is_empty() => {
+                Some(Condition::AwaitsReadmission)
+            }
             ShardState::Unavailable => None,
             ShardState::Halted => Some(Condition::Halted(Cause::of(reports))),
             _ if membership.restarts_to_halt(|node| serving.contains(&node)) > 1 => {

@@ -13,7 +13,6 @@ use std::sync::atomic::Ordering::Relaxed;
 use mio::Poll;
 use pawl_core::{
     BEAT, Heartbeat, Load, Micros, NodeId, Probe, Replica, ShardId, ShardState, Usage,
-    serving_peers,
 };
 use pawl_resp::Isolation;
 use pawl_trust::{Identity, Manifest, Signed};
@@ -273,7 +272,6 @@ impl StatusLoop {
         }
         self.heartbeat.on_survey();
         self.review();
-        self.publish_epochs();
         self.danger_log.log_changes(&self.node, self.ticked_at);
         if self.ticked_at >= self.swept_at + SWEEP_INTERVAL {
             self.swept_at = self.ticked_at;
@@ -285,17 +283,13 @@ impl StatusLoop {
         self.node.worker_count.review(self.ticked_at);
     }
 
-    fn publish_epochs(&self) {
-        let (view, settings) = (self.node.view.read(), &self.exchange.layout.settings);
-        let epoch = |shard| serving_peers(&view.reports(shard, settings)).0;
-        *self.node.epochs.lock() = (0..settings.memberships.len() as ShardId).map(epoch).collect();
-    }
-
     /// Publishes this node's status, and logs what has changed.
     fn review(&mut self) {
         let (node, status) = (&self.node, self.status());
         let at_quota = status.alarms.contains(&Alarm::AtMemoryQuota(node.id));
         node.view.write().record(node.id, Box::new(status), self.exchange.links.now);
+
+        node.is_clone_safe.store(node.view.read().has_seen_a_roll(), Relaxed);
 
         let was_rebuilding = !self.rebuilding.is_empty();
         self.rebuilding.clear();

@@ -29,7 +29,7 @@ pub(super) struct Case {
 pub(super) enum Need {
     /// The shard takes no writes until this member serves.
     Awaited,
-    /// Loading, fenced or short of witnesses: it neither holds others back nor is held back.
+    /// Loading, fenced, unadmitted or short of witnesses: it neither holds others back nor is held back.
     Other,
     /// The shard takes writes already, or will once other members serve.
     Spare,
@@ -143,6 +143,7 @@ mod tests {
                 highest_epoch: 0,
                 lost: 0,
                 kept_values: 0,
+                roll: 0,
             };
             (node, report)
         };

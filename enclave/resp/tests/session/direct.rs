@@ -1,8 +1,8 @@
 //! A connection that has left RESP with `PAWL.DIRECT`.
 
 use pawl_core::{
-    Advice, Ask, BUCKETS, Briefing, Call, CallId, CallReply, Condition, Failure, Key,
-    MAX_VALUE_BYTES, MAX_VERSION, Membership, Operation, Outcome, Peeked, Reading,
+    Advice, Ask, BUCKETS, Call, CallId, CallReply, Condition, Failure, Key, MAX_VALUE_BYTES,
+    MAX_VERSION, Membership, Operation, Outcome, Peeked, Reading,
 };
 use pawl_plan::OperatorFolder;
 use pawl_resp::client::{Reply, parse_reply};
@@ -43,6 +43,7 @@ fn peeked(is_settling: bool) -> Peeked {
         reading: Reading::default(),
         is_settling,
         is_read_only: false,
+        roll: None.into(),
     }
 }
 
@@ -102,7 +103,7 @@ fn the_welcome_waits_for_a_read_by_a_quorum_and_so_do_the_calls_behind_it() {
 
     client.apply(0);
     let Ok(Some((Reply::Bulk(welcome), length))) = parse_reply(&client.out) else { panic!() };
-    let (welcome, _): (Welcome, Briefing) = borsh::from_slice(welcome).unwrap();
+    let (welcome, _): (Welcome, Advice) = borsh::from_slice(welcome).unwrap();
     assert_eq!((welcome.node, &welcome.memberships), (6, &client.node.memberships));
     client.out.drain(..length);
     assert_eq!(replies(&mut client), [CallReply::Peeked(None)]);
@@ -130,7 +131,7 @@ fn there_is_no_welcome_for_a_stranger_or_if_the_quorum_brings_a_revocation() {
 fn rejoin(client: &mut Client, digest: &str) -> Welcome {
     client.send(encode(&format!("PAWL.DIRECT 3 {digest}")));
     let Ok(Some((Reply::Bulk(welcome), _))) = parse_reply(&client.out) else { panic!() };
-    let (welcome, _): (Welcome, Briefing) = borsh::from_slice(welcome).unwrap();
+    let (welcome, _): (Welcome, Advice) = borsh::from_slice(welcome).unwrap();
     client.out.clear();
     client.node.peeked = Some(peeked(false));
     welcome

@@ -4,7 +4,7 @@ use std::collections::HashMap;
 use std::sync::Arc;
 
 use pawl_core::{
-    Advice, Key, Membership, NodeId, Operation, Outcome, Peeked, Record, ShardId, Tag,
+    Advice, Key, Membership, NodeId, Operation, Outcome, Peeked, Record, ShardId, Tag, WriteName,
 };
 use pawl_resp::client::encode_command;
 use pawl_resp::{Identity, Isolation, Replicas, Server, Session, Topology, shard_of, slot};
@@ -149,8 +149,14 @@ impl Replicas for Node {
         &self.advice
     }
 
-    fn epochs(&self) -> Vec<u32> {
-        Vec::new()
+    fn is_clone_safe(&self) -> bool {
+        false
+    }
+
+    fn prepare(&mut self, _: WriteName, _: ShardId, _: Operation) {}
+
+    fn submit_named(&mut self, ticket: u32, _: WriteName, shard: ShardId, write: Operation) {
+        self.submit(ticket, shard, write)
     }
 
     fn count_login(&mut self) -> u64 {

@@ -29,6 +29,7 @@ pub struct Plan {
     pub base_port: Option<u16>,
     /// [`super::Client`] speaks no TLS, and so needs this.
     pub insecure_clients: bool,
+    pub clone_safe: bool,
     /// Added to each `pawl node` command.
     pub node_args: Vec<String>,
     /// Links to and from these go through a proxy, so that [`Network`] can cut or slow them.
@@ -58,6 +59,7 @@ impl Plan {
             placement: None,
             base_port: None,
             insecure_clients: true,
+            clone_safe: false,
             node_args: Vec::new(),
             proxied: Vec::new(),
         }
@@ -92,6 +94,7 @@ impl Cluster {
         args.extend(plan.write_quorum.map(|count| format!("--write-quorum={count}")));
         args.extend((!plan.racks.is_empty()).then(|| format!("--racks={}", plan.racks.join(","))));
         args.extend(plan.insecure_clients.then(|| "--insecure-clients".to_owned()));
+        args.extend(plan.clone_safe.then(|| "--clone-safe".to_owned()));
         if let Some(placement) = &plan.placement {
             let path = cluster.folder.path().join("placement.json");
             let entry = |shard: &Members| match shard.notaries[..] {

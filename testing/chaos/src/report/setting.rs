@@ -20,6 +20,7 @@ pub struct Setting {
     write_quorum: Option<usize>,
     /// The rule in words.
     quorums: String,
+    clone_safe: bool,
     nodes: usize,
     shards: usize,
     workload: Workload,
@@ -45,6 +46,7 @@ impl Setting {
             layout: layout.shape,
             write_quorum,
             quorums: if layout.has_notaries() { rule + " with notaries" } else { rule },
+            clone_safe: args.clone_safe,
             nodes: layout.nodes,
             shards: args.size.shards(),
             workload: workload.clone(),
@@ -60,7 +62,8 @@ impl Setting {
             Way::Library { .. } => "-library",
             Way::Proxy(_) => "-proxies",
         };
-        format!("{scenario}-{size:?}-{rule}{way}-seed{seed}").to_lowercase()
+        let safety = if self.clone_safe { "-clone-safe" } else { "" };
+        format!("{scenario}-{size:?}-{rule}{safety}{way}-seed{seed}").to_lowercase()
     }
 }
 
@@ -74,6 +77,9 @@ impl fmt::Display for Setting {
             workload.keys(),
             workload.requests_per_s(),
         )?;
+        if self.clone_safe {
+            write!(f, ", clone-safe")?;
+        }
         match &self.way {
             Way::Library { instances } => write!(f, ", {instances} instances of the library"),
             Way::Proxy(proxies) => write!(f, ", {} proxies", proxies.len()),

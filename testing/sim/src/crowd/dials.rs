@@ -1,9 +1,9 @@
 //! Clients that restart or lose a node, and the packets that their logins cost.
 
-use pawl_core::{Advice, Briefing, DirectClient, NodeId};
+use pawl_core::{Advice, DirectClient, NodeId};
 
 use super::network::{End, Lane, Payload, Way};
-use super::{Crowd, NODES, SHARDS};
+use super::{Crowd, NODES};
 
 /// One for TCP, one for TLS, and one for the welcome.
 const ROUND_TRIPS: u8 = 3;
@@ -44,7 +44,7 @@ impl Crowd {
         }
         let (now, core) = (self.now(), &mut self.clients[client].0);
         core.on_connected(node);
-        core.on_welcome(node, Briefing { advice, epochs: vec![1; SHARDS.into()] }, now);
+        core.on_welcome(node, advice, now);
         if let Some(place) = self.starting.remove(&client) {
             self.places[place] = client;
             (0..NODES).filter(|&other| other != node).for_each(|it| core.want_dial(it, 0, now));

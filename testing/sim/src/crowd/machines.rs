@@ -218,6 +218,8 @@ impl Crowd {
 
     fn answer(&mut self, id: NodeId, back: Way, call: Call, out: &mut Out) {
         let (now, machine, shard) = (self.now(), self.machine(id), call.shard);
+        let End::Client(client) = back.to else { unreachable!("only clients call") };
+        let name = (client as u64, call.id);
         match call.ask {
             Ask::Peek { key, wants_value } => {
                 *machine.reads.entry(shard).or_default() += 1;
@@ -231,8 +233,9 @@ impl Crowd {
             }
             Ask::Run(operation) => {
                 let ticket = machine.calls.insert((back, call.id)) as u64;
-                machine.node.coordinator.submit(ticket, shard, operation, now, out);
+                machine.node.coordinator.submit_named(ticket, name, shard, operation, now, out);
             }
+            Ask::Announce(write) => machine.node.coordinator.prepare(name, shard, write, now, out),
         }
     }
 

@@ -17,7 +17,7 @@ use std::sync::Arc;
 
 use pawl_check::{History, Initial, Kind, Op, Outcome};
 use pawl_core::{
-    BEAT, Briefing, DirectClient, Membership, Micros, NodeId, QuorumRule, Settings, ShardId,
+    Advice, BEAT, DirectClient, Membership, Micros, NodeId, QuorumRule, Settings, ShardId,
 };
 use slab::Slab;
 
@@ -83,11 +83,7 @@ impl Crowd {
         let client = |_| {
             let mut client = DirectClient::new(settings.memberships.clone(), dice.entropy() as u64);
             (0..NODES).for_each(|node| client.on_connected(node));
-            client.on_welcome(
-                0,
-                Briefing { epochs: vec![1; SHARDS.into()], ..Briefing::default() },
-                0,
-            );
+            client.on_welcome(0, Advice::default(), 0);
             (client, None)
         };
         let mut crowd = Crowd {

@@ -5,6 +5,7 @@
 //! comes straight back.
 
 mod clients;
+mod clones;
 mod moves;
 mod operator;
 
@@ -18,6 +19,7 @@ use pawl_core::{
 
 use self::clients::Client;
 pub use self::clients::{Job, KEY};
+pub use self::clones::Hidden;
 use crate::Image;
 use crate::node::{Node, Sent};
 
@@ -49,6 +51,8 @@ pub struct Script {
     pub behind: Option<MembershipNumber>,
     /// The next request has a copy of this one's coordinator, with all that it has heard.
     pub after: Option<Job>,
+    /// Whether the operator's procedures open epochs that are safe against clones.
+    pub is_clone_safe: bool,
     /// The operator's latest.
     settings: Arc<Settings>,
     /// The settings that the operator has replaced.
@@ -99,6 +103,7 @@ impl Script {
             home: None,
             behind: None,
             after: None,
+            is_clone_safe: false,
             replaced: Vec::new(),
             saved: vec![0; count],
             nodes: ids.map(|id| boot(&settings, id, 0, EMPTY)).collect(),
@@ -180,6 +185,10 @@ impl Script {
         count
     }
 
+    pub fn turn_clocks_back(&mut self) {
+        self.now = 0;
+    }
+
     pub fn wait(&mut self, time: Micros) {
         self.now += time;
     }
@@ -187,6 +196,12 @@ impl Script {
     /// While a disk is stalled, nothing is flushed to it.
     pub fn stall_disk(&mut self, node: NodeId) {
         self.node(node).disk.is_stalled = true;
+    }
+
+    /// As a stall, but the node knows of it.
+    pub fn refuse_writes(&mut self, node: NodeId) {
+        self.stall_disk(node);
+        self.node(node).disk.is_backlogged = true;
     }
 
     /// Drops from the node's disk all that its replica does not ask to keep.

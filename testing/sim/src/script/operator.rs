@@ -1,6 +1,6 @@
 //! A script's operator.
 
-use pawl_core::{Action, Goal, Membership, NodeId, Order, Procedure, QuorumRule, RackId, Step};
+use pawl_core::{Goal, Membership, NodeId, Order, Procedure, QuorumRule, RackId, Step};
 
 use super::{ALL, NOTARIES, Script};
 
@@ -32,7 +32,9 @@ impl Script {
     }
 
     pub fn procedure(&self, goal: Goal) -> Procedure {
-        Procedure::new(self.membership(), 0, goal)
+        let mut procedure = Procedure::new(self.membership(), 0, goal);
+        procedure.set_clone_safe(self.is_clone_safe);
+        procedure
     }
 
     /// A whole command, by an operator who can reach only `nodes`.
@@ -59,7 +61,7 @@ impl Script {
     ) -> Vec<(NodeId, Order)> {
         for _ in 0..30 {
             let orders = self.next_orders(procedure, nodes);
-            if orders.iter().any(|(_, order)| matches!(order.action, Action::Vouch { .. })) {
+            if orders.iter().any(|(_, order)| order.action.is_vouch()) {
                 return orders;
             }
             self.obey(&orders, nodes);

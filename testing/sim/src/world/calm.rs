@@ -1,8 +1,9 @@
 //! The end of a run: the faults stop, and the ten-second promise falls due.
 
-use pawl_core::{Micros, NodeId, ShardId, ShardState};
+use pawl_core::{Micros, NodeId, ShardId};
 
 use super::network::LONGEST_DELAY;
+use super::operator::needs_operator;
 use super::oracle::Intent;
 use super::{MILLISECOND, SECOND, World};
 use crate::Mark;
@@ -18,6 +19,7 @@ impl World {
         self.trace(format_args!("CALM"));
         self.is_calm = true;
         self.operator.walk_away();
+        self.end_ghosts(0..self.plan.nodes as NodeId);
         self.operator.blind_until.fill(0);
         for id in 0..self.plan.nodes as NodeId {
             let machine = self.machine(id);
@@ -29,13 +31,14 @@ impl World {
         // As any of the operator's commands does, even one that only looks.
         self.send_manifest();
         self.wait(LONGEST_DELAY + 3 * GLANCE);
-        let witnessed: Vec<_> = self.shards().filter(|&shard| self.has_witnesses(shard)).collect();
+        let bounded: Vec<_> =
+            self.shards().filter(|&shard| self.is_within_the_bound(shard)).collect();
         self.wait_for("every shard to serve or halt", self.plan.calm_at + PROMISE, |world| {
-            world.shards().all(|shard| world.is_whole(shard) || world.is_halted(shard))
+            world.shards().all(|shard| world.is_whole(shard) || world.needs_operator(shard))
         });
 
-        let halted: Vec<_> = self.shards().filter(|&shard| self.is_halted(shard)).collect();
-        assert!(!halted.iter().any(|it| witnessed.contains(it)), "a shard halted within the bound");
+        let halted: Vec<_> = self.shards().filter(|&shard| self.needs_operator(shard)).collect();
+        assert!(!halted.iter().any(|it| bounded.contains(it)), "a shard halted within the bound");
         let healing: Vec<_> = self.shards().filter(|shard| !halted.contains(shard)).collect();
         self.demand_service(&healing, self.plan.calm_at);
         self.coverage.add(Mark::HealedAlone, healing.len() as u64);
@@ -43,11 +46,14 @@ impl World {
         if !halted.is_empty() {
             let hesitation = self.dice.span(PROMISE);
             self.wait(hesitation);
-            assert!(halted.iter().all(|&shard| self.is_halted(shard)), "a halted shard came back");
+            assert!(
+                halted.iter().all(|&shard| self.needs_operator(shard)),
+                "a halted shard came back"
+            );
             let commanded = self.agenda.now();
             self.wait_for("the operator's command to work", commanded + PROMISE, |world| {
                 for &shard in &halted {
-                    if world.is_halted(shard) && !world.operator.is_busy(shard) {
+                    if world.needs_operator(shard) && !world.operator.is_busy(shard) {
                         world.remedy(shard);
                     }
                 }
@@ -99,9 +105,14 @@ impl World {
         self.serving(shard).len() == self.membership(shard).members().len()
     }
 
-    fn has_witnesses(&self, shard: ShardId) -> bool {
+    fn is_within_the_bound(&self, shard: ShardId) -> bool {
         let serving = self.serving(shard);
-        self.membership(shard).is_read_quorum(|id| serving.contains(&id))
+        let (membership, is_serving) = (self.membership(shard), |id| serving.contains(&id));
+        if self.plan.is_clone_safe {
+            membership.is_write_quorum(is_serving)
+        } else {
+            membership.is_read_quorum(is_serving)
+        }
     }
 
     /// The same tags everywhere, every value that any replica has on all, and none on a notary.
@@ -114,8 +125,8 @@ impl World {
         })
     }
 
-    fn is_halted(&self, shard: ShardId) -> bool {
-        self.true_state(shard) == ShardState::Halted
+    fn needs_operator(&self, shard: ShardId) -> bool {
+        needs_operator(self.membership(shard), &self.true_reports(shard))
     }
 
     fn wait(&mut self, time: Micros) {

@@ -47,6 +47,11 @@ impl World {
         if !self.clients.is_empty() && self.dice.chance(0.5) {
             return Some(self.submit_directly(usize::from(id) % self.clients.len(), key, intent));
         }
+        let ghost = self.any_ghost(id);
+        self.as_ghost(id, ghost, |world| world.submit_to_node(id, key, intent))
+    }
+
+    fn submit_to_node(&mut self, id: NodeId, key: usize, intent: Intent) -> Option<u64> {
         if !self.machine(id).is_on || self.agenda.now() < self.machine(id).paused_until {
             return None;
         }

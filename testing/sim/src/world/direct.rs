@@ -4,8 +4,8 @@
 //! client finds that out some time later.
 
 use pawl_core::{
-    Advice, Ask, Briefing, Call, CallId, CallReply, Condition, DirectClient, Key, MembershipNumber,
-    Micros, NodeId, Outcome, Settings, ShardId, Tag, Ticket, serving_peers,
+    Advice, Ask, Call, CallId, CallReply, Condition, DirectClient, Key, MembershipNumber, Micros,
+    NodeId, Outcome, Settings, ShardId, Tag, Ticket,
 };
 
 use super::events::{Event, Stimulus};
@@ -46,6 +46,7 @@ pub enum ClientEvent {
 }
 
 /// A peek that is owed a follow-up.
+#[derive(Clone)]
 pub struct Watch(Caller, Key, Tag);
 
 type Out = Vec<(NodeId, Call)>;
@@ -127,7 +128,12 @@ impl World {
             self.machine(id).node.coordinator.on_advice(&advice);
             self.reply_to(caller, id, CallReply::Advice(advice));
         }
+        let name = ((caller.client as u64) << 32 | u64::from(caller.connection), caller.id);
         match ask {
+            Ask::Announce(write) => {
+                let clock = self.clock(id);
+                self.machine(id).node.coordinator.prepare(name, caller.shard, write, clock, out);
+            }
             Ask::Peek { key, wants_value } => {
                 let machine = self.machine(id);
                 let replica = machine.node.replicas[usize::from(caller.shard)].as_ref();
@@ -141,8 +147,9 @@ impl World {
                 let (ticket, clock) =
                     (FIRST_CALL_TICKET + self.callers.len() as u64, self.clock(id));
                 self.callers.push(caller);
-                self.machine(id).node.coordinator.submit(
+                self.machine(id).node.coordinator.submit_named(
                     ticket,
+                    name,
                     caller.shard,
                     operation,
                     clock,
@@ -200,23 +207,25 @@ impl World {
 
     fn look(&mut self, client: usize, out: &mut Out) {
         let now = self.agenda.now();
-        let epochs =
-            Vec::from_iter(self.shards().map(|shard| serving_peers(&self.reports(shard, None)).0));
-        let Client { core, connections, opened, .. } = &mut self.clients[client];
-        for ((id, connection), machine) in (0..).zip(connections).zip(&self.machines) {
-            let life = machine.is_on.then_some(machine.life);
-            if connection.take_if(|(_, to)| to.is_none() || *to != life).is_some() {
+        for id in 0..self.plan.nodes as NodeId {
+            let (ghost, index) = (self.any_ghost(id), usize::from(id));
+            let life =
+                self.as_ghost(id, ghost, |it| it.machine(id).is_on.then_some(it.machine(id).life));
+            let mut lives =
+                self.ghosts[index].iter().map(|it| &it.machine).chain([&self.machines[index]]);
+            let Client { core, connections, opened, .. } = &mut self.clients[client];
+            let connection = &mut connections[index];
+            if connection
+                .take_if(|(_, to)| !lives.any(|it| it.is_on && Some(it.life) == *to))
+                .is_some()
+            {
                 core.on_disconnected(id, now, out);
             }
-            if connection.is_none() && machine.is_on {
+            if connection.is_none() && life.is_some() {
                 *opened += 1;
                 *connection = Some((*opened, life));
                 core.on_connected(id);
-                core.on_welcome(
-                    id,
-                    Briefing { epochs: epochs.clone(), ..Briefing::default() },
-                    now,
-                );
+                core.on_welcome(id, Advice::default(), now);
             }
         }
         let delay = self.dice.span(LOOK_INTERVAL);

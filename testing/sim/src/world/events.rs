@@ -18,7 +18,7 @@ pub enum Event {
 }
 
 /// Something for one node to handle, if it is running.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub enum Stimulus {
     /// With the number of the sender's manifest, which a link would have delivered first.
     Message(NodeId, usize, Message),

@@ -38,6 +38,12 @@ pub enum Fault {
     Move,
     /// The operator resets a register.
     Reset,
+    /// A member starts again while it is still running.
+    Clone,
+    /// The same for all the members in its rack.
+    CloneRack,
+    /// The same, while some other member hears nothing. Those two would serve what they last knew.
+    CloneBehindACut,
 }
 
 impl Fault {
@@ -67,6 +73,7 @@ impl World {
         let gap = self.dice.span(self.plan.fault_gap);
         self.agenda.add(gap, Event::Fault);
         self.take_snapshot();
+        self.stir_ghosts();
 
         let (fault, id) = (self.dice.pick(&self.plan.faults), self.any_node());
         let until = self.agenda.now() + self.dice.span(3 * SECOND);
@@ -117,6 +124,18 @@ impl World {
             }
             Fault::PlannedStop => self.shards().for_each(|shard| self.command(shard, Goal::Stop)),
             Fault::ReplayOrders => self.replay_orders(),
+            Fault::Clone | Fault::CloneRack | Fault::CloneBehindACut => {
+                let membership = self.membership(shard).clone();
+                let (one, other) =
+                    (self.dice.pick(membership.members()), self.dice.pick(&replicas));
+                if matches!(fault, Fault::CloneBehindACut) {
+                    self.machine(other).deaf_until.fill(until);
+                }
+                let is_in_rack =
+                    |id| matches!(fault, Fault::CloneRack) && membership.share_a_rack(one, id);
+                let chosen = membership.members().iter().filter(|&&id| id == one || is_in_rack(id));
+                chosen.for_each(|&id| self.clone_node(id));
+            }
             Fault::Move => self.command_move(shard),
             Fault::Reset => self.command_reset(),
             Fault::HideFromOperator => self.operator.blind_until.fill(until),
@@ -154,7 +173,7 @@ impl World {
     }
 
     /// Entries are sealed, so the host can drop, repeat and reorder them but not make them up.
-    fn false_disk(&mut self, id: NodeId) -> Image {
+    pub fn false_disk(&mut self, id: NodeId) -> Image {
         let mut old_copy =
             || self.snapshots[self.dice.below(self.snapshots.len())][usize::from(id)].clone();
         let (mut image, other) = (old_copy(), old_copy());

@@ -12,10 +12,11 @@ use super::{MILLISECOND, SECOND, World};
 use crate::node::{Node, Sent};
 use crate::{Image, Mark};
 
-const POLL_INTERVAL: Micros = 100 * MILLISECOND;
+pub const POLL_INTERVAL: Micros = 100 * MILLISECOND;
 const POLLS_PER_SWEEP: u32 = 5;
 pub const SANE_CLOCK: Micros = 1_000_000 * SECOND;
 
+#[derive(Clone)]
 pub struct Machine {
     /// While the power is off, only its disk means anything.
     pub node: Node,
@@ -24,6 +25,8 @@ pub struct Machine {
     pub next_disk: Option<Image>,
     /// For each shard, whether the disk has been swapped since the replica last served.
     pub is_false: Vec<bool>,
+    /// Its disk is then one of several, and is not held to anything.
+    pub has_been_cloned: bool,
     /// The clock's reading is the true time plus this, wrapping.
     pub clock_offset: Micros,
     pub paused_until: Micros,
@@ -53,6 +56,7 @@ impl Machine {
             is_on: false,
             next_disk: None,
             is_false: vec![false; plan.shards],
+            has_been_cloned: false,
             clock_offset: SANE_CLOCK,
             paused_until: 0,
             stalled_until: 0,
@@ -99,7 +103,8 @@ impl World {
         let image = false_disk.unwrap_or(true_disk);
         machine.node =
             Node::start(&self.manifests[machine.manifest], id, self.dice.entropy(), image);
-        machine.life += 1;
+        self.starts += 1;
+        machine.life = self.starts;
         machine.watches.clear();
         (machine.is_on, machine.tick_at, machine.is_flushing) = (true, None, false);
         machine.peers.iter_mut().for_each(Vec::clear);
@@ -154,7 +159,15 @@ impl World {
                 self.adopt(id, manifest, &mut out);
                 self.trace(format_args!("{from} -> {id} {message:x?}"));
                 let is_page = matches!(message, Message::Page { .. });
+                let serving = |world: &mut World| {
+                    world.shards().filter(|&it| world.machine(id).node.is_serving(it)).count()
+                };
+                let served = serving(self);
                 self.machine(id).node.receive(from, message, clock, &mut out);
+                if serving(self) < served {
+                    self.coverage.hit(Mark::Outlived);
+                    self.oracle.on_restart(id, false);
+                }
                 if is_page {
                     self.poll(id, &mut out);
                 }
@@ -167,7 +180,7 @@ impl World {
                     self.machine(id).unflushed_until = now + self.dice.span(SECOND);
                 }
                 self.machine(id).node.obey(&order, clock);
-                if matches!(order.action, Action::Vouch { .. }) {
+                if order.action.is_vouch() {
                     self.note_vouch(id, &order);
                 }
                 self.poll(id, &mut out);
@@ -258,6 +271,7 @@ impl World {
                 self.oracle.on_restart(id, false);
             }
             if before.standing != after.standing {
+                self.coverage.add(Mark::Admitted, (before.roll == 0 && after.roll != 0).into());
                 match after.standing {
                     Standing::Serving { .. } if !self.do_replicas_suffice(shard, Some(id)) => {
                         self.coverage.add(

@@ -2,6 +2,7 @@
 
 mod calm;
 mod clients;
+mod clones;
 mod direct;
 mod events;
 mod faults;
@@ -21,6 +22,7 @@ use pawl_core::{
     Key, Membership, Micros, NodeId, Report, Settings, ShardId, ShardState, Ticket, serving_peers,
 };
 
+use self::clones::Ghost;
 use self::direct::{Caller, Client, ClientEvent};
 use self::events::Event;
 use self::last_copies::Holder;
@@ -59,6 +61,10 @@ struct World {
     dice: Dice,
     agenda: Agenda<Event>,
     machines: Vec<Machine>,
+    /// By node, the newest first.
+    ghosts: Vec<Vec<Ghost>>,
+    /// Counts the starts of all nodes, which gives each life a number of its own.
+    starts: u32,
     clients: Vec<Client>,
     /// Those who have asked a coordinator to run an operation.
     callers: Vec<Caller>,
@@ -84,6 +90,8 @@ impl World {
             machines: (0..plan.nodes as NodeId)
                 .map(|id| Machine::new(&settings, id, &plan))
                 .collect(),
+            ghosts: (0..plan.nodes).map(|_| Vec::new()).collect(),
+            starts: 0,
             clients: (0..plan.direct_clients)
                 .map(|_| Client::new(&settings, plan.nodes, dice.entropy() as u64))
                 .collect(),
@@ -116,7 +124,7 @@ impl World {
     fn run_until(&mut self, limit: Micros) {
         while let Some(event) = self.agenda.next_until(limit) {
             match event {
-                Event::At(id, stimulus) => self.stimulate(id, stimulus),
+                Event::At(id, stimulus) => self.route(id, stimulus),
                 Event::AtClient(event) => self.on_client_event(event),
                 Event::Start(id) => self.start(id),
                 Event::OperatorStep => self.step_operator(),

@@ -8,6 +8,7 @@ use pawl_core::{
 };
 
 use super::calm::PROMISE;
+use super::clones::has_agreeing_set;
 use super::events::{Event, Stimulus};
 use super::operator::Command;
 use super::plan::Layout;
@@ -64,7 +65,10 @@ impl World {
         match step {
             MoveStep::Send(orders) => self.send_orders(shard, orders, Command::Move(mover)),
             MoveStep::Issue(next) => {
-                self.coverage.add(Mark::Moved, next.moving().is_none().into());
+                let has_moved = next.moving().is_none();
+                self.coverage.add(Mark::Moved, has_moved.into());
+                self.coverage
+                    .add(Mark::MovedWhileCloneSafe, (has_moved && self.plan.is_clone_safe).into());
                 self.issue(shard, next);
                 self.send_orders(shard, Vec::new(), Command::Move(mover));
             }
@@ -119,24 +123,30 @@ impl World {
 
     /// Finds a stale read without waiting for a client to be so unlucky.
     pub fn assert_no_quorum_is_stale(&mut self, shard: ShardId) {
-        if self.membership(shard).number() == 0 {
+        if self.membership(shard).number() == 0 && !self.plan.is_clone_safe {
             return;
         }
         let last_complete = self.desk(shard).complete;
+        let mut issued =
+            Vec::from_iter(self.manifests.iter().map(|it| it.membership(shard).clone()));
+        issued.dedup();
         for (key, complete) in self.oracle.complete_tags(shard) {
-            let running = (0..).zip(&mut self.machines).filter(|(_, machine)| machine.is_on);
-            let mut views: Vec<_> =
-                running.filter_map(|(id, it)| Some((id, it.node.view(shard, &key)?))).collect();
-            let issued = || self.manifests.iter().map(|it| it.membership(shard));
-            for membership in issued().filter(|it| it.number() < last_complete) {
-                assert!(!could_read(membership, &views), "{membership:?} lives on: {views:x?}");
-            }
-            views.retain(|(_, view)| view.exposed < complete);
-            for membership in issued() {
+            for membership in &issued {
+                let mut views = self.views_under(membership, shard, &key);
+                let is_over = membership.number() < last_complete;
+                assert!(
+                    !(is_over && could_read(membership, &views)),
+                    "{membership:?} lives on: {views:x?}"
+                );
+                views.retain(|(_, view)| view.exposed < complete);
                 assert!(
                     !could_read(membership, &views),
                     "{membership:?} misses {complete:x?}: {views:x?}"
                 );
+                let with_rolls =
+                    |id| views.iter().any(|(it, view)| *it == id && view.roll.is_some());
+                self.coverage
+                    .add(Mark::StaleQuorumOfGhosts, membership.is_read_quorum(with_rolls).into());
             }
         }
     }
@@ -177,12 +187,10 @@ impl World {
     }
 }
 
-/// The host could give this membership to the members that have an older one, and then lead a reader
-/// to just those.
+/// The host could lead a reader to just these.
 fn could_read(membership: &Membership, views: &[(NodeId, View)]) -> bool {
     views.iter().any(|&(_, View { epoch, .. })| {
-        let would_answer =
-            |view: &View| view.epoch == epoch && view.membership <= membership.number();
-        membership.is_read_quorum(|id| views.iter().any(|it| it.0 == id && would_answer(&it.1)))
+        let of_epoch = Vec::from_iter(views.iter().filter(|(_, view)| view.epoch == epoch));
+        has_agreeing_set(&of_epoch, &mut Vec::new(), &|has| membership.is_read_quorum(has))
     })
 }

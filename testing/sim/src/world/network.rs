@@ -65,6 +65,7 @@ impl World {
                 && now >= self.machine(id).paused_until
                 && !self.misfortune(self.plan.loss / 4.0)
         });
+        self.pass_off_ghosts(shard, &mut reports);
         let staleness = self.plan.stale_reports / if viewer.is_some() { 1.0 } else { 4.0 };
         while self.misfortune(staleness) && !self.old_reports[usize::from(shard)].is_empty() {
             let (id, report) = self.dice.pick(&self.old_reports[usize::from(shard)]);
@@ -103,10 +104,15 @@ impl World {
                     self.coverage.hit(Mark::ConfirmAfterRecovery);
                 }
             }
-            Message::Reply {
-                reply: Ok((_, Answer::Stored { .. } | Answer::Confirmed)), ..
-            } => {
+            Message::Reply { reply: Ok((_, answer)), .. }
+                if matches!(answer.without_roll(), Answer::Stored { .. } | Answer::Confirmed) =>
+            {
                 self.ambush(from, 1.0);
+            }
+            Message::Page { page: Some(Page::WithRoll(_, page)), .. }
+                if **page == Page::Enrolled =>
+            {
+                self.ambush(from, 0.2)
             }
             Message::Request { request: Request::Compare { .. }, .. } => {
                 self.coverage.hit(Mark::Compared)

@@ -1,8 +1,8 @@
 //! The operator, who keeps the ledger faithfully but may give any command and walk away from it.
 
 use pawl_core::{
-    Action, Goal, Key, Ledger, MembershipNumber, Micros, Mover, NodeId, Obstacle, Order, Procedure,
-    Report, ShardId, ShardState, Step,
+    Action, Goal, Key, Ledger, Membership, MembershipNumber, Micros, Mover, NodeId, Obstacle,
+    Order, Procedure, Report, ShardId, ShardState, Step, awaiting_readmission, is_partly_frozen,
 };
 
 use super::events::{Event, Stimulus};
@@ -25,8 +25,8 @@ pub struct Desk {
     pub running: Option<Command>,
     /// The last membership that a move has taken to be complete.
     pub complete: MembershipNumber,
-    /// A resume was not enough.
-    needs_salvage: bool,
+    /// What to try next, if the last remedy was not enough.
+    stronger_remedy: Option<Goal>,
     /// The last gathering that was ordered, and whether enough true disks took part in it.
     gathering: Option<(u32, bool)>,
     vouched: u32,
@@ -48,6 +48,11 @@ impl Operator {
         self.desks.iter_mut().for_each(|desk| desk.running = None);
     }
 
+    pub fn is_running(&self, goals: &[Goal]) -> bool {
+        let mut commands = self.desks.iter().filter_map(|desk| desk.running.as_ref());
+        commands.any(|it| matches!(it, Command::Procedure(goal, _) if goals.contains(goal)))
+    }
+
     pub fn is_busy(&self, shard: ShardId) -> bool {
         self.desks[usize::from(shard)].running.is_some()
     }
@@ -56,10 +61,25 @@ impl Operator {
 impl World {
     pub fn command(&mut self, shard: ShardId, goal: Goal) {
         self.trace(format_args!("COMMAND {goal:?} for shard {shard}"));
-        self.desk(shard).running = Some(Command::Procedure(
-            goal,
-            Box::new(Procedure::new(self.membership(shard), shard, goal)),
-        ));
+        let membership = self.membership(shard).clone();
+        // These two take the operator's word that some nodes are running only once.
+        let mut alone = membership.members().to_vec();
+        let serving = self.serving(shard);
+        alone.retain(|id| match goal {
+            Goal::Readmit => !(serving.contains(id) || self.misfortune(0.3)),
+            _ => goal == Goal::Salvage,
+        });
+        self.end_ghosts(alone.iter().copied());
+        let procedure = match goal {
+            Goal::Readmit => Procedure::readmit(&membership, shard, alone),
+            _ => Procedure::new(&membership, shard, goal),
+        };
+        self.begin_procedure(shard, goal, procedure);
+    }
+
+    fn begin_procedure(&mut self, shard: ShardId, goal: Goal, mut procedure: Procedure) {
+        procedure.set_clone_safe(self.plan.is_clone_safe);
+        self.desk(shard).running = Some(Command::Procedure(goal, Box::new(procedure)));
     }
 
     /// To a version among those that clients write, so that it may be lower than the present one or not.
@@ -76,7 +96,7 @@ impl World {
         self.trace(format_args!("COMMAND Reset of key {key}: {intent:?}"));
         let record = self.oracle.on_reset(key, intent);
         let procedure = Procedure::reset(self.membership(shard), shard, record);
-        self.desk(shard).running = Some(Command::Procedure(Goal::Reset, Box::new(procedure)));
+        self.begin_procedure(shard, Goal::Reset, procedure);
     }
 
     /// The member has just been sent a vouch, and may be the first to serve in its epoch.
@@ -92,14 +112,11 @@ impl World {
         }
     }
 
-    /// The mildest command that may bring a halted shard back.
+    /// The mildest command that may bring back a shard which waits for the operator.
     pub fn remedy(&mut self, shard: ShardId) {
         let desk = self.desk(shard);
-        let goal = match (desk.ledger.is_initialised(), std::mem::take(&mut desk.needs_salvage)) {
-            (false, _) => Goal::Init,
-            (true, false) => Goal::Resume,
-            (true, true) => Goal::Salvage,
-        };
+        let mildest = if desk.ledger.is_initialised() { Goal::Resume } else { Goal::Init };
+        let goal = desk.stronger_remedy.take().unwrap_or(mildest);
         self.command(shard, goal);
     }
 
@@ -117,7 +134,7 @@ impl World {
                     Command::Move(mover) => self.step_mover(shard, mover, &reports),
                 }
             } else if (!self.desk(shard).ledger.is_initialised()
-                || ShardState::of(self.membership(shard), &reports) == ShardState::Halted)
+                || needs_operator(self.membership(shard), &reports))
                 && self.misfortune(0.5)
             {
                 self.remedy(shard);
@@ -181,6 +198,9 @@ impl World {
             Step::Done if goal == Goal::Reset => self.oracle.assert_reset_took_effect(shard),
             Step::Done | Step::Blocked(Obstacle::NoWriteQuorum | Obstacle::Stopped) => {}
             Step::Blocked(Obstacle::FailingDisks) => {}
+            Step::Blocked(Obstacle::NotAdmitted) => {
+                self.desk(shard).stronger_remedy = Some(Goal::Readmit)
+            }
             Step::Blocked(Obstacle::AlreadyInitialised) => {
                 self.coverage.hit(Mark::SecondInitRefused)
             }
@@ -192,7 +212,8 @@ impl World {
             ) => {
                 self.coverage
                     .add(Mark::NoMatchingDisk, (obstacle == Obstacle::NoMatchingDisk).into());
-                self.desk(shard).needs_salvage = goal == Goal::Resume;
+                self.desk(shard).stronger_remedy =
+                    matches!(goal, Goal::Resume | Goal::Readmit).then_some(Goal::Salvage);
             }
         }
     }
@@ -206,18 +227,20 @@ impl World {
         let Desk { gathering, vouched, .. } = *self.desk(shard);
         match action {
             Action::Gather { sources, .. } if gathering.is_none_or(|(last, _)| last < ballot) => {
-                if matches!(goal, Goal::Stop | Goal::Reset | Goal::Resume) && !was_stopped {
+                if !matches!(goal, Goal::Init | Goal::Salvage) && !was_stopped {
                     self.assert_gathering_drops_no_value(shard, ballot, sources);
                 }
                 let membership = self.membership(shard);
                 let is_true = |id: NodeId| {
                     membership.is_replica(id)
                         && orders.iter().any(|&(member, _)| member == id)
+                        && !self.machines[usize::from(id)].has_been_cloned
                         && !self.machines[usize::from(id)].is_false[usize::from(shard)]
                 };
                 self.desk(shard).gathering = Some((ballot, membership.is_read_quorum(is_true)));
             }
-            Action::Vouch { .. } if vouched < ballot => {
+            Action::Readmit { .. } => self.coverage.hit(Mark::Readmitted),
+            _ if action.is_vouch() && vouched < ballot => {
                 self.desk(shard).vouched = ballot;
                 self.take_snapshot();
                 self.coverage
@@ -236,6 +259,7 @@ impl World {
                         self.coverage.hit(Mark::SalvagedBeyondBound);
                         self.oracle.on_salvage_beyond_bound(shard, ballot);
                     }
+                    Goal::Readmit => self.coverage.hit(Mark::ResumedByReadmission),
                     Goal::Init | Goal::Stop | Goal::Reset => {}
                 }
             }
@@ -246,4 +270,10 @@ impl World {
     pub fn desk(&mut self, shard: ShardId) -> &mut Desk {
         &mut self.operator.desks[usize::from(shard)]
     }
+}
+
+pub fn needs_operator(membership: &Membership, reports: &[(NodeId, Report)]) -> bool {
+    ShardState::of(membership, reports) == ShardState::Halted
+        || !awaiting_readmission(membership, reports).is_empty()
+        || is_partly_frozen(membership, reports)
 }

@@ -64,6 +64,11 @@ pub struct Plan {
     pub old_manifest: f64,
     /// The chance that the operator gives up on a command at any one step.
     pub operator_crash: f64,
+    pub is_clone_safe: bool,
+    /// The chance that something for a node goes to one of its ghosts, if it has any.
+    pub haunting: f64,
+    /// The chance that a ghost goes on talking to its peers.
+    pub waking_ghosts: f64,
 }
 
 /// The shape of one side of a shard.
@@ -114,6 +119,11 @@ impl Plan {
         faults.extend(vec![Fault::Move; if has_moves { 1 + faults.len() / 2 } else { 0 }]);
         let has_resets = dice.chance(0.3);
         faults.extend(vec![Fault::Reset; if has_resets { 1 + faults.len() / 4 } else { 0 }]);
+        let is_clone_safe = dice.chance(0.3);
+        let clones = [Fault::Clone, Fault::CloneRack, Fault::CloneBehindACut];
+        let weight =
+            if is_clone_safe { dice.pick(&[0, 1, 1, 3]) * (1 + faults.len() / 4) } else { 0 };
+        faults.extend((0..weight).map(|_| dice.pick(&clones)));
         let spare_nodes = dice.pick(if has_moves { &[1, 3, 5, 8] } else { &[0, 0, 1, 2] });
         Plan {
             layout,
@@ -144,6 +154,9 @@ impl Plan {
             operator_crash: dice.pick(&[0.0, 0.0, 0.1]),
             bursts: dice.pick(&[0.0, 0.0, 0.1]),
             advice: dice.pick(&[0.0, 0.0, 0.2]),
+            is_clone_safe,
+            haunting: dice.pick(&[0.02, 0.2, 0.5]),
+            waking_ghosts: dice.pick(&[0.0, 0.1, 0.5]),
         }
     }
 

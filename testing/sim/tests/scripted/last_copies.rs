@@ -128,3 +128,13 @@ fn a_stop_gathers_the_value_that_only_a_notary_has() {
     shard.connect(&EVERYONE);
     assert_eq!(shard.read(&EVERYONE), value("new"));
 }
+
+/// X has missed two memberships, so it is still a replica, though the operator now calls it a notary.
+#[test]
+fn a_member_with_an_older_membership_is_not_taken_for_an_empty_notary() {
+    let (mut shard, readers) = left_on_the_other_side(JOINT);
+    shard.issue(shard.membership().abandoned().unwrap());
+    shard.issue(shard.membership().preparing_for(&side(&OLD, &[X, N1, N2])).unwrap());
+    shard.announce(&readers);
+    assert_eq!(shard.holdings(&[&readers[..], &[X]].concat()).needed_among(&[X]), [X]);
+}

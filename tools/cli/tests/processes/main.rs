@@ -1,6 +1,7 @@
 //! The `pawl` program as real processes on loopback, with the `redis` crate as the client.
 
 mod bench;
+mod clone_safe;
 mod cuts;
 mod dev;
 mod direct;

@@ -1,9 +1,8 @@
 //! `pawl reset`, the way back from a version that is too high.
 
-use pawl_chaos::cluster::{Answer, Cluster, End, Link, Plan};
-use pawl_core::{Action, Briefing, Order, Record, Tag};
+use pawl_chaos::cluster::{Cluster, End, Link, Plan};
+use pawl_core::{Action, Order, Record, Tag};
 use pawl_plan::OperatorFolder;
-use pawl_resp::{DIRECT_FORMAT, Welcome};
 use pawl_wire::{Frame, Orders};
 
 use crate::support::*;
@@ -93,25 +92,4 @@ fn a_replayed_reset_does_nothing() {
     cluster.restart(4, &pawl_chaos::cluster::Disk::Empty).unwrap();
     cluster.wait_until_whole().unwrap();
     replay();
-}
-
-/// A write that named a higher one could be held up, and take effect after its shard's next reset.
-#[test]
-fn a_welcome_names_no_epoch_that_only_the_shard_which_was_reset_has_reached() {
-    let cluster = launch();
-    let epochs = || {
-        let entry = [b"PAWL.DIRECT", DIRECT_FORMAT.as_bytes()];
-        let Answer::Text(bytes) = cluster.client(0).unwrap().call(&entry).unwrap() else {
-            return None;
-        };
-        Some(borsh::from_slice::<(Welcome, Briefing)>(&bytes).unwrap().1.epochs)
-    };
-    let is_known = |epochs: &Vec<u32>| epochs.iter().min() > Some(&0);
-    let first = within(HEALING, "the epochs", || epochs().filter(is_known));
-
-    succeeds(&cluster, "reset key right --version=7 --yes");
-    let later =
-        within(HEALING, "a new epoch", || epochs().filter(|it| is_known(it) && *it != first));
-    assert!(first.len() > 1);
-    assert_eq!(first.iter().zip(&later).filter(|(before, after)| before != after).count(), 1);
 }

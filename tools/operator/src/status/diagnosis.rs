@@ -1,6 +1,6 @@
 //! Why a shard does not serve, and what would bring it back.
 
-use pawl_core::{Ledger, Membership, NodeId, ShardId, ShardState, Standing};
+use pawl_core::{Ledger, Membership, NodeId, ShardId, ShardState, Standing, is_partly_frozen};
 use serde::Serialize;
 
 use crate::survey::Survey;
@@ -38,11 +38,32 @@ pub(super) fn of(survey: &Survey, shard: ShardId, ledger: Option<&Ledger>) -> Op
             "Start or reconnect the unreachable nodes.".to_owned()
         }
     };
+    let waiting = survey.unadmitted(shard);
     let (reason, remedy) = match survey.state(shard) {
         ShardState::Serving => return None,
         _ if survey.is_split(shard, &survey.reports(shard)) => (
             "its members are cut off from one another".to_owned(),
             "Mend the network, and restart nothing: they still remember the shard.".to_owned(),
+        ),
+        _ if !waiting.is_empty() => {
+            let nodes = words::list("node", waiting);
+            let is_whole = survey.reports(shard).len() == membership.members().len();
+            (
+                format!("too few members stayed up to admit {nodes} after a restart"),
+                format!(
+                    "{} sure that no other copy of {nodes} is running, and run `{}`.",
+                    if is_whole {
+                        "Make"
+                    } else {
+                        "Bring back any node that is only cut off. Or make"
+                    },
+                    words::command("readmit", &survey.roster.dir)
+                ),
+            )
+        }
+        _ if is_partly_frozen(membership, &survey.reports(shard)) => (
+            "a command has frozen some of its members, and has not finished".to_owned(),
+            run("resume"),
         ),
         ShardState::ReadOnly if membership.is_write_quorum(|node| serving.contains(&node)) => (
             format!(

@@ -35,6 +35,11 @@ pub(super) struct Shard {
     pub kept_values: u64,
     /// The most that any serving replica holds, deleted ones included.
     pub registers: u64,
+    /// By what its members say.
+    pub clone_safe: bool,
+    /// The nodes that wait for `pawl readmit`.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub unadmitted: Vec<NodeId>,
     #[serde(rename = "move", skip_serializing_if = "Option::is_none")]
     pub moving: Option<Move>,
     #[serde(flatten)]
@@ -176,6 +181,8 @@ impl Shard {
             lost: survey.lost_registers(shard),
             kept_values: survey.reports(shard).iter().map(|it| it.1.kept_values).max().unwrap_or(0),
             registers: current.map(|report| report.usage.registers).max().unwrap_or(0),
+            clone_safe: survey.is_clone_safe(shard),
+            unadmitted: survey.unadmitted(shard),
             moving,
             diagnosis: diagnosis::of(survey, shard, ledger),
         }
@@ -185,9 +192,11 @@ impl Shard {
 impl Raised {
     fn of(alarm: &Alarm) -> Raised {
         let (alarm, node, message) = match *alarm {
-            Alarm::Cloned(node) => {
-                ("cloned", node, "two copies are running, which can give stale reads: stop one now")
-            }
+            Alarm::Cloned(node) => (
+                "cloned",
+                node,
+                "two copies are running, which can give stale reads unless the cluster is clone-safe: stop one now",
+            ),
             Alarm::Flapping(node) => (
                 "flapping",
                 node,

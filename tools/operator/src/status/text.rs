@@ -18,6 +18,9 @@ impl Display for Health {
             self.nodes.len()
         )?;
         self.write_builds(f)?;
+        if self.shards.iter().any(|shard| shard.clone_safe) {
+            write!(f, "\nThe cluster is clone-safe.")?;
+        }
         for Raised { node, message, .. } in &self.alarms {
             write!(f, "\nALARM, node {node}: {message}.")?;
         }

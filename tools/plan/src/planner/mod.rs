@@ -64,6 +64,13 @@ pub struct PlanArgs {
     /// Let clients in with no TLS or password. Peers and disks stay protected
     #[arg(long)]
     pub insecure_clients: bool,
+    /// Let no second copy of a node cause a wrong answer. A shard then heals by itself only while a
+    /// write quorum of it stays up, and otherwise needs `pawl readmit`
+    // It gains safety against a host that runs a node twice, for about 3% more CPU. It is off because a
+    // shard then needs a person after restarts that it would have healed from. Turn it on unless you can
+    // be sure that no node runs twice. See journal/clones.md.
+    #[arg(long)]
+    pub clone_safe: bool,
 }
 
 #[derive(Debug)]
@@ -88,6 +95,7 @@ impl PlanArgs {
             notaries: None,
             write_quorum: None,
             insecure_clients: false,
+            clone_safe: false,
         }
     }
 }
@@ -104,9 +112,14 @@ pub fn plan(args: &PlanArgs) -> Result<Planned, Error> {
         .map_err(|reason| Error::Request(format!("this plan is refused. In {reason}")))?;
     let may_hide_a_rack =
         !has_named_racks(&sites) && shards.iter().any(|it| !it.notaries.is_empty());
-    let layout = Layout { sites, shards, insecure_clients: args.insecure_clients };
+    let layout = Layout {
+        sites,
+        shards,
+        insecure_clients: args.insecure_clients,
+        clone_safe: args.clone_safe,
+    };
     let manifest = provision::write(&args.dir, layout)?;
-    let mut summary = summary::describe(&manifest);
+    let mut summary = summary::describe(&manifest, args.clone_safe);
     summary.extend(may_hide_a_rack.then(|| summary::UNNAMED_RACKS.into()));
     Ok(Planned { summary, manifest })
 }
@@ -116,6 +129,7 @@ struct Layout {
     sites: Vec<Site>,
     shards: Vec<ShardEntry>,
     insecure_clients: bool,
+    clone_safe: bool,
 }
 
 fn sites(args: &PlanArgs) -> Result<Vec<Site>, Error> {

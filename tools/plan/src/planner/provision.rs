@@ -15,11 +15,11 @@ use crate::certificates::{self, CertificateAuthority};
 use crate::folder::{self, node_dir};
 use crate::keys::{self, Signer};
 use crate::observer::ObserverKey;
-use crate::operator::{DigestKey, OperatorKeys};
+use crate::operator::{CLONE_SAFE_FORMAT, DigestKey, OPTIONS, OperatorKeys, Options};
 use crate::users;
 
 pub(super) fn write(dir: &Path, layout: Layout) -> Result<Manifest, Error> {
-    let Layout { sites, shards, insecure_clients } = layout;
+    let Layout { sites, shards, insecure_clients, clone_safe } = layout;
     claim(dir)?;
     let (signing_key, _) = keys::generate_ed25519();
     let (cluster, digest_key) = (ClusterId(keys::random()), keys::random());
@@ -46,6 +46,11 @@ pub(super) fn write(dir: &Path, layout: Layout) -> Result<Manifest, Error> {
         Manifest::new(cluster, insecure_clients, nodes, &shards).map_err(Error::Request)?;
     let (observer_key, observer) = keys::generate_ed25519();
     manifest.observer = Some(observer);
+    if clone_safe {
+        manifest.lowest_peer_format = CLONE_SAFE_FORMAT;
+        let options = files::to_json(&Options { clone_safe });
+        files::write(&dir.join(folder::OPERATOR).join(OPTIONS), &options, Secret)?;
+    }
     let manifest = signer.sign_and_verify(manifest);
 
     let (client_ca_key, _) = certificates::generate_key()?;

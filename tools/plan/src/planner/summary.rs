@@ -18,23 +18,26 @@ enum Outcome {
 }
 
 /// One sentence or two on each line.
-pub fn describe(manifest: &Manifest) -> Vec<String> {
+pub fn describe(manifest: &Manifest, is_clone_safe: bool) -> Vec<String> {
     let rack = |node: NodeId| manifest.nodes[usize::from(node)].rack.as_str();
     let node_loss = |most| worst(manifest, |shard| worst_loss(shard, most, |node| node));
     let rack_loss = |most| worst(manifest, |shard| worst_loss(shard, most, rack));
     let replica_loss = worst(manifest, |shard| Outcome::of(shard, |node| shard.is_replica(node)));
 
     let mut lines = shapes(manifest);
-    lines.push(node_loss(1).sentence("one node loses power"));
-    lines.push(node_loss(2).sentence("two nodes lose power"));
+    lines.extend(is_clone_safe.then(|| CLONE_SAFE.into()));
+    lines.push(node_loss(1).sentence("one node loses power", is_clone_safe));
+    lines.push(node_loss(2).sentence("two nodes lose power", is_clone_safe));
     let has_racks = manifest.node_ids().any(|node| rack(node) != rack(0));
     if has_racks {
-        lines.push(rack_loss(1).sentence("one rack loses power"));
-        lines.push(rack_loss(2).sentence("two racks lose power"));
+        lines.push(rack_loss(1).sentence("one rack loses power", is_clone_safe));
+        lines.push(rack_loss(2).sentence("two racks lose power", is_clone_safe));
     } else {
-        lines.push(rack_loss(1).sentence("the one rack that has all the nodes loses power"));
+        lines.push(
+            rack_loss(1).sentence("the one rack that has all the nodes loses power", is_clone_safe),
+        );
     }
-    lines.push(replica_loss.sentence("all of a shard's replicas restart together"));
+    lines.push(replica_loss.sentence("all of a shard's replicas restart together", is_clone_safe));
     lines.extend(halting(manifest));
     if has_racks && rack_loss(1).outcome != Outcome::Serves {
         lines.push(RACK_ADVICE.into());
@@ -42,6 +45,9 @@ pub fn describe(manifest: &Manifest) -> Vec<String> {
     lines.extend(imbalance(manifest));
     lines
 }
+
+const CLONE_SAFE: &str = "No second copy of a node can cause a wrong answer. In return, a shard heals by \
+    itself only while a write quorum of it stays up. Past that it waits for `pawl readmit`, which loses nothing.";
 
 const RACK_ADVICE: &str = "To keep writing without a rack, name three or more racks of similar size, \
     have three nodes to spare for notaries, and leave out --placement, --notaries and --write-quorum.";
@@ -89,9 +95,15 @@ fn worst(manifest: &Manifest, outcome: impl Fn(&Membership) -> Outcome) -> Worst
 }
 
 impl Worst {
-    fn sentence(&self, event: &str) -> String {
+    fn sentence(&self, event: &str, is_clone_safe: bool) -> String {
         let consequence = match self.outcome {
             Outcome::Serves => "reads and writes carry on",
+            Outcome::OnlyReads if is_clone_safe => {
+                "reads carry on, but writes may be refused until you run `pawl readmit`"
+            }
+            Outcome::Waits if is_clone_safe => {
+                "a shard may serve nothing until you run `pawl readmit`"
+            }
             Outcome::OnlyReads => "reads carry on, but writes may be refused until power returns",
             Outcome::Waits => "a shard may serve nothing for that time, but it heals by itself",
             Outcome::Halts => "a shard may halt, and need `pawl salvage`",

@@ -76,3 +76,18 @@ fn a_weakness_of_some_shards_is_counted() {
 fn a_node_with_far_more_than_its_share_is_named() {
     assert_says(&summary(|args| use_racks(args, "aaaaaabbbbbbc")), &["Node 12 holds 30 replicas"]);
 }
+
+#[test]
+fn a_clone_safe_plan_says_when_it_needs_the_operator() {
+    let summary = summary(|args| {
+        use_racks(args, "aaabbbccc");
+        args.clone_safe = true;
+    });
+    let phrases = [
+        "No second copy of a node can cause a wrong answer",
+        "one rack loses power, reads and writes carry on",
+        "two nodes lose power, reads carry on, but writes may be refused until you run `pawl readmit`",
+        "replicas restart together, a shard may serve nothing until you run `pawl readmit`",
+    ];
+    assert_says(&summary, &phrases);
+}

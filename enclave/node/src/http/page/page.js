@@ -5,7 +5,7 @@ const TIMEOUT_MS = 2000;
 const MOST_NAMED = 8;
 const SHARD_STATES = ["serving", "read-only", "unavailable", "halted"];
 const ALARMS = {
-  "cloned": "is running twice, which can give stale reads. Stop one copy now.",
+  "cloned": "is running twice, which can give stale reads unless the cluster is clone-safe. Stop one copy now.",
   "flapping": "keeps restarting. Each restart brings its shards nearer to a halt for a while.",
   "disk-failing": "cannot write to its disk.",
   "at-memory-quota": "is at its memory quota, and refuses writes that need more.",
@@ -45,6 +45,13 @@ function verdict({ shards }) {
     return ["halted", `${count(halted, "shard")} halted`,
       "Too few nodes remember them, so they wait for the operator. “pawl status” says what to run."];
   }
+  const unadmitted = [...new Set(shards.flatMap((shard) => shard.unadmitted))].sort((a, b) => a - b);
+  if (unadmitted.length) {
+    return [unavailable ? "unavailable" : "read-only",
+      `${count(shardsWhere((shard) => shard.unadmitted.length), "shard")} waiting for “pawl readmit”`,
+      `${subject("Node", unadmitted)} back, but too few members stayed up to admit anyone. ` +
+      "Make sure that no other copy is running, and run that command."];
+  }
   if (unavailable) {
     return ["unavailable", `${count(unavailable, "shard")} unavailable`,
       "This node reaches too few members that serve. Restart nothing. Unless they are recovering, look at the network."];
@@ -60,6 +67,11 @@ function verdict({ shards }) {
   if (lost) {
     return ["lost", `${count(lost, "register")} lost`,
       "No serving replica has their values. “pawl lost” lists them, and writing one anew mends it."];
+  }
+  const nearReadmit = shardsWhere((shard) => shard.is_one_restart_from_readmit);
+  if (nearReadmit) {
+    return ["weakened", "Every shard serves reads and writes",
+      `One more restart could stop the writes of ${count(nearReadmit, "shard")} until you run “pawl readmit”, so restart no node.`];
   }
   if (missing.length) {
     return [shards.some(isWeakened) ? "weakened" : "recovering", "Every shard serves reads and writes",
@@ -174,14 +186,14 @@ function showNodes({ shards, nodes }) {
   for (const { node, is_reachable, busy_percent, shed_percent } of nodes) {
     const members = held.get(node) ?? [];
     const percent = members.length ? Math.floor(sum(members, "percent") / members.length) : 100;
-    const worst = ["stranded", "recovering"].find((bad) => members.some(({ state }) => state === bad));
+    const worst = ["stranded", "unadmitted", "recovering"].find((bad) => members.some(({ state }) => state === bad));
     const pressure = shed_percent ? "shedding" : busy_percent ? "busy" : "serving";
     const state = is_reachable ? worst ?? pressure : "unreachable";
     const tile = byId(`node-${node}`);
     paint(tile, state, { busy: busy_percent, shedding: shed_percent }[state] ?? percent);
     tile.lastChild.textContent = {
       serving: "ready", busy: `busy ${busy_percent}%`, shedding: `sheds ${shed_percent}%`,
-      recovering: `${percent}%`, stranded: "waiting", unreachable: "down",
+      recovering: `${percent}%`, stranded: "waiting", unadmitted: "unadmitted", unreachable: "down",
     }[state];
   }
 }
@@ -195,7 +207,8 @@ function show(overview) {
   layout = wanted;
   const shown = shards.length < shard_count ? `${shards.length} of ` : "";
   const source = `${shown}${count(shard_count, "shard")} as node ${node} sees them`;
-  byId("source").textContent = [source, ...new Set(shards.map(ruleOf)), `version ${version}`].join(" · ");
+  const safety = shards.some((shard) => shard.is_clone_safe) ? ["clone-safe"] : [];
+  byId("source").textContent = [source, ...new Set(shards.map(ruleOf)), ...safety, `version ${version}`].join(" · ");
   byId("alarms").replaceChildren(
     ...alarms.map(({ alarm, node }) => element("li", "", `Node ${node} ${ALARMS[alarm]}`)));
   showVerdict(...verdict(overview));

@@ -325,7 +325,8 @@ impl Register {
     /// A disk that the host has swapped is not held against the protocol.
     fn is_on_disk(&self, tag: Tag, machines: &[Machine], id: NodeId) -> bool {
         let machine = &machines[usize::from(id)];
-        machine.is_false[usize::from(self.shard)]
+        machine.has_been_cloned
+            || machine.is_false[usize::from(self.shard)]
             || Tag::of(machine.node.disk.record(self.shard, &self.key)) >= tag
     }
 }

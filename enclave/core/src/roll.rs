@@ -1,0 +1,140 @@
+//! Which life of each member is the latest, in a shard that is safe against clones.
+//!
+//! A host can start a node twice, and keep both lives running. So in such a shard every reply carries
+//! its sender's *roll*: the highest life of each member that it has heard of. **Replies are a quorum only
+//! if none of them knows a later life of another.** A life serves only once a write quorum of the others
+//! has it on their rolls, so every quorum that an earlier life could be in has a member that knows better.
+//!
+//! [`Roll::hear`] is that rule. A coordinator's task, a client's peek and a member that copies each keep
+//! a roll of their own, and pass every reply through it before they count the reply.
+
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::voters::Voters;
+use crate::{Epoch, Incarnation, Micros, NodeId};
+
+/// Later lives are higher.
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    Hash,
+    BorshSerialize,
+    BorshDeserialize,
+    Serialize,
+    Deserialize,
+)]
+pub struct Life {
+    pub(crate) epoch: Epoch,
+    /// 0 for one that the operator vouched for.
+    number: u64,
+    /// At random.
+    tiebreak: u64,
+}
+
+/// In order of node. The sender's own entry is its own life. It is shared, since it seldom changes.
+#[derive(
+    Clone,
+    Debug,
+    Default,
+    PartialEq,
+    Eq,
+    Hash,
+    BorshSerialize,
+    BorshDeserialize,
+    Serialize,
+    Deserialize,
+)]
+pub struct Roll(Arc<Vec<(NodeId, Life)>>);
+
+/// What one reply's roll has shown.
+#[derive(Default)]
+pub(crate) struct Hearing {
+    /// A later life of the sender is known, so this reply must not count.
+    pub is_outlived: bool,
+    /// These members have later lives than was known, so their earlier replies must count no longer.
+    pub renewed: Voters,
+}
+
+impl Life {
+    /// The clock is only a hint. It ranks this above an earlier life that died before anyone who has
+    /// answered heard of it, and whose number could otherwise put this one out of service later.
+    pub(crate) fn after(last: Option<Life>, epoch: Epoch, now: Micros, random: u128) -> Life {
+        let next = last.filter(|last| last.epoch == epoch).map_or(1, |last| last.number + 1);
+        Life { epoch, number: next.max(now.min(Micros::MAX / 2)), tiebreak: random as u64 }
+    }
+}
+
+impl Roll {
+    pub(crate) fn vouched(epoch: Epoch, members: &[(NodeId, Incarnation)]) -> Roll {
+        let mut roll = Roll::default();
+        for &(node, incarnation) in members {
+            roll.enrol(node, Life { epoch, number: 0, tiebreak: incarnation as u64 });
+        }
+        roll
+    }
+
+    pub fn of(&self, node: NodeId) -> Option<Life> {
+        self.0.iter().find(|entry| entry.0 == node).map(|entry| entry.1)
+    }
+
+    /// Members with equal digests know no later life of one another. It is never 0.
+    pub(crate) fn digest(&self) -> u64 {
+        xxh3_64(&borsh::to_vec(self).expect("it is plain data")) | 1
+    }
+
+    pub(crate) fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    pub(crate) fn entries(&self) -> impl Iterator<Item = (NodeId, Life)> {
+        self.0.iter().copied()
+    }
+
+    /// A round begins with no roll, and costs nothing unless its replies have one. None outlasts its round:
+    /// it could hold on to a life that was never admitted and that every member has since forgotten, and
+    /// would then refuse the member's true life for ever.
+    pub(crate) fn hear_in_a_round(
+        known: &mut Option<Roll>,
+        from: NodeId,
+        theirs: Option<Roll>,
+    ) -> Hearing {
+        match (known.as_mut(), theirs) {
+            (Some(known), Some(theirs)) => return known.hear(from, &theirs),
+            (None, theirs) => *known = theirs,
+            (Some(_), None) => {}
+        }
+        Hearing::default()
+    }
+
+    /// Takes in the roll that came with a reply.
+    pub(crate) fn hear(&mut self, from: NodeId, theirs: &Roll) -> Hearing {
+        if self == theirs {
+            return Hearing::default();
+        }
+        let renewed = theirs.entries().filter(|&(node, life)| self.enrol(node, life));
+        let renewed = renewed.map(|(node, _)| node).collect();
+        Hearing { is_outlived: theirs.of(from) < self.of(from), renewed }
+    }
+
+    /// True if this takes the place of an earlier life. One that is lower changes nothing.
+    pub(crate) fn enrol(&mut self, node: NodeId, life: Life) -> bool {
+        match self.0.binary_search_by_key(&node, |entry| entry.0) {
+            Ok(index) if self.0[index].1 < life => {
+                Arc::make_mut(&mut self.0)[index].1 = life;
+                return true;
+            }
+            Ok(_) => {}
+            Err(index) => Arc::make_mut(&mut self.0).insert(index, (node, life)),
+        }
+        false
+    }
+}

@@ -1,0 +1,66 @@
+//! A write whose query was made before the write itself came.
+
+use pawl_core::{Failure, WriteName};
+
+use super::*;
+
+const NAME: WriteName = (1, 7);
+
+fn versioned(value: u8, last_epoch: Option<Epoch>) -> Operation {
+    Operation::Write { key: Key::new(b"key"), version: 5, value: Some([value].into()), last_epoch }
+}
+
+/// A write quorum has answered the query of `versioned(1, ..)`.
+fn prepared() -> Rig {
+    let mut rig = Rig::new(OUTSIDER);
+    rig.coordinator.prepare(NAME, 1, versioned(1, None), rig.now, &mut rig.out);
+    rig.collect();
+    rig.answer(&[0, 1, 2, 3], &unwritten(false));
+    rig
+}
+
+/// Whether its first request is a store.
+fn stores_at_once(rig: &mut Rig, name: WriteName, write: Operation) -> bool {
+    rig.asked.clear();
+    rig.coordinator.submit_named(0, name, 1, write, rig.now, &mut rig.out);
+    rig.collect();
+    matches!(rig.asked.first(), Some((_, _, Request::Store { .. })))
+}
+
+#[test]
+fn an_announcement_stores_nothing() {
+    let mut rig = prepared();
+    rig.wake();
+    assert!(rig.asked.iter().all(|(_, _, request)| matches!(request, Request::Query { .. })));
+    assert_eq!((rig.outcome(), rig.coordinator.wake_at()), (None, None));
+}
+
+#[test]
+fn a_write_that_was_announced_needs_no_query() {
+    let mut rig = prepared();
+    assert!(stores_at_once(&mut rig, NAME, versioned(1, Some(1))));
+    rig.answer(&[0, 1, 2, 3], &STORED);
+    rig.answer(&[0, 1, 2, 3], &Answer::Confirmed);
+    assert_eq!(rig.outcome(), Some(Outcome::Written { existed: false }));
+}
+
+/// The same write by another caller may have begun after the query did.
+#[test]
+fn another_write_makes_a_query_of_its_own() {
+    assert!(!stores_at_once(&mut prepared(), NAME, versioned(2, None)));
+    assert!(!stores_at_once(&mut prepared(), (2, 7), versioned(1, None)));
+}
+
+#[test]
+fn an_announced_write_is_refused_after_its_last_epoch() {
+    let mut rig = prepared();
+    assert!(!stores_at_once(&mut rig, NAME, versioned(1, Some(0))));
+    assert_eq!(rig.outcome(), Some(Outcome::Failed(Failure::NoQuorum)));
+}
+
+#[test]
+fn a_new_list_of_users_drops_an_announcement() {
+    let mut rig = prepared();
+    rig.coordinator.withdraw_writes();
+    assert!(!stores_at_once(&mut rig, NAME, versioned(1, None)));
+}

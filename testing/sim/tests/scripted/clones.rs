@@ -1,0 +1,459 @@
+//! A host that starts a node again while its earlier life is still running.
+
+use pawl_core::{
+    CallReply, DirectClient, Key, Membership, Micros, Mover, NodeId, Obstacle, Operation, Outcome,
+    Standing, Step,
+};
+use pawl_sim::script::*;
+
+use crate::moves::{NEW, NODES, OLD, PREPARING, X, Y, side};
+use crate::{Goal, ONE_BIG_RACK, WRITTEN, value};
+
+const SECOND: Micros = 1_000_000;
+const NOT_ADMITTED: Step = Step::Blocked(Obstacle::NotAdmitted);
+
+fn clone_safe(mut shard: Script) -> Script {
+    shard.is_clone_safe = true;
+    shard.initialise()
+}
+
+fn serving(write_quorum: usize) -> Script {
+    clone_safe(Script::new(Membership::counted(&ALL, write_quorum).unwrap()))
+}
+
+/// A is cloned, and its new life helps to write "new", which B misses. The old life is then put back.
+fn write_behind_the_back_of_a(shard: &mut Script) -> Hidden {
+    let mut other = shard.clone_node(A);
+    shard.recover(A, &[B, C, D, E]);
+    assert_eq!(shard.write(0, "new", &[A, C, D, E]), WRITTEN);
+    shard.swap(&mut other);
+    other
+}
+
+/// Gives the members all the time that they could want.
+fn heal(shard: &mut Script, nodes: &[NodeId]) {
+    for _ in 0..3 {
+        shard.wait(6 * SECOND);
+        shard.connect(nodes);
+    }
+}
+
+fn rack_shard() -> Script {
+    let mut shard = Script::with_notaries(ONE_BIG_RACK);
+    shard.is_clone_safe = true;
+    assert_eq!(shard.operate(Goal::Stop, &EVERYONE), Step::Done);
+    shard
+}
+
+fn standing(shard: &Script, node: NodeId) -> Standing {
+    shard.reports(&[node])[0].1.standing
+}
+
+#[test]
+fn by_default_an_earlier_life_and_a_replica_that_missed_a_write_serve_the_old_value() {
+    let mut shard = Script::serving(5, 4);
+    write_behind_the_back_of_a(&mut shard);
+    assert_eq!(shard.read(&[A, B]), value("old"));
+}
+
+#[test]
+fn an_earlier_life_is_no_part_of_a_read_quorum() {
+    for order in [[A, B], [B, A]] {
+        let mut shard = serving(4);
+        write_behind_the_back_of_a(&mut shard);
+        let read = shard.begin_read();
+        shard.deliver(Round::Read, &order);
+        assert!(matches!(shard.finish(read, &order), Outcome::Failed(_)));
+        assert_eq!(shard.read(&[A, B, C]), value("new"));
+    }
+}
+
+#[test]
+fn an_earlier_life_is_no_part_of_a_direct_read() {
+    for order in [[A, B], [B, A]] {
+        let mut shard = serving(4);
+        write_behind_the_back_of_a(&mut shard);
+        let (mut client, mut calls) =
+            (DirectClient::new(vec![shard.membership().clone()], 1), vec![]);
+        order.into_iter().for_each(|node| client.on_connected(node));
+        client.submit(0, 0, Operation::Read { key: Key::new(KEY) }, 0, &mut calls);
+        let (id, mut outcomes) = (calls[0].1.id, Vec::new());
+        for node in order.into_iter().chain(order) {
+            client.on_reply(node, id, CallReply::Peeked(shard.peek(node)), 0, &mut calls);
+        }
+        client.take_outcomes(&mut outcomes);
+        assert_eq!(outcomes, []);
+    }
+}
+
+#[test]
+fn an_earlier_life_does_not_help_to_complete_a_write() {
+    for order in [[A, C, D, E], [C, D, E, A]] {
+        let mut shard = serving(4);
+        let write = shard.begin_write(0, "new", &order);
+        let mut other = shard.clone_node(A);
+        shard.recover(A, &[B, C, D, E]);
+        shard.swap(&mut other);
+        shard.deliver(Round::Store, &order);
+        shard.deliver(Round::Confirm, &order);
+        assert_ne!(shard.finish(write, &order), WRITTEN);
+    }
+}
+
+#[test]
+fn a_new_life_does_not_serve_until_a_write_quorum_of_the_others_has_admitted_it() {
+    let mut shard = serving(4);
+    shard.clone_node(A);
+    shard.recover(A, &[C, D, E]);
+    assert!(matches!(standing(&shard, A), Standing::Unadmitted { .. }));
+    shard.wait(SECOND);
+    shard.recover(A, &[B, C, D, E]);
+    assert!(shard.is_serving(A));
+}
+
+#[test]
+fn a_life_that_does_not_serve_admits_nobody() {
+    let mut shard = serving(4);
+    shard.roll_back(&[A, B], &shard.disks());
+    shard.recover(B, &[A, C, D, E]);
+    shard.recover(A, &[B, C, D, E]);
+    assert!(!shard.is_serving(A) && !shard.is_serving(B));
+}
+
+#[test]
+fn an_earlier_life_admits_nobody() {
+    for order in [[A, C, D, E], [C, D, E, A]] {
+        let mut shard = serving(4);
+        write_behind_the_back_of_a(&mut shard);
+        shard.clone_node(B);
+        shard.recover(B, &order);
+        assert!(!shard.is_serving(B));
+    }
+}
+
+/// A is outlived after it has enrolled B, and the other admitters say so.
+#[test]
+fn an_admitter_stops_counting_once_it_is_known_to_be_outlived() {
+    let mut shard = clone_safe(Script::new(Membership::counted(&Vec::from_iter(0..7), 5).unwrap()));
+    let (rest, spare) = ([C, D, E, 5], 6);
+    shard.restart(B, EMPTY);
+    shard.enrol_at_only(B, &[A, C, D], A);
+    shard.clone_node(A);
+    shard.recover(A, &[&rest[..], &[spare]].concat());
+    shard.recover(B, &rest);
+    assert!(!shard.is_serving(B));
+}
+
+#[test]
+fn an_earlier_life_is_no_witness() {
+    let mut shard = serving(3);
+    let mut other = shard.clone_node(B);
+    shard.recover(B, &[C, D, E]);
+    assert_eq!(shard.write(0, "new", &[A, B, C]), WRITTEN);
+    shard.swap(&mut other);
+
+    shard.restart(A, EMPTY);
+    shard.enrol(A, &[C, D, E]);
+    shard.recover(A, &[B, D, E]);
+    assert_ne!(shard.read(&[A, D, E]), value("old"));
+}
+
+#[test]
+fn a_witness_stops_counting_once_it_is_known_to_be_outlived() {
+    let mut shard = serving(3);
+    shard.restart(A, EMPTY);
+    shard.enrol(A, &[B, C, D, E]);
+    shard.recover_halfway(A, &[B, C, D]);
+    shard.clone_node(B);
+    shard.recover(B, &[C, D, E]);
+    shard.recover(A, &[C, D]);
+    assert!(!shard.is_serving(A));
+}
+
+#[test]
+fn a_witness_must_have_heard_of_the_life_that_it_answers() {
+    let mut shard = serving(3);
+    shard.clone_node(A);
+    shard.enrol(A, &[C, D, E]);
+    shard.recover_unannounced(A, &[B, D, E]);
+    assert!(!shard.is_serving(A));
+}
+
+/// Its roll would otherwise pass it off as the later one.
+#[test]
+fn a_life_that_hears_of_a_later_one_stops_serving() {
+    let mut shard = serving(4);
+    write_behind_the_back_of_a(&mut shard);
+    shard.recover(A, &[B]);
+    assert_eq!(shard.read(&[A, B]), None);
+}
+
+#[test]
+fn a_life_that_is_outlived_begins_again_after_a_pause() {
+    let mut shard = serving(4);
+    write_behind_the_back_of_a(&mut shard);
+    for (pause, serves) in [(0, false), (SECOND / 2, false), (4 * SECOND, true)] {
+        shard.wait(pause);
+        shard.connect(&ALL);
+        assert_eq!(shard.is_serving(A), serves);
+    }
+    assert_eq!(shard.read(&[A, B]), value("new"));
+}
+
+#[test]
+fn a_rack_is_admitted_by_the_rest_of_its_shard() {
+    let mut shard = rack_shard();
+    assert_eq!(shard.operate(Goal::Resume, &EVERYONE), Step::Done);
+    let mut rack = [A, B, C, N1].map(|node| shard.clone_node(node));
+    shard.connect(&EVERYONE);
+    assert_eq!(shard.write(0, "new", &[A, B, C, D, N1, N2]), WRITTEN);
+
+    rack.iter_mut().for_each(|life| shard.swap(life));
+    assert_eq!(shard.read(&[A, B, C, E, N1, N3]), None);
+}
+
+#[test]
+fn a_planned_stop_can_turn_the_rolls_on_and_off() {
+    let mut shard = Script::serving(5, 4);
+    for (is_clone_safe, is_stale) in [(true, false), (false, true)] {
+        shard.is_clone_safe = is_clone_safe;
+        assert_eq!(shard.operate(Goal::Stop, &ALL), Step::Done);
+        assert_eq!(shard.operate(Goal::Resume, &ALL), Step::Done);
+        shard.write(0, "old", &ALL);
+        let mut other = write_behind_the_back_of_a(&mut shard);
+        assert_eq!(shard.read(&[A, B]) == value("old"), is_stale);
+        shard.swap(&mut other);
+    }
+}
+
+/// The earlier lives of A and B would go on serving.
+#[test]
+fn a_stop_does_not_count_a_life_that_was_never_admitted() {
+    let mut shard = serving(4);
+    shard.roll_back(&[A, B], &shard.disks());
+    assert_eq!(shard.operate(Goal::Stop, &ALL), NOT_ADMITTED);
+    assert_eq!(shard.read(&[C, D]), value("old"));
+}
+
+/// The later life of A would go on serving, with E.
+#[test]
+fn a_stop_does_not_count_an_earlier_life() {
+    let mut shard = serving(4);
+    write_behind_the_back_of_a(&mut shard);
+    assert_eq!(shard.next_orders(&mut shard.procedure(Goal::Stop), &[A, B, C, D]), []);
+}
+
+#[test]
+fn a_stop_does_not_count_a_life_that_is_outlived_on_the_way_to_its_fence() {
+    let (mut shard, reached) = (serving(4), [A, B, C, D]);
+    let mut stop = shard.procedure(Goal::Stop);
+    let fences = shard.next_orders(&mut stop, &reached);
+    write_behind_the_back_of_a(&mut shard);
+    shard.obey(&fences, &reached);
+    assert_eq!(shard.carry_on(&mut stop, &reached), NOT_ADMITTED);
+}
+
+#[test]
+fn past_the_bound_a_shard_reads_and_waits_for_the_operator() {
+    let mut shard = serving(4);
+    shard.roll_back(&[A, B, C], &[EMPTY; 3]);
+    shard.connect(&ALL);
+    assert_eq!(shard.read(&ALL), value("old"));
+    assert_ne!(shard.write(0, "new", &ALL), WRITTEN);
+
+    assert_eq!(shard.readmit(&[A], &ALL), NOT_ADMITTED);
+    assert!(shard.is_serving(A) && !shard.is_serving(B));
+    assert_eq!(shard.readmit(&[B], &ALL), Step::Done);
+    assert_eq!(shard.read(&[A, B]), value("old"));
+    assert_eq!(shard.write(0, "new", &ALL), WRITTEN);
+}
+
+#[test]
+fn readmission_resumes_a_shard_that_restarts_have_left_frozen() {
+    let mut shard = serving(4);
+    let fences = shard.next_orders(&mut shard.procedure(Goal::Stop), &ALL);
+    shard.obey(&fences, &ALL);
+    shard.roll_back(&[A, B], &[EMPTY; 2]);
+    assert_eq!(shard.operate(Goal::Resume, &ALL), NOT_ADMITTED);
+    assert_eq!(shard.readmit(&[A], &ALL), Step::Done);
+    assert_eq!(shard.read(&[A, B]), value("old"));
+}
+
+/// A write quorum could otherwise admit a lower life of A after it.
+#[test]
+fn a_life_is_not_readmitted_until_a_read_quorum_has_enrolled_it() {
+    let mut shard = serving(4);
+    shard.restart(A, EMPTY);
+    shard.enrol_at_only(A, &[C, D], C);
+    shard.recover_unannounced(A, &[C, D]);
+    assert_eq!(shard.next_orders(&mut shard.readmission(&[A]), &ALL[..4]), []);
+}
+
+/// Only C and D know of the new life of A, and they forget it.
+#[test]
+fn a_life_that_is_readmitted_hears_of_those_that_were_before_it() {
+    let mut shard = serving(4);
+    shard.restart(A, EMPTY);
+    shard.readmit(&[A], &[A, C, D]);
+    shard.roll_back(&[C, D], &[EMPTY; 4]);
+    assert_eq!(shard.readmit(&[C, D], &[B, C, D, E]), Step::Done);
+    let life_of_a = |node| shard.peek(node).unwrap().roll.0.unwrap().of(A);
+    assert_eq!(life_of_a(C), life_of_a(A));
+}
+
+/// C and D enrolled A, and have since been replaced by lives that never heard of it.
+#[test]
+fn a_readmission_does_not_rest_on_enrollers_that_were_readmitted_before_it() {
+    let mut shard = serving(4);
+    shard.wait(SECOND);
+    shard.restart(A, EMPTY);
+    shard.enrol(A, &[C, D]);
+    shard.roll_back(&[C, D], &[EMPTY; 4]);
+    assert_eq!(shard.readmit(&[C, D], &[B, C, D, E]), Step::Done);
+    let orders = shard.next_orders(&mut shard.readmission(&[A]), &[A, B, C, D]);
+    shard.obey(&orders, &[A]);
+
+    // The command is over, and a clone is admitted under a lower number.
+    shard.turn_clocks_back();
+    let mut other = shard.clone_node(A);
+    shard.recover(A, &[B, C, D, E]);
+    shard.swap(&mut other);
+    shard.wait(10 * SECOND);
+    shard.enrol(A, &[B, E]);
+    shard.recover(A, &[B, E]);
+    assert!(!shard.is_serving(A));
+}
+
+#[test]
+fn members_wait_for_a_vouch_that_is_late() {
+    for early in [[A, D], [N1, N2]] {
+        let mut shard = rack_shard();
+        let mut resume = shard.procedure(Goal::Resume);
+        let vouches = shard.withhold_vouch(&mut resume, &EVERYONE);
+        shard.obey(&vouches, &early);
+        heal(&mut shard, &EVERYONE);
+        assert_eq!(shard.carry_on(&mut resume, &EVERYONE), Step::Done);
+    }
+}
+
+#[test]
+fn a_stop_that_has_frozen_only_some_members_can_be_resumed() {
+    let mut shard = serving(4);
+    let fences = shard.next_orders(&mut shard.procedure(Goal::Stop), &ALL);
+    shard.obey(&fences, &[A, B]);
+    heal(&mut shard, &ALL);
+    assert_eq!(shard.operate(Goal::Resume, &ALL), Step::Done);
+}
+
+#[test]
+fn clones_that_reach_no_read_quorum_put_nobody_out_of_service() {
+    let mut shard = serving(4);
+    for node in [A, B, C, D] {
+        let mut first = shard.clone_node(node);
+        shard.enrol(node, &[E]);
+        shard.swap(&mut first);
+    }
+    heal(&mut shard, &ALL);
+    assert_eq!(shard.write(0, "new", &ALL), WRITTEN);
+}
+
+/// Only C hears of the short lives of A, and is then cut off for a time.
+#[test]
+fn a_life_that_died_unadmitted_does_not_outrank_the_next() {
+    let mut shard = serving(3);
+    for _ in 0..2 {
+        shard.restart(A, EMPTY);
+        shard.enrol_at_only(A, &[B, C, D], C);
+    }
+    shard.restart(A, EMPTY);
+    heal(&mut shard, &[A, B, D, E]);
+    shard.wait(SECOND);
+    shard.recover(A, &[C]);
+    assert!(shard.is_serving(A));
+}
+
+/// Every node has Preparing, the newcomers have recovered, and Joint has been issued.
+fn moving_to(replicas: &[NodeId]) -> Script {
+    let first = Membership::of(0, side(&OLD, &[]), None).unwrap();
+    let mut shard = clone_safe(Script::among(NODES.len(), first));
+    prepare_for(&mut shard, replicas);
+    shard
+}
+
+fn prepare_for(shard: &mut Script, replicas: &[NodeId]) {
+    shard.issue(shard.membership().preparing_for(&side(replicas, &[])).unwrap());
+    assert!(shard.move_on(&mut Mover::new(0), &[&NODES]));
+}
+
+/// Gives the latest membership to hidden lives, and reads from them.
+fn read_from(mut shard: Script, nodes: [NodeId; 2], mut lives: [Hidden; 2]) -> Option<String> {
+    lives.iter_mut().for_each(|life| shard.swap(life));
+    nodes.into_iter().for_each(|node| shard.take_up_latest(node));
+    shard.read(&nodes)
+}
+
+/// The old side admits the later lives of X and Y, so neither earlier one hears of them.
+#[test]
+fn a_life_that_has_not_copied_does_not_cross_to_the_new_side() {
+    let mut shard = moving_to(&NEW);
+    [X, Y].into_iter().for_each(|node| shard.take_up_latest(node));
+    let earlier = [X, Y].map(|node| shard.clone_node(node));
+    shard.connect(&NODES);
+    shard.behind = Some(PREPARING);
+    assert_eq!(shard.write(0, "new", &OLD), WRITTEN);
+    shard.finish_move(&NODES);
+    assert_eq!(shard.read(&[X, Y]), value("new"));
+    assert_eq!(read_from(shard, [X, Y], earlier), None);
+}
+
+#[test]
+fn a_copy_for_a_move_that_was_abandoned_is_no_good_for_the_next() {
+    let mut shard = moving_to(&NEW);
+    let (mut mover, mut handed_over) = (Mover::new(0), shard.clone());
+    assert!(handed_over.move_on(&mut mover, &[&NODES]));
+    let earlier = [X, Y].map(|node| handed_over.clone_node(node));
+    shard.ledger = handed_over.ledger;
+    shard.issue(shard.membership().abandoned().unwrap());
+    shard.announce(&NODES);
+    assert_eq!(shard.write(0, "new", &OLD), WRITTEN);
+
+    prepare_for(&mut shard, &NEW);
+    assert!(shard.move_on(&mut Mover::new(0), &[&NODES]));
+    assert_eq!(read_from(shard, [X, Y], earlier), None);
+}
+
+/// The operator records Handover and dies, and two nodes then restart one after the other.
+#[test]
+fn a_life_that_was_admitted_by_both_sides_crosses_to_the_new_one() {
+    let mut shard = moving_to(&NEW);
+    assert!(shard.move_on(&mut Mover::new(0), &[&NODES]));
+    for node in [X, Y] {
+        shard.restart(node, shard.disk(node));
+        heal(&mut shard, &NODES);
+    }
+    shard.announce(&NODES);
+    assert_eq!(shard.read(&[X, Y]), value("old"));
+}
+
+/// C is dead, so the old side needs B, which would begin again and find too few to admit it.
+#[test]
+fn a_handover_waits_for_the_copy_of_a_member_that_it_cannot_do_without() {
+    let mut shard = moving_to(&[A, B, X]);
+    shard.behind = Some(PREPARING);
+    assert_eq!(shard.write(0, "new", &[A, C]), WRITTEN);
+    shard.refuse_writes(B);
+    assert!(!shard.move_on(&mut Mover::new(0), &[&[A, B, X]]));
+}
+
+/// The later life of A would go on writing to the old side alone, with C.
+#[test]
+fn a_move_does_not_count_an_earlier_life() {
+    let (mut shard, mut mover) = (moving_to(&NEW), Mover::new(0));
+    let mut other = shard.clone_node(A);
+    shard.recover(A, &[B, C]);
+    shard.wait(SECOND);
+    shard.connect(&[B, X, Y]);
+    shard.swap(&mut other);
+    shard.announce(&[A, B, X, Y]);
+    assert_eq!(shard.step_move(&mut mover, &shard.reports(&[A, B, X, Y])), []);
+}

@@ -1,0 +1,109 @@
+//! What a clone-safe cluster asks of its operator. The independent check runs the clones themselves.
+
+use std::fs;
+
+use pawl_chaos::cluster::{Cluster, Disk, Plan};
+
+use crate::support::*;
+
+fn launch_clone_safe(plan: Plan) -> Cluster {
+    Cluster::launch(&Plan { clone_safe: true, ..plan }).unwrap()
+}
+
+/// Three replicas restart together, from before "new" was written.
+fn go_past_the_bound(cluster: &Cluster) {
+    let old = snapshots(cluster);
+    heals(&mut connect(cluster, 4), "SET key new", "OK");
+    cluster.kill(&RACK);
+    RACK.iter().for_each(|&node| cluster.restart(node, &old[node]).unwrap());
+}
+
+fn await_diagnosis(cluster: &Cluster, phrase: &str) {
+    eventually(phrase, || cluster.operate(&["status"]).unwrap().stdout.contains(phrase));
+}
+
+#[test]
+fn past_the_bound_the_cluster_reads_says_why_it_does_not_write_and_is_readmitted() {
+    let cluster = launch_clone_safe(plan(&[]));
+    assert_says(&succeeds(&cluster, "status"), "The cluster is clone-safe.");
+    assert_says(&succeeds(&cluster, "readmit"), "No node waits");
+    go_past_the_bound(&cluster);
+
+    await_diagnosis(
+        &cluster,
+        "Read-only, shards 0-3: too few members stayed up to admit nodes 0-2",
+    );
+    assert_eq!(cluster.status().unwrap().shards[0].more["unadmitted"], serde_json::json!(RACK));
+    let gauge = r#"pawl_shard_unadmitted{shard="0",node="2"} 1"#;
+    eventually(gauge, || http_get(&cluster, 4, "/metrics").contains(gauge));
+    eventually("the log to say so", || cluster.log(4).contains("`pawl readmit`"));
+    let client = &mut connect(&cluster, 0);
+    heals(client, "GET key", "new");
+    assert_ne!(ask(client, "SET other value"), "OK");
+    assert_says(&fails(&cluster, "stop"), "readmit");
+    assert_says(&fails(&cluster, "status --can-stop 3"), "clone-safe");
+
+    assert_says(&lacks_consent(&cluster, "readmit"), "every other copy of nodes 0-2 is off");
+    assert_says(&fails(&cluster, "readmit --node 0 --yes"), "cannot readmit enough members");
+    await_diagnosis(&cluster, "to admit nodes 1-2");
+    assert_says(&succeeds(&cluster, "readmit --yes"), "writing again: shards 0-3");
+    heals(client, "SET other value", "OK");
+    cluster.wait_until_whole().unwrap();
+    cluster.kill(&[2, 3, 4]);
+    heals(client, "GET key", "new");
+}
+
+#[test]
+fn a_rack_is_admitted_without_the_operator_and_all_five_replicas_with() {
+    let cluster = launch_clone_safe(plan_with_notaries(&[]));
+    go_past_the_bound(&cluster);
+    cluster.wait_until_whole().unwrap();
+
+    restart_replicas(&cluster, &ALL.map(|node| if node == 4 { Disk::Honest } else { Disk::Empty }));
+    await_diagnosis(&cluster, "to admit nodes 0-4");
+    succeeds(&cluster, "readmit --yes");
+    heals(&mut connect(&cluster, 0), "GET key", "new");
+}
+
+/// Their earlier lives could go on answering the old password.
+#[test]
+fn lives_that_were_never_admitted_do_not_confirm_a_revocation() {
+    let cluster = launch_clone_safe(plan(&[]));
+    go_past_the_bound(&cluster);
+    await_diagnosis(&cluster, "to admit nodes 0-2");
+    assert_says(&fails(&cluster, "user remove writer"), "too few admitted members");
+    succeeds(&cluster, "readmit --yes");
+    succeeds(&cluster, "user remove writer");
+}
+
+#[test]
+fn the_choice_changes_across_a_planned_stop_and_an_old_manifest_does_not_undo_it() {
+    let cluster = launch();
+    let manifest = fs::read(cluster.node_dir(0).join("manifest.json")).unwrap();
+    assert_says(&fails(&cluster, "readmit"), "no shard is running as clone-safe");
+    assert_says(&fails(&cluster, "resume --clone-safe"), "only across a planned stop");
+
+    stop_and_start(&cluster);
+    assert_says(&succeeds(&cluster, "resume --clone-safe"), "safe against clones");
+    cluster.wait_until_whole().unwrap();
+    eventually("an older library to be turned away", || {
+        redis::cmd("PAWL.DIRECT")
+            .arg(2)
+            .exec(&mut connect(&cluster, 3))
+            .is_err_and(|it| it.to_string().contains("clone-safe"))
+    });
+    cluster.kill(&RACK);
+    for node in RACK {
+        fs::write(cluster.node_dir(node).join("manifest.json"), &manifest).unwrap();
+        cluster.restart(node, &Disk::Empty).unwrap();
+    }
+    await_diagnosis(&cluster, "to admit nodes 0-2");
+    succeeds(&cluster, "readmit --yes");
+
+    stop_and_start(&cluster);
+    succeeds(&cluster, "resume --no-clone-safe");
+    cluster.wait_until_whole().unwrap();
+    go_past_the_bound(&cluster);
+    cluster.wait_until_whole().unwrap();
+    redis::cmd("PAWL.DIRECT").arg(2).exec(&mut connect(&cluster, 3)).unwrap();
+}

@@ -1,0 +1,133 @@
+//! `pawl readmit`.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anstream::println;
+use anyhow::{anyhow, ensure};
+use pawl_core::{Goal, NodeId, Obstacle, Procedure, ShardId, ShardState, Standing, Step};
+
+use crate::drive::{drive_procedures, rehearse};
+use crate::fleet::Fleet;
+use crate::ledgers::Ledgers;
+use crate::survey::Survey;
+use crate::{Consent, lost, words};
+
+/// Short, since a shard is to write within ten seconds of the command.
+const PATIENCE: Duration = Duration::from_secs(3);
+const GRACE: Duration = Duration::from_secs(1);
+/// A member that has just read its disk takes a moment to find that too few can admit it.
+const SETTLING: Duration = Duration::from_secs(2);
+
+/// Let restarted nodes back into a clone-safe cluster, when too few stayed up to admit them
+///
+/// In a cluster that was planned with --clone-safe, a node that restarts must be admitted by a write
+/// quorum of each of its shards. If too many restart together, the shards go on reading and stop
+/// writing, since the earlier copies of those nodes might still be answering somebody.
+///
+/// This command gives your word that no other copy of them is running, and that none will start
+/// before it ends. They then recover from the members that stayed up, so nothing is lost. If your word
+/// is false, a retired value may be served. It changes nothing until you agree.
+#[derive(clap::Args)]
+pub struct Args {
+    /// The operator's folder, from `pawl plan` or `pawl dev`
+    #[arg(long, default_value = pawl_plan::DEFAULT_DIR, value_name = "D")]
+    dir: PathBuf,
+    /// No other copy of this node is running; may be repeated [default: every node that waits]
+    #[arg(long = "node", value_name = "I")]
+    nodes: Vec<NodeId>,
+    #[command(flatten)]
+    consent: Consent,
+}
+
+pub fn run(args: &Args) -> anyhow::Result<()> {
+    let mut fleet = Fleet::connect(&args.dir)?;
+    let mut ledgers = Ledgers::lock(fleet.folder())?;
+    let count = fleet.folder().manifest.nodes.len();
+    for &node in &args.nodes {
+        ensure!(
+            usize::from(node) < count,
+            "there is no node {node}: they run from 0 to {}",
+            count - 1
+        );
+    }
+    ensure!(
+        ledgers.shards().iter().any(|ledger| ledger.is_clone_safe()),
+        "no shard is running as clone-safe, so no node needs admitting. `{}` says what the cluster needs",
+        words::command("status", &args.dir)
+    );
+    fleet.muster(PATIENCE, GRACE);
+    fleet.wait_until(SETTLING, |survey| {
+        let waiting = waiting_shards(survey, &ledgers);
+        let is_undecided = |shard| {
+            survey.state(shard) != ShardState::Serving
+                && survey.has_witnesses(shard)
+                && !waiting.contains(&shard)
+        };
+        !survey.roster.manifest.shard_ids().any(is_undecided)
+    });
+
+    let survey = &fleet.survey;
+    let is_named = |node: &NodeId| args.nodes.is_empty() || args.nodes.contains(node);
+    let mut chosen = BTreeMap::new();
+    for shard in waiting_shards(survey, &ledgers) {
+        let nodes = Vec::from_iter(newcomers(survey, shard).filter(is_named));
+        chosen.extend((!nodes.is_empty()).then_some((shard, nodes)));
+    }
+    if chosen.is_empty() {
+        let whom = if args.nodes.is_empty() { "No node" } else { "None of those nodes" };
+        println!("{whom} waits to be readmitted.");
+        let ailing = survey
+            .roster
+            .manifest
+            .shard_ids()
+            .filter(|&it| survey.state(it) != ShardState::Serving);
+        let ailing = Vec::from_iter(ailing);
+        ensure!(
+            ailing.is_empty(),
+            "readmission cannot help {}. See `{}`",
+            words::list("shard", ailing),
+            words::command("status", &args.dir)
+        );
+        return Ok(());
+    }
+    let nodes = words::list("node", BTreeSet::from_iter(chosen.values().flatten().copied()));
+    let shards = words::list("shard", chosen.keys().copied());
+    println!(
+        "Waiting to be admitted to {shards}: {nodes}.\n\
+         Readmission ASSUMES that every other copy of {nodes} is off, and stays off until this ends.\n\
+         That cannot be checked. If it is false, retired values may be served again."
+    );
+    if !args.consent.ask("readmit on that assumption")? {
+        return Ok(());
+    }
+
+    let begin =
+        |(shard, alone)| (shard, Procedure::readmit(survey.membership(shard), shard, alone));
+    let procedures = chosen.into_iter().map(begin).collect();
+    drive_procedures(&mut fleet, &mut ledgers, Goal::Readmit, procedures).map_err(|failure| {
+        anyhow!(
+            "{failure}\nThe nodes that you named are let in all the same, wherever they could be."
+        )
+    })?;
+    println!("Readmitted, and writing again: {shards}.");
+    lost::mention(&fleet.survey);
+    Ok(())
+}
+
+/// They include any that a stop has frozen, and that `pawl resume` would refuse for want of admitted members.
+fn waiting_shards(survey: &Survey, ledgers: &Ledgers) -> Vec<ShardId> {
+    let waits = |(shard, step): &(ShardId, Step)| {
+        *step == Step::Blocked(Obstacle::NotAdmitted) || !survey.unadmitted(*shard).is_empty()
+    };
+    rehearse(survey, ledgers, Goal::Resume).into_iter().filter(waits).map(|it| it.0).collect()
+}
+
+/// The members that can be reached, and are not known to have been admitted.
+fn newcomers(survey: &Survey, shard: ShardId) -> impl Iterator<Item = NodeId> {
+    let is_admitted = |standing| {
+        matches!(standing, Standing::Serving { .. } | Standing::Fenced { intact: Some(_), .. })
+    };
+    survey.reports(shard).into_iter().filter(move |it| !is_admitted(it.1.standing)).map(|it| it.0)
+}

@@ -64,7 +64,7 @@ pub use settings::{BUCKETS, Settings};
 pub use table::{Digest, Usage};
 pub use timing::{
     Advice, BEAT, BRIEF_WAIT, Beat, Condition, DEAD_CONNECTION, DEADLINE, Heartbeat, INTERVAL,
-    Load, MEMORY, Micros, Probe, SLOW_ROUND, TARGET, hot_shard,
+    LONGEST_UNREAD, Load, MEMORY, Micros, Probe, SLOW_ROUND, TARGET, hot_shard,
 };
 pub use trailing::Trailing;
 pub use unique::{Incarnation, RoundId};

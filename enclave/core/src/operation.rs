@@ -2,7 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::{Epoch, Key, Record};
+use crate::{Epoch, Key, Record, Tag};
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub enum Operation {
@@ -22,6 +22,26 @@ pub enum Operation {
     List {
         bucket: u16,
     },
+    /// A plain write whose rank was fixed before it left its client. However long it is held up, it
+    /// cannot outrank what was written meanwhile, as it would if its coordinator chose the rank.
+    RankedWrite {
+        key: Key,
+        value: Option<Box<[u8]>>,
+        /// In any other it is refused.
+        epoch: Epoch,
+        /// `None` if the client found a version in the way. The write can then only be refused.
+        counter: Option<u64>,
+    },
+    /// Only the first round of a write, for a client that cannot peek at a read quorum.
+    FindFloor {
+        key: Key,
+    },
+    /// What is announced of a plain write. Its value is sent only once, with its rank.
+    Outline {
+        key: Key,
+        size_bytes: u32,
+        digest: [u8; 32],
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
@@ -39,6 +59,8 @@ pub enum Outcome {
     /// In order. It includes every key written before the listing began, even if deleted since.
     Listed(Vec<Key>),
     Failed(Failure),
+    /// The shard's epoch, and a tag that no record was above which was complete when this began.
+    Floor(Epoch, Tag),
 }
 
 /// After any of these but `Uncertain`, nothing was written and nothing will be.
@@ -65,18 +87,37 @@ pub enum Failure {
 impl Operation {
     pub fn key(&self) -> Option<&Key> {
         match self {
-            Operation::Read { key } | Operation::Write { key, .. } => Some(key),
+            Operation::Read { key }
+            | Operation::Write { key, .. }
+            | Operation::RankedWrite { key, .. }
+            | Operation::Outline { key, .. }
+            | Operation::FindFloor { key } => Some(key),
             Operation::List { .. } => None,
         }
     }
 
+    /// Whether it is a write, or a part of one.
     pub fn is_write(&self) -> bool {
-        matches!(self, Operation::Write { .. })
+        !matches!(self, Operation::Read { .. } | Operation::List { .. })
+    }
+
+    pub fn outline(key: &Key, value: Option<&[u8]>) -> Operation {
+        let digest = value.map_or([0; 32], |value| *blake3::hash(value).as_bytes());
+        Operation::Outline {
+            key: key.clone(),
+            size_bytes: Record::size_for(key, value) as u32,
+            digest,
+        }
     }
 
     /// 0 unless it is a versioned write.
     pub(crate) fn version(&self) -> u64 {
         if let Operation::Write { version, .. } = *self { version } else { 0 }
+    }
+
+    /// The counter that its client has given it.
+    pub(crate) fn counter(&self) -> Option<u64> {
+        if let Operation::RankedWrite { counter, .. } = *self { counter } else { None }
     }
 }
 

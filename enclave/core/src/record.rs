@@ -15,6 +15,11 @@ pub const MAX_KEY_BYTES: usize = 512;
 pub const MAX_VALUE_BYTES: usize = 4096;
 pub const MAX_VERSION: u64 = i64::MAX as u64;
 
+/// However far the host moves a clock, it leaves most of the counter's range unused.
+pub(crate) const HIGHEST_CLOCK: u64 = 1 << 62;
+/// Past this a counter rises only by one, so that no client can use up a register's counters.
+pub(crate) const HIGHEST_LEAP: u64 = 1 << 63;
+
 /// Counts the operator's vouches for one shard. No replica ever serves in epoch 0.
 pub type Epoch = u32;
 

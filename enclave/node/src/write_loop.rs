@@ -14,7 +14,7 @@ use std::time::Duration;
 
 use mio::Poll;
 use parking_lot::Mutex;
-use pawl_core::{Micros, Outcome, Ticket};
+use pawl_core::{Failure, LONGEST_UNREAD, Micros, Outcome, Ticket};
 use pawl_wire::Lane;
 
 use crate::peers::Exchange;
@@ -101,6 +101,10 @@ impl Loop {
     fn begin(&mut self, write: Write) {
         let ticket =
             write.ticket.map(|ticket| Ticket::from(write.worker) << 32 | Ticket::from(ticket));
+        if self.exchange.links.now.saturating_sub(write.read_at) > LONGEST_UNREAD {
+            let refusal = |ticket| (ticket, Outcome::Failed(Failure::NoQuorum));
+            return self.outcomes.extend(ticket.map(refusal));
+        }
         self.exchange.submit(ticket, write.name, write.shard, write.operation, write.access_serial);
     }
 

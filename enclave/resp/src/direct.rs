@@ -21,7 +21,7 @@ use crate::{Server, Topology, shard_of, slot};
 /// The argument of `PAWL.DIRECT`. It is raised with any change to the frames.
 pub const DIRECT_FORMAT: &str = "3";
 /// Nodes and libraries speak this too, so that either can be upgraded first. It has no
-/// advice, no announcements, and no welcome without a map.
+/// advice, no announcements, no ranked writes, and no welcome without a map.
 pub const PREVIOUS_DIRECT_FORMAT: &str = "2";
 
 /// Room for the largest write.
@@ -187,6 +187,7 @@ impl Direct {
     pub fn take_call(
         &mut self,
         input: &[u8],
+        is_held_up: bool,
         login: &Login,
         server: &mut impl Server,
         out: &mut Vec<u8>,
@@ -230,17 +231,21 @@ impl Direct {
                 return Ok(Some(length));
             }
             Ask::Run(operation) if !is_permitted(&operation, login) => refusal(Failure::Forbidden),
+            // A library of the previous format does not rank its writes.
+            Ask::Run(Operation::Write { last_epoch: None, .. }) if is_held_up => {
+                refusal(Failure::NoQuorum)
+            }
             Ask::Run(_) if !has_room || server.shed() => refusal(Failure::Overloaded),
             Ask::Run(operation) => {
                 let pending = match operation {
                     Operation::Read { .. } => Pending::Read,
                     Operation::List { .. } => Pending::Listing,
-                    Operation::Write { .. } => Pending::Write,
+                    _ => Pending::Write,
                 };
                 self.listings += usize::from(is_listing);
                 let ticket = self.calls.insert((id, pending)) as u32;
                 match operation {
-                    Operation::Write { version: 1.., .. } => {
+                    Operation::Write { version: 1.., .. } | Operation::RankedWrite { .. } => {
                         replicas(server).submit_named(ticket, (self.number, id), shard, operation)
                     }
                     _ => server.submit(ticket, shard, operation),
@@ -350,23 +355,25 @@ fn addresses(server: &dyn Topology) -> Vec<(String, u16)> {
 /// A key in the wrong shard would be a second register of the same name.
 fn is_well_formed(Call { shard, ask, .. }: &Call, shards: usize) -> bool {
     let is_home = |key: &Key| shard_of(slot(key), shards) == *shard;
+    let fits =
+        |value: &Option<Box<[u8]>>| value.as_ref().is_none_or(|it| it.len() <= MAX_VALUE_BYTES);
     match ask {
-        Ask::Peek { key, .. } | Ask::Run(Operation::Read { key }) => is_home(key),
+        Ask::Peek { key, .. }
+        | Ask::Run(Operation::Read { key } | Operation::FindFloor { key }) => is_home(key),
+        Ask::Run(Operation::RankedWrite { key, value, .. }) => is_home(key) && fits(value),
         Ask::Run(Operation::Write { key, version, value, .. })
         | Ask::Announce(Operation::Write { key, version, value, .. }) => {
-            is_home(key)
-                && *version <= MAX_VERSION
-                && value.as_ref().is_none_or(|value| value.len() <= MAX_VALUE_BYTES)
+            is_home(key) && *version <= MAX_VERSION && fits(value)
         }
         Ask::Run(Operation::List { bucket }) => usize::from(*shard) < shards && *bucket < BUCKETS,
-        Ask::Announce(_) => false,
+        Ask::Announce(Operation::Outline { key, size_bytes, .. }) => {
+            is_home(key) && *size_bytes as usize <= MAX_CALL_BYTES
+        }
+        Ask::Announce(_) | Ask::Run(Operation::Outline { .. }) => false,
     }
 }
 
 fn is_permitted(operation: &Operation, login: &Login) -> bool {
-    match operation {
-        Operation::Read { key } => login.covers(key),
-        Operation::Write { key, .. } => login.may_write() && login.covers(key),
-        Operation::List { .. } => true,
-    }
+    (login.may_write() || !operation.is_write())
+        && operation.key().is_none_or(|key| login.covers(key))
 }

@@ -93,6 +93,12 @@ pub fn check(steps: &[Step]) -> Result<(), Refusal> {
     })
 }
 
+/// Whether reads of a command's keys show that its user may touch them all. A lost register does.
+pub fn check_rights(reads: &[Step]) -> Result<(), Refusal> {
+    let refusals = reads.iter().filter_map(refusal).filter(|it| !matches!(it, Refusal::Lost(_)));
+    refusals.min_by_key(Refusal::is_open).map_or(Ok(()), Err)
+}
+
 fn refusal(step: &Step) -> Option<Refusal> {
     Refusal::of(step.outcome(), step.shard)
 }

@@ -3,6 +3,7 @@
 //! A node or a proxy keeps a [`Session`] for each client and lends it a [`Server`]. The [`client`] module is
 //! the other end, for Pawl's own tools.
 
+mod bars;
 pub mod client;
 mod cluster;
 mod command;

@@ -2,11 +2,13 @@
 
 use std::collections::VecDeque;
 
-use pawl_core::{Operation, Outcome, ShardId};
+use pawl_core::{Failure, Operation, Outcome, ShardId};
 use smallvec::SmallVec;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::Server;
+use crate::bars::Bars;
+use crate::refusal::Refusal;
 
 /// `T` is what the reply needs to know about a command, beyond its outcomes.
 pub struct Pipeline<T> {
@@ -16,6 +18,9 @@ pub struct Pipeline<T> {
     front_ticket: u32,
     /// How many steps at the front are known to have their outcome.
     finished: u32,
+    /// How many commands have left it.
+    answered: u64,
+    bars: Option<Box<Bars>>,
 }
 
 /// One operation of a command.
@@ -33,7 +38,14 @@ const IDLE_CAPACITY: usize = 4;
 
 impl<T> Pipeline<T> {
     pub fn new() -> Self {
-        Pipeline { commands: VecDeque::new(), steps: VecDeque::new(), front_ticket: 0, finished: 0 }
+        Pipeline {
+            commands: VecDeque::new(),
+            steps: VecDeque::new(),
+            front_ticket: 0,
+            finished: 0,
+            answered: 0,
+            bars: None,
+        }
     }
 
     pub fn is_empty(&self) -> bool {
@@ -52,15 +64,32 @@ impl<T> Pipeline<T> {
         self.steps.len()
     }
 
-    /// Whether a command on `keys` may start now. It waits for any earlier one on the same key,
-    /// even if both only read: two overlapping reads may return the newer value first.
+    /// Whether a command on `keys` may start now. It waits until any earlier one on the same key has
+    /// been answered, even if both only read: two overlapping reads may return the newer value first.
     pub fn admits(&self, keys: &[&[u8]]) -> bool {
         let is_busy = |key: &&[u8]| {
             let hash = Some(xxh3_64(key));
-            self.steps.iter().any(|step| step.key_hash == hash && step.outcome.is_none())
+            self.steps.iter().any(|step| step.key_hash == hash)
         };
         let has_room = self.steps.len() + keys.len() <= MAX_STEPS;
         self.is_empty() || (has_room && !keys.iter().any(is_busy))
+    }
+
+    /// Why a command on `keys` may not run at all. See [`Bars`].
+    pub fn bar_to(&self, keys: &[&[u8]], writes: bool) -> Option<Refusal> {
+        self.bars.as_ref()?.refusal(keys.iter().map(|key| xxh3_64(key)), writes)
+    }
+
+    /// Bars the keys of the latest command, which is refused without being started. One that was itself
+    /// barred does not prolong that, or a steady stream of reads would never be let through again.
+    pub fn bar(&mut self, keys: &[&[u8]], was_barred: bool) {
+        let given_after = if was_barred { 0 } else { self.answered + self.commands.len() as u64 };
+        let bars = self.bars.get_or_insert_default();
+        keys.iter().for_each(|key| bars.set(xxh3_64(key), given_after, false));
+    }
+
+    pub fn lift_bars(&mut self) {
+        self.bars.take_if(|bars| !bars.lift(self.answered));
     }
 
     pub fn start(
@@ -71,10 +100,7 @@ impl<T> Pipeline<T> {
     ) {
         let before = self.steps.len();
         for (shard, operation) in operations {
-            let key_hash = match &operation {
-                Operation::Read { key } | Operation::Write { key, .. } => Some(xxh3_64(key)),
-                Operation::List { .. } => None,
-            };
+            let key_hash = operation.key().map(|key| xxh3_64(key));
             let ticket = self.front_ticket.wrapping_add(self.steps.len() as u32);
             self.steps.push_back(Step { shard, key_hash, outcome: None });
             server.submit(ticket, shard, operation);
@@ -82,8 +108,14 @@ impl<T> Pipeline<T> {
         self.commands.push_back((command, (self.steps.len() - before) as u32));
     }
 
-    /// Records an outcome, and hands each command that can now be answered to `answer`.
-    pub fn finish(&mut self, ticket: u32, outcome: Outcome, mut answer: impl FnMut(T, &[Step])) {
+    /// Records an outcome, and hands each command that can now be answered to `answer`, which
+    /// says whether to bar its keys.
+    pub fn finish(
+        &mut self,
+        ticket: u32,
+        outcome: Outcome,
+        mut answer: impl FnMut(T, &[Step]) -> bool,
+    ) {
         let index = ticket.wrapping_sub(self.front_ticket) as usize;
         self.steps.get_mut(index).expect("a ticket is completed once").outcome = Some(outcome);
         while self.steps.get(self.finished as usize).is_some_and(|step| step.outcome.is_some()) {
@@ -91,7 +123,14 @@ impl<T> Pipeline<T> {
         }
         while let Some((command, count)) = self.commands.pop_front_if(|c| c.1 <= self.finished) {
             let steps: SmallVec<[Step; 4]> = self.steps.drain(..count as usize).collect();
-            answer(command, &steps);
+            self.answered += 1;
+            if answer(command, &steps) {
+                for step in &steps {
+                    let is_in_doubt = *step.outcome() == Outcome::Failed(Failure::Uncertain);
+                    let bars = self.bars.get_or_insert_default();
+                    step.key_hash.into_iter().for_each(|key| bars.set(key, 0, is_in_doubt));
+                }
+            }
             self.finished -= count;
             self.front_ticket = self.front_ticket.wrapping_add(count);
         }

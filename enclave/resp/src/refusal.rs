@@ -20,6 +20,14 @@ pub enum Refusal {
     Overloaded,
     #[error("TRYAGAIN the list of users changed while the write waited; nothing was written")]
     Withdrawn,
+    #[error(
+        "TRYAGAIN an earlier command on this key failed, so this was not run; nothing was written"
+    )]
+    BehindRefusal,
+    #[error("TRYAGAIN this write may have waited too long to be read; nothing was written")]
+    HeldUp,
+    #[error("TRYAGAIN this server is stopping, so ask another; nothing was written")]
+    Stopping,
     #[error("TRYAGAIN the proxy has not joined the cluster yet, so nothing was written: {0}")]
     NotConnected(String),
     #[error(
@@ -103,6 +111,8 @@ pub enum Refusal {
     Multi,
     #[error("ERR not run, since it follows MULTI and Pawl has no transactions; send DISCARD")]
     InsideMulti,
+    #[error("ERR not run, since it follows a write of this key that may or may not take effect")]
+    BehindDoubt,
     #[error("EXECABORT Pawl has no transactions; nothing that followed MULTI was written")]
     AfterMulti,
 }
@@ -113,8 +123,17 @@ impl Refusal {
         match *outcome {
             Outcome::Failed(failure) => Some(Refusal::of_failure(failure, shard)),
             Outcome::Stale { version } => Some(Refusal::Stale(version)),
-            Outcome::Read(_) | Outcome::Written { .. } | Outcome::Listed(_) => None,
+            Outcome::Read(_)
+            | Outcome::Written { .. }
+            | Outcome::Listed(_)
+            | Outcome::Floor(..) => None,
         }
+    }
+
+    /// Whether the command may yet take effect, by itself or because its client sends it again.
+    pub(crate) fn is_open(&self) -> bool {
+        use Refusal::{Halted, NoQuorum, Overloaded, Uncertain, Withdrawn};
+        matches!(self, NoQuorum(_) | Overloaded | Withdrawn | Halted(_) | Uncertain(_))
     }
 
     fn of_failure(failure: Failure, shard: ShardId) -> Refusal {

@@ -24,6 +24,11 @@ pub trait Server {
         false
     }
 
+    /// If so, no more commands on registers start, so that all that have been read are answered in time.
+    fn is_stopping(&self) -> bool {
+        false
+    }
+
     /// Why the next command on registers cannot be submitted yet, in one line.
     fn refuse_as_unconnected(&mut self) -> Option<String> {
         None

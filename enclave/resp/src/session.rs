@@ -3,7 +3,8 @@
 //! Commands start in the order they came. One that must wait stays unread in the input, and so do
 //! all behind it. One that this node answers alone, an error included, waits for the pipeline to
 //! empty. So no reply is ever queued, and the protocol never changes under a running command. Only
-//! a command that is shed does not wait, since an overloaded node must get through its input.
+//! a command that is put off with `TRYAGAIN` does not wait, since an overloaded node must get through
+//! its input.
 
 use std::{iter, mem};
 
@@ -15,7 +16,9 @@ use crate::direct::{Direct, check_of_logins};
 use crate::pipeline::Pipeline;
 use crate::refusal::Refusal;
 use crate::request::{self, Malformed, Remainder, Request};
-use crate::{DIRECT_FORMAT, Isolation, MAX_KEYS, PREVIOUS_DIRECT_FORMAT, Server, keyed, scan};
+use crate::{
+    DIRECT_FORMAT, Identity, Isolation, MAX_KEYS, PREVIOUS_DIRECT_FORMAT, Server, keyed, scan,
+};
 
 /// In every call, `out` is the connection's unsent output, and replies are appended to it.
 pub struct Session {
@@ -30,6 +33,10 @@ pub struct Session {
     awaiting: Awaiting,
     /// The connection closes as soon as the input that has come is answered.
     is_turned_away: bool,
+    /// See [`Session::on_held_up`].
+    is_held_up: bool,
+    /// What the reads for a [`Running::Rights`] have found, until their command is taken up again.
+    rights: Option<Result<(), Box<Refusal>>>,
 }
 
 const MAX_REQUEST_BYTES: usize = 256 << 10;
@@ -41,8 +48,12 @@ const MAX_UNSENT_BYTES: usize = 64 << 10;
 enum Running {
     Keyed(Keyed),
     Scan(Box<scan::Scan>),
-    Welcome { takes_advice: bool },
-    Shed,
+    Welcome {
+        takes_advice: bool,
+    },
+    /// Reads that show whether the next command's keys are all the user's. They have no reply.
+    Rights,
+    PutOff(Refusal),
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -70,6 +81,8 @@ impl Session {
             discarding: Remainder::default(),
             awaiting: Awaiting::Input,
             is_turned_away: false,
+            is_held_up: false,
+            rights: None,
         }
     }
 
@@ -121,9 +134,15 @@ impl Session {
                     self.direct = Some(Box::new(direct));
                     Ok(())
                 }),
-                Running::Shed => Err(Refusal::Overloaded),
+                Running::Rights => {
+                    self.rights = Some(keyed::check_rights(steps).map_err(Box::new));
+                    Ok(())
+                }
+                Running::PutOff(refusal) => Err(refusal),
             };
+            let is_open = result.as_ref().is_err_and(Refusal::is_open);
             result.unwrap_or_else(|refusal| replies.error(refusal));
+            is_open
         });
         if answered && self.awaiting == Awaiting::Pipeline {
             self.resume(server, out);
@@ -160,6 +179,21 @@ impl Session {
             self.leftover = leftover;
         } else {
             self.leftover_start = 0;
+        }
+    }
+
+    /// The input that has come or is waiting may be so old that its client has given up on it, and has
+    /// written something else since. So its writes are refused, until [`Self::on_drained`].
+    pub fn on_held_up(&mut self) {
+        self.is_held_up = true;
+    }
+
+    /// To be called whenever `out` has been sent and the socket has no more input. What comes next may
+    /// have been sent after the replies so far were read.
+    pub fn on_drained(&mut self) {
+        if self.leftover.is_empty() && self.discarding.is_empty() {
+            self.is_held_up = false;
+            self.pipeline.lift_bars();
         }
     }
 
@@ -232,11 +266,12 @@ impl Session {
         }
         self.connection.login.refresh(server.access());
         if let Some(direct) = &mut self.direct {
-            let taken = direct.take_call(input, &self.connection.login, server, out);
+            let taken =
+                direct.take_call(input, self.is_held_up, &self.connection.login, server, out);
             self.connection.closing = taken.is_err();
             return Ok(taken.unwrap_or(Some(input.len())).ok_or(Awaiting::Input));
         }
-        if self.pipeline.last().is_some_and(|running| matches!(running, Running::Welcome { .. })) {
+        if matches!(self.pipeline.last(), Some(Running::Welcome { .. } | Running::Rights)) {
             return Ok(Err(Awaiting::Pipeline));
         }
         let limit = match self.connection.login.require() {
@@ -274,11 +309,12 @@ impl Session {
         out: &mut Vec<u8>,
     ) -> Result<(), NotRun> {
         let [name, arguments @ ..] = words else { return Ok(()) };
+        let rights = self.rights.take();
         let Some(command) = Command::named(name) else {
             self.await_empty_pipeline()?;
             return Err(self.refuse_unknown(name).into());
         };
-        if server.isolation() == Isolation::Total {
+        if server.isolation() == Isolation::Total || self.is_turned_away {
             self.turn_away(command)?;
         }
         if command.needs_authentication() {
@@ -288,24 +324,13 @@ impl Session {
         command.check_arity(arguments)?;
         let shards = server.shard_count();
         match command.verb {
-            Verb::Keyed(_) | Verb::Scan if let Some(cause) = server.refuse_as_unconnected() => {
+            Verb::Scan if let Some(cause) = server.refuse_as_unconnected() => {
                 return Err(Refusal::NotConnected(cause).into());
             }
+            Verb::Scan if server.is_stopping() => return Err(Refusal::Stopping.into()),
             Verb::Keyed(_) if arguments.len() > MAX_KEYS => return Err(Refusal::TooManyKeys.into()),
             Verb::Keyed(_) if self.pipeline.is_full() => return Err(NotRun::Yet),
-            Verb::Keyed(_) if server.shed() => {
-                if self.pipeline.is_empty() {
-                    return Err(Refusal::Overloaded.into());
-                }
-                self.pipeline.start(Running::Shed, iter::empty(), server);
-            }
-            Verb::Keyed(verb) if !self.pipeline.admits(verb.keys(arguments)) => {
-                return Err(NotRun::Yet);
-            }
-            Verb::Keyed(verb) => {
-                let operations = keyed::operations(verb, arguments, &self.connection.login, shards);
-                self.pipeline.start(Running::Keyed(verb), operations?, server);
-            }
+            Verb::Keyed(verb) => self.start_keyed(verb, arguments, rights, server)?,
             Verb::Scan => {
                 self.await_empty_pipeline()?;
                 let (scan, operations) = scan::operations(arguments, shards)?;
@@ -347,6 +372,58 @@ impl Session {
         Ok(())
     }
 
+    fn start_keyed(
+        &mut self,
+        verb: Keyed,
+        arguments: &[&[u8]],
+        rights: Option<Result<(), Box<Refusal>>>,
+        server: &mut impl Server,
+    ) -> Result<(), NotRun> {
+        let (keys, is_checked) = (verb.keys(arguments), rights.is_some());
+        let refusal = match rights {
+            Some(Err(refusal)) if !refusal.is_open() => return Err((*refusal).into()),
+            Some(Err(refusal)) => Some(*refusal),
+            _ => self.reason_to_put_off(verb, keys, server),
+        };
+        if let Some(refusal) = refusal {
+            let was_barred = matches!(refusal, Refusal::BehindRefusal | Refusal::BehindDoubt);
+            if self.pipeline.is_empty() {
+                self.pipeline.bar(keys, was_barred);
+                return Err(refusal.into());
+            }
+            self.pipeline.start(Running::PutOff(refusal), iter::empty(), server);
+            self.pipeline.bar(keys, was_barred);
+            return Ok(());
+        } else if !self.pipeline.admits(keys) {
+            return Err(NotRun::Yet);
+        }
+        let (login, shards) = (&self.connection.login, server.shard_count());
+        let operations = keyed::operations(verb, arguments, login, shards)?;
+        // A proxy does not know its user's prefixes, and must not find out halfway through a `DEL`.
+        let is_proxy = || matches!(server.identity(), Identity::Proxy { .. });
+        if verb.writes() && keys.len() > 1 && !is_checked && is_proxy() {
+            self.await_empty_pipeline()?;
+            let reads = keyed::operations(Keyed::Exists, arguments, login, shards)?;
+            self.pipeline.start(Running::Rights, reads, server);
+            return Err(NotRun::Yet);
+        }
+        self.pipeline.start(Running::Keyed(verb), operations, server);
+        Ok(())
+    }
+
+    fn reason_to_put_off(
+        &self,
+        verb: Keyed,
+        keys: &[&[u8]],
+        server: &mut impl Server,
+    ) -> Option<Refusal> {
+        (server.refuse_as_unconnected().map(Refusal::NotConnected))
+            .or_else(|| self.pipeline.bar_to(keys, verb.writes()))
+            .or_else(|| server.is_stopping().then_some(Refusal::Stopping))
+            .or_else(|| (self.is_held_up && verb.writes()).then_some(Refusal::HeldUp))
+            .or_else(|| server.shed().then_some(Refusal::Overloaded))
+    }
+
     /// Cluster clients stay with a node that says `TRYAGAIN`. They leave one whose connections close
     /// and cannot be opened again. A person with `redis-cli` can still log in and ask for `INFO`.
     fn turn_away(&mut self, command: &Command) -> Result<(), NotRun> {
@@ -378,15 +455,14 @@ impl Session {
         Refusal::unknown(&[name])
     }
 
-    /// Libraries send a whole transaction before they read that `MULTI` was refused, so what
-    /// follows it must not run. A client that did read the refusal may never send `EXEC`; it shows
-    /// itself by sending a command on its own, and is believed if that command writes nothing.
-    fn check_multi(&mut self, command: &Command, is_alone: bool) -> Result<(), Refusal> {
+    /// Libraries send a whole transaction before they read that `MULTI` was refused, and others go on
+    /// although they have read it. So nothing is written until it ends. A client that will never send
+    /// `EXEC` may still read, one command at a time.
+    fn check_multi(&self, command: &Command, is_alone: bool) -> Result<(), Refusal> {
         let leaves = matches!(command.verb, Verb::Local(Local::Quit | Local::Reset));
         if self.connection.inside_multi && !leaves && (command.writes() || !is_alone) {
             return Err(Refusal::InsideMulti);
         }
-        self.connection.inside_multi = false;
         Ok(())
     }
 }

@@ -144,14 +144,18 @@ impl Server for Node {
         match &operation {
             // A welcome begins with a read of the empty key, whose value is not shown.
             Operation::Read { key } if !key.is_empty() => self.assert_may_read(key),
-            Operation::Write { .. } => assert!(self.kind != Kind::Restricted, "a reader wrote"),
+            write if write.is_write() => assert!(self.kind != Kind::Restricted, "a reader wrote"),
             _ => {}
         }
         let outcome = match operation {
             _ if shard == 2 => Outcome::Failed(Failure::Overloaded),
             Operation::Read { .. } if shard == 1 => Outcome::Failed(Failure::Lost),
             Operation::Read { .. } => Outcome::Read(None),
-            Operation::Write { .. } => Outcome::Written { existed: true },
+            Operation::Write { .. } | Operation::RankedWrite { .. } => {
+                Outcome::Written { existed: true }
+            }
+            Operation::Outline { .. } => panic!("an outline was run"),
+            Operation::FindFloor { .. } => Outcome::Floor(1, pawl_core::Tag::NONE),
             Operation::List { .. } => Outcome::Listed(KEYS.map(Key::new).into()),
         };
         self.tickets.push((ticket, outcome));

@@ -3,6 +3,7 @@
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll, ready};
+use std::time::Instant;
 
 use parking_lot::Mutex;
 use pawl_core::{
@@ -145,7 +146,8 @@ impl Client {
     pub fn begin(&self, shard: ShardId, operation: Operation) -> Pending {
         assert!(usize::from(shard) < self.shards, "there is no shard {shard}");
         let (reply, outcome) = oneshot::channel();
-        Pending(self.requests.try_send(Request { shard, operation, reply }).ok().map(|()| outcome))
+        let request = Request { shard, operation, made_at: Instant::now(), reply };
+        Pending(self.requests.try_send(request).ok().map(|()| outcome))
     }
 
     pub fn stats(&self) -> Stats {

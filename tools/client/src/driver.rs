@@ -8,7 +8,7 @@ use std::ops::Range;
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll};
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
 use parking_lot::Mutex;
 use pawl_core::{
@@ -38,6 +38,7 @@ const IDLE: Duration = Duration::from_secs(3_600);
 pub(crate) struct Request {
     pub shard: ShardId,
     pub operation: Operation,
+    pub made_at: std::time::Instant,
     pub reply: oneshot::Sender<Outcome>,
 }
 
@@ -207,9 +208,13 @@ impl Driver {
                 Poll::Ready(count) => room -= count,
             }
             let is_refused = self.is_refused_everywhere();
-            for Request { shard, operation, reply } in self.requests.drain(..) {
+            self.core.on_clock(UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as Micros);
+            for Request { shard, operation, made_at, reply } in self.requests.drain(..) {
                 if is_refused {
                     reply.send(Outcome::Failed(Failure::Forbidden)).ok();
+                } else if operation.is_write() && made_at.elapsed().as_micros() > DEADLINE.into() {
+                    // This process has been paused, and the write would be ranked as a new one.
+                    reply.send(Outcome::Failed(Failure::NoQuorum)).ok();
                 } else {
                     let ticket = self.waiting.insert(reply) as Ticket;
                     self.core.submit(ticket, shard, operation, now, &mut self.links);
@@ -298,6 +303,9 @@ impl Driver {
         (self.is_locked_out, self.heard_at) = (false, self.now());
         self.links.open(node, stream, advice.is_some());
         self.core.on_connected(node);
+        if advice.is_none() {
+            self.core.on_previous_format(node);
+        }
         self.core.on_welcome(node, advice.unwrap_or_default(), self.heard_at);
         self.count_connections();
     }

@@ -81,6 +81,7 @@ impl Connection {
 
     /// Takes all the outcomes and input that have come, and then writes once.
     fn take_turn(&mut self, stream: &mut Stream, context: &mut Context) -> Poll<io::Result<()>> {
+        self.look_for_stall();
         if self.can_resume() {
             self.session.resume(&mut self.operations, &mut self.output);
         }
@@ -94,6 +95,9 @@ impl Connection {
         }
         self.send(stream, context)?;
         self.count_unsent()?;
+        if self.output.is_empty() && self.session.wants_input() {
+            self.session.on_drained();
+        }
         if self.can_resume() {
             context.waker().wake_by_ref();
         }
@@ -105,6 +109,12 @@ impl Connection {
         self.operations.running.shrink_to(IDLE_OPERATIONS);
         let is_over = self.is_finished || self.session.should_close();
         if is_over { Poll::Ready(Ok(())) } else { Poll::Pending }
+    }
+
+    fn look_for_stall(&mut self) {
+        if self.operations.worker.has_just_stalled() {
+            self.session.on_held_up();
+        }
     }
 
     fn can_resume(&self) -> bool {
@@ -123,6 +133,7 @@ impl Connection {
             return Ok(false);
         }
         self.is_finished = input.filled().is_empty();
+        self.look_for_stall();
         self.session.receive(input.filled(), &mut self.operations, &mut self.output);
         Ok(true)
     }
@@ -189,6 +200,10 @@ impl Server for Operations {
             self.worker.meter.not_joined.add(1);
             self.worker.failure()
         })
+    }
+
+    fn is_stopping(&self) -> bool {
+        self.worker.is_stopping.load(Relaxed)
     }
 
     fn shard_count(&self) -> usize {

@@ -30,8 +30,8 @@ impl Meter {
     pub fn count_operation(&self, operation: &Operation) {
         let count = match operation {
             Operation::Read { .. } => &self.reads,
-            Operation::Write { .. } => &self.writes,
             Operation::List { .. } => &self.listings,
+            _ => &self.writes,
         };
         count.add(1);
     }
@@ -42,7 +42,7 @@ impl Meter {
             Outcome::Written { .. } => {
                 return self.write_durations.observe(took.as_micros() as u64);
             }
-            Outcome::Listed(_) => return,
+            Outcome::Listed(_) | Outcome::Floor(..) => return,
             Outcome::Stale { .. } => &self.stale,
             Outcome::Failed(failure) => match failure {
                 Failure::NoQuorum | Failure::Withdrawn => &self.no_quorum,

@@ -62,6 +62,7 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
         let workers: Arc<[Arc<Worker>]> = threads.iter().map(|_| Arc::default()).collect();
         for (thread, worker) in threads.iter().zip(workers.iter()) {
             thread.spawn(Arc::clone(worker).connect(config.clone()));
+            thread.spawn(Arc::clone(worker).keep_pulse());
         }
         if let Some(address) = &args.metrics {
             let bound = TcpListener::bind(address);

@@ -3,11 +3,11 @@
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::sync::{Arc, OnceLock};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use pawl_client::{Client, Config, ConnectError, Stats};
-use pawl_core::DirectCounts;
+use pawl_core::{BRIEF_WAIT, DirectCounts, INTERVAL, LONGEST_UNREAD};
 use rustix::time::{ClockId, clock_gettime};
 use tokio::sync::SetOnce;
 use tokio::time::{sleep, timeout};
@@ -31,6 +31,8 @@ pub(crate) struct Worker {
     /// The memory held by replies that the connections have not taken.
     pub unsent_bytes: AtomicUsize,
     pub is_stopping: AtomicBool,
+    /// When its thread was last seen to run, and when its last stall ended.
+    pulse: Mutex<(Option<Instant>, Option<Instant>)>,
 }
 
 impl Worker {
@@ -69,6 +71,23 @@ impl Worker {
             }
             self.has_tried.set(()).ok();
             sleep(RETRY_INTERVAL).await;
+        }
+    }
+
+    /// Whether input may have waited for so long that its client has given up on it.
+    pub fn has_just_stalled(&self) -> bool {
+        let (now, (ran_at, ended_at)) = (Instant::now(), &mut *self.pulse.lock());
+        if ran_at.replace(now).is_some_and(|at| now - at > Duration::from_micros(LONGEST_UNREAD)) {
+            *ended_at = Some(now);
+        }
+        ended_at.is_some_and(|at| now - at < Duration::from_micros(BRIEF_WAIT))
+    }
+
+    /// Keeps an idle thread from seeming to have stalled.
+    pub async fn keep_pulse(self: Arc<Self>) {
+        loop {
+            self.has_just_stalled();
+            sleep(Duration::from_micros(INTERVAL)).await;
         }
     }
 

@@ -1,12 +1,12 @@
 //! Listing a bucket. Every complete write is on some member of any read quorum, so the union of a
 //! read quorum's keys misses none.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use super::round::{Context, EpochCheck, Reply};
 use crate::timing::INTERVAL;
 use crate::voters::Voters;
-use crate::{Answer, Epoch, Key, Outcome, Request, RoundId};
+use crate::{Answer, Epoch, Key, NodeId, Outcome, Request, RoundId};
 
 #[derive(Clone, Hash)]
 pub(super) struct List {
@@ -16,13 +16,15 @@ pub(super) struct List {
     keys: BTreeSet<Key>,
     /// The members whose last page has come. Each page is asked for only after the one before.
     finished: Voters,
+    /// The last key that each of the others has given.
+    reached: BTreeMap<NodeId, Key>,
 }
 
 impl List {
     pub fn begin(bucket: u16, context: &mut Context) -> List {
         let round = context.new_round();
-        let list =
-            List { bucket, round, epoch: 0, keys: BTreeSet::new(), finished: Voters::default() };
+        let (keys, finished, reached) = Default::default();
+        let list = List { bucket, round, epoch: 0, keys, finished, reached };
         // Notaries know every key too, but are needed only when the replicas are too few.
         let (membership, mut spared) = (context.membership, Voters::default());
         if membership.is_read_quorum(|node| membership.is_replica(node) && !context.is_absent(node))
@@ -54,11 +56,14 @@ impl List {
             }
             EpochCheck::Same | EpochCheck::Newer => {}
         }
-        if more {
-            let request = Request::List { bucket: self.bucket, after: keys.last().cloned() };
-            context.ask(reply.from, self.round, request);
-        } else {
+        if !more {
             self.finished.insert(reply.from);
+        } else if let Some(last) =
+            keys.last().filter(|&it| Some(it) > self.reached.get(&reply.from))
+        {
+            // A page that came twice must not start a second chain of requests.
+            self.reached.insert(reply.from, last.clone());
+            self.ask(reply.from, context);
         }
         self.keys.extend(keys);
         let is_done = context.membership.is_read_quorum(|node| self.finished.contains(node));
@@ -66,10 +71,15 @@ impl List {
     }
 
     pub fn retry(&self, context: &mut Context) {
-        context.ask_all_but(
-            &self.finished,
-            self.round,
-            &Request::List { bucket: self.bucket, after: None },
-        );
+        for &node in context.membership.members() {
+            if !self.finished.contains(node) {
+                self.ask(node, context);
+            }
+        }
+    }
+
+    fn ask(&self, node: NodeId, context: &mut Context) {
+        let after = self.reached.get(&node).cloned();
+        context.ask(node, self.round, Request::List { bucket: self.bucket, after });
     }
 }

@@ -203,6 +203,10 @@ impl Coordinator {
         let outcome = if reply == Err(Refusal::Stranded) && task.is_halted_without(from, membership)
         {
             Some(task.work.failure(Failure::Halted))
+        } else if task.work.is_querying() && now.abs_diff(task.started) >= DEADLINE {
+            // After a pause, replies come ahead of the tick. They may show writes that were made
+            // since this one's client gave up, and it must not be ranked above those.
+            Some(Outcome::Failed(Failure::NoQuorum))
         } else {
             let context =
                 &mut self.shared.context(&self.settings, slot, shard, &mut task.retry, now, out);

@@ -104,16 +104,21 @@ impl Task {
                     let is_new = other != one && self.riders.iter().all(|rider| rider.1 != other);
                     last_epoch == own && if one == 0 { other == 0 } else { other != 0 && is_new }
                 }
-                _ => true,
+                (
+                    Operation::RankedWrite { epoch: one, counter: Some(_), .. },
+                    Operation::RankedWrite { epoch: other, counter: Some(_), .. },
+                ) => one == other,
+                (Operation::FindFloor { .. }, Operation::FindFloor { .. }) => true,
+                _ => !new.is_write(),
             }
     }
 
-    /// The highest version is the one that is stored, and of plain writes the latest.
+    /// The highest version or counter is the one that is stored, and of other plain writes the latest.
     fn take(&mut self, ticket: Ticket, new: Operation, came_at: Micros) {
         self.started = self.started.min(came_at);
         let Work::Held(held) = &mut self.work else { unreachable!("it is held") };
         let rider = match &mut self.ticket {
-            Some(own) if new.version() >= held.version() => {
+            Some(own) if new.version() >= held.version() && new.counter() >= held.counter() => {
                 (replace(own, ticket), replace(held, new).version())
             }
             _ => (ticket, new.version()),

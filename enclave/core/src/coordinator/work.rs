@@ -25,10 +25,8 @@ impl Work {
     pub fn begin(operation: Operation, context: &mut Context) -> Work {
         match operation {
             Operation::Read { key } => Work::Read(Read::begin(key, context)),
-            Operation::Write { key, version, value, last_epoch } => {
-                Work::Write(Box::new(Write::begin(key, version, value, last_epoch, context)))
-            }
             Operation::List { bucket } => Work::List(Box::new(List::begin(bucket, context))),
+            write => Work::Write(Box::new(Write::begin(write, context))),
         }
     }
 
@@ -100,7 +98,12 @@ impl Work {
     }
 
     pub fn is_write(&self) -> bool {
-        matches!(self, Work::Write(_) | Work::Held(Operation::Write { .. }))
+        matches!(self, Work::Write(_)) || matches!(self, Work::Held(held) if held.is_write())
+    }
+
+    /// Whether it is a write that has yet to be given its tag.
+    pub fn is_querying(&self) -> bool {
+        matches!(self, Work::Write(write) if matches!(**write, Write::Querying(_)))
     }
 
     /// The register of a client's read or write.

@@ -2,15 +2,13 @@
 
 use super::finish::Finish;
 use super::round::{Context, EpochCheck, Reply};
+use crate::record::{HIGHEST_CLOCK, HIGHEST_LEAP};
 use crate::timing::SLOW_ROUND;
 use crate::voters::Voters;
 use crate::{
     Answer, Epoch, Failure, Key, Membership, Micros, NodeId, Operation, Outcome, Record, Request,
     RoundId, Settings, Tag,
 };
-
-/// However far the host moves the clock, it leaves most of the counter's range unused.
-const HIGHEST_CLOCK: Micros = 1 << 62;
 
 #[derive(Clone, Hash)]
 #[expect(clippy::large_enum_variant, reason = "every write that succeeds becomes the larger")]
@@ -31,6 +29,7 @@ pub(super) struct Query {
     version: u64,
     value: Option<Box<[u8]>>,
     last_epoch: Option<Epoch>,
+    counter: Counter,
     round: RoundId,
     epoch: Epoch,
     seen: Seen,
@@ -38,6 +37,20 @@ pub(super) struct Query {
     presumed: Voters,
     /// Those that have been asked and have not replied.
     awaited: Voters,
+}
+
+/// Where a plain write's counter comes from.
+#[derive(Clone, Copy, Hash)]
+enum Counter {
+    /// The clock when the write began. Its only part is to rank a later write above an earlier one that
+    /// was abandoned, so a pause of this node must not raise it.
+    Clock(Micros),
+    /// See [`Operation::RankedWrite`].
+    Given(Option<u64>),
+    /// See [`Operation::FindFloor`].
+    Sought,
+    /// It will be given, with the value. These are the size and digest of an [`Operation::Outline`].
+    Awaited(u32, [u8; 32]),
 }
 
 #[derive(Clone, Default, Hash)]
@@ -61,14 +74,8 @@ enum Step {
 }
 
 impl Write {
-    pub fn begin(
-        key: Key,
-        version: u64,
-        value: Option<Box<[u8]>>,
-        last_epoch: Option<Epoch>,
-        context: &mut Context,
-    ) -> Write {
-        Write::Querying(Query::begin(key, version, value, last_epoch, context))
+    pub fn begin(write: Operation, context: &mut Context) -> Write {
+        Write::Querying(Query::begin(write, context))
     }
 
     pub fn awaits(&self, round: RoundId) -> bool {
@@ -172,37 +179,42 @@ impl Write {
 }
 
 impl Query {
-    pub fn begin(
-        key: Key,
-        version: u64,
-        value: Option<Box<[u8]>>,
-        last_epoch: Option<Epoch>,
-        context: &mut Context,
-    ) -> Query {
+    pub fn begin(write: Operation, context: &mut Context) -> Query {
+        let (key, version, value, last_epoch, counter) = match write {
+            Operation::Write { key, version, value, last_epoch } => {
+                (key, version, value, last_epoch, Counter::Clock(context.now))
+            }
+            Operation::RankedWrite { key, value, epoch, counter } => {
+                (key, 0, value, Some(epoch), Counter::Given(counter))
+            }
+            Operation::FindFloor { key } => (key, 0, None, None, Counter::Sought),
+            Operation::Outline { key, size_bytes, digest } => {
+                (key, 0, None, None, Counter::Awaited(size_bytes, digest))
+            }
+            Operation::Read { .. } | Operation::List { .. } => unreachable!("it is a write"),
+        };
+        let (round, epoch, seen, presumed, awaited) = Default::default();
         let mut query = Query {
             key,
             version,
             value,
             last_epoch,
-            round: context.new_round(),
-            epoch: 0,
-            seen: Seen::default(),
-            presumed: presume(context),
-            awaited: Voters::default(),
+            counter,
+            round,
+            epoch,
+            seen,
+            presumed,
+            awaited,
         };
-        query.send(|query, node| !query.presumed.contains(node), context);
-        query.set_retry(context);
+        query.begin_again(context);
         query
     }
 
     pub fn begin_again(&mut self, context: &mut Context) {
-        *self = Query::begin(
-            self.key.clone(),
-            self.version,
-            self.value.take(),
-            self.last_epoch,
-            context,
-        );
+        (self.epoch, self.seen, self.awaited) = Default::default();
+        (self.round, self.presumed) = (context.new_round(), presume(context));
+        self.send(|query, node| !query.presumed.contains(node), context);
+        self.set_retry(context);
     }
 
     pub fn awaits(&self, round: RoundId) -> bool {
@@ -218,13 +230,26 @@ impl Query {
     /// False unless this is the write that was announced. Its client's password may have been revoked since
     /// the query, which vouches only for what was sent before it.
     pub fn take_up(&mut self, write: &Operation) -> bool {
-        let Operation::Write { key, version, value, last_epoch } = write else { return false };
+        if let Operation::RankedWrite { key, value, epoch, counter } = write
+            && let Counter::Awaited(size_bytes, digest) = self.counter
+        {
+            (self.value, self.last_epoch) = (value.clone(), Some(*epoch));
+            self.counter = Counter::Given(*counter);
+            let outline = Operation::Outline { key: self.key.clone(), size_bytes, digest };
+            return Operation::outline(key, value.as_deref()) == outline;
+        }
+        let Operation::Write { key, version: version @ 1.., value, last_epoch } = write else {
+            return false;
+        };
         self.last_epoch = *last_epoch;
         (key, *version, value) == (&self.key, self.version, &self.value)
     }
 
     fn send(&mut self, is_chosen: impl Fn(&Query, NodeId) -> bool, context: &mut Context) {
-        let size_bytes = Record::size_for(&self.key, self.value.as_deref()) as u32;
+        let size_bytes = match self.counter {
+            Counter::Awaited(size_bytes, _) => size_bytes,
+            _ => Record::size_for(&self.key, self.value.as_deref()) as u32,
+        };
         for &node in context.membership.members() {
             if is_chosen(self, node) {
                 self.awaited.insert(node);
@@ -253,6 +278,13 @@ impl Query {
                 Step::Answer(Outcome::Failed(Failure::NoQuorum))
             }
             _ if !membership.is_read_quorum(has_told) => Step::Wait,
+            // An announced query can be older than the peek, and what it found may since have been reset.
+            _ if self.last_epoch > Some(self.epoch) => {
+                Step::Answer(Outcome::Failed(Failure::NoQuorum))
+            }
+            _ if matches!(self.counter, Counter::Sought) => {
+                Step::Answer(Outcome::Floor(self.epoch, seen.newest))
+            }
             // Without the value there is no telling whether this write is the one in force.
             Some(blocker) if blocker.is_bare() => {
                 let lacks_it = |&node: &NodeId| seen.bare.contains(&(node, seen.newest));
@@ -264,6 +296,7 @@ impl Query {
             Some(blocker) if membership.is_write_quorum(is_up) => {
                 Step::Finish(blocker.clone(), self.verdict(blocker))
             }
+            None if !self.has_fit_rank() => Step::Answer(Outcome::Failed(Failure::NoQuorum)),
             None if !membership.is_write_quorum(has_room) => {
                 Step::Answer(Outcome::Failed(Failure::OutOfMemory))
             }
@@ -306,15 +339,25 @@ impl Query {
         }
     }
 
+    fn has_fit_rank(&self) -> bool {
+        let highest = HIGHEST_LEAP.max(self.seen.newest.counter + 1);
+        match self.counter {
+            Counter::Given(counter) => counter.is_some_and(|counter| counter <= highest),
+            Counter::Clock(_) => true,
+            Counter::Sought | Counter::Awaited(..) => false,
+        }
+    }
+
     fn verdict(&self, blocker: &Record) -> Outcome {
         Outcome::of_blocked_write(self.version, self.value.as_deref(), blocker)
     }
 
     fn record(&self, context: &mut Context) -> Record {
-        let (counter, writer) = match self.version {
-            // The clock's only part is to rank a later write above an earlier one that was abandoned.
-            0 => {
-                let counter = (self.seen.newest.counter + 1).max(context.now.min(HIGHEST_CLOCK));
+        let (counter, writer) = match (self.version, self.counter) {
+            // A record that outranks this one was not complete when the write began.
+            (0, Counter::Given(Some(counter))) => (counter, context.shared.unique.draw()),
+            (0, Counter::Clock(began)) => {
+                let counter = (self.seen.newest.counter + 1).max(began.min(HIGHEST_CLOCK));
                 (counter, context.shared.unique.draw())
             }
             // Every copy of a versioned write makes the same record, so one that comes late can
@@ -322,7 +365,7 @@ impl Query {
             _ => (0, fingerprint(self.value.as_deref(), context.settings)),
         };
         let tag = Tag { epoch: self.epoch, version: self.version, counter, writer };
-        assert!(tag > self.seen.newest);
+        assert!(tag > self.seen.newest || matches!(self.counter, Counter::Given(Some(_))));
         Record::new(&self.key, tag, self.value.as_deref())
     }
 }

@@ -8,6 +8,7 @@ mod call;
 mod dials;
 mod nodes;
 mod peek;
+mod rank;
 mod relay;
 mod task;
 
@@ -20,6 +21,7 @@ use slab::Slab;
 pub use self::call::{Ask, Call, CallId, CallReply, Calls, Peeked};
 use self::dials::{Dials, is_short_of_connections};
 use self::nodes::{Fault, Nodes};
+use self::rank::Counters;
 use self::task::{Stage, Task};
 use crate::rounds::{Place, Rounds};
 use crate::timing::{Admission, BRIEF_WAIT, Budget, INTERVAL};
@@ -43,6 +45,7 @@ pub struct DirectClient {
     memberships: Vec<Membership>,
     nodes: Nodes,
     dials: Dials,
+    counters: Counters,
     /// Indexed by [`Hedged`].
     budgets: [Budget; 2],
     admission: Admission<CallId>,
@@ -112,6 +115,7 @@ struct Context<'a> {
     shard: ShardId,
     membership: &'a Membership,
     nodes: &'a mut Nodes,
+    counters: &'a mut Counters,
     budgets: &'a mut [Budget; 2],
     rounds: &'a mut Rounds,
     relayed: &'a mut HashSet<Key>,
@@ -130,6 +134,7 @@ impl DirectClient {
             memberships,
             nodes,
             dials: Dials::default(),
+            counters: Counters::default(),
             budgets: Default::default(),
             rate: Default::default(),
             counts: DirectCounts::default(),
@@ -144,6 +149,11 @@ impl DirectClient {
 
     pub fn memberships(&self) -> &[Membership] {
         &self.memberships
+    }
+
+    /// To be called before writes are submitted. The time ranks them above writes that others abandoned.
+    pub fn on_clock(&mut self, unix_time: Micros) {
+        self.counters.on_clock(unix_time);
     }
 
     /// Begins an operation. Exactly one outcome will follow under `ticket`.
@@ -246,6 +256,11 @@ impl DirectClient {
         self.nodes.on_connected(node);
     }
 
+    /// A node that has just connected speaks the previous format, which has no ranked writes.
+    pub fn on_previous_format(&mut self, node: NodeId) {
+        self.nodes.on_previous_format(node);
+    }
+
     pub fn on_welcome(&mut self, node: NodeId, advice: Advice, now: Micros) {
         self.nodes.on_advice(node, advice);
         self.nodes.heed(node, now);
@@ -274,7 +289,7 @@ impl DirectClient {
 
     /// Nothing more will come of the calls that were sent to `node`.
     pub fn on_disconnected(&mut self, node: NodeId, now: Micros, out: &mut dyn Calls) {
-        self.nodes.on_disconnected(node, now);
+        self.nodes.on_disconnected(node);
         let ids = self.tasks.iter().map(|(_, (task, _))| task.id).collect();
         self.step_each(ids, now, out, |task, context| task.on_disconnected(node, context));
     }
@@ -410,6 +425,7 @@ impl DirectClient {
             shard,
             membership,
             nodes,
+            counters: &mut self.counters,
             budgets,
             rounds,
             relayed,

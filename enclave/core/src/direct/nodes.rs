@@ -25,8 +25,6 @@ pub(super) struct Nodes {
     advised_at: Option<Micros>,
     /// The longest that any connected node asks for. One that has just started knows of no crowd.
     pub dial_window: Micros,
-    /// When a connection last closed.
-    pub disconnected_at: Option<Micros>,
     peeks: u64,
     random: u64,
     draws: u64,
@@ -35,12 +33,11 @@ pub(super) struct Nodes {
 #[derive(Clone, Default)]
 struct Node {
     is_connected: bool,
+    speaks_previous_format: bool,
     /// The last that it gave. A node repeats none that still stands.
     advice: Advice,
     /// What it has lately done wrong, and until when that is held against it.
     fault: Option<(Fault, Micros)>,
-    /// It has been blamed or called away since its last reply, so its connection may be dead.
-    is_in_question: bool,
     /// The count of all peeks when this node was last sent one.
     last_peek: u64,
     /// Its peeks that have had no reply, and how many of those there were when calls last left.
@@ -74,7 +71,6 @@ impl Nodes {
             in_use: Vec::new(),
             advised_at: None,
             dial_window: 0,
-            disconnected_at: None,
             peeks: 0,
             random: entropy,
             draws: 0,
@@ -100,10 +96,17 @@ impl Nodes {
         self.peers.forget(node);
     }
 
-    pub fn on_disconnected(&mut self, node: NodeId, now: Micros) {
+    pub fn on_previous_format(&mut self, node: NodeId) {
+        self.all[usize::from(node)].speaks_previous_format = true;
+    }
+
+    pub fn speaks_previous_format(&self, node: NodeId) -> bool {
+        self.all[usize::from(node)].speaks_previous_format
+    }
+
+    pub fn on_disconnected(&mut self, node: NodeId) {
         self.all.get_mut(usize::from(node)).map(std::mem::take);
         self.peers.forget(node);
-        self.disconnected_at = Some(now);
     }
 
     pub fn on_peek(&mut self, node: NodeId, id: CallId, now: Micros) {
@@ -126,7 +129,6 @@ impl Nodes {
 
     pub fn on_reply(&mut self, node: NodeId, id: CallId, now: Micros) {
         self.peers.on_reply(node, id.into(), now);
-        self.all[usize::from(node)].is_in_question = false;
         self.heed(node, now);
     }
 
@@ -137,8 +139,6 @@ impl Nodes {
         if !advice.of(node).is_away || self.peers.advice.is_all_well() {
             self.peers.heed(advice);
             self.advised_at = Some(now);
-            let all = (0..).zip(&mut self.all).filter(|_| !self.peers.advice.is_all_well());
-            all.for_each(|(id, it)| it.is_in_question |= self.peers.advice.of(id).is_away);
         }
     }
 
@@ -150,7 +150,6 @@ impl Nodes {
     }
 
     pub fn blame(&mut self, node: NodeId, fault: Fault, now: Micros) {
-        self.all[usize::from(node)].is_in_question = true;
         if self.fault(node, now) <= Some(fault) {
             self.all[usize::from(node)].fault = Some((fault, now.saturating_add(MEMORY)));
         }
@@ -173,14 +172,6 @@ impl Nodes {
         self.is_connected(node)
             && !self.peers.is_away(node, now)
             && self.fault(node, now) != Some(Fault::Refused)
-    }
-
-    /// Whether the client would have heard by now if this node had been dead for long.
-    pub fn is_vouched_for(&self, node: NodeId, now: Micros) -> bool {
-        self.advised_at.is_some()
-            && self.is_promising(node, now)
-            && !self.peers.is_late(node, now)
-            && !self.all[usize::from(node)].is_in_question
     }
 
     /// Only pressure turns a read aside. Any other fault is for the read itself to find.

@@ -2,7 +2,7 @@
 
 use super::nodes::Fault;
 use super::{Ask, Context, Hedged, Peeked};
-use crate::timing::{BRIEF_WAIT, SLOW_ROUND, TARGET};
+use crate::timing::{BRIEF_WAIT, SLOW_ROUND};
 use crate::voters::Voters;
 use crate::{Key, Micros, NodeId, Readings, Roll, Verdict};
 
@@ -70,13 +70,6 @@ impl Peek {
         if !std::mem::replace(&mut self.needs_value, true) {
             self.advance(context);
         }
-    }
-
-    /// After a pause, asks again those that refused or were not connected.
-    pub fn retry_soon(&mut self, now: Micros) {
-        let may_count = |&node: &NodeId| self.readings.includes(node) || self.late.contains(node);
-        self.asked = self.asked.iter().filter(may_count).collect();
-        self.due_at = Some(now.saturating_add(TARGET));
     }
 
     pub fn awaits(&self, node: NodeId) -> bool {

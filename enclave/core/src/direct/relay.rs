@@ -1,9 +1,10 @@
 //! An operation that a node coordinates for the client, and when it may be sent to another.
 //!
 //! A read or a listing may be sent any number of times. So may a versioned write, but it is refused
-//! cleanly only if every copy was. A plain write is never sent twice: a late copy could put back a
-//! value that has been replaced. A versioned one could do that too once the operator had put its
-//! version back, so its copies are good for one epoch only. If that epoch is not known, it is sent
+//! cleanly only if every copy was. A plain write is never sent twice. No write leaves until it has its
+//! [rank](super::rank). If its peek found no quorum, a node is first asked for the floor.
+//!
+//! A node of the previous format cannot give that. A write that reaches one with no epoch is sent
 //! again only after a clean refusal.
 
 use super::nodes::Fault;
@@ -20,6 +21,11 @@ pub(super) struct Relay {
     operation: Operation,
     /// The nodes that have a copy and have not replied.
     awaited: Voters,
+    /// The nodes that owe a floor. They are awaited only until the write leaves. Even then they are
+    /// given no copy, since their reply would be taken for its outcome.
+    finding: Voters,
+    /// The write itself has been sent.
+    has_left: bool,
     copies: u32,
     /// A copy has ended with its outcome unknown.
     is_in_doubt: bool,
@@ -49,6 +55,8 @@ impl Relay {
         let mut relay = Relay {
             operation,
             awaited: Voters::default(),
+            finding: Voters::default(),
+            has_left: false,
             copies: 0,
             is_in_doubt: false,
             verdict: None,
@@ -61,16 +69,26 @@ impl Relay {
     }
 
     pub fn awaits(&self, node: NodeId) -> bool {
-        self.awaited.contains(node)
+        self.awaited.contains(node) || self.finding.contains(node)
     }
 
     /// `outcome` is `None` if the node's connection has failed.
     pub fn on_reply(&mut self, from: NodeId, outcome: Option<Outcome>, context: &mut Context) {
         if !self.awaited.contains(from) {
-            return;
+            return self.finding.remove(from);
         }
         self.awaited.remove(from);
-        match outcome.filter(|outcome| self.may_end_in(outcome)) {
+        let was_finding = self.finding.contains(from);
+        self.finding.remove(from);
+        match outcome.filter(|outcome| self.may_end_in(outcome, was_finding)) {
+            Some(Outcome::Floor(epoch, floor)) => {
+                self.operation = context.counters.rank(&self.operation, epoch, floor);
+                if floor.version < self.operation.version() {
+                    self.start = Start::Ahead;
+                }
+                return self.send_copy(Some(from), context);
+            }
+            None if was_finding => {}
             None | Some(Outcome::Failed(Failure::Uncertain)) => self.is_in_doubt = true,
             Some(Outcome::Failed(Failure::NoQuorum | Failure::Withdrawn)) => {}
             // It may have asked members that the shard has left long ago.
@@ -134,21 +152,22 @@ impl Relay {
     }
 
     /// The caller is never given an outcome of the wrong kind, whatever comes from the network.
-    fn may_end_in(&self, outcome: &Outcome) -> bool {
+    fn may_end_in(&self, outcome: &Outcome, was_finding: bool) -> bool {
         match (&self.operation, outcome) {
+            _ if was_finding => matches!(outcome, Outcome::Floor(..) | Outcome::Failed(_)),
             (Operation::Read { .. }, Outcome::Read(record)) => {
                 !record.as_ref().is_some_and(Record::is_bare)
             }
-            (Operation::Write { .. }, Outcome::Written { .. } | Outcome::Stale { .. })
-            | (Operation::List { .. }, Outcome::Listed(_))
-            | (_, Outcome::Failed(_)) => true,
+            (write, Outcome::Written { .. } | Outcome::Stale { .. }) => write.is_write(),
+            (Operation::List { .. }, Outcome::Listed(_)) | (_, Outcome::Failed(_)) => true,
             _ => false,
         }
     }
 
     fn may_repeat(&self) -> bool {
         match self.operation {
-            Operation::Write { version: 0, .. } => false,
+            _ if !self.has_left => true,
+            Operation::Write { version: 0, .. } | Operation::RankedWrite { .. } => false,
             Operation::Write { last_epoch: None, .. } => !self.may_have_written(),
             _ => true,
         }
@@ -156,29 +175,45 @@ impl Relay {
 
     /// Whether this is a write of which some copies have ended, and all of those in a clean refusal.
     fn is_being_refused(&self) -> bool {
-        matches!(self.operation, Operation::Write { .. })
+        self.operation.is_write()
             && !self.is_in_doubt
             && self.copies as usize > self.awaited.iter().count()
     }
 
     /// Whether some copy of a write has not been refused cleanly.
     fn may_have_written(&self) -> bool {
-        matches!(self.operation, Operation::Write { .. })
-            && (self.is_in_doubt || !self.awaited.is_empty())
+        self.has_left && (self.is_in_doubt || !self.awaited.is_empty())
     }
 
     /// A copy is late after an interval, which is long enough for a flush, and three round trips.
     fn send_copy(&mut self, to: Option<NodeId>, context: &mut Context) {
         let mut wait = TARGET;
-        if let Some(node) = to.or_else(|| choose_coordinator(&self.awaited, context)) {
+        let taken = self.awaited.iter().chain(self.finding.iter()).collect();
+        if let Some(node) = to.or_else(|| choose_coordinator(&taken, context)) {
+            let copy = self.copy_for(node, context);
+            if matches!(copy, Operation::FindFloor { .. }) {
+                self.finding.insert(node);
+            } else if copy.is_write() && !std::mem::replace(&mut self.has_left, true) {
+                (self.awaited, self.copies, self.is_in_doubt) = Default::default();
+            }
             let patience = INTERVAL
                 + 3 * context.nodes.longest_patience(context.membership.replicas()).min(INTERVAL);
             wait = patience << self.awaited.iter().count().min(3);
             self.awaited.insert(node);
             self.copies += 1;
-            context.call(node, Ask::Run(self.operation.clone()));
+            context.call(node, Ask::Run(copy));
         }
         self.due_at = Some(context.now.saturating_add(wait));
+    }
+
+    fn copy_for(&self, node: NodeId, context: &Context) -> Operation {
+        match (self.operation.clone(), context.nodes.speaks_previous_format(node)) {
+            (Operation::Write { key, last_epoch: None, .. }, false) => Operation::FindFloor { key },
+            (Operation::RankedWrite { key, value, epoch, .. }, true) => {
+                Operation::Write { key, version: 0, value, last_epoch: Some(epoch) }
+            }
+            (operation, _) => operation,
+        }
     }
 }
 

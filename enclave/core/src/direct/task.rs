@@ -3,7 +3,7 @@
 //! A read peeks, and is relayed to a node only if that gives no answer. A versioned write peeks first, and
 //! is then relayed. So one that is behind is never sent, and if there has to be a second copy, the peek tells
 //! what a refusal of that copy means. Its coordinator is told of it at once, and makes its query meanwhile.
-//! A plain write is relayed at once if its coordinator is vouched for, and otherwise peeks to find one alive.
+//! A plain write does the same, to learn what it must outrank.
 
 use smallvec::SmallVec;
 
@@ -11,7 +11,7 @@ use super::nodes::Way;
 use super::peek::Peek;
 use super::relay::{Relay, Start, choose_coordinator};
 use super::{Ask, CallId, CallReply, Context};
-use crate::timing::{BRIEF_WAIT, DEADLINE, INTERVAL};
+use crate::timing::{DEADLINE, INTERVAL};
 use crate::voters::Voters;
 use crate::{Failure, Key, Micros, NodeId, Operation, Outcome, ShardId, Ticket, Verdict};
 
@@ -97,22 +97,18 @@ impl Task {
             (Operation::Read { key }, Way::Direct) => {
                 self.peek = Some(Peek::for_a_read(key.clone(), context))
             }
-            (&Operation::Write { ref key, version, .. }, _) => {
-                let (write, coordinator) =
-                    (self.operation.clone(), choose_coordinator(&Voters::default(), context));
-                if version == 0
-                    && coordinator.is_some_and(|it| context.nodes.is_vouched_for(it, context.now))
-                {
-                    self.relay =
-                        Some(Box::new(Relay::begin(write, Start::Unknown, coordinator, context)));
-                    return None;
-                }
-                if let Some(node) = coordinator.filter(|_| version > 0) {
-                    context.call(node, Ask::Announce(write));
+            (&Operation::Write { ref key, version, ref value, .. }, _) => {
+                let coordinator = choose_coordinator(&Voters::default(), context);
+                if let Some(node) = coordinator {
+                    let announced = match version {
+                        0 => Operation::outline(key, value.as_deref()),
+                        _ => self.operation.clone(),
+                    };
+                    context.call(node, Ask::Announce(announced));
                 }
                 self.peek = Some(Peek::before_a_write(key.clone(), coordinator, context));
             }
-            (Operation::List { .. }, _) => {}
+            _ => {}
         }
         None
     }
@@ -182,18 +178,6 @@ impl Task {
                 {
                     return Some(Outcome::of_blocked_write(version, value.as_deref(), record));
                 }
-                // A write that leaves without an epoch cannot be sent again if its connection closes
-                // too, as they all do when a password is revoked.
-                if version > 0
-                    && peek.due_at.is_none()
-                    && peek.readings.floor(context.membership).is_none()
-                    && context
-                        .nodes
-                        .disconnected_at
-                        .is_some_and(|at| context.now.abs_diff(at) < BRIEF_WAIT / 2)
-                {
-                    peek.retry_soon(context.now);
-                }
                 start = start_of(version, peek, context)
             }
             _ => {}
@@ -206,12 +190,13 @@ impl Task {
             context.counts.relayed += u64::from(is_read);
             let peek = self.peek.take_if(|_| !is_read);
             // Only a quorum shows that the epoch is current.
-            let has_quorum = |peek: &Peek| peek.readings.floor(context.membership).is_some();
-            if let Operation::Write { version: 1.., last_epoch, .. } = &mut self.operation {
-                *last_epoch = peek.filter(has_quorum).map(|peek| peek.readings.epoch());
-            }
+            let ranked = peek.and_then(|peek| {
+                let floor = peek.readings.floor(context.membership)?;
+                Some(context.counters.rank(&self.operation, peek.readings.epoch(), floor))
+            });
+            let operation = ranked.unwrap_or_else(|| self.operation.clone());
             let start = start.unwrap_or(Start::Unknown);
-            self.relay = Some(Box::new(Relay::begin(self.operation.clone(), start, None, context)));
+            self.relay = Some(Box::new(Relay::begin(operation, start, None, context)));
             context.relayed.extend(self.relayed_read().cloned());
         }
         let outcome = self.relay.as_ref().and_then(|relay| relay.outcome());

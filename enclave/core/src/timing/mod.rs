@@ -49,6 +49,9 @@ pub const MEMORY: Micros = 10 * INTERVAL;
 /// After a partition TCP may take minutes to try again, so a connection that has owed a reply for this
 /// long is replaced. Every request on it has ended by then.
 pub const DEAD_CONNECTION: Micros = DEADLINE + MEMORY;
+/// A Redis client's write that may have waited this long to be read is refused. Any other ends before
+/// the timeout that writers are told to set, and so before they can have gone on to write something else.
+pub const LONGEST_UNREAD: Micros = MEMORY;
 
 const _: () = assert!(GRANULE < TARGET && TARGET < SLOW_ROUND && 4 * BRIEF_WAIT < DEADLINE);
 

@@ -64,3 +64,39 @@ fn a_new_list_of_users_drops_an_announcement() {
     rig.coordinator.withdraw_writes();
     assert!(!stores_at_once(&mut rig, NAME, versioned(1, None)));
 }
+
+/// The client would take the old version for one that had replaced its own.
+#[test]
+fn a_query_from_before_a_reset_does_not_answer_a_write_from_after_it() {
+    let blocker = Some(record(999));
+    let (tag, is_settled, has_value, no_room) = (record(999).tag(), true, true, false);
+    let mistake = Answer::Newest { tag, is_settled, has_value, no_room, blocker };
+    for early in [&[0, 1][..], &[]] {
+        let mut rig = Rig::new(OUTSIDER);
+        rig.coordinator.prepare(NAME, 1, versioned(1, None), rig.now, &mut rig.out);
+        rig.collect();
+        rig.answer(early, &mistake);
+        rig.coordinator.submit_named(0, NAME, 1, versioned(1, Some(2)), rig.now, &mut rig.out);
+        rig.answer(&rig.waiting(), &mistake);
+        assert_eq!(rig.outcome(), Some(Outcome::Failed(Failure::NoQuorum)));
+    }
+}
+
+#[test]
+fn the_query_of_an_outline_serves_only_the_value_that_it_outlines() {
+    for (value, is_served) in [([1], true), ([2], false)] {
+        let (mut rig, key) = (Rig::new(OUTSIDER), Key::new(b"key"));
+        rig.coordinator.prepare(
+            NAME,
+            1,
+            Operation::outline(&key, Some(&[1])),
+            rig.now,
+            &mut rig.out,
+        );
+        rig.collect();
+        rig.answer(&[0, 1, 2, 3], &unwritten(false));
+        let write =
+            Operation::RankedWrite { key, value: Some(value.into()), epoch: 1, counter: Some(1) };
+        assert_eq!(stores_at_once(&mut rig, NAME, write), is_served);
+    }
+}

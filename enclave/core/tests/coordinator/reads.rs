@@ -217,3 +217,18 @@ fn waiting_for_node_0() -> (Rig, RoundId) {
     rig.answer(&[1], &settled());
     (rig, earlier)
 }
+
+#[test]
+fn a_listing_that_is_late_goes_on_from_where_it_was_and_only_once() {
+    let mut rig = Rig::new(OUTSIDER);
+    rig.submit(Operation::List { bucket: 0 });
+    let page = Answer::Keys { keys: vec![Key::new(b"a")], more: true };
+    let (_, round, _) = rig.asked[0];
+    rig.answer(&[0], &page);
+    rig.asked.clear();
+    rig.wake();
+    rig.coordinator.on_reply(0, round, Ok((1, page)), rig.now, &mut rig.out);
+    rig.collect();
+    rig.asked.retain(|(node, ..)| *node == 0);
+    assert_eq!(rig.asked, [(0, round, Request::List { bucket: 0, after: Some(Key::new(b"a")) })]);
+}

@@ -133,6 +133,27 @@ fn of_the_writes_that_wait_together_only_the_highest_or_the_latest_is_stored() {
 }
 
 #[test]
+fn of_ranked_writes_that_wait_together_only_the_highest_is_stored() {
+    let ranked = |value: &str, epoch, counter| {
+        let (key, value) = (Key::new(b"key"), Some(value.as_bytes().into()));
+        Operation::RankedWrite { key, value, epoch, counter }
+    };
+    let (outcomes, stored) = play(
+        0,
+        [
+            set(0, "a"),
+            ranked("high", 1, Some(9)),
+            ranked("late", 1, Some(2)),
+            ranked("unranked", 1, None),
+            ranked("outdated", 0, Some(3)),
+        ],
+    );
+    let refused = Outcome::Failed(Failure::NoQuorum);
+    assert_eq!(outcomes, [WRITTEN, WRITTEN, refused.clone(), refused]);
+    assert_eq!(values(&stored), ["a", "high"]);
+}
+
+#[test]
 fn a_rider_that_the_query_finds_outdated_is_stale() {
     let (outcomes, _) = play(5, [set(1, "1"), set(4, "4"), set(5, "5"), set(6, "6"), set(7, "7")]);
     let stale = Outcome::Stale { version: 7 };

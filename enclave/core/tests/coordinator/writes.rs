@@ -230,6 +230,41 @@ fn a_write_is_refused_after_its_last_epoch() {
     }
 }
 
+fn stored_counter(rig: &Rig) -> Option<u64> {
+    rig.asked.iter().find_map(|(.., request)| match request {
+        Request::Store { record, .. } => Some(record.tag().counter),
+        _ => None,
+    })
+}
+
+#[test]
+fn a_client_cannot_give_a_rank_that_would_wedge_the_register_or_be_of_another_epoch() {
+    for (epoch, counter, is_stored) in [
+        (1, Some(1 << 63), true),
+        (1, Some(u64::MAX), false),
+        (1, None, false),
+        (0, Some(5), false),
+        (2, Some(5), false),
+    ] {
+        let (mut rig, key) = (Rig::new(OUTSIDER), Key::new(b"key"));
+        rig.submit(Operation::RankedWrite { key, value: None, epoch, counter });
+        rig.answer(&rig.waiting(), &unwritten(false));
+        assert_eq!(stored_counter(&rig), counter.filter(|_| is_stored));
+        assert_eq!(rig.outcome(), (!is_stored).then_some(Outcome::Failed(Failure::NoQuorum)));
+    }
+}
+
+#[test]
+fn a_pause_during_its_query_does_not_raise_the_rank_of_a_write() {
+    for (pause, counter) in [(1_000 * MILLISECOND, Some(START)), (3_000 * MILLISECOND, None)] {
+        let mut rig = Rig::new(OUTSIDER);
+        rig.submit(write());
+        rig.now += pause;
+        rig.answer(&rig.waiting(), &unwritten(false));
+        assert_eq!(stored_counter(&rig), counter);
+    }
+}
+
 #[test]
 fn only_so_many_abandoned_writes_are_finished_at_once() {
     let mut rig = Rig::new(0);

@@ -1,6 +1,6 @@
 //! When a write is sent again, and what the outcomes of its copies add up to.
 
-use pawl_core::{Advice, Condition, Epoch, Failure};
+use pawl_core::{Advice, Epoch, Failure};
 
 use super::*;
 
@@ -236,17 +236,70 @@ fn every_copy_names_the_epoch_of_the_peek() {
     assert_eq!(last_epochs(&rig), [Some(1); 2]);
 }
 
-#[test]
-fn a_write_whose_peek_failed_is_sent_again_only_after_a_clean_refusal() {
-    let mut rig = Rig::new();
-    rig.submit(write(5));
+/// A write whose peek has found no quorum, and the node that it has turned to.
+fn unpeeked(mut rig: Rig, version: u64) -> (Rig, NodeId) {
+    rig.submit(write(version));
     while let Some(&node) = rig.peeked_at().first() {
         rig.reply(node, CallReply::Peeked(None));
     }
     let [first] = rig.coordinators()[..] else { panic!("{:?}", rig.asked) };
+    (rig, first)
+}
+
+fn floor(epoch: Epoch, counter: u64) -> Outcome {
+    Outcome::Floor(epoch, Tag { epoch, counter, ..Tag::NONE })
+}
+
+#[test]
+fn a_write_whose_peek_failed_does_not_leave_until_a_node_has_found_its_floor() {
+    for version in [0, 5] {
+        let (mut rig, first) = unpeeked(Rig::new(), version);
+        rig.disconnect(first);
+        rig.pass(2 * SECOND);
+        assert_eq!((last_epochs(&rig), rig.outcomes()), (vec![], vec![NO_QUORUM]));
+
+        let (mut rig, first) = unpeeked(Rig::new(), version);
+        rig.end(first, floor(2, 40));
+        assert_eq!((last_epochs(&rig), rig.coordinators()), (vec![Some(2)], vec![first]));
+        rig.end(first, WRITTEN);
+        assert_eq!(rig.outcomes(), [WRITTEN]);
+    }
+}
+
+#[test]
+fn a_late_refusal_to_find_the_floor_is_not_taken_for_a_refusal_of_the_write() {
+    let (mut rig, first) = unpeeked(Rig::connected_to(&[0, 2]), 5);
+    rig.wake();
+    let [_, second] = rig.coordinators()[..] else { panic!("{:?}", rig.asked) };
+    rig.end(second, floor(1, 0));
+    rig.end(second, NO_QUORUM);
+    rig.pass(MILLISECOND);
+    assert_eq!(rig.coordinators(), [first, second]);
+    rig.end(first, Outcome::Failed(Failure::Overloaded));
+    rig.end(second, WRITTEN);
+    assert_eq!(rig.outcomes(), [WRITTEN]);
+}
+
+fn of_previous_format() -> Rig {
+    let mut rig = Rig::new();
+    REPLICAS.into_iter().for_each(|node| rig.client.on_previous_format(node));
+    rig
+}
+
+#[test]
+fn a_write_with_no_epoch_is_sent_again_only_after_a_clean_refusal() {
+    let (mut rig, first) = unpeeked(of_previous_format(), 5);
     rig.end(first, NO_QUORUM);
     rig.pass(2 * SECOND);
-    assert_eq!((rig.coordinators().len(), rig.outcomes()), (1, vec![UNCERTAIN]));
+    assert_eq!((last_epochs(&rig), rig.outcomes()), (vec![None], vec![UNCERTAIN]));
+}
+
+#[test]
+fn a_node_of_the_previous_format_is_given_only_the_epoch_of_a_plain_write() {
+    let mut rig = of_previous_format();
+    rig.submit(write(0));
+    rig.show_all(&settled(0));
+    assert_eq!((last_epochs(&rig), counters(&rig)), (vec![Some(1)], vec![]));
 }
 
 /// As when a password is revoked, and each node in turn closes the connections that used it.
@@ -258,8 +311,8 @@ fn a_write_that_meets_closing_connections_can_still_be_sent_twice() {
     rig.pass(50 * MILLISECOND);
     REPLICAS.into_iter().for_each(|node| rig.client.on_connected(node));
     rig.wake();
-    rig.show_all(&settled(4));
     let [first] = rig.coordinators()[..] else { panic!("{:?}", rig.asked) };
+    rig.end(first, floor(1, 0));
     rig.disconnect(first);
     rig.wake();
     let [second] = rig.coordinators()[..] else { panic!("{:?}", rig.asked) };
@@ -360,21 +413,39 @@ fn advised() -> Rig {
 fn last_epochs(rig: &Rig) -> Vec<Option<Epoch>> {
     let last_epoch = |(_, call): &(_, Call)| match call.ask {
         Ask::Run(Operation::Write { last_epoch, .. }) => Some(last_epoch),
+        Ask::Run(Operation::RankedWrite { epoch, .. }) => Some(Some(epoch)),
         _ => None,
     };
     rig.asked.iter().filter_map(last_epoch).collect()
 }
 
-#[test]
-fn a_plain_write_leaves_at_once_if_the_client_has_just_heard_from_the_cluster() {
-    let mut rig = advised();
-    rig.submit(write(0));
-    assert_eq!((rig.peeked_at(), rig.coordinators()), (vec![], vec![0]));
+fn counters(rig: &Rig) -> Vec<Option<u64>> {
+    let counter = |(_, call): &(_, Call)| match call.ask {
+        Ask::Run(Operation::RankedWrite { counter, .. }) => Some(counter),
+        _ => None,
+    };
+    rig.asked.iter().filter_map(counter).collect()
+}
 
+#[test]
+fn a_plain_write_is_ranked_above_its_floor_the_clock_and_the_clients_earlier_writes() {
     let mut rig = advised();
-    rig.pass(2 * SECOND);
-    rig.submit(write(0));
-    assert_eq!(rig.coordinators(), []);
+    for (clock, version, counter, ranked) in [
+        (0, 0, 40, Some(41)),
+        (0, 0, 7, Some(42)),
+        (900, 0, 7, Some(901)),
+        (0, 0, 7, Some(902)),
+        (0, 3, 0, None),
+    ] {
+        let mut peeked = settled(0);
+        peeked.reading.exposed = Exposure::firm(Tag { epoch: 1, version, counter, writer: 1 });
+        rig.client.on_clock(clock);
+        rig.submit(write(0));
+        assert_eq!(rig.coordinators(), []);
+        rig.show_all(&peeked);
+        assert_eq!((counters(&rig), last_epochs(&rig)), (vec![ranked], vec![Some(1)]));
+        rig.end(rig.coordinators()[0], UNCERTAIN);
+    }
 }
 
 #[test]
@@ -386,18 +457,6 @@ fn a_versioned_write_is_announced_to_the_node_that_will_be_given_it() {
     assert_eq!((rig.coordinators(), rig.announced_to), (vec![0], vec![0]));
 }
 
-/// Its peers may be able to reach it, so that no advice calls it away.
-#[test]
-fn a_plain_write_peeks_first_at_a_coordinator_that_has_not_answered_the_last() {
-    let mut rig = advised();
-    rig.submit(write(0));
-    rig.pass(3 * SECOND);
-    rig.asked.clear();
-    rig.client.on_welcome(4, Advice::default(), rig.now);
-    rig.submit(write(0));
-    assert_eq!((rig.peeked_at()[0], rig.coordinators()), (0, vec![]));
-}
-
 #[test]
 fn a_client_that_cannot_peek_still_writes_to_a_shard_that_has_been_reset() {
     let mut rig = Rig::connected_to(&[0]);
@@ -405,22 +464,15 @@ fn a_client_that_cannot_peek_still_writes_to_a_shard_that_has_been_reset() {
     rig.submit(write(5));
     for _ in 0..200 {
         rig.show_all(&Peeked { epoch: 2, ..settled(4) });
+        if rig.coordinators().len() > last_epochs(&rig).len() {
+            rig.end(0, floor(2, 0));
+        }
         for epoch in last_epochs(&rig) {
-            rig.end(0, if epoch == Some(1) { NO_QUORUM } else { WRITTEN });
+            rig.end(0, if epoch == Some(2) { WRITTEN } else { NO_QUORUM });
         }
         rig.pass(10 * MILLISECOND);
     }
     assert_eq!(rig.outcomes(), [WRITTEN]);
-}
-
-#[test]
-fn a_plain_write_peeks_first_at_a_coordinator_that_has_been_away() {
-    let mut rig = Rig::connected_to(&[0, 9]);
-    for advice in [Advice::from_iter([(0, Condition::AWAY)]), Advice::default()] {
-        rig.client.on_welcome(9, advice, rig.now);
-    }
-    rig.submit(write(0));
-    assert_eq!((rig.peeked_at(), rig.coordinators()), (vec![0], vec![]));
 }
 
 #[test]

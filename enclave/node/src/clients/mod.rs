@@ -4,6 +4,7 @@ mod buffers;
 mod follow_ups;
 mod listener;
 mod requests;
+mod stalls;
 
 use std::collections::VecDeque;
 use std::io::ErrorKind;
@@ -13,13 +14,14 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use mio::Registry;
 use mio::event::Event;
-use pawl_core::{Micros, Outcome, Ticket};
+use pawl_core::{INTERVAL, LONGEST_UNREAD, Micros, Outcome, Ticket};
 use slab::Slab;
 
 use self::buffers::Buffers;
 pub(crate) use self::listener::Listener;
 use self::requests::Requests;
-use crate::connection::{Client, SlowClients};
+use self::stalls::Stalls;
+use crate::connection::{Client, SlowClients, Stream};
 use crate::peers::Exchange;
 use crate::state::Node;
 
@@ -36,6 +38,7 @@ pub(crate) struct Clients {
     requests: Requests,
     all: Slab<Client>,
     slow_clients: SlowClients,
+    stalls: Stalls,
     worker: usize,
     registry: Registry,
     /// Counts the clients placed anew, to deal them out evenly.
@@ -56,6 +59,7 @@ impl Clients {
             requests: Requests::new(node, worker),
             all: Slab::new(),
             slow_clients: SlowClients::default(),
+            stalls: Stalls::default(),
             worker: worker.into(),
             registry,
             dealt: 0,
@@ -71,8 +75,20 @@ impl Clients {
         let slot = self.all.vacant_key();
         client.stream.take_if(|stream| stream.register(&self.registry, slot).is_err());
         (client.is_ready, client.moving_to) = (false, None);
+        client.read_at.get_or_insert(self.stalls.earliest_connection());
         self.all.insert(client);
         self.touch(slot);
+    }
+
+    /// Comes before anything else in a turn. After a stall, every socket is read to its end under suspicion.
+    pub fn begin_turn(&mut self, now: Micros) {
+        if self.stalls.on_turn(now) {
+            for slot in Vec::from_iter(self.all.iter().map(|(slot, _)| slot)) {
+                self.all[slot].session.on_held_up();
+                self.all[slot].stream.iter_mut().for_each(Stream::expect_input);
+                self.touch(slot);
+            }
+        }
     }
 
     pub fn on_event(&mut self, event: &Event, now: Micros) {
@@ -101,7 +117,8 @@ impl Clients {
         }
         let deadlines =
             self.slow_clients.deadline().into_iter().chain(self.requests.follow_ups.deadline());
-        Some(deadlines.min()?.saturating_sub(now))
+        // A longer sleep could not be told from a stall.
+        Some(deadlines.fold(now + INTERVAL, Micros::min).saturating_sub(now))
     }
 
     pub fn are_idle(&self) -> bool {
@@ -128,8 +145,14 @@ impl Clients {
                 client.session.resume(server, &mut client.output);
             } else if client.can_read()
                 && !self.node.is_stopping.load(Relaxed)
-                && let Client { stream: Some(stream), session, output, backlog, .. } = client
+                && let Client { stream: Some(stream), session, output, backlog, read_at, .. } =
+                    client
             {
+                // Its client has hung up, and the network may have held its last words for any time.
+                let quiet = since.saturating_sub(read_at.replace(since).unwrap_or(since));
+                if stream.is_closing() && quiet > LONGEST_UNREAD {
+                    session.on_held_up();
+                }
                 backlog.on_read(session.unanswered(), since);
                 let server = &mut self.requests.serve(slot, backlog, exchange);
                 match stream.read(&mut self.scratch, |bytes| session.receive(bytes, server, output))
@@ -210,6 +233,9 @@ impl Clients {
             let is_sent = client.send();
             if is_sent {
                 self.buffers.take_back(&mut client.output);
+                if !client.stream.as_ref().is_none_or(Stream::is_readable) {
+                    client.session.on_drained();
+                }
             }
             let lag = client.lag(needs_login, is_sent, client.output.len() < unsent, now);
             let is_over =

@@ -122,6 +122,7 @@ impl Serving<'_> {
                 ticket,
                 name,
                 access_serial,
+                read_at: self.exchange.links.now,
                 shard,
                 operation,
             });
@@ -206,6 +207,10 @@ impl pawl_resp::Server for Serving<'_> {
             self.requests.meter().count_outcome(&Outcome::Failed(Failure::Overloaded), 0);
         }
         is_shed
+    }
+
+    fn is_stopping(&self) -> bool {
+        self.requests.node.is_stopping.load(Relaxed)
     }
 
     fn access(&self) -> Option<&Access> {

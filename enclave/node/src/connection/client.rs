@@ -17,6 +17,8 @@ pub(crate) struct Client {
     pub backlog: Backlog,
     /// The client has sent all that it will, but may still be reading.
     pub is_finished: bool,
+    /// When it was last read, or else the earliest that it can have connected.
+    pub read_at: Option<Micros>,
     /// How many workers took clients when this one was last placed.
     pub placed_among: usize,
     /// The worker that it goes to, once its requests under way have been answered.
@@ -34,6 +36,7 @@ impl Client {
             lag: None,
             backlog: Backlog::default(),
             is_finished: false,
+            read_at: None,
             placed_among,
             moving_to: None,
             is_ready: false,

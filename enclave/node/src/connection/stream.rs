@@ -54,6 +54,15 @@ impl Stream {
         self.readable
     }
 
+    /// For input whose event may not have been taken yet.
+    pub fn expect_input(&mut self) {
+        self.readable = true;
+    }
+
+    pub fn is_closing(&self) -> bool {
+        self.closing
+    }
+
     /// Reads once, at most `scratch.len()` bytes, and passes on the plaintext in pieces. The end of
     /// the stream is an error.
     pub fn read(&mut self, scratch: &mut [u8], mut consume: impl FnMut(&[u8])) -> io::Result<()> {

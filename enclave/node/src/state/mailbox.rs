@@ -6,7 +6,7 @@ use std::sync::mpsc::Sender;
 
 use mio::{Poll, Token, Waker};
 use parking_lot::Mutex;
-use pawl_core::{NodeId, Operation, Outcome, Position, ShardId, WriteName};
+use pawl_core::{Micros, NodeId, Operation, Outcome, Position, ShardId, WriteName};
 
 use crate::connection::{Client, Link};
 
@@ -48,6 +48,7 @@ pub(crate) struct Write {
     pub name: Option<WriteName>,
     /// Of the access list that allowed it.
     pub access_serial: u64,
+    pub read_at: Micros,
     pub shard: ShardId,
     pub operation: Operation,
 }

@@ -34,7 +34,9 @@ impl Meter {
         match outcome {
             Outcome::Read(_) => self.reads.observe(took),
             Outcome::Written { .. } => self.writes.observe(took),
-            Outcome::Listed(_) | Outcome::Failed(Failure::Withdrawn | Failure::Forbidden) => {}
+            Outcome::Listed(_)
+            | Outcome::Floor(..)
+            | Outcome::Failed(Failure::Withdrawn | Failure::Forbidden) => {}
             Outcome::Stale { .. } => self.stale.add(1),
             Outcome::Failed(Failure::NoQuorum) => self.no_quorum.add(1),
             Outcome::Failed(Failure::Overloaded) => self.overloaded.add(1),

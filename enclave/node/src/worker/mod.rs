@@ -55,7 +55,11 @@ impl Worker {
             let is_dedicated = self.node.worker_count.is_dedicated(self.index);
             let longest =
                 if is_dedicated { Some(0) } else { self.clients.longest_wait(self.node.now()) };
-            if self.exchange.begin_turn(longest, |event, now| self.clients.on_event(event, now))? {
+            let was_called = self
+                .exchange
+                .begin_turn(longest, |event, now| self.clients.on_event(event, now))?;
+            self.clients.begin_turn(self.exchange.links.now);
+            if was_called {
                 self.read_mail();
             }
             let ended = self.take_turn();

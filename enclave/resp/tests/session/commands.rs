@@ -86,7 +86,34 @@ fn nothing_in_a_transaction_is_written() {
     assert!(replies.lines().all(|line| line.starts_with('-')), "{replies}");
     client.expect(&[("MULTI", "-ERR"), ("SET a 1", "-ERR not run"), ("EXEC", "-EXECABORT")]);
     assert!(client.node.registers.is_empty());
-    client.expect(&[("SET a 1", "+OK"), ("MULTI", "-ERR"), ("PING", "+PONG"), ("SET a 2", "+OK")]);
+    client.expect(&[("SET a 1", "+OK")]);
+}
+
+#[test]
+fn a_read_that_comes_alone_does_not_end_a_transaction() {
+    let mut client = Client::new();
+    client.expect(&[("MULTI", "-ERR"), ("PING", "+PONG"), ("GET a", "$-1")]);
+    client.expect(&[("SET a 1", "-ERR not run"), ("DISCARD", "-EXECABORT")]);
+    assert!(client.node.registers.is_empty());
+    client.expect(&[("SET a 2", "+OK")]);
+}
+
+#[test]
+fn a_proxy_deletes_nothing_unless_its_user_may_delete_every_key() {
+    let (forbidden, lost) = (Outcome::Failed(Failure::Forbidden), Outcome::Failed(Failure::Lost));
+    for (found, reply, is_deleted) in [
+        (forbidden, "-NOPERM", false),
+        (Outcome::Failed(Failure::NoQuorum), "-TRYAGAIN", false),
+        (lost, ":1", true),
+    ] {
+        let mut client = Client::new();
+        client.node.is_proxy = true;
+        client.ask("SET a 1");
+        client.send(encode("DEL a b"));
+        client.end(1, found);
+        assert!(client.settle().starts_with(reply));
+        assert_eq!(client.ask("GET a") == "$-1\r\n", is_deleted);
+    }
 }
 
 #[test]

@@ -20,6 +20,8 @@ pub struct Node {
     pub rebuilding: Vec<NodeId>,
     pub isolation: Isolation,
     pub is_shedding: bool,
+    pub is_stopping: bool,
+    pub is_proxy: bool,
     pub advice: Arc<Advice>,
     pub logins: u64,
     pub checked_logins: u64,
@@ -47,6 +49,8 @@ impl Client {
             rebuilding: Vec::new(),
             isolation: Isolation::None,
             is_shedding: false,
+            is_stopping: false,
+            is_proxy: false,
             advice: Arc::default(),
             logins: 0,
             checked_logins: 0,
@@ -84,6 +88,7 @@ impl Client {
             }
         }
         replies.append(&mut self.out);
+        self.session.on_drained();
         String::from_utf8_lossy(&replies).into_owned()
     }
 
@@ -132,6 +137,11 @@ impl Node {
                 };
                 Outcome::Listed(self.registers.keys().filter(is_here).cloned().collect())
             }
+            Operation::RankedWrite { key, value, .. } => {
+                self.apply(shard, Operation::Write { key, version: 0, value, last_epoch: None })
+            }
+            Operation::Outline { .. } => panic!("an outline was run"),
+            Operation::FindFloor { key } => Outcome::Floor(1, Tag::of(self.registers.get(&key))),
         }
     }
 }
@@ -186,6 +196,10 @@ impl Server for Node {
         self.is_shedding
     }
 
+    fn is_stopping(&self) -> bool {
+        self.is_stopping
+    }
+
     fn access(&self) -> Option<&Access> {
         self.access.as_ref()
     }
@@ -199,7 +213,11 @@ impl Server for Node {
     }
 
     fn identity(&self) -> Identity<'_> {
-        Identity::Node(self)
+        if self.is_proxy {
+            Identity::Proxy { host: "proxy", port: 1 }
+        } else {
+            Identity::Node(self)
+        }
     }
 
     fn facts(&self) -> Vec<(&'static str, String)> {

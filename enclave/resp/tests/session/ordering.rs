@@ -1,5 +1,6 @@
 //! The pipelining rule, and the bounds on what one connection may have under way.
 
+use pawl_core::{Failure, Outcome};
 use proptest::prelude::*;
 use proptest::sample::Index;
 
@@ -59,6 +60,95 @@ fn shed_commands_do_nothing_keep_their_places_and_are_bounded() {
     assert_eq!(replies.lines().filter(|line| line.starts_with("-TRYAGAIN")).count(), 2000);
     client.node.is_shedding = false;
     assert_eq!(client.ask("GET a"), "$1\r\n1\r\n");
+}
+
+/// The first word of each reply's first line.
+fn words(client: &mut Client) -> String {
+    let replies = client.settle();
+    Vec::from_iter(replies.lines().filter_map(|line| line.split(' ').next())).join(" ")
+}
+
+#[test]
+fn what_is_behind_a_failed_command_on_its_key_is_not_run() {
+    for (failure, expected) in [
+        (Failure::NoQuorum, "-TRYAGAIN -TRYAGAIN -TRYAGAIN +OK"),
+        (Failure::Halted, "-CLUSTERDOWN -TRYAGAIN -TRYAGAIN +OK"),
+        (Failure::Uncertain, "-UNCERTAIN -ERR -TRYAGAIN +OK"),
+        (Failure::OutOfMemory, "-OOM $-1 +OK +OK"),
+    ] {
+        let mut client = Client::new();
+        client.send(encode("SET a 1;GET a;SET a 2;SET b 1"));
+        client.end(0, Outcome::Failed(failure));
+        assert_eq!(words(&mut client), expected);
+        client.expect(&[("SET a 1", "+OK")]);
+    }
+}
+
+#[test]
+fn a_failed_command_bars_all_its_keys_and_so_does_one_that_it_bars() {
+    let mut client = Client::new();
+    client.send(encode("MGET a b"));
+    client.apply(1);
+    client.send(encode("SET b 1;MGET a c;SET c 1"));
+    client.end(0, Outcome::Failed(Failure::NoQuorum));
+    assert_eq!(words(&mut client), ["-TRYAGAIN"; 4].join(" "));
+}
+
+#[test]
+fn a_bar_lasts_until_the_input_that_was_waiting_has_been_read() {
+    let (mut client, rest) = (Client::new(), encode("GET a"));
+    client.send(encode("SET a 1"));
+    client.end(0, Outcome::Failed(Failure::NoQuorum));
+    client.send(&rest);
+    client.send(&rest[..5]);
+    client.session.on_drained();
+    client.send(&rest[5..]);
+    assert_eq!(words(&mut client), ["-TRYAGAIN"; 3].join(" "));
+}
+
+#[test]
+fn a_shed_command_bars_its_key_until_its_refusal_has_been_given() {
+    let mut client = Client::new();
+    client.send(encode("GET slow"));
+    client.node.is_shedding = true;
+    client.send(encode("SET a 1"));
+    client.node.is_shedding = false;
+    client.session.on_drained();
+    client.send(encode("GET a"));
+    assert_eq!(words(&mut client), "$-1 -TRYAGAIN -TRYAGAIN");
+    client.expect(&[("GET a", "$-1")]);
+}
+
+#[test]
+fn there_is_no_limit_to_the_keys_that_are_barred() {
+    let mut client = Client::new();
+    client.node.is_shedding = true;
+    for key in 0..2000 {
+        client.send(encode(&format!("SET {key} 1")));
+        client.out.clear();
+    }
+    client.node.is_shedding = false;
+    client.expect(&[("GET 1999", "-TRYAGAIN"), ("GET 1999", "$-1")]);
+}
+
+#[test]
+fn writes_that_may_have_waited_long_are_refused() {
+    let mut client = Client::new();
+    client.send(encode("SET a 1;SET a 2"));
+    client.session.on_held_up();
+    client.send(encode("GET b;PAWL.SET c 1 v"));
+    assert_eq!(words(&mut client), "+OK -TRYAGAIN $-1 -TRYAGAIN");
+    client.expect(&[("SET a 2", "+OK")]);
+}
+
+#[test]
+fn a_server_that_is_stopping_answers_what_has_not_started_at_once() {
+    let mut client = Client::new();
+    client.send(encode("SET a 1;SET a 2;GET b;PAWL.SCAN 0"));
+    client.node.is_stopping = true;
+    client.apply(0);
+    assert!(client.session.is_idle());
+    assert_eq!(words(&mut client), "+OK -TRYAGAIN -TRYAGAIN -TRYAGAIN");
 }
 
 fn command() -> impl Strategy<Value = String> {

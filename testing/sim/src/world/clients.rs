@@ -129,6 +129,7 @@ impl World {
             }
             Outcome::Stale { .. } => Mark::Stale,
             Outcome::Listed(_) => Mark::Listed,
+            Outcome::Floor(..) => unreachable!("a floor goes no further than the library"),
             Outcome::Failed(Failure::Uncertain) => Mark::Uncertain,
             Outcome::Failed(Failure::NoQuorum) => Mark::RefusedNoQuorum,
             Outcome::Failed(Failure::Halted) => Mark::RefusedHalted,

@@ -1,6 +1,6 @@
 //! Rules of the register itself, which matter even if no replica ever restarts.
 
-use pawl_core::{Failure, Outcome};
+use pawl_core::{Failure, Key, Operation, Outcome, Tag};
 use pawl_sim::script::Round::{Confirm, Store};
 use pawl_sim::script::*;
 
@@ -75,8 +75,8 @@ fn two_values_of_one_version_never_share_a_tag() {
 #[test]
 fn a_write_outranks_the_last_though_the_clock_stands_still() {
     let mut shard = Script::serving(5, 4);
-    let slow = shard.submit(pawl_core::Operation::Write {
-        key: pawl_core::Key::new(KEY),
+    let slow = shard.submit(Operation::Write {
+        key: Key::new(KEY),
         version: 0,
         value: Some(b"second".as_slice().into()),
         last_epoch: None,
@@ -144,4 +144,24 @@ fn only_a_serving_replica_answers_a_peek() {
     let mut shard = Script::with_notaries(crate::ONE_BIG_RACK);
     shard.restart(A, shard.disk(A));
     assert_eq!([A, B, N1].map(|node| shard.peek(node).is_some()), [false, true, false]);
+}
+
+#[test]
+fn a_late_plain_write_of_a_direct_client_is_outranked_by_one_that_followed_it() {
+    let mut shard = Script::serving(5, 4);
+    let ranked = |text: &str, counter| Operation::RankedWrite {
+        key: Key::new(KEY),
+        value: Some(text.as_bytes().into()),
+        epoch: 1,
+        counter: Some(counter),
+    };
+    let find = shard.submit(Operation::FindFloor { key: Key::new(KEY) });
+    let Outcome::Floor(1, Tag { counter, .. }) = shard.finish(find, &ALL) else { panic!() };
+
+    // The first has been waiting in a paused node.
+    for write in [ranked("second", counter + 2), ranked("first", counter + 1)] {
+        let job = shard.submit(write);
+        assert!(shard.finish(job, &ALL).is_success());
+    }
+    assert_eq!(shard.read(&ALL), value("second"));
 }

@@ -1,7 +1,7 @@
 //! `pawl export`
 
 use std::io::{BufWriter, Write, stdout};
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::time::Instant;
 
 use anstream::eprintln;
@@ -10,8 +10,8 @@ use indicatif::{ProgressBar, ProgressStyle};
 use pawl_client::Blocking;
 use pawl_core::{BUCKETS, Key, Operation, Outcome};
 use pawl_resp::{Refusal, shards_of_prefix};
-use tempfile::NamedTempFile;
 
+use super::draft::Draft;
 use super::line::Register;
 use super::target::{Target, locate};
 use super::window::{REGISTERS_AT_ONCE, Window};
@@ -45,11 +45,9 @@ pub fn run(args: Args) -> Result<()> {
         None => export(&args, stdout())?,
         Some(path) => {
             let writing = || format!("writing {}", path.display());
-            let folder = path.parent().unwrap_or(Path::new("."));
-            let draft = NamedTempFile::new_in(folder).with_context(writing)?;
-            let counts = export(&args, draft.as_file())?;
-            draft.as_file().sync_all().with_context(writing)?;
-            draft.persist(path).with_context(writing)?;
+            let draft = Draft::of(path).with_context(writing)?;
+            let counts = export(&args, &draft.file)?;
+            draft.publish().with_context(writing)?;
             counts
         }
     };

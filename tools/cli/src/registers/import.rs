@@ -38,13 +38,22 @@ pub fn run(args: Args) -> Result<()> {
     };
 
     let client = args.target.connect_patiently()?;
-    let [mut written, mut stale, mut lost] = [0_usize; 3];
-    let mut writes = Window::new(&client, REGISTERS_AT_ONCE, |_, result| {
+    let [mut written, mut stale, mut lost, mut failed] = [0_usize; 4];
+    let mut writes = Window::new(&client, REGISTERS_AT_ONCE, |key, result| {
         match result {
             Ok(_) => written += 1,
             Err(Refusal::Stale(_)) => stale += 1,
             Err(Refusal::Lost(_)) => lost += 1,
-            Err(refusal) => return Err(refusal.into()),
+            Err(refusal @ (Refusal::Halted(_) | Refusal::OutOfMemory(_) | Refusal::Forbidden)) => {
+                return Err(refusal.into());
+            }
+            Err(refusal) => {
+                failed += 1;
+                eprintln!(
+                    "Gave up on {}: {refusal}",
+                    key.expect("a write has a key").escape_ascii()
+                );
+            }
         }
         Ok(())
     });
@@ -60,6 +69,11 @@ pub fn run(args: Args) -> Result<()> {
     if stale > 0 {
         eprintln!("Left {stale} as they were: a higher version, or this one, is in force.");
     }
+    ensure!(
+        failed == 0,
+        "gave up on the {failed} named above, and {lost} more were refused as lost. To see whether a \
+         node is away or a register is lost, try `pawl status`"
+    );
     ensure!(
         lost == 0,
         "{lost} were refused, and their registers are still lost: it takes a higher version than \

@@ -1,6 +1,7 @@
 //! The commands that read and write registers. They are ordinary clients, and need no operator key.
 
 mod del;
+mod draft;
 mod export;
 mod get;
 mod import;

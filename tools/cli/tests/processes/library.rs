@@ -175,6 +175,8 @@ fn roles_and_prefixes_hold() {
     let Clients { library, local, .. } = &mut Clients::new(&cluster, "fraud");
     assert_eq!(ask(local, "SET rules:1 value"), "OK");
     assert_eq!(ask(local, "MGET rules:1 key"), "NOPERM");
+    assert_eq!(ask(local, "DEL rules:1 key"), "NOPERM");
+    assert_eq!(ask(local, "GET rules:1"), "value");
     assert_eq!(library.wait(library.get("key")), Err(Error::Forbidden));
     assert_eq!(library.wait(library.set("key", None)), Err(Error::Forbidden));
     let listed = (0..library.parts()).flat_map(|part| library.wait(library.list(part)).unwrap());

@@ -1,5 +1,6 @@
 //! The `pawl` program as real processes on loopback, with the `redis` crate as the client.
 
+mod backups;
 mod bench;
 mod clone_safe;
 mod cuts;
@@ -9,6 +10,7 @@ mod direct;
 mod full_disks;
 mod intruders;
 mod last_copies;
+mod late_writes;
 mod library;
 mod logins;
 mod lost;

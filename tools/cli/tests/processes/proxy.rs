@@ -41,7 +41,7 @@ impl Proxy {
         eventually(sample, || self.http_get("/metrics").lines().any(|line| line == sample));
     }
 
-    fn address(&self) -> SocketAddr {
+    pub fn address(&self) -> SocketAddr {
         self.ports.address(0)
     }
 

@@ -1,0 +1,89 @@
+//! A write that was held up does not replace what was written after its client gave up on it.
+
+use std::io::{Read, Write};
+use std::net::{Shutdown, TcpStream};
+use std::thread::sleep;
+use std::time::Duration;
+
+use pawl_chaos::cluster::{Answer, Client, Cluster, PATIENCE, Plan};
+use pawl_client::{Blocking, Config};
+use pawl_core::LONGEST_UNREAD;
+
+use crate::proxy::Proxy;
+use crate::support::*;
+
+const LONG: Duration = Duration::from_micros(LONGEST_UNREAD * 5 / 4);
+
+fn launch_one_shard() -> Cluster {
+    let cluster = Cluster::launch(&Plan { shards: 1, ..plan(&[]) }).unwrap();
+    heals(&mut connect(&cluster, 1), "SET key first", "OK");
+    cluster
+}
+
+#[track_caller]
+fn assert_put_off(client: &mut Client) {
+    let reply = client.receive().unwrap();
+    assert!(matches!(&reply, Answer::Error(text) if text.starts_with("TRYAGAIN")), "{reply:?}");
+}
+
+#[test]
+fn a_paused_node_refuses_the_writes_that_have_waited_for_it() {
+    let cluster = launch_one_shard();
+    let mut client = cluster.client(0).unwrap();
+    client.call(&[b"PING"]).unwrap();
+    cluster.pause(0);
+    client.send(&[b"SET", b"key", b"held"]).unwrap();
+    heals(&mut connect(&cluster, 1), "SET key later", "OK");
+    sleep(LONG);
+    cluster.unpause(0);
+    assert_put_off(&mut client);
+    heals(&mut connect(&cluster, 1), "GET key", "later");
+    eventually("a write", || {
+        client.call(&[b"SET", b"key", b"new"]).unwrap() == Answer::Text(b"OK".into())
+    });
+}
+
+#[test]
+fn so_does_a_paused_proxy() {
+    let cluster = launch_one_shard();
+    let mut proxy = Proxy::ready(&cluster, &[]);
+    let mut client = Client::connect(proxy.address(), PATIENCE).unwrap();
+    client.call(&[b"PING"]).unwrap();
+    proxy.process.pause();
+    sleep(LONG);
+    client.send(&[b"SET", b"key", b"held"]).unwrap();
+    proxy.process.unpause();
+    assert_put_off(&mut client);
+    heals(&mut proxy.connect(), "SET key new", "OK");
+}
+
+/// As when the network has held both the write and the end of its connection. The brief pause only
+/// makes them arrive together.
+#[test]
+fn a_write_is_refused_if_it_comes_after_a_silence_from_a_client_that_has_hung_up() {
+    let cluster = launch_one_shard();
+    let mut socket = TcpStream::connect(cluster.client_address(0)).unwrap();
+    socket.write_all(b"PING\r\n").unwrap();
+    socket.read_exact(&mut [0; 7]).unwrap();
+    sleep(LONG);
+    cluster.pause(0);
+    socket.write_all(b"SET key held\r\n").unwrap();
+    socket.shutdown(Shutdown::Write).unwrap();
+    cluster.unpause(0);
+    let mut reply = String::new();
+    socket.read_to_string(&mut reply).unwrap();
+    assert_says(&reply, "TRYAGAIN");
+}
+
+/// A client that may use only one node has no quorum to peek at.
+#[test]
+fn a_client_with_one_connection_writes_before_and_after_a_reset() {
+    let cluster = launch_one_shard();
+    let address = cluster.client_address(0).to_string().parse().unwrap();
+    let library = Blocking::connect(Config::insecure(Vec::new()).only(address)).unwrap();
+    for value in ["before", "after"] {
+        eventually("a write", || library.wait(library.set("key", Some(value.as_bytes()))).is_ok());
+        heals(&mut connect(&cluster, 1), "GET key", value);
+        succeeds(&cluster, "reset key reset --version=0 --yes");
+    }
+}

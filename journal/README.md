@@ -66,3 +66,11 @@ A page tells what was known when it was written. [The documents](../docs) tell w
 - [A hostile reading beside the protocol](hostile-reading-trust.md): the observer could make acknowledged writes vanish, and six lesser findings.
 - [An independent reading of the documents](first-reading.md): where a newcomer stumbled, and what was mended.
 - [A hostile reading of the protocol](hostile-reading-protocol.md): a version that could go back after a resume, and what was found sound.
+
+## Bugs
+
+- [A node that had once stalled failed requests when it died](bug-stall-then-death.md).
+- [One frozen node left most of a batch of rotations uncertain](bug-burst-of-rotations.md).
+- [A client that only relayed kept a dead connection](bug-dead-link-kept.md).
+- [An idle cluster refused the fifth scan through one proxy](bug-fifth-scan-refused.md).
+- [An idle client lost the cluster when every node was replaced](bug-idle-client-loses-cluster.md).

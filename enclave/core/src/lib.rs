@@ -38,7 +38,9 @@ mod unique;
 mod voters;
 
 pub use coordinator::{Coordinator, ReadCounts, Ticket, WriteName};
-pub use direct::{Ask, Call, CallId, CallReply, Calls, DirectClient, DirectCounts, Peeked};
+pub use direct::{
+    Ask, Call, CallId, CallReply, Calls, DirectClient, DirectCounts, MAX_LISTINGS, Peeked,
+};
 pub use exposure::{Confirmation, Exposure};
 pub use log::{Entry, Log, Position};
 pub use membership::{

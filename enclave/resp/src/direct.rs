@@ -9,8 +9,8 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use pawl_core::{
-    Advice, Ask, BUCKETS, Call, CallId, CallReply, Failure, Key, MAX_VALUE_BYTES, MAX_VERSION,
-    Membership, NodeId, Operation, Outcome, Peeked, ShardId, Tag, WriteName,
+    Advice, Ask, BUCKETS, Call, CallId, CallReply, Failure, Key, MAX_LISTINGS, MAX_VALUE_BYTES,
+    MAX_VERSION, Membership, NodeId, Operation, Outcome, Peeked, ShardId, Tag, WriteName,
 };
 use slab::Slab;
 use xxhash_rust::xxh3::xxh3_128;
@@ -28,8 +28,6 @@ pub const PREVIOUS_DIRECT_FORMAT: &str = "2";
 const MAX_CALL_BYTES: usize = 5 << 10;
 /// With values of 4 KB, this holds a connection to about 16 MB under way.
 const MAX_CALLS: usize = 4_096;
-/// A listing has no limit on its length. This is what four of the longest `PAWL.SCAN`s ask for.
-const MAX_LISTINGS: usize = 256;
 
 /// What a node tells a client that has entered this protocol. Its [`Advice`] follows in the same reply.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -178,6 +176,13 @@ impl Direct {
         }
     }
 
+    pub fn give_new_addresses(&mut self, id: CallId, node: &dyn Topology, out: &mut Vec<u8>) {
+        if self.addresses_given < node.node_count() {
+            self.addresses_given = node.node_count();
+            encode_frame(out, &(id, CallReply::Addresses(addresses(node))));
+        }
+    }
+
     pub fn unanswered(&self) -> usize {
         self.calls.len()
     }
@@ -201,10 +206,7 @@ impl Direct {
         if let crate::Identity::Node(node) = server.identity()
             && node.membership(shard).number() > membership
         {
-            if self.addresses_given < node.node_count() {
-                self.addresses_given = node.node_count();
-                encode_frame(out, &(id, CallReply::Addresses(addresses(node))));
-            }
+            self.give_new_addresses(id, node, out);
             let moved = CallReply::Moved(shard, Box::new(node.membership(shard).clone()));
             encode_frame(out, &(id, moved));
         }

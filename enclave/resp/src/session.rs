@@ -146,6 +146,16 @@ impl Session {
         direct.complete(ticket, peeked.map(CallReply::FollowUp), &self.connection.login, out);
     }
 
+    /// Tells a direct client of any nodes that have been added. One that asks nothing would otherwise
+    /// know of no node to dial once the present ones have been retired.
+    pub fn give_new_addresses(&mut self, node: &dyn crate::Topology, out: &mut Vec<u8>) {
+        if let Some(direct) =
+            self.direct.as_mut().filter(|_| self.connection.login.require().is_ok())
+        {
+            direct.give_new_addresses(Default::default(), node, out);
+        }
+    }
+
     /// Whether commands are held back because `out` grew long. Once it has been sent, the caller
     /// must call [`Self::resume`].
     pub fn waits_for_output(&self) -> bool {

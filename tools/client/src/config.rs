@@ -9,7 +9,7 @@ use pawl_trust::Address;
 use rustls::ClientConfig;
 
 use crate::ConnectError;
-use crate::folder::ClientSettings;
+use crate::folder::{ClientSettings, read_cluster};
 
 #[derive(Clone)]
 pub struct Config {
@@ -17,6 +17,8 @@ pub struct Config {
     pub addresses: Vec<Address>,
     /// The nodes that the folder has left out of `addresses`.
     retired: Vec<NodeId>,
+    /// The folder that this was read from, and the addresses that it had then.
+    folder: Option<(PathBuf, Vec<Address>)>,
     pub(crate) credentials: Option<Credentials>,
     pub(crate) is_pinned: bool,
 }
@@ -37,19 +39,29 @@ impl Config {
             ClientSettings::load_as(dir.as_ref(), user)?;
         let credentials = |(tls, password)| Credentials { tls, user, password, password_file };
         let credentials = tls.zip(password).map(credentials);
-        Ok(Config { addresses, retired, credentials, is_pinned: false })
+        let folder = Some((dir.as_ref().to_owned(), addresses.clone()));
+        Ok(Config { addresses, retired, folder, credentials, is_pinned: false })
     }
 
     /// For a cluster that was planned with `--insecure-clients`. Nothing then stops the host from
     /// posing as a node.
     pub fn insecure(addresses: Vec<Address>) -> Config {
-        Config { addresses, retired: Vec::new(), credentials: None, is_pinned: false }
+        Config { addresses, retired: Vec::new(), folder: None, credentials: None, is_pinned: false }
     }
 
     /// Uses no node but this one, which then coordinates every request. That gives up the reads in
     /// one round trip, and the client is down whenever the node is.
     pub fn only(self, address: Address) -> Config {
-        Config { addresses: vec![address], is_pinned: true, ..self }
+        Config { addresses: vec![address], folder: None, is_pinned: true, ..self }
+    }
+
+    /// Those that the folder has gained since it was read. A client that was cut off while every node was
+    /// replaced can learn of them in no other way. Nothing else is taken from it, so TLS stays as it was.
+    pub(crate) fn added_addresses(&self) -> Vec<Address> {
+        let Some((dir, first)) = &self.folder else { return Vec::new() };
+        let mut addresses = read_cluster(dir).map_or_else(|_| Vec::new(), |it| it.addresses);
+        addresses.retain(|address| !first.contains(address));
+        addresses
     }
 
     /// Where to look for a node. The addresses are taken to be in the order of the nodes' numbers,

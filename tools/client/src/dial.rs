@@ -49,7 +49,7 @@ pub(crate) struct Opened {
 
 /// Connects to whichever node answers first.
 pub(crate) async fn any(config: &Config) -> Dialled {
-    let mut untried = config.addresses.clone();
+    let mut untried = [config.addresses.clone(), config.added_addresses()].concat();
     untried.shuffle(&mut rand::rng());
     let (mut attempts, mut failure) = (JoinSet::new(), ConnectError::NoAddress);
     while !(untried.is_empty() && attempts.is_empty()) {

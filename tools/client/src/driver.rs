@@ -182,9 +182,8 @@ impl Driver {
             }
         }
         self.return_outcomes(now);
-        let known = self.holders.iter().filter_map(|&node| self.advertised.get(usize::from(node)));
         let window = || Duration::from_micros(self.core.dial_window(now));
-        self.refresh.begin(&self.config, window, known.cloned(), context);
+        self.refresh.begin(&self.config, window, &self.advertised, &self.holders, context);
         // Only a poll of the dials arranges for the end of a new one to wake this task.
         if !self.begin_dials().is_empty() {
             context.waker().wake_by_ref();

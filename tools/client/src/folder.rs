@@ -58,24 +58,7 @@ impl ClientSettings {
     /// `dir` is the folder that holds `clients`. If it holds `addresses.toml` too, that is where the
     /// operator keeps the addresses up to date, so they are taken from there.
     pub fn load_as(dir: &Path, user: &str) -> Result<ClientSettings, Error> {
-        let edited = match Addresses::load(dir) {
-            Err(Error::Missing { .. }) => None,
-            loaded => Some(loaded?.nodes.into_iter().map(|node| node.client).collect()),
-        };
-        let (insecure_clients, addresses, retired) =
-            match (files::read_json(&dir.join(CLIENT_CLUSTER)), edited) {
-                (Ok(ClusterFile { insecure_clients, addresses, retired }), edited) => {
-                    let all = (0..).zip(edited.unwrap_or(addresses));
-                    let active = all.filter(|(node, _)| !retired.contains(node));
-                    (insecure_clients, active.map(|(_, address)| address).collect(), retired)
-                }
-                // Release 0.1 wrote no such file. Only the operator's own keys can then turn TLS off.
-                (Err(Error::Missing { .. }), Some(addresses)) => {
-                    let manifest = operators_manifest(dir);
-                    (manifest.is_some_and(|it| it.insecure_clients), addresses, Vec::new())
-                }
-                (Err(error), _) => return Err(error),
-            };
+        let Cluster { insecure_clients, addresses, retired } = read_cluster(dir)?;
         let (password_file, mut tls, mut password) = (password_file(dir, user), None, None);
         if !insecure_clients {
             password = Some(read_password(&password_file)?);
@@ -97,6 +80,34 @@ impl ClientSettings {
 impl ClusterFile {
     pub fn save(&self, dir: &Path) -> Result<(), Error> {
         files::write(&dir.join(CLIENT_CLUSTER), &files::to_json(self), Visibility::Public)
+    }
+}
+
+/// As [`ClusterFile`], but its addresses leave out the retired nodes.
+pub(crate) struct Cluster {
+    insecure_clients: bool,
+    pub addresses: Vec<Address>,
+    retired: Vec<NodeId>,
+}
+
+pub(crate) fn read_cluster(dir: &Path) -> Result<Cluster, Error> {
+    let edited = match Addresses::load(dir) {
+        Err(Error::Missing { .. }) => None,
+        loaded => Some(loaded?.nodes.into_iter().map(|node| node.client).collect()),
+    };
+    match (files::read_json(&dir.join(CLIENT_CLUSTER)), edited) {
+        (Ok(ClusterFile { insecure_clients, addresses, retired }), edited) => {
+            let all = (0..).zip(edited.unwrap_or(addresses));
+            let active = all.filter(|(node, _)| !retired.contains(node));
+            let addresses = active.map(|(_, address)| address).collect();
+            Ok(Cluster { insecure_clients, addresses, retired })
+        }
+        // Release 0.1 wrote no such file. Only the operator's own keys can then turn TLS off.
+        (Err(Error::Missing { .. }), Some(addresses)) => {
+            let insecure_clients = operators_manifest(dir).is_some_and(|it| it.insecure_clients);
+            Ok(Cluster { insecure_clients, addresses, retired: Vec::new() })
+        }
+        (Err(error), _) => Err(error),
     }
 }
 

@@ -1,8 +1,10 @@
 //! Asking the cluster where its shards are now, by way of a fresh welcome.
 
+use std::collections::BTreeSet;
 use std::task::{Context, Poll};
 use std::time::Duration;
 
+use pawl_core::NodeId;
 use pawl_resp::Welcome;
 use pawl_trust::Address;
 use rand::seq::IteratorRandom;
@@ -23,6 +25,9 @@ pub(crate) struct Refresh {
     is_wanted: bool,
     /// Until an attempt succeeds, none waits for its turn in the window.
     is_urgent: bool,
+    /// How many attempts have failed since one last succeeded, and where they went.
+    failures: u64,
+    tried: Vec<Address>,
 }
 
 impl Refresh {
@@ -32,6 +37,8 @@ impl Refresh {
             began: Instant::now(),
             is_wanted: false,
             is_urgent: false,
+            failures: 0,
+            tried: Vec::new(),
         }
     }
 
@@ -49,22 +56,20 @@ impl Refresh {
     }
 
     /// Begins an attempt if one is wanted, at some time in the `window`. Attempts go on until one
-    /// succeeds.
+    /// succeeds. `advertised` is indexed by node, and `holders` are those that had replicas when last heard of.
     pub fn begin(
         &mut self,
         config: &Config,
-
         window: impl FnOnce() -> Duration,
-        advertised: impl Iterator<Item = Address>,
+        advertised: &[Address],
+        holders: &BTreeSet<NodeId>,
         context: &Context,
     ) {
         // A pinned client dials one node alone, and that dial brings a welcome.
         if config.is_pinned || !self.attempt.is_empty() || !std::mem::take(&mut self.is_wanted) {
             return;
         }
-        let others = advertised.filter(|it| !config.addresses.contains(it));
-        let addresses = others.chain(config.addresses.iter().cloned());
-        let Some(address) = addresses.choose(&mut rand::rng()) else { return };
+        let Some(address) = self.choose_address(config, advertised, holders) else { return };
         let credentials = config.credentials.clone();
         let window = if self.is_urgent { Duration::ZERO } else { window() };
         let at = Instant::now().max(self.began + INTERVAL)
@@ -84,6 +89,35 @@ impl Refresh {
         let welcome = ended.ok().flatten();
         self.is_wanted |= welcome.is_none();
         self.is_urgent &= welcome.is_none();
+        self.failures += 1;
+        if welcome.is_some() {
+            (self.failures, self.tried) = Default::default();
+        }
         welcome
+    }
+
+    /// Once an attempt has failed, the shards may have gone to nodes that held none. Those then have every
+    /// other turn, since there may be many that have been retired. No address is tried twice while another
+    /// of its kind is untried.
+    fn choose_address(
+        &mut self,
+        config: &Config,
+        advertised: &[Address],
+        holders: &BTreeSet<NodeId>,
+    ) -> Option<Address> {
+        let held = holders.iter().filter_map(|&node| advertised.get(usize::from(node)));
+        let mut choices = Vec::from_iter(held.chain(&config.addresses).cloned());
+        if self.failures % 2 == 1 {
+            let mut others = [advertised, &config.added_addresses()].concat();
+            others.retain(|it| !choices.contains(it));
+            if !others.is_empty() {
+                choices = others;
+            }
+        }
+        if choices.iter().all(|it| self.tried.contains(it)) {
+            self.tried.retain(|it| !choices.contains(it));
+        }
+        let untried = choices.into_iter().filter(|it| !self.tried.contains(it));
+        untried.choose(&mut rand::rng()).inspect(|it| self.tried.push(it.clone()))
     }
 }

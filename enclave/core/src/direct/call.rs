@@ -7,8 +7,12 @@ use crate::{
     ShardId, Trailing,
 };
 
-/// Never used twice by one client. Replies repeat it, and may come in any order.
+/// Never used for two operations by one client. Replies repeat it, and may come in any order.
 pub type CallId = u64;
+
+/// A listing has no limit on its length, so a node takes only so many at a time from one connection.
+/// This is what four of the longest `PAWL.SCAN`s ask for.
+pub const MAX_LISTINGS: usize = 256;
 
 /// Where a client's calls go. Each must reach its node at most once.
 pub trait Calls {
@@ -50,8 +54,8 @@ pub enum CallReply {
     Ran(Outcome),
     /// The shard's membership, ahead of the reply to a call that named an older one.
     Moved(ShardId, Box<Membership>),
-    /// Each node's host and client port, ahead of a `Moved`, if nodes have been added since this
-    /// connection was last told. So a client that has heard of a replica knows where to look for it.
+    /// Each node's host and client port, once nodes have been added since this connection was last told.
+    /// It comes unasked, and ahead of any `Moved`. So a client that has heard of a replica knows where to look for it.
     Addresses(Vec<(String, u16)>),
     /// Ahead of a reply, if the node's advice is not what it last gave on this connection. Until
     /// the first, all is well.

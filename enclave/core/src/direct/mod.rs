@@ -17,7 +17,7 @@ use std::collections::BinaryHeap;
 use hashbrown::HashSet;
 use slab::Slab;
 
-pub use self::call::{Ask, Call, CallId, CallReply, Calls, Peeked};
+pub use self::call::{Ask, Call, CallId, CallReply, Calls, MAX_LISTINGS, Peeked};
 use self::dials::{Dials, is_short_of_connections};
 use self::nodes::{Fault, Nodes};
 use self::task::{Stage, Task};
@@ -25,7 +25,8 @@ use crate::rounds::{Place, Rounds};
 use crate::timing::{Admission, BRIEF_WAIT, Budget, INTERVAL};
 use crate::voters::Voters;
 use crate::{
-    Advice, Failure, Key, Membership, Micros, NodeId, Operation, Outcome, ShardId, Ticket,
+    Advice, Failure, Key, Membership, MembershipNumber, Micros, NodeId, Operation, Outcome,
+    ShardId, Ticket,
 };
 
 const MAX_TASKS: usize = 1 << 16;
@@ -36,6 +37,9 @@ const LONGEST_HOLD: Micros = BRIEF_WAIT / 2;
 /// rounds by itself, and hears enough to keep to what the nodes can do. It may also be one that sends
 /// only as fast as it is answered, and would just fail the faster if it refused itself.
 const BUSY_CLIENT: u32 = 128;
+
+/// The id of a peek that asks only whether a node is alive. No task has it.
+const SOUNDING: CallId = 0;
 
 /// Its clock must never go back.
 #[derive(Clone)]
@@ -210,7 +214,9 @@ impl DirectClient {
             self.nodes.on_peeked(from);
         }
         match reply {
-            CallReply::Peeked(Some(_)) | CallReply::Ran(_) => {}
+            CallReply::Peeked(Some(_)) => {}
+            CallReply::Peeked(None) if id == SOUNDING => {}
+            CallReply::Ran(_) => self.nodes.on_ran(from, id),
             CallReply::Peeked(None) => self.nodes.blame(from, Fault::Refused, now),
             CallReply::FollowUp(_) => self.counts.follow_ups += 1,
             CallReply::Moved(shard, membership) => return self.adopt(shard, &membership, now, out),
@@ -443,6 +449,19 @@ impl Context<'_> {
     fn call(&mut self, node: NodeId, ask: Ask) {
         let membership = self.membership.number();
         self.out.send(node, Call { id: self.id, shard: self.shard, membership, ask });
+    }
+
+    /// Only a peek is answered at once, so only a peek shows whether a node is alive or gets advice about the
+    /// others. A node that owes one, or has just been asked, needs no other.
+    fn sound(&mut self, node: NodeId) {
+        let peers = &self.nodes.peers;
+        if !peers.owes_a_reply(node) && peers.unasked_for(node, self.now) >= INTERVAL {
+            self.nodes.on_peek(node, SOUNDING, self.now);
+            // The empty key is of the first shard, and no membership of that is newer than this one.
+            let ask = Ask::Peek { key: Key::new(b""), wants_value: false };
+            let membership = MembershipNumber::MAX;
+            self.out.send(node, Call { id: SOUNDING, shard: 0, membership, ask });
+        }
     }
 
     /// Asking another node in place of dead ones adds no load, so it is not charged to the budget. A

@@ -4,7 +4,7 @@
 use smallvec::SmallVec;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-use super::CallId;
+use super::{CallId, MAX_LISTINGS};
 use crate::timing::{DEADLINE, Draw, MEMORY, Peers, Welcome, is_due};
 use crate::{Advice, Membership, Micros, NodeId, ShardId};
 
@@ -46,6 +46,8 @@ struct Node {
     /// Its peeks that have had no reply, and how many of those there were when calls last left.
     unanswered: u64,
     backlog: u64,
+    /// The listings that it has been sent and has not answered.
+    listings: Vec<CallId>,
 }
 
 /// The worse comes last. A node that is cut off from its peers refuses every copy of a write.
@@ -117,6 +119,19 @@ impl Nodes {
         let it = &mut self.all[usize::from(node)];
         it.unanswered = it.unanswered.saturating_sub(1);
         it.backlog = it.backlog.min(it.unanswered);
+    }
+
+    pub fn on_listing(&mut self, node: NodeId, id: CallId) {
+        self.all[usize::from(node)].listings.push(id);
+    }
+
+    pub fn on_ran(&mut self, node: NodeId, id: CallId) {
+        self.all[usize::from(node)].listings.retain(|&listing| listing != id);
+    }
+
+    /// Those that would refuse another listing.
+    pub fn full_of_listings(&self) -> impl Iterator<Item = NodeId> {
+        self.connected().filter(|&it| self.all[usize::from(it)].listings.len() >= MAX_LISTINGS)
     }
 
     pub fn on_advice(&mut self, node: NodeId, advice: Advice) {

@@ -231,8 +231,8 @@ impl Peek {
         self.asked.insert(node);
         self.awaited.insert(node);
         self.asked_at = context.now;
-        self.due_at = self.late_at(context);
         context.nodes.on_peek(node, context.id, context.now);
+        self.due_at = self.late_at(context);
         context.call(node, Ask::Peek { key: self.key.clone(), wants_value });
     }
 }

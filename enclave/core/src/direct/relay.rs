@@ -103,7 +103,20 @@ impl Relay {
         {
             self.send_copy(None, context);
         } else {
+            if self.may_repeat() {
+                // A hedge is free if those that are late are dead, which shows once another has answered.
+                let other = choose_coordinator(&self.awaited, context);
+                self.awaited.iter().chain(other).for_each(|node| context.sound(node));
+            }
             self.due_at = Some(context.now.saturating_add(INTERVAL));
+        }
+    }
+
+    /// At the deadline. A connection that has died is found out, even if it carries nothing but relays.
+    /// A write needs none of this, since the next one peeks at a coordinator that has been late.
+    pub fn sound_the_awaited(&self, context: &mut Context) {
+        if !self.operation.is_write() {
+            self.awaited.iter().for_each(|node| context.sound(node));
         }
     }
 
@@ -170,7 +183,15 @@ impl Relay {
     /// A copy is late after an interval, which is long enough for a flush, and three round trips.
     fn send_copy(&mut self, to: Option<NodeId>, context: &mut Context) {
         let mut wait = TARGET;
-        if let Some(node) = to.or_else(|| choose_coordinator(&self.awaited, context)) {
+        let is_listing = matches!(self.operation, Operation::List { .. });
+        let mut taken = self.awaited.clone();
+        if is_listing {
+            context.nodes.full_of_listings().for_each(|node| taken.insert(node));
+        }
+        if let Some(node) = to.or_else(|| choose_coordinator(&taken, context)) {
+            if is_listing {
+                context.nodes.on_listing(node, context.id);
+            }
             let patience = INTERVAL
                 + 3 * context.nodes.longest_patience(context.membership.replicas()).min(INTERVAL);
             wait = patience << self.awaited.iter().count().min(3);

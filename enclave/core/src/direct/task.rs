@@ -147,7 +147,7 @@ impl Task {
     pub fn on_timeout(&mut self, context: &mut Context) {
         // A copy that left now could only turn a clean refusal into an uncertain one.
         if self.is_over(context.now) {
-            return;
+            return self.relay.iter().for_each(|relay| relay.sound_the_awaited(context));
         }
         let (now, is_due) =
             (context.now, |due_at: Option<Micros>, now| due_at.is_some_and(|at| at <= now));

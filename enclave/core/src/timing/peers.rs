@@ -4,7 +4,7 @@
 //! a node is judged beside the others: it is late or silent only if they have done much better.
 
 use super::round_trip::RoundTrip;
-use super::{Advice, Condition, DEADLINE, INTERVAL, Micros, TARGET};
+use super::{Advice, BRIEF_WAIT, Condition, DEADLINE, INTERVAL, Micros, TARGET};
 use crate::NodeId;
 
 /// Names a request, so that its reply can be timed.
@@ -78,12 +78,20 @@ impl Peers {
 
     /// How long a reply may take before it is late. A quiet client's means take minutes to follow a
     /// network that has slowed, but its newest reply shows that at once.
+    ///
+    /// The means are as slow to forget a stall. So they, and a reply that is no longer news, must leave a
+    /// request the time to try several nodes.
     pub fn patience(&self, node: NodeId) -> Micros {
         let newest = self.newest_took() * 3 / 2;
         // A crowd's hedges must not begin before a node can see its own queue, or they will swell it.
         let unseen_queue = if self.is_quiet { 2 * TARGET } else { 0 };
         let paced = (PACED_HOPS * self.advice.of(node).pace()).min(2 * INTERVAL);
-        self.of(node).round_trip.timeout().max(unseen_queue).max(newest) + paced
+        let Peer { round_trip, asked_at, .. } = self.of(node);
+        let remembered = round_trip.timeout().max(newest).min(BRIEF_WAIT);
+        let is_news = self
+            .newest
+            .is_some_and(|(at, took)| asked_at.saturating_sub(at).saturating_sub(took) < DEADLINE);
+        remembered.max(unseen_queue).max(if is_news { newest } else { 0 }) + paced
     }
 
     /// How long the newest reply from any node took.
@@ -111,6 +119,10 @@ impl Peers {
 
     pub fn unasked_for(&self, node: NodeId, now: Micros) -> Micros {
         now.abs_diff(self.of(node).asked_at)
+    }
+
+    pub fn owes_a_reply(&self, node: NodeId) -> bool {
+        self.of(node).owed.is_some()
     }
 
     /// For how long it has owed a reply and sent none.

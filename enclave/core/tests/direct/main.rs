@@ -3,6 +3,7 @@
 
 mod choice;
 mod crowd;
+mod deaths;
 mod dials;
 mod held;
 mod reads;

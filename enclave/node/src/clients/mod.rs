@@ -40,6 +40,8 @@ pub(crate) struct Clients {
     registry: Registry,
     /// Counts the clients placed anew, to deal them out evenly.
     dealt: usize,
+    /// How many nodes there were when every client was last looked at.
+    node_count: usize,
     /// Those with input to take, and since when.
     ready: VecDeque<(usize, Micros)>,
     /// Those with output to send or a state to review.
@@ -59,6 +61,7 @@ impl Clients {
             worker: worker.into(),
             registry,
             dealt: 0,
+            node_count: 0,
             ready: VecDeque::new(),
             touched: Vec::new(),
             outcomes: Vec::new(),
@@ -187,6 +190,20 @@ impl Clients {
                 client.session.follow_up(ticket, peeked.clone(), server, &mut client.output);
                 self.touch(slot);
             }
+        }
+    }
+
+    /// A client that has just come from another worker has been touched, and so is told too.
+    pub fn give_new_addresses(&mut self, exchange: &mut Exchange) {
+        let node_count = exchange.layout.roster.addresses.len();
+        if replace(&mut self.node_count, node_count) < node_count {
+            let slots = Vec::from_iter(self.all.iter().map(|(slot, _)| slot));
+            slots.into_iter().for_each(|slot| self.touch(slot));
+        }
+        for &slot in &self.touched {
+            let client = &mut self.all[slot];
+            let node = &self.requests.serve(slot, &mut client.backlog, exchange);
+            client.session.give_new_addresses(node, &mut client.output);
         }
     }
 

@@ -227,6 +227,32 @@ fn a_move_is_followed_with_only_the_connections_that_are_open() {
     clients.await_connections(5);
 }
 
+/// The library has no folder, so only the old nodes can have told it of the new ones.
+#[test]
+fn a_client_that_is_idle_while_every_node_is_replaced_finds_the_new_ones() {
+    let cluster = launch();
+    let addresses = ALL.map(|node| cluster.client_address(node).into());
+    let library = Blocking::connect(Config::insecure(addresses.into())).unwrap();
+    library.wait(library.rotate("key", 1, "one")).unwrap();
+    replace_every_node(&cluster);
+    within(HEALING, "a read", || library.wait(library.get("key")).ok());
+}
+
+#[test]
+fn a_client_that_no_old_node_could_tell_finds_the_new_ones_in_its_folder() {
+    let cluster = launch();
+    let config = config(&cluster, "writer");
+    replace_every_node(&cluster);
+    let library = Blocking::connect(config).unwrap();
+    within(HEALING, "a read", || library.wait(library.get("key")).ok());
+}
+
+fn replace_every_node(cluster: &Cluster) {
+    ALL.iter().for_each(|_| start(cluster, &[cluster.add(&[]).unwrap()]));
+    succeeds(cluster, "retire --node 0 --node 1 --node 2 --node 3 --node 4 --yes");
+    ALL.iter().for_each(|&node| cluster.wait_for_exit(node).unwrap());
+}
+
 /// As behind NAT, no address that a node advertises leads anywhere.
 #[test]
 fn after_a_retirement_every_node_is_still_found_at_its_configured_address() {

@@ -1,0 +1,98 @@
+//! One dead node fails nothing, however quiet the client is and whatever it has seen before.
+
+use super::*;
+
+const DEAD: NodeId = 0;
+const WRITTEN: Outcome = Outcome::Written { existed: true };
+const LISTED: Outcome = Outcome::Listed(Vec::new());
+
+fn rotation(number: usize) -> Operation {
+    let key = Key::new(number.to_string().as_bytes());
+    Operation::Write { key, version: 2, value: Some([1].into()), last_epoch: None }
+}
+
+fn listing() -> Operation {
+    Operation::List { bucket: 0 }
+}
+
+/// For two seconds the other nodes answer at once, and give no advice.
+fn serve_without(rig: &mut Rig, dead: &[NodeId], outcome: &Outcome) -> Vec<Outcome> {
+    for _ in 0..2_000 {
+        rig.asked.retain(|(node, _)| !dead.contains(node));
+        rig.show_all(&settled(1));
+        rig.asked.retain(|(node, _)| !dead.contains(node));
+        rig.coordinators().into_iter().for_each(|node| rig.end(node, outcome.clone()));
+        rig.pass(MILLISECOND);
+    }
+    rig.outcomes()
+}
+
+#[test]
+fn a_coordinator_that_dies_with_more_writes_than_the_budget_has_hedges_fails_none() {
+    let mut rig = Rig::new();
+    (0..100).for_each(|number| rig.submit(rotation(number)));
+    rig.show_all(&settled(1));
+    assert_eq!(rig.coordinators(), [DEAD; 100]);
+    assert_eq!(serve_without(&mut rig, &[DEAD], &WRITTEN), vec![WRITTEN; 100]);
+}
+
+#[test]
+fn nor_does_one_that_dies_with_a_scan() {
+    let mut rig = Rig::new();
+    (0..64).for_each(|_| rig.submit(listing()));
+    assert_eq!(rig.coordinators(), [DEAD; 64]);
+    assert_eq!(serve_without(&mut rig, &[DEAD], &LISTED), vec![LISTED; 64]);
+}
+
+/// The library replaces a connection by this measure.
+#[test]
+fn a_connection_that_carries_only_relayed_calls_is_found_silent() {
+    for operation in [read(), listing()] {
+        let mut rig = Rig::connected_to(&[DEAD]);
+        rig.submit(operation);
+        rig.pass(10 * SECOND);
+        assert!(rig.client.silence(DEAD, rig.now) > 9 * SECOND);
+    }
+}
+
+#[test]
+fn a_stall_long_ago_does_not_make_a_request_wait_for_a_dead_node() {
+    let mut rig = Rig::new();
+    rig.submit(rotation(0));
+    assert!(rig.peeked_at().contains(&DEAD));
+    // The process is paused too, so every node seems to have stalled.
+    rig.now += 1_100 * MILLISECOND;
+    assert_eq!(serve_without(&mut rig, &[], &WRITTEN), [WRITTEN]);
+
+    rig.pass(60 * SECOND);
+    rig.submit(rotation(1));
+    assert!(rig.peeked_at().contains(&DEAD));
+    assert_eq!(serve_without(&mut rig, &[DEAD], &WRITTEN), [WRITTEN]);
+}
+
+#[test]
+fn nor_for_two_that_are_all_that_it_has_asked() {
+    let mut rig = Rig::new();
+    rig.submit(read());
+    rig.now += 1_500 * MILLISECOND;
+    assert_eq!(serve_without(&mut rig, &[], &found(1)), [found(1)]);
+
+    rig.pass(60 * SECOND);
+    rig.submit(read());
+    let dead = rig.peeked_at();
+    assert_eq!(serve_without(&mut rig, &dead, &found(1)), [found(1)]);
+}
+
+#[test]
+fn no_node_is_sent_more_listings_than_it_takes() {
+    const LISTINGS: usize = 2 * pawl_core::MAX_LISTINGS;
+    for nodes in [&REPLICAS[..], &[1]] {
+        let mut rig = Rig::connected_to(nodes);
+        (0..LISTINGS).for_each(|_| rig.submit(listing()));
+        for node in nodes {
+            let sent = rig.coordinators().iter().filter(|it| *it == node).count();
+            assert!(sent <= pawl_core::MAX_LISTINGS, "node {node} was sent {sent}");
+        }
+        assert_eq!(serve_without(&mut rig, &[], &LISTED), vec![LISTED; LISTINGS]);
+    }
+}

@@ -44,7 +44,7 @@ pub fn run(args: Args) -> Result<()> {
             Ok(_) => written += 1,
             Err(Refusal::Stale(_)) => stale += 1,
             Err(Refusal::Lost(_)) => lost += 1,
-            Err(refusal @ (Refusal::Halted(_) | Refusal::OutOfMemory(_) | Refusal::Forbidden)) => {
+            Err(refusal @ (Refusal::OutOfMemory(_) | Refusal::Forbidden)) => {
                 return Err(refusal.into());
             }
             Err(refusal) => {

@@ -3,7 +3,7 @@
 use std::collections::{HashSet, VecDeque};
 use std::time::{Duration, Instant};
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use pawl_client::Blocking;
 use pawl_core::{DEADLINE, Key, Operation, Outcome, ShardId};
 use pawl_resp::Refusal;
@@ -21,25 +21,29 @@ const FIRST_SIZE: f64 = 8.0;
 
 /// Its operations must bear being sent twice. A write does, since the library ranks each above the last.
 ///
-/// An operation that has used up its [`PATIENCE`] ends with its refusal, and holds up no other. The
-/// window itself gives up only when nothing at all has been answered for that long.
+/// Repeats have room of their own, so that operations which keep failing hold up no others. One that has
+/// used up its [`PATIENCE`] ends with its refusal. So do all, once nothing has been answered for that long.
 pub struct Window<'a, F> {
     client: &'a Blocking,
     size: Size,
+    /// The operations that are to be repeated.
     waiting: VecDeque<Job>,
     /// Each gives its result, and how long that took.
     running: JoinSet<(Job, Result<Outcome, Refusal>, Duration)>,
+    /// How many of those are repeats.
+    repeats: usize,
     /// The keys of `waiting` and `running`.
     busy: HashSet<Key>,
-    failing_since: Option<Instant>,
+    /// For how long it has waited since the last answer. A wait for its own caller does not count.
+    unanswered: Duration,
     on_end: F,
 }
 
 struct Job {
     shard: ShardId,
     operation: Operation,
-    /// On attempts that failed.
-    spent: Duration,
+    /// Why its last attempt failed, and how long all that failed have taken.
+    failed: Option<(Refusal, Duration)>,
 }
 
 /// How many operations may be under way. More than a link can carry by the deadline would all time out,
@@ -54,23 +58,21 @@ struct Size {
 impl<'a, F: FnMut(Option<&Key>, Result<Outcome, Refusal>) -> Result<()>> Window<'a, F> {
     /// `on_end` is given each operation's key, if it has one, and its last result.
     pub fn new(client: &'a Blocking, most: usize, on_end: F) -> Self {
-        let (waiting, running, busy, failing_since) = Default::default();
-        Window { client, size: Size::new(most), waiting, running, busy, failing_since, on_end }
+        let (waiting, running, repeats, busy, unanswered) = Default::default();
+        let size = Size::new(most);
+        Window { client, size, waiting, running, repeats, busy, unanswered, on_end }
     }
 
-    /// Returns once the operation has begun.
     pub fn push(&mut self, shard: ShardId, operation: Operation) -> Result<()> {
-        while self.waiting.len() + self.running.len() >= self.size.most
+        while self.running.len() - self.repeats >= self.size.now as usize
+            || self.running.len() + self.waiting.len() >= self.size.most
             || operation.key().is_some_and(|key| self.busy.contains(key))
         {
             self.await_one()?;
         }
+        ensure!(!self.is_stuck(), "the cluster has served nothing for {PATIENCE:?}");
         self.busy.extend(operation.key().cloned());
-        self.waiting.push_back(Job { shard, operation, spent: Duration::ZERO });
-        self.begin_waiting();
-        while self.waiting.iter().rev().any(|job| job.spent.is_zero()) {
-            self.await_one()?;
-        }
+        self.begin(Job { shard, operation, failed: None });
         Ok(())
     }
 
@@ -81,62 +83,63 @@ impl<'a, F: FnMut(Option<&Key>, Result<Outcome, Refusal>) -> Result<()>> Window<
         Ok(())
     }
 
-    fn begin_waiting(&mut self) {
-        while self.running.len() < self.size.now as usize
-            && let Some(mut job) = self.waiting.pop_front()
-        {
-            let (began, pending) =
-                (Instant::now(), self.client.begin(job.shard, job.operation.clone()));
-            let attempt = async move {
-                let (result, took) = (check(pending.await, job.shard), began.elapsed());
-                if result.as_ref().is_err_and(is_passing) {
-                    sleep(RETRY_PAUSE.saturating_sub(took)).await;
-                    job.spent += took.max(RETRY_PAUSE);
-                }
-                (job, result, took)
-            };
-            self.client.wait(async { self.running.spawn(attempt) });
-        }
+    fn begin(&mut self, job: Job) {
+        let (began, pending) =
+            (Instant::now(), self.client.begin(job.shard, job.operation.clone()));
+        let attempt = async move {
+            let (result, took) = (check(pending.await, job.shard), began.elapsed());
+            if result.as_ref().is_err_and(is_passing) {
+                sleep(RETRY_PAUSE.saturating_sub(took)).await;
+            }
+            (job, result, took)
+        };
+        self.client.wait(async { self.running.spawn(attempt) });
     }
 
     fn await_one(&mut self) -> Result<()> {
-        let ended = self.client.wait(self.running.join_next());
-        let (job, result, took) = ended.expect("it is called only while something runs")?;
-        let handled = self.on_attempt(job, result, took);
-        // After an error, nothing more is reported or repeated.
-        if handled.is_err() {
-            (self.waiting, self.running) = Default::default();
-        }
-        self.begin_waiting();
-        handled
-    }
-
-    fn on_attempt(
-        &mut self,
-        job: Job,
-        result: Result<Outcome, Refusal>,
-        took: Duration,
-    ) -> Result<()> {
-        let result = match result {
+        let (began, ended) = (Instant::now(), self.client.wait(self.running.join_next()));
+        self.unanswered += began.elapsed();
+        let (mut job, result, took) = ended.expect("it is called only while something runs")?;
+        self.repeats -= usize::from(job.failed.is_some());
+        match result {
             Err(refusal) if is_passing(&refusal) => {
-                self.size.on_failure();
-                let failing_since = *self.failing_since.get_or_insert_with(Instant::now);
-                if job.spent < PATIENCE && failing_since.elapsed() < PATIENCE {
-                    self.waiting.push_back(job);
-                    return Ok(());
-                } else if job.spent < PATIENCE {
-                    return Err(refusal.into());
+                let spent = job.failed.map(|(_, spent)| spent);
+                if spent.is_none() {
+                    self.size.on_failure();
                 }
-                Err(refusal)
+                job.failed = Some((refusal, spent.unwrap_or_default() + took.max(RETRY_PAUSE)));
+                self.waiting.push_back(job);
             }
             answer => {
-                self.failing_since = None;
+                self.unanswered = Duration::ZERO;
                 self.size.on_answer(took);
-                answer
+                self.end(&job.operation, answer)?;
             }
-        };
-        let key = job.operation.key().and_then(|key| self.busy.take(key));
-        (self.on_end)(key.as_ref(), result)
+        }
+        while self.repeats < self.size.now as usize
+            && let Some(job) = self.waiting.pop_front()
+        {
+            match job.failed {
+                Some((refusal, spent)) if spent >= PATIENCE || self.is_stuck() => {
+                    self.end(&job.operation, Err(refusal))?
+                }
+                _ => {
+                    self.repeats += 1;
+                    self.begin(job);
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn is_stuck(&self) -> bool {
+        self.unanswered >= PATIENCE
+    }
+
+    /// After an error, nothing more is reported or repeated.
+    fn end(&mut self, operation: &Operation, result: Result<Outcome, Refusal>) -> Result<()> {
+        let key = operation.key().and_then(|key| self.busy.take(key));
+        (self.on_end)(key.as_ref(), result).inspect_err(|_| self.running = JoinSet::new())
     }
 }
 
@@ -162,9 +165,10 @@ impl Size {
     }
 }
 
+/// A shard seems to be halted for a moment while a register is reset.
 fn is_passing(refusal: &Refusal) -> bool {
-    use Refusal::{NoQuorum, Overloaded, Uncertain, Withdrawn};
-    matches!(refusal, NoQuorum(_) | Overloaded | Withdrawn | Uncertain(_))
+    use Refusal::{Halted, NoQuorum, Overloaded, Uncertain, Withdrawn};
+    matches!(refusal, NoQuorum(_) | Halted(_) | Overloaded | Withdrawn | Uncertain(_))
 }
 
 #[cfg(test)]

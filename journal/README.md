@@ -74,3 +74,13 @@ A page tells what was known when it was written. [The documents](../docs) tell w
 - [A client that only relayed kept a dead connection](bug-dead-link-kept.md).
 - [An idle cluster refused the fifth scan through one proxy](bug-fifth-scan-refused.md).
 - [An idle client lost the cluster when every node was replaced](bug-idle-client-loses-cluster.md).
+- [A late copy of the library's write replaced what came after it](bug-late-copy-wins.md).
+- [A stock client's write that waited in a paused node undid a reset](bug-held-write-undoes-reset.md).
+- [A write that overlapped a reset was acknowledged and never stored](bug-announced-query-outlives-reset.md).
+- [In a cluster pipeline, a read ran ahead of the write before it](bug-pipeline-runs-ahead.md).
+- [A refused transaction wrote some of its keys](bug-multi-runs-in-part.md).
+- [Through a proxy, a DEL with a forbidden key deleted the others](bug-proxy-deletes-in-part.md).
+- [A node or proxy that was stopping left part of a pipeline unanswered](bug-sigterm-drops-pipeline.md).
+- [An interrupted export left the registers in a hidden file](bug-export-leaves-file.md).
+- [An import or an export gave up on a cluster that served](bug-backup-gives-up.md).
+- [A SET that a stock client sends again brings back an old value](bug-resent-set.md): why no server can prevent it.

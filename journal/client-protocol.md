@@ -43,11 +43,9 @@ may name 1,024 keys; above 256 it runs alone, and its reply can reach 4 MB.
 
 - **`MULTI`.** Refusing it is not enough. redis-py's default pipeline sends `MULTI`, the writes and
   `EXEC` before it reads anything, so the writes would land one by one while the caller sees a
-  failed transaction. What follows a `MULTI` is therefore refused until `EXEC` or `DISCARD`. But a
-  client that read the refusal may put the connection back in its pool without either, so a
-  command that arrives on its own and writes nothing also ends the block. The gap that leaves: a
-  transaction sent one packet for each command, with a read before its first write, runs as plain
-  commands, as it does when Redis refuses a `MULTI`.
+  failed transaction. What follows a `MULTI` is therefore refused until `EXEC` or `DISCARD`. At first a
+  command that arrived on its own and wrote nothing also ended the block, for the sake of a client
+  that had read the refusal. [That let a transaction run in part](bug-multi-runs-in-part.md).
 - **A `DEL` of several keys** that fails for one and succeeds for another is `UNCERTAIN`, since
   every other error promises that nothing was written.
 - **The slot map names no replicas.** A Pawl node is first for some shards and second for others,

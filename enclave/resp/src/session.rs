@@ -427,11 +427,15 @@ impl Session {
         keys: &[&[u8]],
         server: &mut impl Server,
     ) -> Option<Refusal> {
-        (server.refuse_as_unconnected().map(Refusal::NotConnected))
-            .or_else(|| self.pipeline.bar_to(keys, verb.writes()))
-            .or_else(|| server.is_stopping().then_some(Refusal::Stopping))
-            .or_else(|| (self.is_held_up && verb.writes()).then_some(Refusal::HeldUp))
-            .or_else(|| server.shed().then_some(Refusal::Overloaded))
+        let bar = self.pipeline.bar_to(keys, verb.writes());
+        if let Some(cause) = server.refuse_as_unconnected() {
+            Some(Refusal::NotConnected(cause))
+        } else if !matches!(bar, Some(Refusal::BehindDoubt)) && server.shed() {
+            Some(Refusal::Overloaded)
+        } else {
+            bar.or(server.is_stopping().then_some(Refusal::Stopping))
+                .or((self.is_held_up && verb.writes()).then_some(Refusal::HeldUp))
+        }
     }
 
     /// Cluster clients stay with a node that says `TRYAGAIN`. They leave one whose connections close

@@ -74,3 +74,8 @@ A page tells what was known when it was written. [The documents](../docs) tell w
 - [A client that only relayed kept a dead connection](bug-dead-link-kept.md).
 - [An idle cluster refused the fifth scan through one proxy](bug-fifth-scan-refused.md).
 - [An idle client lost the cluster when every node was replaced](bug-idle-client-loses-cluster.md).
+- [Earlier lives that waited for a vouch crossed a move, and served a retired version](bug-late-vouch-revives-clones.md).
+- [A readmission replaced five true disks with the memory of two outlived lives](bug-readmit-from-frozen-clones.md).
+- [Lives from before `resume --clone-safe` served a retired version](bug-lives-from-before-the-option.md).
+- [One full disk made `readmit` refuse the other nodes](bug-readmit-behind-full-disk.md).
+- [`readmit` did its work, and then held the ledger for a minute](bug-readmit-waits-a-minute.md).

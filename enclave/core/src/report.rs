@@ -138,12 +138,18 @@ pub fn lost_registers(membership: &Membership, reports: &[(NodeId, Report)]) -> 
 }
 
 /// The members that wait to be admitted, if the shard will not write again without the operator or a
-/// member that is out of reach. One that is recovering may have been admitted already.
-pub fn awaiting_readmission(membership: &Membership, reports: &[(NodeId, Report)]) -> Vec<NodeId> {
+/// member that is out of reach. One that is recovering may have been admitted already. But a recovery
+/// ends with a flush, so a replica among `failing_disks` is not on its way.
+pub fn awaiting_readmission(
+    membership: &Membership,
+    reports: &[(NodeId, Report)],
+    failing_disks: &[NodeId],
+) -> Vec<NodeId> {
     let (_, serving) = serving_peers(reports);
     let is_on_its_way = |node| {
         let standing = reports.iter().find(|it| it.0 == node).map(|it| it.1.standing);
         matches!(standing, Some(Standing::Recovering { .. }))
+            && !(failing_disks.contains(&node) && membership.is_replica(node))
     };
     let will_write = membership.is_write_quorum(|it| serving.contains(&it) || is_on_its_way(it));
     let waiting = reports.iter().filter(|it| matches!(it.1.standing, Standing::Unadmitted { .. }));

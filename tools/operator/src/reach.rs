@@ -53,7 +53,11 @@ impl Survey {
 
     /// The nodes that wait for `pawl readmit`. A member that is cut off will not come to their help.
     pub fn unadmitted(&self, shard: ShardId) -> Vec<NodeId> {
-        awaiting_readmission(self.membership(shard), &self.connected_reports(shard))
+        awaiting_readmission(
+            self.membership(shard),
+            &self.connected_reports(shard),
+            &self.failing_disks(),
+        )
     }
 
     /// Each member of these shards that fails to reach some fellow members, with those. Only the

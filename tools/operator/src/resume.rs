@@ -1,15 +1,17 @@
 //! `pawl resume`.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use anstream::println;
 use anyhow::ensure;
-use pawl_core::{Goal, Ledger};
+use pawl_core::{Goal, Ledger, Report, Standing};
 use pawl_plan::CLONE_SAFE_FORMAT;
 
 use crate::drive::drive;
 use crate::fleet::Fleet;
 use crate::ledgers::Ledgers;
+use crate::survey::Survey;
 use crate::{Start, lost, require_format, words};
 
 const GRACE: Duration = Duration::from_secs(3);
@@ -23,7 +25,7 @@ pub struct Args {
     #[command(flatten)]
     pub start: Start,
     /// From now on, let no second copy of a node cause a wrong answer, as `pawl plan --clone-safe` does.
-    /// None may be running now
+    /// None may be running now, and every node must answer
     #[arg(long, conflicts_with = "no_clone_safe")]
     pub clone_safe: bool,
     /// From now on, heal from more restarts without the operator, and do not defend against clones
@@ -61,6 +63,9 @@ fn choose_safety(fleet: &mut Fleet, ledgers: &Ledgers, clone_safe: bool) -> anyh
         "that can change only across a planned stop: run `{}` first. Nothing was changed",
         words::command("stop", &fleet.folder().dir)
     );
+    if clone_safe {
+        require_no_earlier_life(fleet)?;
+    }
     if clone_safe && fleet.folder().manifest.lowest_peer_format < CLONE_SAFE_FORMAT {
         require_format::refuse_older_builds(&fleet.survey, CLONE_SAFE_FORMAT)?;
         fleet.change_manifest(|manifest| {
@@ -69,4 +74,28 @@ fn choose_safety(fleet: &mut Fleet, ledgers: &Ledgers, clone_safe: bool) -> anyh
         })?;
     }
     Ok(fleet.folder().set_clone_safe(clone_safe)?)
+}
+
+/// A member that missed the stop goes on serving its epoch, which has no rolls. Nothing would keep it from
+/// crossing to a new side once it had been cloned, and two such could be a read quorum there.
+fn require_no_earlier_life(fleet: &mut Fleet) -> anyhow::Result<()> {
+    let may_serve = |survey: &Survey| {
+        let serial = survey.roster.manifest.serial;
+        let is_at_rest =
+            |it: &Report| it.standing.is_stranded() || it.standing == Standing::Loading;
+        let unsure = survey.present().filter(|(_, status)| {
+            status.manifest_serial < serial || !status.reports.iter().all(is_at_rest)
+        });
+        BTreeSet::from_iter(unsure.map(|(node, _)| node).chain(survey.absent()))
+    };
+    fleet.wait_until(GRACE, |survey| may_serve(survey).is_empty());
+    let nodes = may_serve(&fleet.survey);
+    ensure!(
+        nodes.is_empty(),
+        "{} may have missed the stop, and could serve old values later. Start any that is off, restart \
+         any that is not, and run this again. If one is gone for good, resume without --clone-safe and \
+         retire it first. Nothing was changed",
+        words::list("node", nodes)
+    );
+    Ok(())
 }

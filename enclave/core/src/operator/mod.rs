@@ -23,7 +23,7 @@ pub use self::mover::{MoveStep, Mover};
 use crate::report::commonest_roll;
 use crate::{
     Digest, Epoch, Incarnation, Membership, NodeId, Record, Report, Roll, ShardId, Standing, Tag,
-    awaiting_readmission, is_partly_frozen, latest_lives, serving_peers,
+    is_partly_frozen, latest_lives, serving_peers,
 };
 
 /// An attempt is given up once one of its members has been missing for this many steps.
@@ -183,8 +183,8 @@ impl Procedure {
         }
         let mut undelivered = self.undelivered(ledger, reports);
         undelivered.extend(readmission::orders(ledger, self.shard, &self.alone, reports));
-        if undelivered.is_empty() && !awaiting_readmission(&self.membership, reports).is_empty() {
-            return Err(Obstacle::NotAdmitted);
+        if undelivered.is_empty() {
+            readmission::check(&self.membership, &self.alone, &self.failing, reports)?;
         }
         let has_witnesses = self.membership.is_read_quorum(|node| serving.contains(&node));
         let is_healing =

@@ -6,8 +6,28 @@
 //! enrollers may restart and be readmitted in their turn, so the ledger remembers for them. And the new life
 //! must show that none of them was replaced in that way before the ledger had it.
 
-use super::{Action, Ledger, Order, Reports};
-use crate::{NodeId, ShardId, Standing};
+use super::{Action, Ledger, Obstacle, Order, Reports};
+use crate::{Membership, NodeId, ShardId, Standing, awaiting_readmission};
+
+/// Fails if waiting is of no use, once no order is left to send.
+pub(super) fn check(
+    membership: &Membership,
+    alone: &[NodeId],
+    failing: &[NodeId],
+    reports: Reports,
+) -> Result<(), Obstacle> {
+    let mut named = reports.iter().filter(|(node, _)| alone.contains(node));
+    let are_all_in = !alone.is_empty() && named.all(|it| it.1.standing.serving_epoch().is_some());
+    if !awaiting_readmission(membership, reports, failing).is_empty() {
+        Err(Obstacle::NotAdmitted)
+    } else if are_all_in
+        && !membership.is_write_quorum(|node| reports.iter().any(|it| it.0 == node))
+    {
+        Err(Obstacle::NoWriteQuorum)
+    } else {
+        Ok(())
+    }
+}
 
 /// For those of `alone` that wait. No other life of theirs may be running.
 pub(super) fn orders(

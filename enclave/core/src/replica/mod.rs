@@ -167,15 +167,21 @@ impl Replica {
     /// other quorums, two earlier lives could be a read quorum by themselves. So a life crosses to a new
     /// side only if it has copied in that very move, which no life can do once it has been outlived.
     /// To be admitted by both sides and to recover after that is as good.
+    ///
+    /// A fenced life takes no part in a move, so the shard has gone on without it. It cannot tell whether
+    /// the epoch that it waits for has rolls, and must not bring its memory or its claim to a vouch along.
     pub fn can_carry_on_under(&self, next: &Membership) -> bool {
+        let crosses =
+            next.side() != self.membership.side() && next.side().members().contains(&self.me.node);
+        if crosses && matches!(self.state, State::Fenced(_)) {
+            return false;
+        }
         let (State::Serving(Serving { lives: Some(lives), .. })
         | State::Recovering(Recovering { lives: Some(lives), .. })) = &self.state
         else {
             return true;
         };
         let is_proven = lives.proven_under == Some(self.membership.number());
-        let crosses =
-            next.side() != self.membership.side() && next.side().members().contains(&self.me.node);
         !crosses || (is_proven && self.membership.is_handed_over_by(next))
     }
 

@@ -119,7 +119,7 @@ impl Shard {
             is_clone_safe,
             is_one_restart_from_readmit: is_clone_safe
                 && membership.is_barely_a_write_quorum(|node| serving.contains(&node)),
-            unadmitted: awaiting_readmission(membership, &reports),
+            unadmitted: awaiting_readmission(membership, &reports, &view.failing_disks(membership)),
             state: ShardState::of(membership, &reports),
             restarts_to_halt: membership.restarts_to_halt(|node| serving.contains(&node)),
             restarts_to_halt_when_whole: membership.restarts_to_halt(|_| true),

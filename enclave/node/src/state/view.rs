@@ -1,7 +1,7 @@
 //! What this node last heard from the others. It steers recovery and clients; it proves nothing.
 
-use pawl_core::{Micros, NodeId, Report, Settings, ShardId, Standing};
-use pawl_wire::Status;
+use pawl_core::{Membership, Micros, NodeId, Report, Settings, ShardId, Standing};
+use pawl_wire::{Alarm, Status};
 
 #[derive(Clone, Default)]
 pub(crate) struct View {
@@ -36,6 +36,13 @@ impl View {
     pub fn reports(&self, shard: ShardId, settings: &Settings) -> Vec<(NodeId, Report)> {
         let members = settings.membership(shard).members().iter();
         members.filter_map(|&node| Some((node, *self.status(node)?.report(shard)?))).collect()
+    }
+
+    pub fn failing_disks(&self, membership: &Membership) -> Vec<NodeId> {
+        let says_so = |&node: &NodeId| {
+            self.status(node).is_some_and(|it| it.alarms.contains(&Alarm::DiskFailing(node)))
+        };
+        membership.replicas().iter().copied().filter(says_so).collect()
     }
 
     pub fn has_seen_a_roll(&self) -> bool {

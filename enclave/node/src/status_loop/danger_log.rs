@@ -53,7 +53,8 @@ impl DangerLog {
         for shard in node.shards.held() {
             let reports = node.view.read().reports(shard, settings);
             let membership = settings.membership(shard);
-            let Some(condition) = Condition::of(membership, &reports) else { continue };
+            let failing = node.view.read().failing_disks(membership);
+            let Some(condition) = Condition::of(membership, &reports, &failing) else { continue };
             let (epoch, _) = serving_peers(&reports);
             if let Some(news) = self.0.entry(shard).or_default().look(condition, epoch, now) {
                 changes.entry(news).or_default().push(shard);
@@ -122,10 +123,14 @@ impl History {
 
 impl Condition {
     /// `None` if too few members can be reached to say.
-    fn of(membership: &Membership, reports: &[(NodeId, Report)]) -> Option<Condition> {
+    fn of(
+        membership: &Membership,
+        reports: &[(NodeId, Report)],
+        failing_disks: &[NodeId],
+    ) -> Option<Condition> {
         let (_, serving) = serving_peers(reports);
         match ShardState::of(membership, reports) {
-            _ if !awaiting_readmission(membership, reports).is_empty() => {
+            _ if !awaiting_readmission(membership, reports, failing_disks).is_empty() => {
                 Some(Condition::AwaitsReadmission)
             }
             ShardState::Unavailable => None,

@@ -274,6 +274,6 @@ impl World {
 
 pub fn needs_operator(membership: &Membership, reports: &[(NodeId, Report)]) -> bool {
     ShardState::of(membership, reports) == ShardState::Halted
-        || !awaiting_readmission(membership, reports).is_empty()
+        || !awaiting_readmission(membership, reports, &[]).is_empty()
         || is_partly_frozen(membership, reports)
 }

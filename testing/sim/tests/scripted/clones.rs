@@ -406,6 +406,48 @@ fn a_life_that_has_not_copied_does_not_cross_to_the_new_side() {
     assert_eq!(read_from(shard, [X, Y], earlier), None);
 }
 
+/// The newcomers have recovered, and Joint has not been issued.
+fn preparing() -> Script {
+    let first = Membership::of(0, side(&OLD, &[]), None).unwrap();
+    let mut shard = clone_safe(Script::among(NODES.len(), first));
+    shard.issue(shard.membership().preparing_for(&side(&NEW, &[])).unwrap());
+    shard.announce(&NODES);
+    heal(&mut shard, &NODES);
+    shard
+}
+
+/// X and Y are cloned, and the shard takes a write and moves to them. Their earlier lives are then put back.
+fn move_behind_the_backs_of_x_and_y(shard: &mut Script) {
+    let mut earlier = [X, Y].map(|node| shard.clone_node(node));
+    heal(shard, &NODES);
+    assert_eq!(shard.write(0, "new", &OLD), WRITTEN);
+    shard.finish_move(&NODES);
+    assert_eq!(shard.read(&[X, Y]), value("new"));
+    earlier.iter_mut().for_each(|life| shard.swap(life));
+    [X, Y].into_iter().for_each(|node| shard.take_up_latest(node));
+}
+
+#[test]
+fn a_life_that_waits_for_its_vouch_does_not_cross_to_the_new_side() {
+    let mut shard = preparing();
+    assert_eq!(shard.operate(Goal::Stop, &NODES), Step::Done);
+    let vouches = shard.withhold_vouch(&mut shard.procedure(Goal::Resume), &NODES);
+    shard.obey(&vouches, &OLD);
+    move_behind_the_backs_of_x_and_y(&mut shard);
+    shard.obey(&vouches, &[X, Y]);
+    assert_eq!(shard.read(&[X, Y]), None);
+}
+
+#[test]
+fn a_fenced_life_does_not_bring_its_memory_to_the_new_side() {
+    let mut shard = preparing();
+    let fences = shard.next_orders(&mut shard.procedure(Goal::Stop), &NODES);
+    shard.obey(&fences, &[X, Y]);
+    move_behind_the_backs_of_x_and_y(&mut shard);
+    shard.operate(Goal::Resume, &[X, Y]);
+    assert_eq!(shard.read(&[X, Y]), None);
+}
+
 #[test]
 fn a_copy_for_a_move_that_was_abandoned_is_no_good_for_the_next() {
     let mut shard = moving_to(&NEW);

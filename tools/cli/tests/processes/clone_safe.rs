@@ -65,6 +65,30 @@ fn a_rack_is_admitted_without_the_operator_and_all_five_replicas_with() {
     heals(&mut connect(&cluster, 0), "GET key", "new");
 }
 
+#[test]
+fn a_readmission_that_cannot_make_a_write_quorum_says_so_at_once() {
+    let cluster = launch_clone_safe(plan(&[]));
+    cluster.kill(&[2, 3, 4]);
+    start(&cluster, &[2]);
+    await_diagnosis(&cluster, "to admit node 2");
+    assert_says(&fails(&cluster, "readmit --yes"), "Start nodes 3-4");
+    assert_eq!(http_get(&cluster, 2, "/readyz"), "ready\n");
+}
+
+/// Node 4 is only paused, so it goes on serving the epoch that had no rolls.
+#[test]
+fn the_option_is_not_turned_on_while_a_node_may_have_missed_the_stop() {
+    let cluster = launch();
+    cluster.pause(4);
+    succeeds(&cluster, "stop");
+    (0..4).for_each(|node| cluster.wait_for_exit(node).unwrap());
+    start(&cluster, &[0, 1, 2, 3]);
+    assert_says(&fails(&cluster, "resume --clone-safe"), "node 4 may have missed the stop");
+    cluster.kill(&[4]);
+    start(&cluster, &[4]);
+    assert_says(&succeeds(&cluster, "resume --clone-safe"), "safe against clones");
+}
+
 /// Their earlier lives could go on answering the old password.
 #[test]
 fn lives_that_were_never_admitted_do_not_confirm_a_revocation() {

@@ -91,6 +91,22 @@ fn restart_empty_and_write_another(cluster: &Cluster) {
     start(cluster, &[0, 1, 2, 3]);
 }
 
+#[test]
+fn a_readmission_does_not_wait_for_a_recovery_that_cannot_end() {
+    let cluster = Cluster::launch(&Plan { clone_safe: true, ..plan(&[]) }).unwrap();
+    fill_disks_until_noticed(&cluster, &[4]);
+    // The reset goes on without node 4, which is admitted again and cannot flush.
+    succeeds(&cluster, RESET);
+    // Its report looks the same before and after its admission.
+    std::thread::sleep(std::time::Duration::from_secs(2));
+    cluster.restart(3, &Disk::Honest).unwrap();
+    within(HEALING, "a call for readmission", || {
+        cluster.operate(&["status"]).unwrap().stdout.contains("to admit node").then_some(())
+    });
+    succeeds(&cluster, "readmit --yes");
+    heals(&mut connect(&cluster, 0), "PAWL.SET key 8 next", "OK");
+}
+
 fn fill_disks_until_noticed(cluster: &Cluster, nodes: &[usize]) {
     let client = &mut connect(cluster, 0);
     for &node in nodes {

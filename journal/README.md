@@ -84,3 +84,8 @@ A page tells what was known when it was written. [The documents](../docs) tell w
 - [An interrupted export left the registers in a hidden file](bug-export-leaves-file.md).
 - [An import or an export gave up on a cluster that served](bug-backup-gives-up.md).
 - [A SET that a stock client sends again brings back an old value](bug-resent-set.md): why no server can prevent it.
+- [Earlier lives that waited for a vouch crossed a move, and served a retired version](bug-late-vouch-revives-clones.md).
+- [A readmission replaced five true disks with the memory of two outlived lives](bug-readmit-from-frozen-clones.md).
+- [Lives from before `resume --clone-safe` served a retired version](bug-lives-from-before-the-option.md).
+- [One full disk made `readmit` refuse the other nodes](bug-readmit-behind-full-disk.md).
+- [`readmit` did its work, and then held the ledger for a minute](bug-readmit-waits-a-minute.md).

@@ -27,20 +27,15 @@ pub enum Operation {
     RankedWrite {
         key: Key,
         value: Option<Box<[u8]>>,
-        /// In any other it is refused.
         epoch: Epoch,
-        /// `None` if the client found a version in the way. The write can then only be refused.
-        counter: Option<u64>,
+        counter: u64,
+        /// The rank rests on no floor. Unless it proves to be the highest, and of the right epoch, nothing
+        /// is stored and the outcome is the floor.
+        is_guess: bool,
     },
     /// Only the first round of a write, for a client that cannot peek at a read quorum.
     FindFloor {
         key: Key,
-    },
-    /// What is announced of a plain write. Its value is sent only once, with its rank.
-    Outline {
-        key: Key,
-        size_bytes: u32,
-        digest: [u8; 32],
     },
 }
 
@@ -90,7 +85,6 @@ impl Operation {
             Operation::Read { key }
             | Operation::Write { key, .. }
             | Operation::RankedWrite { key, .. }
-            | Operation::Outline { key, .. }
             | Operation::FindFloor { key } => Some(key),
             Operation::List { .. } => None,
         }
@@ -101,15 +95,6 @@ impl Operation {
         !matches!(self, Operation::Read { .. } | Operation::List { .. })
     }
 
-    pub fn outline(key: &Key, value: Option<&[u8]>) -> Operation {
-        let digest = value.map_or([0; 32], |value| *blake3::hash(value).as_bytes());
-        Operation::Outline {
-            key: key.clone(),
-            size_bytes: Record::size_for(key, value) as u32,
-            digest,
-        }
-    }
-
     /// 0 unless it is a versioned write.
     pub(crate) fn version(&self) -> u64 {
         if let Operation::Write { version, .. } = *self { version } else { 0 }
@@ -117,7 +102,7 @@ impl Operation {
 
     /// The counter that its client has given it.
     pub(crate) fn counter(&self) -> Option<u64> {
-        if let Operation::RankedWrite { counter, .. } = *self { counter } else { None }
+        if let Operation::RankedWrite { counter, .. } = *self { Some(counter) } else { None }
     }
 }
 

@@ -247,7 +247,7 @@ impl Direct {
                 self.listings += usize::from(is_listing);
                 let ticket = self.calls.insert((id, pending)) as u32;
                 match operation {
-                    Operation::Write { version: 1.., .. } | Operation::RankedWrite { .. } => {
+                    Operation::Write { version: 1.., .. } => {
                         replicas(server).submit_named(ticket, (self.number, id), shard, operation)
                     }
                     _ => server.submit(ticket, shard, operation),
@@ -368,10 +368,7 @@ fn is_well_formed(Call { shard, ask, .. }: &Call, shards: usize) -> bool {
             is_home(key) && *version <= MAX_VERSION && fits(value)
         }
         Ask::Run(Operation::List { bucket }) => usize::from(*shard) < shards && *bucket < BUCKETS,
-        Ask::Announce(Operation::Outline { key, size_bytes, .. }) => {
-            is_home(key) && *size_bytes as usize <= MAX_CALL_BYTES
-        }
-        Ask::Announce(_) | Ask::Run(Operation::Outline { .. }) => false,
+        Ask::Announce(_) => false,
     }
 }
 

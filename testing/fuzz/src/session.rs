@@ -154,7 +154,6 @@ impl Server for Node {
             Operation::Write { .. } | Operation::RankedWrite { .. } => {
                 Outcome::Written { existed: true }
             }
-            Operation::Outline { .. } => panic!("an outline was run"),
             Operation::FindFloor { .. } => Outcome::Floor(1, pawl_core::Tag::NONE),
             Operation::List { .. } => Outcome::Listed(KEYS.map(Key::new).into()),
         };

@@ -1,9 +1,8 @@
 //! A write's query, made while its client is still peeking.
 //!
 //! A direct client sends a versioned write only once a peek has shown that it is not behind. Otherwise it
-//! could not say what became of a copy whose coordinator died. A plain write waits for a peek to rank it.
-//! But either is announced first, so that the query need not cost a round trip of its own. Nothing is stored
-//! until the write itself comes.
+//! could not say what became of a copy whose coordinator died. But it announces the write first, so that the
+//! query need not cost a round trip of its own. Nothing is stored until the write itself comes.
 //!
 //! The query began after that very write did, so it is as good as a slow one that the write had made itself.
 
@@ -31,9 +30,7 @@ impl Coordinator {
         out: &mut dyn Outbox,
     ) {
         let is_wanted = self.could_begin(&write) && self.prepared.len() < MOST_PREPARED;
-        let (Operation::Write { version: 1.., .. } | Operation::Outline { .. }) = write else {
-            return;
-        };
+        let Operation::Write { .. } = write else { return };
         if is_wanted && !self.prepared.contains_key(&name) && self.make_room(shard) {
             let slot = self.begin(None, shard, now, now, out, |context| {
                 let query = Query::begin(write, context);

@@ -89,7 +89,8 @@ impl Coordinator {
 
 impl Task {
     /// Two values of one version each need an answer of their own, and so does a plain write among
-    /// versioned ones. A rider must not outlive its epoch on a write that may.
+    /// versioned ones. A rider must not outlive its epoch on a write that may. And a guess must be
+    /// held against the query, so it cannot ride on a write that is not.
     ///
     /// A round has one deadline, so those that share it must have come at about the same time.
     fn can_take(&self, shard: ShardId, new: &Operation, came_at: Micros) -> bool {
@@ -105,9 +106,9 @@ impl Task {
                     last_epoch == own && if one == 0 { other == 0 } else { other != 0 && is_new }
                 }
                 (
-                    Operation::RankedWrite { epoch: one, counter: Some(_), .. },
-                    Operation::RankedWrite { epoch: other, counter: Some(_), .. },
-                ) => one == other,
+                    Operation::RankedWrite { epoch: one, is_guess: own, .. },
+                    Operation::RankedWrite { epoch: other, is_guess, .. },
+                ) => one == other && own == is_guess,
                 (Operation::FindFloor { .. }, Operation::FindFloor { .. }) => true,
                 _ => !new.is_write(),
             }

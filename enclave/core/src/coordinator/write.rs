@@ -46,11 +46,10 @@ enum Counter {
     /// was abandoned, so a pause of this node must not raise it.
     Clock(Micros),
     /// See [`Operation::RankedWrite`].
-    Given(Option<u64>),
+    Given(u64),
+    Guessed(Epoch, u64),
     /// See [`Operation::FindFloor`].
     Sought,
-    /// It will be given, with the value. These are the size and digest of an [`Operation::Outline`].
-    Awaited(u32, [u8; 32]),
 }
 
 #[derive(Clone, Default, Hash)]
@@ -184,13 +183,13 @@ impl Query {
             Operation::Write { key, version, value, last_epoch } => {
                 (key, version, value, last_epoch, Counter::Clock(context.now))
             }
-            Operation::RankedWrite { key, value, epoch, counter } => {
+            Operation::RankedWrite { key, value, epoch, counter, is_guess: false } => {
                 (key, 0, value, Some(epoch), Counter::Given(counter))
             }
-            Operation::FindFloor { key } => (key, 0, None, None, Counter::Sought),
-            Operation::Outline { key, size_bytes, digest } => {
-                (key, 0, None, None, Counter::Awaited(size_bytes, digest))
+            Operation::RankedWrite { key, value, epoch, counter, is_guess: true } => {
+                (key, 0, value, None, Counter::Guessed(epoch, counter))
             }
+            Operation::FindFloor { key } => (key, 0, None, None, Counter::Sought),
             Operation::Read { .. } | Operation::List { .. } => unreachable!("it is a write"),
         };
         let (round, epoch, seen, presumed, awaited) = Default::default();
@@ -230,26 +229,13 @@ impl Query {
     /// False unless this is the write that was announced. Its client's password may have been revoked since
     /// the query, which vouches only for what was sent before it.
     pub fn take_up(&mut self, write: &Operation) -> bool {
-        if let Operation::RankedWrite { key, value, epoch, counter } = write
-            && let Counter::Awaited(size_bytes, digest) = self.counter
-        {
-            (self.value, self.last_epoch) = (value.clone(), Some(*epoch));
-            self.counter = Counter::Given(*counter);
-            let outline = Operation::Outline { key: self.key.clone(), size_bytes, digest };
-            return Operation::outline(key, value.as_deref()) == outline;
-        }
-        let Operation::Write { key, version: version @ 1.., value, last_epoch } = write else {
-            return false;
-        };
+        let Operation::Write { key, version, value, last_epoch } = write else { return false };
         self.last_epoch = *last_epoch;
         (key, *version, value) == (&self.key, self.version, &self.value)
     }
 
     fn send(&mut self, is_chosen: impl Fn(&Query, NodeId) -> bool, context: &mut Context) {
-        let size_bytes = match self.counter {
-            Counter::Awaited(size_bytes, _) => size_bytes,
-            _ => Record::size_for(&self.key, self.value.as_deref()) as u32,
-        };
+        let size_bytes = Record::size_for(&self.key, self.value.as_deref()) as u32;
         for &node in context.membership.members() {
             if is_chosen(self, node) {
                 self.awaited.insert(node);
@@ -282,9 +268,7 @@ impl Query {
             _ if self.last_epoch > Some(self.epoch) => {
                 Step::Answer(Outcome::Failed(Failure::NoQuorum))
             }
-            _ if matches!(self.counter, Counter::Sought) => {
-                Step::Answer(Outcome::Floor(self.epoch, seen.newest))
-            }
+            _ if self.needs_floor() => Step::Answer(Outcome::Floor(self.epoch, seen.newest)),
             // Without the value there is no telling whether this write is the one in force.
             Some(blocker) if blocker.is_bare() => {
                 let lacks_it = |&node: &NodeId| seen.bare.contains(&(node, seen.newest));
@@ -296,7 +280,7 @@ impl Query {
             Some(blocker) if membership.is_write_quorum(is_up) => {
                 Step::Finish(blocker.clone(), self.verdict(blocker))
             }
-            None if !self.has_fit_rank() => Step::Answer(Outcome::Failed(Failure::NoQuorum)),
+            None if self.leaps_too_far() => Step::Answer(Outcome::Failed(Failure::NoQuorum)),
             None if !membership.is_write_quorum(has_room) => {
                 Step::Answer(Outcome::Failed(Failure::OutOfMemory))
             }
@@ -339,13 +323,23 @@ impl Query {
         }
     }
 
-    fn has_fit_rank(&self) -> bool {
-        let highest = HIGHEST_LEAP.max(self.seen.newest.counter + 1);
+    /// Whether the answer is the floor, by which the client is to rank its write.
+    fn needs_floor(&self) -> bool {
         match self.counter {
-            Counter::Given(counter) => counter.is_some_and(|counter| counter <= highest),
-            Counter::Clock(_) => true,
-            Counter::Sought | Counter::Awaited(..) => false,
+            Counter::Guessed(epoch, counter) => {
+                let is_outranked = self.seen.newest.counter >= counter;
+                epoch != self.epoch || (is_outranked && self.seen.blocker.is_none())
+            }
+            Counter::Sought => true,
+            Counter::Clock(_) | Counter::Given(_) => false,
         }
+    }
+
+    fn leaps_too_far(&self) -> bool {
+        let (Counter::Given(counter) | Counter::Guessed(_, counter)) = self.counter else {
+            return false;
+        };
+        counter > HIGHEST_LEAP.max(self.seen.newest.counter + 1)
     }
 
     fn verdict(&self, blocker: &Record) -> Outcome {
@@ -355,7 +349,9 @@ impl Query {
     fn record(&self, context: &mut Context) -> Record {
         let (counter, writer) = match (self.version, self.counter) {
             // A record that outranks this one was not complete when the write began.
-            (0, Counter::Given(Some(counter))) => (counter, context.shared.unique.draw()),
+            (0, Counter::Given(counter) | Counter::Guessed(_, counter)) => {
+                (counter, context.shared.unique.draw())
+            }
             (0, Counter::Clock(began)) => {
                 let counter = (self.seen.newest.counter + 1).max(began.min(HIGHEST_CLOCK));
                 (counter, context.shared.unique.draw())
@@ -365,7 +361,7 @@ impl Query {
             _ => (0, fingerprint(self.value.as_deref(), context.settings)),
         };
         let tag = Tag { epoch: self.epoch, version: self.version, counter, writer };
-        assert!(tag > self.seen.newest || matches!(self.counter, Counter::Given(Some(_))));
+        assert!(tag > self.seen.newest || matches!(self.counter, Counter::Given(_)));
         Record::new(&self.key, tag, self.value.as_deref())
     }
 }

@@ -41,8 +41,7 @@ pub enum Ask {
     Peek { key: Key, wants_value: bool },
     /// The node is to coordinate this, as it would for a Redis client.
     Run(Operation),
-    /// A versioned write, or the outline of a plain one, that a `Run` of the same call may follow.
-    /// There is no reply, and it may be dropped.
+    /// A versioned write that a `Run` of the same call may follow. There is no reply, and it may be dropped.
     Announce(Operation),
 }
 

@@ -21,7 +21,7 @@ use slab::Slab;
 pub use self::call::{Ask, Call, CallId, CallReply, Calls, MAX_LISTINGS, Peeked};
 use self::dials::{Dials, is_short_of_connections};
 use self::nodes::{Fault, Nodes};
-use self::rank::Counters;
+use self::rank::Ranks;
 use self::task::{Stage, Task};
 use crate::rounds::{Place, Rounds};
 use crate::timing::{Admission, BRIEF_WAIT, Budget, INTERVAL};
@@ -49,7 +49,7 @@ pub struct DirectClient {
     memberships: Vec<Membership>,
     nodes: Nodes,
     dials: Dials,
-    counters: Counters,
+    ranks: Ranks,
     /// Indexed by [`Hedged`].
     budgets: [Budget; 2],
     admission: Admission<CallId>,
@@ -119,7 +119,7 @@ struct Context<'a> {
     shard: ShardId,
     membership: &'a Membership,
     nodes: &'a mut Nodes,
-    counters: &'a mut Counters,
+    ranks: &'a mut Ranks,
     budgets: &'a mut [Budget; 2],
     rounds: &'a mut Rounds,
     relayed: &'a mut HashSet<Key>,
@@ -138,7 +138,7 @@ impl DirectClient {
             memberships,
             nodes,
             dials: Dials::default(),
-            counters: Counters::default(),
+            ranks: Ranks::default(),
             budgets: Default::default(),
             rate: Default::default(),
             counts: DirectCounts::default(),
@@ -157,7 +157,7 @@ impl DirectClient {
 
     /// To be called before writes are submitted. The time ranks them above writes that others abandoned.
     pub fn on_clock(&mut self, unix_time: Micros) {
-        self.counters.on_clock(unix_time);
+        self.ranks.on_clock(unix_time);
     }
 
     /// Begins an operation. Exactly one outcome will follow under `ticket`.
@@ -431,7 +431,7 @@ impl DirectClient {
             shard,
             membership,
             nodes,
-            counters: &mut self.counters,
+            ranks: &mut self.ranks,
             budgets,
             rounds,
             relayed,

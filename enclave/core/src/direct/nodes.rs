@@ -38,6 +38,8 @@ struct Node {
     advice: Advice,
     /// What it has lately done wrong, and until when that is held against it.
     fault: Option<(Fault, Micros)>,
+    /// It has been blamed or called away since its last reply, so its connection may be dead.
+    is_in_question: bool,
     /// The count of all peeks when this node was last sent one.
     last_peek: u64,
     /// Its peeks that have had no reply, and how many of those there were when calls last left.
@@ -144,6 +146,7 @@ impl Nodes {
 
     pub fn on_reply(&mut self, node: NodeId, id: CallId, now: Micros) {
         self.peers.on_reply(node, id.into(), now);
+        self.all[usize::from(node)].is_in_question = false;
         self.heed(node, now);
     }
 
@@ -154,6 +157,8 @@ impl Nodes {
         if !advice.of(node).is_away || self.peers.advice.is_all_well() {
             self.peers.heed(advice);
             self.advised_at = Some(now);
+            let all = (0..).zip(&mut self.all).filter(|_| !self.peers.advice.is_all_well());
+            all.for_each(|(id, it)| it.is_in_question |= self.peers.advice.of(id).is_away);
         }
     }
 
@@ -165,6 +170,7 @@ impl Nodes {
     }
 
     pub fn blame(&mut self, node: NodeId, fault: Fault, now: Micros) {
+        self.all[usize::from(node)].is_in_question = true;
         if self.fault(node, now) <= Some(fault) {
             self.all[usize::from(node)].fault = Some((fault, now.saturating_add(MEMORY)));
         }
@@ -187,6 +193,14 @@ impl Nodes {
         self.is_connected(node)
             && !self.peers.is_away(node, now)
             && self.fault(node, now) != Some(Fault::Refused)
+    }
+
+    /// Whether the client would have heard by now if this node had been dead for long.
+    pub fn is_vouched_for(&self, node: NodeId, now: Micros) -> bool {
+        self.advised_at.is_some()
+            && self.is_promising(node, now)
+            && !self.peers.is_late(node, now)
+            && !self.all[usize::from(node)].is_in_question
     }
 
     /// Only pressure turns a read aside. Any other fault is for the read itself to find.

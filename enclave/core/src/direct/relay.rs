@@ -1,8 +1,8 @@
 //! An operation that a node coordinates for the client, and when it may be sent to another.
 //!
 //! A read or a listing may be sent any number of times. So may a versioned write, but it is refused
-//! cleanly only if every copy was. A plain write is never sent twice. No write leaves until it has its
-//! [rank](super::rank). If its peek found no quorum, a node is first asked for the floor.
+//! cleanly only if every copy was. A plain write is sent again only if a node has turned down a guess at its
+//! [rank](super::rank). No write leaves without one. If its peek found no quorum, a node is asked for the floor.
 //!
 //! A node of the previous format cannot give that. A write that reaches one with no epoch is sent
 //! again only after a clean refusal.
@@ -82,7 +82,8 @@ impl Relay {
         self.finding.remove(from);
         match outcome.filter(|outcome| self.may_end_in(outcome, was_finding)) {
             Some(Outcome::Floor(epoch, floor)) => {
-                self.operation = context.counters.rank(&self.operation, epoch, floor);
+                self.operation =
+                    context.ranks.rank(context.shard, self.operation.clone(), epoch, floor);
                 if floor.version < self.operation.version() {
                     self.start = Start::Ahead;
                 }
@@ -171,6 +172,7 @@ impl Relay {
             (Operation::Read { .. }, Outcome::Read(record)) => {
                 !record.as_ref().is_some_and(Record::is_bare)
             }
+            (&Operation::RankedWrite { is_guess, .. }, Outcome::Floor(..)) => is_guess,
             (write, Outcome::Written { .. } | Outcome::Stale { .. }) => write.is_write(),
             (Operation::List { .. }, Outcome::Listed(_)) | (_, Outcome::Failed(_)) => true,
             _ => false,
@@ -228,8 +230,13 @@ impl Relay {
     fn copy_for(&self, node: NodeId, context: &Context) -> Operation {
         match (self.operation.clone(), context.nodes.speaks_previous_format(node)) {
             (Operation::Write { key, last_epoch: None, .. }, false) => Operation::FindFloor { key },
-            (Operation::RankedWrite { key, value, epoch, .. }, true) => {
-                Operation::Write { key, version: 0, value, last_epoch: Some(epoch) }
+            (Operation::RankedWrite { key, value, epoch, is_guess, .. }, true) => {
+                Operation::Write {
+                    key,
+                    version: 0,
+                    value,
+                    last_epoch: (!is_guess).then_some(epoch),
+                }
             }
             (operation, _) => operation,
         }

@@ -3,7 +3,7 @@
 //! A read peeks, and is relayed to a node only if that gives no answer. A versioned write peeks first, and
 //! is then relayed. So one that is behind is never sent, and if there has to be a second copy, the peek tells
 //! what a refusal of that copy means. Its coordinator is told of it at once, and makes its query meanwhile.
-//! A plain write does the same, to learn what it must outrank.
+//! A plain write is relayed at once if its coordinator is vouched for, and otherwise peeks to find one alive.
 
 use smallvec::SmallVec;
 
@@ -97,14 +97,19 @@ impl Task {
             (Operation::Read { key }, Way::Direct) => {
                 self.peek = Some(Peek::for_a_read(key.clone(), context))
             }
-            (&Operation::Write { ref key, version, ref value, .. }, _) => {
-                let coordinator = choose_coordinator(&Voters::default(), context);
-                if let Some(node) = coordinator {
-                    let announced = match version {
-                        0 => Operation::outline(key, value.as_deref()),
-                        _ => self.operation.clone(),
-                    };
-                    context.call(node, Ask::Announce(announced));
+            (&Operation::Write { ref key, version, .. }, _) => {
+                let (write, coordinator) =
+                    (self.operation.clone(), choose_coordinator(&Voters::default(), context));
+                if version == 0
+                    && coordinator.is_some_and(|it| context.nodes.is_vouched_for(it, context.now))
+                {
+                    let guess = context.ranks.guess(self.shard, write);
+                    self.relay =
+                        Some(Box::new(Relay::begin(guess, Start::Unknown, coordinator, context)));
+                    return None;
+                }
+                if let Some(node) = coordinator.filter(|_| version > 0) {
+                    context.call(node, Ask::Announce(write));
                 }
                 self.peek = Some(Peek::before_a_write(key.clone(), coordinator, context));
             }
@@ -115,7 +120,15 @@ impl Task {
 
     pub fn on_reply(&mut self, from: NodeId, reply: CallReply, context: &mut Context) {
         self.is_read_only |= matches!(&reply, CallReply::Peeked(Some(it)) if it.is_read_only);
+        if let CallReply::Peeked(Some(peeked)) = &reply {
+            context.ranks.on_epoch(self.shard, peeked.epoch);
+        }
+        let is_over = self.is_over(context.now);
         match (reply, &mut self.peek, &mut self.relay) {
+            // After a pause, replies come ahead of the tick. The write must not be ranked so late.
+            (CallReply::Ran(Outcome::Floor(..)), _, Some(relay)) if is_over => {
+                relay.on_reply(from, Some(Outcome::Failed(Failure::NoQuorum)), context)
+            }
             (CallReply::Peeked(peeked), Some(peek), _) => peek.on_reply(from, peeked, context),
             (CallReply::FollowUp(peeked), Some(peek), _) => {
                 peek.on_reply(from, Some(peeked), context)
@@ -192,7 +205,12 @@ impl Task {
             // Only a quorum shows that the epoch is current.
             let ranked = peek.and_then(|peek| {
                 let floor = peek.readings.floor(context.membership)?;
-                Some(context.counters.rank(&self.operation, peek.readings.epoch(), floor))
+                Some(context.ranks.rank(
+                    self.shard,
+                    self.operation.clone(),
+                    peek.readings.epoch(),
+                    floor,
+                ))
             });
             let operation = ranked.unwrap_or_else(|| self.operation.clone());
             let start = start.unwrap_or(Start::Unknown);

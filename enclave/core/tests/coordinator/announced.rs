@@ -81,22 +81,3 @@ fn a_query_from_before_a_reset_does_not_answer_a_write_from_after_it() {
         assert_eq!(rig.outcome(), Some(Outcome::Failed(Failure::NoQuorum)));
     }
 }
-
-#[test]
-fn the_query_of_an_outline_serves_only_the_value_that_it_outlines() {
-    for (value, is_served) in [([1], true), ([2], false)] {
-        let (mut rig, key) = (Rig::new(OUTSIDER), Key::new(b"key"));
-        rig.coordinator.prepare(
-            NAME,
-            1,
-            Operation::outline(&key, Some(&[1])),
-            rig.now,
-            &mut rig.out,
-        );
-        rig.collect();
-        rig.answer(&[0, 1, 2, 3], &unwritten(false));
-        let write =
-            Operation::RankedWrite { key, value: Some(value.into()), epoch: 1, counter: Some(1) };
-        assert_eq!(stores_at_once(&mut rig, NAME, write), is_served);
-    }
-}

@@ -134,23 +134,22 @@ fn of_the_writes_that_wait_together_only_the_highest_or_the_latest_is_stored() {
 
 #[test]
 fn of_ranked_writes_that_wait_together_only_the_highest_is_stored() {
-    let ranked = |value: &str, epoch, counter| {
+    let ranked = |value: &str, epoch, counter, is_guess| {
         let (key, value) = (Key::new(b"key"), Some(value.as_bytes().into()));
-        Operation::RankedWrite { key, value, epoch, counter }
+        Operation::RankedWrite { key, value, epoch, counter, is_guess }
     };
     let (outcomes, stored) = play(
         0,
         [
             set(0, "a"),
-            ranked("high", 1, Some(9)),
-            ranked("late", 1, Some(2)),
-            ranked("unranked", 1, None),
-            ranked("outdated", 0, Some(3)),
+            ranked("high", 1, 9, false),
+            ranked("late", 1, 2, false),
+            ranked("guess", 1, 3, true),
+            ranked("outdated", 0, 4, false),
         ],
     );
-    let refused = Outcome::Failed(Failure::NoQuorum);
-    assert_eq!(outcomes, [WRITTEN, WRITTEN, refused.clone(), refused]);
-    assert_eq!(values(&stored), ["a", "high"]);
+    assert_eq!(outcomes, [WRITTEN, WRITTEN, WRITTEN, Outcome::Failed(Failure::NoQuorum)]);
+    assert_eq!(values(&stored), ["a", "guess", "high"]);
 }
 
 #[test]

@@ -239,18 +239,28 @@ fn stored_counter(rig: &Rig) -> Option<u64> {
 
 #[test]
 fn a_client_cannot_give_a_rank_that_would_wedge_the_register_or_be_of_another_epoch() {
-    for (epoch, counter, is_stored) in [
-        (1, Some(1 << 63), true),
-        (1, Some(u64::MAX), false),
-        (1, None, false),
-        (0, Some(5), false),
-        (2, Some(5), false),
-    ] {
+    for (epoch, counter, is_stored) in
+        [(1, 1 << 63, true), (1, u64::MAX, false), (0, 5, false), (2, 5, false)]
+    {
         let (mut rig, key) = (Rig::new(OUTSIDER), Key::new(b"key"));
-        rig.submit(Operation::RankedWrite { key, value: None, epoch, counter });
+        rig.submit(Operation::RankedWrite { key, value: None, epoch, counter, is_guess: false });
         rig.answer(&rig.waiting(), &unwritten(false));
-        assert_eq!(stored_counter(&rig), counter.filter(|_| is_stored));
+        assert_eq!(stored_counter(&rig), is_stored.then_some(counter));
         assert_eq!(rig.outcome(), (!is_stored).then_some(Outcome::Failed(Failure::NoQuorum)));
+    }
+}
+
+#[test]
+fn a_guess_is_stored_only_if_it_is_the_highest_and_of_the_right_epoch() {
+    let tag = Tag { epoch: 1, version: 0, counter: 7, writer: 1 };
+    let newest =
+        Answer::Newest { tag, is_settled: true, has_value: true, no_room: false, blocker: None };
+    for (epoch, counter, is_stored) in [(1, 8, true), (1, 7, false), (0, 8, false)] {
+        let (mut rig, key) = (Rig::new(OUTSIDER), Key::new(b"key"));
+        rig.submit(Operation::RankedWrite { key, value: None, epoch, counter, is_guess: true });
+        rig.answer(&rig.waiting(), &newest);
+        assert_eq!(stored_counter(&rig), is_stored.then_some(counter));
+        assert_eq!(rig.outcome(), (!is_stored).then_some(Outcome::Floor(1, tag)));
     }
 }
 

@@ -1,6 +1,6 @@
 //! When a write is sent again, and what the outcomes of its copies add up to.
 
-use pawl_core::{Advice, Epoch, Failure};
+use pawl_core::{Advice, Condition, Epoch, Failure};
 
 use super::*;
 
@@ -419,9 +419,10 @@ fn last_epochs(rig: &Rig) -> Vec<Option<Epoch>> {
     rig.asked.iter().filter_map(last_epoch).collect()
 }
 
-fn counters(rig: &Rig) -> Vec<Option<u64>> {
+/// Each with whether it is a guess.
+fn counters(rig: &Rig) -> Vec<(u64, bool)> {
     let counter = |(_, call): &(_, Call)| match call.ask {
-        Ask::Run(Operation::RankedWrite { counter, .. }) => Some(counter),
+        Ask::Run(Operation::RankedWrite { counter, is_guess, .. }) => Some((counter, is_guess)),
         _ => None,
     };
     rig.asked.iter().filter_map(counter).collect()
@@ -429,23 +430,56 @@ fn counters(rig: &Rig) -> Vec<Option<u64>> {
 
 #[test]
 fn a_plain_write_is_ranked_above_its_floor_the_clock_and_the_clients_earlier_writes() {
-    let mut rig = advised();
+    let mut rig = Rig::new();
     for (clock, version, counter, ranked) in [
-        (0, 0, 40, Some(41)),
-        (0, 0, 7, Some(42)),
-        (900, 0, 7, Some(901)),
-        (0, 0, 7, Some(902)),
-        (0, 3, 0, None),
+        (0, 0, 40, (41, false)),
+        (0, 0, 7, (42, false)),
+        (900, 0, 7, (901, false)),
+        (0, 0, 7, (902, false)),
+        (0, 3, 0, (903, true)),
     ] {
         let mut peeked = settled(0);
         peeked.reading.exposed = Exposure::firm(Tag { epoch: 1, version, counter, writer: 1 });
         rig.client.on_clock(clock);
         rig.submit(write(0));
-        assert_eq!(rig.coordinators(), []);
         rig.show_all(&peeked);
         assert_eq!((counters(&rig), last_epochs(&rig)), (vec![ranked], vec![Some(1)]));
         rig.end(rig.coordinators()[0], UNCERTAIN);
+        rig.pass(2 * SECOND);
     }
+}
+
+#[test]
+fn a_guess_that_is_turned_down_is_sent_once_more_with_its_floor() {
+    let mut rig = advised();
+    rig.submit(write(0));
+    assert_eq!((counters(&rig), last_epochs(&rig)), (vec![(1, true)], vec![Some(1)]));
+    rig.end(0, floor(3, 40));
+    assert_eq!((counters(&rig), last_epochs(&rig)), (vec![(41, false)], vec![Some(3)]));
+    rig.end(0, WRITTEN);
+    rig.submit(write(0));
+    assert_eq!((counters(&rig), last_epochs(&rig)), (vec![(42, true)], vec![Some(3)]));
+}
+
+#[test]
+fn a_floor_that_is_read_after_the_deadline_sends_nothing() {
+    let mut rig = advised();
+    rig.submit(write(0));
+    rig.now += 3 * SECOND;
+    rig.end(0, floor(1, 40));
+    assert_eq!((rig.coordinators(), rig.outcomes()), (vec![], vec![NO_QUORUM]));
+}
+
+#[test]
+fn a_plain_write_leaves_at_once_if_the_client_has_just_heard_from_the_cluster() {
+    let mut rig = advised();
+    rig.submit(write(0));
+    assert_eq!((rig.peeked_at(), rig.coordinators()), (vec![], vec![0]));
+
+    let mut rig = advised();
+    rig.pass(2 * SECOND);
+    rig.submit(write(0));
+    assert_eq!(rig.coordinators(), []);
 }
 
 #[test]
@@ -455,6 +489,18 @@ fn a_versioned_write_is_announced_to_the_node_that_will_be_given_it() {
     assert_eq!(rig.coordinators(), []);
     rig.show_all(&settled(4));
     assert_eq!((rig.coordinators(), rig.announced_to), (vec![0], vec![0]));
+}
+
+/// Its peers may be able to reach it, so that no advice calls it away.
+#[test]
+fn a_plain_write_peeks_first_at_a_coordinator_that_has_not_answered_the_last() {
+    let mut rig = advised();
+    rig.submit(write(0));
+    rig.pass(3 * SECOND);
+    rig.asked.clear();
+    rig.client.on_welcome(4, Advice::default(), rig.now);
+    rig.submit(write(0));
+    assert_eq!((rig.peeked_at()[0], rig.coordinators()), (0, vec![]));
 }
 
 #[test]
@@ -473,6 +519,16 @@ fn a_client_that_cannot_peek_still_writes_to_a_shard_that_has_been_reset() {
         rig.pass(10 * MILLISECOND);
     }
     assert_eq!(rig.outcomes(), [WRITTEN]);
+}
+
+#[test]
+fn a_plain_write_peeks_first_at_a_coordinator_that_has_been_away() {
+    let mut rig = Rig::connected_to(&[0, 9]);
+    for advice in [Advice::from_iter([(0, Condition::AWAY)]), Advice::default()] {
+        rig.client.on_welcome(9, advice, rig.now);
+    }
+    rig.submit(write(0));
+    assert_eq!((rig.peeked_at(), rig.coordinators()), (vec![0], vec![]));
 }
 
 #[test]

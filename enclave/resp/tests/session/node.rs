@@ -140,7 +140,6 @@ impl Node {
             Operation::RankedWrite { key, value, .. } => {
                 self.apply(shard, Operation::Write { key, version: 0, value, last_epoch: None })
             }
-            Operation::Outline { .. } => panic!("an outline was run"),
             Operation::FindFloor { key } => Outcome::Floor(1, Tag::of(self.registers.get(&key))),
         }
     }

@@ -30,6 +30,7 @@ impl Crowd {
             failure: None,
         });
         let mut out = Out::new();
+        self.clients[client].0.on_clock(now);
         for register in registers {
             let ticket = self.history.len() as Ticket;
             let (key, value) = (Key::new(&register.to_le_bytes()), ticket + 1);

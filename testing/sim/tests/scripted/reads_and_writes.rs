@@ -153,7 +153,8 @@ fn a_late_plain_write_of_a_direct_client_is_outranked_by_one_that_followed_it() 
         key: Key::new(KEY),
         value: Some(text.as_bytes().into()),
         epoch: 1,
-        counter: Some(counter),
+        counter,
+        is_guess: false,
     };
     let find = shard.submit(Operation::FindFloor { key: Key::new(KEY) });
     let Outcome::Floor(1, Tag { counter, .. }) = shard.finish(find, &ALL) else { panic!() };

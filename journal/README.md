@@ -79,3 +79,5 @@ A page tells what was known when it was written. [The documents](../docs) tell w
 - [Lives from before `resume --clone-safe` served a retired version](bug-lives-from-before-the-option.md).
 - [One full disk made `readmit` refuse the other nodes](bug-readmit-behind-full-disk.md).
 - [`readmit` did its work, and then held the ledger for a minute](bug-readmit-waits-a-minute.md).
+- [A quiet client that had spent its hedges failed reads in a later outage](bug-spent-hedges.md).
+- [A node that died while it was busy failed most of a batch](bug-busy-node-dies.md).

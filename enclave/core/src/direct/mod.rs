@@ -456,7 +456,7 @@ impl Context<'_> {
     fn sound(&mut self, node: NodeId) {
         let peers = &self.nodes.peers;
         if !peers.owes_a_reply(node) && peers.unasked_for(node, self.now) >= INTERVAL {
-            self.nodes.on_peek(node, SOUNDING, self.now);
+            self.nodes.on_sounding(node, self.now);
             // The empty key is of the first shard, and no membership of that is newer than this one.
             let ask = Ask::Peek { key: Key::new(b""), wants_value: false };
             let membership = MembershipNumber::MAX;

@@ -4,8 +4,8 @@
 use smallvec::SmallVec;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-use super::{CallId, MAX_LISTINGS};
-use crate::timing::{DEADLINE, Draw, MEMORY, Peers, Welcome, is_due};
+use super::{CallId, MAX_LISTINGS, SOUNDING};
+use crate::timing::{DEADLINE, Draw, INTERVAL, MEMORY, Peers, Welcome, is_due};
 use crate::{Advice, Membership, Micros, NodeId, ShardId};
 
 /// A node that this many peeks have passed over is tried again, since it may be faster now.
@@ -27,6 +27,8 @@ pub(super) struct Nodes {
     pub dial_window: Micros,
     /// When a connection last closed.
     pub disconnected_at: Option<Micros>,
+    /// When a reply last came, or a node was last sounded for one.
+    in_touch_at: Micros,
     peeks: u64,
     random: u64,
     draws: u64,
@@ -77,6 +79,7 @@ impl Nodes {
             advised_at: None,
             dial_window: 0,
             disconnected_at: None,
+            in_touch_at: 0,
             peeks: 0,
             random: entropy,
             draws: 0,
@@ -115,6 +118,16 @@ impl Nodes {
         self.peers.on_request(node, id.into(), now);
     }
 
+    pub fn on_sounding(&mut self, node: NodeId, now: Micros) {
+        self.on_peek(node, SOUNDING, now);
+        self.in_touch_at = now;
+    }
+
+    /// Whether an interval has passed with no reply, and no node sounded for one.
+    pub fn is_out_of_touch(&self, now: Micros) -> bool {
+        now.abs_diff(self.in_touch_at) >= INTERVAL
+    }
+
     pub fn on_peeked(&mut self, node: NodeId) {
         let it = &mut self.all[usize::from(node)];
         it.unanswered = it.unanswered.saturating_sub(1);
@@ -141,6 +154,7 @@ impl Nodes {
 
     pub fn on_reply(&mut self, node: NodeId, id: CallId, now: Micros) {
         self.peers.on_reply(node, id.into(), now);
+        self.in_touch_at = now;
         self.all[usize::from(node)].is_in_question = false;
         self.heed(node, now);
     }

@@ -2,7 +2,7 @@
 
 use super::nodes::Fault;
 use super::{Ask, Context, Hedged, Peeked};
-use crate::timing::{BRIEF_WAIT, SLOW_ROUND, TARGET};
+use crate::timing::{BRIEF_WAIT, DEADLINE, INTERVAL, SLOW_ROUND, TARGET};
 use crate::voters::Voters;
 use crate::{Key, Micros, NodeId, Readings, Roll, Verdict};
 
@@ -146,11 +146,28 @@ impl Peek {
         {
             std::mem::take(&mut self.awaited).iter().for_each(|node| self.late.insert(node));
         } else {
-            let patience = longest_patience(&self.awaited, context);
-            self.due_at = patience.map(|patience| context.now.saturating_add(2 * patience));
+            // A client that only waits hears nothing. A reply to a peek that leaves from this time on
+            // makes the hedges of all its requests free. Any sooner, it would add to a crowd's stall.
+            let halfway = self.asked_at.saturating_add(DEADLINE / 2);
+            if context.now >= halfway && context.nodes.is_out_of_touch(context.now) {
+                self.sound_another(context);
+            }
+            let longest = halfway.saturating_sub(context.now).max(INTERVAL);
+            let wait = longest_patience(&self.awaited, context).map(|it| longest.min(2 * it));
+            self.due_at = wait.map(|wait| context.now.saturating_add(wait));
             return;
         }
         self.advance(context);
+    }
+
+    fn sound_another(&self, context: &mut Context) {
+        let is_free = |&node: &NodeId| !context.nodes.peers.owes_a_reply(node);
+        let others = context.membership.replicas().iter().copied().filter(is_free);
+        let is_doubtful =
+            |node| self.awaited.iter().any(|it| context.membership.share_a_rack(it, node));
+        if let Some(&node) = context.nodes.rank(others, is_doubtful, context.now).first() {
+            context.sound(node);
+        }
     }
 
     fn late_at(&self, context: &Context) -> Option<Micros> {

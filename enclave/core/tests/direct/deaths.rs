@@ -1,5 +1,7 @@
 //! One dead node fails nothing, however quiet the client is and whatever it has seen before.
 
+use pawl_core::{Advice, Condition};
+
 use super::*;
 
 const DEAD: NodeId = 0;
@@ -17,7 +19,11 @@ fn listing() -> Operation {
 
 /// For two seconds the other nodes answer at once, and give no advice.
 fn serve_without(rig: &mut Rig, dead: &[NodeId], outcome: &Outcome) -> Vec<Outcome> {
-    for _ in 0..2_000 {
+    serve_for(2_000, rig, dead, outcome)
+}
+
+fn serve_for(time_ms: u64, rig: &mut Rig, dead: &[NodeId], outcome: &Outcome) -> Vec<Outcome> {
+    for _ in 0..time_ms {
         rig.asked.retain(|(node, _)| !dead.contains(node));
         rig.show_all(&settled(1));
         rig.asked.retain(|(node, _)| !dead.contains(node));
@@ -81,6 +87,49 @@ fn nor_for_two_that_are_all_that_it_has_asked() {
     rig.submit(read());
     let dead = rig.peeked_at();
     assert_eq!(serve_without(&mut rig, &dead, &found(1)), [found(1)]);
+}
+
+fn submit_reads(rig: &mut Rig, count: usize) {
+    for number in 0..count {
+        rig.submit(Operation::Read { key: Key::new(number.to_string().as_bytes()) });
+    }
+}
+
+#[test]
+fn a_client_that_has_spent_its_hedges_finds_that_all_whom_it_asked_are_dead() {
+    let mut rig = Rig::new();
+    submit_reads(&mut rig, 12);
+    rig.pass(300 * MILLISECOND);
+    assert_eq!(serve_without(&mut rig, &[], &found(1)).len(), 12);
+
+    rig.pass(60 * SECOND);
+    rig.submit(read());
+    let dead = rig.peeked_at();
+    assert_eq!(serve_without(&mut rig, &dead, &found(1)), [found(1)]);
+}
+
+/// The nodes find its death half a second later, but tell only a client that asks them something.
+#[test]
+fn a_node_that_dies_while_it_is_called_busy_fails_no_request() {
+    let mut rig = Rig::new();
+    let advise = |rig: &mut Rig, condition| {
+        let advice = Advice::from_iter([(DEAD, condition)]);
+        for node in 1..5 {
+            rig.client.on_reply(
+                node,
+                0,
+                CallReply::Advice(advice.clone()),
+                rig.now,
+                &mut rig.asked,
+            );
+        }
+    };
+    advise(&mut rig, Condition { pressure: 1, ..Condition::default() });
+    (0..100).for_each(|number| rig.submit(rotation(number)));
+    let mut outcomes = serve_for(500, &mut rig, &[DEAD], &WRITTEN);
+    advise(&mut rig, Condition::AWAY);
+    outcomes.extend(serve_without(&mut rig, &[DEAD], &WRITTEN));
+    assert_eq!(outcomes, vec![WRITTEN; 100]);
 }
 
 #[test]

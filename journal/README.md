@@ -66,3 +66,12 @@ A page tells what was known when it was written. [The documents](../docs) tell w
 - [A hostile reading beside the protocol](hostile-reading-trust.md): the observer could make acknowledged writes vanish, and six lesser findings.
 - [An independent reading of the documents](first-reading.md): where a newcomer stumbled, and what was mended.
 - [A hostile reading of the protocol](hostile-reading-protocol.md): a version that could go back after a resume, and what was found sound.
+
+## Bugs
+
+- [A log that was read under an old manifest](bug-log-under-old-manifest.md): the records of every shard that had been moved to the node were deleted.
+- [Writes that were acknowledged into a deleted file](bug-writes-to-replaced-file.md): a copy had taken its name, or a volume was mounted late.
+- [A passing error at start-up that deleted intact segments](bug-flush-error-at-load.md): a segment that could not be flushed or read was taken for garbage.
+- [A log that outgrew its disk, and stayed full](bug-log-outgrows-disk.md): slow flushes starved compaction, and a recovery counted its data twice.
+- [A hung disk that raised no alarm, and silenced its node](bug-hung-disk.md): `--can-stop` counted on it, and the status loop waited for it.
+- [A plan that overwrote keys, and an addition that was cut short](bug-plan-and-add-overwrite-keys.md): `plan` looked only for `node-0`, and a killed `add` left a node that could not start.

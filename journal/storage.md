@@ -40,7 +40,7 @@ that look like damage. Zeros ahead gets the same from three lines.
 
 The surprise was `fstat`, called after each flush to notice a deleted file. It cost a quarter of the
 writer's CPU, most likely because Linux updates an inode on the first write after its times were
-read. `access` tells us the same.
+read. `access` did not have that cost, but [missed a file that was replaced](bug-writes-to-replaced-file.md). The writer now asks `statx` for the inode alone.
 
 ## Bulk
 
@@ -73,8 +73,8 @@ deleted. The disk was shared, and the figure should be taken again on a quiet on
 A tiny store overshoots under heavy load: 1.7 MB at 40,000 writes/s peaked at 6.3 MB.
 
 Two copies of one record, left by a crash in mid-compaction or by mixed snapshots, both look live.
-If a pass over the log moves a quarter more than the live data, or a segment turns out damaged or
-missing, the node writes everything afresh from memory and drops all earlier segments.
+If a pass over the log moves a quarter more than the live data, the node [squeezes](bug-log-outgrows-disk.md) the earlier copies out.
+If a segment turns out damaged, missing or replaced, it writes everything afresh from memory and drops all earlier segments.
 
 ## What the host leaves behind
 
@@ -87,8 +87,8 @@ missing, the node writes everything afresh from memory and drops all earlier seg
   others. But a folder that was just copied into place has been flushed by nobody. The independent
   check copied the folders back, let the nodes recover, cut the power and salvaged, and lost
   acknowledged writes in 1,018 registers. A restart from a fresh copy now waits for that flush.
-- A full disk stops compaction too, since it must write before it deletes. The node acknowledges
-  no writes until space is freed.
+- A full disk stops compaction too, since it must write before it deletes. The node then
+  [shrinks the segments where they are](bug-log-outgrows-disk.md).
 
 To measure again:
 `cargo run --release -p pawl-disk --example measure -- /tmp/logs 5 400000 700 6000 65`.

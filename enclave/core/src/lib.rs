@@ -54,7 +54,7 @@ pub use operator::{
 };
 pub use read_rule::{Reading, Readings, Verdict};
 pub use record::{Epoch, Key, MAX_KEY_BYTES, MAX_VALUE_BYTES, MAX_VERSION, Record, Tag};
-pub use replica::{Replica, Response};
+pub use replica::{Cache, Replica, Response};
 pub use report::{
     Report, ShardState, Standing, awaiting_readmission, is_partly_frozen, latest_lives,
     lost_registers, serving_peers,

@@ -26,6 +26,10 @@ pub struct Usage {
 }
 
 impl Usage {
+    pub(crate) fn of(record: &Record) -> Usage {
+        Usage { registers: 1, bytes: record.size_bytes() as u64 }
+    }
+
     /// What counts toward a node's memory quota. Beyond its record, a register costs a fixed part
     /// for its place in the table, and a share of its size for what the allocator wastes.
     pub fn memory_bytes(self) -> u64 {
@@ -35,12 +39,25 @@ impl Usage {
     }
 }
 
+impl std::ops::Add for Usage {
+    type Output = Usage;
+
+    fn add(self, other: Usage) -> Usage {
+        Usage { registers: self.registers + other.registers, bytes: self.bytes + other.bytes }
+    }
+}
+
+impl std::ops::Sub for Usage {
+    type Output = Usage;
+
+    fn sub(self, other: Usage) -> Usage {
+        Usage { registers: self.registers - other.registers, bytes: self.bytes - other.bytes }
+    }
+}
+
 impl std::iter::Sum for Usage {
     fn sum<I: Iterator<Item = Usage>>(parts: I) -> Usage {
-        parts.fold(Usage::default(), |sum, part| Usage {
-            registers: sum.registers + part.registers,
-            bytes: sum.bytes + part.bytes,
-        })
+        parts.fold(Usage::default(), |sum, part| sum + part)
     }
 }
 

@@ -118,6 +118,10 @@ impl Live for Store {
         Usage { registers, bytes: registers * self.record(0, 0).size_bytes() as u64 }
     }
 
+    fn holds(&self, _: ShardId) -> bool {
+        true
+    }
+
     fn rewrite(&self, _: ShardId, logged: &Record) -> bool {
         let register = usize::from_le_bytes(logged.key().try_into().unwrap());
         let counter = self.counters[register].lock();

@@ -9,9 +9,17 @@ use parking_lot::Mutex;
 use rustix::fs::{Mode, OFlags};
 use rustix::io::Errno;
 
+use crate::format::BadHeader;
+use crate::reader::Reader;
 use crate::{Error, Salt, SealingKey};
 
 const SEGMENT_EXTENSION: &str = "seg";
+/// A smaller copy of a segment has this name until it is whole.
+const DRAFT: &str = "segment.draft";
+
+/// A file's device and inode, which tell it from a copy that has taken its name.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) struct FileId(u64, u64);
 
 /// A state folder that this process alone uses, until the value is dropped.
 pub struct Folder {
@@ -43,15 +51,14 @@ impl Folder {
         &self.path
     }
 
-    /// Creates and locks the folder again, if the host has removed or swapped it.
-    pub(crate) fn restore(&self) -> io::Result<()> {
+    /// Creates and locks the folder again, if the host has removed or swapped it. Says whether it had.
+    pub(crate) fn restore(&self) -> io::Result<bool> {
         let mut locked = self.locked.lock();
-        let held = locked.metadata()?;
-        let is_held = |now: fs::Metadata| (now.dev(), now.ino()) == (held.dev(), held.ino());
-        if !fs::metadata(&self.path).is_ok_and(is_held) {
+        let is_another = FileId::at(&self.path).ok() != Some(FileId::of(&locked.metadata()?));
+        if is_another {
             *locked = create_and_lock(&self.path)?;
         }
-        Ok(())
+        Ok(is_another)
     }
 
     /// Makes the creation and removal of files durable.
@@ -59,11 +66,54 @@ impl Folder {
         open_directory(&self.path)?.sync_all()
     }
 
-    /// The name is for people: order comes from the sealed header. The salt keeps it from
-    /// clashing with a file of another node or of another past.
+    /// Order comes from the sealed header, and from the name only if that cannot be read. The salt
+    /// keeps the name from clashing with a file of another node or of another past.
     pub(crate) fn segment_path(&self, number: u64, salt: &[u8]) -> PathBuf {
         self.path.join(format!("{number:010}-{}.{SEGMENT_EXTENSION}", hex::encode(&salt[..6])))
     }
+
+    /// `None` also where the file system does not say how large it is.
+    pub(crate) fn free_bytes(&self) -> Option<u64> {
+        let volume = rustix::fs::statvfs(&self.path).ok().filter(|it| it.f_blocks > 0)?;
+        Some(volume.f_bavail.saturating_mul(volume.f_frsize))
+    }
+
+    pub(crate) fn draft_path(&self) -> PathBuf {
+        self.path.join(DRAFT)
+    }
+
+    pub(crate) fn list(&self) -> io::Result<Vec<PathBuf>> {
+        fs::read_dir(&self.path)?.map(|found| Ok(found?.path())).collect()
+    }
+
+    /// A segment's number, or `None` for something that is no segment.
+    pub(crate) fn read_header(&self, path: &Path) -> Option<Result<u64, BadHeader>> {
+        let file = open_segment(path).map_err(|_| BadHeader::Unreadable).transpose()?;
+        Some(file.and_then(|file| Reader::new(&self.key, file)).map(|reader| reader.number))
+    }
+}
+
+impl FileId {
+    pub fn of(metadata: &fs::Metadata) -> FileId {
+        FileId(metadata.dev(), metadata.ino())
+    }
+
+    pub fn at(path: &Path) -> io::Result<FileId> {
+        // Once a file's times have been read, Linux updates its inode on the very next write.
+        #[cfg(target_os = "linux")]
+        {
+            use rustix::fs::{AtFlags, CWD, StatxFlags, makedev, statx};
+            if let Ok(it) = statx(CWD, path, AtFlags::empty(), StatxFlags::INO) {
+                return Ok(FileId(makedev(it.stx_dev_major, it.stx_dev_minor), it.stx_ino));
+            }
+        }
+        fs::metadata(path).map(|metadata| FileId::of(&metadata))
+    }
+}
+
+/// The number that a segment's name claims for it.
+pub(crate) fn number_in_name(path: &Path) -> Option<u64> {
+    path.file_name()?.to_str()?.split_once('-')?.0.parse().ok()
 }
 
 /// Opens a regular file that is named like a segment, without waiting on a FIFO or following a

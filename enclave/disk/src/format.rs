@@ -9,6 +9,9 @@
 //! Each segment has its own AES-256-GCM key, derived from a random salt, and a nonce is an offset
 //! in the file. No segment is continued after a restart or an error, so no rollback can make a
 //! nonce repeat. The header must stay the same in every version of the format.
+//!
+//! Segments are replayed in the order of their numbers. The high bits of a number are the serial of
+//! a manifest that names every shard which has records in the log so far. Release 0.2 left them 0.
 
 use std::io;
 
@@ -39,6 +42,8 @@ pub(crate) const MAX_SEGMENT_BYTES: u64 = 32 << 20;
 
 /// A frame ends once it has this much, which is also the most that one bad byte can cost.
 const FULL_FRAME_BYTES: usize = 64 << 10;
+/// The part of a segment's number that counts the segments under one manifest.
+const COUNT_BITS: u32 = 40;
 const SALT_BYTES: usize = 32;
 const TAG_BYTES: usize = 16;
 
@@ -47,6 +52,8 @@ const TAG_BYTES: usize = 16;
 pub(crate) enum BadHeader {
     /// The file ends before the header does.
     Short,
+    /// The disk refused to open or read it.
+    Unreadable,
     /// Sealed with another key, or damaged: the two look alike.
     Foreign,
     /// Authentic, but of another format.
@@ -128,6 +135,14 @@ impl Cipher {
         let key = UnboundKey::new(&AES_256_GCM, &secret).expect("AES-256 takes 32 bytes");
         Cipher { key: LessSafeKey::new(key), marker }
     }
+}
+
+pub(crate) fn first_number_under(manifest_serial: u64) -> u64 {
+    manifest_serial.min(u64::MAX >> COUNT_BITS) << COUNT_BITS
+}
+
+pub(crate) fn manifest_serial(number: u64) -> u64 {
+    number >> COUNT_BITS
 }
 
 /// What an entry takes on disk, or a few bytes more.

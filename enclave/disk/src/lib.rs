@@ -25,11 +25,15 @@ mod compact;
 mod error;
 mod folder;
 mod format;
+mod health;
+mod inspect;
 mod load;
 mod log;
 mod queue;
 mod reader;
+mod reserve;
 mod segment;
+mod squeeze;
 mod writer;
 
 pub use compact::{Compactor, Live};

@@ -1,21 +1,24 @@
 //! Reads a whole folder at start-up, on many cores, whatever state the host left it in.
 
 use std::collections::BTreeMap;
+use std::fs::File;
 use std::num::NonZero;
 use std::path::{Path, PathBuf};
-use std::{fmt, fs, io, thread};
+use std::{fmt, io, thread};
 
 use pawl_core::{Entry, ShardId};
 use rayon::prelude::*;
 
-use crate::catalog::{Catalog, Closed};
-use crate::folder::{open_segment, remove};
-use crate::format::{BadHeader, MAX_SEGMENT_BYTES};
+use crate::catalog::{Catalog, Closed, Origin};
+use crate::folder::{FileId, number_in_name, open_segment, remove};
+use crate::format::{BadHeader, MAX_SEGMENT_BYTES, manifest_serial};
 use crate::reader::Reader;
 use crate::{Error, Folder};
 
 /// Each thread decodes one segment at a time, so this also bounds the memory that loading takes.
 const MAX_THREADS: usize = 16;
+
+type Flush = fn(&File) -> io::Result<()>;
 
 /// A folder that has been read, and can now be written.
 pub struct Loaded {
@@ -36,6 +39,10 @@ pub struct Summary {
     pub torn: u64,
     /// Segments with bad bytes before intact frames.
     pub damaged: u64,
+    /// Segments that the disk refused to read, in whole or in part. They are kept for the next start.
+    pub unread: u64,
+    /// Segments that the disk refused to flush. They are loaded, and their records are logged again.
+    pub unflushed: u64,
     /// Segments that do not open: another node's, or damaged in the header.
     pub foreign: u64,
     /// Things that are no segment at all, such as the node's saved manifest. They are left alone.
@@ -44,22 +51,56 @@ pub struct Summary {
 
 impl Summary {
     pub fn is_clean(&self) -> bool {
-        self.torn + self.damaged + self.foreign == 0
+        self.torn + self.damaged + self.unread + self.unflushed + self.foreign == 0
     }
 }
 
 impl fmt::Display for Summary {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Summary { segments, entries, bytes, torn, damaged, foreign, ignored } = self;
+        let Summary {
+            segments,
+            entries,
+            bytes,
+            torn,
+            damaged,
+            unread,
+            unflushed,
+            foreign,
+            ignored,
+        } = self;
         write!(f, "{entries} entries in {segments} segments of {bytes} bytes ")?;
-        write!(f, "({torn} torn, {damaged} damaged, {foreign} foreign, {ignored} ignored)")
+        write!(f, "({torn} torn, {damaged} damaged, {unread} unread, {unflushed} unflushed, ")?;
+        write!(f, "{foreign} foreign, {ignored} ignored)")
     }
 }
 
 impl Folder {
+    /// The serial of the manifest that the log was written under. Under an older one, the node
+    /// would take the records of shards that have since come to it for garbage.
+    pub fn manifest_serial(&self) -> Result<u64, Error> {
+        let number = |path: &PathBuf| match self.read_header(path)? {
+            Err(BadHeader::Unreadable) => number_in_name(path),
+            header => header.ok(),
+        };
+        let paths = self.list().map_err(|cause| self.unusable(cause))?;
+        Ok(paths.iter().filter_map(number).max().map_or(0, manifest_serial))
+    }
+
+    fn unusable(&self, cause: io::Error) -> Error {
+        Error::Folder { path: self.path().to_owned(), cause }
+    }
+
     /// Hands each shard's entries to `deliver` in log order, a part at a time. Different shards
     /// are delivered concurrently.
     pub fn load(self, deliver: impl Fn(ShardId, Vec<Entry>) + Sync) -> Result<Loaded, Error> {
+        self.load_and_flush(deliver, File::sync_data)
+    }
+
+    fn load_and_flush(
+        self,
+        deliver: impl Fn(ShardId, Vec<Entry>) + Sync,
+        flush: Flush,
+    ) -> Result<Loaded, Error> {
         let (summary, catalog) = (Summary::default(), Catalog::default());
         let mut loaded = Loaded { summary, folder: self, catalog, next_number: 0 };
         let paths = loaded.survey()?;
@@ -71,66 +112,73 @@ impl Folder {
         });
         let pool = pool.build().map_err(|error| Error::Thread(io::Error::other(error)))?;
         for wave in paths.chunks(threads) {
-            pool.install(|| loaded.load_wave(wave, &deliver));
+            pool.install(|| loaded.load_wave(wave, &deliver, flush));
         }
         // Dropping a pool only asks its threads to end.
         drop(pool);
         helpers.into_iter().for_each(|helper| helper.join().expect("rayon passes panics on"));
 
         // The segments' names must outlast a power cut, as their contents will.
-        let path = loaded.folder.path().to_owned();
-        loaded.folder.sync().map_err(|cause| Error::Folder { path, cause })?;
+        loaded.folder.sync().map_err(|cause| loaded.folder.unusable(cause))?;
         Ok(loaded)
     }
 }
 
 impl Loaded {
+    /// As [`Folder::manifest_serial`], of the segments that were there to be loaded.
+    pub fn manifest_serial(&self) -> u64 {
+        manifest_serial(self.next_number)
+    }
+
     /// Looks at every header, and returns this node's segments in log order.
     fn survey(&mut self) -> Result<Vec<PathBuf>, Error> {
-        let folder = self.folder.path();
-        let unusable = |cause| Error::Folder { path: folder.to_owned(), cause };
+        remove(&self.folder.draft_path()).ok();
         let mut ours = Vec::new();
-        for found in fs::read_dir(folder).map_err(unusable)? {
-            let path = found.map_err(unusable)?.path();
-            let header = match open_segment(&path) {
-                Ok(Some(file)) => Reader::new(&self.folder.key, file).map(|reader| reader.number),
-                Ok(None) => {
-                    self.summary.ignored += 1;
-                    continue;
+        for path in self.folder.list().map_err(|cause| self.folder.unusable(cause))? {
+            match self.folder.read_header(&path) {
+                None => self.summary.ignored += 1,
+                Some(Ok(number)) => ours.push((number, path)),
+                Some(Err(BadHeader::Unreadable)) => {
+                    ours.push((number_in_name(&path).unwrap_or(0), path))
                 }
-                Err(_) => Err(BadHeader::Foreign),
-            };
-            match header {
-                Ok(number) => ours.push((number, path)),
-                Err(BadHeader::Version(found)) => return Err(Error::Version { path, found }),
+                Some(Err(BadHeader::Version(found))) => return Err(Error::Version { path, found }),
                 // Too short to hold anything for anyone.
-                Err(BadHeader::Short) if remove(&path).is_ok() => self.summary.torn += 1,
-                Err(_) => {
+                Some(Err(BadHeader::Short)) if remove(&path).is_ok() => self.summary.torn += 1,
+                Some(Err(_)) => {
                     self.summary.foreign += 1;
                     self.catalog.foreign.push(path);
                 }
             }
         }
         ours.sort();
-        self.next_number = ours.last().map_or(0, |(number, _)| number + 1);
+        self.next_number = ours.last().map_or(0, |(number, _)| number.saturating_add(1));
         Ok(ours.into_iter().map(|(_, path)| path).collect())
     }
 
     /// Decodes neighbouring segments side by side, then delivers their shards side by side.
-    fn load_wave(&mut self, wave: &[PathBuf], deliver: &(impl Fn(ShardId, Vec<Entry>) + Sync)) {
-        let decode = |path: &PathBuf| Decoded::read(&self.folder, path);
+    fn load_wave(
+        &mut self,
+        wave: &[PathBuf],
+        deliver: &(impl Fn(ShardId, Vec<Entry>) + Sync),
+        flush: Flush,
+    ) {
+        let decode = |path: &PathBuf| Decoded::read(&self.folder, path, flush);
         let segments: Vec<_> = wave.par_iter().map(decode).collect();
 
         let mut shards: BTreeMap<ShardId, Vec<Vec<Entry>>> = BTreeMap::new();
         for (path, segment) in wave.iter().zip(segments) {
-            let segment = segment.unwrap_or(Decoded { is_damaged: true, ..Decoded::default() });
-            let Decoded { bytes, entries, .. } = segment;
+            let segment = segment.unwrap_or(Decoded { has_failed: true, ..Decoded::default() });
+            let Decoded { id, bytes, entries, has_failed, is_unflushed, .. } = segment;
             self.summary.segments += 1;
             self.summary.entries += entries;
             self.summary.bytes += bytes;
             self.summary.torn += u64::from(segment.is_torn);
             self.summary.damaged += u64::from(segment.is_damaged);
-            self.catalog.closed.push_back(Closed { path: path.clone(), bytes, entries });
+            self.summary.unread += u64::from(has_failed);
+            self.summary.unflushed += u64::from(is_unflushed);
+            let origin = if has_failed { Origin::PartlyLoaded } else { Origin::Loaded };
+            let (path, is_flushed) = (path.clone(), !is_unflushed);
+            self.catalog.closed.push_back(Closed { path, id, bytes, entries, origin, is_flushed });
             for (shard, part) in segment.shards {
                 shards.entry(shard).or_default().push(part);
             }
@@ -144,26 +192,36 @@ impl Loaded {
 #[derive(Default)]
 struct Decoded {
     shards: BTreeMap<ShardId, Vec<Entry>>,
+    id: Option<FileId>,
     entries: u64,
     bytes: u64,
     is_torn: bool,
     is_damaged: bool,
+    has_failed: bool,
+    is_unflushed: bool,
 }
 
 impl Decoded {
-    fn read(folder: &Folder, path: &Path) -> Option<Decoded> {
+    fn read(folder: &Folder, path: &Path, flush: Flush) -> Option<Decoded> {
         let file = open_segment(path).ok()??;
         // What is loaded is taken as durable, so make it so: the last run may have been killed
-        // before a flush, or the folder may be a fresh copy. One that cannot be counts as damaged.
-        let flushed = file.sync_data();
-        flushed.inspect_err(|error| tracing::warn!(%error, "cannot flush a segment")).ok()?;
-        let bytes = file.metadata().ok()?.len();
+        // before a flush, or the folder may be a fresh copy.
+        let flushed =
+            flush(&file).inspect_err(|error| tracing::warn!(%error, "cannot flush a segment"));
+        let metadata = file.metadata().ok()?;
+        let (id, bytes) = (Some(FileId::of(&metadata)), metadata.len());
         let mut reader = Reader::new(&folder.key, file).ok()?;
-        let mut decoded = Decoded { bytes: bytes.min(MAX_SEGMENT_BYTES), ..Decoded::default() };
+        let mut decoded = Decoded {
+            id,
+            bytes: bytes.min(MAX_SEGMENT_BYTES),
+            is_unflushed: flushed.is_err(),
+            ..Decoded::default()
+        };
         for (shard, entry) in reader.by_ref().flatten() {
             decoded.shards.entry(shard).or_default().push(entry);
             decoded.entries += 1;
         }
+        decoded.has_failed = reader.has_failed;
         decoded.is_torn = reader.is_torn;
         decoded.is_damaged = reader.is_damaged || bytes > MAX_SEGMENT_BYTES;
         Some(decoded)
@@ -172,11 +230,67 @@ impl Decoded {
 
 #[cfg(test)]
 mod tests {
-    use pawl_core::{Record, Tag};
+    use std::fs;
+    use std::sync::Arc;
+    use std::time::{Duration, Instant};
+
+    use pawl_core::{Log, Record, Tag, Usage};
 
     use super::*;
-    use crate::FORMAT_VERSION;
     use crate::format::Cipher;
+    use crate::{Compactor, DiskLog, FORMAT_VERSION, Live};
+
+    /// A node for which every record is live.
+    struct Hoarder(DiskLog);
+
+    impl Live for Hoarder {
+        fn usage(&self) -> Usage {
+            Usage::default()
+        }
+
+        fn holds(&self, _: ShardId) -> bool {
+            true
+        }
+
+        fn rewrite(&self, shard: ShardId, logged: &Record) -> bool {
+            self.0.append(shard, Entry::Keep(logged.clone())) > 0
+        }
+
+        fn rewrite_all(&self, _: &mut dyn FnMut()) {
+            panic!("nothing is damaged");
+        }
+    }
+
+    #[test]
+    fn a_segment_that_cannot_be_flushed_is_loaded_and_is_durable_only_once_it_is_logged_again() {
+        let (state, patience) = (tempfile::tempdir().unwrap(), Duration::from_secs(60));
+        let entry = Entry::Keep(Record::new(b"key", Tag::MAX, Some(b"value")));
+        let (cipher, mut bytes) = Cipher::create(&[1; 32], [0; 32], FORMAT_VERSION, 0).unwrap();
+        cipher.seal_frames(&[(0, entry.clone())], 0, &mut bytes);
+        let segment = state.path().join("first.seg");
+        fs::write(&segment, bytes).unwrap();
+        let load = |flush| {
+            let found = parking_lot::Mutex::new(Vec::new());
+            let folder = Folder::lock(state.path(), [1; 32], rand::random).unwrap();
+            let loaded = folder.load_and_flush(|_, entries| found.lock().extend(entries), flush);
+            assert_eq!(found.into_inner(), std::slice::from_ref(&entry));
+            loaded.unwrap()
+        };
+
+        let loaded = load(|_| Err(io::Error::other("a passing fault")));
+        let node = Arc::new(Hoarder(loaded.start(|_, _| ()).unwrap()));
+        let is_durable = || node.0.durable() >= node.0.loaded_position();
+        assert!(node.0.flush(patience) && !is_durable());
+        let (compactor, began) = (Compactor::start(&node.0, node.clone()).unwrap(), Instant::now());
+        while !is_durable() {
+            assert!(began.elapsed() < patience);
+            thread::sleep(Duration::from_millis(5));
+        }
+        assert!(!segment.exists());
+        drop(compactor);
+        drop(node);
+        load(File::sync_data);
+    }
 
     #[test]
     fn every_earlier_format_is_loaded() {

@@ -1,7 +1,9 @@
 //! The running log, as the node sees it.
 
+use std::io;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicI64, AtomicU64};
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
@@ -9,15 +11,19 @@ use parking_lot::Mutex;
 use pawl_core::{Entry, Log, Position, ShardId};
 
 use crate::catalog::Catalog;
+use crate::format::first_number_under;
+use crate::health::Health;
 use crate::queue::Queue;
+use crate::reserve::Reserve;
 use crate::writer::Writer;
 use crate::{Error, Folder, Loaded};
 
-const MAX_BACKLOG_BYTES: u64 = 64 << 20;
+const MAX_BACKLOG_BYTES: i64 = 64 << 20;
 
 /// Dropping it abandons what is not yet flushed, as a crash would, and unlocks the folder.
 pub struct DiskLog {
     pub(crate) shared: Arc<Shared>,
+    loaded_position: Position,
     writer: Option<JoinHandle<()>>,
 }
 
@@ -25,7 +31,49 @@ pub struct DiskLog {
 pub(crate) struct Shared {
     pub folder: Folder,
     pub queue: Queue,
+    pub health: Health,
+    /// Never held while the disk is asked for anything.
     pub catalog: Mutex<Catalog>,
+    pub reserve: Mutex<Reserve>,
+    pub next_number: AtomicU64,
+    /// The open segment is to take no more entries.
+    pub must_begin_segment: AtomicBool,
+    /// Each time that the folder is found not to hold the log is a loss, which a rebuild makes good.
+    pub losses: AtomicU64,
+    pub losses_made_good: AtomicU64,
+    /// Some of what was loaded is not yet known to be on the disk, so nothing counts as durable.
+    pub has_unflushed: AtomicBool,
+    /// The backlog beyond which writes are held back. Below zero, the log is over its limit.
+    room_bytes: AtomicI64,
+}
+
+impl Shared {
+    pub fn edit_catalog(&self, edit: impl FnOnce(&mut Catalog)) {
+        let mut catalog = self.catalog.lock();
+        edit(&mut catalog);
+        let room = catalog.limit_bytes.map(|limit| limit as i64 - catalog.closed_bytes() as i64);
+        self.room_bytes.store(room.unwrap_or(i64::MAX).min(MAX_BACKLOG_BYTES), Relaxed);
+    }
+
+    /// Says whether the write succeeded, and lets it count toward the disk's health.
+    pub fn attempt(&self, write: impl FnOnce() -> io::Result<()>) -> bool {
+        self.health.observe(self.folder.path(), write)
+    }
+
+    /// What is appended from now on goes into a new segment, which has at least this number.
+    pub fn begin_segment_from(&self, number: u64) {
+        self.next_number.fetch_max(number, SeqCst);
+        self.must_begin_segment.store(true, SeqCst);
+    }
+
+    pub fn demand_rebuild(&self) {
+        self.losses.fetch_add(1, SeqCst);
+        self.catalog.lock().wake_compactor();
+    }
+
+    pub fn is_whole(&self) -> bool {
+        self.losses_made_good.load(SeqCst) == self.losses.load(SeqCst)
+    }
 }
 
 impl Loaded {
@@ -35,16 +83,48 @@ impl Loaded {
         self,
         on_flush: impl FnMut(Position, Duration) + Send + 'static,
     ) -> Result<DiskLog, Error> {
-        let Loaded { folder, catalog, next_number, .. } = self;
-        let shared = Arc::new(Shared { folder, queue: Queue::default(), catalog: catalog.into() });
-        let writer = Writer::new(Arc::clone(&shared), next_number);
+        let Loaded { summary, folder, catalog, next_number } = self;
+        let shared = Arc::new(Shared {
+            folder,
+            queue: Queue::default(),
+            health: Health::new(),
+            catalog: catalog.into(),
+            reserve: Mutex::default(),
+            next_number: next_number.into(),
+            must_begin_segment: false.into(),
+            losses: 0.into(),
+            losses_made_good: 0.into(),
+            has_unflushed: (summary.unflushed > 0).into(),
+            room_bytes: MAX_BACKLOG_BYTES.into(),
+        });
+        let loaded_position = if summary.unflushed > 0 { shared.queue.push_nothing() } else { 0 };
+        let writer = Writer::new(Arc::clone(&shared));
         let writer =
             thread::Builder::new().name("log-writer".into()).spawn(|| writer.run(on_flush));
-        Ok(DiskLog { shared, writer: Some(writer.map_err(Error::Thread)?) })
+        Ok(DiskLog { shared, loaded_position, writer: Some(writer.map_err(Error::Thread)?) })
     }
 }
 
 impl DiskLog {
+    /// What was loaded is on the disk once the log is durable up to here. That takes a
+    /// [`Compactor`](crate::Compactor), if a segment could not be flushed.
+    pub fn loaded_position(&self) -> Position {
+        self.loaded_position
+    }
+
+    /// Must come before the first entry of any shard that this manifest has brought. The next start
+    /// finds the serial with [`Folder::manifest_serial`].
+    pub fn write_under(&self, manifest_serial: u64) {
+        let number = first_number_under(manifest_serial);
+        if number > self.shared.next_number.load(SeqCst) {
+            self.shared.begin_segment_from(number);
+            // An idle log from release 0.2 gets its serial too.
+            if self.disk_bytes() > 0 {
+                self.shared.queue.push_nothing();
+            }
+        }
+    }
+
     /// Appends an entry that may not be flushed until [`DiskLog::begin_flush`], so that all those
     /// of a burst share one flush.
     pub fn append_quietly(&self, shard: ShardId, entry: Entry) -> Position {
@@ -63,9 +143,21 @@ impl DiskLog {
         queue.wait_durable(queue.appended(), Instant::now() + timeout)
     }
 
-    /// The last attempt to write failed. The writer keeps trying, and loses nothing.
+    /// The last attempt to write failed, or the present one hangs. The writer keeps trying, and
+    /// loses nothing.
     pub fn is_failing(&self) -> bool {
-        self.shared.queue.is_failing.load(Relaxed)
+        self.shared.health.is_failing()
+    }
+
+    /// If not, the folder is known to lack records, which are being written again from memory.
+    pub fn is_whole(&self) -> bool {
+        self.shared.is_whole()
+    }
+
+    /// Rises whenever the host is found to have removed or replaced files. Whatever else the node
+    /// keeps in the folder may then be gone too.
+    pub fn losses(&self) -> u64 {
+        self.shared.losses.load(SeqCst)
     }
 
     /// What is appended but not yet durable. A new entry waits behind all of it, so bulk work
@@ -88,11 +180,11 @@ impl Log for DiskLog {
     }
 
     fn durable(&self) -> Position {
-        self.shared.queue.durable()
+        if self.shared.has_unflushed.load(SeqCst) { 0 } else { self.shared.queue.durable() }
     }
 
     fn is_backlogged(&self) -> bool {
-        self.is_failing() || self.backlog_bytes() > MAX_BACKLOG_BYTES
+        self.is_failing() || self.backlog_bytes() as i64 > self.shared.room_bytes.load(Relaxed)
     }
 }
 

@@ -1,9 +1,9 @@
 //! The entries between `append` and the disk, and how far the disk has come.
 
 use std::collections::VecDeque;
+use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
-use std::sync::atomic::{AtomicBool, AtomicU64};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use parking_lot::{Condvar, Mutex};
 use pawl_core::Position;
@@ -22,7 +22,6 @@ pub(crate) struct Queue {
     flushed: Condvar,
     durable: AtomicU64,
     backlog_bytes: AtomicU64,
-    pub is_failing: AtomicBool,
 }
 
 /// Consecutive entries that are flushed together.
@@ -43,7 +42,18 @@ struct Waiting {
 impl Queue {
     /// An idle writer sleeps on until [`Queue::wake_writer`].
     pub fn push(&self, item: Item) -> Position {
-        let bytes = size_bytes(&item.1) as u64;
+        self.take_position(Some(item))
+    }
+
+    /// Has the writer make a flush, though it may have no entry to write.
+    pub fn push_nothing(&self) -> Position {
+        let position = self.take_position(None);
+        self.filled.notify_one();
+        position
+    }
+
+    fn take_position(&self, item: Option<Item>) -> Position {
+        let bytes = item.as_ref().map_or(0, |(_, entry)| size_bytes(entry) as u64);
         let mut waiting = self.waiting.lock();
 
         waiting.appended += 1;
@@ -52,7 +62,7 @@ impl Queue {
             waiting.batches.push_back(Batch::default());
         }
         let batch = waiting.batches.back_mut().expect("there is a batch with room");
-        batch.items.push(item);
+        batch.items.extend(item);
         batch.bytes += bytes;
         batch.last = position;
         self.backlog_bytes.fetch_add(bytes, Relaxed);
@@ -65,10 +75,10 @@ impl Queue {
         }
     }
 
-    /// Sleeps until there is a batch. Gives `None` once the queue is closed.
-    pub fn take(&self) -> Option<Batch> {
+    /// Sleeps until there is a batch. Gives `None` after `longest`, or once the queue is closed.
+    pub fn take(&self, longest: Duration) -> Option<Batch> {
         let mut waiting = self.waiting.lock();
-        self.filled.wait_while(&mut waiting, |w| w.batches.is_empty() && !w.is_closed);
+        self.filled.wait_while_for(&mut waiting, |w| w.batches.is_empty() && !w.is_closed, longest);
         if waiting.is_closed { None } else { waiting.batches.pop_front() }
     }
 

@@ -23,8 +23,10 @@ pub fn decode_segment(key: &SealingKey, bytes: &[u8]) -> Vec<(ShardId, Entry)> {
 /// Yields the entries of each intact frame.
 pub(crate) struct Reader<R> {
     pub number: u64,
-    /// Bad bytes came before an intact frame, or the disk refused a read.
+    /// Bad bytes came before an intact frame.
     pub is_damaged: bool,
+    /// The disk refused a read, so the file may hold more than was found.
+    pub has_failed: bool,
     /// Bad bytes came after the last intact frame so far.
     pub is_torn: bool,
     cipher: Cipher,
@@ -43,12 +45,13 @@ impl<R: Read> Reader<R> {
         let mut header = [0; HEADER_BYTES];
         source.read_exact(&mut header).map_err(|error| match error.kind() {
             ErrorKind::UnexpectedEof => BadHeader::Short,
-            _ => BadHeader::Foreign,
+            _ => BadHeader::Unreadable,
         })?;
         let (cipher, number) = Cipher::from_header(key, header)?;
         Ok(Reader {
             number,
             is_damaged: false,
+            has_failed: false,
             is_torn: false,
             cipher,
             source: source.take(MAX_SEGMENT_BYTES),
@@ -67,9 +70,20 @@ impl<R: Read> Reader<R> {
             self.used = 0;
             let kept = self.window.len();
             self.window.resize(kept + READ_BYTES, 0);
-            let read = self.source.read(&mut self.window[kept..]);
-            self.is_damaged |= read.is_err();
-            self.window.truncate(kept + read.unwrap_or(0));
+            let mut end = kept;
+            // A read may return less than there is.
+            while end < wanted {
+                match self.source.read(&mut self.window[end..]) {
+                    Ok(0) => break,
+                    Ok(read) => end += read,
+                    Err(error) if error.kind() == ErrorKind::Interrupted => {}
+                    Err(_) => {
+                        self.has_failed = true;
+                        break;
+                    }
+                }
+            }
+            self.window.truncate(end);
         }
         (self.window.len() - self.used >= wanted).then_some(())
     }
@@ -133,5 +147,38 @@ impl<R: Read> Iterator for Reader<R> {
             self.advance(1);
         }
         None
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io;
+
+    use pawl_core::{Record, Tag};
+
+    use super::*;
+    use crate::FORMAT_VERSION;
+
+    /// Gives a few bytes at a time, and fails where they end.
+    struct Trickle<'a>(&'a [u8]);
+
+    impl Read for Trickle<'_> {
+        fn read(&mut self, into: &mut [u8]) -> io::Result<usize> {
+            if self.0.is_empty() {
+                Err(ErrorKind::Other.into())
+            } else {
+                (&mut self.0).take(7).read(into)
+            }
+        }
+    }
+
+    #[test]
+    fn a_short_read_costs_nothing_and_a_failed_one_is_not_taken_for_the_end() {
+        let item = (0, Entry::Keep(Record::new(b"key", Tag::MAX, Some(b"value"))));
+        let (cipher, mut bytes) = Cipher::create(&[1; 32], [0; 32], FORMAT_VERSION, 0).unwrap();
+        cipher.seal_frames(std::slice::from_ref(&item), 0, &mut bytes);
+        let mut reader = Reader::new(&[1; 32], Trickle(&bytes)).unwrap();
+        assert_eq!(Vec::from_iter(reader.by_ref().flatten()), [item]);
+        assert!(reader.has_failed);
     }
 }

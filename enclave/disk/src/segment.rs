@@ -9,10 +9,10 @@ use std::io;
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::PathBuf;
 
-use crate::catalog::Closed;
-use crate::folder::remove;
+use crate::catalog::{Closed, Origin};
+use crate::folder::{FileId, remove};
 use crate::format::{Cipher, Item};
-use crate::{FORMAT_VERSION, Folder};
+use crate::{FORMAT_VERSION, Folder, Salt};
 
 /// Direct writes must be aligned to this, in the file and in memory.
 const BLOCK_BYTES: usize = 4096;
@@ -23,6 +23,7 @@ const SMALL_WRITE_BYTES: usize = ZEROS_AHEAD_BYTES / 8;
 pub(crate) struct OpenSegment {
     file: File,
     path: PathBuf,
+    pub id: FileId,
     cipher: Cipher,
     /// The last, partly filled block, and its offset. The next write begins with it again.
     tail: Vec<u8>,
@@ -37,17 +38,19 @@ pub(crate) struct OpenSegment {
 pub(crate) struct Buffer(Vec<u8>);
 
 impl OpenSegment {
-    pub fn create(folder: &Folder, number: u64) -> io::Result<OpenSegment> {
-        folder.restore()?;
-        let salt = (folder.draw_salt)();
+    pub fn create(
+        folder: &Folder,
+        path: PathBuf,
+        number: u64,
+        salt: Salt,
+    ) -> io::Result<OpenSegment> {
         let (cipher, header) = Cipher::create(&folder.key, salt, FORMAT_VERSION, number)?;
-        let path = folder.segment_path(number, &salt);
         let file = File::options().write(true).create_new(true).mode(0o600).open(&path)?;
         // A file system that refuses is written through the page cache, just as safely.
         #[cfg(target_os = "linux")]
         let _ = rustix::fs::fcntl_setfl(&file, rustix::fs::OFlags::DIRECT);
-        let (tail_offset, file_bytes, entries) = (0, 0, 0);
-        Ok(OpenSegment { file, path, cipher, tail: header, tail_offset, file_bytes, entries })
+        let (id, tail_offset, file_bytes, entries) = (FileId::of(&file.metadata()?), 0, 0, 0);
+        Ok(OpenSegment { file, path, id, cipher, tail: header, tail_offset, file_bytes, entries })
     }
 
     /// Seals, writes and flushes. After an error the segment must be closed, not written again:
@@ -71,12 +74,13 @@ impl OpenSegment {
         }
         self.file.write_all_at(align(buffer, length), self.tail_offset)?;
         self.file.sync_data()?;
-        if self.entries == 0 {
+        if self.file_bytes == 0 {
             folder.sync()?;
         }
-        // Writing to a deleted file succeeds, but saves nothing. Not `stat`: once a file's times
-        // have been read, Linux updates its inode on the very next write.
-        rustix::fs::access(&self.path, rustix::fs::Access::EXISTS)?;
+        // Writing to a file that has been deleted or replaced succeeds, but saves nothing.
+        if FileId::at(&self.path)? != self.id {
+            return Err(io::Error::other("another file has taken the open segment's name"));
+        }
 
         self.file_bytes = self.file_bytes.max(self.tail_offset + length as u64);
         self.entries += items.len() as u64;
@@ -96,10 +100,20 @@ impl OpenSegment {
 
     /// Gives `None`, and leaves no file behind, if nothing was ever flushed.
     pub fn close(self) -> Option<Closed> {
-        if self.entries == 0 && remove(&self.path).is_ok() {
+        if self.file_bytes == 0 && remove(&self.path).is_ok() {
             return None;
         }
-        Some(Closed { path: self.path, bytes: self.file_bytes, entries: self.entries })
+        // A write that failed may have made the file longer.
+        let bytes = self.file.metadata().map_or(self.file_bytes, |metadata| metadata.len());
+        let OpenSegment { path, id, entries, .. } = self;
+        Some(Closed {
+            path,
+            id: Some(id),
+            bytes,
+            entries,
+            origin: Origin::Written,
+            is_flushed: true,
+        })
     }
 }
 

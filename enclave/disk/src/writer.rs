@@ -1,12 +1,14 @@
 //! The thread that turns batches into flushed frames, and outlasts a failing disk.
 
+use std::os::unix::fs::FileExt;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::Ordering::SeqCst;
 use std::time::{Duration, Instant};
 use std::{io, thread};
 
 use pawl_core::Position;
 
+use crate::folder::FileId;
 use crate::log::Shared;
 use crate::queue::Batch;
 use crate::segment::{Buffer, OpenSegment};
@@ -22,23 +24,32 @@ const SMALLEST_SEGMENT_BYTES: u64 = 240 << 10;
 /// With one more batch this must stay below `MAX_SEGMENT_BYTES`.
 const LARGEST_SEGMENT_BYTES: u64 = 16 << 20;
 
+/// An idle disk is tried this often, so that a fault is known before a write depends on it.
+const PROBE_INTERVAL: Duration = Duration::from_secs(1);
+
 const FIRST_RETRY: Duration = Duration::from_millis(10);
 const SLOWEST_RETRY: Duration = Duration::from_secs(1);
 
 pub(crate) struct Writer {
     shared: Arc<Shared>,
     segment: Option<OpenSegment>,
-    next_number: u64,
     buffer: Buffer,
 }
 
 impl Writer {
-    pub fn new(shared: Arc<Shared>, next_number: u64) -> Writer {
-        Writer { shared, segment: None, next_number, buffer: Buffer::default() }
+    pub fn new(shared: Arc<Shared>) -> Writer {
+        Writer { shared, segment: None, buffer: Buffer::default() }
     }
 
     pub fn run(mut self, mut on_flush: impl FnMut(Position, Duration)) {
-        while let Some(batch) = self.shared.queue.take() {
+        loop {
+            let Some(batch) = self.shared.queue.take(PROBE_INTERVAL) else {
+                if self.shared.queue.is_closed() {
+                    return;
+                }
+                self.shared.attempt(|| self.probe());
+                continue;
+            };
             let started = Instant::now();
             if !self.write_until_durable(&batch) {
                 return;
@@ -51,38 +62,45 @@ impl Writer {
         }
     }
 
+    /// Writes and flushes a file that has no name, and so leaves the folder as it is.
+    fn probe(&self) -> io::Result<()> {
+        let file = tempfile::tempfile_in(self.shared.folder.path());
+        let flushed = file.and_then(|it| it.write_all_at(&[0], 0).and_then(|()| it.sync_data()));
+        match flushed.as_ref().map_err(io::Error::kind) {
+            // A missing folder is made again, and a limit on file size says nothing of the disk.
+            Err(io::ErrorKind::NotFound | io::ErrorKind::FileTooLarge) => Ok(()),
+            _ => flushed,
+        }
+    }
+
     /// Gives up only when the log is dropped.
     fn write_until_durable(&mut self, batch: &Batch) -> bool {
-        let mut pause = FIRST_RETRY;
-        while let Err(error) = self.write(batch) {
-            self.close_segment();
-            if !self.shared.queue.is_failing.swap(true, Relaxed) {
-                let folder = self.shared.folder.path().display();
-                tracing::error!(%error, %folder, "the disk is failing; acknowledging no writes");
+        let (shared, mut pause) = (Arc::clone(&self.shared), FIRST_RETRY);
+        loop {
+            // The room that compaction has taken from the reserve is not for this batch.
+            let turn = shared.health.is_full().then(|| shared.reserve.lock());
+            if shared.attempt(|| self.write(batch)) {
+                return true;
             }
+            self.close_segment();
+            drop(turn);
             thread::park_timeout(pause);
             pause = SLOWEST_RETRY.min(2 * pause);
-            if self.shared.queue.is_closed() {
+            if shared.queue.is_closed() {
                 return false;
             }
         }
-        if self.shared.queue.is_failing.swap(false, Relaxed) {
-            tracing::info!("the disk takes writes again");
-        }
-        true
     }
 
     fn write(&mut self, batch: &Batch) -> io::Result<()> {
-        let folder = &self.shared.folder;
+        if self.shared.must_begin_segment.swap(false, SeqCst) {
+            self.close_segment();
+        }
         let segment = match &mut self.segment {
             Some(segment) => segment,
-            None => {
-                let segment = OpenSegment::create(folder, self.next_number)?;
-                self.next_number += 1;
-                self.segment.insert(segment)
-            }
+            None => self.segment.insert(begin_segment(&self.shared)?),
         };
-        segment.write(folder, &batch.items, &mut self.buffer)?;
+        segment.write(&self.shared.folder, &batch.items, &mut self.buffer)?;
 
         let mut catalog = self.shared.catalog.lock();
         catalog.open_bytes = segment.file_bytes();
@@ -96,11 +114,33 @@ impl Writer {
 
     fn close_segment(&mut self) {
         let closed = self.segment.take().and_then(OpenSegment::close);
-        let mut catalog = self.shared.catalog.lock();
-        catalog.closed.extend(closed);
-        catalog.open_bytes = 0;
-        if let Some(compactor) = &catalog.compactor {
-            compactor.unpark();
+        let is_lost = closed.as_ref().is_some_and(|it| FileId::at(&it.path).ok() != it.id);
+        self.shared.edit_catalog(|catalog| {
+            catalog.closed.extend(closed);
+            (catalog.open, catalog.open_bytes) = (None, 0);
+            catalog.wake_compactor();
+        });
+        if is_lost {
+            self.shared.demand_rebuild();
         }
     }
+}
+
+fn begin_segment(shared: &Shared) -> io::Result<OpenSegment> {
+    let folder = &shared.folder;
+    if folder.restore()? {
+        shared.demand_rebuild();
+    }
+    // The host may have put segments here, and this one must be replayed after them.
+    if !shared.is_whole() {
+        shared.look_for_strays()?;
+    }
+    let next = |number: u64| Some(number.saturating_add(1));
+    let (Ok(number) | Err(number)) = shared.next_number.fetch_update(SeqCst, SeqCst, next);
+    let salt = (folder.draw_salt)();
+    let path = folder.segment_path(number, &salt);
+    shared.catalog.lock().open = Some((path.clone(), None));
+    let segment = OpenSegment::create(folder, path.clone(), number, salt)?;
+    shared.catalog.lock().open = Some((path, Some(segment.id)));
+    Ok(segment)
 }

@@ -1,6 +1,6 @@
-//! The slow part of adopting a manifest, which no event loop waits for.
+//! The slow part of adopting a manifest or a list of users, which no event loop waits for.
 
-use std::sync::mpsc::Receiver;
+use std::sync::mpsc::{Receiver, RecvTimeoutError};
 use std::thread;
 use std::time::Duration;
 
@@ -9,19 +9,22 @@ use pawl_core::Replica;
 use crate::layout::check_format;
 use crate::state::Node;
 
+/// What could not be saved, or has been lost with the folder, is saved again after this.
 const SAVE_RETRY: Duration = Duration::from_secs(1);
+const ACCESS_CHECK_INTERVAL: Duration = Duration::from_millis(250);
 
 /// Each message on `adopted` stands for a manifest, and has the replicas and notaries that it took
 /// away. The disk must have been read. Returns when a manifest shuts this node out.
 pub(crate) fn finish_each(node: &Node, adopted: &Receiver<Vec<Replica>>) -> anyhow::Result<()> {
-    let (mut saved_serial, mut is_failing) = (node.folder.manifest.serial, false);
+    let (mut saved, mut is_failing) = ((node.folder.manifest.serial, 0), false);
     loop {
         let layout = node.adopted_layout();
-        if layout.serial() > saved_serial {
+        let due = (layout.serial(), node.shards.log.losses());
+        if saved != due {
             match node.folder.remember_manifest(&layout.roster.manifest) {
                 Ok(()) => {
-                    saved_serial = layout.serial();
-                    node.shards.start_new_replicas(saved_serial);
+                    saved = due;
+                    node.shards.start_new_replicas(layout.serial());
                     node.status_loop.wake();
                 }
                 Err(error) if !is_failing => {
@@ -29,7 +32,7 @@ pub(crate) fn finish_each(node: &Node, adopted: &Receiver<Vec<Replica>>) -> anyh
                 }
                 Err(_) => {}
             }
-            is_failing = saved_serial < layout.serial();
+            is_failing = saved != due;
         }
         check_format(layout.manifest())?;
         if layout.manifest().is_retired(node.id) {
@@ -40,8 +43,29 @@ pub(crate) fn finish_each(node: &Node, adopted: &Receiver<Vec<Replica>>) -> anyh
         if is_failing {
             adopted.try_iter().for_each(drop);
             thread::sleep(SAVE_RETRY);
-        } else {
-            drop(adopted.recv()?);
+        } else if let Err(gone @ RecvTimeoutError::Disconnected) = adopted.recv_timeout(SAVE_RETRY)
+        {
+            return Err(gone.into());
+        }
+    }
+}
+
+/// Has a thread of its own, which waits for nothing but the disk.
+pub(crate) fn save_access_lists(node: &Node) -> ! {
+    let (mut saved, mut is_failing) = ((node.folder.access.serial, 0), false);
+    loop {
+        thread::sleep(if is_failing { SAVE_RETRY } else { ACCESS_CHECK_INTERVAL });
+        let access = node.access();
+        let due = (access.serial, node.shards.log.losses());
+        if saved != due {
+            match node.folder.remember_access(&access) {
+                Ok(()) => saved = due,
+                Err(error) if !is_failing => {
+                    tracing::warn!(%error, "cannot save the access list; peers will supply it after a restart")
+                }
+                Err(_) => {}
+            }
+            is_failing = saved != due;
         }
     }
 }

@@ -20,6 +20,7 @@ mod state;
 
 mod adoption;
 mod http;
+mod loading;
 mod peers;
 
 mod capacity;

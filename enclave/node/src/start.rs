@@ -5,13 +5,12 @@ use std::num::NonZero;
 use std::path::PathBuf;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Arc, LazyLock, mpsc};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 use std::{io, process, thread};
 
 use anyhow::{Context, ensure};
 use mio::Poll;
-use pawl_core::{Micros, Replica};
-use pawl_disk::{Compactor, Folder};
+use pawl_disk::Folder;
 use pawl_metrics::logging;
 use pawl_trust::NodeFolder;
 use signal_hook::consts::{SIGINT, SIGTERM, SIGXFSZ};
@@ -25,11 +24,9 @@ use crate::state::{Mailbox, Node, WorkQueue, WorkerCount, WorkerMail};
 use crate::status_loop::StatusLoop;
 use crate::worker::Worker;
 use crate::write_loop::WriteLoop;
-use crate::{adoption, clients, http, peers};
+use crate::{adoption, clients, http, loading, peers};
 
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(2);
-/// Loading takes every core, and should give way to whatever is serving.
-const LOADING_NICENESS: i32 = 10;
 
 /// What `--version` shows.
 pub static VERSION: LazyLock<String> = LazyLock::new(|| {
@@ -130,12 +127,13 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
     })?;
     spawn(&node, "http", move |node| http::serve(node, http_listener))?;
     spawn(&node, "loader", move |node| {
-        let compactor = state.map(|state| load(&node, state)).transpose()?;
+        let compactor = state.map(|state| loading::load(&node, state, &adopted)).transpose()?;
         let outcome = adoption::finish_each(&node, &adopted);
         // The compactor may be waiting for the disk, and the exit must not wait for that.
         std::mem::forget(compactor);
         outcome
     })?;
+    spawn(&node, "access-saver", move |node| adoption::save_access_lists(&node))?;
     let mut signals = Signals::new([SIGTERM, SIGINT])?;
     spawn(&node, "signals", move |_| {
         signals.forever().next();
@@ -160,34 +158,6 @@ fn spawn(
     let node = Arc::clone(node);
     let thread = thread::Builder::new().name(name.into());
     thread.spawn(move || node.stop.try_send(body(Arc::clone(&node)))).map(drop)
-}
-
-/// Reads the disk, starts the log and lets the replicas' recovery begin.
-fn load(node: &Arc<Node>, state: Folder) -> anyhow::Result<Compactor> {
-    let (began, shards) = (Instant::now(), &node.shards);
-    let read = || {
-        rustix::process::nice(LOADING_NICENESS).ok();
-        state.load(|shard, entries| shards.with_original(shard, |replica| replica.load(entries)))
-    };
-    // On a thread of its own, since niceness is inherited and cannot be taken back.
-    let loaded = thread::scope(|scope| scope.spawn(read).join()).expect("a panic aborts")?;
-    let (found, took_ms) = (loaded.summary, began.elapsed().as_millis());
-    if found.is_clean() {
-        tracing::info!(%found, took_ms, "read the disk; recovering from peers");
-    } else {
-        tracing::warn!(%found, took_ms, "the state folder is not whole; recovering from peers");
-    }
-    let flushed = Arc::clone(node);
-    let log = loaded.start(move |durable, took| {
-        flushed.mailboxes().for_each(|mailbox| mailbox.on_flush(durable));
-        flushed.flushes.observe(took.as_micros() as Micros);
-    })?;
-    let compactor = Compactor::start(shards.log.0.get_or_init(|| log), shards.clone())?;
-    for shard in shards.on_disk() {
-        shards.with_original(shard, Replica::finish_loading);
-    }
-    node.status_loop.wake();
-    Ok(compactor)
 }
 
 /// Answers what has been asked, so that a planned restart leaves no write uncertain.

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use pawl_core::{
-    Answer, Coordinator, Entry, Epoch, Key, Log, MembershipNumber, Message, Micros, NodeId, Order,
-    Outbox, Page, Position, Pull, Record, Replica, Report, Request, Response, Roll, RoundId,
+    Answer, Cache, Coordinator, Entry, Epoch, Key, Log, MembershipNumber, Message, Micros, NodeId,
+    Order, Outbox, Page, Position, Pull, Record, Replica, Report, Request, Response, Roll, RoundId,
     Settings, ShardId, Source, Tag,
 };
 
@@ -58,13 +58,14 @@ impl Node {
         }
     }
 
-    pub fn load(&mut self) {
+    pub fn load(&mut self, settings: &Arc<Settings>) {
         self.is_loading = false;
         for (shard, replica) in (0..).zip(&mut self.replicas) {
             let Some(replica) = replica.as_mut().filter(|it| !it.is_notary()) else { continue };
             let entries = self.disk.flushed.iter().filter(|(of, _)| *of == shard);
-            replica.load(entries.map(|(_, entry)| entry.clone()));
-            replica.finish_loading();
+            let mut cache = Cache::new(settings);
+            cache.load(entries.map(|(_, entry)| entry.clone()));
+            replica.finish_loading(cache, 0);
         }
     }
 

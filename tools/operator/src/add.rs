@@ -13,6 +13,7 @@ use crate::words;
 ///
 /// The node holds nothing until `pawl rebalance` or `pawl retire` moves shards to it. Node I has
 /// the ports that it would have had in the plan. The other nodes need no restart.
+/// If it is cut short, run it again, and it finishes that node.
 #[derive(clap::Args)]
 pub struct Args {
     /// The operator's folder, from `pawl plan` or `pawl dev`

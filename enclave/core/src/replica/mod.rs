@@ -12,6 +12,7 @@
 //! A *notary* goes through the same states by the same rules. It differs in two ways: its log keeps
 //! nothing, and once a record is settled and on enough disks it keeps only the bare tag.
 
+mod cache;
 mod fenced;
 mod lives;
 mod pull;
@@ -25,12 +26,14 @@ mod witnesses;
 
 use std::sync::Arc;
 
+pub use self::cache::Cache;
 use self::fenced::Fenced;
 use self::lives::Lives;
 use self::rebuild::Rebuild;
 use self::recovering::Recovering;
 use self::serving::Serving;
 use crate::log::NoDisk;
+use crate::register::Register;
 use crate::table::Table;
 use crate::timing::MEMORY;
 use crate::unique::Unique;
@@ -106,35 +109,15 @@ impl Replica {
         self.me.is_notary
     }
 
-    /// Takes in entries from the disk, in the order in which they were logged.
-    pub fn load(&mut self, entries: impl IntoIterator<Item = Entry>) {
-        let State::Loading(table) = &mut self.state else { panic!("loading is over") };
-        for entry in entries {
-            let record = match entry {
-                Entry::Keep(record) => Some(record),
-                Entry::Replace(key, record) => {
-                    table.remove(&key);
-                    record
-                }
-                Entry::Clear => {
-                    table.take();
-                    None
-                }
-            };
-            if let Some(record) = record {
-                table.insert(&record, true);
-            }
-        }
+    /// Ends loading and begins recovery. There is no other way on, whatever the disk held. That is
+    /// sure to be on the disk once the log is durable up to `logged`.
+    pub fn finish_loading(&mut self, Cache(table): Cache, logged: Position) {
+        assert!(matches!(self.state, State::Loading(_)), "loading is over");
+        self.state = State::Recovering(Recovering::new(Rebuild::new(table, logged)));
     }
 
-    /// Ends loading and begins recovery. There is no other way on, whatever the disk held.
-    pub fn finish_loading(&mut self) {
-        let State::Loading(table) = &mut self.state else { panic!("loading is over") };
-        self.state = State::Recovering(Recovering::new(Rebuild::new(table.take(), 0)));
-    }
-
-    /// In place of loading, for a replica that a move has brought to a running node. The node must
-    /// first have saved the membership: after a restart it keeps only the shards that it knows of.
+    /// In place of loading, for a replica that a move has brought to a running node. The log must
+    /// first be told of the manifest: after a restart the node keeps only the shards that it knows of.
     pub fn start_empty(&mut self, log: &dyn Log) {
         let State::Loading(table) = &mut self.state else { panic!("loading is over") };
         let (empty, cleared) =
@@ -451,12 +434,15 @@ impl Replica {
         }
     }
 
-    /// For compaction: at least as much as the disk needs to hold. During a rebuild that includes
-    /// what has been copied so far, which a report leaves out.
+    /// For compaction: what the disk needs to hold. During a rebuild that includes what has been
+    /// copied so far, which a report leaves out.
     pub fn live_usage(&self) -> Usage {
-        let (table, proven) = self.tables();
-        let on_disk = std::iter::once(table).chain(proven).filter(|_| !self.me.is_notary);
-        on_disk.map(Table::usage).sum()
+        match &self.state {
+            _ if self.me.is_notary => Usage::default(),
+            State::Recovering(Recovering { rebuild, .. })
+            | State::Fenced(Fenced { rebuild, .. }) => rebuild.usage_on_disk(),
+            State::Loading(_) | State::Serving(_) => self.tables().0.usage(),
+        }
     }
 
     /// For compaction: logs a record again if the disk still needs it. Until the shard serves,
@@ -470,10 +456,11 @@ impl Replica {
     /// For compaction, after damage: logs all that the disk should hold of one bucket.
     pub fn rewrite_bucket(&self, bucket: u16, log: &dyn Log) {
         let (table, proven) = self.tables();
-        for register in
-            table.bucket(bucket).chain(proven.into_iter().flat_map(|table| table.bucket(bucket)))
-        {
-            self.rewrite(register.newest(), log);
+        let proven = proven.into_iter().flat_map(|table| table.bucket(bucket));
+        let is_above_table = |record: &&Record| record.outranks(table.newest(record.key()));
+        let proven = proven.map(Register::newest).filter(is_above_table);
+        for record in table.bucket(bucket).map(Register::newest).chain(proven) {
+            self.rewrite(record, log);
         }
     }
 

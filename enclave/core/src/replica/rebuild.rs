@@ -3,7 +3,7 @@
 use super::search::mend;
 use super::transfer::Target;
 use crate::table::Table;
-use crate::{Digest, Entry, Epoch, Key, Log, Position, Record, ShardId, Tag};
+use crate::{Digest, Entry, Epoch, Key, Log, Position, Record, ShardId, Tag, Usage};
 
 /// The disk holds, for each register, the higher of its `cached` and `proven` records.
 #[derive(Clone, Hash)]
@@ -12,6 +12,9 @@ pub(super) struct Rebuild {
     /// digest; it reaches `proven` as settled only if a peer says so.
     cached: Table,
     proven: Table,
+    /// The proven records that are the higher, and the cached ones that those have superseded.
+    gained: Usage,
+    superseded: Usage,
     logged: Position,
 }
 
@@ -21,7 +24,8 @@ impl Rebuild {
         for record in table.select_unsettled(|_| true) {
             table.insert(&record, true);
         }
-        Rebuild { proven: Table::new(table.settings()), cached: table, logged }
+        let (gained, superseded) = Default::default();
+        Rebuild { proven: Table::new(table.settings()), cached: table, gained, superseded, logged }
     }
 
     pub fn cached(&self) -> &Table {
@@ -30,6 +34,11 @@ impl Rebuild {
 
     pub fn proven(&self) -> &Table {
         &self.proven
+    }
+
+    /// Counts each register once, by its higher record.
+    pub fn usage_on_disk(&self) -> Usage {
+        self.cached.usage() + self.gained - self.superseded
     }
 
     /// Moves everything into a new rebuild in which nothing is proven.
@@ -101,6 +110,7 @@ impl Rebuild {
             }
         }
         self.cached = self.proven.take();
+        (self.gained, self.superseded) = Default::default();
     }
 
     pub fn is_flushed(&self, log: &dyn Log) -> bool {
@@ -123,8 +133,12 @@ impl Target for Rebuild {
     }
 
     fn learn(&mut self, record: &Record, is_settled: bool, shard: ShardId, log: &dyn Log) {
-        let is_newest = self.proven.insert(record, is_settled);
-        if is_newest && record.outranks(self.cached.newest(record.key())) {
+        let (cached, proven) = (self.cached.newest(record.key()), self.proven.newest(record.key()));
+        let gained_before = proven.filter(|proven| proven.outranks(cached)).map(Usage::of);
+        if self.proven.insert(record, is_settled) && record.outranks(cached) {
+            self.gained = self.gained + Usage::of(record) - gained_before.unwrap_or_default();
+            let superseded = cached.filter(|_| gained_before.is_none()).map(Usage::of);
+            self.superseded = self.superseded + superseded.unwrap_or_default();
             self.logged = log.append(shard, Entry::Keep(record.clone()));
         }
     }

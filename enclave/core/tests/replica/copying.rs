@@ -45,6 +45,30 @@ fn a_replica_asks_for_no_page_while_its_disk_is_behind() {
 }
 
 #[test]
+fn compaction_counts_a_register_once_while_a_newer_record_is_copied_over_it() {
+    let newer = Record::new(KEY, tag(2), Some(&[0; 100]));
+    let mut peers = [1, 2].map(|it| (it, Rig::serving(it, std::slice::from_ref(&newer))));
+    let mut rig = Rig::recovering(ME, &[record(1)]);
+    while rig.disk.appended.get() == 0 {
+        rig.exchange(&mut peers);
+    }
+    let usage = rig.replica.live_usage();
+    assert!(!rig.replica.is_serving());
+    assert_eq!((usage.registers, usage.bytes), (1, newer.size_bytes() as u64));
+}
+
+#[test]
+fn a_replica_whose_disk_was_not_flushed_serves_only_once_that_is_made_good() {
+    let mut peers = [1, 2].map(|it| (it, Rig::serving(it, &[record(1)])));
+    let mut rig = Rig::recovering_at(ME, &[record(1)], 1);
+    (0..20).for_each(|_| rig.exchange(&mut peers));
+    assert!(!rig.replica.is_serving());
+    rig.disk.appended.set(1);
+    rig.exchange(&mut peers);
+    assert!(rig.replica.is_serving());
+}
+
+#[test]
 fn compaction_leaves_room_for_what_has_been_copied_so_far_and_none_for_a_notary() {
     let other = Record::new(b"other", tag(1), None);
     let mut peers = [1, 2].map(|it| (it, Rig::serving(it, std::slice::from_ref(&other))));

@@ -9,9 +9,9 @@ use std::cell::Cell;
 use std::sync::Arc;
 
 use pawl_core::{
-    Action, Answer, Confirmation, Content, Entry, Epoch, Key, Log, Membership, Message, Micros,
-    NodeId, Order, Position, Pull, QuorumRule, Record, Refusal, Replica, Report, Request, Settings,
-    ShardId, Source, Tag,
+    Action, Answer, Cache, Confirmation, Content, Entry, Epoch, Key, Log, Membership, Message,
+    Micros, NodeId, Order, Position, Pull, QuorumRule, Record, Refusal, Replica, Report, Request,
+    Settings, ShardId, Source, Tag,
 };
 
 const ME: NodeId = 0;
@@ -48,20 +48,26 @@ impl Log for Disk {
     }
 }
 
+fn settings() -> Arc<Settings> {
+    Arc::new(Settings::new(vec![membership()], [0; 32]))
+}
+
 impl Rig {
-    fn loading(node: NodeId, disk: &[Record]) -> Rig {
-        let settings = Arc::new(Settings::new(vec![membership()], [0; 32]));
-        let mut replica = Replica::new(&settings, node, 0, u128::from(node) << 100);
-        if !replica.is_notary() {
-            replica.load(disk.iter().cloned().map(Entry::Keep));
-        }
+    fn loading(node: NodeId) -> Rig {
+        let replica = Replica::new(&settings(), node, 0, u128::from(node) << 100);
         Rig { replica, disk: Disk::default(), now: 0, asked: Vec::new() }
     }
 
     fn recovering(node: NodeId, disk: &[Record]) -> Rig {
-        let mut rig = Rig::loading(node, disk);
+        Rig::recovering_at(node, disk, 0)
+    }
+
+    /// Its disk is flushed once the log is durable up to `logged`.
+    fn recovering_at(node: NodeId, disk: &[Record], logged: Position) -> Rig {
+        let (mut rig, mut cache) = (Rig::loading(node), Cache::new(&settings()));
         if !rig.replica.is_notary() {
-            rig.replica.finish_loading();
+            cache.load(disk.iter().cloned().map(Entry::Keep));
+            rig.replica.finish_loading(cache, logged);
         }
         rig
     }

@@ -1,17 +1,16 @@
-use std::fs;
 use std::path::Path;
 use std::sync::Arc;
+use std::thread;
+use std::time::Duration;
 
-use pawl_disk::{Compactor, Live};
+use pawl_core::{Entry, Log};
+use pawl_disk::{Compactor, Folder, Live};
 use tempfile::tempdir;
 
-use crate::store::{Store, edit, files, wait_until};
+use crate::store::{KEY, Store, edit, files, folder_bytes, record, wait_until};
 
 fn assert_shrinks_and_survives(compactor: Compactor, store: Arc<Store>, path: &Path) {
-    let size = |file| fs::metadata(file).map_or(0, |metadata| metadata.len());
-    wait_until(|| {
-        files(path).into_iter().map(size).sum::<u64>() < 2 * store.usage().bytes + (1 << 20)
-    });
+    wait_until(|| folder_bytes(path) < 2 * store.usage().bytes + (1 << 20));
     drop(compactor);
     store.assert_survives_restart(path);
 }
@@ -46,4 +45,26 @@ fn copies_of_live_records_are_garbage_too() {
     let store = Store::open(state.path());
     (0..5).for_each(|_| store.write(0..500, 1));
     assert_shrinks_and_survives(store.compact(), store, state.path());
+}
+
+#[test]
+fn writes_that_heed_the_backlog_cannot_outrun_compaction_on_a_slow_disk() {
+    let state = tempdir().unwrap();
+    let folder = Folder::lock(state.path(), KEY, rand::random).unwrap();
+    let store = Store::open_with(folder, || thread::sleep(Duration::from_millis(25)));
+    let compactor = store.compact();
+    // The limit is set by the time that a segment has been deleted.
+    (1..=20).for_each(|counter| store.write(0..50, counter));
+    wait_until(|| store.log.disk_bytes() < 2 << 20);
+
+    // 160 MB over 2 MB. The bound is twice the data, the slack, and the segment that is open.
+    for counter in 21..100 {
+        for register in 0..500 {
+            wait_until(|| !store.log.is_backlogged());
+            store.append(register % 4, Entry::Keep(record(register, counter)));
+        }
+        let bytes = store.log.disk_bytes();
+        assert!(bytes < 32 << 20, "the log has {bytes} bytes");
+    }
+    assert_shrinks_and_survives(compactor, store, state.path());
 }

@@ -1,11 +1,13 @@
 use std::fs;
+use std::sync::Arc;
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use pawl_core::{Entry, Log};
-use pawl_disk::{Folder, decode_segment};
+use pawl_disk::Folder;
 use tempfile::tempdir;
 
-use crate::store::{KEY, PATIENCE, Store, files, record, wait_until};
+use crate::store::{KEY, PATIENCE, Store, copy_files, edit, files, record, wait_until};
 
 #[test]
 fn a_lost_folder_stops_acknowledgements_and_is_then_rebuilt() {
@@ -26,7 +28,112 @@ fn a_lost_folder_stops_acknowledgements_and_is_then_rebuilt() {
     fs::remove_file(&path).unwrap();
     assert!(store.log.flush(PATIENCE) && !store.log.is_backlogged());
     assert!(Folder::lock(&path, KEY, rand::random).is_err(), "the new folder is not locked");
-    wait_until(|| decode_segment(&KEY, &fs::read(&files(&path)[0]).unwrap()).len() >= 11);
+    wait_until(|| store.log.is_whole());
     drop(compactor);
     store.assert_survives_restart(&path);
+}
+
+#[test]
+fn nothing_is_acknowledged_into_a_file_whose_name_a_copy_has_taken() {
+    for is_whole_folder in [true, false] {
+        let parent = tempdir().unwrap();
+        let (path, copy) = (parent.path().join("state"), parent.path().join("copy"));
+        let store = Store::open(&path);
+        store.write(0..10, 1);
+        copy_files(&path, &copy);
+        if is_whole_folder {
+            fs::remove_dir_all(&path).unwrap();
+            fs::rename(&copy, &path).unwrap();
+        } else {
+            fs::rename(&files(&copy)[0], &files(&path)[0]).unwrap();
+        }
+        store.write(0..10, 2);
+        store.assert_survives_restart(&path);
+    }
+}
+
+#[test]
+fn an_idle_log_makes_good_an_older_copy_of_its_open_segment() {
+    let (state, copy) = (tempdir().unwrap(), tempdir().unwrap());
+    let store = Store::open(state.path());
+    store.write(0..10, 1);
+    copy_files(state.path(), copy.path());
+    store.write(0..10, 2);
+    fs::rename(&files(copy.path())[0], &files(state.path())[0]).unwrap();
+    let compactor = store.compact();
+    wait_until(|| store.log.losses() > 0 && store.log.is_whole());
+    drop(compactor);
+    store.assert_survives_restart(state.path());
+}
+
+#[test]
+fn a_volume_that_is_mounted_late_keeps_its_records_and_clears_no_newer_ones() {
+    let parent = tempdir().unwrap();
+    let (path, volume) = (parent.path().join("state"), parent.path().join("volume"));
+    (1..5).for_each(|counter| Store::open(&volume).write([1], counter));
+    let earlier = Store::open(&volume);
+    earlier.append(0, Entry::Clear);
+    earlier.write([1], 5);
+    let mut expected = earlier.records();
+    drop(earlier);
+
+    let store = Store::open(&path);
+    store.write([0], 1);
+    fs::rename(&path, parent.path().join("hidden")).unwrap();
+    fs::rename(&volume, &path).unwrap();
+    let compactor = store.compact();
+    store.write([4], 1);
+    wait_until(|| store.log.losses() > 0 && store.log.is_whole());
+    expected.extend(store.records());
+    drop((compactor, store));
+    assert_eq!(expected.len(), 3);
+    assert!(Store::open(&path).records() == expected);
+}
+
+#[test]
+fn a_segment_that_was_misread_at_the_start_outlasts_compaction() {
+    let state = tempdir().unwrap();
+    Store::open(state.path()).write([1000], 1);
+    let misread = files(state.path()).remove(0);
+    edit(&misread, |bytes| bytes[100] ^= 1);
+    let store = Store::open(state.path());
+    edit(&misread, |bytes| bytes[100] ^= 1);
+    assert!(store.records().is_empty());
+
+    (1..=40).for_each(|counter| store.write(0..50, counter));
+    let (next, compactor) = (files(state.path()).remove(1), store.compact());
+    wait_until(|| !next.exists());
+    drop((compactor, store));
+    assert_eq!(Store::open(state.path()).records().len(), 51);
+}
+
+#[test]
+fn a_disk_that_hangs_is_failing_until_it_answers() {
+    let (state, gate) = (tempdir().unwrap(), Arc::new(Mutex::new(())));
+    let passed = Arc::clone(&gate);
+    let draw_salt = move || {
+        drop(passed.lock());
+        rand::random()
+    };
+    let store = Store::open_with(Folder::lock(state.path(), KEY, draw_salt).unwrap(), || ());
+    let hang = gate.lock();
+    store.append(0, Entry::Keep(record(0, 1)));
+    wait_until(|| store.log.is_failing() && store.log.is_backlogged());
+    drop(hang);
+    assert!(store.log.flush(PATIENCE));
+    wait_until(|| !store.log.is_failing());
+}
+
+#[test]
+fn an_idle_disk_is_found_to_fail_and_to_work_again() {
+    let parent = tempdir().unwrap();
+    let path = parent.path().join("state");
+    let store = Store::open(&path);
+    fs::remove_dir(&path).unwrap();
+    fs::write(&path, "").unwrap();
+    wait_until(|| store.log.is_failing());
+    fs::remove_file(&path).unwrap();
+    fs::create_dir(&path).unwrap();
+    wait_until(|| !store.log.is_failing());
+    assert!(files(&path).is_empty());
 }

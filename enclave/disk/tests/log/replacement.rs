@@ -67,6 +67,10 @@ impl Live for Camera {
         self.store.usage()
     }
 
+    fn holds(&self, shard: ShardId) -> bool {
+        self.store.holds(shard)
+    }
+
     fn rewrite(&self, shard: ShardId, logged: &Record) -> bool {
         self.store.rewrite(shard, logged)
     }

@@ -27,13 +27,18 @@ impl Store {
     }
 
     pub fn open_with_key(path: &Path, key: SealingKey) -> Arc<Store> {
+        Store::open_with(Folder::lock(path, key, rand::random).unwrap(), || ())
+    }
+
+    /// The writer calls `after_flush`, which can make the disk slow.
+    pub fn open_with(folder: Folder, after_flush: impl Fn() + Send + 'static) -> Arc<Store> {
         let records = Mutex::default();
         let replay = |shard, entries: Vec<Entry>| {
             entries.into_iter().for_each(|entry| apply(&mut records.lock(), shard, entry));
         };
-        let loaded = Folder::lock(path, key, rand::random).unwrap().load(replay).unwrap();
+        let loaded = folder.load(replay).unwrap();
         let summary = loaded.summary;
-        Arc::new(Store { log: loaded.start(|_, _| ()).unwrap(), summary, records })
+        Arc::new(Store { log: loaded.start(move |_, _| after_flush()).unwrap(), summary, records })
     }
 
     pub fn compact(self: &Arc<Store>) -> Compactor {
@@ -73,6 +78,10 @@ impl Live for Store {
         self.records.lock().values().map(usage).sum()
     }
 
+    fn holds(&self, _: ShardId) -> bool {
+        true
+    }
+
     fn rewrite(&self, shard: ShardId, logged: &Record) -> bool {
         let records = self.records.lock();
         let held = records
@@ -100,6 +109,17 @@ pub fn files(path: &Path) -> Vec<PathBuf> {
     let mut files: Vec<_> = fs::read_dir(path).unwrap().map(|file| file.unwrap().path()).collect();
     files.sort();
     files
+}
+
+pub fn folder_bytes(path: &Path) -> u64 {
+    files(path).iter().flat_map(fs::metadata).map(|metadata| metadata.len()).sum()
+}
+
+pub fn copy_files(from: &Path, to: &Path) {
+    fs::create_dir_all(to).unwrap();
+    for file in files(from) {
+        fs::copy(&file, to.join(file.file_name().unwrap())).unwrap();
+    }
 }
 
 pub fn edit(path: &Path, change: impl FnOnce(&mut Vec<u8>)) {

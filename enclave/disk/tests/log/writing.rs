@@ -110,3 +110,18 @@ fn a_segments_salt_comes_from_the_source_that_the_folder_was_given() {
     let segment = fs::read_dir(state.path()).unwrap().next().unwrap().unwrap();
     assert_eq!(fs::read(segment.path()).unwrap()[..32], [0xA5; 32]);
 }
+
+#[test]
+fn a_folder_names_the_newest_manifest_that_it_was_written_under() {
+    let state = tempdir().unwrap();
+    let serial = || Folder::lock(state.path(), KEY, rand::random).unwrap().manifest_serial();
+    Store::open(state.path()).write([0], 1);
+    assert_eq!(serial().unwrap(), 0);
+    for (told, found) in [(7, 7), (3, 7), (8, 8)] {
+        let store = Store::open(state.path());
+        store.write([0], 1);
+        store.log.write_under(told);
+        store.assert_survives_restart(state.path());
+        assert_eq!(serial().unwrap(), found);
+    }
+}

@@ -48,7 +48,7 @@ impl Pacer {
         let is_disk_behind = match shards.log.0.get() {
             _ if !shards.is_on_disk(shard) => false,
             Some(log) => log.backlog_bytes() > MAX_BACKLOG_BYTES,
-            // It has nothing to do yet, and notaries should not wait while the loader has its lock.
+            // It has nothing to do yet.
             None => return,
         };
         let is_full = self.is_full(links);

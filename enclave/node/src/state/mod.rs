@@ -167,6 +167,12 @@ impl Node {
         self.layout()
     }
 
+    /// The shards whose replicas are to be loaded, and the layout that names them.
+    pub fn begin_loading(&self) -> (Vec<ShardId>, Arc<Layout>) {
+        let _done = self.adopting.lock();
+        (self.shards.begin_loading(), self.layout())
+    }
+
     pub fn manifest_serial(&self) -> u64 {
         self.manifest_serial.load(SeqCst)
     }

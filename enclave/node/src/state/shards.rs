@@ -5,8 +5,8 @@ use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
 use pawl_core::{
-    Entry, Log, Membership, Message, NodeId, Peeked, Position, Record, Refusal, Replica, Report,
-    Response, Settings, ShardId, Tag, Usage, hot_shard,
+    Cache, Entry, Log, Membership, Message, NodeId, Peeked, Position, Record, Refusal, Replica,
+    Report, Response, Settings, ShardId, Tag, Usage, hot_shard,
 };
 use pawl_disk::{DiskLog, Live};
 use pawl_trust::Enclave;
@@ -30,8 +30,8 @@ struct Slot {
     is_held: AtomicBool,
     is_on_disk: AtomicBool,
     is_serving: AtomicBool,
-    /// If a manifest has brought this replica since the start, and it waits for that to be saved:
-    /// the manifest's serial. Otherwise 0. It changes only under the lock.
+    /// If a manifest has brought this replica since loading began, and it waits for that to be
+    /// saved: the manifest's serial. Otherwise 0.
     awaited_serial: AtomicU64,
     /// A bit for each worker that waits for a write to end, by its index modulo 64. The replica's
     /// lock orders the setting of a bit with the end of the write.
@@ -88,19 +88,26 @@ impl Shards {
         dropped
     }
 
-    /// Runs `action` on the replica if this node has had it since its start. Any other begins
-    /// empty, whatever the disk says of that shard.
-    pub fn with_original(&self, shard: ShardId, action: impl FnOnce(&mut Replica)) {
+    /// The replicas that the node has now are to be loaded from its disk, whichever manifest has
+    /// brought them. No manifest may be adopted meanwhile.
+    pub fn begin_loading(&self) -> Vec<ShardId> {
+        self.slots.iter().for_each(|slot| slot.awaited_serial.store(0, Relaxed));
+        self.on_disk()
+    }
+
+    /// A replica that has come since [`Shards::begin_loading`] begins empty instead: the log is of a
+    /// time before the shard came, or came back.
+    pub fn finish_loading(&self, shard: ShardId, cache: Cache) {
         self.with(shard, |replica| {
             let awaited_serial = self.slots[usize::from(shard)].awaited_serial.load(Relaxed);
             if !replica.is_notary() && awaited_serial == 0 {
-                action(replica);
+                replica.finish_loading(cache, self.log.started().loaded_position());
             }
         });
     }
 
     /// Lets the replicas recover that the manifests up to this one have brought. It must have been
-    /// saved, or a restart would take what they log for garbage.
+    /// saved, or a restart would have to wait for it.
     pub fn start_new_replicas(&self, saved_serial: u64) {
         for (shard, slot) in (0..).zip(&self.slots) {
             let is_due = || (1..=saved_serial).contains(&slot.awaited_serial.load(Relaxed));
@@ -108,6 +115,7 @@ impl Shards {
                 self.with(shard, |replica| {
                     if is_due() && !replica.is_notary() {
                         slot.awaited_serial.store(0, Relaxed);
+                        self.log.started().write_under(saved_serial);
                         replica.start_empty(&self.log);
                         self.log.begin_flush();
                     }
@@ -146,7 +154,7 @@ impl Shards {
 
     pub fn receive(&self, from: NodeId, shard: ShardId, message: Message) -> Option<Response> {
         let slot = self.slot(shard)?;
-        // Loading and recovery hold the lock for long, and a worker must not wait to be refused.
+        // Recovery holds the lock for long, and a worker must not wait to be refused.
         let can_wait = slot.is_serving.load(Relaxed);
         let mut replica = match (slot.replica.try_lock(), &message) {
             (Some(replica), _) => replica,
@@ -219,6 +227,10 @@ impl Live for Shards {
         self.on_disk().into_iter().filter_map(usage).sum()
     }
 
+    fn holds(&self, shard: ShardId) -> bool {
+        self.is_on_disk(shard)
+    }
+
     fn rewrite(&self, shard: ShardId, logged: &Record) -> bool {
         self.with(shard, |replica| replica.rewrite(logged, self.log.started())).unwrap_or(false)
     }
@@ -237,6 +249,11 @@ impl LateLog {
     /// Whoever has had a replica append must call this. Event loops do so in every turn.
     pub fn begin_flush(&self) {
         self.0.get().inspect(|log| log.begin_flush());
+    }
+
+    /// See [`DiskLog::losses`].
+    pub fn losses(&self) -> u64 {
+        self.0.get().map_or(0, DiskLog::losses)
     }
 
     fn started(&self) -> &DiskLog {

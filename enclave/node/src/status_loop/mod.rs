@@ -53,7 +53,6 @@ pub(crate) struct StatusLoop {
     danger_log: DangerLog,
     wrong_passwords: WrongPasswords,
     quota_bytes: u64,
-    remembered_serial: u64,
     beat_at: Micros,
     ticked_at: Micros,
     swept_at: Micros,
@@ -75,7 +74,6 @@ impl StatusLoop {
             danger_log: DangerLog::default(),
             wrong_passwords: WrongPasswords::default(),
             quota_bytes,
-            remembered_serial: node.access_serial(),
             beat_at: 0,
             ticked_at: 0,
             swept_at: 0,
@@ -278,8 +276,6 @@ impl StatusLoop {
             self.finish_abandoned_writes();
         }
         self.log_wrong_passwords();
-
-        self.remember_access();
         self.node.worker_count.review(self.ticked_at);
     }
 
@@ -344,7 +340,7 @@ impl StatusLoop {
         if cost >= self.quota_bytes {
             alarms.push(Alarm::AtMemoryQuota(node.id));
         }
-        if node.shards.log.0.get().is_some_and(|log| log.is_failing()) {
+        if node.shards.log.0.get().is_some_and(|log| log.is_failing() || !log.is_whole()) {
             alarms.push(Alarm::DiskFailing(node.id));
         }
         Status {
@@ -389,15 +385,6 @@ impl StatusLoop {
         let total = self.node.meters.iter().map(|meter| meter.wrong_passwords.get()).sum();
         if let Some(count) = self.wrong_passwords.due(total, self.ticked_at) {
             tracing::warn!(count, "refused logins with wrong passwords");
-        }
-    }
-
-    fn remember_access(&mut self) {
-        let access = self.node.access();
-        if std::mem::replace(&mut self.remembered_serial, access.serial) != access.serial
-            && let Err(error) = self.node.folder.remember_access(&access)
-        {
-            tracing::warn!(%error, "cannot save the access list; peers will supply it after a restart");
         }
     }
 }

@@ -62,7 +62,7 @@ impl Outbox for Out {
 pub fn initialised(settings: &Arc<Settings>, count: NodeId) -> Vec<Machine> {
     let start = |id| Node::start(settings, id, (u128::from(id) + 1) << 96, Image::new());
     let mut nodes = Vec::from_iter((0..count).map(start));
-    nodes.iter_mut().for_each(Node::load);
+    nodes.iter_mut().for_each(|node| node.load(settings));
     for (shard, membership) in (0..).zip(&settings.memberships) {
         let (mut init, mut ledger) =
             (Procedure::new(membership, shard, Goal::Init), Ledger::default());

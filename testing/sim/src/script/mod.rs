@@ -348,7 +348,7 @@ impl Hash for Script {
 
 fn boot(settings: &Arc<Settings>, id: NodeId, life: u8, disk: Image) -> Arc<Node> {
     let mut node = Node::start(settings, id, entropy(id, life), disk);
-    node.load();
+    node.load(settings);
     Arc::new(node)
 }
 

@@ -218,7 +218,8 @@ impl World {
         let machine = &mut self.machines[usize::from(id)];
         match timer {
             Timer::Loaded => {
-                machine.node.load();
+                let settings = self.known_to(id);
+                self.machines[usize::from(id)].node.load(&settings);
                 self.on_timer(id, Timer::Poll, out);
             }
             Timer::Poll => {

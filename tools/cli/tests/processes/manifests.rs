@@ -187,6 +187,45 @@ fn a_node_starts_from_its_saved_manifest_and_without_one_learns_it_from_its_peer
 }
 
 #[test]
+fn a_log_that_is_newer_than_its_nodes_manifest_is_kept_for_a_resume() {
+    let (cluster, mut operator) = launch_nodes(6);
+    heals(&mut connect(&cluster, 1), "SET key value", "OK");
+    let path = cluster.node_dir(SPARE).join("manifest.json");
+    let planned = fs::read(&path).unwrap();
+    operator.move_to(&WITH_SPARE);
+    succeeds(&cluster, "stop");
+    cluster.nodes().for_each(|node| cluster.wait_for_exit(node).unwrap());
+
+    fs::write(&path, planned).unwrap();
+    fs::remove_file(cluster.state_dir(SPARE).join("manifest.json")).unwrap();
+    start(&cluster, &[SPARE]);
+    eventually("the loader", || {
+        let log = cluster.log(SPARE);
+        log.contains("under a newer manifest") || log.matches("read the disk").count() == 2
+    });
+    (0..5).for_each(|node| cluster.restart(node, &Disk::Empty).unwrap());
+    operator.await_adoption(SPARE);
+    succeeds(&cluster, "resume");
+    heals(&mut connect(&cluster, 1), "GET key", "value");
+}
+
+#[test]
+fn a_node_saves_its_manifest_again_in_a_folder_that_was_emptied() {
+    let (cluster, mut operator) = launch_nodes(6);
+    heals(&mut connect(&cluster, 1), "SET key value", "OK");
+    operator.move_to(&WITH_SPARE);
+    operator.await_adoption(SPARE);
+    let (state, serial) = (cluster.state_dir(SPARE), operator.folder.manifest.serial);
+    let is_saved = || {
+        let saved = Manifest::load(&state.join("manifest.json"), &operator.folder.authority);
+        saved.is_ok_and(|saved| saved.serial == serial)
+    };
+    eventually("the saved manifest", is_saved);
+    fs::rename(&state, state.with_extension("old")).unwrap();
+    eventually("the manifest to be saved again", is_saved);
+}
+
+#[test]
 fn a_peer_is_sent_only_what_has_changed_and_only_with_its_next_frame() {
     let (cluster, mut operator) = launch_nodes(6);
     cluster.kill(&[SPARE]);

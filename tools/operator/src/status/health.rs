@@ -202,9 +202,11 @@ impl Raised {
                 node,
                 "it keeps restarting, which brings its shards nearer to a halt: read its log",
             ),
-            Alarm::DiskFailing(node) => {
-                ("disk-failing", node, "its disk is full or failing, so it acknowledges no write")
-            }
+            Alarm::DiskFailing(node) => (
+                "disk-failing",
+                node,
+                "its disk is full, hung or failing, so it acknowledges no write",
+            ),
             Alarm::AtMemoryQuota(node) => {
                 ("memory-quota", node, "it is at --max-memory, and refuses writes that need more")
             }

@@ -26,7 +26,8 @@ impl OperatorFolder {
     /// Makes the next node's keys and folder. The node is the last in the manifest that is returned.
     ///
     /// The folder is written first. If the manifest then is not, those keys open nothing, and the
-    /// next node to be added takes the same number.
+    /// next node to be added takes the same number. The folder gets its manifest last, so one that
+    /// was cut short after that can be told, and is finished by the next call.
     pub fn add_node(&self, new: &NewNode) -> Result<OperatorFolder, Error> {
         let first = &self.addresses[0].client;
         let is_local = first.host.parse::<IpAddr>().is_ok_and(|host| host.is_loopback());
@@ -34,9 +35,27 @@ impl OperatorFolder {
             let reason = "this cluster is not on loopback, so name the new node's host";
             return Err(Error::Request(reason.into()));
         }
+        let last = self.manifest.nodes.len() as NodeId - 1;
+        let has_keys = node_dir(&self.dir, last).join(folder::ENCLAVE).exists();
+        let member = &self.manifest.nodes[usize::from(last)];
+        if member.addresses.is_some() && !member.retired && has_keys && !self.is_finished(last) {
+            self.finish_folder(last)?;
+            let site = hosts::added(new, last, first.port)?;
+            let asked = (Some(site.addresses()), site.rack(), site.notary_only);
+            if asked == (member.addresses.clone(), &*member.rack, member.notary_only) {
+                return OperatorFolder::open(&self.dir);
+            }
+        }
         let digest_key = self.digest_key()?;
         let changed = self.change_manifest(|manifest| {
             let node = manifest.nodes.len() as NodeId;
+            if self.is_finished(node) {
+                return Err(Error::Request(format!(
+                    "{} holds the keys of a node that this folder's manifest lacks: put back the \
+                     newest manifest, of which that folder has a copy",
+                    node_dir(&self.dir, node).display()
+                )));
+            }
             let site = hosts::added(new, node, first.port)?;
             let (peer_key, key) = keys::generate_ed25519();
             let (client_key, certified_key) = certificates::generate_key()?;
@@ -47,19 +66,30 @@ impl OperatorFolder {
             self.record_certified_key(node, certified_key)?;
             self.reissue_certificate(node, &[&site.host])?;
 
-            // The copies of the manifest and the addresses are brought up to date below.
+            // The addresses are brought up to date below.
             let dir = node_dir(&self.dir, node);
             Addresses { listen: Some(site.listen()), nodes: self.addresses.clone() }.save(&dir)?;
             let access = files::to_json(self.read_access()?.signed());
             files::write(&dir.join(folder::ACCESS), &access, Public)?;
-            let earlier = Manifest::to_json(self.manifest.signed());
-            files::write(&dir.join(folder::MANIFEST), &earlier, Public)?;
 
             let planned = Member::planned(key, site.rack().into(), site.notary_only);
             manifest.nodes.push(Member { addresses: Some(site.addresses()), ..planned });
             Ok(())
         })?;
-        changed.publish_addresses()?;
+        changed.finish_folder(changed.manifest.nodes.len() as NodeId - 1)?;
         Ok(changed)
+    }
+
+    /// Whether the node's folder is here, with a manifest that names it.
+    fn is_finished(&self, node: NodeId) -> bool {
+        let copy =
+            Manifest::load(&node_dir(&self.dir, node).join(folder::MANIFEST), &self.authority);
+        copy.is_ok_and(|manifest| usize::from(node) < manifest.nodes.len())
+    }
+
+    fn finish_folder(&self, node: NodeId) -> Result<(), Error> {
+        self.publish_addresses()?;
+        let path = node_dir(&self.dir, node).join(folder::MANIFEST);
+        files::write(&path, &Manifest::to_json(self.manifest.signed()), Public)
     }
 }

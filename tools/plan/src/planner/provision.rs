@@ -1,5 +1,6 @@
 //! Makes a planned cluster's keys and writes its folders.
 
+use std::fs;
 use std::path::Path;
 
 use pawl_core::NodeId;
@@ -100,14 +101,21 @@ pub(super) fn write_node(dir: &Path, enclave: &EnclaveFile, site: &Site) -> Resu
 
 /// Any part of an earlier plan may be the only copy of a key.
 fn claim(dir: &Path) -> Result<(), Error> {
-    let signs = [dir.join(folder::MANIFEST), dir.join(folder::OPERATOR), node_dir(dir, 0)];
-    if signs.iter().any(|path| path.exists()) {
+    let parts =
+        [folder::MANIFEST, folder::ACCESS, folder::OPERATOR, folder::OBSERVER, folder::CLIENTS];
+    let is_part = |name: &str| {
+        let node = name.strip_prefix("node-").and_then(|number| number.parse::<NodeId>().ok());
+        node.is_some() || parts.contains(&name)
+    };
+    files::create_dir(dir, Public)?;
+    let found: Vec<_> =
+        fs::read_dir(dir).and_then(Iterator::collect).map_err(files::failure_at(dir))?;
+    if found.iter().any(|entry| entry.file_name().to_str().is_some_and(is_part)) {
         return Err(Error::Request(format!(
             "{} already holds a plan, and its keys cannot be made again: choose another --dir",
             dir.display()
         )));
     }
-    files::create_dir(dir, Public)?;
     files::create_dir(&dir.join(folder::OPERATOR), Secret)
 }
 

@@ -1,6 +1,8 @@
+use std::fs;
+
 use clap::Parser;
 use pawl_core::QuorumRule::{self, ByRack, Counted};
-use pawl_plan::{PlanArgs, node_dir, plan};
+use pawl_plan::{NewNode, PlanArgs, node_dir, plan};
 use tempfile::TempDir;
 
 use crate::{Cluster, use_hosts, use_placement, use_racks};
@@ -39,6 +41,54 @@ fn a_plan_is_never_overwritten() {
     let again = plan(&PlanArgs::loopback(cluster.dir(), 5, 8, 7000));
     assert!(again.unwrap_err().to_string().contains("already holds a plan"));
     assert_eq!(cluster.read("operator/keys.json"), keys);
+}
+
+#[test]
+fn no_part_of_a_plan_is_overwritten() {
+    let cluster = Cluster::new();
+    for (part, secret) in [
+        ("node-3", "enclave.json"),
+        ("observer", "observer-key.json"),
+        ("clients", "writer.password"),
+    ] {
+        let (dir, before) = (TempDir::new().unwrap(), cluster.read(&format!("{part}/{secret}")));
+        fs::rename(cluster.dir().join(part), dir.path().join(part)).unwrap();
+        let again = plan(&PlanArgs::loopback(dir.path(), 5, 8, 7000));
+        assert!(again.unwrap_err().to_string().contains("already holds a plan"));
+        assert_eq!(fs::read_to_string(dir.path().join(part).join(secret)).unwrap(), before);
+    }
+}
+
+#[test]
+fn an_addition_that_was_cut_short_is_finished_when_it_is_run_again() {
+    let cluster = Cluster::new();
+    let (manifest, clients) = (cluster.read("manifest.json"), cluster.read("clients/cluster.json"));
+    let add = || cluster.operator().add_node(&NewNode::default()).unwrap().manifest.nodes.len();
+    assert_eq!(add(), 6);
+    let published = cluster.read("clients/cluster.json");
+    // Release 0.2 left the earlier manifest in the folder.
+    for is_from_0_2 in [false, true] {
+        cluster.write("clients/cluster.json", &clients);
+        fs::remove_file(cluster.dir().join("node-5/manifest.json")).unwrap();
+        if is_from_0_2 {
+            cluster.write("node-5/manifest.json", &manifest);
+        }
+        assert_eq!((add(), cluster.node(5).node), (6, 5));
+        assert_eq!(cluster.read("clients/cluster.json"), published);
+    }
+    assert_eq!(add(), 7);
+}
+
+#[test]
+fn an_addition_from_an_old_manifest_overwrites_no_keys() {
+    let cluster = Cluster::new();
+    let manifest = cluster.read("manifest.json");
+    cluster.operator().add_node(&NewNode::default()).unwrap();
+    let keys = cluster.read("node-5/enclave.json");
+    cluster.write("manifest.json", &manifest);
+    let again = cluster.operator().add_node(&NewNode::default());
+    assert!(again.err().unwrap().to_string().contains("put back the newest manifest"));
+    assert_eq!(cluster.read("node-5/enclave.json"), keys);
 }
 
 #[test]

@@ -13,8 +13,8 @@ use std::sync::Arc;
 
 use pawl_check::{History, Initial, Kind, NIL, Op};
 use pawl_core::{
-    Entry, Epoch, Failure, Key, Membership, NodeId, Operation, Outcome, Record, Replica, Settings,
-    ShardId, Side, Tag, Ticket,
+    Cache, Entry, Epoch, Failure, Key, Membership, NodeId, Operation, Outcome, Record, Replica,
+    Settings, ShardId, Side, Tag, Ticket,
 };
 
 use self::resets::Resets;
@@ -335,7 +335,9 @@ impl Register {
 fn bucket_of(settings: &Arc<Settings>, key: &Key) -> u16 {
     let node = settings.membership(0).replicas()[0];
     let (mut replica, disk) = (Replica::new(settings, node, 0, 0), Disk::default());
-    replica.load([Entry::Keep(Record::new(key, Tag::MAX, None))]);
+    let mut cache = Cache::new(settings);
+    cache.load([Entry::Keep(Record::new(key, Tag::MAX, None))]);
+    replica.finish_loading(cache, 0);
     let holds_it = |&bucket: &u16| {
         replica.rewrite_bucket(bucket, &disk);
         disk.unflushed() > 0

@@ -1,0 +1,73 @@
+//! Compares the folder with the catalog, since the host may change it under a running node.
+
+use std::io;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use crate::folder::{FileId, number_in_name, remove};
+use crate::format::BadHeader;
+use crate::log::Shared;
+
+impl Shared {
+    /// Demands a rebuild if a segment is gone or replaced, or if others have appeared. Only the
+    /// compactor may call this, since it is the one that deletes and replaces segments.
+    pub fn inspect(&self) {
+        let files = self.files();
+        let changed = files.iter().find(|(path, id)| FileId::at(path).ok() != Some(*id));
+        if let Some((path, _)) = changed {
+            tracing::warn!(?path, "a segment is missing, or has been replaced");
+            self.demand_rebuild();
+        }
+        // A folder that cannot be listed is tried again at the next inspection.
+        self.look_for_strays().ok();
+    }
+
+    /// Finds segments of this node's that it has neither loaded nor written, as on a volume that
+    /// was mounted late. They may hold the only copy of a record, so they stay. But they may also
+    /// hold entries that drop records, so the whole log is written again after them.
+    pub fn look_for_strays(&self) -> io::Result<()> {
+        for path in self.folder.list()? {
+            if self.catalog.lock().knows(&path) {
+                continue;
+            }
+            let number = match self.folder.read_header(&path) {
+                Some(Err(BadHeader::Unreadable)) if path.exists() => number_in_name(&path),
+                header => header.and_then(Result::ok),
+            };
+            if let Some(number) = number {
+                tracing::warn!(
+                    ?path,
+                    "a segment has appeared; it will be loaded at the next start"
+                );
+                self.begin_segment_from(number.saturating_add(1));
+                self.catalog.lock().aside.insert(path);
+                self.demand_rebuild();
+            }
+        }
+        Ok(())
+    }
+
+    pub fn remove_foreign(&self, uptime: Duration) {
+        let foreign = self.catalog.lock().take_unclaimed(uptime);
+        for path in foreign {
+            // The disk may have given bad bytes for a good header.
+            if let Some(Err(BadHeader::Foreign | BadHeader::Short)) = self.folder.read_header(&path)
+            {
+                let outcome = remove(&path);
+                tracing::warn!(
+                    ?path,
+                    ?outcome,
+                    "deleting a foreign segment that no one has claimed"
+                );
+            }
+        }
+    }
+
+    /// Those that have had something flushed to them.
+    fn files(&self) -> Vec<(PathBuf, FileId)> {
+        let catalog = self.catalog.lock();
+        let closed = catalog.closed.iter().map(|segment| (segment.path.clone(), segment.id));
+        let open = catalog.open.clone().filter(|_| catalog.open_bytes > 0);
+        closed.chain(open).filter_map(|(path, id)| Some((path, id?))).collect()
+    }
+}

@@ -1,0 +1,231 @@
+//! Drops the garbage from closed segments where they are, which needs no flush of the log and no
+//! more room than one segment.
+//!
+//! Memory cannot say what is garbage here, because the records that replace it may still be waiting
+//! for the disk. So a record goes only if a later entry *on the disk* makes it count for nothing,
+//! and after each step the folder loads as it did before.
+
+use std::collections::{HashMap, HashSet};
+use std::fs::{self, File};
+use std::io::{self, Write};
+use std::os::unix::fs::OpenOptionsExt;
+
+use pawl_core::{Entry, ShardId, Tag};
+
+use crate::catalog::{Closed, Origin};
+use crate::folder::{FileId, open_segment, remove};
+use crate::format::{Cipher, Item, size_bytes};
+use crate::log::Shared;
+use crate::reader::Reader;
+use crate::{FORMAT_VERSION, Folder, Live, SealingKey};
+
+/// A segment is written again only if that frees one part in so many.
+const WORTHWHILE_PART: u64 = 16;
+
+/// Returns how many bytes it has freed.
+pub(crate) fn squeeze(shared: &Shared, live: &dyn Live) -> u64 {
+    let (folder, closed) = (&shared.folder, shared.catalog.lock().closed.clone());
+    let (mut later, mut freed_bytes) = (Later::new(folder.key), 0);
+    for segment in closed.iter().rev() {
+        let Some((number, items)) = read(folder, segment) else { continue };
+        // A copy that the host has put in its place may never have been flushed.
+        let is_durable = segment.is_flushed && FileId::at(&segment.path).ok() == segment.id;
+        let mut kept = Vec::new();
+        for item in items.into_iter().rev() {
+            if live.holds(item.0) && !later.makes_void(&item) {
+                if is_durable {
+                    later.add(&item);
+                }
+                kept.push(item);
+            }
+        }
+        kept.reverse();
+        let kept_bytes: u64 = kept.iter().map(|(_, entry)| size_bytes(entry) as u64).sum();
+        if kept_bytes + segment.bytes / WORTHWHILE_PART > segment.bytes {
+            continue;
+        }
+        // If this one has no room, an older one may need less.
+        let Ok(smaller) = replace(folder, segment, number, &kept) else {
+            remove(&folder.draft_path()).ok();
+            continue;
+        };
+        freed_bytes += segment.bytes.saturating_sub(smaller.as_ref().map_or(0, |it| it.bytes));
+        shared.edit_catalog(|catalog| {
+            let index = catalog.closed.iter().position(|it| it.path == segment.path);
+            let index = index.expect("only this thread takes segments from the catalog");
+            match smaller {
+                Some(smaller) => catalog.closed[index] = smaller,
+                None => drop(catalog.closed.remove(index)),
+            }
+        });
+    }
+    freed_bytes
+}
+
+/// The segment's number and its durable entries, unless it is no longer as the catalog has it.
+fn read(folder: &Folder, segment: &Closed) -> Option<(u64, Vec<Item>)> {
+    let mut reader = Reader::new(&folder.key, open_segment(&segment.path).ok()??).ok()?;
+    let mut items = Vec::from_iter(reader.by_ref().flatten());
+    let found = items.len() as u64;
+    // After damage, there is no telling which entries are those of a write that failed.
+    let is_intact = found == segment.entries || (found > segment.entries && !reader.is_damaged);
+    items.truncate(segment.entries as usize);
+    (is_intact && segment.is_accounted_for(found)).then_some((reader.number, items))
+}
+
+/// Puts a file with just these items in the segment's place. Either file will do after a crash,
+/// unless the old one was never flushed.
+fn replace(
+    folder: &Folder,
+    segment: &Closed,
+    number: u64,
+    items: &[Item],
+) -> io::Result<Option<Closed>> {
+    if items.is_empty() {
+        return remove(&segment.path).map(|()| None);
+    }
+    let salt = (folder.draw_salt)();
+    let (cipher, mut sealed) = Cipher::create(&folder.key, salt, FORMAT_VERSION, number)?;
+    cipher.seal_frames(items, 0, &mut sealed);
+    let draft = folder.draft_path();
+    let mut file = File::options().write(true).create_new(true).mode(0o600).open(&draft)?;
+    file.write_all(&sealed)?;
+    file.sync_data()?;
+    let id = Some(FileId::of(&file.metadata()?));
+    fs::rename(draft, &segment.path)?;
+    Ok(Some(Closed {
+        path: segment.path.clone(),
+        id,
+        bytes: sealed.len() as u64,
+        entries: items.len() as u64,
+        origin: Origin::Written,
+        is_flushed: segment.is_flushed || folder.sync().is_ok(),
+    }))
+}
+
+/// What the entries from some point to the end of the log do to those before it.
+struct Later {
+    key: SealingKey,
+    cleared: HashSet<ShardId>,
+    /// For each register, the rank up to which an earlier record is void.
+    ranks: HashMap<[u8; 16], (Tag, bool)>,
+}
+
+impl Later {
+    fn new(key: SealingKey) -> Later {
+        Later { key, cleared: HashSet::new(), ranks: HashMap::new() }
+    }
+
+    fn makes_void(&self, (shard, entry): &Item) -> bool {
+        self.cleared.contains(shard)
+            || matches!(entry, Entry::Keep(record)
+                if self.ranks.get(&self.name(*shard, record.key())) >= Some(&record.rank()))
+    }
+
+    /// The item must not be void.
+    fn add(&mut self, (shard, entry): &Item) {
+        let (key, rank) = match entry {
+            Entry::Keep(record) => (record.key(), record.rank()),
+            Entry::Replace(key, _) => (&**key, (Tag::MAX, true)),
+            Entry::Clear => return self.cleared.extend([*shard]),
+        };
+        self.ranks.insert(self.name(*shard, key), rank);
+    }
+
+    /// Smaller than a key, and no client can make two of them meet.
+    fn name(&self, shard: ShardId, key: &[u8]) -> [u8; 16] {
+        let mut hasher = blake3::Hasher::new_keyed(&self.key);
+        let hash =
+            hasher.update(b"pawl register").update(&shard.to_le_bytes()).update(key).finalize();
+        *hash.as_bytes().first_chunk().expect("a hash has 32 bytes")
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeMap;
+    use std::time::Duration;
+
+    use parking_lot::Mutex;
+    use pawl_core::{Key, Log, Record, Usage};
+    use proptest::prelude::*;
+
+    use super::*;
+    use crate::Loaded;
+
+    /// Holds shards 0 and 1, but not shard 2.
+    struct Node;
+
+    impl Live for Node {
+        fn usage(&self) -> Usage {
+            unreachable!("memory is not asked")
+        }
+
+        fn holds(&self, shard: ShardId) -> bool {
+            shard < 2
+        }
+
+        fn rewrite(&self, _: ShardId, _: &Record) -> bool {
+            unreachable!("nothing is appended")
+        }
+
+        fn rewrite_all(&self, _: &mut dyn FnMut()) {
+            unreachable!("nothing is appended")
+        }
+    }
+
+    fn items() -> impl Strategy<Value = Item> {
+        (0..3_u16, 0..3_u8, 0..4_u64, 0..12).prop_map(|(shard, key, counter, kind)| {
+            let record = Record::new(&[key], Tag { counter, ..Tag::NONE }, Some(b"value"));
+            let entry = match kind {
+                0 => Entry::Clear,
+                1 => Entry::Replace(Key::new(&[key]), None),
+                2 => Entry::Replace(Key::new(&[key]), Some(record)),
+                _ => Entry::Keep(record),
+            };
+            (shard, entry)
+        })
+    }
+
+    /// The counter of each register.
+    fn load(path: &std::path::Path) -> (Loaded, BTreeMap<(ShardId, u8), u64>) {
+        let found = Mutex::new(BTreeMap::new());
+        let replay = |shard, entries: Vec<Entry>| {
+            let mut found = found.lock();
+            for entry in entries {
+                match &entry {
+                    Entry::Clear => found.retain(|&(of, _), _| of != shard),
+                    Entry::Replace(key, _) => found.retain(|&it, _| it != (shard, key[0])),
+                    Entry::Keep(_) => {}
+                }
+                if let Entry::Keep(record) | Entry::Replace(_, Some(record)) = entry {
+                    let counter = found.entry((shard, record.key()[0])).or_insert(0);
+                    *counter = record.tag().counter.max(*counter);
+                }
+            }
+        };
+        let loaded = Folder::lock(path, [1; 32], rand::random).unwrap().load(replay).unwrap();
+        (loaded, found.into_inner())
+    }
+
+    proptest! {
+        #![proptest_config(ProptestConfig::with_cases(48))]
+        #[test]
+        fn a_squeezed_folder_loads_as_it_did_less_the_shards_that_have_left(
+            segments in prop::collection::vec(prop::collection::vec(items(), 1..20), 1..4),
+        ) {
+            let state = tempfile::tempdir().unwrap();
+            for items in segments {
+                let log = load(state.path()).0.start(|_, _| ()).unwrap();
+                items.into_iter().for_each(|(shard, entry)| _ = log.append(shard, entry));
+                prop_assert!(log.flush(Duration::from_secs(60)));
+            }
+            let (loaded, mut before) = load(state.path());
+            let log = loaded.start(|_, _| ()).unwrap();
+            prop_assert!(squeeze(&log.shared, &Node) > 0);
+            drop(log);
+            before.retain(|&(shard, _), _| Node.holds(shard));
+            prop_assert_eq!(load(state.path()).1, before);
+        }
+    }
+}

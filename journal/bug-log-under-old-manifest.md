@@ -1,0 +1,17 @@
+# A log that was read under an old manifest
+
+**Found by** independent testing.
+
+**How it showed.** Shards were moved to a node, and its state folder was emptied while it ran. It wrote its log afresh, but not its manifest.
+At the next start it deleted every record of those shards. With that done to all five replicas, a planned stop lost every register.
+
+**Cause.** The node took any shard that its manifest did not give it for one that had left, and cleared the shard when a newer manifest brought it.
+Nothing in the log said which manifest it was written under.
+
+**Fix.** The high 24 bits of a segment's number are now the manifest's serial, which is raised before a new replica logs anything. A node loads nothing
+until it has a manifest that new, from its folder, a peer or the operator. It also saves its manifest and its list of users again whenever its log finds files gone.
+The serial is in the number so that the disk format stays as it is: release 0.2 orders such segments correctly.
+
+**Cost.** A node that has lost its saved manifest reports that it is loading until someone brings one. A log from release 0.2 has no serial until this release has first started on it.
+
+**Test.** `a_log_that_is_newer_than_its_nodes_manifest_is_kept_for_a_resume` and `a_node_saves_its_manifest_again_in_a_folder_that_was_emptied`, in `tools/cli/tests/processes/manifests.rs`.

@@ -75,3 +75,8 @@ A page tells what was known when it was written. [The documents](../docs) tell w
 - [A log that outgrew its disk, and stayed full](bug-log-outgrows-disk.md): slow flushes starved compaction, and a recovery counted its data twice.
 - [A hung disk that raised no alarm, and silenced its node](bug-hung-disk.md): `--can-stop` counted on it, and the status loop waited for it.
 - [A plan that overwrote keys, and an addition that was cut short](bug-plan-and-add-overwrite-keys.md): `plan` looked only for `node-0`, and a killed `add` left a node that could not start.
+- [A node that had once stalled failed requests when it died](bug-stall-then-death.md).
+- [One frozen node left most of a batch of rotations uncertain](bug-burst-of-rotations.md).
+- [A client that only relayed kept a dead connection](bug-dead-link-kept.md).
+- [An idle cluster refused the fifth scan through one proxy](bug-fifth-scan-refused.md).
+- [An idle client lost the cluster when every node was replaced](bug-idle-client-loses-cluster.md).

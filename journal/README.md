@@ -69,6 +69,12 @@ A page tells what was known when it was written. [The documents](../docs) tell w
 
 ## Bugs
 
+- [A log that was read under an old manifest](bug-log-under-old-manifest.md): the records of every shard that had been moved to the node were deleted.
+- [Writes that were acknowledged into a deleted file](bug-writes-to-replaced-file.md): a copy had taken its name, or a volume was mounted late.
+- [A passing error at start-up that deleted intact segments](bug-flush-error-at-load.md): a segment that could not be flushed or read was taken for garbage.
+- [A log that outgrew its disk, and stayed full](bug-log-outgrows-disk.md): slow flushes starved compaction, and a recovery counted its data twice.
+- [A hung disk that raised no alarm, and silenced its node](bug-hung-disk.md): `--can-stop` counted on it, and the status loop waited for it.
+- [A plan that overwrote keys, and an addition that was cut short](bug-plan-and-add-overwrite-keys.md): `plan` looked only for `node-0`, and a killed `add` left a node that could not start.
 - [A node that had once stalled failed requests when it died](bug-stall-then-death.md).
 - [One frozen node left most of a batch of rotations uncertain](bug-burst-of-rotations.md).
 - [A client that only relayed kept a dead connection](bug-dead-link-kept.md).

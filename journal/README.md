@@ -66,3 +66,13 @@ A page tells what was known when it was written. [The documents](../docs) tell w
 - [A hostile reading beside the protocol](hostile-reading-trust.md): the observer could make acknowledged writes vanish, and six lesser findings.
 - [An independent reading of the documents](first-reading.md): where a newcomer stumbled, and what was mended.
 - [A hostile reading of the protocol](hostile-reading-protocol.md): a version that could go back after a resume, and what was found sound.
+
+## Bugs
+
+- [A lone `--finish` called a working password revoked](bug-lone-finish.md): a new user inherited its namesake's unconfirmed rotation.
+- [A long list of users locked the operator out](bug-long-list-of-users.md): it was signed though no frame could carry it.
+- [Strangers could hold a gigabyte in unfinished handshakes](bug-strangers-hold-memory.md): TLS buffers were outside every budget.
+- [A log that was not read hung the node, and a stranger could fill it](bug-blocked-log.md): every thread wrote to standard error itself.
+- [The observer's hello could take gigabytes](bug-observers-hello.md): its limits began only after the handshake.
+- [A few megabytes of requests made gigabytes of replies](bug-replies-built-at-once.md): the budget was applied only at the end of a turn.
+- [The proxy kept stuck clients, and dropped prompt ones](bug-proxy-keeps-stuck-clients.md): it had no timeout, and its budget punished the newcomer.

@@ -71,7 +71,10 @@ pub struct Args {
 
 /// Returns after SIGTERM, SIGINT, the operator's order to exit, or the news that it is retired.
 pub fn run(args: &Args) -> anyhow::Result<()> {
-    logging::start(&args.logging);
+    logging::run(&args.logging, || serve(args))
+}
+
+fn serve(args: &Args) -> anyhow::Result<()> {
     if args.tethered {
         thread::spawn(|| {
             io::copy(&mut io::stdin(), &mut io::sink()).ok();

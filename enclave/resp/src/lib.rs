@@ -20,6 +20,7 @@ mod scan;
 mod server;
 mod session;
 mod slot;
+mod slow_clients;
 mod wire;
 
 pub use direct::{
@@ -29,6 +30,7 @@ pub use refusal::Refusal;
 pub use server::{Identity, Isolation, Server, Topology};
 pub use session::Session;
 pub use slot::{SLOTS, shard_of, shards_of_prefix, slot};
+pub use slow_clients::{Lag, SlowClients, Transport};
 
 /// The most keys that one command may name.
 pub const MAX_KEYS: usize = 1024;

@@ -99,6 +99,10 @@ fn parse_inline(input: &[u8], limit: usize) -> Result<Option<(Request<'_>, usize
     if words.first().is_some_and(is_http) {
         return Err(Malformed("this port speaks the Redis protocol, not HTTP"));
     }
+    if words.len() > 1 + MAX_KEYS {
+        let request = Request::Oversized(Refusal::TooManyKeys, Remainder::default());
+        return Ok(Some((request, newline + 1)));
+    }
     Ok(Some((Request::Inline(words), newline + 1)))
 }
 

@@ -1,5 +1,7 @@
 //! Which clients may connect, and what each may do.
 
+use std::sync::Arc;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use subtle::ConstantTimeEq;
@@ -8,6 +10,8 @@ use crate::{Authority, Signable, Signed, Verified};
 
 /// The name that Redis clients send when they were given only a password.
 pub const NAMELESS_USER: &str = "default";
+/// The whole list travels in one frame, at the start of every link.
+pub const MAX_ACCESS_BYTES: usize = (4 << 20) - (1 << 10);
 
 /// The list of users. Unlike the manifest it changes, and the highest serial wins.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
@@ -21,7 +25,8 @@ pub struct User {
     pub name: String,
     pub role: Role,
     /// The user may touch only keys that begin with one of these; any key, if there are none.
-    pub prefixes: Vec<String>,
+    /// Every login of the user shares them.
+    pub prefixes: Arc<[String]>,
     pub password: PasswordHash,
     /// Also accepted, so that clients can change over one by one.
     pub previous_password: Option<PasswordHash>,
@@ -50,6 +55,13 @@ impl Signable for Access {
 }
 
 impl Access {
+    /// How long it is on the wire once every user has two passwords.
+    pub fn longest_bytes(&self) -> usize {
+        let to_rotate = self.users.iter().filter(|user| !user.is_rotating()).count();
+        borsh::object_length(self).expect("it is plain data")
+            + to_rotate * size_of::<PasswordHash>()
+    }
+
     /// With no name, or the name `default`, the password alone selects the user.
     pub fn authenticate(&self, user: Option<&[u8]>, password: &[u8]) -> Option<Grant> {
         self.grant(

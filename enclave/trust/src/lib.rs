@@ -19,7 +19,7 @@ mod roster;
 mod signed;
 pub mod tls;
 
-pub use access::{Access, Grant, NAMELESS_USER, PasswordHash, Role, User};
+pub use access::{Access, Grant, MAX_ACCESS_BYTES, NAMELESS_USER, PasswordHash, Role, User};
 pub use addresses::{Address, Addresses, Listen, NodeAddresses};
 pub use enclave::{Enclave, EnclaveFile, FileEnclave};
 pub use error::Error;

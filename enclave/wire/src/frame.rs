@@ -8,6 +8,9 @@ use pawl_trust::{Access, Amendment, Manifest, Signable, Signed};
 
 /// Above the largest page, and above the status of a node with the most shards there can be.
 pub const MAX_FRAME_BYTES: usize = 4 << 20;
+const _: () = assert!(pawl_trust::MAX_ACCESS_BYTES + SHORT_FRAME_BYTES <= MAX_FRAME_BYTES);
+/// Room for a hello apart from its list of users, and for whatever the observer may ask.
+pub const SHORT_FRAME_BYTES: usize = 1 << 10;
 /// That many of the longest keys fill half a frame.
 pub const LOST_KEYS_PER_PAGE: usize = 4096;
 
@@ -133,14 +136,16 @@ pub fn encode(body: &impl BorshSerialize, out: &mut Vec<u8>) {
 /// Takes one frame off the front of `input`, or nothing if it has not all come yet.
 pub fn decode<T: BorshDeserialize>(input: &mut &[u8]) -> io::Result<Option<T>> {
     let Some((length, rest)) = input.split_first_chunk() else { return Ok(None) };
-    let Some((body, rest)) = rest.split_at_checked(body_length(*length)?) else { return Ok(None) };
+    let Some((body, rest)) = rest.split_at_checked(body_length(*length, MAX_FRAME_BYTES)?) else {
+        return Ok(None);
+    };
     *input = rest;
     borsh::from_slice(body).map(Some)
 }
 
-pub(crate) fn body_length(prefix: [u8; 4]) -> io::Result<usize> {
+pub(crate) fn body_length(prefix: [u8; 4], most: usize) -> io::Result<usize> {
     let length = u32::from_le_bytes(prefix) as usize;
-    if length > MAX_FRAME_BYTES {
+    if length > most {
         return Err(io::Error::new(io::ErrorKind::InvalidData, "the frame is too long"));
     }
     Ok(length)

@@ -2,20 +2,22 @@
 
 use std::io::{self, Read, Write};
 use std::net::TcpStream;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use pawl_core::{Incarnation, NodeId};
 use pawl_trust::{Access, Identity, Roster, Signed};
 use rustls::Connection;
 
-use crate::frame::{body_length, encode};
+use crate::frame::{MAX_FRAME_BYTES, SHORT_FRAME_BYTES, body_length, encode};
+use crate::time_limited::{IO_TIMEOUT, TimeLimited};
 use crate::{FORMAT_VERSION, Formats};
 
 /// Short, because the kernel resends a lost SYN ever more slowly, and a healed network must be
 /// noticed within seconds.
 const CONNECT_TIMEOUT: Duration = Duration::from_millis(1500);
-pub(crate) const IO_TIMEOUT: Duration = Duration::from_secs(3);
+/// For a peer to prove its key and give its formats, and for all of the observer's handshake.
+const HANDSHAKE_TIMEOUT: Duration = IO_TIMEOUT.saturating_mul(2);
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub struct Hello {
@@ -80,19 +82,22 @@ pub struct Channel {
     pub peer: Identity,
     /// The peer format that both ends speak.
     pub format: u32,
+    /// Set while the handshake lasts.
+    deadline: Option<Instant>,
 }
 
 impl Channel {
     /// Returns the channel and the peer's hello.
     pub fn dial(roster: &Roster, node: NodeId, hello: &Hello) -> Result<(Channel, Hello), Error> {
         let tls = roster.peer_tls.dial(node)?;
-        Channel::open(roster, connect(roster, node)?, tls.into(), hello)
+        Channel::open(roster, connect(roster, node)?, tls.into(), || hello.clone())
     }
 
+    /// A hello can be long, so it is made only for a caller that has proved its key.
     pub fn accept(
         roster: &Roster,
         socket: TcpStream,
-        hello: &Hello,
+        hello: impl FnOnce() -> Hello,
     ) -> Result<(Channel, Hello), Error> {
         Channel::open(roster, socket, roster.peer_tls.accept()?.into(), hello)
     }
@@ -101,42 +106,57 @@ impl Channel {
         let mut bytes = Vec::new();
         encode(frame, &mut bytes);
         self.tls.writer().write_all(&bytes)?;
+        let socket = &mut TimeLimited { socket: &self.socket, deadline: self.deadline };
         while self.tls.wants_write() {
-            self.tls.write_tls(&mut self.socket)?;
+            self.tls.write_tls(socket)?;
         }
         Ok(())
     }
 
     pub fn receive<T: BorshDeserialize>(&mut self) -> io::Result<T> {
+        let most =
+            if self.peer == Identity::Observer { SHORT_FRAME_BYTES } else { MAX_FRAME_BYTES };
         let mut prefix = [0; 4];
         self.read_exact(&mut prefix)?;
-        let mut body = vec![0; body_length(prefix)?];
+        let mut body = vec![0; body_length(prefix, most)?];
         self.read_exact(&mut body)?;
         borsh::from_slice(&body)
     }
 
     fn open(
         roster: &Roster,
-        mut socket: TcpStream,
+        socket: TcpStream,
         mut tls: Connection,
-        hello: &Hello,
+        hello: impl FnOnce() -> Hello,
     ) -> Result<(Channel, Hello), Error> {
         socket.set_nodelay(true)?;
-        socket.set_read_timeout(Some(IO_TIMEOUT))?;
-        socket.set_write_timeout(Some(IO_TIMEOUT))?;
+        let deadline = Some(Instant::now() + HANDSHAKE_TIMEOUT);
         tls.set_buffer_limit(None);
-        tls.complete_io(&mut socket)?;
+        tls.complete_io(&mut TimeLimited { socket: &socket, deadline })?;
         let peer = roster
             .peer_tls
             .identify(&tls)
             .ok_or_else(|| io::Error::from(io::ErrorKind::TimedOut))?;
 
-        let mut channel = Channel { socket, tls, peer, format: 0 };
+        let mut channel = Channel { socket, tls, peer, format: 0, deadline };
         channel.format = channel.agree_on_format(Formats::under(&roster.manifest))?;
-        let access = hello.access.clone().filter(|_| peer != Identity::Observer);
-        channel.send(&Hello { access, ..*hello })?;
+        let mut hello = hello();
+        if peer == Identity::Observer {
+            hello.access = None;
+        } else {
+            // A long list of users on a narrow link may take as long as it needs, while it moves.
+            channel.lift_deadline()?;
+        }
+        channel.send(&hello)?;
         let theirs = channel.receive()?;
+        channel.lift_deadline()?;
         Ok((channel, theirs))
+    }
+
+    fn lift_deadline(&mut self) -> io::Result<()> {
+        self.deadline = None;
+        self.socket.set_read_timeout(Some(IO_TIMEOUT))?;
+        self.socket.set_write_timeout(Some(IO_TIMEOUT))
     }
 
     /// The newest comes first and in a frame of its own, which is all that release 0.1 sends or
@@ -153,9 +173,10 @@ impl Channel {
     }
 
     fn read_exact(&mut self, bytes: &mut [u8]) -> io::Result<()> {
+        let socket = &mut TimeLimited { socket: &self.socket, deadline: self.deadline };
         match &mut self.tls {
-            Connection::Client(tls) => rustls::Stream::new(tls, &mut self.socket).read_exact(bytes),
-            Connection::Server(tls) => rustls::Stream::new(tls, &mut self.socket).read_exact(bytes),
+            Connection::Client(tls) => rustls::Stream::new(tls, socket).read_exact(bytes),
+            Connection::Server(tls) => rustls::Stream::new(tls, socket).read_exact(bytes),
         }
     }
 }

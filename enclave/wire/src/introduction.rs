@@ -7,7 +7,7 @@
 //! Anyone may do that. The manifest counts only if the operator signed it and it is newer, and the
 //! host could as well have put it in the node's folder.
 
-use std::io::{self, ErrorKind, Read, Write};
+use std::io::{self, Read, Write};
 use std::net::TcpStream;
 use std::sync::Mutex;
 use std::time::Instant;
@@ -15,8 +15,9 @@ use std::time::Instant;
 use pawl_core::NodeId;
 use pawl_trust::{Manifest, Roster, Signed};
 
-use crate::frame::{body_length, encode};
-use crate::handshake::{IO_TIMEOUT, connect};
+use crate::frame::{MAX_FRAME_BYTES, body_length, encode};
+use crate::handshake::connect;
+use crate::time_limited::{IO_TIMEOUT, TimeLimited};
 
 /// No TLS connection begins with this byte. The manifest's serial and then the manifest follow it.
 const OPENING: u8 = b'M';
@@ -46,7 +47,7 @@ pub fn is_coming(socket: &TcpStream) -> io::Result<bool> {
 /// Gives the manifest if it is newer than the roster's and has the operator's signature. Gives `None`
 /// too if another is being read, for the caller tries again for as long as it is refused.
 pub fn receive(socket: &TcpStream, roster: &Roster) -> io::Result<Option<Signed<Manifest>>> {
-    let mut caller = TimeLimited { socket, began: Instant::now() };
+    let mut caller = TimeLimited { socket, deadline: Some(Instant::now() + IO_TIMEOUT) };
     let (mut opening, mut serial, mut length) = ([0], [0; 8], [0; 4]);
     caller.read_exact(&mut opening)?;
     caller.read_exact(&mut serial)?;
@@ -55,22 +56,8 @@ pub fn receive(socket: &TcpStream, roster: &Roster) -> io::Result<Option<Signed<
     }
     let Ok(_reading) = READING.try_lock() else { return Ok(None) };
     caller.read_exact(&mut length)?;
-    let mut body = vec![0; body_length(length)?];
+    let mut body = vec![0; body_length(length, MAX_FRAME_BYTES)?];
     caller.read_exact(&mut body)?;
     let is_genuine = Signed::<Manifest>::is_genuine(&body, &roster.authority);
     is_genuine.then(|| borsh::from_slice(&body)).transpose()
-}
-
-/// A socket with one time limit for all reads together, so that a trickle of bytes ends too.
-struct TimeLimited<'a> {
-    socket: &'a TcpStream,
-    began: Instant,
-}
-
-impl Read for TimeLimited<'_> {
-    fn read(&mut self, bytes: &mut [u8]) -> io::Result<usize> {
-        let left = IO_TIMEOUT.checked_sub(self.began.elapsed()).ok_or(ErrorKind::TimedOut)?;
-        self.socket.set_read_timeout(Some(left))?;
-        self.socket.read(bytes)
-    }
 }

@@ -7,9 +7,11 @@ mod formats;
 mod frame;
 mod handshake;
 pub mod introduction;
+mod time_limited;
 
 pub use formats::{FORMAT_VERSION, Formats, OLDEST_FORMAT};
 pub use frame::{
-    Alarm, Frame, LOST_KEYS_PER_PAGE, MAX_FRAME_BYTES, Orders, Status, decode, encode,
+    Alarm, Frame, LOST_KEYS_PER_PAGE, MAX_FRAME_BYTES, Orders, SHORT_FRAME_BYTES, Status, decode,
+    encode,
 };
 pub use handshake::{Channel, Error, Hello, Lane};

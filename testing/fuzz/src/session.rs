@@ -29,7 +29,7 @@ pub fn serve<'a>(pieces: impl Iterator<Item = &'a [u8]>, kind: Kind) -> Vec<u8> 
     let reader = User {
         name: "reader".into(),
         role: Role::Reader,
-        prefixes: vec!["a".into()],
+        prefixes: ["a".into()].into(),
         password: PasswordHash::of(b"secret"),
         previous_password: None,
     };

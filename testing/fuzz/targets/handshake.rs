@@ -41,7 +41,7 @@ libfuzzer_sys::fuzz_target!(init: seed!(seeds()), |input: &[u8]| {
             let offered = introduction::receive(&socket, &NODE).ok().flatten();
             assert!(offered.is_none_or(|it| it == PLAN.sign(samples::next_manifest())));
             drop(socket);
-        } else if let Ok((mut channel, _)) = Channel::accept(&NODE, socket, &samples::hello()) {
+        } else if let Ok((mut channel, _)) = Channel::accept(&NODE, socket, samples::hello) {
             assert!(has_key && channel.peer == Identity::Operator, "a stranger was let in");
             let ours = Formats::under(&NODE.manifest);
             assert!((ours.oldest..=ours.newest).contains(&channel.format));

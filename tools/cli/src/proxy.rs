@@ -17,6 +17,5 @@ pub struct Args {
 }
 
 pub fn run(args: &Args) -> anyhow::Result<()> {
-    logging::start(&args.logging);
-    pawl_proxy::run(&args.proxy)
+    logging::run(&args.logging, || pawl_proxy::run(&args.proxy))
 }

@@ -189,7 +189,10 @@ impl OperatorFolder {
         prefixes: Vec<String>,
     ) -> Result<String, Error> {
         self.change_access(|folder, access| {
-            folder.save_password(name, users::add(access, name, role, prefixes)?)
+            let password = users::add(access, name, role, prefixes)?;
+            // A rotation that an earlier user of this name left unconfirmed is not this one's.
+            folder.forget_rotation(name)?;
+            folder.save_password(name, password)
         })
     }
 
@@ -218,9 +221,7 @@ impl OperatorFolder {
     /// Records that the nodes have confirmed the end of a rotation.
     pub fn close_rotation(&self, name: &str) -> Result<(), Error> {
         let _turn = self.take_turn()?;
-        let mut unconfirmed = self.read_names(UNCONFIRMED_ROTATIONS)?;
-        unconfirmed.names.remove(name);
-        self.write_record(UNCONFIRMED_ROTATIONS, &unconfirmed)
+        self.forget_rotation(name)
     }
 
     /// May be repeated, since the nodes may not have confirmed it the first time.
@@ -327,6 +328,14 @@ impl OperatorFolder {
         let copies = self.local_folders().map(|dir| dir.join(name));
         let copies: Vec<_> = copies.filter(|copy| copy.exists()).collect();
         copies.par_iter().try_for_each(|copy| files::write(copy, text, Visibility::Public))
+    }
+
+    fn forget_rotation(&self, name: &str) -> Result<(), Error> {
+        let mut unconfirmed = self.read_names(UNCONFIRMED_ROTATIONS)?;
+        if unconfirmed.names.remove(name) {
+            self.write_record(UNCONFIRMED_ROTATIONS, &unconfirmed)?;
+        }
+        Ok(())
     }
 
     fn read_names(&self, record: &str) -> Result<UserNames, Error> {

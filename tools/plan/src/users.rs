@@ -1,6 +1,6 @@
 //! Changes to the list of users.
 
-use pawl_trust::{Access, Error, NAMELESS_USER, PasswordHash, Role, User};
+use pawl_trust::{Access, Error, MAX_ACCESS_BYTES, NAMELESS_USER, PasswordHash, Role, User};
 
 use crate::keys;
 
@@ -18,8 +18,15 @@ pub fn add(
         return Err(Error::Request(format!("user {name} exists: rotate or remove it instead")));
     }
     let (text, password) = generate_password();
-    let name = name.to_owned();
+    let (name, prefixes) = (name.to_owned(), prefixes.into());
     access.users.push(User { name, role, prefixes, password, previous_password: None });
+    let bytes = access.longest_bytes();
+    if bytes > MAX_ACCESS_BYTES {
+        return Err(Error::Request(format!(
+            "the list of users would take {bytes} bytes, and nodes accept {MAX_ACCESS_BYTES}: \
+             give fewer or shorter prefixes, or remove a user"
+        )));
+    }
     Ok(text)
 }
 

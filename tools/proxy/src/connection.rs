@@ -4,17 +4,18 @@ use std::collections::VecDeque;
 use std::future::poll_fn;
 use std::io;
 use std::mem::{MaybeUninit, replace};
-use std::pin::Pin;
-use std::sync::Arc;
+use std::pin::{Pin, pin};
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, LazyLock};
 use std::task::{Context, Poll};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use pawl_client::{Client, Pending};
-use pawl_core::{Operation, Outcome, ShardId};
-use pawl_resp::{Identity, Server, Session};
+use pawl_core::{Micros, Operation, Outcome, ShardId};
+use pawl_resp::{Identity, Lag, Server, Session, Transport};
 use pawl_trust::Address;
 use tokio::io::ReadBuf;
+use tokio::time::sleep;
 
 use crate::listener::{Socket, Stream};
 use crate::worker::{self, Worker};
@@ -23,15 +24,15 @@ const READ_BYTES: usize = 16 << 10;
 /// What a connection keeps between requests: enough for ordinary ones to allocate nothing here.
 const IDLE_OUTPUT_BYTES: usize = 2 << 10;
 const IDLE_OPERATIONS: usize = 16;
-/// For the replies that all of one worker's clients have yet to take. One command can leave 4 MB.
-const UNSENT_BUDGET_BYTES: usize = 128 << 20;
+
+static STARTED: LazyLock<Instant> = LazyLock::new(Instant::now);
 
 pub(crate) struct Connection {
+    id: usize,
     session: Session,
     operations: Operations,
     output: Vec<u8>,
-    /// Its share of the worker's `unsent_bytes`.
-    unsent_bytes: usize,
+    lag: Option<Lag>,
     /// The client has sent all that it will, but may still be reading.
     is_finished: bool,
     is_busy: bool,
@@ -58,21 +59,40 @@ impl Connection {
     ) -> Connection {
         worker.connections.fetch_add(1, Relaxed);
         Connection {
+            id: id as usize,
             session: Session::new(id),
             operations: Operations { worker, all_workers, address, running: VecDeque::new() },
             output: Vec::new(),
-            unsent_bytes: 0,
+            lag: None,
             is_finished: false,
             is_busy: false,
         }
     }
 
     /// Must run on the worker's own thread.
-    pub async fn serve(mut self, socket: Socket) {
-        self.operations.worker.await_first_attempt().await;
+    pub async fn serve(self, socket: Socket) {
+        let (worker, id) = (Arc::clone(&self.operations.worker), self.id);
+        worker.await_first_attempt().await;
+        let (mut prompt, mut timer) = (Some(Box::new(self)), pin!(sleep(Duration::ZERO)));
         let served = async {
             let mut stream = socket.register()?;
-            poll_fn(|context| self.take_turn(&mut stream, context)).await
+            poll_fn(|context| {
+                let connection = prompt.take().or_else(|| worker.laggards.lock().take_back(id));
+                let mut connection = connection
+                    .ok_or_else(|| io::Error::other("it did not finish a request or read"))?;
+                let turn = connection.take_turn(&mut stream, context);
+                match connection.lag.filter(|_| turn.is_pending()) {
+                    None => prompt = Some(connection),
+                    Some(lag) => {
+                        let deadline = *STARTED + Duration::from_micros(lag.deadline());
+                        timer.as_mut().reset(deadline.into());
+                        let _ = timer.as_mut().poll(context);
+                        worker.laggards.lock().keep(id, connection, lag, context.waker(), now());
+                    }
+                }
+                turn
+            })
+            .await
         };
         if let Err(error) = served.await {
             tracing::debug!(%error, "a client's connection failed");
@@ -92,8 +112,7 @@ impl Connection {
                 break;
             }
         }
-        self.send(stream, context)?;
-        self.count_unsent()?;
+        self.send_and_review(stream, context)?;
         if self.can_resume() {
             context.waker().wake_by_ref();
         }
@@ -136,16 +155,15 @@ impl Connection {
         Ok(())
     }
 
-    /// Past the budget, a client that falls further behind is dropped.
-    fn count_unsent(&mut self) -> io::Result<()> {
-        let held = if self.output.is_empty() { 0 } else { self.output.capacity() };
-        let (before, all) =
-            (replace(&mut self.unsent_bytes, held), &self.operations.worker.unsent_bytes);
-        if held < before {
-            all.fetch_sub(before - held, Relaxed);
-        } else if held > before && all.fetch_add(held - before, Relaxed) > UNSENT_BUDGET_BYTES {
-            return Err(io::Error::other("too many replies are waiting to be read"));
-        }
+    fn send_and_review(&mut self, stream: &mut Stream, context: &mut Context) -> io::Result<()> {
+        let unsent = self.output.len();
+        self.send(stream, context)?;
+        let transport = Transport {
+            unsent_bytes: if self.output.is_empty() { 0 } else { self.output.capacity() },
+            has_read: self.output.len() < unsent,
+            ..Transport::default()
+        };
+        self.lag = Lag::of(&self.session, transport, self.lag, now());
         Ok(())
     }
 
@@ -162,7 +180,6 @@ impl Connection {
 impl Drop for Connection {
     fn drop(&mut self) {
         self.set_busy(false);
-        self.operations.worker.unsent_bytes.fetch_sub(self.unsent_bytes, Relaxed);
         self.operations.worker.connections.fetch_sub(1, Relaxed);
     }
 }
@@ -208,4 +225,8 @@ impl Server for Operations {
         facts.extend(worker::totals(&self.all_workers));
         facts
     }
+}
+
+fn now() -> Micros {
+    STARTED.elapsed().as_micros() as Micros
 }

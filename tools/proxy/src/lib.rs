@@ -6,6 +6,7 @@
 
 mod connection;
 mod http;
+mod laggards;
 mod listener;
 mod meter;
 mod start;

@@ -12,6 +12,8 @@ use rustix::time::{ClockId, clock_gettime};
 use tokio::sync::SetOnce;
 use tokio::time::{sleep, timeout};
 
+use crate::connection::Connection;
+use crate::laggards::Laggards;
 use crate::meter::Meter;
 
 const RETRY_INTERVAL: Duration = Duration::from_millis(250);
@@ -28,8 +30,7 @@ pub(crate) struct Worker {
     pub connections: AtomicUsize,
     /// How many of the connections are owed a reply.
     pub busy: AtomicUsize,
-    /// The memory held by replies that the connections have not taken.
-    pub unsent_bytes: AtomicUsize,
+    pub laggards: Mutex<Laggards<Box<Connection>>>,
     pub is_stopping: AtomicBool,
 }
 

@@ -1,22 +1,24 @@
 //! Accepts clients and does their TLS handshakes, away from the workers, so that a storm of new
 //! connections does not stall those that are open.
 
-use std::io::{self, ErrorKind, Write};
+use std::io::{self, ErrorKind, IoSlice, Read, Write};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use mio::net::{TcpListener, TcpStream};
 use mio::{Events, Interest, Poll, Token};
+use pawl_resp::{Lag, SlowClients};
 use rustls::{Connection, ServerConnection};
 use slab::Slab;
 use socket2::SockRef;
 
-use crate::connection::{Client, Stream};
+use crate::connection::{Client, Stream, TLS_BYTES};
 use crate::state::Node;
 
 const LISTENER: Token = Token(usize::MAX - 1);
-const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(8);
+/// For all handshakes together. It has room for some 7,000 honest ones.
+const BUDGET_BYTES: usize = 64 << 20;
 const REVIEW_INTERVAL: Duration = Duration::from_millis(500);
 
 pub(crate) struct Listener {
@@ -24,14 +26,22 @@ pub(crate) struct Listener {
     listener: TcpListener,
     poll: Poll,
     handshakes: Slab<Handshake>,
+    slow_clients: SlowClients,
     max_clients: usize,
     admitted: usize,
 }
 
 struct Handshake {
+    socket: Metered,
+    /// Made only once the client has sent something.
+    tls: Option<Box<Connection>>,
+    lag: Option<Lag>,
+}
+
+/// TLS keeps whatever it has read of an unfinished message, and does not say how much that is.
+struct Metered {
     socket: TcpStream,
-    tls: Box<Connection>,
-    began: Instant,
+    read_bytes: usize,
 }
 
 impl Listener {
@@ -45,30 +55,30 @@ impl Listener {
         SockRef::from(&listener).set_tcp_quickack(false)?;
         let (mut listener, poll) = (TcpListener::from_std(listener), Poll::new()?);
         poll.registry().register(&mut listener, LISTENER, Interest::READABLE)?;
-        Ok(Listener { node, listener, poll, handshakes: Slab::new(), max_clients, admitted: 0 })
+        let (handshakes, slow_clients) = (Slab::new(), SlowClients::new(BUDGET_BYTES));
+        Ok(Listener { node, listener, poll, handshakes, slow_clients, max_clients, admitted: 0 })
     }
 
     pub fn run(mut self) -> anyhow::Result<()> {
-        let (mut events, mut reviewed) = (Events::with_capacity(256), Instant::now());
+        let mut events = Events::with_capacity(256);
         loop {
             match self.poll.poll(&mut events, Some(REVIEW_INTERVAL)) {
                 Err(error) if error.kind() != ErrorKind::Interrupted => return Err(error.into()),
                 _ => {}
             }
-            events
-                .iter()
-                .filter(|event| event.token() != LISTENER)
-                .for_each(|event| self.shake(event.token().0));
+            for event in events.iter().filter(|event| event.token() != LISTENER) {
+                let slot = event.token().0;
+                let has_begun = self.handshakes.get(slot).is_some_and(|it| it.tls.is_some());
+                if has_begun || event.is_readable() || event.is_error() {
+                    self.shake(slot);
+                }
+            }
+            self.drop_overdue();
             // Also after a timeout: an accept that failed for lack of files gives no second event.
             while let Ok((socket, _)) = self.listener.accept() {
                 if let Err(error) = self.greet(socket) {
                     tracing::debug!(%error, "dropped a new client");
                 }
-            }
-            if reviewed.elapsed() >= REVIEW_INTERVAL {
-                reviewed = Instant::now();
-                self.handshakes
-                    .retain(|_, handshake| reviewed - handshake.began < HANDSHAKE_TIMEOUT);
             }
         }
     }
@@ -77,37 +87,69 @@ impl Listener {
         if self.node.clients.load(Relaxed) + self.handshakes.len() >= self.max_clients {
             return Ok(socket.write_all(b"-ERR max number of clients reached\r\n")?);
         }
-        let Some(config) = &self.node.folder.client_tls else {
+        if self.node.folder.client_tls.is_none() {
             return Ok(self.admit(socket, None)?);
-        };
-        let tls = Box::new(ServerConnection::new(Arc::clone(config))?.into());
+        }
         socket.set_nodelay(true)?;
-        let token = Token(self.handshakes.vacant_key());
-        self.poll.registry().register(
-            &mut socket,
-            token,
-            Interest::READABLE | Interest::WRITABLE,
-        )?;
-        self.handshakes.insert(Handshake { socket, tls, began: Instant::now() });
+        let slot = self.handshakes.vacant_key();
+        let interest = Interest::READABLE | Interest::WRITABLE;
+        self.poll.registry().register(&mut socket, Token(slot), interest)?;
+        let socket = Metered { socket, read_bytes: 0 };
+        let handshake =
+            self.handshakes.vacant_entry().insert(Handshake { socket, tls: None, lag: None });
+        let lag = Lag { since: self.node.now(), held_bytes: 0 };
+        self.slow_clients.update(slot, &mut handshake.lag, Some(lag));
         Ok(())
     }
 
+    /// Goes as far as the client's bytes allow.
     fn shake(&mut self, slot: usize) {
-        let Some(Handshake { socket, tls, .. }) = self.handshakes.get_mut(slot) else { return };
-        let mut result = Ok(());
-        while result.is_ok() && tls.is_handshaking() {
-            result = tls.complete_io(socket).map(drop);
-        }
+        let Some(Handshake { socket, tls, lag }) = self.handshakes.get_mut(slot) else { return };
+        let config = self.node.folder.client_tls.as_ref().expect("there is a handshake");
+        let mut advance = || {
+            let tls = match tls {
+                Some(tls) => tls,
+                None => tls.insert(Box::new(
+                    ServerConnection::new(Arc::clone(config)).map_err(io::Error::other)?.into(),
+                )),
+            };
+            while tls.is_handshaking() {
+                tls.complete_io(socket)?;
+            }
+            io::Result::Ok(())
+        };
+        let result = advance();
         if result.as_ref().is_err_and(|error| error.kind() == ErrorKind::WouldBlock)
-            && tls.is_handshaking()
+            && tls.as_ref().is_some_and(|tls| tls.is_handshaking())
         {
-            return;
+            let held_bytes = TLS_BYTES + socket.read_bytes;
+            let grown = lag.map(|lag| Lag { held_bytes, ..lag });
+            return self.slow_clients.update(slot, lag, grown);
         }
-        let Handshake { mut socket, tls, .. } = self.handshakes.remove(slot);
+        let Some(Handshake { socket: Metered { mut socket, .. }, tls, .. }) = self.remove(slot)
+        else {
+            return;
+        };
         let admitted = result.and_then(|()| self.poll.registry().deregister(&mut socket));
-        if let Err(error) = admitted.and_then(|()| self.admit(socket, Some(tls))) {
+        if let Err(error) = admitted.and_then(|()| self.admit(socket, tls)) {
             tracing::debug!(%error, "a client's TLS handshake failed");
         }
+    }
+
+    /// In a storm of honest clients, the oldest is only waiting for this thread. So it is heard once more.
+    fn drop_overdue(&mut self) {
+        while let Some(slot) = self.slow_clients.overdue(self.node.now()) {
+            self.shake(slot);
+            if self.remove(slot).is_some() {
+                tracing::debug!("dropped a client that did not finish its handshake");
+            }
+        }
+    }
+
+    fn remove(&mut self, slot: usize) -> Option<Handshake> {
+        let mut handshake = self.handshakes.try_remove(slot)?;
+        self.slow_clients.update(slot, &mut handshake.lag, None);
+        Some(handshake)
     }
 
     fn admit(&mut self, socket: TcpStream, tls: Option<Box<Connection>>) -> io::Result<()> {
@@ -118,5 +160,25 @@ impl Listener {
         let client = Client::new(stream, self.admitted as u64, active);
         self.node.hand_over(client, self.admitted % active);
         Ok(())
+    }
+}
+
+impl Read for Metered {
+    fn read(&mut self, bytes: &mut [u8]) -> io::Result<usize> {
+        self.socket.read(bytes).inspect(|length| self.read_bytes += length)
+    }
+}
+
+impl Write for Metered {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.socket.write(bytes)
+    }
+
+    fn write_vectored(&mut self, pieces: &[IoSlice]) -> io::Result<usize> {
+        self.socket.write_vectored(pieces)
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        self.socket.flush()
     }
 }

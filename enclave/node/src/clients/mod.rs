@@ -14,12 +14,13 @@ use std::sync::atomic::Ordering::Relaxed;
 use mio::Registry;
 use mio::event::Event;
 use pawl_core::{Micros, Outcome, Ticket};
+use pawl_resp::SlowClients;
 use slab::Slab;
 
 use self::buffers::Buffers;
 pub(crate) use self::listener::Listener;
 use self::requests::Requests;
-use crate::connection::{Client, SlowClients};
+use crate::connection::Client;
 use crate::peers::Exchange;
 use crate::state::Node;
 
@@ -30,6 +31,11 @@ const READ_BYTES: usize = 16 << 10;
 /// it.
 const CLIENTS_PER_TURN: usize = 256;
 const OPERATIONS_PER_TURN: u64 = 256;
+/// For one worker's slow clients together.
+const BUDGET_BYTES: usize = 32 << 20;
+/// A short request can have a long reply, so a turn that has built this much sends it, and applies
+/// the budget, before it builds more.
+const UNFLUSHED_BYTES: usize = BUDGET_BYTES / 8;
 
 pub(crate) struct Clients {
     node: Arc<Node>,
@@ -44,6 +50,8 @@ pub(crate) struct Clients {
     ready: VecDeque<(usize, Micros)>,
     /// Those with output to send or a state to review.
     touched: Vec<usize>,
+    /// The replies that have been built since the last flush.
+    unflushed_bytes: usize,
     outcomes: Vec<(Ticket, Outcome)>,
     scratch: Box<[u8]>,
     buffers: Buffers,
@@ -55,12 +63,13 @@ impl Clients {
             node: Arc::clone(node),
             requests: Requests::new(node, worker),
             all: Slab::new(),
-            slow_clients: SlowClients::default(),
+            slow_clients: SlowClients::new(BUDGET_BYTES),
             worker: worker.into(),
             registry,
             dealt: 0,
             ready: VecDeque::new(),
             touched: Vec::new(),
+            unflushed_bytes: 0,
             outcomes: Vec::new(),
             scratch: vec![0; READ_BYTES].into(),
             buffers: Buffers::default(),
@@ -121,7 +130,7 @@ impl Clients {
                 continue;
             };
             client.is_ready = false;
-            let taken_on = self.requests.taken_on;
+            let (taken_on, unsent) = (self.requests.taken_on, client.output.len());
             self.buffers.lend(&mut client.output);
             if client.can_resume() {
                 let server = &mut self.requests.serve(slot, &mut client.backlog, exchange);
@@ -145,7 +154,7 @@ impl Clients {
             if self.requests.taken_on > taken_on {
                 (arrivals, last_came_at) = (arrivals + 1, since);
             }
-            self.touch(slot);
+            self.on_replies(slot, unsent, exchange.links.now);
         }
         if arrivals > 0 {
             self.requests.meter().count_arrivals(arrivals, exchange.links.now - last_came_at);
@@ -168,8 +177,9 @@ impl Clients {
             self.buffers.lend(&mut client.output);
             self.requests.shedder.on_outcome(&client.backlog, exchange.links.now);
             let server = &mut self.requests.serve(slot, &mut client.backlog, exchange);
+            let unsent = client.output.len();
             client.session.complete(ticket, outcome, server, &mut client.output);
-            self.touch(slot);
+            self.on_replies(slot, unsent, exchange.links.now);
         }
         self.outcomes = outcomes;
         were_any
@@ -184,8 +194,9 @@ impl Clients {
             for (slot, ticket) in callers {
                 let client = &mut self.all[slot];
                 let server = &self.requests.serve(slot, &mut client.backlog, exchange);
+                let unsent = client.output.len();
                 client.session.follow_up(ticket, peeked.clone(), server, &mut client.output);
-                self.touch(slot);
+                self.on_replies(slot, unsent, exchange.links.now);
             }
         }
     }
@@ -195,6 +206,7 @@ impl Clients {
         let active = self.node.worker_count.active();
         let is_stopping = self.node.is_stopping.load(Relaxed);
         let needs_login = !self.node.folder.manifest.insecure_clients;
+        self.unflushed_bytes = 0;
         for slot in self.touched.drain(..) {
             let client = &mut self.all[slot];
             // When the number of workers changes, a client moves only to a newcomer or from one
@@ -243,6 +255,15 @@ impl Clients {
             self.slow_clients.update(slot, &mut client.lag, None);
             (client.stream, client.output) = (None, Vec::new());
             self.touch(slot);
+        }
+    }
+
+    /// Follows each call of a session. `unsent` is the length that its output had before.
+    fn on_replies(&mut self, slot: usize, unsent: usize, now: Micros) {
+        self.unflushed_bytes += self.all[slot].output.len() - unsent;
+        self.touch(slot);
+        if self.unflushed_bytes > UNFLUSHED_BYTES {
+            self.flush(now);
         }
     }
 

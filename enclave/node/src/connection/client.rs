@@ -1,11 +1,10 @@
 //! One client's connection.
 
 use pawl_core::Micros;
-use pawl_resp::Session;
+use pawl_resp::{Lag, Session, Transport};
 
-use super::Stream;
 use super::shedder::Backlog;
-use super::slow_clients::Lag;
+use super::{Stream, TLS_BYTES};
 
 pub(crate) struct Client {
     /// `None` once it has failed. The slot stays taken until its last operation ends, so that no
@@ -52,7 +51,6 @@ impl Client {
             && self.session.wants_input()
     }
 
-    /// Only logging in ends a stranger's lag. Anyone else's starts again with each reply taken.
     pub fn lag(
         &self,
         needs_login: bool,
@@ -60,13 +58,16 @@ impl Client {
         has_read: bool,
         now: Micros,
     ) -> Option<Lag> {
-        let is_stranger = needs_login && self.session.is_anonymous();
-        let input_bytes = self.session.buffered_bytes();
-        let is_mid_request = input_bytes > 0 && self.session.is_idle();
-        (self.stream.is_some() && (is_stranger || is_mid_request || !is_sent)).then(|| Lag {
-            since: self.lag.filter(|_| is_stranger || !has_read).map_or(now, |lag| lag.since),
-            held_bytes: input_bytes + self.output.capacity(),
-        })
+        let (stream, is_stranger) =
+            (self.stream.as_ref()?, needs_login && self.session.is_anonymous());
+        let transport = Transport {
+            is_stranger,
+            // Connections cost a stranger nothing, so each one counts even if it is idle.
+            unread_bytes: stream.unread_bytes() + if is_stranger { TLS_BYTES } else { 0 },
+            unsent_bytes: if is_sent { 0 } else { self.output.capacity() + stream.unsent_bytes() },
+            has_read,
+        };
+        Lag::of(&self.session, transport, self.lag, now)
     }
 
     /// True once nothing is left to send.

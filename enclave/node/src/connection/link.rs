@@ -6,7 +6,7 @@ use std::sync::Arc;
 use mio::net::TcpStream;
 use pawl_core::Micros;
 use pawl_trust::Identity;
-use pawl_wire::{Channel, Formats, Frame, Lane, MAX_FRAME_BYTES};
+use pawl_wire::{Channel, Formats, Frame, Lane, MAX_FRAME_BYTES, SHORT_FRAME_BYTES};
 
 use super::Stream;
 use crate::layout::Layout;
@@ -16,7 +16,6 @@ const MAX_UNSENT_BYTES: usize = 16 << 20;
 /// What a buffer keeps of the room that a burst made it take.
 const RESTING_BYTES: usize = 128 << 10;
 /// The observer is not trusted. An honest one asks one short question, and waits for the answer.
-const OBSERVER_INPUT_BYTES: usize = 1 << 10;
 const OBSERVER_FRAMES_AT_ONCE: usize = 4;
 
 pub(crate) struct Link {
@@ -96,7 +95,7 @@ impl Link {
         mut deliver: impl FnMut(Frame),
     ) -> io::Result<()> {
         self.stream.read(scratch, |plain| self.partial.extend_from_slice(plain))?;
-        self.limit_observer(self.partial.len(), OBSERVER_INPUT_BYTES)?;
+        self.limit_observer(self.partial.len(), SHORT_FRAME_BYTES)?;
         self.limit_observer(self.output.len(), MAX_FRAME_BYTES)?;
         let (mut input, mut frames) = (&self.partial[..], 0);
         while let Some(frame) = pawl_wire::decode(&mut input)? {

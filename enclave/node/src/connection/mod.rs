@@ -4,11 +4,9 @@
 mod client;
 mod link;
 mod shedder;
-mod slow_clients;
 mod stream;
 
 pub(crate) use self::client::Client;
 pub(crate) use self::link::Link;
 pub(crate) use self::shedder::{Backlog, Shedder};
-pub(crate) use self::slow_clients::SlowClients;
-pub(crate) use self::stream::Stream;
+pub(crate) use self::stream::{Stream, TLS_BYTES};

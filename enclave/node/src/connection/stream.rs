@@ -11,10 +11,16 @@ use socket2::{SockRef, TcpKeepalive};
 
 /// How much is encrypted ahead of the socket. The rest stays with the caller, who bounds it.
 const TLS_CHUNK_BYTES: usize = 64 << 10;
+/// About what TLS keeps for any connection, its buffer for input included.
+pub(crate) const TLS_BYTES: usize = 8 << 10;
+/// That buffer, until a long record or handshake message makes it grow.
+const TLS_INPUT_BYTES: usize = 4 << 10;
 
 pub(crate) struct Stream {
     socket: TcpStream,
     tls: Option<Box<Connection>>,
+    /// What TLS has taken since it last gave any plaintext.
+    undecrypted_bytes: usize,
     readable: bool,
     /// The other end has closed, so reading must go on until it meets that.
     closing: bool,
@@ -29,7 +35,7 @@ impl Stream {
         if let Some(tls) = &mut tls {
             tls.set_buffer_limit(None);
         }
-        Ok(Stream { socket, tls, readable: true, closing: false })
+        Ok(Stream { socket, tls, undecrypted_bytes: 0, readable: true, closing: false })
     }
 
     pub fn register(&mut self, registry: &Registry, token: usize) -> io::Result<()> {
@@ -47,6 +53,16 @@ impl Stream {
 
     pub fn tls(&self) -> Option<&Connection> {
         self.tls.as_deref()
+    }
+
+    /// The memory that TLS has added for the start of a record or message whose end has not come.
+    pub fn unread_bytes(&self) -> usize {
+        if self.undecrypted_bytes > TLS_INPUT_BYTES { self.undecrypted_bytes } else { 0 }
+    }
+
+    /// The most that TLS holds of what [`Stream::write`] has taken.
+    pub fn unsent_bytes(&self) -> usize {
+        if self.tls().is_some_and(|tls| tls.wants_write()) { TLS_CHUNK_BYTES } else { 0 }
     }
 
     /// Whether [`Stream::read`] may find something. No event will say so again.
@@ -77,12 +93,14 @@ impl Stream {
                 let length = plain.len();
                 consume(plain);
                 reader.consume(length);
+                self.undecrypted_bytes = 0;
             }
             if received.is_empty() {
                 return Ok(());
             }
-            if tls.read_tls(&mut received)? == 0 {
-                return Err(ErrorKind::UnexpectedEof.into());
+            match tls.read_tls(&mut received)? {
+                0 => return Err(ErrorKind::UnexpectedEof.into()),
+                length => self.undecrypted_bytes += length,
             }
             tls.process_new_packets().map_err(io::Error::other)?;
         }

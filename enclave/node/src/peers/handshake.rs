@@ -2,6 +2,7 @@
 //! dead machine or a handshake.
 
 use std::io::ErrorKind;
+use std::mem::discriminant;
 use std::net::{TcpListener, TcpStream};
 use std::sync::Arc;
 use std::thread;
@@ -27,13 +28,12 @@ pub(crate) fn accept(node: &Arc<Node>, listener: &TcpListener) -> anyhow::Result
         let Some(number) = pending.lock().enter(&socket, from.ip(), node.now()) else { continue };
         let (node, inside) = (Arc::clone(node), Arc::clone(&pending));
         let has_begun = spawn(move || {
-            let answered = answer(&node, socket);
-            inside.lock().leave(number);
-            match answered {
+            match answer(&node, socket) {
                 Ok(Some(link)) => node.mailbox(link.lane).post(Mail::Accepted(link)),
                 Ok(None) => {}
-                Err(error) => log_failure(&from.ip(), &error),
+                Err(error) => log_failure(&node, None, &from.ip(), &error),
             }
+            inside.lock().leave(number);
         });
         if !has_begun {
             pending.lock().leave(number);
@@ -51,7 +51,7 @@ fn answer(node: &Node, socket: TcpStream) -> Result<Option<Box<Link>>, Error> {
         return Ok(None);
     }
     let (channel, hello) =
-        Channel::accept(&layout.roster, socket, &node.hello(Lane::Status, &layout))?;
+        Channel::accept(&layout.roster, socket, || node.hello(Lane::Status, &layout))?;
     admit(node, channel, hello).map(Some)
 }
 
@@ -71,7 +71,7 @@ pub(super) fn dial(node: &Arc<Node>, peer: NodeId, lane: Lane) -> bool {
             introduction::send(&layout.roster, peer).ok();
         }
         let link = opened.and_then(|(channel, hello)| admit(&node, channel, hello));
-        let link = link.inspect_err(|error| log_failure(address, error));
+        let link = link.inspect_err(|error| log_failure(&node, Some(peer), address, error));
         node.mailbox(lane).post(Mail::Dialled(peer, link.ok()));
     })
 }
@@ -94,11 +94,16 @@ fn spawn(body: impl FnOnce() + Send + 'static) -> bool {
 
 /// A peer that is down is reported once, by the status loop. One that answers wrongly needs a
 /// person.
-fn log_failure(address: &dyn std::fmt::Display, error: &Error) {
-    match error {
-        Error::Io(error) if error.kind() != ErrorKind::InvalidData => {
-            tracing::debug!(%address, %error, "no link")
-        }
-        _ => tracing::warn!(%address, %error, "refused a peer"),
+fn log_failure(
+    node: &Node,
+    dialled: Option<NodeId>,
+    address: &dyn std::fmt::Display,
+    error: &Error,
+) {
+    let is_wrong = !matches!(error, Error::Io(error) if error.kind() != ErrorKind::InvalidData);
+    let kind = (dialled, discriminant(error));
+    match is_wrong.then(|| node.refusals.lock().entry(kind).or_default().count(node.now())) {
+        Some(Some(count)) => tracing::warn!(%address, %error, count, "refused a peer"),
+        _ => tracing::debug!(%address, %error, "no link"),
     }
 }

@@ -17,6 +17,8 @@ pub(super) struct PendingHandshakes {
     /// In order of arrival.
     handshakes: BTreeMap<u64, Pending>,
     arrivals: u64,
+    /// How many have been evicted, and still have a thread.
+    leaving: usize,
 }
 
 struct Pending {
@@ -29,7 +31,9 @@ impl PendingHandshakes {
     /// Gives the number to leave with, or `None` if there is no room.
     pub fn enter(&mut self, socket: &TcpStream, from: IpAddr, now: Micros) -> Option<u64> {
         if self.handshakes.len() >= MOST_HANDSHAKES {
-            let evicted = self.handshakes.remove(&self.whom_to_evict(from, now)?)?;
+            let whom = self.whom_to_evict(from, now).filter(|_| self.leaving < MOST_HANDSHAKES)?;
+            let evicted = self.handshakes.remove(&whom)?;
+            self.leaving += 1;
             // Its thread wakes with an error, and ends.
             evicted.socket.shutdown(Shutdown::Both).ok();
         }
@@ -39,8 +43,9 @@ impl PendingHandshakes {
         Some(self.arrivals)
     }
 
+    /// To be called as its thread ends.
     pub fn leave(&mut self, number: u64) {
-        self.handshakes.remove(&number);
+        self.leaving -= usize::from(self.handshakes.remove(&number).is_none());
     }
 
     fn whom_to_evict(&self, newcomer: IpAddr, now: Micros) -> Option<u64> {
@@ -78,5 +83,18 @@ mod tests {
         assert!(
             pending.handshakes.len() == MOST_HANDSHAKES && pending.handshakes.contains_key(&first)
         );
+    }
+
+    #[test]
+    fn the_evicted_count_until_their_threads_have_ended() {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let socket = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+        let (mut pending, flood) = (PendingHandshakes::default(), [10, 0, 0, 1].into());
+        let arrivals = 0..3 * MOST_HANDSHAKES as u64;
+        let admitted =
+            Vec::from_iter(arrivals.filter_map(|it| pending.enter(&socket, flood, it * GRACE)));
+        assert_eq!(admitted.len(), 2 * MOST_HANDSHAKES);
+        pending.leave(admitted[0]);
+        assert!(pending.enter(&socket, flood, Micros::MAX).is_some());
     }
 }

@@ -6,9 +6,12 @@ mod meter;
 mod peer_restarts;
 mod reach;
 mod shards;
+mod throttle;
 mod view;
 mod worker_count;
 
+use std::collections::HashMap;
+use std::mem::Discriminant;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::SeqCst};
 use std::sync::mpsc::{self, Receiver, Sender, SyncSender};
@@ -26,6 +29,7 @@ pub(crate) use self::meter::Meter;
 use self::peer_restarts::PeerRestarts;
 use self::reach::Reach;
 pub(crate) use self::shards::Shards;
+pub(crate) use self::throttle::Throttle;
 pub(crate) use self::view::View;
 pub(crate) use self::worker_count::{WorkerCount, WorkerLoad};
 use crate::connection::Client;
@@ -46,6 +50,8 @@ pub(crate) struct Node {
     pub reach: Reach,
     pub recovery_plan: RwLock<RecoveryPlan>,
     pub peer_restarts: Mutex<PeerRestarts>,
+    /// So that one kind of refusal in the log hides no other.
+    pub refusals: Mutex<HashMap<RefusalKind, Throttle>>,
     /// One for each worker, which alone writes to it.
     pub meters: Vec<Meter>,
     /// Written by the log's thread.
@@ -66,6 +72,9 @@ pub(crate) struct Node {
     adopting: Mutex<Sender<Vec<Replica>>>,
     started: Instant,
 }
+
+/// The peer that was dialled, if this node was the caller, and the kind of error.
+type RefusalKind = (Option<NodeId>, Discriminant<pawl_wire::Error>);
 
 /// The recovery loops' work, as the status loop has chosen it.
 #[derive(Default)]
@@ -107,6 +116,7 @@ impl Node {
             view: RwLock::default(),
             recovery_plan: RwLock::default(),
             peer_restarts: Mutex::default(),
+            refusals: Mutex::default(),
             clients: AtomicUsize::new(0),
             logins: Logins::default(),
             is_clone_safe: AtomicBool::default(),

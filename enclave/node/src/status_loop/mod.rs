@@ -4,7 +4,6 @@
 mod danger_log;
 
 mod recovery_order;
-mod wrong_passwords;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -21,10 +20,9 @@ use pawl_wire::{Alarm, FORMAT_VERSION, Frame, LOST_KEYS_PER_PAGE, Lane, Orders, 
 use self::danger_log::DangerLog;
 
 use self::recovery_order::{Case, Need, RecoveryOrder};
-use self::wrong_passwords::WrongPasswords;
 use crate::layout::is_newcomer;
 use crate::peers::{Exchange, Route};
-use crate::state::{Mail, Mailbox, Meter, Node, RecoveryPlan};
+use crate::state::{Mail, Mailbox, Meter, Node, RecoveryPlan, Throttle};
 
 /// How often the status loop looks at its replicas and asks its peers how they are.
 const CALM_TICK: Micros = 500_000;
@@ -51,7 +49,8 @@ pub(crate) struct StatusLoop {
     copying: Vec<ShardId>,
     recovery_order: RecoveryOrder,
     danger_log: DangerLog,
-    wrong_passwords: WrongPasswords,
+    wrong_passwords: Throttle,
+    ignored_frames: Throttle,
     quota_bytes: u64,
     remembered_serial: u64,
     beat_at: Micros,
@@ -73,7 +72,8 @@ impl StatusLoop {
             copying: Vec::new(),
             recovery_order: RecoveryOrder::default(),
             danger_log: DangerLog::default(),
-            wrong_passwords: WrongPasswords::default(),
+            wrong_passwords: Throttle::default(),
+            ignored_frames: Throttle::default(),
             quota_bytes,
             remembered_serial: node.access_serial(),
             beat_at: 0,
@@ -170,7 +170,11 @@ impl StatusLoop {
                 let keys = self.node.shards.with(shard, list).flatten();
                 self.exchange.links.reply(route, Frame::LostKeys(keys));
             }
-            (from, _) => tracing::warn!(?from, "ignored a frame that its sender may not send"),
+            (from, _) => {
+                if let Some(count) = self.ignored_frames.count(self.exchange.links.now) {
+                    tracing::warn!(?from, count, "ignored a frame that its sender may not send");
+                }
+            }
         }
     }
 

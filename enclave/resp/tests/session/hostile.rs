@@ -17,6 +17,8 @@ fn the_limits_are_exact_and_keep_the_connection() {
     ]);
     client.send(format!("SET k {}\n", text(4097)));
     assert!(client.settle().starts_with("-ERR argument too large"));
+    client.send(format!("COMMAND DOCS{}\n", " del".repeat(1024)));
+    assert!(client.settle().starts_with("-ERR too many arguments"));
     assert!(client.node.registers.is_empty());
     client.expect(&[
         (&format!("SET {} {}", text(512), text(4096)), "+OK"),

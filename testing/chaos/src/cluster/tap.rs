@@ -112,7 +112,7 @@ impl Relay {
 
     fn carry(&self, socket: TcpStream) -> anyhow::Result<()> {
         let (mut node, hello) = self.dial()?;
-        let (mut operator, _) = Channel::accept(&self.as_node, socket, &hello)?;
+        let (mut operator, _) = Channel::accept(&self.as_node, socket, || hello)?;
         operator.socket.set_read_timeout(None)?;
         loop {
             let frame = operator.receive()?;

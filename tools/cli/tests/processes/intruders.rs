@@ -10,7 +10,7 @@ use pawl_chaos::cluster::{Cluster, Ports, ReplicaState};
 use pawl_core::{Action, Order};
 use pawl_plan::OperatorFolder;
 use pawl_trust::{Addresses, Listen, Manifest, NodeFolder, Signed};
-use pawl_wire::{Channel, FORMAT_VERSION, Frame, Orders};
+use pawl_wire::{Channel, FORMAT_VERSION, Frame, Hello, Lane, Orders};
 
 use crate::support::*;
 
@@ -58,7 +58,8 @@ fn a_stranger_can_hand_over_only_a_manifest_that_the_operator_signed() {
         let mut reply = Vec::new();
         socket.read_to_end(&mut reply).unwrap();
         assert_eq!(reply, b"", "a stranger is told nothing");
-        cluster.log(0).contains("adopted a newer manifest")
+        let hello = Hello { manifest_serial: 0, incarnation: 0, lane: Lane::Status, access: None };
+        Channel::dial(&operator, 0, &hello).unwrap().1.manifest_serial > 0
     };
     let mut next = Manifest::clone(&operator.manifest);
     next.serial = 1;

@@ -6,6 +6,8 @@ mod cuts;
 mod dev;
 mod direct;
 #[cfg(target_os = "linux")]
+mod exhaustion;
+#[cfg(target_os = "linux")]
 mod full_disks;
 mod intruders;
 mod last_copies;

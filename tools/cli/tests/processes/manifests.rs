@@ -291,7 +291,9 @@ fn the_observer_sees_what_the_operator_does_and_can_change_nothing() {
     let orders = operator.folder.sign(Orders { replicas: Vec::new(), exit });
     channel.send(&Frame::Orders(Box::new(orders))).unwrap();
     survey(&mut channel);
-    assert_says(&cluster.log(2), "ignored a frame that its sender may not send");
+    eventually("a complaint", || {
+        cluster.log(2).contains("ignored a frame that its sender may not send")
+    });
 
     assert_says(&succeeds(&cluster, "observer"), "The new read-only folder is");
     await_closing(&mut channel);

@@ -5,9 +5,9 @@ use std::io::Write;
 
 use pawl_chaos::cluster::{Cluster, Plan};
 use pawl_core::Digest;
-use pawl_plan::OBSERVER;
-use pawl_trust::Roster;
-use pawl_wire::{Channel, Frame, MAX_FRAME_BYTES};
+use pawl_plan::{OBSERVER, OperatorFolder};
+use pawl_trust::{Role, Roster};
+use pawl_wire::{Channel, Frame, Hello, Lane, MAX_FRAME_BYTES, SHORT_FRAME_BYTES};
 
 use crate::support::*;
 
@@ -81,6 +81,19 @@ fn the_observer_cannot_fill_a_nodes_memory() {
     survey(&mut link_to(&observer, 0).unwrap());
     let grown_mib = cluster.usage(0).memory_bytes.saturating_sub(before) >> 20;
     assert!(grown_mib < 64, "it grew by {grown_mib} MiB");
+}
+
+#[test]
+fn the_observer_may_not_open_with_a_long_hello() {
+    let cluster = launch();
+    let mut operator = OperatorFolder::open(&cluster.dir()).unwrap();
+    operator.add_user("long", Role::Reader, vec!["p".repeat(SHORT_FRAME_BYTES)]).unwrap();
+    let access = Some(operator.access.signed().clone());
+    let hello = Hello { manifest_serial: 0, incarnation: 0, lane: Lane::Status, access };
+    if let Ok((mut channel, _)) = Channel::dial(&observer(&cluster), 0, &hello) {
+        await_closing(&mut channel);
+    }
+    survey(&mut Channel::dial(&operator, 0, &hello).unwrap().0);
 }
 
 #[test]

@@ -6,7 +6,6 @@ use std::net::{SocketAddr, TcpStream};
 
 use pawl_chaos::cluster::{Cluster, PATIENCE, Plan, Ports, Running};
 use redis::Connection;
-use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 use crate::support::*;
 
@@ -130,8 +129,7 @@ fn it_answers_the_requests_in_hand_before_it_exits() {
 #[test]
 fn it_serves_thousands_of_clients_on_several_threads_up_to_its_limit() {
     const LIMIT: usize = 3_000;
-    let maximum = getrlimit(Resource::Nofile).maximum;
-    setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }).unwrap();
+    allow_many_files();
     let cluster = launch();
     assert_eq!(ask(&mut connect(&cluster, 0), "SET key value"), "OK");
     let proxy = Proxy::ready(&cluster, &["--threads=2", &format!("--max-clients={LIMIT}")]);
@@ -188,6 +186,24 @@ fn clients_that_do_not_read_share_a_budget() {
         let clients = info.lines().find_map(|line| line.strip_prefix("connected_clients:"));
         clients.unwrap().parse::<usize>().unwrap() < HOARDERS / 2
     });
+    // It is the hoarders that go, though this reply has to wait for its reader too.
+    let values: Vec<String> = redis::cmd("MGET").arg(&["k"; 1_024][..]).query(other).unwrap();
+    assert!(values.iter().all(|it| *it == value));
+}
+
+#[test]
+fn clients_that_never_read_or_never_finish_are_dropped_and_an_idle_one_is_not() {
+    let cluster = launch();
+    let proxy = Proxy::ready(&cluster, &[]);
+    let idle = &mut proxy.connect();
+    heals(idle, &format!("SET k {}", "v".repeat(4_096)), "OK");
+    let (mut deaf, mut stammering) = (proxy.socket(), proxy.socket());
+    proxy.await_metric("pawl_proxy_clients 3");
+    // 32 MB of replies, which is more than the kernel will buffer.
+    deaf.write_all(format!("MGET{}\r\n", " k".repeat(1_000)).repeat(8).as_bytes()).unwrap();
+    stammering.write_all(b"*3\r\n$3\r\nSET").unwrap();
+    proxy.await_metric("pawl_proxy_clients 1");
+    assert_eq!(ask(idle, "PING"), "PONG");
 }
 
 fn read_to_end(mut socket: TcpStream) -> String {

@@ -7,6 +7,7 @@ use pawl_chaos::cluster::{Cluster, Disk, Finished, Members, PATIENCE, Plan};
 use pawl_trust::{Addresses, Roster};
 use pawl_wire::{Channel, Frame, Hello, Lane, Status};
 use redis::{Connection, Value};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 pub const PAWL: &str = env!("CARGO_BIN_EXE_pawl");
 pub const ALL: [usize; 5] = [0, 1, 2, 3, 4];
@@ -177,6 +178,12 @@ pub fn await_closing(channel: &mut Channel) {
     channel.socket.set_read_timeout(Some(PATIENCE)).unwrap();
     let error = std::iter::repeat_with(|| channel.receive::<Frame>()).find_map(Result::err);
     assert_ne!(error.unwrap().kind(), std::io::ErrorKind::WouldBlock);
+}
+
+/// For a test that opens thousands of connections.
+pub fn allow_many_files() {
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }).unwrap();
 }
 
 /// Takes effect when the node next starts.

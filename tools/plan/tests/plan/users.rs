@@ -1,5 +1,5 @@
 use pawl_client::folder::ClientSettings;
-use pawl_trust::Role;
+use pawl_trust::{MAX_ACCESS_BYTES, Role};
 
 use crate::Cluster;
 
@@ -107,4 +107,39 @@ fn taken_reserved_and_path_like_names_are_refused() {
         assert!(cluster.operator().add_user(name, Role::Reader, Vec::new()).is_err(), "{name}");
     }
     assert_eq!(cluster.operator().access.serial, 1);
+}
+
+#[test]
+fn a_namesake_inherits_no_unconfirmed_rotation() {
+    let cluster = Cluster::new();
+    let mut operator = cluster.operator();
+    operator.rotate_user("writer").unwrap();
+    operator.finish_rotation("writer").unwrap();
+    assert!(operator.add_user("writer", Role::Writer, Vec::new()).is_err());
+    operator.finish_rotation("writer").expect("it may be repeated until it is confirmed");
+
+    operator.remove_user("writer").unwrap();
+    operator.add_user("writer", Role::Writer, Vec::new()).unwrap();
+    assert!(operator.finish_rotation("writer").unwrap_err().to_string().contains("still works"));
+}
+
+#[test]
+fn a_list_that_nodes_could_not_take_is_never_signed() {
+    let cluster = Cluster::new();
+    let mut operator = cluster.operator();
+    let mut add = |name, bytes| {
+        let added = operator.add_user(name, Role::Reader, vec!["p".repeat(bytes)]);
+        added.map(|_| operator.access.longest_bytes())
+    };
+    let before = add("one", 0).unwrap();
+    let with_another = add("two", 0).unwrap();
+    let room = MAX_ACCESS_BYTES - with_another - (with_another - before);
+    assert!(add("six", room + 1).unwrap_err().to_string().contains("fewer or shorter prefixes"));
+    assert!(!cluster.dir().join("clients/six.password").exists());
+    add("six", room).unwrap();
+
+    for name in ["reader", "writer", "one", "two", "six"] {
+        operator.rotate_user(name).unwrap();
+    }
+    assert_eq!(borsh::object_length(&*operator.access).unwrap(), MAX_ACCESS_BYTES);
 }

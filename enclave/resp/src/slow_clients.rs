@@ -1,4 +1,4 @@
-//! Clients that the node is waiting for: to log in, to finish a request, or to read a reply.
+//! Clients that a node or a proxy is waiting for: to log in, to finish a request, or to read a reply.
 //!
 //! Each is bounded by its session, but there may be thousands, so they also share a budget. A
 //! client that keeps up never appears here.
@@ -7,12 +7,14 @@ use std::collections::BTreeSet;
 
 use pawl_core::Micros;
 
-const PATIENCE: Micros = 10_000_000;
-/// For each worker.
-const BUDGET_BYTES: usize = 32 << 20;
+use crate::Session;
 
-#[derive(Default)]
-pub(crate) struct SlowClients {
+const PATIENCE: Micros = 10_000_000;
+/// What a pipeline of ordinary requests may leave unused while it waits for the server.
+const PIPELINED_BYTES: usize = 64 << 10;
+
+pub struct SlowClients {
+    budget_bytes: usize,
     /// When each last made progress, and its slot.
     queue: BTreeSet<(Micros, usize)>,
     held_bytes: usize,
@@ -20,12 +22,50 @@ pub(crate) struct SlowClients {
 
 /// One client's place among the slow clients.
 #[derive(Clone, Copy)]
-pub(crate) struct Lag {
+pub struct Lag {
     pub since: Micros,
     pub held_bytes: usize,
 }
 
+/// What a connection holds outside its session, at the end of a turn.
+#[derive(Default)]
+pub struct Transport {
+    /// It has yet to log in.
+    pub is_stranger: bool,
+    /// Input that has not reached the session.
+    pub unread_bytes: usize,
+    pub unsent_bytes: usize,
+    /// It took some of its replies in this turn.
+    pub has_read: bool,
+}
+
+impl Lag {
+    /// Only logging in ends a stranger's lag. Anyone else's starts again with each reply taken.
+    pub fn of(
+        session: &Session,
+        transport: Transport,
+        before: Option<Lag>,
+        now: Micros,
+    ) -> Option<Lag> {
+        let Transport { is_stranger, unread_bytes, unsent_bytes, has_read } = transport;
+        let input_bytes = unread_bytes + session.buffered_bytes();
+        let is_mid_request = input_bytes > if session.is_idle() { 0 } else { PIPELINED_BYTES };
+        (is_stranger || is_mid_request || unsent_bytes > 0).then(|| Lag {
+            since: before.filter(|_| is_stranger || !has_read).map_or(now, |lag| lag.since),
+            held_bytes: input_bytes + unsent_bytes,
+        })
+    }
+
+    pub fn deadline(&self) -> Micros {
+        self.since + PATIENCE
+    }
+}
+
 impl SlowClients {
+    pub fn new(budget_bytes: usize) -> SlowClients {
+        SlowClients { budget_bytes, queue: BTreeSet::new(), held_bytes: 0 }
+    }
+
     pub fn update(&mut self, slot: usize, lag: &mut Option<Lag>, new: Option<Lag>) {
         if let Some(old) = std::mem::replace(lag, new) {
             self.queue.remove(&(old.since, slot));
@@ -44,7 +84,7 @@ impl SlowClients {
     /// The slot of the client that has lagged longest, if it must go.
     pub fn overdue(&self, now: Micros) -> Option<usize> {
         let &(since, slot) = self.queue.first()?;
-        (now >= since + PATIENCE || self.held_bytes > BUDGET_BYTES).then_some(slot)
+        (now >= since + PATIENCE || self.held_bytes > self.budget_bytes).then_some(slot)
     }
 }
 
@@ -52,9 +92,11 @@ impl SlowClients {
 mod tests {
     use super::*;
 
+    const BUDGET_BYTES: usize = 1 << 20;
+
     #[test]
     fn the_longest_lagging_goes_when_time_or_memory_runs_out() {
-        let (mut slow_clients, mut lags) = (SlowClients::default(), [None; 2]);
+        let (mut slow_clients, mut lags) = (SlowClients::new(BUDGET_BYTES), [None; 2]);
         let lag = |since, held_bytes| Some(Lag { since, held_bytes });
         slow_clients.update(0, &mut lags[0], lag(5, BUDGET_BYTES));
         slow_clients.update(1, &mut lags[1], lag(3, 0));

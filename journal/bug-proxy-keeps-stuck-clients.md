@@ -1,0 +1,13 @@
+# The proxy kept stuck clients, and dropped prompt ones
+
+**Who found it.** Independent testing.
+
+**How it showed.** A client that wrote a huge pipeline before reading hung for ever. Forty such clients used up the budget, after which healthy ones were dropped. 3,000 unfinished requests held 768 MiB.
+
+**What caused it.** The proxy had a rule of its own. It counted only replies, had no timeout, and dropped whoever passed the budget last.
+
+**How it was fixed.** The node's rule moved to `enclave/resp/src/slow_clients.rs`, and both use it. A connection that lags rests with its worker between turns, so that dropping it frees its memory at once.
+
+**What that cost.** A client of the proxy that takes no reply for 10 s, or stays 10 s in mid-request, is now dropped.
+
+**Which test shows it.** `clients_that_never_read_or_never_finish_are_dropped_and_an_idle_one_is_not` and `clients_that_do_not_read_share_a_budget`, in `tools/cli/tests/processes/proxy.rs`.

@@ -1,0 +1,121 @@
+//! Nobody who can connect to a node can make it hold memory or threads without bound, or stall it.
+
+use std::fs;
+use std::io::{ErrorKind, Read, Write};
+use std::net::{SocketAddr, TcpStream};
+use std::process::{Command, Stdio};
+use std::thread::sleep;
+use std::time::Duration;
+
+use pawl_chaos::cluster::{Cluster, PATIENCE};
+use pawl_client::folder::ClientSettings;
+use rustix::process::{Pid, Signal, kill_process};
+
+use crate::logins::{launch_secure, log_in, password};
+use crate::support::*;
+
+#[test]
+fn unfinished_handshakes_share_a_budget_and_keep_no_prompt_client_out() {
+    allow_many_files();
+    let cluster = launch_secure();
+    let before = peak_mib(&cluster);
+    // All but the end of a ClientHello of 65,000 bytes, in four records.
+    let record = [&[22, 3, 1, 0x3e, 0x80][..], &[0; 16_000]].concat();
+    let mut hello = record.repeat(4);
+    hello[5..9].copy_from_slice(&[1, 0, 0xfd, 0xe8]);
+    let _strangers = Vec::from_iter((0..4_000).map(|_| say(cluster.client_address(0), &hello)));
+    heals(&mut log_in(&cluster, 0, "writer"), "SET key value", "OK");
+    let grown_mib = peak_mib(&cluster) - before;
+    assert!(grown_mib < 160, "it grew by {grown_mib} MiB");
+}
+
+#[test]
+fn a_user_that_leaves_a_long_tls_record_unfinished_is_dropped() {
+    let cluster = launch_secure();
+    let (settings, address) = (ClientSettings::load(&cluster.dir()), cluster.client_address(0));
+    let tls = settings.unwrap().start_tls(&address.into()).unwrap().unwrap();
+    let mut stream = rustls::StreamOwned::new(tls, say(address, b""));
+    write!(stream, "AUTH {}\r\n", password(&cluster, "reader")).unwrap();
+    let mut reply = [0; 5];
+    stream.read_exact(&mut reply).unwrap();
+    assert_eq!(&reply, b"+OK\r\n");
+    stream.sock.write_all(&[&[23, 3, 3, 0x3e, 0x80][..], &[0; 15_000]].concat()).unwrap();
+    await_hang_up(stream.sock);
+}
+
+#[test]
+fn a_trickle_of_bytes_does_not_keep_a_peers_handshake_open() {
+    let cluster = launch();
+    let mut stranger = say(cluster.peer_address(0), &[22, 3, 1, 60, 0]);
+    eventually("the node to hang up", || stranger.write_all(&[0]).is_err());
+}
+
+#[test]
+fn replies_that_fall_due_together_are_not_all_built_at_once() {
+    allow_many_files();
+    let cluster = launch();
+    let client = &mut connect(&cluster, 0);
+    heals(client, &format!("SET k {}", "x".repeat(4_096)), "OK");
+    let before = peak_mib(&cluster);
+    // Each reply of 1 MB waits behind a write, and the writes end together.
+    cluster.pause_all(&[3, 4]);
+    let pipeline = |number| format!("SET small{number} 1\r\nMGET{}\r\n", " k".repeat(255));
+    let send = |number| say(cluster.client_address(0), pipeline(number).as_bytes());
+    let clients = Vec::from_iter((0..500).map(send));
+    sleep(Duration::from_millis(200));
+    [3, 4].into_iter().for_each(|node| cluster.unpause(node));
+    clients.iter().for_each(|client| drop(client.peek(&mut [0])));
+    let grown_mib = peak_mib(&cluster) - before;
+    assert!(grown_mib < 200, "it grew by {grown_mib} MiB");
+    heals(client, "SET key value", "OK");
+}
+
+#[test]
+fn strangers_on_the_peer_port_are_logged_sparingly() {
+    let cluster = launch();
+    (0..100).for_each(|_| await_hang_up(say(cluster.peer_address(0), HTTP)));
+    cluster.terminate(0).unwrap();
+    assert_eq!(cluster.log(0).matches("refused a peer").count(), 1);
+}
+
+#[test]
+fn a_node_whose_log_is_not_read_goes_on_serving_and_can_be_stopped() {
+    let cluster = launch();
+    cluster.kill(&[0]);
+    let mut node = Command::new(PAWL);
+    node.args(["node", "--tethered", "--log-level=debug", "--dir"]).arg(cluster.node_dir(0));
+    let mut node = node.stdin(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
+    cluster.wait_until_whole().unwrap();
+    // At this level each is logged, and together they are more than a pipe holds.
+    (0..1_000).for_each(|_| await_hang_up(say(cluster.peer_address(0), HTTP)));
+
+    cluster.kill(&[4]);
+    cluster.start(4).unwrap();
+    cluster.wait_until_whole().unwrap();
+    heals(&mut connect(&cluster, 0), "SET key value", "OK");
+    kill_process(Pid::from_child(&node), Signal::TERM).unwrap();
+    assert!(within(PATIENCE, "the node to exit", || node.try_wait().unwrap()).success());
+}
+
+const HTTP: &[u8] = b"GET / HTTP/1.0\r\n\r\n";
+
+/// The node may hang up before it has taken it all.
+fn say(address: SocketAddr, bytes: &[u8]) -> TcpStream {
+    let mut socket = TcpStream::connect(address).unwrap();
+    socket.set_read_timeout(Some(PATIENCE)).unwrap();
+    socket.write_all(bytes).ok();
+    socket
+}
+
+#[track_caller]
+fn await_hang_up(mut socket: TcpStream) {
+    let ended = socket.read_to_end(&mut Vec::new());
+    assert!(!ended.is_err_and(|it| it.kind() == ErrorKind::WouldBlock), "the node did not hang up");
+}
+
+/// The most memory that node 0 has had.
+fn peak_mib(cluster: &Cluster) -> u64 {
+    let status = fs::read_to_string(format!("/proc/{}/status", cluster.pid(0).unwrap())).unwrap();
+    let kib = status.split_once("VmHWM:").unwrap().1.split_whitespace().next();
+    kib.unwrap().parse::<u64>().unwrap() >> 10
+}

@@ -76,3 +76,8 @@ A page tells what was known when it was written. [The documents](../docs) tell w
 - [The observer's hello could take gigabytes](bug-observers-hello.md): its limits began only after the handshake.
 - [A few megabytes of requests made gigabytes of replies](bug-replies-built-at-once.md): the budget was applied only at the end of a turn.
 - [The proxy kept stuck clients, and dropped prompt ones](bug-proxy-keeps-stuck-clients.md): it had no timeout, and its budget punished the newcomer.
+- [A node that had once stalled failed requests when it died](bug-stall-then-death.md).
+- [One frozen node left most of a batch of rotations uncertain](bug-burst-of-rotations.md).
+- [A client that only relayed kept a dead connection](bug-dead-link-kept.md).
+- [An idle cluster refused the fifth scan through one proxy](bug-fifth-scan-refused.md).
+- [An idle client lost the cluster when every node was replaced](bug-idle-client-loses-cluster.md).

@@ -6,6 +6,7 @@ redis-py adds `ssl_ca_certs` to the system's authorities, any of which would cer
 import ssl
 
 import redis
+import redis.asyncio
 
 
 def trusting_only(ca_file):
@@ -19,3 +20,23 @@ def trusting_only(ca_file):
             return context
 
     return Connection
+
+
+def trusting_only_async(ca_file):
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+    context.load_verify_locations(ca_file)
+
+    class Connection(redis.asyncio.SSLConnection):
+        def _connection_arguments(self):
+            return {**super()._connection_arguments(), "ssl": context}
+
+    return Connection
+
+
+def async_cluster(connection_class, **options):
+    # This client takes no connection class, but it connects only when it is first used.
+    client = redis.asyncio.RedisCluster(ssl=True, **options)
+    client.connection_kwargs["connection_class"] = connection_class
+    for node in client.nodes_manager.startup_nodes.values():
+        node.connection_class = connection_class
+    return client

@@ -81,3 +81,4 @@ A page tells what was known when it was written. [The documents](../docs) tell w
 - [A client that only relayed kept a dead connection](bug-dead-link-kept.md).
 - [An idle cluster refused the fifth scan through one proxy](bug-fifth-scan-refused.md).
 - [An idle client lost the cluster when every node was replaced](bug-idle-client-loses-cluster.md).
+- [`redis.asyncio` had no settings that keep an impostor out](bug-asyncio-trusts-the-system.md): it adds the cluster's authority to the system's.

@@ -20,6 +20,8 @@ LIBRARIES = {
     "node-redis": ["node", DRIVERS / "node_redis.mjs"],
     "redis-rs": [BUILD / "examples" / "redis_rs_driver"],
 }
+# Of these, only the settings for TLS are tested.
+TLS_LIBRARIES = {**LIBRARIES, "redis.asyncio": [sys.executable, DRIVERS / "redis_py_asyncio.py"]}
 
 
 class Refused(Exception):
@@ -37,7 +39,7 @@ class Driver:
             **overrides,
         }
         self.process = subprocess.Popen(
-            [*LIBRARIES[library], json.dumps(target)],
+            [*TLS_LIBRARIES[library], json.dumps(target)],
             stdin=subprocess.PIPE,
             stdout=subprocess.PIPE,
             encoding="utf-8",

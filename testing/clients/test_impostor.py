@@ -3,6 +3,7 @@
 The documented clients must refuse it. The controls at the end show that others do not.
 """
 
+import asyncio
 import json
 import re
 import shlex
@@ -14,10 +15,11 @@ from contextlib import contextmanager
 
 import pytest
 import redis
+import redis.asyncio
 
 from cluster import BUILD, EXAMPLES, ROOT, Cluster, Proxy
 from launcher import run
-from driver import DRIVERS, LIBRARIES, Driver
+from driver import DRIVERS, TLS_LIBRARIES, Driver
 from impostor import Impostor, PublicAuthority
 
 PAWL = BUILD / "pawl"
@@ -93,7 +95,7 @@ def assert_keeps_refusing(impostor, command):
         process.kill()
 
 
-@pytest.mark.parametrize("library", LIBRARIES)
+@pytest.mark.parametrize("library", TLS_LIBRARIES)
 @pytest.mark.parametrize("mode", ["plain", "cluster"])
 def test_a_library_that_dials_the_impostor(secure, impostor, library, mode):
     with refused(impostor), Driver(library, secure, mode, ports=[impostor.port]) as send:
@@ -102,7 +104,7 @@ def test_a_library_that_dials_the_impostor(secure, impostor, library, mode):
         impostor.wait_for_client()
 
 
-@pytest.mark.parametrize("library", LIBRARIES)
+@pytest.mark.parametrize("library", TLS_LIBRARIES)
 def test_a_library_that_follows_the_slot_map(misdirected, library):
     cluster, impostor = misdirected
     with refused(impostor), Driver(library, cluster, "cluster", ports=cluster.ports[:1]) as send:
@@ -111,12 +113,18 @@ def test_a_library_that_follows_the_slot_map(misdirected, library):
         impostor.wait_for_client()
 
 
+@pytest.mark.parametrize("mode", ["plain", "cluster"])
+def test_redis_asyncio_still_reaches_the_real_nodes(secure, mode):
+    with Driver("redis.asyncio", secure, mode) as send:
+        assert all(send("SET", key, "value") == "OK" for key in KEYS)
+
+
 def test_the_settings_in_the_guide_are_those_of_the_tested_programs():
     guide = (ROOT / "docs" / "clients.md").read_text()
     section = guide.split("## Trust only the cluster's authority")[1].split("\n## ")[0]
     # Each excerpt follows a link to the program that it is from.
     excerpts = re.findall(r"\]\(\.\./(\S+)\):\n\n```\w+\n(.*?)```", section, re.DOTALL)
-    assert len(excerpts) == section.count("```") / 2 > len(LIBRARIES)
+    assert len(excerpts) == section.count("```") / 2 > len(TLS_LIBRARIES)
     for program, excerpt in excerpts:
         assert " ".join(excerpt.split()) in " ".join((ROOT / program).read_text().split()), program
 
@@ -259,6 +267,18 @@ def test_control_redis_py_with_ssl_ca_certs_is_fooled(misdirected, kind):
     settings = dict(ssl=True, ssl_ca_certs=cluster.ca, username="writer", password=password)
     with accepted(impostor, password), kind("127.0.0.1", port, **settings) as client:
         assert all(client.set(key, "value") for key in KEYS)
+
+
+def test_control_redis_asyncio_with_ssl_ca_certs_is_fooled(secure, impostor):
+    password = secure.password("writer")
+    settings = dict(ssl=True, ssl_ca_certs=secure.ca, username="writer", password=password)
+
+    async def ping():
+        async with redis.asyncio.Redis(host="127.0.0.1", port=impostor.port, **settings) as client:
+            return await client.ping()
+
+    with accepted(impostor, password):
+        assert asyncio.run(ping())
 
 
 NODE_CONTROLS = {

@@ -75,8 +75,9 @@ impl NodeFolder {
         }
 
         let planned = Verified::<Access>::load(&dir.join(ACCESS), &authority)?;
-        let remembered = files::read_json(&state_dir.join(ACCESS)).ok();
-        let access = remembered.and_then(|list| planned.successor(list, &authority));
+        let saved =
+            Verified::load_saved(&state_dir.join(ACCESS), &authority, || Ok(enclave.digest_key()));
+        let access = saved.ok().filter(|saved| saved.serial > planned.serial);
 
         let Addresses { listen, nodes } = Addresses::load(dir)?;
         let no_listen = || Error::malformed(dir.join(Addresses::FILE), "it has no [listen] table");
@@ -124,7 +125,14 @@ impl NodeFolder {
     /// Saves an adopted list for the next start, should the host be honest. Waits for the disk.
     /// A node that is a notary only learns the list from its peers again instead.
     pub fn remember_access(&self, access: &Verified<Access>) -> Result<(), Error> {
-        self.remember(ACCESS, &files::to_json(access.signed()))
+        self.remember(ACCESS, &access.to_sealed_json(&*self.enclave))
+    }
+
+    /// The serial of the list that need not be saved. Release 0.2 saved its lists in the clear, and
+    /// such a one is to be replaced at once.
+    pub fn saved_access_serial(&self) -> u64 {
+        let in_the_clear = Verified::<Access>::load(&self.state_dir.join(ACCESS), &self.authority);
+        if in_the_clear.is_ok() { 0 } else { self.access.serial }
     }
 
     /// The same for an adopted manifest.

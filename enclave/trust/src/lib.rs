@@ -16,6 +16,7 @@ pub mod folder;
 mod keys;
 pub mod manifest;
 mod roster;
+mod saved_access;
 mod signed;
 pub mod tls;
 

@@ -77,6 +77,21 @@ struct UserNames {
     names: BTreeSet<String>,
 }
 
+impl OperatorKeys {
+    fn digest_key(&self, dir: &Path, manifest: &Manifest) -> Result<[u8; 32], Error> {
+        let of_node = |node| {
+            let enclave: EnclaveFile = files::read_json(&node_dir(dir, node).join(ENCLAVE)).ok()?;
+            (enclave.authority.cluster == self.cluster).then_some(enclave.digest_key)
+        };
+        let kept = self.digest_key.as_ref().map(|key| key.0);
+        kept.or_else(|| manifest.node_ids().find_map(of_node)).ok_or_else(|| {
+            Error::Request(format!(
+                "this needs a key that only the nodes have: put back any node-I/{ENCLAVE}"
+            ))
+        })
+    }
+}
+
 impl Deref for OperatorFolder {
     type Target = Roster;
 
@@ -100,8 +115,11 @@ impl OperatorFolder {
         let authority = signer.authority;
         let manifest = Manifest::load(&dir.join(MANIFEST), &authority)?;
         let (listed, key) = (Addresses::load(dir)?.nodes, keys.signing_key.for_tls()?);
+        let access = Verified::load_saved(&dir.join(ACCESS), &authority, || {
+            keys.digest_key(dir, &manifest)
+        })?;
         Ok(OperatorFolder {
-            access: Verified::load(&dir.join(ACCESS), &authority)?,
+            access,
             roster: Arc::new(Roster::new(dir, authority, manifest, listed, key, PROVIDER.clone())?),
             keys,
             signer,
@@ -141,7 +159,7 @@ impl OperatorFolder {
 
     /// The list of users as it is now. Another command may have changed it since `open`.
     pub fn read_access(&self) -> Result<Verified<Access>, Error> {
-        Verified::load(&self.dir.join(ACCESS), &self.authority)
+        Verified::load_saved(&self.dir.join(ACCESS), &self.authority, || self.digest_key())
     }
 
     /// Changes the latest manifest on disk, signs it under the next serial and saves it. Returns
@@ -281,16 +299,7 @@ impl OperatorFolder {
     }
 
     pub(crate) fn digest_key(&self) -> Result<[u8; 32], Error> {
-        let of_node = |dir: PathBuf| {
-            let enclave: EnclaveFile = files::read_json(&dir.join(ENCLAVE)).ok()?;
-            (enclave.authority.cluster == self.authority.cluster).then_some(enclave.digest_key)
-        };
-        let kept = self.keys.digest_key.as_ref().map(|key| key.0);
-        kept.or_else(|| self.local_folders().find_map(of_node)).ok_or_else(|| {
-            Error::Request(format!(
-                "a new node needs a key that only the nodes have: put back any node-I/{ENCLAVE}"
-            ))
-        })
+        self.keys.digest_key(&self.dir, &self.manifest)
     }
 
     /// Where the folders of the nodes and the observer are, if they are still on this machine.

@@ -75,7 +75,7 @@ impl StatusLoop {
             wrong_passwords: Throttle::default(),
             ignored_frames: Throttle::default(),
             quota_bytes,
-            remembered_serial: node.access_serial(),
+            remembered_serial: node.folder.saved_access_serial(),
             beat_at: 0,
             ticked_at: 0,
             swept_at: 0,

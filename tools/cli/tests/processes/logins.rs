@@ -125,6 +125,20 @@ fn wrong_passwords_are_counted_and_logged_sparingly_and_without_secrets() {
 }
 
 #[test]
+fn a_list_that_an_earlier_release_saved_in_the_clear_is_obeyed_and_then_sealed() {
+    let cluster = launch_secure();
+    let (given, saved) =
+        (cluster.node_dir(0).join("access.json"), cluster.state_dir(0).join("access.json"));
+    let first_list = fs::read(&given).unwrap();
+    cluster.kill(&ALL);
+    succeeds(&cluster, "user add shop --role=reader --prefix=tell-tale");
+    fs::rename(&given, &saved).and_then(|()| fs::write(&given, first_list)).unwrap();
+    cluster.start(0).unwrap();
+    log_in(&cluster, 0, "shop");
+    eventually("it to be sealed", || !fs::read_to_string(&saved).unwrap().contains("tell-tale"));
+}
+
+#[test]
 fn only_a_reissued_certificate_is_good_for_a_new_host() {
     let cluster = launch_secure();
     let settings = ClientSettings::load(&cluster.dir()).unwrap();

@@ -143,3 +143,19 @@ fn a_list_that_nodes_could_not_take_is_never_signed() {
     }
     assert_eq!(borsh::object_length(&*operator.access).unwrap(), MAX_ACCESS_BYTES);
 }
+
+#[test]
+fn a_saved_list_shows_no_prefix_and_still_serves_a_node_or_the_operator() {
+    let cluster = Cluster::new();
+    let (first_file, mut operator) = (cluster.read("access.json"), cluster.operator());
+    operator.add_user("shop", Role::Reader, vec!["tell-tale".into()]).unwrap();
+    cluster.node(0).remember_access(&operator.access).unwrap();
+    let saved = cluster.read("node-0/state/access.json");
+    assert!(!saved.contains("tell-tale") && !saved.contains(&hex::encode("tell-tale")));
+
+    cluster.write("node-0/access.json", &first_file);
+    assert_eq!(*cluster.node(0).access, *operator.access);
+    cluster.write("access.json", &saved);
+    cluster.operator().remove_user("shop").unwrap();
+    assert_eq!(cluster.operator().access.serial, operator.access.serial + 1);
+}

@@ -83,3 +83,4 @@ A page tells what was known when it was written. [The documents](../docs) tell w
 - [An idle client lost the cluster when every node was replaced](bug-idle-client-loses-cluster.md).
 - [`redis.asyncio` had no settings that keep an impostor out](bug-asyncio-trusts-the-system.md): it adds the cluster's authority to the system's.
 - [The saved list of users showed key prefixes](bug-prefixes-in-the-clear.md): `state/access.json` was only signed.
+- [A revoked password could still peek](bug-revoked-password-peeks.md): a login was checked against a quorum only once.

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use pawl_core::{
     Advice, Ask, BUCKETS, Call, CallId, CallReply, Failure, Key, MAX_LISTINGS, MAX_VALUE_BYTES,
-    MAX_VERSION, Membership, NodeId, Operation, Outcome, Peeked, ShardId, Tag, WriteName,
+    MAX_VERSION, Membership, Micros, NodeId, Operation, Outcome, Peeked, ShardId, Tag, WriteName,
 };
 use slab::Slab;
 use xxhash_rust::xxh3::xxh3_128;
@@ -23,6 +23,9 @@ pub const DIRECT_FORMAT: &str = "3";
 /// Nodes and libraries speak this too, so that either can be upgraded first. It has no
 /// advice, no announcements, and no welcome without a map.
 pub const PREVIOUS_DIRECT_FORMAT: &str = "2";
+/// A node answers peeks only for this long after it began a read that a quorum answered, and a
+/// revocation waits this out. It is longer than any read takes.
+pub const LOGIN_LEASE: Micros = 3_000_000;
 
 /// Room for the largest write.
 const MAX_CALL_BYTES: usize = 5 << 10;
@@ -64,7 +67,8 @@ pub trait Replicas {
     fn count_login(&mut self) -> u64;
 
     /// Whether a read that was submitted after that login, by any client, has been answered. Its
-    /// quorum has then brought this node every revocation from before the login.
+    /// quorum has then brought this node every revocation from before the login. That lapses unless some
+    /// such read began within the last [`LOGIN_LEASE`].
     fn has_checked(&self, login: u64) -> bool;
 
     /// Asks for one call of [`crate::Session::follow_up`], once `tag` is settled or it is too late.
@@ -81,8 +85,8 @@ pub(crate) struct Direct {
     addresses_given: usize,
     /// What it was last given, or `None` if it takes none.
     advice: Option<Arc<Advice>>,
-    /// The number of its login, until that is known to have been checked.
-    unchecked: Option<u64>,
+    /// The number of its login, or 0 if that was checked before its welcome.
+    login: u64,
 }
 
 #[derive(Clone, PartialEq, Eq)]
@@ -158,11 +162,8 @@ impl Direct {
         if let Some(advice) = advice.as_deref() {
             advice.serialize(&mut bytes).expect("it is plain data");
         }
-        let number = replicas(server).count_login();
-        (
-            Direct { number, calls: Slab::new(), listings: 0, addresses_given, advice, unchecked },
-            bytes,
-        )
+        let (number, login) = (replicas(server).count_login(), unchecked.unwrap_or(0));
+        (Direct { number, calls: Slab::new(), listings: 0, addresses_given, advice, login }, bytes)
     }
 
     /// Goes ahead of a reply, and so shares its packet. A login that has been revoked is told nothing.
@@ -309,9 +310,8 @@ impl Direct {
         self.calls.len() < MAX_CALLS
     }
 
-    fn is_checked(&mut self, server: &mut impl Server) -> bool {
-        self.unchecked.take_if(|login| replicas(server).has_checked(*login));
-        self.unchecked.is_none()
+    fn is_checked(&self, server: &mut impl Server) -> bool {
+        replicas(server).has_checked(self.login)
     }
 
     fn peek(
@@ -337,7 +337,7 @@ impl Direct {
 }
 
 /// A read whose only use is its quorum.
-pub(crate) fn check_of_logins() -> Operation {
+pub fn check_of_logins() -> Operation {
     Operation::Read { key: Key::new(b"") }
 }
 

@@ -24,7 +24,8 @@ mod slow_clients;
 mod wire;
 
 pub use direct::{
-    DIRECT_FORMAT, PREVIOUS_DIRECT_FORMAT, Replicas, Welcome, decode_frame, encode_frame,
+    DIRECT_FORMAT, LOGIN_LEASE, PREVIOUS_DIRECT_FORMAT, Replicas, Welcome, check_of_logins,
+    decode_frame, encode_frame,
 };
 pub use refusal::Refusal;
 pub use server::{Identity, Isolation, Server, Topology};

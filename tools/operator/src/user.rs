@@ -1,10 +1,13 @@
 //! `pawl user`.
 
 use std::path::{Path, PathBuf};
+use std::thread;
+use std::time::Duration;
 
 use anstream::println;
 use anyhow::{Context, ensure};
 use pawl_plan::OperatorFolder;
+use pawl_resp::LOGIN_LEASE;
 use pawl_trust::Role;
 
 use crate::fleet::Fleet;
@@ -153,6 +156,10 @@ fn revoke(folder: &OperatorFolder, command: &str) -> anyhow::Result<()> {
          until it succeeds. In a clone-safe cluster, only nodes that have been admitted count.",
         words::list("shard", unconfirmed_shards)
     );
+    if !folder.manifest.insecure_clients {
+        // Even if every node has confirmed, since a retired node or a clone may be answering peeks.
+        thread::sleep(Duration::from_micros(LOGIN_LEASE));
+    }
     println!(
         "The old password is revoked for good: a write quorum of every shard has confirmed it."
     );

@@ -175,7 +175,8 @@ impl Clients {
             self.requests.meter().count_reads(exchange.coordinator.take_read_counts());
         }
         for (ticket, outcome) in outcomes.drain(..) {
-            let (slot, ticket) = self.requests.finish(ticket, &outcome, exchange.links.now);
+            let caller = self.requests.finish(ticket, &outcome, exchange.links.now);
+            let Some((slot, ticket)) = caller else { continue };
             let client = &mut self.all[slot];
             self.buffers.lend(&mut client.output);
             self.requests.shedder.on_outcome(&client.backlog, exchange.links.now);

@@ -7,12 +7,12 @@ use pawl_core::{
     Advice, Failure, Key, Membership, Micros, NodeId, Operation, Outcome, Peeked, ShardId,
     ShardState, Tag, Ticket, WriteName,
 };
-use pawl_resp::Isolation;
+use pawl_resp::{Isolation, check_of_logins};
 use pawl_trust::{Access, Verified};
 use rustix::time::{ClockId, clock_gettime};
 use slab::Slab;
 
-use super::follow_ups::FollowUps;
+use super::follow_ups::{Caller, FollowUps};
 use crate::connection::{Backlog, Shedder};
 use crate::peers::Exchange;
 use crate::state::{Meter, Node, Write};
@@ -41,8 +41,8 @@ pub(super) struct Serving<'a> {
 
 /// An operation under way. Its place in the slab is the coordinator's ticket for it.
 struct Pending {
-    slot: usize,
-    ticket: u32,
+    /// `None` for a read that only renews the lease on logins.
+    caller: Option<Caller>,
     began: Micros,
     /// The last before it began.
     login: u64,
@@ -78,14 +78,17 @@ impl Requests {
         &self.node.meters[usize::from(self.worker)]
     }
 
-    /// Counts an outcome, and says whose it is: the client's slot and its session's own ticket.
-    pub fn finish(&mut self, ticket: Ticket, outcome: &Outcome, now: Micros) -> (usize, u32) {
-        let Pending { slot, ticket, began, login } = self.pending.remove(ticket as usize);
+    /// Counts an outcome, and says whose it is.
+    pub fn finish(&mut self, ticket: Ticket, outcome: &Outcome, now: Micros) -> Option<Caller> {
+        let Pending { caller, began, login } = self.pending.remove(ticket as usize);
         if matches!(outcome, Outcome::Read(_) | Outcome::Failed(Failure::Lost)) {
-            self.node.logins.on_read(login);
+            self.node.logins.on_read(login, began);
         }
-        self.meter().count_outcome(outcome, now - began);
-        (slot, ticket)
+        caller.inspect(|_| self.meter().count_outcome(outcome, now - began))
+    }
+
+    fn begin(&mut self, caller: Option<Caller>, now: Micros) -> u32 {
+        self.pending.insert(Pending { caller, began: now, login: self.node.logins.latest() }) as u32
     }
 
     pub fn serve<'a>(
@@ -104,8 +107,11 @@ impl Serving<'_> {
         let now = self.exchange.links.now;
         self.requests.shedder.on_operation(self.backlog, now);
         self.requests.taken_on += 1;
-        let login = self.requests.node.logins.latest();
-        self.requests.pending.insert(Pending { slot: self.slot, ticket, began: now, login }) as u32
+        self.requests.begin(Some((self.slot, ticket)), now)
+    }
+
+    fn has_users(&self) -> bool {
+        !self.requests.node.folder.manifest.insecure_clients
     }
 
     fn hand_over(
@@ -152,6 +158,11 @@ impl pawl_resp::Replicas for Serving<'_> {
         if self.requests.node.reach.is_cut_off_from(shard) {
             return None;
         }
+        let now = self.exchange.links.now;
+        if self.has_users() && self.requests.node.logins.claim_renewal(now) {
+            let ticket = self.requests.begin(None, now);
+            self.hand_over(Some(ticket), None, shard, check_of_logins());
+        }
         let Requests { node, access, .. } = &*self.requests;
         // The login was checked before the peek. Since then another thread may have learnt of its
         // revocation, and stored a later write.
@@ -180,7 +191,9 @@ impl pawl_resp::Replicas for Serving<'_> {
     }
 
     fn has_checked(&self, login: u64) -> bool {
-        self.requests.node.logins.is_checked(login)
+        let node = &self.requests.node;
+        // Not by the time of this turn, since the process may have been paused after it began.
+        node.logins.is_checked(login) && (!self.has_users() || node.logins.is_leased(node.now()))
     }
 
     fn watch(&mut self, ticket: u32, shard: ShardId, key: Key, tag: Tag) {
@@ -209,7 +222,7 @@ impl pawl_resp::Server for Serving<'_> {
     }
 
     fn access(&self) -> Option<&Access> {
-        (!self.requests.node.folder.manifest.insecure_clients).then_some(&**self.requests.access)
+        self.has_users().then_some(&**self.requests.access)
     }
 
     fn on_wrong_password(&mut self) {

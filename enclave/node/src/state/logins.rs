@@ -1,14 +1,24 @@
-//! Which logins of direct clients have been checked against a quorum's list of users.
+//! Which logins of direct clients have been checked against a quorum's list of users, and until when.
 //!
 //! Any read by a quorum does that for every login from before it began, so a storm of logins costs few.
+//! The check lapses, since a node that is cut off would otherwise never learn of a revocation.
 
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::SeqCst;
+
+use pawl_core::{INTERVAL, Micros};
+use pawl_resp::LOGIN_LEASE;
+
+/// Early enough that one renewal can fail, and no peek has to wait.
+const RENEWAL_INTERVAL: Micros = LOGIN_LEASE / 3;
 
 #[derive(Default)]
 pub(crate) struct Logins {
     made: AtomicU64,
     checked: AtomicU64,
+    /// When the read began that last renewed the lease.
+    leased_at: AtomicU64,
+    renew_at: AtomicU64,
 }
 
 impl Logins {
@@ -23,13 +33,55 @@ impl Logins {
     }
 
     /// The list that the quorum brought has been published by now, so whoever sees this sees that too.
-    pub fn on_read(&self, latest: u64) {
+    pub fn on_read(&self, latest: u64, began: Micros) {
         if !self.is_checked(latest) {
             self.checked.fetch_max(latest, SeqCst);
+        }
+        // Every worker's every read comes here, so few of them write.
+        if began >= self.leased_at.load(SeqCst) + INTERVAL {
+            self.leased_at.fetch_max(began, SeqCst);
+            self.renew_at.fetch_max(began + RENEWAL_INTERVAL, SeqCst);
         }
     }
 
     pub fn is_checked(&self, login: u64) -> bool {
         self.checked.load(SeqCst) >= login
+    }
+
+    pub fn is_leased(&self, now: Micros) -> bool {
+        now < self.leased_at.load(SeqCst) + LOGIN_LEASE
+    }
+
+    /// Whether the caller is the one to make a read that renews the lease.
+    pub fn claim_renewal(&self, now: Micros) -> bool {
+        let put_off = |at| (now >= at).then_some(now + RENEWAL_INTERVAL);
+        self.renew_at.fetch_update(SeqCst, SeqCst, put_off).is_ok()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const START: Micros = 100 * LOGIN_LEASE;
+
+    #[test]
+    fn a_read_checks_only_the_logins_from_before_it_began() {
+        let logins = Logins::default();
+        let (earlier, latest, later) = (logins.count(), logins.latest(), logins.count());
+        logins.on_read(latest, START);
+        assert!(logins.is_checked(earlier) && !logins.is_checked(later));
+    }
+
+    #[test]
+    fn the_lease_runs_from_when_the_read_began_and_one_caller_renews_it() {
+        let logins = Logins::default();
+        assert!(!logins.is_leased(START));
+        logins.on_read(0, START);
+        assert!(
+            logins.is_leased(START + LOGIN_LEASE - 1) && !logins.is_leased(START + LOGIN_LEASE)
+        );
+        let due = START + RENEWAL_INTERVAL;
+        assert_eq!([due - 1, due, due].map(|now| logins.claim_renewal(now)), [false, true, false]);
     }
 }

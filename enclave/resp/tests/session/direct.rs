@@ -165,6 +165,15 @@ fn its_peeks_wait_until_a_quorum_has_been_read_since_it_came() {
 }
 
 #[test]
+fn a_check_that_has_lapsed_is_made_again_even_after_a_welcome() {
+    let (mut client, _operator, _dir) = entered_as(Role::Reader);
+    (client.node.peeked, client.node.has_lease_lapsed) = (Some(peeked(false)), true);
+    client.send(frames(&[peek("m:1")]));
+    client.end(0, Outcome::Failed(Failure::NoQuorum));
+    assert_eq!(replies(&mut client), [CallReply::Peeked(None)]);
+}
+
+#[test]
 fn such_a_peek_shows_nothing_if_the_quorum_brings_a_revocation() {
     let (mut client, password, mut operator, _dir) = secured(Role::Reader);
     client.expect(&[(&format!("AUTH app {password}"), "+OK")]);

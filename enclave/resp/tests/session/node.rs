@@ -23,6 +23,7 @@ pub struct Node {
     pub advice: Arc<Advice>,
     pub logins: u64,
     pub checked_logins: u64,
+    pub has_lease_lapsed: bool,
     /// The reply to any peek.
     pub peeked: Option<Peeked>,
     /// The tickets of the peeks that are owed a follow-up.
@@ -50,6 +51,7 @@ impl Client {
             advice: Arc::default(),
             logins: 0,
             checked_logins: 0,
+            has_lease_lapsed: false,
             peeked: None,
             watches: Vec::new(),
         };
@@ -165,7 +167,7 @@ impl Replicas for Node {
     }
 
     fn has_checked(&self, login: u64) -> bool {
-        login <= self.checked_logins
+        login <= self.checked_logins && !self.has_lease_lapsed
     }
 
     fn watch(&mut self, ticket: u32, _: ShardId, _: Key, _: Tag) {

@@ -124,13 +124,20 @@ fn a_revoked_password_that_is_welcomed_by_a_node_with_an_old_list_gets_no_peek()
     cluster.kill(peers);
     cluster.unpause(0);
 
-    // The threat model allows this. It shows that nothing but the check stops the thief.
-    eventually("a peek on the earlier connection", || earlier.can_peek(shards));
     let mut thief = Direct::connect_with_a_digest(cluster, 0, &host.old_login);
     for _ in 0..2 {
         assert!(!thief.can_peek(shards), "a revoked password was shown a register");
-        assert!(earlier.can_peek(shards));
+        assert!(!earlier.can_peek(shards), "its open connection was shown a register");
     }
+}
+
+#[test]
+fn peeks_go_on_past_the_lease_while_a_quorum_can_be_read() {
+    let host = Host::of(plan(&[]));
+    let mut client = Direct::connect_with_a_digest(&host.cluster, 0, &host.old_login);
+    eventually("a peek", || client.can_peek(4));
+    sleep(Duration::from_micros(pawl_resp::LOGIN_LEASE));
+    eventually("a peek after the lease", || client.can_peek(4));
 }
 
 #[test]

@@ -84,3 +84,8 @@ A page tells what was known when it was written. [The documents](../docs) tell w
 - [`redis.asyncio` had no settings that keep an impostor out](bug-asyncio-trusts-the-system.md): it adds the cluster's authority to the system's.
 - [The saved list of users showed key prefixes](bug-prefixes-in-the-clear.md): `state/access.json` was only signed.
 - [A revoked password could still peek](bug-revoked-password-peeks.md): a login was checked against a quorum only once.
+- [Earlier lives that waited for a vouch crossed a move, and served a retired version](bug-late-vouch-revives-clones.md).
+- [A readmission replaced five true disks with the memory of two outlived lives](bug-readmit-from-frozen-clones.md).
+- [Lives from before `resume --clone-safe` served a retired version](bug-lives-from-before-the-option.md).
+- [One full disk made `readmit` refuse the other nodes](bug-readmit-behind-full-disk.md).
+- [`readmit` did its work, and then held the ledger for a minute](bug-readmit-waits-a-minute.md).

@@ -148,11 +148,19 @@ class Verdict:
             if op.start >= mark.start and op.outcome == "ok" and not (op.writes and op.version):
                 for place in (("shard", self.shards[op.key]), ("node", op.node)):
                     first[place, op.writes] = min(op.end, first.get((place, op.writes), op.end))
+        # Any one thread of a proxy may be stuck, so each connection that reads through one must be answered.
+        readers = {}
+        for op in self.ops:
+            if op.client.startswith(("mixed", "reader")) and str(op.node).startswith("proxy"):
+                readers[op.client] = op.node
+                if op.start >= mark.start and op.outcome == "ok" and not op.writes:
+                    place = ("client", op.client)
+                    first[place, False] = min(op.end, first.get((place, False), op.end))
         places = [("shard", shard) for shard in mark.shards or range(self.target["shards"])]
         places += [("node", node) for node in mark.nodes or entrances(self.target)]
-        took, place = max(
-            (first.get((p, writes), float("inf")) - mark.start, str(p)) for p in places for writes in (False, True)
-        )
+        wanted = [(place, writes) for place in places for writes in (False, True)]
+        wanted += [(("client", client), False) for client, proxy in readers.items() if ("node", proxy) in places]
+        took, place = max((first.get(it, float("inf")) - mark.start, str(it[0])) for it in wanted)
         self.healing.append(round(took / SECOND, 2))
         if took > HEALING_LIMIT:
             self.fail(f"{place} served again {took / SECOND:.1f} s after faults stopped at {mark.start}", [])

@@ -9,7 +9,7 @@ import random
 import signal
 import time
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import closing
+from contextlib import ExitStack, closing
 
 from client import Client, CommandLine, Request
 from history import SECOND, now, shard_of
@@ -52,9 +52,10 @@ class Recorder:
         return missed
 
     def answers(self, nodes):
-        """Whether each of `nodes` answers a read."""
-        for node in nodes:
-            with closing(Client(self.folder, "sweep", node)) as client:
+        """Whether each of `nodes` answers a read on several connections at once, which a proxy deals to all its threads."""
+        with ExitStack() as stack:
+            for node in nodes * 4:
+                client = stack.enter_context(closing(Client(self.folder, "sweep", node)))
                 if not any(op.answered for op in client.send(Request("GET", [f"{self.target['prefix']}:unused"]))):
                     return False
         return True

@@ -71,9 +71,17 @@ pub fn read(path: &Path) -> Result<String, Error> {
 }
 
 pub fn read_json<T: DeserializeOwned>(path: &Path) -> Result<T, Error> {
-    let text = read(path)?;
-    parse_json::<Header>(path, &text)?.check(path)?;
-    parse_json(path, &text)
+    parse_versioned(path, &read(path)?)
+}
+
+/// For a file that no host can touch, and that may be as long as its writer made it.
+pub fn read_own_json<T: DeserializeOwned>(path: &Path) -> Result<T, Error> {
+    parse_versioned(path, &std::fs::read_to_string(path).map_err(failure_at(path))?)
+}
+
+fn parse_versioned<T: DeserializeOwned>(path: &Path, text: &str) -> Result<T, Error> {
+    parse_json::<Header>(path, text)?.check(path)?;
+    parse_json(path, text)
 }
 
 pub fn parse_json<T: DeserializeOwned>(path: &Path, text: &str) -> Result<T, Error> {

@@ -32,7 +32,14 @@ fn no_overlap_with_a_write_makes_a_read_stale() {
 
 #[test]
 fn a_second_read_never_goes_back() {
-    Case { reads: 2, ..SMALLEST }.check(2);
+    for decider in [false, true] {
+        Case { reads: 2, decider, ..SMALLEST }.check(8);
+    }
+}
+
+#[test]
+fn a_retraction_never_undoes_what_a_read_has_finished() {
+    Case { reads: 2, gives_up: true, ..SMALLEST }.check(8);
 }
 
 #[test]

@@ -137,7 +137,7 @@ impl OperatorFolder {
 
     /// One of the operator's own records, or `None` if it has never been written.
     pub fn read_record<T: DeserializeOwned>(&self, name: &str) -> Result<Option<T>, Error> {
-        match files::read_json(&self.private_dir().join(name)) {
+        match files::read_own_json(&self.private_dir().join(name)) {
             Err(Error::Missing { .. }) => Ok(None),
             other => other.map(Some),
         }

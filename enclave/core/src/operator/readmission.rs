@@ -7,7 +7,7 @@
 //! must show that none of them was replaced in that way before the ledger had it.
 
 use super::{Action, Ledger, Obstacle, Order, Reports};
-use crate::{Membership, NodeId, ShardId, Standing, awaiting_readmission};
+use crate::{Membership, NodeId, Report, ShardId, Standing, awaiting_readmission};
 
 /// Fails if waiting is of no use, once no order is left to send.
 pub(super) fn check(
@@ -16,8 +16,9 @@ pub(super) fn check(
     failing: &[NodeId],
     reports: Reports,
 ) -> Result<(), Obstacle> {
-    let mut named = reports.iter().filter(|(node, _)| alone.contains(node));
-    let are_all_in = !alone.is_empty() && named.all(|it| it.1.standing.serving_epoch().is_some());
+    let waits =
+        |it: &(NodeId, Report)| alone.contains(&it.0) && it.1.standing.serving_epoch().is_none();
+    let are_all_in = !alone.is_empty() && !reports.iter().any(waits);
     if !awaiting_readmission(membership, reports, failing).is_empty() {
         Err(Obstacle::NotAdmitted)
     } else if are_all_in

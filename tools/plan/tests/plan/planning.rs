@@ -233,3 +233,17 @@ fn loopback_has_the_defaults_of_the_command_line() {
     );
     assert_eq!(parse("plan --dir d --racks a,b,a").racks, ["a", "b", "a"]);
 }
+
+/// The ledgers of the largest plans are longer than any file that a node would read.
+#[test]
+fn the_operator_reads_any_record_that_it_has_written() {
+    let cluster = crate::Cluster::new();
+    let record = std::collections::BTreeMap::from([("text".to_owned(), "x".repeat(17 << 20))]);
+    #[derive(serde::Deserialize)]
+    struct Long {
+        text: String,
+    }
+    cluster.operator().write_record("long.json", &record).unwrap();
+    let read: Long = cluster.operator().read_record("long.json").unwrap().unwrap();
+    assert_eq!(read.text.len(), 17 << 20);
+}

@@ -12,7 +12,6 @@ MARKS = {
     "reads": "every read must be answered, unless a write to its register was caught in flight",
     "serves": "every request must be answered, except a plain write through a proxy",
     "may-halt": "CLUSTERDOWN is allowed, as it is nowhere else",
-    "rolled-back": "the values written now will be on no disk, so they may be LOST, as no others may",
     "healed": "faults have stopped, so each shard, node and proxy must read and write within 10 s",
 }
 HEALING_LIMIT = 10 * SECOND
@@ -40,7 +39,7 @@ class Verdict:
         for mark in marks:
             if mark.kind == "healed":
                 self._check_healing(mark)
-            elif mark.kind not in ("may-halt", "rolled-back"):
+            elif mark.kind != "may-halt":
                 self._check_span(mark)
 
     def fail(self, reason, ops):
@@ -90,20 +89,7 @@ class Verdict:
         )
 
     def _check_losses(self):
-        lost = [op for op in self.ops if op.outcome == "LOST" and op.command != "MGET"]
-        self._forbid("LOST, though the value was on a disk", [op for op in lost if not self._may_be_lost(op)])
-
-    def _may_be_lost(self, op):
-        """It needs a value that was rolled back, and that no later write had replaced. A delete is never lost."""
-        writes = [other for other in self.registers[op.key] if other.writes]
-        replaced = max((write.start for write in writes if write.outcome == "ok" and write.end < op.start), default=0)
-        return any(
-            write.start <= min(mark.end, op.end) and (mark.end if write.uncertain else write.end) >= max(mark.start, replaced)
-            for mark in self.marks
-            if mark.kind == "rolled-back"
-            for write in writes
-            if write.value and (write.outcome == "ok" or write.uncertain)
-        )
+        self._forbid("LOST, as no register may be", [op for op in self.ops if op.outcome == "LOST"])
 
     def _check_listings(self):
         wrong = []

@@ -81,18 +81,8 @@ class Checker(unittest.TestCase):
         self.assertFalse(violations([V2, reset(4, 5, 1), read(6, 7, "v1", 1)]))
         self.assertTrue(violations([V2, write(4, 5, "v1", version=1), read(6, 7, "v1", 1)]))
 
-    def test_lost_needs_a_value_that_was_rolled_back(self):
-        rolled_back, b = Mark("rolled-back", 2, 6), write(2, 3, "b")
-        self.assertFalse(violations([A, b, lost(9, 9)], rolled_back))
-        self.assertTrue(violations([A, b, lost(9, 9)]))
-        for name, ops in {
-            "on the old disks": [A],
-            "refused": [A, write(2, 3, "b", "TRYAGAIN")],
-            "deleted": [b, write(4, 5, None)],
-            "mended": [b, write(7, 8, "c")],
-        }.items():
-            with self.subTest(name):
-                self.assertTrue(violations([*ops, lost(9, 9)], rolled_back))
+    def test_nothing_excuses_lost(self):
+        self.assertTrue(violations([A, lost(9, 9)]))
 
     def test_a_listing_has_the_keys_that_were_written(self):
         self.assertFalse(violations([A, listing(2, 3, True), listing(0, 3, None)]))

@@ -47,18 +47,13 @@ def test_notaries_and_lost_registers_are_shown(cluster, page):
         client.sendall(b"SET {06S}secret secret\r\n")
         assert client.recv(64) == b"+OK\r\n"
 
-    def look():
-        return page.request.get(f"http://{cluster.http(VIEWER)}/overview.json").json()["shards"][0]
+    # Only release 0.2 can leave a register lost, so the page is told of one.
+    def lose_one(route):
+        overview = route.fetch().json()
+        overview["shards"][0]["lost"] = 1
+        route.fulfill(json=overview)
 
-    # Long enough for any kept value to have been reported; then wait until none is.
-    page.wait_for_timeout(1500)
-    while look()["kept_values"]:
-        page.wait_for_timeout(100)
-    replicas = [replica["node"] for replica in look()["replicas"]]
-    cluster.kill(*replicas)
-    for node in replicas:
-        shutil.rmtree(cluster.dir / f"node-{node}" / "state")
-    cluster.start(*replicas)
+    page.route("**/overview.json", lose_one)
     expect(page.locator(".shard").first.locator(".lost")).to_be_visible()
     expect(page.locator("#totals div", has_text="lost registers").locator("dd")).to_have_text("1")
     assert "secret" not in page.content()

@@ -30,8 +30,8 @@ pub enum Message {
     Request { round: RoundId, shard: ShardId, membership: MembershipNumber, request: Request },
     /// The reply to a `Request`, with the epoch that the replica serves in.
     Reply { round: RoundId, reply: Result<(Epoch, Answer), Refusal> },
-    /// The record with this tag is complete. If it is `on_enough_disks`, a notary may forget its
-    /// value. There is no reply.
+    /// The record with this tag is complete. There is no reply. Only release 0.2 sets or heeds
+    /// `on_enough_disks`, which lets its notaries forget the value.
     Settle { shard: ShardId, epoch: Epoch, key: Key, tag: Tag, on_enough_disks: bool },
     /// This attempt to finish a record has failed, and will never succeed. There is no reply.
     Retract { shard: ShardId, key: Key, attempt: RoundId },
@@ -147,7 +147,7 @@ pub enum Pull {
     },
     /// The records with these tags, or failing that higher ones.
     Search(Vec<(Key, Tag)>),
-    /// Whether these records, or higher ones, are on the disk.
+    /// Whether these records, or higher ones, are on the disk. Only a notary of release 0.2 asks.
     Flushed(Vec<(Key, Tag)>),
     /// Asks for the roll, and that the sender's life be put on it.
     Enrol(Option<Life>),

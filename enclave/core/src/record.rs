@@ -88,8 +88,8 @@ impl Deref for Key {
 /// It is a single allocation, laid out as it travels and as it is stored: the tag, flags, the key's
 /// length, the key, the value and, if a salvage has lifted it, the epoch that it came from.
 ///
-/// A *bare tag* is a record without its value: a notary has forgotten it, or a replica has lost it.
-/// Only a complete record is ever made bare, so a bare tag is always settled.
+/// A *bare tag* is a record without its value: only the notaries of release 0.2 make them, but
+/// they live on in memories and on disks. Only a complete record was ever made bare, so each is settled.
 #[derive(Clone, PartialEq, Eq, Hash)]
 pub struct Record(Arc<[u8]>);
 
@@ -111,7 +111,7 @@ impl Record {
         Record::assemble(key, tag, content, value.unwrap_or_default(), None)
     }
 
-    /// What a notary keeps of a record with this content. A tombstone has nothing to lose.
+    /// What is left of a record with this content when its value is gone. A tombstone has nothing to lose.
     pub fn without_value(key: &[u8], tag: Tag, content: Content) -> Record {
         let content = if content == Content::Value { Content::Bare } else { content };
         Record::assemble(key, tag, content, &[], None)

@@ -82,13 +82,6 @@ impl Register {
         }
     }
 
-    /// Keeps only the key and the tag of the settled record, if it is still this one.
-    pub fn forget_value(&mut self, tag: Tag) {
-        if let Some(settled) = self.settled.as_mut().filter(|settled| settled.tag() == tag) {
-            *settled = Record::without_value(settled.key(), tag, settled.content());
-        }
-    }
-
     /// `None` at rest, when the settled record says all that there is to say.
     pub fn confirmations(&mut self) -> Option<&mut Confirmations> {
         self.pending.as_mut().map(|pending| &mut pending.confirmations)

@@ -22,10 +22,9 @@ pub struct Report {
     pub usage: Usage,
     /// The highest epoch in which any of its records was written.
     pub highest_epoch: Epoch,
-    /// How many registers a replica has only the bare tag of. A notary reports none.
+    /// How many registers it has only the bare tag of. A notary of release 0.2 reports none.
     pub lost: u64,
-    /// How many values a notary keeps because they are not known to be on enough disks, settled or
-    /// not. A replica reports none.
+    /// How many values a notary holds, settled or not. A replica reports none.
     pub kept_values: u64,
     /// The digest of its roll, or 0 if it has none. A status carries these apart from its reports.
     #[borsh(skip)]
@@ -135,6 +134,23 @@ pub fn lost_registers(membership: &Membership, reports: &[(NodeId, Report)]) -> 
     let (_, serving) = serving_peers(reports);
     let counts = |node: &NodeId| serving.contains(node) && membership.is_replica(*node);
     reports.iter().filter(|(node, _)| counts(node)).map(|(_, it)| it.lost).min().unwrap_or(0)
+}
+
+/// Whether this member serves without values that another may have. One that is away, or has not
+/// recovered, has not shown that it lacks them too.
+pub fn is_seeking_values(
+    membership: &Membership,
+    me: NodeId,
+    reports: &[(NodeId, Report)],
+) -> bool {
+    let serving =
+        |node| reports.iter().find(|it| it.0 == node && it.1.standing.serving_epoch().is_some());
+    let lacked = serving(me).map_or(0, |(_, own)| own.lost);
+    let lacks_as_many = |&node: &NodeId| {
+        let is_empty = |report: &Report| membership.is_notary(node) && report.kept_values == 0;
+        serving(node).is_some_and(|(_, report)| report.lost >= lacked || is_empty(report))
+    };
+    lacked > 0 && !membership.members().iter().all(lacks_as_many)
 }
 
 /// The members that wait to be admitted, if the shard will not write again without the operator or a

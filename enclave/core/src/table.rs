@@ -13,7 +13,7 @@ use crate::{Content, Epoch, Record, Settings, Tag};
 
 /// The XOR of a keyed hash of each register's key, `newest` tag and `settled` tag. It can be kept
 /// up to date one register at a time, and only someone who knows the key can forge a match.
-/// Values play no part, so a notary's digests are the same as a replica's.
+/// Values play no part, so a bare tag has the same digest as its record.
 pub type Digest = u128;
 
 /// The newest record of each register, counted.
@@ -154,11 +154,8 @@ impl Table {
         newest.filter(|record| record.is_bare())
     }
 
-    /// The settled records of one bucket that have values.
-    pub fn settled_values(&self, bucket: u16) -> impl Iterator<Item = &Record> {
-        let count = self.buckets[usize::from(bucket)].totals.settled_values as usize;
-        let settled = self.bucket(bucket).filter_map(Register::settled);
-        settled.filter(|record| record.content() == Content::Value).take(count)
+    pub fn has_bare_tags(&self, bucket: u16) -> bool {
+        self.buckets[usize::from(bucket)].totals.bare > 0
     }
 
     pub fn highest_epoch(&self) -> Epoch {
@@ -187,17 +184,8 @@ impl Table {
         })
     }
 
-    pub fn forget_value(&mut self, key: &[u8], tag: Tag) {
-        self.update(key, |register| register.forget_value(tag));
-    }
-
-    pub fn settle(&mut self, key: &[u8], tag: Tag, forgets_value: bool) {
-        self.update(key, |register| {
-            register.settle(tag);
-            if forgets_value {
-                register.forget_value(tag);
-            }
-        });
+    pub fn settle(&mut self, key: &[u8], tag: Tag) {
+        self.update(key, |register| register.settle(tag));
     }
 
     /// `None` unless a write is under way.

@@ -15,8 +15,6 @@ FOREVER = 2**63
 def no_bound(trial, host):
     """Restarts go round all nodes, ever faster, until recovery cannot keep up. No answer may be wrong on the way."""
     trial.folder.mark(Mark("may-halt", now(), FOREVER))
-    if trial.layout.notaries:
-        trial.folder.mark(Mark("rolled-back", 0, FOREVER))
     host.slow(host.nodes, host.nodes, 0.002)
     for turn in range(48):
         host.restart([turn % len(host.nodes)])

@@ -64,6 +64,12 @@ impl Finding {
         Self { promise: promise.into(), passed, text: text.into() }
     }
 
+    /// `LOST` is no wrong answer, so the checker lets it pass. But nothing excuses it.
+    pub fn of_losses(requests: usize) -> Option<Self> {
+        let text = format!("{requests} requests got LOST");
+        (requests > 0).then(|| Self::new(Promise::WritesLast, false, text))
+    }
+
     /// What the checker's verdict means for the first two promises.
     pub fn of_history(history: &pawl_check::Verdict, corrupt_replies: usize) -> Vec<Self> {
         let sound = history.is_linearizable();
@@ -80,5 +86,20 @@ impl Finding {
             findings.push(Self::new(Promise::WritesLast, true, text));
         }
         findings
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn one_lost_register_breaks_the_first_promise_though_no_answer_was_wrong() {
+        let verdict = |lost| {
+            let sound = Finding::new(Promise::WritesLast, true, "every read was right");
+            let findings = Vec::from_iter([sound].into_iter().chain(Finding::of_losses(lost)));
+            Promise::WritesLast.verdict(&findings)
+        };
+        assert_eq!([0, 1].map(verdict), [Verdict::Kept, Verdict::Broken]);
     }
 }

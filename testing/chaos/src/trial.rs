@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use anstream::eprintln;
 use pawl_check::{History, Initial};
-use pawl_load::{Load, Options, Recording, Target, Workload, clock, preload, read_back};
+use pawl_load::{Ending, Load, Options, Recording, Target, Workload, clock, preload, read_back};
 
 use crate::cluster::{Cluster, Plan, Ports};
 use crate::findings::{Finding, Promise};
@@ -16,7 +16,7 @@ use crate::layout::{Layout, rack_name};
 use crate::monitor::{self, Glance};
 use crate::report::{Report, Setting, Timeline};
 use crate::scenario::Scenario;
-use crate::stage::{Notes, Stage, loss, outage, undone, worst_cut};
+use crate::stage::{Notes, Stage, outage, undone, worst_cut};
 use crate::{Args, evidence};
 
 /// An error means that the trial could not begin, or its load broke. All else is a finding.
@@ -58,8 +58,7 @@ pub fn run(scenario: Scenario, args: &Args, interrupted: &AtomicBool) -> anyhow:
         [load, preloaded].into_iter().chain(notes.sweeps).collect(),
         Duration::ZERO,
     );
-    // Every scenario ends with its true disks back, so here no register may be lost. The nodes that
-    // the load was first given may all have been retired.
+    // The nodes that the load was first given may all have been retired.
     options.target.nodes =
         Vec::from_iter(cluster.active_nodes()?.into_iter().map(|it| cluster.client_address(it)));
     match read_back(&options, &whole.history) {
@@ -67,12 +66,10 @@ pub fn run(scenario: Scenario, args: &Args, interrupted: &AtomicBool) -> anyhow:
         Err(error) => findings.push(Finding::new(Promise::WritesLast, false, format!("{error:#}"))),
     }
     let corrupt_replies = whole.corrupt_replies();
-    let mut refusals = notes.canary_refusals;
-    refusals.extend(whole.samples.into_iter().filter_map(|sample| loss::refusal(&sample)));
+    let lost = whole.samples.iter().filter(|sample| sample.ending == Ending::Lost).count();
     let mut history = History { initial: Initial::Empty, ..whole.history };
     history.ops.extend(notes.canary_ops);
-    findings.extend(loss::judge_refusals(&refusals, &notes.losses, &history.ops));
-    findings.extend(notes.audits.iter().map(|audit| audit.judge(&history.ops)));
+    findings.extend(Finding::of_losses(lost + notes.canaries_lost));
     findings.extend(panics(&cluster));
 
     let mut lasting = history.clone();

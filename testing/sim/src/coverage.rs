@@ -61,8 +61,8 @@ marks! {
     RecordFound,
     /// A search was answered with a record above the one that it was for.
     HigherRecordFound,
-    /// A notary asked whether the values that it had kept were on enough disks.
-    ValuesReleased,
+    /// A shard that began with notaries of release 0.2 came to have every value on every member.
+    Upgraded,
     /// A stop, resume or salvage gathered a bare tag.
     LostRegisterGathered,
     /// A member was not allowed to stop or to drop its copy, and did have the last one of a value.

@@ -1,5 +1,6 @@
 //! One life of one node: the protocol's parts, wired together as the server wires them.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use pawl_core::{
@@ -10,6 +11,7 @@ use pawl_core::{
 
 use crate::Image;
 use crate::disk::Disk;
+use crate::old_notary::OldNotary;
 
 /// Messages that a node has sent, each with its destination.
 pub type Sent = Vec<(NodeId, Message)>;
@@ -35,6 +37,8 @@ pub struct Node {
     /// How many old entries to drop, once their rewritten records are durable.
     compaction: Option<(usize, Position)>,
     is_loading: bool,
+    /// By shard, if its notaries are those of release 0.2.
+    old_notaries: Option<BTreeMap<ShardId, OldNotary>>,
 }
 
 impl Node {
@@ -55,7 +59,18 @@ impl Node {
             held: Vec::new(),
             compaction: None,
             is_loading: true,
+            old_notaries: None,
         }
+    }
+
+    /// For the rest of this life, its notaries behave as those of release 0.2 do.
+    pub fn run_old_release(&mut self) {
+        self.old_notaries = Some(BTreeMap::new());
+        (0..self.replicas.len()).for_each(|shard| self.note_change(shard as ShardId));
+    }
+
+    pub fn runs_old_release(&self) -> bool {
+        self.old_notaries.is_some()
     }
 
     pub fn load(&mut self) {
@@ -88,6 +103,7 @@ impl Node {
                 }
             }
         }
+        self.old_notaries.iter_mut().for_each(|old| old.retain(|it, _| !dropped.contains(it)));
         self.coordinator.adopt(settings, now, out);
         dropped
     }
@@ -96,11 +112,13 @@ impl Node {
         if let Some(replica) = &mut self.replicas[usize::from(order.shard)] {
             replica.obey(order, now, &self.disk);
         }
+        self.note_change(order.shard);
     }
 
     /// `None` if the node has no part in the shard.
     pub fn report(&self, shard: ShardId) -> Option<Report> {
-        Some(self.replicas[usize::from(shard)].as_ref()?.report(&self.disk))
+        let report = self.replicas[usize::from(shard)].as_ref()?.report(&self.disk);
+        Some(self.old_notary(shard).map_or(report, |old| old.report(report)))
     }
 
     /// `None` unless it serves.
@@ -124,8 +142,7 @@ impl Node {
     pub fn value_from(&mut self, shard: ShardId, key: &Key, tag: Tag) -> Option<Tag> {
         let pull = Pull::Search(vec![(key.clone(), tag)]);
         let search = Message::Pull { round: RoundId::default(), shard, source: Source::Any, pull };
-        let replica = self.replicas[usize::from(shard)].as_mut()?;
-        match replica.receive(self.id, search, &self.disk)?.message {
+        match self.respond(shard, self.id, search)?.message {
             Message::Page { page: Some(Page::Found { records, .. }), .. } => {
                 records.first().map(Record::tag).filter(|&found| found >= tag)
             }
@@ -138,7 +155,7 @@ impl Node {
         record.map(Record::tag).filter(|&found| found >= tag)
     }
 
-    /// `None` unless it is a replica that serves.
+    /// `None` unless it serves.
     pub fn lost_keys(&self, shard: ShardId) -> Option<Vec<Key>> {
         self.replicas[usize::from(shard)].as_ref()?.lost_keys(None, usize::MAX)
     }
@@ -153,14 +170,13 @@ impl Node {
         }
         let shard = message.shard().expect("only a reply has no shard");
         let wants_witness = matches!(message, Message::Pull { source: Source::Serving { .. }, .. });
-        let Some(replica) = &mut self.replicas[usize::from(shard)] else { return };
-        let Some(response) = replica.receive(from, message, &self.disk) else { return };
+        let Some(response) = self.respond(shard, from, message) else { return };
         let has_answered = match &response.message {
             Message::Reply { reply, .. } => reply.is_ok(),
             Message::Page { page, .. } => wants_witness && page.is_some(),
             _ => false,
         };
-        assert!(replica.is_serving() || !has_answered, "a replica answered while not serving");
+        assert!(self.is_serving(shard) || !has_answered, "a replica answered while not serving");
         self.held.push((from, response));
         self.release(out);
     }
@@ -175,6 +191,7 @@ impl Node {
         if let Some(replica) = &mut self.replicas[usize::from(shard)] {
             replica.poll(now, peers, false, &self.disk, out);
         }
+        self.note_change(shard);
     }
 
     /// Hands the writes that seem abandoned to this node's coordinator, and counts them.
@@ -211,6 +228,29 @@ impl Node {
             }
         }
         self.compaction = Some((self.disk.flushed.len(), self.disk.appended()));
+    }
+
+    fn respond(&mut self, shard: ShardId, from: NodeId, message: Message) -> Option<Response> {
+        let asked = self.old_notary(shard).map(|_| message.clone());
+        let replica = self.replicas[usize::from(shard)].as_mut()?;
+        let response = replica.receive(from, message, &self.disk);
+        self.note_change(shard);
+        let mut response = response?;
+        if let Some((old, asked)) = self.old_notary(shard).zip(asked) {
+            old.censor(&asked, &mut response.message);
+        }
+        Some(response)
+    }
+
+    fn old_notary(&self, shard: ShardId) -> Option<&OldNotary> {
+        self.old_notaries.as_ref()?.get(&shard)
+    }
+
+    fn note_change(&mut self, shard: ShardId) {
+        let notary = self.replicas[usize::from(shard)].as_mut().filter(|it| it.is_notary());
+        if let Some((old, notary)) = self.old_notaries.as_mut().zip(notary) {
+            old.entry(shard).or_default().look_at(notary, &self.disk);
+        }
     }
 
     fn release(&mut self, out: &mut dyn Outbox) {

@@ -10,7 +10,6 @@ use serde_json::Value;
 const EVERY_TRIAL: [&str; 3] = ["writes-last", "linearizable", "heals"];
 const SILENCE: &[&str] = &["silent-until-recovered"];
 const HALT: &[&str] = &["silent-until-recovered", "refuses-past-the-bound"];
-const LOSS: &[&str] = &["refuses-past-the-bound"];
 
 /// Each line is a test: the arguments of `pawl chaos`, and the further promises that it must reach.
 macro_rules! trials {
@@ -48,8 +47,8 @@ trials! {
     five_honest_disks_heal_with_no_operator: "all-five-honest", &[];
     five_disks_heal_with_three_rolled_back: "all-five-three-old", &[];
     a_restart_loop_through_all_five_heals: "all-five-loop", &[];
-    five_old_disks_lose_only_what_was_written_since: "all-five-old", LOSS;
-    five_empty_disks_lose_every_value_and_say_so: "all-five-empty", LOSS;
+    five_old_disks_lose_nothing: "all-five-old", &[];
+    five_empty_disks_lose_nothing: "all-five-empty", &[];
     five_replicas_and_two_notaries_halt_until_salvage: "all-five-and-notaries", HALT;
     a_disturbed_stop_with_notaries_loses_nothing: "planned-stop --layout=rack", HALT;
     salvage_with_an_old_rack_loses_nothing: "power-cut-rollback --layout=rack", HALT;

@@ -92,7 +92,7 @@ fn metrics_and_logs_follow_a_shard_to_the_bound_and_past_it() -> Result<()> {
 }
 
 #[test]
-fn notaries_keep_values_through_a_rack_outage_and_release_them_after_it() -> Result<()> {
+fn notaries_keep_values_through_a_rack_outage_and_after_it() -> Result<()> {
     let cluster = Cluster::launch(&plan_with_notaries())?;
     let restarts = r#"pawl_shard_restarts_to_halt{shard="0"}"#;
     await_metric(&cluster, NOTARY, restarts, 4)?;
@@ -106,8 +106,9 @@ fn notaries_keep_values_through_a_rack_outage_and_release_them_after_it() -> Res
     let bytes_with_value = metric(&cluster, NOTARY, "pawl_notary_bytes")?;
 
     (0..3).try_for_each(|node| cluster.start(node))?;
-    await_metric(&cluster, NOTARY, "pawl_notary_kept_values", 0)?;
-    assert!(metric(&cluster, NOTARY, "pawl_notary_bytes")? < bytes_with_value);
+    cluster.wait_until_whole()?;
+    assert_eq!(metric(&cluster, NOTARY, "pawl_notary_kept_values")?, 1.0);
+    assert_eq!(metric(&cluster, NOTARY, "pawl_notary_bytes")?, bytes_with_value);
     assert_eq!(metric(&cluster, NOTARY, "pawl_notary_registers")?, 1.0);
     assert_eq!(metric(&cluster, NOTARY, "pawl_registers")?, 0.0);
     Ok(())
@@ -150,37 +151,22 @@ fn a_notary_recovers_and_votes_while_a_full_disk_stops_the_replica_beside_it() -
 }
 
 #[test]
-fn lost_registers_are_counted_until_they_are_written_anew() -> Result<()> {
+fn no_register_is_lost_with_all_five_disks() -> Result<()> {
     let cluster = Cluster::launch(&plan_with_notaries())?;
     for command in ["SET set old", "SET deleted old", "PAWL.SET versioned 7 old"] {
         assert_eq!(call(&cluster, command)?, "OK");
     }
     for notary in 5..8 {
         await_metric(&cluster, notary, "pawl_notary_registers", 3)?;
-        // Three bare tags, each a key and a header of 39 bytes.
-        await_metric(&cluster, notary, "pawl_notary_bytes", 19 + 3 * 39)?;
+        // Three records, each a key, a value and a header of 39 bytes.
+        await_metric(&cluster, notary, "pawl_notary_bytes", 19 + 9 + 3 * 39)?;
     }
     cluster.kill(&[0, 1, 2, 3, 4]);
     (0..5).try_for_each(|node| cluster.restart(node, &Disk::Empty))?;
     cluster.wait_until_whole()?;
-    await_metric(&cluster, NOTARY, "pawl_shard_lost_registers", 3)?;
-
-    let refused = [
-        "GET set",
-        "MGET none set",
-        "EXISTS set",
-        "PAWL.GET versioned",
-        "PAWL.SET versioned 7 old",
-    ];
-    for command in refused {
-        assert_eq!(call(&cluster, command)?, "LOST", "{command}");
+    for key in ["set", "deleted", "versioned"] {
+        assert_eq!(call(&cluster, &format!("GET {key}"))?, "old");
     }
-    assert_eq!(metric(&cluster, NOTARY, r#"pawl_refusals_total{reason="lost"}"#)?, 5.0);
-
-    assert_eq!(call(&cluster, "SET set new")?, "OK");
-    assert_eq!(call(&cluster, "DEL deleted")?, "1");
-    assert_eq!(call(&cluster, "PAWL.SET versioned 8 new")?, "OK");
-    assert_eq!(call(&cluster, "EXISTS set deleted versioned")?, "2");
     await_metric(&cluster, NOTARY, "pawl_shard_lost_registers", 0)
 }
 

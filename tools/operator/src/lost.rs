@@ -23,7 +23,7 @@ pub struct Args {
     dir: PathBuf,
 }
 
-/// Asks replicas which values they lack. Only one that reports a loss is dialled.
+/// Asks members which values they lack. Only one that reports a loss is dialled.
 pub(crate) struct Inquiry {
     survey: Survey,
     callers: Vec<Caller>,
@@ -58,7 +58,7 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
     }
     if !changing.is_empty() {
         eprintln!(
-            "The replicas of {} are still comparing what they lack, so the list may change in a \
+            "The members of {} are still comparing what they lack, so the list may change in a \
              few seconds.",
             words::list("shard", changing)
         );

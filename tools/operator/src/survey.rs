@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use pawl_core::{
-    Membership, NodeId, Report, ShardId, ShardState, Standing, lost_registers, serving_peers,
+    Membership, NodeId, Report, ShardId, ShardState, Standing, Usage, lost_registers, serving_peers,
 };
 use pawl_trust::Roster;
 use pawl_wire::{Alarm, Status};
@@ -100,6 +100,12 @@ impl Survey {
 
     pub fn lost_registers(&self, shard: ShardId) -> u64 {
         lost_registers(self.membership(shard), &self.reports(shard))
+    }
+
+    /// What each member holds once it has the whole shard, as a notary does too.
+    pub fn shard_size(&self, shard: ShardId) -> Usage {
+        let sizes = self.reports(shard).into_iter().map(|(_, report)| report.usage);
+        sizes.max_by_key(|usage| usage.bytes).unwrap_or_default()
     }
 
     pub fn shards_in(&self, state: ShardState) -> Vec<ShardId> {

@@ -234,16 +234,20 @@ impl Finish {
 
     fn send_settles(&self, context: &mut Context) {
         let membership = context.membership;
-        // After a delay, a replica that stored may have restarted and dropped the record.
-        let on_enough_disks =
+        let is_healthy =
             !self.has_retried && membership.has_enough_disks(|node| self.has_stored(node));
         let (key, tag) = (Key::new(self.record.key()), self.record.tag());
-        let settle =
-            Message::Settle { shard: context.shard, epoch: self.epoch, key, tag, on_enough_disks };
+        let settle = Message::Settle {
+            shard: context.shard,
+            epoch: self.epoch,
+            key,
+            tag,
+            on_enough_disks: false,
+        };
         for &node in membership.members() {
             // While the shard is healthy, readers wait only at the replicas that have confirmed.
             let has_confirmed = self.confirm.as_ref().is_some_and(|confirm| confirm.has(node));
-            if !on_enough_disks || (has_confirmed && membership.is_replica(node)) {
+            if !is_healthy || (has_confirmed && membership.is_replica(node)) {
                 context.out.send(node, settle.clone());
             } else {
                 context.out.send_unhurried(node, settle.clone());

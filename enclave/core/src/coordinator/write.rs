@@ -294,7 +294,7 @@ impl Query {
         let is_bare = |blocker: &Option<Record>| blocker.as_ref().is_some_and(Record::is_bare);
         seen.bare.retain(|&(node, _)| node != reply.from);
         seen.bare.extend(is_bare(&blocker).then_some((reply.from, tag)));
-        // A notary's tag is left out, since it would look like a lost value. The replicas will do.
+        // The replicas will do, and the tag of a notary of release 0.2 would look like a lost value.
         if membership.is_notary(reply.from) || tag < seen.newest {
             return;
         }

@@ -205,13 +205,12 @@ impl Membership {
         self.writing_sides().all(|side| side.is_write_quorum(&has))
     }
 
-    /// A read quorum says which record is current, but it takes a replica to supply the value.
+    /// Reads go to a replica for the value, since a notary may be of release 0.2, and have none.
     pub fn can_read(&self, has: impl Fn(NodeId) -> bool) -> bool {
         self.is_read_quorum(&has) && self.replicas().iter().any(|&node| has(node))
     }
 
-    /// Whether a record on the disks of these members is safe enough for notaries to forget its
-    /// value.
+    /// Whether these members include all the replicas but one, of each side that writes need.
     pub fn has_enough_disks(&self, has: impl Fn(NodeId) -> bool) -> bool {
         self.writing_sides().all(|side| side.has_enough_disks(&has))
     }

@@ -130,8 +130,7 @@ impl Side {
             && (self.notaries().is_empty() || count(self.notaries(), &has) >= NOTARY_QUORUM)
     }
 
-    /// Whether a record on the disks of these members is safe enough for notaries to forget its
-    /// value. That takes all the replicas but one.
+    /// Whether these members include all the replicas but one.
     pub fn has_enough_disks(&self, has: impl Fn(NodeId) -> bool) -> bool {
         count(self.replicas(), &has) >= self.replicas - 1
     }

@@ -13,14 +13,15 @@ use crate::{Key, Membership, NodeId, serving_peers};
 /// What a shard's members have shown that they lack.
 pub struct Holdings {
     membership: Membership,
-    /// For each serving replica of either side, the registers of which it has only the bare tag.
+    /// For each serving member of either side, the registers of which it has only the bare tag. A notary
+    /// that reports none is left out, since one of release 0.2 reports none whatever it lacks.
     lacking: BTreeMap<NodeId, BTreeSet<Key>>,
     /// The notaries that serve and keep no value at all.
     empty_notaries: Vec<NodeId>,
 }
 
 impl Holdings {
-    /// `lost_keys` asks one replica for its list, and gives `None` if there is no answer.
+    /// `lost_keys` asks one member for its list, and gives `None` if there is no answer.
     pub fn of(
         membership: &Membership,
         reports: Reports,
@@ -29,7 +30,7 @@ impl Holdings {
         let (_, serving) = serving_peers(reports);
         let (mut lacking, mut empty_notaries) = (BTreeMap::new(), Vec::new());
         for &(node, report) in reports.iter().filter(|(node, _)| serving.contains(node)) {
-            if membership.is_notary(node) {
+            if membership.is_notary(node) && report.lost == 0 {
                 // Under another membership it may be a replica, which counts no value as kept.
                 let is_empty = report.kept_values == 0 && report.membership == membership.number();
                 empty_notaries.extend(is_empty.then_some(node));
@@ -57,7 +58,7 @@ impl Holdings {
         leavers.iter().copied().filter(|node| !is_spare(node)).collect()
     }
 
-    /// Whether no replica has answered.
+    /// Whether no member has answered.
     pub fn is_empty(&self) -> bool {
         self.lacking.is_empty()
     }
@@ -72,7 +73,7 @@ impl Holdings {
         self.lacking.values().flatten().collect()
     }
 
-    /// By all the replicas that have answered.
+    /// By all the members that have answered.
     pub fn lacked_by_all(&self) -> BTreeSet<&Key> {
         let mut keys = self.lacked_by_some();
         keys.retain(|key| self.lacking.values().all(|lacked| lacked.contains(key)));

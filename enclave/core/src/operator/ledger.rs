@@ -3,7 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-use crate::{Digest, Epoch, Incarnation, MembershipNumber, NodeId, Record, Roll, ShardId};
+use crate::{Digest, Epoch, Incarnation, MembershipNumber, NodeId, Record, Report, Roll, ShardId};
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub struct Order {
@@ -43,6 +43,9 @@ pub struct Ledger {
     pub(super) ballot: Epoch,
     /// The state at a planned stop, until a vouch spends it.
     pub(super) stopped: Option<Digest>,
+    /// How many values that state lacked, which its digest does not show. Release 0.2 did not say.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(super) lost_at_stop: Option<u64>,
     pub(super) vouch: Option<Vouch>,
     /// The ballots of salvages that ordered a gathering, and have not been vouched for.
     #[serde(default)]
@@ -85,6 +88,11 @@ impl Ledger {
     pub(super) fn next_ballot(&mut self) -> Epoch {
         self.ballot += 1;
         self.ballot
+    }
+
+    /// Whether a replica holds all that a planned stop recorded.
+    pub fn matches_stop(&self, report: &Report) -> bool {
+        self.stopped == Some(report.digest) && self.lost_at_stop.is_none_or(|it| report.lost <= it)
     }
 
     /// The digest recorded by a planned stop that has not been resumed.

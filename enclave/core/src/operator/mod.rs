@@ -290,6 +290,8 @@ impl Procedure {
             return Err(Obstacle::Interrupted);
         }
         if self.goal == Goal::Stop {
+            let replicas = members.iter().filter(|(node, _)| self.membership.is_replica(*node));
+            ledger.lost_at_stop = replicas.map(|(_, report)| report.lost).min();
             ledger.stopped = Some(digest);
             return Ok(Step::Done);
         }
@@ -312,7 +314,7 @@ impl Procedure {
         self.membership.is_write_quorum(can_flush).then_some(()).ok_or(Obstacle::FailingDisks)
     }
 
-    /// Whose state the members are to gather, in order. Replicas come first, since they have values.
+    /// Whose state the members are to gather, in order.
     fn sources(&self, ledger: &Ledger, reports: Reports) -> Result<Vec<NodeId>, Obstacle> {
         let among = |members: &[NodeId], test: &dyn Fn(&Report) -> bool| -> Vec<NodeId> {
             let passes = |node: &NodeId| reports.iter().any(|it| it.0 == *node && test(&it.1));
@@ -328,10 +330,13 @@ impl Procedure {
                     .then(Vec::new)
                     .ok_or(Obstacle::AlreadyInitialised)
             }
-            (Goal::Resume, Some(digest)) => {
-                let mut matching = among(members, &|report| report.digest == digest);
+            (Goal::Resume, Some(_)) => {
+                let mut matching = among(members, &|report| ledger.matches_stop(report));
                 matching.retain(|&node| self.membership.is_replica(node));
-                matching.first().map(|&node| vec![node]).ok_or(Obstacle::NoMatchingDisk)
+                // If each lacks some values, they may not be the same ones.
+                let whole = among(&matching, &|report| report.lost == 0);
+                let sources = whole.first().map_or(matching, |&node| vec![node]);
+                (!sources.is_empty()).then_some(sources).ok_or(Obstacle::NoMatchingDisk)
             }
             // A read quorum that has never forgotten holds every complete write.
             (Goal::Stop | Goal::Resume | Goal::Reset | Goal::Readmit, _) => {

@@ -143,6 +143,6 @@ fn is_new_side_ready(
 /// The leavers are about to drop their copies, which may be the only ones. A count of lost registers
 /// cannot show that they lack the same values, so the new side must lack none.
 fn has_every_value(membership: &Membership, current: Reports) -> bool {
-    let new = membership.destination().replicas();
+    let new = membership.destination().members();
     current.iter().all(|(node, report)| report.lost == 0 || !new.contains(node))
 }

@@ -22,8 +22,8 @@ pub(super) struct Fenced {
     pub lives: Option<Lives>,
     since: Micros,
     stage: Stage,
-    /// What a notary held before it began to gather. It takes the sources' records as bare tags,
-    /// and until the vouch nobody knows that those are complete. So it passes none of them on.
+    /// What a notary held before it began to gather. Until the vouch nobody knows that the sources'
+    /// records will stand, and they may be on no disk. So it passes none of them on.
     before_gathering: Option<Table>,
 }
 
@@ -143,15 +143,7 @@ impl Fenced {
                 let current = transfer.get_or_insert_with(|| {
                     let puller =
                         Puller::new(peer, Source::Fenced { ballot: self.ballot }, *failures);
-                    let (settings, is_replica) =
-                        (self.rebuild.cached().settings(), !context.me.is_notary);
-                    let mut transfer = Transfer::new(puller, is_replica, settings);
-                    // What a notary keeps is gone once it stops, and may be the last copy.
-                    let lacks_values = is_replica && self.rebuild.proven().totals().bare > 0;
-                    if lacks_values && context.membership.is_notary(peer) {
-                        transfer.ignore_digests(settings);
-                    }
-                    transfer
+                    Transfer::new(puller, self.rebuild.cached().settings())
                 });
                 match current.poll(context) {
                     Progress::Running => return,

@@ -9,15 +9,14 @@
 //!
 //! Each state is its own type, and only [`Serving`] has a way to answer a request.
 //!
-//! A *notary* goes through the same states by the same rules. It differs in two ways: its log keeps
-//! nothing, and once a record is settled and on enough disks it keeps only the bare tag.
+//! A *notary* goes through the same states by the same rules. It differs in one way: its log keeps
+//! nothing, so it holds every record in memory alone.
 
 mod fenced;
 mod lives;
 mod pull;
 mod rebuild;
 mod recovering;
-mod release;
 mod search;
 mod serving;
 mod transfer;
@@ -239,9 +238,9 @@ impl Replica {
                 }
                 None
             }
-            Message::Settle { epoch, key, tag, on_enough_disks, .. } => {
+            Message::Settle { epoch, key, tag, .. } => {
                 if let State::Serving(serving) = &mut self.state {
-                    serving.settle(epoch, &key, tag, self.me.is_notary && on_enough_disks);
+                    serving.settle(epoch, &key, tag);
                 }
                 None
             }
@@ -396,17 +395,14 @@ impl Replica {
         };
         let (table, _) = self.tables();
         let totals = table.totals();
-        let (lost, kept_values) = if self.me.is_notary {
-            (0, totals.settled_values + totals.unsettled)
-        } else {
-            (totals.bare, 0)
-        };
+        let kept_values =
+            if self.me.is_notary { totals.settled_values + totals.unsettled } else { 0 };
         Report {
             shard: self.me.shard,
             incarnation: self.me.incarnation,
             membership: self.membership.number(),
             obeyed: if let State::Serving(serving) = &self.state { serving.obeyed } else { 0 },
-            lost: lost.into(),
+            lost: totals.bare.into(),
             kept_values: kept_values.into(),
             standing,
             digest: table.digest(),
@@ -425,11 +421,9 @@ impl Replica {
         matches!(self.state, State::Serving(_))
     }
 
-    /// In order, the first `limit` keys above `after` of which a serving replica has lost the value.
+    /// In order, the first `limit` keys above `after` of which a serving member lacks the value.
     pub fn lost_keys(&self, after: Option<&[u8]>, limit: usize) -> Option<Vec<Key>> {
-        let (State::Serving(serving), false) = (&self.state, self.me.is_notary) else {
-            return None;
-        };
+        let State::Serving(serving) = &self.state else { return None };
         let keys = serving.table().bare_tags().map(Record::key);
         let mut keys: Vec<_> = keys.filter(|&key| after.is_none_or(|after| key > after)).collect();
         keys.sort_unstable();
@@ -618,7 +612,15 @@ fn serve(table: &Table, pull: Pull) -> Page {
         Pull::Index { buckets, after } => transfer::index(table, &buckets, after),
         Pull::Fetch { keys } => transfer::fetch(table, &keys),
         Pull::Search(wanted) => search::serve(table, &wanted),
-        Pull::Flushed(records) => release::serve(table, &records),
+        Pull::Flushed(records) => flushed(table, &records),
         Pull::Enrol(_) => Page::Enrolled,
     }
+}
+
+/// The page must be held back until all that the replica has logged is flushed.
+fn flushed(table: &Table, records: &[(Key, Tag)]) -> Page {
+    let has = |(key, tag): &(Key, Tag)| {
+        table.newest(key).is_some_and(|newest| newest.rank() >= (*tag, true))
+    };
+    Page::Flushed(records.iter().map(has).collect())
 }

@@ -1,8 +1,8 @@
 //! A member that has restarted, and knows nothing until enough witnesses have told it.
 //!
 //! Whatever an earlier incarnation helped to complete was held at one instant by a write quorum.
-//! Any read quorum of the other members includes one of that quorum, and it holds the record or its
-//! tag whenever it serves. A recovering member may have forgotten, so it is never a witness.
+//! Any read quorum of the other members includes one of that quorum, and it holds the record
+//! whenever it serves. A recovering member may have forgotten, so it is never a witness.
 
 use super::Context;
 use super::lives::Lives;
@@ -29,7 +29,7 @@ pub(super) struct Recovering {
 #[derive(Clone, Hash)]
 enum Stage {
     Copying(Witnesses),
-    /// The witnesses have named every record, but some only by its tag.
+    /// The witnesses have named every record, but some only by a bare tag.
     Searching {
         unsearched: Vec<NodeId>,
         search: Option<Search>,
@@ -147,17 +147,14 @@ impl Recovering {
         if !witnesses.poll(self.epoch, peers, self.rebuild.cached().settings(), context) {
             return;
         }
-        let mut unsearched = Vec::new();
-        if !context.me.is_notary {
-            self.rebuild.mend_from_cache(self.epoch, context.me.shard, context.log);
-            unsearched.extend(peers.iter().map(|&(peer, _)| peer));
-            context.prefer(&mut unsearched, 0, |peer| context.membership.is_replica(peer));
-            unsearched.reverse();
-        }
+        self.rebuild.mend_from_cache(self.epoch, context.me.shard, context.log);
+        let mut unsearched = Vec::from_iter(peers.iter().map(|&(peer, _)| peer));
+        context.prefer(&mut unsearched, 0, |peer| context.membership.is_replica(peer));
+        unsearched.reverse();
         self.stage = Stage::Searching { unsearched, search: None };
     }
 
-    /// Tries each peer once. What is still missing then is looked for while the replica serves.
+    /// Tries each peer once. What is still missing then is looked for while the member serves.
     fn search(&mut self, context: &mut Context) {
         let Stage::Searching { unsearched, search } = &mut self.stage else { return };
         let proven = self.rebuild.proven();

@@ -1,4 +1,4 @@
-//! Looking for the records of which a replica has only the bare tags.
+//! Looking for the records of which a member has only the bare tags.
 //!
 //! The tag came from a witness, so the peer that is searched need not be one. It supplies only
 //! bytes, and may do so from a disk that nobody has verified: a tag names exactly one record.
@@ -46,9 +46,9 @@ impl Search {
 /// Keeps `record` if it will do in place of a bare tag.
 ///
 /// A disk keeps only a register's highest record, so a higher one may be all that is left. It will
-/// do if it is of the current epoch, for then it is only a store that has come late. One of another
-/// epoch may be an old version that an abandoned salvage lifted. Either way the record is taken as
-/// unsettled: it is the bare tag that is known to be complete, and that passes to no other tag.
+/// do if it is of the current epoch or of the bare tag's own, for then it is only a write that has
+/// come late. One of another epoch may be an old version that an abandoned salvage lifted. The record
+/// is taken as unsettled: it is the bare tag that is known to be complete, and that passes to no other.
 pub(super) fn mend(
     target: &mut impl Target,
     record: &Record,
@@ -63,14 +63,18 @@ pub(super) fn mend(
     let tag = record.tag();
     if tag == bare || (tag > bare && tag.epoch == epoch) {
         target.learn(record, false, shard, log);
-    } else if is_lifted_to(tag, bare) {
-        // It is the same write, from a disk that was away when a salvage lifted the tag.
+    } else if is_same_write(tag, bare) {
+        // A salvage has lifted one of the two.
         target.learn(&record.lifted(bare.epoch), false, shard, log);
+    } else if tag > bare && tag.epoch == bare.epoch {
+        // In its old epoch, a version that has been read could still lose to a lower one of this epoch.
+        let late = if tag.version > 0 { record.lifted(epoch) } else { record.clone() };
+        target.learn(&late, false, shard, log);
     }
 }
 
-fn is_lifted_to(tag: Tag, lifted: Tag) -> bool {
-    tag < lifted && lifted == (Tag { epoch: lifted.epoch, ..tag })
+fn is_same_write(one: Tag, other: Tag) -> bool {
+    one == Tag { epoch: one.epoch, ..other }
 }
 
 /// The peer's side of a search.
@@ -80,7 +84,7 @@ pub(super) fn serve(table: &Table, wanted: &[(Key, Tag)]) -> Page {
         let register = table.get(key);
         let candidates =
             register.iter().flat_map(|it| it.settled().into_iter().chain(it.unsettled()));
-        let may_do = |it: &&Record| it.tag() >= *tag || is_lifted_to(it.tag(), *tag);
+        let may_do = |it: &&Record| it.tag() >= *tag || is_same_write(it.tag(), *tag);
         records.extend(candidates.filter(|it| !it.is_bare()).find(may_do).cloned());
         covered += 1;
         if records.len() >= table.settings().page_values {

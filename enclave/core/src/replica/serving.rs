@@ -3,7 +3,6 @@
 use super::lives::Lives;
 use super::pull::{Arrival, Progress, Puller};
 use super::rebuild::Rebuild;
-use super::release::Release;
 use super::search::Search;
 use super::transfer::{Target, Transfer};
 use super::witnesses::Witnesses;
@@ -34,16 +33,18 @@ pub(super) struct Serving {
     catch_up: Option<Transfer>,
     catch_up_at: Option<Micros>,
     catch_ups: usize,
-    /// With the member that it is of, and that member's life.
-    search: Option<(Search, NodeId, Incarnation)>,
-    /// The lives of other members that have been searched for this replica's lost registers.
-    searched: Vec<Incarnation>,
-    release: Release,
+    /// With the member that it is of, as that was when it began.
+    search: Option<(Search, NodeId, Stock)>,
+    /// The other members that have been searched for this one's lost registers.
+    searched: Vec<Stock>,
     /// The ballot of the last order of a move that has been carried out.
     pub obeyed: Epoch,
     copy: Option<Box<Copying>>,
     pub lives: Option<Lives>,
 }
+
+/// One life of a member, and how many values it lacked. It is worth searching again if that changes.
+type Stock = (Incarnation, u64);
 
 /// The step of a move in which the new side takes over what the old side alone completed.
 #[derive(Clone, Hash)]
@@ -67,7 +68,6 @@ impl Serving {
             catch_ups: 0,
             search: None,
             searched: Vec::new(),
-            release: Release::default(),
             obeyed: 0,
             copy: None,
 
@@ -125,7 +125,7 @@ impl Serving {
             }
             Request::Compare { key, have, .. } => Answer::Read(read(self.table.get(&key), have)),
             Request::Query { key, version, size_bytes } => {
-                self.query(&key, version, size_bytes as usize, me)
+                self.query(&key, version, size_bytes as usize)
             }
             Request::Store { record, .. } => {
                 self.learn(&record, false, me.shard, log);
@@ -153,9 +153,9 @@ impl Serving {
         Ok((self.epoch, answer, after))
     }
 
-    pub fn settle(&mut self, epoch: Epoch, key: &[u8], tag: Tag, forgets_value: bool) {
+    pub fn settle(&mut self, epoch: Epoch, key: &[u8], tag: Tag) {
         if epoch == self.epoch {
-            self.table.settle(key, tag, forgets_value);
+            self.table.settle(key, tag);
         }
     }
 
@@ -196,11 +196,7 @@ impl Serving {
         self.carry_on_copying(peers, context);
         self.lives.iter_mut().for_each(|lives| lives.compare(peers, context));
         self.catch_up(peers, context);
-        if context.me.is_notary {
-            self.release.poll(&mut self.table, self.epoch, peers, context);
-        } else {
-            self.search(peers, context);
-        }
+        self.search(peers, context);
     }
 
     pub fn on_page(&mut self, arrival: &mut Arrival) {
@@ -216,7 +212,6 @@ impl Serving {
             copy.witnesses.on_page(arrival, self);
             self.copy = Some(copy);
         }
-        self.release.on_page(arrival);
     }
 
     pub fn dismantle(&mut self) -> Rebuild {
@@ -239,11 +234,10 @@ impl Serving {
         }
     }
 
-    fn query(&self, key: &[u8], version: u64, size_bytes: usize, me: Me) -> Answer {
+    fn query(&self, key: &[u8], version: u64, size_bytes: usize) -> Answer {
         let register = self.table.get(key);
         let newest = register.map(Register::newest);
-        let is_soon_forgotten = me.is_notary && !self.release.is_in_outage;
-        let grows = newest.is_none_or(|it| size_bytes > it.size_bytes() && !is_soon_forgotten);
+        let grows = newest.is_none_or(|it| size_bytes > it.size_bytes());
         Answer::Newest {
             tag: Tag::of(newest),
             is_settled: register.is_none_or(Register::is_settled),
@@ -255,10 +249,10 @@ impl Serving {
 
     fn carry_on_copying(&mut self, peers: &[(NodeId, Report)], context: &mut Context) {
         let Some(copy) = &mut self.copy else { return };
-        // The leavers may have the only values of its bare tags, so a replica waits for its search.
+        // The leavers may have the only values of its bare tags, so it waits for its search.
         if copy.logged.is_none()
             && copy.witnesses.poll(self.epoch, peers, self.table.settings(), context)
-            && (context.me.is_notary || self.table.totals().bare == 0)
+            && self.table.totals().bare == 0
         {
             // This member will stand for the old side's holders, which exposed these records.
             self.table.expose_unsettled();
@@ -292,20 +286,21 @@ impl Serving {
             (self.search, self.searched) = (None, Vec::new());
             return;
         }
-        self.searched.retain(|&life| peers.iter().any(|(_, report)| report.incarnation == life));
+        let stock = |report: &Report| (report.incarnation, report.lost);
+        self.searched.retain(|&seen| peers.iter().any(|(_, report)| stock(report) == seen));
         loop {
             let mut last = None;
-            if let Some((search, peer, life)) = &mut self.search {
+            if let Some((search, peer, seen)) = &mut self.search {
                 match search.poll(context) {
                     Progress::Running => return,
-                    Progress::TimedOut => self.searched.retain(|searched| searched != life),
+                    Progress::TimedOut => self.searched.retain(|searched| searched != seen),
                     Progress::Done | Progress::Refused => {}
                 }
                 last = Some(*peer);
             }
             // Members take turns, so that one that keeps timing out holds up no other.
             let is_new = |report: &Report| {
-                report.standing != Standing::Loading && !self.searched.contains(&report.incarnation)
+                report.standing != Standing::Loading && !self.searched.contains(&stock(report))
             };
             let new = peers.iter().filter(|(_, report)| is_new(report));
             let Some(&(peer, report)) = new.min_by_key(|&&(peer, _)| (Some(peer) <= last, peer))
@@ -313,25 +308,25 @@ impl Serving {
                 self.search = None;
                 return;
             };
-            self.searched.push(report.incarnation);
+            self.searched.push(stock(&report));
             let search = Search::new(peer, self.epoch, &self.table);
-            self.search = Some((search, peer, report.incarnation));
+            self.search = Some((search, peer, stock(&report)));
         }
     }
 
-    /// A replica does not copy a notary, which would leave it with tags and no values.
+    /// Only replicas are copied, since a notary of release 0.2 would give tags without their values.
     fn choose_peer(&mut self, peers: &[(NodeId, Report)], context: &Context) -> Option<Transfer> {
-        let (epoch, digest, is_notary) = (self.epoch, self.table.digest(), context.me.is_notary);
+        let (epoch, digest) = (self.epoch, self.table.digest());
         let differs = |(peer, report): &&(NodeId, Report)| {
             report.standing.serving_epoch() == Some(epoch)
                 && report.digest != digest
-                && (is_notary || context.membership.is_replica(*peer))
+                && context.membership.is_replica(*peer)
         };
         let differing: Vec<_> = peers.iter().filter(differs).collect();
         self.catch_ups += 1;
         let (peer, _) = differing[self.catch_ups.checked_rem(differing.len())?];
         let puller = Puller::new(*peer, context.serving_in(epoch), 2);
-        Some(Transfer::new(puller, !is_notary, self.table.settings()))
+        Some(Transfer::new(puller, self.table.settings()))
     }
 }
 

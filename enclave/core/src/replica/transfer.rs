@@ -2,8 +2,8 @@
 //! that are missing. Recovery, catch-up and the operator's gathering all use it.
 //!
 //! There is no snapshot. When a transfer is done, then for each register there was a moment after
-//! it began at which the peer was the `Source` asked for and held no tag that the target lacks.
-//! Where the target ends with a bare tag, a search looks for the record.
+//! it began at which the peer was the `Source` asked for and held no tag that the target lacks,
+//! nor the value of a tag that the target has bare. If the peer's was bare too, a search looks for it.
 
 use super::Context;
 use super::pull::{Arrival, Progress, Puller};
@@ -33,8 +33,6 @@ pub(super) trait Target {
 #[derive(Clone, Hash)]
 pub(super) struct Transfer {
     puller: Puller,
-    /// False for a notary that needs only the tags of settled records.
-    copies_values: bool,
     page_values: usize,
     /// The buckets still to index; `None` until the digests have been compared.
     buckets: Option<Vec<u16>>,
@@ -43,20 +41,14 @@ pub(super) struct Transfer {
 }
 
 impl Transfer {
-    pub fn new(puller: Puller, copies_values: bool, settings: &Settings) -> Transfer {
+    pub fn new(puller: Puller, settings: &Settings) -> Transfer {
         Transfer {
             puller,
-            copies_values,
             page_values: settings.page_values,
             buckets: None,
             after: None,
             missing: Vec::new(),
         }
-    }
-
-    /// Indexes even the buckets whose digests match, since a digest says nothing of values.
-    pub fn ignore_digests(&mut self, settings: &Settings) {
-        self.buckets = Some((0..settings.buckets).collect());
     }
 
     pub fn peer(&self) -> NodeId {
@@ -92,13 +84,15 @@ impl Transfer {
                 self.puller.is_refused = theirs.len() != ours.len();
                 let pairs = (0..).zip(ours.into_iter().zip(theirs));
                 let differing = pairs.filter(|&(bucket, (ours, theirs))| {
-                    ours != theirs && !target.reuse_bucket(bucket, theirs)
+                    let has_tags = ours == theirs || target.reuse_bucket(bucket, theirs);
+                    // A digest says nothing of values.
+                    !has_tags || target.known().has_bare_tags(bucket)
                 });
                 self.buckets = Some(differing.map(|(bucket, _)| bucket).collect());
             }
             Some(Page::Index { summaries, finished, after }) => {
                 for summary in summaries {
-                    if !self.learn_locally(&summary, target, shard, log) {
+                    if !learn_locally(&summary, target, shard, log) {
                         self.missing.push(summary.key);
                     }
                 }
@@ -115,31 +109,32 @@ impl Transfer {
             }
         }
     }
+}
 
-    /// Brings a register up to the peer's summary from what is at hand. False if it takes a fetch.
-    fn learn_locally(
-        &self,
-        summary: &Summary,
-        target: &mut impl Target,
-        shard: ShardId,
-        log: &dyn Log,
-    ) -> bool {
-        let &Summary { ref key, newest, settled, content } = summary;
-        let wants_value = self.copies_values && content == Content::Value;
-        let held = target.known().get(key).and_then(Register::settled);
-        if (settled, wants_value) > held.map_or((Tag::NONE, true), Record::rank) {
-            let stand_in = || (!wants_value).then(|| Record::without_value(key, settled, content));
-            let Some(record) = target.reusable(key, settled).or_else(stand_in) else {
-                return false;
-            };
-            target.learn(&record, true, shard, log);
-        }
-        if newest > Tag::of(target.known().newest(key)) {
-            let Some(record) = target.reusable(key, newest) else { return false };
-            target.learn(&record, false, shard, log);
-        }
-        true
+/// Brings a register up to the peer's summary from what is at hand. False if it takes a fetch.
+fn learn_locally(
+    summary: &Summary,
+    target: &mut impl Target,
+    shard: ShardId,
+    log: &dyn Log,
+) -> bool {
+    let &Summary { ref key, newest, settled, content } = summary;
+    let wants_value = content == Content::Value;
+    let held = target.known().get(key).and_then(Register::settled);
+    if (settled, wants_value) > held.map_or((Tag::NONE, true), Record::rank) {
+        let stand_in = || (!wants_value).then(|| Record::without_value(key, settled, content));
+        let Some(record) = target.reusable(key, settled).or_else(stand_in) else {
+            return false;
+        };
+        target.learn(&record, true, shard, log);
     }
+    // An unsettled record is whole, so it is also wanted in place of its own bare tag.
+    let held = target.known().newest(key);
+    if (newest, newest > settled) > held.map_or((Tag::NONE, true), Record::rank) {
+        let Some(record) = target.reusable(key, newest) else { return false };
+        target.learn(&record, false, shard, log);
+    }
+    true
 }
 
 /// The peer's side of a fetch.

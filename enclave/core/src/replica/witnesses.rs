@@ -64,17 +64,7 @@ impl Witnesses {
                 self.transfer =
                     self.choose(serving.map(|it| it.0).collect(), context).map(|peer| {
                         let puller = Puller::new(peer, context.serving_in(epoch), self.failures);
-                        // The values that another notary still keeps are on too few disks.
-                        let copies_values =
-                            !context.me.is_notary || context.membership.is_notary(peer);
-                        let mut transfer = Transfer::new(puller, copies_values, settings);
-                        // The first witness may have had only the tags of those values.
-                        let keeps_values =
-                            peers.iter().any(|it| it.0 == peer && it.1.kept_values > 0);
-                        if context.me.is_notary && keeps_values {
-                            transfer.ignore_digests(settings);
-                        }
-                        transfer
+                        Transfer::new(puller, settings)
                     });
             }
             let Some(transfer) = &mut self.transfer else { return false };
@@ -95,7 +85,7 @@ impl Witnesses {
     fn choose(&mut self, mut serving: Vec<NodeId>, context: &Context) -> Option<NodeId> {
         let Context { me, membership, .. } = context;
         serving.retain(|&peer| peer != me.node && !self.heard.contains(peer));
-        // A member's own kind hold just the values that it needs.
+        // Each kind turns to its own, so that refilling a notary takes nothing from the replicas.
         let wants_notaries =
             me.is_notary == (self.failures / FAILURES_WITH_ONE_KIND).is_multiple_of(2);
         let is_preferred = |peer| membership.is_notary(peer) == wants_notaries;

@@ -148,9 +148,8 @@ fn storage(node: &Node, reports: &[Report], out: &mut Exposition) -> fmt::Result
     out.gauge("pawl_register_bytes", "The size of those registers.")?.is(stored.bytes)?;
     out.gauge("pawl_notary_registers", "Registers whose tags this node's notaries hold.")?
         .is(noted.registers)?;
-    out.gauge("pawl_notary_bytes", "The size of their keys, tags and kept values.")?
-        .is(noted.bytes)?;
-    out.gauge("pawl_notary_kept_values", "Values kept because they are on too few disks.")?
+    out.gauge("pawl_notary_bytes", "The size of their keys, tags and values.")?.is(noted.bytes)?;
+    out.gauge("pawl_notary_kept_values", "The values that its notaries hold.")?
         .is(notaries.iter().map(|report| report.kept_values).sum::<u64>())?;
     out.gauge("pawl_disk_bytes", "The size of the sealed log.")?
         .is(log.map_or(0, DiskLog::disk_bytes))?;

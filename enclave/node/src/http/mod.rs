@@ -9,6 +9,7 @@ mod overview;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
+use pawl_core::{ShardId, is_seeking_values};
 use pawl_metrics::{Metrics, Page};
 
 use self::overview::Overview;
@@ -41,15 +42,22 @@ pub(crate) fn serve(node: Arc<Node>, listener: std::net::TcpListener) -> anyhow:
 }
 
 /// A ready node has recovered all of its replicas and notaries, but for those that it is only
-/// filling for a move. It says nothing of the other nodes.
+/// filling for a move, and lacks no value that another member may have. It says no more of the others.
 fn why_not_ready(node: &Node) -> Option<String> {
     let (mut held, layout) = (node.shards.held(), node.layout());
     held.retain(|&shard| !is_newcomer(layout.settings.membership(shard), node.id));
     let waiting = held.iter().filter(|&&shard| !node.shards.is_serving(shard)).count();
+    let is_seeking = |&&shard: &&ShardId| {
+        let reports = node.view.read().reports(shard, &layout.settings);
+        is_seeking_values(layout.settings.membership(shard), node.id, &reports)
+    };
     if node.is_stopping.load(Relaxed) {
         Some("stopping\n".into())
+    } else if waiting > 0 {
+        Some(format!("{waiting} of {} replicas and notaries are not serving\n", held.len()))
     } else {
-        (waiting > 0)
-            .then(|| format!("{waiting} of {} replicas and notaries are not serving\n", held.len()))
+        let seeking = held.iter().filter(is_seeking).count();
+        (seeking > 0)
+            .then(|| format!("{seeking} of {} replicas and notaries lack values\n", held.len()))
     }
 }

@@ -48,8 +48,6 @@ pub(super) struct Shard {
     /// The nodes that wait for that command.
     pub unadmitted: Vec<NodeId>,
     pub lost: u64,
-    /// The most that any one of its notaries keeps.
-    kept_values: u64,
     rule: QuorumRule,
     pub replicas: Vec<Member>,
     pub notaries: Vec<Member>,
@@ -124,7 +122,6 @@ impl Shard {
             restarts_to_halt: membership.restarts_to_halt(|node| serving.contains(&node)),
             restarts_to_halt_when_whole: membership.restarts_to_halt(|_| true),
             lost: lost_registers(membership, &reports),
-            kept_values: reports.iter().map(|(_, report)| report.kept_values).max().unwrap_or(0),
             rule: membership.rule(),
             replicas: membership.replicas().iter().map(member).collect(),
             notaries: membership.notaries().iter().map(member).collect(),

@@ -19,7 +19,7 @@ pub(super) struct Pacer {
     /// Each with its witness.
     asked_at: HashMap<ShardId, (Micros, NodeId)>,
     /// Serving members that were polled while too many pages were in flight. One may be searching
-    /// for lost registers or releasing values, which should not wait for the next round.
+    /// for lost registers, which should not wait for the next round.
     deferred: VecDeque<ShardId>,
 }
 

@@ -12,8 +12,8 @@ use crate::stage::{Stage, Wanted};
 
 /// The time from one restart to the next, in each sweep through the five.
 const GAPS_MS: [u64; 5] = [500, 250, 100, 50, 10];
-/// Long enough for notaries to forget the values that are on enough disks.
-const FORGETTING: Duration = Duration::from_secs(2);
+/// Long enough for every write to be settled, and to be on every disk.
+const SETTLING: Duration = Duration::from_secs(2);
 /// No request takes longer.
 const LONGEST_REQUEST: Duration = Duration::from_secs(2);
 
@@ -45,13 +45,13 @@ pub fn in_a_restart_loop(stage: &mut Stage) -> anyhow::Result<()> {
 }
 
 pub fn with_old_disks(stage: &mut Stage) -> anyhow::Result<()> {
-    let (disks, taken_ns) = (stage.old_disks(&stage.layout.rack)?, stage.snapshots_began_ns);
-    lose_registers(stage, &disks, taken_ns, "on old disks")
+    let disks = stage.old_disks(&stage.layout.rack)?;
+    outlive_the_disks(stage, &disks, "on old disks")
 }
 
 pub fn with_empty_disks(stage: &mut Stage) -> anyhow::Result<()> {
     stage.snapshots(&[])?;
-    lose_registers(stage, &all(Disk::Empty, &stage.layout.rack), 0, "on empty disks")
+    outlive_the_disks(stage, &all(Disk::Empty, &stage.layout.rack), "on empty disks")
 }
 
 pub fn with_two_notaries(stage: &mut Stage) -> anyhow::Result<()> {
@@ -84,25 +84,12 @@ fn lose_nothing(
     Ok(())
 }
 
-/// The `disks` lack all that was written since `taken_ns`.
-fn lose_registers(
-    stage: &mut Stage,
-    disks: &[Disk],
-    taken_ns: u64,
-    when: &str,
-) -> anyhow::Result<()> {
+/// No true disk ever comes back, so the notaries must supply all that the `disks` lack.
+fn outlive_the_disks(stage: &mut Stage, disks: &[Disk], when: &str) -> anyhow::Result<()> {
     let (five, hit) = (&stage.layout.rack, hit_shards(stage));
-    stage.sleep(FORGETTING)?;
-    let began = stage.power_off(five);
-    stage.allow_loss(&hit, taken_ns..now_ns());
-    let true_disks = stage.copy_disks(five)?;
-    let on = stage.power_on(five, disks)?;
-    let serving_after_s = stage.expect_service(on)?;
-    stage.await_whole(on, serving_after_s)?;
-    let first = stage.audit(&hit, None, when)?;
+    stage.sleep(SETTLING)?;
+    lose_nothing(stage, |stage| stage.restart(five, disks))?;
     stage.expect_deleted(&hit, when)?;
-    stage.expect_writes_to_mend(&hit[..hit.len() / 2], &first)?;
-    demand_service_beside(stage, began, "beside the five");
 
     // The stop would refuse any of those requests that had not ended.
     stage.sleep(LONGEST_REQUEST)?;
@@ -113,25 +100,12 @@ fn lose_registers(
     let given = stage.command(&["resume"])?;
     let serving_after_s = stage.expect_service(given)?;
     stage.await_whole(given, serving_after_s)?;
-    let when = "across stop and resume";
-    stage.audit(&hit, Some(&first), when)?;
-    stage.expect_deleted(&hit, when)?;
 
-    // A record may have missed any one disk, so it takes two to be sure of them all.
-    let lost = stage.cluster.status()?.lost();
-    let began = now_ns();
-    let on = stage.restart(&five[..1], &true_disks[..1])?;
-    let left = stage.await_news(|status| status.is_whole() && status.lost() < lost / 2)?.lost();
-    let text = format!("one true disk brought the lost registers down from {lost} to {left}");
-    stage.find(None, left < lost / 2, text);
-    let serving_after_s = stage.expect_service(on)?;
-    stage.await_whole(on, serving_after_s)?;
-    stage.restart(&five[1..2], &true_disks[1..2])?;
-    stage.cluster.wait_until_whole()?;
-    stage.expect_nothing_lost("with two true disks back")?;
-    stage.end_loss();
-    demand_service_beside(stage, began, "while the true disks came back");
-    Ok(())
+    // The notaries now have only what they gathered.
+    let healthy = stage.count_reads()?;
+    let on = stage.restart(five, disks)?;
+    stage.expect_every_register(&hit, on, healthy)?;
+    stage.expect_deleted(&hit, "after a stop, a resume and the same disks again")
 }
 
 fn hit_shards(stage: &mut Stage) -> Vec<usize> {

@@ -50,9 +50,9 @@ pub enum Scenario {
     AllFiveThreeOld,
     /// A restart loop sweeps through all five replicas, faster and faster
     AllFiveLoop,
-    /// All five replicas return from old snapshots, so the registers written since are lost
+    /// All five replicas return from old snapshots, and the notaries supply what was written since
     AllFiveOld,
-    /// All five replicas return empty, so every register is lost until a true disk is back
+    /// All five replicas return empty, and the notaries supply every register
     AllFiveEmpty,
     /// All five replicas and two notaries restart, so the shard must halt and be salvaged
     AllFiveAndNotaries,

@@ -27,8 +27,8 @@ pub struct Canaries<'a> {
     tags: Vec<u32>,
     last_value: u64,
     ops: Vec<Op>,
-    /// The key and the beginning of each request that got `LOST`.
-    refusals: Vec<(u32, u64)>,
+    /// How many requests got `LOST`.
+    lost: usize,
 }
 
 impl<'a> Canaries<'a> {
@@ -36,7 +36,7 @@ impl<'a> Canaries<'a> {
         let tags = (0..shards)
             .filter_map(|shard| (0..).find(|tag| shard_of_tag(*tag, shards) == shard))
             .collect();
-        Self { cluster, tags, last_value: NIL, ops: Vec::new(), refusals: Vec::new() }
+        Self { cluster, tags, last_value: NIL, ops: Vec::new(), lost: 0 }
     }
 
     /// Gives every watched canary a new value, or deletes the one that is meant for it.
@@ -73,18 +73,6 @@ impl<'a> Canaries<'a> {
     pub fn count_deleted(&mut self, shards: &[usize]) -> anyhow::Result<usize> {
         let answers = self.read(every(shards, &[Canary::Deleted]))?;
         Ok(answers.iter().filter(|(_, answer)| *answer == Some(Answer::Nil)).count())
-    }
-
-    /// Writes the plain and the versioned canary of `shards`, and returns their keys.
-    pub fn rewrite(&mut self, shards: &[usize]) -> anyhow::Result<BTreeSet<u32>> {
-        let requests = every(shards, &[Canary::Replaced, Canary::Versioned]);
-        self.insist("lost canaries to be written", requests.clone(), Self::write)?;
-        Ok(requests.iter().map(Request::key).collect())
-    }
-
-    pub fn names(&self, shards: &[usize]) -> impl Iterator<Item = (String, u32)> {
-        let all = every(shards, &[&WATCHED[..], &[Canary::Probe]].concat());
-        all.into_iter().map(|request| (request.name(self.tags[request.shard]), request.key()))
     }
 
     /// Returns once every shard has acknowledged a write and then answered a read.
@@ -130,8 +118,8 @@ impl<'a> Canaries<'a> {
         Ok(self.record(asked))
     }
 
-    pub fn into_ops_and_refusals(self) -> (Vec<Op>, Vec<(u32, u64)>) {
-        (self.ops, self.refusals)
+    pub fn into_ops_and_lost(self) -> (Vec<Op>, usize) {
+        (self.ops, self.lost)
     }
 
     /// Repeats the reads until each is either served or refused with `LOST`.
@@ -220,8 +208,7 @@ impl<'a> Canaries<'a> {
 
     fn record(&mut self, asked: Vec<(Op, Option<Answer>)>) -> Vec<Option<Answer>> {
         self.ops.extend(asked.iter().map(|(op, _)| op));
-        let lost = asked.iter().filter(|(_, answer)| is_lost(answer));
-        self.refusals.extend(lost.map(|(op, _)| (op.key, op.invoked_ns)));
+        self.lost += asked.iter().filter(|(_, answer)| is_lost(answer)).count();
         asked.into_iter().map(|(_, answer)| answer).collect()
     }
 

@@ -4,7 +4,6 @@ mod canaries;
 mod demand;
 mod expect;
 mod finishing;
-pub mod loss;
 mod moves;
 pub mod outage;
 mod registers;
@@ -29,7 +28,6 @@ use serde::Serialize;
 
 use self::canaries::Canaries;
 pub use self::demand::{Demand, Wanted, worst_cut};
-use self::loss::{Audit, Loss};
 pub use self::moves::Move;
 use self::outage::Outage;
 pub use self::undone::Undone;
@@ -45,8 +43,6 @@ pub struct Stage<'a> {
     /// When the load began.
     pub origin_ns: u64,
     pub notes: Notes,
-    /// When the latest snapshots were begun.
-    pub snapshots_began_ns: u64,
     deaths_ns: Vec<Range<u64>>,
     load: &'a Options,
     beat: Duration,
@@ -67,13 +63,11 @@ pub struct Notes {
     pub demands: Vec<Demand>,
     pub outages: Vec<Outage>,
     pub undone: Vec<Undone>,
-    pub losses: Vec<Loss>,
-    pub audits: Vec<Audit>,
     /// Reads of whole shards, made beside the load.
     pub sweeps: Vec<Recording>,
     pub canary_ops: Vec<Op>,
-    /// The key and the beginning of each request to a canary that got `LOST`.
-    pub canary_refusals: Vec<(u32, u64)>,
+    /// How many requests to a canary got `LOST`.
+    pub canaries_lost: usize,
 }
 
 #[derive(Clone, Serialize)]
@@ -106,7 +100,6 @@ impl<'a> Stage<'a> {
             rng: StdRng::seed_from_u64(args.seed),
             origin_ns: 0,
             notes: Notes::default(),
-            snapshots_began_ns: 0,
             deaths_ns: Vec::new(),
             load,
             beat: args.size.beat(),
@@ -149,7 +142,6 @@ impl<'a> Stage<'a> {
     /// shard they hold a value since replaced, a version since retired and a key since deleted.
     pub fn snapshots(&mut self, nodes: &[usize]) -> anyhow::Result<Vec<Snapshot>> {
         self.canaries.advance(false)?;
-        self.snapshots_began_ns = now_ns();
         if !nodes.is_empty() {
             self.mark(format!("snapshot of {}", named(nodes)));
         }
@@ -266,8 +258,8 @@ impl<'a> Stage<'a> {
     }
 
     pub fn into_notes(self) -> Notes {
-        let (canary_ops, canary_refusals) = self.canaries.into_ops_and_refusals();
-        Notes { canary_ops, canary_refusals, ..self.notes }
+        let (canary_ops, canaries_lost) = self.canaries.into_ops_and_lost();
+        Notes { canary_ops, canaries_lost, ..self.notes }
     }
 
     fn note_crashes(&mut self) {

@@ -1,18 +1,14 @@
-//! Reading every register of some shards, to learn when they are all back, or which are lost.
+//! Reading every register of some shards, to learn when they are all back.
 
-use std::collections::{BTreeSet, HashMap};
-use std::ops::Range;
+use std::collections::BTreeSet;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::thread;
 
-use anyhow::Context;
-use pawl_load::clock::now_ns;
 use pawl_load::{Ending, read_once};
 
 use super::expect::HEALING_ALLOWED_S;
 use super::finishing::{Meter, Reads};
-use super::loss::{Audit, Loss};
 use super::{Stage, seconds_since};
 use crate::cluster::wait_for;
 use crate::findings::Promise;
@@ -62,55 +58,10 @@ impl Stage<'_> {
         self.await_whole(since_ns, serving_after_s)
     }
 
-    /// Compares what reads of `shards`, `pawl lost` and `pawl status` say is lost, with each other
-    /// and with an `earlier` audit. Only a write may explain a difference.
-    pub fn audit(
-        &mut self,
-        shards: &[usize],
-        earlier: Option<&Audit>,
-        when: &str,
-    ) -> anyhow::Result<Audit> {
-        let names = self.names(shards);
-        let (began_ns, listed_before) = match earlier {
-            Some(earlier) => (earlier.during_ns.start, earlier.listed_after.clone()),
-            None => (now_ns(), self.list_lost(&names)?),
-        };
-        let counted = self.cluster.status()?.lost();
-        let refused = self.sweep(shards, self.keys(shards))?;
-        let listed_after = self.list_lost(&names)?;
-        let ended_ns = self.mark(format!("{} registers are lost", refused.len()));
-        let (during_ns, when) = (began_ns..ended_ns, when.to_owned());
-        let audit = Audit { listed_before, counted, refused, listed_after, during_ns, when };
-        self.notes.audits.push(audit.clone());
-        Ok(audit)
-    }
-
-    /// From now on, a register of `shards` may be lost if it was written in this period.
-    pub fn allow_loss(&mut self, shards: &[usize], forgotten_ns: Range<u64>) {
-        let canaries = self.canaries.names(shards).map(|(_, key)| key);
-        let keys = canaries.chain(self.keys(shards)).collect();
-        self.notes.losses.push(Loss { keys, forgotten_ns, until_ns: u64::MAX });
-    }
-
-    pub fn end_loss(&mut self) {
-        self.notes.losses.last_mut().expect("a loss was allowed").until_ns = now_ns();
-    }
-
-    /// A notary knows a deletion without any disk, so even `LOST` would be too little.
     pub fn expect_deleted(&mut self, shards: &[usize], when: &str) -> anyhow::Result<()> {
         let (nil, all) = (self.canaries.count_deleted(shards)?, shards.len());
         let text = format!("{nil} of {all} deleted keys read as nil {when}");
         self.find(Promise::WritesLast, nil == all, text);
-        Ok(())
-    }
-
-    /// Writes canaries of `shards` that the `audit` found lost, and reads them.
-    pub fn expect_writes_to_mend(&mut self, shards: &[usize], audit: &Audit) -> anyhow::Result<()> {
-        let written = self.canaries.rewrite(shards)?;
-        let were_lost = written.intersection(&audit.refused).count();
-        let still_lost = written.intersection(&self.canaries.survey(shards)?).count();
-        let text = format!("of {were_lost} lost canaries written anew, {still_lost} stayed lost");
-        self.find(None, were_lost > 0 && still_lost == 0, text);
         Ok(())
     }
 
@@ -140,22 +91,6 @@ impl Stage<'_> {
             Ok(pending.is_empty().then_some(()))
         })?;
         Ok(lost)
-    }
-
-    fn list_lost(&self, names: &HashMap<String, u32>) -> anyhow::Result<BTreeSet<u32>> {
-        let said = self.cluster.operate(&["lost"])?.success()?;
-        let key = |name: &str| {
-            let key = names.get(name).copied();
-            key.with_context(|| format!("`pawl lost` listed {name}, which cannot have been lost"))
-        };
-        said.stdout.lines().map(key).collect()
-    }
-
-    /// The registers of `shards`, each with its number in the history.
-    fn names(&self, shards: &[usize]) -> HashMap<String, u32> {
-        let named =
-            self.keys(shards).into_iter().map(|key| (self.load.workload.key_name(key), key));
-        named.chain(self.canaries.names(shards)).collect()
     }
 
     /// The load's registers in `shards`.

@@ -139,7 +139,26 @@ impl Script {
         self.nodes.iter().map(|node| node.disk.flushed.clone()).collect()
     }
 
+    /// Until they are upgraded, these notaries keep only the tags of settled records.
+    pub fn with_old_release(mut self, notaries: &[NodeId]) -> Script {
+        notaries.iter().for_each(|&node| self.node(node).run_old_release());
+        self
+    }
+
+    /// Restarts the node with this release.
+    pub fn upgrade(&mut self, node: NodeId) {
+        self.start(node, self.disk(node));
+    }
+
     pub fn restart(&mut self, node: NodeId, disk: Image) {
+        let is_old = self.nodes[usize::from(node)].runs_old_release();
+        self.start(node, disk);
+        if is_old {
+            self.node(node).run_old_release();
+        }
+    }
+
+    fn start(&mut self, node: NodeId, disk: Image) {
         let settings = self.settings_with(self.saved[usize::from(node)]);
         let life = &mut self.lives[usize::from(node)];
         *life += 1;

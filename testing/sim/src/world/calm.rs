@@ -115,13 +115,14 @@ impl World {
         }
     }
 
-    /// The same tags everywhere, every value that any replica has on all, and none on a notary.
+    /// The same tags everywhere, and every value that any member has on all but the old notaries.
     fn is_agreed(&self, shard: ShardId) -> bool {
         let (reports, membership) = (self.true_reports(shard), self.membership(shard));
         let (_, first) = reports[0];
         reports.iter().all(|&(id, report)| {
-            (report.digest, report.kept_values) == (first.digest, 0)
-                && (membership.is_notary(id) || report.lost == first.lost)
+            let forgets =
+                membership.is_notary(id) && self.machines[usize::from(id)].node.runs_old_release();
+            report.digest == first.digest && (forgets || report.lost == first.lost)
         })
     }
 

@@ -37,7 +37,6 @@ impl World {
         ghosts.insert(0, Ghost { machine: ghost, is_awake });
 
         // Whichever life is the last, the node's disk may lack what another has stored.
-        self.oracle.on_restart(id, true);
         self.oracle.abandon_requests(id);
         let next_disk = self.misfortune(self.plan.false_disk).then(|| self.false_disk(id));
         (self.machine(id).is_on, self.machine(id).next_disk) = (false, next_disk);

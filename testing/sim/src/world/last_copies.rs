@@ -19,6 +19,22 @@ impl World {
         }
     }
 
+    /// Once every member serves with this release and lacks no value, no value may be lost again.
+    pub fn note_upgrade(&mut self, shard: ShardId) {
+        if !self.plan.begins_old
+            || self.machines.iter().any(|it| it.starts_old || it.node.runs_old_release())
+        {
+            return;
+        }
+        let (serving, reports) = (self.serving(shard), self.true_reports(shard));
+        if serving.len() == self.membership(shard).members().len()
+            && reports.iter().all(|(_, report)| report.lost == 0)
+            && self.oracle.set_may_lack_values(shard, false)
+        {
+            self.coverage.hit(Mark::Upgraded);
+        }
+    }
+
     /// The operator's judgement, on true reports. It is checked against what the machines hold.
     pub fn may_drop(&mut self, shard: ShardId, leavers: &[NodeId]) -> bool {
         let lost_keys = |id: NodeId| self.machines[usize::from(id)].node.lost_keys(shard);

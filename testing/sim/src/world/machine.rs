@@ -21,6 +21,8 @@ pub struct Machine {
     /// While the power is off, only its disk means anything.
     pub node: Node,
     pub is_on: bool,
+    /// It has release 0.2 installed.
+    pub starts_old: bool,
     /// What the host will hand back in place of the true disk.
     pub next_disk: Option<Image>,
     /// For each shard, whether the disk has been swapped since the replica last served.
@@ -54,6 +56,7 @@ impl Machine {
         Machine {
             node: Node::start(settings, id, 0, Image::new()),
             is_on: false,
+            starts_old: plan.begins_old,
             next_disk: None,
             is_false: vec![false; plan.shards],
             has_been_cloned: false,
@@ -97,12 +100,15 @@ impl World {
             self.coverage.hit(Mark::OldManifest);
         }
         machine.is_false.iter_mut().for_each(|was_false| *was_false |= is_false);
-        if machine.life > 0 {
-            self.oracle.on_restart(id, is_false);
+        if is_false {
+            self.oracle.on_false_disk();
         }
         let image = false_disk.unwrap_or(true_disk);
         machine.node =
             Node::start(&self.manifests[machine.manifest], id, self.dice.entropy(), image);
+        if machine.starts_old {
+            machine.node.run_old_release();
+        }
         self.starts += 1;
         machine.life = self.starts;
         machine.watches.clear();
@@ -166,7 +172,6 @@ impl World {
                 self.machine(id).node.receive(from, message, clock, &mut out);
                 if serving(self) < served {
                     self.coverage.hit(Mark::Outlived);
-                    self.oracle.on_restart(id, false);
                 }
                 if is_page {
                     self.poll(id, &mut out);
@@ -268,9 +273,10 @@ impl World {
             let after = node.report(shard).expect("it is a member");
             if before.incarnation != after.incarnation {
                 self.coverage.hit(Mark::LeftBehind);
-                self.oracle.on_restart(id, false);
             }
+            assert!(after.lost == 0 || self.plan.begins_old, "node {id} has a bare tag");
             if before.standing != after.standing {
+                self.note_upgrade(shard);
                 self.coverage.add(Mark::Admitted, (before.roll == 0 && after.roll != 0).into());
                 match after.standing {
                     Standing::Serving { .. } if !self.do_replicas_suffice(shard, Some(id)) => {

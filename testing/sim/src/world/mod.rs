@@ -100,7 +100,7 @@ impl World {
             snapshots: vec![vec![Image::new(); plan.nodes]],
             old_reports: vec![Vec::new(); plan.shards],
             operator: Operator::new(&plan),
-            oracle: Oracle::new(&settings, plan.keys, plan.value_bytes),
+            oracle: Oracle::new(&settings, &plan),
             agenda: Agenda::default(),
             coverage: Coverage::default(),
             is_calm: false,

@@ -36,7 +36,6 @@ impl World {
             else {
                 return;
             };
-            self.oracle.on_move(shard);
             self.issue(shard, membership.preparing_for(&side).expect("no node changes its kind"));
         } else if let Some(abandoned) = membership.abandoned().filter(|_| self.dice.chance(0.3))
             && self.may_drop(shard, &membership.leavers_for(&abandoned))

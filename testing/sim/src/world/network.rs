@@ -2,9 +2,7 @@
 
 use std::sync::Arc;
 
-use pawl_core::{
-    Answer, Message, Micros, NodeId, Page, Pull, Record, Refusal, Report, Request, ShardId,
-};
+use pawl_core::{Answer, Message, Micros, NodeId, Page, Record, Refusal, Report, Request, ShardId};
 
 use super::events::{Event, Stimulus};
 use super::{MILLISECOND, SECOND, World};
@@ -118,7 +116,6 @@ impl World {
                 self.coverage.hit(Mark::Compared)
             }
             Message::Retract { .. } => self.coverage.hit(Mark::Retracted),
-            Message::Pull { pull: Pull::Flushed(_), .. } => self.coverage.hit(Mark::ValuesReleased),
             Message::Page { page: Some(Page::Found { records, .. }), .. } => {
                 let is_higher =
                     |record: &&Record| record.tag() > self.oracle.complete(record.key());

@@ -224,6 +224,10 @@ impl World {
         if let Action::Gather { reset: Some(record), .. } = action {
             self.oracle.on_reset_sent(shard, ballot, record);
         }
+        // An old disk may bring back a bare tag.
+        if goal == Goal::Salvage && self.plan.begins_old {
+            self.oracle.set_may_lack_values(shard, true);
+        }
         let Desk { gathering, vouched, .. } = *self.desk(shard);
         match action {
             Action::Gather { sources, .. } if gathering.is_none_or(|(last, _)| last < ballot) => {
@@ -245,9 +249,6 @@ impl World {
                 self.take_snapshot();
                 self.coverage
                     .add(Mark::VouchedInAMove, self.membership(shard).moving().is_some().into());
-                if goal != Goal::Init {
-                    self.oracle.on_vouch(shard);
-                }
                 match goal {
                     Goal::Resume if was_stopped => self.coverage.hit(Mark::Resumed),
                     Goal::Resume => self.coverage.hit(Mark::ResumedUnfinishedStop),

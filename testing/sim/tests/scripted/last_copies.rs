@@ -1,17 +1,17 @@
-//! A value that is left on one member, which the others cannot reach.
+//! A value that is left on one member, which the others cannot reach. That takes notaries of release 0.2.
 
 use pawl_core::{Failure, Goal, Key, NodeId, Obstacle, Operation, Outcome, Step};
 use pawl_sim::script::*;
 
 use crate::moves::*;
-use crate::{ONE_BIG_RACK, WRITTEN, value};
+use crate::{ONE_BIG_RACK, WRITTEN, value, with_old_notaries};
 
 const TRY_AGAIN: Outcome = Outcome::Failed(Failure::NoQuorum);
 const WITHOUT_N3: [NodeId; 7] = [A, B, C, D, E, N1, N2];
 
 /// Version 1 is written at this stage of a move, and then the side that reads is rolled back.
 fn left_on_the_other_side(stage: u32) -> (Script, Vec<NodeId>) {
-    let mut shard = moving(&NEW, &NOTARIES, stage);
+    let mut shard = moving(&NEW, &NOTARIES, stage).with_old_release(&NOTARIES);
     shard.announce(&NODES);
     let (before, readers) = (shard.disks(), shard.membership().side().members().to_vec());
     assert_eq!(shard.write(1, "new", &NODES), WRITTEN);
@@ -22,10 +22,10 @@ fn left_on_the_other_side(stage: u32) -> (Script, Vec<NodeId>) {
     (shard, readers)
 }
 
-/// Version 1 is written while a rack is cut off. Two notaries then restart, and both disks that have
+/// Version 1 is written while a rack is cut off. Two old notaries then restart, and both disks that have
 /// it are rolled back. The rack has not heard of the write, and so seems to lack nothing.
 fn left_on_a_notary(is_settled_there: bool) -> Script {
-    let mut shard = Script::with_notaries(ONE_BIG_RACK);
+    let mut shard = Script::with_notaries(ONE_BIG_RACK).with_old_release(&[N1, N2]);
     let before = shard.disks();
     let write = shard.begin_write(1, "new", &[D, E, N1, N2, N3]);
     shard.deliver(Round::Store, &[D, E, N1, N2, N3]);
@@ -92,7 +92,7 @@ fn a_notary_is_needed_though_some_replicas_know_of_no_loss() {
 
 #[test]
 fn a_replica_is_needed_until_it_has_shown_that_it_lacks_the_value_too() {
-    let mut shard = Script::with_notaries(ONE_BIG_RACK);
+    let mut shard = with_old_notaries();
     let before = shard.disks();
     assert_eq!(shard.write(1, "new", &EVERYONE), WRITTEN);
     shard.wait(10_000_000);

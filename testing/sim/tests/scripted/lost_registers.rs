@@ -1,4 +1,4 @@
-//! Replicas that recover from notaries, and so learn tags whose records they have yet to find.
+//! Replicas that recover from notaries of release 0.2, and so learn tags whose records they have yet to find.
 //! A, B and C share a rack.
 
 use pawl_core::Goal::{Resume, Salvage, Stop};
@@ -7,7 +7,7 @@ use pawl_sim::Image;
 use pawl_sim::script::Round::{Confirm, Store};
 use pawl_sim::script::*;
 
-use crate::{ONE_BIG_RACK, WRITTEN, abandon_salvage, value};
+use crate::{WRITTEN, abandon_salvage, value, with_old_notaries};
 
 const LOST: Outcome = Outcome::Failed(Failure::Lost);
 const TRY_AGAIN: Outcome = Outcome::Failed(Failure::NoQuorum);
@@ -15,7 +15,7 @@ const ALL_BUT_E: [NodeId; 7] = [A, B, C, D, N1, N2, N3];
 
 #[test]
 fn a_replica_finds_the_record_or_a_higher_one_on_its_own_disk() {
-    let mut shard = Script::with_notaries(ONE_BIG_RACK);
+    let mut shard = with_old_notaries();
     shard.begin_write(0, "abandoned", &EVERYONE);
     shard.deliver(Store, &[D]);
     shard.lose_messages();
@@ -30,7 +30,7 @@ fn a_replica_finds_the_record_or_a_higher_one_on_its_own_disk() {
 
 #[test]
 fn a_replica_finds_the_record_on_the_disk_of_one_that_is_still_recovering() {
-    let mut shard = Script::with_notaries(ONE_BIG_RACK);
+    let mut shard = with_old_notaries();
     shard.restart(A, EMPTY);
     shard.restart(B, shard.disk(B));
     shard.recover(A, &[B, N1, N2]);
@@ -41,7 +41,7 @@ fn a_replica_finds_the_record_on_the_disk_of_one_that_is_still_recovering() {
 
 #[test]
 fn a_higher_record_stands_in_for_a_bare_tag_but_only_as_unsettled() {
-    let mut shard = Script::with_notaries(ONE_BIG_RACK);
+    let mut shard = with_old_notaries();
     shard.begin_write(0, "abandoned", &EVERYONE);
     shard.deliver(Store, &[D]);
     shard.lose_messages();
@@ -55,7 +55,7 @@ fn a_higher_record_stands_in_for_a_bare_tag_but_only_as_unsettled() {
 
 #[test]
 fn honest_disks_that_have_kept_only_a_higher_record_lose_nothing() {
-    let mut shard = Script::with_notaries(ONE_BIG_RACK);
+    let mut shard = with_old_notaries();
     shard.begin_write(0, "abandoned", &EVERYONE);
     shard.deliver(Store, &ALL);
     shard.lose_messages();
@@ -67,7 +67,7 @@ fn honest_disks_that_have_kept_only_a_higher_record_lose_nothing() {
 
 #[test]
 fn a_higher_record_of_another_epoch_does_not_stand_in_for_a_bare_tag() {
-    let mut shard = Script::with_notaries(ONE_BIG_RACK);
+    let mut shard = with_old_notaries();
     shard.write(2, "two", &EVERYONE);
     let old = shard.disks();
     stop_and_resume(&mut shard);
@@ -87,7 +87,7 @@ fn a_higher_record_of_another_epoch_does_not_stand_in_for_a_bare_tag() {
 
 #[test]
 fn a_deleted_key_is_never_lost() {
-    let mut shard = Script::with_notaries(ONE_BIG_RACK);
+    let mut shard = with_old_notaries();
     let before = shard.disks();
     let delete = shard.submit(Operation::Write {
         key: Key::new(KEY),
@@ -144,7 +144,7 @@ fn a_true_disk_that_returns_mends_the_other_replicas() {
 
 #[test]
 fn a_store_of_the_very_record_mends_a_bare_tag_and_is_flushed_before_its_reply() {
-    let mut shard = Script::with_notaries(ONE_BIG_RACK);
+    let mut shard = with_old_notaries();
     let before = shard.disks();
     let slow = shard.begin_write(1, "new", &EVERYONE);
     shard.deliver(Store, &[A]);
@@ -267,7 +267,7 @@ struct History {
 
 /// Writes "new", and rolls all five replicas back to "old". The notaries remember its tag.
 fn lose(version: u64) -> (Script, History) {
-    let mut shard = Script::with_notaries(ONE_BIG_RACK);
+    let mut shard = with_old_notaries();
     let before = shard.disks();
     assert_eq!(shard.write(version, "new", &EVERYONE), WRITTEN);
     let written = shard.disks();

@@ -23,13 +23,19 @@ mod reads_and_writes;
 mod removed_rules;
 mod resets;
 mod transfers;
+mod upgrades;
 
 use pawl_core::{Goal, NodeId, Outcome, RackId};
-use pawl_sim::script::{Job, Script};
+use pawl_sim::script::{Job, NOTARIES, Script};
 
 const WRITTEN: Outcome = Outcome::Written { existed: true };
 /// A, B and C share a rack, so D and E are a write quorum of the replicas.
 const ONE_BIG_RACK: [RackId; 5] = [0, 0, 0, 1, 2];
+
+/// Its notaries are of release 0.2, and keep only the tags of settled records.
+fn with_old_notaries() -> Script {
+    Script::with_notaries(ONE_BIG_RACK).with_old_release(&NOTARIES)
+}
 
 fn value(text: &str) -> Option<String> {
     Some(text.into())

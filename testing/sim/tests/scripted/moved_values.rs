@@ -1,5 +1,5 @@
 //! The leavers drop their copies, so the new side must have the values and not only the tags.
-//! The notaries stay.
+//! The notaries stay, and are of release 0.2.
 
 use pawl_core::{Key, Mover, NodeId, Operation};
 use pawl_sim::script::*;
@@ -12,7 +12,7 @@ const APART: [&[NodeId]; 2] = [&[X, Y, Z, N1, N2, N3], &OLD];
 
 #[test]
 fn a_move_waits_for_values_that_it_has_copied_as_bare_tags() {
-    let mut shard = with_a_write_to_copy(&NEW, &NOTARIES);
+    let mut shard = with_a_write_to_copy(&NEW, &NOTARIES).with_old_release(&NOTARIES);
     assert!(!shard.move_on(&mut Mover::new(0), &APART));
 
     shard.finish_move(&NODES);
@@ -21,7 +21,8 @@ fn a_move_waits_for_values_that_it_has_copied_as_bare_tags() {
 
 #[test]
 fn a_value_that_is_found_late_is_flushed_before_the_move_goes_on() {
-    let (mut shard, mut mover) = (with_a_write_to_copy(&NEW, &NOTARIES), Mover::new(0));
+    let (mut shard, mut mover) =
+        (with_a_write_to_copy(&NEW, &NOTARIES).with_old_release(&NOTARIES), Mover::new(0));
     shard.move_on(&mut mover, &APART);
     NEW.iter().for_each(|&node| shard.stall_disk(node));
     while shard.move_on(&mut mover, &[&NODES]) {}
@@ -33,7 +34,7 @@ fn a_value_that_is_found_late_is_flushed_before_the_move_goes_on() {
 
 #[test]
 fn a_move_waits_though_each_old_replica_lacks_as_many_values_as_the_new_side() {
-    let mut shard = moving(&NEW, &NOTARIES, JOINT);
+    let mut shard = moving(&NEW, &NOTARIES, JOINT).with_old_release(&NOTARIES);
     for (key, one, other) in [(KEY, B, C), (b"second", A, C), (b"third", A, B)] {
         let (key, value) = (Key::new(key), Some(b"new"[..].into()));
         shard.behind = Some(PREPARING);
@@ -55,7 +56,7 @@ fn a_move_waits_though_each_old_replica_lacks_as_many_values_as_the_new_side() {
 
 #[test]
 fn the_leavers_stay_while_the_new_side_lacks_a_value() {
-    let mut shard = moving(&NEW, &NOTARIES, HANDOVER);
+    let mut shard = moving(&NEW, &NOTARIES, HANDOVER).with_old_release(&NOTARIES);
     let before = shard.disks();
     shard.announce(&NODES);
     assert_eq!(shard.write(0, "new", &NODES), WRITTEN);

@@ -125,7 +125,7 @@ fn a_finished_reset_shuts_out_one_that_was_cut_short() {
 
 #[test]
 fn the_value_of_an_earlier_reset_does_not_mend_a_later_one() {
-    let mut shard = frozen();
+    let mut shard = frozen().with_old_release(&NOTARIES);
     assert_eq!(shard.carry_on(&mut reset(&shard), &EVERYONE), Step::Done);
     let earlier = shard.disks();
     assert_eq!(shard.carry_on(&mut reset_to(&shard, "other"), &EVERYONE), Step::Done);

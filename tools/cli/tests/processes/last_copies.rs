@@ -1,8 +1,10 @@
-//! No command of the operator's may destroy the last copy of a value.
+//! No command of the operator's may destroy the last copy of a value. Only in a cluster that has run
+//! release 0.2 can there be such a copy.
 
 use pawl_chaos::cluster::{Cluster, Disk, End, Link, Plan, ReplicaState};
 use pawl_core::MoveStage;
 
+use crate::old_release::lose_values;
 use crate::support::*;
 
 const NEWCOMER: usize = 8;
@@ -10,16 +12,18 @@ const NEWCOMER: usize = 8;
 #[test]
 fn the_last_true_disk_is_needed_before_its_replica_serves() {
     let cluster = launch_with_a_version(&[4]);
-    let old = snapshots(&cluster);
     rotate(&cluster, 0);
-    await_release(&cluster);
     eventually("the rotation to reach node 4", || {
         cluster.metric(4, "pawl_registers").is_ok_and(|count| count == 2)
     });
 
-    cluster.kill(&ALL);
-    (0..4).for_each(|node| cluster.restart(node, &old[node]).unwrap());
+    cluster.kill(&[4]);
+    lose_values(&cluster, &[0, 1, 2, 3, 5, 6, 7], |_| true);
     await_serving(&cluster, &[0, 1, 2, 3]);
+    assert_says(&succeeds(&cluster, "status"), "Short of values, nodes 0-3, 5-7");
+    eventually("node 0 to say what it lacks", || {
+        http_get(&cluster, 0, "/readyz").contains("lack values")
+    });
     assert_says(&fails(&cluster, "status --can-stop=4"), "may have");
     cut_from_peers(&cluster, 4);
     start(&cluster, &[4]);
@@ -28,6 +32,7 @@ fn the_last_true_disk_is_needed_before_its_replica_serves() {
 
     cluster.network().heal();
     eventually("leave to wipe node 4", || cluster.can_stop(4).unwrap());
+    eventually("node 0 to be ready", || http_get(&cluster, 0, "/readyz") == "ready\n");
     cluster.restart(4, &Disk::Empty).unwrap();
     heals(&mut connect(&cluster, 0), "GET key", "new");
 }
@@ -35,19 +40,11 @@ fn the_last_true_disk_is_needed_before_its_replica_serves() {
 #[test]
 fn a_notary_that_alone_keeps_a_value_is_needed() {
     let cluster = launch_with_a_version(&[7]);
-    let old = snapshots(&cluster);
-    cluster.kill(&RACK);
     rotate(&cluster, 3);
     eventually("notary 7 to have the rotation", || {
         cluster.metric(7, "pawl_notary_kept_values").is_ok_and(|count| count >= 2)
     });
-    cut_from_peers(&cluster, 7);
-    for notary in [5, 6] {
-        cluster.restart(notary, &Disk::Empty).unwrap();
-        await_serving(&cluster, &[notary]);
-    }
-    restart_replicas(&cluster, &old);
-    await_serving(&cluster, &ALL);
+    leave_values_on(&cluster, 7);
 
     assert_says(&fails(&cluster, "status --can-stop=7"), "may have");
     assert_says(&succeeds(&cluster, "lost"), "may yet hold the values");
@@ -111,17 +108,22 @@ fn leave_a_value_on_a_newcomer() -> Cluster {
         assert!(cluster.begin_step(&["retire", "--node=3", "--yes"]).unwrap().is_some());
     }
     succeeds(&cluster, "status");
-    let old = snapshots(&cluster);
     rotate(&cluster, 0);
-    await_release(&cluster);
     eventually("the rotation to reach the newcomer", || {
         cluster.metric(NEWCOMER, "pawl_registers").is_ok_and(|count| count == 2)
     });
 
-    cut_from_peers(&cluster, NEWCOMER);
-    restart_replicas(&cluster, &old);
-    await_serving(&cluster, &ALL);
+    leave_values_on(&cluster, NEWCOMER);
     cluster
+}
+
+/// Every other member loses them. This one goes on running, and only the operator reaches it.
+fn leave_values_on(cluster: &Cluster, node: usize) {
+    cluster.network().set(|from, to| [from, to].contains(&End::Node(node)), Link::Cut);
+    let others = Vec::from_iter(EVERYONE.into_iter().filter(|&other| other != node));
+    lose_values(cluster, &others, |_| true);
+    cluster.network().set(|from, to| (from, to) == (End::Operator, End::Node(node)), Link::Open);
+    await_serving(cluster, &others);
 }
 
 fn cut_from_peers(cluster: &Cluster, node: usize) {

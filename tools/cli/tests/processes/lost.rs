@@ -1,17 +1,18 @@
-//! Registers whose current value is on no disk.
+//! Registers whose current value is on no disk, which only release 0.2 can have left so.
 
 use std::fs;
 
 use pawl_chaos::cluster::{Cluster, Disk};
 use pawl_wire::LOST_KEYS_PER_PAGE;
 
+use crate::old_release::lose_values;
 use crate::support::*;
 
 const LOST: [&str; 5] = ["created", "plain", "spare", "two\\x0alines", "versioned"];
 
 #[test]
 fn they_are_refused_and_listed_across_a_stop_until_they_are_written() {
-    let (cluster, _) = roll_back_every_disk();
+    let (cluster, _) = lose_some();
     assert_lost_as_they_were(&cluster);
     stop_and_start(&cluster);
     assert_says(&succeeds(&cluster, "resume"), "has the value of 5 registers.");
@@ -29,8 +30,36 @@ fn they_are_refused_and_listed_across_a_stop_until_they_are_written() {
 }
 
 #[test]
+fn they_are_counted_until_they_are_written_anew() {
+    let (cluster, _) = lose_some();
+    let await_count = |count| {
+        eventually("the count of lost registers", || {
+            cluster.metric(5, "pawl_shard_lost_registers").unwrap() == count
+        })
+    };
+    await_count(5);
+    let client = &mut connect(&cluster, 5);
+    for command in [
+        "GET plain",
+        "MGET {plain}none plain",
+        "EXISTS plain",
+        "PAWL.GET versioned",
+        "PAWL.SET versioned 5 fifth",
+    ] {
+        assert_eq!(ask(client, command), "LOST", "{command}");
+    }
+    assert_eq!(cluster.metric(5, r#"pawl_refusals_total{reason="lost"}"#).unwrap(), 5);
+
+    for command in ["SET plain 1", "SET spare 1", "SET two\nlines 1", "PAWL.SET versioned 6 1"] {
+        assert_eq!(ask(client, command), "OK");
+    }
+    assert_eq!(ask(client, "DEL created"), "1");
+    await_count(0);
+}
+
+#[test]
 fn a_true_disk_that_returns_mends_them() {
-    let (cluster, true_disks) = roll_back_every_disk();
+    let (cluster, true_disks) = lose_some();
     let client = &mut connect(&cluster, 0);
     cluster.kill(&RACK[1..]);
     assert_eq!(ask(client, "GET plain"), "TRYAGAIN");
@@ -41,7 +70,7 @@ fn a_true_disk_that_returns_mends_them() {
     // Each write reached one of these two, since they are in different racks.
     for node in [3, 4] {
         cluster.restart(node, &true_disks[node]).unwrap();
-        eventually("a recovery", || http_get(&cluster, node, "/readyz") == "ready\n");
+        eventually("a recovery", || !http_get(&cluster, node, "/readyz").contains("not serving"));
     }
     heals(client, "GET plain", "new");
     heals(client, "GET versioned", "fifth");
@@ -51,7 +80,7 @@ fn a_true_disk_that_returns_mends_them() {
 
 #[test]
 fn an_export_and_an_import_do_not_pass_over_them_in_silence() {
-    let (cluster, _) = roll_back_every_disk();
+    let (cluster, _) = lose_some();
     let path = cluster.dir().join("registers.jsonl");
     let (file, read) = (path.display(), || fs::read_to_string(&path).unwrap());
     let backup = r#"{"key":"versioned","version":5,"value":"fifth"}
@@ -76,32 +105,29 @@ fn a_list_of_several_pages_is_whole() {
     let path = cluster.dir().join("registers.jsonl");
     fs::write(&path, String::from_iter(lines)).unwrap();
     succeeds(&cluster, &format!("import {}", path.display()));
-    await_release(&cluster);
 
-    restart_replicas(&cluster, &[const { Disk::Empty }; 5]);
+    lose_values(&cluster, &EVERYONE, |_| true);
     cluster.wait_until_whole().unwrap();
     assert!(listed(&cluster) == keys);
 }
 
 /// Loses the registers in [`LOST`], and returns the disks that had them.
-fn roll_back_every_disk() -> (Cluster, [Disk; 5]) {
+fn lose_some() -> (Cluster, [Disk; 5]) {
     let cluster = launch_with_notaries();
     let client = &mut connect(&cluster, 0);
     for key in ["untouched", "plain", "spare", "deleted"] {
         assert_eq!(ask(client, &format!("SET {key} old")), "OK");
     }
     assert_eq!(ask(client, "PAWL.SET versioned 1 retired"), "OK");
-    let old = snapshots(&cluster);
 
     for key in ["plain", "spare", "created", "two\nlines"] {
         assert_eq!(ask(client, &format!("SET {key} new")), "OK");
     }
     assert_eq!(ask(client, "PAWL.SET versioned 5 fifth"), "OK");
     assert_eq!(ask(client, "DEL deleted"), "1");
-    await_release(&cluster);
     let true_disks = snapshots(&cluster);
 
-    restart_replicas(&cluster, &old);
+    lose_values(&cluster, &EVERYONE, |key| key != b"untouched");
     cluster.wait_until_whole().unwrap();
     (cluster, true_disks)
 }

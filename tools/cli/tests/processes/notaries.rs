@@ -39,13 +39,8 @@ fn all_five_replicas_restart_with_three_old_disks_and_heal_alone() {
     heals(client, "GET key", "current");
     heals(client, "PAWL.SET key 3 next", "OK");
     cluster.wait_until_whole().unwrap();
-    // One replica may still be fetching the value. `lost` remarks on that, but must list no key.
-    within(HEALING, "every replica to have the value", || {
-        let said = cluster.operate(&["lost"]).and_then(Finished::success).unwrap();
-        assert_eq!(said.stdout, "");
-        assert!(said.stderr.is_empty() || said.stderr.contains("still comparing"), "{said:?}");
-        said.stderr.is_empty().then_some(())
-    });
+    let said = cluster.operate(&["lost"]).and_then(Finished::success).unwrap();
+    assert_eq!((&*said.stdout, &*said.stderr), ("", ""));
 }
 
 #[test]
@@ -112,7 +107,7 @@ fn notaries_at_their_quota_refuse_writes_until_the_rack_is_back() {
 }
 
 #[test]
-fn five_replicas_and_two_notaries_halt_and_the_third_turns_a_loss_into_lost() {
+fn five_replicas_and_two_notaries_halt_and_the_third_supplies_what_the_disks_lack() {
     let cluster = launch_with_notaries();
     let client = &mut connect(&cluster, 7);
     // With one notary away, the other two must take each write.
@@ -121,7 +116,6 @@ fn five_replicas_and_two_notaries_halt_and_the_third_turns_a_loss_into_lost() {
     assert_eq!(ask(client, "SET key old"), "OK");
     let old = snapshots(&cluster);
     assert_eq!(ask(client, "SET key new"), "OK");
-    await_release(&cluster);
 
     cluster.kill(&[6]);
     restart_replicas(&cluster, &old);
@@ -133,9 +127,9 @@ fn five_replicas_and_two_notaries_halt_and_the_third_turns_a_loss_into_lost() {
     let shown = succeeds(&cluster, "salvage --dry-run");
     assert_says(&shown, "at least 2 replicas in different racks have true disks");
     assert_says(&shown, "A notary still remembers shards 0-1");
-    assert_says(&succeeds(&cluster, "salvage --yes"), "has the value of 1 register.");
+    succeeds(&cluster, "salvage --yes");
     heals(client, "GET kept", "value");
-    heals(client, "GET key", "LOST");
+    heals(client, "GET key", "new");
 }
 
 /// Plans the cluster again from a hosts file, given each line but for its host.

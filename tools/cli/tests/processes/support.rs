@@ -11,6 +11,7 @@ use redis::{Connection, Value};
 pub const PAWL: &str = env!("CARGO_BIN_EXE_pawl");
 pub const ALL: [usize; 5] = [0, 1, 2, 3, 4];
 pub const NOTARIES: [usize; 3] = [5, 6, 7];
+pub const EVERYONE: [usize; 8] = [0, 1, 2, 3, 4, 5, 6, 7];
 /// The replicas that share a rack in [`plan_with_notaries`].
 pub const RACK: [usize; 3] = [0, 1, 2];
 /// The promise: service is back this soon after a fault ends.
@@ -133,13 +134,6 @@ pub fn await_alarm(cluster: &Cluster, alarm: &str, node: usize) {
         let status = cluster.status().unwrap();
         let alarms = status.more["alarms"].as_array().unwrap();
         alarms.iter().any(|raised| raised["alarm"] == alarm && raised["node"] == node)
-    });
-}
-
-/// Waits until the notaries have forgotten every value. Until then they could mend a register.
-pub fn await_release(cluster: &Cluster) {
-    eventually("the notaries to forget the values", || {
-        cluster.status().unwrap().shards.iter().all(|shard| shard.more["kept_values"] == 0)
     });
 }
 

@@ -73,8 +73,8 @@ pub fn can_begin(fleet: &mut Fleet, routes: &[Vec<Side>]) -> anyhow::Result<()> 
 pub fn has_room(survey: &Survey, routes: &[Vec<Side>]) -> anyhow::Result<()> {
     let mut arriving = BTreeMap::<NodeId, u64>::new();
     for (shard, route) in (0..).zip(routes) {
-        for (node, is_replica) in newcomers(survey.membership(shard), route) {
-            *arriving.entry(node).or_default() += size(survey, shard, is_replica).memory_bytes();
+        for (node, _) in newcomers(survey.membership(shard), route) {
+            *arriving.entry(node).or_default() += survey.shard_size(shard).memory_bytes();
         }
     }
     for (node, arriving) in arriving {
@@ -90,16 +90,6 @@ pub fn has_room(survey: &Survey, routes: &[Vec<Side>]) -> anyhow::Result<()> {
         );
     }
     Ok(())
-}
-
-/// What a member of this kind holds. A shard's first notaries are taken to be as large as replicas.
-pub fn size(survey: &Survey, shard: ShardId, is_replica: bool) -> Usage {
-    let membership = survey.membership(shard);
-    let has_no_notary = membership.notaries().is_empty();
-    let alike =
-        if is_replica || has_no_notary { membership.replicas() } else { membership.notaries() };
-    let sizes = alike.iter().filter_map(|&node| Some(survey.report(node, shard)?.usage));
-    sizes.max_by_key(|usage| usage.bytes).unwrap_or_default()
 }
 
 /// The newcomers drop their copies when these memberships call their moves off.

@@ -4,7 +4,7 @@ use anstream::println;
 use pawl_core::{NodeId, QuorumRule, ShardId, Side};
 
 use super::planner::{Plan, outlasts_a_rack};
-use super::{Intent, checks, newcomers};
+use super::{Intent, newcomers};
 use crate::survey::Survey;
 use crate::words;
 
@@ -67,7 +67,7 @@ fn show_copies(survey: &Survey, routes: &[Vec<Side>]) {
     for (shard, route) in (0..).zip(routes) {
         for (_, is_replica) in newcomers(survey.membership(shard), route) {
             *(if is_replica { &mut replicas } else { &mut notaries }) += 1;
-            bytes += checks::size(survey, shard, is_replica).bytes;
+            bytes += survey.shard_size(shard).bytes;
         }
     }
     let mib = bytes as f64 / f64::from(1 << 20);

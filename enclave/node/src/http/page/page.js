@@ -101,7 +101,6 @@ function showTotals({ shards }) {
   byId("totals").replaceChildren(
     ...SHARD_STATES.flatMap((state) => tile(state, state, shards.filter((shard) => shard.state === state).length)),
     ...tile(isMarginLow ? "weakened" : "serving", "restarts to halt", leastMargin(shards), shards.length > 0),
-    ...tile("recovering", "values kept", sum(shards, "kept_values"), hasNotaries),
     ...tile("lost", "lost registers", sum(shards, "lost"), hasNotaries));
 }
 
@@ -174,7 +173,6 @@ function showShards({ shards, hot_shards }) {
       return `${role} on node ${node}: ${state}${state === "recovering" ? `, ${percent}%` : ""}`;
     });
     if (shard.restarts_to_halt) lines.push(`${count(shard.restarts_to_halt, "more restart")} would halt it`);
-    if (shard.kept_values) lines.push(`its notaries keep ${count(shard.kept_values, "value")}`);
     if (shard.lost) lines.push(`${count(shard.lost, "register")} lost`);
     if (hot_shards.includes(shard.shard)) lines.push("it has most of the reads of a busy node");
     tile.title = [`Shard ${shard.shard}: ${shard.state}, ${ruleOf(shard)}`, ...lines].join("\n");

@@ -4,11 +4,11 @@
 //! writes, so it ends the shard's history and begins another, in which every earlier write counts
 //! as uncertain. Nothing else excuses a loss, apart from the operator's [`resets`].
 //!
-//! A register that is refused as lost gives no wrong answer, but it needs an excuse too.
+//! A register that is refused as lost gives no wrong answer, but it needs an excuse too: a false disk,
+//! and notaries of release 0.2.
 
 mod resets;
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use pawl_check::{History, Initial, Kind, NIL, Op};
@@ -19,6 +19,7 @@ use pawl_core::{
 
 use self::resets::Resets;
 use super::machine::Machine;
+use super::plan::Plan;
 use crate::disk::Disk;
 
 #[derive(Clone, Copy, Debug)]
@@ -33,7 +34,6 @@ pub enum Intent {
 }
 
 pub struct Oracle {
-    settings: Arc<Settings>,
     value_bytes: usize,
     registers: Vec<Register>,
     /// By ticket.
@@ -42,20 +42,10 @@ pub struct Oracle {
     moment: u64,
     /// For each shard, the epoch in which its current history began.
     first_epochs: Vec<Epoch>,
-    /// By shard.
-    excuses: Vec<Excuses>,
+    has_seen_a_false_disk: bool,
+    /// For each shard, whether it has yet to be seen with every value on every member.
+    may_lack_values: Vec<bool>,
     resets: Vec<Resets>,
-}
-
-/// What has happened to a shard that could cost it a value.
-#[derive(Clone, Debug, Default)]
-struct Excuses {
-    /// The replicas that have ever started from a false disk.
-    false_disks: BTreeSet<NodeId>,
-    /// A notary may have given up a value that was on too few disks.
-    has_notary_forgotten: bool,
-    /// Any node may then have been a replica, and the shard may have had notaries.
-    has_moved: bool,
 }
 
 struct Register {
@@ -82,7 +72,8 @@ struct Request {
 
 impl Oracle {
     /// Key `i` is `i` bytes long, since a key's length is all that a trace shows of it.
-    pub fn new(settings: &Arc<Settings>, keys: usize, value_bytes: usize) -> Oracle {
+    pub fn new(settings: &Arc<Settings>, plan: &Plan) -> Oracle {
+        let &Plan { keys, value_bytes, begins_old, .. } = plan;
         let shards = settings.memberships.len();
         let register = |index: usize| {
             let key = Key::new(&vec![b'k'; index]);
@@ -90,13 +81,13 @@ impl Oracle {
             Register { key, shard, bucket, complete: Tag::NONE }
         };
         Oracle {
-            settings: Arc::clone(settings),
             value_bytes,
             registers: (0..keys).map(register).collect(),
             requests: Vec::new(),
             moment: 0,
             first_epochs: vec![0; shards],
-            excuses: vec![Excuses::default(); shards],
+            has_seen_a_false_disk: false,
+            may_lack_values: vec![begins_old; shards],
             resets: vec![Resets::default(); shards],
         }
     }
@@ -227,36 +218,18 @@ impl Oracle {
         registers.map(|register| (register.key.clone(), register.complete)).collect()
     }
 
-    pub fn on_restart(&mut self, id: NodeId, is_disk_false: bool) {
-        for (excuses, membership) in self.excuses.iter_mut().zip(&self.settings.memberships) {
-            excuses.false_disks.extend(
-                (is_disk_false && (excuses.has_moved || membership.is_replica(id))).then_some(id),
-            );
-            excuses.has_notary_forgotten |= membership.is_notary(id);
-        }
+    pub fn on_false_disk(&mut self) {
+        self.has_seen_a_false_disk = true;
     }
 
-    /// Notaries take a gathered state without its values, however few replicas took part.
-    pub fn on_vouch(&mut self, shard: ShardId) {
-        self.excuses[usize::from(shard)].has_notary_forgotten = true;
+    /// Returns what it was before.
+    pub fn set_may_lack_values(&mut self, shard: ShardId, may: bool) -> bool {
+        std::mem::replace(&mut self.may_lack_values[usize::from(shard)], may)
     }
 
-    pub fn on_move(&mut self, shard: ShardId) {
-        let excuses = &mut self.excuses[usize::from(shard)];
-        (excuses.has_moved, excuses.has_notary_forgotten) = (true, true);
-    }
-
-    /// Honest disks never lose a register. While the notaries remember, nor do any two of them.
     pub fn assert_loss_is_excused(&self, shard: ShardId) {
-        let (excuses, membership) =
-            (&self.excuses[usize::from(shard)], self.settings.membership(shard));
-        let harmless =
-            if excuses.has_notary_forgotten { 0 } else { membership.replicas().len() - 2 };
-        assert!(
-            (excuses.has_moved || !membership.notaries().is_empty())
-                && excuses.false_disks.len() > harmless,
-            "shard {shard} has lost a register, with only {excuses:?}"
-        );
+        assert!(self.may_lack_values[usize::from(shard)], "shard {shard} has lost a register");
+        assert!(self.has_seen_a_false_disk, "shard {shard} has lost a register on honest disks");
     }
 
     /// The clients of a node that has lost power never hear back.

@@ -147,8 +147,9 @@ fn show(survey: &Survey, ledgers: &Ledgers, shards: &[ShardId]) {
     let guarded: Vec<_> = shards.iter().copied().filter(has_notary_that_remembers).collect();
     if !guarded.is_empty() {
         println!(
-            "A notary still remembers {}. If a write that it took part in is on no disk, that\n\
-             register is refused with LOST instead. One notary may have missed some writes.",
+            "A notary still remembers {}. A write that it took part in is kept, even if it is\n\
+             on no disk (a notary of release 0.2 has only the tag, so that register is LOST).\n\
+             One notary may have missed some writes.",
             words::list("shard", guarded)
         );
     }

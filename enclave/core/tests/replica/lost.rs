@@ -1,4 +1,4 @@
-use pawl_core::lost_registers;
+use pawl_core::{Page, Response, lost_registers};
 
 use super::*;
 
@@ -20,17 +20,48 @@ fn a_higher_bare_tag_on_the_disk_does_not_stand_in_for_the_witnesses() {
 
 #[test]
 fn a_replica_searches_for_lost_values_before_it_serves() {
-    let mut peers = Vec::from([5, 6].map(|it| (it, Rig::serving(it, &[]))));
-    for (_, notary) in &mut peers {
-        notary.store(&record(1));
-        let (epoch, key) = (EPOCH, Key::new(KEY));
-        notary.receive(
-            1,
-            Message::Settle { shard: 0, epoch, key, tag: tag(1), on_enough_disks: true },
-        );
-    }
+    // A notary of release 0.2 answers as a replica that has only the bare tag does.
+    let mut peers = Vec::from([5, 6].map(|it| (it, Rig::serving(1, &[bare(KEY, 1)]))));
     peers.push((1, Rig::recovering(1, &[record(1)])));
     assert_eq!(recovered_among(&[], &mut peers).report().lost, 0);
+}
+
+#[test]
+fn a_witness_supplies_the_value_of_a_bare_tag_though_no_search_is_answered() {
+    for (holder, is_settled) in [(1, true), (2, true), (1, false), (2, false)] {
+        let mut peers = [1, 2].map(|node| match (node == holder, is_settled) {
+            (false, _) => (node, Rig::serving(node, &[bare(KEY, 1)])),
+            (true, true) => (node, Rig::serving(node, &[record(1)])),
+            (true, false) => {
+                let mut peer = Rig::serving(node, &[]);
+                peer.store(&record(1));
+                (node, peer)
+            }
+        });
+        let mut rig = Rig::recovering(ME, &[bare(KEY, 1)]);
+        for _ in 0..20 {
+            rig.asked.retain(|(_, it)| !matches!(it, Message::Pull { source: Source::Any, .. }));
+            rig.exchange(&mut peers);
+            rig.now += 100_000;
+        }
+        assert!(rig.replica.is_serving());
+        assert_eq!(rig.report().lost, 0);
+    }
+}
+
+#[test]
+fn an_old_notary_is_told_only_of_values_that_are_flushed() {
+    let mut rig = Rig::serving(ME, &[bare(b"bare", 1)]);
+    rig.store(&record(2));
+    let asked = [(KEY, 1), (KEY, 2), (KEY, 3), (b"bare", 1)];
+    let pull = Pull::Flushed(asked.map(|(key, counter)| (Key::new(key), tag(counter))).into());
+    let source = Source::Serving { epoch: EPOCH, membership: 0 };
+    let response =
+        rig.replica.receive(5, Message::Pull { round: 1, shard: 0, source, pull }, &rig.disk);
+
+    let page = Some(Page::Flushed(vec![true, true, false, false]));
+    let (message, after) = (Message::Page { round: 1, shard: 0, page }, rig.disk.appended.get());
+    assert_eq!(response, Some(Response { message, after }));
 }
 
 #[test]

@@ -86,7 +86,7 @@ fn a_rack_may_be_off_but_then_no_other_replica_can_stop() {
 }
 
 #[test]
-fn notaries_at_their_quota_refuse_writes_until_the_rack_is_back() {
+fn notaries_at_their_quota_refuse_writes_until_something_is_deleted() {
     let mut cluster = launch_with_notaries();
     cluster.set_node_args(&["--workers=2", "--max-memory=1"]);
     for node in NOTARIES {
@@ -103,6 +103,9 @@ fn notaries_at_their_quota_refuse_writes_until_the_rack_is_back() {
     assert_eq!(ask(client, "GET k0"), value);
 
     start(&cluster, &RACK);
+    cluster.wait_until_whole().unwrap();
+    assert_eq!(ask(client, &format!("SET k{written} {value}")), "OOM");
+    (0..written).for_each(|key| assert_eq!(ask(client, &format!("DEL k{key}")), "1"));
     heals(client, &format!("SET k{written} {value}"), "OK");
 }
 

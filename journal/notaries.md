@@ -1,5 +1,7 @@
 # Quorums by rack, and notaries
 
+Notaries have since been made to [keep every value](bug-values-without-a-disk.md). This page tells how they were in release 0.2.
+
 ## The problem
 
 On 20 separate machines in three zones, losing one zone refused 42% of all writes for as long as it was off. And when restarts

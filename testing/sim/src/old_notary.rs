@@ -13,8 +13,8 @@ use crate::disk::Disk;
 
 #[derive(Clone, Default, Hash)]
 pub struct OldNotary {
-    /// The digest of what it held when it was last looked at, and whether it served.
-    seen: (Digest, bool),
+    /// The digest of what it held when it was last looked at, how many values, and whether it served.
+    seen: (Digest, u64, bool),
     held: Vec<Summary>,
     forgotten: Vec<(Key, Tag)>,
 }
@@ -22,8 +22,8 @@ pub struct OldNotary {
 impl OldNotary {
     /// Call this after anything that may have changed the notary.
     pub fn look_at(&mut self, notary: &mut Replica, disk: &Disk) {
-        let Report { shard, digest, .. } = notary.report(disk);
-        let seen = (digest, notary.is_serving());
+        let Report { shard, digest, kept_values, .. } = notary.report(disk);
+        let seen = (digest, kept_values, notary.is_serving());
         if std::mem::replace(&mut self.seen, seen) == seen {
             return;
         }

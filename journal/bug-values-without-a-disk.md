@@ -28,7 +28,7 @@ Bare tags remain in a cluster that has run release 0.2, and these rules are for 
 A read still needs one replica that serves, though two notaries now have the value.
 
 **The cost** is memory: eight copies of the data where there were five. In a trial of this change, all the nodes of the full-size `zone-outage` peaked at 17.4 GiB in place of 12.7, and at 82 GiB in place of 53 in
-`undeclared-rack` with every value at 4 KB. A notary that restarts fetches its shards whole, and one at its quota refuses writes that need more room whether or not a rack is off.
+`undeclared-rack` with every value at 4 KB. A notary that restarts fetches its shards whole, and a `resume` or a `salvage` waits for that. One at its quota refuses writes that need more room whether or not a rack is off.
 
 **The tests** are `kept_values.rs` and `upgrades.rs` in `testing/sim/tests/scripted`, `pawl chaos all-five-old all-five-empty`, and the audit's `lost-registers`, `all-lost` and `last-disk-away`.
 The simulator now accepts no bare tag at all, unless a run begins with notaries of 0.2. It [imitates those](../testing/sim/src/old_notary.rs) and upgrades them, and accepts no loss once every member has had every value.

@@ -16,6 +16,11 @@ pub trait Outbox {
     fn send_unhurried(&mut self, to: NodeId, message: Message) {
         self.send(to, message);
     }
+
+    /// Whether the page that answers this pull is known to be on its way, however slowly.
+    fn is_page_coming(&self, _round: RoundId) -> bool {
+        false
+    }
 }
 
 impl Outbox for Vec<(NodeId, Message)> {

@@ -5,6 +5,9 @@ use crate::timing::is_due;
 use crate::{Log, Message, Micros, NodeId, Page, Pull, RoundId, ShardId, Source};
 
 /// How long a first attempt waits for a page. Each failure doubles it, a few times.
+///
+/// A first attempt ends then in any case, since another peer may be quicker. If that one is slow too, the
+/// narrow link is likely to be this node's own. So a later attempt waits for any page that is on its way.
 const PATIENCE: Micros = 250_000;
 
 pub(super) struct Arrival<'a> {
@@ -43,7 +46,10 @@ impl Puller {
 
     /// If the last page has come, asks for the `next`, which is `None` when there is no more.
     pub fn poll(&mut self, context: &mut Context, next: impl FnOnce() -> Option<Pull>) -> Progress {
-        let is_overdue = |(_, deadline)| is_due(deadline, self.patience, context.now);
+        let is_overdue = |(round, deadline)| {
+            is_due(deadline, self.patience, context.now)
+                && !(self.patience > PATIENCE && context.out.is_page_coming(round))
+        };
         if self.is_refused {
             return Progress::Refused;
         }

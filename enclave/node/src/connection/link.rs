@@ -27,6 +27,8 @@ pub(crate) struct Link {
     pub output: Vec<u8>,
     /// Since when the peer has owed a reply and sent nothing.
     pub owed_since: Option<Micros>,
+    /// When some bytes last came. On a narrow link a whole page may take seconds.
+    pub heard_at: Micros,
     format: u32,
     /// The peer has a manifest this new, or will have before it reads what is queued next.
     known_serial: u64,
@@ -46,6 +48,7 @@ impl Link {
             stream,
             output: Vec::new(),
             owed_since: None,
+            heard_at: 0,
             format: channel.format,
             known_serial,
             unannounced: None,
@@ -93,9 +96,13 @@ impl Link {
     pub fn receive(
         &mut self,
         scratch: &mut [u8],
+        now: Micros,
         mut deliver: impl FnMut(Frame),
     ) -> io::Result<()> {
-        self.stream.read(scratch, |plain| self.partial.extend_from_slice(plain))?;
+        self.stream.read(scratch, |plain| {
+            self.partial.extend_from_slice(plain);
+            (self.heard_at, self.owed_since) = (now, None);
+        })?;
         self.limit_observer(self.partial.len(), OBSERVER_INPUT_BYTES)?;
         self.limit_observer(self.output.len(), MAX_FRAME_BYTES)?;
         let (mut input, mut frames) = (&self.partial[..], 0);
@@ -107,7 +114,6 @@ impl Link {
                 Frame::Amendment(amendment) => amendment.serial,
                 _ => 0,
             });
-            self.owed_since = None;
             deliver(frame);
         }
         self.partial.drain(..self.partial.len() - input.len());

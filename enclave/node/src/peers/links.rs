@@ -61,6 +61,13 @@ pub(crate) struct Route {
     link: Option<(usize, u64)>,
 }
 
+/// An open link, and when some bytes last came by it.
+#[derive(Clone, Copy)]
+pub(crate) struct Hearing {
+    pub serial: u64,
+    pub heard_at: Micros,
+}
+
 struct Open {
     link: Link,
     serial: u64,
@@ -111,6 +118,12 @@ impl Links {
 
     pub fn is_connected(&self, peer: NodeId) -> bool {
         matches!(self.outgoing.get(usize::from(peer)), Some(Outgoing::Open { .. }))
+    }
+
+    /// Of the link that this loop's requests to a peer go by.
+    pub fn hearing(&self, peer: NodeId) -> Option<Hearing> {
+        let Open { link, serial, .. } = &self.open[self.slot_to(peer)?];
+        Some(Hearing { serial: *serial, heard_at: link.heard_at })
     }
 
     pub fn dialling(&self) -> impl Iterator<Item = NodeId> {
@@ -328,7 +341,8 @@ impl Links {
         readable.retain(|&slot| {
             let Some(Open { link, serial, .. }) = self.open.get_mut(slot) else { return false };
             let route = Route { from: link.peer, link: Some((slot, *serial)) };
-            match link.receive(&mut self.scratch, |frame| self.inbox.push_back((route, frame))) {
+            let deliver = |frame| self.inbox.push_back((route, frame));
+            match link.receive(&mut self.scratch, self.now, deliver) {
                 Ok(()) => link.stream.is_readable(),
                 Err(error) => {
                     self.close(slot, &error);

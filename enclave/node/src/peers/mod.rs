@@ -7,5 +7,5 @@ mod pending_handshakes;
 
 pub(crate) use exchange::Exchange;
 pub(crate) use handshake::accept;
-pub(crate) use links::{Links, Route};
+pub(crate) use links::{Hearing, Links, Route};
 pub(crate) use pending_handshakes::MOST_HANDSHAKES;

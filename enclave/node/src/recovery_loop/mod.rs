@@ -4,6 +4,7 @@
 //! Filling an empty node is mostly decrypting and touching new memory, which one core cannot do
 //! within the ten seconds promised. So a few recovery loops divide the shards among themselves.
 
+mod awaited;
 mod pacer;
 
 use std::io;
@@ -64,6 +65,7 @@ impl RecoveryLoop {
             for (route, frame) in self.exchange.receive() {
                 self.handle(route.from, frame);
             }
+            self.pacer.note_lost_pages(&self.node, &self.exchange.links);
             self.rebuild();
             self.carry_moves();
             self.pacer.poll_deferred(&self.node, &mut self.exchange.links);
@@ -78,12 +80,12 @@ impl RecoveryLoop {
     }
 
     fn handle(&mut self, from: Identity, frame: Frame) {
-        if let (Identity::Node(from), Frame::Message(page @ Message::Page { shard, .. })) =
+        if let (Identity::Node(from), Frame::Message(page @ Message::Page { shard, round, .. })) =
             (from, frame)
         {
             self.pages += 1;
-            self.pacer.on_page(shard);
             self.node.shards.receive(from, shard, page);
+            self.pacer.on_page(&self.node, from, shard, round);
             let is_paced = || self.node.shards.with(shard, |it| it.is_copying()) == Some(true);
             if self.node.shards.is_serving(shard) && !is_paced() {
                 self.pacer.poll(&self.node, shard, &mut self.exchange.links);

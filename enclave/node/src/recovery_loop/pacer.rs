@@ -3,8 +3,9 @@
 
 use std::collections::{HashMap, VecDeque};
 
-use pawl_core::{Message, Micros, NodeId, Outbox, ShardId};
+use pawl_core::{Message, Micros, NodeId, Outbox, RoundId, ShardId};
 
+use super::awaited::Awaited;
 use crate::peers::Links;
 use crate::state::Node;
 
@@ -21,16 +22,24 @@ pub(super) struct Pacer {
     /// Serving members that were polled while too many pages were in flight. One may be searching
     /// for lost registers, which should not wait for the next round.
     deferred: VecDeque<ShardId>,
+    awaited: Awaited,
 }
 
 struct CountingOutbox<'a> {
+    node: &'a Node,
     links: &'a mut Links,
     pacer: &'a mut Pacer,
 }
 
 impl Pacer {
-    pub fn on_page(&mut self, shard: ShardId) {
+    /// Call this once the replica has the page, or another loop might meanwhile take it for lost.
+    pub fn on_page(&mut self, node: &Node, from: NodeId, shard: ShardId, round: RoundId) {
         self.asked_at.remove(&shard);
+        forget(node, &self.awaited.on_page(from, round));
+    }
+
+    pub fn note_lost_pages(&mut self, node: &Node, links: &Links) {
+        forget(node, &self.awaited.give_up(|witness| links.hearing(witness), links.now));
     }
 
     pub fn has_just_asked(&self, shard: ShardId, now: Micros) -> bool {
@@ -59,7 +68,7 @@ impl Pacer {
         let mut peers = node.view.read().reports(shard, &layout.settings);
         peers.retain(|&(peer, _)| peer != node.id);
         let (must_wait, out) =
-            (is_full || is_disk_behind, &mut CountingOutbox { links, pacer: self });
+            (is_full || is_disk_behind, &mut CountingOutbox { node, links, pacer: self });
         shards.with(shard, |replica| replica.poll(now, &peers, must_wait, &shards.log, out));
     }
 
@@ -74,9 +83,24 @@ impl Pacer {
 
 impl Outbox for CountingOutbox<'_> {
     fn send(&mut self, to: NodeId, message: Message) {
-        if let Message::Pull { shard, .. } = message {
-            self.pacer.asked_at.insert(shard, (self.links.now, to));
-        }
+        let Message::Pull { shard, round, .. } = message else {
+            return self.links.send(to, message);
+        };
+        self.pacer.asked_at.insert(shard, (self.links.now, to));
         self.links.send(to, message);
+        if let Some(link) = self.links.hearing(to) {
+            self.pacer.awaited.on_pull(to, round, link, self.links.now);
+            self.node.pages_coming.lock().insert(round);
+        }
+    }
+
+    fn is_page_coming(&self, round: RoundId) -> bool {
+        self.node.pages_coming.lock().contains(&round)
+    }
+}
+
+fn forget(node: &Node, rounds: &[RoundId]) {
+    for round in rounds {
+        node.pages_coming.lock().remove(round);
     }
 }

@@ -9,13 +9,14 @@ mod shards;
 mod view;
 mod worker_count;
 
+use std::collections::HashSet;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::SeqCst};
 use std::sync::mpsc::{self, Receiver, Sender, SyncSender};
 use std::time::{Instant, SystemTime};
 
 use parking_lot::{Mutex, RwLock};
-use pawl_core::{Incarnation, Micros, NodeId, Replica, ShardId};
+use pawl_core::{Incarnation, Micros, NodeId, Replica, RoundId, ShardId};
 use pawl_metrics::Durations;
 use pawl_trust::{Access, Amendment, Manifest, NodeFolder, Signed, Verified};
 use pawl_wire::{Hello, Lane};
@@ -45,6 +46,8 @@ pub(crate) struct Node {
     pub view: RwLock<View>,
     pub reach: Reach,
     pub recovery_plan: RwLock<RecoveryPlan>,
+    /// The pulls whose pages are on their way. One recovery loop may poll a shard for which another asked.
+    pub pages_coming: Mutex<HashSet<RoundId>>,
     pub peer_restarts: Mutex<PeerRestarts>,
     /// One for each worker, which alone writes to it.
     pub meters: Vec<Meter>,
@@ -106,6 +109,7 @@ impl Node {
             recovery_loops,
             view: RwLock::default(),
             recovery_plan: RwLock::default(),
+            pages_coming: Mutex::default(),
             peer_restarts: Mutex::default(),
             clients: AtomicUsize::new(0),
             logins: Logins::default(),

@@ -6,7 +6,7 @@
 //! - A [`Coordinator`] runs clients' operations against a shard's members.
 //! - A [`DirectClient`] is a client that reads from the replicas by itself.
 //! - A [`Replica`] holds one shard on one node, and rebuilds it from witnesses after a restart.
-//!   A notary is a `Replica` too: one with no disk, which forgets each value once it is safe.
+//!   A notary is a `Replica` too: one with no disk.
 //! - A [`Heartbeat`] finds out which nodes are silent or busy, and gives that as [`Advice`].
 //! - A [`Procedure`] is the operator's side of `init`, `stop`, `resume` and `salvage`.
 //! - A [`Mover`] is the operator's side of moving a shard to other nodes.

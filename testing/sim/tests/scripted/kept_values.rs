@@ -70,7 +70,7 @@ fn a_notary_that_missed_a_write_catches_up_with_its_value() {
     shard.connect(&[D, N3]);
 
     let (_, report) = shard.reports(&[N3])[0];
-    assert_eq!((report.digest, report.lost), (shard.reports(&[D])[0].1.digest, 0));
+    assert_eq!((report.digest, report.kept_values), (shard.reports(&[D])[0].1.digest, 1));
 }
 
 #[test]

@@ -84,7 +84,10 @@ fn newcomers_are_needed_until_the_old_side_has_their_values() {
 #[test]
 fn a_notary_is_needed_though_some_replicas_know_of_no_loss() {
     for is_settled_there in [true, false] {
-        let holdings = left_on_a_notary(is_settled_there).holdings(&EVERYONE);
+        let shard = left_on_a_notary(is_settled_there);
+        // Until the write is settled there, it holds the value before it too.
+        assert_eq!(shard.reports(&[N3])[0].1.kept_values, if is_settled_there { 1 } else { 2 });
+        let holdings = shard.holdings(&EVERYONE);
         assert_eq!(holdings.needed_among(&[N3]), [N3]);
         assert!(holdings.needed_among(&[N1]).is_empty());
     }

@@ -2,7 +2,7 @@
 //! A, B and C share a rack.
 
 use pawl_core::Goal::{Resume, Salvage, Stop};
-use pawl_core::{Failure, Key, NodeId, Obstacle, Operation, Outcome, Step};
+use pawl_core::{Failure, Key, NodeId, Obstacle, Operation, Outcome, Pull, Step};
 use pawl_sim::Image;
 use pawl_sim::script::Round::{Confirm, Store};
 use pawl_sim::script::*;
@@ -100,6 +100,7 @@ fn a_deleted_key_is_never_lost() {
     shard.connect(&EVERYONE);
 
     assert_eq!(shard.read(&[A, D]), value("nil"));
+    assert!(!shard.pulls.iter().any(|pull| matches!(pull, Pull::Search(_))));
 }
 
 #[test]

@@ -20,15 +20,18 @@ mod scan;
 mod server;
 mod session;
 mod slot;
+mod slow_clients;
 mod wire;
 
 pub use direct::{
-    DIRECT_FORMAT, PREVIOUS_DIRECT_FORMAT, Replicas, Welcome, decode_frame, encode_frame,
+    DIRECT_FORMAT, LOGIN_LEASE, PREVIOUS_DIRECT_FORMAT, Replicas, Welcome, check_of_logins,
+    decode_frame, encode_frame,
 };
 pub use refusal::Refusal;
 pub use server::{Identity, Isolation, Server, Topology};
 pub use session::Session;
 pub use slot::{SLOTS, shard_of, shards_of_prefix, slot};
+pub use slow_clients::{Lag, SlowClients, Transport};
 
 /// The most keys that one command may name.
 pub const MAX_KEYS: usize = 1024;

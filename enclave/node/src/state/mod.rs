@@ -6,10 +6,12 @@ mod meter;
 mod peer_restarts;
 mod reach;
 mod shards;
+mod throttle;
 mod view;
 mod worker_count;
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
+use std::mem::Discriminant;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::SeqCst};
 use std::sync::mpsc::{self, Receiver, Sender, SyncSender};
@@ -27,6 +29,7 @@ pub(crate) use self::meter::Meter;
 use self::peer_restarts::PeerRestarts;
 use self::reach::Reach;
 pub(crate) use self::shards::Shards;
+pub(crate) use self::throttle::Throttle;
 pub(crate) use self::view::View;
 pub(crate) use self::worker_count::{WorkerCount, WorkerLoad};
 use crate::connection::Client;
@@ -49,6 +52,8 @@ pub(crate) struct Node {
     /// The pulls whose pages are on their way. One recovery loop may poll a shard for which another asked.
     pub pages_coming: Mutex<HashSet<RoundId>>,
     pub peer_restarts: Mutex<PeerRestarts>,
+    /// So that one kind of refusal in the log hides no other.
+    pub refusals: Mutex<HashMap<RefusalKind, Throttle>>,
     /// One for each worker, which alone writes to it.
     pub meters: Vec<Meter>,
     /// Written by the log's thread.
@@ -69,6 +74,9 @@ pub(crate) struct Node {
     adopting: Mutex<Sender<Vec<Replica>>>,
     started: Instant,
 }
+
+/// The peer that was dialled, if this node was the caller, and the kind of error.
+type RefusalKind = (Option<NodeId>, Discriminant<pawl_wire::Error>);
 
 /// The recovery loops' work, as the status loop has chosen it.
 #[derive(Default)]
@@ -111,6 +119,7 @@ impl Node {
             recovery_plan: RwLock::default(),
             pages_coming: Mutex::default(),
             peer_restarts: Mutex::default(),
+            refusals: Mutex::default(),
             clients: AtomicUsize::new(0),
             logins: Logins::default(),
             is_clone_safe: AtomicBool::default(),
@@ -169,6 +178,12 @@ impl Node {
     pub fn adopted_layout(&self) -> Arc<Layout> {
         let _done = self.adopting.lock();
         self.layout()
+    }
+
+    /// The shards whose replicas are to be loaded, and the layout that names them.
+    pub fn begin_loading(&self) -> (Vec<ShardId>, Arc<Layout>) {
+        let _done = self.adopting.lock();
+        (self.shards.begin_loading(), self.layout())
     }
 
     pub fn manifest_serial(&self) -> u64 {

@@ -97,6 +97,8 @@ A page tells what was known when it was written. [The documents](../docs) tell w
 - [An interrupted export left the registers in a hidden file](bug-export-leaves-file.md).
 - [An import or an export gave up on a cluster that served](bug-backup-gives-up.md).
 - [A SET that a stock client sends again brings back an old value](bug-resent-set.md): why no server can prevent it.
+- [Values were lost within the dynamic bound](bug-values-without-a-disk.md): notaries now keep them all.
+- [Recovery filled a narrow link and kept almost nothing](bug-recovery-on-a-narrow-link.md): a page that is on its way is now waited for.
 - [`redis.asyncio` had no settings that keep an impostor out](bug-asyncio-trusts-the-system.md): it adds the cluster's authority to the system's.
 - [The saved list of users showed key prefixes](bug-prefixes-in-the-clear.md): `state/access.json` was only signed.
 - [A revoked password could still peek](bug-revoked-password-peeks.md): a login was checked against a quorum only once.
@@ -107,3 +109,4 @@ A page tells what was known when it was written. [The documents](../docs) tell w
 - [`readmit` did its work, and then held the ledger for a minute](bug-readmit-waits-a-minute.md).
 - [A quiet client that had spent its hedges failed reads in a later outage](bug-spent-hedges.md).
 - [A node that died while it was busy failed most of a batch](bug-busy-node-dies.md).
+- [A readmission wrote a ledger that no command could read](bug-ledger-too-long.md).

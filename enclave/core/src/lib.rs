@@ -6,7 +6,7 @@
 //! - A [`Coordinator`] runs clients' operations against a shard's members.
 //! - A [`DirectClient`] is a client that reads from the replicas by itself.
 //! - A [`Replica`] holds one shard on one node, and rebuilds it from witnesses after a restart.
-//!   A notary is a `Replica` too: one with no disk, which forgets each value once it is safe.
+//!   A notary is a `Replica` too: one with no disk.
 //! - A [`Heartbeat`] finds out which nodes are silent or busy, and gives that as [`Advice`].
 //! - A [`Procedure`] is the operator's side of `init`, `stop`, `resume` and `salvage`.
 //! - A [`Mover`] is the operator's side of moving a shard to other nodes.
@@ -58,8 +58,8 @@ pub use read_rule::{Reading, Readings, Verdict};
 pub use record::{Epoch, Key, MAX_KEY_BYTES, MAX_VALUE_BYTES, MAX_VERSION, Record, Tag};
 pub use replica::{Cache, Replica, Response};
 pub use report::{
-    Report, ShardState, Standing, awaiting_readmission, is_partly_frozen, latest_lives,
-    lost_registers, serving_peers,
+    Report, ShardState, Standing, awaiting_readmission, is_partly_frozen, is_seeking_values,
+    latest_lives, lost_registers, serving_peers,
 };
 pub use roll::{Life, Roll};
 pub use settings::{BUCKETS, Settings};

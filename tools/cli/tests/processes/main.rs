@@ -20,6 +20,7 @@ mod manifests;
 mod moves;
 mod notaries;
 mod observer;
+mod old_release;
 mod one_core;
 mod operating;
 mod overload;

@@ -2,12 +2,12 @@
 
 use std::collections::VecDeque;
 
-use pawl_core::{Failure, Operation, Outcome, ShardId};
+use pawl_core::{Micros, Operation, Outcome, ShardId};
 use smallvec::SmallVec;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::Server;
-use crate::bars::Bars;
+use crate::bars::{Bars, Kind};
 use crate::refusal::Refusal;
 
 /// `T` is what the reply needs to know about a command, beyond its outcomes.
@@ -76,16 +76,20 @@ impl<T> Pipeline<T> {
     }
 
     /// Why a command on `keys` may not run at all. See [`Bars`].
-    pub fn bar_to(&self, keys: &[&[u8]], writes: bool) -> Option<Refusal> {
-        self.bars.as_ref()?.refusal(keys.iter().map(|key| xxh3_64(key)), writes)
+    pub fn bar_to(&self, keys: &[&[u8]], kind: Kind) -> Option<Refusal> {
+        self.bars.as_ref()?.refusal(keys.iter().map(|key| xxh3_64(key)), kind)
     }
 
     /// Bars the keys of the latest command, which is refused without being started. One that was itself
     /// barred does not prolong that, or a steady stream of reads would never be let through again.
-    pub fn bar(&mut self, keys: &[&[u8]], was_barred: bool) {
+    pub fn bar(&mut self, keys: &[&[u8]], kind: Kind, was_barred: bool) {
         let given_after = if was_barred { 0 } else { self.answered + self.commands.len() as u64 };
         let bars = self.bars.get_or_insert_default();
-        keys.iter().for_each(|key| bars.set(xxh3_64(key), given_after, false));
+        keys.iter().for_each(|key| bars.set(xxh3_64(key), given_after, kind));
+    }
+
+    pub fn withhold_until(&mut self, heard_at: Micros, now: Micros) -> Option<Micros> {
+        self.bars.as_mut()?.withhold_until(heard_at, now)
     }
 
     pub fn lift_bars(&mut self) {
@@ -109,12 +113,12 @@ impl<T> Pipeline<T> {
     }
 
     /// Records an outcome, and hands each command that can now be answered to `answer`, which
-    /// says whether to bar its keys.
+    /// gives its kind if its keys are to be barred.
     pub fn finish(
         &mut self,
         ticket: u32,
         outcome: Outcome,
-        mut answer: impl FnMut(T, &[Step]) -> bool,
+        mut answer: impl FnMut(T, &[Step]) -> Option<Kind>,
     ) {
         let index = ticket.wrapping_sub(self.front_ticket) as usize;
         self.steps.get_mut(index).expect("a ticket is completed once").outcome = Some(outcome);
@@ -124,12 +128,12 @@ impl<T> Pipeline<T> {
         while let Some((command, count)) = self.commands.pop_front_if(|c| c.1 <= self.finished) {
             let steps: SmallVec<[Step; 4]> = self.steps.drain(..count as usize).collect();
             self.answered += 1;
-            if answer(command, &steps) {
-                for step in &steps {
-                    let is_in_doubt = *step.outcome() == Outcome::Failed(Failure::Uncertain);
-                    let bars = self.bars.get_or_insert_default();
-                    step.key_hash.into_iter().for_each(|key| bars.set(key, 0, is_in_doubt));
-                }
+            if let Some(kind) = answer(command, &steps) {
+                let bars = self.bars.get_or_insert_default();
+                steps
+                    .iter()
+                    .filter_map(|step| step.key_hash)
+                    .for_each(|key| bars.set(key, 0, kind));
             }
             self.finished -= count;
             self.front_ticket = self.front_ticket.wrapping_add(count);

@@ -111,8 +111,8 @@ pub enum Refusal {
     Multi,
     #[error("ERR not run, since it follows MULTI and Pawl has no transactions; send DISCARD")]
     InsideMulti,
-    #[error("ERR not run, since it follows a write of this key that may or may not take effect")]
-    BehindDoubt,
+    #[error("ERR not run, since an earlier command on this key failed; send them again in order")]
+    OutOfOrder,
     #[error("EXECABORT Pawl has no transactions; nothing that followed MULTI was written")]
     AfterMulti,
 }

@@ -8,7 +8,7 @@
 
 use std::{iter, mem};
 
-use pawl_core::{CallReply, Failure, Outcome, Peeked};
+use pawl_core::{CallReply, Failure, Micros, Outcome, Peeked};
 
 use crate::command::{Command, Keyed, Local, Verb, is};
 use crate::connection::Connection;
@@ -35,6 +35,8 @@ pub struct Session {
     is_turned_away: bool,
     /// See [`Session::on_held_up`].
     is_held_up: bool,
+    /// When input last came. `None` from then until [`Session::withholds_until`] is told the time.
+    heard_at: Option<Micros>,
     /// What the reads for a [`Running::Rights`] have found, until their command is taken up again.
     rights: Option<Result<(), Box<Refusal>>>,
 }
@@ -82,12 +84,14 @@ impl Session {
             awaiting: Awaiting::Input,
             is_turned_away: false,
             is_held_up: false,
+            heard_at: None,
             rights: None,
         }
     }
 
     /// Takes all of `bytes`. Memory is bounded if new ones come only while [`Self::wants_input`].
     pub fn receive(&mut self, bytes: &[u8], server: &mut impl Server, out: &mut Vec<u8>) {
+        self.heard_at.take_if(|_| !bytes.is_empty());
         if self.leftover.is_empty() {
             let used = self.run(bytes, server, out);
             self.leftover.extend_from_slice(&bytes[used..]);
@@ -115,6 +119,8 @@ impl Session {
         let mut answered = false;
         self.pipeline.finish(ticket, outcome, |running, steps| {
             answered = true;
+            let kind =
+                if let Running::Keyed(command) = running { Some(command.into()) } else { None };
             let result = match running {
                 Running::Keyed(command) if command.writes() => {
                     keyed::answer(command, steps, replies)
@@ -142,7 +148,7 @@ impl Session {
             };
             let is_open = result.as_ref().is_err_and(Refusal::is_open);
             result.unwrap_or_else(|refusal| replies.error(refusal));
-            is_open
+            kind.filter(|_| is_open)
         });
         if answered && self.awaiting == Awaiting::Pipeline {
             self.resume(server, out);
@@ -196,6 +202,13 @@ impl Session {
     /// written something else since. So its writes are refused, until [`Self::on_drained`].
     pub fn on_held_up(&mut self) {
         self.is_held_up = true;
+    }
+
+    /// To be asked each time before `out` is sent. If it gives a time, ask again then, and go on reading.
+    pub fn withholds_until(&mut self, now: Micros) -> Option<Micros> {
+        let heard_at = *self.heard_at.get_or_insert(now);
+        let until = self.pipeline.withhold_until(heard_at, now);
+        until.filter(|_| !self.waits_for_output() && !self.connection.closing)
     }
 
     /// To be called whenever `out` has been sent and the socket has no more input. What comes next may
@@ -325,7 +338,7 @@ impl Session {
             return Err(self.refuse_unknown(name).into());
         };
         if server.isolation() == Isolation::Total || self.is_turned_away {
-            self.turn_away(command)?;
+            self.turn_away(command, arguments)?;
         }
         if command.needs_authentication() {
             self.connection.login.require()?;
@@ -396,13 +409,13 @@ impl Session {
             _ => self.reason_to_put_off(verb, keys, server),
         };
         if let Some(refusal) = refusal {
-            let was_barred = matches!(refusal, Refusal::BehindRefusal | Refusal::BehindDoubt);
+            let was_barred = matches!(refusal, Refusal::BehindRefusal | Refusal::OutOfOrder);
             if self.pipeline.is_empty() {
-                self.pipeline.bar(keys, was_barred);
+                self.pipeline.bar(keys, verb.into(), was_barred);
                 return Err(refusal.into());
             }
             self.pipeline.start(Running::PutOff(refusal), iter::empty(), server);
-            self.pipeline.bar(keys, was_barred);
+            self.pipeline.bar(keys, verb.into(), was_barred);
             return Ok(());
         } else if !self.pipeline.admits(keys) {
             return Err(NotRun::Yet);
@@ -427,10 +440,12 @@ impl Session {
         keys: &[&[u8]],
         server: &mut impl Server,
     ) -> Option<Refusal> {
-        let bar = self.pipeline.bar_to(keys, verb.writes());
-        if let Some(cause) = server.refuse_as_unconnected() {
+        let bar = self.pipeline.bar_to(keys, verb.into());
+        if matches!(bar, Some(Refusal::OutOfOrder)) {
+            bar
+        } else if let Some(cause) = server.refuse_as_unconnected() {
             Some(Refusal::NotConnected(cause))
-        } else if !matches!(bar, Some(Refusal::BehindDoubt)) && server.shed() {
+        } else if server.shed() {
             Some(Refusal::Overloaded)
         } else {
             bar.or(server.is_stopping().then_some(Refusal::Stopping))
@@ -440,7 +455,7 @@ impl Session {
 
     /// Cluster clients stay with a node that says `TRYAGAIN`. They leave one whose connections close
     /// and cannot be opened again. A person with `redis-cli` can still log in and ask for `INFO`.
-    fn turn_away(&mut self, command: &Command) -> Result<(), NotRun> {
+    fn turn_away(&mut self, command: &Command, arguments: &[&[u8]]) -> Result<(), NotRun> {
         let refusal = match command.verb {
             Verb::Local(Local::Hello | Local::Ping | Local::Client | Local::Cluster) => {
                 Refusal::CutOffAtGreeting
@@ -450,6 +465,13 @@ impl Session {
         };
         self.await_empty_pipeline()?;
         self.is_turned_away = true;
+        if let (Verb::Keyed(verb), Ok(())) = (command.verb, command.check_arity(arguments)) {
+            let bar = self.pipeline.bar_to(verb.keys(arguments), verb.into());
+            self.pipeline.bar(verb.keys(arguments), verb.into(), false);
+            if let Some(refusal @ Refusal::OutOfOrder) = bar {
+                return Err(refusal.into());
+            }
+        }
         Err(refusal.into())
     }
 

@@ -33,6 +33,7 @@ pub(crate) struct Connection {
     session: Session,
     operations: Operations,
     output: Vec<u8>,
+    withheld_until: Option<Micros>,
     lag: Option<Lag>,
     /// The client has sent all that it will, but may still be reading.
     is_finished: bool,
@@ -64,6 +65,7 @@ impl Connection {
             session: Session::new(id),
             operations: Operations { worker, all_workers, address, running: VecDeque::new() },
             output: Vec::new(),
+            withheld_until: None,
             lag: None,
             is_finished: false,
             is_busy: false,
@@ -85,9 +87,11 @@ impl Connection {
                 match connection.lag.filter(|_| turn.is_pending()) {
                     None => prompt = Some(connection),
                     Some(lag) => {
-                        let deadline = *STARTED + Duration::from_micros(lag.deadline());
-                        timer.as_mut().reset(deadline.into());
-                        let _ = timer.as_mut().poll(context);
+                        let due = connection.withheld_until.unwrap_or(lag.deadline());
+                        timer.as_mut().reset((*STARTED + Duration::from_micros(due)).into());
+                        if timer.as_mut().poll(context).is_ready() && due < lag.deadline() {
+                            context.waker().wake_by_ref();
+                        }
                         worker.laggards.lock().keep(id, connection, lag, context.waker(), now());
                     }
                 }
@@ -116,8 +120,9 @@ impl Connection {
         }
         // A task that has used up its budget is told that there is no input, whether or not there is.
         let is_drained = self.session.wants_input() && coop::has_budget_remaining();
+        self.withheld_until = self.session.withholds_until(now());
         self.send_and_review(stream, context)?;
-        if is_drained && self.output.is_empty() {
+        if is_drained && self.output.is_empty() && self.withheld_until.is_none() {
             self.session.on_drained();
         }
         if self.can_resume() {
@@ -162,6 +167,7 @@ impl Connection {
 
     fn send(&mut self, stream: &mut Stream, context: &mut Context) -> io::Result<()> {
         while !self.output.is_empty()
+            && self.withheld_until.is_none()
             && let Poll::Ready(length) = stream.as_mut().poll_write(context, &self.output)?
         {
             self.output.drain(..length);

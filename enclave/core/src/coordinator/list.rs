@@ -71,10 +71,16 @@ impl List {
     }
 
     pub fn retry(&self, context: &mut Context) {
-        for &node in context.membership.members() {
-            if !self.finished.contains(node) {
-                self.ask(node, context);
-            }
+        // A member that is working through other listings will come to this one.
+        let membership = context.membership;
+        let was_asked = |node| membership.is_replica(node) || self.reached.contains_key(&node);
+        let is_coming = |&node: &NodeId| {
+            self.finished.contains(node) || (was_asked(node) && context.is_queued_at(node))
+        };
+        let coming: Voters = membership.members().iter().copied().filter(is_coming).collect();
+        if !membership.is_read_quorum(|node| coming.contains(node)) {
+            let others = membership.members().iter().filter(|&&node| !coming.contains(node));
+            others.for_each(|&node| self.ask(node, context));
         }
     }
 

@@ -6,7 +6,7 @@ mod listener;
 mod requests;
 mod stalls;
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::io::ErrorKind;
 use std::mem::replace;
 use std::sync::Arc;
@@ -55,6 +55,8 @@ pub(crate) struct Clients {
     ready: VecDeque<(usize, Micros)>,
     /// Those with output to send or a state to review.
     touched: Vec<usize>,
+    /// Those whose replies wait, each after the time to look at it again.
+    withheld: BTreeSet<(Micros, usize)>,
     /// The replies that have been built since the last flush.
     unflushed_bytes: usize,
     outcomes: Vec<(Ticket, Outcome)>,
@@ -76,6 +78,7 @@ impl Clients {
             node_count: 0,
             ready: VecDeque::new(),
             touched: Vec::new(),
+            withheld: BTreeSet::new(),
             unflushed_bytes: 0,
             outcomes: Vec::new(),
             scratch: vec![0; READ_BYTES].into(),
@@ -129,6 +132,7 @@ impl Clients {
         }
         let deadlines =
             self.slow_clients.deadline().into_iter().chain(self.requests.follow_ups.deadline());
+        let deadlines = deadlines.chain(self.withheld.first().map(|&(until, _)| until));
         // A longer sleep could not be told from a stall.
         Some(deadlines.fold(now + INTERVAL, Micros::min).saturating_sub(now))
     }
@@ -248,6 +252,12 @@ impl Clients {
         let is_stopping = self.node.is_stopping.load(Relaxed);
         let needs_login = !self.node.folder.manifest.insecure_clients;
         self.unflushed_bytes = 0;
+        while let Some(&(until, slot)) = self.withheld.first().filter(|(until, _)| *until <= now) {
+            self.withheld.remove(&(until, slot));
+            if self.all.contains(slot) {
+                self.touch(slot);
+            }
+        }
         for slot in self.touched.drain(..) {
             let client = &mut self.all[slot];
             // When the number of workers changes, a client moves only to a newcomer or from one
@@ -260,7 +270,9 @@ impl Clients {
             }
             client.is_touched = false;
             let unsent = client.output.len();
-            let is_sent = client.send();
+            let until = client.session.withholds_until(now);
+            self.withheld.extend(until.map(|until| (until, slot)));
+            let is_sent = until.is_none() && client.send();
             if is_sent {
                 self.buffers.take_back(&mut client.output);
                 if !client.stream.as_ref().is_none_or(Stream::is_readable) {

@@ -71,9 +71,9 @@ fn words(client: &mut Client) -> String {
 #[test]
 fn what_is_behind_a_failed_command_on_its_key_is_not_run() {
     for (failure, expected) in [
-        (Failure::NoQuorum, "-TRYAGAIN -TRYAGAIN -TRYAGAIN +OK"),
-        (Failure::Halted, "-CLUSTERDOWN -TRYAGAIN -TRYAGAIN +OK"),
-        (Failure::Uncertain, "-UNCERTAIN -ERR -TRYAGAIN +OK"),
+        (Failure::NoQuorum, "-TRYAGAIN -ERR -ERR +OK"),
+        (Failure::Halted, "-CLUSTERDOWN -ERR -ERR +OK"),
+        (Failure::Uncertain, "-UNCERTAIN -ERR -ERR +OK"),
         (Failure::OutOfMemory, "-OOM $-1 +OK +OK"),
     ] {
         let mut client = Client::new();
@@ -85,13 +85,21 @@ fn what_is_behind_a_failed_command_on_its_key_is_not_run() {
 }
 
 #[test]
+fn a_node_that_is_cut_off_lets_a_client_repeat_only_what_may_run_in_any_order() {
+    let mut client = Client::new();
+    client.node.isolation = pawl_resp::Isolation::Total;
+    client.send(encode("GET a;GET a;PAWL.SET b 1 v;PAWL.SET b 2 v;GET b;SET c 1;SET c 2"));
+    assert_eq!(words(&mut client), "-TRYAGAIN -TRYAGAIN -TRYAGAIN -TRYAGAIN -ERR -TRYAGAIN -ERR");
+}
+
+#[test]
 fn a_failed_command_bars_all_its_keys_and_so_does_one_that_it_bars() {
     let mut client = Client::new();
     client.send(encode("MGET a b"));
     client.apply(1);
     client.send(encode("SET b 1;MGET a c;SET c 1"));
     client.end(0, Outcome::Failed(Failure::NoQuorum));
-    assert_eq!(words(&mut client), ["-TRYAGAIN"; 4].join(" "));
+    assert_eq!(words(&mut client), "-TRYAGAIN -ERR -TRYAGAIN -ERR");
 }
 
 #[test]
@@ -103,7 +111,7 @@ fn a_bar_lasts_until_the_input_that_was_waiting_has_been_read() {
     client.send(&rest[..5]);
     client.session.on_drained();
     client.send(&rest[5..]);
-    assert_eq!(words(&mut client), ["-TRYAGAIN"; 3].join(" "));
+    assert_eq!(words(&mut client), "-TRYAGAIN -ERR -ERR");
 }
 
 #[test]
@@ -115,8 +123,23 @@ fn a_shed_command_bars_its_key_until_its_refusal_has_been_given() {
     client.node.is_shedding = false;
     client.session.on_drained();
     client.send(encode("GET a"));
-    assert_eq!(words(&mut client), "$-1 -TRYAGAIN -TRYAGAIN");
+    assert_eq!(words(&mut client), "$-1 -TRYAGAIN -ERR");
     client.expect(&[("GET a", "$-1")]);
+}
+
+#[test]
+fn a_refusal_is_withheld_until_the_input_pauses_but_not_for_long() {
+    let mut client = Client::new();
+    client.send(encode("GET a"));
+    client.apply(0);
+    assert_eq!(client.session.withholds_until(0), None);
+
+    client.node.is_shedding = true;
+    for now in (0..50_000).step_by(5_000) {
+        client.send(encode("SET a 1"));
+        assert_eq!(client.session.withholds_until(now), Some((now + 10_000).min(50_000)));
+    }
+    assert_eq!(client.session.withholds_until(50_000), None);
 }
 
 #[test]
@@ -128,7 +151,7 @@ fn there_is_no_limit_to_the_keys_that_are_barred() {
         client.out.clear();
     }
     client.node.is_shedding = false;
-    client.expect(&[("GET 1999", "-TRYAGAIN"), ("GET 1999", "$-1")]);
+    client.expect(&[("GET 1999", "-ERR"), ("GET 1999", "$-1")]);
 }
 
 #[test]

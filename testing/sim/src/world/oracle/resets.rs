@@ -75,7 +75,7 @@ impl Oracle {
             let is_in_force = op.outcome == Outcome::Ok && !self.requests[attempt.request].is_past;
             if (attempt.tag.epoch == epoch || is_served) && !is_in_force {
                 self.assert_no_write_since(attempt);
-                self.begin_history(attempt.request);
+                self.begin_history(attempt);
                 were_cut_short.push(attempt.tag.epoch != epoch);
             }
         }
@@ -104,8 +104,9 @@ impl Oracle {
     }
 
     /// A request that is still open may belong to either history. A write therefore stays uncertain
-    /// for good, and a read is judged by its floor alone.
-    fn begin_history(&mut self, reset: usize) {
+    /// for good, and a read is judged by its floor alone. But a direct client's write that had ended
+    /// before the reset was sent is left behind, since it names its epoch.
+    fn begin_history(&mut self, Attempt { request: reset, sent_at, .. }: Attempt) {
         self.check_histories();
         let key = self.requests[reset].op.key;
 
@@ -114,7 +115,11 @@ impl Oracle {
                 continue;
             }
             let is_write = request.op.kind == Kind::Write;
-            request.is_past = !is_write || request.op.outcome != Outcome::Uncertain;
+            let has_ended =
+                (request.op.invoked_ns + 1..=sent_at).contains(&request.op.completed_ns);
+            request.is_past = !is_write
+                || request.op.outcome != Outcome::Uncertain
+                || (request.node.is_none() && has_ended);
             request.is_open &= !is_write;
         }
         self.moment += 1;

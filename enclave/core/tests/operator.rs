@@ -12,12 +12,12 @@ const ALL: [NodeId; 3] = [0, 1, 2];
 
 #[test]
 fn a_reset_is_not_done_on_reports_from_before_its_vouch() {
-    let (mut ledger, record) = (Ledger::default(), Record::new(b"key", Tag::NONE, None));
+    let (mut ledger, record) = (initialised(), Record::new(b"key", Tag::NONE, None));
     let mut reset = Procedure::reset(&at_rest(), 0, record);
     for standing in [SERVING, fenced(2, true), fenced(2, true), fenced(3, true)] {
         reset.step(&mut ledger, &reports(&ALL, standing));
     }
-    assert!(ledger.is_initialised(), "it has vouched");
+    assert!(ledger != initialised() && !ledger.is_resetting(), "it has vouched");
     assert_ne!(reset.step(&mut ledger, &reports(&ALL, SERVING)), Step::Done);
     let reopened = Standing::Serving { epoch: 3, writable: true };
     assert_eq!(reset.step(&mut ledger, &reports(&ALL, reopened)), Step::Done);
@@ -25,7 +25,7 @@ fn a_reset_is_not_done_on_reports_from_before_its_vouch() {
 
 #[test]
 fn a_resume_fences_nobody_while_no_disk_matches() {
-    let (mut ledger, mut stop) = (Ledger::default(), Procedure::new(&at_rest(), 0, Goal::Stop));
+    let (mut ledger, mut stop) = (initialised(), Procedure::new(&at_rest(), 0, Goal::Stop));
     stop.step(&mut ledger, &reports(&ALL, SERVING));
     assert_eq!(stop.step(&mut ledger, &reports(&ALL, fenced(2, true))), Step::Done);
 
@@ -37,10 +37,9 @@ fn a_resume_fences_nobody_while_no_disk_matches() {
 
 #[test]
 fn a_salvage_carries_on_without_a_member_that_turns_up_late() {
-    let (mut ledger, mut salvage) =
-        (Ledger::default(), Procedure::new(&at_rest(), 0, Goal::Salvage));
+    let (mut ledger, mut salvage) = (initialised(), Procedure::new(&at_rest(), 0, Goal::Salvage));
     salvage.step(&mut ledger, &reports(&[0, 1], STRANDED));
-    let with_latecomer = [reports(&[0, 1], fenced(1, false)), reports(&[2], STRANDED)].concat();
+    let with_latecomer = [reports(&[0, 1], fenced(2, false)), reports(&[2], STRANDED)].concat();
     let Step::Send(orders) = salvage.step(&mut ledger, &with_latecomer) else { panic!("it ended") };
     assert_eq!(Vec::from_iter(orders.iter().map(|(node, _)| *node)), [0, 1]);
 }
@@ -71,6 +70,16 @@ fn is_new_side_ready(mut reports: Vec<(NodeId, Report)>) -> bool {
     let preparing = at_rest().preparing_for(&new).unwrap();
     reports.iter_mut().for_each(|(_, report)| report.membership = preparing.number());
     matches!(Mover::new(0).step(&mut Ledger::default(), &preparing, &reports), MoveStep::Issue(_))
+}
+
+/// It has vouched for epoch 1.
+fn initialised() -> Ledger {
+    let (mut ledger, mut init) = (Ledger::default(), Procedure::new(&at_rest(), 0, Goal::Init));
+    for standing in [STRANDED, Standing::Fenced { ballot: 1, intact: None, gathered: true }] {
+        init.step(&mut ledger, &reports(&ALL, standing));
+    }
+    assert!(ledger.is_initialised());
+    ledger
 }
 
 fn at_rest() -> Membership {

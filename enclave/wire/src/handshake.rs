@@ -85,8 +85,18 @@ pub struct Channel {
 impl Channel {
     /// Returns the channel and the peer's hello.
     pub fn dial(roster: &Roster, node: NodeId, hello: &Hello) -> Result<(Channel, Hello), Error> {
+        Channel::dial_and_tell(roster, node, hello, || {})
+    }
+
+    /// Calls `on_reply` as soon as the node has proved its key, two round trips before this returns.
+    pub fn dial_and_tell(
+        roster: &Roster,
+        node: NodeId,
+        hello: &Hello,
+        on_reply: impl FnOnce(),
+    ) -> Result<(Channel, Hello), Error> {
         let tls = roster.peer_tls.dial(node)?;
-        Channel::open(roster, connect(roster, node)?, tls.into(), hello)
+        Channel::open(roster, connect(roster, node)?, tls.into(), hello, on_reply)
     }
 
     pub fn accept(
@@ -94,7 +104,7 @@ impl Channel {
         socket: TcpStream,
         hello: &Hello,
     ) -> Result<(Channel, Hello), Error> {
-        Channel::open(roster, socket, roster.peer_tls.accept()?.into(), hello)
+        Channel::open(roster, socket, roster.peer_tls.accept()?.into(), hello, || {})
     }
 
     pub fn send(&mut self, frame: &impl BorshSerialize) -> io::Result<()> {
@@ -120,12 +130,14 @@ impl Channel {
         mut socket: TcpStream,
         mut tls: Connection,
         hello: &Hello,
+        on_reply: impl FnOnce(),
     ) -> Result<(Channel, Hello), Error> {
         socket.set_nodelay(true)?;
         socket.set_read_timeout(Some(IO_TIMEOUT))?;
         socket.set_write_timeout(Some(IO_TIMEOUT))?;
         tls.set_buffer_limit(None);
         tls.complete_io(&mut socket)?;
+        on_reply();
         let peer = roster
             .peer_tls
             .identify(&tls)

@@ -79,8 +79,11 @@ marks! {
     SecondInitRefused,
     NoMatchingDisk,
     ProcedureInterrupted,
+    OldLedgerRefused,
+    /// An old ledger took the place of the newest.
+    LedgerLost,
     Reset,
-    /// A reset that had been cut short took effect in a later epoch.
+    /// A reset that had been cut short was put in force by a later command.
     ResetTurnedUp,
     ResetInAMove,
     OrderReplayed,

@@ -23,7 +23,7 @@ pub struct Args {
 }
 
 pub fn run(args: &Args) -> anyhow::Result<()> {
-    let folder = Fleet::connect(&args.dir)?.folder().add_node(&args.node)?;
+    let folder = Fleet::connect_to_sign(&args.dir)?.folder().add_node(&args.node)?;
     let node = folder.manifest.nodes.len() - 1;
     let dir = node_dir(&args.dir, node as NodeId);
     println!(

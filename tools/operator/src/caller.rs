@@ -2,6 +2,7 @@
 
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use pawl_core::{Key, NodeId, ShardId};
 use pawl_plan::OperatorFolder;
@@ -22,6 +23,8 @@ pub(crate) struct Caller {
     pub credential: Credential,
     /// A manifest that the node has sent, because it took it to be newer than the caller's.
     pub offered: Option<Signed<Manifest>>,
+    /// Set once the node has shown that it runs, which is well before its first answer.
+    pub has_spoken: Arc<AtomicBool>,
     node: NodeId,
     channel: Option<Channel>,
     /// The serial of a manifest that the process at the other end of the channel has.
@@ -37,7 +40,14 @@ impl Credential {
 impl Caller {
     pub fn new(credential: &Credential, node: NodeId) -> Caller {
         let credential = credential.clone();
-        Caller { credential, offered: None, node, channel: None, known_serial: 0 }
+        Caller {
+            credential,
+            offered: None,
+            has_spoken: Arc::default(),
+            node,
+            channel: None,
+            known_serial: 0,
+        }
     }
 
     /// A node handles frames in order, so the status shows what the orders did.
@@ -109,7 +119,9 @@ impl Caller {
                     lane: Lane::Status,
                     access: folder.as_ref().map(|folder| folder.access.signed().clone()),
                 };
-                let (channel, theirs) = Channel::dial(roster, self.node, &hello)?;
+                let on_reply = || self.has_spoken.store(true, Relaxed);
+                let (channel, theirs) =
+                    Channel::dial_and_tell(roster, self.node, &hello, on_reply)?;
                 self.known_serial = theirs.manifest_serial;
                 channel
             }

@@ -10,7 +10,7 @@ use pawl_core::{Goal, NodeId, Obstacle, Procedure, Report, ShardId, Standing, St
 use pawl_wire::Orders;
 
 use crate::fleet::{Fleet, PACE};
-use crate::ledgers::Ledgers;
+use crate::ledgers::{Ledgers, old_folder_advice, refuse_if_old};
 use crate::survey::Survey;
 use crate::words;
 
@@ -49,6 +49,7 @@ pub(crate) fn drive_procedures(
         // A vouch needs no witness, so nobody else would tell a restarted node of a manifest that was
         // confirmed after this command began. The ledgers' lock keeps the memberships as they are.
         fleet.reread_folder()?;
+        refuse_if_old(ledgers.shards(), &fleet.survey)?;
         let (mut next, before) = (ledgers.shards().to_vec(), running.len());
         let mut orders = BTreeMap::<NodeId, Orders>::new();
         let failing = fleet.survey.failing_disks();
@@ -106,6 +107,7 @@ pub(crate) fn rehearse(survey: &Survey, ledgers: &Ledgers, goal: Goal) -> Vec<(S
 
 /// Fails if any shard could not even begin.
 pub(crate) fn preflight(survey: &Survey, ledgers: &Ledgers, goal: Goal) -> anyhow::Result<()> {
+    refuse_if_old(ledgers.shards(), survey)?;
     let steps = rehearse(survey, ledgers, goal);
     let blocked = steps.iter().filter_map(|(shard, step)| Some((*shard, obstacle(step)?)));
     refuse_if_blocked(survey, goal, blocked.collect())
@@ -221,7 +223,10 @@ fn advice(survey: &Survey, obstacle: Obstacle) -> String {
         Obstacle::AlreadyInitialised => {
             format!("A second init would erase it. `{status}` says what it needs.")
         }
-        Obstacle::Stopped => format!("Run `{resume}`, and then run this again."),
+        Obstacle::OldLedger => old_folder_advice(survey),
+        Obstacle::Stopped | Obstacle::Resetting => {
+            format!("Run `{resume}`, and then run this again.")
+        }
         Obstacle::NotRemembered => format!("`{salvage}` shows what the disks hold."),
         Obstacle::LostRegisters => format!(
             "Bring all of its replicas and notaries back, or write anew the registers that `{lost}` lists. \

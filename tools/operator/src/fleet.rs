@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::path::Path;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 use std::{io, thread};
@@ -15,6 +16,7 @@ use pawl_wire::Orders;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 use crate::caller::{Caller, Credential};
+use crate::ledgers::{Ledgers, is_initialised, refuse_if_old};
 use crate::survey::{Contact, Survey};
 use crate::words;
 
@@ -40,6 +42,7 @@ pub(crate) struct Fleet {
 struct Line {
     errands: mpsc::SyncSender<(Credential, Option<Orders>)>,
     is_busy: bool,
+    has_spoken: Arc<AtomicBool>,
 }
 
 type Answer = (NodeId, Contact, Option<Signed<Manifest>>);
@@ -49,6 +52,33 @@ impl Fleet {
     /// operator's access list and manifest, or has newer ones that another command has just saved.
     /// A command connects before it signs anything, since this is what finds an old folder out.
     pub fn connect(dir: &Path) -> anyhow::Result<Fleet> {
+        let fleet = Fleet::connect_despite_ledgers(dir)?;
+        fleet.refuse_old_folder()?;
+        Ok(fleet)
+    }
+
+    /// For a command that is about to sign a list of users or a manifest. Whatever has been confirmed
+    /// is known to a write quorum, so it takes a read quorum to show that the folder lacks none of it.
+    pub fn connect_to_sign(dir: &Path) -> anyhow::Result<Fleet> {
+        let mut fleet = Fleet::connect(dir)?;
+        if is_initialised(fleet.folder())? {
+            fleet.wait_until(QUIET, |survey| survey.shards_out_of_sight().is_empty());
+            let unseen = fleet.survey.shards_out_of_sight();
+            ensure!(
+                unseen.is_empty(),
+                "too few members of {} answer to show that {} is the newest copy of the operator's \
+                 folder. Nothing was changed.\n  Start or reconnect {}, and run this again.",
+                words::list("shard", unseen),
+                dir.display(),
+                words::list("node", fleet.survey.absent())
+            );
+        }
+        fleet.refuse_old_folder()?;
+        Ok(fleet)
+    }
+
+    /// For the one command that brings old ledgers up to date.
+    pub fn connect_despite_ledgers(dir: &Path) -> anyhow::Result<Fleet> {
         let fleet = Fleet::open(Credential::operator(OperatorFolder::open(dir)?), false)?;
         fleet.current_folder()?;
         Ok(fleet)
@@ -74,6 +104,14 @@ impl Fleet {
             Fleet { survey, credential, is_looking, lines: Vec::new(), answer, answers };
         fleet.open_lines()?;
         fleet.poll();
+        while fleet.expects_first_answers() {
+            let serial = fleet.credential.roster.manifest.serial;
+            fleet.take_answer(PACE);
+            // It may name nodes that have not been asked.
+            if fleet.credential.roster.manifest.serial > serial {
+                fleet.poll();
+            }
+        }
         Ok(fleet)
     }
 
@@ -91,6 +129,7 @@ impl Fleet {
         &mut self,
         change: impl FnOnce(&mut Manifest) -> Result<(), pawl_trust::Error>,
     ) -> anyhow::Result<()> {
+        self.current_folder()?;
         self.credential = Credential::operator(self.folder().change_manifest(change)?);
         Ok(self.open_lines()?)
     }
@@ -99,6 +138,11 @@ impl Fleet {
     pub fn reread_folder(&mut self) -> anyhow::Result<()> {
         self.credential = Credential::operator(self.current_folder()?);
         Ok(self.open_lines()?)
+    }
+
+    /// By all the answers so far, so it is worth asking again after a wait.
+    pub fn refuse_old_folder(&self) -> anyhow::Result<()> {
+        refuse_if_old(&Ledgers::read(&self.current_folder()?)?, &self.survey)
     }
 
     /// A statement is saved before it is sent, so only an old copy of the folder can be behind a
@@ -120,19 +164,28 @@ impl Fleet {
         Ok(folder)
     }
 
+    /// A first answer takes five round trips, so it may come long after [`QUIET`]. Only a node that has
+    /// said nothing at all is passed over, and only if the rest will do. Every dial ends by itself.
+    fn expects_first_answers(&self) -> bool {
+        let will_do = self.survey.has_write_quorums();
+        let mut awaited = self.lines.iter().filter(|line| line.is_busy);
+        awaited.any(|line| !will_do || line.has_spoken.load(Relaxed))
+    }
+
     /// Brings the lines and the survey up to the credential's manifest.
     fn open_lines(&mut self) -> io::Result<()> {
         self.survey.follow(&self.credential.roster);
         for node in self.credential.roster.manifest.node_ids().skip(self.lines.len()) {
             let (errands, inbox) = mpsc::sync_channel(1);
             let (mut caller, answer) = (Caller::new(&self.credential, node), self.answer.clone());
+            let has_spoken = Arc::clone(&caller.has_spoken);
             thread::Builder::new().spawn(move || {
                 inbox.iter().try_for_each(|(credential, orders)| {
                     caller.credential = credential;
                     answer.send((node, caller.survey(orders), caller.offered.take())).ok()
                 })
             })?;
-            self.lines.push(Line { errands, is_busy: false });
+            self.lines.push(Line { errands, is_busy: false, has_spoken });
         }
         Ok(())
     }

@@ -4,9 +4,12 @@ use std::fs::{File, TryLockError};
 use std::sync::Arc;
 
 use anyhow::{Context, bail, ensure};
-use pawl_core::Ledger;
+use pawl_core::{Ledger, NodeId, Report};
 use pawl_plan::OperatorFolder;
 use serde::{Deserialize, Serialize};
+
+use crate::survey::Survey;
+use crate::words;
 
 const FILE: &str = "ledgers.json";
 const LOCK: &str = "ledgers.lock";
@@ -14,6 +17,33 @@ const LOCK: &str = "ledgers.lock";
 /// Whether `init` has vouched for every shard.
 pub fn is_initialised(folder: &OperatorFolder) -> anyhow::Result<bool> {
     Ok(Ledgers::read(folder)?.iter().all(Ledger::is_initialised))
+}
+
+/// One shard that shows the folder to be old speaks for all of them, since the others may have had
+/// no write to show it by. The ledgers must have been read after the survey, or under their lock.
+pub(crate) fn refuse_if_old(ledgers: &[Ledger], survey: &Survey) -> anyhow::Result<()> {
+    let ahead = nodes_ahead_of(ledgers, survey);
+    ensure!(
+        ahead.is_empty(),
+        "{} is an old copy of the operator's folder: it lacks a stop, resume, salvage or reset that \
+         has reached {}.\n  {}",
+        survey.roster.dir.display(),
+        words::list("node", ahead),
+        old_folder_advice(survey)
+    );
+    Ok(())
+}
+
+pub(crate) fn old_folder_advice(survey: &Survey) -> String {
+    let accept = words::command("resume --accept-old-folder", &survey.roster.dir);
+    format!("Use the newest copy. Only if that is lost, run `{accept}`.")
+}
+
+pub(crate) fn nodes_ahead_of(ledgers: &[Ledger], survey: &Survey) -> Vec<NodeId> {
+    let is_ahead = |report: &Report| {
+        ledgers.get(usize::from(report.shard)).is_some_and(|ledger| ledger.is_behind(report))
+    };
+    survey.present().filter(|(_, it)| it.reports.iter().any(is_ahead)).map(|it| it.0).collect()
 }
 
 /// The ledgers, held for one command. Two commands at once could use one ballot twice.

@@ -10,7 +10,7 @@ use pawl_core::{Goal, NodeId, Obstacle, Procedure, ShardId, ShardState, Standing
 
 use crate::drive::{drive_procedures, rehearse};
 use crate::fleet::Fleet;
-use crate::ledgers::Ledgers;
+use crate::ledgers::{Ledgers, refuse_if_old};
 use crate::survey::Survey;
 use crate::{Consent, lost, words};
 
@@ -69,6 +69,7 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
     });
 
     let survey = &fleet.survey;
+    refuse_if_old(ledgers.shards(), survey)?;
     let is_named = |node: &NodeId| args.nodes.is_empty() || args.nodes.contains(node);
     let mut chosen = BTreeMap::new();
     for shard in waiting_shards(survey, &ledgers) {

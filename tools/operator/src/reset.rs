@@ -73,8 +73,8 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
     drive_procedures(&mut fleet, &mut ledgers, Goal::Reset, [(shard, procedure)].into()).map_err(
         |failure| {
             anyhow!(
-                "{failure}\nThe reset may or may not have taken effect. If the shard is frozen, \
-                 `{resume}` puts it back into service."
+                "{failure}\nIf the shard is frozen, `{resume}` puts it back into service. The reset \
+                 will then have taken effect, or never will: read the register to see which."
             )
         },
     )?;

@@ -9,7 +9,7 @@ use pawl_plan::CLONE_SAFE_FORMAT;
 
 use crate::drive::drive;
 use crate::fleet::Fleet;
-use crate::ledgers::Ledgers;
+use crate::ledgers::{Ledgers, nodes_ahead_of, refuse_if_old};
 use crate::{Start, lost, require_format, words};
 
 const GRACE: Duration = Duration::from_secs(3);
@@ -29,9 +29,17 @@ pub struct Args {
     /// From now on, heal from more restarts without the operator, and do not defend against clones
     #[arg(long)]
     pub no_clone_safe: bool,
+    /// If this is an old copy of the operator's folder and the newest is lost, bring it up to what the
+    /// nodes show. It forgets its planned stop, and no other copy may be used afterwards
+    #[arg(long)]
+    pub accept_old_folder: bool,
 }
 
-pub fn run(&Args { ref start, clone_safe, no_clone_safe }: &Args) -> anyhow::Result<()> {
+pub fn run(args: &Args) -> anyhow::Result<()> {
+    let &Args { ref start, clone_safe, no_clone_safe, accept_old_folder } = args;
+    if accept_old_folder {
+        replace_lost_ledgers(start)?;
+    }
     let mut fleet = Fleet::connect(&start.dir)?;
     let mut ledgers = Ledgers::lock(fleet.folder())?;
     ensure!(
@@ -40,6 +48,7 @@ pub fn run(&Args { ref start, clone_safe, no_clone_safe }: &Args) -> anyhow::Res
         words::command("init", &fleet.folder().dir)
     );
     fleet.muster(start.patience(), GRACE);
+    refuse_if_old(ledgers.shards(), &fleet.survey)?;
     if clone_safe || no_clone_safe {
         choose_safety(&mut fleet, &ledgers, clone_safe)?;
     }
@@ -48,6 +57,31 @@ pub fn run(&Args { ref start, clone_safe, no_clone_safe }: &Args) -> anyhow::Res
     let safety = if fleet.folder().is_clone_safe()? { ", and is safe against clones" } else { "" };
     println!("Resumed: every shard serves{safety}.");
     lost::mention(&fleet.survey);
+    Ok(())
+}
+
+/// Only a write quorum is sure to have a member that took part in the last epoch.
+fn replace_lost_ledgers(start: &Start) -> anyhow::Result<()> {
+    let mut fleet = Fleet::connect_despite_ledgers(&start.dir)?;
+    let mut ledgers = Ledgers::lock(fleet.folder())?;
+    fleet.muster(start.patience(), GRACE);
+    let survey = &fleet.survey;
+    if nodes_ahead_of(ledgers.shards(), survey).is_empty() {
+        println!("No node shows that this folder is an old copy.");
+        return Ok(());
+    }
+    ensure!(
+        survey.has_write_quorums(),
+        "that needs a write quorum of every shard: start {}. Nothing was changed",
+        words::list("node", survey.absent())
+    );
+    let mut replaced = ledgers.shards().to_vec();
+    (0..).zip(&mut replaced).for_each(|(shard, it)| it.replace_lost(&survey.reports(shard)));
+    if survey.roster.manifest.shard_ids().any(|shard| survey.is_clone_safe(shard)) {
+        fleet.folder().set_clone_safe(true)?;
+    }
+    ledgers.save(replaced)?;
+    println!("This folder is now the newest. Back it up, and destroy every other copy.");
     Ok(())
 }
 

@@ -88,6 +88,8 @@ fn round(
     fleet.wait_until(PATIENCE, |survey| {
         unconfirmed_shards(survey, &ledgers, |node| counts(survey, node)).is_empty()
     });
+    // A node that is ahead of the folder would seem to have its change.
+    fleet.refuse_old_folder()?;
     Ok(fleet.survey)
 }
 

@@ -9,7 +9,7 @@ use pawl_core::{Goal, NodeId, Report, ShardId, ShardState, Standing};
 
 use crate::drive::drive;
 use crate::fleet::Fleet;
-use crate::ledgers::Ledgers;
+use crate::ledgers::{Ledgers, refuse_if_old};
 use crate::survey::Survey;
 use crate::{Consent, lost, words};
 
@@ -51,6 +51,7 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
         !doubtful(survey).into_iter().any(|shard| survey.has_write_quorum(shard))
     });
 
+    refuse_if_old(ledgers.shards(), &fleet.survey)?;
     let shards = choose(&fleet.survey, &args.shards)?;
     if shards.is_empty() {
         println!("There is nothing to salvage.");
@@ -156,9 +157,18 @@ fn show(survey: &Survey, ledgers: &Ledgers, shards: &[ShardId]) {
     let stopped: Vec<_> = shards.iter().copied().filter(is_stopped).collect();
     if !stopped.is_empty() {
         println!(
-            "A planned stop is on record for {}. Try `{}` first: it assumes nothing.",
+            "A planned stop is on record for {}. Where a disk matches it, that disk alone is used,\n\
+             as `{}` would do, and nothing is assumed.",
             words::list("shard", stopped),
             words::command("resume", &survey.roster.dir)
+        );
+    }
+    let is_resetting = |&shard: &ShardId| ledgers.shards()[usize::from(shard)].is_resetting();
+    let resetting: Vec<_> = shards.iter().copied().filter(is_resetting).collect();
+    if !resetting.is_empty() {
+        println!(
+            "A reset that was cut short will take effect in {}.",
+            words::list("shard", resetting)
         );
     }
 }

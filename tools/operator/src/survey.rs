@@ -129,6 +129,12 @@ impl Survey {
         self.roster.manifest.shard_ids().all(|shard| self.has_write_quorum(shard))
     }
 
+    /// The shards of which the nodes that answer are not a read quorum.
+    pub fn shards_out_of_sight(&self) -> Vec<ShardId> {
+        let is_seen = |shard| self.membership(shard).is_read_quorum(|it| self.status(it).is_ok());
+        self.roster.manifest.shard_ids().filter(|&shard| !is_seen(shard)).collect()
+    }
+
     /// The shards of which the nodes that count are not a write quorum.
     pub fn shards_without_write_quorum(&self, counts: impl Fn(NodeId) -> bool) -> Vec<ShardId> {
         let shards = self.roster.manifest.shard_ids();

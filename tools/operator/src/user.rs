@@ -105,7 +105,7 @@ fn change(
     user: &Named,
     edit: impl FnOnce(&mut OperatorFolder, &str) -> Result<String, pawl_trust::Error>,
 ) -> anyhow::Result<OperatorFolder> {
-    Fleet::connect(&user.dir)?;
+    Fleet::connect_to_sign(&user.dir)?;
     let mut folder = OperatorFolder::open(&user.dir)?;
     println!("{}.", edit(&mut folder, &user.name)?);
     if folder.manifest.insecure_clients {

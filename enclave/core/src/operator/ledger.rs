@@ -3,7 +3,14 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-use crate::{Digest, Epoch, Incarnation, MembershipNumber, NodeId, Record, Roll, ShardId};
+use super::Reports;
+use crate::{
+    Digest, Epoch, Incarnation, MembershipNumber, NodeId, Record, Report, Roll, ShardId, Standing,
+};
+
+/// A ledger that is lost may have used ballots that no member in sight shows. The one that takes
+/// its place leaves this many out, so that none is used twice.
+const BALLOTS_OF_A_LOST_LEDGER: Epoch = 1 << 16;
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub struct Order {
@@ -50,11 +57,19 @@ pub struct Ledger {
     /// The lives that have been let in on the operator's word since the last vouch.
     #[serde(default, skip_serializing_if = "Roll::is_empty")]
     pub(super) readmitted: Roll,
+    /// A reset whose record may be on some disk. Every gathering adds it, until one is vouched for.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(super) reset: Option<Reset>,
 }
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(try_from = "Vec<u8>", into = "Vec<u8>")]
+pub(super) struct Reset(pub Record);
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(super) struct Vouch {
     pub epoch: Epoch,
+    /// Empty if a lost ledger made it. Its epoch is then only the highest that was seen.
     pub members: Vec<(NodeId, Incarnation)>,
     pub digest: Digest,
     #[serde(default)]
@@ -77,6 +92,50 @@ impl Ledger {
         self.stopped.is_none() && self.vouch.as_ref().is_some_and(|vouch| vouch.is_clone_safe)
     }
 
+    /// Whether a member shows something that this ledger has not ordered. A ledger is saved before
+    /// its orders are sent, so it is then an old copy, and what it says may no longer be so.
+    pub fn is_behind(&self, report: &Report) -> bool {
+        let may_have_written = |epoch| {
+            epoch <= self.last_epoch()
+                || self.unvouched.contains(&epoch)
+                || (self.reset.is_some() && epoch <= self.ballot)
+        };
+        opened_epoch(report) > self.last_epoch()
+            || obeyed_ballot(report) > self.ballot
+            || !may_have_written(report.highest_epoch)
+    }
+
+    /// Makes an old copy the ledger, on the operator's word that the newest is lost. It forgets the
+    /// stop, the vouch and the reset that it has, since each may have been carried out long ago.
+    pub fn replace_lost(&mut self, reports: Reports) {
+        let highest =
+            |of: fn(&Report) -> Epoch| reports.iter().map(|it| of(&it.1)).fold(0, Epoch::max);
+        // No record is made under a ballot until the epochs before it have ended.
+        let epoch =
+            self.last_epoch().max(highest(opened_epoch)).max(highest(|it| it.highest_epoch));
+        let is_clone_safe = self.is_clone_safe() || reports.iter().any(|it| it.1.roll != 0);
+        let vouch = Vouch { epoch, members: Vec::new(), digest: 0, is_clone_safe };
+        *self = Ledger {
+            ballot: epoch.max(self.ballot).max(highest(obeyed_ballot)) + BALLOTS_OF_A_LOST_LEDGER,
+            vouch: (epoch > 0).then_some(vouch),
+            // The last may have been under way when the copy was made.
+            unvouched: self.unvouched.iter().copied().filter(|&it| it < self.ballot).collect(),
+            ..Ledger::default()
+        };
+    }
+
+    /// Whether a reset has been decided, and has yet to be put in force.
+    pub fn is_resetting(&self) -> bool {
+        self.reset.is_some()
+    }
+
+    /// No epoch above this has been vouched for.
+    pub(super) fn highest_possible_epoch(&self) -> Epoch {
+        self.vouch
+            .as_ref()
+            .map_or(0, |it| if it.members.is_empty() { self.ballot } else { it.epoch })
+    }
+
     /// The last that was vouched for, or 0.
     pub(super) fn last_epoch(&self) -> Epoch {
         self.vouch.as_ref().map_or(0, |vouch| vouch.epoch)
@@ -90,5 +149,36 @@ impl Ledger {
     /// The digest recorded by a planned stop that has not been resumed.
     pub fn stopped(&self) -> Option<Digest> {
         self.stopped
+    }
+}
+
+impl From<Reset> for Vec<u8> {
+    fn from(Reset(record): Reset) -> Vec<u8> {
+        borsh::to_vec(&record).expect("a vector takes every write")
+    }
+}
+
+impl TryFrom<Vec<u8>> for Reset {
+    type Error = std::io::Error;
+
+    fn try_from(bytes: Vec<u8>) -> std::io::Result<Reset> {
+        borsh::from_slice(&bytes).map(Reset)
+    }
+}
+
+/// An epoch in which this member or its witnesses have served, or 0.
+fn opened_epoch(report: &Report) -> Epoch {
+    match report.standing {
+        Standing::Serving { epoch, .. } | Standing::Fenced { intact: Some(epoch), .. } => epoch,
+        Standing::Unadmitted { life, .. } => life.epoch,
+        Standing::Loading | Standing::Recovering { .. } | Standing::Fenced { .. } => 0,
+    }
+}
+
+fn obeyed_ballot(report: &Report) -> Epoch {
+    match report.standing {
+        Standing::Fenced { ballot, .. } => ballot,
+        Standing::Serving { .. } => report.obeyed,
+        Standing::Loading | Standing::Recovering { .. } | Standing::Unadmitted { .. } => 0,
     }
 }

@@ -17,8 +17,8 @@ mod mover;
 mod readmission;
 
 pub use self::holdings::Holdings;
-use self::ledger::Vouch;
 pub use self::ledger::{Action, Ledger, Order};
+use self::ledger::{Reset, Vouch};
 pub use self::mover::{MoveStep, Mover};
 use crate::report::commonest_roll;
 use crate::{
@@ -39,6 +39,7 @@ pub enum Goal {
     /// recorded one, gathers as that stop would have.
     Resume,
     /// Gathers from every member, on the assumption that too few disks were rolled back to matter.
+    /// If a disk matches a planned stop, it resumes from that instead.
     Salvage,
     /// Gathers as a stop does, then again with one register replaced, and vouches.
     /// See [`Procedure::reset`].
@@ -78,6 +79,10 @@ pub enum Obstacle {
     Stopped,
     #[error("its replicas restarted or went away part of the way through")]
     Interrupted,
+    #[error("a member shows an epoch or an order that the ledger does not know")]
+    OldLedger,
+    #[error("a reset was cut short, and has yet to be put in force")]
+    Resetting,
 }
 
 #[derive(Clone, Debug, Hash)]
@@ -89,6 +94,7 @@ pub struct Procedure {
     reset: Option<Record>,
     /// A reset first gathers without its record, which shows that the old epoch has ended. If that
     /// epoch could go on, a record left on some disk would outrank the writes that came after it.
+    /// The record then goes into the ledger.
     has_ended_epoch: bool,
     /// Whether the epoch that it opens is to be safe against clones.
     is_clone_safe: bool,
@@ -105,6 +111,8 @@ pub struct Procedure {
 #[derive(Clone, Debug, Hash)]
 struct Attempt {
     ballot: Epoch,
+    /// A salvage may turn out to be a resume.
+    goal: Goal,
     members: Vec<(NodeId, Incarnation)>,
     sources: Option<Vec<NodeId>>,
     silent_steps: u32,
@@ -129,7 +137,7 @@ impl Procedure {
     }
 
     /// Puts a register back to a lower version, which takes a new epoch. Only the key, the version
-    /// and the value of `record` are used. If it is cut short, it may or may not take effect.
+    /// and the value of `record` are used. If it is cut short, it takes effect with the next vouch or never.
     pub fn reset(membership: &Membership, shard: ShardId, record: Record) -> Procedure {
         Procedure { reset: Some(record), ..Procedure::new(membership, shard, Goal::Reset) }
     }
@@ -156,6 +164,14 @@ impl Procedure {
     /// Of the obstacles, `NoWriteQuorum`, `LostRegisters` and `NoMatchingDisk` may pass as more
     /// nodes come up.
     pub fn step(&mut self, ledger: &mut Ledger, reports: Reports) -> Step {
+        if reports.iter().any(|(_, report)| ledger.is_behind(report)) {
+            let is_init = self.goal == Goal::Init;
+            return Step::Blocked(if is_init {
+                Obstacle::AlreadyInitialised
+            } else {
+                Obstacle::OldLedger
+            });
+        }
         let is_current =
             |(_, report): &&(NodeId, Report)| report.membership == self.membership.number();
         let reports = &reports.iter().filter(is_current).copied().collect::<Vec<_>>();
@@ -170,23 +186,35 @@ impl Procedure {
     fn begin(&mut self, ledger: &mut Ledger, reports: Reports) -> Result<Step, Obstacle> {
         let (epoch, serving) = serving_peers(reports);
         let needs_fence = self.goal == Goal::Stop || (self.goal == Goal::Reset && !self.spent);
-        let is_outdated = self.goal == Goal::Reset && epoch < ledger.last_epoch();
+        // The ledger knows that this epoch has ended, so the reports are late.
+        let is_outdated =
+            epoch < ledger.last_epoch() || ledger.stopped.is_some() || ledger.is_resetting();
         let latest = latest_lives(reports);
         let is_open =
             self.membership.is_write_quorum(|node| latest.contains(&node)) && !is_outdated;
-        if (self.goal == Goal::Stop && ledger.stopped.is_some()) || (is_open && !needs_fence) {
+        if is_open && !needs_fence {
             return Ok(Step::Done);
+        }
+        if self.goal == Goal::Stop && ledger.stopped.is_some() {
+            return self.confirm_stop(reports);
+        }
+        if ledger.reset.as_ref().is_some_and(|Reset(decided)| !self.can_follow(decided)) {
+            return Err(Obstacle::Resetting);
         }
         // A reset that was cut short would leave no disk that matches the stop's digest.
         if matches!(self.goal, Goal::Reset | Goal::Readmit) && ledger.stopped.is_some() {
             return Err(Obstacle::Stopped);
         }
+        let has_witnesses = self.membership.is_read_quorum(|node| serving.contains(&node));
         let mut undelivered = self.undelivered(ledger, reports);
+        // An earlier command's vouch would put its state in place of the disks that were shown.
+        if self.goal == Goal::Salvage && !self.spent && !has_witnesses {
+            undelivered.clear();
+        }
         undelivered.extend(readmission::orders(ledger, self.shard, &self.alone, reports));
         if undelivered.is_empty() && !awaiting_readmission(&self.membership, reports).is_empty() {
             return Err(Obstacle::NotAdmitted);
         }
-        let has_witnesses = self.membership.is_read_quorum(|node| serving.contains(&node));
         let is_healing =
             has_witnesses && !needs_fence && !is_partly_frozen(&self.membership, reports);
         let is_loading = reports.iter().any(|(_, report)| report.standing == Standing::Loading);
@@ -204,7 +232,7 @@ impl Procedure {
         let is_recovering = |(node, report): &(NodeId, Report)| {
             matches!(report.standing, Standing::Recovering { .. }) && !self.failing.contains(node)
         };
-        match self.sources(ledger, reports) {
+        match self.sources(self.goal, ledger, reports) {
             // The fence will undo a salvage's lifts, and a disk may match after that.
             Err(Obstacle::NoMatchingDisk) if !ledger.unvouched.is_empty() => {}
             // The replicas that a stop needs are on their way back.
@@ -217,14 +245,9 @@ impl Procedure {
             sources => drop(sources?),
         }
 
-        let fences = reports.iter().map(|(_, report)| match report.standing {
-            Standing::Fenced { ballot, .. } => ballot,
-            _ => report.highest_epoch,
-        });
-        ledger.ballot = fences.chain([ledger.ballot, epoch]).max().unwrap_or(0) + 1;
         let members = reports.iter().map(|(node, report)| (*node, report.incarnation)).collect();
-        self.attempt =
-            Some(Attempt { ballot: ledger.ballot, members, sources: None, silent_steps: 0 });
+        let (ballot, goal) = (ledger.next_ballot(), self.goal);
+        self.attempt = Some(Attempt { ballot, goal, members, sources: None, silent_steps: 0 });
         self.spent = self.goal == Goal::Salvage;
         self.advance(ledger, reports)
     }
@@ -257,14 +280,17 @@ impl Procedure {
             return self.conclude(attempt, ledger, &gathered);
         }
         if attempt.sources.is_none() && all_are_fenced {
-            attempt.sources = match self.sources(ledger, &present) {
+            if self.can_resume_instead(ledger, &present) {
+                attempt.goal = Goal::Resume;
+            }
+            attempt.sources = match self.sources(attempt.goal, ledger, &present) {
                 Err(_) if are_comparing_rolls(&present) => None,
                 sources => Some(sources?),
             };
-            ledger.unvouched.extend((self.goal == Goal::Salvage).then_some(attempt.ballot));
+            ledger.unvouched.extend((attempt.goal == Goal::Salvage).then_some(attempt.ballot));
         }
-        let lift_below = (self.goal == Goal::Salvage).then_some(ledger.last_epoch());
-        let reset = self.reset.as_ref().filter(|_| self.has_ended_epoch).map(|record| {
+        let lift_below = (attempt.goal == Goal::Salvage).then_some(ledger.highest_possible_epoch());
+        let reset = ledger.reset.as_ref().map(|Reset(record)| {
             // A lift changes the epoch, so the rest of a tag must name the record by itself.
             let (epoch, version) = (attempt.ballot, record.tag().version);
             let tag = Tag { epoch, version, counter: 0, writer: epoch.into() };
@@ -285,7 +311,7 @@ impl Procedure {
         members: Reports,
     ) -> Result<Step, Obstacle> {
         let digest = members[0].1.digest;
-        let expected: Option<Digest> = ledger.stopped.filter(|_| self.goal == Goal::Resume);
+        let expected: Option<Digest> = ledger.stopped.filter(|_| attempt.goal == Goal::Resume);
         if members.iter().any(|(_, report)| report.digest != expected.unwrap_or(digest)) {
             return Err(Obstacle::Interrupted);
         }
@@ -294,15 +320,46 @@ impl Procedure {
             return Ok(Step::Done);
         }
         if self.goal == Goal::Reset && !std::mem::replace(&mut self.has_ended_epoch, true) {
+            ledger.reset = self.reset.clone().map(Reset);
             return Ok(Step::Send(Vec::new()));
         }
         // The shard is about to move on, so from here an old digest would be a way to roll it back.
         (ledger.stopped, ledger.readmitted) = (None, Roll::default());
+        ledger.reset = None;
         ledger.unvouched.retain(|&ballot| ballot != attempt.ballot);
         let (epoch, is_clone_safe) = (attempt.ballot, self.is_clone_safe);
         ledger.vouch = Some(Vouch { epoch, members: attempt.members, digest, is_clone_safe });
         self.spent = true;
         Ok(Step::Send(self.undelivered(ledger, members)))
+    }
+
+    /// A stop is on record. Had it been resumed since, any write quorum would have a member to show it.
+    fn confirm_stop(&self, reports: Reports) -> Result<Step, Obstacle> {
+        let standing = |node| reports.iter().find(|it| it.0 == node).map(|it| it.1.standing);
+        if !self.membership.is_write_quorum(|node| standing(node).is_some()) {
+            Err(Obstacle::NoWriteQuorum)
+        } else if self
+            .membership
+            .is_write_quorum(|node| standing(node).is_some_and(|it| it != Standing::Loading))
+        {
+            Ok(Step::Done)
+        } else {
+            Ok(Step::Send(Vec::new()))
+        }
+    }
+
+    /// Whether this command ends by putting in force a reset that has been decided, or one that
+    /// outranks it. A stop ends in no vouch, and a gathering adds only one record.
+    fn can_follow(&self, decided: &Record) -> bool {
+        self.goal != Goal::Stop && self.reset.as_ref().is_none_or(|own| own.key() == decided.key())
+    }
+
+    /// That assumes nothing. And a union that is never vouched for would leave no disk that matches.
+    fn can_resume_instead(&self, ledger: &Ledger, reports: Reports) -> bool {
+        let is_whole = |node: &NodeId| reports.iter().any(|it| it.0 == *node && it.1.lost == 0);
+        self.goal == Goal::Salvage
+            && ledger.stopped.is_some()
+            && self.sources(Goal::Resume, ledger, reports).is_ok_and(|it| it.iter().any(is_whole))
     }
 
     /// Fencing a shard that could not then gather would halt it.
@@ -313,21 +370,20 @@ impl Procedure {
     }
 
     /// Whose state the members are to gather, in order. Replicas come first, since they have values.
-    fn sources(&self, ledger: &Ledger, reports: Reports) -> Result<Vec<NodeId>, Obstacle> {
+    fn sources(
+        &self,
+        goal: Goal,
+        ledger: &Ledger,
+        reports: Reports,
+    ) -> Result<Vec<NodeId>, Obstacle> {
         let among = |members: &[NodeId], test: &dyn Fn(&Report) -> bool| -> Vec<NodeId> {
             let passes = |node: &NodeId| reports.iter().any(|it| it.0 == *node && test(&it.1));
             members.iter().copied().filter(passes).collect()
         };
         let (members, replicas) = (self.membership.members(), self.membership.replicas());
-        match (self.goal, ledger.stopped) {
-            (Goal::Init, _) => {
-                let used = among(members, &|report| {
-                    report.usage.registers > 0 || remembered_epoch(report).is_some()
-                });
-                (!ledger.is_initialised() && used.is_empty())
-                    .then(Vec::new)
-                    .ok_or(Obstacle::AlreadyInitialised)
-            }
+        match (goal, ledger.stopped) {
+            (Goal::Init, _) if ledger.is_initialised() => Err(Obstacle::AlreadyInitialised),
+            (Goal::Init, _) => Ok(Vec::new()),
             (Goal::Resume, Some(digest)) => {
                 let mut matching = among(members, &|report| report.digest == digest);
                 matching.retain(|&node| self.membership.is_replica(node));

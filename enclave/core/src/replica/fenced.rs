@@ -4,6 +4,7 @@
 use super::lives::Lives;
 use super::pull::{Arrival, Progress, Puller};
 use super::rebuild::Rebuild;
+use super::rivals::Rivals;
 use super::serving::Serving;
 use super::transfer::{Target, Transfer};
 use super::{Context, Me};
@@ -37,6 +38,9 @@ enum Stage {
         reset: Option<Record>,
         transfer: Option<Transfer>,
         failures: u32,
+        /// The sources at which a salvage has yet to begin its second look, and what that has found.
+        again: Option<Vec<NodeId>>,
+        rivals: Option<Table>,
     },
     Flushing,
     Gathered,
@@ -126,18 +130,26 @@ impl Fenced {
         if !is_source || lift_below.is_some() {
             self.intact = None;
         }
-        let sources = sources.iter().rev().copied().filter(|&source| source != me.node).collect();
-        self.stage = Stage::Gathering { sources, lift_below, reset, transfer: None, failures: 0 };
+        let sources = Vec::from_iter(sources.iter().rev().copied().filter(|&it| it != me.node));
+        let (again, (transfer, failures, rivals)) =
+            (lift_below.map(|_| sources.clone()), Default::default());
+        self.stage =
+            Stage::Gathering { sources, lift_below, reset, transfer, failures, again, rivals };
     }
 
     pub fn on_page(&mut self, arrival: &mut Arrival) {
-        if let Stage::Gathering { transfer: Some(transfer), .. } = &mut self.stage {
-            transfer.on_page(arrival, &mut self.rebuild);
+        if let Stage::Gathering { transfer: Some(transfer), rivals, .. } = &mut self.stage {
+            let rebuild = &mut self.rebuild;
+            match rivals {
+                Some(found) => transfer.on_page(arrival, &mut Rivals { rebuild, found }),
+                None => transfer.on_page(arrival, rebuild),
+            }
         }
     }
 
     pub fn poll(&mut self, context: &mut Context) {
-        if let Stage::Gathering { sources, lift_below, reset, transfer, failures } = &mut self.stage
+        if let Stage::Gathering { sources, lift_below, reset, transfer, failures, again, rivals } =
+            &mut self.stage
         {
             while let Some(&peer) = sources.last() {
                 let current = transfer.get_or_insert_with(|| {
@@ -165,6 +177,14 @@ impl Fenced {
                     Progress::Done => drop(sources.pop()),
                 }
                 *transfer = None;
+            }
+            if let Some(all) = again.take().filter(|_| self.rebuild.has_lifted_records()) {
+                (*sources, *rivals) = (all, Some(Table::new(self.rebuild.cached().settings())));
+                return self.poll(context);
+            }
+            if let Some(found) = rivals {
+                Rivals { rebuild: &mut self.rebuild, found }
+                    .conclude(context.me.shard, context.log);
             }
             self.rebuild.conclude(context.me.shard, context.log);
             // The union stays on offer as it is, and a copy is lifted. Members that are still

@@ -18,8 +18,10 @@ mod pull;
 mod rebuild;
 mod recovering;
 mod release;
+mod rivals;
 mod search;
 mod serving;
+mod successors;
 mod transfer;
 mod witnesses;
 
@@ -30,6 +32,7 @@ use self::lives::Lives;
 use self::rebuild::Rebuild;
 use self::recovering::Recovering;
 use self::serving::Serving;
+use self::successors::Successors;
 use crate::log::NoDisk;
 use crate::table::Table;
 use crate::timing::MEMORY;
@@ -47,6 +50,8 @@ pub struct Replica {
     unique: Unique,
     /// It has been outlived since the last poll, and must pause before it begins again.
     must_pause: bool,
+    /// While reports say that it has been left behind.
+    successors: Option<Successors>,
     state: State,
 }
 
@@ -98,7 +103,7 @@ impl Replica {
         } else {
             State::Loading(table)
         };
-        Replica { me, membership, unique, must_pause: false, state }
+        Replica { me, membership, unique, must_pause: false, successors: None, state }
     }
 
     /// A notary has no disk, so it begins by recovering, and must not be loaded.
@@ -224,6 +229,9 @@ impl Replica {
                 Some(Response { message: Message::Page { round, shard, page }, after })
             }
             Message::Page { round, page, shard } => {
+                if let (Some(successors), Some(_)) = (&mut self.successors, &page) {
+                    successors.on_page(from, round);
+                }
                 let page = match page {
                     Some(Page::WithRoll(roll, page)) => {
                         self.hear(from, round, &roll).then_some(*page)
@@ -287,7 +295,7 @@ impl Replica {
         log: &dyn Log,
         out: &mut dyn Outbox,
     ) {
-        if self.is_left_behind(now, peers) {
+        if self.is_left_behind(now, peers, log, out) {
             self.begin_again();
         }
         // Two live copies of one node would otherwise do nothing but outlive each other.
@@ -338,6 +346,7 @@ impl Replica {
                     State::Fenced(fenced) if fenced.ballot() < order.ballot => fenced.intact(),
                     _ => return,
                 };
+                self.successors = None;
                 let lives = self.roll().and_then(|_| self.lives().cloned());
                 // Before this ballot's other members can copy anything from here.
                 let mut rebuild = self.dismantle();
@@ -549,7 +558,23 @@ impl Replica {
     }
 
     /// The shard carries on without this replica, and has the witnesses to bring it back.
-    fn is_left_behind(&self, now: Micros, peers: &[(NodeId, Report)]) -> bool {
+    fn is_left_behind(
+        &mut self,
+        now: Micros,
+        peers: &[(NodeId, Report)],
+        log: &dyn Log,
+        out: &mut dyn Outbox,
+    ) -> bool {
+        if !self.seems_left_behind(now, peers) {
+            self.successors = None;
+            return false;
+        }
+        let (me, membership, unique) = (self.me, &*self.membership, &mut self.unique);
+        let context = &mut Context { me, membership, now, must_wait: false, unique, log, out };
+        Successors::poll(&mut self.successors, serving_peers(peers), context)
+    }
+
+    fn seems_left_behind(&self, now: Micros, peers: &[(NodeId, Report)]) -> bool {
         let (epoch, witnesses) = serving_peers(peers);
         self.membership.is_read_quorum(|node| witnesses.contains(&node))
             && match &self.state {

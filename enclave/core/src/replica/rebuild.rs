@@ -67,6 +67,12 @@ impl Rebuild {
         }
     }
 
+    pub fn has_lifted_records(&self) -> bool {
+        let mut registers =
+            (0..self.proven.settings().buckets).flat_map(|it| self.proven.bucket(it));
+        registers.any(|register| register.newest().lowered().is_some())
+    }
+
     /// Undoes the lifts of salvages that were never vouched for. Nobody has read those records,
     /// and one may stand above a complete record that its salvage did not see.
     pub fn lower_versions(&mut self, abandoned: &[Epoch], shard: ShardId, log: &dyn Log) {

@@ -24,6 +24,11 @@ pub(super) trait Target {
         false
     }
 
+    /// Whether a register of the peer's is of any interest.
+    fn wants(&self, _summary: &Summary) -> bool {
+        true
+    }
+
     /// A whole record that the peer has named and that need not cross the network.
     fn reusable(&self, key: &[u8], tag: Tag) -> Option<Record> {
         self.known().whole_record(key, tag).cloned()
@@ -96,7 +101,8 @@ impl Transfer {
                 });
                 self.buckets = Some(differing.map(|(bucket, _)| bucket).collect());
             }
-            Some(Page::Index { summaries, finished, after }) => {
+            Some(Page::Index { mut summaries, finished, after }) => {
+                summaries.retain(|summary| target.wants(summary));
                 for summary in summaries {
                     if !self.learn_locally(&summary, target, shard, log) {
                         self.missing.push(summary.key);

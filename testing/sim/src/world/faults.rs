@@ -38,6 +38,8 @@ pub enum Fault {
     Move,
     /// The operator resets a register.
     Reset,
+    /// The operator's next command is given from a backup of the ledger.
+    OldLedger,
     /// A member starts again while it is still running.
     Clone,
     /// The same for all the members in its rack.
@@ -47,7 +49,7 @@ pub enum Fault {
 }
 
 impl Fault {
-    pub const ALL: [Fault; 17] = [
+    pub const ALL: [Fault; 18] = [
         Fault::Restart,
         Fault::RackEvent,
         Fault::RackOutage,
@@ -65,6 +67,7 @@ impl Fault {
         Fault::PlannedStop,
         Fault::ReplayOrders,
         Fault::HideFromOperator,
+        Fault::OldLedger,
     ];
 }
 
@@ -138,6 +141,7 @@ impl World {
             }
             Fault::Move => self.command_move(shard),
             Fault::Reset => self.command_reset(),
+            Fault::OldLedger => self.mislay_ledger(shard),
             Fault::HideFromOperator => self.operator.blind_until.fill(until),
         }
     }

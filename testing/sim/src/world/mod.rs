@@ -1,5 +1,6 @@
 //! One seeded run: a cluster, its clients, its operator, and a host that is out to break it.
 
+mod backups;
 mod calm;
 mod clients;
 mod clones;

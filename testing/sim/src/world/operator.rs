@@ -1,10 +1,11 @@
-//! The operator, who keeps the ledger faithfully but may give any command and walk away from it.
+//! The operator, who may give any command and walk away from it.
 
 use pawl_core::{
     Action, Goal, Key, Ledger, Membership, MembershipNumber, Micros, Mover, NodeId, Obstacle,
     Order, Procedure, Report, ShardId, ShardState, Step, awaiting_readmission, is_partly_frozen,
 };
 
+use super::backups::Backups;
 use super::events::{Event, Stimulus};
 use super::plan::Plan;
 use super::{MILLISECOND, World};
@@ -29,7 +30,8 @@ pub struct Desk {
     stronger_remedy: Option<Goal>,
     /// The last gathering that was ordered, and whether enough true disks took part in it.
     gathering: Option<(u32, bool)>,
-    vouched: u32,
+    pub vouched: u32,
+    pub backups: Backups,
 }
 
 #[derive(Clone)]
@@ -79,6 +81,7 @@ impl World {
 
     fn begin_procedure(&mut self, shard: ShardId, goal: Goal, mut procedure: Procedure) {
         procedure.set_clone_safe(self.plan.is_clone_safe);
+        self.try_old_ledger(shard, goal, &procedure);
         self.desk(shard).running = Some(Command::Procedure(goal, Box::new(procedure)));
     }
 
@@ -189,6 +192,7 @@ impl World {
             }
             Step::Done if goal == Goal::Stop && !was_stopped => {
                 self.coverage.hit(Mark::Stopped);
+                self.back_up_ledger(shard);
                 self.take_snapshot();
                 if self.misfortune(0.7) {
                     (0..self.plan.nodes as NodeId)
@@ -197,7 +201,10 @@ impl World {
             }
             Step::Done if goal == Goal::Reset => self.oracle.assert_reset_took_effect(shard),
             Step::Done | Step::Blocked(Obstacle::NoWriteQuorum | Obstacle::Stopped) => {}
-            Step::Blocked(Obstacle::FailingDisks) => {}
+            Step::Blocked(Obstacle::FailingDisks | Obstacle::Resetting) => {}
+            Step::Blocked(Obstacle::OldLedger) => {
+                panic!("the newest ledger was taken for an old one")
+            }
             Step::Blocked(Obstacle::NotAdmitted) => {
                 self.desk(shard).stronger_remedy = Some(Goal::Readmit)
             }
@@ -224,6 +231,13 @@ impl World {
         if let Action::Gather { reset: Some(record), .. } = action {
             self.oracle.on_reset_sent(shard, ballot, record);
         }
+        let backups = &mut self.desk(shard).backups;
+        match action {
+            Action::Gather { lift_below: Some(_), .. } => backups.unvouched.push(ballot),
+            Action::Readmit { .. } => backups.has_readmitted = true,
+            _ if action.is_vouch() => backups.unvouched.retain(|&other| other != ballot),
+            _ => {}
+        }
         let Desk { gathering, vouched, .. } = *self.desk(shard);
         match action {
             Action::Gather { sources, .. } if gathering.is_none_or(|(last, _)| last < ballot) => {
@@ -241,7 +255,8 @@ impl World {
             }
             Action::Readmit { .. } => self.coverage.hit(Mark::Readmitted),
             _ if action.is_vouch() && vouched < ballot => {
-                self.desk(shard).vouched = ballot;
+                let desk = self.desk(shard);
+                (desk.vouched, desk.backups.has_readmitted) = (ballot, false);
                 self.take_snapshot();
                 self.coverage
                     .add(Mark::VouchedInAMove, self.membership(shard).moving().is_some().into());

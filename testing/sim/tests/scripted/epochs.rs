@@ -5,7 +5,7 @@ use pawl_core::{Obstacle, ShardState, Step};
 use pawl_sim::script::Round::Store;
 use pawl_sim::script::*;
 
-use crate::{WRITTEN, abandon_salvage, value};
+use crate::{ONE_BIG_RACK, WRITTEN, abandon_salvage, value};
 
 #[test]
 fn an_unseen_record_never_replaces_a_write_made_after_the_vouch() {
@@ -79,16 +79,18 @@ fn a_lift_that_was_vouched_for_stands_though_another_salvage_is_abandoned() {
 
 #[test]
 fn a_planned_stop_can_be_resumed_after_a_salvage_was_abandoned() {
-    let mut shard = Script::serving(5, 4);
-    shard.write(2, "two", &ALL);
-    shard.operate(Stop, &ALL);
-    shard.operate(Resume, &ALL);
-    shard.operate(Stop, &ALL);
+    let mut shard = Script::with_notaries(ONE_BIG_RACK);
+    shard.write(2, "two", &EVERYONE);
+    shard.operate(Stop, &EVERYONE);
+    shard.operate(Resume, &EVERYONE);
+    shard.operate(Stop, &EVERYONE);
 
-    // The salvage lifts version 2 on every disk, so none matches until a fence has lowered it.
+    // The salvage takes version 2 from the notaries and lifts it, so no disk matches until a fence
+    // has lowered it.
+    ALL.into_iter().for_each(|node| shard.restart(node, EMPTY));
     abandon_salvage(&mut shard);
-    shard.roll_back(&ALL, &shard.disks());
-    assert_eq!(shard.operate(Resume, &ALL), Step::Done);
+    shard.roll_back(&EVERYONE, &shard.disks());
+    assert_eq!(shard.operate(Resume, &EVERYONE), Step::Done);
     assert_eq!(shard.read(&[A, E]), value("two"));
 }
 
@@ -237,22 +239,6 @@ fn a_replica_that_has_begun_to_salvage_no_longer_counts_as_remembering() {
     abandon_salvage(&mut shard);
 
     assert_eq!(shard.operate(Resume, &ALL), Step::Blocked(Obstacle::NotRemembered));
-}
-
-#[test]
-fn an_operator_who_has_lost_the_ledger_still_opens_a_higher_epoch() {
-    let mut shard = Script::serving(5, 4);
-    shard.operate(Stop, &ALL);
-    shard.operate(Resume, &ALL);
-    shard.write(0, "new", &ALL);
-    shard.roll_back(&ALL, &shard.disks());
-
-    for ballot in [4, 5] {
-        shard.ledger = Default::default();
-        let fences = shard.next_orders(&mut shard.procedure(Salvage), &ALL);
-        assert_eq!(fences[0].1.ballot, ballot);
-        shard.obey(&fences, &ALL);
-    }
 }
 
 /// A write whose coordinator dies when one replica has stored it.

@@ -201,6 +201,21 @@ fn a_forgotten_fence_around_one_replica_lapses() {
 }
 
 #[test]
+fn fenced_members_do_not_give_up_their_memory_on_reports_from_before_the_fence() {
+    let mut shard = Script::serving(5, 4);
+    let fences = shard.next_orders(&mut shard.procedure(Stop), &ALL);
+    shard.obey(&fences, &ALL);
+
+    // They wake from a pause, and each still believes that the others serve.
+    shard.wait(6_000_000);
+    for node in ALL {
+        shard.recover(node, &Vec::from_iter(ALL.into_iter().filter(|&peer| peer != node)));
+    }
+    assert_eq!(shard.operate(Resume, &ALL), Step::Done);
+    assert_eq!(shard.read(&[A, E]), value("old"));
+}
+
+#[test]
 fn a_salvage_that_loses_a_member_does_not_go_on_with_other_disks() {
     let mut shard = Script::serving(5, 4);
     shard.roll_back(&ALL, &shard.disks());

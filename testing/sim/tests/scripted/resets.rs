@@ -1,7 +1,9 @@
 //! The operator puts a register back to a lower version.
 
 use pawl_core::Goal::{Resume, Salvage, Stop};
-use pawl_core::{Action, MAX_VERSION, NodeId, Order, Outcome, Procedure, Record, Step, Tag};
+use pawl_core::{
+    Action, MAX_VERSION, NodeId, Obstacle, Order, Outcome, Procedure, Record, Step, Tag,
+};
 use pawl_sim::Image;
 use pawl_sim::script::*;
 
@@ -58,8 +60,7 @@ fn a_reset_that_is_cut_short_leaves_resume_working() {
         );
 
         assert_eq!(shard.operate(Resume, &EVERYONE), Step::Done);
-        let expected = if reached.contains(&A) { "three" } else { "frozen" };
-        assert_eq!(shard.read(&EVERYONE), value(expected));
+        assert_eq!(shard.read(&EVERYONE), value("three"));
     }
 }
 
@@ -106,19 +107,42 @@ fn a_reset_that_is_cut_short_never_replaces_a_later_write() {
     assert_eq!(shard.read(&EVERYONE), value("eight"));
 }
 
-/// A repeat of the write in force stores nothing, so it leaves no record of the new epoch.
+/// A repeat of the write in force stores nothing, so it would leave no record to outrank the reset's.
 #[test]
-fn only_a_write_that_stores_a_record_shuts_out_a_reset_that_was_cut_short() {
-    for (version, written, salvaged) in [(7, "seven", "three"), (8, "eight", "eight")] {
-        let (mut shard, hidden) = resumed_without_the_reset();
+fn a_reset_that_is_cut_short_does_not_surface_after_a_later_answer() {
+    for (version, written) in [(7, "seven"), (8, "eight")] {
+        let (mut shard, hidden) = resumed_after_a_reset();
         assert_eq!(shard.write(version, written, &EVERYONE), WRITTEN);
-        assert_eq!(salvage_with(&mut shard, hidden), value(salvaged));
+        assert_eq!(salvage_with(&mut shard, hidden), value(written));
     }
 }
 
 #[test]
+fn a_reset_that_is_cut_short_takes_effect_only_once() {
+    let (mut shard, _) = resumed_after_a_reset();
+    assert_eq!(shard.read(&EVERYONE), value("three"));
+    assert_eq!(shard.write(4, "four", &EVERYONE), WRITTEN);
+    assert_eq!(shard.operate(Stop, &EVERYONE), Step::Done);
+    assert_eq!(shard.operate(Resume, &EVERYONE), Step::Done);
+    assert_eq!(shard.read(&EVERYONE), value("four"));
+}
+
+#[test]
+fn only_a_command_that_will_put_it_in_force_follows_a_reset_that_was_cut_short() {
+    let mut shard = frozen();
+    let mut procedure = reset(&shard);
+    withhold_record(&mut shard, &mut procedure);
+
+    let mut other = Procedure::reset(shard.membership(), 0, Record::new(b"other", Tag::NONE, None));
+    assert_eq!(shard.carry_on(&mut other, &EVERYONE), Step::Blocked(Obstacle::Resetting));
+    assert_eq!(shard.operate(Stop, &EVERYONE), Step::Blocked(Obstacle::Resetting));
+    assert_eq!(shard.carry_on(&mut reset_to(&shard, "again"), &EVERYONE), Step::Done);
+    assert_eq!(shard.read(&EVERYONE), value("again"));
+}
+
+#[test]
 fn a_finished_reset_shuts_out_one_that_was_cut_short() {
-    let (mut shard, hidden) = resumed_without_the_reset();
+    let (mut shard, hidden) = resumed_after_a_reset();
     assert_eq!(shard.carry_on(&mut reset_to(&shard, "other"), &EVERYONE), Step::Done);
     assert_eq!(salvage_with(&mut shard, hidden), value("other"));
 }
@@ -143,8 +167,8 @@ fn frozen() -> Script {
     shard
 }
 
-/// "seven" is in force. Also returns an old disk of A, which alone has the reset's record.
-fn resumed_without_the_reset() -> (Script, Image) {
+/// The reset of "seven" was cut short. Also returns an old disk of A, which alone had its record.
+fn resumed_after_a_reset() -> (Script, Image) {
     let mut shard = Script::with_notaries(ONE_BIG_RACK);
     assert_eq!(shard.write(7, "seven", &EVERYONE), WRITTEN);
     let mut procedure = reset(&shard);
@@ -155,7 +179,6 @@ fn resumed_without_the_reset() -> (Script, Image) {
 
     shard.restart(A, EMPTY);
     assert_eq!(shard.operate(Resume, &EVERYONE), Step::Done);
-    assert_eq!(shard.read(&EVERYONE), value("seven"));
     (shard, hidden)
 }
 

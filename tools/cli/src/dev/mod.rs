@@ -51,9 +51,12 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
     let start = Start { dir: args.dir.clone(), wait: START_TIMEOUT_S };
     if !pawl_operator::is_initialised(&folder)? {
         init::run(&init::Args { start }).with_context(|| nodes.where_to_look())?;
-    } else if let Err(refusal) =
-        resume::run(&resume::Args { start, clone_safe: false, no_clone_safe: false })
-    {
+    } else if let Err(refusal) = resume::run(&resume::Args {
+        start,
+        clone_safe: false,
+        no_clone_safe: false,
+        accept_old_folder: false,
+    }) {
         ensure!(nodes.reap()? == folder.manifest.active_node_ids().count(), nodes.where_to_look());
         explain_the_choice(&args.dir, &refusal);
     }

@@ -16,6 +16,7 @@ mod manifests;
 mod moves;
 mod notaries;
 mod observer;
+mod old_folders;
 mod one_core;
 mod operating;
 mod overload;

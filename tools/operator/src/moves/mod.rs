@@ -64,7 +64,7 @@ pub(crate) struct Operation<'a> {
 
 impl Operation<'_> {
     pub fn open(args: &MoveArgs) -> anyhow::Result<Operation<'_>> {
-        let fleet = Fleet::connect(&args.dir)?;
+        let fleet = Fleet::connect_to_sign(&args.dir)?;
         let ledgers = Ledgers::lock(fleet.folder())?;
         ensure!(
             ledgers.shards().iter().all(Ledger::is_initialised),

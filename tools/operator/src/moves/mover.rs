@@ -12,7 +12,7 @@ use pawl_wire::Orders;
 
 use super::waiting;
 use crate::fleet::{Fleet, PACE};
-use crate::ledgers::Ledgers;
+use crate::ledgers::{Ledgers, refuse_if_old};
 use crate::words;
 
 /// Progress is printed no more often than this.
@@ -50,6 +50,7 @@ pub fn run(
     let (total, began) = (moves.routes.len(), Instant::now());
     let (mut advanced_at, mut printed_at, mut printed) = (began, began, String::new());
     while !moves.routes.is_empty() {
+        refuse_if_old(ledgers.shards(), &fleet.survey)?;
         let orders = moves.step(fleet, ledgers)?;
         let mut next = moves.take_ready(fleet);
         let room = pace.at_once.saturating_sub(moves.still_moving(fleet, &next));

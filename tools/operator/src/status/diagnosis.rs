@@ -3,6 +3,7 @@
 use pawl_core::{Ledger, Membership, NodeId, ShardId, ShardState, Standing, is_partly_frozen};
 use serde::Serialize;
 
+use crate::ledgers::old_folder_advice;
 use crate::survey::Survey;
 use crate::words;
 
@@ -38,6 +39,8 @@ pub(super) fn of(survey: &Survey, shard: ShardId, ledger: Option<&Ledger>) -> Op
             "Start or reconnect the unreachable nodes.".to_owned()
         }
     };
+    let is_old = ledger
+        .is_some_and(|it| survey.reports(shard).iter().any(|(_, report)| it.is_behind(report)));
     let waiting = survey.unadmitted(shard);
     let (reason, remedy) = match survey.state(shard) {
         ShardState::Serving => return None,
@@ -78,6 +81,15 @@ pub(super) fn of(survey: &Survey, shard: ShardId, ledger: Option<&Ledger>) -> Op
             "too few of its members serve".to_owned(),
             "Run `pawl status` with the operator's folder, which knows why.".to_owned(),
         ),
+        _ if is_old => (
+            "too few of its members serve, and this folder is an old copy".to_owned(),
+            old_folder_advice(survey),
+        ),
+        _ if ledger.is_some_and(Ledger::is_resetting)
+            && membership.is_read_quorum(is_frozen_replica) =>
+        {
+            ("a reset has frozen it, and has not finished".to_owned(), run("resume"))
+        }
         _ if ledger.is_some_and(|it| !it.is_initialised()) => {
             ("it has not been initialised".to_owned(), run("init"))
         }

@@ -5,7 +5,7 @@
 //! before is left behind, so a read that returns it is caught. Uncertain writes are carried over.
 //!
 //! A reset takes effect as an epoch opens. One that is vouched for must do so. One that was cut
-//! short may, in any later epoch, but not in place of a write that was made after it.
+//! short may too, but not once the register has answered a request that was made after it.
 
 use pawl_check::{Kind, Outcome};
 use pawl_core::{Epoch, Key, Operation, Record, ShardId, Tag};
@@ -14,8 +14,8 @@ use super::{Intent, Oracle, Request};
 
 #[derive(Clone, Default)]
 pub(super) struct Resets {
-    /// The request that stands for the shard's latest reset. It counts as refused until it takes effect.
-    latest: usize,
+    /// The requests that stand for the shard's resets. Each counts as refused until it takes effect.
+    requests: Vec<(usize, Record)>,
     attempts: Vec<Attempt>,
     newest_epoch: Epoch,
 }
@@ -35,21 +35,28 @@ impl Oracle {
         let Operation::Write { key, version, value, .. } = operation else { panic!("not a write") };
         let request = &mut self.requests[ticket as usize];
         (request.is_open, request.op.outcome) = (false, Outcome::Refused);
-        self.resets[usize::from(shard)].latest = ticket as usize;
-        Record::new(&key, Tag { version, ..Tag::NONE }, value.as_deref())
+        let record = Record::new(&key, Tag { version, ..Tag::NONE }, value.as_deref());
+        self.resets[usize::from(shard)].requests.push((ticket as usize, record.clone()));
+        record
     }
 
     pub fn on_reset_sent(&mut self, shard: ShardId, ballot: Epoch, record: &Record) {
         let resets = &mut self.resets[usize::from(shard)];
         let tag = Tag { epoch: ballot, ..record.tag() };
+        // A later command may send it, and not the one that was asked for it.
+        let is_same = |(_, asked): &&(usize, Record)| {
+            (asked.key(), asked.tag().version, asked.value())
+                == (record.key(), tag.version, record.value())
+        };
+        let &(request, _) = resets.requests.iter().rfind(is_same).expect("it was asked for");
         if resets.attempts.iter().all(|attempt| attempt.tag != tag) {
-            resets.attempts.push(Attempt { request: resets.latest, tag, sent_at: self.moment });
+            resets.attempts.push(Attempt { request, tag, sent_at: self.moment });
         }
     }
 
     /// The operator is about to be told that the shard's latest reset has worked.
     pub fn assert_reset_took_effect(&self, shard: ShardId) {
-        let ticket = self.resets[usize::from(shard)].latest;
+        let &(ticket, _) = self.resets[usize::from(shard)].requests.last().expect("one was made");
         assert_eq!(self.requests[ticket].op.outcome, Outcome::Ok, "reset {ticket} did nothing");
     }
 
@@ -74,15 +81,16 @@ impl Oracle {
             let is_served = Tag { epoch: attempt.tag.epoch, ..served } == attempt.tag;
             let is_in_force = op.outcome == Outcome::Ok && !self.requests[attempt.request].is_past;
             if (attempt.tag.epoch == epoch || is_served) && !is_in_force {
-                self.assert_no_write_since(attempt);
+                self.assert_no_answer_since(shard, attempt);
                 self.begin_history(attempt.request);
-                were_cut_short.push(attempt.tag.epoch != epoch);
+                let sent = self.resets[usize::from(shard)].attempts.iter();
+                were_cut_short.push(sent.filter(|it| it.request == attempt.request).count() > 1);
             }
         }
         were_cut_short
     }
 
-    fn assert_no_write_since(&self, Attempt { request, sent_at, .. }: Attempt) {
+    fn assert_no_answer_since(&self, shard: ShardId, Attempt { request, tag, sent_at }: Attempt) {
         let key = self.requests[request].op.key;
         // A reset is dated by when it took effect. One that was sent earlier than this one is no later
         // write, even if a salvage beyond the bound has brought it back since.
@@ -90,16 +98,12 @@ impl Oracle {
             let mut attempts = self.resets.iter().flat_map(|resets| &resets.attempts);
             ticket < request && attempts.any(|attempt| attempt.request == ticket)
         };
-        let writes = self.requests.iter().enumerate().map(|(ticket, request)| (ticket, request.op));
-        let writes = writes.filter(|(_, op)| (op.key, op.kind) == (key, Kind::Write));
-        let (earlier, later): (Vec<_>, Vec<_>) =
-            writes.partition(|&(ticket, op)| op.invoked_ns <= sent_at || is_earlier_reset(ticket));
-        for (_, write) in later.iter().filter(|(_, op)| op.outcome == Outcome::Ok) {
-            // A write that is sent again is acknowledged without changing anything.
-            let is_repeat = earlier
-                .iter()
-                .any(|(_, op)| (op.version, op.value) == (write.version, write.value));
-            assert!(is_repeat && write.version > 0, "reset {request} replaced the later {write}");
+        // A salvage beyond the bound may lose a reset, and reads then miss it, as they do any lost write.
+        let may_be_missed = tag.epoch < self.first_epochs[usize::from(shard)];
+        for (ticket, &Request { op, .. }) in self.requests.iter().enumerate() {
+            let is_later = op.key == key && op.invoked_ns > sent_at && !is_earlier_reset(ticket);
+            let is_answer = op.outcome == Outcome::Ok && (op.kind == Kind::Write || !may_be_missed);
+            assert!(!(is_later && is_answer), "reset {request} came after the later {op}");
         }
     }
 

@@ -1,0 +1,76 @@
+//! The operator backs up the ledger, and some day gives a command from the backup.
+//!
+//! If no member in sight shows a later epoch, nothing could tell, so the newest is used instead.
+
+use pawl_core::{Epoch, Goal, Ledger, NodeId, Procedure, Report, ShardId, Standing, Step};
+
+use super::World;
+use crate::Mark;
+
+#[derive(Clone, Default)]
+pub struct Backups {
+    /// Each with the last epoch that had been vouched for.
+    copies: Vec<(Ledger, Epoch)>,
+    /// The one that the next command is given from.
+    mislaid: Option<(Ledger, Epoch)>,
+    /// The ballots of salvages that have ordered a gathering, and have not been vouched for.
+    pub unvouched: Vec<Epoch>,
+    /// Since the last vouch.
+    pub has_readmitted: bool,
+}
+
+impl World {
+    pub fn back_up_ledger(&mut self, shard: ShardId) {
+        let desk = self.desk(shard);
+        if desk.running.is_none() {
+            desk.backups.copies.push((desk.ledger.clone(), desk.vouched));
+        }
+    }
+
+    pub fn mislay_ledger(&mut self, shard: ShardId) {
+        self.back_up_ledger(shard);
+        let copies = self.desk(shard).backups.copies.clone();
+        let chosen = copies.get(self.dice.below(copies.len() + 1));
+        self.desk(shard).backups.mislaid = chosen.cloned();
+    }
+
+    /// Tries the command from a backup first, if one has been mislaid. It must be refused. The operator
+    /// then finds the newest ledger, or gives it up for lost.
+    pub fn try_old_ledger(&mut self, shard: ShardId, goal: Goal, procedure: &Procedure) {
+        let Some((copy, vouched)) = self.desk(shard).backups.mislaid.take() else { return };
+        let reports = self.reports(shard, None);
+        let latest = self.desk(shard).vouched;
+        let shows = |epoch| reports.iter().any(|it| epochs_of(it).contains(&Some(epoch)));
+        if self.is_calm || latest == vouched || !shows(latest) {
+            return;
+        }
+        let mut ledger = copy.clone();
+        let step = procedure.clone().step(&mut ledger, &reports);
+        assert!(
+            matches!(step, Step::Blocked(_)) && ledger == copy,
+            "{goal:?} went on from the ledger of epoch {vouched} in epoch {latest}: {step:x?}"
+        );
+        self.coverage.hit(Mark::OldLedgerRefused);
+
+        // No member can say what a command that was cut short has left behind.
+        let desk = self.desk(shard);
+        let has_loose_ends = desk.ledger.is_resetting()
+            || desk.backups.has_readmitted
+            || !desk.backups.unvouched.is_empty();
+        if !has_loose_ends && self.dice.chance(0.5) {
+            self.trace(format_args!("the newest ledger of shard {shard} is lost"));
+            ledger.replace_lost(&reports);
+            let desk = self.desk(shard);
+            (desk.ledger, desk.backups) = (ledger, Backups::default());
+            self.coverage.hit(Mark::LedgerLost);
+        }
+    }
+}
+
+fn epochs_of((_, report): &(NodeId, Report)) -> [Option<Epoch>; 2] {
+    let remembered = match report.standing {
+        Standing::Fenced { intact, .. } => intact,
+        standing => standing.serving_epoch(),
+    };
+    [remembered, Some(report.highest_epoch)]
+}

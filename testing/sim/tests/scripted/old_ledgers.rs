@@ -1,0 +1,125 @@
+//! The operator gives a command from a backup of the ledger.
+
+use pawl_core::Goal::{Readmit, Resume, Salvage, Stop};
+use pawl_core::{Ledger, Obstacle, Procedure, Record, Step, Tag};
+use pawl_sim::script::*;
+
+use crate::{WRITTEN, value};
+
+const OLD: Step = Step::Blocked(Obstacle::OldLedger);
+
+#[test]
+fn no_command_goes_on_while_members_serve_in_an_epoch_that_the_ledger_lacks() {
+    let (mut shard, backup) = resumed_without_e();
+    shard.ledger = backup.clone();
+    for goal in [Stop, Resume, Salvage, Readmit] {
+        assert_eq!(shard.operate(goal, &ALL), OLD, "{goal:?}");
+    }
+    let mut reset = Procedure::reset(shard.membership(), 0, Record::new(KEY, Tag::NONE, None));
+    assert_eq!(shard.carry_on(&mut reset, &ALL), OLD);
+    assert_eq!(shard.ledger, backup);
+    assert_eq!(shard.write(0, "new", &[A, B, C, D]), WRITTEN);
+}
+
+#[test]
+fn a_spent_digest_does_not_put_one_old_disk_in_place_of_four_true_ones() {
+    let (mut shard, backup) = resumed_without_e();
+    assert_eq!(shard.write(0, "new", &[A, B, C, D]), WRITTEN);
+    let disks = shard.disks();
+    shard.roll_back(&ALL, &disks);
+    let newest = std::mem::replace(&mut shard.ledger, backup);
+
+    assert_eq!(shard.operate(Resume, &ALL), OLD);
+    assert_eq!(shard.disks(), disks);
+    shard.ledger = newest;
+    assert_eq!(shard.operate(Salvage, &ALL), Step::Done);
+    assert_eq!(shard.read(&[A, E]), value("new"));
+}
+
+#[test]
+fn a_backup_from_the_middle_of_a_resume_is_found_out_by_the_writes_after_it() {
+    let mut shard = Script::serving(5, 4);
+    shard.operate(Stop, &ALL);
+    let mut resume = shard.procedure(Resume);
+    shard.next_orders(&mut resume, &[A, B, C, D]);
+    let backup = shard.ledger.clone();
+    assert_eq!(shard.carry_on(&mut resume, &[A, B, C, D]), Step::Done);
+    assert_eq!(shard.write(0, "new", &[A, B, C, D]), WRITTEN);
+    shard.roll_back(&ALL, &shard.disks());
+
+    shard.ledger = backup;
+    assert_eq!(shard.operate(Resume, &ALL), OLD);
+}
+
+#[test]
+fn a_ledger_that_lacks_a_fence_gives_no_order_under_its_ballot() {
+    let mut shard = Script::serving(5, 4);
+    let backup = shard.ledger.clone();
+    shard.operate(Stop, &ALL);
+    shard.ledger = backup;
+    assert_eq!(shard.operate(Resume, &ALL), OLD);
+}
+
+#[test]
+fn a_stop_on_record_is_no_success_while_the_members_that_could_gainsay_it_are_away() {
+    let (mut shard, backup) = resumed_without_e();
+    shard.ledger = backup;
+    for reachable in [&[][..], &[E]] {
+        assert_eq!(shard.operate(Stop, reachable), Step::Blocked(Obstacle::NoWriteQuorum));
+    }
+}
+
+#[test]
+fn a_backup_that_replaces_a_lost_ledger_stops_and_resumes_a_shard_that_serves() {
+    let (mut shard, backup) = resumed_without_e();
+    assert_eq!(shard.write(0, "new", &[A, B, C, D]), WRITTEN);
+    replace_ledger(&mut shard, backup);
+
+    assert_eq!(shard.operate(Stop, &[A, B, C, D]), Step::Done);
+    shard.roll_back(&ALL, &shard.disks());
+    assert_eq!(shard.operate(Resume, &ALL), Step::Done);
+    assert_eq!(shard.read(&[A, E]), value("new"));
+}
+
+#[test]
+fn a_backup_that_replaces_a_lost_ledger_forgets_its_digest() {
+    let (mut shard, backup) = resumed_without_e();
+    assert_eq!(shard.write(0, "new", &[A, B, C, D]), WRITTEN);
+    shard.roll_back(&ALL, &shard.disks());
+    replace_ledger(&mut shard, backup);
+
+    assert_eq!(shard.operate(Resume, &ALL), Step::Blocked(Obstacle::NotRemembered));
+    assert_eq!(shard.operate(Salvage, &ALL), Step::Done);
+    assert_eq!(shard.read(&[A, E]), value("new"));
+}
+
+#[test]
+fn an_operator_who_has_lost_the_ledger_opens_an_epoch_above_those_that_left_no_trace() {
+    let mut shard = Script::serving(5, 4);
+    for _ in 0..3 {
+        shard.operate(Stop, &ALL);
+        shard.operate(Resume, &ALL);
+    }
+    let last = pawl_core::serving_peers(&shard.reports(&ALL)).0;
+    shard.roll_back(&ALL, &shard.disks());
+    replace_ledger(&mut shard, Ledger::default());
+
+    assert_eq!(shard.operate(Salvage, &ALL), Step::Done);
+    assert!(pawl_core::serving_peers(&shard.reports(&ALL)).0 > last);
+    assert_eq!(shard.read(&[A, E]), value("old"));
+}
+
+/// E has been off since the stop. Also returns the ledger as it was then.
+fn resumed_without_e() -> (Script, Ledger) {
+    let mut shard = Script::serving(5, 4);
+    assert_eq!(shard.operate(Stop, &ALL), Step::Done);
+    let backup = shard.ledger.clone();
+    shard.roll_back(&ALL, &shard.disks());
+    assert_eq!(shard.operate(Resume, &[A, B, C, D]), Step::Done);
+    (shard, backup)
+}
+
+fn replace_ledger(shard: &mut Script, mut backup: Ledger) {
+    backup.replace_lost(&shard.reports(&ALL));
+    shard.ledger = backup;
+}

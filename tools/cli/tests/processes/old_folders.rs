@@ -1,0 +1,77 @@
+//! Commands that are given from a backup of the operator's folder.
+
+use std::fs;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use pawl_chaos::cluster::{Cluster, End, Link, Plan, ShardState};
+
+use crate::support::*;
+
+const OLD: &str = "is an old copy";
+
+#[test]
+fn a_backup_from_the_last_stop_neither_stops_nor_resumes_until_the_newest_is_given_up() {
+    let cluster = launch();
+    assert_eq!(ask(&mut connect(&cluster, 0), "SET key retired"), "OK");
+    succeeds(&cluster, "stop");
+    cluster.nodes().for_each(|node| cluster.wait_for_exit(node).unwrap());
+    let backup = fs::read(ledgers(&cluster)).unwrap();
+    start(&cluster, &ALL[..4]);
+    succeeds(&cluster, "resume");
+    heals(&mut connect(&cluster, 0), "SET key current", "OK");
+
+    fs::write(ledgers(&cluster), &backup).unwrap();
+    assert_says(&fails(&cluster, "stop"), OLD);
+    heals(&mut connect(&cluster, 0), "GET key", "current");
+
+    // Node 4's disk still matches the backup's digest. Only one of the four shards has had a write.
+    cluster.kill(&ALL[..4]);
+    start(&cluster, &ALL);
+    eventually("a halt", || cluster.status().unwrap().shards_in(ShardState::Halted).len() == 4);
+    assert_says(&fails(&cluster, "status"), OLD);
+    for command in ["resume", "salvage --yes", "stop"] {
+        assert_says(&fails(&cluster, command), OLD);
+    }
+    assert_eq!(fs::read(ledgers(&cluster)).unwrap(), backup);
+
+    assert_says(&fails(&cluster, "resume --accept-old-folder"), "pawl salvage");
+    succeeds(&cluster, "salvage --yes");
+    heals(&mut connect(&cluster, 4), "GET key", "current");
+    stop_and_start(&cluster);
+    succeeds(&cluster, "resume");
+    heals(&mut connect(&cluster, 4), "GET key", "current");
+}
+
+#[test]
+fn an_old_folder_signs_nothing_from_far_away_or_out_of_sight() {
+    let cluster = Cluster::launch(&Plan { proxied: vec![End::Operator], ..plan(&[]) }).unwrap();
+    let files = ["access.json", "manifest.json"].map(|file| cluster.dir().join(file));
+    let read = || files.each_ref().map(|file| fs::read(file).unwrap());
+    let [old_list, _] = read();
+    succeeds(&cluster, "user remove reader");
+    fs::write(&files[0], old_list).unwrap();
+    let before = read();
+
+    let slow = Link::Slow(Duration::from_millis(400));
+    for (link, refusal) in [(slow, OLD), (Link::Cut, "too few members")] {
+        cluster.network().set_incoming(End::Operator, link);
+        for command in ["user remove writer", "observer", "add"] {
+            assert_says(&fails(&cluster, command), refusal);
+        }
+    }
+    assert_eq!(read(), before);
+}
+
+#[test]
+fn a_distant_operator_sees_every_node() {
+    let cluster = Cluster::launch(&Plan { proxied: vec![End::Operator], ..plan(&[]) }).unwrap();
+    cluster.wait_until_whole().unwrap();
+    cluster.network().set_incoming(End::Operator, Link::Slow(Duration::from_millis(400)));
+    let status = succeeds(&cluster, "status");
+    assert!(!status.contains("Unreachable"), "{status}");
+}
+
+fn ledgers(cluster: &Cluster) -> PathBuf {
+    cluster.dir().join("operator/ledgers.json")
+}

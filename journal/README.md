@@ -74,3 +74,9 @@ A page tells what was known when it was written. [The documents](../docs) tell w
 - [A client that only relayed kept a dead connection](bug-dead-link-kept.md).
 - [An idle cluster refused the fifth scan through one proxy](bug-fifth-scan-refused.md).
 - [An idle client lost the cluster when every node was replaced](bug-idle-client-loses-cluster.md).
+- [An old ledger was believed over the nodes](bug-old-ledger-believed.md).
+- [From far away, an old folder passed and a healthy cluster was down](bug-old-folder-far-away.md).
+- [A mistaken salvage outranked the right disks](bug-mistaken-salvage-outranks.md).
+- [A reset that was cut short came back in a salvage](bug-cut-short-reset-returns.md).
+- [An interrupted salvage spoilt the disks of a planned stop](bug-abandoned-salvage-spoils-resume.md).
+- [A pause after a fence made every member forget](bug-pause-after-fence.md).

@@ -11,7 +11,7 @@ and `stop` 1.1 s. It has not been timed with 1,000.
 **All shards step together,** so a step costs one flush of `operator/ledgers.json` and one poll,
 however many shards there are. The file is saved before the step's orders leave, and is locked for
 the whole command. Restoring an old copy of it is a rollback of the operator, which the model
-excludes.
+excludes. It is [refused](bug-old-ledger-believed.md) all the same wherever a node shows it.
 
 **`stop` rehearses first.** Otherwise one halted shard would be found only after the healthy ones
 had been frozen.

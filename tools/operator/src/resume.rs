@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use anstream::println;
-use anyhow::ensure;
+use anyhow::{Context, ensure};
 use pawl_core::{Goal, Ledger};
 use pawl_plan::CLONE_SAFE_FORMAT;
 
@@ -38,7 +38,7 @@ pub struct Args {
 pub fn run(args: &Args) -> anyhow::Result<()> {
     let &Args { ref start, clone_safe, no_clone_safe, accept_old_folder } = args;
     if accept_old_folder {
-        replace_lost_ledgers(start)?;
+        replace_lost_ledgers(start, (clone_safe || no_clone_safe).then_some(clone_safe))?;
     }
     let mut fleet = Fleet::connect(&start.dir)?;
     let mut ledgers = Ledgers::lock(fleet.folder())?;
@@ -61,7 +61,7 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
 }
 
 /// Only a write quorum is sure to have a member that took part in the last epoch.
-fn replace_lost_ledgers(start: &Start) -> anyhow::Result<()> {
+fn replace_lost_ledgers(start: &Start, clone_safe: Option<bool>) -> anyhow::Result<()> {
     let mut fleet = Fleet::connect_despite_ledgers(&start.dir)?;
     let mut ledgers = Ledgers::lock(fleet.folder())?;
     fleet.muster(start.patience(), GRACE);
@@ -75,11 +75,23 @@ fn replace_lost_ledgers(start: &Start) -> anyhow::Result<()> {
         "that needs a write quorum of every shard: start {}. Nothing was changed",
         words::list("node", survey.absent())
     );
+    // The choice may have changed since this copy was made, and no disk records it.
+    let mut shards = survey.roster.manifest.shard_ids();
+    let clone_safe = if survey.roster.manifest.shard_ids().any(|it| survey.is_clone_safe(it)) {
+        true
+    } else if survey.roster.manifest.lowest_peer_format < CLONE_SAFE_FORMAT
+        || shards.any(|it| survey.has_witnesses(it))
+    {
+        false
+    } else {
+        clone_safe.context(
+            "no node remembers whether this cluster was clone-safe: add --clone-safe or \
+             --no-clone-safe. Nothing was changed",
+        )?
+    };
+    fleet.folder().set_clone_safe(clone_safe)?;
     let mut replaced = ledgers.shards().to_vec();
     (0..).zip(&mut replaced).for_each(|(shard, it)| it.replace_lost(&survey.reports(shard)));
-    if survey.roster.manifest.shard_ids().any(|shard| survey.is_clone_safe(shard)) {
-        fleet.folder().set_clone_safe(true)?;
-    }
     ledgers.save(replaced)?;
     println!("This folder is now the newest. Back it up, and destroy every other copy.");
     Ok(())
@@ -95,12 +107,12 @@ fn choose_safety(fleet: &mut Fleet, ledgers: &Ledgers, clone_safe: bool) -> anyh
         "that can change only across a planned stop: run `{}` first. Nothing was changed",
         words::command("stop", &fleet.folder().dir)
     );
-    if clone_safe && fleet.folder().manifest.lowest_peer_format < CLONE_SAFE_FORMAT {
-        require_format::refuse_older_builds(&fleet.survey, CLONE_SAFE_FORMAT)?;
-        fleet.change_manifest(|manifest| {
-            manifest.lowest_peer_format = CLONE_SAFE_FORMAT;
-            Ok(())
-        })?;
-    }
+    let format = if clone_safe { CLONE_SAFE_FORMAT } else { 0 };
+    require_format::refuse_older_builds(&fleet.survey, format)?;
+    // Even if nothing in it changes, its serial shows up a copy of the folder with the other choice.
+    fleet.change_manifest(|manifest| {
+        manifest.lowest_peer_format = manifest.lowest_peer_format.max(format);
+        Ok(())
+    })?;
     Ok(fleet.folder().set_clone_safe(clone_safe)?)
 }

@@ -1,11 +1,11 @@
 //! What a vouch did not see must stay harmless, whenever it turns up.
 
 use pawl_core::Goal::{Resume, Salvage, Stop};
-use pawl_core::{Obstacle, ShardState, Step};
+use pawl_core::{Entry, Obstacle, Procedure, Record, ShardState, Step, Tag};
 use pawl_sim::script::Round::Store;
 use pawl_sim::script::*;
 
-use crate::{ONE_BIG_RACK, WRITTEN, abandon_salvage, value};
+use crate::{WRITTEN, abandon_salvage, value};
 
 #[test]
 fn an_unseen_record_never_replaces_a_write_made_after_the_vouch() {
@@ -79,18 +79,21 @@ fn a_lift_that_was_vouched_for_stands_though_another_salvage_is_abandoned() {
 
 #[test]
 fn a_planned_stop_can_be_resumed_after_a_salvage_was_abandoned() {
-    let mut shard = Script::with_notaries(ONE_BIG_RACK);
-    shard.write(2, "two", &EVERYONE);
-    shard.operate(Stop, &EVERYONE);
-    shard.operate(Resume, &EVERYONE);
-    shard.operate(Stop, &EVERYONE);
+    let mut shard = Script::serving(5, 4);
+    shard.write(2, "two", &ALL);
+    let other = Record::new(b"other", Tag::NONE, None);
+    shard.carry_on(&mut Procedure::reset(shard.membership(), 0, other), &ALL);
+    shard.operate(Stop, &ALL);
 
-    // The salvage takes version 2 from the notaries and lifts it, so no disk matches until a fence
-    // has lowered it.
-    ALL.into_iter().for_each(|node| shard.restart(node, EMPTY));
+    // Each disk has lost one of the two registers, so only their union is what was stopped.
+    for (node, mut disk) in ALL.into_iter().zip(shard.disks()) {
+        disk.retain(|(_, it)| matches!(it, Entry::Keep(it) if (it.key() == KEY) == (node == A)));
+        shard.restart(node, disk);
+    }
+    // The salvage lifts version 2 on every disk, so none matches until a fence has lowered it.
     abandon_salvage(&mut shard);
-    shard.roll_back(&EVERYONE, &shard.disks());
-    assert_eq!(shard.operate(Resume, &EVERYONE), Step::Done);
+    shard.roll_back(&ALL, &shard.disks());
+    assert_eq!(shard.operate(Resume, &ALL), Step::Done);
     assert_eq!(shard.read(&[A, E]), value("two"));
 }
 

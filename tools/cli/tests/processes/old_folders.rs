@@ -44,6 +44,30 @@ fn a_backup_from_the_last_stop_neither_stops_nor_resumes_until_the_newest_is_giv
 }
 
 #[test]
+fn a_backup_from_before_the_option_does_not_turn_clone_safety_off() {
+    let cluster = launch();
+    succeeds(&cluster, "require-format");
+    stop_and_start(&cluster);
+    let manifest = cluster.dir().join("manifest.json");
+    let backup = [ledgers(&cluster), manifest.clone()].map(|it| (fs::read(&it).unwrap(), it));
+    succeeds(&cluster, "resume --clone-safe");
+    heals(&mut connect(&cluster, 0), "SET key value", "OK");
+    let newest = fs::read(&manifest).unwrap();
+    cluster.kill(&ALL);
+    start(&cluster, &ALL);
+    eventually("a halt", || cluster.status().unwrap().shards_in(ShardState::Halted).len() == 4);
+
+    backup.iter().for_each(|(bytes, path)| fs::write(path, bytes).unwrap());
+    pawl_plan::OperatorFolder::open(&cluster.dir()).unwrap().set_clone_safe(false).unwrap();
+    assert_says(&fails(&cluster, "salvage --yes"), OLD);
+    fs::write(&manifest, newest).unwrap();
+    assert_says(&fails(&cluster, "resume --accept-old-folder"), "add --clone-safe");
+    assert_says(&fails(&cluster, "resume --accept-old-folder --clone-safe"), "pawl salvage");
+    succeeds(&cluster, "salvage --yes");
+    assert!(cluster.status().unwrap().shards.iter().all(|it| it.more["clone_safe"] == true));
+}
+
+#[test]
 fn an_old_folder_signs_nothing_from_far_away_or_out_of_sight() {
     let cluster = Cluster::launch(&Plan { proxied: vec![End::Operator], ..plan(&[]) }).unwrap();
     let files = ["access.json", "manifest.json"].map(|file| cluster.dir().join(file));

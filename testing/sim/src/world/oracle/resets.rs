@@ -98,12 +98,19 @@ impl Oracle {
             let mut attempts = self.resets.iter().flat_map(|resets| &resets.attempts);
             ticket < request && attempts.any(|attempt| attempt.request == ticket)
         };
-        // A salvage beyond the bound may lose a reset, and reads then miss it, as they do any lost write.
-        let may_be_missed = tag.epoch < self.first_epochs[usize::from(shard)];
-        for (ticket, &Request { op, .. }) in self.requests.iter().enumerate() {
-            let is_later = op.key == key && op.invoked_ns > sent_at && !is_earlier_reset(ticket);
-            let is_answer = op.outcome == Outcome::Ok && (op.kind == Kind::Write || !may_be_missed);
-            assert!(!(is_later && is_answer), "reset {request} came after the later {op}");
+        let ops = self.requests.iter().enumerate().map(|(ticket, request)| (ticket, request.op));
+        let (earlier, later): (Vec<_>, Vec<_>) = ops
+            .filter(|(_, op)| op.key == key)
+            .partition(|&(ticket, op)| op.invoked_ns <= sent_at || is_earlier_reset(ticket));
+        // A salvage beyond the bound may lose a reset as it may any write, and the next may find it again.
+        // Then only a record that has been stored meanwhile stands in its way.
+        let may_be_lost = tag.epoch < self.first_epochs[usize::from(shard)];
+        for (_, answer) in later.iter().filter(|(_, op)| op.outcome == Outcome::Ok) {
+            let is_new = earlier
+                .iter()
+                .all(|(_, op)| (op.version, op.value) != (answer.version, answer.value));
+            let has_stored = answer.kind == Kind::Write && (is_new || answer.version == 0);
+            assert!(may_be_lost && !has_stored, "reset {request} came after the later {answer}");
         }
     }
 

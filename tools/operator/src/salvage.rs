@@ -10,6 +10,7 @@ use pawl_core::{Goal, NodeId, Report, ShardId, ShardState, Standing};
 use crate::drive::drive;
 use crate::fleet::Fleet;
 use crate::ledgers::{Ledgers, refuse_if_old};
+use crate::require_format::refuse_older_builds;
 use crate::survey::Survey;
 use crate::{Consent, lost, words};
 
@@ -18,6 +19,8 @@ const PATIENCE: Duration = Duration::from_secs(3);
 const GRACE: Duration = Duration::from_secs(2);
 /// A replica that has just read its disk takes a moment to find that it has no witnesses.
 const SETTLING: Duration = Duration::from_secs(1);
+/// An older node would lift the version that a reset replaces, and so undo it.
+const RESET_IN_SALVAGE_FORMAT: u32 = 9;
 const LEFT_OUT: &str = "unreachable, LEFT OUT";
 
 /// Rebuild halted shards from their disks, which loses writes if too many are out of date
@@ -56,6 +59,9 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
     if shards.is_empty() {
         println!("There is nothing to salvage.");
         return Ok(());
+    }
+    if shards.iter().any(|&shard| ledgers.shards()[usize::from(shard)].is_resetting()) {
+        refuse_older_builds(&fleet.survey, RESET_IN_SALVAGE_FORMAT)?;
     }
     show(&fleet.survey, &ledgers, &shards);
     if !args.consent.ask("salvage on that assumption")? {

@@ -190,11 +190,12 @@ impl Fenced {
             // The union stays on offer as it is, and a copy is lifted. Members that are still
             // copying would otherwise fetch every record that they are about to lift themselves.
             self.rebuild.trust_cache();
-            if let Some(below) = *lift_below {
-                self.rebuild.lift_versions(below, self.ballot, context.me.shard, context.log);
-            }
+            // Before the lift, which would bring the version that it replaces into the same epoch.
             if let Some(record) = reset {
                 self.rebuild.learn(record, true, context.me.shard, context.log);
+            }
+            if let Some(below) = *lift_below {
+                self.rebuild.lift_versions(below, self.ballot, context.me.shard, context.log);
             }
             self.stage = Stage::Flushing;
         }

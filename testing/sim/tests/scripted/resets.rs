@@ -128,6 +128,18 @@ fn a_reset_that_is_cut_short_takes_effect_only_once() {
 }
 
 #[test]
+fn a_salvage_does_not_lift_a_version_above_the_reset_that_it_puts_in_force() {
+    let mut shard = frozen();
+    shard.operate(Stop, &EVERYONE);
+    shard.operate(Resume, &EVERYONE);
+    let mut procedure = reset(&shard);
+    withhold_record(&mut shard, &mut procedure);
+
+    let disk = shard.disk(A);
+    assert_eq!(salvage_with(&mut shard, disk), value("three"));
+}
+
+#[test]
 fn only_a_command_that_will_put_it_in_force_follows_a_reset_that_was_cut_short() {
     let mut shard = frozen();
     let mut procedure = reset(&shard);

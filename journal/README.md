@@ -80,3 +80,5 @@ A page tells what was known when it was written. [The documents](../docs) tell w
 - [A reset that was cut short came back in a salvage](bug-cut-short-reset-returns.md).
 - [An interrupted salvage spoilt the disks of a planned stop](bug-abandoned-salvage-spoils-resume.md).
 - [A pause after a fence made every member forget](bug-pause-after-fence.md).
+- [One bad member turned a command into a lasting halt](bug-one-member-holds-up-commands.md).
+- [A shard that was slow to lift could not be salvaged](bug-slow-lift.md).

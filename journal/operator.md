@@ -20,6 +20,7 @@ had been frozen.
 reach, and ran `pawl reset`. The rehearsal passed, since it asks only whether a write quorum answers the operator. But the replicas then
 have to fetch from one another, so the shard stayed frozen until the cut was mended. Each node's status now lists the peers that it cannot hear, and
 both commands stop before their first order if two nodes that answer cannot reach each other. A split that begins later can still freeze a shard until it ends.
+They have since learnt to [go on without those that are cut off](bug-one-member-holds-up-commands.md), where the rest are a write quorum.
 
 **A second `init` is known by having nothing to send.** A "finished" flag would need one more write,
 which could itself be interrupted.

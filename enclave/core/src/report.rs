@@ -15,7 +15,8 @@ pub struct Report {
     pub incarnation: Incarnation,
     pub standing: Standing,
     pub membership: MembershipNumber,
-    /// The ballot of the last order of a move that this incarnation has carried out, or 0.
+    /// If it serves, the ballot of the last order of a move that this incarnation has carried out, or 0.
+    /// If it has been fenced, a count that rises for as long as it gets on with its orders.
     pub obeyed: Epoch,
     /// Of what the replica holds. Unless it is serving, that is unverified.
     pub digest: Digest,

@@ -79,19 +79,22 @@ def reset(trial, host):
         trial.expect(not host.ask("set", key, "plain").returncode, "the register takes plain writes again")
 
 
-@scenario("A reset in a split network is refused, and changes nothing", "w4 racks")
+@scenario("A reset in a split network finishes with a write quorum, or changes nothing", "w4 racks")
 def reset_in_partition(trial, host):
-    """The operator reaches a write quorum, and also members that are cut off from it. A stop is refused likewise."""
+    """The operator reaches both sides. While neither is a write quorum, a stop is refused likewise."""
     register = Register(trial)
     register.freeze()
-    host.cut(minority := trial.most(Shard.writes))
-    time.sleep(2)
-    with trial.span("serves", trial.entrances(without=minority)):
-        for words in (["reset", register.key, "refused", "--version=1", "--yes"], ["stop"]):
-            trial.expect(not host.operate(*words), f"a {words[0]} is refused while the network is split")
-        time.sleep(1)
-    trial.heal()
+    minority = trial.most(Shard.writes)
     with trial.span("may-halt"):
+        host.cut([*minority, host.others(minority)[0]])
+        time.sleep(2)
+        for words in (["reset", register.key, "refused", "--version=1", "--yes"], ["stop"]):
+            trial.expect(not host.operate(*words), f"a {words[0]} is refused while no side is a write quorum")
+        host.mend_links()
+        # No command follows, so a shard that either had fenced would stay so.
+        trial.heal()
+        host.cut(minority)
+        time.sleep(2)
         register.reset()
         trial.heal()
     register.rotate()

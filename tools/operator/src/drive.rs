@@ -5,7 +5,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use anstream::println;
-use anyhow::bail;
+use anyhow::{bail, ensure};
 use pawl_core::{Goal, NodeId, Obstacle, Procedure, Report, ShardId, Standing, Step};
 use pawl_wire::Orders;
 
@@ -14,11 +14,13 @@ use crate::ledgers::{Ledgers, old_folder_advice, refuse_if_old};
 use crate::survey::Survey;
 use crate::words;
 
-/// Long enough for the largest gather, during which a replica reports no progress.
+/// A node of release 0.2 reports no progress while it gathers, so this allows for a whole shard.
 const MOST_TIME_WITHOUT_PROGRESS: Duration = Duration::from_secs(60);
 
 /// A node that has just started, or has been held up, counts as absent to its peers for a moment.
-const LINK_PATIENCE: Duration = Duration::from_secs(5);
+pub(crate) const LINK_PATIENCE: Duration = Duration::from_secs(5);
+
+pub(crate) type Procedures = BTreeMap<ShardId, Procedure>;
 
 /// The first step is taken on the fleet's survey as it stands, so what was shown is what is used.
 pub(crate) fn drive(
@@ -27,8 +29,7 @@ pub(crate) fn drive(
     goal: Goal,
     shards: impl IntoIterator<Item = ShardId>,
 ) -> anyhow::Result<()> {
-    let begin = |shard| (shard, Procedure::new(fleet.survey.membership(shard), shard, goal));
-    let procedures = shards.into_iter().map(begin).collect();
+    let procedures = procedures(&fleet.survey, goal, shards);
     drive_procedures(fleet, ledgers, goal, procedures)
 }
 
@@ -36,7 +37,7 @@ pub(crate) fn drive_procedures(
     fleet: &mut Fleet,
     ledgers: &mut Ledgers,
     goal: Goal,
-    mut running: BTreeMap<ShardId, Procedure>,
+    mut running: Procedures,
 ) -> anyhow::Result<()> {
     let (shown, is_clone_safe) = (fleet.survey.clone(), fleet.folder().is_clone_safe()?);
     for (&shard, procedure) in &mut running {
@@ -45,6 +46,7 @@ pub(crate) fn drive_procedures(
             .set_clone_safe(is_clone_safe || ledgers.shards()[usize::from(shard)].is_clone_safe());
     }
     let (mut blocked, mut progressed_at) = (Vec::new(), Instant::now());
+    let mut most_done = vec![0; ledgers.shards().len()];
     loop {
         // A vouch needs no witness, so nobody else would tell a restarted node of a manifest that was
         // confirmed after this command began. The ledgers' lock keeps the memberships as they are.
@@ -55,7 +57,12 @@ pub(crate) fn drive_procedures(
         let failing = fleet.survey.failing_disks();
         running.retain(|&shard, procedure| {
             procedure.set_failing_disks(failing.iter().copied());
+            procedure.set_broken_links(fleet.survey.broken_links_of(shard));
             let mut reports = fleet.survey.reports(shard);
+            let (done, most_done) = (work_done(&reports), &mut most_done[usize::from(shard)]);
+            if done > *most_done {
+                (*most_done, progressed_at) = (done, Instant::now());
+            }
             if goal == Goal::Salvage {
                 reports.retain(|(node, report)| was_agreed_to(&shown, *node, report));
             }
@@ -81,12 +88,7 @@ pub(crate) fn drive_procedures(
             progressed_at = Instant::now();
         } else if progressed_at.elapsed() > MOST_TIME_WITHOUT_PROGRESS {
             let shards = Vec::from_iter(running.into_keys());
-            let advice = links_advice(&fleet.survey, &shards);
-            let advice = advice.or_else(|| gathering_advice(&fleet.survey, &shards));
-            let advice = advice.unwrap_or_else(|| {
-                let status = words::command("status", &fleet.folder().dir);
-                format!("See `{status}`; it is safe to run this command again.")
-            });
+            let advice = stall_advice(&fleet.survey, &shards);
             bail!("no progress on {}.\n  {advice}", words::list("shard", shards));
         }
         fleet.send(orders);
@@ -96,46 +98,125 @@ pub(crate) fn drive_procedures(
 
 /// The first step of each shard, with nothing saved or sent.
 pub(crate) fn rehearse(survey: &Survey, ledgers: &Ledgers, goal: Goal) -> Vec<(ShardId, Step)> {
-    let failing = survey.failing_disks();
-    let step = |(shard, mut ledger)| {
-        let mut procedure = Procedure::new(survey.membership(shard), shard, goal);
-        procedure.set_failing_disks(failing.iter().copied());
-        (shard, procedure.step(&mut ledger, &survey.reports(shard)))
-    };
-    (0..).zip(ledgers.shards().iter().cloned()).map(step).collect()
+    let shards = survey.roster.manifest.shard_ids();
+    first_steps(survey, ledgers, &procedures(survey, goal, shards))
 }
 
 /// Fails if any shard could not even begin.
 pub(crate) fn preflight(survey: &Survey, ledgers: &Ledgers, goal: Goal) -> anyhow::Result<()> {
     refuse_if_old(ledgers.shards(), survey)?;
-    let steps = rehearse(survey, ledgers, goal);
-    let blocked = steps.iter().filter_map(|(shard, step)| Some((*shard, obstacle(step)?)));
-    refuse_if_blocked(survey, goal, blocked.collect())
+    refuse_if_blocked(survey, goal, obstacles(&rehearse(survey, ledgers, goal)))
 }
 
-/// The same for one procedure.
-pub(crate) fn preflight_procedure(
-    survey: &Survey,
+/// For a command that is about to fence shards that serve. It fails unless every one of them can
+/// begin, since the others would stay fenced while it waited.
+pub(crate) fn await_start(
+    fleet: &mut Fleet,
     ledgers: &Ledgers,
     goal: Goal,
-    (shard, mut procedure): (ShardId, Procedure),
+    procedures: &Procedures,
 ) -> anyhow::Result<()> {
-    procedure.set_failing_disks(survey.failing_disks());
-    let mut ledger = ledgers.shards()[usize::from(shard)].clone();
-    let step = procedure.step(&mut ledger, &survey.reports(shard));
-    refuse_if_blocked(survey, goal, Vec::from_iter(obstacle(&step).map(|it| (shard, it))))
+    let shards = Vec::from_iter(procedures.keys().copied());
+    fleet.wait_until(LINK_PATIENCE, |survey| survey.broken_links(&shards).is_empty());
+    fleet.wait_until(MOST_TIME_WITHOUT_PROGRESS, |survey| {
+        let steps = first_steps(survey, ledgers, procedures);
+        let waiting = waiting(&steps);
+        waiting.is_empty()
+            || !obstacles(&steps).is_empty()
+            || !survey.broken_links(&waiting).is_empty()
+    });
+
+    let survey = &fleet.survey;
+    refuse_if_old(ledgers.shards(), survey)?;
+    let steps = first_steps(survey, ledgers, procedures);
+    refuse_if_blocked(survey, goal, obstacles(&steps))?;
+    let waiting = waiting(&steps);
+    if let Some(advice) = links_advice(survey, &waiting) {
+        bail!("the nodes are cut off from one another.\n  {advice}");
+    }
+    ensure!(
+        waiting.is_empty(),
+        "cannot begin on {}.\n  {}",
+        words::list("shard", waiting.clone()),
+        stall_advice(survey, &waiting)
+    );
+    Ok(())
 }
 
-/// For a command that is about to fence shards that serve. All who are fenced must copy from one
-/// another, so with a broken link between two of them, the shard would stay fenced.
-pub(crate) fn require_links(fleet: &mut Fleet, shards: &[ShardId]) -> anyhow::Result<()> {
-    fleet.wait_until(LINK_PATIENCE, |survey| survey.broken_links(shards).is_empty());
-    match links_advice(&fleet.survey, shards) {
-        Some(advice) => {
-            bail!("the nodes are cut off from one another.\n  {advice}\nNothing was changed.")
+/// Waits while some shard cannot begin without a disk that is still being read.
+pub(crate) fn await_disks(fleet: &mut Fleet, ledgers: &Ledgers, goal: Goal) {
+    fleet.await_loading(|survey| {
+        if !survey.is_loading() {
+            return Vec::new();
         }
-        None => Ok(()),
-    }
+        waiting(&rehearse(survey, ledgers, goal))
+    });
+}
+
+/// For a command that has failed after it fenced shards that served.
+pub(crate) fn reopen(
+    fleet: &mut Fleet,
+    ledgers: &mut Ledgers,
+    shards: Vec<ShardId>,
+) -> anyhow::Result<()> {
+    fleet.poll();
+    drive(fleet, ledgers, Goal::Resume, shards)
+}
+
+pub(crate) fn procedures(
+    survey: &Survey,
+    goal: Goal,
+    shards: impl IntoIterator<Item = ShardId>,
+) -> Procedures {
+    let begin = |shard| (shard, Procedure::new(survey.membership(shard), shard, goal));
+    shards.into_iter().map(begin).collect()
+}
+
+fn first_steps(
+    survey: &Survey,
+    ledgers: &Ledgers,
+    procedures: &Procedures,
+) -> Vec<(ShardId, Step)> {
+    let failing = survey.failing_disks();
+    let step = |(&shard, procedure): (&ShardId, &Procedure)| {
+        let (mut procedure, mut ledger) =
+            (procedure.clone(), ledgers.shards()[usize::from(shard)].clone());
+        procedure.set_failing_disks(failing.iter().copied());
+        procedure.set_broken_links(survey.broken_links_of(shard));
+        (shard, procedure.step(&mut ledger, &survey.reports(shard)))
+    };
+    procedures.iter().map(step).collect()
+}
+
+fn waiting(steps: &[(ShardId, Step)]) -> Vec<ShardId> {
+    steps.iter().filter(|(_, step)| *step == Step::Send(Vec::new())).map(|it| it.0).collect()
+}
+
+fn obstacles(steps: &[(ShardId, Step)]) -> Vec<(ShardId, Obstacle)> {
+    steps.iter().filter_map(|(shard, step)| Some((*shard, obstacle(step)?))).collect()
+}
+
+/// What the members that are not serving have got through, by their own counts.
+fn work_done(reports: &[(NodeId, Report)]) -> u64 {
+    let fenced = reports.iter().filter(|(_, report)| report.standing.serving_epoch().is_none());
+    fenced.map(|(_, report)| u64::from(report.obeyed)).sum()
+}
+
+fn stall_advice(survey: &Survey, shards: &[ShardId]) -> String {
+    let loading = survey.loading(shards);
+    let loading = (!loading.is_empty()).then(|| {
+        format!(
+            "It was waiting for {} to read or to start on its disk. Mend that disk, or stop its node, and run this again.",
+            words::list("node", loading)
+        )
+    });
+    links_advice(survey, shards)
+        .or_else(|| gathering_advice(survey, shards))
+        .or(loading)
+        .unwrap_or_else(|| {
+            let status = words::command("status", &survey.roster.dir);
+            format!("See `{status}`; it is safe to run this command again.")
+        })
 }
 
 fn links_advice(survey: &Survey, shards: &[ShardId]) -> Option<String> {
@@ -175,7 +256,9 @@ fn mention_failing_disks(failing: &[NodeId]) {
 /// and counts again only once it has recovered.
 fn was_agreed_to(shown: &Survey, node: NodeId, report: &Report) -> bool {
     report.standing.serving_epoch().is_some()
-        || shown.report(node, report.shard).is_some_and(|was| was.incarnation == report.incarnation)
+        || shown.report(node, report.shard).is_some_and(|was| {
+            was.incarnation == report.incarnation && was.standing != Standing::Loading
+        })
 }
 
 fn obstacle(step: &Step) -> Option<Obstacle> {

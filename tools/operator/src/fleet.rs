@@ -9,7 +9,7 @@ use std::{io, thread};
 
 use anstream::eprintln;
 use anyhow::ensure;
-use pawl_core::NodeId;
+use pawl_core::{NodeId, ShardId, Standing};
 use pawl_plan::OperatorFolder;
 use pawl_trust::{Manifest, Signed};
 use pawl_wire::Orders;
@@ -233,7 +233,7 @@ impl Fleet {
     }
 
     /// Waits up to `patience` for a write quorum of every shard, then for the other nodes while
-    /// they keep arriving less than `grace` apart, then for those present to read their disks.
+    /// they keep arriving less than `grace` apart, then likewise for those present to read their disks.
     pub fn muster(&mut self, patience: Duration, grace: Duration) {
         if !self.wait_until(QUIET.min(patience), Survey::is_complete) {
             eprintln!("Waiting for {} ...", words::list("node", self.survey.absent()));
@@ -243,7 +243,35 @@ impl Fleet {
             && let missing @ 1.. = self.survey.absent().count()
             && self.wait_until(grace, |survey| survey.absent().count() < missing)
         {}
-        self.wait_until(LONGEST_LOAD, |survey| !survey.is_loading());
+        let all = Vec::from_iter(self.survey.roster.manifest.shard_ids());
+        self.await_loading(|survey| {
+            let has_loaded = |node, shard| {
+                survey.report(node, shard).is_some_and(|it| it.standing != Standing::Loading)
+            };
+            let is_short = |&shard: &ShardId| {
+                !survey.membership(shard).is_write_quorum(|node| has_loaded(node, shard))
+            };
+            all.iter().copied().filter(is_short).collect()
+        });
+        while let loading @ 1.. = self.survey.loading(&all).len()
+            && self.wait_until(grace, |survey| survey.loading(&all).len() < loading)
+        {}
+    }
+
+    /// Waits for the disks of the shards that `held_up` names, apart from those that are failing.
+    pub fn await_loading(&mut self, held_up: impl Fn(&Survey) -> Vec<ShardId>) {
+        let awaited = |survey: &Survey| {
+            let (mut nodes, failing) = (survey.loading(&held_up(survey)), survey.failing_disks());
+            nodes.retain(|node| !failing.contains(node));
+            nodes
+        };
+        if !self.wait_until(QUIET, |survey| awaited(survey).is_empty()) {
+            eprintln!(
+                "Waiting for the disks of {} to be read ...",
+                words::list("node", awaited(&self.survey))
+            );
+            self.wait_until(LONGEST_LOAD, |survey| awaited(survey).is_empty());
+        }
     }
 
     fn take_answer(&mut self, timeout: Duration) -> Option<NodeId> {

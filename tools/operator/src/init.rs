@@ -6,7 +6,7 @@ use anstream::println;
 use anyhow::ensure;
 use pawl_core::{Goal, Ledger, Step};
 
-use crate::drive::{drive, preflight, rehearse};
+use crate::drive::{await_disks, drive, preflight, rehearse};
 use crate::fleet::Fleet;
 use crate::ledgers::Ledgers;
 use crate::{Start, words};
@@ -29,6 +29,7 @@ pub fn run(Args { start }: &Args) -> anyhow::Result<()> {
     let mut ledgers = Ledgers::lock(fleet.folder())?;
     if !ledgers.shards().iter().all(Ledger::is_initialised) {
         fleet.muster(start.patience(), GRACE);
+        await_disks(&mut fleet, &ledgers, Goal::Init);
         preflight(&fleet.survey, &ledgers, Goal::Init)?;
     }
     let has_orders = |step: &Step| matches!(step, Step::Send(orders) if !orders.is_empty());

@@ -71,6 +71,13 @@ impl Survey {
         unreached.filter(|(_, peers)| !peers.is_empty()).collect()
     }
 
+    /// The pairs of this shard's members of which the first says that it cannot reach the second.
+    pub fn broken_links_of(&self, shard: ShardId) -> Vec<(NodeId, NodeId)> {
+        let members = self.membership(shard).members();
+        let pairs = members.iter().flat_map(|&from| members.iter().map(move |&to| (from, to)));
+        pairs.filter(|&(from, to)| self.status(from).is_ok() && !self.reaches(from, to)).collect()
+    }
+
     /// "nodes 0-3 cannot reach node 4; node 4 cannot reach nodes 0-3", if any link is broken.
     pub fn describe_cuts(&self, shards: &[ShardId]) -> Option<String> {
         let cuts = words::group(self.broken_links(shards)).into_iter().map(|(peers, nodes)| {

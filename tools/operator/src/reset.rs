@@ -4,10 +4,10 @@ use std::ffi::OsString;
 use std::path::PathBuf;
 
 use anstream::println;
-use anyhow::{anyhow, ensure};
+use anyhow::{anyhow, bail, ensure};
 use pawl_core::{Goal, MAX_KEY_BYTES, MAX_VALUE_BYTES, MAX_VERSION, Procedure, Record, Tag};
 
-use crate::drive::{drive_procedures, preflight_procedure, require_links};
+use crate::drive::{await_start, drive_procedures, reopen};
 use crate::fleet::Fleet;
 use crate::ledgers::Ledgers;
 use crate::{Consent, words};
@@ -65,19 +65,21 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
 
     // The answer may have taken a while, and the first step acts on the survey as it stands.
     fleet.poll();
-    require_links(&mut fleet, &[shard])?;
     let record = Record::new(key, Tag { version, ..Tag::NONE }, value);
-    let procedure = Procedure::reset(fleet.survey.membership(shard), shard, record);
-    preflight_procedure(&fleet.survey, &ledgers, Goal::Reset, (shard, procedure.clone()))
+    let procedures =
+        [(shard, Procedure::reset(fleet.survey.membership(shard), shard, record))].into();
+    await_start(&mut fleet, &ledgers, Goal::Reset, &procedures)
         .map_err(|refusal| anyhow!("{refusal}\nNothing was changed."))?;
-    drive_procedures(&mut fleet, &mut ledgers, Goal::Reset, [(shard, procedure)].into()).map_err(
-        |failure| {
-            anyhow!(
-                "{failure}\nIf the shard is frozen, `{resume}` puts it back into service. The reset \
-                 will then have taken effect, or never will: read the register to see which."
-            )
-        },
-    )?;
+    if let Err(failure) = drive_procedures(&mut fleet, &mut ledgers, Goal::Reset, procedures) {
+        let state = match reopen(&mut fleet, &mut ledgers, vec![shard]) {
+            Ok(()) => "The shard is back in service.".to_owned(),
+            Err(_) => format!("If the shard is frozen, `{resume}` puts it back into service."),
+        };
+        bail!(
+            "{failure}\n{state} Once it serves, the reset has taken effect or never will: read the \
+             register to see which."
+        );
+    }
     println!("Reset: shard {shard} serves again.");
     Ok(())
 }

@@ -7,7 +7,7 @@ use anyhow::{Context, ensure};
 use pawl_core::{Goal, Ledger};
 use pawl_plan::CLONE_SAFE_FORMAT;
 
-use crate::drive::drive;
+use crate::drive::{await_disks, drive};
 use crate::fleet::Fleet;
 use crate::ledgers::{Ledgers, nodes_ahead_of, refuse_if_old};
 use crate::{Start, lost, require_format, words};
@@ -48,6 +48,7 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
         words::command("init", &fleet.folder().dir)
     );
     fleet.muster(start.patience(), GRACE);
+    await_disks(&mut fleet, &ledgers, Goal::Resume);
     refuse_if_old(ledgers.shards(), &fleet.survey)?;
     if clone_safe || no_clone_safe {
         choose_safety(&mut fleet, &ledgers, clone_safe)?;

@@ -1,17 +1,18 @@
 //! `pawl salvage`.
 
+use std::collections::BTreeSet;
 use std::path::PathBuf;
 use std::time::Duration;
 
 use anstream::println;
 use anyhow::{bail, ensure};
-use pawl_core::{Goal, NodeId, Report, ShardId, ShardState, Standing};
+use pawl_core::{Goal, NodeId, Procedure, Report, ShardId, ShardState, Standing};
 
-use crate::drive::drive;
+use crate::drive::{LINK_PATIENCE, await_disks, drive};
 use crate::fleet::Fleet;
 use crate::ledgers::{Ledgers, refuse_if_old};
 use crate::require_format::refuse_older_builds;
-use crate::survey::Survey;
+use crate::survey::{Contact, Survey};
 use crate::{Consent, lost, words};
 
 /// Short, since a shard is to serve within ten seconds of the command.
@@ -50,6 +51,7 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
     let mut fleet = Fleet::connect(&args.dir)?;
     let mut ledgers = Ledgers::lock(fleet.folder())?;
     fleet.muster(PATIENCE, GRACE);
+    await_disks(&mut fleet, &ledgers, Goal::Salvage);
     fleet.wait_until(SETTLING, |survey| {
         !doubtful(survey).into_iter().any(|shard| survey.has_write_quorum(shard))
     });
@@ -63,6 +65,7 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
     if shards.iter().any(|&shard| ledgers.shards()[usize::from(shard)].is_resetting()) {
         refuse_older_builds(&fleet.survey, RESET_IN_SALVAGE_FORMAT)?;
     }
+    leave_out_cut_off(&mut fleet, &ledgers, &shards);
     show(&fleet.survey, &ledgers, &shards);
     if !args.consent.ask("salvage on that assumption")? {
         return Ok(());
@@ -106,6 +109,26 @@ fn choose(survey: &Survey, named: &[ShardId]) -> anyhow::Result<Vec<ShardId>> {
     }
     halted.retain(|shard| named.contains(shard));
     Ok(halted)
+}
+
+/// The others could not copy from such a node, so it is shown and treated as one that is unreachable.
+fn leave_out_cut_off(fleet: &mut Fleet, ledgers: &Ledgers, shards: &[ShardId]) {
+    let cut_off = |survey: &Survey| {
+        let of_shard = |&shard: &ShardId| {
+            let mut salvage = Procedure::new(survey.membership(shard), shard, Goal::Salvage);
+            salvage.set_broken_links(survey.broken_links_of(shard));
+            salvage.cut_off(&ledgers.shards()[usize::from(shard)], &survey.reports(shard))
+        };
+        BTreeSet::from_iter(shards.iter().filter_map(of_shard).flatten())
+    };
+    if !fleet.wait_until(LINK_PATIENCE, |survey| cut_off(survey).is_empty()) {
+        let (nodes, cuts) =
+            (cut_off(&fleet.survey), fleet.survey.describe_cuts(shards).unwrap_or_default());
+        println!("Leaving out {}, since {cuts}.", words::list("node", nodes.iter().copied()));
+        for node in nodes {
+            fleet.survey.record(node, Contact::Failed("it is cut off from its peers".to_owned()));
+        }
+    }
 }
 
 fn show(survey: &Survey, ledgers: &Ledgers, shards: &[ShardId]) {
@@ -183,6 +206,9 @@ fn replica_holdings(report: Option<&Report>) -> String {
     let Some(Report { usage, highest_epoch, digest, standing, lost, .. }) = report else {
         return LEFT_OUT.to_owned();
     };
+    if *standing == Standing::Loading {
+        return "has not read its disk, LEFT OUT".to_owned();
+    }
     let source = if standing.serving_epoch().is_some() { ", never restarted" } else { "" };
     let lost = if *lost > 0 { format!(" ({lost} lost)") } else { String::new() };
     let (registers, digest) = (words::registers(usage.registers), *digest as u32);

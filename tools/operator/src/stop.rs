@@ -6,11 +6,11 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use anstream::println;
-use anyhow::anyhow;
+use anyhow::{anyhow, bail};
 use pawl_core::{Goal, NodeId};
 use pawl_wire::Orders;
 
-use crate::drive::{drive, preflight, require_links};
+use crate::drive::{await_start, drive_procedures, procedures, reopen};
 use crate::fleet::{Fleet, PACE};
 use crate::ledgers::Ledgers;
 use crate::survey::Survey;
@@ -33,7 +33,7 @@ pub struct Args {
 }
 
 pub fn run(args: &Args) -> anyhow::Result<()> {
-    let left = quietly(&args.dir)?;
+    let left = stop(&args.dir, true)?;
     println!("Stopped, with every shard's digest on record.");
     if !left.is_empty() {
         println!("Not seen to exit, and safe to kill: {}.", words::list("node", left));
@@ -42,20 +42,34 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
     Ok(())
 }
 
-/// Returns the nodes that were not seen to exit.
+/// For a caller that ends the nodes whatever comes of it. Returns those that were not seen to exit.
 pub fn quietly(dir: &Path) -> anyhow::Result<Vec<NodeId>> {
+    stop(dir, false)
+}
+
+fn stop(dir: &Path, reopens_on_failure: bool) -> anyhow::Result<Vec<NodeId>> {
     let mut fleet = Fleet::connect(dir)?;
     let mut ledgers = Ledgers::lock(fleet.folder())?;
     fleet.wait_until(GRACE, Survey::is_complete);
-    let shards = Vec::from_iter(fleet.folder().manifest.shard_ids());
-    require_links(&mut fleet, &shards)?;
-    preflight(&fleet.survey, &ledgers, Goal::Stop)
-        .map_err(|refusal| anyhow!("{refusal}\nNothing was changed."))?;
-
-    let resume = words::command("resume", &fleet.folder().dir);
-    drive(&mut fleet, &mut ledgers, Goal::Stop, shards).map_err(|failure| {
-        anyhow!("{failure}\nShards may be frozen. `{resume}` puts them back into service.")
+    let procedures = procedures(&fleet.survey, Goal::Stop, fleet.folder().manifest.shard_ids());
+    let is_on_record = ledgers.shards().iter().all(|ledger| ledger.stopped().is_some());
+    await_start(&mut fleet, &ledgers, Goal::Stop, &procedures).map_err(|refusal| {
+        let note = if is_on_record { " An earlier stop is on record." } else { "" };
+        anyhow!("{refusal}\nNothing was changed.{note}")
     })?;
+
+    let served =
+        Vec::from_iter(procedures.keys().copied().filter(|&it| fleet.survey.has_witnesses(it)));
+    if let Err(failure) = drive_procedures(&mut fleet, &mut ledgers, Goal::Stop, procedures) {
+        if reopens_on_failure
+            && !served.is_empty()
+            && reopen(&mut fleet, &mut ledgers, served).is_ok()
+        {
+            bail!("{failure}\nThe shards that were serving are back in service.");
+        }
+        let resume = words::command("resume", dir);
+        bail!("{failure}\nShards may be frozen. `{resume}` puts them back into service.");
+    }
 
     let mut left: Vec<_> = fleet.survey.absent().collect();
     left.extend(dismiss(&mut fleet));

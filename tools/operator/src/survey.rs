@@ -141,6 +141,12 @@ impl Survey {
         shards.filter(|&shard| !self.membership(shard).is_write_quorum(&counts)).collect()
     }
 
+    /// The nodes that have yet to read their copies of some of these shards.
+    pub fn loading(&self, shards: &[ShardId]) -> BTreeSet<NodeId> {
+        let reports = shards.iter().flat_map(|&shard| self.reports(shard));
+        reports.filter(|(_, report)| report.standing == Standing::Loading).map(|it| it.0).collect()
+    }
+
     pub fn is_loading(&self) -> bool {
         let mut reports = self.present().flat_map(|(_, status)| &status.reports);
         reports.any(|report| report.standing == Standing::Loading)

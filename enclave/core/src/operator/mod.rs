@@ -6,13 +6,15 @@
 //! differ only in whose state is gathered.
 //!
 //! A replica whose disk is failing is fenced and serves as a source like any other, since it may have
-//! the last copy of a value. But it cannot flush, so the others conclude without it.
+//! the last copy of a value. But it cannot flush, so the others conclude without it. They do the same,
+//! after a short wait, for any member that is slow to gather.
 //!
 //! During a move the membership stays as it is. Its write quorum meets every read quorum that could
 //! still be in use, and the move carries on in the new epoch.
 
 mod holdings;
 mod ledger;
+mod links;
 mod mover;
 mod readmission;
 
@@ -28,6 +30,8 @@ use crate::{
 
 /// An attempt is given up once one of its members has been missing for this many steps.
 const MOST_SILENT_STEPS: u32 = 10;
+/// Once a write quorum has gathered, the rest have this many steps. They can recover afterwards.
+const MOST_LATE_STEPS: u32 = 50;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Goal {
@@ -103,6 +107,7 @@ pub struct Procedure {
     attempt: Option<Attempt>,
     /// The replicas that are not expected to flush anything.
     failing: Vec<NodeId>,
+    broken_links: Vec<(NodeId, NodeId)>,
     /// Set once this run may begin no further attempt. After a vouch, clients may have written and
     /// the host may have restored the old disks, so vouching again could erase those writes.
     spent: bool,
@@ -116,6 +121,7 @@ struct Attempt {
     members: Vec<(NodeId, Incarnation)>,
     sources: Option<Vec<NodeId>>,
     silent_steps: u32,
+    late_steps: u32,
 }
 
 type Reports<'a> = &'a [(NodeId, Report)];
@@ -132,6 +138,7 @@ impl Procedure {
             alone: Vec::new(),
             attempt: None,
             failing: Vec::new(),
+            broken_links: Vec::new(),
             spent: false,
         }
     }
@@ -178,9 +185,41 @@ impl Procedure {
         if self.attempt.is_some() {
             self.advance(ledger, reports)
         } else {
-            self.begin(ledger, reports)
+            self.begin_once_loaded(ledger, reports)
         }
         .unwrap_or_else(Step::Blocked)
+    }
+
+    /// A member that is reading its disk may never finish, so it is waited for only if it is needed. A
+    /// salvage needs every disk that its assumption is about, and the true ones may be the slowest.
+    fn begin_once_loaded(
+        &mut self,
+        ledger: &mut Ledger,
+        reports: Reports,
+    ) -> Result<Step, Obstacle> {
+        let (mut loading, loaded): (Vec<_>, Vec<_>) =
+            reports.iter().partition(|(_, report)| report.standing == Standing::Loading);
+        loading.retain(|(node, _)| !self.failing.contains(node));
+        let needs_disks = matches!(self.goal, Goal::Init | Goal::Salvage) && !self.spent;
+        if needs_disks && loading.iter().any(|(node, _)| self.membership.replicas().contains(node))
+        {
+            return Ok(Step::Send(Vec::new()));
+        }
+        let step = self.begin(ledger, &loaded);
+        let serving = serving_peers(reports).1;
+        let may_help = |obstacle| match obstacle {
+            Obstacle::NoWriteQuorum | Obstacle::FailingDisks | Obstacle::NoMatchingDisk => true,
+            Obstacle::NotRemembered | Obstacle::LostRegisters | Obstacle::NotAdmitted => {
+                self.membership.is_read_quorum(|node| serving.contains(&node))
+            }
+            _ => false,
+        };
+        match step {
+            Err(obstacle) if !loading.is_empty() && may_help(obstacle) => {
+                Ok(Step::Send(Vec::new()))
+            }
+            step => step,
+        }
     }
 
     fn begin(&mut self, ledger: &mut Ledger, reports: Reports) -> Result<Step, Obstacle> {
@@ -217,8 +256,7 @@ impl Procedure {
         }
         let is_healing =
             has_witnesses && !needs_fence && !is_partly_frozen(&self.membership, reports);
-        let is_loading = reports.iter().any(|(_, report)| report.standing == Standing::Loading);
-        if !undelivered.is_empty() || is_healing || is_loading {
+        if !undelivered.is_empty() || is_healing {
             return Ok(Step::Send(undelivered));
         }
         if !self.membership.is_write_quorum(|node| reports.iter().any(|it| it.0 == node)) {
@@ -245,9 +283,14 @@ impl Procedure {
             sources => drop(sources?),
         }
 
-        let members = reports.iter().map(|(node, report)| (*node, report.incarnation)).collect();
+        // A fence around members that could not then gather would halt the shard.
+        let Some(connected) = self.connected(ledger, reports) else {
+            return Ok(Step::Send(Vec::new()));
+        };
+        let members = connected.iter().map(|(node, report)| (*node, report.incarnation)).collect();
         let (ballot, goal) = (ledger.next_ballot(), self.goal);
-        self.attempt = Some(Attempt { ballot, goal, members, sources: None, silent_steps: 0 });
+        self.attempt =
+            Some(Attempt { ballot, goal, members, sources: None, silent_steps: 0, late_steps: 0 });
         self.spent = self.goal == Goal::Salvage;
         self.advance(ledger, reports)
     }
@@ -263,21 +306,34 @@ impl Procedure {
         let has_restarted = |(node, report): &(NodeId, Report)| {
             !attempt.members.contains(&(*node, report.incarnation))
         };
-        if present.iter().any(has_restarted) || attempt.silent_steps > MOST_SILENT_STEPS {
+        if present.iter().any(has_restarted) {
             return Ok(Step::Send(Vec::new()));
         }
 
         let is_fenced = |(_, report): &(NodeId, Report)| matches!(report.standing, Standing::Fenced { ballot, .. } if ballot == attempt.ballot);
         let all_are_fenced = is_whole && present.iter().all(is_fenced);
-        let (gathered, gathering): (Vec<_>, Vec<_>) =
+        let (gathered, gathering): (Vec<(NodeId, Report)>, Vec<_>) =
             present.iter().partition(|(_, report)| has_gathered(report));
-        if all_are_fenced && gathering.iter().all(|(node, _)| self.failing.contains(node)) {
+        let has_quorum = present.iter().all(is_fenced)
+            && self.membership.is_write_quorum(|node| gathered.iter().any(|it| it.0 == node));
+        attempt.late_steps += u32::from(has_quorum);
+        let is_too_silent = attempt.silent_steps > MOST_SILENT_STEPS;
+        let is_time = gathering.iter().all(|(node, _)| self.failing.contains(node))
+            || (has_quorum && attempt.late_steps > MOST_LATE_STEPS);
+        // A salvage makes no second attempt, and by now it has copied the member that it has lost.
+        let goes_on = self.goal == Goal::Salvage && is_too_silent && has_quorum;
+        if (all_are_fenced && is_time) || goes_on {
             // Only those that have flushed count, both as the fence and as the new epoch's holders.
             attempt.members.retain(|(node, _)| gathered.iter().any(|it| it.0 == *node));
-            if !self.membership.is_write_quorum(|node| gathered.iter().any(|it| it.0 == node)) {
+            if !has_quorum {
                 return Err(Obstacle::FailingDisks);
             }
             return self.conclude(attempt, ledger, &gathered);
+        }
+        let is_cut =
+            || self.connected(ledger, &present).is_some_and(|rest| rest.len() < present.len());
+        if is_too_silent || (!has_quorum && is_cut()) {
+            return Ok(Step::Send(Vec::new()));
         }
         if attempt.sources.is_none() && all_are_fenced {
             if self.can_resume_instead(ledger, &present) {
@@ -335,17 +391,9 @@ impl Procedure {
 
     /// A stop is on record. Had it been resumed since, any write quorum would have a member to show it.
     fn confirm_stop(&self, reports: Reports) -> Result<Step, Obstacle> {
-        let standing = |node| reports.iter().find(|it| it.0 == node).map(|it| it.1.standing);
-        if !self.membership.is_write_quorum(|node| standing(node).is_some()) {
-            Err(Obstacle::NoWriteQuorum)
-        } else if self
-            .membership
-            .is_write_quorum(|node| standing(node).is_some_and(|it| it != Standing::Loading))
-        {
-            Ok(Step::Done)
-        } else {
-            Ok(Step::Send(Vec::new()))
-        }
+        let is_in_sight =
+            self.membership.is_write_quorum(|seen| reports.iter().any(|it| it.0 == seen));
+        is_in_sight.then_some(Step::Done).ok_or(Obstacle::NoWriteQuorum)
     }
 
     /// Whether this command ends by putting in force a reset that has been decided, or one that

@@ -9,7 +9,7 @@ use super::serving::Serving;
 use super::transfer::{Target, Transfer};
 use super::{Context, Me};
 use crate::table::Table;
-use crate::{Digest, Epoch, Micros, NodeId, Record, Source, Standing};
+use crate::{Digest, Epoch, Log, Micros, NodeId, Record, ShardId, Source, Standing};
 
 /// After this long, a fence around too few replicas to stop the shard is taken as abandoned.
 const FORGOTTEN_AFTER: Micros = 5_000_000;
@@ -23,6 +23,8 @@ pub(super) struct Fenced {
     pub lives: Option<Lives>,
     since: Micros,
     stage: Stage,
+    /// Counts the pages that have brought something, and the turns at lifting and lowering.
+    pub progress: u32,
     /// What a notary held before it began to gather. It takes the sources' records as bare tags,
     /// and until the vouch nobody knows that those are complete. So it passes none of them on.
     before_gathering: Option<Table>,
@@ -31,6 +33,8 @@ pub(super) struct Fenced {
 #[derive(Clone, Hash)]
 #[expect(clippy::large_enum_variant, reason = "a node has one for each shard, at most")]
 enum Stage {
+    /// Undoing the lifts of these ballots, from this bucket on.
+    Lowering(Vec<Epoch>, u16),
     Idle,
     Gathering {
         sources: Vec<NodeId>,
@@ -42,6 +46,8 @@ enum Stage {
         again: Option<Vec<NodeId>>,
         rivals: Option<Table>,
     },
+    /// The records of the epochs below this, from this bucket on.
+    Lifting(Epoch, u16),
     Flushing,
     Gathered,
 }
@@ -61,6 +67,7 @@ impl Fenced {
             lives,
             since: now,
             stage: Stage::Idle,
+            progress: 0,
             before_gathering: None,
         }
     }
@@ -100,7 +107,24 @@ impl Fenced {
         }
     }
 
+    /// Takes one turn at it. The rest follows as it is polled.
+    pub fn lower_versions(
+        &mut self,
+        abandoned: Vec<Epoch>,
+        from: u16,
+        shard: ShardId,
+        log: &dyn Log,
+    ) {
+        let rest = self.rebuild.lower_versions(&abandoned, from, shard, log);
+        self.stage = rest.map_or(Stage::Idle, |next| Stage::Lowering(abandoned, next));
+        self.progress = self.progress.saturating_add(1);
+    }
+
     pub fn standing(&self) -> Standing {
+        // Nobody is told to copy from it until it says that it is fenced.
+        if matches!(self.stage, Stage::Lowering(..)) {
+            return Standing::Recovering { percent: 0, lacks_witnesses: true };
+        }
         let gathered = matches!(self.stage, Stage::Gathered);
         Standing::Fenced { ballot: self.ballot, intact: self.intact, gathered }
     }
@@ -139,15 +163,21 @@ impl Fenced {
 
     pub fn on_page(&mut self, arrival: &mut Arrival) {
         if let Stage::Gathering { transfer: Some(transfer), rivals, .. } = &mut self.stage {
-            let rebuild = &mut self.rebuild;
+            let (before, rebuild) = (self.rebuild.proven().digest(), &mut self.rebuild);
             match rivals {
                 Some(found) => transfer.on_page(arrival, &mut Rivals { rebuild, found }),
                 None => transfer.on_page(arrival, rebuild),
             }
+            let has_learnt = self.rebuild.proven().digest() != before;
+            self.progress = self.progress.saturating_add(has_learnt.into());
         }
     }
 
     pub fn poll(&mut self, context: &mut Context) {
+        let (shard, log) = (context.me.shard, context.log);
+        if let Stage::Lowering(abandoned, next) = &self.stage {
+            self.lower_versions(abandoned.clone(), *next, shard, log);
+        }
         if let Stage::Gathering { sources, lift_below, reset, transfer, failures, again, rivals } =
             &mut self.stage
         {
@@ -194,10 +224,12 @@ impl Fenced {
             if let Some(record) = reset {
                 self.rebuild.learn(record, true, context.me.shard, context.log);
             }
-            if let Some(below) = *lift_below {
-                self.rebuild.lift_versions(below, self.ballot, context.me.shard, context.log);
-            }
-            self.stage = Stage::Flushing;
+            self.stage = lift_below.map_or(Stage::Flushing, |below| Stage::Lifting(below, 0));
+        }
+        if let (Stage::Lifting(below, next), false) = (&self.stage, context.must_wait) {
+            let rest = self.rebuild.lift_versions(*below, self.ballot, *next, shard, log);
+            self.stage = rest.map_or(Stage::Flushing, |next| Stage::Lifting(*below, next));
+            self.progress = self.progress.saturating_add(1);
         }
         if matches!(self.stage, Stage::Flushing) && self.rebuild.is_flushed(context.log) {
             self.stage = Stage::Gathered;

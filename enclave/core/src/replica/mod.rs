@@ -348,10 +348,9 @@ impl Replica {
                 };
                 self.successors = None;
                 let lives = self.roll().and_then(|_| self.lives().cloned());
-                // Before this ballot's other members can copy anything from here.
-                let mut rebuild = self.dismantle();
-                rebuild.lower_versions(abandoned, self.me.shard, log);
-                self.state = State::Fenced(Fenced::new(rebuild, order.ballot, intact, lives, now));
+                let mut fenced = Fenced::new(self.dismantle(), order.ballot, intact, lives, now);
+                fenced.lower_versions(abandoned.clone(), 0, self.me.shard, log);
+                self.state = State::Fenced(fenced);
             }
             (Action::Gather { sources, lift_below, reset }, State::Fenced(fenced))
                 if fenced.ballot() == order.ballot =>
@@ -414,7 +413,11 @@ impl Replica {
             shard: self.me.shard,
             incarnation: self.me.incarnation,
             membership: self.membership.number(),
-            obeyed: if let State::Serving(serving) = &self.state { serving.obeyed } else { 0 },
+            obeyed: match &self.state {
+                State::Serving(serving) => serving.obeyed,
+                State::Fenced(fenced) => fenced.progress,
+                State::Loading(_) | State::Recovering(_) => 0,
+            },
             lost: lost.into(),
             kept_values: kept_values.into(),
             standing,

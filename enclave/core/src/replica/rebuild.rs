@@ -5,6 +5,10 @@ use super::transfer::Target;
 use crate::table::Table;
 use crate::{Digest, Entry, Epoch, Key, Log, Position, Record, ShardId, Tag};
 
+/// A turn at lifting or lowering ends with the bucket in which it has changed this many pages' worth of
+/// records. It holds the shard's lock, and a node answers no survey until it has had that.
+const PAGES_IN_A_TURN: usize = 16;
+
 /// The disk holds, for each register, the higher of its `cached` and `proven` records.
 #[derive(Clone, Hash)]
 pub(super) struct Rebuild {
@@ -56,15 +60,30 @@ impl Rebuild {
     /// A salvage can revive a record that later epochs never saw, and clients may then read it. If
     /// it kept its old epoch, a lower version from one of those epochs could outrank it in the next
     /// salvage, and a retired version would be back.
-    pub fn lift_versions(&mut self, below: Epoch, ballot: Epoch, shard: ShardId, log: &dyn Log) {
-        for bucket in 0..self.proven.settings().buckets {
+    ///
+    /// It takes one turn, from the bucket `from`, and returns the bucket at which the next must begin.
+    pub fn lift_versions(
+        &mut self,
+        below: Epoch,
+        ballot: Epoch,
+        from: u16,
+        shard: ShardId,
+        log: &dyn Log,
+    ) -> Option<u16> {
+        let mut changed = 0;
+        for bucket in from..self.proven.settings().buckets {
+            if self.is_a_turn(changed) {
+                return Some(bucket);
+            }
             let records = self.proven.bucket(bucket).map(|register| register.newest());
             let lifted: Vec<Record> = records
                 .filter(|record| record.tag().version > 0 && record.tag().epoch < below)
                 .map(|record| record.lifted(ballot))
                 .collect();
             lifted.iter().for_each(|record| self.learn(record, true, shard, log));
+            changed += lifted.len();
         }
+        None
     }
 
     pub fn has_lifted_records(&self) -> bool {
@@ -74,17 +93,28 @@ impl Rebuild {
     }
 
     /// Undoes the lifts of salvages that were never vouched for. Nobody has read those records,
-    /// and one may stand above a complete record that its salvage did not see.
-    pub fn lower_versions(&mut self, abandoned: &[Epoch], shard: ShardId, log: &dyn Log) {
+    /// and one may stand above a complete record that its salvage did not see. It takes turns as a lift does.
+    pub fn lower_versions(
+        &mut self,
+        abandoned: &[Epoch],
+        from: u16,
+        shard: ShardId,
+        log: &dyn Log,
+    ) -> Option<u16> {
         if abandoned.is_empty() {
-            return;
+            return None;
         }
-        for bucket in 0..self.cached.settings().buckets {
+        let mut changed = 0;
+        for bucket in from..self.cached.settings().buckets {
+            if self.is_a_turn(changed) {
+                return Some(bucket);
+            }
             let records = self.cached.bucket(bucket).map(|register| register.newest());
             let lowered: Vec<Record> = records
                 .filter(|record| abandoned.contains(&record.tag().epoch))
                 .filter_map(Record::lowered)
                 .collect();
+            changed += lowered.len();
             for record in lowered {
                 self.cached.remove(record.key());
                 self.cached.insert(&record, true);
@@ -92,6 +122,11 @@ impl Rebuild {
                     log.append(shard, Entry::Replace(Key::new(record.key()), Some(record)));
             }
         }
+        None
+    }
+
+    fn is_a_turn(&self, records: usize) -> bool {
+        records >= PAGES_IN_A_TURN * self.cached.settings().page_keys
     }
 
     /// Makes what is proven the whole state, in memory and on disk.

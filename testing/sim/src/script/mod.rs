@@ -53,6 +53,8 @@ pub struct Script {
     pub after: Option<Job>,
     /// Whether the operator's procedures open epochs that are safe against clones.
     pub is_clone_safe: bool,
+    /// In each pair, the first node cannot call the second.
+    pub cuts: Vec<(NodeId, NodeId)>,
     /// The operator's latest.
     settings: Arc<Settings>,
     /// The settings that the operator has replaced.
@@ -95,8 +97,12 @@ impl Script {
 
     /// As [`Script::new`], with `count` nodes in all, so that the shard has somewhere to move to.
     pub fn among(count: usize, membership: Membership) -> Script {
+        Script::with_buckets(count, membership, 1)
+    }
+
+    fn with_buckets(count: usize, membership: Membership, buckets: u16) -> Script {
         let (ids, settings) = (0..count as NodeId, Settings::new(vec![membership], [7; 32]));
-        let settings = Arc::new(Settings { buckets: 1, page_keys: 2, page_values: 2, ..settings });
+        let settings = Arc::new(Settings { buckets, page_keys: 2, page_values: 2, ..settings });
         Script {
             ledger: Ledger::default(),
             pulls: Vec::new(),
@@ -104,6 +110,7 @@ impl Script {
             behind: None,
             after: None,
             is_clone_safe: false,
+            cuts: Vec::new(),
             replaced: Vec::new(),
             saved: vec![0; count],
             nodes: ids.map(|id| boot(&settings, id, 0, EMPTY)).collect(),
@@ -145,6 +152,14 @@ impl Script {
         *life += 1;
         self.nodes[usize::from(node)] = boot(&settings, node, *life, disk);
         self.in_flight.retain(|envelope| envelope.from != node);
+    }
+
+    /// The node starts, and never finishes reading its disk.
+    pub fn hang_in_loading(&mut self, node: NodeId) {
+        self.restart(node, EMPTY);
+        let (settings, life) =
+            (self.settings_with(self.saved[usize::from(node)]), self.lives[usize::from(node)]);
+        *self.node(node) = Node::start(&settings, node, entropy(node, life), EMPTY);
     }
 
     /// Restarts each of `nodes` from its own disk among `disks`.
@@ -297,7 +312,9 @@ impl Script {
     }
 
     fn converse(&mut self, node: NodeId, peers: &[(NodeId, Report)]) {
-        let is_reachable = |to| peers.iter().any(|&(peer, _)| peer == to);
+        let cuts = self.cuts.clone();
+        let is_reachable =
+            |to| peers.iter().any(|&(peer, _)| peer == to) && !cuts.contains(&(node, to));
         for _ in 0..MOST_POLLS {
             self.poll(node, peers);
             let is_next = |it: &Envelope| it.from == node && is_reachable(it.to);

@@ -11,6 +11,12 @@ impl Script {
         Script::initialised(membership.expect("the sizes are safe"))
     }
 
+    /// Five replicas, for a test with many keys.
+    pub fn serving_with_buckets(buckets: u16) -> Script {
+        let membership = Membership::counted(&ALL, 4).expect("the sizes are safe");
+        Script::with_buckets(ALL.len(), membership, buckets).initialise()
+    }
+
     /// Five replicas in these racks, with quorums by rack and three notaries.
     pub fn with_notaries(racks: [RackId; 5]) -> Script {
         let rack_of = |node: NodeId| racks.get(usize::from(node)).copied().unwrap_or(node);
@@ -92,6 +98,7 @@ impl Script {
 
     fn step(&mut self, procedure: &mut Procedure, nodes: &[NodeId]) -> Step {
         let reports = self.reports(nodes);
+        procedure.set_broken_links(self.cuts.iter().copied());
         procedure.step(&mut self.ledger, &reports)
     }
 }

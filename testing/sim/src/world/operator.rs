@@ -181,6 +181,14 @@ impl World {
         let machines = (0..).zip(&self.machines);
         let stalled = machines.filter(|(_, machine)| machine.node.disk.is_backlogged);
         procedure.set_failing_disks(stalled.map(|(id, _)| id));
+        let (now, mut broken) = (self.agenda.now(), Vec::new());
+        for (id, machine) in (0..).zip(&self.machines) {
+            let unheard = (0..).zip(&machine.deaf_until).filter(|&(_, &until)| now < until);
+            broken.extend(
+                unheard.flat_map(|(peer, _)| [(id, peer), (peer, id)]).filter(|it| it.0 != it.1),
+            );
+        }
+        procedure.set_broken_links(broken);
         let ledger = &mut self.desk(shard).ledger;
         let was_stopped = ledger.stopped().is_some();
         let step = procedure.step(ledger, reports);

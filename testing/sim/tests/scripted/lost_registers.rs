@@ -232,13 +232,14 @@ fn a_bare_tag_that_an_abandoned_salvage_lifted_is_lowered() {
     let (mut shard, history) = lose(2);
     stop_and_resume(&mut shard);
     shard.write(3, "three", &EVERYONE);
+    crate::reset_to_version_1(&mut shard);
     let mut disks = shard.disks();
 
     shard.roll_back(&EVERYONE, &history.lost);
     abandon_salvage(&mut shard);
     disks[usize::from(A)] = shard.disk(A);
     salvage_from(&mut shard, &disks);
-    assert_eq!(shard.read(&EVERYONE), value("three"));
+    assert_eq!(shard.read(&EVERYONE), value("reset"));
 }
 
 #[test]

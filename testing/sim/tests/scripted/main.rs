@@ -24,10 +24,11 @@ mod outages;
 mod reads_and_writes;
 mod removed_rules;
 mod resets;
+mod stragglers;
 mod transfers;
 
-use pawl_core::{Goal, NodeId, Outcome, RackId};
-use pawl_sim::script::{Job, Script};
+use pawl_core::{Goal, NodeId, Outcome, Procedure, RackId, Record, Step, Tag};
+use pawl_sim::script::{Job, KEY, Script};
 
 const WRITTEN: Outcome = Outcome::Written { existed: true };
 /// A, B and C share a rack, so D and E are a write quorum of the replicas.
@@ -49,6 +50,14 @@ fn assert_never_missed(mut shard: Script, write: Job, readers: &[NodeId]) {
     shard.connect(&members);
     assert_eq!(shard.finish(write, &members), WRITTEN);
     assert_eq!(shard.read(readers), value("new"));
+}
+
+/// Puts "reset" in force at version 1. No lifted record yields to that, as it would to a higher version.
+fn reset_to_version_1(shard: &mut Script) {
+    let members = shard.membership().members().to_vec();
+    let record = Record::new(KEY, Tag { version: 1, ..Tag::NONE }, Some(b"reset"));
+    let mut reset = Procedure::reset(shard.membership(), 0, record);
+    assert_eq!(shard.carry_on(&mut reset, &members), Step::Done);
 }
 
 /// Every member gathers and lifts, and the operator never takes the step that would vouch.

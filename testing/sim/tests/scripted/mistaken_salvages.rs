@@ -6,7 +6,7 @@ use pawl_sim::Image;
 use pawl_sim::script::Round::Store;
 use pawl_sim::script::*;
 
-use crate::{WRITTEN, abandon_salvage, value};
+use crate::{WRITTEN, abandon_salvage, reset_to_version_1, value};
 
 #[test]
 fn a_salvage_that_is_redone_does_not_deliver_the_vouch_of_the_first() {
@@ -37,6 +37,21 @@ fn the_disks_of_a_mistaken_salvage_do_not_outrank_the_right_ones() {
         assert_eq!(shard.operate(Salvage, &ALL), Step::Done);
         assert_eq!(shard.read(&[A, E]), value("two"));
     }
+}
+
+#[test]
+fn a_salvage_that_was_abandoned_does_not_bring_back_a_version_that_was_reset() {
+    let mut shard = Script::serving(5, 4);
+    assert_eq!(shard.write(2, "two", &ALL), WRITTEN);
+    let wrong = shard.disks();
+    reset_to_version_1(&mut shard);
+    let right = shard.disks();
+
+    shard.roll_back(&ALL, &wrong);
+    abandon_salvage(&mut shard);
+    shard.roll_back(&[B, C, D, E], &right);
+    assert_eq!(shard.operate(Salvage, &ALL), Step::Done);
+    assert_eq!(shard.read(&[A, E]), value("reset"));
 }
 
 #[test]

@@ -1,6 +1,6 @@
 //! `pawl reset`, the way back from a version that is too high.
 
-use pawl_chaos::cluster::{Cluster, End, Link, Plan};
+use pawl_chaos::cluster::{Cluster, End, Link, Plan, ReplicaState, ShardState};
 use pawl_core::{Action, Order, Record, Tag};
 use pawl_plan::OperatorFolder;
 use pawl_wire::{Frame, Orders};
@@ -39,21 +39,47 @@ fn a_frozen_register_goes_back_and_the_others_are_untouched() {
 
 #[test]
 fn a_reset_or_a_stop_that_could_not_finish_leaves_the_shard_serving() {
-    let cluster = Cluster::launch(&Plan { proxied: vec![End::Node(4)], ..plan(&[]) }).unwrap();
+    let proxied = vec![End::Node(3), End::Node(4)];
+    let cluster = Cluster::launch(&Plan { proxied, ..plan(&[]) }).unwrap();
     let mut client = connect(&cluster, 0);
     heals(&mut client, FREEZE, "OK");
-    cluster.network().set(|from, to| from != End::Operator && to != End::Operator, Link::Cut);
-    eventually("node 4 to be missed", || {
-        http_get(&cluster, 0, "/metrics").contains("\npawl_unreachable_peers 1\n")
-    });
+    cut_proxied_nodes(&cluster, 2);
     for command in ["reset key right --version=7 --yes", "stop"] {
-        assert_says(&fails(&cluster, command), "node 4 cannot reach nodes 0-3");
-        assert!(cluster.status().unwrap().is_whole());
+        assert_says(&fails(&cluster, command), "nodes 0-2 cannot reach nodes 3");
+        let status = cluster.status().unwrap();
+        assert!(status.replicas().all(|it| it.state == ReplicaState::Serving));
     }
 
-    cluster.kill(&[4]);
+    cluster.network().heal();
     succeeds(&cluster, "reset key right --version=7 --yes");
     heals(&mut client, "GET key", "right");
+}
+
+#[test]
+fn every_command_finishes_without_a_node_that_is_cut_off_from_its_peers() {
+    let cluster = Cluster::launch(&Plan { proxied: vec![End::Node(4)], ..plan(&[]) }).unwrap();
+    heals(&mut connect(&cluster, 0), FREEZE, "OK");
+    cut_proxied_nodes(&cluster, 1);
+    succeeds(&cluster, "reset key right --version=7 --yes");
+    heals(&mut connect(&cluster, 0), "GET key", "right");
+
+    stop_and_start(&cluster);
+    succeeds(&cluster, "resume");
+    heals(&mut connect(&cluster, 0), "GET key", "right");
+
+    cluster.kill(&ALL);
+    start(&cluster, &ALL);
+    cut_proxied_nodes(&cluster, 1);
+    eventually("a halt", || cluster.status().unwrap().shards_in(ShardState::Halted).len() == 4);
+    assert_says(&succeeds(&cluster, "salvage --yes"), "node 4: unreachable, LEFT OUT");
+    heals(&mut connect(&cluster, 0), "GET key", "right");
+}
+
+/// The operator still reaches them. Waits until node 0 misses that many.
+fn cut_proxied_nodes(cluster: &Cluster, count: usize) {
+    cluster.network().set(|from, to| from != End::Operator && to != End::Operator, Link::Cut);
+    let line = format!("\npawl_unreachable_peers {count}\n");
+    eventually("the cut to be noticed", || http_get(cluster, 0, "/metrics").contains(&line));
 }
 
 #[test]

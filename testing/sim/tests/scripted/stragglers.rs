@@ -1,0 +1,126 @@
+//! The operator's commands, when one member is slow, silent or cut off.
+
+use pawl_core::Goal::{Resume, Salvage, Stop};
+use pawl_core::{Entry, NodeId, Procedure, Record, Standing, Step, Tag};
+use pawl_sim::script::*;
+
+use crate::value;
+
+#[test]
+fn a_reset_finishes_without_a_disk_that_hangs() {
+    let mut shard = Script::serving(5, 4);
+    shard.stall_disk(E);
+    let mut reset = reset(&shard);
+    assert_eq!(finish(&mut shard, &mut reset, &ALL), Step::Done);
+    assert_eq!(shard.read(&[A, B]), value("reset"));
+}
+
+#[test]
+fn a_command_leaves_out_a_member_that_is_cut_off() {
+    for odd in [A, E] {
+        let mut shard = Script::serving(5, 4);
+        let others = ALL.into_iter().filter(|&node| node != odd);
+        shard.cuts = others.flat_map(|node| [(node, odd), (odd, node)]).collect();
+        for goal in [Stop, Resume] {
+            let mut procedure = shard.procedure(goal);
+            assert_eq!(finish(&mut shard, &mut procedure, &ALL), Step::Done, "{goal:?}");
+        }
+        assert_eq!(shard.read(&[B, C]), value("old"));
+    }
+}
+
+#[test]
+fn a_reset_begins_again_when_a_link_is_cut_after_its_fence() {
+    let mut shard = Script::serving(5, 4);
+    let mut reset = reset(&shard);
+    let fences = shard.next_orders(&mut reset, &ALL);
+    shard.obey(&fences, &ALL);
+    shard.cuts = vec![(D, E), (E, D)];
+
+    assert_eq!(finish(&mut shard, &mut reset, &ALL), Step::Done);
+    assert_eq!(shard.read(&[A, B]), value("reset"));
+}
+
+#[test]
+fn nobody_is_fenced_while_no_write_quorum_could_gather() {
+    let mut shard = Script::serving(5, 4);
+    shard.cuts = vec![(A, B), (B, A), (C, D), (D, C)];
+    assert_eq!(shard.operate(Stop, &ALL), Step::Send(Vec::new()));
+    assert!(ALL.iter().all(|&node| shard.is_serving(node)));
+}
+
+#[test]
+fn a_salvage_goes_on_without_a_member_that_it_has_copied() {
+    let mut shard = Script::serving(5, 4);
+    [A, B, C, D].into_iter().for_each(|node| shard.restart(node, EMPTY));
+    shard.restart(E, shard.disk(E));
+    let mut salvage = shard.procedure(Salvage);
+    for _fence_and_gather in 0..2 {
+        let orders = shard.next_orders(&mut salvage, &ALL);
+        shard.obey(&orders, &ALL);
+    }
+
+    assert_eq!(finish(&mut shard, &mut salvage, &[A, B, C, D]), Step::Done);
+    assert_eq!(shard.read(&[A, B]), value("old"));
+}
+
+#[test]
+fn only_a_salvage_waits_for_a_disk_that_the_others_can_do_without() {
+    let mut shard = Script::serving(5, 4);
+    shard.hang_in_loading(E);
+    assert_eq!(shard.operate(Stop, &ALL), Step::Done);
+    assert_eq!(shard.operate(Resume, &ALL), Step::Done);
+
+    shard.roll_back(&[A, B, C, D], &shard.disks());
+    assert_eq!(shard.operate(Salvage, &ALL), Step::Send(Vec::new()));
+}
+
+/// A node answers no survey while it holds a shard's lock.
+#[test]
+fn a_large_shard_is_lifted_and_lowered_in_turns_which_show_as_progress() {
+    let mut shard = Script::serving_with_buckets(64);
+    shard.operate(Stop, &ALL);
+    shard.operate(Resume, &ALL);
+    let tag = Tag { epoch: 1, version: 1, ..Tag::NONE };
+    let disk = Vec::from_iter((0..250).map(|key| (0, Entry::Keep(Record::new(&[key], tag, None)))));
+    ALL.into_iter().for_each(|node| shard.restart(node, disk.clone()));
+    let mut salvage = shard.procedure(Salvage);
+    for _fence_and_gather in 0..2 {
+        let orders = shard.next_orders(&mut salvage, &ALL);
+        shard.obey(&orders, &ALL);
+    }
+    let lifting =
+        take_turns(&mut shard, |it| matches!(it, Standing::Fenced { gathered: true, .. }));
+
+    let mut salvage = shard.procedure(Salvage);
+    let fences = shard.next_orders(&mut salvage, &ALL);
+    shard.obey(&fences, &ALL);
+    let lowering = take_turns(&mut shard, |it| matches!(it, Standing::Fenced { .. }));
+    assert!(lifting > 0 && lowering > 0, "it took {lifting} and {lowering} more turns");
+    assert_eq!(shard.disk(A).len(), 3 * 250);
+    assert_eq!(finish(&mut shard, &mut salvage, &ALL), Step::Done);
+}
+
+/// Polls the members until A's standing is this, and counts the polls.
+fn take_turns(shard: &mut Script, is_done: impl Fn(Standing) -> bool) -> usize {
+    let mut turns = 0;
+    while let before = shard.reports(&[A])[0].1
+        && !is_done(before.standing)
+    {
+        shard.connect(&ALL);
+        let after = shard.reports(&[A])[0].1;
+        assert!(after.obeyed > before.obeyed || is_done(after.standing));
+        turns += 1;
+    }
+    turns
+}
+
+fn reset(shard: &Script) -> Procedure {
+    Procedure::reset(shard.membership(), 0, Record::new(KEY, Tag::NONE, Some(b"reset")))
+}
+
+/// Allows for the steps in which a member that is late is still waited for.
+fn finish(shard: &mut Script, procedure: &mut Procedure, nodes: &[NodeId]) -> Step {
+    let steps = std::iter::repeat_with(|| shard.carry_on(procedure, nodes));
+    steps.take(6).find(|step| !matches!(step, Step::Send(_))).expect("it never ended")
+}

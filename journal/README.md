@@ -82,3 +82,8 @@ A page tells what was known when it was written. [The documents](../docs) tell w
 - [A pause after a fence made every member forget](bug-pause-after-fence.md).
 - [One bad member turned a command into a lasting halt](bug-one-member-holds-up-commands.md).
 - [A shard that was slow to lift could not be salvaged](bug-slow-lift.md).
+- [Earlier lives that waited for a vouch crossed a move, and served a retired version](bug-late-vouch-revives-clones.md).
+- [A readmission replaced five true disks with the memory of two outlived lives](bug-readmit-from-frozen-clones.md).
+- [Lives from before `resume --clone-safe` served a retired version](bug-lives-from-before-the-option.md).
+- [One full disk made `readmit` refuse the other nodes](bug-readmit-behind-full-disk.md).
+- [`readmit` did its work, and then held the ledger for a minute](bug-readmit-waits-a-minute.md).

@@ -25,7 +25,7 @@ pub use self::mover::{MoveStep, Mover};
 use crate::report::commonest_roll;
 use crate::{
     Digest, Epoch, Incarnation, Membership, NodeId, Record, Report, Roll, ShardId, Standing, Tag,
-    awaiting_readmission, is_partly_frozen, latest_lives, serving_peers,
+    is_partly_frozen, latest_lives, serving_peers,
 };
 
 /// An attempt is given up once one of its members has been missing for this many steps.
@@ -251,8 +251,8 @@ impl Procedure {
             undelivered.clear();
         }
         undelivered.extend(readmission::orders(ledger, self.shard, &self.alone, reports));
-        if undelivered.is_empty() && !awaiting_readmission(&self.membership, reports).is_empty() {
-            return Err(Obstacle::NotAdmitted);
+        if undelivered.is_empty() {
+            readmission::check(&self.membership, &self.alone, &self.failing, reports)?;
         }
         let is_healing =
             has_witnesses && !needs_fence && !is_partly_frozen(&self.membership, reports);

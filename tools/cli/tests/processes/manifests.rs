@@ -1,6 +1,7 @@
 //! Nodes and clients that follow a changing manifest. The tests play the operator themselves, so
 //! that they can stop at any stage and tell only some of the nodes.
 
+use std::collections::BTreeMap;
 use std::{fs, thread};
 
 use pawl_chaos::cluster::{Cluster, Disk, Members, Plan};
@@ -21,7 +22,8 @@ const WITH_SPARE: [NodeId; 5] = [5, 1, 2, 3, 4];
 
 struct Operator {
     folder: OperatorFolder,
-    ledgers: [Ledger; 2],
+    /// As the folder keeps them, since a command refuses one that lacks a ballot which a node shows.
+    ledgers: BTreeMap<String, [Ledger; 2]>,
 }
 
 /// Both shards are on [`ALL`], and any other nodes hold nothing.
@@ -29,7 +31,8 @@ fn launch_nodes(nodes: usize) -> (Cluster, Operator) {
     let placement = Some(vec![Members { replicas: ALL.into(), notaries: Vec::new() }; 2]);
     let cluster = Cluster::launch(&Plan { nodes, shards: 2, placement, ..plan(&[]) }).unwrap();
     let folder = OperatorFolder::open(&cluster.dir()).unwrap();
-    (cluster, Operator { folder, ledgers: Default::default() })
+    let ledgers = folder.read_record("ledgers.json").unwrap().unwrap();
+    (cluster, Operator { folder, ledgers })
 }
 
 impl Operator {
@@ -85,7 +88,10 @@ impl Operator {
         let membership = self.folder.manifest.membership(shard).clone();
         let report = |&node: &NodeId| Some((node, *self.status(node.into())?.report(shard)?));
         let reports: Vec<_> = membership.members().iter().filter_map(report).collect();
-        match mover.step(&mut self.ledgers[usize::from(shard)], &membership, &reports) {
+        let ledger = &mut self.ledgers.get_mut("shards").unwrap()[usize::from(shard)];
+        let step = mover.step(ledger, &membership, &reports);
+        self.folder.write_record("ledgers.json", &self.ledgers).unwrap();
+        match step {
             MoveStep::Done => return true,
             MoveStep::Issue(next) => self.change(|manifest| manifest.set_membership(shard, next)),
             MoveStep::Send(orders) => {

@@ -1,7 +1,6 @@
 //! Nodes and clients that follow a changing manifest. The tests play the operator themselves, so
 //! that they can stop at any stage and tell only some of the nodes.
 
-use std::collections::BTreeMap;
 use std::{fs, thread};
 
 use pawl_chaos::cluster::{Cluster, Disk, Members, Plan};
@@ -22,8 +21,13 @@ const WITH_SPARE: [NodeId; 5] = [5, 1, 2, 3, 4];
 
 struct Operator {
     folder: OperatorFolder,
-    /// As the folder keeps them, since a command refuses one that lacks a ballot which a node shows.
-    ledgers: BTreeMap<String, [Ledger; 2]>,
+    ledgers: Ledgers,
+}
+
+/// They are saved in the folder, since a command refuses one that lacks a ballot which a node shows.
+#[derive(serde::Serialize, serde::Deserialize)]
+struct Ledgers {
+    shards: [Ledger; 2],
 }
 
 /// Both shards are on [`ALL`], and any other nodes hold nothing.
@@ -88,7 +92,7 @@ impl Operator {
         let membership = self.folder.manifest.membership(shard).clone();
         let report = |&node: &NodeId| Some((node, *self.status(node.into())?.report(shard)?));
         let reports: Vec<_> = membership.members().iter().filter_map(report).collect();
-        let ledger = &mut self.ledgers.get_mut("shards").unwrap()[usize::from(shard)];
+        let ledger = &mut self.ledgers.shards[usize::from(shard)];
         let step = mover.step(ledger, &membership, &reports);
         self.folder.write_record("ledgers.json", &self.ledgers).unwrap();
         match step {

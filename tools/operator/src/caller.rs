@@ -119,9 +119,10 @@ impl Caller {
                     lane: Lane::Status,
                     access: folder.as_ref().map(|folder| folder.access.signed().clone()),
                 };
-                let on_reply = || self.has_spoken.store(true, Relaxed);
-                let (channel, theirs) =
-                    Channel::dial_and_tell(roster, self.node, &hello, on_reply)?;
+                let (channel, theirs) = Channel::dial_with(roster, self.node, || {
+                    self.has_spoken.store(true, Relaxed);
+                    hello
+                })?;
                 self.known_serial = theirs.manifest_serial;
                 channel
             }

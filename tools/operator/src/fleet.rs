@@ -258,16 +258,12 @@ impl Fleet {
         {}
     }
 
-    /// Waits for the disks of the shards that `held_up` names, apart from those that are failing.
+    /// Waits for the disks of the shards that `held_up` names.
     pub fn await_loading(&mut self, held_up: impl Fn(&Survey) -> Vec<ShardId>) {
-        let awaited = |survey: &Survey| {
-            let (mut nodes, failing) = (survey.loading(&held_up(survey)), survey.failing_disks());
-            nodes.retain(|node| !failing.contains(node));
-            nodes
-        };
+        let awaited = |survey: &Survey| survey.loading(&held_up(survey));
         if !self.wait_until(QUIET, |survey| awaited(survey).is_empty()) {
             eprintln!(
-                "Waiting for the disks of {} to be read ...",
+                "Waiting for a disk to be read, at {}. If one hangs, stop its node to go on without it ...",
                 words::list("node", awaited(&self.survey))
             );
             self.wait_until(LONGEST_LOAD, |survey| awaited(survey).is_empty());

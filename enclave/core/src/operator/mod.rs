@@ -197,14 +197,14 @@ impl Procedure {
         ledger: &mut Ledger,
         reports: Reports,
     ) -> Result<Step, Obstacle> {
-        let (mut loading, loaded): (Vec<_>, Vec<_>) =
+        let (mut loading, loaded): (Vec<(NodeId, Report)>, Vec<_>) =
             reports.iter().partition(|(_, report)| report.standing == Standing::Loading);
-        loading.retain(|(node, _)| !self.failing.contains(node));
         let needs_disks = matches!(self.goal, Goal::Init | Goal::Salvage) && !self.spent;
         if needs_disks && loading.iter().any(|(node, _)| self.membership.replicas().contains(node))
         {
             return Ok(Step::Send(Vec::new()));
         }
+        loading.retain(|(node, _)| !self.failing.contains(node));
         let step = self.begin(ledger, &loaded);
         let serving = serving_peers(reports).1;
         let may_help = |obstacle| match obstacle {

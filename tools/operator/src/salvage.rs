@@ -65,7 +65,7 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
     if shards.iter().any(|&shard| ledgers.shards()[usize::from(shard)].is_resetting()) {
         refuse_older_builds(&fleet.survey, RESET_IN_SALVAGE_FORMAT)?;
     }
-    leave_out_cut_off(&mut fleet, &ledgers, &shards);
+    leave_out_cut_off(&mut fleet, &ledgers, &shards)?;
     show(&fleet.survey, &ledgers, &shards);
     if !args.consent.ask("salvage on that assumption")? {
         return Ok(());
@@ -112,23 +112,34 @@ fn choose(survey: &Survey, named: &[ShardId]) -> anyhow::Result<Vec<ShardId>> {
 }
 
 /// The others could not copy from such a node, so it is shown and treated as one that is unreachable.
-fn leave_out_cut_off(fleet: &mut Fleet, ledgers: &Ledgers, shards: &[ShardId]) {
+fn leave_out_cut_off(
+    fleet: &mut Fleet,
+    ledgers: &Ledgers,
+    shards: &[ShardId],
+) -> anyhow::Result<()> {
     let cut_off = |survey: &Survey| {
         let of_shard = |&shard: &ShardId| {
             let mut salvage = Procedure::new(survey.membership(shard), shard, Goal::Salvage);
             salvage.set_broken_links(survey.broken_links_of(shard));
             salvage.cut_off(&ledgers.shards()[usize::from(shard)], &survey.reports(shard))
         };
-        BTreeSet::from_iter(shards.iter().filter_map(of_shard).flatten())
+        let by_shard = shards.iter().map(of_shard).collect::<Option<Vec<_>>>()?;
+        Some(BTreeSet::from_iter(by_shard.concat()))
     };
-    if !fleet.wait_until(LINK_PATIENCE, |survey| cut_off(survey).is_empty()) {
-        let (nodes, cuts) =
-            (cut_off(&fleet.survey), fleet.survey.describe_cuts(shards).unwrap_or_default());
-        println!("Leaving out {}, since {cuts}.", words::list("node", nodes.iter().copied()));
-        for node in nodes {
-            fleet.survey.record(node, Contact::Failed("it is cut off from its peers".to_owned()));
-        }
+    if fleet.wait_until(LINK_PATIENCE, |survey| cut_off(survey).is_some_and(|it| it.is_empty())) {
+        return Ok(());
     }
+    let cuts = fleet.survey.describe_cuts(shards).unwrap_or_default();
+    let Some(nodes) = cut_off(&fleet.survey) else {
+        bail!(
+            "the nodes are cut off from one another: {cuts}.\n  Mend the network, and run this again. Nothing was changed."
+        )
+    };
+    println!("Leaving out {}, since {cuts}.", words::list("node", nodes.iter().copied()));
+    for node in nodes {
+        fleet.survey.record(node, Contact::Failed("it is cut off from its peers".to_owned()));
+    }
+    Ok(())
 }
 
 fn show(survey: &Survey, ledgers: &Ledgers, shards: &[ShardId]) {

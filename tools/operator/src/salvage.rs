@@ -65,12 +65,27 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
     if shards.iter().any(|&shard| ledgers.shards()[usize::from(shard)].is_resetting()) {
         refuse_older_builds(&fleet.survey, RESET_IN_SALVAGE_FORMAT)?;
     }
-    leave_out_cut_off(&mut fleet, &ledgers, &shards)?;
-    show(&fleet.survey, &ledgers, &shards);
-    if !args.consent.ask("salvage on that assumption")? {
-        return Ok(());
+    let (mut left, mut has_tried_again) = (shards.clone(), false);
+    loop {
+        leave_out_cut_off(&mut fleet, &ledgers, &left)?;
+        show(&fleet.survey, &ledgers, &left);
+        if !args.consent.ask("salvage on that assumption")? {
+            return Ok(());
+        }
+        let Err(failure) = drive(&mut fleet, &mut ledgers, Goal::Salvage, left.clone()) else {
+            break;
+        };
+        // Nodes take a moment to notice a cut. To go on without a disk takes a new report and a new yes.
+        left.retain(|&shard| !fleet.survey.has_witnesses(shard));
+        let is_cut = cut_off(&fleet.survey, &ledgers, &left).is_some_and(|it| !it.is_empty());
+        if !is_cut || std::mem::replace(&mut has_tried_again, true) {
+            return Err(failure);
+        }
+        println!(
+            "A broken link has held up the salvage of {}.\n",
+            words::list("shard", left.clone())
+        );
     }
-    drive(&mut fleet, &mut ledgers, Goal::Salvage, shards.iter().copied())?;
     println!("Salvaged, and serving: {}.", words::list("shard", shards));
     lost::mention(&fleet.survey);
     Ok(())
@@ -117,15 +132,7 @@ fn leave_out_cut_off(
     ledgers: &Ledgers,
     shards: &[ShardId],
 ) -> anyhow::Result<()> {
-    let cut_off = |survey: &Survey| {
-        let of_shard = |&shard: &ShardId| {
-            let mut salvage = Procedure::new(survey.membership(shard), shard, Goal::Salvage);
-            salvage.set_broken_links(survey.broken_links_of(shard));
-            salvage.cut_off(&ledgers.shards()[usize::from(shard)], &survey.reports(shard))
-        };
-        let by_shard = shards.iter().map(of_shard).collect::<Option<Vec<_>>>()?;
-        Some(BTreeSet::from_iter(by_shard.concat()))
-    };
+    let cut_off = |survey: &Survey| cut_off(survey, ledgers, shards);
     if fleet.wait_until(LINK_PATIENCE, |survey| cut_off(survey).is_some_and(|it| it.is_empty())) {
         return Ok(());
     }
@@ -140,6 +147,17 @@ fn leave_out_cut_off(
         fleet.survey.record(node, Contact::Failed("it is cut off from its peers".to_owned()));
     }
     Ok(())
+}
+
+/// The nodes that these shards must do without. `None` if one of them cannot.
+fn cut_off(survey: &Survey, ledgers: &Ledgers, shards: &[ShardId]) -> Option<BTreeSet<NodeId>> {
+    let of_shard = |&shard: &ShardId| {
+        let mut salvage = Procedure::new(survey.membership(shard), shard, Goal::Salvage);
+        salvage.set_broken_links(survey.broken_links_of(shard));
+        salvage.cut_off(&ledgers.shards()[usize::from(shard)], &survey.reports(shard))
+    };
+    let by_shard = shards.iter().map(of_shard).collect::<Option<Vec<_>>>()?;
+    Some(BTreeSet::from_iter(by_shard.concat()))
 }
 
 fn show(survey: &Survey, ledgers: &Ledgers, shards: &[ShardId]) {

@@ -19,6 +19,9 @@ impl Procedure {
     /// Those who must be left out for a write quorum to gather, the worst connected first. `None` if
     /// the rest would then be too few, or would lack the sources.
     pub fn cut_off(&self, ledger: &Ledger, reports: Reports) -> Option<Vec<NodeId>> {
+        if self.broken_links.is_empty() {
+            return Some(Vec::new());
+        }
         let (mut rest, mut left_out) = (reports.to_vec(), Vec::new());
         loop {
             match self.sources_if_quorate(ledger, &rest) {
@@ -49,7 +52,7 @@ impl Procedure {
         ledger: &Ledger,
         reports: Reports,
     ) -> Option<Vec<(NodeId, Report)>> {
-        let has_choice = !self.broken_links.is_empty() && self.goal != Goal::Salvage;
+        let has_choice = self.goal != Goal::Salvage;
         let left_out = if has_choice { self.cut_off(ledger, reports)? } else { Vec::new() };
         Some(reports.iter().copied().filter(|(node, _)| !left_out.contains(node)).collect())
     }

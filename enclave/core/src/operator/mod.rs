@@ -31,6 +31,7 @@ use crate::{
 /// An attempt is given up once one of its members has been missing for this many steps.
 const MOST_SILENT_STEPS: u32 = 10;
 /// Once a write quorum has gathered, the rest have this many steps. They can recover afterwards.
+/// A broken link that holds up the gathering has as long to mend.
 const MOST_LATE_STEPS: u32 = 50;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -122,6 +123,7 @@ struct Attempt {
     sources: Option<Vec<NodeId>>,
     silent_steps: u32,
     late_steps: u32,
+    cut_steps: u32,
 }
 
 type Reports<'a> = &'a [(NodeId, Report)];
@@ -289,8 +291,15 @@ impl Procedure {
         };
         let members = connected.iter().map(|(node, report)| (*node, report.incarnation)).collect();
         let (ballot, goal) = (ledger.next_ballot(), self.goal);
-        self.attempt =
-            Some(Attempt { ballot, goal, members, sources: None, silent_steps: 0, late_steps: 0 });
+        self.attempt = Some(Attempt {
+            ballot,
+            goal,
+            members,
+            sources: None,
+            silent_steps: 0,
+            late_steps: 0,
+            cut_steps: 0,
+        });
         self.spent = self.goal == Goal::Salvage;
         self.advance(ledger, reports)
     }
@@ -330,9 +339,9 @@ impl Procedure {
             }
             return self.conclude(attempt, ledger, &gathered);
         }
-        let is_cut =
-            || self.connected(ledger, &present).is_some_and(|rest| rest.len() < present.len());
-        if is_too_silent || (!has_quorum && is_cut()) {
+        let is_cut = !has_quorum && self.cut_off(ledger, &present).is_some_and(|it| !it.is_empty());
+        attempt.cut_steps = if is_cut { attempt.cut_steps + 1 } else { 0 };
+        if is_too_silent || attempt.cut_steps > MOST_LATE_STEPS {
             return Ok(Step::Send(Vec::new()));
         }
         if attempt.sources.is_none() && all_are_fenced {

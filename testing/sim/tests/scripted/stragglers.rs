@@ -1,7 +1,7 @@
 //! The operator's commands, when one member is slow, silent or cut off.
 
 use pawl_core::Goal::{Resume, Salvage, Stop};
-use pawl_core::{Entry, NodeId, Procedure, Record, Standing, Step, Tag};
+use pawl_core::{Entry, NodeId, Obstacle, Procedure, Record, Standing, Step, Tag};
 use pawl_sim::script::*;
 
 use crate::value;
@@ -39,6 +39,15 @@ fn a_reset_begins_again_when_a_link_is_cut_after_its_fence() {
 
     assert_eq!(finish(&mut shard, &mut reset, &ALL), Step::Done);
     assert_eq!(shard.read(&[A, B]), value("reset"));
+}
+
+#[test]
+fn a_salvage_ends_when_it_cannot_copy_a_disk_that_it_has_shown() {
+    let mut shard = Script::serving(5, 4);
+    shard.roll_back(&ALL, &shard.disks());
+    shard.cuts = vec![(D, E), (E, D)];
+    let mut salvage = shard.procedure(Salvage);
+    assert_eq!(finish(&mut shard, &mut salvage, &ALL), Step::Blocked(Obstacle::Interrupted));
 }
 
 #[test]

@@ -19,6 +19,7 @@ mod moves;
 mod notaries;
 mod observer;
 mod old_folders;
+mod old_release;
 mod one_core;
 mod operating;
 mod overload;

@@ -44,7 +44,7 @@ enum Stage {
         failures: u32,
         /// The sources at which a salvage has yet to begin its second look, and what that has found.
         again: Option<Vec<NodeId>>,
-        rivals: Option<Table>,
+        rivals: Option<Box<Table>>,
     },
     /// The records of the epochs below this, from this bucket on.
     Lifting(Epoch, u16),
@@ -201,7 +201,8 @@ impl Fenced {
                 *transfer = None;
             }
             if let Some(all) = again.take().filter(|_| self.rebuild.has_lifted_records()) {
-                (*sources, *rivals) = (all, Some(Table::new(self.rebuild.cached().settings())));
+                (*sources, *rivals) =
+                    (all, Some(Table::new(self.rebuild.cached().settings()).into()));
                 return self.poll(context);
             }
             if let Some(found) = rivals {

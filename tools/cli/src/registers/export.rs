@@ -1,19 +1,20 @@
 //! `pawl export`
 
+use std::fs::File;
 use std::io::{BufWriter, Write, stdout};
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::time::Instant;
 
 use anstream::eprintln;
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail};
 use indicatif::{ProgressBar, ProgressStyle};
 use pawl_client::Blocking;
 use pawl_core::{BUCKETS, Key, Operation, Outcome};
 use pawl_resp::{Refusal, shards_of_prefix};
-use tempfile::NamedTempFile;
 
+use super::draft::Draft;
 use super::line::Register;
-use super::target::{Target, locate};
+use super::target::{Target, locate, run_once};
 use super::window::{REGISTERS_AT_ONCE, Window};
 
 const LISTINGS_AT_ONCE: usize = 64;
@@ -25,8 +26,8 @@ pub struct Args {
     /// Export only the keys that begin with this text, such as 'm:{acme}:'. It is not a pattern
     #[arg(long, default_value = "", hide_default_value = true)]
     prefix: String,
-    /// Leave out lost registers. Without this they fail the export, so that it does not replace an
-    /// earlier one that may hold their last values
+    /// Leave out lost registers, and name any other that cannot be read though its shard can. Without
+    /// this they fail the export, so that it does not replace an earlier one that may hold their last values
     #[arg(long)]
     skip_lost: bool,
     #[command(flatten)]
@@ -43,13 +44,16 @@ pub fn run(args: Args) -> Result<()> {
     let started = Instant::now();
     let Counts { saved, lost } = match &args.file {
         None => export(&args, stdout())?,
+        // A pipe or a device must not be replaced by a file.
+        Some(path) if path.metadata().is_ok_and(|it| !it.is_file()) => {
+            let writing = || format!("writing {}", path.display());
+            export(&args, File::options().write(true).open(path).with_context(writing)?)?
+        }
         Some(path) => {
             let writing = || format!("writing {}", path.display());
-            let folder = path.parent().unwrap_or(Path::new("."));
-            let draft = NamedTempFile::new_in(folder).with_context(writing)?;
-            let counts = export(&args, draft.as_file())?;
-            draft.as_file().sync_all().with_context(writing)?;
-            draft.persist(path).with_context(writing)?;
+            let draft = Draft::of(path).with_context(writing)?;
+            let counts = export(&args, &draft.file)?;
+            draft.publish().with_context(writing)?;
             counts
         }
     };
@@ -63,20 +67,27 @@ pub fn run(args: Args) -> Result<()> {
 fn export(Args { target, prefix, skip_lost, .. }: &Args, output: impl Write) -> Result<Counts> {
     let client = target.connect_patiently()?;
     let (mut output, mut counts) = (BufWriter::with_capacity(1 << 20, output), Counts::default());
-    let mut reads = Window::new(&client, REGISTERS_AT_ONCE, |key, result| {
-        if let Err(Refusal::Lost(_)) = result {
-            ensure!(
-                skip_lost,
-                "a register is lost. Mend those that `pawl lost` lists, or use --skip-lost"
-            );
-            counts.lost += 1;
-            return Ok(());
-        }
-        let register = Register::from_read(key.expect("a read has a key"), result?);
+    let mut save = |key: &Key, outcome| {
+        let register = Register::from_read(key, outcome);
         // A versioned delete is kept, since it is what holds back the versions before it.
         if register.value.is_some() || register.version > 0 {
             output.write_all(register.to_line().as_bytes())?;
             counts.saved += 1;
+        }
+        anyhow::Ok(())
+    };
+    let mut unread = Vec::new();
+    let mut reads = Window::new(&client, REGISTERS_AT_ONCE, |key, result| {
+        let key = key.expect("a read has a key");
+        match result {
+            Err(Refusal::Lost(_)) if *skip_lost => counts.lost += 1,
+            Err(Refusal::Lost(_)) => {
+                bail!("a register is lost. Mend those that `pawl lost` lists, or use --skip-lost")
+            }
+            Err(Refusal::NoQuorum(shard)) if *skip_lost => unread.push((shard, key.clone())),
+            result => {
+                save(key, result.with_context(|| format!("reading {}", key.escape_ascii()))?)?
+            }
         }
         Ok(())
     });
@@ -85,6 +96,20 @@ fn export(Args { target, prefix, skip_lost, .. }: &Args, output: impl Write) -> 
         reads.push(shard, Operation::Read { key })
     });
     listed.and_then(|()| reads.finish()).context("the export is incomplete")?;
+    // No node says that a register is lost while a member that may have its value is away.
+    for (shard, key) in unread {
+        let listing = run_once(&client, shard, Operation::List { bucket: 0 });
+        listing.context("the export is incomplete")?;
+        match run_once(&client, shard, Operation::Read { key: key.clone() }) {
+            Err(Refusal::NoQuorum(_) | Refusal::Lost(_)) => {
+                eprintln!(
+                    "Left out {}, which cannot be read though its shard can.",
+                    key.escape_ascii()
+                )
+            }
+            result => save(&key, result.context("the export is incomplete")?)?,
+        }
+    }
     output.flush()?;
     Ok(counts)
 }

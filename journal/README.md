@@ -87,6 +87,16 @@ A page tells what was known when it was written. [The documents](../docs) tell w
 - [A client that only relayed kept a dead connection](bug-dead-link-kept.md).
 - [An idle cluster refused the fifth scan through one proxy](bug-fifth-scan-refused.md).
 - [An idle client lost the cluster when every node was replaced](bug-idle-client-loses-cluster.md).
+- [An old ledger was believed over the nodes](bug-old-ledger-believed.md).
+- [From far away, an old folder passed and a healthy cluster was down](bug-old-folder-far-away.md).
+- [A mistaken salvage outranked the right disks](bug-mistaken-salvage-outranks.md).
+- [A reset that was cut short came back in a salvage](bug-cut-short-reset-returns.md).
+- [An interrupted salvage spoilt the disks of a planned stop](bug-abandoned-salvage-spoils-resume.md).
+- [A pause after a fence made every member forget](bug-pause-after-fence.md).
+- [One bad member turned a command into a lasting halt](bug-one-member-holds-up-commands.md).
+- [A shard that was slow to lift could not be salvaged](bug-slow-lift.md).
+- [Values were lost within the dynamic bound](bug-values-without-a-disk.md): notaries now keep them all.
+- [Recovery filled a narrow link and kept almost nothing](bug-recovery-on-a-narrow-link.md): a page that is on its way is now waited for.
 - [A late copy of the library's write replaced what came after it](bug-late-copy-wins.md).
 - [A stock client's write that waited in a paused node undid a reset](bug-held-write-undoes-reset.md).
 - [A write that overlapped a reset was acknowledged and never stored](bug-announced-query-outlives-reset.md).
@@ -97,8 +107,6 @@ A page tells what was known when it was written. [The documents](../docs) tell w
 - [An interrupted export left the registers in a hidden file](bug-export-leaves-file.md).
 - [An import or an export gave up on a cluster that served](bug-backup-gives-up.md).
 - [A SET that a stock client sends again brings back an old value](bug-resent-set.md): why no server can prevent it.
-- [Values were lost within the dynamic bound](bug-values-without-a-disk.md): notaries now keep them all.
-- [Recovery filled a narrow link and kept almost nothing](bug-recovery-on-a-narrow-link.md): a page that is on its way is now waited for.
 - [`redis.asyncio` had no settings that keep an impostor out](bug-asyncio-trusts-the-system.md): it adds the cluster's authority to the system's.
 - [The saved list of users showed key prefixes](bug-prefixes-in-the-clear.md): `state/access.json` was only signed.
 - [A revoked password could still peek](bug-revoked-password-peeks.md): a login was checked against a quorum only once.

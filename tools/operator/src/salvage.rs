@@ -1,16 +1,18 @@
 //! `pawl salvage`.
 
+use std::collections::BTreeSet;
 use std::path::PathBuf;
 use std::time::Duration;
 
 use anstream::println;
 use anyhow::{bail, ensure};
-use pawl_core::{Goal, NodeId, Report, ShardId, ShardState, Standing};
+use pawl_core::{Goal, NodeId, Procedure, Report, ShardId, ShardState, Standing};
 
-use crate::drive::drive;
+use crate::drive::{LINK_PATIENCE, await_disks, drive};
 use crate::fleet::Fleet;
-use crate::ledgers::Ledgers;
-use crate::survey::Survey;
+use crate::ledgers::{Ledgers, refuse_if_old};
+use crate::require_format::refuse_older_builds;
+use crate::survey::{Contact, Survey};
 use crate::{Consent, lost, words};
 
 /// Short, since a shard is to serve within ten seconds of the command.
@@ -18,6 +20,8 @@ const PATIENCE: Duration = Duration::from_secs(3);
 const GRACE: Duration = Duration::from_secs(2);
 /// A replica that has just read its disk takes a moment to find that it has no witnesses.
 const SETTLING: Duration = Duration::from_secs(1);
+/// An older node would lift the version that a reset replaces, and so undo it.
+const RESET_IN_SALVAGE_FORMAT: u32 = 9;
 const LEFT_OUT: &str = "unreachable, LEFT OUT";
 
 /// Rebuild halted shards from their disks, which loses writes if too many are out of date
@@ -47,20 +51,41 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
     let mut fleet = Fleet::connect(&args.dir)?;
     let mut ledgers = Ledgers::lock(fleet.folder())?;
     fleet.muster(PATIENCE, GRACE);
+    await_disks(&mut fleet, &ledgers, Goal::Salvage);
     fleet.wait_until(SETTLING, |survey| {
         !doubtful(survey).into_iter().any(|shard| survey.has_write_quorum(shard))
     });
 
+    refuse_if_old(ledgers.shards(), &fleet.survey)?;
     let shards = choose(&fleet.survey, &args.shards)?;
     if shards.is_empty() {
         println!("There is nothing to salvage.");
         return Ok(());
     }
-    show(&fleet.survey, &ledgers, &shards);
-    if !args.consent.ask("salvage on that assumption")? {
-        return Ok(());
+    if shards.iter().any(|&shard| ledgers.shards()[usize::from(shard)].is_resetting()) {
+        refuse_older_builds(&fleet.survey, RESET_IN_SALVAGE_FORMAT)?;
     }
-    drive(&mut fleet, &mut ledgers, Goal::Salvage, shards.iter().copied())?;
+    let (mut left, mut has_tried_again) = (shards.clone(), false);
+    loop {
+        leave_out_cut_off(&mut fleet, &ledgers, &left)?;
+        show(&fleet.survey, &ledgers, &left);
+        if !args.consent.ask("salvage on that assumption")? {
+            return Ok(());
+        }
+        let Err(failure) = drive(&mut fleet, &mut ledgers, Goal::Salvage, left.clone()) else {
+            break;
+        };
+        // Nodes take a moment to notice a cut. To go on without a disk takes a new report and a new yes.
+        left.retain(|&shard| !fleet.survey.has_witnesses(shard));
+        let is_cut = cut_off(&fleet.survey, &ledgers, &left).is_some_and(|it| !it.is_empty());
+        if !is_cut || std::mem::replace(&mut has_tried_again, true) {
+            return Err(failure);
+        }
+        println!(
+            "A broken link has held up the salvage of {}.\n",
+            words::list("shard", left.clone())
+        );
+    }
     println!("Salvaged, and serving: {}.", words::list("shard", shards));
     lost::mention(&fleet.survey);
     Ok(())
@@ -99,6 +124,40 @@ fn choose(survey: &Survey, named: &[ShardId]) -> anyhow::Result<Vec<ShardId>> {
     }
     halted.retain(|shard| named.contains(shard));
     Ok(halted)
+}
+
+/// The others could not copy from such a node, so it is shown and treated as one that is unreachable.
+fn leave_out_cut_off(
+    fleet: &mut Fleet,
+    ledgers: &Ledgers,
+    shards: &[ShardId],
+) -> anyhow::Result<()> {
+    let cut_off = |survey: &Survey| cut_off(survey, ledgers, shards);
+    if fleet.wait_until(LINK_PATIENCE, |survey| cut_off(survey).is_some_and(|it| it.is_empty())) {
+        return Ok(());
+    }
+    let cuts = fleet.survey.describe_cuts(shards).unwrap_or_default();
+    let Some(nodes) = cut_off(&fleet.survey) else {
+        bail!(
+            "the nodes are cut off from one another: {cuts}.\n  Mend the network, and run this again. Nothing was changed."
+        )
+    };
+    println!("Leaving out {}, since {cuts}.", words::list("node", nodes.iter().copied()));
+    for node in nodes {
+        fleet.survey.record(node, Contact::Failed("it is cut off from its peers".to_owned()));
+    }
+    Ok(())
+}
+
+/// The nodes that these shards must do without. `None` if one of them cannot.
+fn cut_off(survey: &Survey, ledgers: &Ledgers, shards: &[ShardId]) -> Option<BTreeSet<NodeId>> {
+    let of_shard = |&shard: &ShardId| {
+        let mut salvage = Procedure::new(survey.membership(shard), shard, Goal::Salvage);
+        salvage.set_broken_links(survey.broken_links_of(shard));
+        salvage.cut_off(&ledgers.shards()[usize::from(shard)], &survey.reports(shard))
+    };
+    let by_shard = shards.iter().map(of_shard).collect::<Option<Vec<_>>>()?;
+    Some(BTreeSet::from_iter(by_shard.concat()))
 }
 
 fn show(survey: &Survey, ledgers: &Ledgers, shards: &[ShardId]) {
@@ -157,9 +216,18 @@ fn show(survey: &Survey, ledgers: &Ledgers, shards: &[ShardId]) {
     let stopped: Vec<_> = shards.iter().copied().filter(is_stopped).collect();
     if !stopped.is_empty() {
         println!(
-            "A planned stop is on record for {}. Try `{}` first: it assumes nothing.",
+            "A planned stop is on record for {}. Where a disk matches it, that disk alone is used,\n\
+             as `{}` would do, and nothing is assumed.",
             words::list("shard", stopped),
             words::command("resume", &survey.roster.dir)
+        );
+    }
+    let is_resetting = |&shard: &ShardId| ledgers.shards()[usize::from(shard)].is_resetting();
+    let resetting: Vec<_> = shards.iter().copied().filter(is_resetting).collect();
+    if !resetting.is_empty() {
+        println!(
+            "A reset that was cut short will take effect in {}.",
+            words::list("shard", resetting)
         );
     }
 }
@@ -168,6 +236,9 @@ fn replica_holdings(report: Option<&Report>) -> String {
     let Some(Report { usage, highest_epoch, digest, standing, lost, .. }) = report else {
         return LEFT_OUT.to_owned();
     };
+    if *standing == Standing::Loading {
+        return "has not read its disk, LEFT OUT".to_owned();
+    }
     let source = if standing.serving_epoch().is_some() { ", never restarted" } else { "" };
     let lost = if *lost > 0 { format!(" ({lost} lost)") } else { String::new() };
     let (registers, digest) = (words::registers(usage.registers), *digest as u32);

@@ -135,10 +135,22 @@ impl Survey {
         self.roster.manifest.shard_ids().all(|shard| self.has_write_quorum(shard))
     }
 
+    /// The shards of which the nodes that answer are not a read quorum.
+    pub fn shards_out_of_sight(&self) -> Vec<ShardId> {
+        let is_seen = |shard| self.membership(shard).is_read_quorum(|it| self.status(it).is_ok());
+        self.roster.manifest.shard_ids().filter(|&shard| !is_seen(shard)).collect()
+    }
+
     /// The shards of which the nodes that count are not a write quorum.
     pub fn shards_without_write_quorum(&self, counts: impl Fn(NodeId) -> bool) -> Vec<ShardId> {
         let shards = self.roster.manifest.shard_ids();
         shards.filter(|&shard| !self.membership(shard).is_write_quorum(&counts)).collect()
+    }
+
+    /// The nodes that have yet to read their copies of some of these shards.
+    pub fn loading(&self, shards: &[ShardId]) -> BTreeSet<NodeId> {
+        let reports = shards.iter().flat_map(|&shard| self.reports(shard));
+        reports.filter(|(_, report)| report.standing == Standing::Loading).map(|it| it.0).collect()
     }
 
     pub fn is_loading(&self) -> bool {

@@ -1,7 +1,7 @@
 //! What a vouch did not see must stay harmless, whenever it turns up.
 
 use pawl_core::Goal::{Resume, Salvage, Stop};
-use pawl_core::{Obstacle, ShardState, Step};
+use pawl_core::{Entry, Obstacle, Procedure, Record, ShardState, Step, Tag};
 use pawl_sim::script::Round::Store;
 use pawl_sim::script::*;
 
@@ -81,10 +81,15 @@ fn a_lift_that_was_vouched_for_stands_though_another_salvage_is_abandoned() {
 fn a_planned_stop_can_be_resumed_after_a_salvage_was_abandoned() {
     let mut shard = Script::serving(5, 4);
     shard.write(2, "two", &ALL);
-    shard.operate(Stop, &ALL);
-    shard.operate(Resume, &ALL);
+    let other = Record::new(b"other", Tag::NONE, None);
+    shard.carry_on(&mut Procedure::reset(shard.membership(), 0, other), &ALL);
     shard.operate(Stop, &ALL);
 
+    // Each disk has lost one of the two registers, so only their union is what was stopped.
+    for (node, mut disk) in ALL.into_iter().zip(shard.disks()) {
+        disk.retain(|(_, it)| matches!(it, Entry::Keep(it) if (it.key() == KEY) == (node == A)));
+        shard.restart(node, disk);
+    }
     // The salvage lifts version 2 on every disk, so none matches until a fence has lowered it.
     abandon_salvage(&mut shard);
     shard.roll_back(&ALL, &shard.disks());
@@ -237,22 +242,6 @@ fn a_replica_that_has_begun_to_salvage_no_longer_counts_as_remembering() {
     abandon_salvage(&mut shard);
 
     assert_eq!(shard.operate(Resume, &ALL), Step::Blocked(Obstacle::NotRemembered));
-}
-
-#[test]
-fn an_operator_who_has_lost_the_ledger_still_opens_a_higher_epoch() {
-    let mut shard = Script::serving(5, 4);
-    shard.operate(Stop, &ALL);
-    shard.operate(Resume, &ALL);
-    shard.write(0, "new", &ALL);
-    shard.roll_back(&ALL, &shard.disks());
-
-    for ballot in [4, 5] {
-        shard.ledger = Default::default();
-        let fences = shard.next_orders(&mut shard.procedure(Salvage), &ALL);
-        assert_eq!(fences[0].1.ballot, ballot);
-        shard.obey(&fences, &ALL);
-    }
 }
 
 /// A write whose coordinator dies when one replica has stored it.

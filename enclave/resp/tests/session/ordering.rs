@@ -57,7 +57,8 @@ fn shed_commands_do_nothing_keep_their_places_and_are_bounded() {
 
     let replies = client.settle();
     assert!(replies.starts_with("+OK\r\n"));
-    assert_eq!(replies.lines().filter(|line| line.starts_with("-TRYAGAIN")).count(), 2000);
+    let count = |prefix| replies.lines().filter(|line| line.starts_with(prefix)).count();
+    assert_eq!((count("-TRYAGAIN"), count("-ERR not run")), (1, 1999));
     client.node.is_shedding = false;
     assert_eq!(client.ask("GET a"), "$1\r\n1\r\n");
 }

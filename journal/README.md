@@ -118,3 +118,4 @@ A page tells what was known when it was written. [The documents](../docs) tell w
 - [A quiet client that had spent its hedges failed reads in a later outage](bug-spent-hedges.md).
 - [A node that died while it was busy failed most of a batch](bug-busy-node-dies.md).
 - [A readmission wrote a ledger that no command could read](bug-ledger-too-long.md).
+- [On a read-only shard, every write through the proxy was uncertain](bug-uncertain-on-full-disks.md).

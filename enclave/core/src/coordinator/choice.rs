@@ -31,6 +31,8 @@ enum Seat {
     Ready(u32),
     /// It has refused a request, so a write should ask first.
     Doubtful,
+    /// Its disk takes no writes, and is not counted on for any until this time.
+    Backlogged(Micros),
 }
 
 #[derive(Clone, Default)]
@@ -66,6 +68,10 @@ impl Choice {
 
     pub fn on_refusal(&mut self, shard: ShardId, node: NodeId, now: Micros) {
         self.set_seat(shard, node, Seat::Refusing(now.saturating_add(REFUSAL_MEMORY)));
+    }
+
+    pub fn on_backlog(&mut self, shard: ShardId, node: NodeId, now: Micros) {
+        self.set_seat(shard, node, Seat::Backlogged(now.saturating_add(REFUSAL_MEMORY)));
     }
 
     pub fn on_store_reply(&mut self, shard: ShardId, node: NodeId, has_stored: bool) {
@@ -143,6 +149,11 @@ impl Choice {
     pub fn may_answer(&self, shard: ShardId, node: NodeId, now: Micros) -> bool {
         let is_refusing = matches!(self.seat(shard, node), Some(Seat::Refusing(until)) if !is_due(until, REFUSAL_MEMORY, now));
         !(is_refusing || self.links[usize::from(node)].is_broken)
+    }
+
+    pub fn may_store(&self, shard: ShardId, node: NodeId, now: Micros) -> bool {
+        let is_backlogged = matches!(self.seat(shard, node), Some(Seat::Backlogged(until)) if !is_due(until, REFUSAL_MEMORY, now));
+        !is_backlogged && self.may_answer(shard, node, now)
     }
 
     pub fn is_absent(&self, shard: ShardId, node: NodeId, now: Micros) -> bool {

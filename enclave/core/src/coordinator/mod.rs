@@ -191,9 +191,8 @@ impl Coordinator {
             Ok((_, Answer::Stored { .. })) => {
                 self.shared.choice.on_store_reply(task.shard, from, true)
             }
-            Err(Refusal::Backlogged | Refusal::Outdated) => {
-                self.shared.choice.on_store_reply(task.shard, from, false)
-            }
+            Err(Refusal::Outdated) => self.shared.choice.on_store_reply(task.shard, from, false),
+            Err(Refusal::Backlogged) => self.shared.choice.on_backlog(task.shard, from, now),
             Err(Refusal::Recovering | Refusal::Stranded) => {
                 self.shared.choice.on_refusal(task.shard, from, now)
             }

@@ -87,7 +87,7 @@ fn time_to_refusal(operation: Operation, alive: NodeId, are_others_cut_off: bool
             assert_eq!(outcome, Outcome::Failed(Failure::NoQuorum));
             break;
         }
-        (0..alive).for_each(|node| rig.reply(node, Err(Refusal::Backlogged)));
+        (0..alive).for_each(|node| rig.reply(node, Err(Refusal::Outdated)));
     }
     rig.now - START
 }

@@ -66,6 +66,20 @@ fn a_write_is_told_of_a_loss_only_if_every_replica_has_the_newest_tag_bare() {
     }
 }
 
+/// A library's own deadline began sooner, so a refusal at the node's would leave its write uncertain.
+#[test]
+fn a_write_is_refused_early_if_too_many_disks_take_none() {
+    let mut rig = Rig::new(OUTSIDER);
+    rig.submit(write());
+    rig.answer(&[0, 1, 2], &unwritten(false));
+    while rig.coordinator.wake_at().is_some() {
+        [3, 4].into_iter().for_each(|node| rig.reply(node, Err(Refusal::Backlogged)));
+        rig.wake();
+    }
+    assert_eq!(rig.outcome(), Some(Outcome::Failed(Failure::NoQuorum)));
+    assert_eq!(rig.now - START, 400 * MILLISECOND);
+}
+
 #[test]
 fn a_refused_store_does_not_disturb_the_confirm_round() {
     let mut rig = confirming();

@@ -4,6 +4,7 @@ use std::fs::{self, File, TryLockError};
 use std::io;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use parking_lot::Mutex;
 use rustix::fs::{Mode, OFlags};
@@ -11,7 +12,7 @@ use rustix::io::Errno;
 
 use crate::format::BadHeader;
 use crate::reader::Reader;
-use crate::{Error, Salt, SealingKey};
+use crate::{Error, LoadWatch, Salt, SealingKey};
 
 const SEGMENT_EXTENSION: &str = "seg";
 /// A smaller copy of a segment has this name until it is whole.
@@ -26,6 +27,7 @@ pub struct Folder {
     path: PathBuf,
     pub(crate) key: SealingKey,
     pub(crate) draw_salt: Box<dyn Fn() -> Salt + Send + Sync>,
+    pub(crate) watch: Arc<LoadWatch>,
     /// The lock is on the directory itself, so there is no lock file to lose or to copy.
     locked: Mutex<File>,
 }
@@ -41,10 +43,20 @@ impl Folder {
     ) -> Result<Folder, Error> {
         let (path, draw_salt) = (path.to_owned(), Box::new(draw_salt));
         match create_and_lock(&path) {
-            Ok(locked) => Ok(Folder { path, key, draw_salt, locked: Mutex::new(locked) }),
+            Ok(locked) => Ok(Folder {
+                path,
+                key,
+                draw_salt,
+                watch: Arc::default(),
+                locked: Mutex::new(locked),
+            }),
             Err(TryLockError::WouldBlock) => Err(Error::Locked(path)),
             Err(TryLockError::Error(cause)) => Err(Error::Folder { path, cause }),
         }
+    }
+
+    pub fn watch(&self) -> Arc<LoadWatch> {
+        Arc::clone(&self.watch)
     }
 
     pub(crate) fn path(&self) -> &Path {

@@ -1,4 +1,4 @@
-//! Whether the disk takes writes, as the writer's attempts show it.
+//! Whether the disk answers, as the loader's progress and the writer's attempts show it.
 
 use std::io;
 use std::io::ErrorKind::{FileTooLarge, QuotaExceeded, StorageFull};
@@ -9,31 +9,44 @@ use std::time::{Duration, Instant};
 
 /// No client waits this long for a write, so a disk that does is of no more use than a failing one.
 const HUNG_AFTER: Duration = Duration::from_secs(2);
+/// The loader runs at a low priority, and may have to flush a folder that has just been copied.
+const LOAD_HUNG_AFTER: Duration = Duration::from_secs(10);
 const IDLE: u64 = u64::MAX;
 
+/// Lets another thread see that a load has stopped making progress.
+#[derive(Default)]
+pub struct LoadWatch(pub(crate) Stopwatch);
+
+#[derive(Default)]
 pub(crate) struct Health {
     has_failed: AtomicBool,
     is_full: AtomicBool,
-    /// When the attempt that is under way began, in microseconds since `started`.
-    busy_since: AtomicU64,
-    started: Instant,
+    attempt: Stopwatch,
+}
+
+/// Times the step that is under way, if there is one.
+pub(crate) struct Stopwatch {
+    /// In microseconds since `made`.
+    began: AtomicU64,
+    made: Instant,
+}
+
+impl LoadWatch {
+    pub fn hangs(&self) -> bool {
+        self.0.is_past(LOAD_HUNG_AFTER)
+    }
 }
 
 impl Health {
-    pub fn new() -> Health {
-        let (has_failed, is_full) = Default::default();
-        Health { has_failed, is_full, busy_since: IDLE.into(), started: Instant::now() }
-    }
-
     /// Makes one attempt to write to the folder, and says whether it succeeded.
     pub fn observe(&self, folder: &Path, write: impl FnOnce() -> io::Result<()>) -> bool {
-        self.busy_since.store(self.now(), Relaxed);
+        self.attempt.start();
         let outcome = write();
         let kind = outcome.as_ref().err().map(io::Error::kind);
         let is_full = matches!(kind, Some(StorageFull | QuotaExceeded | FileTooLarge));
         self.is_full.store(is_full, Relaxed);
         let (had_failed, had_hung) = (self.has_failed.swap(kind.is_some(), Relaxed), self.hangs());
-        self.busy_since.store(IDLE, Relaxed);
+        self.attempt.stop();
         match &outcome {
             Err(error) if !had_failed => {
                 let folder = folder.display();
@@ -55,11 +68,31 @@ impl Health {
     }
 
     fn hangs(&self) -> bool {
-        let since = self.busy_since.load(Relaxed);
-        since != IDLE && Duration::from_micros(self.now().saturating_sub(since)) > HUNG_AFTER
+        self.attempt.is_past(HUNG_AFTER)
+    }
+}
+
+impl Stopwatch {
+    pub fn start(&self) {
+        self.began.store(self.now(), Relaxed);
+    }
+
+    pub fn stop(&self) {
+        self.began.store(IDLE, Relaxed);
+    }
+
+    pub fn is_past(&self, limit: Duration) -> bool {
+        let began = self.began.load(Relaxed);
+        began != IDLE && Duration::from_micros(self.now().saturating_sub(began)) > limit
     }
 
     fn now(&self) -> u64 {
-        self.started.elapsed().as_micros() as u64
+        self.made.elapsed().as_micros() as u64
+    }
+}
+
+impl Default for Stopwatch {
+    fn default() -> Stopwatch {
+        Stopwatch { began: IDLE.into(), made: Instant::now() }
     }
 }

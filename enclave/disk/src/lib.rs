@@ -40,6 +40,7 @@ pub use compact::{Compactor, Live};
 pub use error::Error;
 pub use folder::Folder;
 pub use format::{FORMAT_VERSION, Salt, SealingKey};
+pub use health::LoadWatch;
 pub use load::{Loaded, Summary};
 pub use log::DiskLog;
 pub use reader::decode_segment;

@@ -78,12 +78,22 @@ impl Folder {
     /// The serial of the manifest that the log was written under. Under an older one, the node
     /// would take the records of shards that have since come to it for garbage.
     pub fn manifest_serial(&self) -> Result<u64, Error> {
-        let number = |path: &PathBuf| match self.read_header(path)? {
-            Err(BadHeader::Unreadable) => number_in_name(path),
-            header => header.ok(),
+        let number = |path: &PathBuf| {
+            self.note_progress();
+            match self.read_header(path)? {
+                Err(BadHeader::Unreadable) => number_in_name(path),
+                header => header.ok(),
+            }
         };
+        self.note_progress();
         let paths = self.list().map_err(|cause| self.unusable(cause))?;
-        Ok(paths.iter().filter_map(number).max().map_or(0, manifest_serial))
+        let highest = paths.iter().filter_map(number).max();
+        self.watch.0.stop();
+        Ok(highest.map_or(0, manifest_serial))
+    }
+
+    fn note_progress(&self) {
+        self.watch.0.start();
     }
 
     fn unusable(&self, cause: io::Error) -> Error {
@@ -120,6 +130,7 @@ impl Folder {
 
         // The segments' names must outlast a power cut, as their contents will.
         loaded.folder.sync().map_err(|cause| loaded.folder.unusable(cause))?;
+        loaded.folder.watch.0.stop();
         Ok(loaded)
     }
 }
@@ -132,9 +143,11 @@ impl Loaded {
 
     /// Looks at every header, and returns this node's segments in log order.
     fn survey(&mut self) -> Result<Vec<PathBuf>, Error> {
+        self.folder.note_progress();
         remove(&self.folder.draft_path()).ok();
         let mut ours = Vec::new();
         for path in self.folder.list().map_err(|cause| self.folder.unusable(cause))? {
+            self.folder.note_progress();
             match self.folder.read_header(&path) {
                 None => self.summary.ignored += 1,
                 Some(Ok(number)) => ours.push((number, path)),
@@ -185,6 +198,7 @@ impl Loaded {
         }
         shards.into_par_iter().for_each(|(shard, parts)| {
             parts.into_iter().for_each(|part| deliver(shard, part));
+            self.folder.note_progress();
         });
     }
 }
@@ -217,7 +231,7 @@ impl Decoded {
             is_unflushed: flushed.is_err(),
             ..Decoded::default()
         };
-        for (shard, entry) in reader.by_ref().flatten() {
+        for (shard, entry) in reader.by_ref().inspect(|_| folder.note_progress()).flatten() {
             decoded.shards.entry(shard).or_default().push(entry);
             decoded.entries += 1;
         }
@@ -290,6 +304,33 @@ mod tests {
         drop(compactor);
         drop(node);
         load(File::sync_data);
+    }
+
+    #[test]
+    fn a_load_is_timed_while_it_waits_for_the_disk_and_not_after_it_has_ended() {
+        static HANG: std::sync::Barrier = std::sync::Barrier::new(2);
+        let state = tempfile::tempdir().unwrap();
+        let (_, header) = Cipher::create(&[1; 32], [0; 32], FORMAT_VERSION, 0).unwrap();
+        fs::write(state.path().join("first.seg"), header).unwrap();
+        let folder = Folder::lock(state.path(), [1; 32], rand::random).unwrap();
+        let watch = folder.watch();
+        let is_timed = || {
+            thread::sleep(Duration::from_millis(2));
+            watch.0.is_past(Duration::from_millis(1))
+        };
+        folder.manifest_serial().unwrap();
+        assert!(!is_timed(), "the wait for a manifest is not the disk's");
+
+        let flush: Flush = |_| {
+            HANG.wait();
+            HANG.wait();
+            Ok(())
+        };
+        let loader = thread::spawn(move || folder.load_and_flush(|_, _| (), flush).is_ok());
+        HANG.wait();
+        let was_timed = is_timed();
+        HANG.wait();
+        assert!(loader.join().unwrap() && was_timed && !is_timed());
     }
 
     #[test]

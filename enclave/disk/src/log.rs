@@ -87,7 +87,7 @@ impl Loaded {
         let shared = Arc::new(Shared {
             folder,
             queue: Queue::default(),
-            health: Health::new(),
+            health: Health::default(),
             catalog: catalog.into(),
             reserve: Mutex::default(),
             next_number: next_number.into(),

@@ -24,6 +24,7 @@ pub(crate) fn load(
     state: Folder,
     adopted: &Receiver<Vec<Replica>>,
 ) -> anyhow::Result<Compactor> {
+    node.shards.load_watch.get_or_init(|| state.watch());
     await_manifest(node, state.manifest_serial()?, adopted)?;
     let (began, (shards, layout)) = (Instant::now(), node.begin_loading());
     let empty = |shard: ShardId| (shard, Mutex::new(Cache::new(&layout.settings)));

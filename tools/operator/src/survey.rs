@@ -117,6 +117,12 @@ impl Survey {
         failing.map(|(node, _)| node).collect()
     }
 
+    pub fn at_quota(&self) -> Vec<NodeId> {
+        let full =
+            self.present().filter(|(node, it)| it.alarms.contains(&Alarm::AtMemoryQuota(*node)));
+        full.map(|(node, _)| node).collect()
+    }
+
     pub fn is_complete(&self) -> bool {
         self.absent().next().is_none()
     }

@@ -16,6 +16,7 @@ mod cache;
 mod fenced;
 mod lives;
 mod pull;
+mod quota;
 mod rebuild;
 mod recovering;
 mod release;
@@ -425,10 +426,11 @@ impl Replica {
         Some(keys.into_iter().take(limit).map(Key::new).collect())
     }
 
-    /// While set, writes that would take more memory are told that there is no room.
+    /// While set, writes that would take more memory are told that there is no room, and this
+    /// member soon stops taking those that the others complete without it.
     pub fn set_at_quota(&mut self, at_quota: bool) {
         if let State::Serving(serving) = &mut self.state {
-            serving.at_quota = at_quota;
+            serving.quota = serving.quota.reviewed(at_quota, serving.table());
         }
     }
 

@@ -2,6 +2,7 @@
 
 use super::lives::Lives;
 use super::pull::{Arrival, Progress, Puller};
+use super::quota::Quota;
 use super::rebuild::Rebuild;
 use super::release::Release;
 use super::search::Search;
@@ -30,7 +31,7 @@ pub(super) struct Serving {
     table: Table,
     /// The last position that this replica appended at.
     logged: Position,
-    pub at_quota: bool,
+    pub quota: Quota,
     catch_up: Option<Transfer>,
     catch_up_at: Option<Micros>,
     catch_ups: usize,
@@ -61,7 +62,7 @@ impl Serving {
             epoch,
             table,
             logged: 0,
-            at_quota: false,
+            quota: Quota::default(),
             catch_up: None,
             catch_up_at: None,
             catch_ups: 0,
@@ -110,6 +111,9 @@ impl Serving {
             Request::Query { .. } | Request::Store { .. } if log.is_backlogged() => {
                 return Err(Refusal::Backlogged);
             }
+            Request::Store { record, .. } if self.quota.refuses(&record, &self.table) => {
+                return Err(Refusal::Backlogged);
+            }
             Request::Read { key, have } => match self.table.get(&key) {
                 register if from == me.node && register.is_none_or(Register::is_settled) => {
                     Answer::AtRest(read(register, have), self.table.totals().secret_digest)
@@ -130,7 +134,7 @@ impl Serving {
             Request::Store { record, .. } => {
                 self.learn(&record, false, me.shard, log);
                 after = self.logged;
-                Answer::Stored { incarnation: me.incarnation, at_quota: self.at_quota }
+                Answer::Stored { incarnation: me.incarnation, at_quota: self.quota.is_reached() }
             }
             Request::Confirm { key, confirmation, .. } => {
                 if Tag::of(self.table.newest(&key)) < confirmation.tag {
@@ -248,7 +252,7 @@ impl Serving {
             tag: Tag::of(newest),
             is_settled: register.is_none_or(Register::is_settled),
             has_value: newest.is_some_and(|record| record.content() != Content::Tombstone),
-            no_room: self.at_quota && grows,
+            no_room: self.quota.is_reached() && grows,
             blocker: newest.filter(|record| record.tag().version >= version.max(1)).cloned(),
         }
     }
@@ -283,7 +287,8 @@ impl Serving {
             // That member may have refused, or may have come by a record since.
             self.searched.drain(..self.searched.len().min(1));
         }
-        self.catch_up.take_if(|transfer| transfer.poll(context) != Progress::Running);
+        let is_full = self.quota.is_spent(&self.table);
+        self.catch_up.take_if(|transfer| is_full || transfer.poll(context) != Progress::Running);
     }
 
     /// Looks for lost registers wherever it has not looked yet, as on a disk that has come back.

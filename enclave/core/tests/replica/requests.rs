@@ -48,6 +48,30 @@ fn at_the_quota_there_is_room_for_a_rewrite_that_is_no_larger() {
 }
 
 #[test]
+fn at_the_quota_a_member_takes_the_writes_under_way_and_then_stops_growing() {
+    let large = |key: u16, counter| Record::new(&key.to_le_bytes(), tag(counter), Some(&[0; 4000]));
+    let mut rig = Rig::serving(ME, &[]);
+    let store = |rig: &mut Rig, record| {
+        rig.replica.set_at_quota(true);
+        rig.ask(1, Request::Store { epoch: EPOCH, record }).is_ok()
+    };
+    let taken = (0..1000).filter(|&key| store(&mut rig, large(key, 1))).count();
+    assert!((32..100).contains(&taken), "it took {taken}");
+    assert!(store(&mut rig, large(0, 2)), "a rewrite needs no room");
+
+    // Nor does it fetch what it has refused, until there is room.
+    let mut peers = [(1, Rig::serving(1, &Vec::from_iter((0..1000).map(|key| large(key, 1)))))];
+    let mut catch_up = |rig: &mut Rig| {
+        rig.now += 10_000_000;
+        (0..500).for_each(|_| rig.exchange(&mut peers));
+        rig.report().usage.registers
+    };
+    assert_eq!(catch_up(&mut rig), taken as u64);
+    rig.replica.set_at_quota(false);
+    assert_eq!(catch_up(&mut rig), 1000);
+}
+
+#[test]
 fn a_peek_carries_a_large_value_only_if_it_is_wanted() {
     let large = Record::new(b"large", tag(1), Some(&[0; 1_000]));
     let rig = Rig::serving(ME, &[record(1), large]);

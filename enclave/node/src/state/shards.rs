@@ -8,7 +8,7 @@ use pawl_core::{
     Cache, Entry, Log, Membership, Message, NodeId, Peeked, Position, Record, Refusal, Replica,
     Report, Response, Settings, ShardId, Tag, Usage, hot_shard,
 };
-use pawl_disk::{DiskLog, Live};
+use pawl_disk::{DiskLog, Live, LoadWatch};
 use pawl_trust::Enclave;
 
 use crate::layout::Layout;
@@ -20,6 +20,7 @@ pub(crate) struct Shards {
     enclave: Arc<dyn Enclave>,
     buckets: u16,
     pub log: LateLog,
+    pub load_watch: OnceLock<Arc<LoadWatch>>,
 }
 
 #[derive(Default)]
@@ -64,7 +65,14 @@ impl Shards {
             Slot { replica: Mutex::new(replica), ..slot }
         };
         let slots = (0..).zip(&settings.memberships).map(slot).collect();
-        Shards { slots, node, enclave, buckets: settings.buckets, log: LateLog::default() }
+        Shards {
+            slots,
+            node,
+            enclave,
+            buckets: settings.buckets,
+            log: LateLog::default(),
+            load_watch: OnceLock::new(),
+        }
     }
 
     /// Takes up the memberships that have changed. Returns the replicas and notaries that have no
@@ -121,6 +129,14 @@ impl Shards {
                     }
                 });
             }
+        }
+    }
+
+    /// Whether the operator's commands must do without this disk for now.
+    pub fn is_disk_failing(&self) -> bool {
+        match self.log.0.get() {
+            Some(log) => log.is_failing() || !log.is_whole(),
+            None => self.load_watch.get().is_some_and(|watch| watch.hangs()),
         }
     }
 

@@ -340,7 +340,7 @@ impl StatusLoop {
         if cost >= self.quota_bytes {
             alarms.push(Alarm::AtMemoryQuota(node.id));
         }
-        if node.shards.log.0.get().is_some_and(|log| log.is_failing() || !log.is_whole()) {
+        if node.shards.is_disk_failing() {
             alarms.push(Alarm::DiskFailing(node.id));
         }
         Status {

@@ -148,6 +148,27 @@ fn at_the_memory_quota_growth_is_refused_until_something_is_deleted() {
     heals(client, &format!("SET k{written} {value}"), "OK");
 }
 
+#[test]
+fn one_node_at_its_quota_stops_growing_and_no_other_can_then_be_stopped() {
+    let mut cluster = launch();
+    cluster.kill(&[4]);
+    cluster.set_node_args(&["--max-memory=1"]);
+    start(&cluster, &[4]);
+    cluster.wait_until_whole().unwrap();
+    let (client, value) = (&mut connect(&cluster, 0), "x".repeat(4096));
+    let mut write = |keys: std::ops::Range<u64>| {
+        keys.for_each(|key| heals(client, &format!("SET k{key} {value}"), "OK"))
+    };
+    write(0..300);
+    await_alarm(&cluster, "memory-quota", 4);
+    assert_says(&fails(&cluster, "status --can-stop 2"), "raise --max-memory on node 4");
+    assert!(cluster.can_stop(4).unwrap());
+
+    write(300..3000);
+    assert!(cluster.metric(4, "pawl_registers").unwrap() < 2500);
+    assert_eq!(ask(&mut connect(&cluster, 4), "GET k2999"), value);
+}
+
 /// Sends a pipeline of each depth while node 0's last peer is held still, and counts what each has
 /// shed. Reads of one key run one at a time, so these never fill the coordinator.
 fn shed_after_a_stall(cluster: &Cluster, depths: &[usize]) -> Vec<usize> {

@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use anstream::println;
 use anyhow::ensure;
-use pawl_core::{NodeId, ShardState};
+use pawl_core::{Membership, NodeId, Report, ShardState};
 
 pub use self::health::Health;
 use crate::fleet::Fleet;
@@ -97,6 +97,7 @@ fn can_stop(fleet: &Fleet, node: NodeId) -> anyhow::Result<bool> {
 
     let stays = |other| survey.status(other).is_ok_and(|it| !it.is_stopping);
     let (mut without_quorum, mut without_values) = (Vec::new(), Vec::new());
+    let (full, mut without_room) = (survey.at_quota(), Vec::new());
     for shard in manifest.shard_ids() {
         let mut reports = survey.reports(shard);
         reports.retain(|&(other, _)| other != node && stays(other));
@@ -105,6 +106,11 @@ fn can_stop(fleet: &Fleet, node: NodeId) -> anyhow::Result<bool> {
             || survey.is_split(shard, &reports)
         {
             without_quorum.push(shard);
+        } else if has_room(membership, &survey.reports(shard), &full)
+            && !has_room(membership, &reports, &full)
+        {
+            // A shard that has no room as it is loses nothing, and restarts are how it gets some.
+            without_room.push(shard);
         } else if membership.contains(node) {
             let is_stopping = |&other: &NodeId| survey.status(other).is_ok() && !stays(other);
             let leavers = membership.members().iter().copied().filter(is_stopping).chain([node]);
@@ -128,6 +134,13 @@ fn can_stop(fleet: &Fleet, node: NodeId) -> anyhow::Result<bool> {
         if let Some(cuts) = cuts {
             println!("Links are cut: {cuts}.");
         }
+    } else if !without_room.is_empty() {
+        println!(
+            "No: without node {node} there is no write quorum with room for {}. First raise \
+             --max-memory on {}.",
+            words::list("shard", without_room),
+            words::list("node", full)
+        );
     } else if !without_values.is_empty() {
         println!(
             "No: node {node} may have the last copy of values that are missing from {}. Once it \
@@ -140,4 +153,9 @@ fn can_stop(fleet: &Fleet, node: NodeId) -> anyhow::Result<bool> {
         return Ok(true);
     }
     Ok(false)
+}
+
+fn has_room(membership: &Membership, reports: &[(NodeId, Report)], full: &[NodeId]) -> bool {
+    let with_room = reports.iter().copied().filter(|(node, _)| !full.contains(node));
+    ShardState::of(membership, &Vec::from_iter(with_room)) == ShardState::Serving
 }

@@ -15,7 +15,7 @@ A rebuild counted a register's old and new records both as live. And compaction 
   A log that is over the limit because its data has shrunk is only kept from growing.
 - A rebuild counts each register once.
 - On a full disk the node *squeezes* its segments, newest first. It replaces each by a copy without the records that a later entry on the disk makes void.
-  Memory cannot say which those are, since their successors may be in the stuck queue. The room for one copy comes from a reserve, which is a file with no name.
+  Memory cannot say which those are, since their successors may be in the stuck queue. The room for one copy comes from a reserve file. At first that had no name, which lost its room to a disk that filled while the node was off.
 
 In the same run the logs now stayed between 35 and 42 MiB.
 

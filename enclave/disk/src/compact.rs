@@ -240,8 +240,8 @@ impl Task {
         let spend =
             |segment: Closed| Spent { found: self.count(&segment), segment, overrides: true };
         self.delete(&Vec::from_iter(replaced.into_iter().map(spend)))?;
-        // The reserve may be on a volume that has been taken away.
-        self.shared.reserve.lock().spend();
+        // The reserve may be gone too, or be a copy that takes no room.
+        self.shared.reserve.lock().spend(&self.shared.folder);
         self.shared.losses_made_good.store(losses, SeqCst);
         Ok(())
     }
@@ -296,7 +296,7 @@ impl Task {
         let mut reserve = self.shared.reserve.lock();
         if self.shared.health.is_full() && Instant::now() >= self.squeeze_at.get() {
             let began = Instant::now();
-            reserve.spend();
+            reserve.spend(&self.shared.folder);
             let freed_bytes = squeeze(&self.shared, &*self.live);
             if freed_bytes > 0 {
                 tracing::warn!(freed_bytes, "the disk was full; dropped the garbage from the log");

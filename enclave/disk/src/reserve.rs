@@ -2,14 +2,17 @@
 
 use std::fs::File;
 
-use rustix::fs::{FallocateFlags, fallocate};
+use rustix::fs::{FallocateFlags, Mode, OFlags, fallocate};
 
 use crate::Folder;
+use crate::folder::remove;
 
-/// A file that has no name, so that no copy of the folder includes it and no crash leaves it behind.
+/// The file outlasts the process, since the disk may fill while the node is off.
+const NAME: &str = "reserve";
+
 #[derive(Default)]
 pub(crate) struct Reserve {
-    file: Option<File>,
+    /// How much this run has set aside.
     bytes: u64,
 }
 
@@ -19,16 +22,20 @@ impl Reserve {
         if bytes <= self.bytes {
             return;
         }
-        self.file = self.file.take().or_else(|| tempfile::tempfile_in(folder.path()).ok());
-        let Some(file) = &self.file else { return };
-        match fallocate(file, FallocateFlags::empty(), 0, bytes) {
+        let flags =
+            OFlags::WRONLY | OFlags::CREATE | OFlags::CLOEXEC | OFlags::NONBLOCK | OFlags::NOFOLLOW;
+        let file = rustix::fs::open(folder.path().join(NAME), flags, Mode::RUSR | Mode::WUSR);
+        let Ok(file) = file.map(File::from) else { return };
+        let Ok(before) = file.metadata() else { return };
+        match fallocate(&file, FallocateFlags::empty(), 0, bytes) {
             Ok(()) => self.bytes = bytes,
             // It may have taken all that there was.
-            Err(_) => drop(file.set_len(self.bytes)),
+            Err(_) => drop(file.set_len(before.len())),
         }
     }
 
-    pub fn spend(&mut self) {
-        *self = Reserve::default();
+    pub fn spend(&mut self, folder: &Folder) {
+        remove(&folder.path().join(NAME)).ok();
+        self.bytes = 0;
     }
 }

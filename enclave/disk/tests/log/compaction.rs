@@ -1,3 +1,5 @@
+use std::fs;
+use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::sync::Arc;
 use std::thread;
@@ -28,6 +30,19 @@ fn the_folder_shrinks_and_keeps_every_live_record() {
     let compactor = store.compact();
     write_cold_then_hot(&store);
     assert_shrinks_and_survives(compactor, store, state.path());
+}
+
+#[test]
+fn room_for_one_segment_stays_set_aside_while_the_node_is_off() {
+    let state = tempdir().unwrap();
+    let store = Store::open(state.path());
+    store.write(0..500, 1);
+    let (compactor, reserve) = (store.compact(), state.path().join("reserve"));
+    let first_bytes = fs::metadata(&files(state.path())[0]).unwrap().len();
+    let is_set_aside = || fs::metadata(&reserve).is_ok_and(|it| it.blocks() * 512 >= first_bytes);
+    wait_until(is_set_aside);
+    drop((compactor, store));
+    assert!(is_set_aside());
 }
 
 #[test]

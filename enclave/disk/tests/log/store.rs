@@ -104,9 +104,10 @@ pub fn record(register: u16, counter: u64) -> Record {
     Record::new(key.as_bytes(), Tag { counter, ..Tag::NONE }, Some(&b"a secret".repeat(500)))
 }
 
-/// The files of a folder, oldest segment first.
+/// The files of a folder but for its reserve, oldest segment first.
 pub fn files(path: &Path) -> Vec<PathBuf> {
     let mut files: Vec<_> = fs::read_dir(path).unwrap().map(|file| file.unwrap().path()).collect();
+    files.retain(|file| !file.ends_with("reserve"));
     files.sort();
     files
 }

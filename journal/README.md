@@ -75,14 +75,26 @@ A page tells what was known when it was written. [The documents](../docs) tell w
 - [A log that outgrew its disk, and stayed full](bug-log-outgrows-disk.md): slow flushes starved compaction, and a recovery counted its data twice.
 - [A hung disk that raised no alarm, and silenced its node](bug-hung-disk.md): `--can-stop` counted on it, and the status loop waited for it.
 - [A plan that overwrote keys, and an addition that was cut short](bug-plan-and-add-overwrite-keys.md): `plan` looked only for `node-0`, and a killed `add` left a node that could not start.
+- [A lone `--finish` called a working password revoked](bug-lone-finish.md): a new user inherited its namesake's unconfirmed rotation.
+- [A long list of users locked the operator out](bug-long-list-of-users.md): it was signed though no frame could carry it.
+- [Strangers could hold a gigabyte in unfinished handshakes](bug-strangers-hold-memory.md): TLS buffers were outside every budget.
+- [A log that was not read hung the node, and a stranger could fill it](bug-blocked-log.md): every thread wrote to standard error itself.
+- [The observer's hello could take gigabytes](bug-observers-hello.md): its limits began only after the handshake.
+- [A few megabytes of requests made gigabytes of replies](bug-replies-built-at-once.md): the budget was applied only at the end of a turn.
+- [The proxy kept stuck clients, and dropped prompt ones](bug-proxy-keeps-stuck-clients.md): it had no timeout, and its budget punished the newcomer.
 - [A node that had once stalled failed requests when it died](bug-stall-then-death.md).
 - [One frozen node left most of a batch of rotations uncertain](bug-burst-of-rotations.md).
 - [A client that only relayed kept a dead connection](bug-dead-link-kept.md).
 - [An idle cluster refused the fifth scan through one proxy](bug-fifth-scan-refused.md).
 - [An idle client lost the cluster when every node was replaced](bug-idle-client-loses-cluster.md).
+- [`redis.asyncio` had no settings that keep an impostor out](bug-asyncio-trusts-the-system.md): it adds the cluster's authority to the system's.
+- [The saved list of users showed key prefixes](bug-prefixes-in-the-clear.md): `state/access.json` was only signed.
+- [A revoked password could still peek](bug-revoked-password-peeks.md): a login was checked against a quorum only once.
 - [Earlier lives that waited for a vouch crossed a move, and served a retired version](bug-late-vouch-revives-clones.md).
 - [A readmission replaced five true disks with the memory of two outlived lives](bug-readmit-from-frozen-clones.md).
 - [Lives from before `resume --clone-safe` served a retired version](bug-lives-from-before-the-option.md).
 - [One full disk made `readmit` refuse the other nodes](bug-readmit-behind-full-disk.md).
 - [`readmit` did its work, and then held the ledger for a minute](bug-readmit-waits-a-minute.md).
 - [A quota that did not bound its node](bug-quota-of-one-node.md): a full node took every write that its peers had room for, and `--can-stop` counted on it.
+- [A quiet client that had spent its hedges failed reads in a later outage](bug-spent-hedges.md).
+- [A node that died while it was busy failed most of a batch](bug-busy-node-dies.md).

@@ -27,6 +27,15 @@ groups:
           summary: Shard {{ $labels.shard }} serves neither reads nor writes.
           runbook: docs/runbook.md#a-shard-is-unavailable
 
+      # Only its members report on a shard, so the rule above has nothing to test once they are all off.
+      - alert: PawlShardsSilent
+        expr: max(pawl_shards) - (count(count by (shard) (pawl_shard_state)) or vector(0)) > 0
+        for: 15s
+        labels: {severity: critical}
+        annotations:
+          summary: No member of {{ $value }} shards reports. `pawl status` names them.
+          runbook: docs/runbook.md#a-shard-is-unavailable
+
       - alert: PawlShardReadOnly
         expr: |
           max by (shard) (pawl_shard_state{state="read-only"}) == 1

@@ -72,6 +72,19 @@ tests:
           - {labels: '{alertname="PawlShardUnavailable"}', value: 1}
           - {labels: '{alertname="PawlShardReadOnly"}', value: 1}
 
+  - name: a shard whose members have all gone is missed
+    interval: 10s
+    input_series:
+      - {series: *up, values: 1x6}
+      - {series: 'pawl_shards{instance="a"}', values: 2x6}
+      - {series: 'pawl_shard_state{instance="a",shard="0",state="serving"}', values: 1x6}
+      - {series: 'pawl_shard_state{instance="b",shard="1",state="serving"}', values: 1 1 1 1 stale}
+    promql_expr_test:
+      - {expr: *firing, eval_time: 30s}
+      - expr: *firing
+        eval_time: 1m
+        exp_samples: [{labels: '{alertname="PawlShardsSilent"}', value: 1}]
+
   - name: an alarm fires once, however many nodes raise it
     interval: 10s
     input_series:

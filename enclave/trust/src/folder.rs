@@ -67,7 +67,8 @@ impl NodeFolder {
         let given = Manifest::load(&dir.join(MANIFEST), &authority)?;
         // A missing, damaged or foreign state folder is ordinary, and must not stop a start.
         let saved = Manifest::load(&state_dir.join(MANIFEST), &authority).ok();
-        let manifest = saved.filter(|saved| saved.serial > given.serial).unwrap_or(given);
+        let saved = saved.filter(|saved| saved.serial > given.serial);
+        let manifest = saved.as_ref().unwrap_or(&given);
         let pinned = manifest.nodes.get(usize::from(node)).map(|member| member.key.spki());
         if pinned.is_none() || pinned != enclave.peer_key().public_key() {
             let reason = format!("its key is not the one that the manifest gives node {node}");
@@ -85,19 +86,16 @@ impl NodeFolder {
         let client_tls = (!manifest.insecure_clients).then(|| {
             tls::clients::server_config(&certificate, enclave.client_key(), provider.clone())
         });
+        let mut roster = Roster::new(dir, authority, given, nodes, enclave.peer_key(), provider)?;
+        if let Some(saved) = saved {
+            roster = roster.following(saved)?;
+        }
         Ok(NodeFolder {
             node,
             access: access.unwrap_or(planned),
             listen: listen.ok_or_else(no_listen)?,
             client_tls: client_tls.transpose()?,
-            roster: Arc::new(Roster::new(
-                dir,
-                authority,
-                manifest,
-                nodes,
-                enclave.peer_key(),
-                provider,
-            )?),
+            roster: Arc::new(roster),
             enclave,
             state_dir,
         })

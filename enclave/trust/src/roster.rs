@@ -57,8 +57,20 @@ impl Roster {
         if offered.claimed_serial() <= self.manifest.serial {
             return None;
         }
-        let manifest = offered.verify(&self.authority).ok()?;
-        let (listed, key) = (self.listed.clone(), Arc::clone(&self.own_key));
-        Roster::new(&self.dir, self.authority, manifest, listed, key, self.provider.clone()).ok()
+        self.following(offered.verify(&self.authority).ok()?).ok()
+    }
+
+    /// `addresses.toml` was written beside an earlier manifest. If the operator has given a node a new
+    /// address since, that is the later word.
+    pub(crate) fn following(&self, later: Verified<Manifest>) -> Result<Roster, Error> {
+        let (mut listed, key) = (self.listed.clone(), Arc::clone(&self.own_key));
+        for (listed, (old, new)) in
+            listed.iter_mut().zip(self.manifest.nodes.iter().zip(&later.nodes))
+        {
+            if let Some(moved) = new.addresses.as_ref().filter(|_| new.addresses != old.addresses) {
+                *listed = moved.clone();
+            }
+        }
+        Roster::new(&self.dir, self.authority, later, listed, key, self.provider.clone())
     }
 }

@@ -41,6 +41,7 @@ trials! {
     random_faults_with_a_write_quorum_of_three: "random --write-quorum=3", &[];
 
     a_declared_rack_can_go_and_nothing_is_refused: "declared-rack", &[];
+    reads_go_on_through_the_loss_of_a_rack_that_nobody_declared: "undeclared-rack", &[];
     a_zone_can_go_and_nothing_is_refused: "zone-outage", &[];
     a_zone_can_go_under_the_library: "zone-outage --instances=8", &[];
     the_library_rides_out_unreachable_machines: "unreachable", &[];

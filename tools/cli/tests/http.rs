@@ -22,6 +22,20 @@ fn a_node_is_alive_from_the_start_but_ready_only_once_it_serves() -> Result<()> 
     await_status(&cluster, 0, "/readyz", 200)
 }
 
+/// The manifest that it was installed with gives it no seat, and it cannot know that from itself.
+#[test]
+fn an_added_node_is_not_ready_until_a_peer_confirms_that_it_holds_nothing() -> Result<()> {
+    let cluster = Cluster::launch(&plan())?;
+    let (old, added) = (Vec::from_iter(cluster.nodes()), cluster.add(&["--notary"])?);
+    cluster.pause_all(&old);
+    cluster.start(added)?;
+    await_status(&cluster, added, "/healthz", 200)?;
+    assert_eq!(get(&cluster, added, "/readyz")?.0, 503);
+    assert_eq!(metric(&cluster, added, "pawl_shards")?, SHARDS as f64);
+    old.iter().for_each(|&node| cluster.unpause(node));
+    await_status(&cluster, added, "/readyz", 200)
+}
+
 #[test]
 fn a_rolling_restart_that_waits_for_readiness_keeps_the_data_without_any_disk() -> Result<()> {
     let cluster = Cluster::launch(&plan())?;

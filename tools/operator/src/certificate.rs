@@ -3,12 +3,16 @@
 use std::path::PathBuf;
 
 use anstream::println;
+use anyhow::Context;
 use pawl_core::NodeId;
 use pawl_plan::OperatorFolder;
 
+use crate::fleet::Fleet;
+
 /// Reissue the certificate that a node shows to clients, after it has moved to another machine
 ///
-/// Peers know a node by its key and need no new certificate. Make sure that the old machine is off
+/// If the node does not answer at its old host, and that is not among the names given, the first name
+/// becomes its address, and the other nodes are told. Make sure that the old machine is off
 /// before the new one starts: two running copies of one node can give stale reads.
 #[derive(clap::Args)]
 pub struct Args {
@@ -23,13 +27,28 @@ pub struct Args {
     hosts: Vec<String>,
 }
 
-pub fn run(args: &Args) -> anyhow::Result<()> {
-    let hosts: Vec<_> = args.hosts.iter().map(String::as_str).collect();
-    let path = OperatorFolder::open(&args.dir)?.reissue_certificate(args.node, &hosts)?;
+pub fn run(&Args { ref dir, node, ref hosts }: &Args) -> anyhow::Result<()> {
+    let (folder, hosts) =
+        (OperatorFolder::open(dir)?, Vec::from_iter(hosts.iter().map(String::as_str)));
+    let path = folder.reissue_certificate(node, &hosts)?;
+    println!("Wrote {}. Copy it into the node's folder before the node starts.", path.display());
+
+    let old = &folder.addresses[usize::from(node)].client.host;
+    if hosts.contains(&old.as_str()) || folder.manifest.is_retired(node) {
+        return Ok(());
+    }
+    let fleet = Fleet::connect(dir).context("the node's address was not changed")?;
+    if fleet.survey.status(node).is_ok() {
+        println!("Node {node} still answers at {old}, so its address was not changed.");
+        return Ok(());
+    }
+    fleet.folder().relocate(node, hosts[0])?;
+    // This hands the running nodes the manifest.
+    Fleet::connect(dir)?;
     println!(
-        "Wrote {}. Copy it into the node's folder before the node starts.\n\
-         If its address has changed, correct addresses.toml here and on every node.",
-        path.display()
+        "Node {node} has moved from {old} to {}. The other nodes need no edit and no restart.\n\
+         Back up the operator's folder, and give the proxies the new clients/cluster.json.",
+        hosts[0]
     );
     Ok(())
 }

@@ -199,6 +199,10 @@ impl Fleet {
         self.survey.record(node, contact);
         let offered = offered.filter(|_| self.is_looking);
         if let Some(newer) = offered.and_then(|it| self.credential.roster.successor(it)) {
+            if self.credential.folder.is_none() {
+                // The folder may be read-only, and looking must still work.
+                pawl_plan::update_observer(&newer).ok();
+            }
             self.credential.roster = Arc::new(newer);
             // A node that gets no line is shown as one that does not answer.
             self.open_lines().ok();

@@ -23,6 +23,13 @@ pub(crate) struct Ledgers {
     _lock: File,
 }
 
+/// The ledgers are held by another command, and this one has changed nothing.
+#[derive(Debug, thiserror::Error)]
+#[error(
+    "another init, stop, resume, salvage, readmit, reset or move is running: wait for it, or end it"
+)]
+pub struct Busy;
+
 #[derive(Serialize, Deserialize)]
 struct Stored {
     shards: Vec<Ledger>,
@@ -34,11 +41,7 @@ impl Ledgers {
         let cannot_lock = || format!("cannot lock {}", path.display());
         let lock = File::create(&path).with_context(cannot_lock)?;
         match lock.try_lock() {
-            Err(TryLockError::WouldBlock) => {
-                bail!(
-                    "another init, stop, resume, salvage, readmit, reset or move is running: wait for it, or end it"
-                )
-            }
+            Err(TryLockError::WouldBlock) => bail!(Busy),
             other => other.with_context(cannot_lock)?,
         }
         ensure!(

@@ -33,6 +33,6 @@ pub mod user;
 mod words;
 
 pub use consent::{Consent, NoConsent};
-pub use ledgers::is_initialised;
+pub use ledgers::{Busy, is_initialised};
 pub use start::Start;
 pub use words::command as command_line;

@@ -3,7 +3,7 @@
 //! The operator may reach nodes that cannot reach one another. Each of those reports that it serves,
 //! and none can find a quorum, so the members' states alone do not say what a shard can do.
 
-use pawl_core::{NodeId, Report, ShardId, ShardState, awaiting_readmission};
+use pawl_core::{Membership, NodeId, Report, ShardId, ShardState, awaiting_readmission};
 
 use crate::survey::Survey;
 use crate::words;
@@ -16,7 +16,12 @@ impl Survey {
 
     /// The shard's state if it had only these members.
     pub fn state_among(&self, shard: ShardId, reports: &[(NodeId, Report)]) -> ShardState {
-        let state = |reports: &[_]| ShardState::of(self.membership(shard), reports);
+        self.state_under(self.membership(shard), reports)
+    }
+
+    /// The same for a membership that has yet to be issued. Every command judges by this rule.
+    pub fn state_under(&self, membership: &Membership, reports: &[(NodeId, Report)]) -> ShardState {
+        let state = |reports: &[_]| ShardState::of(membership, reports);
         let if_connected = state(reports);
         if matches!(if_connected, ShardState::Unavailable | ShardState::Halted) {
             return if_connected;
@@ -44,6 +49,19 @@ impl Survey {
         self.has_write_quorum(shard) && !self.membership(shard).is_write_quorum(is_reached)
     }
 
+    /// Whether a write quorum of the shard is running, and too few of it reach this node.
+    pub fn is_out_of_reach(&self, node: NodeId, shard: ShardId) -> bool {
+        let calls = |peer| self.report(peer, shard).is_some() && self.reaches(peer, node);
+        self.has_write_quorum(shard) && !self.membership(shard).is_write_quorum(calls)
+    }
+
+    /// Whether the node runs, and calls pass both ways between it and the shard's members.
+    pub fn is_linked(&self, node: NodeId, shard: ShardId) -> bool {
+        self.status(node).is_ok()
+            && !self.is_cut_off(node, shard)
+            && !self.is_out_of_reach(node, shard)
+    }
+
     /// The reports of the members that are not cut off. The others are as good as unreachable.
     pub fn connected_reports(&self, shard: ShardId) -> Vec<(NodeId, Report)> {
         let mut reports = self.reports(shard);
@@ -67,9 +85,21 @@ impl Survey {
             let mut memberships = shards.iter().map(|&shard| self.membership(shard));
             memberships.any(|it| it.contains(one) && it.contains(other))
         };
+        self.broken_links_where(share_a_shard)
+    }
+
+    /// Those of nodes that share no shard too, since any node coordinates, and may receive a shard.
+    pub fn all_broken_links(&self) -> Vec<(NodeId, Vec<NodeId>)> {
+        self.broken_links_where(|_, _| true)
+    }
+
+    fn broken_links_where(
+        &self,
+        counts: impl Fn(NodeId, NodeId) -> bool,
+    ) -> Vec<(NodeId, Vec<NodeId>)> {
         let unreached = self.present().map(|(node, status)| {
             let peers = status.absent_peers.iter().copied();
-            let matters = |&peer: &NodeId| share_a_shard(node, peer) && self.status(peer).is_ok();
+            let matters = |&peer: &NodeId| counts(node, peer) && self.status(peer).is_ok();
             (node, Vec::from_iter(peers.filter(matters)))
         });
         unreached.filter(|(_, peers)| !peers.is_empty()).collect()
@@ -77,13 +107,17 @@ impl Survey {
 
     /// "nodes 0-3 cannot reach node 4; node 4 cannot reach nodes 0-3", if any link is broken.
     pub fn describe_cuts(&self, shards: &[ShardId]) -> Option<String> {
-        let cuts = words::group(self.broken_links(shards)).into_iter().map(|(peers, nodes)| {
-            format!("{} cannot reach {}", words::list("node", nodes), words::list("node", peers))
-        });
-        Some(Vec::from_iter(cuts).join("; ")).filter(|cuts| !cuts.is_empty())
+        describe(self.broken_links(shards))
     }
 
     fn reaches(&self, node: NodeId, peer: NodeId) -> bool {
         self.status(node).is_ok_and(|status| !status.absent_peers.contains(&peer))
     }
+}
+
+pub(crate) fn describe(broken_links: Vec<(NodeId, Vec<NodeId>)>) -> Option<String> {
+    let cuts = words::group(broken_links).into_iter().map(|(peers, nodes)| {
+        format!("{} cannot reach {}", words::list("node", nodes), words::list("node", peers))
+    });
+    Some(Vec::from_iter(cuts).join("; ")).filter(|cuts| !cuts.is_empty())
 }

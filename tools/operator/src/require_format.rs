@@ -1,16 +1,21 @@
 //! `pawl require-format`.
 
+use std::collections::BTreeSet;
 use std::path::PathBuf;
+use std::time::Duration;
 
 use anstream::println;
 use anyhow::ensure;
-use pawl_core::ShardId;
+use pawl_core::{ShardId, ShardState};
 use pawl_wire::FORMAT_VERSION;
 
 use crate::fleet::Fleet;
 use crate::revocation::confirm_manifest;
 use crate::survey::Survey;
 use crate::words;
+
+/// Lets a node that has just been upgraded recover.
+const GRACE: Duration = Duration::from_secs(2);
 
 /// Shut out every build that speaks only older peer formats, once an upgrade is complete
 ///
@@ -20,8 +25,7 @@ use crate::words;
 #[derive(clap::Args)]
 pub struct Args {
     /// The lowest peer format to allow, as `pawl --version` shows it [default: this program's]
-    #[arg(default_value_t = FORMAT_VERSION, hide_default_value = true)]
-    format: u32,
+    format: Option<u32>,
     /// The operator's folder, from `pawl plan` or `pawl dev`
     #[arg(long, default_value = pawl_plan::DEFAULT_DIR, value_name = "D")]
     dir: PathBuf,
@@ -29,6 +33,7 @@ pub struct Args {
 
 pub fn run(&Args { format, ref dir }: &Args) -> anyhow::Result<()> {
     let mut fleet = Fleet::connect(dir)?;
+    let format = format.map_or_else(|| own_format(&fleet.survey), Ok)?;
     refuse_older_builds(&fleet.survey, format)?;
     ensure!(format <= FORMAT_VERSION, "peer format {format} would shut out this program too");
     if fleet.folder().manifest.lowest_peer_format != format {
@@ -38,19 +43,17 @@ pub fn run(&Args { format, ref dir }: &Args) -> anyhow::Result<()> {
             "too few members of {} can be reached to see what they run. Nothing was changed",
             words::list("shard", away)
         );
-        // A node that is out of sight may run the older build, and be what holds a shard together.
-        let survey = &fleet.survey;
-        let is_split = |&shard: &ShardId| {
-            let reports = survey.reports(shard);
-            reports.len() < survey.membership(shard).members().len()
-                && survey.is_split(shard, &reports)
-        };
-        let split = Vec::from_iter(survey.roster.manifest.shard_ids().filter(is_split));
+        fleet.wait_until(GRACE, |survey| shards_in_need(survey).is_empty());
+        refuse_older_builds(&fleet.survey, format)?;
+        let in_need = shards_in_need(&fleet.survey);
+        let unseen = in_need.iter().flat_map(|&shard| fleet.survey.out_of_sight(shard));
         ensure!(
-            split.is_empty(),
-            "the members of {} that can be reached are cut off from one another, and may need the \
-             others. Nothing was changed",
-            words::list("shard", split)
+            in_need.is_empty(),
+            "{} may need the memory of {}, which cannot be reached and may run an older build. See \
+             `{}`. Nothing was changed",
+            words::list("shard", in_need.iter().copied()),
+            words::list("node", BTreeSet::from_iter(unseen)),
+            words::command("status", dir)
         );
         fleet.change_manifest(|manifest| {
             manifest.lowest_peer_format = format;
@@ -65,6 +68,27 @@ pub fn run(&Args { format, ref dir }: &Args) -> anyhow::Result<()> {
         println!("Not reached, and unable to return with an older build: {nodes}.");
     }
     Ok(())
+}
+
+/// A node that runs an older build exits when it hears of the change. So each shard must be able to do
+/// without the members that are out of sight, as `status --can-stop` would demand.
+fn shards_in_need(survey: &Survey) -> Vec<ShardId> {
+    let is_in_need = |&shard: &ShardId| {
+        !survey.out_of_sight(shard).is_empty()
+            && (survey.state(shard) != ShardState::Serving || survey.lost_registers(shard) > 0)
+    };
+    survey.roster.manifest.shard_ids().filter(is_in_need).collect()
+}
+
+/// An older program's own format would shut out nothing that the upgrade has replaced.
+fn own_format(survey: &Survey) -> anyhow::Result<u32> {
+    let newest = survey.present().map(|(_, status)| status.format).max().unwrap_or(0);
+    ensure!(
+        newest <= FORMAT_VERSION,
+        "nodes speak peer format {newest}, and this program only {FORMAT_VERSION}: run this with the \
+         new `pawl`. Nothing was changed"
+    );
+    Ok(FORMAT_VERSION)
 }
 
 pub(crate) fn refuse_older_builds(survey: &Survey, format: u32) -> anyhow::Result<()> {

@@ -77,6 +77,12 @@ impl Survey {
         members.filter_map(|&node| Some((node, *self.report(node, shard)?))).collect()
     }
 
+    /// The shard's members that do not answer.
+    pub fn out_of_sight(&self, shard: ShardId) -> Vec<NodeId> {
+        let members = self.membership(shard).members().iter().copied();
+        members.filter(|&node| self.status(node).is_err()).collect()
+    }
+
     /// The members that serve in the latest epoch. One in an older epoch is about to find out.
     pub fn serving(&self, shard: ShardId) -> Vec<NodeId> {
         serving_peers(&self.reports(shard)).1

@@ -13,7 +13,7 @@ mod succession;
 mod users;
 
 pub use folder::{OBSERVER, node_dir};
-pub use observer::open_observer;
+pub use observer::{open_observer, update_observer};
 pub use operator::{CLONE_SAFE_FORMAT, OperatorFolder};
 pub use pawl_client::folder::DEFAULT_DIR;
 pub use planner::{NewNode, PlanArgs, Planned, plan};

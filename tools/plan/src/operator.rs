@@ -303,7 +303,7 @@ impl OperatorFolder {
     }
 
     /// Where the folders of the nodes and the observer are, if they are still on this machine.
-    fn local_folders(&self) -> impl Iterator<Item = PathBuf> {
+    pub(crate) fn local_folders(&self) -> impl Iterator<Item = PathBuf> {
         let nodes = self.manifest.node_ids().map(|node| node_dir(&self.dir, node));
         nodes.chain([self.dir.join(OBSERVER)])
     }

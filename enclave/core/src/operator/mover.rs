@@ -25,6 +25,7 @@ const MOST_STEPS: u32 = 20;
 pub struct Mover {
     shard: ShardId,
     round: Option<Round>,
+    written_off: Vec<NodeId>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -46,7 +47,14 @@ enum Round {
 impl Mover {
     /// Carries on with whatever move the membership shows. [`Membership::preparing_for`] begins one.
     pub fn new(shard: ShardId) -> Mover {
-        Mover { shard, round: None }
+        Mover { shard, round: None, written_off: Vec::new() }
+    }
+
+    /// These nodes are being retired, and may be dead. One may keep its seat for a step, while a notary
+    /// leaves in order to come back as a replica. The shard is no less durable for that than it was, so
+    /// the step does not wait for its disk. It still counts toward no quorum unless it serves.
+    pub fn writing_off(self, nodes: impl IntoIterator<Item = NodeId>) -> Mover {
+        Mover { written_off: Vec::from_iter(nodes), ..self }
     }
 
     /// `membership` is the latest that the operator has recorded, and only this mover may change it.
@@ -62,10 +70,13 @@ impl Mover {
         };
         let current: Vec<_> = reports.iter().filter(is_current).copied().collect();
         let is_up = |node| current.iter().any(|it| it.0 == node);
+        let is_ready = |has: &dyn Fn(NodeId) -> bool| {
+            is_new_side_ready(membership, reports, has, &self.written_off)
+        };
         let is_time = match (membership.moving(), &mut self.round) {
             (None, _) if membership.is_write_quorum(is_up) => return MoveStep::Done,
             (None, _) => false,
-            (Some((MoveStage::Preparing, _)), _) => is_new_side_ready(membership, reports, &is_up),
+            (Some((MoveStage::Preparing, _)), _) => is_ready(&is_up),
             (Some(_), None) if membership.is_write_quorum(is_up) => {
                 let members = current.iter().map(|(node, it)| (*node, it.incarnation)).collect();
                 self.round =
@@ -93,7 +104,7 @@ impl Mover {
                 // With rolls, the new side's other members begin again at the handover, and need admitting.
                 let new = membership.destination().members();
                 let carries_on = |node| has_copied(node) || (is_up(node) && !new.contains(&node));
-                is_new_side_ready(membership, reports, &has_copied)
+                is_ready(&has_copied)
                     && (current.iter().all(|it| it.1.roll == 0)
                         || membership.is_write_quorum(carries_on))
             }
@@ -131,13 +142,16 @@ fn is_new_side_ready(
     membership: &Membership,
     reports: Reports,
     has: &dyn Fn(NodeId) -> bool,
+    written_off: &[NodeId],
 ) -> bool {
     let new = membership.destination();
     let is_on_its_way = |(node, report): &(NodeId, Report)| {
         let is_able = !matches!(report.standing, Standing::Serving { writable: false, .. });
         new.members().contains(node) && is_able && !report.standing.is_stranded() && !has(*node)
     };
-    new.is_write_quorum(has) && new.has_enough_disks(has) && !reports.iter().any(is_on_its_way)
+    new.is_write_quorum(has)
+        && new.has_enough_disks(|node| has(node) || written_off.contains(&node))
+        && !reports.iter().any(is_on_its_way)
 }
 
 /// The leavers are about to drop their copies, which may be the only ones. A count of lost registers

@@ -60,6 +60,7 @@ struct Peer {
     /// Whether an answer from it shows that this node is not cut off.
     is_outside: bool,
     state: State,
+    has_ever_answered: bool,
     /// What it last said of itself, and until when that stands.
     said: Probe,
     said_until: Beats,
@@ -107,6 +108,7 @@ impl Heartbeat {
             id,
             is_outside: is_outside(id),
             state: State::Asked(A_WHILE),
+            has_ever_answered: false,
             said: Probe::default(),
             said_until: 0,
             has_grown_busier: false,
@@ -164,6 +166,12 @@ impl Heartbeat {
         self.peers.iter().filter(|peer| peer.is_absent(self.beats)).map(|peer| peer.id)
     }
 
+    /// The absent peers, and the new ones that are still being given time for their first answer.
+    pub fn unreached(&self) -> impl Iterator<Item = NodeId> {
+        let is_unreached = |peer: &&Peer| !peer.has_ever_answered || peer.is_absent(self.beats);
+        self.peers.iter().filter(is_unreached).map(|peer| peer.id)
+    }
+
     pub fn is_cut_off(&self) -> bool {
         self.is_cut_off
     }
@@ -194,7 +202,7 @@ impl Heartbeat {
 
     pub fn on_answer(&mut self, from: NodeId) {
         if let Some(peer) = self.peers.iter_mut().find(|peer| peer.id == from) {
-            peer.state = State::Answered;
+            (peer.state, peer.has_ever_answered) = (State::Answered, true);
             self.is_cut_off &= !peer.is_outside;
         }
     }

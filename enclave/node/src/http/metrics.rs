@@ -102,6 +102,8 @@ fn shards(node: &Node, view: &View, out: &mut Exposition) -> fmt::Result {
     let layout = node.layout();
     let shards: Vec<_> =
         node.shards.held().iter().map(|&id| Shard::of(&layout, view, id)).collect();
+    out.gauge("pawl_shards", "How many shards the cluster has, whoever holds them.")?
+        .is(layout.manifest().memberships().len())?;
     out.gauge("pawl_shard_restarts_to_halt", "The fewest restarts that would halt the shard.")?
         .by("shard", shards.iter().map(|shard| (shard.shard, shard.restarts_to_halt)))?;
     out.gauge("pawl_shard_one_restart_from_readmit", "1 if the shard is clone-safe, and one more restart could stop its writes until `pawl readmit`.")?

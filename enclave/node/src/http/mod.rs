@@ -9,6 +9,7 @@ mod overview;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
+use pawl_core::ShardId;
 use pawl_metrics::{Metrics, Page};
 
 use self::overview::Overview;
@@ -43,11 +44,18 @@ pub(crate) fn serve(node: Arc<Node>, listener: std::net::TcpListener) -> anyhow:
 /// A ready node has recovered all of its replicas and notaries, but for those that it is only
 /// filling for a move. It says nothing of the other nodes.
 fn why_not_ready(node: &Node) -> Option<String> {
-    let (mut held, layout) = (node.shards.held(), node.layout());
-    held.retain(|&shard| !is_newcomer(layout.settings.membership(shard), node.id));
+    let layout = node.layout();
+    let has_seat = |&shard: &ShardId| {
+        let membership = layout.settings.membership(shard);
+        membership.contains(node.id) && !is_newcomer(membership, node.id)
+    };
+    let held = Vec::from_iter(layout.manifest().shard_ids().filter(has_seat));
     let waiting = held.iter().filter(|&&shard| !node.shards.is_serving(shard)).count();
     if node.is_stopping.load(Relaxed) {
         Some("stopping\n".into())
+    } else if held.is_empty() && !node.view.read().confirms_manifest(layout.serial()) {
+        // It may have started from a manifest that is older than its seats.
+        Some("no serving peer has confirmed that this node holds nothing\n".into())
     } else {
         (waiting > 0)
             .then(|| format!("{waiting} of {} replicas and notaries are not serving\n", held.len()))

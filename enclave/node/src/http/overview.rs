@@ -157,7 +157,7 @@ impl Notice {
             Alarm::Cloned(node) => ("cloned", node),
             Alarm::Flapping(node) => ("flapping", node),
             Alarm::DiskFailing(node) => ("disk-failing", node),
-            Alarm::AtMemoryQuota(node) => ("at-memory-quota", node),
+            Alarm::AtMemoryQuota(node) => ("memory-quota", node),
         };
         Notice { alarm, node }
     }

@@ -50,6 +50,14 @@ impl View {
         statuses.flat_map(|status| &status.reports).any(|report| report.roll != 0)
     }
 
+    /// Whether some node is seen to serve, and none to have a manifest later than this serial.
+    pub fn confirms_manifest(&self, serial: u64) -> bool {
+        let statuses = || (0..self.nodes.len() as NodeId).filter_map(|node| self.status(node));
+        let serves =
+            |it: &Status| it.reports.iter().any(|it| it.standing.serving_epoch().is_some());
+        statuses().any(serves) && statuses().all(|it| it.manifest_serial <= serial)
+    }
+
     pub fn takes_clients(&self, node: NodeId) -> bool {
         match self.heard(node) {
             Heard::Nothing => true,

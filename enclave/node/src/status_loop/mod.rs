@@ -357,7 +357,7 @@ impl StatusLoop {
             format: FORMAT_VERSION,
             quota_bytes: self.quota_bytes,
             is_stopping: node.is_stopping.load(Relaxed),
-            absent_peers: self.heartbeat.absent().collect(),
+            absent_peers: self.heartbeat.unreached().collect(),
         }
     }
 

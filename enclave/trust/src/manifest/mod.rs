@@ -49,7 +49,8 @@ pub struct Member {
     pub notary_only: bool,
     /// Such a node is in no shard, and its key opens nothing.
     pub retired: bool,
-    /// Where to find a node that was added after the plan, unless `addresses.toml` lists it.
+    /// Where to find a node that was added or has moved since the plan. An `addresses.toml` that was
+    /// written later may say otherwise.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub addresses: Option<NodeAddresses>,
 }

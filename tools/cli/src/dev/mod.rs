@@ -2,11 +2,11 @@
 
 mod nodes;
 mod shutdown;
+mod signals;
 
 use std::net::{Ipv4Addr, TcpListener};
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::sync::atomic::Ordering::SeqCst;
 use std::thread;
 use std::time::Duration;
 
@@ -15,7 +15,6 @@ use anyhow::{Context, ensure};
 use pawl_operator::{Start, command_line, init, resume, status};
 use pawl_plan::{OperatorFolder, PlanArgs};
 use pawl_trust::Addresses;
-use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 
 use self::nodes::Nodes;
 
@@ -26,8 +25,8 @@ const TICK: Duration = Duration::from_millis(100);
 
 /// Run a five-node cluster on this machine, to try things out
 ///
-/// Clients need no TLS or password. Ctrl-C is a planned stop, and the next run carries on with the
-/// same data. If too few nodes are running for that, it first starts the others again.
+/// Clients need no TLS or password. Ctrl-C or closing the terminal is a planned stop, and the next run
+/// carries on with the same data. If too few nodes are running for that, it first starts the others again.
 #[derive(clap::Args)]
 pub struct Args {
     /// Where the cluster's keys, data and logs are kept
@@ -39,16 +38,11 @@ pub struct Args {
 }
 
 pub fn run(args: &Args) -> anyhow::Result<()> {
-    // The first signal asks for a planned stop. A second one does not wait for it.
-    let is_ending = Arc::new(AtomicBool::new(false));
-    for signal in [SIGINT, SIGTERM, SIGHUP] {
-        signal_hook::flag::register_conditional_default(signal, Arc::clone(&is_ending))?;
-        signal_hook::flag::register(signal, Arc::clone(&is_ending))?;
-    }
-
+    let is_ending = signals::watch()?;
     let folder = prepare(args)?;
     let mut nodes = Nodes::start(&folder)?;
     let start = Start { dir: args.dir.clone(), wait: START_TIMEOUT_S };
+    let mut has_opened = true;
     if !pawl_operator::is_initialised(&folder)? {
         init::run(&init::Args { start }).with_context(|| nodes.where_to_look())?;
     } else if let Err(refusal) =
@@ -56,6 +50,7 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
     {
         ensure!(nodes.reap()? == folder.manifest.active_node_ids().count(), nodes.where_to_look());
         explain_the_choice(&args.dir, &refusal);
+        has_opened = false;
     }
 
     let mut has_served = false;
@@ -69,10 +64,11 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
         }
         thread::sleep(TICK);
     }
-    // Shards that opened just before the signal hold as much as any others.
-    if has_served || status::health(&args.dir)?.is_serving() {
-        shutdown::run(nodes, &args.dir)?;
+    // A salvage may have opened the shards just before the signal.
+    if has_opened || has_served || !status::health(&args.dir)?.is_halted() {
+        return shutdown::run(nodes, &args.dir);
     }
+    println!("\nEnded without a planned stop, since shards are still halted. The disks are kept.");
     Ok(())
 }
 

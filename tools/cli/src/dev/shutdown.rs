@@ -6,16 +6,18 @@ use std::time::{Duration, Instant};
 
 use anstream::println;
 use anyhow::bail;
-use pawl_operator::{command_line, status, stop};
+use pawl_operator::{Busy, command_line, status, stop};
 
 use super::TICK;
 use super::nodes::Nodes;
 
 const RECOVERY_TIMEOUT: Duration = Duration::from_secs(60);
+const SECOND_CTRL_C: &str =
+    "A second Ctrl-C kills all the nodes, and the data will then need a salvage.";
 
 /// Makes a planned stop. If that fails, the nodes are killed, and the error says what that means.
 pub fn run(mut nodes: Nodes, dir: &Path) -> anyhow::Result<()> {
-    if let Err(failure) = regain_write_quorums(&mut nodes, dir).and_then(|()| stop::quietly(dir)) {
+    if let Err(failure) = stop_in_turn(&mut nodes, dir) {
         // The later lines advise on a cluster that keeps running, which this one does not.
         let failure = failure.to_string();
         let cause = failure.lines().next().unwrap_or_default().trim_end_matches('.');
@@ -33,6 +35,23 @@ pub fn run(mut nodes: Nodes, dir: &Path) -> anyhow::Result<()> {
     Ok(())
 }
 
+/// Another command may be waiting for a yes, or moving shards. Neither is a reason to give up the data.
+fn stop_in_turn(nodes: &mut Nodes, dir: &Path) -> anyhow::Result<()> {
+    let mut has_explained = false;
+    loop {
+        regain_write_quorums(nodes, dir)?;
+        match stop::quietly(dir) {
+            Err(failure) if failure.is::<Busy>() => thread::sleep(TICK),
+            other => return other.map(drop),
+        }
+        if !std::mem::replace(&mut has_explained, true) {
+            println!(
+                "\nWaiting for another command to end, which may be asking for a yes.\n{SECOND_CTRL_C}"
+            );
+        }
+    }
+}
+
 /// A planned stop needs a write quorum, and the nodes that are left may be the only ones that
 /// remember the data. So the others are started again to recover from them, until the shards
 /// serve or that proves hopeless.
@@ -43,7 +62,7 @@ fn regain_write_quorums(nodes: &mut Nodes, dir: &Path) -> anyhow::Result<()> {
     }
     println!(
         "\nToo few nodes serve for a planned stop. Waiting up to {} seconds for them to recover.\n\
-         A second Ctrl-C kills all the nodes, and the data will then need a salvage.",
+         {SECOND_CTRL_C}",
         RECOVERY_TIMEOUT.as_secs()
     );
     let deadline = Instant::now() + RECOVERY_TIMEOUT;

@@ -1,13 +1,15 @@
 //! `pawl dev`, from the first run to one after a kill.
 
-use std::io::{BufRead, BufReader};
+use std::fs::File;
+use std::io::{BufRead, BufReader, Read, Write};
 use std::net::{TcpListener, TcpStream};
 use std::os::unix::process::CommandExt;
 use std::path::Path;
-use std::process::{Child, ChildStdout, Command, Stdio};
+use std::process::{Child, Command, Stdio};
 
 use pawl_chaos::cluster::Ports;
 use rustix::process::{Pid, Signal, kill_process, kill_process_group};
+use rustix::pty::{self, OpenptFlags};
 
 use crate::support::*;
 
@@ -134,6 +136,62 @@ fn ctrl_c_with_four_nodes_down_says_that_a_salvage_is_needed() {
 }
 
 #[test]
+fn ctrl_c_waits_for_another_command_and_hang_ups_do_not_cut_that_short() {
+    let (home, ports) = (tempfile::tempdir().unwrap(), Ports::find(15).unwrap());
+    let mut dev = Dev::start(home.path(), &ports);
+    dev.await_line("Pawl is ready");
+    let lock = File::open(home.path().join("pawl-dev/operator/ledgers.lock")).unwrap();
+    lock.lock().unwrap();
+    dev.interrupt();
+    dev.await_line("Waiting for another command");
+    kill_process(Pid::from_child(&dev.process), Signal::HUP).unwrap();
+    drop(lock);
+    dev.await_line("Stopped");
+}
+
+/// With three nodes down the stop has something to say, and nowhere to say it.
+#[test]
+fn closing_the_terminal_keeps_the_data() {
+    let (home, ports) = (tempfile::tempdir().unwrap(), Ports::find(15).unwrap());
+    let flags = OpenptFlags::RDWR | OpenptFlags::NOCTTY | OpenptFlags::CLOEXEC;
+    let terminal = pty::openpt(flags).unwrap();
+    pty::unlockpt(&terminal).unwrap();
+    let screen = pty::ioctl_tiocgptpeer(&terminal, flags).unwrap();
+    let process = dev_command(home.path(), &ports).stdout(screen).spawn().unwrap();
+    let mut dev = Dev { process, output: BufReader::new(Box::new(File::from(terminal))) };
+    dev.await_line("keeps the data");
+    run(home.path(), "set key remembered").unwrap();
+    dev.kill_nodes(3);
+    dev.output = BufReader::new(Box::new(std::io::empty()));
+    kill_process(Pid::from_child(&dev.process), Signal::HUP).unwrap();
+    assert!(dev.process.wait().unwrap().success());
+
+    Dev::start(home.path(), &ports).await_line("Resumed");
+}
+
+/// A full pipe holds `pawl dev` just after its resume, until it has had its Ctrl-C and lost three nodes.
+#[test]
+fn ctrl_c_during_the_start_keeps_the_data() {
+    let (home, ports) = (tempfile::tempdir().unwrap(), Ports::find(15).unwrap());
+    let mut dev = Dev::start(home.path(), &ports);
+    dev.await_line("Pawl is ready");
+    dev.press_ctrl_c();
+
+    let (reader, mut writer) = std::io::pipe().unwrap();
+    writer.write_all(&vec![b'\n'; rustix::pipe::fcntl_getpipe_size(&writer).unwrap()]).unwrap();
+    let process = dev_command(home.path(), &ports).stdout(writer).process_group(0).spawn().unwrap();
+    let mut dev = Dev { process, output: BufReader::new(Box::new(reader)) };
+    eventually("every replica to serve", || {
+        run(home.path(), "status --json")
+            .is_ok_and(|it| !it.contains("recovering") && !it.contains("unreachable"))
+    });
+    dev.interrupt();
+    dev.nodes().iter().take(3).for_each(|&node| kill_process(node, Signal::KILL).unwrap());
+    eventually("their loss", || run(home.path(), "status").is_err());
+    dev.await_line("Stopped");
+}
+
+#[test]
 fn a_busy_port_is_named_and_nothing_is_made() {
     let (home, ports) = (tempfile::tempdir().unwrap(), Ports::find(15).unwrap());
     let _squatter = TcpListener::bind(ports.address(7)).unwrap();
@@ -146,7 +204,7 @@ fn a_busy_port_is_named_and_nothing_is_made() {
 /// Dropping it is `kill -9`.
 struct Dev {
     process: Child,
-    output: BufReader<ChildStdout>,
+    output: BufReader<Box<dyn Read>>,
 }
 
 impl Dev {
@@ -156,7 +214,7 @@ impl Dev {
 
     fn spawn(command: &mut Command) -> Dev {
         let mut process = command.stdout(Stdio::piped()).process_group(0).spawn().unwrap();
-        Dev { output: BufReader::new(process.stdout.take().unwrap()), process }
+        Dev { output: BufReader::new(Box::new(process.stdout.take().unwrap())), process }
     }
 
     fn await_line(&mut self, phrase: &str) {
@@ -164,10 +222,15 @@ impl Dev {
         assert!(lines.any(|line| line.unwrap().contains(phrase)), "it never said {phrase:?}");
     }
 
-    fn kill_nodes(&mut self, count: usize) {
+    fn nodes(&self) -> Vec<Pid> {
         let children = format!("/proc/{0}/task/{0}/children", self.process.id());
-        for child in std::fs::read_to_string(children).unwrap().split(' ').take(count) {
-            kill_process(Pid::from_raw(child.parse().unwrap()).unwrap(), Signal::KILL).unwrap();
+        let pid = |child: &str| Pid::from_raw(child.parse().unwrap()).unwrap();
+        std::fs::read_to_string(children).unwrap().split_whitespace().map(pid).collect()
+    }
+
+    fn kill_nodes(&mut self, count: usize) {
+        for node in self.nodes().into_iter().take(count) {
+            kill_process(node, Signal::KILL).unwrap();
             self.await_line("has ended");
         }
     }

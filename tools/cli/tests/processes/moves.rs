@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
+use std::net::IpAddr;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::thread::{self, JoinHandle};
@@ -249,6 +250,80 @@ fn a_move_past_its_handover_is_finished_and_says_what_it_waits_for() {
     succeeds(&cluster, "rebalance --abandon --yes");
     assert!(stages(&cluster).is_empty() && shares(whole(&cluster).replicas()).contains_key(&5));
     assert_holds(&cluster, 5, 1);
+}
+
+#[test]
+fn no_move_goes_on_to_a_receiver_that_has_died() {
+    let cluster = launch_with_a_spare_node();
+    let retire = ["retire", "--node=0", "--yes", "--at-once=1", "--wait=5"];
+    let mut command = cluster.begin_step(&retire).unwrap().unwrap();
+    command.pause();
+    let has_left = || manifest(&cluster).memberships().iter().filter(|it| !it.contains(0)).count();
+    let before = has_left();
+    cluster.kill(&[5]);
+    command.unpause();
+
+    let ended = command.finish().unwrap();
+    assert!(!ended.status.success());
+    assert_says(&ended.stderr, "it would move to node 5, which cannot be reached");
+    // The move that was under way may have been past its handover.
+    assert!(has_left() <= before + 1 && !manifest(&cluster).is_retired(0));
+    start(&cluster, &[5]);
+    succeeds(&cluster, "retire --node 0 --yes");
+    assert_holds(&cluster, 5, 1);
+}
+
+#[test]
+fn a_dead_rack_is_retired_although_notaries_must_take_its_replicas() {
+    let racks = "abcdabcd".chars().map(String::from).collect();
+    let cluster =
+        launch_with_data(&Plan { racks, shards: 8, placement: None, ..plan_with_notaries(&[]) });
+    cluster.kill(&[2, 6]);
+    for rack in ["--rack=b", "--rack=d"] {
+        add_and_start(&cluster, &[rack, "--notary"]);
+    }
+    assert_says(&succeeds(&cluster, "retire --node 2,6 --yes --wait 20"), "Retired for good");
+    whole(&cluster);
+    assert_holds(&cluster, 0, 1);
+}
+
+/// The other nodes have folders of their own, which no command on the operator's machine can edit.
+#[test]
+fn a_node_is_rebuilt_under_another_name_with_no_edit_or_restart_of_the_others() {
+    let cluster = launch_with_data(&plan(&[]));
+    let added = add_and_start(&cluster, &[]);
+    succeeds(&cluster, "retire --node 4 --yes");
+    let files = ["addresses.toml", "manifest.json"].map(|name| cluster.node_dir(0).join(name));
+    let installed = files.clone().map(|path| fs::read(path).unwrap());
+
+    for (node, host) in [(added, [127, 0, 0, 2]), (3, [127, 0, 0, 3])] {
+        let host = IpAddr::from(host);
+        cluster.kill(&[node]);
+        succeeds(&cluster, &format!("certificate --node {node} --host {host}"));
+        edit_addresses(&cluster, node, |it| it.listen.as_mut().unwrap().peer.set_ip(host));
+        cluster.restart(node, &Disk::Empty).unwrap();
+        whole(&cluster);
+    }
+    cluster.kill(&[0]);
+    files.iter().zip(installed).for_each(|(path, bytes)| fs::write(path, bytes).unwrap());
+    start(&cluster, &[0]);
+    cluster.kill(&[1]);
+    [0, 2].iter().for_each(|&node| heals(&mut connect(&cluster, node), "SET key new", "OK"));
+}
+
+#[test]
+fn a_copy_of_the_observers_folder_outlasts_the_nodes_that_it_was_made_with() {
+    let (cluster, copy) = (launch(), tempfile::tempdir().unwrap());
+    for file in fs::read_dir(cluster.dir().join(OBSERVER)).unwrap().map(Result::unwrap) {
+        fs::copy(file.path(), copy.path().join(file.file_name())).unwrap();
+    }
+    let mut status = std::process::Command::new(PAWL);
+    status.arg("status").arg("--dir").arg(copy.path());
+    (0..5).for_each(|_| _ = add_and_start(&cluster, &[]));
+    assert!(status.output().unwrap().status.success());
+    succeeds(&cluster, "retire --node 0,1,2,3,4 --yes");
+    ALL.iter().for_each(|&node| cluster.wait_for_exit(node).unwrap());
+    assert!(status.output().unwrap().status.success());
 }
 
 #[test]

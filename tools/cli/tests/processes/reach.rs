@@ -1,6 +1,9 @@
 //! The operator's commands judge a shard by which of its members can reach one another.
 
+use std::net::TcpListener;
+
 use pawl_chaos::cluster::{Cluster, End, Link, Plan, ShardState};
+use pawl_trust::{Address, NodeAddresses};
 
 use crate::support::*;
 
@@ -60,6 +63,26 @@ fn no_shard_moves_to_a_node_that_is_cut_off() {
     assert_says(&refusal, "Nothing was changed");
 }
 
+/// The new node can call out, and the operator can call it. The others have had no time to miss it.
+#[test]
+fn no_shard_moves_to_a_node_that_its_members_cannot_call() {
+    let (cluster, nowhere) =
+        (Cluster::plan(&plan(&[])).unwrap(), TcpListener::bind("127.0.0.1:0").unwrap());
+    let peer = Address::from(nowhere.local_addr().unwrap());
+    for node in ALL {
+        edit_addresses(&cluster, node, |it| {
+            it.nodes.push(NodeAddresses { peer: peer.clone(), ..it.nodes[0].clone() })
+        });
+    }
+    start(&cluster, &ALL);
+    succeeds(&cluster, "init");
+    start(&cluster, &[cluster.add(&[]).unwrap()]);
+    let refusal = fails(&cluster, "retire --node 0 --yes --wait 5");
+    assert_says(&refusal, "node 5, which the other members cannot reach");
+    assert_says(&refusal, "Nothing was changed");
+    assert_says(&succeeds(&cluster, "status"), "nodes 0-4 cannot reach node 5");
+}
+
 #[test]
 fn a_move_does_not_wait_for_a_member_that_is_cut_off() {
     let cluster = launch_with_proxies(6);
@@ -78,6 +101,19 @@ fn a_format_is_not_required_while_a_node_out_of_sight_may_be_needed() {
     await_misses(&cluster, [1, 1, 1, 1, 4]);
     cluster.kill(&[0]);
     assert_says(&fails(&cluster, "require-format"), "Nothing was changed");
+}
+
+#[test]
+fn a_format_is_not_required_while_a_recovery_waits_for_a_node_out_of_sight() {
+    let cluster = launch();
+    cluster.pause(4);
+    cluster.kill(&RACK);
+    start(&cluster, &RACK);
+    eventually("a diagnosis", || fails(&cluster, "status").contains("Reconnect node 4"));
+    assert_says(&fails(&cluster, "require-format"), "may need the memory of node 4");
+    cluster.unpause(4);
+    cluster.wait_until_whole().unwrap();
+    succeeds(&cluster, "require-format");
 }
 
 fn launch_with_proxies(nodes: usize) -> Cluster {

@@ -3,10 +3,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use anyhow::ensure;
+use anyhow::{bail, ensure};
 use pawl_core::{Membership, NodeId, ShardId, ShardState, Side, Usage};
 
 use super::newcomers;
+use super::waiting::{Leaving, Unfit, lack_of_members};
 use crate::fleet::Fleet;
 use crate::lost::Inquiry;
 use crate::survey::Survey;
@@ -16,56 +17,49 @@ use crate::words;
 const GRACE: Duration = Duration::from_secs(10);
 const MIB: u64 = 1 << 20;
 
-/// The nodes that are to receive must be running and connected, and the shards that are to move must
-/// take writes.
-pub fn can_begin(fleet: &mut Fleet, routes: &[Vec<Side>]) -> anyhow::Result<()> {
-    let moving = || (0..).zip(routes).filter(|(_, route)| !route.is_empty());
-    let absent = |survey: &Survey| {
-        let all = moving().flat_map(|(shard, route)| newcomers(survey.membership(shard), route));
-        BTreeSet::from_iter(all.map(|it| it.0).filter(|&node| survey.status(node).is_err()))
-    };
-    let ailing = |survey: &Survey| {
-        let shards = moving().map(|(shard, _)| shard);
-        Vec::from_iter(shards.filter(|&shard| survey.state(shard) != ShardState::Serving))
-    };
-    let cut_off = |survey: &Survey| {
-        let all = moving().flat_map(|(shard, route)| {
-            newcomers(survey.membership(shard), route).into_iter().map(move |it| (it.0, shard))
-        });
-        BTreeSet::from_iter(
-            all.filter(|&(node, shard)| survey.is_cut_off(node, shard)).map(|it| it.0),
-        )
-    };
-    fleet.wait_until(GRACE, |survey| {
-        absent(survey).is_empty() && ailing(survey).is_empty() && cut_off(survey).is_empty()
-    });
+/// The shards that are to move must take writes, their receivers must be fit, and no step on the way
+/// may need a node that is away.
+pub fn can_begin(fleet: &mut Fleet, routes: &[Vec<Side>], leaving: &Leaving) -> anyhow::Result<()> {
+    fleet.wait_until(GRACE, |survey| has_members(survey, routes, leaving).is_ok());
+    has_members(&fleet.survey, routes, leaving)
+}
 
-    let (absent, ailing) = (absent(&fleet.survey), ailing(&fleet.survey));
+fn has_members(survey: &Survey, routes: &[Vec<Side>], leaving: &Leaving) -> anyhow::Result<()> {
+    let moving = || (0..).zip(routes).filter(|(_, route)| !route.is_empty());
+    let shards = || moving().map(|(shard, _)| shard);
+    let ailing = Vec::from_iter(shards().filter(|&it| survey.state(it) != ShardState::Serving));
     ensure!(
         ailing.is_empty(),
         "a shard can move only while it takes writes, and that rules out {}. See `{}`",
         words::list("shard", ailing),
-        words::command("status", &fleet.folder().dir)
+        words::command("status", &survey.roster.dir)
     );
-    let shards = moving().map(|(shard, _)| shard);
-    let lacking = Vec::from_iter(shards.filter(|&shard| fleet.survey.lost_registers(shard) > 0));
+    let lacking = Vec::from_iter(shards().filter(|&shard| survey.lost_registers(shard) > 0));
     ensure!(
         lacking.is_empty(),
         "a member that would leave may have the values that {} lost: first mend the registers that `{}` lists",
         words::list("shard", lacking),
-        words::command("lost", &fleet.folder().dir)
+        words::command("lost", &survey.roster.dir)
     );
-    ensure!(
-        absent.is_empty(),
-        "shards would move to {}, which cannot be reached: start what is missing, or retire it",
-        words::list("node", absent)
-    );
-    let cut_off = cut_off(&fleet.survey);
-    ensure!(
-        cut_off.is_empty(),
-        "shards would move to {}, which cannot reach their members: mend the network",
-        words::list("node", cut_off)
-    );
+
+    let unfit = moving().flat_map(|(shard, route)| {
+        let judge =
+            move |(node, is_replica)| Some((node, Unfit::of(survey, shard, node, is_replica)?));
+        newcomers(survey.membership(shard), route).into_iter().filter_map(judge)
+    });
+    if let Some((unfit, nodes)) = words::group(BTreeMap::from_iter(unfit)).into_iter().next() {
+        bail!("shards would move to {}", unfit.describe(nodes));
+    }
+    let short = moving().filter_map(|(shard, route)| {
+        Some((shard, route.iter().find_map(|it| lack_of_members(survey, shard, it, leaving))?))
+    });
+    if let Some((reason, shards)) = words::group(short).into_iter().next() {
+        bail!(
+            "too few members would be left to {}, since {reason}: start what is missing, or retire \
+             all that are gone in one command",
+            words::list("shard", shards)
+        );
+    }
     Ok(())
 }
 

@@ -133,6 +133,7 @@ impl Operation<'_> {
             return Ok(());
         }
         preview::show_abandonment(early.iter().map(|it| it.0).collect(), late);
+        preview::show_old_racks(&self.manifest);
         if !self.args.consent.ask("call it off")? {
             return Ok(());
         }
@@ -175,7 +176,7 @@ impl Operation<'_> {
         let notaries = self.intent.notaries.filter(|_| scope == Scope::Everything);
         let request = Request { sites: &sites, sides: &Vec::from_iter(sides), scope, notaries };
         let plan = planner::plan(&request)?;
-        checks::can_begin(&mut self.fleet, &plan.routes)?;
+        checks::can_begin(&mut self.fleet, &plan.routes, &self.intent.leaving)?;
         checks::has_room(&self.fleet.survey, &plan.routes)?;
         Ok(plan)
     }
@@ -185,7 +186,7 @@ impl Operation<'_> {
             at_once: self.args.at_once.into(),
             patience: Duration::from_secs(self.args.wait.into()),
         };
-        mover::run(&mut self.fleet, &mut self.ledgers, routes, &pace)
+        mover::run(&mut self.fleet, &mut self.ledgers, routes, &self.intent.leaving, &pace)
     }
 
     fn shut_out_leavers(&mut self) -> anyhow::Result<()> {

@@ -10,7 +10,7 @@ use anyhow::ensure;
 use pawl_core::{Membership, MoveStep, Mover, NodeId, ShardId, Side};
 use pawl_wire::Orders;
 
-use super::waiting;
+use super::waiting::{self, Leaving};
 use crate::fleet::{Fleet, PACE};
 use crate::ledgers::Ledgers;
 use crate::words;
@@ -29,7 +29,8 @@ pub struct Pace {
     pub patience: Duration,
 }
 
-struct Moves {
+struct Moves<'a> {
+    leaving: &'a Leaving,
     /// The sides that each unfinished shard has yet to set out for.
     routes: BTreeMap<ShardId, VecDeque<Side>>,
     running: BTreeMap<ShardId, Mover>,
@@ -42,11 +43,12 @@ pub fn run(
     fleet: &mut Fleet,
     ledgers: &mut Ledgers,
     routes: Vec<Vec<Side>>,
+    leaving: &Leaving,
     pace: &Pace,
 ) -> anyhow::Result<()> {
     // The nodes must hear of what the caller has changed, even if nothing is left to move.
     fleet.poll();
-    let mut moves = Moves::new(fleet, routes);
+    let mut moves = Moves::new(fleet, routes, leaving);
     let (total, began) = (moves.routes.len(), Instant::now());
     let (mut advanced_at, mut printed_at, mut printed) = (began, began, String::new());
     while !moves.routes.is_empty() {
@@ -95,14 +97,18 @@ pub fn issue(fleet: &mut Fleet, next: Vec<(ShardId, Membership)>) -> anyhow::Res
     })
 }
 
-impl Moves {
-    fn new(fleet: &Fleet, routes: Vec<Vec<Side>>) -> Moves {
+fn mover(shard: ShardId, leaving: &Leaving) -> Mover {
+    Mover::new(shard).writing_off(leaving.iter().copied())
+}
+
+impl<'a> Moves<'a> {
+    fn new(fleet: &Fleet, routes: Vec<Vec<Side>>, leaving: &'a Leaving) -> Moves<'a> {
         let is_moving = |shard| fleet.survey.membership(shard).moving().is_some();
         let mut routes = BTreeMap::from_iter((0..).zip(routes.into_iter().map(VecDeque::from)));
         routes.retain(|&shard, route| is_moving(shard) || !route.is_empty());
         let moving = routes.keys().copied().filter(|&shard| is_moving(shard));
-        let running = moving.map(|shard| (shard, Mover::new(shard))).collect();
-        Moves { running, routes, ready: BTreeMap::new() }
+        let running = moving.map(|shard| (shard, mover(shard, leaving))).collect();
+        Moves { leaving, running, routes, ready: BTreeMap::new() }
     }
 
     /// Returns the orders to send, with their ballots on disk.
@@ -114,11 +120,17 @@ impl Moves {
         let (survey, mut changed) = (&fleet.survey, ledgers.shards().to_vec());
         let mut orders = BTreeMap::<NodeId, Orders>::new();
         self.running.retain(|&shard, mover| {
+            if waiting::for_newcomers(survey, shard, self.leaving).is_some() {
+                self.ready.remove(&shard);
+                return true;
+            }
             if self.ready.contains_key(&shard) {
                 return true;
             }
+            let mut reports = survey.reports(shard);
+            reports.retain(|&(node, _)| survey.is_linked(node, shard));
             let ledger = &mut changed[usize::from(shard)];
-            match mover.step(ledger, survey.membership(shard), &survey.connected_reports(shard)) {
+            match mover.step(ledger, survey.membership(shard), &reports) {
                 MoveStep::Send(sends) => {
                     for (node, order) in sends {
                         orders.entry(node).or_default().replicas.push(order);
@@ -129,6 +141,7 @@ impl Moves {
             }
             true
         });
+        self.ready.retain(|&shard, (next, _)| waiting::would_serve(survey, shard, next));
         self.routes.retain(|shard, route| !route.is_empty() || self.running.contains_key(shard));
         ledgers.save(changed)?;
         Ok(orders)
@@ -166,11 +179,11 @@ impl Moves {
         for (&shard, route) in &mut self.routes {
             if begun.len() < room
                 && !self.running.contains_key(&shard)
-                && waiting::to_begin(&fleet.survey, shard, &route[0]).is_none()
+                && waiting::to_begin(&fleet.survey, shard, &route[0], self.leaving).is_none()
                 && let Some(side) = route.pop_front()
             {
                 begun.push((shard, fleet.survey.membership(shard).preparing_for(&side)?));
-                self.running.insert(shard, Mover::new(shard));
+                self.running.insert(shard, mover(shard, self.leaving));
             }
         }
         Ok(begun)
@@ -179,9 +192,12 @@ impl Moves {
     fn explain(&self, fleet: &Fleet) -> String {
         let reason = |(&shard, route): (&ShardId, &VecDeque<Side>)| {
             if self.running.contains_key(&shard) {
-                Some((shard, waiting::to_advance(&fleet.survey, shard)))
+                Some((shard, waiting::to_advance(&fleet.survey, shard, self.leaving)))
             } else {
-                Some((shard, waiting::to_begin(&fleet.survey, shard, route.front()?)?))
+                Some((
+                    shard,
+                    waiting::to_begin(&fleet.survey, shard, route.front()?, self.leaving)?,
+                ))
             }
         };
         let line =

@@ -2,6 +2,7 @@
 
 use anstream::println;
 use pawl_core::{NodeId, QuorumRule, ShardId, Side};
+use pawl_trust::Manifest;
 
 use super::planner::{Plan, outlasts_a_rack};
 use super::{Intent, checks, newcomers};
@@ -60,6 +61,24 @@ pub fn show_abandonment(early: Vec<ShardId>, late: Vec<ShardId>) {
         println!("Past the handover, and to be finished: {}.", words::list("shard", late));
     }
     println!("Shards that have moved stay where they are, and no others will follow.");
+}
+
+/// The earlier names are on record only in the shards that have not moved, so they cannot be put back.
+pub fn show_old_racks(manifest: &Manifest) {
+    let name = |node: NodeId| &manifest.nodes[usize::from(node)].rack;
+    let has_old_racks = |&shard: &ShardId| {
+        let side = manifest.membership(shard).side();
+        let differ = |a, b| (side.rack(a) == side.rack(b)) != (name(a) == name(b));
+        side.members().iter().any(|&a| side.members().iter().any(|&b| differ(a, b)))
+    };
+    let shards = Vec::from_iter(manifest.shard_ids().filter(has_old_racks));
+    if !shards.is_empty() {
+        println!(
+            "The racks keep their new names, and `pawl rebalance --racks` can change them back. \
+             Still placed by the old names: {}.",
+            words::list("shard", shards)
+        );
+    }
 }
 
 fn show_copies(survey: &Survey, routes: &[Vec<Side>]) {

@@ -32,10 +32,16 @@ pub(super) fn of(survey: &Survey, shard: ShardId, ledger: Option<&Ledger>) -> Op
         }
     };
     let wait = || {
-        if survey.has_write_quorum(shard) {
+        let unseen = survey.out_of_sight(shard);
+        if !survey.has_write_quorum(shard) {
+            "Start or reconnect the unreachable nodes.".to_owned()
+        } else if survey.has_witnesses(shard) || unseen.is_empty() {
             "Nodes are recovering; there is nothing to do.".to_owned()
         } else {
-            "Start or reconnect the unreachable nodes.".to_owned()
+            format!(
+                "Reconnect {}, and restart nothing that may be running: the others cannot recover alone.",
+                words::list("node", unseen)
+            )
         }
     };
     let waiting = survey.unadmitted(shard);

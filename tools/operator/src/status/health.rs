@@ -10,7 +10,7 @@ use super::diagnosis::{self, Diagnosis};
 use crate::fleet::Fleet;
 use crate::ledgers::Ledgers;
 use crate::survey::Survey;
-use crate::words;
+use crate::{reach, words};
 
 #[derive(Serialize)]
 pub struct Health {
@@ -77,7 +77,7 @@ pub(super) struct Node {
     pub node: NodeId,
     pub address: String,
     pub reachable: bool,
-    /// The running nodes that share a shard with it, and do not answer it.
+    /// The running nodes that it calls, and that do not answer it.
     pub cannot_reach: Vec<NodeId>,
     pub flapping: bool,
     pub rack: String,
@@ -105,8 +105,7 @@ impl Health {
     pub(crate) fn of(fleet: &Fleet) -> anyhow::Result<Health> {
         let survey = &fleet.survey;
         let (folder, alarms) = (&survey.roster, survey.alarms());
-        let shards = Vec::from_iter(folder.manifest.shard_ids());
-        let broken_links = BTreeMap::from_iter(survey.broken_links(&shards));
+        let broken_links = BTreeMap::from_iter(survey.all_broken_links());
         let node = |node: NodeId| Node {
             node,
             address: folder.addresses[usize::from(node)].peer.to_string(),
@@ -128,7 +127,7 @@ impl Health {
             nodes: folder.manifest.active_node_ids().map(node).collect(),
             alarms: alarms.iter().map(Raised::of).collect(),
             lost_command: words::command("lost", &folder.dir),
-            cuts: survey.describe_cuts(&shards),
+            cuts: reach::describe(survey.all_broken_links()),
         })
     }
 

@@ -88,7 +88,7 @@ pub fn added(new: &NewNode, node: NodeId, base_port: u16) -> Result<Site, Error>
     Ok(Site { named_rack, notary_only: new.notary, ..site })
 }
 
-fn every_interface(host: &str) -> IpAddr {
+pub fn every_interface(host: &str) -> IpAddr {
     match host.parse::<Ipv6Addr>() {
         Ok(_) => Ipv6Addr::UNSPECIFIED.into(),
         Err(_) => Ipv4Addr::UNSPECIFIED.into(),

@@ -5,6 +5,7 @@ mod explicit;
 mod hosts;
 mod placement;
 mod provision;
+mod relocation;
 mod summary;
 
 use std::{

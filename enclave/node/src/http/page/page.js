@@ -8,7 +8,7 @@ const ALARMS = {
   "cloned": "is running twice, which can give stale reads unless the cluster is clone-safe. Stop one copy now.",
   "flapping": "keeps restarting. Each restart brings its shards nearer to a halt for a while.",
   "disk-failing": "cannot write to its disk.",
-  "at-memory-quota": "is at its memory quota, and refuses writes that need more.",
+  "memory-quota": "is at its memory quota, and refuses writes that need more.",
 };
 
 const byId = (id) => document.getElementById(id);

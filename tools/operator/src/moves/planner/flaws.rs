@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use pawl_core::{NOTARIES, NodeId, RackId};
+use pawl_core::{NOTARIES, NodeId, QuorumRule, RackId};
 
 use super::draft::Seats;
 use super::{Request, outlasts_a_rack, route};
@@ -19,7 +19,7 @@ pub struct Flaws {
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Grave {
     is_out_of_reach: bool,
-    pub vacancies: usize,
+    vacancies: usize,
     racks_short: usize,
     stops_with_a_rack: bool,
     crowded_replicas: usize,
@@ -74,6 +74,19 @@ impl<'a> Standard<'a> {
             crowded_notaries: notaries.saturating_sub(self.racks),
             notaries_on_holders: notaries.saturating_sub(self.notaries_only),
             ..Grave::default()
+        }
+    }
+
+    /// The flaws that a shard has already, and may keep when it replaces its leavers. Those that only a
+    /// renaming of the racks would give it do not count, since its quorums still go by the old names.
+    pub fn inherited(&self, shard: usize) -> Grave {
+        let side = &self.request.sides[shard];
+        let named = self.judge(shard, &Seats::of(side)).grave;
+        Grave {
+            vacancies: 0,
+            racks_short: if side.rule() == QuorumRule::ByRack { 0 } else { named.racks_short },
+            stops_with_a_rack: named.stops_with_a_rack && !outlasts_a_rack(side),
+            ..named
         }
     }
 

@@ -18,12 +18,12 @@ type Change = (Seats, Option<(NodeId, Role)>);
 /// Returns whether anything changed. Each step leaves a shard with lesser flaws, so this ends.
 pub fn all(draft: &mut Draft) -> bool {
     let mut has_changed = false;
-    for shard in draft.request.shards() {
-        let mut tolerated = draft.standard.unavoidable(shard);
-        if draft.request.scope == Scope::Leavers {
-            tolerated = draft.standard.judge(shard, &Seats::of(&draft.request.sides[shard])).grave;
-            tolerated.vacancies = 0;
-        }
+    let request = draft.request;
+    for shard in request.shards().filter(|&shard| request.is_in_scope(shard)) {
+        let tolerated = match request.scope {
+            Scope::Everything => draft.standard.unavoidable(shard),
+            Scope::Leavers => draft.standard.inherited(shard),
+        };
         while let Some(better) = improvement(draft, shard, tolerated) {
             draft.set(shard, better);
             has_changed = true;

@@ -83,11 +83,15 @@ pub fn plan(request: &Request) -> Result<Plan, Refusal> {
 
     let lacks_racks = |&shard: &usize| {
         let is_by_rack = |side: &Side| side.rule() == QuorumRule::ByRack;
-        request.notaries != Some(0)
+        request.is_in_scope(shard)
+            && request.notaries != Some(0)
             && is_by_rack(&request.sides[shard])
             && !request.side(shard, draft.seats(shard)).is_some_and(|side| is_by_rack(&side))
     };
     let route = |shard: usize| {
+        if !request.is_in_scope(shard) {
+            return Ok(Vec::new());
+        }
         let seats = draft.seats(shard);
         let is_whole = request.vacancies(shard, seats) == 0;
         let sides = route::to(request, shard, seats).filter(|_| is_whole);
@@ -127,6 +131,12 @@ pub fn outlasts_a_rack(side: &Side) -> bool {
 impl Request<'_> {
     fn shards(&self) -> std::ops::Range<usize> {
         0..self.sides.len()
+    }
+
+    /// A shard that is out of scope keeps its quorums, even if its racks have been renamed since.
+    fn is_in_scope(&self, shard: usize) -> bool {
+        let is_leaving = |&node: &NodeId| self.site(node).tenure != Tenure::Staying;
+        self.scope == Scope::Everything || self.sides[shard].members().iter().any(is_leaving)
     }
 
     fn site(&self, node: NodeId) -> &Site {

@@ -330,3 +330,19 @@ fn any_series_of_changes_is_sound_and_outlasts_a_rack_where_a_plan_would() {
         }
     }
 }
+
+/// As after a `rebalance --racks` that was called off.
+#[test]
+fn a_node_is_retired_from_shards_that_still_go_by_the_old_names_of_their_racks() {
+    for leaver in 0..9 {
+        let mut cluster = Cluster::planned("abcabcabc", 20, None);
+        let before = cluster.sides.clone();
+        cluster.sites = sites("aaabbbccc");
+        cluster.sites.push(cluster.sites[leaver]);
+        cluster.retire([leaver]).unwrap();
+        assert!(cluster.is_by_rack(), "{leaver}");
+        for (old, new) in before.iter().zip(&cluster.sides) {
+            assert!(old == new || old.members().contains(&(leaver as NodeId)));
+        }
+    }
+}

@@ -15,6 +15,7 @@ struct Drawbacks {
     notaries_in_rack: usize,
     holds_replicas: bool,
     crowding: usize,
+    in_same_third: usize,
     shares_rack_with_replica: bool,
 }
 
@@ -75,6 +76,7 @@ fn drawbacks(ring: &Ring, node: NodeId, replicas: &[NodeId], notaries: &[NodeId]
         notaries_in_rack: ring.rack_mates(node, notaries),
         holds_replicas: !ring.nodes[usize::from(node)].notary_only,
         crowding: ring.crowding(node, notaries),
+        in_same_third: ring.in_same_third(node, notaries),
         shares_rack_with_replica: ring.rack_mates(node, replicas) > 0,
     }
 }

@@ -35,6 +35,16 @@ impl Ring<'_> {
         notaries.iter().map(shortfall).max().unwrap_or(0)
     }
 
+    /// How many of these notaries are in the same third of the list as `node`. Racks of one size begin
+    /// at its multiples, so of two pairs that are equally close, the one that spans thirds is safer.
+    pub fn in_same_third(&self, node: NodeId, notaries: &[NodeId]) -> usize {
+        let third = |node: NodeId| usize::from(node).checked_div(self.spacing);
+        notaries
+            .iter()
+            .filter(|&&other| third(node).is_some() && third(other) == third(node))
+            .count()
+    }
+
     /// The nodes that can hold a replica, from this shard's place on the ring.
     pub fn holders(&self, shard: usize, shards: usize) -> impl Iterator<Item = NodeId> + Clone {
         starting_at(&self.holders, shard, shards)

@@ -132,6 +132,21 @@ fn with_no_racks_named_notaries_are_far_apart_and_no_node_has_too_many() {
     }
 }
 
+/// Whichever five nodes of ten hold the replicas, and for each rack of a list that has three to a rack.
+#[test]
+fn with_no_racks_named_notaries_that_must_be_close_are_still_put_in_different_thirds() {
+    let (nodes, all) = (racks(&[1; 10]), Vec::from_iter(0..10));
+    let gap = |it: &[NodeId]| it.windows(2).map(|pair| pair[1] - pair[0]).min().unwrap().min(3);
+    let is_apart = |it: &[NodeId]| it.windows(2).all(|pair| pair[0] / 3 != pair[1] / 3);
+    for replicas in subsets(&all, 5) {
+        let free = Vec::from_iter(all.iter().copied().filter(|node| !replicas.contains(node)));
+        let best = subsets(&free, 3).map(|it| (gap(&it), is_apart(&it))).max().unwrap();
+        let mut chosen = notaries_for(&nodes, false, &[replicas]).remove(0);
+        chosen.sort_unstable();
+        assert_eq!((gap(&chosen), is_apart(&chosen)), best, "{chosen:?} of {free:?}");
+    }
+}
+
 #[test]
 fn notary_only_nodes_are_preferred_but_never_two_of_one_rack() {
     let with_sites = |sites: &[u16]| {

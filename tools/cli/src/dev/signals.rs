@@ -1,0 +1,36 @@
+//! What ends `pawl dev`.
+
+use std::fs::File;
+use std::io::{self, IsTerminal};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::thread;
+
+use rustix::stdio::{dup2_stderr, dup2_stdout};
+use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
+use signal_hook::flag;
+use signal_hook::iterator::Signals;
+
+/// Gives a flag that the first signal raises, to ask for a planned stop. A second Ctrl-C does not wait
+/// for that. A hang-up never counts as one, since a terminal that is closed brings two.
+pub fn watch() -> io::Result<Arc<AtomicBool>> {
+    let (is_ending, was_interrupted) = (Arc::<AtomicBool>::default(), Arc::default());
+    for signal in [SIGINT, SIGTERM] {
+        flag::register_conditional_default(signal, Arc::clone(&was_interrupted))?;
+        flag::register(signal, Arc::clone(&was_interrupted))?;
+        flag::register(signal, Arc::clone(&is_ending))?;
+    }
+
+    let nowhere = File::options().write(true).open("/dev/null")?;
+    let on_terminal = (io::stdout().is_terminal(), io::stderr().is_terminal());
+    let (mut hang_ups, has_hung_up) = (Signals::new([SIGHUP])?, Arc::clone(&is_ending));
+    thread::Builder::new().spawn(move || {
+        for _ in hang_ups.forever() {
+            // Printing to a terminal that has gone is a panic, which would kill the nodes.
+            on_terminal.0.then(|| dup2_stdout(&nowhere));
+            on_terminal.1.then(|| dup2_stderr(&nowhere));
+            has_hung_up.store(true, SeqCst);
+        }
+    })?;
+    Ok(is_ending)
+}

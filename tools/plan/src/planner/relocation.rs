@@ -1,0 +1,41 @@
+//! A node that keeps its identity on a machine with another name.
+
+use pawl_core::NodeId;
+use pawl_trust::{Addresses, Error, NodeAddresses};
+
+use super::hosts::every_interface;
+use crate::OperatorFolder;
+use crate::folder::node_dir;
+
+impl OperatorFolder {
+    /// Signs the node's new host into the manifest, and corrects the files that are here. Its ports stay.
+    /// Running nodes have yet to be told.
+    ///
+    /// The operator's own list is corrected last, so a run that was cut short can be repeated.
+    pub fn relocate(&self, node: NodeId, host: &str) -> Result<(), Error> {
+        let old = &self.addresses[usize::from(node)];
+        let rename = |addresses: &mut NodeAddresses| {
+            let all = [&mut addresses.client, &mut addresses.peer, &mut addresses.http];
+            all.into_iter()
+                .filter(|it| it.host == old.client.host)
+                .for_each(|it| it.host = host.into());
+        };
+        self.change_manifest(|manifest| {
+            rename(manifest.nodes[usize::from(node)].addresses.insert(old.clone()));
+            Ok(())
+        })?;
+        let folders = self.local_folders().chain([self.dir.clone()]);
+        for dir in folders.filter(|dir| dir.join(Addresses::FILE).exists()) {
+            let mut listed = Addresses::load(&dir)?;
+            listed.nodes.get_mut(usize::from(node)).map(rename);
+            if let Some(own) = listed.listen.as_mut().filter(|_| dir == node_dir(&self.dir, node)) {
+                let sockets = [&mut own.client, &mut own.peer, &mut own.http].into_iter();
+                sockets
+                    .filter(|it| it.ip().is_unspecified())
+                    .for_each(|it| it.set_ip(every_interface(host)));
+            }
+            listed.save(&dir)?;
+        }
+        OperatorFolder::open(&self.dir)?.publish_addresses()
+    }
+}

@@ -100,3 +100,15 @@ A page tells what was known when it was written. [The documents](../docs) tell w
 - [A quiet client that had spent its hedges failed reads in a later outage](bug-spent-hedges.md).
 - [A node that died while it was busy failed most of a batch](bug-busy-node-dies.md).
 - [A readmission wrote a ledger that no command could read](bug-ledger-too-long.md).
+- [`require-format` shut out the last witness of a shard](bug-format-shuts-out-witness.md).
+- [The runbook's upgrade left the old build let in](bug-format-of-the-old-program.md).
+- [Shards moved to nodes that their members could not call](bug-unreachable-receivers.md).
+- [`retire` went on moving shards to a node that had died](bug-moves-to-a-dead-node.md).
+- [`retire` waited for the dead nodes that it was retiring](bug-retire-dead-rack.md).
+- [A dead node could not be retired after a renaming of racks was called off](bug-retire-after-rename.md).
+- [An added node could not be rebuilt under another name](bug-rebuild-under-another-name.md).
+- [`pawl dev` skipped its planned stop](bug-dev-skips-its-stop.md).
+- [A plan put two notaries in the first three nodes of ten](bug-undeclared-rack.md).
+- [No critical alert fired for a shard whose members were all off](bug-silent-shard.md).
+- [`/readyz` passed on an added node that had recovered nothing](bug-ready-too-soon.md).
+- [A copy of the observer's folder called a whole cluster down](bug-observer-forgets.md).

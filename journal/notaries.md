@@ -78,7 +78,7 @@ else, at a later commit: [all passed](earlier-fault-runs.md#racks-and-notaries).
   in 3 s. Either `LOST` or the listing is slow, and we have not profiled which.
 - Notaries make an undeclared rack worse in one way: a shard that has two of its notaries there cannot write, though its replicas are up.
   Spacing them along the list of nodes avoids that with 20 nodes, and not with 10. No rule can mend it, since a write must reach
-  one of any two notaries that could later witness. `undeclared-rack` is left failing at the small size to say so.
+  one of any two notaries that could later witness. `undeclared-rack` was left failing at the small size to say so, [until the placement changed](bug-undeclared-rack.md).
 
 ## What separate machines showed
 

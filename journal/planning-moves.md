@@ -43,4 +43,4 @@ gives each node more peers, and we have not measured what that costs.
 
 In the full-size placement of `undeclared-rack`, no shard now has two notaries in the rack. The small one still fails, by one shard of
 20. Its free nodes are 0, 1, 2, 4 and 6, so two notaries must be two apart, and the plan chose 0, 2 and 6. Breaking that tie the other
-way would pass the scenario without making any other rack safer, so we left it.
+way would pass the scenario without making any other rack safer, so we left it. It has [since been broken by a rule](bug-undeclared-rack.md).

@@ -24,6 +24,10 @@ pub fn play(stage: &mut Stage, new: Option<&Path>) -> anyhow::Result<()> {
     expect_formats(stage, 2, "when the host had put the older build back")?;
     restart_as(stage, 0, new, Disk::Honest)?;
     let (old_manifest, old_disk) = (cluster.operators_manifest()?, stage.old_disks(&[0])?);
+    cluster.set_binary(old);
+    let is_refused = !cluster.operate(&["require-format"])?.status.success();
+    stage.find(None, is_refused, "the older operator's program would not require its own format");
+    cluster.set_binary(new);
     stage.command(&["require-format"])?;
     stage.wait(2)?;
     let service = Wanted::Service { except_at: Vec::new() };

@@ -32,12 +32,10 @@ pub fn to_begin(survey: &Survey, shard: ShardId, new: &Side, leaving: &Leaving) 
 }
 
 /// A move that can still be called off stands still while it has a receiver that is unfit, since it would
-/// give up a sound member for that one. But the handover may be what gives a shard its writes back.
+/// give up a sound member for that one.
 pub fn for_newcomers(survey: &Survey, shard: ShardId, leaving: &Leaving) -> Option<String> {
     let (stage, new) = survey.membership(shard).moving()?;
-    let can_wait = stage == MoveStage::Preparing
-        || (stage == MoveStage::Joint && survey.state(shard) == ShardState::Serving);
-    can_wait.then(|| unfit_newcomers(survey, shard, new, leaving))?
+    (stage != MoveStage::Handover).then(|| unfit_newcomers(survey, shard, new, leaving))?
 }
 
 /// Whether the shard would take writes after this step. The last step only lets the old side go.

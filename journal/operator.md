@@ -11,7 +11,7 @@ and `stop` 1.1 s. It has not been timed with 1,000.
 **All shards step together,** so a step costs one flush of `operator/ledgers.json` and one poll,
 however many shards there are. The file is saved before the step's orders leave, and is locked for
 the whole command. Restoring an old copy of it is a rollback of the operator, which the model
-excludes.
+excludes. It is [refused](bug-old-ledger-believed.md) all the same wherever a node shows it.
 
 **`stop` rehearses first.** Otherwise one halted shard would be found only after the healthy ones
 had been frozen.
@@ -20,6 +20,7 @@ had been frozen.
 reach, and ran `pawl reset`. The rehearsal passed, since it asks only whether a write quorum answers the operator. But the replicas then
 have to fetch from one another, so the shard stayed frozen until the cut was mended. Each node's status now lists the peers that it cannot hear, and
 both commands stop before their first order if two nodes that answer cannot reach each other. A split that begins later can still freeze a shard until it ends.
+They have since learnt to [go on without those that are cut off](bug-one-member-holds-up-commands.md), where the rest are a write quorum.
 
 **A second `init` is known by having nothing to send.** A "finished" flag would need one more write,
 which could itself be interrupted.

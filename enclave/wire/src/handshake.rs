@@ -89,8 +89,17 @@ pub struct Channel {
 impl Channel {
     /// Returns the channel and the peer's hello.
     pub fn dial(roster: &Roster, node: NodeId, hello: &Hello) -> Result<(Channel, Hello), Error> {
+        Channel::dial_with(roster, node, || hello.clone())
+    }
+
+    /// Asks for the hello as soon as the node has proved its key, two round trips before this returns.
+    pub fn dial_with(
+        roster: &Roster,
+        node: NodeId,
+        hello: impl FnOnce() -> Hello,
+    ) -> Result<(Channel, Hello), Error> {
         let tls = roster.peer_tls.dial(node)?;
-        Channel::open(roster, connect(roster, node)?, tls.into(), || hello.clone())
+        Channel::open(roster, connect(roster, node)?, tls.into(), hello)
     }
 
     /// A hello can be long, so it is made only for a caller that has proved its key.

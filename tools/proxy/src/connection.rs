@@ -15,6 +15,7 @@ use pawl_core::{Micros, Operation, Outcome, ShardId};
 use pawl_resp::{Identity, Lag, Server, Session, Transport};
 use pawl_trust::Address;
 use tokio::io::ReadBuf;
+use tokio::task::coop;
 use tokio::time::sleep;
 
 use crate::listener::{Socket, Stream};
@@ -101,6 +102,7 @@ impl Connection {
 
     /// Takes all the outcomes and input that have come, and then writes once.
     fn take_turn(&mut self, stream: &mut Stream, context: &mut Context) -> Poll<io::Result<()>> {
+        self.look_for_stall();
         if self.can_resume() {
             self.session.resume(&mut self.operations, &mut self.output);
         }
@@ -112,7 +114,12 @@ impl Connection {
                 break;
             }
         }
+        // A task that has used up its budget is told that there is no input, whether or not there is.
+        let is_drained = self.session.wants_input() && coop::has_budget_remaining();
         self.send_and_review(stream, context)?;
+        if is_drained && self.output.is_empty() {
+            self.session.on_drained();
+        }
         if self.can_resume() {
             context.waker().wake_by_ref();
         }
@@ -124,6 +131,12 @@ impl Connection {
         self.operations.running.shrink_to(IDLE_OPERATIONS);
         let is_over = self.is_finished || self.session.should_close();
         if is_over { Poll::Ready(Ok(())) } else { Poll::Pending }
+    }
+
+    fn look_for_stall(&mut self) {
+        if self.operations.worker.has_just_stalled() {
+            self.session.on_held_up();
+        }
     }
 
     fn can_resume(&self) -> bool {
@@ -142,6 +155,7 @@ impl Connection {
             return Ok(false);
         }
         self.is_finished = input.filled().is_empty();
+        self.look_for_stall();
         self.session.receive(input.filled(), &mut self.operations, &mut self.output);
         Ok(true)
     }
@@ -206,6 +220,10 @@ impl Server for Operations {
             self.worker.meter.not_joined.add(1);
             self.worker.failure()
         })
+    }
+
+    fn is_stopping(&self) -> bool {
+        self.worker.is_stopping.load(Relaxed)
     }
 
     fn shard_count(&self) -> usize {

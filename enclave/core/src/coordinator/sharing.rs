@@ -89,7 +89,8 @@ impl Coordinator {
 
 impl Task {
     /// Two values of one version each need an answer of their own, and so does a plain write among
-    /// versioned ones. A rider must not outlive its epoch on a write that may.
+    /// versioned ones. A rider must not outlive its epoch on a write that may. And a guess must be
+    /// held against the query, so it cannot ride on a write that is not.
     ///
     /// A round has one deadline, so those that share it must have come at about the same time.
     fn can_take(&self, shard: ShardId, new: &Operation, came_at: Micros) -> bool {
@@ -104,16 +105,21 @@ impl Task {
                     let is_new = other != one && self.riders.iter().all(|rider| rider.1 != other);
                     last_epoch == own && if one == 0 { other == 0 } else { other != 0 && is_new }
                 }
-                _ => true,
+                (
+                    Operation::RankedWrite { epoch: one, is_guess: own, .. },
+                    Operation::RankedWrite { epoch: other, is_guess, .. },
+                ) => one == other && own == is_guess,
+                (Operation::FindFloor { .. }, Operation::FindFloor { .. }) => true,
+                _ => !new.is_write(),
             }
     }
 
-    /// The highest version is the one that is stored, and of plain writes the latest.
+    /// The highest version or counter is the one that is stored, and of other plain writes the latest.
     fn take(&mut self, ticket: Ticket, new: Operation, came_at: Micros) {
         self.started = self.started.min(came_at);
         let Work::Held(held) = &mut self.work else { unreachable!("it is held") };
         let rider = match &mut self.ticket {
-            Some(own) if new.version() >= held.version() => {
+            Some(own) if new.version() >= held.version() && new.counter() >= held.counter() => {
                 (replace(own, ticket), replace(held, new).version())
             }
             _ => (ticket, new.version()),

@@ -133,6 +133,26 @@ fn of_the_writes_that_wait_together_only_the_highest_or_the_latest_is_stored() {
 }
 
 #[test]
+fn of_ranked_writes_that_wait_together_only_the_highest_is_stored() {
+    let ranked = |value: &str, epoch, counter, is_guess| {
+        let (key, value) = (Key::new(b"key"), Some(value.as_bytes().into()));
+        Operation::RankedWrite { key, value, epoch, counter, is_guess }
+    };
+    let (outcomes, stored) = play(
+        0,
+        [
+            set(0, "a"),
+            ranked("high", 1, 9, false),
+            ranked("late", 1, 2, false),
+            ranked("guess", 1, 3, true),
+            ranked("outdated", 0, 4, false),
+        ],
+    );
+    assert_eq!(outcomes, [WRITTEN, WRITTEN, WRITTEN, Outcome::Failed(Failure::NoQuorum)]);
+    assert_eq!(values(&stored), ["a", "guess", "high"]);
+}
+
+#[test]
 fn a_rider_that_the_query_finds_outdated_is_stale() {
     let (outcomes, _) = play(5, [set(1, "1"), set(4, "4"), set(5, "5"), set(6, "6"), set(7, "7")]);
     let stale = Outcome::Stale { version: 7 };

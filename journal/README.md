@@ -130,3 +130,4 @@ A page tells what was known when it was written. [The documents](../docs) tell w
 - [No critical alert fired for a shard whose members were all off](bug-silent-shard.md).
 - [`/readyz` passed on an added node that had recovered nothing](bug-ready-too-soon.md).
 - [A copy of the observer's folder called a whole cluster down](bug-observer-forgets.md).
+- [A `resume` that failed still changed the choice about clones](bug-failed-resume-changes-choice.md).

@@ -37,7 +37,9 @@ pub fn run(&Args { ref dir, node, ref hosts }: &Args) -> anyhow::Result<()> {
     if hosts.contains(&old.as_str()) || folder.manifest.is_retired(node) {
         return Ok(());
     }
-    let fleet = Fleet::connect(dir).context("the node's address was not changed")?;
+    let fleet = Fleet::connect_to_sign(dir).context(
+        "the node's new address cannot be signed now, so correct addresses.toml here and on every node",
+    )?;
     if fleet.survey.status(node).is_ok() {
         println!("Node {node} still answers at {old}, so its address was not changed.");
         return Ok(());

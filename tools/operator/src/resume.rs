@@ -4,11 +4,11 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use anstream::println;
-use anyhow::{Context, ensure};
+use anyhow::{Context, anyhow, ensure};
 use pawl_core::{Goal, Ledger, Report, Standing};
 use pawl_plan::CLONE_SAFE_FORMAT;
 
-use crate::drive::{await_disks, drive};
+use crate::drive::{await_disks, drive, preflight};
 use crate::fleet::Fleet;
 use crate::ledgers::{Ledgers, nodes_ahead_of, refuse_if_old};
 use crate::survey::Survey;
@@ -56,7 +56,11 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
         choose_safety(&mut fleet, &ledgers, clone_safe)?;
     }
     let shards = fleet.folder().manifest.shard_ids();
-    drive(&mut fleet, &mut ledgers, Goal::Resume, shards)?;
+    drive(&mut fleet, &mut ledgers, Goal::Resume, shards).map_err(|failure| {
+        // Some shards may have opened under it.
+        let choice = "\nThe choice about clones is on record, and holds for the next resume.";
+        anyhow!("{failure:#}{}", if clone_safe || no_clone_safe { choice } else { "" })
+    })?;
     let safety = if fleet.folder().is_clone_safe()? { ", and is safe against clones" } else { "" };
     println!("Resumed: every shard serves{safety}.");
     lost::mention(&fleet.survey);
@@ -115,6 +119,8 @@ fn choose_safety(fleet: &mut Fleet, ledgers: &Ledgers, clone_safe: bool) -> anyh
     }
     let format = if clone_safe { CLONE_SAFE_FORMAT } else { 0 };
     require_format::refuse_older_builds(&fleet.survey, format)?;
+    preflight(&fleet.survey, ledgers, Goal::Resume)
+        .map_err(|refusal| anyhow!("{refusal}\nNothing was changed."))?;
     // Even if nothing in it changes, its serial shows up a copy of the folder with the other choice.
     fleet.change_manifest(|manifest| {
         manifest.lowest_peer_format = manifest.lowest_peer_format.max(format);

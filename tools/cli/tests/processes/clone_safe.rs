@@ -89,6 +89,17 @@ fn the_option_is_not_turned_on_while_a_node_may_have_missed_the_stop() {
     assert_says(&succeeds(&cluster, "resume --clone-safe"), "safe against clones");
 }
 
+#[test]
+fn a_resume_that_cannot_begin_does_not_change_the_choice() {
+    let cluster = launch_clone_safe(plan(&[]));
+    succeeds(&cluster, "stop");
+    ALL.iter().for_each(|&node| cluster.wait_for_exit(node).unwrap());
+    start(&cluster, &[0, 1]);
+    fails(&cluster, "resume --no-clone-safe --wait 1");
+    start(&cluster, &[2, 3, 4]);
+    assert_says(&succeeds(&cluster, "resume"), "safe against clones");
+}
+
 /// Their earlier lives could go on answering the old password.
 #[test]
 fn lives_that_were_never_admitted_do_not_confirm_a_revocation() {

@@ -44,8 +44,12 @@ pub(crate) fn serve(node: Arc<Node>, listener: std::net::TcpListener) -> anyhow:
 /// A ready node has recovered all of its replicas and notaries, but for those that it is only
 /// filling for a move, and lacks no value that another member may have. It says no more of the others.
 fn why_not_ready(node: &Node) -> Option<String> {
-    let (mut held, layout) = (node.shards.held(), node.layout());
-    held.retain(|&shard| !is_newcomer(layout.settings.membership(shard), node.id));
+    let layout = node.layout();
+    let has_seat = |&shard: &ShardId| {
+        let membership = layout.settings.membership(shard);
+        membership.contains(node.id) && !is_newcomer(membership, node.id)
+    };
+    let held = Vec::from_iter(layout.manifest().shard_ids().filter(has_seat));
     let waiting = held.iter().filter(|&&shard| !node.shards.is_serving(shard)).count();
     let is_seeking = |&&shard: &&ShardId| {
         let reports = node.view.read().reports(shard, &layout.settings);
@@ -53,6 +57,9 @@ fn why_not_ready(node: &Node) -> Option<String> {
     };
     if node.is_stopping.load(Relaxed) {
         Some("stopping\n".into())
+    } else if held.is_empty() && !node.view.read().confirms_manifest(layout.serial()) {
+        // It may have started from a manifest that is older than its seats.
+        Some("no serving peer has confirmed that this node holds nothing\n".into())
     } else if waiting > 0 {
         Some(format!("{waiting} of {} replicas and notaries are not serving\n", held.len()))
     } else {

@@ -207,4 +207,7 @@ def interpret_error(error):
         return "STALE", int(version[1])
     if prefix := re.match("UNCERTAIN|LOST|TRYAGAIN|CLUSTERDOWN", text):
         return (prefix[0],)
+    # The client guide: a read behind an uncertain write in a pipeline is refused in these words.
+    if text.startswith("not run, since an earlier command on this key"):
+        return ("TRYAGAIN",)
     return ("no reply",) if isinstance(error, NO_REPLY) else (f"unexpected: {error!r}",)

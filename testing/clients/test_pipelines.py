@@ -22,7 +22,7 @@ def test_a_read_does_not_run_ahead_of_a_write_that_is_sent_again(tmp_path, key):
         pipeline.execute_command("PAWL.GET", key)
         written, read = pipeline.execute(raise_on_error=False)
         restart.join()
-        assert (written, read) != (b"OK", [7, b"key-7"])
+        assert isinstance(written, Exception) or read == [8, b"key-8"]
 
 
 def test_nor_does_it_when_each_command_is_sent_again_by_itself(tmp_path, key):

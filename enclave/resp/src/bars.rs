@@ -38,11 +38,13 @@ struct Bar {
 }
 
 /// Reads may run in any order among themselves, and versioned writes end the same in any order.
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Kind {
     Read,
     Versioned,
     Other,
+    /// A write that may yet take effect.
+    InDoubt,
 }
 
 impl Bars {
@@ -55,7 +57,7 @@ impl Bars {
         };
         bar.given_after = bar.given_after.max(given_after);
         if bar.kind != kind {
-            bar.kind = Kind::Other;
+            bar.kind = bar.kind.max(kind).max(Kind::Other);
         }
         self.is_new = true;
     }
@@ -69,12 +71,22 @@ impl Bars {
         self.is_new.then_some(until)
     }
 
-    /// ioredis sends each command that gets `TRYAGAIN` to a node of its own. So where the order matters,
-    /// the refusal is one that no client takes as a reason to send the command again.
-    pub fn refusal(&self, key_hashes: impl Iterator<Item = u64>, kind: Kind) -> Option<Refusal> {
+    /// Most clients that send refused commands again keep their order. That does not help a read behind
+    /// a write that is in doubt, nor a client that `scatters` them. Those are refused in words that no
+    /// client takes as a reason to try again.
+    pub fn refusal(
+        &self,
+        key_hashes: impl Iterator<Item = u64>,
+        kind: Kind,
+        scatters: bool,
+    ) -> Option<Refusal> {
         let bars = key_hashes.filter_map(|hash| self.of_keys.get(&hash)).chain(&self.of_all);
-        let needs_order = bars.map(|bar| bar.kind != kind || kind == Kind::Other).max()?;
-        Some(if needs_order { Refusal::OutOfOrder } else { Refusal::BehindRefusal })
+        let could_overtake = |bar: &Bar| {
+            (bar.kind, kind) == (Kind::InDoubt, Kind::Read)
+                || (scatters && (bar.kind != kind || kind == Kind::Other))
+        };
+        let is_final = bars.map(could_overtake).max()?;
+        Some(if is_final { Refusal::OutOfOrder } else { Refusal::BehindRefusal })
     }
 
     /// For when no input is waiting. Says whether any bar is left.

@@ -14,6 +14,8 @@ pub struct Connection {
     pub login: Login,
     /// From a refused `MULTI` to its `EXEC` or `DISCARD`.
     pub inside_multi: bool,
+    /// Its library may send each command that gets `TRYAGAIN` to a node of its own, as ioredis does.
+    pub scatters: bool,
     pub closing: bool,
 }
 
@@ -115,7 +117,10 @@ impl Connection {
                 self.name = checked_name(name)?;
                 replies.ok();
             }
-            (b"SETINFO", [_, _]) => replies.ok(),
+            (b"SETINFO", [field, value]) => {
+                self.scatters |= is(field, "LIB-NAME") && value.starts_with(b"ioredis");
+                replies.ok();
+            }
             (b"INFO", []) => {
                 let name = String::from_utf8_lossy(self.name.as_deref().unwrap_or_default());
                 replies.text(&format!("id={} name={name} resp={}\n", self.id, self.protocol as u8));

@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use pawl_core::{Micros, Operation, Outcome, ShardId};
+use pawl_core::{Failure, Micros, Operation, Outcome, ShardId};
 use smallvec::SmallVec;
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -76,8 +76,8 @@ impl<T> Pipeline<T> {
     }
 
     /// Why a command on `keys` may not run at all. See [`Bars`].
-    pub fn bar_to(&self, keys: &[&[u8]], kind: Kind) -> Option<Refusal> {
-        self.bars.as_ref()?.refusal(keys.iter().map(|key| xxh3_64(key)), kind)
+    pub fn bar_to(&self, keys: &[&[u8]], kind: Kind, scatters: bool) -> Option<Refusal> {
+        self.bars.as_ref()?.refusal(keys.iter().map(|key| xxh3_64(key)), kind, scatters)
     }
 
     /// Bars the keys of the latest command, which is refused without being started. One that was itself
@@ -129,6 +129,9 @@ impl<T> Pipeline<T> {
             let steps: SmallVec<[Step; 4]> = self.steps.drain(..count as usize).collect();
             self.answered += 1;
             if let Some(kind) = answer(command, &steps) {
+                let is_in_doubt =
+                    |step: &Step| *step.outcome() == Outcome::Failed(Failure::Uncertain);
+                let kind = if steps.iter().any(is_in_doubt) { Kind::InDoubt } else { kind };
                 let bars = self.bars.get_or_insert_default();
                 steps
                     .iter()

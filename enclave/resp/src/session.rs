@@ -440,7 +440,7 @@ impl Session {
         keys: &[&[u8]],
         server: &mut impl Server,
     ) -> Option<Refusal> {
-        let bar = self.pipeline.bar_to(keys, verb.into());
+        let bar = self.pipeline.bar_to(keys, verb.into(), self.connection.scatters);
         if matches!(bar, Some(Refusal::OutOfOrder)) {
             bar
         } else if let Some(cause) = server.refuse_as_unconnected() {
@@ -466,7 +466,8 @@ impl Session {
         self.await_empty_pipeline()?;
         self.is_turned_away = true;
         if let (Verb::Keyed(verb), Ok(())) = (command.verb, command.check_arity(arguments)) {
-            let bar = self.pipeline.bar_to(verb.keys(arguments), verb.into());
+            let bar =
+                self.pipeline.bar_to(verb.keys(arguments), verb.into(), self.connection.scatters);
             self.pipeline.bar(verb.keys(arguments), verb.into(), false);
             if let Some(refusal @ Refusal::OutOfOrder) = bar {
                 return Err(refusal.into());

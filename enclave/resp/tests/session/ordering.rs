@@ -57,8 +57,7 @@ fn shed_commands_do_nothing_keep_their_places_and_are_bounded() {
 
     let replies = client.settle();
     assert!(replies.starts_with("+OK\r\n"));
-    let count = |prefix| replies.lines().filter(|line| line.starts_with(prefix)).count();
-    assert_eq!((count("-TRYAGAIN"), count("-ERR not run")), (1, 1999));
+    assert_eq!(replies.lines().filter(|line| line.starts_with("-TRYAGAIN")).count(), 2000);
     client.node.is_shedding = false;
     assert_eq!(client.ask("GET a"), "$1\r\n1\r\n");
 }
@@ -72,9 +71,9 @@ fn words(client: &mut Client) -> String {
 #[test]
 fn what_is_behind_a_failed_command_on_its_key_is_not_run() {
     for (failure, expected) in [
-        (Failure::NoQuorum, "-TRYAGAIN -ERR -ERR +OK"),
-        (Failure::Halted, "-CLUSTERDOWN -ERR -ERR +OK"),
-        (Failure::Uncertain, "-UNCERTAIN -ERR -ERR +OK"),
+        (Failure::NoQuorum, "-TRYAGAIN -TRYAGAIN -TRYAGAIN +OK"),
+        (Failure::Halted, "-CLUSTERDOWN -TRYAGAIN -TRYAGAIN +OK"),
+        (Failure::Uncertain, "-UNCERTAIN -ERR -TRYAGAIN +OK"),
         (Failure::OutOfMemory, "-OOM $-1 +OK +OK"),
     ] {
         let mut client = Client::new();
@@ -86,8 +85,9 @@ fn what_is_behind_a_failed_command_on_its_key_is_not_run() {
 }
 
 #[test]
-fn a_node_that_is_cut_off_lets_a_client_repeat_only_what_may_run_in_any_order() {
+fn a_client_that_scatters_may_repeat_only_what_can_run_in_any_order() {
     let mut client = Client::new();
+    client.ask("CLIENT SETINFO LIB-NAME ioredis");
     client.node.isolation = pawl_resp::Isolation::Total;
     client.send(encode("GET a;GET a;PAWL.SET b 1 v;PAWL.SET b 2 v;GET b;SET c 1;SET c 2"));
     assert_eq!(words(&mut client), "-TRYAGAIN -TRYAGAIN -TRYAGAIN -TRYAGAIN -ERR -TRYAGAIN -ERR");
@@ -100,7 +100,7 @@ fn a_failed_command_bars_all_its_keys_and_so_does_one_that_it_bars() {
     client.apply(1);
     client.send(encode("SET b 1;MGET a c;SET c 1"));
     client.end(0, Outcome::Failed(Failure::NoQuorum));
-    assert_eq!(words(&mut client), "-TRYAGAIN -ERR -TRYAGAIN -ERR");
+    assert_eq!(words(&mut client), ["-TRYAGAIN"; 4].join(" "));
 }
 
 #[test]
@@ -112,7 +112,7 @@ fn a_bar_lasts_until_the_input_that_was_waiting_has_been_read() {
     client.send(&rest[..5]);
     client.session.on_drained();
     client.send(&rest[5..]);
-    assert_eq!(words(&mut client), "-TRYAGAIN -ERR -ERR");
+    assert_eq!(words(&mut client), ["-TRYAGAIN"; 3].join(" "));
 }
 
 #[test]
@@ -124,7 +124,7 @@ fn a_shed_command_bars_its_key_until_its_refusal_has_been_given() {
     client.node.is_shedding = false;
     client.session.on_drained();
     client.send(encode("GET a"));
-    assert_eq!(words(&mut client), "$-1 -TRYAGAIN -ERR");
+    assert_eq!(words(&mut client), "$-1 -TRYAGAIN -TRYAGAIN");
     client.expect(&[("GET a", "$-1")]);
 }
 
@@ -152,7 +152,7 @@ fn there_is_no_limit_to_the_keys_that_are_barred() {
         client.out.clear();
     }
     client.node.is_shedding = false;
-    client.expect(&[("GET 1999", "-ERR"), ("GET 1999", "$-1")]);
+    client.expect(&[("GET 1999", "-TRYAGAIN"), ("GET 1999", "$-1")]);
 }
 
 #[test]

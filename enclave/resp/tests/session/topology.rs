@@ -51,7 +51,7 @@ fn a_node_that_is_cut_off_from_all_shards_answers_what_has_come_and_hangs_up() {
     client.node.isolation = Isolation::Total;
     client.expect(&[("INFO", "$")]);
     assert!(!client.session.should_close());
-    let replies = client.ask("SET key value;GET other;HELLO 3;CLUSTER SLOTS");
+    let replies = client.ask("SET key value;GET key;HELLO 3;CLUSTER SLOTS");
     let prefixes = Vec::from_iter(replies.lines().filter_map(|line| line.split(' ').next()));
     assert_eq!(prefixes, ["-TRYAGAIN", "-TRYAGAIN", "-LOADING", "-LOADING"]);
     assert!(client.session.should_close() && client.node.registers.is_empty());

@@ -133,3 +133,5 @@ A page tells what was known when it was written. [The documents](../docs) tell w
 - [`/readyz` passed on an added node that had recovered nothing](bug-ready-too-soon.md).
 - [A copy of the observer's folder called a whole cluster down](bug-observer-forgets.md).
 - [A `resume` that failed still changed the choice about clones](bug-failed-resume-changes-choice.md).
+- [`resume --clone-safe` revived lives without a roll](bug-old-vouch-passes-clone-check.md).
+- [A client that had met many stalls failed reads when two replicas died](bug-second-dead-replica.md).

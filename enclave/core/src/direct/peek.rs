@@ -17,6 +17,7 @@ pub(super) struct Peek {
     asked: Voters,
     /// Those that owe a reply, and have not been hedged.
     awaited: Voters,
+    began_at: Micros,
     /// When the last of those was asked.
     asked_at: Micros,
     /// Those that owed a reply for too long. It still counts if it comes.
@@ -32,14 +33,14 @@ pub(super) struct Peek {
 
 impl Peek {
     pub fn for_a_read(key: Key, context: &mut Context) -> Peek {
-        let mut peek = Peek { needs_value: true, ..Peek::new(key) };
+        let mut peek = Peek { needs_value: true, ..Peek::new(key, context.now) };
         peek.advance(context);
         peek
     }
 
     /// It asks `coordinator` even if others would be better, to learn whether that is alive.
     pub fn before_a_write(key: Key, coordinator: Option<NodeId>, context: &mut Context) -> Peek {
-        let mut peek = Peek::new(key);
+        let mut peek = Peek::new(key, context.now);
         if let Some(node) = coordinator.filter(|&node| context.membership.is_replica(node)) {
             peek.ask(node, context);
         }
@@ -47,7 +48,7 @@ impl Peek {
         peek
     }
 
-    fn new(key: Key) -> Peek {
+    fn new(key: Key, began_at: Micros) -> Peek {
         Peek {
             key,
             needs_value: false,
@@ -55,9 +56,9 @@ impl Peek {
             roll: None,
             asked: Voters::default(),
             awaited: Voters::default(),
+            began_at,
             asked_at: 0,
             late: Voters::default(),
-
             asked_for_value: Voters::default(),
             settling: Voters::default(),
             has_looked_further: false,
@@ -118,6 +119,7 @@ impl Peek {
     }
 
     pub fn on_timeout(&mut self, context: &mut Context) {
+        let halfway = self.began_at.saturating_add(DEADLINE / 2);
         if self.awaited.is_empty() && self.has_looked_further {
             let settling = std::mem::take(&mut self.settling);
             // One relay will finish the write for every reader. More would only slow it down.
@@ -134,14 +136,21 @@ impl Peek {
             return;
         } else if !self.may_be_the_network(context)
             && !self.is_best_left_waiting(context)
-            && (context.nodes.peers.is_left_behind(self.asked_at)
+            && (context.nodes.peers.is_left_behind(self.began_at)
                 || context.may_hedge(Hedged::Peek, &self.awaited))
         {
             std::mem::take(&mut self.awaited).iter().for_each(|node| self.late.insert(node));
+            if context.now >= halfway {
+                // There is no time left to try them in turn.
+                for &node in context.membership.replicas() {
+                    if !self.asked.contains(node) && context.nodes.is_connected(node) {
+                        self.ask(node, context);
+                    }
+                }
+            }
         } else {
             // A client that only waits hears nothing. A reply to a peek that leaves from this time on
             // makes the hedges of all its requests free. Any sooner, it would add to a crowd's stall.
-            let halfway = self.asked_at.saturating_add(DEADLINE / 2);
             if context.now >= halfway && context.nodes.is_out_of_touch(context.now) {
                 self.sound_another(context);
             }

@@ -127,6 +127,16 @@ impl Ledger {
         };
     }
 
+    /// Whether this member serves in an epoch that has been vouched for, or could come to with no further
+    /// word from the operator. A vouch that was sent long ago may still be on its way.
+    pub fn may_yet_serve(&self, report: &Report) -> bool {
+        match report.standing {
+            Standing::Loading => false,
+            Standing::Fenced { ballot, .. } => ballot <= self.highest_possible_epoch(),
+            standing => !standing.is_stranded(),
+        }
+    }
+
     /// Whether a reset has been decided, and has yet to be put in force.
     pub fn is_resetting(&self) -> bool {
         self.reset.is_some()

@@ -108,6 +108,22 @@ fn a_client_that_has_spent_its_hedges_finds_that_all_whom_it_asked_are_dead() {
     assert_eq!(serve_without(&mut rig, &dead, &found(1)), [found(1)]);
 }
 
+/// Each replica that it turns to next is dead too, until only two are left.
+#[test]
+fn a_client_that_has_met_many_stalls_finds_the_last_replicas_in_time() {
+    for dead in [[0, 1, 2], [0, 2, 3], [1, 2, 3], [0, 3, 4], [1, 2, 4]] {
+        let mut rig = Rig::new();
+        for _ in 0..20 {
+            submit_reads(&mut rig, 4);
+            rig.pass(500 * MILLISECOND);
+            serve_without(&mut rig, &[], &found(1));
+        }
+        rig.pass(5 * SECOND);
+        rig.submit(read());
+        assert_eq!(serve_without(&mut rig, &dead, &found(1)), [found(1)], "{dead:?}");
+    }
+}
+
 /// The nodes find its death half a second later, but tell only a client that asks them something.
 #[test]
 fn a_node_that_dies_while_it_is_called_busy_fails_no_request() {

@@ -207,4 +207,7 @@ def interpret_error(error):
         return "STALE", int(version[1])
     if prefix := re.match("UNCERTAIN|LOST|TRYAGAIN|CLUSTERDOWN", text):
         return (prefix[0],)
+    # It is judged as any other refusal is: it must have no effect, and counts as a failed request.
+    if text.startswith("not run, since it follows a write of this key"):
+        return ("TRYAGAIN",)
     return ("no reply",) if isinstance(error, NO_REPLY) else (f"unexpected: {error!r}",)

@@ -208,6 +208,6 @@ def interpret_error(error):
     if prefix := re.match("UNCERTAIN|LOST|TRYAGAIN|CLUSTERDOWN", text):
         return (prefix[0],)
     # It is judged as any other refusal is: it must have no effect, and counts as a failed request.
-    if text.startswith("not run, since it follows a write of this key"):
+    if text.startswith("not run, since an earlier command on this key failed"):
         return ("TRYAGAIN",)
     return ("no reply",) if isinstance(error, NO_REPLY) else (f"unexpected: {error!r}",)

@@ -8,6 +8,8 @@
 
 **The fix.** `resume --clone-safe` refuses until every node answers with the newest manifest, and none of its members serves or is about to. With the operator's word that no node runs twice, no life of the old epoch is then left. We did not make every life copy before it crosses, since that would let a move halt a default cluster.
 
+A second trial found a gap in that: a member that was still fenced under the last epoch's ballot passed, and its vouch then arrived. So a fence counts only if its ballot was never vouched for.
+
 **The cost.** The option cannot be turned on while a node is down. A node that is gone for good must be retired first.
 
-**The test.** `the_option_is_not_turned_on_while_a_node_may_have_missed_the_stop`, in [clone_safe.rs](../tools/cli/tests/processes/clone_safe.rs).
+**The test.** `the_option_is_not_turned_on_while_a_node_may_have_missed_the_stop` and the test after it, in [clone_safe.rs](../tools/cli/tests/processes/clone_safe.rs).

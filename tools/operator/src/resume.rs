@@ -115,7 +115,7 @@ fn choose_safety(fleet: &mut Fleet, ledgers: &Ledgers, clone_safe: bool) -> anyh
         words::command("stop", &fleet.folder().dir)
     );
     if clone_safe {
-        require_no_earlier_life(fleet)?;
+        require_no_earlier_life(fleet, ledgers)?;
     }
     let format = if clone_safe { CLONE_SAFE_FORMAT } else { 0 };
     require_format::refuse_older_builds(&fleet.survey, format)?;
@@ -131,11 +131,17 @@ fn choose_safety(fleet: &mut Fleet, ledgers: &Ledgers, clone_safe: bool) -> anyh
 
 /// A member that missed the stop goes on serving its epoch, which has no rolls. Nothing would keep it from
 /// crossing to a new side once it had been cloned, and two such could be a read quorum there.
-fn require_no_earlier_life(fleet: &mut Fleet) -> anyhow::Result<()> {
+fn require_no_earlier_life(fleet: &mut Fleet, ledgers: &Ledgers) -> anyhow::Result<()> {
     let may_serve = |survey: &Survey| {
         let serial = survey.roster.manifest.serial;
-        let is_at_rest =
-            |it: &Report| it.standing.is_stranded() || it.standing == Standing::Loading;
+        let is_at_rest = |it: &Report| match it.standing {
+            // The host may be holding back a vouch for it.
+            Standing::Fenced { ballot, .. } => ledgers
+                .shards()
+                .get(usize::from(it.shard))
+                .is_some_and(|ledger| ballot > ledger.highest_possible_epoch()),
+            standing => standing.is_stranded() || standing == Standing::Loading,
+        };
         let unsure = survey.present().filter(|(_, status)| {
             status.manifest_serial < serial || !status.reports.iter().all(is_at_rest)
         });

@@ -133,7 +133,7 @@ impl Ledger {
     }
 
     /// No epoch above this has been vouched for.
-    pub(super) fn highest_possible_epoch(&self) -> Epoch {
+    pub fn highest_possible_epoch(&self) -> Epoch {
         self.vouch
             .as_ref()
             .map_or(0, |it| if it.members.is_empty() { self.ballot } else { it.epoch })

@@ -2,7 +2,10 @@
 
 use std::fs;
 
-use pawl_chaos::cluster::{Cluster, Disk, Plan};
+use pawl_chaos::cluster::{Cluster, Disk, Plan, ShardState};
+use pawl_core::{Action, Order, Report, Standing};
+use pawl_plan::OperatorFolder;
+use pawl_wire::{Frame, Orders};
 
 use crate::support::*;
 
@@ -98,6 +101,34 @@ fn a_resume_that_cannot_begin_does_not_change_the_choice() {
     fails(&cluster, "resume --no-clone-safe --wait 1");
     start(&cluster, &[2, 3, 4]);
     assert_says(&succeeds(&cluster, "resume"), "safe against clones");
+}
+
+/// Node 4 is fenced under the ballot that opened the last epoch, as if it had missed that vouch.
+#[test]
+fn the_option_is_not_turned_on_while_a_member_may_yet_be_vouched_into_the_last_epoch() {
+    let cluster = launch();
+    let folder = OperatorFolder::open(&cluster.dir()).unwrap();
+    let report = || survey(&mut link_to(&folder, 4).unwrap()).reports[0];
+    cluster.wait_until_whole().unwrap();
+    let ballot = report().standing.serving_epoch().unwrap();
+    stop_and_start(&cluster);
+    eventually("a halt", || cluster.status().unwrap().shards_in(ShardState::Halted).len() == 4);
+    eventually("node 4 to be fenced", || {
+        let Ok(mut link) = link_to(&folder, 4) else { return false };
+        let Report { shard, incarnation, .. } = report();
+        let fence =
+            Order { shard, incarnation, ballot, action: Action::Fence { abandoned: Vec::new() } };
+        link.send(&Frame::Orders(Box::new(
+            folder.sign(Orders { replicas: vec![fence], exit: None }),
+        )))
+        .unwrap();
+        matches!(survey(&mut link).reports[0].standing, Standing::Fenced { .. })
+    });
+
+    assert_says(&fails(&cluster, "resume --clone-safe"), "node 4 may have missed the stop");
+    cluster.kill(&[4]);
+    start(&cluster, &[4]);
+    assert_says(&succeeds(&cluster, "resume --clone-safe"), "safe against clones");
 }
 
 /// Their earlier lives could go on answering the old password.

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anstream::println;
 use anyhow::{Context, anyhow, ensure};
-use pawl_core::{Goal, Ledger, Report, Standing};
+use pawl_core::{Goal, Ledger, Report};
 use pawl_plan::CLONE_SAFE_FORMAT;
 
 use crate::drive::{await_disks, drive, preflight};
@@ -134,14 +134,7 @@ fn choose_safety(fleet: &mut Fleet, ledgers: &Ledgers, clone_safe: bool) -> anyh
 fn require_no_earlier_life(fleet: &mut Fleet, ledgers: &Ledgers) -> anyhow::Result<()> {
     let may_serve = |survey: &Survey| {
         let serial = survey.roster.manifest.serial;
-        let is_at_rest = |it: &Report| match it.standing {
-            // The host may be holding back a vouch for it.
-            Standing::Fenced { ballot, .. } => ledgers
-                .shards()
-                .get(usize::from(it.shard))
-                .is_some_and(|ledger| ballot > ledger.highest_possible_epoch()),
-            standing => standing.is_stranded() || standing == Standing::Loading,
-        };
+        let is_at_rest = |it: &Report| !ledgers.shards()[usize::from(it.shard)].may_yet_serve(it);
         let unsure = survey.present().filter(|(_, status)| {
             status.manifest_serial < serial || !status.reports.iter().all(is_at_rest)
         });

@@ -127,13 +127,23 @@ impl Ledger {
         };
     }
 
+    /// Whether this member serves in an epoch that has been vouched for, or could come to with no further
+    /// word from the operator. A vouch that was sent long ago may still be on its way.
+    pub fn may_yet_serve(&self, report: &Report) -> bool {
+        match report.standing {
+            Standing::Loading => false,
+            Standing::Fenced { ballot, .. } => ballot <= self.highest_possible_epoch(),
+            standing => !standing.is_stranded(),
+        }
+    }
+
     /// Whether a reset has been decided, and has yet to be put in force.
     pub fn is_resetting(&self) -> bool {
         self.reset.is_some()
     }
 
     /// No epoch above this has been vouched for.
-    pub fn highest_possible_epoch(&self) -> Epoch {
+    pub(super) fn highest_possible_epoch(&self) -> Epoch {
         self.vouch
             .as_ref()
             .map_or(0, |it| if it.members.is_empty() { self.ballot } else { it.epoch })

@@ -22,26 +22,40 @@ pub struct Bars {
 struct Bar {
     /// The refusal has been given once this many of the pipeline's commands have been answered.
     given_after: u64,
-    is_in_doubt: bool,
+    cause: Cause,
+}
+
+/// How the earlier command failed. Of several, the last in this order counts.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Cause {
+    #[default]
+    Refused,
+    Halted,
+    InDoubt,
 }
 
 impl Bars {
-    pub fn set(&mut self, key_hash: u64, given_after: u64, is_in_doubt: bool) {
+    pub fn set(&mut self, key_hash: u64, given_after: u64, mut cause: Cause) {
         let bar = if self.of_keys.len() < MAX_KEYS || self.of_keys.contains_key(&key_hash) {
             self.of_keys.entry(key_hash).or_default()
         } else {
+            // Only this key's shard is known to be halted.
+            cause = if cause == Cause::Halted { Cause::Refused } else { cause };
             self.of_all.get_or_insert_default()
         };
         bar.given_after = bar.given_after.max(given_after);
-        bar.is_in_doubt |= is_in_doubt;
+        bar.cause = bar.cause.max(cause);
     }
 
     /// A write that is sent again outranks one that was left in doubt. A read would only miss it, so
     /// it is refused in words that no client takes as a reason to send it again.
     pub fn refusal(&self, key_hashes: impl Iterator<Item = u64>, writes: bool) -> Option<Refusal> {
         let bars = key_hashes.filter_map(|hash| self.of_keys.get(&hash)).chain(&self.of_all);
-        let is_in_doubt = bars.map(|bar| bar.is_in_doubt).max()?;
-        Some(if is_in_doubt && !writes { Refusal::BehindDoubt } else { Refusal::BehindRefusal })
+        Some(match bars.map(|bar| bar.cause).max()? {
+            Cause::InDoubt if !writes => Refusal::BehindDoubt,
+            Cause::Halted => Refusal::BehindHalt,
+            Cause::InDoubt | Cause::Refused => Refusal::BehindRefusal,
+        })
     }
 
     /// For when no input is waiting. Says whether any bar is left.

@@ -7,7 +7,7 @@ use smallvec::SmallVec;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::Server;
-use crate::bars::Bars;
+use crate::bars::{Bars, Cause};
 use crate::refusal::Refusal;
 
 /// `T` is what the reply needs to know about a command, beyond its outcomes.
@@ -85,7 +85,7 @@ impl<T> Pipeline<T> {
     pub fn bar(&mut self, keys: &[&[u8]], was_barred: bool) {
         let given_after = if was_barred { 0 } else { self.answered + self.commands.len() as u64 };
         let bars = self.bars.get_or_insert_default();
-        keys.iter().for_each(|key| bars.set(xxh3_64(key), given_after, false));
+        keys.iter().for_each(|key| bars.set(xxh3_64(key), given_after, Cause::Refused));
     }
 
     pub fn lift_bars(&mut self) {
@@ -126,9 +126,13 @@ impl<T> Pipeline<T> {
             self.answered += 1;
             if answer(command, &steps) {
                 for step in &steps {
-                    let is_in_doubt = *step.outcome() == Outcome::Failed(Failure::Uncertain);
+                    let cause = match step.outcome() {
+                        Outcome::Failed(Failure::Uncertain) => Cause::InDoubt,
+                        Outcome::Failed(Failure::Halted) => Cause::Halted,
+                        _ => Cause::Refused,
+                    };
                     let bars = self.bars.get_or_insert_default();
-                    step.key_hash.into_iter().for_each(|key| bars.set(key, 0, is_in_doubt));
+                    step.key_hash.into_iter().for_each(|key| bars.set(key, 0, cause));
                 }
             }
             self.finished -= count;

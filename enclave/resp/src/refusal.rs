@@ -37,6 +37,10 @@ pub enum Refusal {
     )]
     Halted(ShardId),
     #[error(
+        "CLUSTERDOWN an earlier command on this key found its shard halted, so this was not run"
+    )]
+    BehindHalt,
+    #[error(
         "LOST the current value of a register in shard {0} is on no disk that Pawl has; nothing \
          was written. Writing the register anew mends it, with a higher version if it has one"
     )]

@@ -396,7 +396,10 @@ impl Session {
             _ => self.reason_to_put_off(verb, keys, server),
         };
         if let Some(refusal) = refusal {
-            let was_barred = matches!(refusal, Refusal::BehindRefusal | Refusal::BehindDoubt);
+            let was_barred = matches!(
+                refusal,
+                Refusal::BehindRefusal | Refusal::BehindHalt | Refusal::BehindDoubt
+            );
             if self.pipeline.is_empty() {
                 self.pipeline.bar(keys, was_barred);
                 return Err(refusal.into());

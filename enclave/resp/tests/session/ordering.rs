@@ -72,7 +72,7 @@ fn words(client: &mut Client) -> String {
 fn what_is_behind_a_failed_command_on_its_key_is_not_run() {
     for (failure, expected) in [
         (Failure::NoQuorum, "-TRYAGAIN -TRYAGAIN -TRYAGAIN +OK"),
-        (Failure::Halted, "-CLUSTERDOWN -TRYAGAIN -TRYAGAIN +OK"),
+        (Failure::Halted, "-CLUSTERDOWN -CLUSTERDOWN -CLUSTERDOWN +OK"),
         (Failure::Uncertain, "-UNCERTAIN -ERR -TRYAGAIN +OK"),
         (Failure::OutOfMemory, "-OOM $-1 +OK +OK"),
     ] {

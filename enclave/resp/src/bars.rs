@@ -35,6 +35,8 @@ struct Bar {
     given_after: u64,
     /// What the commands that have failed have in common.
     kind: Kind,
+    /// The key's shard is halted, which is what the commands behind must be told too.
+    is_halted: bool,
 }
 
 /// Reads may run in any order among themselves, and versioned writes end the same in any order.
@@ -48,10 +50,12 @@ pub enum Kind {
 }
 
 impl Bars {
-    pub fn set(&mut self, key_hash: u64, given_after: u64, kind: Kind) {
-        let new = Bar { given_after, kind };
+    pub fn set(&mut self, key_hash: u64, given_after: u64, kind: Kind, is_halted: bool) {
+        let new = Bar { given_after, kind, is_halted: false };
         let bar = if self.of_keys.len() < MAX_KEYS || self.of_keys.contains_key(&key_hash) {
-            self.of_keys.entry(key_hash).or_insert(new)
+            let bar = self.of_keys.entry(key_hash).or_insert(new);
+            bar.is_halted |= is_halted;
+            bar
         } else {
             self.of_all.get_or_insert(new)
         };
@@ -85,8 +89,11 @@ impl Bars {
             (bar.kind, kind) == (Kind::InDoubt, Kind::Read)
                 || (scatters && (bar.kind != kind || kind == Kind::Other))
         };
-        let is_final = bars.map(could_overtake).max()?;
-        Some(if is_final { Refusal::OutOfOrder } else { Refusal::BehindRefusal })
+        Some(match bars.map(|bar| (could_overtake(bar), bar.is_halted)).max()? {
+            (true, _) => Refusal::OutOfOrder,
+            (false, true) => Refusal::BehindHalt,
+            (false, false) => Refusal::BehindRefusal,
+        })
     }
 
     /// For when no input is waiting. Says whether any bar is left.

@@ -85,7 +85,7 @@ impl<T> Pipeline<T> {
     pub fn bar(&mut self, keys: &[&[u8]], kind: Kind, was_barred: bool) {
         let given_after = if was_barred { 0 } else { self.answered + self.commands.len() as u64 };
         let bars = self.bars.get_or_insert_default();
-        keys.iter().for_each(|key| bars.set(xxh3_64(key), given_after, kind));
+        keys.iter().for_each(|key| bars.set(xxh3_64(key), given_after, kind, false));
     }
 
     pub fn withhold_until(&mut self, heard_at: Micros, now: Micros) -> Option<Micros> {
@@ -133,10 +133,10 @@ impl<T> Pipeline<T> {
                     |step: &Step| *step.outcome() == Outcome::Failed(Failure::Uncertain);
                 let kind = if steps.iter().any(is_in_doubt) { Kind::InDoubt } else { kind };
                 let bars = self.bars.get_or_insert_default();
-                steps
-                    .iter()
-                    .filter_map(|step| step.key_hash)
-                    .for_each(|key| bars.set(key, 0, kind));
+                for step in &steps {
+                    let is_halted = *step.outcome() == Outcome::Failed(Failure::Halted);
+                    step.key_hash.into_iter().for_each(|key| bars.set(key, 0, kind, is_halted));
+                }
             }
             self.finished -= count;
             self.front_ticket = self.front_ticket.wrapping_add(count);

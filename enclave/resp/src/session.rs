@@ -409,7 +409,10 @@ impl Session {
             _ => self.reason_to_put_off(verb, keys, server),
         };
         if let Some(refusal) = refusal {
-            let was_barred = matches!(refusal, Refusal::BehindRefusal | Refusal::OutOfOrder);
+            let was_barred = matches!(
+                refusal,
+                Refusal::BehindRefusal | Refusal::BehindHalt | Refusal::OutOfOrder
+            );
             if self.pipeline.is_empty() {
                 self.pipeline.bar(keys, verb.into(), was_barred);
                 return Err(refusal.into());

@@ -9,6 +9,8 @@ use pawl_load::clock::now_ns;
 use crate::cluster::{Disk, wait_for};
 use crate::stage::{Move, Stage, Wanted};
 
+const FORMAT_AFTER_0_2: u64 = 9;
+
 pub fn play(stage: &mut Stage, new: Option<&Path>) -> anyhow::Result<()> {
     let (cluster, shards) = (stage.cluster, stage.layout.shards());
     let (old, new) = (&cluster.binary(), new.context("it needs --upgrade-to")?);
@@ -24,9 +26,13 @@ pub fn play(stage: &mut Stage, new: Option<&Path>) -> anyhow::Result<()> {
     expect_formats(stage, 2, "when the host had put the older build back")?;
     restart_as(stage, 0, new, Disk::Honest)?;
     let (old_manifest, old_disk) = (cluster.operators_manifest()?, stage.old_disks(&[0])?);
+    // The program of 0.2.0 must be told the format, as the runbook says. Later ones see for themselves.
+    let format = cluster.status()?.more["nodes"][0]["peer_format"].as_u64().context("no format")?;
+    let named = (format == FORMAT_AFTER_0_2).then(|| format.to_string());
     cluster.set_binary(old);
-    let is_refused = !cluster.operate(&["require-format"])?.status.success();
-    stage.find(None, is_refused, "the older operator's program would not require its own format");
+    let words = Vec::from_iter(["require-format"].into_iter().chain(named.as_deref()));
+    let is_refused = !cluster.operate(&words)?.status.success();
+    stage.find(None, is_refused, "the older operator's program could not end the upgrade");
     cluster.set_binary(new);
     stage.command(&["require-format"])?;
     stage.wait(2)?;

@@ -17,13 +17,14 @@ def rival(insecure):
         yield client
 
 
-def test_a_resent_set_brings_back_the_retired_key(insecure, rival, key):
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a node cannot tell a SET that is sent again from a new one")
+def test_a_resent_set_does_not_bring_back_the_retired_key(insecure, rival, key):
     with losing_one_reply(insecure, meanwhile=lambda: rival.set(key, "key-8")) as port:
-        assert redis.Redis(port=port).set(key, "key-7")
-    assert rival.get(key) == b"key-7"
+        redis.Redis(port=port).set(key, "key-7")
+    assert rival.get(key) == b"key-8"
 
 
-def test_a_resent_versioned_write_does_not(insecure, rival, key):
+def test_nor_does_a_resent_versioned_write(insecure, rival, key):
     def rotate():
         rival.execute_command("PAWL.SET", key, 8, "key-8")
 

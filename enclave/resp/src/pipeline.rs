@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use pawl_core::{Micros, Operation, Outcome, ShardId};
+use pawl_core::{Failure, Micros, Operation, Outcome, ShardId};
 use smallvec::SmallVec;
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -76,8 +76,8 @@ impl<T> Pipeline<T> {
     }
 
     /// Why a command on `keys` may not run at all. See [`Bars`].
-    pub fn bar_to(&self, keys: &[&[u8]], kind: Kind) -> Option<Refusal> {
-        self.bars.as_ref()?.refusal(keys.iter().map(|key| xxh3_64(key)), kind)
+    pub fn bar_to(&self, keys: &[&[u8]], kind: Kind, scatters: bool) -> Option<Refusal> {
+        self.bars.as_ref()?.refusal(keys.iter().map(|key| xxh3_64(key)), kind, scatters)
     }
 
     /// Bars the keys of the latest command, which is refused without being started. One that was itself
@@ -85,7 +85,7 @@ impl<T> Pipeline<T> {
     pub fn bar(&mut self, keys: &[&[u8]], kind: Kind, was_barred: bool) {
         let given_after = if was_barred { 0 } else { self.answered + self.commands.len() as u64 };
         let bars = self.bars.get_or_insert_default();
-        keys.iter().for_each(|key| bars.set(xxh3_64(key), given_after, kind));
+        keys.iter().for_each(|key| bars.set(xxh3_64(key), given_after, kind, false));
     }
 
     pub fn withhold_until(&mut self, heard_at: Micros, now: Micros) -> Option<Micros> {
@@ -129,11 +129,14 @@ impl<T> Pipeline<T> {
             let steps: SmallVec<[Step; 4]> = self.steps.drain(..count as usize).collect();
             self.answered += 1;
             if let Some(kind) = answer(command, &steps) {
+                let is_in_doubt =
+                    |step: &Step| *step.outcome() == Outcome::Failed(Failure::Uncertain);
+                let kind = if steps.iter().any(is_in_doubt) { Kind::InDoubt } else { kind };
                 let bars = self.bars.get_or_insert_default();
-                steps
-                    .iter()
-                    .filter_map(|step| step.key_hash)
-                    .for_each(|key| bars.set(key, 0, kind));
+                for step in &steps {
+                    let is_halted = *step.outcome() == Outcome::Failed(Failure::Halted);
+                    step.key_hash.into_iter().for_each(|key| bars.set(key, 0, kind, is_halted));
+                }
             }
             self.finished -= count;
             self.front_ticket = self.front_ticket.wrapping_add(count);

@@ -89,3 +89,4 @@ A page tells what was known when it was written. [The documents](../docs) tell w
 - [Lives from before `resume --clone-safe` served a retired version](bug-lives-from-before-the-option.md).
 - [One full disk made `readmit` refuse the other nodes](bug-readmit-behind-full-disk.md).
 - [`readmit` did its work, and then held the ledger for a minute](bug-readmit-waits-a-minute.md).
+- [A removed user's write could land afterwards](bug-removed-users-write-lands.md): a record bears no mark of its user.

@@ -19,6 +19,7 @@ pub mod observer;
 mod reach;
 pub mod readmit;
 pub mod rebalance;
+mod renewal;
 pub mod require_format;
 pub mod reset;
 pub mod resume;

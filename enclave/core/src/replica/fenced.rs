@@ -8,6 +8,7 @@ use super::serving::Serving;
 use super::transfer::{Target, Transfer};
 use super::{Context, Me};
 use crate::table::Table;
+use crate::timing::DEADLINE;
 use crate::{Digest, Epoch, Micros, NodeId, Record, Source, Standing};
 
 /// After this long, a fence around too few replicas to stop the shard is taken as abandoned.
@@ -21,6 +22,8 @@ pub(super) struct Fenced {
     /// Of the epoch that it served in, unless it has been outlived.
     pub lives: Option<Lives>,
     since: Micros,
+    /// It was serving until a moment ago, and a reset or a renewal would soon have it serve again.
+    pub may_be_brief: bool,
     stage: Stage,
     /// What a notary held before it began to gather. It takes the sources' records as bare tags,
     /// and until the vouch nobody knows that those are complete. So it passes none of them on.
@@ -56,6 +59,7 @@ impl Fenced {
             intact,
             lives,
             since: now,
+            may_be_brief: intact.is_some(),
             stage: Stage::Idle,
             before_gathering: None,
         }
@@ -137,6 +141,7 @@ impl Fenced {
     }
 
     pub fn poll(&mut self, context: &mut Context) {
+        self.may_be_brief &= context.now.abs_diff(self.since) < DEADLINE;
         if let Stage::Gathering { sources, lift_below, reset, transfer, failures } = &mut self.stage
         {
             while let Some(&peer) = sources.last() {

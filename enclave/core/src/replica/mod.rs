@@ -196,6 +196,7 @@ impl Replica {
                     State::Recovering(recovering) if recovering.lacks_witnesses() => {
                         Err(Refusal::Stranded)
                     }
+                    State::Fenced(fenced) if fenced.may_be_brief => Err(Refusal::Recovering),
                     State::Fenced(_) => Err(Refusal::Stranded),
                     State::Loading(_) | State::Recovering(_) => Err(Refusal::Recovering),
                 };

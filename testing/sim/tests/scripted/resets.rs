@@ -1,7 +1,9 @@
 //! The operator puts a register back to a lower version.
 
 use pawl_core::Goal::{Resume, Salvage, Stop};
-use pawl_core::{Action, MAX_VERSION, NodeId, Order, Outcome, Procedure, Record, Step, Tag};
+use pawl_core::{
+    Action, DEADLINE, Failure, MAX_VERSION, NodeId, Order, Outcome, Procedure, Record, Step, Tag,
+};
 use pawl_sim::Image;
 use pawl_sim::script::*;
 
@@ -135,6 +137,37 @@ fn the_value_of_an_earlier_reset_does_not_mend_a_later_one() {
     shard.roll_back(&ALL, &earlier);
     shard.connect(&EVERYONE);
     assert_eq!(shard.read(&EVERYONE), None);
+}
+
+#[test]
+fn a_write_that_a_renewal_did_not_see_never_takes_effect() {
+    let mut shard = Script::serving(5, 4);
+    assert_eq!(shard.write(1, "one", &ALL), WRITTEN);
+    let late = shard.begin_write(2, "late", &ALL);
+    shard.deliver(Round::Store, &[E]);
+
+    let mut renewal = Procedure::renew(shard.membership(), 0);
+    assert_eq!(shard.carry_on(&mut renewal, &[A, B, C, D]), Step::Done);
+    assert_ne!(shard.finish(late, &ALL), WRITTEN);
+    shard.wait(10_000_000);
+    shard.connect(&ALL);
+    assert_eq!(shard.read(&[D, E]), value("one"));
+    assert_eq!(shard.write(2, "two", &ALL), WRITTEN);
+}
+
+#[test]
+fn a_request_waits_for_a_fresh_fence_and_is_told_of_a_halt_only_by_a_lasting_one() {
+    let mut shard = Script::serving(5, 4);
+    assert_eq!(shard.write(1, "one", &ALL), WRITTEN);
+    let mut renewal = Procedure::renew(shard.membership(), 0);
+    let fences = shard.next_orders(&mut renewal, &ALL);
+    shard.obey(&fences, &ALL);
+    let halted = Outcome::Failed(Failure::Halted);
+    assert_ne!(shard.write(2, "two", &ALL), halted);
+
+    shard.wait(DEADLINE);
+    shard.connect(&ALL);
+    assert_eq!(shard.write(2, "two", &ALL), halted);
 }
 
 fn frozen() -> Script {

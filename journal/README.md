@@ -69,6 +69,12 @@ A page tells what was known when it was written. [The documents](../docs) tell w
 
 ## Bugs
 
+- [A log that was read under an old manifest](bug-log-under-old-manifest.md): the records of every shard that had been moved to the node were deleted.
+- [Writes that were acknowledged into a deleted file](bug-writes-to-replaced-file.md): a copy had taken its name, or a volume was mounted late.
+- [A passing error at start-up that deleted intact segments](bug-flush-error-at-load.md): a segment that could not be flushed or read was taken for garbage.
+- [A log that outgrew its disk, and stayed full](bug-log-outgrows-disk.md): slow flushes starved compaction, and a recovery counted its data twice.
+- [A hung disk that raised no alarm, and silenced its node](bug-hung-disk.md): `--can-stop` counted on it, and the status loop waited for it.
+- [A plan that overwrote keys, and an addition that was cut short](bug-plan-and-add-overwrite-keys.md): `plan` looked only for `node-0`, and a killed `add` left a node that could not start.
 - [A lone `--finish` called a working password revoked](bug-lone-finish.md): a new user inherited its namesake's unconfirmed rotation.
 - [A long list of users locked the operator out](bug-long-list-of-users.md): it was signed though no frame could carry it.
 - [Strangers could hold a gigabyte in unfinished handshakes](bug-strangers-hold-memory.md): TLS buffers were outside every budget.
@@ -90,3 +96,5 @@ A page tells what was known when it was written. [The documents](../docs) tell w
 - [One full disk made `readmit` refuse the other nodes](bug-readmit-behind-full-disk.md).
 - [`readmit` did its work, and then held the ledger for a minute](bug-readmit-waits-a-minute.md).
 - [A removed user's write could land afterwards](bug-removed-users-write-lands.md): a record bears no mark of its user.
+- [A quiet client that had spent its hedges failed reads in a later outage](bug-spent-hedges.md).
+- [A node that died while it was busy failed most of a batch](bug-busy-node-dies.md).

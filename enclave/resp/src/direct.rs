@@ -200,8 +200,15 @@ impl Direct {
         let Some((call, length)) = decode_frame::<Call>(input, MAX_CALL_BYTES)? else {
             return Ok(None);
         };
-        if login.require().is_err() || !is_well_formed(&call, server.shard_count()) {
+        if !is_well_formed(&call, server.shard_count()) {
             return Err(io::ErrorKind::InvalidData.into());
+        }
+        if login.require().is_err() {
+            // The connection is about to close, which alone would leave a write in doubt.
+            if let Ask::Run(_) = call.ask {
+                encode_frame(out, &(call.id, CallReply::Ran(Outcome::Failed(Failure::Withdrawn))));
+            }
+            return Ok(Some(length));
         }
         let Call { id, shard, membership, ask } = call;
         if let crate::Identity::Node(node) = server.identity()

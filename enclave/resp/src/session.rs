@@ -244,6 +244,7 @@ impl Session {
         if let Some(direct) = &mut self.direct {
             let taken = direct.take_call(input, &self.connection.login, server, out);
             self.connection.closing = taken.is_err();
+            self.is_turned_away |= self.connection.login.require().is_err();
             return Ok(taken.unwrap_or(Some(input.len())).ok_or(Awaiting::Input));
         }
         if self.pipeline.last().is_some_and(|running| matches!(running, Running::Welcome { .. })) {

@@ -98,3 +98,4 @@ A page tells what was known when it was written. [The documents](../docs) tell w
 - [A removed user's write could land afterwards](bug-removed-users-write-lands.md): a record bears no mark of its user.
 - [A quiet client that had spent its hedges failed reads in a later outage](bug-spent-hedges.md).
 - [A node that died while it was busy failed most of a batch](bug-busy-node-dies.md).
+- [A removed user's write was left in doubt](bug-revoked-write-in-doubt.md): the node hung up without a reply.

@@ -97,6 +97,15 @@ impl<T> Pipeline<T> {
         }
     }
 
+    /// Of the records that have been read, and wait for an earlier step.
+    pub fn record_bytes(&self) -> usize {
+        let bytes = |step: &Step| match &step.outcome {
+            Some(Outcome::Read(Some(record))) => record.size_bytes(),
+            _ => 0,
+        };
+        self.steps.iter().map(bytes).sum()
+    }
+
     /// Gives back what a burst made it allocate.
     pub fn shrink(&mut self) {
         self.commands.shrink_to(IDLE_CAPACITY);

@@ -193,9 +193,9 @@ impl Session {
         self.connection.login.require().is_err()
     }
 
-    /// The memory held for input that has not been used yet.
+    /// The memory held for input that has not been used yet, and for values that cannot be sent yet.
     pub fn buffered_bytes(&self) -> usize {
-        self.leftover.capacity()
+        self.leftover.capacity() + self.pipeline.record_bytes()
     }
 
     /// Whether to close the connection once `out` has been sent.

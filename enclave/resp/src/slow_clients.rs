@@ -10,7 +10,7 @@ use pawl_core::Micros;
 use crate::Session;
 
 const PATIENCE: Micros = 10_000_000;
-/// What a pipeline of ordinary requests may leave unused while it waits for the server.
+/// What a pipeline of ordinary requests may hold while it waits for the server.
 const PIPELINED_BYTES: usize = 64 << 10;
 
 pub struct SlowClients {
@@ -48,11 +48,11 @@ impl Lag {
         now: Micros,
     ) -> Option<Lag> {
         let Transport { is_stranger, unread_bytes, unsent_bytes, has_read } = transport;
-        let input_bytes = unread_bytes + session.buffered_bytes();
-        let is_mid_request = input_bytes > if session.is_idle() { 0 } else { PIPELINED_BYTES };
+        let buffered_bytes = unread_bytes + session.buffered_bytes();
+        let is_mid_request = buffered_bytes > if session.is_idle() { 0 } else { PIPELINED_BYTES };
         (is_stranger || is_mid_request || unsent_bytes > 0).then(|| Lag {
             since: before.filter(|_| is_stranger || !has_read).map_or(now, |lag| lag.since),
-            held_bytes: input_bytes + unsent_bytes,
+            held_bytes: buffered_bytes + unsent_bytes,
         })
     }
 

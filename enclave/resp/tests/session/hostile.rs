@@ -1,5 +1,6 @@
 //! Input that is too large, or is not the protocol at all.
 
+use pawl_resp::{Lag, Transport};
 use proptest::prelude::*;
 
 use crate::node::{Client, encode};
@@ -54,6 +55,20 @@ fn garbage_ends_the_connection_after_the_replies_that_are_due() {
         assert!(client.settle().starts_with("$-1\r\n-ERR Protocol error"), "{garbage:.40}");
         assert!(client.session.should_close() && client.node.registers.is_empty());
     }
+}
+
+#[test]
+fn values_that_wait_behind_a_slow_step_count_against_the_budget() {
+    let mut client = Client::new();
+    client.expect(&[(&format!("SET k {}", "x".repeat(4096)), "+OK")]);
+    let lag = |client: &Client| Lag::of(&client.session, Transport::default(), None, 0);
+    client.send(encode(&format!("MGET slow{}", " k".repeat(100))));
+    client.apply(1);
+    assert!(lag(&client).is_none(), "an ordinary pipeline does not lag");
+    (1..100).for_each(|_| client.apply(1));
+    assert!(lag(&client).unwrap().held_bytes > 100 * 4096);
+    client.settle();
+    assert!(lag(&client).is_none());
 }
 
 proptest! {

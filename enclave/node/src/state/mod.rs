@@ -10,7 +10,7 @@ mod throttle;
 mod view;
 mod worker_count;
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::mem::Discriminant;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::SeqCst};
@@ -18,7 +18,7 @@ use std::sync::mpsc::{self, Receiver, Sender, SyncSender};
 use std::time::{Instant, SystemTime};
 
 use parking_lot::{Mutex, RwLock};
-use pawl_core::{Incarnation, Micros, NodeId, Replica, ShardId};
+use pawl_core::{Incarnation, Micros, NodeId, Replica, RoundId, ShardId};
 use pawl_metrics::Durations;
 use pawl_trust::{Access, Amendment, Manifest, NodeFolder, Signed, Verified};
 use pawl_wire::{Hello, Lane};
@@ -49,6 +49,8 @@ pub(crate) struct Node {
     pub view: RwLock<View>,
     pub reach: Reach,
     pub recovery_plan: RwLock<RecoveryPlan>,
+    /// The pulls whose pages are on their way. One recovery loop may poll a shard for which another asked.
+    pub pages_coming: Mutex<HashSet<RoundId>>,
     pub peer_restarts: Mutex<PeerRestarts>,
     /// So that one kind of refusal in the log hides no other.
     pub refusals: Mutex<HashMap<RefusalKind, Throttle>>,
@@ -115,6 +117,7 @@ impl Node {
             recovery_loops,
             view: RwLock::default(),
             recovery_plan: RwLock::default(),
+            pages_coming: Mutex::default(),
             peer_restarts: Mutex::default(),
             refusals: Mutex::default(),
             clients: AtomicUsize::new(0),

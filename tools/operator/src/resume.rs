@@ -4,13 +4,13 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use anstream::println;
-use anyhow::ensure;
+use anyhow::{Context, ensure};
 use pawl_core::{Goal, Ledger, Report, Standing};
 use pawl_plan::CLONE_SAFE_FORMAT;
 
-use crate::drive::drive;
+use crate::drive::{await_disks, drive};
 use crate::fleet::Fleet;
-use crate::ledgers::Ledgers;
+use crate::ledgers::{Ledgers, nodes_ahead_of, refuse_if_old};
 use crate::survey::Survey;
 use crate::{Start, lost, require_format, words};
 
@@ -31,9 +31,17 @@ pub struct Args {
     /// From now on, heal from more restarts without the operator, and do not defend against clones
     #[arg(long)]
     pub no_clone_safe: bool,
+    /// If this is an old copy of the operator's folder and the newest is lost, bring it up to what the
+    /// nodes show. It forgets its planned stop, and no other copy may be used afterwards
+    #[arg(long)]
+    pub accept_old_folder: bool,
 }
 
-pub fn run(&Args { ref start, clone_safe, no_clone_safe }: &Args) -> anyhow::Result<()> {
+pub fn run(args: &Args) -> anyhow::Result<()> {
+    let &Args { ref start, clone_safe, no_clone_safe, accept_old_folder } = args;
+    if accept_old_folder {
+        replace_lost_ledgers(start, (clone_safe || no_clone_safe).then_some(clone_safe))?;
+    }
     let mut fleet = Fleet::connect(&start.dir)?;
     let mut ledgers = Ledgers::lock(fleet.folder())?;
     ensure!(
@@ -42,6 +50,8 @@ pub fn run(&Args { ref start, clone_safe, no_clone_safe }: &Args) -> anyhow::Res
         words::command("init", &fleet.folder().dir)
     );
     fleet.muster(start.patience(), GRACE);
+    await_disks(&mut fleet, &ledgers, Goal::Resume);
+    refuse_if_old(ledgers.shards(), &fleet.survey)?;
     if clone_safe || no_clone_safe {
         choose_safety(&mut fleet, &ledgers, clone_safe)?;
     }
@@ -50,6 +60,43 @@ pub fn run(&Args { ref start, clone_safe, no_clone_safe }: &Args) -> anyhow::Res
     let safety = if fleet.folder().is_clone_safe()? { ", and is safe against clones" } else { "" };
     println!("Resumed: every shard serves{safety}.");
     lost::mention(&fleet.survey);
+    Ok(())
+}
+
+/// Only a write quorum is sure to have a member that took part in the last epoch.
+fn replace_lost_ledgers(start: &Start, clone_safe: Option<bool>) -> anyhow::Result<()> {
+    let mut fleet = Fleet::connect_despite_ledgers(&start.dir)?;
+    let mut ledgers = Ledgers::lock(fleet.folder())?;
+    fleet.muster(start.patience(), GRACE);
+    let survey = &fleet.survey;
+    if nodes_ahead_of(ledgers.shards(), survey).is_empty() {
+        println!("No node shows that this folder is an old copy.");
+        return Ok(());
+    }
+    ensure!(
+        survey.has_write_quorums(),
+        "that needs a write quorum of every shard: start {}. Nothing was changed",
+        words::list("node", survey.absent())
+    );
+    // The choice may have changed since this copy was made, and no disk records it.
+    let mut shards = survey.roster.manifest.shard_ids();
+    let clone_safe = if survey.roster.manifest.shard_ids().any(|it| survey.is_clone_safe(it)) {
+        true
+    } else if survey.roster.manifest.lowest_peer_format < CLONE_SAFE_FORMAT
+        || shards.any(|it| survey.has_witnesses(it))
+    {
+        false
+    } else {
+        clone_safe.context(
+            "no node remembers whether this cluster was clone-safe: add --clone-safe or \
+             --no-clone-safe. Nothing was changed",
+        )?
+    };
+    fleet.folder().set_clone_safe(clone_safe)?;
+    let mut replaced = ledgers.shards().to_vec();
+    (0..).zip(&mut replaced).for_each(|(shard, it)| it.replace_lost(&survey.reports(shard)));
+    ledgers.save(replaced)?;
+    println!("This folder is now the newest. Back it up, and destroy every other copy.");
     Ok(())
 }
 
@@ -66,13 +113,13 @@ fn choose_safety(fleet: &mut Fleet, ledgers: &Ledgers, clone_safe: bool) -> anyh
     if clone_safe {
         require_no_earlier_life(fleet)?;
     }
-    if clone_safe && fleet.folder().manifest.lowest_peer_format < CLONE_SAFE_FORMAT {
-        require_format::refuse_older_builds(&fleet.survey, CLONE_SAFE_FORMAT)?;
-        fleet.change_manifest(|manifest| {
-            manifest.lowest_peer_format = CLONE_SAFE_FORMAT;
-            Ok(())
-        })?;
-    }
+    let format = if clone_safe { CLONE_SAFE_FORMAT } else { 0 };
+    require_format::refuse_older_builds(&fleet.survey, format)?;
+    // Even if nothing in it changes, its serial shows up a copy of the folder with the other choice.
+    fleet.change_manifest(|manifest| {
+        manifest.lowest_peer_format = manifest.lowest_peer_format.max(format);
+        Ok(())
+    })?;
     Ok(fleet.folder().set_clone_safe(clone_safe)?)
 }
 

@@ -12,21 +12,24 @@ mod fenced_notaries;
 mod kept_values;
 mod last_copies;
 mod lost_registers;
+mod mistaken_salvages;
 mod move_steps;
 mod moved_values;
 mod moves;
 mod notary_quorums;
+mod old_ledgers;
 mod old_memberships;
 mod operator;
 mod outages;
 mod reads_and_writes;
 mod removed_rules;
 mod resets;
+mod stragglers;
 mod transfers;
 mod upgrades;
 
-use pawl_core::{Goal, NodeId, Outcome, RackId};
-use pawl_sim::script::{Job, NOTARIES, Script};
+use pawl_core::{Goal, NodeId, Outcome, Procedure, RackId, Record, Step, Tag};
+use pawl_sim::script::{Job, KEY, NOTARIES, Script};
 
 const WRITTEN: Outcome = Outcome::Written { existed: true };
 /// A, B and C share a rack, so D and E are a write quorum of the replicas.
@@ -53,6 +56,14 @@ fn assert_never_missed(mut shard: Script, write: Job, readers: &[NodeId]) {
     shard.connect(&members);
     assert_eq!(shard.finish(write, &members), WRITTEN);
     assert_eq!(shard.read(readers), value("new"));
+}
+
+/// Puts "reset" in force at version 1. No lifted record yields to that, as it would to a higher version.
+fn reset_to_version_1(shard: &mut Script) {
+    let members = shard.membership().members().to_vec();
+    let record = Record::new(KEY, Tag { version: 1, ..Tag::NONE }, Some(b"reset"));
+    let mut reset = Procedure::reset(shard.membership(), 0, record);
+    assert_eq!(shard.carry_on(&mut reset, &members), Step::Done);
 }
 
 /// Every member gathers and lifts, and the operator never takes the step that would vouch.

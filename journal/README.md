@@ -97,6 +97,16 @@ A page tells what was known when it was written. [The documents](../docs) tell w
 - [A shard that was slow to lift could not be salvaged](bug-slow-lift.md).
 - [Values were lost within the dynamic bound](bug-values-without-a-disk.md): notaries now keep them all.
 - [Recovery filled a narrow link and kept almost nothing](bug-recovery-on-a-narrow-link.md): a page that is on its way is now waited for.
+- [A late copy of the library's write replaced what came after it](bug-late-copy-wins.md).
+- [A stock client's write that waited in a paused node undid a reset](bug-held-write-undoes-reset.md).
+- [A write that overlapped a reset was acknowledged and never stored](bug-announced-query-outlives-reset.md).
+- [In a cluster pipeline, a read ran ahead of the write before it](bug-pipeline-runs-ahead.md).
+- [A refused transaction wrote some of its keys](bug-multi-runs-in-part.md).
+- [Through a proxy, a DEL with a forbidden key deleted the others](bug-proxy-deletes-in-part.md).
+- [A node or proxy that was stopping left part of a pipeline unanswered](bug-sigterm-drops-pipeline.md).
+- [An interrupted export left the registers in a hidden file](bug-export-leaves-file.md).
+- [An import or an export gave up on a cluster that served](bug-backup-gives-up.md).
+- [A SET that a stock client sends again brings back an old value](bug-resent-set.md): why no server can prevent it.
 - [`redis.asyncio` had no settings that keep an impostor out](bug-asyncio-trusts-the-system.md): it adds the cluster's authority to the system's.
 - [The saved list of users showed key prefixes](bug-prefixes-in-the-clear.md): `state/access.json` was only signed.
 - [A revoked password could still peek](bug-revoked-password-peeks.md): a login was checked against a quorum only once.

@@ -2,7 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::{Epoch, Key, Record};
+use crate::{Epoch, Key, Record, Tag};
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub enum Operation {
@@ -22,6 +22,21 @@ pub enum Operation {
     List {
         bucket: u16,
     },
+    /// A plain write whose rank was fixed before it left its client. However long it is held up, it
+    /// cannot outrank what was written meanwhile, as it would if its coordinator chose the rank.
+    RankedWrite {
+        key: Key,
+        value: Option<Box<[u8]>>,
+        epoch: Epoch,
+        counter: u64,
+        /// The rank rests on no floor. Unless it proves to be the highest, and of the right epoch, nothing
+        /// is stored and the outcome is the floor.
+        is_guess: bool,
+    },
+    /// Only the first round of a write, for a client that cannot peek at a read quorum.
+    FindFloor {
+        key: Key,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
@@ -39,6 +54,8 @@ pub enum Outcome {
     /// In order. It includes every key written before the listing began, even if deleted since.
     Listed(Vec<Key>),
     Failed(Failure),
+    /// The shard's epoch, and a tag that no record was above which was complete when this began.
+    Floor(Epoch, Tag),
 }
 
 /// After any of these but `Uncertain`, nothing was written and nothing will be.
@@ -65,18 +82,27 @@ pub enum Failure {
 impl Operation {
     pub fn key(&self) -> Option<&Key> {
         match self {
-            Operation::Read { key } | Operation::Write { key, .. } => Some(key),
+            Operation::Read { key }
+            | Operation::Write { key, .. }
+            | Operation::RankedWrite { key, .. }
+            | Operation::FindFloor { key } => Some(key),
             Operation::List { .. } => None,
         }
     }
 
+    /// Whether it is a write, or a part of one.
     pub fn is_write(&self) -> bool {
-        matches!(self, Operation::Write { .. })
+        !matches!(self, Operation::Read { .. } | Operation::List { .. })
     }
 
     /// 0 unless it is a versioned write.
     pub(crate) fn version(&self) -> u64 {
         if let Operation::Write { version, .. } = *self { version } else { 0 }
+    }
+
+    /// The counter that its client has given it.
+    pub(crate) fn counter(&self) -> Option<u64> {
+        if let Operation::RankedWrite { counter, .. } = *self { Some(counter) } else { None }
     }
 }
 

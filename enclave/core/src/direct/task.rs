@@ -11,7 +11,7 @@ use super::nodes::Way;
 use super::peek::Peek;
 use super::relay::{Relay, Start, choose_coordinator};
 use super::{Ask, CallId, CallReply, Context};
-use crate::timing::{BRIEF_WAIT, DEADLINE, INTERVAL};
+use crate::timing::{DEADLINE, INTERVAL};
 use crate::voters::Voters;
 use crate::{Failure, Key, Micros, NodeId, Operation, Outcome, ShardId, Ticket, Verdict};
 
@@ -103,8 +103,9 @@ impl Task {
                 if version == 0
                     && coordinator.is_some_and(|it| context.nodes.is_vouched_for(it, context.now))
                 {
+                    let guess = context.ranks.guess(self.shard, write);
                     self.relay =
-                        Some(Box::new(Relay::begin(write, Start::Unknown, coordinator, context)));
+                        Some(Box::new(Relay::begin(guess, Start::Unknown, coordinator, context)));
                     return None;
                 }
                 if let Some(node) = coordinator.filter(|_| version > 0) {
@@ -112,14 +113,22 @@ impl Task {
                 }
                 self.peek = Some(Peek::before_a_write(key.clone(), coordinator, context));
             }
-            (Operation::List { .. }, _) => {}
+            _ => {}
         }
         None
     }
 
     pub fn on_reply(&mut self, from: NodeId, reply: CallReply, context: &mut Context) {
         self.is_read_only |= matches!(&reply, CallReply::Peeked(Some(it)) if it.is_read_only);
+        if let CallReply::Peeked(Some(peeked)) = &reply {
+            context.ranks.on_epoch(self.shard, peeked.epoch);
+        }
+        let is_over = self.is_over(context.now);
         match (reply, &mut self.peek, &mut self.relay) {
+            // After a pause, replies come ahead of the tick. The write must not be ranked so late.
+            (CallReply::Ran(Outcome::Floor(..)), _, Some(relay)) if is_over => {
+                relay.on_reply(from, Some(Outcome::Failed(Failure::NoQuorum)), context)
+            }
             (CallReply::Peeked(peeked), Some(peek), _) => peek.on_reply(from, peeked, context),
             (CallReply::FollowUp(peeked), Some(peek), _) => {
                 peek.on_reply(from, Some(peeked), context)
@@ -182,18 +191,6 @@ impl Task {
                 {
                     return Some(Outcome::of_blocked_write(version, value.as_deref(), record));
                 }
-                // A write that leaves without an epoch cannot be sent again if its connection closes
-                // too, as they all do when a password is revoked.
-                if version > 0
-                    && peek.due_at.is_none()
-                    && peek.readings.floor(context.membership).is_none()
-                    && context
-                        .nodes
-                        .disconnected_at
-                        .is_some_and(|at| context.now.abs_diff(at) < BRIEF_WAIT / 2)
-                {
-                    peek.retry_soon(context.now);
-                }
                 start = start_of(version, peek, context)
             }
             _ => {}
@@ -206,12 +203,18 @@ impl Task {
             context.counts.relayed += u64::from(is_read);
             let peek = self.peek.take_if(|_| !is_read);
             // Only a quorum shows that the epoch is current.
-            let has_quorum = |peek: &Peek| peek.readings.floor(context.membership).is_some();
-            if let Operation::Write { version: 1.., last_epoch, .. } = &mut self.operation {
-                *last_epoch = peek.filter(has_quorum).map(|peek| peek.readings.epoch());
-            }
+            let ranked = peek.and_then(|peek| {
+                let floor = peek.readings.floor(context.membership)?;
+                Some(context.ranks.rank(
+                    self.shard,
+                    self.operation.clone(),
+                    peek.readings.epoch(),
+                    floor,
+                ))
+            });
+            let operation = ranked.unwrap_or_else(|| self.operation.clone());
             let start = start.unwrap_or(Start::Unknown);
-            self.relay = Some(Box::new(Relay::begin(self.operation.clone(), start, None, context)));
+            self.relay = Some(Box::new(Relay::begin(operation, start, None, context)));
             context.relayed.extend(self.relayed_read().cloned());
         }
         let outcome = self.relay.as_ref().and_then(|relay| relay.outcome());

@@ -30,6 +30,7 @@ impl Crowd {
             failure: None,
         });
         let mut out = Out::new();
+        self.clients[client].0.on_clock(now);
         for register in registers {
             let ticket = self.history.len() as Ticket;
             let (key, value) = (Key::new(&register.to_le_bytes()), ticket + 1);
@@ -104,7 +105,9 @@ impl Crowd {
                 op.version = record.map_or(0, |record| record.tag().version);
                 pawl_check::Outcome::Ok
             }
-            Outcome::Written { .. } | Outcome::Listed(_) => pawl_check::Outcome::Ok,
+            Outcome::Written { .. } | Outcome::Listed(_) | Outcome::Floor(..) => {
+                pawl_check::Outcome::Ok
+            }
             Outcome::Stale { .. } => pawl_check::Outcome::Stale,
             Outcome::Failed(failure) => match *open.failure.insert(failure) {
                 Failure::Uncertain => pawl_check::Outcome::Uncertain,

@@ -5,11 +5,14 @@
 
 use std::path::Path;
 
+use anstream::println;
+use anyhow::bail;
 use pawl_core::{Goal, Ledger, Procedure, ShardId};
 
-use crate::drive::{drive_procedures, preflight_procedure, require_links};
+use crate::drive::{await_start, drive_procedures, reopen};
 use crate::fleet::Fleet;
 use crate::ledgers::Ledgers;
+use crate::words;
 
 /// So that a shard waits for few others, and a command that is cut short leaves few frozen.
 const SHARDS_AT_ONCE: usize = 16;
@@ -22,14 +25,19 @@ pub(crate) fn renew_epochs(dir: &Path) -> anyhow::Result<()> {
         return Ok(());
     }
     let mut ledgers = Ledgers::lock(fleet.folder())?;
+    let mend =
+        format!("`{}` puts any frozen shard back into service", words::command("resume", dir));
+    println!("Ending its unfinished writes. If this is interrupted, {mend}.");
     for shards in with_an_epoch(ledgers.shards()).chunks(SHARDS_AT_ONCE) {
-        require_links(&mut fleet, shards)?;
         let renewal = |&shard| (shard, Procedure::renew(fleet.survey.membership(shard), shard));
-        let procedures = Vec::from_iter(shards.iter().map(renewal));
-        for procedure in procedures.clone() {
-            preflight_procedure(&fleet.survey, &ledgers, Goal::Reset, procedure)?;
+        let procedures = shards.iter().map(renewal).collect();
+        await_start(&mut fleet, &ledgers, Goal::Reset, &procedures)?;
+        if let Err(failure) = drive_procedures(&mut fleet, &mut ledgers, Goal::Reset, procedures) {
+            match reopen(&mut fleet, &mut ledgers, shards.to_vec()) {
+                Ok(()) => bail!("{failure}\nNo shard is left frozen."),
+                Err(_) => bail!("{failure}\n{mend}."),
+            }
         }
-        drive_procedures(&mut fleet, &mut ledgers, Goal::Reset, procedures.into_iter().collect())?;
     }
     Ok(())
 }

@@ -178,8 +178,7 @@ fn revoke(folder: &OperatorFolder, command: &str, writes: EarlierWrites) -> anyh
             renew_epochs(&folder.dir).with_context(|| {
                 format!(
                     "the old password no longer works, but a write that it sent earlier may still \
-                     take effect. Mend what follows, and run `{again}` again, which also thaws any \
-                     shard that this has left frozen"
+                     take effect. Mend what follows, and run `{again}` again"
                 )
             })?;
         }

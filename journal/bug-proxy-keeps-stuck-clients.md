@@ -6,8 +6,8 @@
 
 **What caused it.** The proxy had a rule of its own. It counted only replies, had no timeout, and dropped whoever passed the budget last.
 
-**How it was fixed.** The node's rule moved to `enclave/resp/src/slow_clients.rs`, and both use it. A connection that lags rests with its worker between turns, so that dropping it frees its memory at once.
+**How it was fixed.** The node's rule moved to `enclave/resp/src/slow_clients.rs`, and both use it. A connection that lags rests with its worker between turns, so that dropping it frees its memory at once. Both try one more write before they drop a client for being late, since the kernel reports room only once much of its buffer is free, and so made a steady reader seem deaf.
 
 **What that cost.** A client of the proxy that takes no reply for 10 s, or stays 10 s in mid-request, is now dropped.
 
-**Which test shows it.** `clients_that_never_read_or_never_finish_are_dropped_and_an_idle_one_is_not` and `clients_that_do_not_read_share_a_budget`, in `tools/cli/tests/processes/proxy.rs`.
+**Which test shows it.** `clients_that_never_read_or_never_finish_are_dropped_and_an_idle_one_is_not`, `clients_that_do_not_read_share_a_budget` and `a_client_that_reads_slowly_and_steadily_is_kept_by_a_node_and_by_the_proxy`, in `tools/cli/tests/processes/proxy.rs`.

@@ -145,6 +145,14 @@ impl<T> Pipeline<T> {
         self.steps.iter().map(bytes).sum()
     }
 
+    pub fn discard_records(&mut self) {
+        for Step { outcome, .. } in &mut self.steps {
+            if matches!(outcome, Some(Outcome::Read(Some(_)))) {
+                *outcome = Some(Outcome::Failed(Failure::Overloaded));
+            }
+        }
+    }
+
     /// Gives back what a burst made it allocate.
     pub fn shrink(&mut self) {
         self.commands.shrink_to(IDLE_CAPACITY);

@@ -42,6 +42,9 @@ pub struct Session {
 const MAX_REQUEST_BYTES: usize = 256 << 10;
 /// Room for any one write, so that a client that forgot to log in is told just that.
 const MAX_ANONYMOUS_REQUEST_BYTES: usize = 5 << 10;
+/// A client that waits for its pipeline is not at fault and must not be dropped. So it is not read
+/// beyond this much of a request, and holds little whatever it sends.
+pub(crate) const LONG_BYTES: usize = 32 << 10;
 /// No command starts while this much output is unsent.
 const MAX_UNSENT_BYTES: usize = 64 << 10;
 
@@ -185,7 +188,9 @@ impl Session {
     pub fn resume(&mut self, server: &mut impl Server, out: &mut Vec<u8>) {
         let leftover = mem::take(&mut self.leftover);
         self.leftover_start += self.run(&leftover[self.leftover_start..], server, out);
-        if self.leftover_start < leftover.len() {
+        if self.leftover_start > LONG_BYTES {
+            self.leftover = leftover[mem::take(&mut self.leftover_start)..].to_vec();
+        } else if self.leftover_start < leftover.len() {
             self.leftover = leftover;
         } else {
             self.leftover_start = 0;
@@ -227,9 +232,24 @@ impl Session {
         self.connection.login.require().is_err()
     }
 
-    /// The memory held for input that has not been used yet, and for values that cannot be sent yet.
+    /// The memory held for input that has not been used yet.
     pub fn buffered_bytes(&self) -> usize {
-        self.leftover.capacity() + self.pipeline.record_bytes()
+        self.leftover.capacity()
+    }
+
+    /// Whether a long request has partly come, and nothing but its end is awaited.
+    pub fn is_in_a_long_request(&self) -> bool {
+        self.is_idle() && self.leftover.len() - self.leftover_start > LONG_BYTES
+    }
+
+    /// The memory held for values that have been read, and wait behind a slow step.
+    pub fn waiting_bytes(&self) -> usize {
+        self.pipeline.record_bytes()
+    }
+
+    /// Frees that memory. The commands that those values were for are refused, as in an overload.
+    pub fn discard_waiting(&mut self) {
+        self.pipeline.discard_records();
     }
 
     /// Whether to close the connection once `out` has been sent.
@@ -290,7 +310,8 @@ impl Session {
             Err(_) => MAX_ANONYMOUS_REQUEST_BYTES,
         };
         let Some((request, length)) = request::parse(input, limit)? else {
-            return Ok(Err(Awaiting::Input));
+            let must_wait = input.len() > LONG_BYTES && !self.pipeline.is_empty();
+            return Ok(Err(if must_wait { Awaiting::Pipeline } else { Awaiting::Input }));
         };
         let is_alone = is_first && length == input.len();
         let (result, remainder) = match request {

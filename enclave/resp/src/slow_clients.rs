@@ -7,11 +7,9 @@ use std::collections::BTreeSet;
 
 use pawl_core::Micros;
 
-use crate::Session;
+use crate::session::{LONG_BYTES, Session};
 
 const PATIENCE: Micros = 10_000_000;
-/// What a pipeline of ordinary requests may hold while it waits for the server.
-const PIPELINED_BYTES: usize = 64 << 10;
 
 pub struct SlowClients {
     budget_bytes: usize,
@@ -35,6 +33,8 @@ pub struct Transport {
     /// Input that has not reached the session.
     pub unread_bytes: usize,
     pub unsent_bytes: usize,
+    /// Values that wait behind a slow step, if the server would rather discard them than drop the client.
+    pub waiting_bytes: usize,
     /// It took some of its replies in this turn.
     pub has_read: bool,
 }
@@ -47,13 +47,16 @@ impl Lag {
         before: Option<Lag>,
         now: Micros,
     ) -> Option<Lag> {
-        let Transport { is_stranger, unread_bytes, unsent_bytes, has_read } = transport;
+        let Transport { is_stranger, unread_bytes, unsent_bytes, waiting_bytes, has_read } =
+            transport;
         let buffered_bytes = unread_bytes + session.buffered_bytes();
-        let is_mid_request = buffered_bytes > if session.is_idle() { 0 } else { PIPELINED_BYTES };
-        (is_stranger || is_mid_request || unsent_bytes > 0).then(|| Lag {
-            since: before.filter(|_| is_stranger || !has_read).map_or(now, |lag| lag.since),
-            held_bytes: buffered_bytes + unsent_bytes,
-        })
+        let is_mid_request = buffered_bytes > 0 && session.is_idle();
+        (is_stranger || is_mid_request || unsent_bytes > 0 || waiting_bytes > LONG_BYTES).then(
+            || Lag {
+                since: before.filter(|_| is_stranger || !has_read).map_or(now, |lag| lag.since),
+                held_bytes: buffered_bytes + unsent_bytes + waiting_bytes,
+            },
+        )
     }
 
     pub fn deadline(&self) -> Micros {
@@ -84,7 +87,12 @@ impl SlowClients {
     /// The slot of the client that has lagged longest, if it must go.
     pub fn overdue(&self, now: Micros) -> Option<usize> {
         let &(since, slot) = self.queue.first()?;
-        (now >= since + PATIENCE || self.held_bytes > self.budget_bytes).then_some(slot)
+        (now >= since + PATIENCE).then_some(slot).or(self.over_budget())
+    }
+
+    /// The same, if it must go for want of memory.
+    pub fn over_budget(&self) -> Option<usize> {
+        self.queue.first().filter(|_| self.held_bytes > self.budget_bytes).map(|&(_, slot)| slot)
     }
 }
 

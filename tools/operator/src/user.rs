@@ -182,6 +182,13 @@ fn revoke(folder: &OperatorFolder, command: &str, writes: EarlierWrites) -> anyh
                 )
             })?;
         }
+        ensure!(
+            unconfirmed_nodes.is_empty() || !folder.may_have_nodes_without_leases()?,
+            "the old password opens no new connection, but {nodes} did not confirm that and may still \
+             run release 0.2, which shows its values to a connection that is already open.\n  \
+             Reconnect it, or make sure that it is off and end the upgrade with `{}`. Then run `{again}` again.",
+            words::command("require-format", &folder.dir)
+        );
     }
     println!(
         "The old password is revoked for good: a write quorum of every shard has confirmed it."

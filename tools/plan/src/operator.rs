@@ -36,6 +36,8 @@ const UNCONFIRMED_ROTATIONS: &str = "unconfirmed-rotations.json";
 pub(crate) const OPTIONS: &str = "options.json";
 /// No earlier peer format has rolls.
 pub const CLONE_SAFE_FORMAT: u32 = 9;
+/// No build of an earlier one has a lease on peeks.
+const LEASE_FORMAT: u32 = 9;
 
 /// The top of a plan, with the keys that command the cluster.
 pub struct OperatorFolder {
@@ -70,6 +72,9 @@ struct AddedNodes {
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct Options {
     pub clone_safe: bool,
+    /// Release 0.2 did not plan this cluster, so no node has been left running that release.
+    #[serde(default)]
+    pub began_with_leases: bool,
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -154,7 +159,14 @@ impl OperatorFolder {
     }
 
     pub fn set_clone_safe(&self, clone_safe: bool) -> Result<(), Error> {
-        self.write_record(OPTIONS, &Options { clone_safe })
+        let before = self.read_record::<Options>(OPTIONS)?.unwrap_or_default();
+        self.write_record(OPTIONS, &Options { clone_safe, ..before })
+    }
+
+    /// Whether a node that cannot be asked may still run release 0.2, which has no lease on peeks.
+    pub fn may_have_nodes_without_leases(&self) -> Result<bool, Error> {
+        let options = self.read_record::<Options>(OPTIONS)?.unwrap_or_default();
+        Ok(!options.began_with_leases && self.manifest.lowest_peer_format < LEASE_FORMAT)
     }
 
     /// The list of users as it is now. Another command may have changed it since `open`.

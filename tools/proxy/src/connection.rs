@@ -79,8 +79,7 @@ impl Connection {
             let mut stream = socket.register()?;
             poll_fn(|context| {
                 let connection = prompt.take().or_else(|| worker.laggards.lock().take_back(id));
-                let mut connection = connection
-                    .ok_or_else(|| io::Error::other("it did not finish a request or read"))?;
+                let mut connection = connection.ok_or_else(dropped)?;
                 let turn = connection.take_turn(&mut stream, context);
                 match connection.lag.filter(|_| turn.is_pending()) {
                     None => prompt = Some(connection),
@@ -88,7 +87,7 @@ impl Connection {
                         let deadline = *STARTED + Duration::from_micros(lag.deadline());
                         timer.as_mut().reset(deadline.into());
                         let _ = timer.as_mut().poll(context);
-                        worker.laggards.lock().keep(id, connection, lag, context.waker(), now());
+                        worker.laggards.lock().keep(id, connection, lag, context.waker());
                     }
                 }
                 turn
@@ -172,13 +171,19 @@ impl Connection {
     fn send_and_review(&mut self, stream: &mut Stream, context: &mut Context) -> io::Result<()> {
         let unsent = self.output.len();
         self.send(stream, context)?;
+        let is_late = |lag: Option<Lag>| lag.is_some_and(|lag| now() >= lag.deadline());
+        // A socket reports room only once much of its buffer is free, so a steady reader can seem deaf.
+        let was_late = is_late(self.lag);
+        if was_late && let Ok(length) = rustix::io::write(stream.as_fd(), &self.output) {
+            self.output.drain(..length);
+        }
         let transport = Transport {
             unsent_bytes: if self.output.is_empty() { 0 } else { self.output.capacity() },
             has_read: self.output.len() < unsent,
             ..Transport::default()
         };
         self.lag = Lag::of(&self.session, transport, self.lag, now());
-        Ok(())
+        if was_late && is_late(self.lag) { Err(dropped()) } else { Ok(()) }
     }
 
     fn set_busy(&mut self, is_busy: bool) {
@@ -243,6 +248,10 @@ impl Server for Operations {
         facts.extend(worker::totals(&self.all_workers));
         facts
     }
+}
+
+fn dropped() -> io::Error {
+    io::Error::other("it did not finish a request or read")
 }
 
 fn now() -> Micros {

@@ -6,7 +6,6 @@
 use std::collections::HashMap;
 use std::task::Waker;
 
-use pawl_core::Micros;
 use pawl_resp::{Lag, SlowClients};
 
 /// One command can leave a reply of 4 MB.
@@ -25,12 +24,12 @@ impl<T> Default for Laggards<T> {
 }
 
 impl<T> Laggards<T> {
-    /// Drops those that must go, of which this may be one.
-    pub fn keep(&mut self, id: usize, connection: T, lag: Lag, task: &Waker, now: Micros) {
+    /// Drops those that the budget has no room for, of which this may be one.
+    pub fn keep(&mut self, id: usize, connection: T, lag: Lag, task: &Waker) {
         let mut place = None;
         self.slow_clients.update(id, &mut place, Some(lag));
         self.resting.insert(id, (connection, place, task.clone()));
-        while let Some((_, task)) = self.slow_clients.overdue(now).and_then(|id| self.remove(id)) {
+        while let Some((_, task)) = self.slow_clients.over_budget().and_then(|id| self.remove(id)) {
             task.wake();
         }
     }
@@ -57,8 +56,8 @@ mod tests {
     fn past_the_budget_the_longest_lagging_is_freed_at_once_and_the_newcomer_stays() {
         let (mut laggards, connection) = (Laggards::default(), Rc::new(()));
         for id in 0..3 {
-            let lag = Lag { since: id as Micros, held_bytes: BUDGET_BYTES / 2 };
-            laggards.keep(id, Rc::clone(&connection), lag, Waker::noop(), lag.since);
+            let lag = Lag { since: id as u64, held_bytes: BUDGET_BYTES / 2 };
+            laggards.keep(id, Rc::clone(&connection), lag, Waker::noop());
         }
         assert_eq!(Rc::strong_count(&connection), 1 + 2);
         assert_eq!([0, 1, 2].map(|id| laggards.take_back(id).is_some()), [false, true, true]);

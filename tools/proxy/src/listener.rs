@@ -2,6 +2,7 @@
 
 use std::io::{self, ErrorKind, Write};
 use std::net::{SocketAddr, ToSocketAddrs};
+use std::os::fd::AsFd;
 use std::os::unix::fs::FileTypeExt;
 use std::os::unix::net::UnixStream;
 use std::path::{Path, PathBuf};
@@ -27,8 +28,8 @@ pub(crate) enum Socket {
     Unix(UnixStream),
 }
 
-pub(crate) trait Io: AsyncRead + AsyncWrite + Send {}
-impl<T: AsyncRead + AsyncWrite + Send> Io for T {}
+pub(crate) trait Io: AsyncRead + AsyncWrite + AsFd + Send {}
+impl<T: AsyncRead + AsyncWrite + AsFd + Send> Io for T {}
 pub(crate) type Stream = Pin<Box<dyn Io>>;
 
 impl Listener {

@@ -167,8 +167,16 @@ impl Clients {
                 }
                 backlog.on_read(session.unanswered(), since);
                 let server = &mut self.requests.serve(slot, backlog, exchange);
-                match stream.read(&mut self.scratch, |bytes| session.receive(bytes, server, output))
-                {
+                let read = loop {
+                    let read =
+                        stream.read(&mut self.scratch, |it| session.receive(it, server, output));
+                    // In turns, many long requests would all be half read at once, and pass the budget.
+                    let is_unfinished = session.is_in_a_long_request() && output.is_empty();
+                    if !(read.is_ok() && is_unfinished && stream.is_readable()) {
+                        break read;
+                    }
+                };
+                match read {
                     Ok(()) => {}
                     Err(error) if error.kind() == ErrorKind::UnexpectedEof => {
                         client.is_finished = true
@@ -294,10 +302,19 @@ impl Clients {
         }
         self.requests.send_writes();
         while let Some(slot) = self.slow_clients.overdue(now) {
-            tracing::debug!("dropped a client that did not log in, finish a request or read");
             let client = &mut self.all[slot];
-            self.slow_clients.update(slot, &mut client.lag, None);
-            (client.stream, client.output) = (None, Vec::new());
+            let (unsent, had_values) = (client.output.len(), client.session.waiting_bytes() > 0);
+            client.session.discard_waiting();
+            // A socket reports room only once much of its buffer is free, so a steady reader can seem deaf.
+            let is_late = client.lag.is_some_and(|lag| now >= lag.deadline());
+            let is_sent = if is_late { client.send() } else { unsent == 0 };
+            let has_read = client.output.len() < unsent;
+            if !(had_values || has_read) {
+                tracing::debug!("dropped a client that did not log in, finish a request or read");
+                (client.stream, client.output) = (None, Vec::new());
+            }
+            let lag = client.lag(needs_login, is_sent, has_read, now);
+            self.slow_clients.update(slot, &mut client.lag, lag);
             self.touch(slot);
         }
     }

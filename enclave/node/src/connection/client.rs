@@ -68,6 +68,7 @@ impl Client {
             // Connections cost a stranger nothing, so each one counts even if it is idle.
             unread_bytes: stream.unread_bytes() + if is_stranger { TLS_BYTES } else { 0 },
             unsent_bytes: if is_sent { 0 } else { self.output.capacity() + stream.unsent_bytes() },
+            waiting_bytes: self.session.waiting_bytes(),
             has_read,
         };
         Lag::of(&self.session, transport, self.lag, now)

@@ -58,17 +58,38 @@ fn garbage_ends_the_connection_after_the_replies_that_are_due() {
 }
 
 #[test]
-fn values_that_wait_behind_a_slow_step_count_against_the_budget() {
+fn values_that_wait_behind_a_slow_step_count_against_the_budget_and_can_be_discarded() {
     let mut client = Client::new();
     client.expect(&[(&format!("SET k {}", "x".repeat(4096)), "+OK")]);
-    let lag = |client: &Client| Lag::of(&client.session, Transport::default(), None, 0);
-    client.send(encode(&format!("MGET slow{}", " k".repeat(100))));
+    client.send(encode(&format!("SET slow 1;MGET{}", " k".repeat(100))));
     client.apply(1);
     assert!(lag(&client).is_none(), "an ordinary pipeline does not lag");
     (1..100).for_each(|_| client.apply(1));
     assert!(lag(&client).unwrap().held_bytes > 100 * 4096);
-    client.settle();
+    client.session.discard_waiting();
     assert!(lag(&client).is_none());
+    assert!(client.settle().starts_with("+OK\r\n-TRYAGAIN"));
+}
+
+#[test]
+fn a_long_request_behind_a_slow_one_is_left_in_the_socket_and_is_no_fault() {
+    let mut client = Client::new();
+    let long = encode(&format!("EXISTS{}", format!(" {}", "k".repeat(200)).repeat(1000)));
+    let mut pieces = long.chunks(16 << 10);
+    client.send(encode("SET slow 1"));
+    while client.session.wants_input() {
+        client.send(pieces.next().unwrap());
+    }
+    assert!(lag(&client).is_none() && client.session.buffered_bytes() <= 64 << 10);
+    client.apply(0);
+    assert!(client.session.is_in_a_long_request());
+    pieces.for_each(|piece| client.send(piece));
+    assert_eq!(client.settle(), "+OK\r\n:0\r\n");
+}
+
+fn lag(Client { session, .. }: &Client) -> Option<Lag> {
+    let transport = Transport { waiting_bytes: session.waiting_bytes(), ..Transport::default() };
+    Lag::of(session, transport, None, 0)
 }
 
 proptest! {

@@ -3,6 +3,8 @@
 use std::fs;
 use std::io::{BufRead, BufReader, Read, Write};
 use std::net::{SocketAddr, TcpStream};
+use std::thread::sleep;
+use std::time::{Duration, Instant};
 
 use pawl_chaos::cluster::{Cluster, PATIENCE, Plan, Ports, Running};
 use redis::Connection;
@@ -204,6 +206,28 @@ fn clients_that_never_read_or_never_finish_are_dropped_and_an_idle_one_is_not() 
     stammering.write_all(b"*3\r\n$3\r\nSET").unwrap();
     proxy.await_metric("pawl_proxy_clients 1");
     assert_eq!(ask(idle, "PING"), "PONG");
+}
+
+/// Too slowly for the kernel to report room in a large buffer within 10 s.
+#[test]
+fn a_client_that_reads_slowly_and_steadily_is_kept_by_a_node_and_by_the_proxy() {
+    const READS: usize = 3_000;
+    let cluster = launch();
+    let (proxy, value) = (Proxy::ready(&cluster, &[]), "v".repeat(4_000));
+    heals(&mut proxy.connect(), &format!("SET k {value}"), "OK");
+    let mut clients = [proxy.address(), cluster.client_address(0)].map(|address| {
+        let mut socket = TcpStream::connect(address).unwrap();
+        socket.set_read_timeout(Some(PATIENCE)).unwrap();
+        socket.write_all("GET k\r\n".repeat(READS).as_bytes()).unwrap();
+        BufReader::new(socket).lines().map(Result::unwrap).filter(|line| !line.starts_with('$'))
+    });
+    let began = Instant::now();
+    for taken in 0..READS {
+        clients.iter_mut().for_each(|replies| assert!(replies.next().is_some(), "after {taken}"));
+        if began.elapsed() < Duration::from_secs(13) {
+            sleep(Duration::from_millis(40));
+        }
+    }
 }
 
 fn read_to_end(mut socket: TcpStream) -> String {

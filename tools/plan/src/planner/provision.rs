@@ -49,9 +49,9 @@ pub(super) fn write(dir: &Path, layout: Layout) -> Result<Manifest, Error> {
     manifest.observer = Some(observer);
     if clone_safe {
         manifest.lowest_peer_format = CLONE_SAFE_FORMAT;
-        let options = files::to_json(&Options { clone_safe });
-        files::write(&dir.join(folder::OPERATOR).join(OPTIONS), &options, Secret)?;
     }
+    let options = files::to_json(&Options { clone_safe, began_with_leases: true });
+    files::write(&dir.join(folder::OPERATOR).join(OPTIONS), &options, Secret)?;
     let manifest = signer.sign_and_verify(manifest);
 
     let (client_ca_key, _) = certificates::generate_key()?;

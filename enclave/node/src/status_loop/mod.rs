@@ -344,7 +344,7 @@ impl StatusLoop {
         if cost >= self.quota_bytes {
             alarms.push(Alarm::AtMemoryQuota(node.id));
         }
-        if node.shards.log.0.get().is_some_and(|log| log.is_failing() || !log.is_whole()) {
+        if node.shards.is_disk_failing() {
             alarms.push(Alarm::DiskFailing(node.id));
         }
         Status {
@@ -357,7 +357,7 @@ impl StatusLoop {
             format: FORMAT_VERSION,
             quota_bytes: self.quota_bytes,
             is_stopping: node.is_stopping.load(Relaxed),
-            absent_peers: self.heartbeat.absent().collect(),
+            absent_peers: self.heartbeat.unreached().collect(),
         }
     }
 

@@ -131,7 +131,9 @@ fn a_list_that_an_earlier_release_saved_in_the_clear_is_obeyed_and_then_sealed()
         (cluster.node_dir(0).join("access.json"), cluster.state_dir(0).join("access.json"));
     let first_list = fs::read(&given).unwrap();
     cluster.kill(&ALL);
-    succeeds(&cluster, "user add shop --role=reader --prefix=tell-tale");
+    // The command would refuse with every node off, and no node is to be told.
+    let mut folder = pawl_plan::OperatorFolder::open(&cluster.dir()).unwrap();
+    folder.add_user("shop", pawl_trust::Role::Reader, vec!["tell-tale".to_owned()]).unwrap();
     fs::rename(&given, &saved).and_then(|()| fs::write(&given, first_list)).unwrap();
     cluster.start(0).unwrap();
     log_in(&cluster, 0, "shop");

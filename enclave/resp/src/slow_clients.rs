@@ -10,6 +10,7 @@ use pawl_core::Micros;
 use crate::session::{LONG_BYTES, Session};
 
 const PATIENCE: Micros = 10_000_000;
+const SETTLING: Micros = PATIENCE / 20;
 
 pub struct SlowClients {
     budget_bytes: usize,
@@ -57,6 +58,12 @@ impl Lag {
                 held_bytes: buffered_bytes + unsent_bytes + waiting_bytes,
             },
         )
+    }
+
+    /// When to write once more. A socket that has just filled often has some room left, and a write that
+    /// found it only at the deadline would be taken for a sign that the client reads.
+    pub fn settles_at(&self) -> Micros {
+        self.since + SETTLING
     }
 
     pub fn deadline(&self) -> Micros {

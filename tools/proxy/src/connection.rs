@@ -84,8 +84,9 @@ impl Connection {
                 match connection.lag.filter(|_| turn.is_pending()) {
                     None => prompt = Some(connection),
                     Some(lag) => {
-                        let deadline = *STARTED + Duration::from_micros(lag.deadline());
-                        timer.as_mut().reset(deadline.into());
+                        let settled = Some(lag.settles_at()).filter(|&at| now() < at);
+                        let wake_at = Duration::from_micros(settled.unwrap_or(lag.deadline()));
+                        timer.as_mut().reset((*STARTED + wake_at).into());
                         let _ = timer.as_mut().poll(context);
                         worker.laggards.lock().keep(id, connection, lag, context.waker());
                     }
@@ -172,9 +173,11 @@ impl Connection {
         let unsent = self.output.len();
         self.send(stream, context)?;
         let is_late = |lag: Option<Lag>| lag.is_some_and(|lag| now() >= lag.deadline());
-        // A socket reports room only once much of its buffer is free, so a steady reader can seem deaf.
         let was_late = is_late(self.lag);
-        if was_late && let Ok(length) = rustix::io::write(stream.as_fd(), &self.output) {
+        // A socket reports room only once much of its buffer is free, so a steady reader can seem deaf.
+        if self.lag.is_some_and(|lag| now() >= lag.settles_at())
+            && let Ok(length) = rustix::io::write(stream.as_fd(), &self.output)
+        {
             self.output.drain(..length);
         }
         let transport = Transport {

@@ -44,6 +44,8 @@ pub(crate) struct Clients {
     requests: Requests,
     all: Slab<Client>,
     slow_clients: SlowClients,
+    /// The slots whose sockets have lately filled, each with when to write to it once more.
+    settling: VecDeque<(Micros, usize)>,
     stalls: Stalls,
     worker: usize,
     registry: Registry,
@@ -70,6 +72,7 @@ impl Clients {
             all: Slab::new(),
             slow_clients: SlowClients::new(BUDGET_BYTES),
             stalls: Stalls::default(),
+            settling: VecDeque::new(),
             worker: worker.into(),
             registry,
             dealt: 0,
@@ -256,6 +259,11 @@ impl Clients {
         let is_stopping = self.node.is_stopping.load(Relaxed);
         let needs_login = !self.node.folder.manifest.insecure_clients;
         self.unflushed_bytes = 0;
+        while let Some((_, slot)) = self.settling.pop_front_if(|(at, _)| *at <= now) {
+            if self.all.contains(slot) {
+                self.touch(slot);
+            }
+        }
         for slot in self.touched.drain(..) {
             let client = &mut self.all[slot];
             // When the number of workers changes, a client moves only to a newcomer or from one
@@ -276,6 +284,8 @@ impl Clients {
                 }
             }
             let lag = client.lag(needs_login, is_sent, client.output.len() < unsent, now);
+            let filled = lag.filter(|lag| !is_sent && lag.since == now);
+            self.settling.extend(filled.map(|lag| (lag.settles_at(), slot)));
             let is_over =
                 client.stream.is_none() || client.is_finished || client.session.should_close();
             let can_leave = is_sent && client.session.is_idle();

@@ -33,6 +33,7 @@ pub(crate) struct Connection {
     session: Session,
     operations: Operations,
     output: Vec<u8>,
+    withheld_until: Option<Micros>,
     lag: Option<Lag>,
     /// The client has sent all that it will, but may still be reading.
     is_finished: bool,
@@ -64,6 +65,7 @@ impl Connection {
             session: Session::new(id),
             operations: Operations { worker, all_workers, address, running: VecDeque::new() },
             output: Vec::new(),
+            withheld_until: None,
             lag: None,
             is_finished: false,
             is_busy: false,
@@ -85,9 +87,11 @@ impl Connection {
                     None => prompt = Some(connection),
                     Some(lag) => {
                         let settled = Some(lag.settles_at()).filter(|&at| now() < at);
-                        let wake_at = Duration::from_micros(settled.unwrap_or(lag.deadline()));
-                        timer.as_mut().reset((*STARTED + wake_at).into());
-                        let _ = timer.as_mut().poll(context);
+                        let due = connection.withheld_until.or(settled).unwrap_or(lag.deadline());
+                        timer.as_mut().reset((*STARTED + Duration::from_micros(due)).into());
+                        if timer.as_mut().poll(context).is_ready() {
+                            context.waker().wake_by_ref();
+                        }
                         worker.laggards.lock().keep(id, connection, lag, context.waker());
                     }
                 }
@@ -116,8 +120,9 @@ impl Connection {
         }
         // A task that has used up its budget is told that there is no input, whether or not there is.
         let is_drained = self.session.wants_input() && coop::has_budget_remaining();
+        self.withheld_until = self.session.withholds_until(now());
         self.send_and_review(stream, context)?;
-        if is_drained && self.output.is_empty() {
+        if is_drained && self.output.is_empty() && self.withheld_until.is_none() {
             self.session.on_drained();
         }
         if self.can_resume() {
@@ -162,6 +167,7 @@ impl Connection {
 
     fn send(&mut self, stream: &mut Stream, context: &mut Context) -> io::Result<()> {
         while !self.output.is_empty()
+            && self.withheld_until.is_none()
             && let Poll::Ready(length) = stream.as_mut().poll_write(context, &self.output)?
         {
             self.output.drain(..length);
@@ -175,7 +181,8 @@ impl Connection {
         let is_late = |lag: Option<Lag>| lag.is_some_and(|lag| now() >= lag.deadline());
         let was_late = is_late(self.lag);
         // A socket reports room only once much of its buffer is free, so a steady reader can seem deaf.
-        if self.lag.is_some_and(|lag| now() >= lag.settles_at())
+        if self.withheld_until.is_none()
+            && self.lag.is_some_and(|lag| now() >= lag.settles_at())
             && let Ok(length) = rustix::io::write(stream.as_fd(), &self.output)
         {
             self.output.drain(..length);

@@ -6,7 +6,7 @@ mod listener;
 mod requests;
 mod stalls;
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::io::ErrorKind;
 use std::mem::replace;
 use std::sync::Arc;
@@ -44,8 +44,6 @@ pub(crate) struct Clients {
     requests: Requests,
     all: Slab<Client>,
     slow_clients: SlowClients,
-    /// The slots whose sockets have lately filled, each with when to write to it once more.
-    settling: VecDeque<(Micros, usize)>,
     stalls: Stalls,
     worker: usize,
     registry: Registry,
@@ -57,6 +55,8 @@ pub(crate) struct Clients {
     ready: VecDeque<(usize, Micros)>,
     /// Those with output to send or a state to review.
     touched: Vec<usize>,
+    /// Those whose replies are held back or have filled their sockets, each after the time to look at it again.
+    withheld: BTreeSet<(Micros, usize)>,
     /// The replies that have been built since the last flush.
     unflushed_bytes: usize,
     outcomes: Vec<(Ticket, Outcome)>,
@@ -72,13 +72,13 @@ impl Clients {
             all: Slab::new(),
             slow_clients: SlowClients::new(BUDGET_BYTES),
             stalls: Stalls::default(),
-            settling: VecDeque::new(),
             worker: worker.into(),
             registry,
             dealt: 0,
             node_count: 0,
             ready: VecDeque::new(),
             touched: Vec::new(),
+            withheld: BTreeSet::new(),
             unflushed_bytes: 0,
             outcomes: Vec::new(),
             scratch: vec![0; READ_BYTES].into(),
@@ -132,6 +132,7 @@ impl Clients {
         }
         let deadlines =
             self.slow_clients.deadline().into_iter().chain(self.requests.follow_ups.deadline());
+        let deadlines = deadlines.chain(self.withheld.first().map(|&(until, _)| until));
         // A longer sleep could not be told from a stall.
         Some(deadlines.fold(now + INTERVAL, Micros::min).saturating_sub(now))
     }
@@ -259,7 +260,8 @@ impl Clients {
         let is_stopping = self.node.is_stopping.load(Relaxed);
         let needs_login = !self.node.folder.manifest.insecure_clients;
         self.unflushed_bytes = 0;
-        while let Some((_, slot)) = self.settling.pop_front_if(|(at, _)| *at <= now) {
+        while let Some(&(until, slot)) = self.withheld.first().filter(|(until, _)| *until <= now) {
+            self.withheld.remove(&(until, slot));
             if self.all.contains(slot) {
                 self.touch(slot);
             }
@@ -276,7 +278,9 @@ impl Clients {
             }
             client.is_touched = false;
             let unsent = client.output.len();
-            let is_sent = client.send();
+            let until = client.session.withholds_until(now);
+            self.withheld.extend(until.map(|until| (until, slot)));
+            let is_sent = until.is_none() && client.send();
             if is_sent {
                 self.buffers.take_back(&mut client.output);
                 if !client.stream.as_ref().is_none_or(Stream::is_readable) {
@@ -285,7 +289,7 @@ impl Clients {
             }
             let lag = client.lag(needs_login, is_sent, client.output.len() < unsent, now);
             let filled = lag.filter(|lag| !is_sent && lag.since == now);
-            self.settling.extend(filled.map(|lag| (lag.settles_at(), slot)));
+            self.withheld.extend(filled.map(|lag| (lag.settles_at(), slot)));
             let is_over =
                 client.stream.is_none() || client.is_finished || client.session.should_close();
             let can_leave = is_sent && client.session.is_idle();
@@ -317,7 +321,8 @@ impl Clients {
             client.session.discard_waiting();
             // A socket reports room only once much of its buffer is free, so a steady reader can seem deaf.
             let is_late = client.lag.is_some_and(|lag| now >= lag.deadline());
-            let is_sent = if is_late { client.send() } else { unsent == 0 };
+            let may_send = is_late && client.session.withholds_until(now).is_none();
+            let is_sent = if may_send { client.send() } else { unsent == 0 };
             let has_read = client.output.len() < unsent;
             if !(had_values || has_read) {
                 tracing::debug!("dropped a client that did not log in, finish a request or read");

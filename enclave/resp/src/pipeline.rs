@@ -143,6 +143,23 @@ impl<T> Pipeline<T> {
         }
     }
 
+    /// Of the records that have been read, and wait for an earlier step.
+    pub fn record_bytes(&self) -> usize {
+        let bytes = |step: &Step| match &step.outcome {
+            Some(Outcome::Read(Some(record))) => record.size_bytes(),
+            _ => 0,
+        };
+        self.steps.iter().map(bytes).sum()
+    }
+
+    pub fn discard_records(&mut self) {
+        for Step { outcome, .. } in &mut self.steps {
+            if matches!(outcome, Some(Outcome::Read(Some(_)))) {
+                *outcome = Some(Outcome::Failed(Failure::Overloaded));
+            }
+        }
+    }
+
     /// Gives back what a burst made it allocate.
     pub fn shrink(&mut self) {
         self.commands.shrink_to(IDLE_CAPACITY);

@@ -30,10 +30,10 @@ impl Coordinator {
         out: &mut dyn Outbox,
     ) {
         let is_wanted = self.could_begin(&write) && self.prepared.len() < MOST_PREPARED;
-        let Operation::Write { key, version, value, .. } = write else { return };
+        let Operation::Write { .. } = write else { return };
         if is_wanted && !self.prepared.contains_key(&name) && self.make_room(shard) {
             let slot = self.begin(None, shard, now, now, out, |context| {
-                let query = Query::begin(key, version, value, None, context);
+                let query = Query::begin(write, context);
                 context.retry_in(INTERVAL);
                 Work::Prepared(name, Box::new(query))
             });

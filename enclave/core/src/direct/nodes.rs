@@ -25,8 +25,6 @@ pub(super) struct Nodes {
     advised_at: Option<Micros>,
     /// The longest that any connected node asks for. One that has just started knows of no crowd.
     pub dial_window: Micros,
-    /// When a connection last closed.
-    pub disconnected_at: Option<Micros>,
     /// When a reply last came, or a node was last sounded for one.
     in_touch_at: Micros,
     peeks: u64,
@@ -37,6 +35,7 @@ pub(super) struct Nodes {
 #[derive(Clone, Default)]
 struct Node {
     is_connected: bool,
+    speaks_previous_format: bool,
     /// The last that it gave. A node repeats none that still stands.
     advice: Advice,
     /// What it has lately done wrong, and until when that is held against it.
@@ -78,7 +77,6 @@ impl Nodes {
             in_use: Vec::new(),
             advised_at: None,
             dial_window: 0,
-            disconnected_at: None,
             in_touch_at: 0,
             peeks: 0,
             random: entropy,
@@ -105,10 +103,17 @@ impl Nodes {
         self.peers.forget(node);
     }
 
-    pub fn on_disconnected(&mut self, node: NodeId, now: Micros) {
+    pub fn on_previous_format(&mut self, node: NodeId) {
+        self.all[usize::from(node)].speaks_previous_format = true;
+    }
+
+    pub fn speaks_previous_format(&self, node: NodeId) -> bool {
+        self.all[usize::from(node)].speaks_previous_format
+    }
+
+    pub fn on_disconnected(&mut self, node: NodeId) {
         self.all.get_mut(usize::from(node)).map(std::mem::take);
         self.peers.forget(node);
-        self.disconnected_at = Some(now);
     }
 
     pub fn on_peek(&mut self, node: NodeId, id: CallId, now: Micros) {

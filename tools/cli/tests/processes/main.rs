@@ -1,5 +1,6 @@
 //! The `pawl` program as real processes on loopback, with the `redis` crate as the client.
 
+mod backups;
 mod bench;
 mod clone_safe;
 mod cuts;
@@ -11,6 +12,7 @@ mod exhaustion;
 mod full_disks;
 mod intruders;
 mod last_copies;
+mod late_writes;
 mod library;
 mod logins;
 mod lost;
@@ -18,6 +20,7 @@ mod manifests;
 mod moves;
 mod notaries;
 mod observer;
+mod old_folders;
 mod old_release;
 mod one_core;
 mod operating;

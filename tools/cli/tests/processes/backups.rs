@@ -1,0 +1,72 @@
+//! `pawl export` and `pawl import` amid faults.
+
+use std::fs;
+use std::io::{Read, Write};
+use std::os::unix::fs::{FileTypeExt, PermissionsExt};
+
+use pawl_chaos::cluster::{Cluster, Plan};
+use rustix::fs::{CWD, Mode, mkfifoat};
+
+use crate::support::*;
+
+#[test]
+fn an_export_that_is_interrupted_leaves_no_file() {
+    let cluster = launch();
+    heals(&mut connect(&cluster, 0), "SET key secret", "OK");
+    let folder = tempfile::tempdir().unwrap();
+    let path = folder.path().join("backup").display().to_string();
+    let count_files = || fs::read_dir(&folder).unwrap().count();
+
+    cluster.kill(&ALL[1..]);
+    let refusals = || cluster.metric(0, "pawl_refusals_total").unwrap();
+    let (before, export) = (refusals(), cluster.begin(&["export", &path]).unwrap());
+    eventually("the export to try", || refusals() > before);
+    drop(export);
+    assert_eq!(count_files(), 0);
+}
+
+#[test]
+fn an_import_that_names_a_key_twice_ends_with_the_later_line() {
+    let cluster = Cluster::launch(&Plan { shards: 1, ..plan(&[]) }).unwrap();
+    let path = cluster.dir().join("backup");
+    let line = |value: usize| format!("{{\"key\":\"key\",\"value\":\"{value}\"}}\n");
+    fs::write(&path, String::from_iter((0..50).map(line))).unwrap();
+    succeeds(&cluster, &format!("import {}", path.display()));
+    succeeds(&cluster, &format!("export {}", path.display()));
+    assert_eq!(fs::read_to_string(&path).unwrap(), line(49));
+    assert_eq!(fs::metadata(&path).unwrap().permissions().mode() & 0o777, 0o600);
+}
+
+#[test]
+fn an_export_does_not_replace_a_pipe() {
+    let cluster = launch();
+    heals(&mut connect(&cluster, 0), "SET key secret", "OK");
+    let path = cluster.dir().join("pipe");
+    mkfifoat(CWD, &path, Mode::RWXU).unwrap();
+    let mut pipe = fs::File::options().read(true).write(true).open(&path).unwrap();
+    succeeds(&cluster, &format!("export {}", path.display()));
+    assert!(fs::metadata(&path).unwrap().file_type().is_fifo());
+    assert!(pipe.read(&mut [0; 64]).unwrap() > 0);
+}
+
+#[test]
+fn an_import_sits_out_a_halt() {
+    let cluster = launch();
+    let path = cluster.dir().join("pipe");
+    mkfifoat(CWD, &path, Mode::RWXU).unwrap();
+    let import = cluster.begin(&["import", &path.display().to_string()]).unwrap();
+    let mut pipe = fs::File::options().write(true).open(&path).unwrap();
+    writeln!(pipe, r#"{{"key":"key","value":"before"}}"#).unwrap();
+    eventually("the first line", || ask(&mut connect(&cluster, 0), "GET key") == "before");
+
+    stop_and_start(&cluster);
+    eventually("a halt", || ask(&mut connect(&cluster, 0), "GET key") == "CLUSTERDOWN");
+    let refusals = || ALL.map(|node| cluster.metric(node, "pawl_refusals_total").unwrap_or(0));
+    let before: u64 = refusals().iter().sum();
+    writeln!(pipe, r#"{{"key":"key","value":"after"}}"#).unwrap();
+    drop(pipe);
+    eventually("the import to try again", || refusals().iter().sum::<u64>() > before + 20);
+    succeeds(&cluster, "resume");
+    import.finish().unwrap().success().unwrap();
+    heals(&mut connect(&cluster, 0), "GET key", "after");
+}

@@ -8,6 +8,7 @@
 
 **Fix.** Such a segment is loaded. Compaction moves its records at once, and until then the log calls nothing durable, so no replica serves on the strength of it.
 A segment that the disk refused to read, or that later shows more entries than were loaded, is never deleted by that run of the node.
+Independent testing then found that a salvage took such a disk for a true one. So the node raises `disk-failing` until all its replicas have served, and a salvage does not count it toward its quorum.
 
 **Cost.** After a failed flush, replicas wait for the log to be compacted up to that segment. A file that can never be read stays until the operator removes it.
 

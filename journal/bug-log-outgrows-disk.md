@@ -19,6 +19,9 @@ A rebuild counted a register's old and new records both as live. And compaction 
 
 In the same run the logs now stayed between 35 and 42 MiB.
 
+Independent testing then found two gaps. A squeeze kept the records inside `Replace` entries, so a salvage that was redone filled a disk for good, and a disk that was freeing itself raised an alarm that ended the salvage.
+And a compactor that was stuck held writes back with no alarm. Now the alarm is for a full disk with nothing to free, and for a log over its limit whose compactor has not moved for two seconds.
+
 **Cost.** Writes wait when they outrun compaction. The reserve takes one segment of room. A squeeze reads the whole log, and needs about 100 to 200 bytes of memory for each register while it does, by the size of its table.
 
 **Test.** `writes_that_heed_the_backlog_cannot_outrun_compaction_on_a_slow_disk` and `garbage.rs` in `enclave/disk/tests`, the property in `enclave/disk/src/squeeze.rs`,

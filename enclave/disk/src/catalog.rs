@@ -77,6 +77,11 @@ impl Catalog {
         self.closed.iter().map(|segment| segment.bytes).max().unwrap_or(0)
     }
 
+    pub fn unloaded(&self) -> u64 {
+        let partly = self.closed.iter().filter(|segment| segment.origin == Origin::PartlyLoaded);
+        (self.aside.len() + partly.count()) as u64
+    }
+
     pub fn knows(&self, path: &Path) -> bool {
         let closed = self.closed.iter().map(|segment| &segment.path);
         let open = self.open.iter().map(|(path, _)| path);

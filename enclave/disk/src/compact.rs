@@ -132,6 +132,7 @@ impl Task {
         let (started, mut lap) = (Instant::now(), Lap::default());
         let mut check_at = started;
         loop {
+            self.shared.health.compaction.start();
             if Instant::now() >= check_at {
                 check_at = Instant::now() + CHECK_INTERVAL;
                 self.shared.inspect();
@@ -247,6 +248,7 @@ impl Task {
     }
 
     fn count(&self, segment: &Closed) -> u64 {
+        self.shared.health.compaction.start();
         let file = open_segment(&segment.path).ok().flatten();
         let reader = file.and_then(|file| Reader::new(&self.shared.folder.key, file).ok());
         reader.into_iter().flatten().map(|frame| frame.len() as u64).sum()
@@ -258,6 +260,7 @@ impl Task {
         let sync = || self.shared.folder.sync();
         for (index, &Spent { ref segment, found, overrides }) in spent.iter().enumerate() {
             let (path, is_accounted_for) = (&segment.path, segment.is_accounted_for(found));
+            self.shared.health.compaction.start();
             if overrides && index > 0 {
                 self.insist(sync)?;
             }
@@ -284,7 +287,7 @@ impl Task {
             // The folder may be gone, and then the writer makes it again.
             self.shared.queue.push_nothing();
             while step().is_err() {
-                self.sleep(CHECK_INTERVAL)?;
+                self.pause(CHECK_INTERVAL)?;
             }
         }
         Ok(())
@@ -304,6 +307,9 @@ impl Task {
                 // Reading the whole log in vain may take a tenth of the time.
                 self.squeeze_at.set(Instant::now() + CHECK_INTERVAL.max(10 * began.elapsed()));
             }
+        }
+        if self.shared.health.is_full() && Instant::now() < self.squeeze_at.get() {
+            self.shared.health.has_nothing_to_free.store(true, Relaxed);
         }
         let largest_bytes = self.shared.catalog.lock().largest_bytes();
         reserve.grow(&self.shared.folder, largest_bytes);
@@ -340,6 +346,7 @@ impl Task {
     /// Does not wait for a full disk, which can be squeezed only once no segment is being read.
     fn wait_for_room(&self, backlog_bytes: u64) -> Result<(), Stopped> {
         let (queue, health) = (&self.shared.queue, &self.shared.health);
+        health.compaction.start();
         let position = queue.appended();
         while queue.backlog_bytes() > backlog_bytes
             && !health.is_full()
@@ -362,6 +369,14 @@ impl Task {
 
     /// Ends early when a segment is closed, which may mean more work.
     fn sleep(&self, time: Duration) -> Result<(), Stopped> {
+        self.shared.health.compaction.stop();
+        self.pause(time)?;
+        self.shared.health.compaction.start();
+        Ok(())
+    }
+
+    /// The same, but the time counts as that of a step that has not ended.
+    fn pause(&self, time: Duration) -> Result<(), Stopped> {
         thread::park_timeout(time);
         if self.must_stop.load(Relaxed) { Err(Stopped) } else { Ok(()) }
     }

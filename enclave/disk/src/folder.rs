@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 use rustix::fs::{Mode, OFlags};
 use rustix::io::Errno;
 
-use crate::format::BadHeader;
+use crate::format::{BadHeader, unsealed};
 use crate::reader::Reader;
 use crate::{Error, LoadWatch, Salt, SealingKey};
 
@@ -123,9 +123,11 @@ impl FileId {
     }
 }
 
-/// The number that a segment's name claims for it.
-pub(crate) fn number_in_name(path: &Path) -> Option<u64> {
-    path.file_name()?.to_str()?.split_once('-')?.0.parse().ok()
+/// For a segment that cannot be read, so that later ones are numbered after it. A name has no say
+/// in the manifest's serial, which a node waits for.
+pub(crate) fn number_in_name(path: &Path) -> u64 {
+    let claimed = || path.file_name()?.to_str()?.split_once('-')?.0.parse().ok();
+    claimed().map_or(0, unsealed)
 }
 
 /// Opens a regular file that is named like a segment, without waiting on a FIFO or following a
@@ -168,4 +170,22 @@ fn create_and_lock(path: &Path) -> Result<File, TryLockError> {
 fn open_directory(path: &Path) -> io::Result<File> {
     let flags = OFlags::RDONLY | OFlags::CLOEXEC | OFlags::DIRECTORY;
     Ok(rustix::fs::open(path, flags, Mode::empty())?.into())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::format::{advance, first_number_under, manifest_serial};
+
+    #[test]
+    fn a_name_may_raise_the_count_of_the_next_segment_but_never_its_serial() {
+        let after = |next, named: u64| {
+            advance(next, number_in_name(Path::new(&format!("{named}-00.seg"))) + 1)
+        };
+        let next = first_number_under(7) + 3;
+        assert_eq!(after(next, first_number_under(9) + 50), first_number_under(7) + 51);
+        assert_eq!(after(next, u64::MAX), next);
+        let later = advance(after(0, first_number_under(7) + 50), first_number_under(7));
+        assert!(later > first_number_under(7) + 50 && manifest_serial(later) == 7);
+    }
 }

@@ -42,7 +42,7 @@ pub(crate) const MAX_SEGMENT_BYTES: u64 = 32 << 20;
 
 /// A frame ends once it has this much, which is also the most that one bad byte can cost.
 const FULL_FRAME_BYTES: usize = 64 << 10;
-/// The part of a segment's number that counts the segments under one manifest.
+/// The part of a segment's number that counts the segments.
 const COUNT_BITS: u32 = 40;
 const SALT_BYTES: usize = 32;
 const TAG_BYTES: usize = 16;
@@ -137,8 +137,23 @@ impl Cipher {
     }
 }
 
+/// The lowest number from `next` on that has at least the serial and the count of `other`.
+pub(crate) fn advance(next: u64, other: u64) -> u64 {
+    let count = count_of(next).max(count_of(other));
+    manifest_serial(next).max(manifest_serial(other)) << COUNT_BITS | count
+}
+
 pub(crate) fn first_number_under(manifest_serial: u64) -> u64 {
     manifest_serial.min(u64::MAX >> COUNT_BITS) << COUNT_BITS
+}
+
+/// What to believe of a number that is not sealed: its count, unless that could run into the serial.
+pub(crate) fn unsealed(number: u64) -> u64 {
+    Some(count_of(number)).filter(|&count| count < 1 << (COUNT_BITS - 1)).unwrap_or(0)
+}
+
+fn count_of(number: u64) -> u64 {
+    number & ((1 << COUNT_BITS) - 1)
 }
 
 pub(crate) fn manifest_serial(number: u64) -> u64 {

@@ -21,7 +21,11 @@ pub struct LoadWatch(pub(crate) Stopwatch);
 pub(crate) struct Health {
     has_failed: AtomicBool,
     is_full: AtomicBool,
+    /// The disk has been full since the last write, and has no garbage that can be dropped.
+    pub has_nothing_to_free: AtomicBool,
     attempt: Stopwatch,
+    /// Runs from each step that compaction completes, and stands while it chooses to wait.
+    pub compaction: Stopwatch,
 }
 
 /// Times the step that is under way, if there is one.
@@ -45,6 +49,7 @@ impl Health {
         let kind = outcome.as_ref().err().map(io::Error::kind);
         let is_full = matches!(kind, Some(StorageFull | QuotaExceeded | FileTooLarge));
         self.is_full.store(is_full, Relaxed);
+        self.has_nothing_to_free.fetch_and(is_full, Relaxed);
         let (had_failed, had_hung) = (self.has_failed.swap(kind.is_some(), Relaxed), self.hangs());
         self.attempt.stop();
         match &outcome {
@@ -61,6 +66,12 @@ impl Health {
 
     pub fn is_failing(&self) -> bool {
         self.has_failed.load(Relaxed) || self.hangs()
+    }
+
+    pub fn needs_help(&self, is_over_limit: bool) -> bool {
+        let is_freeing = self.is_full() && !self.has_nothing_to_free.load(Relaxed);
+        let is_stuck = (is_freeing || is_over_limit) && self.compaction.is_past(HUNG_AFTER);
+        is_stuck || self.hangs() || (self.has_failed.load(Relaxed) && !is_freeing)
     }
 
     pub fn is_full(&self) -> bool {

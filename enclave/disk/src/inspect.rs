@@ -31,7 +31,7 @@ impl Shared {
                 continue;
             }
             let number = match self.folder.read_header(&path) {
-                Some(Err(BadHeader::Unreadable)) if path.exists() => number_in_name(&path),
+                Some(Err(BadHeader::Unreadable)) if path.exists() => Some(number_in_name(&path)),
                 header => header.and_then(Result::ok),
             };
             if let Some(number) = number {
@@ -39,8 +39,11 @@ impl Shared {
                     ?path,
                     "a segment has appeared; it will be loaded at the next start"
                 );
-                self.begin_segment_from(number.saturating_add(1));
-                self.catalog.lock().aside.insert(path);
+                // Both at once, so that the writer never acts on one without the other.
+                self.edit_catalog(|catalog| {
+                    self.begin_segment_from(number.saturating_add(1));
+                    catalog.aside.insert(path);
+                });
                 self.demand_rebuild();
             }
         }

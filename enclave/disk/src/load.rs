@@ -11,7 +11,7 @@ use rayon::prelude::*;
 
 use crate::catalog::{Catalog, Closed, Origin};
 use crate::folder::{FileId, number_in_name, open_segment, remove};
-use crate::format::{BadHeader, MAX_SEGMENT_BYTES, manifest_serial};
+use crate::format::{BadHeader, MAX_SEGMENT_BYTES, advance, manifest_serial};
 use crate::reader::Reader;
 use crate::{Error, Folder};
 
@@ -80,10 +80,7 @@ impl Folder {
     pub fn manifest_serial(&self) -> Result<u64, Error> {
         let number = |path: &PathBuf| {
             self.note_progress();
-            match self.read_header(path)? {
-                Err(BadHeader::Unreadable) => number_in_name(path),
-                header => header.ok(),
-            }
+            self.read_header(path)?.ok()
         };
         self.note_progress();
         let paths = self.list().map_err(|cause| self.unusable(cause))?;
@@ -150,9 +147,14 @@ impl Loaded {
             self.folder.note_progress();
             match self.folder.read_header(&path) {
                 None => self.summary.ignored += 1,
-                Some(Ok(number)) => ours.push((number, path)),
+                Some(Ok(number)) => {
+                    self.next_number = advance(self.next_number, number.saturating_add(1));
+                    ours.push((number, path));
+                }
                 Some(Err(BadHeader::Unreadable)) => {
-                    ours.push((number_in_name(&path).unwrap_or(0), path))
+                    self.next_number = advance(self.next_number, number_in_name(&path) + 1);
+                    self.summary.unread += 1;
+                    self.catalog.aside.insert(path);
                 }
                 Some(Err(BadHeader::Version(found))) => return Err(Error::Version { path, found }),
                 // Too short to hold anything for anyone.
@@ -164,7 +166,6 @@ impl Loaded {
             }
         }
         ours.sort();
-        self.next_number = ours.last().map_or(0, |(number, _)| number.saturating_add(1));
         Ok(ours.into_iter().map(|(_, path)| path).collect())
     }
 

@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 use pawl_core::{Entry, Log, Position, ShardId};
 
 use crate::catalog::Catalog;
-use crate::format::first_number_under;
+use crate::format::{advance, first_number_under};
 use crate::health::Health;
 use crate::queue::Queue;
 use crate::reserve::Reserve;
@@ -62,7 +62,7 @@ impl Shared {
 
     /// What is appended from now on goes into a new segment, which has at least this number.
     pub fn begin_segment_from(&self, number: u64) {
-        self.next_number.fetch_max(number, SeqCst);
+        self.next_number.fetch_update(SeqCst, SeqCst, |next| Some(advance(next, number))).ok();
         self.must_begin_segment.store(true, SeqCst);
     }
 
@@ -147,6 +147,17 @@ impl DiskLog {
     /// loses nothing.
     pub fn is_failing(&self) -> bool {
         self.shared.health.is_failing()
+    }
+
+    /// Like [`DiskLog::is_failing`], but not for a full disk that is freeing itself. And also when
+    /// writes are held back for a compactor that is stuck.
+    pub fn needs_help(&self) -> bool {
+        self.shared.health.needs_help(self.shared.room_bytes.load(Relaxed) < 0)
+    }
+
+    /// How many segments may hold records that this run has not loaded. It never falls.
+    pub fn unloaded_segments(&self) -> u64 {
+        self.shared.catalog.lock().unloaded()
     }
 
     /// If not, the folder is known to lack records, which are being written again from memory.

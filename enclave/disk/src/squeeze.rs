@@ -27,12 +27,14 @@ pub(crate) fn squeeze(shared: &Shared, live: &dyn Live) -> u64 {
     let (folder, closed) = (&shared.folder, shared.catalog.lock().closed.clone());
     let (mut later, mut freed_bytes) = (Later::new(folder.key), 0);
     for segment in closed.iter().rev() {
+        shared.health.compaction.start();
         let Some((number, items)) = read(folder, segment) else { continue };
         // A copy that the host has put in its place may never have been flushed.
         let is_durable = segment.is_flushed && FileId::at(&segment.path).ok() == segment.id;
         let mut kept = Vec::new();
-        for item in items.into_iter().rev() {
-            if live.holds(item.0) && !later.makes_void(&item) {
+        let items = items.into_iter().rev().filter(|&(shard, _)| live.holds(shard));
+        for item in items {
+            if let Some(item) = later.what_is_left_of(item) {
                 if is_durable {
                     later.add(&item);
                 }
@@ -116,13 +118,21 @@ impl Later {
         Later { key, cleared: HashSet::new(), ranks: HashMap::new() }
     }
 
-    fn makes_void(&self, (shard, entry): &Item) -> bool {
-        self.cleared.contains(shard)
-            || matches!(entry, Entry::Keep(record)
-                if self.ranks.get(&self.name(*shard, record.key())) >= Some(&record.rank()))
+    fn what_is_left_of(&self, (shard, entry): Item) -> Option<Item> {
+        let rank = |key: &[u8]| self.ranks.get(&self.name(shard, key)).copied();
+        let entry = match entry {
+            _ if self.cleared.contains(&shard) => return None,
+            Entry::Keep(record) if rank(record.key()) >= Some(record.rank()) => return None,
+            // It must still drop the records before it, which may be higher than any after it.
+            Entry::Replace(key, Some(record)) if rank(&key) >= Some(record.rank()) => {
+                Entry::Replace(key, None)
+            }
+            entry => entry,
+        };
+        Some((shard, entry))
     }
 
-    /// The item must not be void.
+    /// The item must be what is left of one.
     fn add(&mut self, (shard, entry): &Item) {
         let (key, rank) = match entry {
             Entry::Keep(record) => (record.key(), record.rank()),
@@ -206,6 +216,22 @@ mod tests {
         };
         let loaded = Folder::lock(path, [1; 32], rand::random).unwrap().load(replay).unwrap();
         (loaded, found.into_inner())
+    }
+
+    #[test]
+    fn a_replacement_that_has_been_outranked_gives_up_its_record() {
+        let state = tempfile::tempdir().unwrap();
+        let record = |counter| Record::new(&[0], Tag { counter, ..Tag::NONE }, Some(&[0; 4096]));
+        let log = load(state.path()).0.start(|_, _| ()).unwrap();
+        for _ in 0..20 {
+            log.append(0, Entry::Replace(Key::new(&[0]), Some(record(1))));
+            log.append(0, Entry::Keep(record(2)));
+        }
+        assert!(log.flush(Duration::from_secs(60)));
+        drop(log);
+        let log = load(state.path()).0.start(|_, _| ()).unwrap();
+        squeeze(&log.shared, &Node);
+        assert!(log.disk_bytes() < 2 * 4096, "{} bytes are left", log.disk_bytes());
     }
 
     proptest! {

@@ -6,9 +6,10 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::time::{Duration, Instant};
 use std::{io, thread};
 
-use pawl_core::Position;
+use pawl_core::{Entry, Position};
 
 use crate::folder::FileId;
+use crate::format::Item;
 use crate::log::Shared;
 use crate::queue::Batch;
 use crate::segment::{Buffer, OpenSegment};
@@ -43,7 +44,7 @@ impl Writer {
 
     pub fn run(mut self, mut on_flush: impl FnMut(Position, Duration)) {
         loop {
-            let Some(batch) = self.shared.queue.take(PROBE_INTERVAL) else {
+            let Some(mut batch) = self.shared.queue.take(PROBE_INTERVAL) else {
                 if self.shared.queue.is_closed() {
                     return;
                 }
@@ -51,7 +52,7 @@ impl Writer {
                 continue;
             };
             let started = Instant::now();
-            if !self.write_until_durable(&batch) {
+            if !self.write_until_durable(&mut batch) {
                 return;
             }
             self.shared.queue.mark_durable(&batch);
@@ -74,7 +75,7 @@ impl Writer {
     }
 
     /// Gives up only when the log is dropped.
-    fn write_until_durable(&mut self, batch: &Batch) -> bool {
+    fn write_until_durable(&mut self, batch: &mut Batch) -> bool {
         let (shared, mut pause) = (Arc::clone(&self.shared), FIRST_RETRY);
         loop {
             // The room that compaction has taken from the reserve is not for this batch.
@@ -92,7 +93,7 @@ impl Writer {
         }
     }
 
-    fn write(&mut self, batch: &Batch) -> io::Result<()> {
+    fn write(&mut self, batch: &mut Batch) -> io::Result<()> {
         if self.shared.must_begin_segment.swap(false, SeqCst) {
             self.close_segment();
         }
@@ -100,6 +101,12 @@ impl Writer {
             Some(segment) => segment,
             None => self.segment.insert(begin_segment(&self.shared)?),
         };
+        // A shard that seems new may have its records in a segment that was not loaded. Without the
+        // `Clear`, the next start finds more than this one knew, which a cache may always hold.
+        let is_clear = |(_, entry): &Item| *entry == Entry::Clear;
+        if batch.items.iter().any(is_clear) && self.shared.catalog.lock().unloaded() > 0 {
+            batch.items.retain(|item| !is_clear(item));
+        }
         segment.write(&self.shared.folder, &batch.items, &mut self.buffer)?;
 
         let mut catalog = self.shared.catalog.lock();

@@ -27,8 +27,10 @@ fn a_full_disk_drops_its_garbage_and_keeps_the_records_whose_successors_it_canno
     setrlimit(Resource::Fsize, Rlimit { current: Some(20 << 10), ..usual }).unwrap();
     (0..50).for_each(|register| store.append(register % 4, Entry::Keep(record(register, 41))));
     wait_until(|| store.log.is_failing());
+    wait_until(|| !store.log.needs_help());
     let compactor = store.compact();
     wait_until(|| folder_bytes(state.path()) < 2 << 20);
+    wait_until(|| store.log.needs_help());
     drop(compactor);
 
     let waiting = store.records();

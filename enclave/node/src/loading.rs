@@ -1,14 +1,14 @@
 //! Reads the disk into the replicas, while the node already answers its peers.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::mpsc::Receiver;
 use std::thread;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use anyhow::ensure;
 use parking_lot::Mutex;
-use pawl_core::{Cache, Micros, Replica, ShardId};
+use pawl_core::{BEAT, Cache, Micros, Replica, ShardId};
 use pawl_disk::{Compactor, Folder};
 
 use crate::state::Node;
@@ -25,15 +25,17 @@ pub(crate) fn load(
     adopted: &Receiver<Vec<Replica>>,
 ) -> anyhow::Result<Compactor> {
     node.shards.load_watch.get_or_init(|| state.watch());
-    await_manifest(node, state.manifest_serial()?, adopted)?;
-    let (began, (shards, layout)) = (Instant::now(), node.begin_loading());
-    let empty = |shard: ShardId| (shard, Mutex::new(Cache::new(&layout.settings)));
-    let caches = BTreeMap::from_iter(shards.into_iter().map(empty));
+    let serial = state.manifest_serial()?;
+    await_manifest(node, serial, adopted)?;
+    let (began, (mut shards, mut layout)) = (Instant::now(), node.begin_loading());
+    let caches = Vec::from_iter(layout.settings.memberships.iter().map(|_| Mutex::new(None)));
+    let empty = || Cache::new(&layout.settings);
     let read = || {
         rustix::process::nice(LOADING_NICENESS).ok();
         state.load(|shard, entries| {
-            if let Some(cache) = caches.get(&shard) {
-                cache.lock().load(entries);
+            let may_be_needed = serial == 0 || shards.binary_search(&shard).is_ok();
+            if let Some(cache) = caches.get(usize::from(shard)).filter(|_| may_be_needed) {
+                cache.lock().get_or_insert_with(empty).load(entries);
             }
         })
     };
@@ -49,6 +51,13 @@ pub(crate) fn load(
     } else {
         tracing::warn!(%found, took_ms, "the state folder is not whole; recovering from peers");
     }
+    let is_unclaimed = |(shard, cache): (ShardId, &Mutex<Option<Cache>>)| {
+        cache.lock().is_some() && shards.binary_search(&shard).is_err()
+    };
+    if (0..).zip(&caches).any(is_unclaimed) {
+        await_current_manifest(node);
+        (shards, layout) = node.begin_loading();
+    }
     let flushed = Arc::clone(node);
     let log = loaded.start(move |durable, took| {
         flushed.mailboxes().for_each(|mailbox| mailbox.on_flush(durable));
@@ -56,8 +65,9 @@ pub(crate) fn load(
     })?;
     log.write_under(layout.serial());
     let log = node.shards.log.0.get_or_init(|| log);
-    for (shard, cache) in caches {
-        node.shards.finish_loading(shard, cache.into_inner());
+    for shard in shards {
+        let cache = caches[usize::from(shard)].lock().take();
+        node.shards.finish_loading(shard, cache.unwrap_or_else(|| Cache::new(&layout.settings)));
     }
     node.status_loop.wake();
     Ok(Compactor::start(log, node.shards.clone())?)
@@ -81,4 +91,21 @@ fn await_manifest(
         drop(adopted.recv()?);
     }
     Ok(())
+}
+
+/// A log from release 0.2 does not name its manifest. So its records of other shards are garbage only
+/// by the manifest of the operator, or of a node that serves.
+fn await_current_manifest(node: &Node) {
+    tracing::warn!(
+        "the log has shards that this node's manifest does not give it; waiting for a peer that \
+         serves, or for `pawl status`"
+    );
+    let is_current = || {
+        let serving = node.view.read().serving_manifest_serial();
+        node.has_met_operator.load(Relaxed)
+            || serving.is_some_and(|it| it <= node.manifest_serial())
+    };
+    while !is_current() {
+        thread::sleep(Duration::from_micros(BEAT));
+    }
 }

@@ -125,6 +125,13 @@ impl NodeFolder {
     /// Saves an adopted list for the next start, should the host be honest. Waits for the disk.
     /// A node that is a notary only learns the list from its peers again instead.
     pub fn remember_access(&self, access: &Verified<Access>) -> Result<(), Error> {
+        let (path, key) = (self.state_dir.join(ACCESS), || Ok(self.enclave.digest_key()));
+        // A volume that was mounted late may have a newer one than the node has heard of.
+        if Verified::load_saved(&path, &self.authority, key)
+            .is_ok_and(|it| it.serial > access.serial)
+        {
+            return Ok(());
+        }
         self.remember(ACCESS, &access.to_sealed_json(&*self.enclave))
     }
 
@@ -137,6 +144,10 @@ impl NodeFolder {
 
     /// The same for an adopted manifest.
     pub fn remember_manifest(&self, manifest: &Verified<Manifest>) -> Result<(), Error> {
+        let saved = Manifest::load(&self.state_dir.join(MANIFEST), &self.authority);
+        if saved.is_ok_and(|saved| saved.serial > manifest.serial) {
+            return Ok(());
+        }
         self.remember(MANIFEST, &Manifest::to_json(manifest.signed()))
     }
 

@@ -3,8 +3,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use pawl_core::{Entry, Log};
-use pawl_disk::Folder;
+use pawl_core::{Entry, Log, Record, ShardId, Usage};
+use pawl_disk::{Compactor, Folder, Live};
 use tempfile::tempdir;
 
 use crate::store::{KEY, PATIENCE, Store, copy_files, edit, files, record, wait_until};
@@ -82,8 +82,11 @@ fn a_volume_that_is_mounted_late_keeps_its_records_and_clears_no_newer_ones() {
     fs::rename(&path, parent.path().join("hidden")).unwrap();
     fs::rename(&volume, &path).unwrap();
     let compactor = store.compact();
+    // This node has not seen the volume's record of shard 1, and takes that shard for a newcomer.
+    store.append(1, Entry::Clear);
     store.write([4], 1);
     wait_until(|| store.log.losses() > 0 && store.log.is_whole());
+    assert_eq!(store.log.unloaded_segments(), 5);
     expected.extend(store.records());
     drop((compactor, store));
     assert_eq!(expected.len(), 3);
@@ -136,4 +139,42 @@ fn an_idle_disk_is_found_to_fail_and_to_work_again() {
     fs::create_dir(&path).unwrap();
     wait_until(|| !store.log.is_failing());
     assert!(files(&path).is_empty());
+}
+
+#[test]
+fn a_log_needs_help_once_it_holds_writes_back_for_a_compactor_that_is_stuck() {
+    /// Its compactor hangs at the first record that it reads.
+    struct Stuck(Arc<Store>, Mutex<()>);
+
+    impl Live for Stuck {
+        fn usage(&self) -> Usage {
+            self.0.usage()
+        }
+
+        fn holds(&self, _: ShardId) -> bool {
+            true
+        }
+
+        fn rewrite(&self, shard: ShardId, logged: &Record) -> bool {
+            drop(self.1.lock());
+            self.0.rewrite(shard, logged)
+        }
+
+        fn rewrite_all(&self, pace: &mut dyn FnMut()) {
+            self.0.rewrite_all(pace)
+        }
+    }
+
+    let state = tempdir().unwrap();
+    let stuck = Arc::new(Stuck(Store::open(state.path()), Mutex::default()));
+    let (store, _compactor) = (&stuck.0, Compactor::start(&stuck.0.log, stuck.clone()).unwrap());
+    let (hang, mut counter) = (stuck.1.lock(), 0);
+    wait_until(|| {
+        counter += 1;
+        store.write(0..200, counter);
+        store.log.is_backlogged()
+    });
+    wait_until(|| store.log.needs_help());
+    drop(hang);
+    wait_until(|| !store.log.needs_help() && !store.log.is_backlogged());
 }

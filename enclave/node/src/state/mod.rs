@@ -62,6 +62,8 @@ pub(crate) struct Node {
     pub logins: Logins,
     /// Whether some member has lately shown a roll. It only turns away clients that could not read one.
     pub is_clone_safe: AtomicBool,
+    /// The operator sends its manifest ahead of its first survey.
+    pub has_met_operator: AtomicBool,
     pub is_stopping: AtomicBool,
     /// Tells the main thread to stop the node.
     pub stop: SyncSender<anyhow::Result<()>>,
@@ -123,6 +125,7 @@ impl Node {
             clients: AtomicUsize::new(0),
             logins: Logins::default(),
             is_clone_safe: AtomicBool::default(),
+            has_met_operator: AtomicBool::new(false),
             is_stopping: AtomicBool::new(false),
             stop,
             access: RwLock::new(Arc::new(folder.access.clone())),

@@ -19,6 +19,8 @@ pub(crate) struct Shards {
     node: NodeId,
     enclave: Arc<dyn Enclave>,
     buckets: u16,
+    /// How many segments were unloaded when the replicas were last all seen to serve.
+    unloaded_made_good: AtomicU64,
     pub log: LateLog,
     pub load_watch: OnceLock<Arc<LoadWatch>>,
 }
@@ -72,6 +74,7 @@ impl Shards {
             buckets: settings.buckets,
             log: LateLog::default(),
             load_watch: OnceLock::new(),
+            unloaded_made_good: AtomicU64::new(0),
         }
     }
 
@@ -135,9 +138,24 @@ impl Shards {
     /// Whether the operator's commands must do without this disk for now.
     pub fn is_disk_failing(&self) -> bool {
         match self.log.0.get() {
-            Some(log) => log.is_failing() || !log.is_whole(),
+            Some(log) => log.needs_help() || !log.is_whole() || self.lacks_records(log),
             None => self.load_watch.get().is_some_and(|watch| watch.hangs()),
         }
+    }
+
+    /// A disk that was not all loaded must not pass for a true one in a salvage. It is as good as
+    /// one once all the replicas have served, since each then has all that it needs on the disk.
+    fn lacks_records(&self, log: &DiskLog) -> bool {
+        let unloaded = log.unloaded_segments();
+        let lacks = || unloaded > self.unloaded_made_good.load(Relaxed);
+        // A node with no replicas may merely lack the manifest that gives it some.
+        let all_serve = |shards: Vec<ShardId>| {
+            !shards.is_empty() && shards.iter().all(|&it| self.is_serving(it))
+        };
+        if lacks() && all_serve(self.on_disk()) {
+            self.unloaded_made_good.store(unloaded, Relaxed);
+        }
+        lacks()
     }
 
     /// The shards of which this node is a replica or a notary, in order.

@@ -45,6 +45,15 @@ impl View {
         membership.replicas().iter().copied().filter(says_so).collect()
     }
 
+    /// The newest manifest of any node on which something serves.
+    pub fn serving_manifest_serial(&self) -> Option<u64> {
+        let serves = |status: &&Status| {
+            status.reports.iter().any(|it| it.standing.serving_epoch().is_some())
+        };
+        let statuses = (0..self.nodes.len() as NodeId).filter_map(|node| self.status(node));
+        statuses.filter(serves).map(|status| status.manifest_serial).max()
+    }
+
     pub fn has_seen_a_roll(&self) -> bool {
         let statuses = (0..self.nodes.len() as NodeId).filter_map(|node| self.status(node));
         statuses.flat_map(|status| &status.reports).any(|report| report.roll != 0)

@@ -142,6 +142,7 @@ impl StatusLoop {
                 self.heartbeat.on_echo(from, echo, self.exchange.links.now)
             }
             (from, Frame::Survey) => {
+                self.node.has_met_operator.fetch_or(from == Identity::Operator, Relaxed);
                 // Peers make do with the last tick's, which saves taking every lock for each.
                 let recent = self
                     .node

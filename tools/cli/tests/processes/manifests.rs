@@ -1,11 +1,13 @@
 //! Nodes and clients that follow a changing manifest. The tests play the operator themselves, so
 //! that they can stop at any stage and tell only some of the nodes.
 
+use std::sync::Mutex;
 use std::{fs, thread};
 
-use pawl_chaos::cluster::{Cluster, Disk, Members, Plan};
+use pawl_chaos::cluster::{Cluster, Disk, Members, PATIENCE, Plan};
 use pawl_client::{Client, Config};
-use pawl_core::{Ledger, MoveStep, Mover, NodeId, ShardId, Standing};
+use pawl_core::{Ledger, Log, MoveStep, Mover, NodeId, ShardId, Standing};
+use pawl_disk::Folder;
 use pawl_plan::{OBSERVER, OperatorFolder};
 use pawl_trust::{Manifest, NodeFolder, Roster};
 use pawl_wire::{FORMAT_VERSION, Frame, Orders, Status};
@@ -196,8 +198,8 @@ fn a_node_starts_from_its_saved_manifest_and_without_one_learns_it_from_its_peer
     eventually("its recovery", || metric(&cluster, SPARE, "pawl_registers") == 1);
 }
 
-#[test]
-fn a_log_that_is_newer_than_its_nodes_manifest_is_kept_for_a_resume() {
+/// After a planned stop, the spare has the only disk, and the manifest of its installation.
+fn stop_with_one_moved_disk() -> (Cluster, Operator) {
     let (cluster, mut operator) = launch_nodes(6);
     heals(&mut connect(&cluster, 1), "SET key value", "OK");
     let path = cluster.node_dir(SPARE).join("manifest.json");
@@ -205,18 +207,78 @@ fn a_log_that_is_newer_than_its_nodes_manifest_is_kept_for_a_resume() {
     operator.move_to(&WITH_SPARE);
     succeeds(&cluster, "stop");
     cluster.nodes().for_each(|node| cluster.wait_for_exit(node).unwrap());
-
     fs::write(&path, planned).unwrap();
-    fs::remove_file(cluster.state_dir(SPARE).join("manifest.json")).unwrap();
-    start(&cluster, &[SPARE]);
-    eventually("the loader", || {
+    (cluster, operator)
+}
+
+/// Starts the spare, and waits until it has read its disk or has said that it is waiting to.
+fn start_spare_alone(cluster: &Cluster) {
+    let steps = || {
         let log = cluster.log(SPARE);
-        log.contains("under a newer manifest") || log.matches("read the disk").count() == 2
-    });
+        log.matches("under a newer manifest").count() + log.matches("recovering from peers").count()
+    };
+    let before = steps();
+    start(cluster, &[SPARE]);
+    eventually("the loader", || steps() > before);
+}
+
+fn assert_resumes_from_spare(cluster: &Cluster, operator: &Operator) {
     (0..5).for_each(|node| cluster.restart(node, &Disk::Empty).unwrap());
     operator.await_adoption(SPARE);
-    succeeds(&cluster, "resume");
-    heals(&mut connect(&cluster, 1), "GET key", "value");
+    succeeds(cluster, "resume");
+    heals(&mut connect(cluster, 1), "GET key", "value");
+}
+
+#[test]
+fn a_log_that_is_newer_than_its_nodes_manifest_is_kept_for_a_resume() {
+    let (cluster, operator) = stop_with_one_moved_disk();
+    fs::remove_file(cluster.state_dir(SPARE).join("manifest.json")).unwrap();
+    start_spare_alone(&cluster);
+    assert_resumes_from_spare(&cluster, &operator);
+}
+
+#[test]
+fn so_is_a_log_of_release_0_2_which_names_no_manifest() {
+    let (cluster, operator) = stop_with_one_moved_disk();
+    let enclave = NodeFolder::open(&cluster.node_dir(SPARE)).unwrap().enclave;
+    let (state, entries) = (cluster.state_dir(SPARE), Mutex::new(Vec::new()));
+    let lock = || {
+        let (key, enclave) = (enclave.sealing_key(), enclave.clone());
+        Folder::lock(&state, key, move || enclave.random()).unwrap()
+    };
+    lock().load(|shard, part| entries.lock().unwrap().push((shard, part))).unwrap();
+    cluster.restore(SPARE, &Disk::Empty).unwrap();
+    let log = lock().load(|_, _| ()).unwrap().start(|_, _| ()).unwrap();
+    for (shard, part) in entries.into_inner().unwrap() {
+        part.into_iter().for_each(|entry| _ = log.append(shard, entry));
+    }
+    assert!(log.flush(PATIENCE));
+    drop(log);
+
+    start_spare_alone(&cluster);
+    assert_resumes_from_spare(&cluster, &operator);
+}
+
+#[test]
+fn a_volume_that_is_mounted_late_raises_an_alarm_and_is_whole_after_a_restart() {
+    let (cluster, operator) = stop_with_one_moved_disk();
+    let state = cluster.state_dir(SPARE);
+    let volume = state.with_extension("volume");
+    fs::rename(&state, &volume).unwrap();
+    start_spare_alone(&cluster);
+    fs::rename(&volume, &state).unwrap();
+    operator.tell(SPARE as NodeId);
+    eventually("the log to be written afresh", || {
+        let is_new = |it: &Status| it.report(0).is_some_and(|it| it.standing != Standing::Loading);
+        operator.status(SPARE).is_some_and(|it| is_new(&it))
+            && metric(&cluster, SPARE, "pawl_disk_bytes") > 0
+            && metric(&cluster, SPARE, "pawl_disk_backlog_bytes") == 0
+    });
+    await_alarm(&cluster, "disk-failing", SPARE);
+
+    cluster.kill(&[SPARE]);
+    start_spare_alone(&cluster);
+    assert_resumes_from_spare(&cluster, &operator);
 }
 
 #[test]

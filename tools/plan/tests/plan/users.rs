@@ -4,6 +4,22 @@ use pawl_trust::{MAX_ACCESS_BYTES, Role};
 use crate::Cluster;
 
 #[test]
+fn a_node_saves_no_list_and_no_manifest_over_a_newer_one() {
+    let cluster = Cluster::new();
+    let (node, mut operator) = (cluster.node(0), cluster.operator());
+    operator.add_user("later", Role::Reader, Vec::new()).unwrap();
+    let operator = operator.change_manifest(|_| Ok(())).unwrap();
+    node.remember_access(&operator.access).unwrap();
+    node.remember_manifest(&operator.manifest).unwrap();
+    let saved =
+        || ["access", "manifest"].map(|it| cluster.read(&format!("node-0/state/{it}.json")));
+    let newer = saved();
+    node.remember_access(&node.access).unwrap();
+    node.remember_manifest(&node.manifest).unwrap();
+    assert_eq!(saved(), newer);
+}
+
+#[test]
 fn the_planned_users_have_their_roles() {
     let cluster = Cluster::new();
     let access = cluster.node(0).access;

@@ -224,7 +224,8 @@ fn start_spare_alone(cluster: &Cluster) {
 
 fn assert_resumes_from_spare(cluster: &Cluster, operator: &Operator) {
     (0..5).for_each(|node| cluster.restart(node, &Disk::Empty).unwrap());
-    operator.await_adoption(SPARE);
+    cluster.nodes().for_each(|node| drop(http_get(cluster, node, "/healthz")));
+    operator.tell(SPARE as NodeId);
     succeeds(cluster, "resume");
     heals(&mut connect(cluster, 1), "GET key", "value");
 }

@@ -239,7 +239,7 @@ impl Raised {
             Alarm::DiskFailing(node) => (
                 "disk-failing",
                 node,
-                "its disk is full, hung or failing, so it acknowledges no write",
+                "its disk is full, hung or failing, or could not all be read: see its log",
             ),
             Alarm::AtMemoryQuota(node) => {
                 ("memory-quota", node, "it is at --max-memory, and refuses writes that need more")

@@ -300,7 +300,7 @@ fn advice(survey: &Survey, obstacle: Obstacle) -> String {
             format!("Start {}, and run this again.", words::list("node", survey.absent()))
         }
         Obstacle::FailingDisks => format!(
-            "Make room for {} to write, and run this again.",
+            "Mend what the logs of {} say of their disks, such as a lack of room, and run this again.",
             words::list("node", survey.failing_disks())
         ),
         Obstacle::AlreadyInitialised => {

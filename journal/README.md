@@ -115,9 +115,11 @@ A page tells what was known when it was written. [The documents](../docs) tell w
 - [Lives from before `resume --clone-safe` served a retired version](bug-lives-from-before-the-option.md).
 - [One full disk made `readmit` refuse the other nodes](bug-readmit-behind-full-disk.md).
 - [`readmit` did its work, and then held the ledger for a minute](bug-readmit-waits-a-minute.md).
+- [A removed user's write could land afterwards](bug-removed-users-write-lands.md): a record bears no mark of its user.
 - [A quota that did not bound its node](bug-quota-of-one-node.md): a full node took every write that its peers had room for, and `--can-stop` counted on it.
 - [A quiet client that had spent its hedges failed reads in a later outage](bug-spent-hedges.md).
 - [A node that died while it was busy failed most of a batch](bug-busy-node-dies.md).
+- [A removed user's write was left in doubt](bug-revoked-write-in-doubt.md): the node hung up without a reply.
 - [A readmission wrote a ledger that no command could read](bug-ledger-too-long.md).
 - [On a read-only shard, every write through the proxy was uncertain](bug-uncertain-on-full-disks.md).
 - [`require-format` shut out the last witness of a shard](bug-format-shuts-out-witness.md).

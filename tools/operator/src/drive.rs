@@ -281,7 +281,7 @@ fn refuse_if_blocked(
         Goal::Stop => "stop",
         Goal::Resume => "resume",
         Goal::Salvage => "salvage",
-        Goal::Reset => "reset a register of",
+        Goal::Reset => "open a new epoch in",
         Goal::Readmit => "readmit enough members of",
     };
     let lines = words::group(blocked).into_iter().map(|(obstacle, shards)| {
@@ -300,7 +300,7 @@ fn advice(survey: &Survey, obstacle: Obstacle) -> String {
             format!("Start {}, and run this again.", words::list("node", survey.absent()))
         }
         Obstacle::FailingDisks => format!(
-            "Make room for {} to write, and run this again.",
+            "Mend what the logs of {} say of their disks, such as a lack of room, and run this again.",
             words::list("node", survey.failing_disks())
         ),
         Obstacle::AlreadyInitialised => {

@@ -9,6 +9,7 @@ use super::serving::Serving;
 use super::transfer::{Target, Transfer};
 use super::{Context, Me};
 use crate::table::Table;
+use crate::timing::DEADLINE;
 use crate::{Digest, Epoch, Log, Micros, NodeId, Record, ShardId, Source, Standing};
 
 /// After this long, a fence around too few replicas to stop the shard is taken as abandoned.
@@ -22,6 +23,8 @@ pub(super) struct Fenced {
     /// Of the epoch that it served in, unless it has been outlived.
     pub lives: Option<Lives>,
     since: Micros,
+    /// It was serving until a moment ago, and a reset or a renewal would soon have it serve again.
+    pub may_be_brief: bool,
     stage: Stage,
     /// Counts the pages that have brought something, and the turns at lifting and lowering.
     pub progress: u32,
@@ -66,6 +69,7 @@ impl Fenced {
             intact,
             lives,
             since: now,
+            may_be_brief: intact.is_some(),
             stage: Stage::Idle,
             progress: 0,
             before_gathering: None,
@@ -174,6 +178,7 @@ impl Fenced {
     }
 
     pub fn poll(&mut self, context: &mut Context) {
+        self.may_be_brief &= context.now.abs_diff(self.since) < DEADLINE;
         let (shard, log) = (context.me.shard, context.log);
         if let Stage::Lowering(abandoned, next) = &self.stage {
             self.lower_versions(abandoned.clone(), *next, shard, log);

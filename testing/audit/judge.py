@@ -10,7 +10,7 @@ MARKS = {
     "halted": "every reply must be CLUSTERDOWN",
     "no-writes": "no plain write may be acknowledged",
     "reads": "every read must be answered, unless a write to its register was caught in flight",
-    "serves": "every request must be answered, except a plain write through a proxy",
+    "serves": "every request must be answered, except a plain write through a proxy and what follows it on its key",
     "may-halt": "CLUSTERDOWN is allowed, as it is nowhere else",
     "healed": "faults have stopped, so each shard, node and proxy must read and write within 10 s",
 }
@@ -115,7 +115,7 @@ class Verdict:
                 inside = [op for op in inside if op.writes and not op.version]
                 wrong = [op for op in inside if op.outcome == "ok"]
             case "serves":
-                inside = [op for op in inside if way_in(op) == "node" or op.version or not op.writes]
+                inside = list(without_failed_proxy_writes(inside))
                 wrong = [op for op in inside if not op.answered]
             case "reads":
                 inside = [op for op in inside if op.command in ("GET", "PAWL.GET", "EXISTS") and not op.pipelined]
@@ -180,3 +180,16 @@ class Verdict:
 
 def way_in(op):
     return "node" if isinstance(op.node, int) else (op.node or "cluster mode").rstrip("0123456789")
+
+
+def without_failed_proxy_writes(ops):
+    """Leaves out plain writes that are not sent to a node. If one failed, then so must what follows it in its pipeline
+    on its key, or a client that repeats the write would have had its commands run out of order."""
+    failed = set()
+    for op in ops:
+        place = (op.client, op.start, op.key)
+        if way_in(op) != "node" and op.writes and not op.version:
+            if not op.answered:
+                failed.add(place)
+        elif place not in failed:
+            yield op

@@ -69,6 +69,8 @@ A page tells what was known when it was written. [The documents](../docs) tell w
 
 ## Bugs
 
+The README lists [those that are still open](../README.md#known-issues), and there are [leads](leads.md) that may be more.
+
 - [A log that was read under an old manifest](bug-log-under-old-manifest.md): the records of every shard that had been moved to the node were deleted.
 - [Writes that were acknowledged into a deleted file](bug-writes-to-replaced-file.md): a copy had taken its name, or a volume was mounted late.
 - [A passing error at start-up that deleted intact segments](bug-flush-error-at-load.md): a segment that could not be flushed or read was taken for garbage.
@@ -138,3 +140,4 @@ A page tells what was known when it was written. [The documents](../docs) tell w
 - [`resume --clone-safe` revived lives without a roll](bug-old-vouch-passes-clone-check.md).
 - [A client that had met many stalls failed reads when two replicas died](bug-second-dead-replica.md).
 - [A pipeline was told to try again by a shard that was halted](bug-tryagain-in-a-halt.md).
+- [In a default cluster, a second running copy of a node gives a stale read](bug-clone-reads-stale.md): why only `--clone-safe` can prevent it.

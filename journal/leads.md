@@ -1,0 +1,24 @@
+# Leads that nobody has followed to the end
+
+The README lists [the bugs that are known](../README.md#known-issues). These are only suspected. Each was seen once or read in the code, and has not been shown on real nodes or ruled out.
+
+## Seen, and not repeated
+
+- On a starved machine, healing took 13 to 24 s, three restarts with 16,384 shards took 50 s, and new proxies in a crowd got `TRYAGAIN` with one node paused.
+- With 60 to 400 ms added to a round trip, writes ended `UNCERTAIN`, and nodes took themselves for cut off.
+- One reader's 23,000 listings stalled a node for 4 s.
+- A proxy did not serve for two minutes, 1,711 library requests failed on 10 nodes, and a slot map was incomplete in 1 of 160 starts. These were before the fixes of the client's links.
+- In a trial of notaries that keep every value, at the full size and with every value at 4 KB, 58 reads went unsent while an undeclared rack was off. That was not traced.
+
+## Only read in the code
+
+- A vouch that reaches two members leaves a shard one crash from a halt.
+- Four unreachable shards can fill a coordinator's slots, so that healthy shards are refused.
+- A stranger can hold the lock for handing over manifests. Advice names hot shards, against the threat model.
+- A disk is taken for hung after 2 s, which a starved machine or a pause in mid-flush may also bring about.
+- The host may swap the state folder while the log is being shrunk or rewritten.
+- A salvage lifts a whole shard at once, so the log passes its bound for a moment.
+
+## Never tried
+
+A missing flush on one machine, the systemd units on a real host, the Go and Java examples under faults, and moves or an upgrade at the customer's size and rate.

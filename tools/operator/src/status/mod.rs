@@ -12,11 +12,12 @@ use std::time::Duration;
 
 use anstream::println;
 use anyhow::ensure;
-use pawl_core::{Membership, NodeId, Report, ShardState};
+use pawl_core::{NodeId, Report, ShardId, ShardState};
 
 pub use self::health::Health;
 use crate::fleet::Fleet;
 use crate::lost::Inquiry;
+use crate::survey::Survey;
 use crate::words;
 
 const WATCH_INTERVAL: Duration = Duration::from_millis(500);
@@ -102,12 +103,10 @@ fn can_stop(fleet: &Fleet, node: NodeId) -> anyhow::Result<bool> {
         let mut reports = survey.reports(shard);
         reports.retain(|&(other, _)| other != node && stays(other));
         let membership = manifest.membership(shard);
-        if ShardState::of(membership, &reports) != ShardState::Serving
-            || survey.is_split(shard, &reports)
-        {
+        if survey.state_among(shard, &reports) != ShardState::Serving {
             without_quorum.push(shard);
-        } else if has_room(membership, &survey.reports(shard), &full)
-            && !has_room(membership, &reports, &full)
+        } else if has_room(survey, shard, &survey.reports(shard), &full)
+            && !has_room(survey, shard, &reports, &full)
         {
             // A shard that has no room as it is loses nothing, and restarts are how it gets some.
             without_room.push(shard);
@@ -155,7 +154,12 @@ fn can_stop(fleet: &Fleet, node: NodeId) -> anyhow::Result<bool> {
     Ok(false)
 }
 
-fn has_room(membership: &Membership, reports: &[(NodeId, Report)], full: &[NodeId]) -> bool {
+fn has_room(
+    survey: &Survey,
+    shard: ShardId,
+    reports: &[(NodeId, Report)],
+    full: &[NodeId],
+) -> bool {
     let with_room = reports.iter().copied().filter(|(node, _)| !full.contains(node));
-    ShardState::of(membership, &Vec::from_iter(with_room)) == ShardState::Serving
+    survey.state_among(shard, &Vec::from_iter(with_room)) == ShardState::Serving
 }

@@ -1,6 +1,9 @@
 //! What each step of a move waits for.
 
-use pawl_core::{Action, Goal, MembershipNumber, Mover, NodeId, Order, Report, Step};
+use pawl_core::{
+    Action, Goal, Membership, MembershipNumber, Mover, NodeId, Order, QuorumRule, Report, Side,
+    Step,
+};
 use pawl_sim::script::Round::{Confirm, Store};
 use pawl_sim::script::*;
 
@@ -170,4 +173,18 @@ fn copy_orders(
         shard.obey(&orders, &NODES);
     }
     Vec::new()
+}
+
+#[test]
+fn a_move_waits_for_all_disks_but_one_except_those_of_nodes_that_are_being_retired() {
+    let gets_on = |retired: &[_], up: &[_]| {
+        let first = Membership::of(0, side(&OLD, &[]), None).unwrap();
+        let mut shard = Script::among(NODES.len(), first).initialise();
+        let five = Side::new(&[A, B, C, X, Y], &[], QuorumRule::Counted { write: 3 }, |node| node);
+        shard.issue(shard.membership().preparing_for(&five.unwrap()).unwrap());
+        shard.move_on(&mut Mover::new(0).writing_off(retired.iter().copied()), &[up])
+    };
+    assert!(!gets_on(&[], &OLD));
+    assert!(gets_on(&[X], &OLD));
+    assert!(!gets_on(&[C, X, Y], &[A, B]), "a node that is being retired counted toward a quorum");
 }

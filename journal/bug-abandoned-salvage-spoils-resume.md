@@ -6,8 +6,8 @@
 
 **The cause.** The salvage wrote its union to every disk, with a stray record from a node that had missed the stop. A fence undoes only lifts.
 
-**The fix.** Where a disk matches a stop that is on record, a salvage resumes from it. A union is made only when no disk in sight has anything to lose.
+**The fix.** Where some disks match a stop that is on record and others differ, a salvage refuses, unless it is given `--despite-stop`. The first fix resumed in its place, [which lost writes](bug-salvage-chooses-disks.md).
 
-**The cost.** None is known.
+**The cost.** The operator has to choose. A salvage with that flag still spoils the disks for a resume.
 
-**The test.** `mistaken_salvages::a_salvage_that_is_given_up_spoils_no_disk_that_matches_a_stop`.
+**The test.** `the_operator_chooses_between_a_disk_that_matches_a_stop_and_those_that_differ` in `processes/rollback.rs`.

@@ -12,6 +12,6 @@ and a `stop` or a `reset` that fails tries a resume.
 
 A salvage still waits for a replica that is loading. Empty and old disks load first, so going on without the slowest would leave out just the true ones. It also fails if it loses a member before the others have copied that one, since the yes was for those disks.
 
-**The cost.** A member that is left behind must recover afterwards, and after a stop its disk may not match. With a link cut, `stop` and `reset` wait five seconds for it before they begin, and so does a salvage that would have to leave a node out.
+**The cost.** A member that is left behind must recover afterwards, and after a stop its disk may not match. With a link cut, `stop` and `reset` wait five seconds for it before they begin, and a salvage [refuses](bug-salvage-chooses-disks.md) if it would have to leave out a disk that differs.
 
 **The test.** `scripted/stragglers.rs`, and `every_command_finishes_without_a_node_that_is_cut_off_from_its_peers` in `processes/reset.rs`. The simulator's operator is now told of broken links.

@@ -1,6 +1,5 @@
 //! `pawl salvage`.
 
-use std::collections::BTreeSet;
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -12,7 +11,7 @@ use crate::drive::{LINK_PATIENCE, await_disks, drive};
 use crate::fleet::Fleet;
 use crate::ledgers::{Ledgers, refuse_if_old};
 use crate::require_format::refuse_older_builds;
-use crate::survey::{Contact, Survey};
+use crate::survey::Survey;
 use crate::{Consent, lost, words};
 
 /// Short, since a shard is to serve within ten seconds of the command.
@@ -43,6 +42,9 @@ pub struct Args {
     /// Salvage this shard; may be repeated [default: every halted shard]
     #[arg(long = "shard", value_name = "K")]
     pub shards: Vec<ShardId>,
+    /// Go on though some disks match a planned stop, and add to them what the others hold
+    #[arg(long)]
+    pub despite_stop: bool,
     #[command(flatten)]
     pub consent: Consent,
 }
@@ -67,17 +69,29 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
     }
     let (mut left, mut has_tried_again) = (shards.clone(), false);
     loop {
-        leave_out_cut_off(&mut fleet, &ledgers, &left)?;
-        show(&fleet.survey, &ledgers, &left);
+        let are_linked = fleet.wait_until(LINK_PATIENCE, |it| can_gather(it, &ledgers, &left));
+        show_copies(&fleet.survey, &left);
+        if !are_linked {
+            bail!(
+                "the nodes are cut off from one another: {}.\n  Mend the network, and run this again. \
+                 Or stop a node at one end, which leaves out what it holds.\nNothing was salvaged in {}.",
+                fleet.survey.describe_cuts(&left).unwrap_or_default(),
+                words::list("shard", left)
+            );
+        }
+        if !args.despite_stop {
+            refuse_to_spoil_stop(&fleet.survey, &ledgers, &left)?;
+        }
+        show_assumptions(&fleet.survey, &ledgers, &left);
         if !args.consent.ask("salvage on that assumption")? {
             return Ok(());
         }
         let Err(failure) = drive(&mut fleet, &mut ledgers, Goal::Salvage, left.clone()) else {
             break;
         };
-        // Nodes take a moment to notice a cut. To go on without a disk takes a new report and a new yes.
+        // Nodes take a moment to notice a cut. A second attempt takes a new report and a new yes.
         left.retain(|&shard| !fleet.survey.has_witnesses(shard));
-        let is_cut = cut_off(&fleet.survey, &ledgers, &left).is_some_and(|it| !it.is_empty());
+        let is_cut = !fleet.survey.broken_links(&left).is_empty();
         if !is_cut || std::mem::replace(&mut has_tried_again, true) {
             return Err(failure);
         }
@@ -126,41 +140,51 @@ fn choose(survey: &Survey, named: &[ShardId]) -> anyhow::Result<Vec<ShardId>> {
     Ok(halted)
 }
 
-/// The others could not copy from such a node, so it is shown and treated as one that is unreachable.
-fn leave_out_cut_off(
-    fleet: &mut Fleet,
+/// Whether a write quorum of each shard can copy all that its members hold.
+fn can_gather(survey: &Survey, ledgers: &Ledgers, shards: &[ShardId]) -> bool {
+    shards.iter().all(|&shard| {
+        let mut salvage = Procedure::new(survey.membership(shard), shard, Goal::Salvage);
+        salvage.set_failing_disks(survey.failing_disks());
+        salvage.set_broken_links(survey.broken_links_of(shard));
+        salvage.cut_off(&ledgers.shards()[usize::from(shard)], &survey.reports(shard)).is_some()
+    })
+}
+
+/// A union spoils the disks that match a stop, even if it is never vouched for, and a resume overwrites
+/// the others. Only the operator knows whether what was stopped was right, or came of a mistaken salvage.
+fn refuse_to_spoil_stop(
+    survey: &Survey,
     ledgers: &Ledgers,
     shards: &[ShardId],
 ) -> anyhow::Result<()> {
-    let cut_off = |survey: &Survey| cut_off(survey, ledgers, shards);
-    if fleet.wait_until(LINK_PATIENCE, |survey| cut_off(survey).is_some_and(|it| it.is_empty())) {
-        return Ok(());
-    }
-    let cuts = fleet.survey.describe_cuts(shards).unwrap_or_default();
-    let Some(nodes) = cut_off(&fleet.survey) else {
-        bail!(
-            "the nodes are cut off from one another: {cuts}.\n  Mend the network, and run this again. Nothing was changed."
-        )
-    };
-    println!("Leaving out {}, since {cuts}.", words::list("node", nodes.iter().copied()));
-    for node in nodes {
-        fleet.survey.record(node, Contact::Failed("it is cut off from its peers".to_owned()));
-    }
+    let at_risk = shards.iter().filter_map(|&shard| {
+        let (ledger, reports) = (&ledgers.shards()[usize::from(shard)], survey.reports(shard));
+        let differs =
+            |report: &Report| report.digest != 0 && Some(report.digest) != ledger.stopped();
+        let matching = reports.iter().filter(|(node, report)| {
+            survey.membership(shard).is_replica(*node) && ledger.matches_stop(report)
+        });
+        let matching = Vec::from_iter(matching.map(|it| it.0));
+        (!matching.is_empty() && reports.iter().any(|it| differs(&it.1)))
+            .then_some((shard, matching))
+    });
+    let lines = words::group(at_risk).into_iter().map(|(nodes, shards)| {
+        format!("{} on {}", words::list("shard", shards), words::list("node", nodes))
+    });
+    let lines = Vec::from_iter(lines);
+    ensure!(
+        lines.is_empty(),
+        "a planned stop is on record, and some copies differ from those that match it: {}.\n  \
+         `{}` uses those that match, assumes nothing, and overwrites the others.\n  \
+         If the stop followed a salvage on the wrong disks, run this again with --despite-stop, \
+         which keeps the newest records of all.\nNothing was changed.",
+        lines.join("; "),
+        words::command("resume", &survey.roster.dir)
+    );
     Ok(())
 }
 
-/// The nodes that these shards must do without. `None` if one of them cannot.
-fn cut_off(survey: &Survey, ledgers: &Ledgers, shards: &[ShardId]) -> Option<BTreeSet<NodeId>> {
-    let of_shard = |&shard: &ShardId| {
-        let mut salvage = Procedure::new(survey.membership(shard), shard, Goal::Salvage);
-        salvage.set_broken_links(survey.broken_links_of(shard));
-        salvage.cut_off(&ledgers.shards()[usize::from(shard)], &survey.reports(shard))
-    };
-    let by_shard = shards.iter().map(of_shard).collect::<Option<Vec<_>>>()?;
-    Some(BTreeSet::from_iter(by_shard.concat()))
-}
-
-fn show(survey: &Survey, ledgers: &Ledgers, shards: &[ShardId]) {
+fn show_copies(survey: &Survey, shards: &[ShardId]) {
     println!("Found:");
     for &shard in shards {
         let describe = |members: &[NodeId], holdings: fn(Option<&Report>) -> String| {
@@ -182,7 +206,9 @@ fn show(survey: &Survey, ledgers: &Ledgers, shards: &[ShardId]) {
             println!("    It is moving, and what is assumed below is assumed of {counted}.");
         }
     }
+}
 
+fn show_assumptions(survey: &Survey, ledgers: &Ledgers, shards: &[ShardId]) {
     println!("\nSalvage keeps the newest record of each register that is on any of these copies.");
     let quorums = shards.iter().map(|&shard| (shard, words::read_quorum(survey.membership(shard))));
     for (quorum, shards) in words::group(quorums) {
@@ -210,16 +236,6 @@ fn show(survey: &Survey, ledgers: &Ledgers, shards: &[ShardId]) {
              on no disk (a notary of release 0.2 has only the tag, so that register is LOST).\n\
              One notary may have missed some writes.",
             words::list("shard", guarded)
-        );
-    }
-    let is_stopped = |&shard: &ShardId| ledgers.shards()[usize::from(shard)].stopped().is_some();
-    let stopped: Vec<_> = shards.iter().copied().filter(is_stopped).collect();
-    if !stopped.is_empty() {
-        println!(
-            "A planned stop is on record for {}. Where a disk matches it, that disk alone is used,\n\
-             as `{}` would do, and nothing is assumed.",
-            words::list("shard", stopped),
-            words::command("resume", &survey.roster.dir)
         );
     }
     let is_resetting = |&shard: &ShardId| ledgers.shards()[usize::from(shard)].is_resetting();

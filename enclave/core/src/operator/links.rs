@@ -1,10 +1,11 @@
 //! Choosing the members of an attempt when some of them cannot reach one another.
 //!
 //! Each member copies from every source, so one source that is cut off would hold up all the rest. To
-//! leave it out is safe, since the operator might as well have failed to reach it.
+//! leave it out is safe, since the operator might as well have failed to reach it. That does not hold for a
+//! salvage, whose assumption is about the disks. It does without a member only if the union is the same.
 
 use super::{Goal, Ledger, Procedure, Reports};
-use crate::{NodeId, Report};
+use crate::{NodeId, Report, Standing};
 
 impl Procedure {
     /// Names the pairs of which the first node cannot call the second, for the steps from now on. This
@@ -38,7 +39,9 @@ impl Procedure {
                 among_rest.filter(|&&(from, to)| from == node || to == node).count()
             };
             let is_spare = |node: &NodeId| {
-                breaks(node) > 0 && self.sources_if_quorate(ledger, &without(*node)).is_some()
+                breaks(node) > 0
+                    && (self.goal != Goal::Salvage || self.adds_nothing(*node, &rest))
+                    && self.sources_if_quorate(ledger, &without(*node)).is_some()
             };
             let worst = rest.iter().map(|it| it.0).filter(is_spare).max_by_key(breaks)?;
             rest = without(worst);
@@ -46,19 +49,36 @@ impl Procedure {
         }
     }
 
-    /// A salvage has the members that the operator was shown, so it leaves nobody out by itself.
     pub(super) fn connected(
         &self,
         ledger: &Ledger,
         reports: Reports,
     ) -> Option<Vec<(NodeId, Report)>> {
-        let has_choice = self.goal != Goal::Salvage;
-        let left_out = if has_choice { self.cut_off(ledger, reports)? } else { Vec::new() };
+        let left_out = self.cut_off(ledger, reports)?;
         Some(reports.iter().copied().filter(|(node, _)| !left_out.contains(node)).collect())
     }
 
+    /// Whether these members of an attempt cannot gather, and it is better given up. A salvage makes no
+    /// second attempt, so it need not ask whether one would do better.
+    pub(super) fn is_held_up(&self, ledger: &Ledger, members: Reports) -> bool {
+        self.cut_off(ledger, members).map_or(self.goal == Goal::Salvage, |it| !it.is_empty())
+    }
+
+    /// Whether this member holds nothing, or just what a replica among the others holds. A digest does
+    /// not show values, so that replica must lack none.
+    fn adds_nothing(&self, node: NodeId, reports: Reports) -> bool {
+        let is_matched = |own: &Report| {
+            let mut others = reports.iter().filter(|it| it.0 != node);
+            others.any(|&(other, it)| {
+                self.membership.is_replica(other) && it.digest == own.digest && it.lost == 0
+            })
+        };
+        let mut own = reports.iter().filter(|it| it.0 == node).map(|it| &it.1);
+        own.all(|own| shows_all(own) && (own.digest == 0 || is_matched(own)))
+    }
+
     fn sources_if_quorate(&self, ledger: &Ledger, reports: Reports) -> Option<Vec<NodeId>> {
-        self.require_disks(reports).and_then(|()| self.sources(self.goal, ledger, reports)).ok()
+        self.require_disks(reports).and_then(|()| self.sources(ledger, reports)).ok()
     }
 
     fn can_gather(&self, sources: &[NodeId], members: Reports) -> bool {
@@ -67,4 +87,9 @@ impl Procedure {
         let able = Vec::from_iter(members.iter().copied().filter(|(node, _)| !is_cut(*node)));
         self.require_disks(&able).is_ok()
     }
+}
+
+/// A member that is part of the way through a recovery has records on its disk that its report lacks.
+fn shows_all(report: &Report) -> bool {
+    !matches!(report.standing, Standing::Loading | Standing::Recovering { percent: 1.., .. })
 }

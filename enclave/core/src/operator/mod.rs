@@ -44,7 +44,6 @@ pub enum Goal {
     /// recorded one, gathers as that stop would have.
     Resume,
     /// Gathers from every member, on the assumption that too few disks were rolled back to matter.
-    /// If a disk matches a planned stop, it resumes from that instead.
     Salvage,
     /// Gathers as a stop does, then again with one register replaced, and vouches.
     /// See [`Procedure::reset`].
@@ -117,8 +116,6 @@ pub struct Procedure {
 #[derive(Clone, Debug, Hash)]
 struct Attempt {
     ballot: Epoch,
-    /// A salvage may turn out to be a resume.
-    goal: Goal,
     members: Vec<(NodeId, Incarnation)>,
     sources: Option<Vec<NodeId>>,
     silent_steps: u32,
@@ -174,7 +171,7 @@ impl Procedure {
     }
 
     /// `reports` has one entry for each of the shard's members that can be reached. A salvage
-    /// uses exactly the members of its first step, so show those to the operator.
+    /// keeps what the members of its first step hold, so show those to the operator.
     ///
     /// Of the obstacles, `NoWriteQuorum`, `LostRegisters` and `NoMatchingDisk` may pass as more
     /// nodes come up.
@@ -278,7 +275,7 @@ impl Procedure {
         let is_recovering = |(node, report): &(NodeId, Report)| {
             matches!(report.standing, Standing::Recovering { .. }) && !self.failing.contains(node)
         };
-        match self.sources(self.goal, ledger, reports) {
+        match self.sources(ledger, reports) {
             // The fence will undo a salvage's lifts, and a disk may match after that.
             Err(Obstacle::NoMatchingDisk) if !ledger.unvouched.is_empty() => {}
             // The replicas that a stop needs are on their way back.
@@ -296,10 +293,8 @@ impl Procedure {
             return Ok(Step::Send(Vec::new()));
         };
         let members = connected.iter().map(|(node, report)| (*node, report.incarnation)).collect();
-        let (ballot, goal) = (ledger.next_ballot(), self.goal);
         self.attempt = Some(Attempt {
-            ballot,
-            goal,
+            ballot: ledger.next_ballot(),
             members,
             sources: None,
             silent_steps: 0,
@@ -345,22 +340,19 @@ impl Procedure {
             }
             return self.conclude(attempt, ledger, &gathered);
         }
-        let is_cut = !has_quorum && self.cut_off(ledger, &present).is_some_and(|it| !it.is_empty());
+        let is_cut = !has_quorum && self.is_held_up(ledger, &present);
         attempt.cut_steps = if is_cut { attempt.cut_steps + 1 } else { 0 };
         if is_too_silent || attempt.cut_steps > MOST_LATE_STEPS {
             return Ok(Step::Send(Vec::new()));
         }
         if attempt.sources.is_none() && all_are_fenced {
-            if self.can_resume_instead(ledger, &present) {
-                attempt.goal = Goal::Resume;
-            }
-            attempt.sources = match self.sources(attempt.goal, ledger, &present) {
+            attempt.sources = match self.sources(ledger, &present) {
                 Err(_) if are_comparing_rolls(&present) => None,
                 sources => Some(sources?),
             };
-            ledger.unvouched.extend((attempt.goal == Goal::Salvage).then_some(attempt.ballot));
+            ledger.unvouched.extend((self.goal == Goal::Salvage).then_some(attempt.ballot));
         }
-        let lift_below = (attempt.goal == Goal::Salvage).then_some(ledger.highest_possible_epoch());
+        let lift_below = (self.goal == Goal::Salvage).then_some(ledger.highest_possible_epoch());
         let reset = ledger.reset.as_ref().map(|Reset(record)| {
             // A lift changes the epoch, so the rest of a tag must name the record by itself.
             let (epoch, version) = (attempt.ballot, record.tag().version);
@@ -382,7 +374,7 @@ impl Procedure {
         members: Reports,
     ) -> Result<Step, Obstacle> {
         let digest = members[0].1.digest;
-        let expected: Option<Digest> = ledger.stopped.filter(|_| attempt.goal == Goal::Resume);
+        let expected: Option<Digest> = ledger.stopped.filter(|_| self.goal == Goal::Resume);
         if members.iter().any(|(_, report)| report.digest != expected.unwrap_or(digest)) {
             return Err(Obstacle::Interrupted);
         }
@@ -419,14 +411,6 @@ impl Procedure {
         self.goal != Goal::Stop && self.reset.as_ref().is_none_or(|own| own.key() == decided.key())
     }
 
-    /// That assumes nothing. And a union that is never vouched for would leave no disk that matches.
-    fn can_resume_instead(&self, ledger: &Ledger, reports: Reports) -> bool {
-        let is_whole = |node: &NodeId| reports.iter().any(|it| it.0 == *node && it.1.lost == 0);
-        self.goal == Goal::Salvage
-            && ledger.stopped.is_some()
-            && self.sources(Goal::Resume, ledger, reports).is_ok_and(|it| it.iter().any(is_whole))
-    }
-
     /// Fencing a shard that could not then gather would halt it.
     fn require_disks(&self, reports: Reports) -> Result<(), Obstacle> {
         let can_flush =
@@ -435,18 +419,13 @@ impl Procedure {
     }
 
     /// Whose state the members are to gather, in order.
-    fn sources(
-        &self,
-        goal: Goal,
-        ledger: &Ledger,
-        reports: Reports,
-    ) -> Result<Vec<NodeId>, Obstacle> {
+    fn sources(&self, ledger: &Ledger, reports: Reports) -> Result<Vec<NodeId>, Obstacle> {
         let among = |members: &[NodeId], test: &dyn Fn(&Report) -> bool| -> Vec<NodeId> {
             let passes = |node: &NodeId| reports.iter().any(|it| it.0 == *node && test(&it.1));
             members.iter().copied().filter(passes).collect()
         };
         let (members, replicas) = (self.membership.members(), self.membership.replicas());
-        match (goal, ledger.stopped) {
+        match (self.goal, ledger.stopped) {
             (Goal::Init, _) if ledger.is_initialised() => Err(Obstacle::AlreadyInitialised),
             (Goal::Init, _) => Ok(Vec::new()),
             (Goal::Resume, Some(_)) => {

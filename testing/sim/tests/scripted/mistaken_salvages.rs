@@ -1,9 +1,8 @@
-//! A salvage is begun on the wrong disks, or where a resume would have done.
+//! A salvage is begun on the wrong disks.
 
 use pawl_core::Goal::{Resume, Salvage, Stop};
 use pawl_core::{Procedure, Record, Step, Tag};
 use pawl_sim::Image;
-use pawl_sim::script::Round::Store;
 use pawl_sim::script::*;
 
 use crate::{WRITTEN, abandon_salvage, reset_to_version_1, value};
@@ -73,18 +72,15 @@ fn a_lifted_reset_does_not_yield_to_the_higher_version_that_it_replaced() {
 }
 
 #[test]
-fn a_salvage_that_is_given_up_spoils_no_disk_that_matches_a_stop() {
-    let mut shard = Script::serving(5, 4);
-    shard.begin_write(0, "stray", &ALL);
-    shard.deliver(Store, &[E]);
-    shard.lose_messages();
-    assert_eq!(shard.operate(Stop, &[A, B, C, D]), Step::Done);
-    shard.roll_back(&ALL, &shard.disks());
+fn a_disk_of_a_mistaken_salvage_does_not_replace_the_right_ones_for_matching_a_stop() {
+    let (mut shard, right) = on_the_wrong_disks();
+    assert_eq!(shard.operate(Salvage, &ALL), Step::Done);
+    assert_eq!(shard.operate(Stop, &ALL), Step::Done);
 
-    abandon_salvage(&mut shard);
     shard.roll_back(&ALL, &shard.disks());
-    assert_eq!(shard.operate(Resume, &ALL), Step::Done);
-    assert_eq!(shard.read(&[A, E]), value("old"));
+    shard.roll_back(&[A, B, C, D], &right);
+    assert_eq!(shard.operate(Salvage, &ALL), Step::Done);
+    assert_eq!(shard.read(&[A, E]), value("two"));
 }
 
 /// Every replica has restarted with version 1. Also returns the disks that have version 2.

@@ -4,7 +4,7 @@ use pawl_core::Goal::{Resume, Salvage, Stop};
 use pawl_core::{Entry, NodeId, Obstacle, Procedure, Record, Standing, Step, Tag};
 use pawl_sim::script::*;
 
-use crate::value;
+use crate::{WRITTEN, value};
 
 #[test]
 fn a_reset_finishes_without_a_disk_that_hangs() {
@@ -45,9 +45,28 @@ fn a_reset_begins_again_when_a_link_is_cut_after_its_fence() {
 fn a_salvage_ends_when_it_cannot_copy_a_disk_that_it_has_shown() {
     let mut shard = Script::serving(5, 4);
     shard.roll_back(&ALL, &shard.disks());
-    shard.cuts = vec![(D, E), (E, D)];
     let mut salvage = shard.procedure(Salvage);
+    let fences = shard.next_orders(&mut salvage, &ALL);
+    shard.obey(&fences, &ALL);
+    shard.cuts = vec![(D, E), (E, D)];
     assert_eq!(finish(&mut shard, &mut salvage, &ALL), Step::Blocked(Obstacle::Interrupted));
+}
+
+#[test]
+fn a_salvage_does_without_the_end_of_a_cut_link_that_adds_nothing() {
+    for (empty, last_holder) in [(A, E), (E, A)] {
+        let mut shard = Script::serving(5, 4);
+        assert_eq!(shard.write(0, "new", &[A, B, C, E]), WRITTEN);
+        shard.roll_back(&ALL, &shard.disks());
+        [empty, B, C].into_iter().for_each(|node| shard.restart(node, EMPTY));
+
+        shard.cuts = vec![(D, last_holder), (last_holder, D)];
+        assert_eq!(shard.operate(Salvage, &ALL), Step::Send(Vec::new()));
+        shard.cuts = vec![(empty, last_holder), (last_holder, empty)];
+        let mut salvage = shard.procedure(Salvage);
+        assert_eq!(finish(&mut shard, &mut salvage, &ALL), Step::Done);
+        assert_eq!(shard.read(&[B, C]), value("new"));
+    }
 }
 
 #[test]

@@ -71,8 +71,29 @@ fn every_command_finishes_without_a_node_that_is_cut_off_from_its_peers() {
     start(&cluster, &ALL);
     cut_proxied_nodes(&cluster, 1);
     eventually("a halt", || cluster.status().unwrap().shards_in(ShardState::Halted).len() == 4);
+    // Its disk differs from the others, so only the operator may leave it out.
+    assert_says(&fails(&cluster, "salvage --yes"), "cannot reach node 4");
+    cluster.kill(&[4]);
     assert_says(&succeeds(&cluster, "salvage --yes"), "node 4: unreachable, LEFT OUT");
     heals(&mut connect(&cluster, 0), "GET key", "right");
+}
+
+/// The shards list their members in different orders, so they do not all do without the same end.
+#[test]
+fn a_salvage_of_several_shards_gets_round_one_cut_link() {
+    let ends = [End::Node(0), End::Node(2)];
+    let cluster =
+        Cluster::launch(&Plan { shards: 8, proxied: ends.to_vec(), ..plan(&[]) }).unwrap();
+    heals(&mut connect(&cluster, 1), "SET key value", "OK");
+    cluster.kill(&ALL);
+    start(&cluster, &ALL);
+    cluster.network().set(|from, to| ends.contains(&from) && ends.contains(&to), Link::Cut);
+    eventually("the cut to be noticed", || {
+        http_get(&cluster, 0, "/metrics").contains("\npawl_unreachable_peers 1\n")
+    });
+    eventually("a halt", || cluster.status().unwrap().shards_in(ShardState::Halted).len() == 8);
+    succeeds(&cluster, "salvage --yes");
+    heals(&mut connect(&cluster, 1), "GET key", "value");
 }
 
 /// The operator still reaches them. Waits until node 0 misses that many.

@@ -115,3 +115,30 @@ fn a_recovery_from_an_empty_disk_is_not_compacted_as_garbage() {
     let is_first = |name: &OsString| name.to_string_lossy().starts_with("0000000000-");
     assert!(names.iter().any(is_first), "the first segment was rewritten: {names:?}");
 }
+
+#[test]
+fn the_operator_chooses_between_a_disk_that_matches_a_stop_and_those_that_differ() {
+    let cluster = Cluster::launch(&Plan { shards: 1, ..plan(&[]) }).unwrap();
+    let await_halt = || {
+        eventually("a halt", || cluster.status().unwrap().shards_in(ShardState::Halted) == [0]);
+    };
+    let wrong = snapshots(&cluster);
+    heals(&mut connect(&cluster, 0), "SET key current", "OK");
+    let right = snapshots(&cluster);
+    restart_replicas(&cluster, &wrong);
+    await_halt();
+    succeeds(&cluster, "salvage --yes");
+    stop_and_start(&cluster);
+    (0..4).for_each(|node| cluster.restart(node, &right[node]).unwrap());
+    await_halt();
+
+    let ledgers = || std::fs::read(cluster.dir().join("operator/ledgers.json")).unwrap();
+    let before = ledgers();
+    let refusal = fails(&cluster, "salvage --yes");
+    for phrase in ["shard 0 on node 4", "pawl resume", "--despite-stop"] {
+        assert_says(&refusal, phrase);
+    }
+    assert_eq!(ledgers(), before);
+    succeeds(&cluster, "salvage --yes --despite-stop");
+    heals(&mut connect(&cluster, 4), "GET key", "current");
+}

@@ -139,3 +139,7 @@ A page tells what was known when it was written. [The documents](../docs) tell w
 - [A client that had met many stalls failed reads when two replicas died](bug-second-dead-replica.md).
 - [A pipeline was told to try again by a shard that was halted](bug-tryagain-in-a-halt.md).
 - [A salvage chose among the disks by itself](bug-salvage-chooses-disks.md).
+- [Two copies of the ledger used one number for their epochs](bug-two-folders-one-epoch.md).
+- [A backup that was made during a reset repeated it](bug-backup-during-reset.md).
+- [`certificate` with an empty host spoilt the operator's folder](bug-certificate-empty-host.md).
+- [A retired version that is lifted twice outranks the right disks](bug-mistake-lifted-twice.md).

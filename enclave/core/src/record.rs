@@ -133,6 +133,13 @@ impl Record {
         Some(self.in_epoch(epoch, None))
     }
 
+    /// Whether its epoch must have served. A salvage or a reset makes records under a ballot that may
+    /// never open: a lift is marked, unless it has been made bare, and a reset names its ballot as the writer.
+    pub(crate) fn shows_service(&self) -> bool {
+        let tag = self.tag();
+        !self.has(LIFTED | BARE) && tag.writer != tag.epoch.into()
+    }
+
     pub fn tag(&self) -> Tag {
         Tag::deserialize(&mut &self.0[..TAG_BYTES]).expect("any TAG_BYTES bytes are a tag")
     }

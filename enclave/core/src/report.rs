@@ -30,6 +30,10 @@ pub struct Report {
     /// The digest of its roll, or 0 if it has none. A status carries these apart from its reports.
     #[borsh(skip)]
     pub roll: u64,
+    /// The highest epoch of the records that clients wrote. It is 0 if the member serves, which says more,
+    /// or is of release 0.2. A status carries these apart too.
+    #[borsh(skip)]
+    pub written_epoch: Epoch,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]

@@ -69,6 +69,7 @@ pub(crate) struct Table {
     /// Of all the buckets together.
     totals: Totals,
     highest_epoch: Epoch,
+    written_epoch: Epoch,
 }
 
 /// Also the unit of growth: no insert ever has to move more than one bucket's registers.
@@ -104,6 +105,7 @@ impl Table {
             buckets: vec![Bucket::default(); usize::from(settings.buckets)],
             totals: Totals::default(),
             highest_epoch: 0,
+            written_epoch: 0,
         }
     }
 
@@ -179,10 +181,17 @@ impl Table {
         self.highest_epoch
     }
 
+    pub fn written_epoch(&self) -> Epoch {
+        self.written_epoch
+    }
+
     /// Adds a record, and returns whether it became its register's newest.
     pub fn insert(&mut self, record: &Record, is_settled: bool) -> bool {
         let (tag, key, seed) = (record.tag(), record.key(), self.seed);
         self.highest_epoch = self.highest_epoch.max(tag.epoch);
+        if tag.epoch > self.written_epoch && record.shows_service() {
+            self.written_epoch = tag.epoch;
+        }
         let is_newest = self.update(key, |register| {
             let is_newest = record.outranks(Some(register.newest()));
             register.store(record.clone());
@@ -235,6 +244,7 @@ impl Table {
             ours.clone_from(theirs);
             self.totals.replace(Totals::default(), theirs.totals);
             self.highest_epoch = self.highest_epoch.max(other.highest_epoch);
+            self.written_epoch = self.written_epoch.max(other.written_epoch);
         } else if ours.totals.digest != theirs.totals.digest
             || theirs.totals.unsettled > 0
             || ours.totals.bare > 0

@@ -3,7 +3,9 @@
 use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use pawl_core::{Incarnation, Key, Message, NodeId, Order, Probe, Report, ShardId, Trailing};
+use pawl_core::{
+    Epoch, Incarnation, Key, Message, NodeId, Order, Probe, Report, ShardId, Trailing,
+};
 use pawl_trust::{Access, Amendment, Manifest, Signable, Signed};
 
 /// Above the largest page, and above the status of a node with the most shards there can be.
@@ -67,18 +69,25 @@ pub struct Status {
     pub absent_peers: Vec<NodeId>,
 }
 
-/// The reports' rolls follow a status only if there are any, so that an older release can read the rest.
+/// The reports' rolls follow a status, and then their written epochs. Each is left off if nothing is
+/// lost by that, so that an older release can read the rest.
 fn write_status<W: io::Write>(status: &Status, writer: &mut W) -> io::Result<()> {
-    let rolls: Vec<u64> = status.reports.iter().map(|report| report.roll).collect();
-    let has_rolls = rolls.iter().any(|&roll| roll != 0);
-    (status, Trailing(has_rolls.then_some(rolls))).serialize(writer)
+    let reports = || status.reports.iter();
+    let written: Option<Vec<Epoch>> =
+        status.has_written_epochs().then(|| reports().map(|it| it.written_epoch).collect());
+    let has_rolls = written.is_some() || reports().any(|it| it.roll != 0);
+    let rolls: Option<Vec<u64>> = has_rolls.then(|| reports().map(|it| it.roll).collect());
+    (status, Trailing(rolls), Trailing(written)).serialize(writer)
 }
 
 fn read_status<R: io::Read>(reader: &mut R) -> io::Result<Box<Status>> {
-    let (mut status, Trailing(rolls)) =
-        <(Box<Status>, Trailing<Vec<u64>>)>::deserialize_reader(reader)?;
+    let (mut status, Trailing(rolls), Trailing(written)) =
+        <(Box<Status>, Trailing<Vec<u64>>, Trailing<Vec<Epoch>>)>::deserialize_reader(reader)?;
     for (report, roll) in status.reports.iter_mut().zip(rolls.unwrap_or_default()) {
         report.roll = roll;
+    }
+    for (report, epoch) in status.reports.iter_mut().zip(written.unwrap_or_default()) {
+        report.written_epoch = epoch;
     }
     Ok(status)
 }
@@ -113,12 +122,21 @@ impl Frame {
             Frame::Probe(Probe { calls_roll, .. }) if format < 9 => {
                 Some(Frame::Ping { calls_roll })
             }
+            Frame::Status(ref status) if format < 9 && status.has_written_epochs() => {
+                let mut status = status.clone();
+                status.reports.iter_mut().for_each(|report| report.written_epoch = 0);
+                Some(Frame::Status(status))
+            }
             _ => None,
         }
     }
 }
 
 impl Status {
+    fn has_written_epochs(&self) -> bool {
+        self.reports.iter().any(|report| report.written_epoch != 0)
+    }
+
     pub fn report(&self, shard: ShardId) -> Option<&Report> {
         let index = self.reports.binary_search_by_key(&shard, |report| report.shard).ok()?;
         Some(&self.reports[index])

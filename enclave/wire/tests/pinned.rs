@@ -153,6 +153,20 @@ fn pages() -> [Page; 5] {
     ]
 }
 
+#[test]
+fn written_epochs_follow_a_status_except_in_format_8() {
+    let mut written = status();
+    written.reports[1].written_epoch = 7;
+    let (frame, plain) = (Frame::Status(written.clone().into()), Frame::Status(status().into()));
+    let bytes = |frame: &Frame| borsh::to_vec(frame).unwrap();
+    let Frame::Status(read) = borsh::from_slice(&bytes(&frame)).unwrap() else {
+        panic!("no status")
+    };
+    assert_eq!(read.reports, written.reports);
+    assert!(frame.stand_in(9).is_none());
+    assert_eq!(bytes(&frame.stand_in(8).unwrap()), bytes(&plain));
+}
+
 fn key() -> Key {
     Key::new(b"k")
 }
@@ -173,6 +187,7 @@ fn status() -> Status {
         highest_epoch: 8,
         lost: 9,
         kept_values: 10,
+        written_epoch: 0,
         roll: 0,
     };
     let standings = [

@@ -100,6 +100,7 @@ pub fn frames() -> Vec<Frame> {
         highest_epoch: 1,
         lost: 1,
         kept_values: 0,
+        written_epoch: 0,
         roll: 1,
     };
     let status = Status {

@@ -56,7 +56,12 @@ impl OldNotary {
             let has_value = it.content == Content::Value;
             it.newest > it.settled || (has_value && !self.has_forgotten(&it.key, it.settled))
         };
-        Report { lost: 0, kept_values: self.held.iter().filter(keeps).count() as u64, ..report }
+        Report {
+            lost: 0,
+            written_epoch: 0,
+            kept_values: self.held.iter().filter(keeps).count() as u64,
+            ..report
+        }
     }
 
     /// Takes the forgotten values out of its `reply` to `asked`.

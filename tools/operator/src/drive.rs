@@ -319,6 +319,10 @@ fn advice(survey: &Survey, obstacle: Obstacle) -> String {
             "Start a node with the disk that it stopped with, and run this again. \
              If there is none, `{salvage}` shows what the disks hold."
         ),
+        Obstacle::WrittenSinceStop => format!(
+            "Another copy of the operator's folder may have resumed it, so look for that one. \
+             `{salvage} --despite-stop` keeps what all the disks hold."
+        ),
         Obstacle::NotAdmitted => format!(
             "Bring back any node that is only cut off. `{readmit}` names those that have restarted, and lets them in."
         ),

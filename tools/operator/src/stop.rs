@@ -50,6 +50,8 @@ pub fn quietly(dir: &Path) -> anyhow::Result<Vec<NodeId>> {
 fn stop(dir: &Path, reopens_on_failure: bool) -> anyhow::Result<Vec<NodeId>> {
     let mut fleet = Fleet::connect(dir)?;
     let mut ledgers = Ledgers::lock(fleet.folder())?;
+    // Answers from before the lock could show a shard serving that another command has since stopped.
+    fleet.poll();
     fleet.wait_until(GRACE, Survey::is_complete);
     let procedures = procedures(&fleet.survey, Goal::Stop, fleet.folder().manifest.shard_ids());
     let is_on_record = ledgers.shards().iter().all(|ledger| ledger.stopped().is_some());

@@ -25,6 +25,7 @@ use crate::folder::{
 };
 use crate::keys::{self, Signer};
 use crate::observer::ObserverKey;
+use crate::planner::check_host;
 use crate::{succession, users};
 
 const ADDED_NODES: &str = "added-nodes.json";
@@ -272,6 +273,7 @@ impl OperatorFolder {
 
     /// Writes `node-I/certificate.pem` for a node that has moved, and returns its path.
     pub fn reissue_certificate(&self, node: NodeId, hosts: &[&str]) -> Result<PathBuf, Error> {
+        hosts.iter().try_for_each(|host| check_host(host.strip_prefix("*.").unwrap_or(host)))?;
         let added: AddedNodes = self.read_record(ADDED_NODES)?.unwrap_or_default();
         let subject = self.keys.certified_keys.get(usize::from(node));
         let subject = subject.or(added.certified_keys.get(&node.to_string()));

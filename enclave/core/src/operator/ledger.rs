@@ -53,6 +53,9 @@ pub struct Ledger {
     /// How many values that state lacked, which its digest does not show. Release 0.2 did not say.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub(super) lost_at_stop: Option<u64>,
+    /// The highest epoch of any record in that state. Release 0.2 did not say.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(super) epoch_at_stop: Option<Epoch>,
     pub(super) vouch: Option<Vouch>,
     /// The ballots of salvages that ordered a gathering, and have not been vouched for.
     #[serde(default)]
@@ -104,6 +107,7 @@ impl Ledger {
                 || (self.reset.is_some() && epoch <= self.ballot)
         };
         opened_epoch(report) > self.last_epoch()
+            || report.written_epoch > self.last_epoch()
             || obeyed_ballot(report) > self.ballot
             || !may_have_written(report.highest_epoch)
     }

@@ -87,6 +87,8 @@ pub enum Obstacle {
     OldLedger,
     #[error("a reset was cut short, and has yet to be put in force")]
     Resetting,
+    #[error("its disks have writes of a later epoch than any that the stop recorded")]
+    WrittenSinceStop,
 }
 
 #[derive(Clone, Debug, Hash)]
@@ -381,6 +383,7 @@ impl Procedure {
         if self.goal == Goal::Stop {
             let replicas = members.iter().filter(|(node, _)| self.membership.is_replica(*node));
             ledger.lost_at_stop = replicas.map(|(_, report)| report.lost).min();
+            ledger.epoch_at_stop = members.iter().map(|(_, report)| report.highest_epoch).max();
             ledger.stopped = Some(digest);
             return Ok(Step::Done);
         }
@@ -398,11 +401,19 @@ impl Procedure {
         Ok(Step::Send(self.undelivered(ledger, members)))
     }
 
-    /// A stop is on record. Had it been resumed since, any write quorum would have a member to show it.
+    /// A stop is on record, so a write quorum has left service, and the rest are no read quorum. If one
+    /// serves, another copy of the ledger has opened an epoch, under a number that this one has used too.
     fn confirm_stop(&self, reports: Reports) -> Result<Step, Obstacle> {
-        let is_in_sight =
-            self.membership.is_write_quorum(|seen| reports.iter().any(|it| it.0 == seen));
-        is_in_sight.then_some(Step::Done).ok_or(Obstacle::NoWriteQuorum)
+        let serves = |node| {
+            reports.iter().find(|it| it.0 == node).map(|it| it.1.standing.serving_epoch().is_some())
+        };
+        if self.membership.is_write_quorum(|node| serves(node) == Some(false)) {
+            Ok(Step::Done)
+        } else if self.membership.is_read_quorum(|node| serves(node) == Some(true)) {
+            Err(Obstacle::OldLedger)
+        } else {
+            Err(Obstacle::NoWriteQuorum)
+        }
     }
 
     /// Whether this command ends by putting in force a reset that has been decided, or one that
@@ -429,6 +440,12 @@ impl Procedure {
             (Goal::Init, _) if ledger.is_initialised() => Err(Obstacle::AlreadyInitialised),
             (Goal::Init, _) => Ok(Vec::new()),
             (Goal::Resume, Some(_)) => {
+                // A member that missed the stop may have a stray record, but those are no read quorum.
+                let at_stop = ledger.epoch_at_stop.unwrap_or(Epoch::MAX);
+                let later = among(replicas, &|report| report.written_epoch > at_stop);
+                if self.membership.is_read_quorum(|node| later.contains(&node)) {
+                    return Err(Obstacle::WrittenSinceStop);
+                }
                 let mut matching = among(members, &|report| ledger.matches_stop(report));
                 matching.retain(|&node| self.membership.is_replica(node));
                 // If each lacks some values, they may not be the same ones.

@@ -411,6 +411,7 @@ impl Replica {
             digest: table.digest(),
             usage: table.usage(),
             highest_epoch: table.highest_epoch(),
+            written_epoch: if self.is_serving() { 0 } else { table.written_epoch() },
             roll: self.roll().map_or(0, |roll| roll.digest()),
         }
     }

@@ -52,6 +52,47 @@ fn a_backup_from_the_middle_of_a_resume_is_found_out_by_the_writes_after_it() {
 }
 
 #[test]
+fn a_backup_from_the_middle_of_a_reset_is_found_out_by_the_writes_after_it() {
+    let mut shard = Script::serving(5, 4);
+    let reset =
+        Procedure::reset(shard.membership(), 0, Record::new(KEY, Tag::NONE, Some(b"reset")));
+    // Its first fence and gathering, a pause, and its second fence.
+    let backup = back_up_during(&mut shard, reset, 4);
+    assert!(backup.is_resetting());
+    assert_found_out_by_a_write(shard, backup);
+}
+
+#[test]
+fn a_backup_from_the_middle_of_a_salvage_is_found_out_by_the_writes_after_it() {
+    let mut shard = Script::serving(5, 4);
+    shard.roll_back(&ALL, &shard.disks());
+    let salvage = shard.procedure(Salvage);
+    let backup = back_up_during(&mut shard, salvage, 2);
+    assert_found_out_by_a_write(shard, backup);
+}
+
+#[test]
+fn a_ledger_that_shares_an_epoch_with_another_copy_neither_stops_nor_overwrites_its_writes() {
+    let mut shard = Script::serving(5, 4);
+    assert_eq!(shard.operate(Stop, &ALL), Step::Done);
+    let backup = shard.ledger.clone();
+    assert_eq!(shard.operate(Resume, &ALL), Step::Done);
+    assert_eq!(shard.operate(Stop, &ALL), Step::Done);
+    shard.roll_back(&ALL, &shard.disks());
+    let main = std::mem::replace(&mut shard.ledger, backup);
+    assert_eq!(shard.operate(Resume, &[A, B, C, D]), Step::Done);
+    assert_eq!(shard.write(0, "new", &[A, B, C, D]), WRITTEN);
+
+    shard.ledger = main;
+    assert_eq!(shard.operate(Stop, &[A, B, C, D]), OLD);
+    assert_eq!(shard.operate(Stop, &[A, E]), Step::Blocked(Obstacle::NoWriteQuorum));
+    shard.roll_back(&ALL, &shard.disks());
+    assert_eq!(shard.operate(Resume, &ALL), Step::Blocked(Obstacle::WrittenSinceStop));
+    assert_eq!(shard.operate(Salvage, &ALL), Step::Done);
+    assert_eq!(shard.read(&[A, E]), value("new"));
+}
+
+#[test]
 fn a_ledger_that_lacks_a_fence_gives_no_order_under_its_ballot() {
     let mut shard = Script::serving(5, 4);
     let backup = shard.ledger.clone();
@@ -117,6 +158,24 @@ fn resumed_without_e() -> (Script, Ledger) {
     shard.roll_back(&ALL, &shard.disks());
     assert_eq!(shard.operate(Resume, &[A, B, C, D]), Step::Done);
     (shard, backup)
+}
+
+/// Runs the command to its end, and returns the ledger as it was after so many steps.
+fn back_up_during(shard: &mut Script, mut command: Procedure, steps: usize) -> Ledger {
+    for _ in 0..steps {
+        let orders = shard.next_orders(&mut command, &ALL);
+        shard.obey(&orders, &ALL);
+    }
+    let backup = shard.ledger.clone();
+    assert_eq!(shard.carry_on(&mut command, &ALL), Step::Done);
+    backup
+}
+
+fn assert_found_out_by_a_write(mut shard: Script, backup: Ledger) {
+    assert_eq!(shard.write(0, "new", &ALL), WRITTEN);
+    shard.roll_back(&ALL, &shard.disks());
+    shard.ledger = backup;
+    assert_eq!(shard.operate(Salvage, &ALL), OLD);
 }
 
 fn replace_ledger(shard: &mut Script, mut backup: Ledger) {

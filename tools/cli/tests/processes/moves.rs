@@ -287,6 +287,20 @@ fn a_dead_rack_is_retired_although_notaries_must_take_its_replicas() {
     assert_holds(&cluster, 0, 1);
 }
 
+#[test]
+fn a_certificate_for_what_is_no_host_changes_nothing() {
+    let cluster = launch();
+    cluster.kill(&[4]);
+    let manifest = || fs::read(cluster.dir().join("manifest.json")).unwrap();
+    let before = manifest();
+    for host in ["", "db4:7012", "*.example.net"] {
+        let refusal = fails(&cluster, &format!("certificate --node=4 --host={host}"));
+        assert_says(&refusal, "must be a host's name or address");
+    }
+    assert_eq!(manifest(), before);
+    succeeds(&cluster, "stop");
+}
+
 /// The other nodes have folders of their own, which no command on the operator's machine can edit.
 #[test]
 fn a_node_is_rebuilt_under_another_name_with_no_edit_or_restart_of_the_others() {

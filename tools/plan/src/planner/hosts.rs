@@ -79,13 +79,17 @@ pub fn from_file(path: &Path, base_port: u16) -> Result<Vec<Site>, Error> {
 pub fn added(new: &NewNode, node: NodeId, base_port: u16) -> Result<Site, Error> {
     let mut site = on_loopback(usize::from(node) + 1, &[], base_port)?.remove(node.into());
     if let Some(host) = &new.host {
-        ServerName::try_from(host.as_str()).map_err(|_| {
-            Error::Request(format!("{host:?} must be a host's name or address, with no port"))
-        })?;
+        check_host(host)?;
         (site.host, site.interface) = (host.clone(), every_interface(host));
     }
     let named_rack = new.rack.clone().filter(|rack| !rack.is_empty());
     Ok(Site { named_rack, notary_only: new.notary, ..site })
+}
+
+pub fn check_host(host: &str) -> Result<(), Error> {
+    ServerName::try_from(host).map(drop).map_err(|_| {
+        Error::Request(format!("{host:?} must be a host's name or address, with no port"))
+    })
 }
 
 pub fn every_interface(host: &str) -> IpAddr {

@@ -21,6 +21,7 @@ use pawl_trust::{
 
 pub use addition::NewNode;
 use hosts::Site;
+pub(crate) use hosts::check_host;
 
 const DEFAULT_SHARDS: usize = 20;
 /// Quorums go by rack only if the operator has named this many for a shard's replicas.

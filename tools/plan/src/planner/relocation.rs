@@ -3,7 +3,7 @@
 use pawl_core::NodeId;
 use pawl_trust::{Addresses, Error, NodeAddresses};
 
-use super::hosts::every_interface;
+use super::hosts::{check_host, every_interface};
 use crate::OperatorFolder;
 use crate::folder::node_dir;
 
@@ -13,6 +13,7 @@ impl OperatorFolder {
     ///
     /// The operator's own list is corrected last, so a run that was cut short can be repeated.
     pub fn relocate(&self, node: NodeId, host: &str) -> Result<(), Error> {
+        check_host(host)?;
         let old = &self.addresses[usize::from(node)];
         let rename = |addresses: &mut NodeAddresses| {
             let all = [&mut addresses.client, &mut addresses.peer, &mut addresses.http];

@@ -141,3 +141,8 @@ The README lists [those that are still open](../README.md#known-issues), and the
 - [A client that had met many stalls failed reads when two replicas died](bug-second-dead-replica.md).
 - [A pipeline was told to try again by a shard that was halted](bug-tryagain-in-a-halt.md).
 - [In a default cluster, a second running copy of a node gives a stale read](bug-clone-reads-stale.md): why only `--clone-safe` can prevent it.
+- [A salvage chose among the disks by itself](bug-salvage-chooses-disks.md).
+- [Two copies of the ledger used one number for their epochs](bug-two-folders-one-epoch.md).
+- [A backup that was made during a reset repeated it](bug-backup-during-reset.md).
+- [`certificate` with an empty host spoilt the operator's folder](bug-certificate-empty-host.md).
+- [A retired version that is lifted twice outranks the right disks](bug-mistake-lifted-twice.md).

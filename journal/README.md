@@ -138,3 +138,7 @@ A page tells what was known when it was written. [The documents](../docs) tell w
 - [`resume --clone-safe` revived lives without a roll](bug-old-vouch-passes-clone-check.md).
 - [A client that had met many stalls failed reads when two replicas died](bug-second-dead-replica.md).
 - [A pipeline was told to try again by a shard that was halted](bug-tryagain-in-a-halt.md).
+- [An old password's write can land after its rotation has finished](bug-old-password-writes-late.md): still open.
+- [A node that is restarted with too low a quota exceeds it](bug-restart-exceeds-quota.md): still open.
+- [With one node at its quota and another down, a write is told only to try again](bug-quota-says-tryagain.md): still open.
+- [An old ledger goes unnoticed when every disk in sight is as old](bug-old-ledger-with-old-disks.md): still open.

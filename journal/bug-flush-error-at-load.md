@@ -14,3 +14,4 @@ Independent testing then found that a salvage took such a disk for a true one. S
 
 **Test.** `a_segment_that_cannot_be_flushed_is_loaded_and_is_durable_only_once_it_is_logged_again` and `a_short_read_costs_nothing_and_a_failed_one_is_not_taken_for_the_end` in `enclave/disk/src`,
 and `a_segment_that_was_misread_at_the_start_outlasts_compaction` in its tests.
+[`salvage_ignores_unread_segments`](../testing/bugs/mended/salvage_ignores_unread_segments.py) shows that such a salvage is refused, and that a second one loses nothing once the files can be read.

@@ -12,4 +12,5 @@ The list of users is saved by a thread of its own. The loader fills caches of it
 **Cost.** An idle node makes one small flush a second. A replica reports no registers until it has loaded them all.
 
 **Test.** `a_disk_that_hangs_is_failing_until_it_answers` and `an_idle_disk_is_found_to_fail_and_to_work_again` in `enclave/disk/tests/log/failing_disk.rs`, and `a_load_is_timed_while_it_waits_for_the_disk_and_not_after_it_has_ended`.
-The silence shows only with a disk whose flushes hang, in the script `hung_disk_silences_node`.
+The silence shows only with a disk whose flushes hang, in [`hung_disk_silences_node`](../testing/bugs/mended/hung_disk_silences_node.py).
+A node whose load hangs must still answer the operator in [`hung_read_blocks_resume`](../testing/bugs/mended/hung_read_blocks_resume.py).

@@ -15,3 +15,4 @@ A salvage still waits for a replica that is loading. Empty and old disks load fi
 **The cost.** A member that is left behind must recover afterwards, and after a stop its disk may not match. With a link cut, `stop` and `reset` wait five seconds for it before they begin, and so does a salvage that would have to leave a node out.
 
 **The test.** `scripted/stragglers.rs`, and `every_command_finishes_without_a_node_that_is_cut_off_from_its_peers` in `processes/reset.rs`. The simulator's operator is now told of broken links.
+[`hung_read_blocks_resume`](../testing/bugs/mended/hung_read_blocks_resume.py) has a real node whose reads hang.

@@ -11,3 +11,4 @@
 **What that cost.** A client of the proxy that takes no reply for 10 s, or stays 10 s in mid-request, is now dropped.
 
 **Which test shows it.** `clients_that_never_read_or_never_finish_are_dropped_and_an_idle_one_is_not`, `clients_that_do_not_read_share_a_budget` and `a_client_that_reads_slowly_and_steadily_is_kept_by_a_node_and_by_the_proxy`, in `tools/cli/tests/processes/proxy.rs`.
+A proxy or a node that woke from a long pause also dropped clients that had read everything. The last write mends that too, and [`pause_drops_prompt_clients`](../testing/bugs/mended/pause_drops_prompt_clients.py) shows it.

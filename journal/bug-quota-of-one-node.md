@@ -12,7 +12,7 @@
 
 The alternative was to answer `OOM` as soon as any member is full. But the flag is the host's, so one host could then stop all new registers in its shards.
 
-**Cost.** The full node falls behind, so reads through it take longer. A recovery must copy everything to be safe, so a node that is restarted with too low a quota still goes past it.
+**Cost.** The full node falls behind, so reads through it take longer. A recovery must copy everything to be safe, so a node that is restarted with too low a quota [still goes past it](bug-restart-exceeds-quota.md).
 
 **Test.** `at_the_quota_a_member_takes_the_writes_under_way_and_then_stops_growing` in `enclave/core/tests/replica/requests.rs`,
 and `one_node_at_its_quota_stops_growing_and_no_other_can_then_be_stopped` in `tools/cli/tests/processes/overload.rs`.

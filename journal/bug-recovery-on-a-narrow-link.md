@@ -13,3 +13,4 @@ Any bytes now count as a sign that a link is alive, where it took a whole frame.
 **The cost.** That first page is wasted. The same node now served after 26 s, and 30 MB came for the 25 that it kept. If a member's second witness is slow too, it stays with that one, though a third may be quicker.
 
 **The tests** are `only_a_first_attempt_gives_up_on_a_page_that_is_on_its_way` in `enclave/core/tests/replica/copying.rs`, and those of `enclave/node/src/recovery_loop/awaited.rs`.
+[`slow_link_never_recovers`](../testing/bugs/mended/slow_link_never_recovers.py) plays the case above on real nodes.

@@ -10,7 +10,7 @@
 
 That alone made other users' requests fail with `CLUSTERDOWN`, as a reset did. So a member that was serving now lets requests wait for the first 1.8 s of a fence.
 
-We tried the same step in `rotate --finish`. `a_rotated_password_needs_no_restart` then failed 6 runs of 6, three of them with `UNCERTAIN`. No waiting can avoid that: a write that is under way cannot be told from the one that must be ended. So **`--finish` still lets an earlier write land**, and the runbook says to use `remove` for a leak.
+We tried the same step in `rotate --finish`. `a_rotated_password_needs_no_restart` then failed 6 runs of 6, three of them with `UNCERTAIN`. No waiting can avoid that: a write that is under way cannot be told from the one that must be ended. So **`--finish` [still lets an earlier write land](bug-old-password-writes-late.md)**, and the runbook says to use `remove` for a leak.
 
 **What that cost.** With 5 nodes, 200 shards, 30,000 registers and 4,200 requests a second, a debug build on three cores took 5.3 s for the command, of which 3 s are the lease on peeks. The slowest request took 142 ms, no read failed, and one write was uncertain. Before requests waited for a fence, 502 failed. The command now fails its last step during a move or a halt, and can leave 16 shards frozen for `pawl resume` if it is killed. A member that it does not reach is left in the old epoch, and so is no witness until it has recovered. The audit's `revocation` counted on such a member and halted a shard. It now plays the same faults after `--finish`, and `removal` plays them after `remove`, with that member counted as restarted.
 

@@ -87,7 +87,7 @@ def is_passing(error):
         case redis.ConnectionError() | redis.TimeoutError():
             return True
         # UNCERTAIN is the same doubt. STALE, NOPERM and ERR would only be given again, and
-        # CLUSTERDOWN and OOM need the operator. Fail the payment: never use a remembered key.
+        # CLUSTERDOWN, LOST and OOM need the operator. Fail the payment: never use a remembered key.
         case _:
             return str(error).startswith("UNCERTAIN")
 

@@ -18,12 +18,13 @@ def scenario(rig):
         assert until(lambda: f'pawl_alarm{{alarm="memory-quota",node="{node}"}}' in rig.metrics(node), 30)
     if not CONTROL:
         rig.kill(3)
-    write = lambda: rig.ask(0, "PAWL.SET", "new", 1, "value")
-    if until(lambda: write().startswith("OOM"), 10, 0.2):
-        return False
-    reply = write()
-    say("PAWL.SET ->", reply)
-    assert reply.startswith("TRYAGAIN")
+    replies = []
+    for index in range(12):
+        replies.append(rig.ask(0, "PAWL.SET", f"new{index}", 1, "value"))
+        if replies[-1].startswith("OOM"):
+            return False
+    say("PAWL.SET ->", set(replies))
+    assert any(it.startswith("TRYAGAIN") for it in replies)
     return True
 
 

@@ -146,3 +146,7 @@ The README lists [those that are still open](../README.md#known-issues), and the
 - [A backup that was made during a reset repeated it](bug-backup-during-reset.md).
 - [`certificate` with an empty host spoilt the operator's folder](bug-certificate-empty-host.md).
 - [A retired version that is lifted twice outranks the right disks](bug-mistake-lifted-twice.md).
+- [An old password's write can land after its rotation has finished](bug-old-password-writes-late.md): still open.
+- [A node that is restarted with too low a quota exceeds it](bug-restart-exceeds-quota.md): still open.
+- [With one node at its quota and another down, a write is told only to try again](bug-quota-says-tryagain.md): still open.
+- [An old ledger goes unnoticed when every disk in sight is as old](bug-old-ledger-with-old-disks.md): still open.

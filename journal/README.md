@@ -117,7 +117,8 @@ The README lists [those that are still open](../README.md#known-issues), and the
 - [Lives from before `resume --clone-safe` served a retired version](bug-lives-from-before-the-option.md).
 - [One full disk made `readmit` refuse the other nodes](bug-readmit-behind-full-disk.md).
 - [`readmit` did its work, and then held the ledger for a minute](bug-readmit-waits-a-minute.md).
-- [A removed user's write could land afterwards](bug-removed-users-write-lands.md): a record bears no mark of its user.
+- [A revoked password's write can land afterwards](bug-removed-users-write-lands.md): still open, since the fix that we tried could halt shards.
+- [A reset's clients were told to salvage](bug-reset-advises-salvage.md).
 - [A quota that did not bound its node](bug-quota-of-one-node.md): a full node took every write that its peers had room for, and `--can-stop` counted on it.
 - [A quiet client that had spent its hedges failed reads in a later outage](bug-spent-hedges.md).
 - [A node that died while it was busy failed most of a batch](bug-busy-node-dies.md).
@@ -146,7 +147,6 @@ The README lists [those that are still open](../README.md#known-issues), and the
 - [A backup that was made during a reset repeated it](bug-backup-during-reset.md).
 - [`certificate` with an empty host spoilt the operator's folder](bug-certificate-empty-host.md).
 - [A retired version that is lifted twice outranks the right disks](bug-mistake-lifted-twice.md).
-- [An old password's write can land after its rotation has finished](bug-old-password-writes-late.md): still open.
 - [A node that is restarted with too low a quota exceeds it](bug-restart-exceeds-quota.md): still open.
 - [With one node at its quota and another down, a write is told only to try again](bug-quota-says-tryagain.md): still open.
 - [An old ledger goes unnoticed when every disk in sight is as old](bug-old-ledger-with-old-disks.md): still open.

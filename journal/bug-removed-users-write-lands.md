@@ -1,17 +1,22 @@
-# A removed user's write could land afterwards
+# A revoked password's write can land afterwards
 
-**Who found it.** Independent testing.
+**Found by** independent testing. It is open: we built a fix, and undid it.
 
-**How it showed.** A write reached only one node, which was then cut off. `pawl user remove` succeeded, and the register read as before. Once the network was mended, it changed to the removed user's value.
+**How it shows.** A write reaches only one node, which is then cut off. `pawl user remove` or `rotate --finish` succeeds, and the register reads as before. Once the network is mended, it changes to the value that the old password wrote.
+The write was begun while the password was good, and its sender was told `UNCERTAIN`. The old password can begin no write after the command.
 
-**What caused it.** Members finish any record that they find unsettled, and nothing tells them whose it was. They may not simply drop such a record, since it may be complete.
+**The cause.** Members finish any record that they find unsettled, and nothing tells them whose it was. They may not simply drop such a record, since it may be complete.
 
-**How it was fixed.** The removal of a writer ends by opening a new epoch in every shard, 16 at a time. It does so always, because the host can hold a store in the network while every node looks well.
+**What we tried.** The command ended by opening a new epoch in every shard, as a reset does in one. That ended the write. In `rotate --finish` it failed other users' requests in 6 runs of 6, so it was kept only for `remove`.
+Independent testing then showed that a fence around every shard is too much for a command that is given in a hurry, with nodes perhaps unwell.
 
-That alone made other users' requests fail with `CLUSTERDOWN`, as a reset did. So a member that was serving now lets requests wait for the first 1.8 s of a fence.
+| During or before `user remove` | What followed |
+|---|---|
+| One member is catching up over 2 Mbit/s | No read for 48 to 55 s, beside four sound replicas |
+| One node's disk is full or hung | It was no witness afterwards, so three later restarts halted its shards |
+| Two nodes restart | 16 shards stayed frozen until `pawl resume` |
+| Nothing | `/readyz` failed on every node at once for about 2 s |
 
-We tried the same step in `rotate --finish`. `a_rotated_password_needs_no_restart` then failed 6 runs of 6, three of them with `UNCERTAIN`. No waiting can avoid that: a write that is under way cannot be told from the one that must be ended. So **`--finish` [still lets an earlier write land](bug-old-password-writes-late.md)**, and the runbook says to use `remove` for a leak.
+A halt can end in a salvage, which is worse than the bug. What is left to try is a mark of the list of users on each record, by which members could agree to end a write with no fence. That changes the disk's format and the protocol.
 
-**What that cost.** With 5 nodes, 200 shards, 30,000 registers and 4,200 requests a second, a debug build on three cores took 5.3 s for the command, of which 3 s are the lease on peeks. The slowest request took 142 ms, no read failed, and one write was uncertain. Before requests waited for a fence, 502 failed. The command now fails its last step during a move or a halt, and can leave 16 shards frozen for `pawl resume` if it is killed. A member that it does not reach is left in the old epoch, and so is no witness until it has recovered. The audit's `revocation` counted on such a member and halted a shard. It now plays the same faults after `--finish`, and `removal` plays them after `remove`, with that member counted as restarted.
-
-**Which test shows it.** `a_store_that_is_held_up_until_its_user_has_been_removed_is_refused`, in `tools/cli/tests/processes/revocation.rs`, and the last two tests of `testing/sim/tests/scripted/resets.rs`.
+**The test.** [`revoked_password_writes_late`](../testing/bugs/revoked_password_writes_late.py) is expected to show the write landing.

@@ -14,17 +14,7 @@ from .contract import fails
 
 @scenario("A revoked password stays revoked, whatever is rolled back", "w4 notaries zones")
 def revocation(trial, host):
-    """A rotation is finished while some nodes are cut off. Then as many as may restart do so, with the old list."""
-    revoke_and_roll_back(trial, host, [["rotate", "leaked"], ["rotate", "leaked", "--finish"]], opens_epoch=False)
-
-
-@scenario("A removed user stays shut out, whatever is rolled back", "w4 notaries zones")
-def removal(trial, host):
-    """The same for a writer that is removed. That opens a new epoch, in which the nodes that are cut off are no witnesses."""
-    revoke_and_roll_back(trial, host, [["remove", "leaked"]], opens_epoch=True)
-
-
-def revoke_and_roll_back(trial, host, commands, opens_epoch):
+    """A user is removed while some nodes are cut off. Then as many as may restart do so, with the old list."""
     trial.require(host.operate("user", "add", "leaked", "--role=writer"), "a user can be added")
     leaked = login(trial.target, "leaked")
     host.start_proxy(QUIET_PROXY, "--user=leaked")
@@ -38,12 +28,9 @@ def revoke_and_roll_back(trial, host, commands, opens_epoch):
             for command in (["GET", "secret"], ["SET", "secret", "y"]):
                 trial.expect(all(fails(link, *command) for link in links), f"a revoked user cannot {command[0]} {when}")
 
-    outdated = set(ignorant if opens_epoch else [])
-    victims = trial.most(lambda shard, up: shard.heals(up - outdated), host.others(ignorant))
-    bad = trial.may_spoil()
+    victims, bad = trial.most(Shard.heals, host.others(ignorant)), trial.may_spoil()
     host.cut(ignorant, rest=[*host.others(ignorant), "operator"])
-    for command in commands:
-        trial.require(host.operate("user", *command), "a write quorum is enough to revoke a password")
+    trial.require(host.operate("user", "remove", "leaked"), "a write quorum is enough to remove a user")
     shut_out("at once")
     host.kill(victims)
     host.restore(sorted(set(victims) & set(bad)), old)

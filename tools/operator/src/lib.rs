@@ -19,7 +19,6 @@ pub mod observer;
 mod reach;
 pub mod readmit;
 pub mod rebalance;
-mod renewal;
 pub mod require_format;
 pub mod reset;
 pub mod resume;

@@ -11,7 +11,6 @@ use pawl_resp::LOGIN_LEASE;
 use pawl_trust::Role;
 
 use crate::fleet::Fleet;
-use crate::renewal::renew_epochs;
 use crate::revocation::{self, Confirmation};
 use crate::words;
 
@@ -40,9 +39,7 @@ pub enum Command {
         #[arg(long)]
         finish: bool,
     },
-    /// Remove a user, log out its connections, and end the writes that it has left unfinished
-    ///
-    /// Unless the user could only read, each shard makes its requests wait for a moment.
+    /// Remove a user, and log out its connections
     Remove(Named),
     /// Show the users and what each may do
     List {
@@ -69,13 +66,6 @@ pub enum RoleName {
     Writer,
 }
 
-/// What a revocation does about the writes that the password has sent, and that have not finished.
-#[derive(PartialEq)]
-enum EarlierWrites {
-    Leave,
-    End,
-}
-
 pub fn run(command: Command) -> anyhow::Result<()> {
     match command {
         Command::Add { user, role, prefixes } => grant(&change(&user, |folder, name| {
@@ -99,20 +89,15 @@ pub fn run(command: Command) -> anyhow::Result<()> {
                 folder.finish_rotation(name)?;
                 Ok(format!("The operator's list no longer has the old password of {name}"))
             })?;
-            // A new epoch would leave in doubt the writes of every user that were under way.
-            revoke(&folder, &format!("user rotate {} --finish", user.name), EarlierWrites::Leave)?;
+            revoke(&folder, &format!("user rotate {} --finish", user.name))?;
             Ok(folder.close_rotation(&user.name)?)
         }
         Command::Remove(user) => {
-            let mut writes = EarlierWrites::End;
             let folder = change(&user, |folder, name| {
-                if folder.access.users.iter().any(|it| it.name == name && it.role == Role::Reader) {
-                    writes = EarlierWrites::Leave;
-                }
                 folder.remove_user(name)?;
                 Ok(format!("The operator's list no longer has {name}"))
             })?;
-            revoke(&folder, &format!("user remove {}", user.name), writes)
+            revoke(&folder, &format!("user remove {}", user.name))
         }
         Command::List { dir } => list(&dir),
     }
@@ -151,7 +136,7 @@ fn grant(folder: &OperatorFolder) -> anyhow::Result<()> {
 }
 
 /// Sends a list that takes a right away, and fails unless the host can no longer give it back.
-fn revoke(folder: &OperatorFolder, command: &str, writes: EarlierWrites) -> anyhow::Result<()> {
+fn revoke(folder: &OperatorFolder, command: &str) -> anyhow::Result<()> {
     let (warning, again) =
         ("the old password may still work", words::command(command, &folder.dir));
     let Confirmation { unconfirmed_shards, unconfirmed_nodes } =
@@ -174,14 +159,6 @@ fn revoke(folder: &OperatorFolder, command: &str, writes: EarlierWrites) -> anyh
     if !folder.manifest.insecure_clients {
         // Even if every node has confirmed, since a retired node or a clone may be answering peeks.
         thread::sleep(Duration::from_micros(LOGIN_LEASE));
-        if writes == EarlierWrites::End {
-            renew_epochs(&folder.dir).with_context(|| {
-                format!(
-                    "the old password no longer works, but a write that it sent earlier may still \
-                     take effect. Mend what follows, and run `{again}` again"
-                )
-            })?;
-        }
         ensure!(
             unconfirmed_nodes.is_empty() || !folder.may_have_nodes_without_leases()?,
             "the old password opens no new connection, but {nodes} did not confirm that and may still \

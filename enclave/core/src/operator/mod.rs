@@ -150,12 +150,6 @@ impl Procedure {
         Procedure { reset: Some(record), ..Procedure::new(membership, shard, Goal::Reset) }
     }
 
-    /// A reset of no register, which needs only one gathering. It opens a new epoch, and so decides
-    /// every write that was left unfinished: what the sources lack can no longer take effect.
-    pub fn renew(membership: &Membership, shard: ShardId) -> Procedure {
-        Procedure { has_ended_epoch: true, ..Procedure::new(membership, shard, Goal::Reset) }
-    }
-
     /// On the operator's word that, from now until it ends, each of `alone` is running only once.
     pub fn readmit(membership: &Membership, shard: ShardId, alone: Vec<NodeId>) -> Procedure {
         Procedure { alone, ..Procedure::new(membership, shard, Goal::Readmit) }

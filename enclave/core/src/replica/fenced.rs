@@ -23,7 +23,7 @@ pub(super) struct Fenced {
     /// Of the epoch that it served in, unless it has been outlived.
     pub lives: Option<Lives>,
     since: Micros,
-    /// It was serving until a moment ago, and a reset or a renewal would soon have it serve again.
+    /// It was serving until a moment ago, and a reset would soon have it serve again.
     pub may_be_brief: bool,
     stage: Stage,
     /// Counts the pages that have brought something, and the turns at lifting and lowering.

@@ -175,27 +175,11 @@ fn the_value_of_an_earlier_reset_does_not_mend_a_later_one() {
 }
 
 #[test]
-fn a_write_that_a_renewal_did_not_see_never_takes_effect() {
-    let mut shard = Script::serving(5, 4);
-    assert_eq!(shard.write(1, "one", &ALL), WRITTEN);
-    let late = shard.begin_write(2, "late", &ALL);
-    shard.deliver(Round::Store, &[E]);
-
-    let mut renewal = Procedure::renew(shard.membership(), 0);
-    assert_eq!(shard.carry_on(&mut renewal, &[A, B, C, D]), Step::Done);
-    assert_ne!(shard.finish(late, &ALL), WRITTEN);
-    shard.wait(10_000_000);
-    shard.connect(&ALL);
-    assert_eq!(shard.read(&[D, E]), value("one"));
-    assert_eq!(shard.write(2, "two", &ALL), WRITTEN);
-}
-
-#[test]
 fn a_request_waits_for_a_fresh_fence_and_is_told_of_a_halt_only_by_a_lasting_one() {
     let mut shard = Script::serving(5, 4);
     assert_eq!(shard.write(1, "one", &ALL), WRITTEN);
-    let mut renewal = Procedure::renew(shard.membership(), 0);
-    let fences = shard.next_orders(&mut renewal, &ALL);
+    let mut stop = Procedure::new(shard.membership(), 0, Stop);
+    let fences = shard.next_orders(&mut stop, &ALL);
     shard.obey(&fences, &ALL);
     let halted = Outcome::Failed(Failure::Halted);
     assert_ne!(shard.write(2, "two", &ALL), halted);

@@ -4,11 +4,7 @@ use std::fs;
 use std::thread::sleep;
 use std::time::Duration;
 
-use pawl_chaos::cluster::{Cluster, End, Link, PATIENCE, Plan};
-use pawl_core::{Message, Record, Request, Tag};
-use pawl_plan::OperatorFolder;
-use pawl_trust::NodeFolder;
-use pawl_wire::Frame;
+use pawl_chaos::cluster::{Cluster, End, Link, Plan};
 
 use crate::direct::Direct;
 use crate::logins::{password, tls_client};
@@ -118,14 +114,13 @@ fn a_removal_needs_two_notaries_and_then_outlives_all_five_replicas() {
 fn a_revoked_password_that_is_welcomed_by_a_node_with_an_old_list_gets_no_peek() {
     let host = Host::of(plan(&[]));
     let (cluster, peers, shards) = (&host.cluster, &ALL[1..], 4);
-    succeeds(cluster, "user rotate writer");
     let mut earlier = Direct::connect_with_a_digest(cluster, 0, &host.old_login);
     eventually("a peek", || earlier.can_peek(shards));
 
     cluster.kill(peers);
     cluster.pause(0);
     start(cluster, peers);
-    assert_says(&succeeds(cluster, "user rotate writer --finish"), "Not reached: node 0");
+    assert_says(&succeeds(cluster, "user remove writer"), "Not reached: node 0");
     cluster.kill(peers);
     cluster.unpause(0);
 
@@ -134,46 +129,6 @@ fn a_revoked_password_that_is_welcomed_by_a_node_with_an_old_list_gets_no_peek()
         assert!(!thief.can_peek(shards), "a revoked password was shown a register");
         assert!(!earlier.can_peek(shards), "its open connection was shown a register");
     }
-}
-
-/// This test holds node 4's key, and sends what that node sent before the host held it up.
-#[test]
-fn a_store_that_is_held_up_until_its_user_has_been_removed_is_refused() {
-    let cluster = Host::of(Plan { shards: 1, ..plan(&[]) }).cluster;
-    cluster.kill(&[4]);
-    let coordinator = NodeFolder::open(&cluster.node_dir(4)).unwrap();
-    let operator = OperatorFolder::open(&cluster.dir()).unwrap();
-    let report = survey(&mut link_to(&operator, 0).unwrap()).reports[0];
-    let epoch = report.standing.serving_epoch().unwrap();
-    let is_stored = |key: &[u8]| {
-        let record = Record::new(key, Tag { epoch, counter: 1, ..Tag::NONE }, Some(b"held up"));
-        let request = Request::Store { epoch, record };
-        let store = Message::Request { shard: 0, membership: report.membership, round: 1, request };
-        let mut link = link_to(&coordinator, 0).unwrap();
-        link.socket.set_read_timeout(Some(PATIENCE)).unwrap();
-        link.send(&Frame::Message(store)).unwrap();
-        loop {
-            if let Frame::Message(Message::Reply { reply, .. }) = link.receive().unwrap() {
-                return reply.is_ok();
-            }
-        }
-    };
-    succeeds(&cluster, "user remove reader");
-    assert!(is_stored(b"first"), "a user that could not write is no reason to end the epoch");
-    succeeds(&cluster, "user remove writer");
-    assert!(!is_stored(b"second"));
-}
-
-#[test]
-fn a_removal_that_cannot_end_the_earlier_writes_says_so_and_can_be_run_again() {
-    let host = Host::of(plan(&[]));
-    let cluster = &host.cluster;
-    cluster.kill(&ALL);
-    start(cluster, &ALL);
-    assert_says(&fails(cluster, "user remove writer"), "no longer works, but a write");
-    assert!(!ALL.iter().any(|&node| host.can_log_in(node)));
-    succeeds(cluster, "salvage --yes");
-    assert_says(&succeeds(cluster, "user remove writer"), "revoked for good");
 }
 
 #[test]

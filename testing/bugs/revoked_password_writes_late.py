@@ -1,6 +1,6 @@
-"""A write that was begun with an old password takes effect after `pawl user rotate --finish` has succeeded.
+"""A write that a user began takes effect after `pawl user remove` has succeeded, as it can after `rotate --finish`.
 
-The write reaches only node 4, which is cut off until the command is done. The control gives `pawl user remove` instead.
+The write reaches only node 4, which is cut off until the command is done. In the control the write is sent after the command.
 """
 
 from rig import CONTROL, ip, ips, main, say, short, until
@@ -25,12 +25,13 @@ def scenario(rig):
     rig.must("user", "add", "leaver", "--role", "writer")
     password = (rig.dir / "clients/leaver.password").read_text().strip()
     rig.put(0, "key", 1, "as it should be")
-    if not CONTROL:
-        rig.must("user", "rotate", "leaver")
-    assert until(lambda: strand_write(rig, password), 40)
+    assert CONTROL or until(lambda: strand_write(rig, password), 40)
+    client = rig.client(4, "leaver", password, timeout=30)
     rig.cut([4], OTHERS)
     rig.rule(f"ip daddr {ip(4)} tcp dport {7001 + 3 * 4} drop")
-    rig.must("user", *(["remove", "leaver"] if CONTROL else ["rotate", "leaver", "--finish"]))
+    rig.must("user", "remove", "leaver")
+    if CONTROL:
+        say("PAWL.SET ->", client("PAWL.SET", "key", 2, LATE))
     read = lambda: rig.ask(0, "PAWL.GET", "key", seconds=20)
     assert read() == [1, "as it should be"]
     rig.mend()

@@ -1,6 +1,6 @@
 """A write that was begun with an old password takes effect after `pawl user rotate --finish` has succeeded.
 
-The write reaches only node 4, which is cut off until the command is done. The control gives `pawl user remove` instead.
+The write reaches only node 4, which is cut off until the command is done. In the control the write is done before then.
 """
 
 from rig import CONTROL, ip, ips, main, say, short, until
@@ -25,17 +25,20 @@ def scenario(rig):
     rig.must("user", "add", "leaver", "--role", "writer")
     password = (rig.dir / "clients/leaver.password").read_text().strip()
     rig.put(0, "key", 1, "as it should be")
-    if not CONTROL:
-        rig.must("user", "rotate", "leaver")
+    rig.must("user", "rotate", "leaver")
     assert until(lambda: strand_write(rig, password), 40)
+    read = lambda: rig.ask(0, "PAWL.GET", "key", seconds=20)
+    if CONTROL:
+        rig.mend()
+        assert until(lambda: read() == [2, LATE], 60)
     rig.cut([4], OTHERS)
     rig.rule(f"ip daddr {ip(4)} tcp dport {7001 + 3 * 4} drop")
-    rig.must("user", *(["remove", "leaver"] if CONTROL else ["rotate", "leaver", "--finish"]))
-    read = lambda: rig.ask(0, "PAWL.GET", "key", seconds=20)
-    assert read() == [1, "as it should be"]
+    rig.must("user", "rotate", "leaver", "--finish")
+    before = read()
+    assert isinstance(before, list), before
     rig.mend()
-    has_landed = until(lambda: read() == [2, LATE], 20 if CONTROL else 60)
-    say("once the network is mended:", short(read()))
+    has_landed = until(lambda: read() == [2, LATE], 60) and before != [2, LATE]
+    say(f"after the command: {short(before)}; once the network is mended: {short(read())}")
     return has_landed
 
 

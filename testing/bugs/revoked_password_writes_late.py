@@ -1,6 +1,6 @@
-"""A write that a user began takes effect after `pawl user remove` has succeeded, as it can after `rotate --finish`.
+"""A write that was begun with an old password takes effect after `pawl user rotate --finish` has succeeded, as after `remove`.
 
-The write reaches only node 4, which is cut off until the command is done. In the control the write is sent after the command.
+The write reaches only node 4, which is cut off until the command is done. In the control the write is done before then.
 """
 
 from rig import CONTROL, ip, ips, main, say, short, until
@@ -25,18 +25,20 @@ def scenario(rig):
     rig.must("user", "add", "leaver", "--role", "writer")
     password = (rig.dir / "clients/leaver.password").read_text().strip()
     rig.put(0, "key", 1, "as it should be")
-    assert CONTROL or until(lambda: strand_write(rig, password), 40)
-    client = rig.client(4, "leaver", password, timeout=30)
+    rig.must("user", "rotate", "leaver")
+    assert until(lambda: strand_write(rig, password), 40)
+    read = lambda: rig.ask(0, "PAWL.GET", "key", seconds=20)
+    if CONTROL:
+        rig.mend()
+        assert until(lambda: read() == [2, LATE], 60)
     rig.cut([4], OTHERS)
     rig.rule(f"ip daddr {ip(4)} tcp dport {7001 + 3 * 4} drop")
-    rig.must("user", "remove", "leaver")
-    if CONTROL:
-        say("PAWL.SET ->", client("PAWL.SET", "key", 2, LATE))
-    read = lambda: rig.ask(0, "PAWL.GET", "key", seconds=20)
-    assert read() == [1, "as it should be"]
+    rig.must("user", "rotate", "leaver", "--finish")
+    before = read()
+    assert isinstance(before, list), before
     rig.mend()
-    has_landed = until(lambda: read() == [2, LATE], 20 if CONTROL else 60)
-    say("once the network is mended:", short(read()))
+    has_landed = until(lambda: read() == [2, LATE], 60) and before != [2, LATE]
+    say(f"after the command: {short(before)}; once the network is mended: {short(read())}")
     return has_landed
 
 

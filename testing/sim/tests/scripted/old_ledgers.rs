@@ -4,7 +4,7 @@ use pawl_core::Goal::{Readmit, Resume, Salvage, Stop};
 use pawl_core::{Ledger, Obstacle, Procedure, Record, Step, Tag};
 use pawl_sim::script::*;
 
-use crate::{WRITTEN, value};
+use crate::{WRITTEN, reset_to_version_1, value};
 
 const OLD: Step = Step::Blocked(Obstacle::OldLedger);
 
@@ -90,6 +90,16 @@ fn a_ledger_that_shares_an_epoch_with_another_copy_neither_stops_nor_overwrites_
     assert_eq!(shard.operate(Resume, &ALL), Step::Blocked(Obstacle::WrittenSinceStop));
     assert_eq!(shard.operate(Salvage, &ALL), Step::Done);
     assert_eq!(shard.read(&[A, E]), value("new"));
+}
+
+#[test]
+fn a_ledger_that_lacks_a_reset_is_found_out_by_its_record_though_no_client_has_written() {
+    let mut shard = Script::serving(5, 4);
+    let backup = shard.ledger.clone();
+    reset_to_version_1(&mut shard);
+    shard.roll_back(&ALL, &shard.disks());
+    shard.ledger = backup;
+    assert_eq!(shard.operate(Salvage, &ALL), OLD);
 }
 
 #[test]

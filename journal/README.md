@@ -138,3 +138,5 @@ A page tells what was known when it was written. [The documents](../docs) tell w
 - [`resume --clone-safe` revived lives without a roll](bug-old-vouch-passes-clone-check.md).
 - [A client that had met many stalls failed reads when two replicas died](bug-second-dead-replica.md).
 - [A pipeline was told to try again by a shard that was halted](bug-tryagain-in-a-halt.md).
+- [A recovery stayed with its second slow witness](bug-recovery-stays-with-a-slow-witness.md): it now leaves for any witness that owes its node no page.
+- [A stop gave up on a gathering that copied only values](bug-stop-gives-up-on-values.md): values now count as progress.

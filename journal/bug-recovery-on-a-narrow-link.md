@@ -7,9 +7,9 @@
 **The cause.** A member waited at most 2 s for a page, and threw away one that came later. Every shard had a page in flight, so each retry queued behind the pages that had been given up.
 
 **The fix.** A link keeps its order, so the node knows whether a page is still on its way: its link is open, has carried bytes in the last 3 s, and has brought no page that was asked for later.
-A member now waits for such a page, in a recovery, a gathering, a catch-up and a search. Only its first attempt still ends after 250 ms, since the narrow link may be that one witness's.
+A member now waits for such a page, in a recovery, a gathering, a catch-up and a search. The narrow link may be that one witness's, so a recovery [may still leave it](bug-recovery-stays-with-a-slow-witness.md).
 Any bytes now count as a sign that a link is alive, where it took a whole frame.
 
-**The cost.** That first page is wasted. The same node now served after 26 s, and 30 MB came for the 25 that it kept. If a member's second witness is slow too, it stays with that one, though a third may be quicker.
+**The cost.** The page of a witness that is left is wasted. The same node now served after 26 s, and 32 MB came, for 25 MB of values.
 
-**The tests** are `only_a_first_attempt_gives_up_on_a_page_that_is_on_its_way` in `enclave/core/tests/replica/copying.rs`, and those of `enclave/node/src/recovery_loop/awaited.rs`.
+**The tests** are `enclave/core/tests/replica/narrow_links.rs`, and those of `enclave/node/src/recovery_loop/awaited.rs`.

@@ -21,6 +21,11 @@ pub trait Outbox {
     fn is_page_coming(&self, _round: RoundId) -> bool {
         false
     }
+
+    /// Whether a page from this peer, for whichever shard, is on its way to this node.
+    fn owes_a_page(&self, _peer: NodeId) -> bool {
+        false
+    }
 }
 
 impl Outbox for Vec<(NodeId, Message)> {

@@ -167,12 +167,16 @@ impl Fenced {
 
     pub fn on_page(&mut self, arrival: &mut Arrival) {
         if let Stage::Gathering { transfer: Some(transfer), rivals, .. } = &mut self.stage {
-            let (before, rebuild) = (self.rebuild.proven().digest(), &mut self.rebuild);
+            // A digest says nothing of values, and they may be all that there is to copy.
+            let stock = |table: &Table| {
+                (table.digest(), table.totals().bare, table.totals().settled_values)
+            };
+            let (before, rebuild) = (stock(self.rebuild.proven()), &mut self.rebuild);
             match rivals {
                 Some(found) => transfer.on_page(arrival, &mut Rivals { rebuild, found }),
                 None => transfer.on_page(arrival, rebuild),
             }
-            let has_learnt = self.rebuild.proven().digest() != before;
+            let has_learnt = stock(self.rebuild.proven()) != before;
             self.progress = self.progress.saturating_add(has_learnt.into());
         }
     }

@@ -6,8 +6,7 @@ use crate::{Log, Message, Micros, NodeId, Page, Pull, RoundId, ShardId, Source};
 
 /// How long a first attempt waits for a page. Each failure doubles it, a few times.
 ///
-/// A first attempt ends then in any case, since another peer may be quicker. If that one is slow too, the
-/// narrow link is likely to be this node's own. So a later attempt waits for any page that is on its way.
+/// A page that is known to be on its way is not late but slow, and fails no attempt.
 const PATIENCE: Micros = 250_000;
 
 pub(super) struct Arrival<'a> {
@@ -47,8 +46,7 @@ impl Puller {
     /// If the last page has come, asks for the `next`, which is `None` when there is no more.
     pub fn poll(&mut self, context: &mut Context, next: impl FnOnce() -> Option<Pull>) -> Progress {
         let is_overdue = |(round, deadline)| {
-            is_due(deadline, self.patience, context.now)
-                && !(self.patience > PATIENCE && context.out.is_page_coming(round))
+            is_due(deadline, self.patience, context.now) && !context.out.is_page_coming(round)
         };
         if self.is_refused {
             return Progress::Refused;
@@ -64,6 +62,15 @@ impl Puller {
         self.waiting = Some((round, context.now.saturating_add(self.patience)));
         context.out.send(self.peer, Message::Pull { round, shard, source: self.source, pull });
         Progress::Running
+    }
+
+    /// Whether a page has been on its way for [`PATIENCE`], doubled so many times.
+    pub fn is_slow(&self, doublings: u32, context: &Context) -> bool {
+        self.waiting.is_some_and(|(round, deadline)| {
+            let waited = context.now.abs_diff(deadline.saturating_sub(self.patience));
+            waited >= PATIENCE.saturating_mul(Micros::saturating_pow(2, doublings))
+                && context.out.is_page_coming(round)
+        })
     }
 
     /// Takes the page out of `arrival`, if it is the one that is awaited.

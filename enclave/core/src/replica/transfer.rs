@@ -60,6 +60,10 @@ impl Transfer {
         self.puller.peer
     }
 
+    pub fn is_slow(&self, doublings: u32, context: &Context) -> bool {
+        self.puller.is_slow(doublings, context)
+    }
+
     pub fn buckets_left(&self) -> Option<usize> {
         self.buckets.as_ref().map(Vec::len)
     }

@@ -17,6 +17,8 @@ pub(super) struct Witnesses {
     given: Voters,
     transfer: Option<Transfer>,
     failures: u32,
+    /// How often it has left a slow witness, and so wasted a page.
+    departures: u32,
     are_too_few: bool,
 }
 
@@ -57,15 +59,16 @@ impl Witnesses {
         settings: &Settings,
         context: &mut Context,
     ) -> bool {
+        let mut left = self.witness_to_leave(epoch, peers, context);
+        if left.is_some() {
+            (self.transfer, self.departures) = (None, self.departures + 1);
+        }
         while !context.membership.is_read_quorum(|node| self.heard.contains(node)) {
             if self.transfer.is_none() {
-                let serving =
-                    peers.iter().filter(|it| it.1.standing.serving_epoch() == Some(epoch));
-                self.transfer =
-                    self.choose(serving.map(|it| it.0).collect(), context).map(|peer| {
-                        let puller = Puller::new(peer, context.serving_in(epoch), self.failures);
-                        Transfer::new(puller, settings)
-                    });
+                self.transfer = self.choose(epoch, peers, left.take(), context).map(|peer| {
+                    let puller = Puller::new(peer, context.serving_in(epoch), self.failures);
+                    Transfer::new(puller, settings)
+                });
             }
             let Some(transfer) = &mut self.transfer else { return false };
             match transfer.poll(context) {
@@ -80,23 +83,63 @@ impl Witnesses {
         true
     }
 
+    /// A slow witness is left for one that owes this node no page. If there is none, the
+    /// narrow link is likely to be this node's own, and a new page would only queue behind the old.
+    /// Each departure doubles the wait before the next, so that in the end some witness is quick enough.
+    fn witness_to_leave(
+        &self,
+        epoch: Epoch,
+        peers: &[(NodeId, Report)],
+        context: &Context,
+    ) -> Option<NodeId> {
+        let slow = self.transfer.as_ref().filter(|it| it.is_slow(self.departures, context))?.peer();
+        let next = self.next(epoch, peers, Some(slow), context);
+        // It asks the next at once, or all of this node's shards would leave for the same idle witness.
+        let is_free = |next| next != slow && !context.must_wait && !context.out.owes_a_page(next);
+        // With too few in sight it must find that it lacks witnesses, and say so.
+        next.is_none_or(is_free).then_some(slow)
+    }
+
     /// Starts only when the end is in sight, so that a disk which the operator may need as it is
     /// does not change while the shard is halted.
-    fn choose(&mut self, mut serving: Vec<NodeId>, context: &Context) -> Option<NodeId> {
+    fn choose(
+        &mut self,
+        epoch: Epoch,
+        peers: &[(NodeId, Report)],
+        left: Option<NodeId>,
+        context: &Context,
+    ) -> Option<NodeId> {
+        let next = self.next(epoch, peers, left, context);
+        self.are_too_few = next.is_none();
+        if self.are_too_few {
+            // Credit from a witness that has since restarted could still bring this member back,
+            // after its report had helped to declare the shard halted. The records are kept.
+            self.heard = self.given.clone();
+        }
+        next
+    }
+
+    /// The first of those that would complete a read quorum. After it has `left` one, the idle come first.
+    fn next(
+        &self,
+        epoch: Epoch,
+        peers: &[(NodeId, Report)],
+        left: Option<NodeId>,
+        context: &Context,
+    ) -> Option<NodeId> {
         let Context { me, membership, .. } = context;
+        let serving = peers.iter().filter(|it| it.1.standing.serving_epoch() == Some(epoch));
+        let mut serving = Vec::from_iter(serving.map(|it| it.0));
         serving.retain(|&peer| peer != me.node && !self.heard.contains(peer));
         // Each kind turns to its own, so that refilling a notary takes nothing from the replicas.
         let wants_notaries =
             me.is_notary == (self.failures / FAILURES_WITH_ONE_KIND).is_multiple_of(2);
         let is_preferred = |peer| membership.is_notary(peer) == wants_notaries;
         context.prefer(&mut serving, self.failures as usize, is_preferred);
-        let needed = membership.complete_read_quorum(|node| self.heard.contains(node), &serving);
-        self.are_too_few = needed.is_none();
-        if self.are_too_few {
-            // Credit from a witness that has since restarted could still bring this member back,
-            // after its report had helped to declare the shard halted. The records are kept.
-            self.heard = self.given.clone();
+        if let Some(left) = left {
+            serving.sort_by_key(|&peer| peer == left || context.out.owes_a_page(peer));
         }
+        let needed = membership.complete_read_quorum(|node| self.heard.contains(node), &serving);
         needed?.first().copied()
     }
 }

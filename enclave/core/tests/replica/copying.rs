@@ -90,29 +90,6 @@ fn a_replica_turns_to_the_notaries_when_the_replicas_keep_failing_it() {
 }
 
 #[test]
-fn only_a_first_attempt_gives_up_on_a_page_that_is_on_its_way() {
-    struct NarrowLink(Vec<NodeId>);
-    impl pawl_core::Outbox for NarrowLink {
-        fn send(&mut self, to: NodeId, _: Message) {
-            self.0.push(to);
-        }
-
-        fn is_page_coming(&self, _: pawl_core::RoundId) -> bool {
-            true
-        }
-    }
-    let reports = [1, 2].map(|it| (it, Rig::serving(it, &[]).report()));
-    let (mut rig, mut link) = (Rig::recovering(ME, &[]), NarrowLink(Vec::new()));
-    for second in 0..60 {
-        rig.replica.poll(second * 1_000_000, &reports, false, &rig.disk, &mut link);
-    }
-    assert_eq!(link.0, [1, 2]);
-
-    rig.replica.poll(60_000_000, &reports, false, &rig.disk, &mut rig.asked);
-    assert_eq!(rig.asked.len(), 1);
-}
-
-#[test]
 fn a_replica_moves_on_from_a_witness_that_has_failed_it() {
     let peers = [1, 2].map(|it| (it, Rig::serving(it, &[])));
     let mut rig = Rig::recovering(ME, &[]);

@@ -19,6 +19,21 @@ fn a_higher_bare_tag_on_the_disk_does_not_stand_in_for_the_witnesses() {
 }
 
 #[test]
+fn a_gathering_that_copies_only_values_shows_progress() {
+    let (mut rig, mut peers) =
+        (Rig::serving(ME, &[bare(KEY, 1)]), [(1, Rig::serving(1, &[record(1)]))]);
+    for member in [&mut rig, &mut peers[0].1] {
+        member.obey(EPOCH + 1, Action::Fence { abandoned: Vec::new() });
+    }
+    rig.obey(EPOCH + 1, Action::Gather { sources: vec![ME, 1], lift_below: None, reset: None });
+    let before = rig.report();
+    (0..10).for_each(|_| rig.exchange(&mut peers));
+    let after = rig.report();
+    assert_eq!((before.lost, after.lost, after.digest), (1, 0, before.digest));
+    assert_eq!(after.obeyed, before.obeyed + 1);
+}
+
+#[test]
 fn a_replica_searches_for_lost_values_before_it_serves() {
     // A notary of release 0.2 answers as a replica that has only the bare tag does.
     let mut peers = Vec::from([5, 6].map(|it| (it, Rig::serving(1, &[bare(KEY, 1)]))));

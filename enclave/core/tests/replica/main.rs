@@ -3,6 +3,7 @@
 
 mod copying;
 mod lost;
+mod narrow_links;
 mod requests;
 
 use std::cell::Cell;

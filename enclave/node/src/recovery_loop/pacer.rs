@@ -90,12 +90,16 @@ impl Outbox for CountingOutbox<'_> {
         self.links.send(to, message);
         if let Some(link) = self.links.hearing(to) {
             self.pacer.awaited.on_pull(to, round, link, self.links.now);
-            self.node.pages_coming.lock().insert(round);
+            self.node.pages_coming.lock().insert(round, to);
         }
     }
 
     fn is_page_coming(&self, round: RoundId) -> bool {
-        self.node.pages_coming.lock().contains(&round)
+        self.node.pages_coming.lock().contains_key(&round)
+    }
+
+    fn owes_a_page(&self, peer: NodeId) -> bool {
+        self.node.pages_coming.lock().values().any(|&witness| witness == peer)
     }
 }
 

@@ -10,7 +10,7 @@ mod throttle;
 mod view;
 mod worker_count;
 
-use std::collections::{HashMap, HashSet};
+use std::collections::HashMap;
 use std::mem::Discriminant;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::SeqCst};
@@ -50,7 +50,7 @@ pub(crate) struct Node {
     pub reach: Reach,
     pub recovery_plan: RwLock<RecoveryPlan>,
     /// The pulls whose pages are on their way. One recovery loop may poll a shard for which another asked.
-    pub pages_coming: Mutex<HashSet<RoundId>>,
+    pub pages_coming: Mutex<HashMap<RoundId, NodeId>>,
     pub peer_restarts: Mutex<PeerRestarts>,
     /// So that one kind of refusal in the log hides no other.
     pub refusals: Mutex<HashMap<RefusalKind, Throttle>>,

@@ -140,3 +140,4 @@ A page tells what was known when it was written. [The documents](../docs) tell w
 - [A pipeline was told to try again by a shard that was halted](bug-tryagain-in-a-halt.md).
 - [A recovery stayed with its second slow witness](bug-recovery-stays-with-a-slow-witness.md): it now leaves for any witness that owes its node no page.
 - [A stop gave up on a gathering that copied only values](bug-stop-gives-up-on-values.md): values now count as progress.
+- [With one lost register, no node was ready while any member was off](bug-one-lost-register-unreadies-all.md): what a member has shown is now remembered.

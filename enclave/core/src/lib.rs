@@ -58,8 +58,8 @@ pub use read_rule::{Reading, Readings, Verdict};
 pub use record::{Epoch, Key, MAX_KEY_BYTES, MAX_VALUE_BYTES, MAX_VERSION, Record, Tag};
 pub use replica::{Cache, Replica, Response};
 pub use report::{
-    Report, ShardState, Standing, awaiting_readmission, is_partly_frozen, is_seeking_values,
-    latest_lives, lost_registers, serving_peers,
+    Report, ShardState, Standing, awaiting_readmission, is_partly_frozen, latest_lives,
+    lost_registers, serving_peers,
 };
 pub use roll::{Life, Roll};
 pub use settings::{BUCKETS, Settings};

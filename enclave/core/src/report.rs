@@ -137,23 +137,6 @@ pub fn lost_registers(membership: &Membership, reports: &[(NodeId, Report)]) -> 
     reports.iter().filter(|(node, _)| counts(node)).map(|(_, it)| it.lost).min().unwrap_or(0)
 }
 
-/// Whether this member serves without values that another may have. One that is away, or has not
-/// recovered, has not shown that it lacks them too.
-pub fn is_seeking_values(
-    membership: &Membership,
-    me: NodeId,
-    reports: &[(NodeId, Report)],
-) -> bool {
-    let serving =
-        |node| reports.iter().find(|it| it.0 == node && it.1.standing.serving_epoch().is_some());
-    let lacked = serving(me).map_or(0, |(_, own)| own.lost);
-    let lacks_as_many = |&node: &NodeId| {
-        let is_empty = |report: &Report| membership.is_notary(node) && report.kept_values == 0;
-        serving(node).is_some_and(|(_, report)| report.lost >= lacked || is_empty(report))
-    };
-    lacked > 0 && !membership.members().iter().all(lacks_as_many)
-}
-
 /// The members that wait to be admitted, if the shard will not write again without the operator or a
 /// member that is out of reach. One that is recovering may have been admitted already. But a recovery
 /// ends with a flush, so a replica among `failing_disks` is not on its way.

@@ -420,6 +420,14 @@ impl Replica {
         matches!(&self.state, State::Serving(serving) if serving.is_copying())
     }
 
+    /// Whether it serves without values that another member may have. One that it has not seen serve
+    /// has not shown that it lacks them too.
+    pub fn is_seeking_values(&self) -> bool {
+        let State::Serving(serving) = &self.state else { return false };
+        let mut peers = self.membership.members().iter().filter(|&&node| node != self.me.node);
+        peers.any(|&peer| serving.may_find_a_value_at(peer))
+    }
+
     pub fn is_serving(&self) -> bool {
         matches!(self.state, State::Serving(_))
     }

@@ -3,11 +3,15 @@
 //! The tag came from a witness, so the peer that is searched need not be one. It supplies only
 //! bytes, and may do so from a disk that nobody has verified: a tag names exactly one record.
 
+use std::collections::BTreeMap;
+
 use super::Context;
 use super::pull::{Arrival, Progress, Puller};
 use super::transfer::Target;
 use crate::table::Table;
-use crate::{Epoch, Key, Log, NodeId, Page, Pull, Record, ShardId, Source, Tag};
+use crate::{
+    Epoch, Key, Log, Membership, NodeId, Page, Pull, Record, Report, ShardId, Source, Tag,
+};
 
 #[derive(Clone, Hash)]
 pub(super) struct Search {
@@ -40,6 +44,26 @@ impl Search {
         for record in &records {
             mend(target, record, self.epoch, arrival.shard, arrival.log);
         }
+    }
+}
+
+/// How many values each of the other members lacked when it was last seen to serve.
+///
+/// One that goes away is remembered. Otherwise a register that is lost for good would have every
+/// member look for it again, and no node be ready, whenever any one was off.
+#[derive(Clone, Default, Hash)]
+pub(super) struct Lacks(BTreeMap<NodeId, u64>);
+
+impl Lacks {
+    pub fn note(&mut self, peers: &[(NodeId, Report)], membership: &Membership) {
+        for (peer, report) in peers.iter().filter(|it| it.1.standing.serving_epoch().is_some()) {
+            let is_empty = membership.is_notary(*peer) && report.kept_values == 0;
+            self.0.insert(*peer, if is_empty { u64::MAX } else { report.lost });
+        }
+    }
+
+    pub fn is_shown(&self, peer: NodeId, count: u64) -> bool {
+        self.0.get(&peer).is_some_and(|&lacked| lacked >= count)
     }
 }
 

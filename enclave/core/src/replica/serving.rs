@@ -4,7 +4,7 @@ use super::lives::Lives;
 use super::pull::{Arrival, Progress, Puller};
 use super::quota::Quota;
 use super::rebuild::Rebuild;
-use super::search::Search;
+use super::search::{Lacks, Search};
 use super::transfer::{Target, Transfer};
 use super::witnesses::Witnesses;
 use super::{Context, Me};
@@ -38,6 +38,7 @@ pub(super) struct Serving {
     search: Option<(Search, NodeId, Stock)>,
     /// The other members that have been searched for this one's lost registers.
     searched: Vec<Stock>,
+    lacks: Lacks,
     /// The ballot of the last order of a move that has been carried out.
     pub obeyed: Epoch,
     copy: Option<Box<Copying>>,
@@ -69,6 +70,7 @@ impl Serving {
             catch_ups: 0,
             search: None,
             searched: Vec::new(),
+            lacks: Lacks::default(),
             obeyed: 0,
             copy: None,
 
@@ -195,6 +197,11 @@ impl Serving {
         }
     }
 
+    pub fn may_find_a_value_at(&self, peer: NodeId) -> bool {
+        let lacked = self.table.totals().bare.into();
+        lacked > 0 && !self.lacks.is_shown(peer, lacked)
+    }
+
     /// Does the background work.
     pub fn poll(&mut self, peers: &[(NodeId, Report)], context: &mut Context) {
         self.carry_on_copying(peers, context);
@@ -288,9 +295,10 @@ impl Serving {
     /// Looks for lost registers wherever it has not looked yet, as on a disk that has come back.
     fn search(&mut self, peers: &[(NodeId, Report)], context: &mut Context) {
         if self.table.totals().bare == 0 {
-            (self.search, self.searched) = (None, Vec::new());
+            (self.search, self.searched, self.lacks) = Default::default();
             return;
         }
+        self.lacks.note(peers, context.membership);
         let stock = |report: &Report| (report.incarnation, report.lost);
         self.searched.retain(|&seen| peers.iter().any(|(_, report)| stock(report) == seen));
         loop {

@@ -9,7 +9,7 @@ mod overview;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
-use pawl_core::{ShardId, is_seeking_values};
+use pawl_core::ShardId;
 use pawl_metrics::{Metrics, Page};
 
 use self::overview::Overview;
@@ -51,10 +51,8 @@ fn why_not_ready(node: &Node) -> Option<String> {
     };
     let held = Vec::from_iter(layout.manifest().shard_ids().filter(has_seat));
     let waiting = held.iter().filter(|&&shard| !node.shards.is_serving(shard)).count();
-    let is_seeking = |&&shard: &&ShardId| {
-        let reports = node.view.read().reports(shard, &layout.settings);
-        is_seeking_values(layout.settings.membership(shard), node.id, &reports)
-    };
+    let is_seeking =
+        |&&shard: &&ShardId| node.shards.with(shard, |it| it.is_seeking_values()) == Some(true);
     if node.is_stopping.load(Relaxed) {
         Some("stopping\n".into())
     } else if held.is_empty() && !node.view.read().confirms_manifest(layout.serial()) {

@@ -254,6 +254,10 @@ impl Script {
         self.nodes[usize::from(node)].is_serving(0)
     }
 
+    pub fn is_seeking_values(&self, node: NodeId) -> bool {
+        self.nodes[usize::from(node)].replicas.iter().flatten().any(|it| it.is_seeking_values())
+    }
+
     pub fn reports(&self, nodes: &[NodeId]) -> Vec<(NodeId, Report)> {
         nodes
             .iter()

@@ -2,7 +2,7 @@
 //! on disks, and have the same digests as their records. A, B and C share a rack.
 
 use pawl_core::Goal::{Resume, Salvage, Stop};
-use pawl_core::{NodeId, Obstacle, Step, is_seeking_values};
+use pawl_core::{NodeId, Obstacle, Step};
 use pawl_sim::Image;
 use pawl_sim::script::*;
 
@@ -27,7 +27,7 @@ fn a_notary_that_serves_without_a_value_goes_on_searching() {
     let mut shard = with_old_notaries();
     shard.upgrade(N1);
     shard.connect(&NOTARIES);
-    assert!(shard.is_serving(N1) && is_seeking(&shard, N1, &NOTARIES));
+    assert!(shard.is_serving(N1) && shard.is_seeking_values(N1));
 
     shard.connect(&[A, N1]);
     assert_eq!(lost(&shard, N1), 0);
@@ -36,11 +36,25 @@ fn a_notary_that_serves_without_a_value_goes_on_searching() {
 #[test]
 fn a_member_seeks_a_value_until_every_other_has_shown_that_it_lacks_it() {
     let mut shard = left_on_e();
-    assert!(is_seeking(&shard, A, &ALL_BUT_E) && is_seeking(&shard, A, &EVERYONE));
+    assert!(shard.is_seeking_values(A));
 
     shard.restart(E, EMPTY);
+    shard.connect(&[A, E]);
+    assert!(!shard.is_serving(E) && shard.is_seeking_values(A));
     shard.connect(&EVERYONE);
-    assert!(lost(&shard, A) == 1 && !is_seeking(&shard, A, &EVERYONE));
+    assert!(lost(&shard, A) == 1 && !shard.is_seeking_values(A));
+}
+
+#[test]
+fn a_value_that_is_lost_for_good_is_not_sought_again_when_a_member_goes_away() {
+    let mut shard = left_on_e();
+    shard.restart(E, EMPTY);
+    shard.connect(&EVERYONE);
+    shard.restart(E, shard.disk(E));
+    for reached in [&ALL_BUT_E[..], &[A, E]] {
+        shard.connect(reached);
+        assert!(lost(&shard, A) == 1 && !shard.is_seeking_values(A));
+    }
 }
 
 #[test]
@@ -155,8 +169,4 @@ fn lost_beneath_version_5(goal: pawl_core::Goal) -> (Script, Image) {
 
 fn lost(shard: &Script, node: NodeId) -> u64 {
     shard.reports(&[node])[0].1.lost
-}
-
-fn is_seeking(shard: &Script, node: NodeId, reached: &[NodeId]) -> bool {
-    is_seeking_values(shard.membership(), node, &shard.reports(reached))
 }

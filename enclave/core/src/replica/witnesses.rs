@@ -19,6 +19,7 @@ pub(super) struct Witnesses {
     failures: u32,
     /// How often it has left a slow witness, and so wasted a page.
     departures: u32,
+    found_slow: Voters,
     are_too_few: bool,
 }
 
@@ -60,7 +61,8 @@ impl Witnesses {
         context: &mut Context,
     ) -> bool {
         let mut left = self.witness_to_leave(epoch, peers, context);
-        if left.is_some() {
+        if let Some(slow) = left {
+            self.found_slow.insert(slow);
             (self.transfer, self.departures) = (None, self.departures + 1);
         }
         while !context.membership.is_read_quorum(|node| self.heard.contains(node)) {
@@ -119,7 +121,7 @@ impl Witnesses {
         next
     }
 
-    /// The first of those that would complete a read quorum. After it has `left` one, the idle come first.
+    /// The first of those that would complete a read quorum. After it has `left` one, the idle and untried come first.
     fn next(
         &self,
         epoch: Epoch,
@@ -137,7 +139,8 @@ impl Witnesses {
         let is_preferred = |peer| membership.is_notary(peer) == wants_notaries;
         context.prefer(&mut serving, self.failures as usize, is_preferred);
         if let Some(left) = left {
-            serving.sort_by_key(|&peer| peer == left || context.out.owes_a_page(peer));
+            let is_busy = |peer| context.out.owes_a_page(peer);
+            serving.sort_by_key(|&it| (it == left, is_busy(it), self.found_slow.contains(it)));
         }
         let needed = membership.complete_read_quorum(|node| self.heard.contains(node), &serving);
         needed?.first().copied()

@@ -58,9 +58,16 @@ impl Links {
 
 #[test]
 fn a_replica_leaves_every_slow_witness_for_a_read_quorum_of_quick_ones() {
-    let delay = |node| if membership().is_notary(node) { 0 } else { 60 * SECOND };
-    let mut links = Links::new(delay, &[1, 2]);
-    assert!(links.refill(&[1, 2, 5, 6], 2 * SECOND), "it asked {:?}", links.asked);
+    let delay = |node| if node < 6 { 60 * SECOND } else { 0 };
+    let mut links = Links::new(delay, &[1, 2, 5]);
+    assert!(links.refill(&[1, 2, 5, 6, 7], 2 * SECOND), "it asked {:?}", links.asked);
+}
+
+#[test]
+fn a_replica_leaves_a_second_slow_witness_that_had_seemed_idle() {
+    let delay = |node| if node < 6 { 60 * SECOND } else { 0 };
+    let mut links = Links::new(delay, &[]);
+    assert!(links.refill(&[1, 2, 5, 6, 7], 5 * SECOND), "it asked {:?}", links.asked);
 }
 
 #[test]

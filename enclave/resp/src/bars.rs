@@ -2,12 +2,13 @@
 //!
 //! A cluster client sends a refused command again by itself, after the rest of its pipeline. So whatever
 //! is behind that command on its keys must be refused too. A command is behind it unless the client can
-//! have read the refusal before sending it. One that is still on its way could not be told from that, so a
-//! refusal is withheld until the input has paused.
+//! have read the refusal before sending it. So a bar ends at a place in the input: the end of what had
+//! arrived when the refusal left. That must be the end of the pipeline too, so the refusal is withheld
+//! while more seems to be on its way.
 
 use std::collections::HashMap;
 
-use pawl_core::{Micros, TARGET};
+use pawl_core::{DEAD_CONNECTION, Micros, TARGET};
 
 use crate::command::Keyed;
 use crate::refusal::Refusal;
@@ -18,25 +19,50 @@ const MAX_KEYS: usize = 1024;
 const PAUSE: Micros = 2 * TARGET;
 /// A connection that many callers share may never pause.
 const LONGEST_WITHHELD: Micros = 5 * PAUSE;
+/// It may even be in midstream all the time, if its link or this server is the bottleneck.
+const LONGEST_OPEN: Micros = DEAD_CONNECTION;
 
 #[derive(Default)]
 pub struct Bars {
     /// By the key's hash.
     of_keys: HashMap<u64, Bar>,
     of_all: Option<Bar>,
-    /// A bar has been set since replies last left.
-    is_new: bool,
+    /// See [`crate::Session::on_held_up`].
+    of_writes: Option<End>,
+    /// No bar ends before this place.
+    first_end: u64,
+    /// The last that was seen, and when it changed.
+    arrival: Option<(Arrival, Micros)>,
+    midstream_at: Micros,
     withheld_since: Option<Micros>,
+}
+
+/// How far a connection's input has come.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub struct Arrival {
+    /// No fewer than have reached this machine, read or not.
+    pub bytes: u64,
+    /// The client has certainly sent more, or is kept from it by a full socket.
+    pub is_midstream: bool,
 }
 
 #[derive(Clone, Copy)]
 struct Bar {
-    /// The refusal has been given once this many of the pipeline's commands have been answered.
-    given_after: u64,
+    end: End,
     /// What the commands that have failed have in common.
     kind: Kind,
     /// The key's shard is halted, which is what the commands behind must be told too.
     is_halted: bool,
+}
+
+#[derive(Clone, Copy)]
+enum End {
+    /// The refusal is ready once this many of the pipeline's commands have been answered.
+    AfterAnswers(u64),
+    /// It has been ready since then.
+    Open(Micros),
+    /// Commands that begin at this place in the input, or later, are not barred.
+    At(u64),
 }
 
 /// Reads may run in any order among themselves, and versioned writes end the same in any order.
@@ -50,8 +76,10 @@ pub enum Kind {
 }
 
 impl Bars {
-    pub fn set(&mut self, key_hash: u64, given_after: u64, kind: Kind, is_halted: bool) {
-        let new = Bar { given_after, kind, is_halted: false };
+    /// `given_after` is `None` for a command that was itself barred. That does not prolong a bar, or a
+    /// steady stream of reads would never be let through again.
+    pub fn set(&mut self, key_hash: u64, given_after: Option<u64>, kind: Kind, is_halted: bool) {
+        let new = Bar { end: End::AfterAnswers(0), kind, is_halted: false };
         let bar = if self.of_keys.len() < MAX_KEYS || self.of_keys.contains_key(&key_hash) {
             let bar = self.of_keys.entry(key_hash).or_insert(new);
             bar.is_halted |= is_halted;
@@ -59,20 +87,59 @@ impl Bars {
         } else {
             self.of_all.get_or_insert(new)
         };
-        bar.given_after = bar.given_after.max(given_after);
+        if let Some(count) = given_after {
+            let earlier = if let End::AfterAnswers(earlier) = bar.end { earlier } else { 0 };
+            bar.end = End::AfterAnswers(count.max(earlier));
+        }
         if bar.kind != kind {
             bar.kind = bar.kind.max(kind).max(Kind::Other);
         }
-        self.is_new = true;
     }
 
-    pub fn withhold_until(&mut self, heard_at: Micros, now: Micros) -> Option<Micros> {
-        let since = self.is_new.then(|| *self.withheld_since.get_or_insert(now))?;
-        let until = (heard_at + PAUSE).min(since + LONGEST_WITHHELD);
-        if now >= until {
-            (self.is_new, self.withheld_since) = (false, None);
+    pub fn hold_writes(&mut self) {
+        self.of_writes = Some(End::AfterAnswers(0));
+    }
+
+    pub fn holds_writes(&self) -> bool {
+        self.of_writes.is_some()
+    }
+
+    /// Gives their ends to the bars that can have one now. While one cannot, replies leave only now and
+    /// then, so that a client which waits for them is seen to pause.
+    pub fn withhold_until(
+        &mut self,
+        answered: u64,
+        arrival: Arrival,
+        now: Micros,
+    ) -> Option<Micros> {
+        self.arrival.take_if(|(last, _)| *last != arrival);
+        let (_, heard_at) = *self.arrival.get_or_insert((arrival, now));
+        if arrival.is_midstream {
+            self.midstream_at = now;
         }
-        self.is_new.then_some(until)
+        let paused_at = heard_at.max(self.midstream_at) + PAUSE;
+        let mut next_due = None;
+        let bars = self.of_keys.values_mut().chain(&mut self.of_all);
+        for end in bars.map(|bar| &mut bar.end).chain(&mut self.of_writes) {
+            let since = match *end {
+                End::AfterAnswers(count) if count > answered => continue,
+                End::AfterAnswers(_) => now,
+                End::Open(since) => since,
+                End::At(place) => {
+                    *end = End::At(place.min(arrival.bytes));
+                    continue;
+                }
+            };
+            let caught_up_at = since.max(self.midstream_at) + LONGEST_WITHHELD;
+            let due = paused_at.min(caught_up_at).min(since + LONGEST_OPEN);
+            *end = if now >= due { End::At(arrival.bytes) } else { End::Open(since) };
+            next_due = next_due.max((now < due).then_some(due));
+        }
+        self.first_end = 0;
+        let latest = *self.withheld_since.get_or_insert(now) + LONGEST_WITHHELD;
+        let until = next_due.map(|due| due.min(latest)).filter(|&until| now < until);
+        self.withheld_since.take_if(|_| until.is_none());
+        until
     }
 
     /// Most clients that send refused commands again keep their order. That does not help a read behind
@@ -96,11 +163,23 @@ impl Bars {
         })
     }
 
-    /// For when no input is waiting. Says whether any bar is left.
-    pub fn lift(&mut self, answered: u64) -> bool {
-        self.of_keys.retain(|_, bar| bar.given_after > answered);
-        self.of_all.take_if(|bar| bar.given_after <= answered);
-        !self.of_keys.is_empty() || self.of_all.is_some()
+    /// Lifts those that do not reach a command at this place in the input. Says whether any is left.
+    pub fn lift(&mut self, place: u64) -> bool {
+        if place >= self.first_end {
+            self.first_end = u64::MAX;
+            let mut is_over = |end: End| match end {
+                End::At(end) if end > place => {
+                    self.first_end = self.first_end.min(end);
+                    false
+                }
+                End::At(_) => true,
+                End::AfterAnswers(_) | End::Open(_) => false,
+            };
+            self.of_keys.retain(|_, bar| !is_over(bar.end));
+            self.of_all.take_if(|bar| is_over(bar.end));
+            self.of_writes.take_if(|end| is_over(*end));
+        }
+        !self.of_keys.is_empty() || self.of_all.is_some() || self.holds_writes()
     }
 }
 

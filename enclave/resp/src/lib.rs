@@ -30,7 +30,7 @@ pub use direct::{
 };
 pub use refusal::Refusal;
 pub use server::{Identity, Isolation, Server, Topology};
-pub use session::Session;
+pub use session::{Session, Unread};
 pub use slot::{SLOTS, shard_of, shards_of_prefix, slot};
 pub use slow_clients::{Lag, SlowClients, Transport};
 

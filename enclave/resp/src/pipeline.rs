@@ -7,7 +7,7 @@ use smallvec::SmallVec;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::Server;
-use crate::bars::{Bars, Kind};
+use crate::bars::{Arrival, Bars, Kind};
 use crate::refusal::Refusal;
 
 /// `T` is what the reply needs to know about a command, beyond its outcomes.
@@ -80,20 +80,32 @@ impl<T> Pipeline<T> {
         self.bars.as_ref()?.refusal(keys.iter().map(|key| xxh3_64(key)), kind, scatters)
     }
 
-    /// Bars the keys of the latest command, which is refused without being started. One that was itself
-    /// barred does not prolong that, or a steady stream of reads would never be let through again.
+    /// Bars the keys of the latest command, which is refused without being started.
     pub fn bar(&mut self, keys: &[&[u8]], kind: Kind, was_barred: bool) {
-        let given_after = if was_barred { 0 } else { self.answered + self.commands.len() as u64 };
+        let given_after = (!was_barred).then_some(self.answered + self.commands.len() as u64);
         let bars = self.bars.get_or_insert_default();
         keys.iter().for_each(|key| bars.set(xxh3_64(key), given_after, kind, false));
     }
 
-    pub fn withhold_until(&mut self, heard_at: Micros, now: Micros) -> Option<Micros> {
-        self.bars.as_mut()?.withhold_until(heard_at, now)
+    pub fn hold_writes(&mut self) {
+        self.bars.get_or_insert_default().hold_writes();
     }
 
-    pub fn lift_bars(&mut self) {
-        self.bars.take_if(|bars| !bars.lift(self.answered));
+    pub fn holds_writes(&self) -> bool {
+        self.bars.as_ref().is_some_and(|bars| bars.holds_writes())
+    }
+
+    pub fn withhold_until(
+        &mut self,
+        arrival: impl FnOnce() -> Arrival,
+        now: Micros,
+    ) -> Option<Micros> {
+        self.bars.as_mut()?.withhold_until(self.answered, arrival(), now)
+    }
+
+    /// `place` is where the next command begins in the input.
+    pub fn lift_bars(&mut self, place: u64) {
+        self.bars.take_if(|bars| !bars.lift(place));
     }
 
     pub fn start(
@@ -135,7 +147,7 @@ impl<T> Pipeline<T> {
                 let bars = self.bars.get_or_insert_default();
                 for step in &steps {
                     let is_halted = *step.outcome() == Outcome::Failed(Failure::Halted);
-                    step.key_hash.into_iter().for_each(|key| bars.set(key, 0, kind, is_halted));
+                    step.key_hash.into_iter().for_each(|key| bars.set(key, Some(0), kind, is_halted));
                 }
             }
             self.finished -= count;

@@ -10,6 +10,7 @@ use std::{iter, mem};
 
 use pawl_core::{CallReply, Failure, Micros, Outcome, Peeked};
 
+use crate::bars::Arrival;
 use crate::command::{Command, Keyed, Local, Verb, is};
 use crate::connection::Connection;
 use crate::direct::{Direct, check_of_logins};
@@ -33,12 +34,18 @@ pub struct Session {
     awaiting: Awaiting,
     /// The connection closes as soon as the input that has come is answered.
     is_turned_away: bool,
-    /// See [`Session::on_held_up`].
-    is_held_up: bool,
-    /// When input last came. `None` from then until [`Session::withholds_until`] is told the time.
-    heard_at: Option<Micros>,
+    /// How many bytes of input have been dealt with.
+    place: u64,
     /// What the reads for a [`Running::Rights`] have found, until their command is taken up again.
     rights: Option<Result<(), Box<Refusal>>>,
+}
+
+/// The input that has reached this machine, and that a session has not been given.
+#[derive(Clone, Copy, Default)]
+pub struct Unread {
+    pub in_socket: usize,
+    /// The start of a TLS record whose end has not been read.
+    pub undecrypted: usize,
 }
 
 const MAX_REQUEST_BYTES: usize = 256 << 10;
@@ -86,15 +93,13 @@ impl Session {
             discarding: Remainder::default(),
             awaiting: Awaiting::Input,
             is_turned_away: false,
-            is_held_up: false,
-            heard_at: None,
+            place: 0,
             rights: None,
         }
     }
 
     /// Takes all of `bytes`. Memory is bounded if new ones come only while [`Self::wants_input`].
     pub fn receive(&mut self, bytes: &[u8], server: &mut impl Server, out: &mut Vec<u8>) {
-        self.heard_at.take_if(|_| !bytes.is_empty());
         if self.leftover.is_empty() {
             let used = self.run(bytes, server, out);
             self.leftover.extend_from_slice(&bytes[used..]);
@@ -204,25 +209,32 @@ impl Session {
     }
 
     /// The input that has come or is waiting may be so old that its client has given up on it, and has
-    /// written something else since. So its writes are refused, until [`Self::on_drained`].
+    /// written something else since. So its writes are refused, to the end of what is on its way.
     pub fn on_held_up(&mut self) {
-        self.is_held_up = true;
+        self.pipeline.hold_writes();
     }
 
-    /// To be asked each time before `out` is sent. If it gives a time, ask again then, and go on reading.
-    pub fn withholds_until(&mut self, now: Micros) -> Option<Micros> {
-        let heard_at = *self.heard_at.get_or_insert(now);
-        let until = self.pipeline.withhold_until(heard_at, now);
+    /// To be asked each time before `out` is sent. If it gives a time, ask again then, even if `out` is
+    /// empty, and go on reading.
+    pub fn withholds_until(
+        &mut self,
+        unread: impl FnOnce() -> Unread,
+        now: Micros,
+    ) -> Option<Micros> {
+        let unused = self.leftover.len() - self.leftover_start;
+        let arrival = || {
+            let Unread { in_socket, undecrypted } = unread();
+            let is_in_a_request =
+                self.awaiting == Awaiting::Input && (unused > 0 || !self.discarding.is_empty());
+            let is_cut_short = in_socket == 0 && (is_in_a_request || undecrypted > 0);
+            Arrival {
+                bytes: self.place + (unused + in_socket + undecrypted) as u64,
+                is_midstream: is_cut_short || in_socket >= LONG_BYTES,
+            }
+        };
+        let until = self.pipeline.withhold_until(arrival, now);
+        self.pipeline.lift_bars(self.place);
         until.filter(|_| !self.waits_for_output() && !self.connection.closing)
-    }
-
-    /// To be called whenever `out` has been sent and the socket has no more input. What comes next may
-    /// have been sent after the replies so far were read.
-    pub fn on_drained(&mut self) {
-        if self.leftover.is_empty() && self.discarding.is_empty() {
-            self.is_held_up = false;
-            self.pipeline.lift_bars();
-        }
     }
 
     /// False while a command waits to start, and once the connection is to close.
@@ -281,8 +293,9 @@ impl Session {
             } else if out.len() >= MAX_UNSENT_BYTES {
                 break Awaiting::Output;
             }
+            self.pipeline.lift_bars(self.place);
             match self.take_request(&input[used..], was_idle && used == 0, server, out) {
-                Ok(Ok(length)) => used += length,
+                Ok(Ok(length)) => (used, self.place) = (used + length, self.place + length as u64),
                 Ok(Err(awaiting)) => break awaiting,
                 Err(_) if !self.pipeline.is_empty() => break Awaiting::Pipeline,
                 Err(malformed) => {
@@ -309,8 +322,9 @@ impl Session {
         }
         self.connection.login.refresh(server.access());
         if let Some(direct) = &mut self.direct {
+            let is_held_up = self.pipeline.holds_writes();
             let taken =
-                direct.take_call(input, self.is_held_up, &self.connection.login, server, out);
+                direct.take_call(input, is_held_up, &self.connection.login, server, out);
             self.connection.closing = taken.is_err();
             self.is_turned_away |= self.connection.login.require().is_err();
             return Ok(taken.unwrap_or(Some(input.len())).ok_or(Awaiting::Input));
@@ -474,7 +488,7 @@ impl Session {
             Some(Refusal::Overloaded)
         } else {
             bar.or(server.is_stopping().then_some(Refusal::Stopping))
-                .or((self.is_held_up && verb.writes()).then_some(Refusal::HeldUp))
+                .or((self.pipeline.holds_writes() && verb.writes()).then_some(Refusal::HeldUp))
         }
     }
 

@@ -12,10 +12,9 @@ use std::time::{Duration, Instant};
 
 use pawl_client::{Client, Pending};
 use pawl_core::{Micros, Operation, Outcome, ShardId};
-use pawl_resp::{Identity, Lag, Server, Session, Transport};
+use pawl_resp::{Identity, Lag, Server, Session, Transport, Unread};
 use pawl_trust::Address;
 use tokio::io::ReadBuf;
-use tokio::task::coop;
 use tokio::time::sleep;
 
 use crate::listener::{Socket, Stream};
@@ -83,17 +82,19 @@ impl Connection {
                 let connection = prompt.take().or_else(|| worker.laggards.lock().take_back(id));
                 let mut connection = connection.ok_or_else(dropped)?;
                 let turn = connection.take_turn(&mut stream, context);
-                match connection.lag.filter(|_| turn.is_pending()) {
-                    None => prompt = Some(connection),
-                    Some(lag) => {
-                        let settled = Some(lag.settles_at()).filter(|&at| now() < at);
-                        let due = connection.withheld_until.or(settled).unwrap_or(lag.deadline());
-                        timer.as_mut().reset((*STARTED + Duration::from_micros(due)).into());
-                        if timer.as_mut().poll(context).is_ready() {
-                            context.waker().wake_by_ref();
-                        }
-                        worker.laggards.lock().keep(id, connection, lag, context.waker());
+                let lag = connection.lag.filter(|_| turn.is_pending());
+                let review_at = lag.map(|lag| {
+                    Some(lag.settles_at()).filter(|&at| now() < at).unwrap_or(lag.deadline())
+                });
+                if let Some(due) = connection.withheld_until.or(review_at) {
+                    timer.as_mut().reset((*STARTED + Duration::from_micros(due)).into());
+                    if timer.as_mut().poll(context).is_ready() {
+                        context.waker().wake_by_ref();
                     }
+                }
+                match lag {
+                    None => prompt = Some(connection),
+                    Some(lag) => worker.laggards.lock().keep(id, connection, lag, context.waker()),
                 }
                 turn
             })
@@ -118,13 +119,10 @@ impl Connection {
                 break;
             }
         }
-        // A task that has used up its budget is told that there is no input, whether or not there is.
-        let is_drained = self.session.wants_input() && coop::has_budget_remaining();
-        self.withheld_until = self.session.withholds_until(now());
+        let in_socket = || rustix::io::ioctl_fionread(stream.as_fd()).unwrap_or(0) as usize;
+        let unread = || Unread { in_socket: in_socket(), undecrypted: 0 };
+        self.withheld_until = self.session.withholds_until(unread, now());
         self.send_and_review(stream, context)?;
-        if is_drained && self.output.is_empty() && self.withheld_until.is_none() {
-            self.session.on_drained();
-        }
         if self.can_resume() {
             context.waker().wake_by_ref();
         }

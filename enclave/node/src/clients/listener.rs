@@ -13,7 +13,7 @@ use rustls::{Connection, ServerConnection};
 use slab::Slab;
 use socket2::SockRef;
 
-use crate::connection::{Client, Stream, TLS_BYTES};
+use crate::connection::{Client, Records, Stream, TLS_BYTES};
 use crate::state::Node;
 
 const LISTENER: Token = Token(usize::MAX - 1);
@@ -42,6 +42,7 @@ struct Handshake {
 struct Metered {
     socket: TcpStream,
     read_bytes: usize,
+    records: Records,
 }
 
 impl Listener {
@@ -88,13 +89,14 @@ impl Listener {
             return Ok(socket.write_all(b"-ERR max number of clients reached\r\n")?);
         }
         if self.node.folder.client_tls.is_none() {
-            return Ok(self.admit(socket, None)?);
+            self.admit(Stream::new(socket, None)?);
+            return Ok(());
         }
         socket.set_nodelay(true)?;
         let slot = self.handshakes.vacant_key();
         let interest = Interest::READABLE | Interest::WRITABLE;
         self.poll.registry().register(&mut socket, Token(slot), interest)?;
-        let socket = Metered { socket, read_bytes: 0 };
+        let socket = Metered { socket, read_bytes: 0, records: Records::default() };
         let handshake =
             self.handshakes.vacant_entry().insert(Handshake { socket, tls: None, lag: None });
         let lag = Lag { since: self.node.now(), held_bytes: 0 };
@@ -126,13 +128,14 @@ impl Listener {
             let grown = lag.map(|lag| Lag { held_bytes, ..lag });
             return self.slow_clients.update(slot, lag, grown);
         }
-        let Some(Handshake { socket: Metered { mut socket, .. }, tls, .. }) = self.remove(slot)
+        let Some(Handshake { socket: Metered { mut socket, records, .. }, tls, .. }) = self.remove(slot)
         else {
             return;
         };
         let admitted = result.and_then(|()| self.poll.registry().deregister(&mut socket));
-        if let Err(error) = admitted.and_then(|()| self.admit(socket, tls)) {
-            tracing::debug!(%error, "a client's TLS handshake failed");
+        match admitted.and_then(|()| Stream::new(socket, tls)) {
+            Ok(stream) => self.admit(stream.after(records)),
+            Err(error) => tracing::debug!(%error, "a client's TLS handshake failed"),
         }
     }
 
@@ -152,20 +155,21 @@ impl Listener {
         Some(handshake)
     }
 
-    fn admit(&mut self, socket: TcpStream, tls: Option<Box<Connection>>) -> io::Result<()> {
-        let stream = Stream::new(socket, tls)?;
+    fn admit(&mut self, stream: Stream) {
         self.node.clients.fetch_add(1, Relaxed);
         self.admitted += 1;
         let active = self.node.worker_count.active();
         let client = Client::new(stream, self.admitted as u64, active);
         self.node.hand_over(client, self.admitted % active);
-        Ok(())
     }
 }
 
 impl Read for Metered {
     fn read(&mut self, bytes: &mut [u8]) -> io::Result<usize> {
-        self.socket.read(bytes).inspect(|length| self.read_bytes += length)
+        let length = self.socket.read(bytes)?;
+        self.read_bytes += length;
+        self.records.follow(&bytes[..length]);
+        Ok(length)
     }
 }
 

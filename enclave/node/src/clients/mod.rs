@@ -22,7 +22,7 @@ use self::buffers::Buffers;
 pub(crate) use self::listener::Listener;
 use self::requests::Requests;
 use self::stalls::Stalls;
-use crate::connection::{Client, Stream};
+use crate::connection::Client;
 use crate::peers::Exchange;
 use crate::state::Node;
 
@@ -95,12 +95,11 @@ impl Clients {
         self.touch(slot);
     }
 
-    /// Comes before anything else in a turn. After a stall, every socket is read to its end under suspicion.
+    /// Comes before anything else in a turn. After a stall, all that waits in the sockets is under suspicion.
     pub fn begin_turn(&mut self, now: Micros) {
         if self.stalls.on_turn(now) {
             for slot in Vec::from_iter(self.all.iter().map(|(slot, _)| slot)) {
                 self.all[slot].session.on_held_up();
-                self.all[slot].stream.iter_mut().for_each(Stream::expect_input);
                 self.touch(slot);
             }
         }
@@ -278,14 +277,11 @@ impl Clients {
             }
             client.is_touched = false;
             let unsent = client.output.len();
-            let until = client.session.withholds_until(now);
+            let until = client.withholds_until(now);
             self.withheld.extend(until.map(|until| (until, slot)));
             let is_sent = until.is_none() && client.send();
             if is_sent {
                 self.buffers.take_back(&mut client.output);
-                if !client.stream.as_ref().is_none_or(Stream::is_readable) {
-                    client.session.on_drained();
-                }
             }
             let lag = client.lag(needs_login, is_sent, client.output.len() < unsent, now);
             let filled = lag.filter(|lag| !is_sent && lag.since == now);
@@ -321,7 +317,7 @@ impl Clients {
             client.session.discard_waiting();
             // A socket reports room only once much of its buffer is free, so a steady reader can seem deaf.
             let is_late = client.lag.is_some_and(|lag| now >= lag.deadline());
-            let may_send = is_late && client.session.withholds_until(now).is_none();
+            let may_send = is_late && client.withholds_until(now).is_none();
             let is_sent = if may_send { client.send() } else { unsent == 0 };
             let has_read = client.output.len() < unsent;
             if !(had_values || has_read) {

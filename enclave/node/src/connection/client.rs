@@ -74,6 +74,11 @@ impl Client {
         Lag::of(&self.session, transport, self.lag, now)
     }
 
+    pub fn withholds_until(&mut self, now: Micros) -> Option<Micros> {
+        let unread = || self.stream.as_ref().map(Stream::unread).unwrap_or_default();
+        self.session.withholds_until(unread, now)
+    }
+
     /// True once nothing is left to send.
     pub fn send(&mut self) -> bool {
         match self.stream.as_mut().map(|stream| stream.write(&mut self.output)) {

@@ -3,10 +3,12 @@
 
 mod client;
 mod link;
+mod records;
 mod shedder;
 mod stream;
 
 pub(crate) use self::client::Client;
 pub(crate) use self::link::Link;
+pub(crate) use self::records::Records;
 pub(crate) use self::shedder::{Backlog, Shedder};
 pub(crate) use self::stream::{Stream, TLS_BYTES};

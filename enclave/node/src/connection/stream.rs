@@ -6,8 +6,11 @@ use std::time::Duration;
 use mio::event::Event;
 use mio::net::TcpStream;
 use mio::{Interest, Registry, Token};
+use pawl_resp::Unread;
 use rustls::Connection;
 use socket2::{SockRef, TcpKeepalive};
+
+use super::records::Records;
 
 /// How much is encrypted ahead of the socket. The rest stays with the caller, who bounds it.
 const TLS_CHUNK_BYTES: usize = 64 << 10;
@@ -21,6 +24,7 @@ pub(crate) struct Stream {
     tls: Option<Box<Connection>>,
     /// What TLS has taken since it last gave any plaintext.
     undecrypted_bytes: usize,
+    records: Records,
     readable: bool,
     /// The other end has closed, so reading must go on until it meets that.
     closing: bool,
@@ -35,7 +39,12 @@ impl Stream {
         if let Some(tls) = &mut tls {
             tls.set_buffer_limit(None);
         }
-        Ok(Stream { socket, tls, undecrypted_bytes: 0, readable: true, closing: false })
+        Ok(Stream { socket, tls, undecrypted_bytes: 0, records: Records::default(), readable: true, closing: false })
+    }
+
+    /// For a stream whose handshake was read elsewhere, perhaps with the start of another record.
+    pub fn after(self, records: Records) -> Stream {
+        Stream { records, ..self }
     }
 
     pub fn register(&mut self, registry: &Registry, token: usize) -> io::Result<()> {
@@ -60,6 +69,11 @@ impl Stream {
         if self.undecrypted_bytes > TLS_INPUT_BYTES { self.undecrypted_bytes } else { 0 }
     }
 
+    pub fn unread(&self) -> Unread {
+        let in_socket = rustix::io::ioctl_fionread(&self.socket).unwrap_or(0) as usize;
+        Unread { in_socket, undecrypted: self.records.partial_bytes() }
+    }
+
     /// The most that TLS holds of what [`Stream::write`] has taken.
     pub fn unsent_bytes(&self) -> usize {
         if self.tls().is_some_and(|tls| tls.wants_write()) { TLS_CHUNK_BYTES } else { 0 }
@@ -68,11 +82,6 @@ impl Stream {
     /// Whether [`Stream::read`] may find something. No event will say so again.
     pub fn is_readable(&self) -> bool {
         self.readable
-    }
-
-    /// For input whose event may not have been taken yet.
-    pub fn expect_input(&mut self) {
-        self.readable = true;
     }
 
     pub fn is_closing(&self) -> bool {
@@ -95,6 +104,7 @@ impl Stream {
             consume(received);
             return Ok(());
         };
+        self.records.follow(received);
         loop {
             // Plaintext may be left from the handshake, so this comes first.
             let mut reader = tls.reader();

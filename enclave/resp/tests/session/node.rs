@@ -4,10 +4,10 @@ use std::collections::HashMap;
 use std::sync::Arc;
 
 use pawl_core::{
-    Advice, Key, Membership, NodeId, Operation, Outcome, Peeked, Record, ShardId, Tag, WriteName,
+    Advice, Key, Membership, Micros, NodeId, Operation, Outcome, Peeked, Record, ShardId, Tag, WriteName,
 };
 use pawl_resp::client::encode_command;
-use pawl_resp::{Identity, Isolation, Replicas, Server, Session, Topology, shard_of, slot};
+use pawl_resp::{Identity, Isolation, Replicas, Server, Session, Topology, Unread, shard_of, slot};
 use pawl_trust::Access;
 
 pub struct Node {
@@ -36,6 +36,7 @@ pub struct Client {
     pub node: Node,
     pub session: Session,
     pub out: Vec<u8>,
+    pub now: Micros,
 }
 
 impl Client {
@@ -59,7 +60,7 @@ impl Client {
             peeked: None,
             watches: Vec::new(),
         };
-        Client { node, session: Session::new(7), out: Vec::new() }
+        Client { node, session: Session::new(7), out: Vec::new(), now: 0 }
     }
 
     pub fn send(&mut self, bytes: impl AsRef<[u8]>) {
@@ -90,8 +91,14 @@ impl Client {
             }
         }
         replies.append(&mut self.out);
-        self.session.on_drained();
+        while let Some(until) = self.withholds_until(0) {
+            self.now = until;
+        }
         String::from_utf8_lossy(&replies).into_owned()
+    }
+
+    pub fn withholds_until(&mut self, in_socket: usize) -> Option<Micros> {
+        self.session.withholds_until(|| Unread { in_socket, undecrypted: 0 }, self.now)
     }
 
     pub fn ask(&mut self, command: &str) -> String {

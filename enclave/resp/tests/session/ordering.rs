@@ -103,16 +103,61 @@ fn a_failed_command_bars_all_its_keys_and_so_does_one_that_it_bars() {
     assert_eq!(words(&mut client), ["-TRYAGAIN"; 4].join(" "));
 }
 
-#[test]
-fn a_bar_lasts_until_the_input_that_was_waiting_has_been_read() {
-    let (mut client, rest) = (Client::new(), encode("GET a"));
+/// Lets `millis` pass with this much in the socket.
+fn wait(client: &mut Client, millis: u64, in_socket: usize) {
+    for _ in 0..millis {
+        client.withholds_until(in_socket);
+        client.now += 1_000;
+    }
+}
+
+fn with_a_refused_write() -> Client {
+    let mut client = Client::new();
     client.send(encode("SET a 1"));
     client.end(0, Outcome::Failed(Failure::NoQuorum));
+    client
+}
+
+#[test]
+fn a_bar_lasts_until_the_input_that_was_waiting_has_been_read() {
+    let (mut client, rest) = (with_a_refused_write(), encode("GET a"));
     client.send(&rest);
     client.send(&rest[..5]);
-    client.session.on_drained();
+    wait(&mut client, 20, 0);
     client.send(&rest[5..]);
     assert_eq!(words(&mut client), ["-TRYAGAIN"; 3].join(" "));
+}
+
+#[test]
+fn a_bar_ends_with_what_had_arrived_although_the_input_is_never_empty() {
+    let (mut client, waiting) = (with_a_refused_write(), encode("GET hot;SET a 2"));
+    client.session.on_held_up();
+    client.send(encode("GET hot;GET hot"));
+    wait(&mut client, 20, waiting.len());
+    client.send([waiting, encode("GET hot;SET a 3")].concat());
+    assert_eq!(words(&mut client), "-TRYAGAIN $-1 $-1 $-1 -TRYAGAIN $-1 +OK");
+}
+
+#[test]
+fn a_bar_reaches_the_end_of_a_pipeline_that_is_slow_to_arrive() {
+    let mut client = with_a_refused_write();
+    for piece in encode(&format!("SET b {};GET a", "v".repeat(4000))).chunks(100) {
+        wait(&mut client, if piece.starts_with(b"*") { 5 } else { 30 }, 0);
+        client.send(piece);
+    }
+    assert_eq!(words(&mut client), "-TRYAGAIN +OK -TRYAGAIN");
+    client.expect(&[("GET a", "$-1")]);
+}
+
+#[test]
+fn a_bar_reaches_past_a_full_socket_but_not_for_ever() {
+    let full = encode(&["PING"; 4000].join(";"));
+    for (millis, expected) in [(2_000, "-TRYAGAIN"), (3_000, "$-1")] {
+        let mut client = with_a_refused_write();
+        wait(&mut client, millis, full.len());
+        client.send([full.clone(), encode("GET a")].concat());
+        assert!(words(&mut client).ends_with(expected));
+    }
 }
 
 #[test]
@@ -122,7 +167,7 @@ fn a_shed_command_bars_its_key_until_its_refusal_has_been_given() {
     client.node.is_shedding = true;
     client.send(encode("SET a 1"));
     client.node.is_shedding = false;
-    client.session.on_drained();
+    wait(&mut client, 100, 0);
     client.send(encode("GET a"));
     assert_eq!(words(&mut client), "$-1 -TRYAGAIN -TRYAGAIN");
     client.expect(&[("GET a", "$-1")]);
@@ -133,14 +178,16 @@ fn a_refusal_is_withheld_until_the_input_pauses_but_not_for_long() {
     let mut client = Client::new();
     client.send(encode("GET a"));
     client.apply(0);
-    assert_eq!(client.session.withholds_until(0), None);
+    assert_eq!(client.withholds_until(0), None);
 
     client.node.is_shedding = true;
     for now in (0..50_000).step_by(5_000) {
         client.send(encode("SET a 1"));
-        assert_eq!(client.session.withholds_until(now), Some((now + 10_000).min(50_000)));
+        client.now = now;
+        assert_eq!(client.withholds_until(0), Some((now + 10_000).min(50_000)));
     }
-    assert_eq!(client.session.withholds_until(50_000), None);
+    client.now = 50_000;
+    assert_eq!(client.withholds_until(0), None);
 }
 
 #[test]

@@ -138,3 +138,6 @@ A page tells what was known when it was written. [The documents](../docs) tell w
 - [`resume --clone-safe` revived lives without a roll](bug-old-vouch-passes-clone-check.md).
 - [A client that had met many stalls failed reads when two replicas died](bug-second-dead-replica.md).
 - [A pipeline was told to try again by a shard that was halted](bug-tryagain-in-a-halt.md).
+- [A key stayed barred on a busy connection, and was freed too soon on a slow one](bug-bar-ends-at-the-wrong-place.md).
+- [A write that the network had held undid a reset](bug-connection-outlives-reset.md).
+- [One fast clock spread to other clients](bug-fast-clock-spreads.md).

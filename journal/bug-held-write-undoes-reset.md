@@ -8,7 +8,7 @@
 
 **The fix.** A node or proxy [refuses a write that may have waited for over a second](../docs/clients.md#a-write-that-is-held-up). A coordinator takes a write's counter from the clock when it began, and chooses no tag after the deadline. So a write is ranked within 2.8 s of its arrival or never, and the documented timeout is 3 s.
 
-This rests on the node's clock, and has to. A Redis command says nothing of when it was sent, and the server cannot ask. So a write that the network delays on a quiet connection is, byte for byte, a new write on that connection. Only the end of the connection gives it away, and we use that.
+This rests on the node's clock, and has to. A Redis command says nothing of when it was sent, and the server cannot ask. So a write that the network delays on a quiet connection is, byte for byte, a new write on that connection. Only the end of the connection gives it away, and we use that. It was not enough, so connections are now [bound to epochs](bug-connection-outlives-reset.md) too.
 
 **The cost.** After a stall of over a second, waiting writes get `TRYAGAIN` even if their clients would have waited. So does a write that comes with a half-close after a second of silence. An idle worker wakes ten times a second.
 

@@ -9,6 +9,7 @@ mod cluster;
 mod command;
 mod connection;
 mod direct;
+mod epochs;
 mod info;
 mod inline;
 mod keyed;
@@ -28,6 +29,7 @@ pub use direct::{
     DIRECT_FORMAT, LOGIN_LEASE, PREVIOUS_DIRECT_FORMAT, Replicas, Welcome, check_of_logins,
     decode_frame, encode_frame,
 };
+pub use epochs::{Binding, Epochs};
 pub use refusal::Refusal;
 pub use server::{Identity, Isolation, Server, Topology};
 pub use session::{Session, Unread};

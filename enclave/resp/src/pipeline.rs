@@ -147,7 +147,9 @@ impl<T> Pipeline<T> {
                 let bars = self.bars.get_or_insert_default();
                 for step in &steps {
                     let is_halted = *step.outcome() == Outcome::Failed(Failure::Halted);
-                    step.key_hash.into_iter().for_each(|key| bars.set(key, Some(0), kind, is_halted));
+                    step.key_hash
+                        .into_iter()
+                        .for_each(|key| bars.set(key, Some(0), kind, is_halted));
                 }
             }
             self.finished -= count;

@@ -26,6 +26,11 @@ pub enum Refusal {
     BehindRefusal,
     #[error("TRYAGAIN this write may have waited too long to be read; nothing was written")]
     HeldUp,
+    #[error(
+        "TRYAGAIN this connection is older than an operator's reset, restart or removal of a user, \
+         so connect again; nothing was written"
+    )]
+    Outdated,
     #[error("TRYAGAIN this server is stopping, so ask another; nothing was written")]
     Stopping,
     #[error("TRYAGAIN the proxy has not joined the cluster yet, so nothing was written: {0}")]
@@ -136,8 +141,8 @@ impl Refusal {
 
     /// Whether the command may yet take effect, by itself or because its client sends it again.
     pub(crate) fn is_open(&self) -> bool {
-        use Refusal::{Halted, NoQuorum, Overloaded, Uncertain, Withdrawn};
-        matches!(self, NoQuorum(_) | Overloaded | Withdrawn | Halted(_) | Uncertain(_))
+        use Refusal::{Halted, NoQuorum, Outdated, Overloaded, Uncertain, Withdrawn};
+        matches!(self, NoQuorum(_) | Outdated | Overloaded | Withdrawn | Halted(_) | Uncertain(_))
     }
 
     fn of_failure(failure: Failure, shard: ShardId) -> Refusal {

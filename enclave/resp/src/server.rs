@@ -1,9 +1,9 @@
 //! What a session needs from the node or the proxy that runs it.
 
-use pawl_core::{Membership, NodeId, Operation, ShardId};
+use pawl_core::{Membership, Micros, NodeId, Operation, ShardId};
 use pawl_trust::Access;
 
-use crate::Replicas;
+use crate::{Binding, Replicas};
 
 /// From how many shards a node is cut off, when it seems to be the one at fault and not its peers.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -32,6 +32,11 @@ pub trait Server {
     /// Why the next command on registers cannot be submitted yet, in one line.
     fn refuse_as_unconnected(&mut self) -> Option<String> {
         None
+    }
+
+    /// See [`crate::Epochs::binding`].
+    fn binding(&self, _shard: ShardId, _connected_at: Micros) -> Binding {
+        Binding::Free
     }
 
     /// `None` for a server that takes no direct clients.

@@ -8,7 +8,8 @@
 
 use std::{iter, mem};
 
-use pawl_core::{CallReply, Failure, Micros, Outcome, Peeked};
+use pawl_core::{CallReply, Failure, Micros, Operation, Outcome, Peeked};
+use smallvec::SmallVec;
 
 use crate::bars::Arrival;
 use crate::command::{Command, Keyed, Local, Verb, is};
@@ -18,7 +19,8 @@ use crate::pipeline::Pipeline;
 use crate::refusal::Refusal;
 use crate::request::{self, Malformed, Remainder, Request};
 use crate::{
-    DIRECT_FORMAT, Identity, Isolation, MAX_KEYS, PREVIOUS_DIRECT_FORMAT, Server, keyed, scan,
+    Binding, DIRECT_FORMAT, Identity, Isolation, MAX_KEYS, PREVIOUS_DIRECT_FORMAT, Server, keyed,
+    scan,
 };
 
 /// In every call, `out` is the connection's unsent output, and replies are appended to it.
@@ -33,7 +35,8 @@ pub struct Session {
     discarding: Remainder,
     awaiting: Awaiting,
     /// The connection closes as soon as the input that has come is answered.
-    is_turned_away: bool,
+    turned_away: Option<TurnedAway>,
+    connected_at: Micros,
     /// How many bytes of input have been dealt with.
     place: u64,
     /// What the reads for a [`Running::Rights`] have found, until their command is taken up again.
@@ -75,6 +78,13 @@ enum Awaiting {
     Output,
 }
 
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum TurnedAway {
+    CutOff,
+    /// See [`Binding::Outdated`].
+    Outdated,
+}
+
 /// Why a command did not start.
 enum NotRun {
     Yet,
@@ -92,10 +102,16 @@ impl Session {
             leftover_start: 0,
             discarding: Remainder::default(),
             awaiting: Awaiting::Input,
-            is_turned_away: false,
+            turned_away: None,
+            connected_at: 0,
             place: 0,
             rights: None,
         }
+    }
+
+    /// The earliest that the connection can have been made, on the clock of [`Server::binding`].
+    pub fn on_connected(&mut self, at: Micros) {
+        self.connected_at = at;
     }
 
     /// Takes all of `bytes`. Memory is bounded if new ones come only while [`Self::wants_input`].
@@ -131,7 +147,16 @@ impl Session {
                 if let Running::Keyed(command) = running { Some(command.into()) } else { None };
             let result = match running {
                 Running::Keyed(command) if command.writes() => {
-                    keyed::answer(command, steps, replies)
+                    keyed::answer(command, steps, replies).map_err(|refusal| match refusal {
+                        // The write itself may have brought the news.
+                        Refusal::NoQuorum(shard)
+                            if server.binding(shard, self.connected_at) == Binding::Outdated =>
+                        {
+                            self.turned_away = Some(TurnedAway::Outdated);
+                            Refusal::Outdated
+                        }
+                        refusal => refusal,
+                    })
                 }
                 Running::Keyed(command) => {
                     login.require().and_then(|()| keyed::answer(command, steps, replies))
@@ -161,6 +186,7 @@ impl Session {
         if answered && self.awaiting == Awaiting::Pipeline {
             self.resume(server, out);
         }
+        self.close_if_turned_away();
         if self.pipeline.is_empty() {
             self.pipeline.shrink();
         }
@@ -304,8 +330,12 @@ impl Session {
                 }
             }
         };
-        self.connection.closing |= self.is_turned_away && self.awaiting == Awaiting::Input;
+        self.close_if_turned_away();
         used
+    }
+
+    fn close_if_turned_away(&mut self) {
+        self.connection.closing |= self.turned_away.is_some() && self.awaiting == Awaiting::Input;
     }
 
     /// Deals with the first request in `input` and returns its length, or what it waits for.
@@ -323,10 +353,11 @@ impl Session {
         self.connection.login.refresh(server.access());
         if let Some(direct) = &mut self.direct {
             let is_held_up = self.pipeline.holds_writes();
-            let taken =
-                direct.take_call(input, is_held_up, &self.connection.login, server, out);
+            let taken = direct.take_call(input, is_held_up, &self.connection.login, server, out);
             self.connection.closing = taken.is_err();
-            self.is_turned_away |= self.connection.login.require().is_err();
+            if self.connection.login.require().is_err() {
+                self.turned_away = Some(TurnedAway::CutOff);
+            }
             return Ok(taken.unwrap_or(Some(input.len())).ok_or(Awaiting::Input));
         }
         if matches!(self.pipeline.last(), Some(Running::Welcome { .. } | Running::Rights)) {
@@ -373,7 +404,7 @@ impl Session {
             self.await_empty_pipeline()?;
             return Err(self.refuse_unknown(name).into());
         };
-        if server.isolation() == Isolation::Total || self.is_turned_away {
+        if server.isolation() == Isolation::Total || self.turned_away.is_some() {
             self.turn_away(command, arguments)?;
         }
         if command.needs_authentication() {
@@ -460,7 +491,21 @@ impl Session {
             return Err(NotRun::Yet);
         }
         let (login, shards) = (&self.connection.login, server.shard_count());
-        let operations = keyed::operations(verb, arguments, login, shards)?;
+        let mut operations: SmallVec<[_; 1]> =
+            keyed::operations(verb, arguments, login, shards)?.collect();
+        for (shard, operation) in &mut operations {
+            let Operation::Write { last_epoch, .. } = operation else { break };
+            match server.binding(*shard, self.connected_at) {
+                Binding::Free => {}
+                Binding::To(epoch) => *last_epoch = Some(epoch),
+                Binding::Outdated => {
+                    self.await_empty_pipeline()?;
+                    self.turned_away = Some(TurnedAway::Outdated);
+                    self.pipeline.bar(keys, verb.into(), false);
+                    return Err(Refusal::Outdated.into());
+                }
+            }
+        }
         // A proxy does not know its user's prefixes, and must not find out halfway through a `DEL`.
         let is_proxy = || matches!(server.identity(), Identity::Proxy { .. });
         if verb.writes() && keys.len() > 1 && !is_checked && is_proxy() {
@@ -469,7 +514,7 @@ impl Session {
             self.pipeline.start(Running::Rights, reads, server);
             return Err(NotRun::Yet);
         }
-        self.pipeline.start(Running::Keyed(verb), operations, server);
+        self.pipeline.start(Running::Keyed(verb), operations.into_iter(), server);
         Ok(())
     }
 
@@ -487,15 +532,21 @@ impl Session {
         } else if server.shed() {
             Some(Refusal::Overloaded)
         } else {
-            bar.or(server.is_stopping().then_some(Refusal::Stopping))
-                .or((self.pipeline.holds_writes() && verb.writes()).then_some(Refusal::HeldUp))
+            bar.or(server.is_stopping().then_some(Refusal::Stopping)).or((self
+                .pipeline
+                .holds_writes()
+                && verb.writes())
+            .then_some(Refusal::HeldUp))
         }
     }
 
     /// Cluster clients stay with a node that says `TRYAGAIN`. They leave one whose connections close
     /// and cannot be opened again. A person with `redis-cli` can still log in and ask for `INFO`.
     fn turn_away(&mut self, command: &Command, arguments: &[&[u8]]) -> Result<(), NotRun> {
+        let is_outdated = self.turned_away == Some(TurnedAway::Outdated);
         let refusal = match command.verb {
+            Verb::Local(_) if is_outdated => return Ok(()),
+            _ if is_outdated => Refusal::Outdated,
             Verb::Local(Local::Hello | Local::Ping | Local::Client | Local::Cluster) => {
                 Refusal::CutOffAtGreeting
             }
@@ -503,7 +554,7 @@ impl Session {
             Verb::Keyed(_) | Verb::Scan | Verb::Direct => Refusal::CutOff,
         };
         self.await_empty_pipeline()?;
-        self.is_turned_away = true;
+        self.turned_away.get_or_insert(TurnedAway::CutOff);
         if let (Verb::Keyed(verb), Ok(())) = (command.verb, command.check_arity(arguments)) {
             let bar =
                 self.pipeline.bar_to(verb.keys(arguments), verb.into(), self.connection.scatters);

@@ -2,13 +2,15 @@
 
 use std::pin::Pin;
 use std::sync::Arc;
+use std::sync::atomic::AtomicU32;
+use std::sync::atomic::Ordering::Relaxed;
 use std::task::{Context, Poll, ready};
 use std::time::Instant;
 
 use parking_lot::Mutex;
 use pawl_core::{
-    BUCKETS, DirectCounts, Failure, Key, MAX_KEY_BYTES, MAX_VALUE_BYTES, MAX_VERSION, Operation,
-    Outcome, Record, ShardId, Tag,
+    BUCKETS, DirectCounts, Epoch, Failure, Key, MAX_KEY_BYTES, MAX_VALUE_BYTES, MAX_VERSION,
+    Operation, Outcome, Record, ShardId, Tag,
 };
 use pawl_resp::{shard_of, shards_of_prefix, slot};
 use tokio::sync::{mpsc, oneshot};
@@ -29,6 +31,7 @@ pub struct Client {
     requests: mpsc::Sender<Request>,
     shards: usize,
     stats: Arc<Mutex<Stats>>,
+    epochs: Arc<[AtomicU32]>,
 }
 
 /// What a register held at some moment while it was being read.
@@ -53,9 +56,9 @@ impl Client {
         let (requests, inbox) = mpsc::channel(MAX_QUEUED);
         let stats = Arc::default();
         let driver = Driver::connect(config, inbox, Arc::clone(&stats)).await?;
-        let shards = driver.shard_count();
+        let (shards, epochs) = (driver.shard_count(), Arc::clone(&driver.epochs));
         tokio::spawn(driver.run());
-        Ok(Client { requests, shards, stats })
+        Ok(Client { requests, shards, stats, epochs })
     }
 
     /// Reads one register.
@@ -148,6 +151,15 @@ impl Client {
         let (reply, outcome) = oneshot::channel();
         let request = Request { shard, operation, made_at: Instant::now(), reply };
         Pending(self.requests.try_send(request).ok().map(|()| outcome))
+    }
+
+    /// The latest epoch that a shard has been seen in, or 0. A write that is begun with it as its last
+    /// epoch is refused if the shard has been reset since.
+    ///
+    /// # Panics
+    /// Unless `shard` is below [`Client::shard_count`].
+    pub fn epoch(&self, shard: ShardId) -> Epoch {
+        self.epochs[usize::from(shard)].load(Relaxed)
     }
 
     pub fn stats(&self) -> Stats {

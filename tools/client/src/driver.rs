@@ -7,6 +7,8 @@ use std::io;
 use std::ops::Range;
 use std::pin::Pin;
 use std::sync::Arc;
+use std::sync::atomic::AtomicU32;
+use std::sync::atomic::Ordering::Relaxed;
 use std::task::{Context, Poll};
 use std::time::{Duration, UNIX_EPOCH};
 
@@ -73,6 +75,8 @@ pub(crate) struct Driver {
     began: Instant,
     reviewed_at: Micros,
     stats: Arc<Mutex<Stats>>,
+    /// By shard: the latest that it has been seen in, or 0.
+    pub epochs: Arc<[AtomicU32]>,
     requests: Vec<Request>,
     replies: Vec<(NodeId, CallId, CallReply)>,
     outcomes: Vec<(Ticket, Outcome)>,
@@ -107,6 +111,7 @@ impl Driver {
             began: Instant::now(),
             reviewed_at: 0,
             stats,
+            epochs: welcome.memberships.iter().map(|_| AtomicU32::new(0)).collect(),
             requests: Vec::new(),
             replies: Vec::new(),
             outcomes: Vec::new(),
@@ -234,6 +239,9 @@ impl Driver {
     /// Likewise a node hangs up on a password that has been revoked, and only a dial learns why.
     fn return_outcomes(&mut self, now: Micros) {
         self.stats.lock().counts = self.core.counts();
+        for (shard, epoch) in self.core.take_new_epochs() {
+            self.epochs[usize::from(shard)].store(epoch, Relaxed);
+        }
         self.core.take_outcomes(&mut self.outcomes);
         let is_recent = |at| now < at + DEADLINE;
         let is_halted = self.halted_at.is_some_and(is_recent) && !is_recent(self.heard_at);

@@ -12,7 +12,7 @@ use std::time::{Duration, Instant};
 
 use pawl_client::{Client, Pending};
 use pawl_core::{Micros, Operation, Outcome, ShardId};
-use pawl_resp::{Identity, Lag, Server, Session, Transport, Unread};
+use pawl_resp::{Binding, Identity, Lag, Server, Session, Transport, Unread};
 use pawl_trust::Address;
 use tokio::io::ReadBuf;
 use tokio::time::sleep;
@@ -72,8 +72,10 @@ impl Connection {
     }
 
     /// Must run on the worker's own thread.
-    pub async fn serve(self, socket: Socket) {
+    pub async fn serve(mut self, socket: Socket) {
         let (worker, id) = (Arc::clone(&self.operations.worker), self.id);
+        // The kernel goes on taking connections in a stall.
+        self.session.on_connected(if worker.has_just_stalled() { 0 } else { now() });
         worker.await_first_attempt().await;
         let (mut prompt, mut timer) = (Some(Box::new(self)), pin!(sleep(Duration::ZERO)));
         let served = async {
@@ -225,6 +227,7 @@ impl Server for Operations {
     fn submit(&mut self, ticket: u32, shard: ShardId, operation: Operation) {
         let client = self.worker.client().expect("a session submits nothing until it is connected");
         self.worker.meter.count_operation(&operation);
+        self.worker.bindings.lock().on_operation(shard, &operation);
         self.running.push_back((ticket, Instant::now(), client.begin(shard, operation)));
     }
 
@@ -233,6 +236,11 @@ impl Server for Operations {
             self.worker.meter.not_joined.add(1);
             self.worker.failure()
         })
+    }
+
+    fn binding(&self, shard: ShardId, connected_at: Micros) -> Binding {
+        let client = self.worker.client().expect("a session writes nothing until it is connected");
+        self.worker.bindings.lock().of(shard, connected_at, client, now())
     }
 
     fn is_stopping(&self) -> bool {
@@ -262,6 +270,6 @@ fn dropped() -> io::Error {
     io::Error::other("it did not finish a request or read")
 }
 
-fn now() -> Micros {
+pub(crate) fn now() -> Micros {
     STARTED.elapsed().as_micros() as Micros
 }

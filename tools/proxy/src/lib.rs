@@ -4,6 +4,7 @@
 //! one worker, so a request never changes threads. The tasks that have input all run before the
 //! client's own does, so their requests leave for each node in one write.
 
+mod bindings;
 mod connection;
 mod http;
 mod laggards;

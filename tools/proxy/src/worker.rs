@@ -12,7 +12,8 @@ use rustix::time::{ClockId, clock_gettime};
 use tokio::sync::SetOnce;
 use tokio::time::{sleep, timeout};
 
-use crate::connection::Connection;
+use crate::bindings::Bindings;
+use crate::connection::{self, Connection};
 use crate::laggards::Laggards;
 use crate::meter::Meter;
 
@@ -31,6 +32,7 @@ pub(crate) struct Worker {
     /// How many of the connections are owed a reply.
     pub busy: AtomicUsize,
     pub laggards: Mutex<Laggards<Box<Connection>>>,
+    pub bindings: Mutex<Bindings>,
     pub is_stopping: AtomicBool,
     /// When its thread was last seen to run, and when its last stall ended.
     pulse: Mutex<(Option<Instant>, Option<Instant>)>,
@@ -84,10 +86,13 @@ impl Worker {
         ended_at.is_some_and(|at| now - at < Duration::from_micros(BRIEF_WAIT))
     }
 
-    /// Keeps an idle thread from seeming to have stalled.
+    /// Keeps an idle thread from seeming to have stalled, and its bindings up to date.
     pub async fn keep_pulse(self: Arc<Self>) {
         loop {
             self.has_just_stalled();
+            if let Some(client) = self.client() {
+                self.bindings.lock().follow(client, connection::now());
+            }
             sleep(Duration::from_micros(INTERVAL)).await;
         }
     }

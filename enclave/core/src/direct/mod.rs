@@ -27,7 +27,7 @@ use crate::rounds::{Place, Rounds};
 use crate::timing::{Admission, BRIEF_WAIT, Budget, INTERVAL};
 use crate::voters::Voters;
 use crate::{
-    Advice, Failure, Key, Membership, MembershipNumber, Micros, NodeId, Operation, Outcome,
+    Advice, Epoch, Failure, Key, Membership, MembershipNumber, Micros, NodeId, Operation, Outcome,
     ShardId, Ticket,
 };
 
@@ -120,6 +120,7 @@ struct Context<'a> {
     membership: &'a Membership,
     nodes: &'a mut Nodes,
     ranks: &'a mut Ranks,
+    last_epoch: Option<Epoch>,
     budgets: &'a mut [Budget; 2],
     rounds: &'a mut Rounds,
     relayed: &'a mut HashSet<Key>,
@@ -342,6 +343,11 @@ impl DirectClient {
         into.append(&mut self.outcomes);
     }
 
+    /// The shards that have been seen in a new epoch since the last call.
+    pub fn take_new_epochs(&mut self) -> impl Iterator<Item = (ShardId, Epoch)> {
+        self.ranks.risen.drain()
+    }
+
     pub fn counts(&self) -> DirectCounts {
         self.counts
     }
@@ -432,6 +438,7 @@ impl DirectClient {
             membership,
             nodes,
             ranks: &mut self.ranks,
+            last_epoch: task.last_epoch,
             budgets,
             rounds,
             relayed,
@@ -462,6 +469,11 @@ impl DirectClient {
 }
 
 impl Context<'_> {
+    /// Whether a write that was ranked now would name a later epoch than its caller allows.
+    fn is_outdated(&self) -> bool {
+        self.ranks.is_past(self.shard, self.last_epoch)
+    }
+
     fn call(&mut self, node: NodeId, ask: Ask) {
         let membership = self.membership.number();
         self.out.send(node, Call { id: self.id, shard: self.shard, membership, ask });

@@ -7,16 +7,30 @@
 use hashbrown::HashMap;
 
 use crate::record::{HIGHEST_CLOCK, HIGHEST_LEAP};
-use crate::{Epoch, Micros, Operation, ShardId, Tag};
+use crate::{Epoch, Key, Micros, Operation, ShardId, Tag};
+
+const MAX_AHEAD: usize = 4096;
 
 #[derive(Clone, Default)]
 pub(super) struct Ranks {
-    /// The highest counter that this client has given, or the time if that is higher. So each of its
-    /// writes outranks those that it has left in doubt, whatever its clock says. The clock does the same
-    /// between clients, and has no part in the order of writes that were acknowledged.
+    /// It rises with each write, and to the time if that is higher. So each of this client's writes outranks
+    /// those that it has left in doubt, whatever its clock says. The clock does the same between clients,
+    /// and has no part in the order of writes that were acknowledged.
     counter: u64,
+    /// The registers whose floors have made this client give a higher counter. If that raised its others
+    /// too, one fast clock would spread to every register and client.
+    ahead: HashMap<Key, Ahead>,
     /// The latest that each shard has been seen to serve in.
     epochs: HashMap<ShardId, Epoch>,
+    /// The shards whose entry there has risen, since the caller was last told.
+    pub risen: HashMap<ShardId, Epoch>,
+}
+
+#[derive(Clone, Copy)]
+struct Ahead {
+    counter: u64,
+    /// The write that had it is complete, so every later floor is as high.
+    is_written: bool,
 }
 
 impl Ranks {
@@ -26,7 +40,14 @@ impl Ranks {
 
     pub fn on_epoch(&mut self, shard: ShardId, epoch: Epoch) {
         let known = self.epochs.entry(shard).or_default();
-        *known = epoch.max(*known);
+        if epoch > *known {
+            *known = epoch;
+            self.risen.insert(shard, epoch);
+        }
+    }
+
+    pub fn is_past(&self, shard: ShardId, last_epoch: Option<Epoch>) -> bool {
+        last_epoch.is_some_and(|last| self.epochs.get(&shard).is_some_and(|&known| known > last))
     }
 
     /// For a plain write that has no floor. It must never name an epoch that is still to come, since a
@@ -49,11 +70,19 @@ impl Ranks {
         self.give(write, epoch, (floor.version == 0).then_some(floor.counter))
     }
 
+    pub fn on_written(&mut self, write: &Operation) {
+        if let Operation::RankedWrite { key, counter, .. } = write
+            && let Some(ahead) = self.ahead.get_mut(key)
+        {
+            ahead.is_written |= ahead.counter == *counter;
+        }
+    }
+
     fn give(&mut self, write: Operation, epoch: Epoch, floor: Option<u64>) -> Operation {
         match write {
             Operation::Write { key, version: 0, value, .. }
             | Operation::RankedWrite { key, value, .. } => {
-                let (counter, is_guess) = (self.above(floor.unwrap_or(0)), floor.is_none());
+                let (counter, is_guess) = (self.above(&key, floor.unwrap_or(0)), floor.is_none());
                 Operation::RankedWrite { key, value, epoch, counter, is_guess }
             }
             Operation::Write { key, version, value, .. } => {
@@ -63,9 +92,25 @@ impl Ranks {
         }
     }
 
-    fn above(&mut self, floor: u64) -> u64 {
-        let counter = floor.max(self.counter).saturating_add(1);
-        self.counter = counter.min(HIGHEST_LEAP - 1);
+    fn above(&mut self, key: &Key, floor: u64) -> u64 {
+        if self.ahead.len() >= MAX_AHEAD {
+            self.make_room();
+        }
+        let given = self.ahead.remove(key).map_or(0, |it| it.counter).max(self.counter);
+        let counter = floor.max(given).saturating_add(1);
+        self.counter = (self.counter + 1).min(HIGHEST_LEAP - 1);
+        if counter > self.counter {
+            let ahead = Ahead { counter: counter.min(HIGHEST_LEAP - 1), is_written: false };
+            self.ahead.insert(key.clone(), ahead);
+        }
         counter
+    }
+
+    /// If too many writes are in doubt, the order of this client's own comes first.
+    fn make_room(&mut self) {
+        self.ahead.retain(|_, it| !it.is_written && it.counter > self.counter);
+        if self.ahead.len() > MAX_AHEAD / 2 {
+            self.counter = self.ahead.drain().map(|(_, it)| it.counter).fold(0, u64::max);
+        }
     }
 }

@@ -84,7 +84,10 @@ impl Relay {
             Some(Outcome::Floor(epoch, floor)) => {
                 self.operation =
                     context.ranks.rank(context.shard, self.operation.clone(), epoch, floor);
-                if floor.version < self.operation.version() {
+                if context.is_outdated() {
+                    (self.verdict, self.due_at) = (Some(Outcome::Failed(Failure::NoQuorum)), None);
+                    return;
+                } else if floor.version < self.operation.version() {
                     self.start = Start::Ahead;
                 }
                 return self.send_copy(Some(from), context);
@@ -95,6 +98,9 @@ impl Relay {
             // It may have asked members that the shard has left long ago.
             Some(Outcome::Failed(Failure::Halted)) if is_outsider(from, context) => {}
             Some(outcome) => {
+                if matches!(outcome, Outcome::Written { .. }) {
+                    context.ranks.on_written(&self.operation);
+                }
                 self.verdict
                     .take_if(|held| matches!(held, Outcome::Failed(_)) || outcome.is_success());
                 self.verdict.get_or_insert(outcome);

@@ -13,7 +13,7 @@ use super::relay::{Relay, Start, choose_coordinator};
 use super::{Ask, CallId, CallReply, Context};
 use crate::timing::{DEADLINE, INTERVAL};
 use crate::voters::Voters;
-use crate::{Failure, Key, Micros, NodeId, Operation, Outcome, ShardId, Ticket, Verdict};
+use crate::{Epoch, Failure, Key, Micros, NodeId, Operation, Outcome, ShardId, Ticket, Verdict};
 
 /// A plain write has only its one node, which also gives up at the deadline. Waiting for that turns
 /// what would be an uncertain outcome into a clean refusal.
@@ -38,6 +38,8 @@ pub(super) struct Task {
     pub stage: Stage,
     longest_wait: Micros,
     operation: Operation,
+    /// The caller's limit to the epoch that a write may be ranked in.
+    pub last_epoch: Option<Epoch>,
     /// A node has said that the client's user may not write.
     is_read_only: bool,
     peek: Option<Peek>,
@@ -49,9 +51,13 @@ impl Task {
         id: CallId,
         ticket: Ticket,
         shard: ShardId,
-        operation: Operation,
+        mut operation: Operation,
         now: Micros,
     ) -> Task {
+        let last_epoch = match &mut operation {
+            Operation::Write { last_epoch, .. } => last_epoch.take(),
+            _ => None,
+        };
         let is_plain_write = matches!(operation, Operation::Write { version: 0, .. });
         Task {
             id,
@@ -61,6 +67,7 @@ impl Task {
             stage: Stage::Held(now),
             longest_wait: if is_plain_write { LONGEST_PLAIN_WRITE_WAIT } else { DEADLINE },
             operation,
+            last_epoch,
             is_read_only: false,
             peek: None,
             relay: None,
@@ -84,6 +91,7 @@ impl Task {
                 context.now,
             ),
         ) {
+            _ if context.is_outdated() => return Some(Outcome::Failed(Failure::NoQuorum)),
             (_, Way::HeldBack) => {
                 context.counts.shed += self.tickets.len() as u64;
                 return Some(Outcome::Failed(Failure::Overloaded));
@@ -173,6 +181,8 @@ impl Task {
     pub fn advance(&mut self, context: &mut Context) -> Option<Outcome> {
         if self.stage != Stage::Begun {
             return None;
+        } else if self.relay.is_none() && context.is_outdated() {
+            return Some(Outcome::Failed(Failure::NoQuorum));
         }
         let mut start = None;
         match (&self.operation, &mut self.peek) {

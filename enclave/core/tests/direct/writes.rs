@@ -462,6 +462,43 @@ fn a_guess_that_is_turned_down_is_sent_once_more_with_its_floor() {
 }
 
 #[test]
+fn a_register_that_is_ahead_of_the_clock_raises_the_rank_of_no_other() {
+    let mut rig = advised();
+    rig.client.on_clock(100);
+    rig.submit(write(0));
+    rig.end(0, floor(1, 9_000));
+    assert_eq!(counters(&rig), [(9_001, false)]);
+    rig.end(0, WRITTEN);
+    let key = Key::new(b"other");
+    rig.submit(Operation::Write { key, version: 0, value: None, last_epoch: None });
+    assert_eq!(counters(&rig), [(103, true)]);
+}
+
+#[test]
+fn a_write_is_not_ranked_in_a_later_epoch_than_its_caller_allows() {
+    let bound = |version| Operation::Write {
+        key: Key::new(b"key"),
+        version,
+        value: None,
+        last_epoch: Some(1),
+    };
+    let mut rig = advised();
+    rig.submit(bound(0));
+    assert_eq!(last_epochs(&rig), [Some(1)]);
+    rig.end(0, floor(2, 40));
+    assert_eq!((last_epochs(&rig), rig.outcomes()), (vec![], vec![NO_QUORUM]));
+    rig.submit(bound(0));
+    assert_eq!((last_epochs(&rig), rig.outcomes()), (vec![], vec![NO_QUORUM]));
+    assert_eq!(Vec::from_iter(rig.client.take_new_epochs()), [(0, 2)]);
+
+    let (mut rig, mut peeked) = (Rig::new(), settled(0));
+    peeked.epoch = 2;
+    rig.submit(bound(5));
+    rig.show_all(&peeked);
+    assert_eq!((last_epochs(&rig), rig.outcomes()), (vec![], vec![NO_QUORUM]));
+}
+
+#[test]
 fn a_floor_that_is_read_after_the_deadline_sends_nothing() {
     let mut rig = advised();
     rig.submit(write(0));

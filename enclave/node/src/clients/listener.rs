@@ -128,7 +128,8 @@ impl Listener {
             let grown = lag.map(|lag| Lag { held_bytes, ..lag });
             return self.slow_clients.update(slot, lag, grown);
         }
-        let Some(Handshake { socket: Metered { mut socket, records, .. }, tls, .. }) = self.remove(slot)
+        let Some(Handshake { socket: Metered { mut socket, records, .. }, tls, .. }) =
+            self.remove(slot)
         else {
             return;
         };

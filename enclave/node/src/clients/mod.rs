@@ -90,7 +90,10 @@ impl Clients {
         let slot = self.all.vacant_key();
         client.stream.take_if(|stream| stream.register(&self.registry, slot).is_err());
         (client.is_ready, client.moving_to) = (false, None);
-        client.read_at.get_or_insert(self.stalls.earliest_connection());
+        if client.read_at.is_none() {
+            client.read_at = Some(self.stalls.earliest_connection());
+            client.session.on_connected(self.stalls.earliest_connection());
+        }
         self.all.insert(client);
         self.touch(slot);
     }

@@ -7,7 +7,7 @@ use pawl_core::{
     Advice, Failure, Key, Membership, Micros, NodeId, Operation, Outcome, Peeked, ShardId,
     ShardState, Tag, Ticket, WriteName,
 };
-use pawl_resp::{Isolation, check_of_logins};
+use pawl_resp::{Binding, Isolation, check_of_logins};
 use pawl_trust::{Access, Verified};
 use rustix::time::{ClockId, clock_gettime};
 use slab::Slab;
@@ -224,6 +224,13 @@ impl pawl_resp::Server for Serving<'_> {
 
     fn is_stopping(&self) -> bool {
         self.requests.node.is_stopping.load(Relaxed)
+    }
+
+    fn binding(&self, shard: ShardId, connected_at: Micros) -> Binding {
+        let (node, membership) =
+            (&self.requests.node, self.exchange.layout.settings.membership(shard));
+        // Not by the time of this turn, since the process may have been paused after it began.
+        node.view.read().binding(shard, membership, connected_at, node.now())
     }
 
     fn access(&self) -> Option<&Access> {

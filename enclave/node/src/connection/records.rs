@@ -42,7 +42,8 @@ mod tests {
 
     #[test]
     fn the_ends_of_records_are_found_however_the_input_is_cut() {
-        let input = [&[23, 3, 3, 1, 2][..], &[9; 258], &[23, 3, 3, 0, 0], &[23, 3, 3, 0, 9, 1]].concat();
+        let input =
+            [&[23, 3, 3, 1, 2][..], &[9; 258], &[23, 3, 3, 0, 0], &[23, 3, 3, 0, 9, 1]].concat();
         for size in 1..=input.len() {
             let mut records = Records::default();
             input.chunks(size).for_each(|piece| records.follow(piece));

@@ -39,7 +39,14 @@ impl Stream {
         if let Some(tls) = &mut tls {
             tls.set_buffer_limit(None);
         }
-        Ok(Stream { socket, tls, undecrypted_bytes: 0, records: Records::default(), readable: true, closing: false })
+        Ok(Stream {
+            socket,
+            tls,
+            undecrypted_bytes: 0,
+            records: Records::default(),
+            readable: true,
+            closing: false,
+        })
     }
 
     /// For a stream whose handshake was read elsewhere, perhaps with the start of another record.

@@ -1,12 +1,14 @@
 //! What this node last heard from the others. It steers recovery and clients; it proves nothing.
 
 use pawl_core::{Membership, Micros, NodeId, Report, Settings, ShardId, Standing};
+use pawl_resp::{Binding, Epochs};
 use pawl_wire::{Alarm, Status};
 
 #[derive(Clone, Default)]
 pub(crate) struct View {
     /// Indexed by node, this one included. It ends after the last that has been asked.
     nodes: Vec<Heard>,
+    epochs: Epochs,
 }
 
 #[derive(Clone)]
@@ -85,7 +87,22 @@ impl View {
         self.status(node).is_some_and(|it| it.reports.iter().filter(is_replica).any(is_rebuilding))
     }
 
+    /// In a large cluster, news of a shard that this node does not hold might never come.
+    pub fn binding(
+        &self,
+        shard: ShardId,
+        membership: &Membership,
+        connected_at: Micros,
+        now: Micros,
+    ) -> Binding {
+        let is_watched = membership.members().iter().all(|&node| self.has_asked(node));
+        if is_watched { self.epochs.binding(shard, connected_at, now) } else { Binding::Free }
+    }
+
     pub fn record(&mut self, node: NodeId, status: Box<Status>, now: Micros) {
+        for report in &status.reports {
+            self.epochs.on_seen(report.shard, report.standing.serving_epoch().unwrap_or(0), now);
+        }
         let before = std::mem::replace(self.heard_mut(node), Heard::Status { status, at: now });
         if matches!(before, Heard::Unreachable) {
             tracing::info!(peer = node, "a peer is reachable");

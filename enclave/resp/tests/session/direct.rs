@@ -300,7 +300,7 @@ fn a_revocation_withholds_a_follow_up_without_a_word() {
     client.out.clear();
     revoke(&mut client, &mut operator);
 
-    let Client { node, session, out } = &mut client;
+    let Client { node, session, out, .. } = &mut client;
     session.follow_up(node.watches[0], Some(peeked(false)), node, out);
     client.apply(0);
     assert_eq!(replies(&mut client), [WRITTEN]);
@@ -315,7 +315,7 @@ fn a_peek_that_meets_a_write_is_open_until_it_is_followed_up_or_too_late() {
         assert_eq!(replies(&mut client), [CallReply::Peeked(Some(peeked(true)))]);
         assert!(!client.session.is_idle());
 
-        let Client { node, session, out } = &mut client;
+        let Client { node, session, out, .. } = &mut client;
         session.follow_up(node.watches[0], second.clone(), node, out);
         assert_eq!(replies(&mut client), Vec::from_iter(second.map(CallReply::FollowUp)));
         assert!(client.session.is_idle());

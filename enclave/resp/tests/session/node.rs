@@ -4,10 +4,14 @@ use std::collections::HashMap;
 use std::sync::Arc;
 
 use pawl_core::{
-    Advice, Key, Membership, Micros, NodeId, Operation, Outcome, Peeked, Record, ShardId, Tag, WriteName,
+    Advice, Key, Membership, Micros, NodeId, Operation, Outcome, Peeked, Record, ShardId, Tag,
+    WriteName,
 };
 use pawl_resp::client::encode_command;
-use pawl_resp::{Identity, Isolation, Replicas, Server, Session, Topology, Unread, shard_of, slot};
+use pawl_resp::{
+    Binding, Epochs, Identity, Isolation, Replicas, Server, Session, Topology, Unread, shard_of,
+    slot,
+};
 use pawl_trust::Access;
 
 pub struct Node {
@@ -22,6 +26,8 @@ pub struct Node {
     pub is_shedding: bool,
     pub is_stopping: bool,
     pub is_proxy: bool,
+    pub epochs: Epochs,
+    pub clock: Micros,
     pub advice: Arc<Advice>,
     pub logins: u64,
     pub checked_logins: u64,
@@ -53,6 +59,8 @@ impl Client {
             is_shedding: false,
             is_stopping: false,
             is_proxy: false,
+            epochs: Epochs::default(),
+            clock: 0,
             advice: Arc::default(),
             logins: 0,
             checked_logins: 0,
@@ -192,6 +200,10 @@ impl Replicas for Node {
 }
 
 impl Server for Node {
+    fn binding(&self, shard: ShardId, connected_at: Micros) -> Binding {
+        self.epochs.binding(shard, connected_at, self.clock)
+    }
+
     fn replicas(&mut self) -> Option<&mut dyn Replicas> {
         Some(self)
     }

@@ -1,6 +1,6 @@
 //! The pipelining rule, and the bounds on what one connection may have under way.
 
-use pawl_core::{Failure, Outcome};
+use pawl_core::{Failure, LONGEST_UNREAD, Operation, Outcome};
 use proptest::prelude::*;
 use proptest::sample::Index;
 
@@ -210,6 +210,34 @@ fn writes_that_may_have_waited_long_are_refused() {
     client.send(encode("GET b;PAWL.SET c 1 v"));
     assert_eq!(words(&mut client), "+OK -TRYAGAIN $-1 -TRYAGAIN");
     client.expect(&[("SET a 2", "+OK")]);
+}
+
+fn open_epoch(client: &mut Client, epoch: u32) {
+    (0..4).for_each(|shard| client.node.epochs.on_seen(shard, epoch, client.node.clock));
+}
+
+#[test]
+fn a_connection_writes_only_in_the_epoch_that_it_began_in() {
+    for is_known_in_time in [true, false] {
+        let mut client = Client::new();
+        open_epoch(&mut client, 1);
+        client.node.clock = LONGEST_UNREAD;
+        open_epoch(&mut client, 2);
+        client.node.clock += 1;
+        client.send(encode("SET a 1"));
+        assert!(matches!(client.node.running[0].2, Operation::Write { last_epoch: Some(2), .. }));
+        open_epoch(&mut client, 3);
+        if is_known_in_time {
+            assert_eq!(words(&mut client), "+OK");
+            client.expect(&[("GET b", "$-1")]);
+            client.send(encode("GET b;SET a 2;GET a;PING"));
+            assert_eq!(words(&mut client), "$-1 -TRYAGAIN -TRYAGAIN +PONG");
+        } else {
+            client.end(0, Outcome::Failed(Failure::NoQuorum));
+            assert!(client.settle().contains("connect again"));
+        }
+        assert!(client.session.should_close());
+    }
 }
 
 #[test]

@@ -75,6 +75,26 @@ fn a_write_is_refused_if_it_comes_after_a_silence_from_a_client_that_has_hung_up
     assert_says(&reply, "TRYAGAIN");
 }
 
+/// To the server, these are the same as writes that the network has held since before the reset.
+#[test]
+fn a_connection_that_is_older_than_a_reset_writes_nothing_after_it() {
+    let cluster = launch_one_shard();
+    let proxy = Proxy::ready(&cluster, &[]);
+    let mut connections = [connect(&cluster, 0), proxy.connect()];
+    connections.iter_mut().for_each(|it| heals(it, "GET key", "first"));
+    sleep(LONG);
+    succeeds(&cluster, "reset key reset --version=8 --yes");
+    for connection in &mut connections {
+        eventually("the connection to close", || {
+            let reply = ask(connection, "PAWL.SET key 900 mistake");
+            assert!(["TRYAGAIN", "disconnected"].contains(&reply.as_str()), "{reply}");
+            reply == "disconnected"
+        });
+    }
+    heals(&mut connect(&cluster, 0), "PAWL.SET key 9 nine", "OK");
+    heals(&mut proxy.connect(), "PAWL.SET key 10 ten", "OK");
+}
+
 /// A client that may use only one node has no quorum to peek at.
 #[test]
 fn a_client_with_one_connection_writes_before_and_after_a_reset() {

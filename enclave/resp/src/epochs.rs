@@ -1,0 +1,48 @@
+//! The epochs in which a Redis client's writes may run.
+//!
+//! A command does not say when it was sent, and the network can hold it for any time. All that is known is
+//! that it is younger than its connection. So a connection writes only in the epochs that it began in, and
+//! nothing that was sent before a reset can run after it. No reply renews that, since more of a held
+//! pipeline may follow any reply.
+
+use pawl_core::{Epoch, LONGEST_UNREAD, Micros, ShardId};
+
+/// What a node or a proxy has seen of each shard's epoch.
+#[derive(Clone, Default)]
+pub struct Epochs {
+    /// By shard: the latest or 0, and when it was seen to replace another.
+    latest: Vec<(Epoch, Micros)>,
+}
+
+/// What one connection may write in one shard.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Binding {
+    /// The connection is too young to carry a write that its client has given up on, or no epoch is known.
+    Free,
+    To(Epoch),
+    /// The epoch that it began in has ended.
+    Outdated,
+}
+
+impl Epochs {
+    pub fn on_seen(&mut self, shard: ShardId, epoch: Epoch, now: Micros) {
+        let index = usize::from(shard);
+        self.latest.resize(self.latest.len().max(index + 1), (0, 0));
+        let (known, changed_at) = &mut self.latest[index];
+        if epoch > *known {
+            (*known, *changed_at) = (epoch, if *known == 0 { 0 } else { now });
+        }
+    }
+
+    /// An epoch that was seen while the connection was young had opened before its client could give up on
+    /// any write. One that is out of date does no harm, since the coordinator checks it.
+    pub fn binding(&self, shard: ShardId, connected_at: Micros, now: Micros) -> Binding {
+        let young_until = connected_at + LONGEST_UNREAD;
+        match self.latest.get(usize::from(shard)) {
+            _ if now <= young_until => Binding::Free,
+            None | Some((0, _)) => Binding::Free,
+            Some(&(_, changed_at)) if changed_at > young_until => Binding::Outdated,
+            Some(&(epoch, _)) => Binding::To(epoch),
+        }
+    }
+}

@@ -153,3 +153,6 @@ The README lists [those that are still open](../README.md#known-issues), and the
 - [A recovery stayed with its second slow witness](bug-recovery-stays-with-a-slow-witness.md): it now leaves for any witness that owes its node no page.
 - [A stop gave up on a gathering that copied only values](bug-stop-gives-up-on-values.md): values now count as progress.
 - [With one lost register, no node was ready while any member was off](bug-one-lost-register-unreadies-all.md): what a member has shown is now remembered.
+- [A key stayed barred on a busy connection, and was freed too soon on a slow one](bug-bar-ends-at-the-wrong-place.md).
+- [A write that the network had held undid a reset](bug-connection-outlives-reset.md).
+- [One fast clock spread to other clients](bug-fast-clock-spreads.md).

@@ -4,10 +4,14 @@ use std::collections::HashMap;
 use std::sync::Arc;
 
 use pawl_core::{
-    Advice, Key, Membership, NodeId, Operation, Outcome, Peeked, Record, ShardId, Tag, WriteName,
+    Advice, Key, Membership, Micros, NodeId, Operation, Outcome, Peeked, Record, ShardId, Tag,
+    WriteName,
 };
 use pawl_resp::client::encode_command;
-use pawl_resp::{Identity, Isolation, Replicas, Server, Session, Topology, shard_of, slot};
+use pawl_resp::{
+    Binding, Epochs, Identity, Isolation, Replicas, Server, Session, Topology, Unread, shard_of,
+    slot,
+};
 use pawl_trust::Access;
 
 pub struct Node {
@@ -22,6 +26,8 @@ pub struct Node {
     pub is_shedding: bool,
     pub is_stopping: bool,
     pub is_proxy: bool,
+    pub epochs: Epochs,
+    pub clock: Micros,
     pub advice: Arc<Advice>,
     pub logins: u64,
     pub checked_logins: u64,
@@ -36,6 +42,7 @@ pub struct Client {
     pub node: Node,
     pub session: Session,
     pub out: Vec<u8>,
+    pub now: Micros,
 }
 
 impl Client {
@@ -52,6 +59,8 @@ impl Client {
             is_shedding: false,
             is_stopping: false,
             is_proxy: false,
+            epochs: Epochs::default(),
+            clock: 0,
             advice: Arc::default(),
             logins: 0,
             checked_logins: 0,
@@ -59,7 +68,7 @@ impl Client {
             peeked: None,
             watches: Vec::new(),
         };
-        Client { node, session: Session::new(7), out: Vec::new() }
+        Client { node, session: Session::new(7), out: Vec::new(), now: 0 }
     }
 
     pub fn send(&mut self, bytes: impl AsRef<[u8]>) {
@@ -90,8 +99,14 @@ impl Client {
             }
         }
         replies.append(&mut self.out);
-        self.session.on_drained();
+        while let Some(until) = self.withholds_until(0) {
+            self.now = until;
+        }
         String::from_utf8_lossy(&replies).into_owned()
+    }
+
+    pub fn withholds_until(&mut self, in_socket: usize) -> Option<Micros> {
+        self.session.withholds_until(|| Unread { in_socket, undecrypted: 0 }, self.now)
     }
 
     pub fn ask(&mut self, command: &str) -> String {
@@ -185,6 +200,10 @@ impl Replicas for Node {
 }
 
 impl Server for Node {
+    fn binding(&self, shard: ShardId, connected_at: Micros) -> Binding {
+        self.epochs.binding(shard, connected_at, self.clock)
+    }
+
     fn replicas(&mut self) -> Option<&mut dyn Replicas> {
         Some(self)
     }

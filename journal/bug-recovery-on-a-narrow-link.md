@@ -12,6 +12,5 @@ Any bytes now count as a sign that a link is alive, where it took a whole frame.
 
 **The cost.** The page of a witness that is left is wasted. The same node now served after 26 s, and 32 MB came, for 25 MB of values.
 
-**The tests** are `only_a_first_attempt_gives_up_on_a_page_that_is_on_its_way` in `enclave/core/tests/replica/copying.rs`, and those of `enclave/node/src/recovery_loop/awaited.rs`.
-[`slow_link_never_recovers`](../testing/bugs/mended/slow_link_never_recovers.py) plays the case above on real nodes.
 **The tests** are `enclave/core/tests/replica/narrow_links.rs`, and those of `enclave/node/src/recovery_loop/awaited.rs`.
+[`slow_link_never_recovers`](../testing/bugs/mended/slow_link_never_recovers.py) plays the case above on real nodes.

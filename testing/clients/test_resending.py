@@ -17,11 +17,34 @@ def rival(insecure):
         yield client
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a node cannot tell a SET that is sent again from a new one")
+class RetiredKeyIsBack(Exception):
+    """The one failure that is expected of a known issue."""
+
+
+def expect_the_newer_key(value):
+    if value == b"key-7":
+        raise RetiredKeyIsBack
+    assert value == b"key-8"
+
+
+@pytest.mark.xfail(strict=True, raises=RetiredKeyIsBack, reason="a node cannot tell a SET that is sent again from a new one")
 def test_a_resent_set_does_not_bring_back_the_retired_key(insecure, rival, key):
     with losing_one_reply(insecure, meanwhile=lambda: rival.set(key, "key-8")) as port:
-        redis.Redis(port=port).set(key, "key-7")
-    assert rival.get(key) == b"key-8"
+        assert redis.Redis(port=port).set(key, "key-7")
+    expect_the_newer_key(rival.get(key))
+
+
+@pytest.mark.xfail(strict=True, raises=RetiredKeyIsBack, reason="nor one that the network has held up")
+def test_a_set_that_the_network_holds_does_not_bring_back_the_retired_key(insecure, rival, key):
+    """The test plays the network, between the client's socket and the node's."""
+    client, network = socket.socketpair()
+    with network, socket.create_connection(("127.0.0.1", insecure.ports[0])) as node:
+        with client:
+            client.sendall(b"".join([b"*3\r\n", *(b"$%d\r\n%b\r\n" % (len(it), it) for it in [b"SET", key.encode(), b"key-7"])]))
+        rival.set(key, "key-8")
+        node.sendall(network.recv(65536))
+        assert node.recv(65536)
+    expect_the_newer_key(rival.get(key))
 
 
 def test_nor_does_a_resent_versioned_write(insecure, rival, key):

@@ -5,8 +5,9 @@ use pawl_metrics::logging;
 /// Serve the Redis protocol to programs on this machine, through Pawl's own client
 ///
 /// Any Redis client works with it, with no TLS, password or special settings. Reads take one round
-/// trip, and a dead node costs milliseconds and no error. Whoever can reach the port acts as the
-/// user that the proxy logs in as. SIGTERM and Ctrl-C make it answer the requests in hand and exit.
+/// trip, and a dead node fails no read or PAWL.SET, though it can leave a plain SET uncertain.
+/// Whoever can reach the port acts as the user that the proxy logs in as. SIGTERM and Ctrl-C make
+/// it answer the requests in hand and exit.
 #[derive(clap::Args)]
 #[group(skip)]
 pub struct Args {

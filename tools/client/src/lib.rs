@@ -1,5 +1,5 @@
 //! Pawl's client. It reads from two replicas at once, in one round trip, and asks a third if one is
-//! late, so that a dead machine costs a few milliseconds and no error. It caches nothing.
+//! late, so that a dead machine costs a read a few milliseconds and no error. It caches nothing.
 //!
 //! ```no_run
 //! # async fn example() -> Result<(), Box<dyn std::error::Error>> {

@@ -8,7 +8,7 @@ use crate::moves::{MoveArgs, Operation, Scope};
 /// Move everything off a node, running or dead, and shut it out for good
 ///
 /// It shows what it will move, and changes nothing until you agree. It succeeds only once a write
-/// quorum of every shard has confirmed that the node's key opens nothing. If it fails or is
+/// quorum of every shard has confirmed that it refuses the node's key. If it fails or is
 /// interrupted, run it again. To replace a machine, run `pawl add` and start the new node first.
 #[derive(clap::Args)]
 pub struct Args {

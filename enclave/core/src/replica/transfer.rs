@@ -132,7 +132,9 @@ fn learn_locally(
     let wants_value = content == Content::Value;
     let held = target.known().get(key).and_then(Register::settled);
     if (settled, wants_value) > held.map_or((Tag::NONE, true), Record::rank) {
-        let stand_in = || (!wants_value).then(|| Record::without_value(key, settled, content));
+        // A summary does not show that a salvage has lifted a record, as it may any that has a version.
+        let is_shown = content == Content::Bare || (!wants_value && settled.version == 0);
+        let stand_in = || is_shown.then(|| Record::without_value(key, settled, content));
         let Some(record) = target.reusable(key, settled).or_else(stand_in) else {
             return false;
         };

@@ -52,6 +52,13 @@ impl Script {
         self.finish(job, nodes)
     }
 
+    /// A whole delete, which only `nodes` hear of.
+    pub fn delete(&mut self, version: u64, nodes: &[NodeId]) -> Outcome {
+        let delete = Operation::Write { key: Key::new(KEY), version, value: None, last_epoch: None };
+        let job = self.submit(delete);
+        self.finish(job, nodes)
+    }
+
     /// Leaves a read in flight to every member, so that any read quorum may answer it. Its first
     /// requests are lost, since a read turns to the other replicas and then to the notaries.
     pub fn begin_read(&mut self) -> Job {

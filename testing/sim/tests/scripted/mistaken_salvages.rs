@@ -1,7 +1,7 @@
 //! A salvage is begun on the wrong disks.
 
 use pawl_core::Goal::{Resume, Salvage, Stop};
-use pawl_core::{Procedure, Record, Step, Tag};
+use pawl_core::{Outcome, Procedure, Record, Step, Tag};
 use pawl_sim::Image;
 use pawl_sim::script::*;
 
@@ -36,6 +36,27 @@ fn the_disks_of_a_mistaken_salvage_do_not_outrank_the_right_ones() {
         assert_eq!(shard.operate(Salvage, &ALL), Step::Done);
         assert_eq!(shard.read(&[A, E]), value("two"));
     }
+}
+
+#[test]
+fn nor_does_a_delete_that_it_lifted_and_a_replica_then_recovered() {
+    let mut shard = Script::serving(5, 4);
+    let empty = shard.disk(E);
+    assert_eq!(shard.delete(1, &ALL), WRITTEN);
+    let wrong = shard.disks();
+    shard.operate(Stop, &ALL);
+    shard.operate(Resume, &ALL);
+    assert_eq!(shard.write(2, "two", &ALL), Outcome::Written { existed: false });
+    let right = shard.disks();
+    shard.roll_back(&ALL, &wrong);
+    assert_eq!(shard.operate(Salvage, &ALL), Step::Done);
+    shard.restart(E, empty);
+    shard.recover(E, &[A, B]);
+
+    shard.roll_back(&ALL, &shard.disks());
+    shard.roll_back(&[A, B, C, D], &right);
+    assert_eq!(shard.operate(Salvage, &ALL), Step::Done);
+    assert_eq!(shard.read(&[A, E]), value("two"));
 }
 
 #[test]

@@ -10,7 +10,7 @@ Nothing in the log said which manifest it was written under.
 
 **Fix.** The high 24 bits of a segment's number are now the manifest's serial, which is raised before a new replica logs anything. A node loads nothing
 until it has a manifest that new, from its folder, a peer or the operator. It also saves its manifest and its list of users again whenever its log finds files gone.
-The serial is in the number so that the disk format stays as it is: release 0.2 orders such segments correctly.
+The serial is in the number so that the disk format stays as it is: release 0.2 orders such segments correctly, unless [the serial has fallen](bug-unread-segments-outrank-newer.md).
 
 Independent testing then found that the first fix believed the *name* of a segment that it could not read, and so could wait for a manifest that did not exist. Only a sealed number gives a serial now.
 

@@ -10,8 +10,10 @@
 //! in the file. No segment is continued after a restart or an error, so no rollback can make a
 //! nonce repeat. The header must stay the same in every version of the format.
 //!
-//! Segments are replayed in the order of their numbers. The high bits of a number are the serial of
-//! a manifest that names every shard which has records in the log so far. Release 0.2 left them 0.
+//! The low bits of a number count the segments, and give the order in which they are replayed. The
+//! high bits are the serial of a manifest that names every shard which has records in the log so far.
+//! Release 0.2 left them 0. The serial has no say in the order, since a node that could not read its
+//! earlier segments may write under an older manifest than theirs.
 
 use std::io;
 
@@ -152,7 +154,7 @@ pub(crate) fn unsealed(number: u64) -> u64 {
     Some(count_of(number)).filter(|&count| count < 1 << (COUNT_BITS - 1)).unwrap_or(0)
 }
 
-fn count_of(number: u64) -> u64 {
+pub(crate) fn count_of(number: u64) -> u64 {
     number & ((1 << COUNT_BITS) - 1)
 }
 

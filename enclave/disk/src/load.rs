@@ -11,7 +11,7 @@ use rayon::prelude::*;
 
 use crate::catalog::{Catalog, Closed, Origin};
 use crate::folder::{FileId, number_in_name, open_segment, remove};
-use crate::format::{BadHeader, MAX_SEGMENT_BYTES, advance, manifest_serial};
+use crate::format::{BadHeader, MAX_SEGMENT_BYTES, advance, count_of, manifest_serial};
 use crate::reader::Reader;
 use crate::{Error, Folder};
 
@@ -160,12 +160,14 @@ impl Loaded {
                 // Too short to hold anything for anyone.
                 Some(Err(BadHeader::Short)) if remove(&path).is_ok() => self.summary.torn += 1,
                 Some(Err(_)) => {
+                    // The disk may have given bad bytes for a good header.
+                    self.next_number = advance(self.next_number, number_in_name(&path) + 1);
                     self.summary.foreign += 1;
                     self.catalog.foreign.push(path);
                 }
             }
         }
-        ours.sort();
+        ours.sort_by_cached_key(|(number, path)| (count_of(*number), *number, path.clone()));
         Ok(ours.into_iter().map(|(_, path)| path).collect())
     }
 

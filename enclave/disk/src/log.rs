@@ -24,6 +24,8 @@ const MAX_BACKLOG_BYTES: i64 = 64 << 20;
 pub struct DiskLog {
     pub(crate) shared: Arc<Shared>,
     loaded_position: Position,
+    /// How many segments were unloaded when memory was last found to be complete without them.
+    unloaded_made_good: AtomicU64,
     writer: Option<JoinHandle<()>>,
 }
 
@@ -101,7 +103,8 @@ impl Loaded {
         let writer = Writer::new(Arc::clone(&shared));
         let writer =
             thread::Builder::new().name("log-writer".into()).spawn(|| writer.run(on_flush));
-        Ok(DiskLog { shared, loaded_position, writer: Some(writer.map_err(Error::Thread)?) })
+        let writer = Some(writer.map_err(Error::Thread)?);
+        Ok(DiskLog { shared, loaded_position, unloaded_made_good: 0.into(), writer })
     }
 }
 
@@ -158,6 +161,21 @@ impl DiskLog {
     /// How many segments may hold records that this run has not loaded. It never falls.
     pub fn unloaded_segments(&self) -> u64 {
         self.shared.catalog.lock().unloaded()
+    }
+
+    /// Whether segments that were not loaded may hold records that memory lacks. That ends once
+    /// `is_memory_complete` says so. They may also hold entries that would drop loaded records at the
+    /// next start, so the log is then written afresh after them, and is not whole until it has been.
+    ///
+    /// Doing that any sooner would bring back, from memory, records that they rightly drop.
+    pub fn lacks_records(&self, is_memory_complete: impl FnOnce() -> bool) -> bool {
+        let unloaded = self.unloaded_segments();
+        let lacks = || unloaded > self.unloaded_made_good.load(SeqCst);
+        if lacks() && is_memory_complete() {
+            self.shared.demand_rebuild();
+            self.unloaded_made_good.fetch_max(unloaded, SeqCst);
+        }
+        lacks()
     }
 
     /// If not, the folder is known to lack records, which are being written again from memory.

@@ -5,4 +5,6 @@ mod failing_disk;
 mod hostile_folder;
 mod replacement;
 mod store;
+#[cfg(target_os = "linux")]
+mod unread;
 mod writing;

@@ -19,8 +19,6 @@ pub(crate) struct Shards {
     node: NodeId,
     enclave: Arc<dyn Enclave>,
     buckets: u16,
-    /// How many segments were unloaded when the replicas were last all seen to serve.
-    unloaded_made_good: AtomicU64,
     pub log: LateLog,
     pub load_watch: OnceLock<Arc<LoadWatch>>,
 }
@@ -74,7 +72,6 @@ impl Shards {
             buckets: settings.buckets,
             log: LateLog::default(),
             load_watch: OnceLock::new(),
-            unloaded_made_good: AtomicU64::new(0),
         }
     }
 
@@ -135,27 +132,24 @@ impl Shards {
         }
     }
 
-    /// Whether the operator's commands must do without this disk for now.
+    /// Whether the operator's commands must do without this disk for now. One that was not all loaded
+    /// must not pass for a true one in a salvage, until all the replicas have served and the log has
+    /// been written afresh from what they hold.
     pub fn is_disk_failing(&self) -> bool {
         match self.log.0.get() {
-            Some(log) => log.needs_help() || !log.is_whole() || self.lacks_records(log),
+            Some(log) => {
+                log.needs_help()
+                    || log.lacks_records(|| self.all_replicas_serve())
+                    || !log.is_whole()
+            }
             None => self.load_watch.get().is_some_and(|watch| watch.hangs()),
         }
     }
 
-    /// A disk that was not all loaded must not pass for a true one in a salvage. It is as good as
-    /// one once all the replicas have served, since each then has all that it needs on the disk.
-    fn lacks_records(&self, log: &DiskLog) -> bool {
-        let unloaded = log.unloaded_segments();
-        let lacks = || unloaded > self.unloaded_made_good.load(Relaxed);
-        // A node with no replicas may merely lack the manifest that gives it some.
-        let all_serve = |shards: Vec<ShardId>| {
-            !shards.is_empty() && shards.iter().all(|&it| self.is_serving(it))
-        };
-        if lacks() && all_serve(self.on_disk()) {
-            self.unloaded_made_good.store(unloaded, Relaxed);
-        }
-        lacks()
+    /// Not so for a node with no replicas, which may merely lack the manifest that gives it some.
+    fn all_replicas_serve(&self) -> bool {
+        let shards = self.on_disk();
+        !shards.is_empty() && shards.iter().all(|&shard| self.is_serving(shard))
     }
 
     /// The shards of which this node is a replica or a notary, in order.

@@ -1,0 +1,77 @@
+//! Segments that one start cannot read, and the next one can.
+
+use std::fs::{self, Permissions};
+use std::os::unix::fs::PermissionsExt;
+use std::path::Path;
+use std::sync::Arc;
+
+use pawl_core::{Entry, Key};
+use rustix::thread::{CapabilitySet, capabilities, set_capabilities};
+use tempfile::tempdir;
+
+use crate::store::{PATIENCE, Store, edit, files, record, wait_until};
+
+#[test]
+fn a_segment_that_was_unread_undoes_no_later_write_under_an_older_manifest() {
+    assert_undoes_no_later_write(open_without);
+}
+
+#[test]
+fn nor_does_one_whose_header_was_misread() {
+    assert_undoes_no_later_write(|state, segment| {
+        edit(segment, |bytes| bytes[32] ^= 1);
+        let store = Store::open(state);
+        edit(segment, |bytes| bytes[32] ^= 1);
+        assert_eq!(store.summary.foreign, 1);
+        store
+    });
+}
+
+#[test]
+fn a_segment_that_was_unread_drops_older_records_unless_they_have_served_since() {
+    for has_served in [false, true] {
+        let state = tempdir().unwrap();
+        Store::open(state.path()).write([0], 1);
+        log_alone(state.path(), 0, Entry::Clear);
+        let store = open_without(state.path(), &files(state.path())[1]);
+        let compactor = store.compact();
+        assert_eq!(store.log.lacks_records(|| has_served), !has_served);
+        wait_until(|| store.log.is_whole());
+        drop((compactor, store));
+        assert_eq!(Store::open(state.path()).records().len(), usize::from(has_served));
+    }
+}
+
+fn assert_undoes_no_later_write(open_without: impl Fn(&Path, &Path) -> Arc<Store>) {
+    let (state, old) = (tempdir().unwrap(), record(0, 1));
+    // As after compaction, the only segment is not the first that was written.
+    Store::open(state.path()).write([0], 1);
+    log_alone(state.path(), 7, Entry::Replace(Key::new(old.key()), Some(old)));
+    let [compacted, segment] = files(state.path()).try_into().unwrap();
+    fs::remove_file(compacted).unwrap();
+
+    let store = open_without(state.path(), &segment);
+    store.write([0], 2);
+    store.assert_survives_restart(state.path());
+}
+
+/// Puts the entry in a segment of its own.
+fn log_alone(state: &Path, manifest_serial: u64, entry: Entry) {
+    let store = Store::open(state);
+    store.log.write_under(manifest_serial);
+    store.append(0, entry);
+    assert!(store.log.flush(PATIENCE));
+}
+
+fn open_without(state: &Path, segment: &Path) -> Arc<Store> {
+    // Root would read the file whatever its mode. This binds only the test's own threads.
+    let mut rights = capabilities(None).unwrap();
+    rights.effective = CapabilitySet::empty();
+    set_capabilities(None, rights).unwrap();
+
+    fs::set_permissions(segment, Permissions::from_mode(0o000)).unwrap();
+    let store = Store::open(state);
+    fs::set_permissions(segment, Permissions::from_mode(0o600)).unwrap();
+    assert_eq!(store.summary.unread, 1);
+    store
+}

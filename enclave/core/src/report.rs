@@ -30,6 +30,10 @@ pub struct Report {
     /// The digest of its roll, or 0 if it has none. A status carries these apart from its reports.
     #[borsh(skip)]
     pub roll: u64,
+    /// The highest epoch of the records that clients wrote. It is 0 if the member serves, which says more,
+    /// or is of release 0.2. A status carries these apart too.
+    #[borsh(skip)]
+    pub written_epoch: Epoch,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
@@ -135,23 +139,6 @@ pub fn lost_registers(membership: &Membership, reports: &[(NodeId, Report)]) -> 
     let (_, serving) = serving_peers(reports);
     let counts = |node: &NodeId| serving.contains(node) && membership.is_replica(*node);
     reports.iter().filter(|(node, _)| counts(node)).map(|(_, it)| it.lost).min().unwrap_or(0)
-}
-
-/// Whether this member serves without values that another may have. One that is away, or has not
-/// recovered, has not shown that it lacks them too.
-pub fn is_seeking_values(
-    membership: &Membership,
-    me: NodeId,
-    reports: &[(NodeId, Report)],
-) -> bool {
-    let serving =
-        |node| reports.iter().find(|it| it.0 == node && it.1.standing.serving_epoch().is_some());
-    let lacked = serving(me).map_or(0, |(_, own)| own.lost);
-    let lacks_as_many = |&node: &NodeId| {
-        let is_empty = |report: &Report| membership.is_notary(node) && report.kept_values == 0;
-        serving(node).is_some_and(|(_, report)| report.lost >= lacked || is_empty(report))
-    };
-    lacked > 0 && !membership.members().iter().all(lacks_as_many)
 }
 
 /// The members that wait to be admitted, if the shard will not write again without the operator or a

@@ -281,7 +281,7 @@ fn refuse_if_blocked(
         Goal::Stop => "stop",
         Goal::Resume => "resume",
         Goal::Salvage => "salvage",
-        Goal::Reset => "open a new epoch in",
+        Goal::Reset => "reset a register of",
         Goal::Readmit => "readmit enough members of",
     };
     let lines = words::group(blocked).into_iter().map(|(obstacle, shards)| {
@@ -318,6 +318,10 @@ fn advice(survey: &Survey, obstacle: Obstacle) -> String {
         Obstacle::NoMatchingDisk => format!(
             "Start a node with the disk that it stopped with, and run this again. \
              If there is none, `{salvage}` shows what the disks hold."
+        ),
+        Obstacle::WrittenSinceStop => format!(
+            "Another copy of the operator's folder may have resumed it, so look for that one. \
+             `{salvage} --despite-stop` keeps what all the disks hold."
         ),
         Obstacle::NotAdmitted => format!(
             "Bring back any node that is only cut off. `{readmit}` names those that have restarted, and lets them in."

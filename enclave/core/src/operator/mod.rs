@@ -44,7 +44,6 @@ pub enum Goal {
     /// recorded one, gathers as that stop would have.
     Resume,
     /// Gathers from every member, on the assumption that too few disks were rolled back to matter.
-    /// If a disk matches a planned stop, it resumes from that instead.
     Salvage,
     /// Gathers as a stop does, then again with one register replaced, and vouches.
     /// See [`Procedure::reset`].
@@ -88,6 +87,8 @@ pub enum Obstacle {
     OldLedger,
     #[error("a reset was cut short, and has yet to be put in force")]
     Resetting,
+    #[error("its disks have writes of a later epoch than any that the stop recorded")]
+    WrittenSinceStop,
 }
 
 #[derive(Clone, Debug, Hash)]
@@ -117,8 +118,6 @@ pub struct Procedure {
 #[derive(Clone, Debug, Hash)]
 struct Attempt {
     ballot: Epoch,
-    /// A salvage may turn out to be a resume.
-    goal: Goal,
     members: Vec<(NodeId, Incarnation)>,
     sources: Option<Vec<NodeId>>,
     silent_steps: u32,
@@ -151,12 +150,6 @@ impl Procedure {
         Procedure { reset: Some(record), ..Procedure::new(membership, shard, Goal::Reset) }
     }
 
-    /// A reset of no register, which needs only one gathering. It opens a new epoch, and so decides
-    /// every write that was left unfinished: what the sources lack can no longer take effect.
-    pub fn renew(membership: &Membership, shard: ShardId) -> Procedure {
-        Procedure { has_ended_epoch: true, ..Procedure::new(membership, shard, Goal::Reset) }
-    }
-
     /// On the operator's word that, from now until it ends, each of `alone` is running only once.
     pub fn readmit(membership: &Membership, shard: ShardId, alone: Vec<NodeId>) -> Procedure {
         Procedure { alone, ..Procedure::new(membership, shard, Goal::Readmit) }
@@ -174,7 +167,7 @@ impl Procedure {
     }
 
     /// `reports` has one entry for each of the shard's members that can be reached. A salvage
-    /// uses exactly the members of its first step, so show those to the operator.
+    /// keeps what the members of its first step hold, so show those to the operator.
     ///
     /// Of the obstacles, `NoWriteQuorum`, `LostRegisters` and `NoMatchingDisk` may pass as more
     /// nodes come up.
@@ -278,7 +271,7 @@ impl Procedure {
         let is_recovering = |(node, report): &(NodeId, Report)| {
             matches!(report.standing, Standing::Recovering { .. }) && !self.failing.contains(node)
         };
-        match self.sources(self.goal, ledger, reports) {
+        match self.sources(ledger, reports) {
             // The fence will undo a salvage's lifts, and a disk may match after that.
             Err(Obstacle::NoMatchingDisk) if !ledger.unvouched.is_empty() => {}
             // The replicas that a stop needs are on their way back.
@@ -296,10 +289,8 @@ impl Procedure {
             return Ok(Step::Send(Vec::new()));
         };
         let members = connected.iter().map(|(node, report)| (*node, report.incarnation)).collect();
-        let (ballot, goal) = (ledger.next_ballot(), self.goal);
         self.attempt = Some(Attempt {
-            ballot,
-            goal,
+            ballot: ledger.next_ballot(),
             members,
             sources: None,
             silent_steps: 0,
@@ -345,22 +336,19 @@ impl Procedure {
             }
             return self.conclude(attempt, ledger, &gathered);
         }
-        let is_cut = !has_quorum && self.cut_off(ledger, &present).is_some_and(|it| !it.is_empty());
+        let is_cut = !has_quorum && self.is_held_up(ledger, &present);
         attempt.cut_steps = if is_cut { attempt.cut_steps + 1 } else { 0 };
         if is_too_silent || attempt.cut_steps > MOST_LATE_STEPS {
             return Ok(Step::Send(Vec::new()));
         }
         if attempt.sources.is_none() && all_are_fenced {
-            if self.can_resume_instead(ledger, &present) {
-                attempt.goal = Goal::Resume;
-            }
-            attempt.sources = match self.sources(attempt.goal, ledger, &present) {
+            attempt.sources = match self.sources(ledger, &present) {
                 Err(_) if are_comparing_rolls(&present) => None,
                 sources => Some(sources?),
             };
-            ledger.unvouched.extend((attempt.goal == Goal::Salvage).then_some(attempt.ballot));
+            ledger.unvouched.extend((self.goal == Goal::Salvage).then_some(attempt.ballot));
         }
-        let lift_below = (attempt.goal == Goal::Salvage).then_some(ledger.highest_possible_epoch());
+        let lift_below = (self.goal == Goal::Salvage).then_some(ledger.highest_possible_epoch());
         let reset = ledger.reset.as_ref().map(|Reset(record)| {
             // A lift changes the epoch, so the rest of a tag must name the record by itself.
             let (epoch, version) = (attempt.ballot, record.tag().version);
@@ -382,13 +370,14 @@ impl Procedure {
         members: Reports,
     ) -> Result<Step, Obstacle> {
         let digest = members[0].1.digest;
-        let expected: Option<Digest> = ledger.stopped.filter(|_| attempt.goal == Goal::Resume);
+        let expected: Option<Digest> = ledger.stopped.filter(|_| self.goal == Goal::Resume);
         if members.iter().any(|(_, report)| report.digest != expected.unwrap_or(digest)) {
             return Err(Obstacle::Interrupted);
         }
         if self.goal == Goal::Stop {
             let replicas = members.iter().filter(|(node, _)| self.membership.is_replica(*node));
             ledger.lost_at_stop = replicas.map(|(_, report)| report.lost).min();
+            ledger.epoch_at_stop = members.iter().map(|(_, report)| report.highest_epoch).max();
             ledger.stopped = Some(digest);
             return Ok(Step::Done);
         }
@@ -406,25 +395,25 @@ impl Procedure {
         Ok(Step::Send(self.undelivered(ledger, members)))
     }
 
-    /// A stop is on record. Had it been resumed since, any write quorum would have a member to show it.
+    /// A stop is on record, so a write quorum has left service, and the rest are no read quorum. If one
+    /// serves, another copy of the ledger has opened an epoch, under a number that this one has used too.
     fn confirm_stop(&self, reports: Reports) -> Result<Step, Obstacle> {
-        let is_in_sight =
-            self.membership.is_write_quorum(|seen| reports.iter().any(|it| it.0 == seen));
-        is_in_sight.then_some(Step::Done).ok_or(Obstacle::NoWriteQuorum)
+        let serves = |node| {
+            reports.iter().find(|it| it.0 == node).map(|it| it.1.standing.serving_epoch().is_some())
+        };
+        if self.membership.is_write_quorum(|node| serves(node) == Some(false)) {
+            Ok(Step::Done)
+        } else if self.membership.is_read_quorum(|node| serves(node) == Some(true)) {
+            Err(Obstacle::OldLedger)
+        } else {
+            Err(Obstacle::NoWriteQuorum)
+        }
     }
 
     /// Whether this command ends by putting in force a reset that has been decided, or one that
     /// outranks it. A stop ends in no vouch, and a gathering adds only one record.
     fn can_follow(&self, decided: &Record) -> bool {
         self.goal != Goal::Stop && self.reset.as_ref().is_none_or(|own| own.key() == decided.key())
-    }
-
-    /// That assumes nothing. And a union that is never vouched for would leave no disk that matches.
-    fn can_resume_instead(&self, ledger: &Ledger, reports: Reports) -> bool {
-        let is_whole = |node: &NodeId| reports.iter().any(|it| it.0 == *node && it.1.lost == 0);
-        self.goal == Goal::Salvage
-            && ledger.stopped.is_some()
-            && self.sources(Goal::Resume, ledger, reports).is_ok_and(|it| it.iter().any(is_whole))
     }
 
     /// Fencing a shard that could not then gather would halt it.
@@ -435,21 +424,22 @@ impl Procedure {
     }
 
     /// Whose state the members are to gather, in order.
-    fn sources(
-        &self,
-        goal: Goal,
-        ledger: &Ledger,
-        reports: Reports,
-    ) -> Result<Vec<NodeId>, Obstacle> {
+    fn sources(&self, ledger: &Ledger, reports: Reports) -> Result<Vec<NodeId>, Obstacle> {
         let among = |members: &[NodeId], test: &dyn Fn(&Report) -> bool| -> Vec<NodeId> {
             let passes = |node: &NodeId| reports.iter().any(|it| it.0 == *node && test(&it.1));
             members.iter().copied().filter(passes).collect()
         };
         let (members, replicas) = (self.membership.members(), self.membership.replicas());
-        match (goal, ledger.stopped) {
+        match (self.goal, ledger.stopped) {
             (Goal::Init, _) if ledger.is_initialised() => Err(Obstacle::AlreadyInitialised),
             (Goal::Init, _) => Ok(Vec::new()),
             (Goal::Resume, Some(_)) => {
+                // A member that missed the stop may have a stray record, but those are no read quorum.
+                let at_stop = ledger.epoch_at_stop.unwrap_or(Epoch::MAX);
+                let later = among(replicas, &|report| report.written_epoch > at_stop);
+                if self.membership.is_read_quorum(|node| later.contains(&node)) {
+                    return Err(Obstacle::WrittenSinceStop);
+                }
                 let mut matching = among(members, &|report| ledger.matches_stop(report));
                 matching.retain(|&node| self.membership.is_replica(node));
                 // If each lacks some values, they may not be the same ones.

@@ -411,6 +411,7 @@ impl Replica {
             digest: table.digest(),
             usage: table.usage(),
             highest_epoch: table.highest_epoch(),
+            written_epoch: if self.is_serving() { 0 } else { table.written_epoch() },
             roll: self.roll().map_or(0, |roll| roll.digest()),
         }
     }
@@ -418,6 +419,14 @@ impl Replica {
     /// Whether it serves, and is copying for a move. It then needs polling as if it were recovering.
     pub fn is_copying(&self) -> bool {
         matches!(&self.state, State::Serving(serving) if serving.is_copying())
+    }
+
+    /// Whether it serves without values that another member may have. One that it has not seen serve
+    /// has not shown that it lacks them too.
+    pub fn is_seeking_values(&self) -> bool {
+        let State::Serving(serving) = &self.state else { return false };
+        let mut peers = self.membership.members().iter().filter(|&&node| node != self.me.node);
+        peers.any(|&peer| serving.may_find_a_value_at(peer))
     }
 
     pub fn is_serving(&self) -> bool {

@@ -141,6 +141,7 @@ The README lists [those that are still open](../README.md#known-issues), and the
 - [`resume --clone-safe` revived lives without a roll](bug-old-vouch-passes-clone-check.md).
 - [A client that had met many stalls failed reads when two replicas died](bug-second-dead-replica.md).
 - [A pipeline was told to try again by a shard that was halted](bug-tryagain-in-a-halt.md).
+- [Segments that could not be read undid later writes](bug-unread-segments-outrank-newer.md).
 - [In a default cluster, a second running copy of a node gives a stale read](bug-clone-reads-stale.md): why only `--clone-safe` can prevent it.
 - [A salvage chose among the disks by itself](bug-salvage-chooses-disks.md).
 - [Two copies of the ledger used one number for their epochs](bug-two-folders-one-epoch.md).

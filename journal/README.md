@@ -157,3 +157,5 @@ The README lists [those that are still open](../README.md#known-issues), and the
 - [A key stayed barred on a busy connection, and was freed too soon on a slow one](bug-bar-ends-at-the-wrong-place.md).
 - [A write that the network had held undid a reset](bug-connection-outlives-reset.md).
 - [One fast clock spread to other clients](bug-fast-clock-spreads.md).
+- [A delete that a mistaken salvage had lifted outranked the right disks](bug-lifted-tombstone-loses-mark.md).
+- [A node dropped prompt clients to make room for others' waiting values](bug-prompt-client-dropped.md).

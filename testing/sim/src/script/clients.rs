@@ -54,7 +54,8 @@ impl Script {
 
     /// A whole delete, which only `nodes` hear of.
     pub fn delete(&mut self, version: u64, nodes: &[NodeId]) -> Outcome {
-        let delete = Operation::Write { key: Key::new(KEY), version, value: None, last_epoch: None };
+        let delete =
+            Operation::Write { key: Key::new(KEY), version, value: None, last_epoch: None };
         let job = self.submit(delete);
         self.finish(job, nodes)
     }

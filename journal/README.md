@@ -138,3 +138,4 @@ A page tells what was known when it was written. [The documents](../docs) tell w
 - [`resume --clone-safe` revived lives without a roll](bug-old-vouch-passes-clone-check.md).
 - [A client that had met many stalls failed reads when two replicas died](bug-second-dead-replica.md).
 - [A pipeline was told to try again by a shard that was halted](bug-tryagain-in-a-halt.md).
+- [Whoever watched a digest could forge a disk that matched it](bug-digest-cancels.md).

@@ -27,7 +27,7 @@ the observer was added, it got the same reports. Recovery compares the same hash
 
 A digest that is not linear would remove the cause. It could not be kept up to date one register at a time at the same cost, and would
 change the peer format and the ledger. Nothing that the observer runs uses a digest, so we withhold it. **A digest must stay among the nodes
-and the operator.** `pawl salvage` prints 32 of its bits, which leaves the other 96 to guess.
+and the operator.** `pawl salvage` prints 32 of its bits, which leaves the other 96 to guess. The cause was [removed later](bug-digest-cancels.md).
 
 **2. Finishing no rotation.** The command must be repeatable, since the first run may go unconfirmed, and so it accepted a user with one
 password. The threat model said to "do step 3 at once" after a leak, which can be read as skipping step 1. Now

@@ -63,7 +63,7 @@ pub use report::{
 };
 pub use roll::{Life, Roll};
 pub use settings::{BUCKETS, Settings};
-pub use table::{Digest, Usage};
+pub use table::{Digest, Fingerprint, Usage};
 pub use timing::{
     Advice, BEAT, BRIEF_WAIT, Beat, Condition, DEAD_CONNECTION, DEADLINE, Heartbeat, INTERVAL,
     LONGEST_UNREAD, Load, MEMORY, Micros, Probe, SLOW_ROUND, TARGET, hot_shard,

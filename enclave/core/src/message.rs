@@ -3,8 +3,8 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
-    Confirmation, Digest, Epoch, Incarnation, Key, Life, MembershipNumber, NodeId, Reading, Record,
-    Roll, RoundId, ShardId, Tag,
+    Confirmation, Digest, Epoch, Fingerprint, Incarnation, Key, Life, MembershipNumber, NodeId,
+    Reading, Record, Roll, RoundId, ShardId, Tag,
 };
 
 /// Where messages go. A node sends to itself as it does to any other.
@@ -160,7 +160,7 @@ pub enum Pull {
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub enum Page {
-    /// One for each bucket.
+    /// What peer format 8 has in place of `Fingerprints`.
     Digests(Vec<Digest>),
     /// The first `finished` buckets are covered, and the next as far as `after`.
     Index { summaries: Vec<Summary>, finished: u16, after: Option<Key> },
@@ -172,8 +172,10 @@ pub enum Page {
     Flushed(Vec<bool>),
     /// The reply to an `Enrol`, which says nothing but for its roll.
     Enrolled,
-    /// Any of the above, from a shard that is safe against clones.
+    /// Any other, from a shard that is safe against clones.
     WithRoll(Roll, Box<Page>),
+    /// The reply to `Digests`, with one pair for each bucket. Only release 0.2 uses the digest.
+    Fingerprints(Vec<(Digest, Fingerprint)>),
 }
 
 /// A register without its values.

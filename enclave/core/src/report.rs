@@ -6,7 +6,8 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
-    Digest, Epoch, Incarnation, Life, Membership, MembershipNumber, NodeId, ShardId, Usage,
+    Digest, Epoch, Fingerprint, Incarnation, Life, Membership, MembershipNumber, NodeId, ShardId,
+    Usage,
 };
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
@@ -30,6 +31,9 @@ pub struct Report {
     /// The digest of its roll, or 0 if it has none. A status carries these apart from its reports.
     #[borsh(skip)]
     pub roll: u64,
+    /// Of what `digest` covers, or 0 from release 0.2. A status carries these apart too.
+    #[borsh(skip)]
+    pub fingerprint: Fingerprint,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]

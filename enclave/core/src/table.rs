@@ -12,9 +12,13 @@ use crate::register::Register;
 use crate::{Content, Epoch, Record, Settings, Tag};
 
 /// The XOR of a keyed hash of each register's key, `newest` tag and `settled` tag. It can be kept
-/// up to date one register at a time, and only someone who knows the key can forge a match.
-/// Values play no part, so a bare tag has the same digest as its record.
+/// up to date one register at a time. Values play no part, so a bare tag has the same digest as its
+/// record. Whoever watches it change can find writes that cancel, so it is no evidence about a disk.
 pub type Digest = u128;
+
+/// A keyed hash of a second such XOR, which never leaves its table. It covers what a digest does. But
+/// to see any number of fingerprints shows nothing of the XOR, so it takes the key to forge a match.
+pub type Fingerprint = u128;
 
 /// The newest record of each register, counted.
 #[derive(
@@ -65,6 +69,7 @@ impl std::iter::Sum for Usage {
 pub(crate) struct Table {
     settings: Arc<Settings>,
     seed: u64,
+    fingerprint_key: [u8; 32],
     buckets: Vec<Bucket>,
     /// Of all the buckets together.
     totals: Totals,
@@ -85,6 +90,8 @@ pub(crate) struct Totals {
     /// Like `digest`, but independent of it and never reported. Someone who saw a digest change
     /// write by write could work out a set of writes that leaves it as it was.
     pub secret_digest: Digest,
+    /// A third, which not even a peer is sent. Fingerprints are made from it.
+    hidden_digest: Digest,
     /// Of the newest records.
     bytes: u64,
     registers: u32,
@@ -101,6 +108,7 @@ impl Table {
         Table {
             settings: Arc::clone(settings),
             seed: u64::from_le_bytes(*seed.first_chunk().expect("32 bytes")),
+            fingerprint_key: blake3::derive_key("pawl fingerprint", &settings.digest_key),
             buckets: vec![Bucket::default(); usize::from(settings.buckets)],
             totals: Totals::default(),
             highest_epoch: 0,
@@ -148,8 +156,24 @@ impl Table {
         (page, more)
     }
 
-    pub fn digests(&self) -> impl Iterator<Item = Digest> {
-        self.buckets.iter().map(|bucket| bucket.totals.digest)
+    /// Of each bucket.
+    pub fn fingerprints(&self) -> impl Iterator<Item = (Digest, Fingerprint)> {
+        self.buckets.iter().map(|it| (it.totals.digest, self.fingerprint_of(&it.totals)))
+    }
+
+    /// Whether a bucket has this fingerprint, or this digest, which is all that release 0.2 can give.
+    pub fn bucket_matches(&self, bucket: u16, theirs: Fingerprint) -> bool {
+        let totals = &self.buckets[usize::from(bucket)].totals;
+        theirs == self.fingerprint_of(totals) || theirs == totals.digest
+    }
+
+    pub fn has_same_tags(&self, other: &Table, bucket: u16) -> bool {
+        let of = |table: &Table| table.buckets[usize::from(bucket)].totals.hidden_digest;
+        of(self) == of(other)
+    }
+
+    pub fn fingerprint(&self) -> Fingerprint {
+        self.fingerprint_of(&self.totals)
     }
 
     pub fn digest(&self) -> Digest {
@@ -235,7 +259,7 @@ impl Table {
             ours.clone_from(theirs);
             self.totals.replace(Totals::default(), theirs.totals);
             self.highest_epoch = self.highest_epoch.max(other.highest_epoch);
-        } else if ours.totals.digest != theirs.totals.digest
+        } else if ours.totals.hidden_digest != theirs.totals.hidden_digest
             || theirs.totals.unsettled > 0
             || ours.totals.bare > 0
         {
@@ -263,6 +287,11 @@ impl Table {
             .filter(|register| !register.is_settled())
             .filter_map(|register| select(register).then(|| register.newest().clone()))
             .collect()
+    }
+
+    fn fingerprint_of(&self, totals: &Totals) -> Fingerprint {
+        let hash = blake3::keyed_hash(&self.fingerprint_key, &totals.hidden_digest.to_le_bytes());
+        Fingerprint::from_le_bytes(*hash.as_bytes().first_chunk().expect("32 bytes"))
     }
 
     /// Changes a register, if there is one, and keeps the totals true.
@@ -302,11 +331,14 @@ impl Totals {
         let mut input = SmallVec::<[u8; 128]>::from_slice(&newest.tag().to_bytes());
         input.extend_from_slice(&Tag::of(settled).to_bytes());
         input.extend_from_slice(newest.key());
-        let hash = blake3::keyed_hash(&settings.digest_key, &input);
-        let (halves, _) = hash.as_bytes().as_chunks();
+        let mut hash = [[0; 16]; 3];
+        let mut hasher = blake3::Hasher::new_keyed(&settings.digest_key);
+        hasher.update(&input).finalize_xof().fill(hash.as_flattened_mut());
+        let [digest, secret_digest, hidden_digest] = hash.map(Digest::from_le_bytes);
         Totals {
-            digest: Digest::from_le_bytes(halves[0]),
-            secret_digest: Digest::from_le_bytes(halves[1]),
+            digest,
+            secret_digest,
+            hidden_digest,
             bytes: newest.size_bytes() as u64,
             registers: 1,
             unsettled: (!register.is_settled()).into(),
@@ -318,6 +350,7 @@ impl Totals {
     fn replace(&mut self, old: Totals, new: Totals) {
         self.digest ^= old.digest ^ new.digest;
         self.secret_digest ^= old.secret_digest ^ new.secret_digest;
+        self.hidden_digest ^= old.hidden_digest ^ new.hidden_digest;
         self.bytes = self.bytes + new.bytes - old.bytes;
         self.registers = self.registers + new.registers - old.registers;
         self.unsettled = self.unsettled + new.unsettled - old.unsettled;
@@ -364,6 +397,13 @@ pub(crate) mod tests {
         }
         let totals = |it: &Table| (it.digest(), it.totals.secret_digest, it.totals.unsettled);
         assert_eq!(totals(&roundabout), totals(&direct));
+    }
+
+    #[test]
+    fn the_digest_is_the_one_that_release_0_2_recorded() {
+        let input = [&Tag::MAX.to_bytes()[..], &Tag::MAX.to_bytes(), &[0; 4]].concat();
+        let hash = blake3::keyed_hash(&[1; 32], &input);
+        assert_eq!(filled(1).digest().to_le_bytes(), hash.as_bytes()[..16]);
     }
 
     #[test]

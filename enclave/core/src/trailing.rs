@@ -4,7 +4,7 @@ use std::io::{self, Read, Write};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-/// Nothing may follow it in a frame.
+/// Nothing may follow it in a frame but another, which must be absent if this is.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Trailing<T>(pub Option<T>);
 

@@ -102,6 +102,7 @@ fn reports(nodes: &[NodeId], standing: Standing) -> Vec<(NodeId, Report)> {
         highest_epoch: 0,
         lost: 0,
         kept_values: 0,
+        fingerprint: 0,
         roll: 0,
     };
     nodes.iter().map(|&node| (node, report)).collect()

@@ -3,7 +3,9 @@
 use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use pawl_core::{Incarnation, Key, Message, NodeId, Order, Probe, Report, ShardId, Trailing};
+use pawl_core::{
+    Fingerprint, Incarnation, Key, Message, NodeId, Order, Page, Probe, Report, ShardId, Trailing,
+};
 use pawl_trust::{Access, Amendment, Manifest, Signable, Signed};
 
 /// Above the largest page, and above the status of a node with the most shards there can be.
@@ -67,18 +69,25 @@ pub struct Status {
     pub absent_peers: Vec<NodeId>,
 }
 
-/// The reports' rolls follow a status only if there are any, so that an older release can read the rest.
+/// The reports' rolls and fingerprints follow a status only if there are any, so that an older release can read the rest.
 fn write_status<W: io::Write>(status: &Status, writer: &mut W) -> io::Result<()> {
     let rolls: Vec<u64> = status.reports.iter().map(|report| report.roll).collect();
-    let has_rolls = rolls.iter().any(|&roll| roll != 0);
-    (status, Trailing(has_rolls.then_some(rolls))).serialize(writer)
+    let fingerprints = Vec::from_iter(status.reports.iter().map(|report| report.fingerprint));
+    let fingerprints = fingerprints.iter().any(|&it| it != 0).then_some(fingerprints);
+    let has_rolls = fingerprints.is_some() || rolls.iter().any(|&roll| roll != 0);
+    (status, Trailing(has_rolls.then_some(rolls)), Trailing(fingerprints)).serialize(writer)
 }
 
 fn read_status<R: io::Read>(reader: &mut R) -> io::Result<Box<Status>> {
-    let (mut status, Trailing(rolls)) =
-        <(Box<Status>, Trailing<Vec<u64>>)>::deserialize_reader(reader)?;
+    let (mut status, Trailing(rolls), Trailing(fingerprints)) =
+        <(Box<Status>, Trailing<Vec<u64>>, Trailing<Vec<Fingerprint>>)>::deserialize_reader(
+            reader,
+        )?;
     for (report, roll) in status.reports.iter_mut().zip(rolls.unwrap_or_default()) {
         report.roll = roll;
+    }
+    for (report, fingerprint) in status.reports.iter_mut().zip(fingerprints.unwrap_or_default()) {
+        report.fingerprint = fingerprint;
     }
     Ok(status)
 }
@@ -112,6 +121,19 @@ impl Frame {
         match *self {
             Frame::Probe(Probe { calls_roll, .. }) if format < 9 => {
                 Some(Frame::Ping { calls_roll })
+            }
+            Frame::Status(ref status) if format < 9 => {
+                let mut status = status.clone();
+                status.reports.iter_mut().for_each(|report| report.fingerprint = 0);
+                Some(Frame::Status(status))
+            }
+            Frame::Message(Message::Page {
+                round,
+                shard,
+                page: Some(Page::Fingerprints(ref pairs)),
+            }) if format < 9 => {
+                let page = Some(Page::Digests(pairs.iter().map(|&(digest, _)| digest).collect()));
+                Some(Frame::Message(Message::Page { round, shard, page }))
             }
             _ => None,
         }

@@ -43,6 +43,22 @@ fn hellos_and_frames_have_the_pinned_bytes() {
     assert_eq!(found.len(), pinned.len(), "{advice}");
 }
 
+#[test]
+fn format_8_is_sent_digests_and_no_fingerprints() {
+    let page = |page| Frame::Message(Message::Page { round: 1, shard: 2, page: Some(page) });
+    let mut with_fingerprint = status();
+    with_fingerprint.reports[1].fingerprint = 18;
+    for (new, old) in [
+        (Frame::Status(with_fingerprint.into()), Frame::Status(status().into())),
+        (page(Page::Fingerprints(vec![(5, 6)])), page(Page::Digests(vec![5]))),
+    ] {
+        assert_eq!(encoded(&new.stand_in(8).unwrap()), encoded(&old));
+        let bytes = encoded(&new);
+        assert!(new.stand_in(9).is_none() && bytes != encoded(&old));
+        assert_eq!(encoded(&decode::<Frame>(&mut &bytes[..]).unwrap().unwrap()), bytes);
+    }
+}
+
 /// A new kind of frame does not compile here until it has a name. Give it a sample too, as you should
 /// a new kind of message.
 fn name(frame: &Frame) -> &'static str {
@@ -141,11 +157,12 @@ fn answers() -> [Answer; 6] {
     ]
 }
 
-fn pages() -> [Page; 5] {
+fn pages() -> [Page; 6] {
     let summary = |content| Summary { key: key(), newest: Tag::MAX, settled: TAG, content };
     let summaries = [Content::Value, Content::Tombstone, Content::Bare].map(summary).into();
     [
         Page::Digests(vec![5]),
+        Page::Fingerprints(vec![(5, 6)]),
         Page::Index { summaries, finished: 5, after: Some(key()) },
         Page::Records(vec![(record(), true)]),
         Page::Found { covered: 5, records: vec![record()] },
@@ -173,6 +190,7 @@ fn status() -> Status {
         highest_epoch: 8,
         lost: 9,
         kept_values: 10,
+        fingerprint: 0,
         roll: 0,
     };
     let standings = [

@@ -99,7 +99,7 @@ pub fn frames() -> Vec<Frame> {
         usage: Default::default(),
         highest_epoch: 1,
         lost: 1,
-        kept_values: 0,
+        kept_values: 0, fingerprint: 0,
         roll: 1,
     };
     let status = Status {

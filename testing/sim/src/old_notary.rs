@@ -35,7 +35,7 @@ impl OldNotary {
                 _ => unreachable!("a notary never loads"),
             }
         };
-        let Page::Digests(digests) = ask(Pull::Digests) else { unreachable!() };
+        let Page::Fingerprints(digests) = ask(Pull::Digests) else { unreachable!() };
         let (mut buckets, mut after) = (Vec::from_iter(0..digests.len() as u16), None);
         self.held.clear();
         while !buckets.is_empty() {
@@ -56,7 +56,12 @@ impl OldNotary {
             let has_value = it.content == Content::Value;
             it.newest > it.settled || (has_value && !self.has_forgotten(&it.key, it.settled))
         };
-        Report { lost: 0, kept_values: self.held.iter().filter(keeps).count() as u64, ..report }
+        Report {
+            lost: 0,
+            fingerprint: 0,
+            kept_values: self.held.iter().filter(keeps).count() as u64,
+            ..report
+        }
     }
 
     /// Takes the forgotten values out of its `reply` to `asked`.

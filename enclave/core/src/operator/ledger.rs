@@ -5,7 +5,8 @@ use serde::{Deserialize, Serialize};
 
 use super::Reports;
 use crate::{
-    Digest, Epoch, Incarnation, MembershipNumber, NodeId, Record, Report, Roll, ShardId, Standing,
+    Digest, Epoch, Fingerprint, Incarnation, MembershipNumber, NodeId, Record, Report, Roll,
+    ShardId, Standing,
 };
 
 /// A ledger that is lost may have used ballots that no member in sight shows. The one that takes
@@ -53,6 +54,9 @@ pub struct Ledger {
     /// How many values that state lacked, which its digest does not show. Release 0.2 did not say.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub(super) lost_at_stop: Option<u64>,
+    /// Of that state, unless release 0.2 had a part in the stop. A host can forge a match for the digest.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(super) fingerprint_at_stop: Option<Fingerprint>,
     pub(super) vouch: Option<Vouch>,
     /// The ballots of salvages that ordered a gathering, and have not been vouched for.
     #[serde(default)]
@@ -161,7 +165,9 @@ impl Ledger {
 
     /// Whether a replica holds all that a planned stop recorded.
     pub fn matches_stop(&self, report: &Report) -> bool {
-        self.stopped == Some(report.digest) && self.lost_at_stop.is_none_or(|it| report.lost <= it)
+        self.stopped == Some(report.digest)
+            && self.fingerprint_at_stop.is_none_or(|it| it == report.fingerprint)
+            && self.lost_at_stop.is_none_or(|it| report.lost <= it)
     }
 
     /// The digest recorded by a planned stop that has not been resumed.

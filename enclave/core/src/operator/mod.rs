@@ -386,10 +386,18 @@ impl Procedure {
         if members.iter().any(|(_, report)| report.digest != expected.unwrap_or(digest)) {
             return Err(Obstacle::Interrupted);
         }
+        let fingerprints = members.iter().map(|(_, report)| report.fingerprint);
+        // Release 0.2 gives none, and what is copied from it is checked only by its digests.
+        let recorded = expected.and(ledger.fingerprint_at_stop);
+        let given = Vec::from_iter(fingerprints.clone().filter(|&it| it != 0).chain(recorded));
+        if given.iter().any(|&it| it != given[0]) {
+            return Err(Obstacle::Interrupted);
+        }
         if self.goal == Goal::Stop {
             let replicas = members.iter().filter(|(node, _)| self.membership.is_replica(*node));
             ledger.lost_at_stop = replicas.map(|(_, report)| report.lost).min();
             ledger.stopped = Some(digest);
+            ledger.fingerprint_at_stop = fingerprints.min().filter(|&it| it != 0);
             return Ok(Step::Done);
         }
         if self.goal == Goal::Reset && !std::mem::replace(&mut self.has_ended_epoch, true) {

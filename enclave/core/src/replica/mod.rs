@@ -412,6 +412,7 @@ impl Replica {
             usage: table.usage(),
             highest_epoch: table.highest_epoch(),
             roll: self.roll().map_or(0, |roll| roll.digest()),
+            fingerprint: table.fingerprint(),
         }
     }
 
@@ -632,7 +633,7 @@ impl Context<'_> {
 
 fn serve(table: &Table, pull: Pull) -> Page {
     match pull {
-        Pull::Digests => Page::Digests(table.digests().collect()),
+        Pull::Digests => Page::Fingerprints(table.fingerprints().collect()),
         Pull::Index { buckets, after } => transfer::index(table, &buckets, after),
         Pull::Fetch { keys } => transfer::fetch(table, &keys),
         Pull::Search(wanted) => search::serve(table, &wanted),

@@ -3,7 +3,7 @@
 use super::search::mend;
 use super::transfer::Target;
 use crate::table::Table;
-use crate::{Digest, Entry, Epoch, Key, Log, Position, Record, ShardId, Tag, Usage};
+use crate::{Entry, Epoch, Fingerprint, Key, Log, Position, Record, ShardId, Tag, Usage};
 
 /// A turn at lifting or lowering ends with the bucket in which it has changed this many pages' worth of
 /// records. It holds the shard's lock, and a node answers no survey until it has had that.
@@ -140,8 +140,8 @@ impl Rebuild {
 
     /// Makes what is proven the whole state, in memory and on disk.
     pub fn conclude(&mut self, shard: ShardId, log: &dyn Log) {
-        let digests = (0..).zip(self.cached.digests().zip(self.proven.digests()));
-        for (bucket, _) in digests.filter(|(_, (cached, proven))| cached != proven) {
+        let buckets = 0..self.cached.settings().buckets;
+        for bucket in buckets.filter(|&it| !self.cached.has_same_tags(&self.proven, it)) {
             for register in self.cached.bucket(bucket) {
                 let proven = self.proven.newest(register.key());
                 if register.newest().tag() > Tag::of(proven) {
@@ -184,8 +184,8 @@ impl Target for Rebuild {
         }
     }
 
-    fn reuse_bucket(&mut self, bucket: u16, digest: Digest) -> bool {
-        let matches = self.cached.digests().nth(bucket.into()) == Some(digest);
+    fn reuse_bucket(&mut self, bucket: u16, theirs: Fingerprint) -> bool {
+        let matches = self.cached.bucket_matches(bucket, theirs);
         if matches {
             self.proven.adopt_bucket(&self.cached, bucket);
         }

@@ -12,7 +12,7 @@
 use super::rebuild::Rebuild;
 use super::transfer::Target;
 use crate::table::Table;
-use crate::{Digest, Log, Record, ShardId, Summary, Tag};
+use crate::{Fingerprint, Log, Record, ShardId, Summary, Tag};
 
 pub(super) struct Rivals<'a> {
     /// What it has proven is the union.
@@ -54,8 +54,8 @@ impl Target for Rivals<'_> {
         }
     }
 
-    fn reuse_bucket(&mut self, bucket: u16, digest: Digest) -> bool {
-        self.rebuild.proven().digests().nth(bucket.into()) == Some(digest)
+    fn reuse_bucket(&mut self, bucket: u16, theirs: Fingerprint) -> bool {
+        self.rebuild.proven().bucket_matches(bucket, theirs)
     }
 
     fn wants(&self, summary: &Summary) -> bool {

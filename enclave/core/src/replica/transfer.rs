@@ -10,7 +10,7 @@ use super::pull::{Arrival, Progress, Puller};
 use crate::register::Register;
 use crate::table::Table;
 use crate::{
-    Content, Digest, Key, Log, NodeId, Page, Pull, Record, Settings, ShardId, Summary, Tag,
+    Content, Fingerprint, Key, Log, NodeId, Page, Pull, Record, Settings, ShardId, Summary, Tag,
 };
 
 /// Where a transfer puts what it learns.
@@ -19,8 +19,8 @@ pub(super) trait Target {
 
     fn learn(&mut self, record: &Record, is_settled: bool, shard: ShardId, log: &dyn Log);
 
-    /// Takes a whole bucket from the local disk, if the peer's digest vouches for it.
-    fn reuse_bucket(&mut self, _bucket: u16, _digest: Digest) -> bool {
+    /// Takes a whole bucket from the local disk, if the peer's fingerprint vouches for it.
+    fn reuse_bucket(&mut self, _bucket: u16, _theirs: Fingerprint) -> bool {
         false
     }
 
@@ -84,16 +84,9 @@ impl Transfer {
             None
             | Some(Page::Found { .. } | Page::Flushed(_) | Page::Enrolled | Page::WithRoll(..)) => {
             }
-            Some(Page::Digests(theirs)) => {
-                let ours: Vec<Digest> = target.known().digests().collect();
-                self.puller.is_refused = theirs.len() != ours.len();
-                let pairs = (0..).zip(ours.into_iter().zip(theirs));
-                let differing = pairs.filter(|&(bucket, (ours, theirs))| {
-                    let has_tags = ours == theirs || target.reuse_bucket(bucket, theirs);
-                    // A digest says nothing of values.
-                    !has_tags || target.known().has_bare_tags(bucket)
-                });
-                self.buckets = Some(differing.map(|(bucket, _)| bucket).collect());
+            Some(Page::Digests(theirs)) => self.compare(theirs, target),
+            Some(Page::Fingerprints(pairs)) => {
+                self.compare(pairs.into_iter().map(|(_, theirs)| theirs).collect(), target)
             }
             Some(Page::Index { mut summaries, finished, after }) => {
                 summaries.retain(|summary| target.wants(summary));
@@ -114,6 +107,18 @@ impl Transfer {
                 }
             }
         }
+    }
+
+    fn compare(&mut self, theirs: Vec<Fingerprint>, target: &mut impl Target) {
+        let count = target.known().settings().buckets;
+        self.puller.is_refused = theirs.len() != usize::from(count);
+        let differing = (0..count).zip(theirs).filter(|&(bucket, theirs)| {
+            let has_tags = target.known().bucket_matches(bucket, theirs)
+                || target.reuse_bucket(bucket, theirs);
+            // A fingerprint says nothing of values.
+            !has_tags || target.known().has_bare_tags(bucket)
+        });
+        self.buckets = Some(differing.map(|(bucket, _)| bucket).collect());
     }
 }
 

@@ -153,7 +153,7 @@ impl StatusLoop {
                     .cloned();
                 let mut status = recent.unwrap_or_else(|| self.status());
                 // A digest is an XOR. Whoever watches it change can find writes that cancel, and a
-                // disk without those would pass for current in a recovery or a resume.
+                // disk without those would pass for current wherever release 0.2 has a part.
                 if from == Identity::Observer {
                     status.reports.iter_mut().for_each(|report| report.digest = 0);
                 }

@@ -143,6 +143,7 @@ mod tests {
                 highest_epoch: 0,
                 lost: 0,
                 kept_values: 0,
+                fingerprint: 0,
                 roll: 0,
             };
             (node, report)

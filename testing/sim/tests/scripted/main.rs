@@ -9,6 +9,7 @@ mod deciders;
 mod epochs;
 mod failing_disks;
 mod fenced_notaries;
+mod fingerprints;
 mod kept_values;
 mod last_copies;
 mod lost_registers;

@@ -139,3 +139,7 @@ A page tells what was known when it was written. [The documents](../docs) tell w
 - [A client that had met many stalls failed reads when two replicas died](bug-second-dead-replica.md).
 - [A pipeline was told to try again by a shard that was halted](bug-tryagain-in-a-halt.md).
 - [Whoever watched a digest could forge a disk that matched it](bug-digest-cancels.md).
+- [In a halt a new proxy said TRYAGAIN, and an old one was ready](bug-proxy-in-a-halt.md).
+- [`readmit` ignored a node behind a cut link](bug-readmit-behind-cut-link.md).
+- [A move put a member with a full disk out of service](bug-move-drops-full-disk.md).
+- [A write that two deaths catch leaves its register unreadable](bug-caught-write.md). It is not fixed.

@@ -15,7 +15,7 @@ knows all along that the write never completed. It only had no way to say so.
 
 Two pairs of replicas with no member in common can each answer reads without hearing from the other. One may not say "new" while the
 other can still say "old", so between the two there is a moment when some pair can say neither. No order of confirms removes that.
-What can change is how long it lasts, and whether somebody who knows the outcome is left.
+What can change is how long it lasts, and whether somebody who knows the outcome is left. Three survivors [are another matter](bug-caught-write.md).
 
 ## The options
 

@@ -30,6 +30,9 @@ pub enum Refusal {
     Stopping,
     #[error("TRYAGAIN the proxy has not joined the cluster yet, so nothing was written: {0}")]
     NotConnected(String),
+    /// The `CLUSTERDOWN` with which a node turned the proxy away.
+    #[error("{0}")]
+    NotLetIn(String),
     #[error(
         "CLUSTERDOWN shard {0} is halted or not initialised: too few of its replicas remember \
          its state. The operator runs `pawl init` on a new cluster, `pawl resume` after a \
@@ -138,6 +141,14 @@ impl Refusal {
     pub(crate) fn is_open(&self) -> bool {
         use Refusal::{Halted, NoQuorum, Overloaded, Uncertain, Withdrawn};
         matches!(self, NoQuorum(_) | Overloaded | Withdrawn | Halted(_) | Uncertain(_))
+    }
+
+    pub fn of_unconnected(cause: String) -> Refusal {
+        if cause.starts_with("CLUSTERDOWN ") {
+            Refusal::NotLetIn(cause)
+        } else {
+            Refusal::NotConnected(cause)
+        }
     }
 
     fn of_failure(failure: Failure, shard: ShardId) -> Refusal {

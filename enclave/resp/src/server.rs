@@ -29,7 +29,8 @@ pub trait Server {
         false
     }
 
-    /// Why the next command on registers cannot be submitted yet, in one line.
+    /// Why the next command on registers cannot be submitted yet, in one line. A node's
+    /// `CLUSTERDOWN` is passed on as it is.
     fn refuse_as_unconnected(&mut self) -> Option<String> {
         None
     }

@@ -370,7 +370,7 @@ impl Session {
         let shards = server.shard_count();
         match command.verb {
             Verb::Scan if let Some(cause) = server.refuse_as_unconnected() => {
-                return Err(Refusal::NotConnected(cause).into());
+                return Err(Refusal::of_unconnected(cause).into());
             }
             Verb::Scan if server.is_stopping() => return Err(Refusal::Stopping.into()),
             Verb::Keyed(_) if arguments.len() > MAX_KEYS => return Err(Refusal::TooManyKeys.into()),
@@ -469,7 +469,7 @@ impl Session {
         if matches!(bar, Some(Refusal::OutOfOrder)) {
             bar
         } else if let Some(cause) = server.refuse_as_unconnected() {
-            Some(Refusal::NotConnected(cause))
+            Some(Refusal::of_unconnected(cause))
         } else if server.shed() {
             Some(Refusal::Overloaded)
         } else {

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anstream::println;
 use anyhow::{anyhow, ensure};
-use pawl_core::{Goal, NodeId, Obstacle, Procedure, ShardId, ShardState, Standing, Step};
+use pawl_core::{Goal, NodeId, Obstacle, Procedure, Report, ShardId, ShardState, Standing, Step};
 
 use crate::drive::{drive_procedures, rehearse};
 use crate::fleet::Fleet;
@@ -24,7 +24,8 @@ const SETTLING: Duration = Duration::from_secs(2);
 ///
 /// In a cluster that was planned with --clone-safe, a node that restarts must be admitted by a write
 /// quorum of each of its shards. If too many restart together, the shards go on reading and stop
-/// writing, since the earlier copies of those nodes might still be answering somebody.
+/// writing, since the earlier copies of those nodes might still be answering somebody. A node
+/// also waits if cut links keep it from a write quorum.
 ///
 /// This command gives your word that no other copy of them is running, and that none will start
 /// before it ends. They then recover from the members that stayed up, so nothing is lost. If your word
@@ -118,9 +119,12 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
 }
 
 /// They include any that a stop has frozen, and that `pawl resume` would refuse for want of admitted members.
+/// They also include any that writes, if a member cannot reach enough of the others to be admitted.
 fn waiting_shards(survey: &Survey, ledgers: &Ledgers) -> Vec<ShardId> {
     let waits = |(shard, step): &(ShardId, Step)| {
-        *step == Step::Blocked(Obstacle::NotAdmitted) || !survey.unadmitted(*shard).is_empty()
+        let is_unadmitted = |it: &(_, Report)| matches!(it.1.standing, Standing::Unadmitted { .. });
+        *step == Step::Blocked(Obstacle::NotAdmitted)
+            || survey.reports(*shard).iter().any(is_unadmitted)
     };
     rehearse(survey, ledgers, Goal::Resume).into_iter().filter(waits).map(|it| it.0).collect()
 }

@@ -218,6 +218,7 @@ impl Operations {
         let (.., pending) = self.running.front_mut()?;
         let Poll::Ready(outcome) = Pin::new(pending).poll(context) else { return None };
         let (ticket, began, _) = self.running.pop_front()?;
+        self.worker.readiness.on_outcome(&outcome);
         self.worker.meter.count_outcome(&outcome, began.elapsed());
         Some((ticket, outcome))
     }

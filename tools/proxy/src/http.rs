@@ -30,7 +30,10 @@ fn why_not_ready(worker: &Worker) -> Option<String> {
     if worker.is_stopping.load(Relaxed) {
         return Some("stopping\n".into());
     }
-    (worker.stats().connected == 0).then(|| "connected to no node\n".into())
+    if worker.stats().connected == 0 {
+        return Some("connected to no node\n".into());
+    }
+    (!worker.readiness.can_serve()).then(|| "no shard answers\n".into())
 }
 
 fn requests(workers: &[Arc<Worker>], out: &mut Exposition) -> fmt::Result {

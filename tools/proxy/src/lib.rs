@@ -9,6 +9,7 @@ mod http;
 mod laggards;
 mod listener;
 mod meter;
+mod readiness;
 mod start;
 mod worker;
 

@@ -63,6 +63,9 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
         for (thread, worker) in threads.iter().zip(workers.iter()) {
             thread.spawn(Arc::clone(worker).connect(config.clone()));
             thread.spawn(Arc::clone(worker).keep_pulse());
+            if args.metrics.is_some() {
+                thread.spawn(Arc::clone(worker).watch_readiness());
+            }
         }
         if let Some(address) = &args.metrics {
             let bound = TcpListener::bind(address);

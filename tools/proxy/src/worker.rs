@@ -15,6 +15,7 @@ use tokio::time::{sleep, timeout};
 use crate::connection::Connection;
 use crate::laggards::Laggards;
 use crate::meter::Meter;
+use crate::readiness::Readiness;
 
 const RETRY_INTERVAL: Duration = Duration::from_millis(250);
 /// How long a connection that comes as the proxy starts may wait for the cluster.
@@ -27,6 +28,7 @@ pub(crate) struct Worker {
     failure: Mutex<Option<String>>,
     has_tried: SetOnce<()>,
     pub meter: Meter,
+    pub readiness: Readiness,
     pub connections: AtomicUsize,
     /// How many of the connections are owed a reply.
     pub busy: AtomicUsize,
@@ -56,13 +58,22 @@ impl Worker {
         while self.client().is_none() {
             match Client::connect(config.clone()).await {
                 Ok(client) => {
+                    // A node lets a new client in only after a read by a quorum.
+                    self.readiness.on_served();
                     let stats = self.client.get_or_init(|| client).stats();
                     tracing::info!(stats.nodes, stats.connected, "joined the cluster");
                 }
                 Err(error) => {
+                    let cause = match &error {
+                        ConnectError::Refused { reason, .. }
+                            if reason.starts_with("CLUSTERDOWN ") =>
+                        {
+                            reason.clone()
+                        }
+                        other => other.to_string(),
+                    };
                     // It goes into replies, where a line break would forge another.
-                    let cause = error.to_string().replace(char::is_control, " ");
-                    *self.failure.lock() = Some(cause);
+                    *self.failure.lock() = Some(cause.replace(char::is_control, " "));
                     let kind = Some(kind_of(&error));
                     if kind != logged {
                         logged = kind;
@@ -72,6 +83,16 @@ impl Worker {
             }
             self.has_tried.set(()).ok();
             sleep(RETRY_INTERVAL).await;
+        }
+    }
+
+    /// For as long as the proxy runs.
+    pub async fn watch_readiness(self: Arc<Self>) {
+        loop {
+            match self.client() {
+                Some(client) => self.readiness.watch(client).await,
+                None => sleep(RETRY_INTERVAL).await,
+            }
         }
     }
 

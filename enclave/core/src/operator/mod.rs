@@ -240,7 +240,9 @@ impl Procedure {
         let is_open =
             self.membership.is_write_quorum(|node| latest.contains(&node)) && !is_outdated;
         if is_open && !needs_fence {
-            return Ok(Step::Done);
+            // A new life may be unable to reach enough of those that serve.
+            let orders = readmission::orders(ledger, self.shard, &self.alone, reports);
+            return Ok(if orders.is_empty() { Step::Done } else { Step::Send(orders) });
         }
         if self.goal == Goal::Stop && ledger.stopped.is_some() {
             return self.confirm_stop(reports);

@@ -26,7 +26,7 @@ pub(super) struct Lives {
     /// Of the requests to them.
     round: Option<RoundId>,
     is_admitted: bool,
-    /// The membership under which it has copied for a move, or been admitted by a write quorum.
+    /// The membership under which a read quorum has witnessed it for a move, or it has been admitted by a write quorum.
     pub proven_under: Option<MembershipNumber>,
     ask_at: Option<Micros>,
 }
@@ -102,6 +102,11 @@ impl Lives {
         (self.enrollers, self.round) = Default::default();
     }
 
+    /// Only what is asked from now on will count, and it may be asked at once.
+    pub fn forget_enrollers(&mut self) {
+        (self.enrollers, self.round, self.ask_at) = Default::default();
+    }
+
     pub fn enrol(&mut self, node: NodeId, life: Life) -> bool {
         node != self.me && life.epoch == self.epoch && self.roll.enrol(node, life)
     }
@@ -132,6 +137,20 @@ impl Lives {
             self.roll.enrol(self.me, own);
             (self.own, self.ask_at) = (Some(own), None);
         }
+        self.ask_for_enrolment(peers, context);
+    }
+
+    /// Shows what a copy for a move would, that a read quorum knows no later life, and needs no disk for it.
+    pub fn seek_proof(&mut self, peers: &[(NodeId, Report)], context: &mut Context) {
+        let membership = context.membership;
+        if membership.is_read_quorum(|node| node == self.me || self.enrollers.contains(node)) {
+            self.proven_under = Some(membership.number());
+        } else if self.proven_under != Some(membership.number()) {
+            self.ask_for_enrolment(peers, context);
+        }
+    }
+
+    fn ask_for_enrolment(&mut self, peers: &[(NodeId, Report)], context: &mut Context) {
         let round = *self.round.get_or_insert_with(|| context.unique.draw());
         let is_wanted = |node, report: &Report| {
             report.standing.serving_epoch() == Some(self.epoch) && !self.enrollers.contains(node)

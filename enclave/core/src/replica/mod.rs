@@ -154,7 +154,7 @@ impl Replica {
     /// Rolls expose an earlier life only among the quorums that admitted the later one. On a side with
     /// other quorums, two earlier lives could be a read quorum by themselves. So a life crosses to a new
     /// side only if it has copied in that very move, which no life can do once it has been outlived.
-    /// To be admitted by both sides and to recover after that is as good.
+    /// To hear the witnesses' rolls is as good, and so is to be admitted by both sides and then recover.
     ///
     /// A fenced life takes no part in a move, so the shard has gone on without it. It cannot tell whether
     /// the epoch that it waits for has rolls, and must not bring its memory or its claim to a vouch along.

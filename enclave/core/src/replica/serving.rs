@@ -178,6 +178,7 @@ impl Serving {
         if self.obeyed < ballot && self.copy.as_ref().is_none_or(|copy| copy.ballot < ballot) {
             let witnesses = Witnesses::including(me);
             self.copy = Some(Box::new(Copying { ballot, witnesses, logged: None }));
+            self.lives.iter_mut().for_each(Lives::forget_enrollers);
         }
     }
 
@@ -192,6 +193,9 @@ impl Serving {
     pub fn forget_witnesses(&mut self, me: NodeId) {
         if let Some(copy) = self.copy.as_mut().filter(|copy| copy.logged.is_none()) {
             copy.witnesses = Witnesses::including(me);
+        }
+        if self.copy.is_some() {
+            self.lives.iter_mut().for_each(Lives::forget_enrollers);
         }
     }
 
@@ -253,6 +257,7 @@ impl Serving {
 
     fn carry_on_copying(&mut self, peers: &[(NodeId, Report)], context: &mut Context) {
         let Some(copy) = &mut self.copy else { return };
+        self.lives.iter_mut().for_each(|lives| lives.seek_proof(peers, context));
         // The leavers may have the only values of its bare tags, so it waits for its search.
         if copy.logged.is_none()
             && copy.witnesses.poll(self.epoch, peers, self.table.settings(), context)

@@ -70,8 +70,9 @@ impl DangerLog {
                 }
                 Condition::AwaitsReadmission => tracing::error!(
                     ?shards,
-                    "too few members stayed up to admit those that restarted; these shards take no \
-                     writes until you run `pawl readmit`"
+                    "too few of the members that this node can reach have stayed up to admit those \
+                     that restarted; mend any cut link, or else run `pawl readmit`, since these \
+                     shards may take no writes until then"
                 ),
                 Condition::Reopening => {}
                 Condition::Halted(Cause::Fenced) => tracing::warn!(

@@ -1,8 +1,8 @@
 //! A host that starts a node again while its earlier life is still running.
 
 use pawl_core::{
-    CallReply, DirectClient, Key, Membership, Micros, Mover, NodeId, Obstacle, Operation, Outcome,
-    Standing, Step,
+    Action, CallReply, DirectClient, Key, Membership, Micros, Mover, NodeId, Obstacle, Operation,
+    Order, Outcome, Report, Standing, Step,
 };
 use pawl_sim::script::*;
 
@@ -490,6 +490,54 @@ fn a_life_that_was_admitted_by_both_sides_crosses_to_the_new_one() {
     }
     shard.announce(&NODES);
     assert_eq!(shard.read(&[X, Y]), value("old"));
+}
+
+/// B can copy nothing, since it could not log it.
+#[test]
+fn a_life_with_a_full_disk_crosses_to_the_new_side() {
+    let mut shard = moving_to(&[A, B, X]);
+    shard.refuse_writes(B);
+    shard.finish_move(&NODES);
+    assert!(shard.membership().moving().is_none() && shard.is_serving(B));
+    assert_eq!(shard.read(&[B, X]), value("old"));
+}
+
+/// X is told to copy, but the only members that it hears are itself and Y, of the new side.
+#[test]
+fn an_earlier_life_does_not_cross_without_word_from_a_read_quorum() {
+    let mut shard = moving_to(&NEW);
+    [X, Y].into_iter().for_each(|node| shard.take_up_latest(node));
+    let mut earlier = [X, Y].map(|node| shard.clone_node(node));
+    shard.connect(&NODES);
+    earlier.iter_mut().for_each(|life| shard.swap(life));
+    let action = Action::Copy { membership: shard.membership().number() };
+    let order = |(node, Report { incarnation, .. })| {
+        (node, Order { shard: 0, incarnation, ballot: 99, action: action.clone() })
+    };
+    let orders = Vec::from_iter(shard.reports(&[X, Y]).into_iter().map(order));
+    shard.obey(&orders, &[X, Y]);
+    earlier.iter_mut().for_each(|life| shard.swap(life));
+
+    shard.behind = Some(PREPARING);
+    assert_eq!(shard.write(0, "new", &OLD), WRITTEN);
+    shard.finish_move(&NODES);
+    assert_eq!(read_from(shard, [X, Y], earlier), None);
+}
+
+/// The link between A and B is cut, so only three can enrol A. The others write all the while.
+#[test]
+fn a_life_behind_a_cut_link_is_readmitted_to_a_shard_that_writes() {
+    let mut shard = serving(4);
+    shard.restart(A, shard.disk(A));
+    heal(&mut shard, &[A, C, D, E]);
+    assert!(matches!(standing(&shard, A), Standing::Unadmitted { .. }));
+    assert_eq!(shard.write(0, "new", &[B, C, D, E]), WRITTEN);
+
+    let mut readmit = shard.readmission(&[A]);
+    let orders = shard.next_orders(&mut readmit, &ALL);
+    shard.obey(&orders, &[A, C, D, E]);
+    assert_eq!(shard.read(&[A, C]), value("new"));
+    assert_eq!(shard.carry_on(&mut readmit, &ALL), Step::Done);
 }
 
 /// C is dead, so the old side needs B, which would begin again and find too few to admit it.

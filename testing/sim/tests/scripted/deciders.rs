@@ -16,6 +16,24 @@ fn a_write_caught_by_an_outage_blocks_no_read_if_its_decider_survives() {
     assert_eq!(shard.read(&[B, E]), None);
 }
 
+/// C, D and E are sent the same in both runs, so no rule of reading could let them answer.
+#[test]
+fn three_survivors_cannot_tell_a_write_that_was_acknowledged_from_one_that_is_not_in_force() {
+    let (mut unfinished, write) = write_through(A, "new");
+    unfinished.deliver(Store, &[A, C, D, E]);
+    unfinished.deliver(Confirm, &[C, D, E]);
+    let mut finished = unfinished.clone();
+    finished.deliver(Confirm, &[A]);
+    [&mut unfinished, &mut finished].into_iter().for_each(Script::lose_messages);
+    let survivors = |shard: &Script| [C, D, E].map(|node| shard.peek(node));
+    assert_eq!(survivors(&finished), survivors(&unfinished));
+
+    assert!(finished.is_acknowledged(write));
+    assert_eq!(finished.read(&[C, D, E]), None);
+    assert_eq!(unfinished.read(&[C, D, E]), None);
+    assert_eq!(unfinished.read(&[A, B]), value("old"));
+}
+
 #[test]
 fn the_decider_is_asked_last() {
     let (mut shard, write) = write_through(A, "new");

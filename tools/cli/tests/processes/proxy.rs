@@ -84,6 +84,27 @@ fn it_starts_before_the_cluster_and_says_why_it_cannot_serve() {
 }
 
 #[test]
+fn in_a_halt_no_proxy_is_ready_and_a_new_one_says_clusterdown() {
+    let cluster = Cluster::launch(&Plan { insecure_clients: false, ..plan(&[]) }).unwrap();
+    succeeds(&cluster, "user add narrow --prefix shop:");
+    let old = Proxy::ready(&cluster, &["--user", "narrow"]);
+    let says = |proxy: &Proxy, text| eventually(text, || proxy.http_get("/readyz").contains(text));
+    says(&old, "200 OK");
+
+    cluster.kill(&ALL);
+    start(&cluster, &ALL);
+    let new = Proxy::start(&cluster, &["--user", "narrow"]);
+    let client = &mut new.connect();
+    eventually("CLUSTERDOWN", || ask(client, "GET shop:key") == "CLUSTERDOWN");
+    says(&new, "503");
+    says(&old, "no shard answers");
+
+    // No client uses the old proxy, so it must find out by itself. One shard is enough.
+    succeeds(&cluster, "salvage --yes --shard 1");
+    says(&old, "200 OK");
+}
+
+#[test]
 fn it_listens_beyond_loopback_only_if_told_to() {
     let cluster = Cluster::plan(&plan(&[])).unwrap();
     for address in ["0.0.0.0:0", "[::]:0", "192.0.2.1:0"] {

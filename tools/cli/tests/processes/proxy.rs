@@ -86,7 +86,7 @@ fn it_starts_before_the_cluster_and_says_why_it_cannot_serve() {
 #[test]
 fn in_a_halt_no_proxy_is_ready_and_a_new_one_says_clusterdown() {
     let cluster = Cluster::launch(&Plan { insecure_clients: false, ..plan(&[]) }).unwrap();
-    succeeds(&cluster, "user add narrow --prefix shop:");
+    succeeds(&cluster, "user add narrow --role reader --prefix shop:");
     let old = Proxy::ready(&cluster, &["--user", "narrow"]);
     let says = |proxy: &Proxy, text| eventually(text, || proxy.http_get("/readyz").contains(text));
     says(&old, "200 OK");

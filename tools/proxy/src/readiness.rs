@@ -1,11 +1,12 @@
 //! Whether the proxy can serve. A connection does not show that, since a halted node accepts one too.
 
+use std::hash::{BuildHasher, RandomState};
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use pawl_client::Client;
-use pawl_core::{BUCKETS, Failure, Operation, Outcome, ShardId};
+use pawl_core::{Failure, Operation, Outcome, ShardId};
 use tokio::time::sleep;
 
 const PROBE_INTERVAL: Duration = Duration::from_secs(1);
@@ -36,7 +37,9 @@ impl Readiness {
 
     /// Never returns. It sends nothing while the proxy's own clients are being served.
     pub async fn watch(&self, client: &Client) {
-        let (count, mut shard) = (client.shard_count(), 0);
+        let count = client.shard_count();
+        // At random, so that all the idle proxies do not ask one shard.
+        let mut shard = RandomState::new().hash_one(()) as usize % count;
         loop {
             if self.has_served.load(Relaxed) {
                 self.could_serve.store(true, Relaxed);
@@ -53,15 +56,14 @@ impl Readiness {
 
     /// The first of these shards that answers, or is too busy to be asked, which changes no verdict.
     ///
-    /// It lists a bucket that does not exist. That takes a read quorum and costs it nothing, and any
-    /// user may do it, whereas the proxy knows no key that its user may read.
+    /// It lists one bucket, which takes a read quorum. Any user may do that, whereas the proxy knows
+    /// no key that its user may read.
     async fn probe(
         &self,
         client: &Client,
         shards: impl IntoIterator<Item = usize>,
     ) -> Option<usize> {
-        let begin =
-            |shard| (shard, client.begin(shard as ShardId, Operation::List { bucket: BUCKETS }));
+        let begin = |shard| (shard, client.begin(shard as ShardId, Operation::List { bucket: 0 }));
         for (shard, pending) in Vec::from_iter(shards.into_iter().map(begin)) {
             match pending.await {
                 Outcome::Failed(Failure::Overloaded) => {}

@@ -530,6 +530,7 @@ fn a_life_behind_a_cut_link_is_readmitted_to_a_shard_that_writes() {
     let mut shard = serving(4);
     shard.restart(A, shard.disk(A));
     heal(&mut shard, &[A, C, D, E]);
+    heal(&mut shard, &[B, C, D, E]);
     assert!(matches!(standing(&shard, A), Standing::Unadmitted { .. }));
     assert_eq!(shard.write(0, "new", &[B, C, D, E]), WRITTEN);
 

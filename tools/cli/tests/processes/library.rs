@@ -223,7 +223,9 @@ fn a_move_is_followed_with_only_the_connections_that_are_open() {
 
     start(&cluster, &[cluster.add(&[]).unwrap()]);
     succeeds(&cluster, "retire --node 0 --yes");
-    clients.await_connections(4);
+    // The proxy's own probes may already have led it to the newcomer, so it need not be seen with four.
+    cluster.wait_for_exit(0).unwrap();
+    eventually("the library to lose node 0", || clients.library.stats().connected == 4);
     eventually("a read", || clients.library.wait(clients.library.get("key")).is_ok());
     heals(&mut clients.local, "GET key", "nil");
     clients.await_connections(5);

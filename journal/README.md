@@ -143,3 +143,8 @@ A page tells what was known when it was written. [The documents](../docs) tell w
 - [`readmit` ignored a node behind a cut link](bug-readmit-behind-cut-link.md).
 - [A move put a member with a full disk out of service](bug-move-drops-full-disk.md).
 - [A write that two deaths catch leaves its register unreadable](bug-caught-write.md). It is not fixed.
+- [A salvage chose among the disks by itself](bug-salvage-chooses-disks.md).
+- [Two copies of the ledger used one number for their epochs](bug-two-folders-one-epoch.md).
+- [A backup that was made during a reset repeated it](bug-backup-during-reset.md).
+- [`certificate` with an empty host spoilt the operator's folder](bug-certificate-empty-host.md).
+- [A retired version that is lifted twice outranks the right disks](bug-mistake-lifted-twice.md).

@@ -4,7 +4,8 @@ use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use pawl_core::{
-    Fingerprint, Incarnation, Key, Message, NodeId, Order, Page, Probe, Report, ShardId, Trailing,
+    Epoch, Fingerprint, Incarnation, Key, Message, NodeId, Order, Page, Probe, Report, ShardId,
+    Trailing,
 };
 use pawl_trust::{Access, Amendment, Manifest, Signable, Signed};
 
@@ -69,25 +70,26 @@ pub struct Status {
     pub absent_peers: Vec<NodeId>,
 }
 
-/// The reports' rolls and fingerprints follow a status only if there are any, so that an older release can read the rest.
+/// The reports' rolls follow a status, and then their written epochs and fingerprints. Each is left off
+/// if nothing is lost by that, so that an older release can read the rest.
 fn write_status<W: io::Write>(status: &Status, writer: &mut W) -> io::Result<()> {
-    let rolls: Vec<u64> = status.reports.iter().map(|report| report.roll).collect();
-    let fingerprints = Vec::from_iter(status.reports.iter().map(|report| report.fingerprint));
-    let fingerprints = fingerprints.iter().any(|&it| it != 0).then_some(fingerprints);
-    let has_rolls = fingerprints.is_some() || rolls.iter().any(|&roll| roll != 0);
-    (status, Trailing(has_rolls.then_some(rolls)), Trailing(fingerprints)).serialize(writer)
+    let reports = || status.reports.iter();
+    let newer = Vec::from_iter(reports().map(|it| (it.written_epoch, it.fingerprint)));
+    let newer = newer.iter().any(|&it| it != (0, 0)).then_some(newer);
+    let has_rolls = newer.is_some() || reports().any(|it| it.roll != 0);
+    let rolls: Option<Vec<u64>> = has_rolls.then(|| reports().map(|it| it.roll).collect());
+    (status, Trailing(rolls), Trailing(newer)).serialize(writer)
 }
 
 fn read_status<R: io::Read>(reader: &mut R) -> io::Result<Box<Status>> {
-    let (mut status, Trailing(rolls), Trailing(fingerprints)) =
-        <(Box<Status>, Trailing<Vec<u64>>, Trailing<Vec<Fingerprint>>)>::deserialize_reader(
-            reader,
-        )?;
+    let (mut status, Trailing(rolls)) =
+        <(Box<Status>, Trailing<Vec<u64>>)>::deserialize_reader(reader)?;
+    let Trailing(newer) = Trailing::<Vec<(Epoch, Fingerprint)>>::deserialize_reader(reader)?;
     for (report, roll) in status.reports.iter_mut().zip(rolls.unwrap_or_default()) {
         report.roll = roll;
     }
-    for (report, fingerprint) in status.reports.iter_mut().zip(fingerprints.unwrap_or_default()) {
-        report.fingerprint = fingerprint;
+    for (report, newer) in status.reports.iter_mut().zip(newer.unwrap_or_default()) {
+        (report.written_epoch, report.fingerprint) = newer;
     }
     Ok(status)
 }
@@ -124,7 +126,10 @@ impl Frame {
             }
             Frame::Status(ref status) if format < 9 => {
                 let mut status = status.clone();
-                status.reports.iter_mut().for_each(|report| report.fingerprint = 0);
+                status
+                    .reports
+                    .iter_mut()
+                    .for_each(|report| (report.written_epoch, report.fingerprint) = (0, 0));
                 Some(Frame::Status(status))
             }
             Frame::Message(Message::Page {

@@ -54,6 +54,9 @@ pub struct Ledger {
     /// How many values that state lacked, which its digest does not show. Release 0.2 did not say.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub(super) lost_at_stop: Option<u64>,
+    /// The highest epoch of any record in that state. Release 0.2 did not say.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(super) epoch_at_stop: Option<Epoch>,
     /// Of that state, unless release 0.2 had a part in the stop. A host can forge a match for the digest.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub(super) fingerprint_at_stop: Option<Fingerprint>,
@@ -108,6 +111,7 @@ impl Ledger {
                 || (self.reset.is_some() && epoch <= self.ballot)
         };
         opened_epoch(report) > self.last_epoch()
+            || report.written_epoch > self.last_epoch()
             || obeyed_ballot(report) > self.ballot
             || !may_have_written(report.highest_epoch)
     }

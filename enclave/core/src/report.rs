@@ -102,6 +102,15 @@ impl ShardState {
     }
 }
 
+impl Report {
+    /// By their fingerprints, unless either is of release 0.2.
+    pub(crate) fn has_tags_of(&self, other: &Report) -> bool {
+        let fingerprints = [self.fingerprint, other.fingerprint];
+        self.digest == other.digest
+            && (fingerprints[0] == fingerprints[1] || fingerprints.contains(&0))
+    }
+}
+
 impl Standing {
     pub fn serving_epoch(self) -> Option<Epoch> {
         match self {

@@ -2,8 +2,9 @@
 
 use std::sync::Arc;
 
-use pawl_core::{WriteName, 
+use pawl_core::{
     Advice, Condition, Failure, Key, Membership, NodeId, Operation, Outcome, Peeked, ShardId, Tag,
+    WriteName,
 };
 use pawl_resp::{Identity, Replicas, Server, Session, Topology};
 use pawl_trust::{Access, PasswordHash, Role, User};
@@ -72,7 +73,8 @@ pub fn peeked(is_settling: bool) -> Peeked {
         membership: 0,
         reading: Default::default(),
         is_settling,
-        is_read_only: false, roll: None.into(),
+        is_read_only: false,
+        roll: None.into(),
     }
 }
 
@@ -110,11 +112,15 @@ impl Replicas for Node {
         &self.advice
     }
 
-    fn is_clone_safe(&self) -> bool { false }
+    fn is_clone_safe(&self) -> bool {
+        false
+    }
 
-fn prepare(&mut self, _: WriteName, _: ShardId, _: Operation) {}
+    fn prepare(&mut self, _: WriteName, _: ShardId, _: Operation) {}
 
-fn submit_named(&mut self, ticket: u32, _: WriteName, shard: ShardId, write: Operation) { self.submit(ticket, shard, write) }
+    fn submit_named(&mut self, ticket: u32, _: WriteName, shard: ShardId, write: Operation) {
+        self.submit(ticket, shard, write)
+    }
 
     fn count_login(&mut self) -> u64 {
         1

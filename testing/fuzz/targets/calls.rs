@@ -12,9 +12,20 @@ fn seeds() -> impl Iterator<Item = Vec<u8>> {
     let asks = [
         Ask::Peek { key: key.clone(), wants_value: true },
         Ask::Run(Operation::Read { key: key.clone() }),
-        Ask::Announce(Operation::Write { key: key.clone(), version: 1, value: None, last_epoch: None }),
+        Ask::Announce(Operation::Write {
+            key: key.clone(),
+            version: 1,
+            value: None,
+            last_epoch: None,
+        }),
         Ask::Run(Operation::FindFloor { key: key.clone() }),
-        Ask::Run(Operation::RankedWrite { key: key.clone(), value: None, epoch: 1, counter: 1, is_guess: true }),
+        Ask::Run(Operation::RankedWrite {
+            key: key.clone(),
+            value: None,
+            epoch: 1,
+            counter: 1,
+            is_guess: true,
+        }),
         Ask::Run(Operation::Write { key, version: 1, value, last_epoch: Some(1) }),
         Ask::Run(Operation::List { bucket: 0 }),
     ];

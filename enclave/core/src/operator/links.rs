@@ -70,11 +70,11 @@ impl Procedure {
         let is_matched = |own: &Report| {
             let mut others = reports.iter().filter(|it| it.0 != node);
             others.any(|&(other, it)| {
-                self.membership.is_replica(other) && it.digest == own.digest && it.lost == 0
+                self.membership.is_replica(other) && it.has_tags_of(own) && it.lost == 0
             })
         };
         let mut own = reports.iter().filter(|it| it.0 == node).map(|it| &it.1);
-        own.all(|own| shows_all(own) && (own.digest == 0 || is_matched(own)))
+        own.all(|own| shows_all(own) && (own.usage.registers == 0 || is_matched(own)))
     }
 
     fn sources_if_quorate(&self, ledger: &Ledger, reports: Reports) -> Option<Vec<NodeId>> {

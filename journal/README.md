@@ -143,6 +143,11 @@ The README lists [those that are still open](../README.md#known-issues), and the
 - [A pipeline was told to try again by a shard that was halted](bug-tryagain-in-a-halt.md).
 - [Segments that could not be read undid later writes](bug-unread-segments-outrank-newer.md).
 - [In a default cluster, a second running copy of a node gives a stale read](bug-clone-reads-stale.md): why only `--clone-safe` can prevent it.
+- [Whoever watched a digest could forge a disk that matched it](bug-digest-cancels.md).
+- [In a halt a new proxy said TRYAGAIN, and an old one was ready](bug-proxy-in-a-halt.md).
+- [`readmit` ignored a node behind a cut link](bug-readmit-behind-cut-link.md).
+- [A move put a member with a full disk out of service](bug-move-drops-full-disk.md).
+- [A write that two deaths catch leaves its register unreadable](bug-caught-write.md). It is not fixed.
 - [A salvage chose among the disks by itself](bug-salvage-chooses-disks.md).
 - [Two copies of the ledger used one number for their epochs](bug-two-folders-one-epoch.md).
 - [A backup that was made during a reset repeated it](bug-backup-during-reset.md).

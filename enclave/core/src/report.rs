@@ -6,7 +6,8 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
-    Digest, Epoch, Incarnation, Life, Membership, MembershipNumber, NodeId, ShardId, Usage,
+    Digest, Epoch, Fingerprint, Incarnation, Life, Membership, MembershipNumber, NodeId, ShardId,
+    Usage,
 };
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
@@ -34,6 +35,9 @@ pub struct Report {
     /// or is of release 0.2. A status carries these apart too.
     #[borsh(skip)]
     pub written_epoch: Epoch,
+    /// Of what `digest` covers, or 0 from release 0.2. A status carries these apart too.
+    #[borsh(skip)]
+    pub fingerprint: Fingerprint,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
@@ -95,6 +99,15 @@ impl ShardState {
         } else {
             ShardState::Halted
         }
+    }
+}
+
+impl Report {
+    /// By their fingerprints, unless either is of release 0.2.
+    pub(crate) fn has_tags_of(&self, other: &Report) -> bool {
+        let fingerprints = [self.fingerprint, other.fingerprint];
+        self.digest == other.digest
+            && (fingerprints[0] == fingerprints[1] || fingerprints.contains(&0))
     }
 }
 

@@ -4,7 +4,8 @@ use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use pawl_core::{
-    Epoch, Incarnation, Key, Message, NodeId, Order, Probe, Report, ShardId, Trailing,
+    Epoch, Fingerprint, Incarnation, Key, Message, NodeId, Order, Page, Probe, Report, ShardId,
+    Trailing,
 };
 use pawl_trust::{Access, Amendment, Manifest, Signable, Signed};
 
@@ -69,25 +70,26 @@ pub struct Status {
     pub absent_peers: Vec<NodeId>,
 }
 
-/// The reports' rolls follow a status, and then their written epochs. Each is left off if nothing is
-/// lost by that, so that an older release can read the rest.
+/// The reports' rolls follow a status, and then their written epochs and fingerprints. Each is left off
+/// if nothing is lost by that, so that an older release can read the rest.
 fn write_status<W: io::Write>(status: &Status, writer: &mut W) -> io::Result<()> {
     let reports = || status.reports.iter();
-    let written: Option<Vec<Epoch>> =
-        status.has_written_epochs().then(|| reports().map(|it| it.written_epoch).collect());
-    let has_rolls = written.is_some() || reports().any(|it| it.roll != 0);
+    let newer = Vec::from_iter(reports().map(|it| (it.written_epoch, it.fingerprint)));
+    let newer = newer.iter().any(|&it| it != (0, 0)).then_some(newer);
+    let has_rolls = newer.is_some() || reports().any(|it| it.roll != 0);
     let rolls: Option<Vec<u64>> = has_rolls.then(|| reports().map(|it| it.roll).collect());
-    (status, Trailing(rolls), Trailing(written)).serialize(writer)
+    (status, Trailing(rolls), Trailing(newer)).serialize(writer)
 }
 
 fn read_status<R: io::Read>(reader: &mut R) -> io::Result<Box<Status>> {
-    let (mut status, Trailing(rolls), Trailing(written)) =
-        <(Box<Status>, Trailing<Vec<u64>>, Trailing<Vec<Epoch>>)>::deserialize_reader(reader)?;
+    let (mut status, Trailing(rolls)) =
+        <(Box<Status>, Trailing<Vec<u64>>)>::deserialize_reader(reader)?;
+    let Trailing(newer) = Trailing::<Vec<(Epoch, Fingerprint)>>::deserialize_reader(reader)?;
     for (report, roll) in status.reports.iter_mut().zip(rolls.unwrap_or_default()) {
         report.roll = roll;
     }
-    for (report, epoch) in status.reports.iter_mut().zip(written.unwrap_or_default()) {
-        report.written_epoch = epoch;
+    for (report, newer) in status.reports.iter_mut().zip(newer.unwrap_or_default()) {
+        (report.written_epoch, report.fingerprint) = newer;
     }
     Ok(status)
 }
@@ -122,10 +124,21 @@ impl Frame {
             Frame::Probe(Probe { calls_roll, .. }) if format < 9 => {
                 Some(Frame::Ping { calls_roll })
             }
-            Frame::Status(ref status) if format < 9 && status.has_written_epochs() => {
+            Frame::Status(ref status) if format < 9 => {
                 let mut status = status.clone();
-                status.reports.iter_mut().for_each(|report| report.written_epoch = 0);
+                status
+                    .reports
+                    .iter_mut()
+                    .for_each(|report| (report.written_epoch, report.fingerprint) = (0, 0));
                 Some(Frame::Status(status))
+            }
+            Frame::Message(Message::Page {
+                round,
+                shard,
+                page: Some(Page::Fingerprints(ref pairs)),
+            }) if format < 9 => {
+                let page = Some(Page::Digests(pairs.iter().map(|&(digest, _)| digest).collect()));
+                Some(Frame::Message(Message::Page { round, shard, page }))
             }
             _ => None,
         }
@@ -133,10 +146,6 @@ impl Frame {
 }
 
 impl Status {
-    fn has_written_epochs(&self) -> bool {
-        self.reports.iter().any(|report| report.written_epoch != 0)
-    }
-
     pub fn report(&self, shard: ShardId) -> Option<&Report> {
         let index = self.reports.binary_search_by_key(&shard, |report| report.shard).ok()?;
         Some(&self.reports[index])

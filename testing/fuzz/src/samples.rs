@@ -101,6 +101,7 @@ pub fn frames() -> Vec<Frame> {
         lost: 1,
         kept_values: 0,
         written_epoch: 0,
+        fingerprint: 0,
         roll: 1,
     };
     let status = Status {

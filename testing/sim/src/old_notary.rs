@@ -35,7 +35,7 @@ impl OldNotary {
                 _ => unreachable!("a notary never loads"),
             }
         };
-        let Page::Digests(digests) = ask(Pull::Digests) else { unreachable!() };
+        let Page::Fingerprints(digests) = ask(Pull::Digests) else { unreachable!() };
         let (mut buckets, mut after) = (Vec::from_iter(0..digests.len() as u16), None);
         self.held.clear();
         while !buckets.is_empty() {
@@ -59,6 +59,7 @@ impl OldNotary {
         Report {
             lost: 0,
             written_epoch: 0,
+            fingerprint: 0,
             kept_values: self.held.iter().filter(keeps).count() as u64,
             ..report
         }

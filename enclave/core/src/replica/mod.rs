@@ -154,7 +154,7 @@ impl Replica {
     /// Rolls expose an earlier life only among the quorums that admitted the later one. On a side with
     /// other quorums, two earlier lives could be a read quorum by themselves. So a life crosses to a new
     /// side only if it has copied in that very move, which no life can do once it has been outlived.
-    /// To be admitted by both sides and to recover after that is as good.
+    /// To hear the witnesses' rolls is as good, and so is to be admitted by both sides and then recover.
     ///
     /// A fenced life takes no part in a move, so the shard has gone on without it. It cannot tell whether
     /// the epoch that it waits for has rolls, and must not bring its memory or its claim to a vouch along.
@@ -413,6 +413,7 @@ impl Replica {
             highest_epoch: table.highest_epoch(),
             written_epoch: if self.is_serving() { 0 } else { table.written_epoch() },
             roll: self.roll().map_or(0, |roll| roll.digest()),
+            fingerprint: table.fingerprint(),
         }
     }
 
@@ -641,7 +642,7 @@ impl Context<'_> {
 
 fn serve(table: &Table, pull: Pull) -> Page {
     match pull {
-        Pull::Digests => Page::Digests(table.digests().collect()),
+        Pull::Digests => Page::Fingerprints(table.fingerprints().collect()),
         Pull::Index { buckets, after } => transfer::index(table, &buckets, after),
         Pull::Fetch { keys } => transfer::fetch(table, &keys),
         Pull::Search(wanted) => search::serve(table, &wanted),

@@ -50,6 +50,7 @@ def test_notaries_and_lost_registers_are_shown(cluster, page):
     # Only release 0.2 can leave a register lost, so the page is told of one.
     def lose_one(route):
         overview = route.fetch().json()
+        assert overview["shards"][0]["lost"] == 0
         overview["shards"][0]["lost"] = 1
         route.fulfill(json=overview)
 

@@ -85,16 +85,18 @@ def reset_in_partition(trial, host):
     register = Register(trial)
     register.freeze()
     minority = trial.most(Shard.writes)
-    with trial.span("may-halt"):
-        host.cut([*minority, host.others(minority)[0]])
+    host.cut(side := [*minority, host.others(minority)[0]])
+    time.sleep(0.1)
+    with trial.span("reads", trial.entrances(without=side)):
         time.sleep(2)
         for words in (["reset", register.key, "refused", "--version=1", "--yes"], ["stop"]):
             trial.expect(not host.operate(*words), f"a {words[0]} is refused while no side is a write quorum")
-        host.mend_links()
-        # No command follows, so a shard that either had fenced would stay so.
-        trial.heal()
-        host.cut(minority)
-        time.sleep(2)
+        time.sleep(1)
+    # No command follows, so a shard that either had fenced would stay so.
+    trial.heal()
+    host.cut(minority)
+    time.sleep(2)
+    with trial.span("may-halt"):
         register.reset()
         trial.heal()
     register.rotate()

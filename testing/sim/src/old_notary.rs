@@ -11,6 +11,12 @@ use pawl_core::{
 
 use crate::disk::Disk;
 
+/// A real notary of that release forgets a value when a settle says that it may, so none must say so.
+pub fn assert_frees_no_value(message: &Message) {
+    let frees = matches!(message, Message::Settle { on_enough_disks: true, .. });
+    assert!(!frees, "a settle lets a notary of release 0.2 forget its value");
+}
+
 #[derive(Clone, Default, Hash)]
 pub struct OldNotary {
     /// The digest of what it held when it was last looked at, how many values, and whether it served.

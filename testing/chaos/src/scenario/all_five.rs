@@ -102,9 +102,7 @@ fn outlive_the_disks(stage: &mut Stage, disks: &[Disk], when: &str) -> anyhow::R
     stage.await_whole(given, serving_after_s)?;
 
     // The notaries now have only what they gathered.
-    let healthy = stage.count_reads()?;
-    let on = stage.restart(five, disks)?;
-    stage.expect_every_register(&hit, on, healthy)?;
+    lose_nothing(stage, |stage| stage.restart(five, disks))?;
     stage.expect_deleted(&hit, "after a stop, a resume and the same disks again")
 }
 

@@ -22,6 +22,7 @@ pub use self::clients::{Job, KEY};
 pub use self::clones::Hidden;
 use crate::Image;
 use crate::node::{Node, Sent};
+use crate::old_notary::assert_frees_no_value;
 
 pub const A: NodeId = 0;
 pub const B: NodeId = 1;
@@ -343,6 +344,7 @@ impl Script {
     }
 
     fn post(&mut self, from: NodeId, out: Sent) {
+        out.iter().for_each(|(_, message)| assert_frees_no_value(message));
         self.in_flight.extend(out.into_iter().map(|(to, message)| Envelope { from, to, message }));
     }
 

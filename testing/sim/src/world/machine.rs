@@ -101,7 +101,7 @@ impl World {
         }
         machine.is_false.iter_mut().for_each(|was_false| *was_false |= is_false);
         if is_false {
-            self.oracle.on_false_disk();
+            self.oracle.on_false_disk(id, &self.settings);
         }
         let image = false_disk.unwrap_or(true_disk);
         machine.node =

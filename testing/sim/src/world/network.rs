@@ -8,6 +8,7 @@ use super::events::{Event, Stimulus};
 use super::{MILLISECOND, SECOND, World};
 use crate::Mark;
 use crate::node::Sent;
+use crate::old_notary::assert_frees_no_value;
 
 /// Longer than most restarts, so that messages outlive their senders and their receivers.
 pub const LONGEST_DELAY: Micros = SECOND;
@@ -76,6 +77,7 @@ impl World {
     }
 
     fn observe(&mut self, from: NodeId, to: NodeId, message: &Message) {
+        assert_frees_no_value(message);
         match message {
             Message::Settle { shard, epoch, key, tag, .. }
                 if to == self.known_to(from).membership(*shard).replicas()[0] =>

@@ -150,6 +150,25 @@ fn an_operator_who_has_lost_the_ledger_opens_an_epoch_above_those_that_left_no_t
     assert_eq!(shard.read(&[A, E]), value("old"));
 }
 
+#[test]
+fn an_operator_who_loses_the_ledger_twice_fences_under_a_higher_ballot_each_time() {
+    let mut shard = Script::serving(5, 4);
+    assert_eq!(shard.operate(Stop, &ALL), Step::Done);
+    assert_eq!(shard.operate(Resume, &ALL), Step::Done);
+    assert_eq!(shard.write(0, "new", &ALL), WRITTEN);
+    let mut last = pawl_core::serving_peers(&shard.reports(&ALL)).0;
+    shard.roll_back(&ALL, &shard.disks());
+
+    for _ in 0..2 {
+        replace_ledger(&mut shard, Ledger::default());
+        let fences = shard.next_orders(&mut shard.procedure(Salvage), &ALL);
+        shard.obey(&fences, &ALL);
+        let ballot = fences[0].1.ballot;
+        assert!(ballot > last, "ballot {ballot} came after {last}");
+        last = ballot;
+    }
+}
+
 /// E has been off since the stop. Also returns the ledger as it was then.
 fn resumed_without_e() -> (Script, Ledger) {
     let mut shard = Script::serving(5, 4);

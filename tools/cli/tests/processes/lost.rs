@@ -1,11 +1,14 @@
 //! Registers whose current value is on no disk, which only release 0.2 can have left so.
 
 use std::fs;
+use std::process::Command;
 
 use pawl_chaos::cluster::{Cluster, Disk};
+use pawl_plan::OBSERVER;
 use pawl_wire::LOST_KEYS_PER_PAGE;
 
 use crate::old_release::lose_values;
+use crate::proxy::Proxy;
 use crate::support::*;
 
 const LOST: [&str; 5] = ["created", "plain", "spare", "two\\x0alines", "versioned"];
@@ -58,6 +61,48 @@ fn they_are_counted_until_they_are_written_anew() {
 }
 
 #[test]
+fn a_proxy_refuses_them_as_a_node_does() {
+    let (cluster, _) = lose_some();
+    let proxy = Proxy::start(&cluster, &[]);
+    proxy.await_metric("pawl_proxy_connected_nodes 8");
+    let client = &mut proxy.connect();
+    for (command, expected) in [
+        ("GET untouched", "old"),
+        ("GET plain", "LOST"),
+        ("MGET {plain}none plain", "LOST"),
+        ("PAWL.SET versioned 5 fifth", "LOST"),
+        ("PAWL.SET versioned 4 fourth", "LOST"),
+        ("SET versioned plain", "LOST"),
+        ("PAWL.GET versioned", "LOST"),
+        ("PAWL.SET versioned 6 sixth", "OK"),
+        ("GET versioned", "sixth"),
+    ] {
+        // A busy machine may let a request run out of time, which is no answer.
+        let is_answer = |reply: &String| !matches!(&**reply, "TRYAGAIN" | "UNCERTAIN");
+        let reply = within(HEALING, command, || Some(ask(client, command)).filter(is_answer));
+        assert_eq!(reply, expected, "{command}");
+    }
+}
+
+#[test]
+fn the_observer_lists_them() {
+    let (cluster, _) = lose_some();
+    let observer = cluster.dir().join(OBSERVER);
+    let output = Command::new(PAWL).args(["lost", "--dir"]).arg(observer).output().unwrap();
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+    assert_eq!(sorted_lines(&String::from_utf8(output.stdout).unwrap()), LOST);
+}
+
+#[test]
+fn they_hold_up_a_move() {
+    let (cluster, _) = lose_some();
+    start(&cluster, &[cluster.add(&["--rack=a"]).unwrap()]);
+    let before = cluster.operators_manifest().unwrap();
+    assert_says(&fails(&cluster, "retire --node 0 --yes"), "first mend the registers");
+    assert!(cluster.operators_manifest().unwrap() == before, "the move has begun");
+}
+
+#[test]
 fn a_true_disk_that_returns_mends_them() {
     let (cluster, true_disks) = lose_some();
     let client = &mut connect(&cluster, 0);
@@ -95,6 +140,23 @@ fn an_export_and_an_import_do_not_pass_over_them_in_silence() {
         sorted_lines(&read()),
         [r#"{"key":"plain","value":"restored"}"#, r#"{"key":"untouched","value":"old"}"#]
     );
+}
+
+/// While a notary is away, it may have the lost value, so the first line is refused only for now.
+#[test]
+fn an_import_names_the_line_that_it_gives_up_on_and_writes_the_rest() {
+    const MORE_THAN_A_WINDOW: usize = 2_100;
+    let (cluster, _) = lose_some();
+    cluster.kill(&NOTARIES[2..]);
+    let stale = r#"{"key":"versioned","version":5,"value":"fifth"}"#;
+    let rest = (1..=MORE_THAN_A_WINDOW).map(|key| format!(r#"{{"key":"k{key}","value":"v"}}"#));
+    let path = cluster.dir().join("registers.jsonl");
+    fs::write(&path, format!("{stale}\n{}\n", Vec::from_iter(rest).join("\n"))).unwrap();
+
+    let said = fails(&cluster, &format!("import {}", path.display()));
+    assert_says(&said, "Gave up on versioned: ");
+    assert_says(&said, &format!("Imported {MORE_THAN_A_WINDOW} registers"));
+    heals(&mut connect(&cluster, 0), &format!("GET k{MORE_THAN_A_WINDOW}"), "v");
 }
 
 #[test]

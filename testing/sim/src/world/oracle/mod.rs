@@ -42,7 +42,8 @@ pub struct Oracle {
     moment: u64,
     /// For each shard, the epoch in which its current history began.
     first_epochs: Vec<Epoch>,
-    has_seen_a_false_disk: bool,
+    /// For each shard, whether a node that may have held its values has started on a false disk.
+    has_seen_a_false_disk: Vec<bool>,
     /// For each shard, whether it has yet to be seen with every value on every member.
     may_lack_values: Vec<bool>,
     resets: Vec<Resets>,
@@ -86,7 +87,7 @@ impl Oracle {
             requests: Vec::new(),
             moment: 0,
             first_epochs: vec![0; shards],
-            has_seen_a_false_disk: false,
+            has_seen_a_false_disk: vec![false; shards],
             may_lack_values: vec![begins_old; shards],
             resets: vec![Resets::default(); shards],
         }
@@ -219,8 +220,11 @@ impl Oracle {
         registers.map(|register| (register.key.clone(), register.complete)).collect()
     }
 
-    pub fn on_false_disk(&mut self) {
-        self.has_seen_a_false_disk = true;
+    /// Once a shard has moved, any node may have been one of its replicas.
+    pub fn on_false_disk(&mut self, node: NodeId, settings: &Settings) {
+        for (has_seen, shard) in self.has_seen_a_false_disk.iter_mut().zip(&settings.memberships) {
+            *has_seen |= shard.is_replica(node) || shard.number() > 0;
+        }
     }
 
     /// Returns what it was before.
@@ -229,8 +233,12 @@ impl Oracle {
     }
 
     pub fn assert_loss_is_excused(&self, shard: ShardId) {
-        assert!(self.may_lack_values[usize::from(shard)], "shard {shard} has lost a register");
-        assert!(self.has_seen_a_false_disk, "shard {shard} has lost a register on honest disks");
+        let shard = usize::from(shard);
+        assert!(self.may_lack_values[shard], "shard {shard} has lost a register");
+        assert!(
+            self.has_seen_a_false_disk[shard],
+            "shard {shard} has lost a register on honest disks"
+        );
     }
 
     /// The clients of a node that has lost power never hear back.

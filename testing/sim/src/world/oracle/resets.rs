@@ -106,9 +106,9 @@ impl Oracle {
         // Then only a record that has been stored meanwhile stands in its way.
         let may_be_lost = tag.epoch < self.first_epochs[usize::from(shard)];
         for (_, answer) in later.iter().filter(|(_, op)| op.outcome == Outcome::Ok) {
-            let is_new = earlier
-                .iter()
-                .all(|(_, op)| (op.version, op.value) != (answer.version, answer.value));
+            let is_new = earlier.iter().all(|(_, op)| {
+                op.kind != Kind::Write || (op.version, op.value) != (answer.version, answer.value)
+            });
             let has_stored = answer.kind == Kind::Write && (is_new || answer.version == 0);
             assert!(may_be_lost && !has_stored, "reset {request} came after the later {answer}");
         }

@@ -63,8 +63,7 @@ fn they_are_counted_until_they_are_written_anew() {
 #[test]
 fn a_proxy_refuses_them_as_a_node_does() {
     let (cluster, _) = lose_some();
-    let proxy = Proxy::start(&cluster, &[]);
-    proxy.await_metric("pawl_proxy_connected_nodes 8");
+    let proxy = Proxy::ready(&cluster, &[]);
     let client = &mut proxy.connect();
     for (command, expected) in [
         ("GET untouched", "old"),

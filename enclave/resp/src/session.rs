@@ -8,8 +8,10 @@
 
 use std::{iter, mem};
 
-use pawl_core::{CallReply, Failure, Micros, Outcome, Peeked};
+use pawl_core::{CallReply, Failure, Micros, Operation, Outcome, Peeked};
+use smallvec::SmallVec;
 
+use crate::bars::Arrival;
 use crate::command::{Command, Keyed, Local, Verb, is};
 use crate::connection::Connection;
 use crate::direct::{Direct, check_of_logins};
@@ -17,7 +19,8 @@ use crate::pipeline::Pipeline;
 use crate::refusal::Refusal;
 use crate::request::{self, Malformed, Remainder, Request};
 use crate::{
-    DIRECT_FORMAT, Identity, Isolation, MAX_KEYS, PREVIOUS_DIRECT_FORMAT, Server, keyed, scan,
+    Binding, DIRECT_FORMAT, Identity, Isolation, MAX_KEYS, PREVIOUS_DIRECT_FORMAT, Server, keyed,
+    scan,
 };
 
 /// In every call, `out` is the connection's unsent output, and replies are appended to it.
@@ -32,13 +35,20 @@ pub struct Session {
     discarding: Remainder,
     awaiting: Awaiting,
     /// The connection closes as soon as the input that has come is answered.
-    is_turned_away: bool,
-    /// See [`Session::on_held_up`].
-    is_held_up: bool,
-    /// When input last came. `None` from then until [`Session::withholds_until`] is told the time.
-    heard_at: Option<Micros>,
+    turned_away: Option<TurnedAway>,
+    connected_at: Micros,
+    /// How many bytes of input have been dealt with.
+    place: u64,
     /// What the reads for a [`Running::Rights`] have found, until their command is taken up again.
     rights: Option<Result<(), Box<Refusal>>>,
+}
+
+/// The input that has reached this machine, and that a session has not been given.
+#[derive(Clone, Copy, Default)]
+pub struct Unread {
+    pub in_socket: usize,
+    /// The start of a TLS record whose end has not been read.
+    pub undecrypted: usize,
 }
 
 const MAX_REQUEST_BYTES: usize = 256 << 10;
@@ -68,6 +78,13 @@ enum Awaiting {
     Output,
 }
 
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum TurnedAway {
+    CutOff,
+    /// See [`Binding::Outdated`].
+    Outdated,
+}
+
 /// Why a command did not start.
 enum NotRun {
     Yet,
@@ -85,16 +102,20 @@ impl Session {
             leftover_start: 0,
             discarding: Remainder::default(),
             awaiting: Awaiting::Input,
-            is_turned_away: false,
-            is_held_up: false,
-            heard_at: None,
+            turned_away: None,
+            connected_at: 0,
+            place: 0,
             rights: None,
         }
     }
 
+    /// The earliest that the connection can have been made, on the clock of [`Server::binding`].
+    pub fn on_connected(&mut self, at: Micros) {
+        self.connected_at = at;
+    }
+
     /// Takes all of `bytes`. Memory is bounded if new ones come only while [`Self::wants_input`].
     pub fn receive(&mut self, bytes: &[u8], server: &mut impl Server, out: &mut Vec<u8>) {
-        self.heard_at.take_if(|_| !bytes.is_empty());
         if self.leftover.is_empty() {
             let used = self.run(bytes, server, out);
             self.leftover.extend_from_slice(&bytes[used..]);
@@ -126,7 +147,16 @@ impl Session {
                 if let Running::Keyed(command) = running { Some(command.into()) } else { None };
             let result = match running {
                 Running::Keyed(command) if command.writes() => {
-                    keyed::answer(command, steps, replies)
+                    keyed::answer(command, steps, replies).map_err(|refusal| match refusal {
+                        // The write itself may have brought the news.
+                        Refusal::NoQuorum(shard)
+                            if server.binding(shard, self.connected_at) == Binding::Outdated =>
+                        {
+                            self.turned_away = Some(TurnedAway::Outdated);
+                            Refusal::Outdated
+                        }
+                        refusal => refusal,
+                    })
                 }
                 Running::Keyed(command) => {
                     login.require().and_then(|()| keyed::answer(command, steps, replies))
@@ -156,6 +186,7 @@ impl Session {
         if answered && self.awaiting == Awaiting::Pipeline {
             self.resume(server, out);
         }
+        self.close_if_turned_away();
         if self.pipeline.is_empty() {
             self.pipeline.shrink();
         }
@@ -204,25 +235,32 @@ impl Session {
     }
 
     /// The input that has come or is waiting may be so old that its client has given up on it, and has
-    /// written something else since. So its writes are refused, until [`Self::on_drained`].
+    /// written something else since. So its writes are refused, to the end of what is on its way.
     pub fn on_held_up(&mut self) {
-        self.is_held_up = true;
+        self.pipeline.hold_writes();
     }
 
-    /// To be asked each time before `out` is sent. If it gives a time, ask again then, and go on reading.
-    pub fn withholds_until(&mut self, now: Micros) -> Option<Micros> {
-        let heard_at = *self.heard_at.get_or_insert(now);
-        let until = self.pipeline.withhold_until(heard_at, now);
+    /// To be asked each time before `out` is sent. If it gives a time, ask again then, even if `out` is
+    /// empty, and go on reading.
+    pub fn withholds_until(
+        &mut self,
+        unread: impl FnOnce() -> Unread,
+        now: Micros,
+    ) -> Option<Micros> {
+        let unused = self.leftover.len() - self.leftover_start;
+        let arrival = || {
+            let Unread { in_socket, undecrypted } = unread();
+            let is_in_a_request =
+                self.awaiting == Awaiting::Input && (unused > 0 || !self.discarding.is_empty());
+            let is_cut_short = in_socket == 0 && (is_in_a_request || undecrypted > 0);
+            Arrival {
+                bytes: self.place + (unused + in_socket + undecrypted) as u64,
+                is_midstream: is_cut_short || in_socket >= LONG_BYTES,
+            }
+        };
+        let until = self.pipeline.withhold_until(arrival, now);
+        self.pipeline.lift_bars(self.place);
         until.filter(|_| !self.waits_for_output() && !self.connection.closing)
-    }
-
-    /// To be called whenever `out` has been sent and the socket has no more input. What comes next may
-    /// have been sent after the replies so far were read.
-    pub fn on_drained(&mut self) {
-        if self.leftover.is_empty() && self.discarding.is_empty() {
-            self.is_held_up = false;
-            self.pipeline.lift_bars();
-        }
     }
 
     /// False while a command waits to start, and once the connection is to close.
@@ -281,8 +319,9 @@ impl Session {
             } else if out.len() >= MAX_UNSENT_BYTES {
                 break Awaiting::Output;
             }
+            self.pipeline.lift_bars(self.place);
             match self.take_request(&input[used..], was_idle && used == 0, server, out) {
-                Ok(Ok(length)) => used += length,
+                Ok(Ok(length)) => (used, self.place) = (used + length, self.place + length as u64),
                 Ok(Err(awaiting)) => break awaiting,
                 Err(_) if !self.pipeline.is_empty() => break Awaiting::Pipeline,
                 Err(malformed) => {
@@ -291,8 +330,12 @@ impl Session {
                 }
             }
         };
-        self.connection.closing |= self.is_turned_away && self.awaiting == Awaiting::Input;
+        self.close_if_turned_away();
         used
+    }
+
+    fn close_if_turned_away(&mut self) {
+        self.connection.closing |= self.turned_away.is_some() && self.awaiting == Awaiting::Input;
     }
 
     /// Deals with the first request in `input` and returns its length, or what it waits for.
@@ -309,10 +352,12 @@ impl Session {
         }
         self.connection.login.refresh(server.access());
         if let Some(direct) = &mut self.direct {
-            let taken =
-                direct.take_call(input, self.is_held_up, &self.connection.login, server, out);
+            let is_held_up = self.pipeline.holds_writes();
+            let taken = direct.take_call(input, is_held_up, &self.connection.login, server, out);
             self.connection.closing = taken.is_err();
-            self.is_turned_away |= self.connection.login.require().is_err();
+            if self.connection.login.require().is_err() {
+                self.turned_away = Some(TurnedAway::CutOff);
+            }
             return Ok(taken.unwrap_or(Some(input.len())).ok_or(Awaiting::Input));
         }
         if matches!(self.pipeline.last(), Some(Running::Welcome { .. } | Running::Rights)) {
@@ -359,7 +404,7 @@ impl Session {
             self.await_empty_pipeline()?;
             return Err(self.refuse_unknown(name).into());
         };
-        if server.isolation() == Isolation::Total || self.is_turned_away {
+        if server.isolation() == Isolation::Total || self.turned_away.is_some() {
             self.turn_away(command, arguments)?;
         }
         if command.needs_authentication() {
@@ -446,7 +491,21 @@ impl Session {
             return Err(NotRun::Yet);
         }
         let (login, shards) = (&self.connection.login, server.shard_count());
-        let operations = keyed::operations(verb, arguments, login, shards)?;
+        let mut operations: SmallVec<[_; 1]> =
+            keyed::operations(verb, arguments, login, shards)?.collect();
+        for (shard, operation) in &mut operations {
+            let Operation::Write { last_epoch, .. } = operation else { break };
+            match server.binding(*shard, self.connected_at) {
+                Binding::Free => {}
+                Binding::To(epoch) => *last_epoch = Some(epoch),
+                Binding::Outdated => {
+                    self.await_empty_pipeline()?;
+                    self.turned_away = Some(TurnedAway::Outdated);
+                    self.pipeline.bar(keys, verb.into(), false);
+                    return Err(Refusal::Outdated.into());
+                }
+            }
+        }
         // A proxy does not know its user's prefixes, and must not find out halfway through a `DEL`.
         let is_proxy = || matches!(server.identity(), Identity::Proxy { .. });
         if verb.writes() && keys.len() > 1 && !is_checked && is_proxy() {
@@ -455,7 +514,7 @@ impl Session {
             self.pipeline.start(Running::Rights, reads, server);
             return Err(NotRun::Yet);
         }
-        self.pipeline.start(Running::Keyed(verb), operations, server);
+        self.pipeline.start(Running::Keyed(verb), operations.into_iter(), server);
         Ok(())
     }
 
@@ -473,15 +532,21 @@ impl Session {
         } else if server.shed() {
             Some(Refusal::Overloaded)
         } else {
-            bar.or(server.is_stopping().then_some(Refusal::Stopping))
-                .or((self.is_held_up && verb.writes()).then_some(Refusal::HeldUp))
+            bar.or(server.is_stopping().then_some(Refusal::Stopping)).or((self
+                .pipeline
+                .holds_writes()
+                && verb.writes())
+            .then_some(Refusal::HeldUp))
         }
     }
 
     /// Cluster clients stay with a node that says `TRYAGAIN`. They leave one whose connections close
     /// and cannot be opened again. A person with `redis-cli` can still log in and ask for `INFO`.
     fn turn_away(&mut self, command: &Command, arguments: &[&[u8]]) -> Result<(), NotRun> {
+        let is_outdated = self.turned_away == Some(TurnedAway::Outdated);
         let refusal = match command.verb {
+            Verb::Local(_) if is_outdated => return Ok(()),
+            _ if is_outdated => Refusal::Outdated,
             Verb::Local(Local::Hello | Local::Ping | Local::Client | Local::Cluster) => {
                 Refusal::CutOffAtGreeting
             }
@@ -489,7 +554,7 @@ impl Session {
             Verb::Keyed(_) | Verb::Scan | Verb::Direct => Refusal::CutOff,
         };
         self.await_empty_pipeline()?;
-        self.is_turned_away = true;
+        self.turned_away.get_or_insert(TurnedAway::CutOff);
         if let (Verb::Keyed(verb), Ok(())) = (command.verb, command.check_arity(arguments)) {
             let bar =
                 self.pipeline.bar_to(verb.keys(arguments), verb.into(), self.connection.scatters);

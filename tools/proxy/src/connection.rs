@@ -12,10 +12,9 @@ use std::time::{Duration, Instant};
 
 use pawl_client::{Client, Pending};
 use pawl_core::{Micros, Operation, Outcome, ShardId};
-use pawl_resp::{Identity, Lag, Server, Session, Transport};
+use pawl_resp::{Binding, Identity, Lag, Server, Session, Transport, Unread};
 use pawl_trust::Address;
 use tokio::io::ReadBuf;
-use tokio::task::coop;
 use tokio::time::sleep;
 
 use crate::listener::{Socket, Stream};
@@ -73,8 +72,10 @@ impl Connection {
     }
 
     /// Must run on the worker's own thread.
-    pub async fn serve(self, socket: Socket) {
+    pub async fn serve(mut self, socket: Socket) {
         let (worker, id) = (Arc::clone(&self.operations.worker), self.id);
+        // The kernel goes on taking connections in a stall.
+        self.session.on_connected(if worker.has_just_stalled() { 0 } else { now() });
         worker.await_first_attempt().await;
         let (mut prompt, mut timer) = (Some(Box::new(self)), pin!(sleep(Duration::ZERO)));
         let served = async {
@@ -83,17 +84,19 @@ impl Connection {
                 let connection = prompt.take().or_else(|| worker.laggards.lock().take_back(id));
                 let mut connection = connection.ok_or_else(dropped)?;
                 let turn = connection.take_turn(&mut stream, context);
-                match connection.lag.filter(|_| turn.is_pending()) {
-                    None => prompt = Some(connection),
-                    Some(lag) => {
-                        let settled = Some(lag.settles_at()).filter(|&at| now() < at);
-                        let due = connection.withheld_until.or(settled).unwrap_or(lag.deadline());
-                        timer.as_mut().reset((*STARTED + Duration::from_micros(due)).into());
-                        if timer.as_mut().poll(context).is_ready() {
-                            context.waker().wake_by_ref();
-                        }
-                        worker.laggards.lock().keep(id, connection, lag, context.waker());
+                let lag = connection.lag.filter(|_| turn.is_pending());
+                let review_at = lag.map(|lag| {
+                    Some(lag.settles_at()).filter(|&at| now() < at).unwrap_or(lag.deadline())
+                });
+                if let Some(due) = connection.withheld_until.or(review_at) {
+                    timer.as_mut().reset((*STARTED + Duration::from_micros(due)).into());
+                    if timer.as_mut().poll(context).is_ready() {
+                        context.waker().wake_by_ref();
                     }
+                }
+                match lag {
+                    None => prompt = Some(connection),
+                    Some(lag) => worker.laggards.lock().keep(id, connection, lag, context.waker()),
                 }
                 turn
             })
@@ -118,13 +121,10 @@ impl Connection {
                 break;
             }
         }
-        // A task that has used up its budget is told that there is no input, whether or not there is.
-        let is_drained = self.session.wants_input() && coop::has_budget_remaining();
-        self.withheld_until = self.session.withholds_until(now());
+        let in_socket = || rustix::io::ioctl_fionread(stream.as_fd()).unwrap_or(0) as usize;
+        let unread = || Unread { in_socket: in_socket(), undecrypted: 0 };
+        self.withheld_until = self.session.withholds_until(unread, now());
         self.send_and_review(stream, context)?;
-        if is_drained && self.output.is_empty() && self.withheld_until.is_none() {
-            self.session.on_drained();
-        }
         if self.can_resume() {
             context.waker().wake_by_ref();
         }
@@ -227,6 +227,7 @@ impl Server for Operations {
     fn submit(&mut self, ticket: u32, shard: ShardId, operation: Operation) {
         let client = self.worker.client().expect("a session submits nothing until it is connected");
         self.worker.meter.count_operation(&operation);
+        self.worker.bindings.lock().on_operation(shard, &operation);
         self.running.push_back((ticket, Instant::now(), client.begin(shard, operation)));
     }
 
@@ -235,6 +236,11 @@ impl Server for Operations {
             self.worker.meter.not_joined.add(1);
             self.worker.failure()
         })
+    }
+
+    fn binding(&self, shard: ShardId, connected_at: Micros) -> Binding {
+        let client = self.worker.client().expect("a session writes nothing until it is connected");
+        self.worker.bindings.lock().of(shard, connected_at, client, now())
     }
 
     fn is_stopping(&self) -> bool {
@@ -264,6 +270,6 @@ fn dropped() -> io::Error {
     io::Error::other("it did not finish a request or read")
 }
 
-fn now() -> Micros {
+pub(crate) fn now() -> Micros {
     STARTED.elapsed().as_micros() as Micros
 }

@@ -164,3 +164,12 @@ The README lists [those that are still open](../README.md#known-issues), and the
 - [One fast clock spread to other clients](bug-fast-clock-spreads.md).
 - [A delete that a mistaken salvage had lifted outranked the right disks](bug-lifted-tombstone-loses-mark.md).
 - [A node dropped prompt clients to make room for others' waiting values](bug-prompt-client-dropped.md).
+- [After one failed write, a shared connection's reads kept barring each other](bug-bars-spread.md).
+- [A long pipeline's last read ran ahead of its first write](bug-long-pipeline-reads-stale.md).
+- [After a restore from backups, a node that had stayed up refused writes](bug-epoch-goes-back.md).
+- [A proxy that had made only plain writes let a held write undo a reset](bug-plain-writer-never-bound.md).
+- [During an upgrade, a held plain write undid a reset through a new proxy](bug-old-coordinator-takes-held-set.md).
+- [A record that recovery had dropped made `resume` refuse five matching disks](bug-dropped-stray-blocks-resume.md).
+- [A move still dropped a member whose bad disk had a backlog](bug-backlog-dropped-by-move.md).
+- [A listing waited for replicas that had refused it](bug-listing-waits-for-refusers.md).
+- [The rewrite after an unread segment jams a disk that has little room](bug-rewrite-jams-tight-disk.md).

@@ -44,6 +44,8 @@ pub struct Arrival {
     pub bytes: u64,
     /// The client has certainly sent more, or is kept from it by a full socket.
     pub is_midstream: bool,
+    /// If not, all that comes in midstream is of one pipeline, however long that takes.
+    pub may_be_shared: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -55,14 +57,15 @@ struct Bar {
     is_halted: bool,
 }
 
-#[derive(Clone, Copy)]
-enum End {
-    /// The refusal is ready once this many of the pipeline's commands have been answered.
-    AfterAnswers(u64),
-    /// It has been ready since then.
-    Open(Micros),
+/// A bar passes through these from the last to the first, so the greater of two ends no sooner.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum End {
     /// Commands that begin at this place in the input, or later, are not barred.
     At(u64),
+    /// The refusal has been ready since then.
+    Open(Micros),
+    /// It is ready once this many of the pipeline's commands have been answered.
+    AfterAnswers(u64),
 }
 
 /// Reads may run in any order among themselves, and versioned writes end the same in any order.
@@ -76,10 +79,8 @@ pub enum Kind {
 }
 
 impl Bars {
-    /// `given_after` is `None` for a command that was itself barred. That does not prolong a bar, or a
-    /// steady stream of reads would never be let through again.
-    pub fn set(&mut self, key_hash: u64, given_after: Option<u64>, kind: Kind, is_halted: bool) {
-        let new = Bar { end: End::AfterAnswers(0), kind, is_halted: false };
+    pub fn set(&mut self, key_hash: u64, end: End, kind: Kind, is_halted: bool) {
+        let new = Bar { end, kind, is_halted: false };
         let bar = if self.of_keys.len() < MAX_KEYS || self.of_keys.contains_key(&key_hash) {
             let bar = self.of_keys.entry(key_hash).or_insert(new);
             bar.is_halted |= is_halted;
@@ -87,13 +88,16 @@ impl Bars {
         } else {
             self.of_all.get_or_insert(new)
         };
-        if let Some(count) = given_after {
-            let earlier = if let End::AfterAnswers(earlier) = bar.end { earlier } else { 0 };
-            bar.end = End::AfterAnswers(count.max(earlier));
-        }
+        bar.end = bar.end.max(end);
         if bar.kind != kind {
             bar.kind = bar.kind.max(kind).max(Kind::Other);
         }
+    }
+
+    /// The end of the last bar on these keys.
+    pub fn end_of(&self, key_hashes: impl Iterator<Item = u64>) -> Option<End> {
+        let bars = key_hashes.filter_map(|hash| self.of_keys.get(&hash)).chain(&self.of_all);
+        bars.map(|bar| bar.end).max()
     }
 
     pub fn hold_writes(&mut self) {
@@ -131,7 +135,8 @@ impl Bars {
                 }
             };
             let caught_up_at = since.max(self.midstream_at) + LONGEST_WITHHELD;
-            let due = paused_at.min(caught_up_at).min(since + LONGEST_OPEN);
+            let latest = if arrival.may_be_shared { since + LONGEST_OPEN } else { Micros::MAX };
+            let due = paused_at.min(caught_up_at).min(latest);
             *end = if now >= due { End::At(arrival.bytes) } else { End::Open(since) };
             next_due = next_due.max((now < due).then_some(due));
         }

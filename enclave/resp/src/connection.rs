@@ -16,6 +16,8 @@ pub struct Connection {
     pub inside_multi: bool,
     /// Its library may send each command that gets `TRYAGAIN` to a node of its own, as ioredis does.
     pub scatters: bool,
+    /// Its library lends a connection to one caller at a time.
+    pub has_one_caller: bool,
     pub closing: bool,
 }
 
@@ -118,7 +120,10 @@ impl Connection {
                 replies.ok();
             }
             (b"SETINFO", [field, value]) => {
-                self.scatters |= is(field, "LIB-NAME") && value.starts_with(b"ioredis");
+                let is_named =
+                    |name: &str| is(field, "LIB-NAME") && value.starts_with(name.as_bytes());
+                self.scatters |= is_named("ioredis");
+                self.has_one_caller |= ["redis-py", "jedis", "go-redis"].into_iter().any(is_named);
                 replies.ok();
             }
             (b"INFO", []) => {

@@ -7,7 +7,7 @@ use smallvec::SmallVec;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::Server;
-use crate::bars::{Arrival, Bars, Kind};
+use crate::bars::{Arrival, Bars, End, Kind};
 use crate::refusal::Refusal;
 
 /// `T` is what the reply needs to know about a command, beyond its outcomes.
@@ -80,11 +80,14 @@ impl<T> Pipeline<T> {
         self.bars.as_ref()?.refusal(keys.iter().map(|key| xxh3_64(key)), kind, scatters)
     }
 
-    /// Bars the keys of the latest command, which is refused without being started.
+    /// Bars the keys of the latest command, which is refused without being started. One that was itself
+    /// barred takes the end of that bar, or a steady stream of reads would never be let through again.
     pub fn bar(&mut self, keys: &[&[u8]], kind: Kind, was_barred: bool) {
-        let given_after = (!was_barred).then_some(self.answered + self.commands.len() as u64);
-        let bars = self.bars.get_or_insert_default();
-        keys.iter().for_each(|key| bars.set(xxh3_64(key), given_after, kind, false));
+        let own = End::AfterAnswers(self.answered + self.commands.len() as u64);
+        let (bars, hashes) =
+            (self.bars.get_or_insert_default(), keys.iter().map(|key| xxh3_64(key)));
+        let end = bars.end_of(hashes.clone()).filter(|_| was_barred).unwrap_or(own);
+        hashes.for_each(|hash| bars.set(hash, end, kind, false));
     }
 
     pub fn hold_writes(&mut self) {
@@ -149,7 +152,7 @@ impl<T> Pipeline<T> {
                     let is_halted = *step.outcome() == Outcome::Failed(Failure::Halted);
                     step.key_hash
                         .into_iter()
-                        .for_each(|key| bars.set(key, Some(0), kind, is_halted));
+                        .for_each(|key| bars.set(key, End::AfterAnswers(0), kind, is_halted));
                 }
             }
             self.finished -= count;

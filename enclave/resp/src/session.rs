@@ -256,6 +256,7 @@ impl Session {
             Arrival {
                 bytes: self.place + (unused + in_socket + undecrypted) as u64,
                 is_midstream: is_cut_short || in_socket >= LONG_BYTES,
+                may_be_shared: !self.connection.has_one_caller,
             }
         };
         let until = self.pipeline.withhold_until(arrival, now);

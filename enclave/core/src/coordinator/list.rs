@@ -18,13 +18,15 @@ pub(super) struct List {
     finished: Voters,
     /// The last key that each of the others has given.
     reached: BTreeMap<NodeId, Key>,
+    /// Those whose last reply was a refusal, so that this listing waits in no queue of theirs.
+    refused: Voters,
 }
 
 impl List {
     pub fn begin(bucket: u16, context: &mut Context) -> List {
         let round = context.new_round();
-        let (keys, finished, reached) = Default::default();
-        let list = List { bucket, round, epoch: 0, keys, finished, reached };
+        let (keys, finished, reached, refused) = Default::default();
+        let list = List { bucket, round, epoch: 0, keys, finished, reached, refused };
         // Notaries know every key too, but are needed only when the replicas are too few.
         let (membership, mut spared) = (context.membership, Voters::default());
         if membership.is_read_quorum(|node| membership.is_replica(node) && !context.is_absent(node))
@@ -45,7 +47,11 @@ impl List {
     }
 
     pub fn on_reply(&mut self, reply: Reply, context: &mut Context) -> Option<Outcome> {
-        let Some((epoch, Answer::Keys { keys, more })) = reply.answer else { return None };
+        let Some((epoch, Answer::Keys { keys, more })) = reply.answer else {
+            self.refused.insert(reply.from);
+            return None;
+        };
+        self.refused.remove(reply.from);
         let is_first = self.epoch == 0;
         match EpochCheck::advance(&mut self.epoch, epoch) {
             EpochCheck::Older => return None,
@@ -75,7 +81,8 @@ impl List {
         let membership = context.membership;
         let was_asked = |node| membership.is_replica(node) || self.reached.contains_key(&node);
         let is_coming = |&node: &NodeId| {
-            self.finished.contains(node) || (was_asked(node) && context.is_queued_at(node))
+            let is_awaited = was_asked(node) && !self.refused.contains(node);
+            self.finished.contains(node) || (is_awaited && context.is_queued_at(node))
         };
         let coming: Voters = membership.members().iter().copied().filter(is_coming).collect();
         if !membership.is_read_quorum(|node| coming.contains(node)) {

@@ -100,6 +100,12 @@ impl Relay {
             Some(outcome) => {
                 if matches!(outcome, Outcome::Written { .. }) {
                     context.ranks.on_written(&self.operation);
+                    // A guess is stored only in the epoch that it names, unless its node cannot check that.
+                    if let Operation::RankedWrite { epoch, .. } = self.operation
+                        && !context.nodes.speaks_previous_format(from)
+                    {
+                        context.ranks.on_epoch(context.shard, epoch);
+                    }
                 }
                 self.verdict
                     .take_if(|held| matches!(held, Outcome::Failed(_)) || outcome.is_success());
@@ -241,7 +247,7 @@ impl Relay {
                     key,
                     version: 0,
                     value,
-                    last_epoch: (!is_guess).then_some(epoch),
+                    last_epoch: if is_guess { context.last_epoch } else { Some(epoch) },
                 }
             }
             (operation, _) => operation,

@@ -446,7 +446,9 @@ impl Procedure {
             (Goal::Resume, Some(_)) => {
                 // A member that missed the stop may have a stray record, but those are no read quorum.
                 let at_stop = ledger.epoch_at_stop.unwrap_or(Epoch::MAX);
-                let later = among(replicas, &|report| report.written_epoch > at_stop);
+                // A log also shows the epoch of a record that it has dropped, so one that matches is not later.
+                let is_later = |it: &Report| it.written_epoch > at_stop && !ledger.matches_stop(it);
+                let later = among(replicas, &is_later);
                 if self.membership.is_read_quorum(|node| later.contains(&node)) {
                     return Err(Obstacle::WrittenSinceStop);
                 }

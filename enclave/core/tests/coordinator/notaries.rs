@@ -30,6 +30,18 @@ fn a_healthy_read_asks_no_notary() {
 }
 
 #[test]
+fn a_listing_turns_to_the_notaries_if_the_replicas_are_prompt_to_refuse_it() {
+    let mut rig = after_a_write(0, &STORED);
+    rig.asked.clear();
+    rig.submit(Operation::List { bucket: 0 });
+    assert_eq!(rig.waiting(), REPLICAS);
+    rig.now = rig.coordinator.wake_at().unwrap();
+    REPLICAS.into_iter().for_each(|node| rig.reply(node, Err(Refusal::Recovering)));
+    rig.wake();
+    assert_eq!(rig.waiting(), EVERYONE);
+}
+
+#[test]
 fn a_write_does_not_query_notaries_that_have_just_stored() {
     let mut rig = after_a_write(0, &STORED);
     rig.now += 999 * MILLISECOND;

@@ -499,6 +499,27 @@ fn a_write_is_not_ranked_in_a_later_epoch_than_its_caller_allows() {
 }
 
 #[test]
+fn a_guess_that_is_written_shows_its_epoch_unless_the_node_could_not_check_it() {
+    for (is_previous, shown) in [(false, vec![(0, 1)]), (true, vec![])] {
+        let mut rig = advised();
+        if is_previous {
+            rig.client.on_previous_format(0);
+        }
+        rig.submit(write(0));
+        rig.end(0, WRITTEN);
+        assert_eq!(Vec::from_iter(rig.client.take_new_epochs()), shown);
+    }
+}
+
+#[test]
+fn a_node_of_the_previous_format_is_given_the_callers_epoch_with_a_guess() {
+    let (mut rig, key) = (advised(), Key::new(b"key"));
+    rig.client.on_previous_format(0);
+    rig.submit(Operation::Write { key, version: 0, value: None, last_epoch: Some(3) });
+    assert_eq!(last_epochs(&rig), [Some(3)]);
+}
+
+#[test]
 fn a_floor_that_is_read_after_the_deadline_sends_nothing() {
     let mut rig = advised();
     rig.submit(write(0));

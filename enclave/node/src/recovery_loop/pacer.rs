@@ -53,6 +53,11 @@ impl Pacer {
     }
 
     pub fn poll(&mut self, node: &Node, shard: ShardId, links: &mut Links) {
+        self.poll_or_hold(node, shard, false, links);
+    }
+
+    /// If it `is_held`, the member asks for no page.
+    pub fn poll_or_hold(&mut self, node: &Node, shard: ShardId, is_held: bool, links: &mut Links) {
         let (shards, now) = (&node.shards, links.now);
         let is_disk_behind = match shards.log.0.get() {
             _ if !shards.is_on_disk(shard) => false,
@@ -61,14 +66,16 @@ impl Pacer {
             None => return,
         };
         let is_full = self.is_full(links);
-        if is_full && shards.is_serving(shard) && !self.deferred.contains(&shard) {
+        if is_full && !is_held && shards.is_serving(shard) && !self.deferred.contains(&shard) {
             self.deferred.push_back(shard);
         }
         let layout = node.layout();
         let mut peers = node.view.read().reports(shard, &layout.settings);
         peers.retain(|&(peer, _)| peer != node.id);
-        let (must_wait, out) =
-            (is_full || is_disk_behind, &mut CountingOutbox { node, links, pacer: self });
+        let (must_wait, out) = (
+            is_held || is_full || is_disk_behind,
+            &mut CountingOutbox { node, links, pacer: self },
+        );
         shards.with(shard, |replica| replica.poll(now, &peers, must_wait, &shards.log, out));
     }
 

@@ -161,6 +161,25 @@ fn a_bar_reaches_past_a_full_socket_but_not_for_ever() {
 }
 
 #[test]
+fn a_bar_reaches_the_end_of_any_pipeline_on_a_connection_that_has_one_caller() {
+    let (mut client, full) = (Client::new(), encode(&["PING"; 4000].join(";")));
+    client.ask("CLIENT SETINFO LIB-NAME redis-py");
+    client.send(encode("SET a 1"));
+    client.end(0, Outcome::Failed(Failure::NoQuorum));
+    wait(&mut client, 30_000, full.len());
+    client.send([full, encode("GET a")].concat());
+    assert!(words(&mut client).ends_with("-TRYAGAIN"));
+}
+
+#[test]
+fn a_bar_that_has_spread_to_other_keys_ends_with_the_first() {
+    let (mut client, waiting) = (with_a_refused_write(), encode("MGET a b"));
+    wait(&mut client, 20, waiting.len());
+    client.send([waiting, encode("GET b")].concat());
+    assert_eq!(words(&mut client), "-TRYAGAIN -TRYAGAIN $-1");
+}
+
+#[test]
 fn a_shed_command_bars_its_key_until_its_refusal_has_been_given() {
     let mut client = Client::new();
     client.send(encode("GET slow"));

@@ -93,6 +93,18 @@ fn a_ledger_that_shares_an_epoch_with_another_copy_neither_stops_nor_overwrites_
 }
 
 #[test]
+fn a_record_that_recovery_has_dropped_is_no_write_since_the_stop() {
+    let mut shard = Script::serving(5, 4);
+    assert_eq!(shard.operate(Stop, &ALL), Step::Done);
+    shard.roll_back(&ALL, &shard.disks());
+    // A real log is replayed entry by entry, so its report counts such a record. A simulated disk's does not.
+    let mut reports = shard.reports(&ALL);
+    reports[3..].iter_mut().for_each(|(_, report)| report.written_epoch = 1);
+    let step = shard.procedure(Resume).step(&mut shard.ledger, &reports);
+    assert!(matches!(step, Step::Send(_)), "{step:?}");
+}
+
+#[test]
 fn a_ledger_that_lacks_a_reset_is_found_out_by_its_record_though_no_client_has_written() {
     let mut shard = Script::serving(5, 4);
     let backup = shard.ledger.clone();

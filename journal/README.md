@@ -164,3 +164,6 @@ The README lists [those that are still open](../README.md#known-issues), and the
 - [One fast clock spread to other clients](bug-fast-clock-spreads.md).
 - [A delete that a mistaken salvage had lifted outranked the right disks](bug-lifted-tombstone-loses-mark.md).
 - [A node dropped prompt clients to make room for others' waiting values](bug-prompt-client-dropped.md).
+- [A node can miss that it is cut off, and keep its clients](bug-cut-off-node-keeps-clients.md): still open.
+- [`pawl status` exits with 0 when no write quorum has room](bug-status-passes-without-room.md): still open.
+- [Clients still trust a retired node's certificate](bug-retired-certificate-trusted.md): still open.

@@ -13,3 +13,5 @@ No rule can be exact. A pipeline that pauses between two commands is, byte for b
 **The cost.** A connection that is always in midstream has the key barred for 2.8 s, and gets its replies only every 50 ms meanwhile. With TLS the socket's bytes overstate the commands in it, so a busy connection's bar can reach a little too far. A connection with a bar makes one more system call for each turn.
 
 **The test.** `a_bar_ends_with_what_had_arrived_although_the_input_is_never_empty` and the two after it in [ordering.rs](../enclave/resp/tests/session/ordering.rs).
+
+**What is still open.** [`paused_pipeline_reads_ahead`](../testing/bugs/paused_pipeline_reads_ahead.py) is expected to show a pipeline that pauses until its write has been refused, and whose read is then run. In its control the pipeline is sent in one piece, and the read is refused too.

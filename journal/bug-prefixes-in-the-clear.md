@@ -11,3 +11,5 @@
 **What that cost.** Release 0.2.0 ignores a sealed list, and learns the newest from its peers. The `access.json` that a node is *installed* with is still in the clear, since 0.2.0 must read it. It has prefixes only if the folder left the operator's machine after they were added.
 
 **Which test shows it.** `a_saved_list_shows_no_prefix_and_still_serves_a_node_or_the_operator`, in `tools/plan/tests/plan/users.rs`, and `a_list_that_an_earlier_release_saved_in_the_clear_is_obeyed_and_then_sealed`, in `tools/cli/tests/processes/logins.rs`.
+
+**What is still open.** [`installed_users_show_prefixes`](../testing/bugs/installed_users_show_prefixes.py) is expected to show a prefix in the folder of a node that was added after the user. In its control the user is added later, and no file of the node shows the prefix.

@@ -1,0 +1,42 @@
+"""A pipeline that pauses between two commands has its read run ahead of a refused write of the same key.
+
+The client then repeats the write, as a cluster client does, and has OK followed by the retired version.
+In the control the pipeline is sent in one piece.
+"""
+
+import select
+
+from rig import CONTROL, main, say, until
+
+WRITE, READ = ("PAWL.SET", "key", 8, "eight"), ("PAWL.GET", "key")
+
+
+def send_pipeline(rig):
+    client = rig.client(0, timeout=30)
+    if CONTROL:
+        return client.many([WRITE, READ])
+    client.send(*WRITE)
+    # The pause lasts until the refusal has left the node. The client does not read it yet.
+    select.select([client.sock], [], [], 30)
+    client.send(*READ)
+    return [client.reply(), client.reply()]
+
+
+def scenario(rig):
+    rig.form()
+    rig.put(0, "key", 7, "seven")
+    rig.kill(3, 4)
+    assert until(lambda: rig.ask(0, *READ) == [7, "seven"], 30)
+    # A busy machine may fail a read for reasons of its own.
+    for _ in range(5):
+        refusal, read = send_pipeline(rig)
+        say(f"PAWL.SET 8 -> {refusal!r}, and then PAWL.GET -> {read!r}")
+        assert refusal.startswith(("TRYAGAIN", "UNCERTAIN")), refusal
+        if read == [7, "seven"]:
+            break
+    rig.start(3, 4)
+    rig.put(0, *WRITE[1:])
+    return read == [7, "seven"]
+
+
+main(scenario)

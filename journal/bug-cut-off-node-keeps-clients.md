@@ -3,6 +3,7 @@
 **Found by** a reading of the code. It is open.
 
 **How it shows.** A node's connections to its peers are reset, or it is cut off together with a node of another rack. It refuses every write, but keeps its stock clients, answers `PING` and passes `/readyz`. So neither a cluster client nor a load balancer leaves it.
+A silent cut of one node has been missed too, when it came just after another was mended and probably before all the links were back.
 
 **The cause.** A node [concludes that it is cut off](stock-clients.md#who-is-cut-off) only when all the nodes outside its rack are absent, and most fell silent together. `/readyz` asks only whether the node's own replicas and notaries serve.
 

@@ -33,6 +33,8 @@ def keeps_a_client(rig):
 
 def is_missed(rig, name, cut):
     rig.mend()
+    # Peers that are still away after the last cut would not fall silent together with the rest.
+    assert until(lambda: all(rig.metrics(node).get("pawl_unreachable_peers") == 0 for node in rig.nodes), 30)
     rig.put(0, name, 1, "one")
     cut(rig)
     is_kept = until(lambda: keeps_a_client(rig), 5, 0.5)

@@ -173,3 +173,6 @@ The README lists [those that are still open](../README.md#known-issues), and the
 - [A move still dropped a member whose bad disk had a backlog](bug-backlog-dropped-by-move.md).
 - [A listing waited for replicas that had refused it](bug-listing-waits-for-refusers.md).
 - [The rewrite after an unread segment jams a disk that has little room](bug-rewrite-jams-tight-disk.md).
+- [A node can miss that it is cut off, and keep its clients](bug-cut-off-node-keeps-clients.md): still open.
+- [`pawl status` exits with 0 when no write quorum has room](bug-status-passes-without-room.md): still open.
+- [Clients still trust a retired node's certificate](bug-retired-certificate-trusted.md): still open.

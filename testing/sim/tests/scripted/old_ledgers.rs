@@ -95,11 +95,14 @@ fn a_ledger_that_shares_an_epoch_with_another_copy_neither_stops_nor_overwrites_
 #[test]
 fn a_record_that_recovery_has_dropped_is_no_write_since_the_stop() {
     let mut shard = Script::serving(5, 4);
+    shard.operate(Stop, &ALL);
+    shard.operate(Resume, &ALL);
+    let epoch = shard.reports(&[A])[0].1.standing.serving_epoch().unwrap();
     assert_eq!(shard.operate(Stop, &ALL), Step::Done);
     shard.roll_back(&ALL, &shard.disks());
     // A real log is replayed entry by entry, so its report counts such a record. A simulated disk's does not.
     let mut reports = shard.reports(&ALL);
-    reports[3..].iter_mut().for_each(|(_, report)| report.written_epoch = 1);
+    reports[3..].iter_mut().for_each(|(_, report)| report.written_epoch = epoch);
     let step = shard.procedure(Resume).step(&mut shard.ledger, &reports);
     assert!(matches!(step, Step::Send(_)), "{step:?}");
 }

@@ -6,8 +6,8 @@
 
 **The cause.** A guess was sent to such a node with no epoch, even if its connection was bound to one.
 
-**The fix.** It is sent with the connection's epoch.
+**The fix.** Such a write makes no guess, and peeks first. We first sent the guess with the connection's epoch. But an old node refuses that without naming the new epoch, so independent testing saw a proxy's plain writes refused without end after a reset.
 
-**The cost.** None.
+**The cost.** One more round trip for a proxy's plain writes, while their coordinator runs 0.2.0.
 
-**The test.** `a_node_of_the_previous_format_is_given_the_callers_epoch_with_a_guess` in [direct/writes.rs](../enclave/core/tests/direct/writes.rs), with a mutation.
+**The test.** `a_write_that_is_bound_to_an_epoch_peeks_if_its_node_could_not_check_a_guess` in [direct/writes.rs](../enclave/core/tests/direct/writes.rs), with a mutation.

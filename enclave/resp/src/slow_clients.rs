@@ -16,18 +16,14 @@ pub struct SlowClients {
     budget_bytes: usize,
     /// When each last made progress, and its slot.
     queue: BTreeSet<(Micros, usize)>,
-    /// Those of them that can make room without being dropped.
-    with_values: BTreeSet<(Micros, usize)>,
     held_bytes: usize,
 }
 
 /// One client's place among the slow clients.
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy)]
 pub struct Lag {
     pub since: Micros,
     pub held_bytes: usize,
-    /// Some of those bytes are values that the server can discard.
-    pub has_values: bool,
 }
 
 /// What a connection holds outside its session, at the end of a turn.
@@ -60,7 +56,6 @@ impl Lag {
             || Lag {
                 since: before.filter(|_| is_stranger || !has_read).map_or(now, |lag| lag.since),
                 held_bytes: buffered_bytes + unsent_bytes + waiting_bytes,
-                has_values: waiting_bytes > 0,
             },
         )
     }
@@ -78,23 +73,16 @@ impl Lag {
 
 impl SlowClients {
     pub fn new(budget_bytes: usize) -> SlowClients {
-        SlowClients {
-            budget_bytes,
-            queue: BTreeSet::new(),
-            with_values: BTreeSet::new(),
-            held_bytes: 0,
-        }
+        SlowClients { budget_bytes, queue: BTreeSet::new(), held_bytes: 0 }
     }
 
     pub fn update(&mut self, slot: usize, lag: &mut Option<Lag>, new: Option<Lag>) {
         if let Some(old) = std::mem::replace(lag, new) {
             self.queue.remove(&(old.since, slot));
-            self.with_values.remove(&(old.since, slot));
             self.held_bytes -= old.held_bytes;
         }
         if let Some(new) = new {
             self.queue.insert((new.since, slot));
-            self.with_values.extend(new.has_values.then_some((new.since, slot)));
             self.held_bytes += new.held_bytes;
         }
     }
@@ -109,10 +97,9 @@ impl SlowClients {
         (now >= since + PATIENCE).then_some(slot).or(self.over_budget())
     }
 
-    /// The same, if it must make room. Any that has values to discard comes first.
+    /// The same, if it must go for want of memory.
     pub fn over_budget(&self) -> Option<usize> {
-        let first = self.with_values.first().or(self.queue.first());
-        first.filter(|_| self.held_bytes > self.budget_bytes).map(|&(_, slot)| slot)
+        self.queue.first().filter(|_| self.held_bytes > self.budget_bytes).map(|&(_, slot)| slot)
     }
 }
 
@@ -125,7 +112,7 @@ mod tests {
     #[test]
     fn the_longest_lagging_goes_when_time_or_memory_runs_out() {
         let (mut slow_clients, mut lags) = (SlowClients::new(BUDGET_BYTES), [None; 2]);
-        let lag = |since, held_bytes| Some(Lag { since, held_bytes, has_values: false });
+        let lag = |since, held_bytes| Some(Lag { since, held_bytes });
         slow_clients.update(0, &mut lags[0], lag(5, BUDGET_BYTES));
         slow_clients.update(1, &mut lags[1], lag(3, 0));
         assert_eq!(
@@ -137,18 +124,5 @@ mod tests {
         assert_eq!(slow_clients.overdue(8), Some(0));
         slow_clients.update(0, &mut lags[0], None);
         assert_eq!((slow_clients.overdue(8), slow_clients.deadline()), (None, Some(PATIENCE + 7)));
-    }
-
-    #[test]
-    fn values_are_discarded_before_anybody_is_dropped_for_room() {
-        let (mut slow_clients, mut lags) = (SlowClients::new(BUDGET_BYTES), [None; 2]);
-        let lag = |since, has_values| Some(Lag { since, held_bytes: BUDGET_BYTES, has_values });
-        slow_clients.update(0, &mut lags[0], lag(3, false));
-        slow_clients.update(1, &mut lags[1], lag(5, true));
-        assert_eq!(slow_clients.overdue(8), Some(1));
-        assert_eq!(slow_clients.overdue(PATIENCE + 3), Some(0));
-
-        slow_clients.update(1, &mut lags[1], lag(5, false));
-        assert_eq!(slow_clients.overdue(8), Some(0));
     }
 }

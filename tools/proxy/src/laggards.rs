@@ -56,7 +56,7 @@ mod tests {
     fn past_the_budget_the_longest_lagging_is_freed_at_once_and_the_newcomer_stays() {
         let (mut laggards, connection) = (Laggards::default(), Rc::new(()));
         for id in 0..3 {
-            let lag = Lag { since: id as u64, held_bytes: BUDGET_BYTES / 2, has_values: false };
+            let lag = Lag { since: id as u64, held_bytes: BUDGET_BYTES / 2 };
             laggards.keep(id, Rc::clone(&connection), lag, Waker::noop());
         }
         assert_eq!(Rc::strong_count(&connection), 1 + 2);

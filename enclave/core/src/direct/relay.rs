@@ -247,7 +247,7 @@ impl Relay {
                     key,
                     version: 0,
                     value,
-                    last_epoch: if is_guess { context.last_epoch } else { Some(epoch) },
+                    last_epoch: (!is_guess).then_some(epoch),
                 }
             }
             (operation, _) => operation,

@@ -108,9 +108,13 @@ impl Task {
             (&Operation::Write { ref key, version, .. }, _) => {
                 let (write, coordinator) =
                     (self.operation.clone(), choose_coordinator(&Voters::default(), context));
-                if version == 0
-                    && coordinator.is_some_and(|it| context.nodes.is_vouched_for(it, context.now))
-                {
+                // A node of the previous format cannot check a guess, so only a peek keeps to the caller's epoch.
+                let may_guess = |node| {
+                    context.nodes.is_vouched_for(node, context.now)
+                        && !(self.last_epoch.is_some()
+                            && context.nodes.speaks_previous_format(node))
+                };
+                if version == 0 && coordinator.is_some_and(may_guess) {
                     let guess = context.ranks.guess(self.shard, write);
                     self.relay =
                         Some(Box::new(Relay::begin(guess, Start::Unknown, coordinator, context)));

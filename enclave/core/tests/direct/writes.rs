@@ -512,11 +512,15 @@ fn a_guess_that_is_written_shows_its_epoch_unless_the_node_could_not_check_it() 
 }
 
 #[test]
-fn a_node_of_the_previous_format_is_given_the_callers_epoch_with_a_guess() {
+fn a_write_that_is_bound_to_an_epoch_peeks_if_its_node_could_not_check_a_guess() {
     let (mut rig, key) = (advised(), Key::new(b"key"));
     rig.client.on_previous_format(0);
-    rig.submit(Operation::Write { key, version: 0, value: None, last_epoch: Some(3) });
-    assert_eq!(last_epochs(&rig), [Some(3)]);
+    rig.submit(Operation::Write { key, version: 0, value: None, last_epoch: Some(1) });
+    let mut peeked = settled(0);
+    peeked.epoch = 2;
+    rig.show_all(&peeked);
+    assert_eq!((last_epochs(&rig), rig.outcomes()), (vec![], vec![NO_QUORUM]));
+    assert_eq!(Vec::from_iter(rig.client.take_new_epochs()), [(0, 2)]);
 }
 
 #[test]

@@ -99,7 +99,7 @@ impl Listener {
         let socket = Metered { socket, read_bytes: 0, records: Records::default() };
         let handshake =
             self.handshakes.vacant_entry().insert(Handshake { socket, tls: None, lag: None });
-        let lag = Lag { since: self.node.now(), ..Lag::default() };
+        let lag = Lag { since: self.node.now(), held_bytes: 0 };
         self.slow_clients.update(slot, &mut handshake.lag, Some(lag));
         Ok(())
     }

@@ -10,4 +10,4 @@ We have not found out how it came to, or whether real connections allow it.
 
 **What is left to try.** A request for a floor could have a call of its own, so that its reply can never be taken for a write's.
 
-**The test.** `cargo run --release -p pawl-sim -- replay 653259` shows it. CI does not play that seed.
+**The test.** `cargo run --release -p pawl-sim -- replay 653259` shows it. `a_write_that_is_called_refused_is_never_stored` in `testing/sim/tests/seeds.rs` plays that seed, and is expected to fail.

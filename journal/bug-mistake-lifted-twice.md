@@ -1,18 +1,29 @@
-# A retired version that is lifted twice outranks the right disks
+# A retired version that was lifted twice outranked the right disks
 
-**Found by** independent testing.
+**Found by** independent testing, and for the last two ways a reading of the code.
 
-**How it shows.** A salvage on old disks is followed by a stop, a resume and another salvage. The right disks are then found, and one disk of the mistake outranks four of them. **This is not fixed.**
+**How it showed.** A salvage on old disks was followed by a stop, a resume and another salvage. The right disks were then found, and one disk of the mistake outranked four of them.
+The same happened if the second salvage was abandoned. And after two mistakes, the record of the second yielded to that of the first, and not to the right one.
 
-**The cause.** A record remembers only the epoch before its last lift. After two lifts that is the mistake's epoch, so the right record is too low to be a rival.
+**The cause.** A record remembered only the epoch before its last lift. After two lifts that was the mistake's epoch, so the right record was too low to be a rival. Undoing the second lift left no mark at all.
+And nobody looked for the rivals of a rival.
 
-**What was considered.** These were reasoned through, and none was built.
+**The fix.** A record that is lifted again also keeps the epoch in which it was written, through any number of lifts. Rivals are judged against that, and a salvage looks until it finds no more.
+The epochs in between are not needed: only the last lift can be one that is abandoned, since every fence undoes those before anything is lifted again.
 
-- To remember the first epoch in place of the last. Undoing an abandoned lift would then undo one that was vouched for too, and a version that clients had read could go back.
+Three ways that need no new format were reasoned through, and each is wrong.
+
+- To remember only the first epoch. Undoing an abandoned lift would then undo one that was vouched for too, and a version that clients had read could go back.
 - To lift no record twice. A lower version from an epoch between the two salvages could then outrank it, which is what a lift is there to prevent.
 - To let any higher version be a rival. The version that a reset replaced would come back, within the bound.
-- To remember both. That would mend it, but a record is laid out as it is stored and sent, and release 0.2.0 reads exactly one epoch after the value. It takes a new disk format, and a translation on old links.
 
-The runbook says to set such disks aside.
+**The cost.** Such a record has four more bytes, and is copied without them for each read. A salvage that finds a rival lists the differing buckets once more. We did not measure either.
 
-**The test.** `testing/bugs/mistake_lifted_twice.py` shows it.
+Release 0.2.0 would take the new bytes for part of the value. So they are in no answer to a coordinator or a client, and are taken out of the pages on a link of format 8.
+A segment that has such a record has disk format 4, which 0.2.0 refuses. Every other segment is still written in format 3, so that a node can go back during an upgrade. Digests cover only tags, and are as they were.
+A record that has passed through 0.2.0 has lost its first epoch. If some members have it and others do not, a salvage that meets a rival may have to be run twice.
+
+A disk of a mistake can [bring back a version that was reset](bug-mistaken-salvage-outranks.md#what-cannot-be-mended). That used to end, by the same accident, once the reset's record had been lifted twice. Now it does not.
+
+**The tests.** In `scripted/mistaken_salvages.rs`: `nor_do_they_after_further_salvages`, `a_rival_that_another_mistake_lifted_yields_in_its_turn`, and `any_series_of_mistakes_ends_with_the_highest_version_that_a_disk_has`,
+which draws its salvages and their disks from seeds. The simulator checks every answer for the new bytes. `testing/bugs/mended/mistake_lifted_twice.py` has real nodes and disks.

@@ -12,7 +12,7 @@ was the alternative. But that is also what an ordinary rollback looks like, whic
 
 **The cost.** A salvage that meets lifted records compares digests with each source twice, and lists again the buckets that differ.
 
-**The test.** `scripted/mistaken_salvages.rs`.
+**The test.** `scripted/mistaken_salvages.rs`. The fix was [not whole](bug-mistake-lifted-twice.md) at first.
 
 ## What cannot be mended
 

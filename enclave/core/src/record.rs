@@ -91,7 +91,8 @@ impl Deref for Key {
 /// One write of one register, immutable and cheap to clone.
 ///
 /// It is a single allocation, laid out as it travels and as it is stored: the tag, flags, the key's
-/// length, the key, the value and, if a salvage has lifted it, the epoch that it came from.
+/// length, the key, the value and, if a salvage has lifted it, the epoch that it came from. If it was
+/// lifted before that too, the epoch in which it was written comes last.
 ///
 /// A *bare tag* is a record without its value: only the notaries of release 0.2 make them, but
 /// they live on in memories and on disks. Only a complete record was ever made bare, so each is settled.
@@ -105,6 +106,7 @@ const ORIGIN_BYTES: usize = size_of::<Epoch>();
 const TOMBSTONE: u8 = 1;
 const LIFTED: u8 = 2;
 const BARE: u8 = 4;
+const LIFTED_AGAIN: u8 = 8;
 
 impl Record {
     /// A `value` of `None` makes a tombstone.
@@ -113,24 +115,48 @@ impl Record {
     /// If the key or the value is over its limit.
     pub fn new(key: &[u8], tag: Tag, value: Option<&[u8]>) -> Record {
         let content = value.map_or(Content::Tombstone, |_| Content::Value);
-        Record::assemble(key, tag, content, value.unwrap_or_default(), None)
+        Record::assemble(key, tag, content, value.unwrap_or_default(), &[])
     }
 
     /// What is left of a record with this content when its value is gone. A tombstone has nothing to lose.
     pub fn without_value(key: &[u8], tag: Tag, content: Content) -> Record {
         let content = if content == Content::Value { Content::Bare } else { content };
-        Record::assemble(key, tag, content, &[], None)
+        Record::assemble(key, tag, content, &[], &[])
     }
 
     /// The same write, ranked as if it had been made in `epoch`.
     pub(crate) fn lifted(&self, epoch: Epoch) -> Record {
-        self.in_epoch(epoch, Some(self.tag().epoch))
+        let (last, first) = (self.tag().epoch, self.first_tag().epoch);
+        self.in_epoch(epoch, &[last, first][..1 + usize::from(first < last)])
     }
 
     /// Undoes [`Record::lifted`]. `None` if this record was never lifted.
     pub(crate) fn lowered(&self) -> Option<Record> {
-        let epoch = Epoch::from_le_bytes(self.0[self.value_end()..].try_into().ok()?);
-        Some(self.in_epoch(epoch, None))
+        let mut origins = self.origins();
+        Some(self.in_epoch(origins.next()?, origins.next().as_slice()))
+    }
+
+    /// The tag that it would have if no salvage had ever lifted it.
+    pub(crate) fn first_tag(&self) -> Tag {
+        let tag = self.tag();
+        Tag { epoch: self.origins().fold(tag.epoch, Epoch::min), ..tag }
+    }
+
+    pub(crate) fn is_lifted(&self) -> bool {
+        self.has(LIFTED)
+    }
+
+    /// Whether it names two earlier epochs. Release 0.2 would take one of them for part of the value.
+    pub fn is_lifted_again(&self) -> bool {
+        self.has(LIFTED_AGAIN)
+    }
+
+    /// The same record, as release 0.2 can read it. Only a salvage has a use for what is left out.
+    pub fn with_last_lift_only(&self) -> Record {
+        if !self.is_lifted_again() {
+            return self.clone();
+        }
+        self.in_epoch(self.tag().epoch, self.origins().next().as_slice())
     }
 
     /// Whether its epoch must have served. A salvage or a reset makes records under a ballot that may
@@ -187,18 +213,17 @@ impl Record {
         HEADER_BYTES + key.len() + value.map_or(0, <[u8]>::len)
     }
 
-    fn in_epoch(&self, epoch: Epoch, origin: Option<Epoch>) -> Record {
-        let tag = Tag { epoch, ..self.tag() };
-        Record::assemble(self.key(), tag, self.content(), self.body(), origin)
+    /// The epoch before its last lift, and then the one before its first.
+    fn origins(&self) -> impl Iterator<Item = Epoch> {
+        self.0[self.value_end()..].as_chunks().0.iter().copied().map(Epoch::from_le_bytes)
     }
 
-    fn assemble(
-        key: &[u8],
-        tag: Tag,
-        content: Content,
-        body: &[u8],
-        origin: Option<Epoch>,
-    ) -> Record {
+    fn in_epoch(&self, epoch: Epoch, origins: &[Epoch]) -> Record {
+        let tag = Tag { epoch, ..self.tag() };
+        Record::assemble(self.key(), tag, self.content(), self.body(), origins)
+    }
+
+    fn assemble(key: &[u8], tag: Tag, content: Content, body: &[u8], origins: &[Epoch]) -> Record {
         assert!(key.len() <= MAX_KEY_BYTES && body.len() <= MAX_VALUE_BYTES);
         let key_length = (key.len() as u16).to_le_bytes();
         let content = match content {
@@ -206,10 +231,10 @@ impl Record {
             Content::Tombstone => TOMBSTONE,
             Content::Bare => BARE,
         };
-        let flags = [content | origin.map_or(0, |_| LIFTED)];
-        let origin = origin.map(Epoch::to_le_bytes);
-        let origin = origin.as_slice().as_flattened();
-        Record([&tag.to_bytes()[..], &flags, &key_length, key, body, origin].concat().into())
+        let flags = [content | [0, LIFTED, LIFTED | LIFTED_AGAIN][origins.len()]];
+        let origins =
+            SmallVec::<[u8; 8]>::from_iter(origins.iter().copied().flat_map(Epoch::to_le_bytes));
+        Record([&tag.to_bytes()[..], &flags, &key_length, key, body, &origins].concat().into())
     }
 
     fn body(&self) -> &[u8] {
@@ -221,7 +246,8 @@ impl Record {
     }
 
     fn value_end(&self) -> usize {
-        self.0.len() - if self.has(LIFTED) { ORIGIN_BYTES } else { 0 }
+        let origins = usize::from(self.has(LIFTED)) + usize::from(self.has(LIFTED_AGAIN));
+        self.0.len() - origins * ORIGIN_BYTES
     }
 
     fn key_end(&self) -> usize {
@@ -231,6 +257,7 @@ impl Record {
 
     fn is_well_formed(&self) -> bool {
         self.0.len() >= HEADER_BYTES
+            && (self.has(LIFTED) || !self.has(LIFTED_AGAIN))
             && self.key_end() <= self.value_end().min(HEADER_BYTES + MAX_KEY_BYTES)
             && self.value_end() - self.key_end() <= MAX_VALUE_BYTES
     }
@@ -271,7 +298,7 @@ impl BorshSerialize for Record {
 
 impl BorshDeserialize for Record {
     fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Record> {
-        let limit = HEADER_BYTES + MAX_KEY_BYTES + MAX_VALUE_BYTES + ORIGIN_BYTES;
+        let limit = HEADER_BYTES + MAX_KEY_BYTES + MAX_VALUE_BYTES + 2 * ORIGIN_BYTES;
         let mut bytes: Arc<[u8]> = repeat_n(0, read_length(reader, limit)?).collect();
         reader.read_exact(Arc::get_mut(&mut bytes).expect("not shared yet"))?;
         let record = Record(bytes);
@@ -307,9 +334,32 @@ mod tests {
     }
 
     #[test]
+    fn a_record_keeps_its_first_epoch_through_any_number_of_lifts() {
+        let tag = Tag { epoch: 3, version: 1, ..Tag::NONE };
+        for value in [None, Some(&[][..]), Some(&[2; MAX_VALUE_BYTES])] {
+            let once = Record::new(&[1; MAX_KEY_BYTES], tag, value).lifted(5);
+            assert_eq!(once.lifted(7).lowered().as_ref(), Some(&once));
+            let thrice = borsh::to_vec(&once.lifted(7).lifted(9)).unwrap();
+            let thrice: Record = borsh::from_slice(&thrice).unwrap();
+            for (record, epoch) in [(thrice.lowered().unwrap(), 7), (thrice, 9)] {
+                let found = (record.tag(), record.first_tag(), record.value());
+                assert_eq!(found, (Tag { epoch, ..tag }, tag, value));
+            }
+        }
+    }
+
+    #[test]
+    fn release_0_2_is_given_the_record_that_it_would_have_made() {
+        let of = |epoch| Record::new(b"key", Tag { epoch, version: 1, ..Tag::NONE }, Some(b"v"));
+        assert_eq!(of(3).lifted(5).lifted(7).with_last_lift_only(), of(5).lifted(7));
+    }
+
+    #[test]
     fn a_lifted_record_with_no_room_for_its_origin_is_refused() {
         let mut bytes = borsh::to_vec(&Record::new(b"key", Tag::NONE, Some(b"abc"))).unwrap();
-        bytes[2 + TAG_BYTES] = LIFTED;
-        assert!(borsh::from_slice::<Record>(&bytes).is_err());
+        for flags in [LIFTED, LIFTED_AGAIN, LIFTED | LIFTED_AGAIN] {
+            bytes[2 + TAG_BYTES] = flags;
+            assert!(borsh::from_slice::<Record>(&bytes).is_err());
+        }
     }
 }

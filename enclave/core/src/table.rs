@@ -145,6 +145,11 @@ impl Table {
         self.buckets.get(usize::from(bucket)).into_iter().flat_map(|bucket| &bucket.registers)
     }
 
+    /// The newest record of each register.
+    pub fn records(&self) -> impl Iterator<Item = &Record> {
+        self.buckets.iter().flat_map(|bucket| &bucket.registers).map(Register::newest)
+    }
+
     /// The lowest `limit` registers above `after`, in order, and whether there are more.
     pub fn page(&self, bucket: u16, after: Option<&[u8]>, limit: usize) -> (Vec<&Register>, bool) {
         let is_wanted = |register: &&Register| after.is_none_or(|after| register.key() > after);

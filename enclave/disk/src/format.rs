@@ -21,9 +21,11 @@ use borsh::BorshSerialize;
 use pawl_core::{Entry, ShardId};
 use ring::aead::{AES_256_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
 
-/// Earlier formats are read too. They differ only in what a record can be: never a bare tag before
-/// format 3, and never lifted before format 2.
-pub const FORMAT_VERSION: u32 = 3;
+/// Earlier formats are read too. They differ only in what a record can be: never lifted again before
+/// format 4, never a bare tag before format 3, and never lifted before format 2.
+pub const FORMAT_VERSION: u32 = 4;
+/// The newest format that release 0.2 reads.
+const PREVIOUS_FORMAT_VERSION: u32 = 3;
 
 /// The secret of one node in one cluster.
 pub type SealingKey = [u8; 32];
@@ -137,6 +139,16 @@ impl Cipher {
         let key = UnboundKey::new(&AES_256_GCM, &secret).expect("AES-256 takes 32 bytes");
         Cipher { key: LessSafeKey::new(key), marker }
     }
+}
+
+/// The format of a segment for these items. It is the previous one if that will do, so that a node
+/// can go back to the release before this one with its disk.
+pub(crate) fn version_for(items: &[Item]) -> u32 {
+    let is_new = |(_, entry): &Item| match entry {
+        Entry::Keep(record) | Entry::Replace(_, Some(record)) => record.is_lifted_again(),
+        Entry::Replace(_, None) | Entry::Clear => false,
+    };
+    if items.iter().any(is_new) { FORMAT_VERSION } else { PREVIOUS_FORMAT_VERSION }
 }
 
 /// The lowest number from `next` on that has at least the serial and the count of `other`.

@@ -254,7 +254,7 @@ mod tests {
     use pawl_core::{Log, Record, Tag, Usage};
 
     use super::*;
-    use crate::format::Cipher;
+    use crate::format::{Cipher, HEADER_BYTES};
     use crate::{Compactor, DiskLog, FORMAT_VERSION, Live};
 
     /// A node for which every record is live.
@@ -350,6 +350,41 @@ mod tests {
             folder.load(|_, entries| found.lock().extend(entries)).unwrap();
             assert_eq!(found.into_inner(), [entry]);
         }
+    }
+
+    #[test]
+    fn only_a_segment_with_a_record_that_is_lifted_again_has_the_new_format() {
+        let again = [&[49, 0][..], &[9; 36], &[10, 1, 0], b"kv", &[7, 0, 0, 0], &[3, 0, 0, 0]];
+        let again: Record = borsh::from_slice(&again.concat()).unwrap();
+        let plain = Record::new(b"key", Tag::MAX, Some(b"value"));
+        let state = tempfile::tempdir().unwrap();
+        let start = || {
+            let found = parking_lot::Mutex::new(Vec::new());
+            let folder = Folder::lock(state.path(), [1; 32], rand::random).unwrap();
+            let loaded = folder.load(|_, entries| found.lock().extend(entries)).unwrap();
+            (Hoarder(loaded.start(|_, _| ()).unwrap()), found.into_inner())
+        };
+        let versions = |Hoarder(log): &Hoarder| {
+            let version = |segment: &Closed| {
+                let mut bytes = fs::read(&segment.path).unwrap();
+                let salt = *bytes.first_chunk().unwrap();
+                let (cipher, _) = Cipher::create(&[1; 32], salt, 0, 0).unwrap();
+                cipher.open(0, &mut bytes[salt.len()..HEADER_BYTES]).unwrap()[0]
+            };
+            Vec::from_iter(log.shared.catalog.lock().closed.iter().map(version))
+        };
+
+        let (node, _) = start();
+        for record in [&plain, &again] {
+            node.0.append(0, Entry::Keep(record.clone()));
+            assert!(node.0.flush(Duration::from_secs(60)));
+        }
+        drop(node);
+        let (node, found) = start();
+        assert_eq!(found, [plain, again].map(Entry::Keep));
+        assert_eq!(versions(&node), [3, 4]);
+        assert!(crate::squeeze::squeeze(&node.0.shared, &node) > 0);
+        assert_eq!(versions(&node), [3, 4]);
     }
 
     #[test]

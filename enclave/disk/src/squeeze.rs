@@ -14,10 +14,10 @@ use pawl_core::{Entry, ShardId, Tag};
 
 use crate::catalog::{Closed, Origin};
 use crate::folder::{FileId, open_segment, remove};
-use crate::format::{Cipher, Item, size_bytes};
+use crate::format::{Cipher, Item, size_bytes, version_for};
 use crate::log::Shared;
 use crate::reader::Reader;
-use crate::{FORMAT_VERSION, Folder, Live, SealingKey};
+use crate::{Folder, Live, SealingKey};
 
 /// A segment is written again only if that frees one part in so many.
 const WORTHWHILE_PART: u64 = 16;
@@ -87,7 +87,7 @@ fn replace(
         return remove(&segment.path).map(|()| None);
     }
     let salt = (folder.draw_salt)();
-    let (cipher, mut sealed) = Cipher::create(&folder.key, salt, FORMAT_VERSION, number)?;
+    let (cipher, mut sealed) = Cipher::create(&folder.key, salt, version_for(items), number)?;
     cipher.seal_frames(items, 0, &mut sealed);
     let draft = folder.draft_path();
     let mut file = File::options().write(true).create_new(true).mode(0o600).open(&draft)?;

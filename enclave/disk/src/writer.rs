@@ -9,7 +9,7 @@ use std::{io, thread};
 use pawl_core::{Entry, Position};
 
 use crate::folder::FileId;
-use crate::format::Item;
+use crate::format::{Item, version_for};
 use crate::log::Shared;
 use crate::queue::Batch;
 use crate::segment::{Buffer, OpenSegment};
@@ -94,12 +94,14 @@ impl Writer {
     }
 
     fn write(&mut self, batch: &mut Batch) -> io::Result<()> {
-        if self.shared.must_begin_segment.swap(false, SeqCst) {
+        let version = version_for(&batch.items);
+        let is_too_old = self.segment.as_ref().is_some_and(|open| open.version < version);
+        if self.shared.must_begin_segment.swap(false, SeqCst) || is_too_old {
             self.close_segment();
         }
         let segment = match &mut self.segment {
             Some(segment) => segment,
-            None => self.segment.insert(begin_segment(&self.shared)?),
+            None => self.segment.insert(begin_segment(&self.shared, version)?),
         };
         // A shard that seems new may have its records in a segment that was not loaded. Without the
         // `Clear`, the next start finds more than this one knew, which a cache may always hold.
@@ -133,7 +135,7 @@ impl Writer {
     }
 }
 
-fn begin_segment(shared: &Shared) -> io::Result<OpenSegment> {
+fn begin_segment(shared: &Shared, version: u32) -> io::Result<OpenSegment> {
     let folder = &shared.folder;
     if folder.restore()? {
         shared.demand_rebuild();
@@ -147,7 +149,7 @@ fn begin_segment(shared: &Shared) -> io::Result<OpenSegment> {
     let salt = (folder.draw_salt)();
     let path = folder.segment_path(number, &salt);
     shared.catalog.lock().open = Some((path.clone(), None));
-    let segment = OpenSegment::create(folder, path.clone(), number, salt)?;
+    let segment = OpenSegment::create(folder, path.clone(), version, number, salt)?;
     shared.catalog.lock().open = Some((path, Some(segment.id)));
     Ok(segment)
 }

@@ -4,8 +4,8 @@ use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use pawl_core::{
-    Epoch, Fingerprint, Incarnation, Key, Message, NodeId, Order, Page, Probe, Report, ShardId,
-    Trailing,
+    Epoch, Fingerprint, Incarnation, Key, Message, NodeId, Order, Page, Probe, Record, Report,
+    ShardId, Trailing,
 };
 use pawl_trust::{Access, Amendment, Manifest, Signable, Signed};
 
@@ -132,16 +132,28 @@ impl Frame {
                     .for_each(|report| (report.written_epoch, report.fingerprint) = (0, 0));
                 Some(Frame::Status(status))
             }
-            Frame::Message(Message::Page {
-                round,
-                shard,
-                page: Some(Page::Fingerprints(ref pairs)),
-            }) if format < 9 => {
-                let page = Some(Page::Digests(pairs.iter().map(|&(digest, _)| digest).collect()));
+            Frame::Message(Message::Page { round, shard, page: Some(ref page) }) if format < 9 => {
+                let page = Some(page_in_format_8(page)?);
                 Some(Frame::Message(Message::Page { round, shard, page }))
             }
             _ => None,
         }
+    }
+}
+
+/// `None` if it can go as it is. Only a page ever has a record that is lifted again.
+fn page_in_format_8(page: &Page) -> Option<Page> {
+    match page {
+        Page::Fingerprints(pairs) => Some(Page::Digests(pairs.iter().map(|it| it.0).collect())),
+        Page::Records(records) if records.iter().any(|it| it.0.is_lifted_again()) => {
+            let records = records.iter().map(|it| (it.0.with_last_lift_only(), it.1));
+            Some(Page::Records(records.collect()))
+        }
+        Page::Found { covered, records } if records.iter().any(Record::is_lifted_again) => {
+            let records = records.iter().map(Record::with_last_lift_only).collect();
+            Some(Page::Found { covered: *covered, records })
+        }
+        _ => None,
     }
 }
 

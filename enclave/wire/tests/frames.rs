@@ -18,6 +18,25 @@ fn lifted_records_are_those_of_this_format() {
     assert_eq!(borsh::from_slice::<Record>(&lifted).unwrap().value(), Some(&b"v"[..]));
 }
 
+#[test]
+fn format_8_is_sent_only_a_records_last_lift() {
+    let record = |bytes: &[&[u8]]| borsh::from_slice::<Record>(&bytes.concat()).unwrap();
+    let once = record(&[&[45, 0], &[9; 36], &[2, 1, 0], b"kv", &[7, 0, 0, 0]]);
+    let again = record(&[&[49, 0], &[9; 36], &[10, 1, 0], b"kv", &[7, 0, 0, 0], &[3, 0, 0, 0]]);
+    assert_eq!(again.value(), Some(&b"v"[..]));
+    let pages: [fn(Record) -> Page; 2] = [
+        |record| Page::Records(vec![(record, true)]),
+        |record| Page::Found { covered: 1, records: vec![record] },
+    ];
+    for page in pages {
+        let message =
+            |it: &Record| Message::Page { round: 1, shard: 2, page: Some(page(it.clone())) };
+        let frame = Frame::Message(message(&again));
+        assert!(matches!(frame.stand_in(8), Some(Frame::Message(old)) if old == message(&once)));
+        assert!(frame.stand_in(9).is_none());
+    }
+}
+
 /// Format 3 has no bare tags.
 #[test]
 fn bare_tags_are_those_of_this_format() {

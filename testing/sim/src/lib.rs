@@ -21,6 +21,7 @@ mod sweep;
 mod world;
 
 pub use coverage::{Coverage, Mark};
+pub use dice::Dice;
 pub use disk::Image;
 pub use model::{Case, Explored};
 pub use script::Script;

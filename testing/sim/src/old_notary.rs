@@ -17,6 +17,23 @@ pub fn assert_frees_no_value(message: &Message) {
     assert!(!frees, "a settle lets a notary of release 0.2 forget its value");
 }
 
+/// That release would misread a record that is lifted again, and its links translate only pages.
+pub fn assert_names_one_lift(message: &Message) {
+    let records = match message {
+        Message::Request { request: Request::Store { record, .. }, .. } => [Some(record), None],
+        Message::Reply { reply: Ok((_, answer)), .. } => match answer.without_roll() {
+            Answer::Read(it) | Answer::AtRest(it, _) => {
+                [it.settled.as_ref(), it.unsettled.as_ref()]
+            }
+            Answer::Newest { blocker, .. } => [blocker.as_ref(), None],
+            _ => return,
+        },
+        _ => return,
+    };
+    let is_new = records.into_iter().flatten().any(Record::is_lifted_again);
+    assert!(!is_new, "release 0.2 would misread {message:x?}");
+}
+
 #[derive(Clone, Default, Hash)]
 pub struct OldNotary {
     /// The digest of what it held when it was last looked at, how many values, and whether it served.

@@ -4,7 +4,7 @@
 use super::lives::Lives;
 use super::pull::{Arrival, Progress, Puller};
 use super::rebuild::Rebuild;
-use super::rivals::Rivals;
+use super::rivals::{Look, Rivals};
 use super::serving::Serving;
 use super::transfer::{Target, Transfer};
 use super::{Context, Me};
@@ -26,7 +26,7 @@ pub(super) struct Fenced {
     /// It was serving until a moment ago, and a reset would soon have it serve again.
     pub may_be_brief: bool,
     stage: Stage,
-    /// Counts the pages that have brought something, and the turns at lifting and lowering.
+    /// Counts the pages that have brought something or have got further through a source, and the turns at lifting and lowering.
     pub progress: u32,
     /// What a notary held before it began to gather. Until the vouch nobody knows that the sources'
     /// records will stand, and they may be on no disk. So it passes none of them on.
@@ -45,9 +45,10 @@ enum Stage {
         reset: Option<Record>,
         transfer: Option<Transfer>,
         failures: u32,
-        /// The sources at which a salvage has yet to begin its second look, and what that has found.
-        again: Option<Vec<NodeId>>,
-        rivals: Option<Box<Table>>,
+        /// The fewest buckets that any transfer from the present source has had left to list.
+        fewest_left: usize,
+        /// Only a salvage has these.
+        rivals: Option<Box<Rivals>>,
     },
     /// The records of the epochs below this, from this bucket on.
     Lifting(Epoch, u16),
@@ -159,26 +160,36 @@ impl Fenced {
             self.intact = None;
         }
         let sources = Vec::from_iter(sources.iter().rev().copied().filter(|&it| it != me.node));
-        let (again, (transfer, failures, rivals)) =
-            (lift_below.map(|_| sources.clone()), Default::default());
-        self.stage =
-            Stage::Gathering { sources, lift_below, reset, transfer, failures, again, rivals };
+        let rivals = lift_below.map(|_| Rivals::new(sources.clone(), &self.rebuild).into());
+        let (transfer, failures, fewest_left) = (None, 0, usize::MAX);
+        self.stage = Stage::Gathering {
+            sources,
+            lift_below,
+            reset,
+            transfer,
+            failures,
+            fewest_left,
+            rivals,
+        };
     }
 
     pub fn on_page(&mut self, arrival: &mut Arrival) {
-        if let Stage::Gathering { transfer: Some(transfer), rivals, .. } = &mut self.stage {
-            // A digest says nothing of values, and they may be all that there is to copy.
-            let stock = |table: &Table| {
-                (table.digest(), table.totals().bare, table.totals().settled_values)
-            };
-            let (before, rebuild) = (stock(self.rebuild.proven()), &mut self.rebuild);
-            match rivals {
-                Some(found) => transfer.on_page(arrival, &mut Rivals { rebuild, found }),
-                None => transfer.on_page(arrival, rebuild),
-            }
-            let has_learnt = stock(self.rebuild.proven()) != before;
-            self.progress = self.progress.saturating_add(has_learnt.into());
+        let Stage::Gathering { transfer: Some(transfer), fewest_left, rivals, .. } =
+            &mut self.stage
+        else {
+            return;
+        };
+        let (before, rebuild) = (stock(&self.rebuild, rivals.as_deref()), &mut self.rebuild);
+        match rivals {
+            Some(rivals) => transfer.on_page(arrival, &mut Look { rebuild, rivals }),
+            None => transfer.on_page(arrival, rebuild),
         }
+        let has_learnt = stock(&self.rebuild, rivals.as_deref()) != before;
+        // A listing may bring nothing for a long time. One that only repeats itself gets no further.
+        let left = transfer.buckets_left().unwrap_or(usize::MAX);
+        let is_further = left < *fewest_left;
+        *fewest_left = left.min(*fewest_left);
+        self.progress = self.progress.saturating_add((has_learnt || is_further).into());
     }
 
     pub fn poll(&mut self, context: &mut Context) {
@@ -187,8 +198,15 @@ impl Fenced {
         if let Stage::Lowering(abandoned, next) = &self.stage {
             self.lower_versions(abandoned.clone(), *next, shard, log);
         }
-        if let Stage::Gathering { sources, lift_below, reset, transfer, failures, again, rivals } =
-            &mut self.stage
+        if let Stage::Gathering {
+            sources,
+            lift_below,
+            reset,
+            transfer,
+            failures,
+            fewest_left,
+            rivals,
+        } = &mut self.stage
         {
             while let Some(&peer) = sources.last() {
                 let current = transfer.get_or_insert_with(|| {
@@ -205,18 +223,18 @@ impl Fenced {
                         return;
                     }
                     Progress::TimedOut => *failures = failures.saturating_add(1),
-                    Progress::Done => drop(sources.pop()),
+                    Progress::Done => {
+                        sources.pop();
+                        *fewest_left = usize::MAX;
+                    }
                 }
                 *transfer = None;
             }
-            if let Some(all) = again.take().filter(|_| self.rebuild.has_lifted_records()) {
-                (*sources, *rivals) =
-                    (all, Some(Table::new(self.rebuild.cached().settings()).into()));
+            if let Some(rivals) = rivals
+                && let Some(again) = (Look { rebuild: &mut self.rebuild, rivals }).end(shard, log)
+            {
+                *sources = again;
                 return self.poll(context);
-            }
-            if let Some(found) = rivals {
-                Rivals { rebuild: &mut self.rebuild, found }
-                    .conclude(context.me.shard, context.log);
             }
             self.rebuild.conclude(context.me.shard, context.log);
             // The union stays on offer as it is, and a copy is lifted. Members that are still
@@ -246,4 +264,11 @@ impl Fenced {
             matches!(self.stage, Stage::Gathered) && self.rebuild.cached().digest() == digest;
         holds_it.then(|| Serving::new(self.ballot, self.rebuild.take_proven(), lives))
     }
+}
+
+/// Changes with all that a gathering learns. A digest says nothing of values, and they may be all that
+/// there is to copy.
+fn stock(rebuild: &Rebuild, rivals: Option<&Rivals>) -> Vec<(Digest, u32, u32)> {
+    let tables = rivals.into_iter().flat_map(Rivals::tables).chain([rebuild.proven()]);
+    tables.map(|it| (it.digest(), it.totals().bare, it.totals().settled_values)).collect()
 }

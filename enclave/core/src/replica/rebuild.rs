@@ -95,12 +95,6 @@ impl Rebuild {
         None
     }
 
-    pub fn has_lifted_records(&self) -> bool {
-        let mut registers =
-            (0..self.proven.settings().buckets).flat_map(|it| self.proven.bucket(it));
-        registers.any(|register| register.newest().lowered().is_some())
-    }
-
     /// Undoes the lifts of salvages that were never vouched for. Nobody has read those records,
     /// and one may stand above a complete record that its salvage did not see. It takes turns as a lift does.
     pub fn lower_versions(

@@ -173,7 +173,7 @@ impl Serving {
 
     pub fn abandoned(&mut self) -> Vec<(Epoch, Record)> {
         let records = self.table.select_unsettled(Register::sweep);
-        records.into_iter().map(|record| (self.epoch, record)).collect()
+        records.into_iter().map(|record| (self.epoch, record.with_last_lift_only())).collect()
     }
 
     pub fn begin_copy(&mut self, ballot: Epoch, me: NodeId) {
@@ -253,12 +253,13 @@ impl Serving {
         let register = self.table.get(key);
         let newest = register.map(Register::newest);
         let grows = newest.is_none_or(|it| size_bytes > it.size_bytes());
+        let blocker = newest.filter(|record| record.tag().version >= version.max(1));
         Answer::Newest {
             tag: Tag::of(newest),
             is_settled: register.is_none_or(Register::is_settled),
             has_value: newest.is_some_and(|record| record.content() != Content::Tombstone),
             no_room: self.quota.is_reached() && grows,
-            blocker: newest.filter(|record| record.tag().version >= version.max(1)).cloned(),
+            blocker: blocker.map(Record::with_last_lift_only),
         }
     }
 
@@ -360,7 +361,7 @@ impl Target for Serving {
     }
 }
 
-/// Records at or below `have` are left out.
+/// Records at or below `have` are left out. The others may be passed on to a node or a client of release 0.2.
 fn read(register: Option<&Register>, have: Tag) -> Reading {
     let Some(register) = register else { return Reading::default() };
     let (exposed, settled) = (register.exposed(), register.settled());
@@ -369,8 +370,8 @@ fn read(register: Option<&Register>, have: Tag) -> Reading {
     let unsettled = register.unsettled().iter().find(|record| is_needed && record.tag() >= highest);
     Reading {
         exposed,
-        settled: settled.filter(|record| record.tag() > have).cloned(),
-        unsettled: unsettled.cloned(),
+        settled: settled.filter(|record| record.tag() > have).map(Record::with_last_lift_only),
+        unsettled: unsettled.map(Record::with_last_lift_only),
         lacks_value: register.newest().is_bare(),
     }
 }

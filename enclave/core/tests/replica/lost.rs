@@ -26,9 +26,12 @@ fn a_gathering_that_copies_only_values_shows_progress() {
         member.obey(EPOCH + 1, Action::Fence { abandoned: Vec::new() });
     }
     rig.obey(EPOCH + 1, Action::Gather { sources: vec![ME, 1], lift_below: None, reset: None });
-    let before = rig.report();
-    (0..10).for_each(|_| rig.exchange(&mut peers));
-    let after = rig.report();
+    let reports = [(); 10].map(|()| {
+        rig.exchange(&mut peers);
+        rig.report()
+    });
+    let arrival = reports.partition_point(|report| report.lost > 0);
+    let (before, after) = (reports[arrival - 1], reports[arrival]);
     assert_eq!((before.lost, after.lost, after.digest), (1, 0, before.digest));
     assert_eq!(after.obeyed, before.obeyed + 1);
 }

@@ -96,6 +96,22 @@ impl Script {
         self.connect(nodes);
     }
 
+    /// Delivers the orders, and lets nobody act on them yet.
+    pub fn hand_over(&mut self, orders: &[(NodeId, Order)]) {
+        for (node, order) in orders {
+            let now = self.now;
+            self.node(*node).obey(order, now);
+        }
+    }
+
+    /// Lets a member that gathers ask for so many pages, and take them in.
+    pub fn copy_pages(&mut self, node: NodeId, pages: usize) {
+        for _ in 0..pages {
+            self.poll(node, &[]);
+            self.exchange_all(|envelope| envelope.from == node);
+        }
+    }
+
     fn step(&mut self, procedure: &mut Procedure, nodes: &[NodeId]) -> Step {
         let reports = self.reports(nodes);
         procedure.set_broken_links(self.cuts.iter().copied());

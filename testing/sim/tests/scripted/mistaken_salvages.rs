@@ -1,9 +1,9 @@
 //! A salvage is begun on the wrong disks.
 
 use pawl_core::Goal::{Resume, Salvage, Stop};
-use pawl_core::{Outcome, Procedure, Record, Step, Tag};
-use pawl_sim::Image;
+use pawl_core::{Entry, Outcome, Procedure, Record, Standing, Step, Tag};
 use pawl_sim::script::*;
+use pawl_sim::{Dice, Image};
 
 use crate::{WRITTEN, abandon_salvage, reset_to_version_1, value};
 
@@ -36,6 +36,139 @@ fn the_disks_of_a_mistaken_salvage_do_not_outrank_the_right_ones() {
         assert_eq!(shard.operate(Salvage, &ALL), Step::Done);
         assert_eq!(shard.read(&[A, E]), value("two"));
     }
+}
+
+#[test]
+fn nor_do_they_after_further_salvages() {
+    for (further, is_last_abandoned) in [(1, false), (1, true), (3, false), (3, true)] {
+        let (mut shard, right) = on_the_wrong_disks();
+        assert_eq!(shard.operate(Salvage, &ALL), Step::Done);
+        for left in (0..further).rev() {
+            open_an_epoch(&mut shard);
+            shard.roll_back(&ALL, &shard.disks());
+            if left == 0 && is_last_abandoned {
+                abandon_salvage(&mut shard);
+            } else {
+                assert_eq!(shard.operate(Salvage, &ALL), Step::Done);
+                shard.restart(E, EMPTY);
+                shard.recover(E, &[A, B]);
+                assert_eq!(shard.read(&[A, E]), value("one"));
+                assert_eq!(shard.write(1, "one", &ALL), WRITTEN);
+            }
+        }
+
+        shard.roll_back(&ALL, &shard.disks());
+        shard.roll_back(&[A, B, C, D], &right);
+        assert_eq!(shard.operate(Salvage, &ALL), Step::Done);
+        assert_eq!(shard.read(&[A, E]), value("two"));
+    }
+}
+
+#[test]
+fn a_rival_that_another_mistake_lifted_yields_in_its_turn() {
+    let (mut shard, mut states) = (Script::serving(5, 4), Vec::new());
+    for (version, text) in [(1, "one"), (2, "two"), (3, "three")] {
+        assert_eq!(shard.write(version, text, &ALL), WRITTEN);
+        states.push(shard.disks());
+        open_an_epoch(&mut shard);
+    }
+    for wrong in [1, 0] {
+        shard.roll_back(&ALL, &states[wrong]);
+        assert_eq!(shard.operate(Salvage, &ALL), Step::Done);
+        states[wrong] = shard.disks();
+    }
+
+    shard.roll_back(&[A, B, C], &states[0]);
+    shard.roll_back(&[D], &states[1]);
+    shard.roll_back(&[E], &states[2]);
+    assert_eq!(shard.operate(Salvage, &ALL), Step::Done);
+    assert_eq!(shard.read(&[A, B]), value("three"));
+}
+
+#[test]
+fn a_salvage_that_is_cut_short_leaves_the_right_disks_their_versions() {
+    for pages in 0..12 {
+        let (mut shard, right) = on_the_wrong_disks();
+        assert_eq!(shard.operate(Salvage, &ALL), Step::Done);
+        shard.roll_back(&ALL, &shard.disks());
+        shard.roll_back(&[B, C, D, E], &right);
+        begin_to_gather(&mut shard);
+        [B, C, D, E].into_iter().for_each(|node| shard.copy_pages(node, pages));
+
+        shard.roll_back(&ALL, &shard.disks());
+        assert_eq!(shard.operate(Salvage, &ALL), Step::Done);
+        assert_eq!(shard.read(&[A, E]), value("two"), "after {pages} pages");
+    }
+}
+
+/// Versions only rise here, so whatever has been salvaged before, the highest on any disk is the newest.
+#[test]
+fn any_series_of_mistakes_ends_with_the_highest_version_that_a_disk_has() {
+    for seed in 0..300 {
+        let (mut shard, mut dice) = (Script::serving(5, 4), Dice::new(seed));
+        let mut states = vec![shard.disks()];
+        for version in 1..16 {
+            match dice.below(4) {
+                0 => assert_eq!(shard.write(version, &version.to_string(), &ALL), WRITTEN),
+                1 => open_an_epoch(&mut shard),
+                _ => salvage_some_of(&states, &mut shard, &mut dice, seed),
+            }
+            states.push(shard.disks());
+        }
+    }
+}
+
+/// A member that has copied from release 0.2 does not know an earlier lift, and so may find no rival.
+#[test]
+fn members_that_disagree_about_a_first_epoch_agree_at_the_second_attempt() {
+    let (mut shard, right) = on_the_wrong_disks();
+    assert_eq!(shard.operate(Salvage, &ALL), Step::Done);
+    open_an_epoch(&mut shard);
+    shard.roll_back(&ALL, &shard.disks());
+    assert_eq!(shard.operate(Salvage, &ALL), Step::Done);
+    let mut disks = shard.disks();
+    for (_, entry) in &mut disks[usize::from(A)] {
+        if let Entry::Keep(record) = entry {
+            *record = record.with_last_lift_only();
+        }
+    }
+
+    shard.roll_back(&ALL, &disks);
+    shard.roll_back(&[B, C, D], &right);
+    begin_to_gather(&mut shard);
+    shard.copy_pages(E, 100);
+    shard.connect(&ALL);
+    assert_eq!(shard.operate(Salvage, &ALL), Step::Done);
+    assert_eq!(shard.read(&[A, B]), value("two"));
+}
+
+#[test]
+fn a_look_that_finds_no_rival_shows_as_progress() {
+    let mut shard = with_much_to_list();
+    let report = |shard: &Script| shard.reports(&[A])[0].1;
+    let mut pages = 0;
+    while let before = report(&shard)
+        && matches!(before.standing, Standing::Fenced { gathered: false, .. })
+    {
+        // A page may end inside a bucket, but none is this large.
+        shard.copy_pages(A, 4);
+        assert!(report(&shard).obeyed > before.obeyed, "no progress after {pages} pages");
+        pages += 4;
+    }
+    assert!(pages > 40, "it listed little");
+}
+
+#[test]
+fn a_look_that_keeps_beginning_again_does_not() {
+    let mut shard = with_much_to_list();
+    let progress = [(); 3].map(|()| {
+        shard.copy_pages(A, 12);
+        shard.connect(&[A]);
+        shard.lose_messages();
+        shard.wait(10_000_000);
+        shard.reports(&[A])[0].1.obeyed
+    });
+    assert_eq!(progress[1], progress[2]);
 }
 
 #[test]
@@ -102,6 +235,60 @@ fn a_disk_of_a_mistaken_salvage_does_not_replace_the_right_ones_for_matching_a_s
     shard.roll_back(&[A, B, C, D], &right);
     assert_eq!(shard.operate(Salvage, &ALL), Step::Done);
     assert_eq!(shard.read(&[A, E]), value("two"));
+}
+
+fn salvage_some_of(states: &[Vec<Image>], shard: &mut Script, dice: &mut Dice, seed: u64) {
+    let last = states.len() - 1;
+    let few = [(); 3].map(|()| if dice.chance(0.4) { last } else { dice.below(states.len()) });
+    let kinds = 1 + dice.below(few.len());
+    for node in ALL {
+        shard.roll_back(&[node], &states[dice.pick(&few[..kinds])]);
+    }
+    let versions = shard.disks().concat().into_iter().map(|(_, entry)| match entry {
+        Entry::Keep(record) => record.tag().version,
+        _ => 0,
+    });
+    let highest = versions.max().filter(|&it| it > 0).map_or("old".into(), |it| it.to_string());
+    if dice.chance(0.3) {
+        begin_to_gather(shard);
+        for _ in 0..20 {
+            shard.copy_pages(dice.pick(&ALL), dice.below(8));
+        }
+        if dice.chance(0.5) {
+            shard.roll_back(&ALL, &shard.disks());
+        }
+    }
+    assert_eq!(shard.operate(Salvage, &ALL), Step::Done, "seed {seed}");
+    assert_eq!(shard.read(&[A, E]), Some(highest), "seed {seed}");
+}
+
+/// A salvage has begun, in which E has the records that the others have lifted.
+fn with_much_to_list() -> Script {
+    let mut shard = Script::serving_with_buckets(64);
+    open_an_epoch(&mut shard);
+    let tag = Tag { epoch: 1, version: 1, ..Tag::NONE };
+    let disk = Vec::from_iter((0..64).map(|key| (0, Entry::Keep(Record::new(&[key], tag, None)))));
+    ALL.into_iter().for_each(|node| shard.restart(node, disk.clone()));
+    assert_eq!(shard.operate(Salvage, &ALL), Step::Done);
+    shard.roll_back(&ALL, &shard.disks());
+    shard.restart(E, disk);
+
+    begin_to_gather(&mut shard);
+    shard
+}
+
+/// Every member has its order to gather, and has copied nothing yet.
+fn begin_to_gather(shard: &mut Script) {
+    let mut salvage = shard.procedure(Salvage);
+    let fences = shard.next_orders(&mut salvage, &ALL);
+    shard.obey(&fences, &ALL);
+    let gatherings = shard.next_orders(&mut salvage, &ALL);
+    shard.hand_over(&gatherings);
+}
+
+fn open_an_epoch(shard: &mut Script) {
+    assert_eq!(shard.operate(Stop, &ALL), Step::Done);
+    assert_eq!(shard.operate(Resume, &ALL), Step::Done);
 }
 
 /// Every replica has restarted with version 1. Also returns the disks that have version 2.

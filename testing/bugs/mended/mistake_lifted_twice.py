@@ -1,5 +1,5 @@
-"""A salvage on old disks is followed by a planned stop and resume, and by a power cut and a salvage.
-Then the right disks are found. One disk of the mistake outranks four of them, though nothing was
+"""A salvage on old disks was followed by a planned stop and resume, and by a power cut and a salvage.
+Then the right disks were found. One disk of the mistake outranked four of them, though nothing was
 written or reset after it.
 
 In the control there is no planned stop, so the retired version is lifted only once.

@@ -180,3 +180,4 @@ The README lists [those that are still open](../README.md#known-issues), and the
 - [A write that the library called refused was stored](bug-late-refusal-of-a-floor.md): still open, and seen only in the simulator.
 - [A salvage that was cut short overwrote the right disks](bug-cut-short-salvage-buries-rival.md).
 - [A salvage's listing counted as no progress](bug-listing-is-no-progress.md).
+- [A salvage waited for a disk that hung](bug-salvage-waits-for-hung-disk.md).

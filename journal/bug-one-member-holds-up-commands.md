@@ -10,7 +10,7 @@ A newcomer with a full disk made `stop` freeze the other shards, and held up `re
 **The fix.** Once a write quorum has gathered, the rest get fifty more steps. A member that the others cannot copy from is left out, and so is one that is loading, if the rest will do. `stop` freezes nothing until every shard can begin,
 and a `stop` or a `reset` that fails tries a resume.
 
-A salvage still waits for a replica that is loading. Empty and old disks load first, so going on without the slowest would leave out just the true ones. It also fails if it loses a member before the others have copied that one, since the yes was for those disks.
+A salvage still waits for a replica that is loading, unless [its disk hangs](bug-salvage-waits-for-hung-disk.md). Empty and old disks load first, so going on without the slowest would leave out just the true ones. It also fails if it loses a member before the others have copied that one, since the yes was for those disks.
 
 **The cost.** A member that is left behind must recover afterwards, and after a stop its disk may not match. With a link cut, `stop` and `reset` wait five seconds for it before they begin, and a salvage [refuses](bug-salvage-chooses-disks.md) if it would have to leave out a disk that differs.
 

@@ -146,7 +146,9 @@ fn can_gather(survey: &Survey, ledgers: &Ledgers, shards: &[ShardId]) -> bool {
         let mut salvage = Procedure::new(survey.membership(shard), shard, Goal::Salvage);
         salvage.set_failing_disks(survey.failing_disks());
         salvage.set_broken_links(survey.broken_links_of(shard));
-        salvage.cut_off(&ledgers.shards()[usize::from(shard)], &survey.reports(shard)).is_some()
+        let mut reports = survey.reports(shard);
+        reports.retain(|(_, report)| report.standing != Standing::Loading);
+        salvage.cut_off(&ledgers.shards()[usize::from(shard)], &reports).is_some()
     })
 }
 

@@ -192,7 +192,8 @@ impl Procedure {
     }
 
     /// A member that is reading its disk may never finish, so it is waited for only if it is needed. A
-    /// salvage needs every disk that its assumption is about, and the true ones may be the slowest.
+    /// salvage wants every disk, and the true ones may be the slowest. It does without one that has
+    /// stopped answering, as it does without a node that has.
     fn begin_once_loaded(
         &mut self,
         ledger: &mut Ledger,
@@ -200,9 +201,13 @@ impl Procedure {
     ) -> Result<Step, Obstacle> {
         let (mut loading, loaded): (Vec<(NodeId, Report)>, Vec<_>) =
             reports.iter().partition(|(_, report)| report.standing == Standing::Loading);
-        let needs_disks = matches!(self.goal, Goal::Init | Goal::Salvage) && !self.spent;
-        if needs_disks && loading.iter().any(|(node, _)| self.membership.replicas().contains(node))
-        {
+        let is_awaited = |node| match self.goal {
+            Goal::Init => true,
+            Goal::Salvage => !self.failing.contains(node),
+            Goal::Stop | Goal::Resume | Goal::Reset | Goal::Readmit => false,
+        };
+        let replicas = self.membership.replicas();
+        if !self.spent && loading.iter().any(|it| replicas.contains(&it.0) && is_awaited(&it.0)) {
             return Ok(Step::Send(Vec::new()));
         }
         loading.retain(|(node, _)| !self.failing.contains(node));

@@ -103,6 +103,17 @@ fn only_a_salvage_waits_for_a_disk_that_the_others_can_do_without() {
     assert_eq!(shard.operate(Salvage, &ALL), Step::Send(Vec::new()));
 }
 
+#[test]
+fn a_salvage_does_without_a_disk_that_hangs_while_it_is_read() {
+    let mut shard = Script::serving(5, 4);
+    shard.roll_back(&ALL, &shard.disks());
+    shard.hang_in_loading(E);
+    let mut salvage = shard.procedure(Salvage);
+    salvage.set_failing_disks([E]);
+    assert_eq!(shard.carry_on(&mut salvage, &ALL), Step::Done);
+    assert_eq!(shard.write(0, "new", &[A, B, C, D]), WRITTEN);
+}
+
 /// A node answers no survey while it holds a shard's lock.
 #[test]
 fn a_large_shard_is_lifted_and_lowered_in_turns_which_show_as_progress() {

@@ -1,9 +1,7 @@
-"""One node whose disk hangs while it is read keeps `salvage` waiting, though four true disks are up.
+"""One node whose disk hangs while it is read kept `salvage` waiting, though four true disks were up.
 
 In the control that node is off.
 """
-
-import time
 
 from rig import CONTROL, main, say, until
 
@@ -17,11 +15,16 @@ def scenario(rig):
         paths = [word for it in rig.state(4).glob("*.seg") for word in ("-P", it)]
         calls = "read,pread64"
         rig.start(4, under=["strace", "-f", *paths, "-e", f"trace={calls}", "-e", f"inject={calls}:delay_enter=800s"])
-    time.sleep(2)
+    rig.await_listening(*rig.running)
     salvage = rig.begin("salvage", "--yes")
-    until(lambda: salvage.poll() is not None, 25)
+    until(lambda: salvage.poll() is not None, 60)
     say(f"pawl salvage: exit {salvage.poll()}, having said {rig.log('salvage')[-300:]!r}")
-    return rig.ask(0, "PAWL.SET", "key", 2, "two", seconds=2) != "OK"
+    if salvage.poll() != 0:
+        return True
+    assert CONTROL or "node 4: has not read its disk, LEFT OUT" in rig.log("salvage"), "the report hid it"
+    reply = rig.ask(0, "PAWL.GET", "key", seconds=20)
+    rig.put(0, "key", 2, "two")
+    return reply != [1, "one"]
 
 
 main(scenario)

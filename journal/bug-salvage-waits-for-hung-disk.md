@@ -1,0 +1,14 @@
+# A salvage waited for a disk that hung
+
+**Found by** independent testing.
+
+**How it showed.** After a power cut, four nodes read their disks, and the fifth's reads hung. `pawl salvage` named that node and waited for it, though the other four were a write quorum.
+
+**The cause.** A salvage waits for every replica that is loading, since the true disks may be the slowest. It did so even when the node had raised `disk-failing`, which it does once its load has made no progress for ten seconds.
+
+**The fix.** It waits only for a load that is getting on. A disk that hangs is shown as left out, before the question is asked, and is not used even if it wakes later. That gives the host nothing new, since it could as well turn the node off.
+A cut link to such a node no longer makes the command refuse either.
+
+**The cost.** With `--yes`, a true disk that stalls for ten seconds is left out, where it used to have ten minutes. A load that is slow but does get on still has those.
+
+**The tests.** `stragglers::a_salvage_does_without_a_disk_that_hangs_while_it_is_read`, and [`salvage_waits_for_hung_disk`](../testing/bugs/mended/salvage_waits_for_hung_disk.py) with a real node.

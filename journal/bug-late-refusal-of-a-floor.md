@@ -1,13 +1,14 @@
-# A write that the library called refused was stored
+# In the simulator, a write that the library called refused was stored
 
-**Found by** the simulator, at seed 653259. It is open, and has not been shown on real nodes.
+**Found by** the simulator, at seed 653259. The mistake was in the simulator's connections, and the library does not have it.
 
-**How it shows.** A plain write through the library ends in `Halted`, which says that nothing was written. A later read returns its value.
+**How it showed.** A plain write through the library ended in `Halted`, which says that nothing was written. A later read returned its value.
 
-**The cause, as far as it is known.** The client asked one node twice for the write's floor, just after that node had restarted. One answer gave the floor, and the write left for that node.
-A refusal then came under the same call, and was taken for the write's, although the node went on to store it. The client is meant never to have two such requests at one node.
-We have not found out how it came to, or whether real connections allow it.
+**The cause.** A simulated client found two broken connections in one step. The loss of the first made it ask the second node for the write's floor. It then heard that the second had broken too, connected again, and asked again.
+The simulator sent the calls of a step only at its end, so both went by the new connection. One answer gave the floor, and the other was taken for the outcome of the write.
+The library puts each call into its connection's own buffer as it is made, and drops that buffer with the connection.
 
-**What is left to try.** A request for a floor could have a call of its own, so that its reply can never be taken for a write's.
+**The fix.** The simulator drops what was meant for a connection that has broken. The rule is now stated on `Calls`. It cost nothing.
 
-**The test.** `cargo run --release -p pawl-sim -- replay 653259` shows it. `a_write_that_is_called_refused_is_never_stored` in `testing/sim/tests/seeds.rs` plays that seed, and is expected to fail.
+**The tests.** The simulator now fails as soon as a node has two requests under one call, which is what the client must never do. Without the fix, that happens within the first ten seeds.
+`a_call_for_a_connection_that_failed_is_not_sent_on_the_next`, in [link.rs](../tools/client/src/link.rs), holds the library to the same rule.

@@ -12,10 +12,3 @@ fn a_seed_decides_its_whole_run() {
         assert_eq!(pawl_sim::simulate(seed, false), pawl_sim::simulate(seed, false));
     }
 }
-
-/// A known issue, which journal/bug-late-refusal-of-a-floor.md describes.
-#[test]
-#[should_panic(expected = "a read returned a value that was refused or never written")]
-fn a_write_that_is_called_refused_is_never_stored() {
-    pawl_sim::simulate(653_259, false);
-}

@@ -161,3 +161,36 @@ impl Wake for LinkWaker {
         task.iter().for_each(Waker::wake_by_ref);
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use pawl_core::{Key, Operation};
+    use tokio::io::AsyncReadExt;
+
+    use super::*;
+
+    fn call(id: CallId) -> Call {
+        let ask = Ask::Run(Operation::FindFloor { key: Key::new(b"key") });
+        Call { id, shard: 0, membership: 0, ask }
+    }
+
+    /// Its reply would be taken for that of whatever the client sent there next under the same id.
+    #[tokio::test]
+    async fn a_call_for_a_connection_that_failed_is_not_sent_on_the_next() {
+        let (mut links, mut failed) = (Links::default(), Vec::new());
+        let ((first, _unread), (second, mut node)) =
+            (tokio::io::duplex(999), tokio::io::duplex(999));
+        links.open(0, Box::pin(first), true);
+        links.send(0, call(1));
+        links.close(0);
+        links.open(0, Box::pin(second), true);
+        links.send(0, call(2));
+        links.flush(&mut failed);
+        links.close(0);
+
+        let (mut received, mut expected) = (Vec::new(), Vec::new());
+        node.read_to_end(&mut received).await.unwrap();
+        encode_frame(&mut expected, &call(2));
+        assert_eq!(received, expected);
+    }
+}

@@ -14,7 +14,8 @@ pub type CallId = u64;
 /// This is what four of the longest `PAWL.SCAN`s ask for.
 pub const MAX_LISTINGS: usize = 256;
 
-/// Where a client's calls go. Each must reach its node at most once.
+/// Where a client's calls go. Each must reach its node at most once, and only by the connection that
+/// was open when it was made. Once that has failed, the client may use the call's id there again.
 pub trait Calls {
     fn send(&mut self, to: NodeId, call: Call);
 }

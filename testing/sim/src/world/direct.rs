@@ -3,6 +3,8 @@
 //! A connection delays and reorders, but never repeats. Where it loses something, it breaks, and the
 //! client finds that out some time later.
 
+use std::collections::BTreeSet;
+
 use pawl_core::{
     Advice, Ask, Call, CallId, CallReply, Condition, DirectClient, Key, MembershipNumber, Micros,
     NodeId, Outcome, Settings, ShardId, Tag, Ticket,
@@ -23,6 +25,8 @@ pub struct Client {
     /// By node: the number of the connection, and the life of the node that it is to.
     connections: Vec<Option<(u32, Option<u32>)>>,
     opened: u32,
+    /// The calls that a node has been told to run, by connection, until their outcomes are back.
+    running: BTreeSet<(u32, CallId)>,
     tick_at: Option<Micros>,
 }
 
@@ -54,7 +58,8 @@ type Out = Vec<(NodeId, Call)>;
 impl Client {
     pub fn new(settings: &Settings, nodes: usize, entropy: u64) -> Client {
         let core = DirectClient::new(settings.memberships.clone(), entropy);
-        Client { core, connections: vec![None; nodes], opened: 0, tick_at: None }
+        let (connections, running) = (vec![None; nodes], BTreeSet::new());
+        Client { core, connections, opened: 0, running, tick_at: None }
     }
 
     /// How many requests it has refused on advice.
@@ -97,7 +102,10 @@ impl World {
         let client = match event {
             ClientEvent::Reply(from, Caller { client, connection, id, .. }, reply) => {
                 self.trace(format_args!("{from} -> client {client} {id:x} {reply:x?}"));
-                let Client { core, connections, .. } = &mut self.clients[client];
+                let Client { core, connections, running, .. } = &mut self.clients[client];
+                if matches!(reply, CallReply::Ran(_)) {
+                    running.remove(&(connection, id));
+                }
                 if connections[usize::from(from)].is_some_and(|(open, _)| open == connection) {
                     core.on_reply(from, id, reply, now, &mut out);
                 }
@@ -219,6 +227,8 @@ impl World {
                 .take_if(|(_, to)| !lives.any(|it| it.is_on && Some(it.life) == *to))
                 .is_some()
             {
+                // What an earlier loss made it send to this node went into the connection that has broken.
+                out.retain(|&(to, _)| to != id);
                 core.on_disconnected(id, now, out);
             }
             if connection.is_none() && life.is_some() {
@@ -239,6 +249,11 @@ impl World {
             else {
                 continue;
             };
+            assert!(
+                !matches!(ask, Ask::Run(_))
+                    || self.clients[client].running.insert((connection, id)),
+                "node {to} has two requests under call {id:x}, so their outcomes could be confused"
+            );
             let caller = Caller { client, connection, id, shard, membership };
             if let Some(delay) = self.delay_on(caller, to) {
                 self.agenda.add(delay, Event::At(to, Stimulus::Call(life, caller, ask)));

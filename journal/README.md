@@ -182,3 +182,5 @@ The README lists [those that are still open](../README.md#known-issues), and the
 - [A salvage's listing counted as no progress](bug-listing-is-no-progress.md).
 - [A salvage waited for a disk that hung](bug-salvage-waits-for-hung-disk.md).
 - [In the simulator, a write that the library called refused was stored](bug-late-refusal-of-a-floor.md): the simulator sent a call by the wrong connection.
+- [A node acknowledged a record that its next start would drop](bug-acknowledged-from-doubtful-log.md).
+- [Three leads about disks and epochs that were ruled out](leads-ruled-out-for-disks-and-epochs.md).

@@ -10,4 +10,4 @@
 
 **The cost.** On a file system that cannot link an unnamed file, the finished draft is copied once. An interruption during that copy does leave it behind.
 
-**The test.** `an_export_that_is_interrupted_leaves_no_file` and `an_export_does_not_replace_a_pipe`, in [backups.rs](../tools/cli/tests/processes/backups.rs). Nothing tests the flush.
+**The test.** `an_export_that_is_interrupted_leaves_no_file` and `an_export_does_not_replace_a_pipe`, in [backups.rs](../tools/cli/tests/processes/backups.rs). [test_flushes.py](../testing/ops/test_flushes.py) watches the flushes on either side of the rename.

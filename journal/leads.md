@@ -12,15 +12,10 @@ The README lists [the bugs that are known](../README.md#known-issues). These are
 
 ## Only read in the code
 
-- A vouch that reaches two members leaves a shard one crash from a halt.
 - Four unreachable shards can fill a coordinator's slots, so that healthy shards are refused.
 - A stranger can hold the lock for handing over manifests. Advice names hot shards, against the threat model.
 - A disk is taken for hung after 2 s, which a starved machine or a pause in mid-flush may also bring about.
-- The host may swap the state folder while the log is being shrunk or rewritten.
 - A salvage lifts a whole shard at once, so the log passes its bound for a moment.
-- A node that crashes while it writes its log afresh may drop a record from its own disk, if the segments that it could not read are readable at the next start.
-- An operator's folder that was forked, and has no stop on record, can take the other copy's epoch for its own. If it has one, `resume` waits a minute and says only that there was no progress.
-- After a stop by this release, `resume` on nodes of 0.2.0 finds no matching disk, and advises a salvage where an upgrade of one node would do.
 
 ## Never tried
 

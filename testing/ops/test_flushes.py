@@ -1,4 +1,4 @@
-"""What a node flushes as it starts. A kill cannot show a missing flush, since the page cache outlives the process."""
+"""What a node flushes as it starts, and an export as it ends. A kill cannot show a missing flush, since the page cache outlives the process."""
 
 import re
 import shutil
@@ -22,6 +22,16 @@ def test_a_node_starts_from_a_read_only_folder_that_cannot_be_flushed(tmp_path):
     read_only = [f"-P{path}" for path in [folder, *folder.iterdir()] if path.name != "state"]
     # This is how squashfs and erofs answer.
     assert "EINVAL" in trace_a_start(folder, port, "--inject=fsync:error=EINVAL", *read_only)
+
+
+def test_an_export_is_flushed_before_it_is_renamed_and_its_folder_afterwards(cluster, tmp_path):
+    folder, trace = tmp_path / "backups", tmp_path / "trace"
+    folder.mkdir()
+    strace = ["strace", "-f", "-y", "-z", "--trace=fsync,/^rename", "-o", trace]
+    subprocess.run([*strace, BUILD / "pawl", "export", folder / "all", "--dir", cluster.dir], check=True, timeout=60)
+    within = re.escape(str(folder))
+    steps = [rf"fsync\(\d+<{within}/.+>", rf'rename.*"{within}/all"', rf"fsync\(\d+<{within}>"]
+    assert re.search(r".*\n(.*\n)*?.*".join(steps), trace.read_text()), trace.read_text()
 
 
 def copied_folder(tmp_path):

@@ -31,6 +31,11 @@ pub trait Log {
     /// The queue is full, because the disk is slow, full or failing. Replicas then take on no new
     /// records, which is what bounds the queue.
     fn is_backlogged(&self) -> bool;
+
+    /// The next start may not find all that was loaded or flushed, until the log has been written afresh.
+    fn may_lack_records(&self) -> bool {
+        false
+    }
 }
 
 /// A notary's log. It keeps nothing, and nothing has to wait for it.

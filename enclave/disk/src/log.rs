@@ -215,6 +215,11 @@ impl Log for DiskLog {
     fn is_backlogged(&self) -> bool {
         self.is_failing() || self.backlog_bytes() as i64 > self.shared.room_bytes.load(Relaxed)
     }
+
+    /// In this order, since a rebuild is demanded before the unloaded segments count as made good.
+    fn may_lack_records(&self) -> bool {
+        self.unloaded_segments() > self.unloaded_made_good.load(SeqCst) || !self.is_whole()
+    }
 }
 
 impl Drop for DiskLog {

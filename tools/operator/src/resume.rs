@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anstream::println;
 use anyhow::{Context, anyhow, ensure};
-use pawl_core::{Goal, Ledger, Report};
+use pawl_core::{Goal, Ledger, Report, ShardId, serving_peers};
 use pawl_plan::CLONE_SAFE_FORMAT;
 
 use crate::drive::{await_disks, drive, preflight};
@@ -52,6 +52,7 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
     fleet.muster(start.patience(), GRACE);
     await_disks(&mut fleet, &ledgers, Goal::Resume);
     refuse_if_old(ledgers.shards(), &fleet.survey)?;
+    refuse_if_reopened(&mut fleet, &ledgers)?;
     if clone_safe || no_clone_safe {
         choose_safety(&mut fleet, &ledgers, clone_safe)?;
     }
@@ -64,6 +65,28 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
     let safety = if fleet.folder().is_clone_safe()? { ", and is safe against clones" } else { "" };
     println!("Resumed: every shard serves{safety}.");
     lost::mention(&fleet.survey);
+    Ok(())
+}
+
+/// Another copy of the folder may have opened an epoch under a number that this one has used too. The
+/// procedure would take its members' reports for late ones, and wait for them to change.
+fn refuse_if_reopened(fleet: &mut Fleet, ledgers: &Ledgers) -> anyhow::Result<()> {
+    let reopened = |survey: &Survey| {
+        let serves_ended_epoch = |&shard: &ShardId| {
+            let (epoch, _) = serving_peers(&survey.reports(shard));
+            survey.has_witnesses(shard) && ledgers.shards()[usize::from(shard)].has_ended(epoch)
+        };
+        Vec::from_iter(survey.roster.manifest.shard_ids().filter(serves_ended_epoch))
+    };
+    // Answers from before the lock could show a shard serving that another command has since stopped.
+    ensure!(
+        fleet.wait_until(GRACE, |survey| reopened(survey).is_empty()),
+        "an epoch that this folder has ended is in service, in {}. So another copy of the operator's \
+         folder has been used, or second copies of the nodes are running. Nothing was changed.\n  \
+         Use that copy of the folder. If it is lost, restart all the nodes together, and run `{}`.",
+        words::list("shard", reopened(&fleet.survey)),
+        words::command("salvage --despite-stop", &fleet.folder().dir)
+    );
     Ok(())
 }
 

@@ -164,7 +164,8 @@ fn refuse_to_spoil_stop(
         let differs =
             |report: &Report| report.digest != 0 && Some(report.digest) != ledger.stopped();
         let matching = reports.iter().filter(|(node, report)| {
-            survey.membership(shard).is_replica(*node) && ledger.matches_stop(report)
+            survey.membership(shard).is_replica(*node)
+                && (ledger.matches_stop(report) || ledger.may_match_stop(report))
         });
         let matching = Vec::from_iter(matching.map(|it| it.0));
         (!matching.is_empty() && reports.iter().any(|it| differs(&it.1)))

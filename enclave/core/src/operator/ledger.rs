@@ -57,7 +57,7 @@ pub struct Ledger {
     /// The highest epoch of any record in that state. Release 0.2 did not say.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub(super) epoch_at_stop: Option<Epoch>,
-    /// Of that state, unless release 0.2 had a part in the stop. A host can forge a match for the digest.
+    /// Of that state, if a read quorum of replicas gave it, as release 0.2 does not. A host can forge a match for the digest.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub(super) fingerprint_at_stop: Option<Fingerprint>,
     pub(super) vouch: Option<Vouch>,
@@ -172,6 +172,17 @@ impl Ledger {
         self.stopped == Some(report.digest)
             && self.fingerprint_at_stop.is_none_or(|it| it == report.fingerprint)
             && self.lost_at_stop.is_none_or(|it| report.lost <= it)
+    }
+
+    /// Whether a replica of release 0.2 has the digest of a stop that it takes a fingerprint to match.
+    pub fn may_match_stop(&self, report: &Report) -> bool {
+        let fingerprint = self.fingerprint_at_stop.filter(|_| report.fingerprint == 0);
+        fingerprint.is_some_and(|fingerprint| self.matches_stop(&Report { fingerprint, ..*report }))
+    }
+
+    /// Whether a write quorum has been seen to leave this epoch, so that no read quorum can serve in it.
+    pub fn has_ended(&self, epoch: Epoch) -> bool {
+        epoch < self.last_epoch() || self.stopped.is_some() || self.is_resetting()
     }
 
     /// The digest recorded by a planned stop that has not been resumed.

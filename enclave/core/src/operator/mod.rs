@@ -89,6 +89,8 @@ pub enum Obstacle {
     Resetting,
     #[error("its disks have writes of a later epoch than any that the stop recorded")]
     WrittenSinceStop,
+    #[error("the disks that seem to match the planned stop are on nodes that cannot prove it")]
+    UnprovenDisk,
 }
 
 #[derive(Clone, Debug, Hash)]
@@ -169,8 +171,8 @@ impl Procedure {
     /// `reports` has one entry for each of the shard's members that can be reached. A salvage
     /// keeps what the members of its first step hold, so show those to the operator.
     ///
-    /// Of the obstacles, `NoWriteQuorum`, `LostRegisters` and `NoMatchingDisk` may pass as more
-    /// nodes come up.
+    /// Of the obstacles, `NoWriteQuorum`, `LostRegisters`, `NoMatchingDisk` and `UnprovenDisk` may pass
+    /// as more nodes come up.
     pub fn step(&mut self, ledger: &mut Ledger, reports: Reports) -> Step {
         if reports.iter().any(|(_, report)| ledger.is_behind(report)) {
             let is_init = self.goal == Goal::Init;
@@ -214,7 +216,8 @@ impl Procedure {
         let step = self.begin(ledger, &loaded);
         let serving = serving_peers(reports).1;
         let may_help = |obstacle| match obstacle {
-            Obstacle::NoWriteQuorum | Obstacle::FailingDisks | Obstacle::NoMatchingDisk => true,
+            Obstacle::NoWriteQuorum | Obstacle::FailingDisks => true,
+            Obstacle::NoMatchingDisk | Obstacle::UnprovenDisk => true,
             Obstacle::NotRemembered | Obstacle::LostRegisters | Obstacle::NotAdmitted => {
                 self.membership.is_read_quorum(|node| serving.contains(&node))
             }
@@ -232,8 +235,7 @@ impl Procedure {
         let (epoch, serving) = serving_peers(reports);
         let needs_fence = self.goal == Goal::Stop || (self.goal == Goal::Reset && !self.spent);
         // The ledger knows that this epoch has ended, so the reports are late.
-        let is_outdated =
-            epoch < ledger.last_epoch() || ledger.stopped.is_some() || ledger.is_resetting();
+        let is_outdated = ledger.has_ended(epoch);
         let latest = latest_lives(reports);
         let is_open =
             self.membership.is_write_quorum(|node| latest.contains(&node)) && !is_outdated;
@@ -280,7 +282,8 @@ impl Procedure {
         };
         match self.sources(ledger, reports) {
             // The fence will undo a salvage's lifts, and a disk may match after that.
-            Err(Obstacle::NoMatchingDisk) if !ledger.unvouched.is_empty() => {}
+            Err(Obstacle::NoMatchingDisk | Obstacle::UnprovenDisk)
+                if !ledger.unvouched.is_empty() => {}
             // The replicas that a stop needs are on their way back.
             Err(_)
                 if are_comparing_rolls(reports)
@@ -384,7 +387,7 @@ impl Procedure {
         let fingerprints = members.iter().map(|(_, report)| report.fingerprint);
         // Release 0.2 gives none, and what is copied from it is checked only by its digests.
         let recorded = expected.and(ledger.fingerprint_at_stop);
-        let given = Vec::from_iter(fingerprints.clone().filter(|&it| it != 0).chain(recorded));
+        let given = Vec::from_iter(fingerprints.filter(|&it| it != 0).chain(recorded));
         if given.iter().any(|&it| it != given[0]) {
             return Err(Obstacle::Interrupted);
         }
@@ -393,7 +396,13 @@ impl Procedure {
             ledger.lost_at_stop = replicas.map(|(_, report)| report.lost).min();
             ledger.epoch_at_stop = members.iter().map(|(_, report)| report.highest_epoch).max();
             ledger.stopped = Some(digest);
-            ledger.fingerprint_at_stop = fingerprints.min().filter(|&it| it != 0);
+            // Fewer may all have missed a write, and copied it from release 0.2 by its digests.
+            let has_given = |node| {
+                self.membership.is_replica(node)
+                    && members.iter().any(|it| it.0 == node && it.1.fingerprint != 0)
+            };
+            ledger.fingerprint_at_stop =
+                given.first().copied().filter(|_| self.membership.is_read_quorum(has_given));
             return Ok(Step::Done);
         }
         if self.goal == Goal::Reset && !std::mem::replace(&mut self.has_ended_epoch, true) {
@@ -462,7 +471,13 @@ impl Procedure {
                 // If each lacks some values, they may not be the same ones.
                 let whole = among(&matching, &|report| report.lost == 0);
                 let sources = whole.first().map_or(matching, |&node| vec![node]);
-                (!sources.is_empty()).then_some(sources).ok_or(Obstacle::NoMatchingDisk)
+                if !sources.is_empty() {
+                    Ok(sources)
+                } else if among(replicas, &|report| ledger.may_match_stop(report)).is_empty() {
+                    Err(Obstacle::NoMatchingDisk)
+                } else {
+                    Err(Obstacle::UnprovenDisk)
+                }
             }
             // A read quorum that has never forgotten holds every complete write.
             (Goal::Stop | Goal::Resume | Goal::Reset | Goal::Readmit, _) => {

@@ -134,6 +134,13 @@ impl Serving {
                 self.query(&key, version, size_bytes as usize)
             }
             Request::Store { record, .. } => {
+                // The reply says that this record or a higher one is on the disk.
+                if let Some(held) = self.table.newest(record.key())
+                    && !record.outranks(Some(held))
+                    && log.may_lack_records()
+                {
+                    self.logged = log.append(me.shard, Entry::Keep(held.clone()));
+                }
                 self.learn(&record, false, me.shard, log);
                 after = self.logged;
                 Answer::Stored { incarnation: me.incarnation, at_quota: self.quota.is_reached() }

@@ -32,6 +32,7 @@ struct Rig {
 struct Disk {
     appended: Cell<Position>,
     is_backlogged: bool,
+    may_lack_records: bool,
 }
 
 impl Log for Disk {
@@ -46,6 +47,10 @@ impl Log for Disk {
 
     fn is_backlogged(&self) -> bool {
         self.is_backlogged
+    }
+
+    fn may_lack_records(&self) -> bool {
+        self.may_lack_records
     }
 }
 

@@ -12,6 +12,18 @@ fn a_confirm_for_another_incarnation_is_refused_though_the_record_is_held() {
 }
 
 #[test]
+fn a_record_that_the_next_start_may_not_find_is_logged_again_before_a_store_is_answered() {
+    for (may_lack_records, counter) in [(false, 2), (true, 1), (true, 2), (true, 3)] {
+        let mut rig = Rig::serving(ME, &[record(2)]);
+        rig.disk.may_lack_records = may_lack_records;
+        let request = Request::Store { epoch: EPOCH, record: record(counter) };
+        let store = Message::Request { round: 1, shard: 0, membership: 0, request };
+        let after = rig.replica.receive(1, store, &rig.disk).unwrap().after;
+        assert_eq!([after, rig.disk.appended.get()], [may_lack_records.into(); 2]);
+    }
+}
+
+#[test]
 fn a_read_is_sent_only_the_records_that_it_could_return() {
     let mut rig = Rig::serving(ME, &[record(1)]);
     (2..=4).for_each(|counter| rig.store(&record(counter)));

@@ -6,5 +6,6 @@ mod hostile_folder;
 mod replacement;
 mod store;
 #[cfg(target_os = "linux")]
+mod swapped;
 mod unread;
 mod writing;

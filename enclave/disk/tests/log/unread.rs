@@ -5,7 +5,7 @@ use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 use std::sync::Arc;
 
-use pawl_core::{Entry, Key};
+use pawl_core::{Entry, Key, Log};
 use rustix::thread::{CapabilitySet, capabilities, set_capabilities};
 use tempfile::tempdir;
 
@@ -40,6 +40,18 @@ fn a_segment_that_was_unread_drops_older_records_unless_they_have_served_since()
         drop((compactor, store));
         assert_eq!(Store::open(state.path()).records().len(), usize::from(has_served));
     }
+}
+
+#[test]
+fn the_log_says_that_it_may_lack_records_until_it_has_been_written_afresh() {
+    let state = tempdir().unwrap();
+    Store::open(state.path()).write([0], 1);
+    log_alone(state.path(), 0, Entry::Clear);
+    let store = open_without(state.path(), &files(state.path())[1]);
+    assert!(store.log.may_lack_records());
+    assert!(!store.log.lacks_records(|| true) && store.log.may_lack_records());
+    let _compactor = store.compact();
+    wait_until(|| !store.log.may_lack_records());
 }
 
 fn assert_undoes_no_later_write(open_without: impl Fn(&Path, &Path) -> Arc<Store>) {

@@ -301,4 +301,8 @@ impl Log for LateLog {
     fn is_backlogged(&self) -> bool {
         self.0.get().is_none_or(DiskLog::is_backlogged)
     }
+
+    fn may_lack_records(&self) -> bool {
+        self.0.get().is_none_or(DiskLog::may_lack_records)
+    }
 }

@@ -222,6 +222,7 @@ impl World {
             Step::Blocked(Obstacle::Interrupted) => self.coverage.hit(Mark::ProcedureInterrupted),
             Step::Blocked(
                 obstacle @ (Obstacle::NoMatchingDisk
+                | Obstacle::UnprovenDisk
                 | Obstacle::WrittenSinceStop
                 | Obstacle::NotRemembered
                 | Obstacle::LostRegisters),

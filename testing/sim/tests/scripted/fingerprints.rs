@@ -40,28 +40,77 @@ fn a_recovery_fetches_the_writes_that_cancel() {
 }
 
 #[test]
-fn a_stop_in_which_release_0_2_had_a_part_is_resumed_from_its_disk() {
-    let mut shard = Script::serving(5, 4);
-    assert_eq!(operate_with(&mut shard, Stop, |report| report.fingerprint = 0), Step::Done);
+fn a_stop_in_which_no_read_quorum_has_fingerprints_is_resumed_from_a_disk_of_release_0_2() {
+    let (mut shard, old) = (Script::serving(5, 4), [A, B, C, D]);
+    assert_eq!(operate_with_old(&mut shard, Stop, &old), Step::Done);
     shard.restart(A, shard.disk(A));
     [B, C, D, E].into_iter().for_each(|node| shard.restart(node, EMPTY));
-    assert_eq!(operate_with(&mut shard, Resume, |report| report.fingerprint = 0), Step::Done);
+    assert_eq!(operate_with_old(&mut shard, Resume, &old), Step::Done);
     assert_eq!(shard.read(&[D, E]), value("old"));
+}
+
+#[test]
+fn a_resume_asks_for_an_upgrade_if_only_release_0_2_has_the_disk() {
+    let mut shard = Script::serving(5, 4);
+    assert_eq!(operate_with_old(&mut shard, Stop, &[A]), Step::Done);
+    shard.restart(A, shard.disk(A));
+    [B, C, D, E].into_iter().for_each(|node| shard.restart(node, EMPTY));
+    assert_eq!(operate_with_old(&mut shard, Resume, &[A]), Step::Blocked(Obstacle::UnprovenDisk));
+    assert_eq!(operate_with_old(&mut shard, Resume, &[B, C, D, E]), Step::Done);
+    assert_eq!(shard.read(&[D, E]), value("old"));
+}
+
+#[test]
+fn a_read_quorum_of_this_release_guards_a_stop_against_writes_that_cancel() {
+    assert_refuses_forged_disks_after_a_stop_with(&[A, B, C]);
+}
+
+/// A known issue, which journal/bug-digest-cancels.md describes.
+#[test]
+#[should_panic(expected = "forged disks were resumed")]
+fn so_does_a_stop_by_release_0_2() {
+    assert_refuses_forged_disks_after_a_stop_with(&ALL);
+}
+
+#[test]
+fn a_salvage_does_not_take_a_true_disk_for_a_copy_of_a_forged_one() {
+    let (mut shard, victims) = watched(|report| report.digest);
+    let whole = report(&shard, E).usage;
+    shard.restart(E, shard.disk(E));
+    [A, B, C, D].into_iter().for_each(|node| restart_without(&mut shard, node, &victims));
+
+    // Either end of the cut would do if the digests were believed, and the later is left out first.
+    shard.cuts = vec![(D, E), (E, D)];
+    assert_eq!(shard.operate(Goal::Salvage, &ALL), Step::Done);
+    assert_eq!(report(&shard, A).usage, whole);
 }
 
 #[test]
 fn members_that_gather_one_digest_and_two_fingerprints_record_no_stop() {
     let mut shard = Script::serving(5, 4);
-    let stop = operate_with(&mut shard, Stop, |report| report.fingerprint ^= 1);
+    let stop = operate_with(&mut shard, Stop, &[A], |report| report.fingerprint ^= 1);
     assert_eq!((stop, shard.ledger.stopped()), (Step::Blocked(Obstacle::Interrupted), None));
 }
 
-/// Runs a command, with this change to each of A's reports.
-fn operate_with(shard: &mut Script, goal: Goal, change: fn(&mut Report)) -> Step {
+fn assert_refuses_forged_disks_after_a_stop_with(old: &[NodeId]) {
+    let (mut shard, victims) = watched(|report| report.digest);
+    assert_eq!(operate_with_old(&mut shard, Stop, old), Step::Done);
+    ALL.into_iter().for_each(|node| restart_without(&mut shard, node, &victims));
+    let resume = shard.operate(Resume, &ALL);
+    assert_ne!(resume, Step::Done, "forged disks were resumed");
+    assert_eq!(resume, Step::Blocked(Obstacle::NoMatchingDisk));
+}
+
+fn operate_with_old(shard: &mut Script, goal: Goal, old: &[NodeId]) -> Step {
+    operate_with(shard, goal, old, |report| report.fingerprint = 0)
+}
+
+/// Runs a command, with this change to each report of `nodes`.
+fn operate_with(shard: &mut Script, goal: Goal, nodes: &[NodeId], change: fn(&mut Report)) -> Step {
     let mut procedure = shard.procedure(goal);
     for _ in 0..20 {
         let mut reports = shard.reports(&ALL);
-        change(&mut reports[0].1);
+        nodes.iter().for_each(|&node| change(&mut reports[usize::from(node)].1));
         match procedure.step(&mut shard.ledger, &reports) {
             Step::Send(orders) => shard.obey(&orders, &ALL),
             end => return end,

@@ -93,6 +93,31 @@ fn a_ledger_that_shares_an_epoch_with_another_copy_neither_stops_nor_overwrites_
 }
 
 #[test]
+fn a_ledger_with_no_stop_on_record_loses_no_write_of_an_epoch_that_it_takes_for_its_own() {
+    for goals in [&[Resume, Stop, Resume][..], &[Salvage]] {
+        let mut shard = Script::serving(5, 4);
+        assert_eq!(shard.operate(Stop, &ALL), Step::Done);
+        let backup = shard.ledger.clone();
+        assert_eq!(shard.operate(Resume, &ALL), Step::Done);
+        // E stays in the epoch that this ledger opened, out of the other's sight.
+        shard.roll_back(&[A, B, C, D], &shard.disks());
+        let main = std::mem::replace(&mut shard.ledger, backup);
+        assert_eq!(shard.operate(Resume, &[A, B, C, D]), Step::Done);
+        assert_eq!(shard.write(0, "new", &[A, B, C, D]), WRITTEN);
+        assert_eq!(shard.read(&[E, A]), value("new"));
+
+        let other = std::mem::replace(&mut shard.ledger, main);
+        if goals == [Salvage] {
+            shard.roll_back(&ALL, &shard.disks());
+        }
+        goals.iter().for_each(|&goal| assert_eq!(shard.operate(goal, &ALL), Step::Done));
+        assert_eq!(shard.read(&[E, A]), value("new"));
+        shard.ledger = other;
+        assert_eq!(shard.operate(Stop, &ALL), OLD);
+    }
+}
+
+#[test]
 fn a_record_that_recovery_has_dropped_is_no_write_since_the_stop() {
     let mut shard = Script::serving(5, 4);
     shard.operate(Stop, &ALL);

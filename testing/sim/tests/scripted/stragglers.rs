@@ -1,7 +1,7 @@
 //! The operator's commands, when one member is slow, silent or cut off.
 
 use pawl_core::Goal::{Resume, Salvage, Stop};
-use pawl_core::{Entry, NodeId, Obstacle, Procedure, Record, Standing, Step, Tag};
+use pawl_core::{Entry, NodeId, Obstacle, Procedure, Pull, Record, Standing, Step, Tag};
 use pawl_sim::script::*;
 
 use crate::{WRITTEN, value};
@@ -112,6 +112,34 @@ fn a_salvage_does_without_a_disk_that_hangs_while_it_is_read() {
     salvage.set_failing_disks([E]);
     assert_eq!(shard.carry_on(&mut salvage, &ALL), Step::Done);
     assert_eq!(shard.write(0, "new", &[A, B, C, D]), WRITTEN);
+}
+
+#[test]
+fn the_members_that_a_vouch_has_missed_follow_two_that_it_reached_and_fetch_nothing() {
+    let mut shard = vouched_only_to_a_and_b();
+    shard.pulls.clear();
+    shard.connect(&ALL);
+    assert!(ALL.iter().all(|&node| shard.is_serving(node)));
+    assert!(shard.pulls.iter().all(|pull| !matches!(pull, Pull::Fetch { .. })));
+}
+
+#[test]
+fn they_keep_their_claim_to_the_vouch_if_one_of_the_two_crashes_first() {
+    let mut shard = vouched_only_to_a_and_b();
+    shard.restart(A, shard.disk(A));
+    shard.wait(10_000_000);
+    shard.connect(&ALL);
+    assert_eq!(shard.operate(Resume, &ALL), Step::Done);
+    assert_eq!(shard.read(&[A, E]), value("old"));
+}
+
+fn vouched_only_to_a_and_b() -> Script {
+    let mut shard = Script::serving(5, 4);
+    assert_eq!(shard.operate(Stop, &ALL), Step::Done);
+    shard.roll_back(&ALL, &shard.disks());
+    let vouch = shard.withhold_vouch(&mut shard.procedure(Resume), &ALL);
+    shard.obey(&vouch, &[A, B]);
+    shard
 }
 
 /// A node answers no survey while it holds a shard's lock.

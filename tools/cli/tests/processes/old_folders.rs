@@ -44,6 +44,28 @@ fn a_backup_from_the_last_stop_neither_stops_nor_resumes_until_the_newest_is_giv
 }
 
 #[test]
+fn a_resume_says_that_another_copy_has_reopened_what_it_stopped() {
+    let cluster = launch();
+    assert_eq!(ask(&mut connect(&cluster, 0), "SET key retired"), "OK");
+    stop_and_start(&cluster);
+    let backup = fs::read(ledgers(&cluster)).unwrap();
+    succeeds(&cluster, "resume");
+    stop_and_start(&cluster);
+    let main = fs::read(ledgers(&cluster)).unwrap();
+    fs::write(ledgers(&cluster), backup).unwrap();
+    succeeds(&cluster, "resume");
+    heals(&mut connect(&cluster, 0), "SET key current", "OK");
+
+    fs::write(ledgers(&cluster), main).unwrap();
+    assert_says(&fails(&cluster, "resume"), "another copy of the operator's folder has been used");
+    cluster.kill(&ALL);
+    start(&cluster, &ALL);
+    eventually("a halt", || cluster.status().unwrap().shards_in(ShardState::Halted).len() == 4);
+    succeeds(&cluster, "salvage --despite-stop --yes");
+    heals(&mut connect(&cluster, 4), "GET key", "current");
+}
+
+#[test]
 fn a_backup_from_before_the_option_does_not_turn_clone_safety_off() {
     let cluster = launch();
     succeeds(&cluster, "require-format");

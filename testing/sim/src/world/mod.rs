@@ -1,6 +1,7 @@
 //! One seeded run: a cluster, its clients, its operator, and a host that is out to break it.
 
 mod backups;
+mod buried_versions;
 mod calm;
 mod clients;
 mod clones;
@@ -23,6 +24,7 @@ use pawl_core::{
     Key, Membership, Micros, NodeId, Report, Settings, ShardId, ShardState, Ticket, serving_peers,
 };
 
+use self::buried_versions::Lifts;
 use self::clones::Ghost;
 use self::direct::{Caller, Client, ClientEvent};
 use self::events::Event;
@@ -77,6 +79,7 @@ struct World {
     old_reports: Vec<Vec<(NodeId, Report)>>,
     operator: Operator,
     oracle: Oracle,
+    lifts: Lifts,
     coverage: Coverage,
     is_calm: bool,
     is_traced: bool,
@@ -102,6 +105,7 @@ impl World {
             old_reports: vec![Vec::new(); plan.shards],
             operator: Operator::new(&plan),
             oracle: Oracle::new(&settings, &plan),
+            lifts: Lifts::default(),
             agenda: Agenda::default(),
             coverage: Coverage::default(),
             is_calm: false,

@@ -117,6 +117,9 @@ impl World {
             Message::Request { request: Request::Compare { .. }, .. } => {
                 self.coverage.hit(Mark::Compared)
             }
+            Message::Request { request: Request::Store { record, .. }, .. } => {
+                self.lifts.on_store(record)
+            }
             Message::Retract { .. } => self.coverage.hit(Mark::Retracted),
             Message::Page { page: Some(Page::Found { records, .. }), .. } => {
                 let is_higher =

@@ -113,6 +113,7 @@ impl World {
             self.coverage.hit(if was_cut_short { Mark::ResetTurnedUp } else { Mark::Reset });
             self.coverage.add(Mark::ResetInAMove, self.membership(shard).moving().is_some().into());
         }
+        self.assert_no_version_is_buried(id, shard, ballot);
     }
 
     /// The mildest command that may bring back a shard which waits for the operator.
@@ -257,6 +258,9 @@ impl World {
             Action::Gather { sources, .. } if gathering.is_none_or(|(last, _)| last < ballot) => {
                 if !matches!(goal, Goal::Init | Goal::Salvage) && !was_stopped {
                     self.assert_gathering_drops_no_value(shard, ballot, sources);
+                }
+                if goal == Goal::Salvage {
+                    self.note_salvaged_disks(orders);
                 }
                 let membership = self.membership(shard);
                 let is_true = |id: NodeId| {

@@ -178,3 +178,4 @@ The README lists [those that are still open](../README.md#known-issues), and the
 - [Clients still trust a retired node's certificate](bug-retired-certificate-trusted.md): still open.
 - [In a halt, a connection that is older than a reset is told to try again](bug-old-connection-in-a-halt.md): still open.
 - [In the simulator, a write that the library called refused was stored](bug-late-refusal-of-a-floor.md): the simulator sent a call by the wrong connection.
+- [In the simulator, late reports made a stop call the newest ledger old](bug-late-reports-look-like-a-fork.md): the simulator demanded too much.

@@ -210,9 +210,10 @@ impl World {
             Step::Done if goal == Goal::Reset => self.oracle.assert_reset_took_effect(shard),
             Step::Done | Step::Blocked(Obstacle::NoWriteQuorum | Obstacle::Stopped) => {}
             Step::Blocked(Obstacle::FailingDisks | Obstacle::Resetting) => {}
-            Step::Blocked(Obstacle::OldLedger) => {
-                panic!("the newest ledger was taken for an old one")
-            }
+            Step::Blocked(Obstacle::OldLedger) => assert!(
+                was_stopped && self.is_misled_by_late_reports(shard, procedure, reports),
+                "the newest ledger was taken for an old one"
+            ),
             Step::Blocked(Obstacle::NotAdmitted) => {
                 self.desk(shard).stronger_remedy = Some(Goal::Readmit)
             }
@@ -232,6 +233,24 @@ impl World {
                     matches!(goal, Goal::Resume | Goal::Readmit).then_some(Goal::Salvage);
             }
         }
+    }
+
+    /// A real command is never shown a report from before it began. Here it may be, and members that seem to
+    /// serve after a stop are just what a forked ledger would be shown. Without those it must not be refused so.
+    fn is_misled_by_late_reports(
+        &mut self,
+        shard: ShardId,
+        mut procedure: Box<Procedure>,
+        reports: &[(NodeId, Report)],
+    ) -> bool {
+        let is_late = |it: &(NodeId, Report)| {
+            it.1.standing.serving_epoch().is_some()
+                && self.old_reports[usize::from(shard)].contains(it)
+        };
+        let timely = Vec::from_iter(reports.iter().filter(|it| !is_late(it)).copied());
+        let mut ledger = self.desk(shard).ledger.clone();
+        !reports.iter().any(|(_, report)| ledger.is_behind(report))
+            && !matches!(procedure.step(&mut ledger, &timely), Step::Blocked(Obstacle::OldLedger))
     }
 
     /// Works out what the operator cannot: whether a salvage is within the static bound.

@@ -177,7 +177,6 @@ The README lists [those that are still open](../README.md#known-issues), and the
 - [`pawl status` exits with 0 when no write quorum has room](bug-status-passes-without-room.md): still open.
 - [Clients still trust a retired node's certificate](bug-retired-certificate-trusted.md): still open.
 - [In a halt, a connection that is older than a reset is told to try again](bug-old-connection-in-a-halt.md): still open.
-- [A write that the library called refused was stored](bug-late-refusal-of-a-floor.md): still open, and seen only in the simulator.
 - [A salvage that was cut short overwrote the right disks](bug-cut-short-salvage-buries-rival.md).
 - [A salvage's listing counted as no progress](bug-listing-is-no-progress.md).
 - [A salvage waited for a disk that hung](bug-salvage-waits-for-hung-disk.md).

@@ -175,6 +175,7 @@ The README lists [those that are still open](../README.md#known-issues), and the
 - [The rewrite after an unread segment jams a disk that has little room](bug-rewrite-jams-tight-disk.md).
 - [A node can miss that it is cut off, and keep its clients](bug-cut-off-node-keeps-clients.md): still open.
 - [`pawl status` exits with 0 when no write quorum has room](bug-status-passes-without-room.md): still open.
-- [Clients still trust a retired node's certificate](bug-retired-certificate-trusted.md): still open.
+- [Clients still trusted a retired node's certificate](bug-retired-certificate-trusted.md): nothing revoked one. It is open for stock clients and certificates of 0.2.0.
 - [In a halt, a connection that is older than a reset is told to try again](bug-old-connection-in-a-halt.md): still open.
 - [A write that the library called refused was stored](bug-late-refusal-of-a-floor.md): still open, and seen only in the simulator.
+- [Key exchanges took their secrets from the operating system](bug-secrets-from-the-host.md): the host could have chosen them.

@@ -1,11 +1,19 @@
-# Clients still trust a retired node's certificate
+# Clients still trusted a retired node's certificate
 
-**Found by** a reading of the code. It is open.
+**Who found it.** A reading of the code.
 
-**How it shows.** A node is retired while it is off. Its host starts it again, out of its peers' reach. A stock client accepts its certificate, and logs in.
+**How it showed.** A node was retired while it was off. Its host started it again, out of its peers' reach. A stock client accepted its certificate, and logged in. Whoever took the key from a discarded machine could have given any answer.
 
-**The cause.** A stock client checks only that the cluster's authority signed the certificate, and nothing revokes one. [The threat model](../docs/threat-model.md#a-cluster-that-changes) says what such a node can and cannot do.
+**What caused it.** A client checked only that the cluster's authority had signed the certificate, and nothing revoked one.
 
-**Why it is open.** Stock clients would have to fetch a list of revoked certificates, or be given a new authority after each retirement.
+**How it was fixed.** A list of revoked certificates would not do, since `redis-cli` and the redis crate take none. A new authority would need a new certificate on every node at once.
+But TLS libraries obey the name constraints of the authority that they trust. So each certificate now has a name that is its node's alone, and `pawl retire` writes `clients/ca.pem` again, with the same key, and with that name excluded.
+The library and the proxy also refuse the node's key, which `clients/cluster.json` now lists. They read that file for each connection, and resume no session.
 
-**The test.** [`retired_certificate_trusted`](../testing/bugs/retired_certificate_trusted.py) is expected to show it. In its control the host starts a node of another cluster, and the client refuses that.
+**What that cost.** Clients must be given the two files after a retirement. One that keeps the old files works as before, and trusts the retired node. The library reads one more small file for each connection.
+
+**Which test shows it.** The tests with `retired_nodes` in their names, in `testing/clients/test_impostor.py`, put the retired key in the host's own server and try each documented client against it.
+`a_running_client_refuses_a_retired_node_once_its_folder_says_so` is in `tools/plan/tests/plan/tls.rs`.
+
+**What is still open.** A certificate that release 0.2.0 issued has no name of its own, so stock clients cannot be told to refuse it. `pawl retire` says so. Excluding its host's name would also shut out any node that has that name among its own,
+now or later, and the operator's folder does not record those names. Such clients are safe behind the proxy. `test_redis_cli_refuses_a_retired_nodes_certificate_of_release_0_2` is expected to fail.

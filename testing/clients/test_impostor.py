@@ -4,6 +4,7 @@ The documented clients must refuse it. The controls at the end show that others 
 """
 
 import asyncio
+import base64
 import json
 import re
 import shlex
@@ -12,6 +13,7 @@ import subprocess
 import sys
 import time
 from contextlib import contextmanager
+from types import SimpleNamespace
 
 import pytest
 import redis
@@ -117,6 +119,73 @@ def test_a_library_that_follows_the_slot_map(misdirected, library):
 def test_redis_asyncio_still_reaches_the_real_nodes(secure, mode):
     with Driver("redis.asyncio", secure, mode) as send:
         assert all(send("SET", key, "value") == "OK" for key in KEYS)
+
+
+@pytest.fixture(scope="module")
+def retirement(tmp_path_factory):
+    """A cluster that has retired node 5, whose host has taken the key from it."""
+    folder = tmp_path_factory.mktemp("retirement")
+    with Cluster(folder, secure=True, nodes=6) as cluster:
+        old_ca, node = shutil.copy(cluster.ca, folder / "old-ca.pem"), cluster.dir / "node-5"
+        cluster.pawl("retire", "--node", 5, "--yes")
+        cluster.ports.pop()
+        key = save_key(node / "enclave.json", "client_key", folder)
+        yield SimpleNamespace(cluster=cluster, old_ca=str(old_ca), certificate=node / "certificate.pem", key=key)
+
+
+@pytest.fixture
+def nameless(retirement, tmp_path):
+    """An impostor with the retired key, and a certificate for it such as release 0.2 issued."""
+    cluster, certificate = retirement.cluster, tmp_path / "nameless.pem"
+    run(
+        *["openssl", "req", "-x509", "-subj", "/CN=Pawl node", "-key", retirement.key, "-out", certificate],
+        *["-CA", retirement.old_ca, "-CAkey", save_key(cluster.dir / "operator/keys.json", "client_ca_key", tmp_path)],
+        *["-addext", "basicConstraints=CA:FALSE", "-addext", "subjectAltName=IP:127.0.0.1,DNS:localhost"],
+    )
+    return Impostor(SimpleNamespace(certificate=certificate, key=retirement.key), cluster)
+
+
+def save_key(file, field, folder):
+    text = base64.encodebytes(bytes.fromhex(json.loads(file.read_text())[field])).decode()
+    (folder / field).write_text(f"-----BEGIN PRIVATE KEY-----\n{text}-----END PRIVATE KEY-----\n")
+    return folder / field
+
+
+@pytest.mark.parametrize("library", TLS_LIBRARIES)
+def test_a_library_refuses_a_retired_nodes_key_and_still_reaches_the_others(retirement, library):
+    cluster, impostor = retirement.cluster, Impostor(retirement, retirement.cluster)
+    with refused(impostor), Driver(library, cluster, "plain", ports=[impostor.port]) as send:
+        send.submit("GET", "key")
+        impostor.wait_for_client()
+    with Driver(library, cluster, "cluster") as send:
+        assert all(send("SET", key, "value") == "OK" for key in KEYS)
+
+
+def test_redis_cli_and_pawl_refuse_a_retired_nodes_key(retirement):
+    cluster = retirement.cluster
+    assert attempt("redis-cli", "-e", "-p", cluster.ports[0], *cluster.login(), "PING")
+    with refused(impostor := Impostor(retirement, cluster)):
+        attempt("redis-cli", "-p", impostor.port, *cluster.login(), "PING")
+    with refused(impostor := Impostor(retirement, cluster)):
+        assert not own_command("get key", cluster.dir, impostor)
+
+
+def test_pawl_refuses_a_retired_nodes_certificate_of_release_0_2(retirement, nameless):
+    with refused(nameless):
+        assert not own_command("get key", retirement.cluster.dir, nameless)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it has no name that the authority could exclude")
+def test_redis_cli_refuses_a_retired_nodes_certificate_of_release_0_2(retirement, nameless):
+    with refused(nameless):
+        attempt("redis-cli", "-p", nameless.port, *retirement.cluster.login(), "PING")
+
+
+def test_control_a_client_with_the_authoritys_old_certificate_accepts_a_retired_nodes_key(retirement):
+    cluster, impostor = retirement.cluster, Impostor(retirement, retirement.cluster)
+    login = [retirement.old_ca if word == cluster.ca else word for word in cluster.login()]
+    with accepted(impostor, cluster.password("writer")):
+        assert attempt("redis-cli", "-p", impostor.port, *login, "PING")
 
 
 def test_the_settings_in_the_guide_are_those_of_the_tested_programs():

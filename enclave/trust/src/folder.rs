@@ -75,9 +75,10 @@ impl NodeFolder {
             return Err(Error::malformed(dir.join(ENCLAVE), reason));
         }
 
-        let planned = Verified::<Access>::load(&dir.join(ACCESS), &authority)?;
-        let saved =
-            Verified::load_saved(&state_dir.join(ACCESS), &authority, || Ok(enclave.digest_key()));
+        let load = |dir: &Path| {
+            Verified::load_saved(&dir.join(ACCESS), &authority, || Ok(enclave.digest_key()))
+        };
+        let (planned, saved) = (load(dir)?, load(&state_dir));
         let access = saved.ok().filter(|saved| saved.serial > planned.serial);
 
         let Addresses { listen, nodes } = Addresses::load(dir)?;
@@ -130,7 +131,8 @@ impl NodeFolder {
         {
             return Ok(());
         }
-        self.remember(ACCESS, &access.to_sealed_json(&*self.enclave))
+        let sealed = access.seal(&self.enclave.digest_key(), self.enclave.random());
+        self.remember(ACCESS, &files::to_json(&sealed))
     }
 
     /// The serial of the list that need not be saved. Release 0.2 saved its lists in the clear, and

@@ -28,5 +28,6 @@ pub use folder::NodeFolder;
 pub use keys::{ClusterId, PrivateKey, PublicKey};
 pub use manifest::{Amendment, Manifest, Member};
 pub use roster::Roster;
+pub use saved_access::SealedAccess;
 pub use signed::{Authority, BadSignature, Signable, Signed, Verified};
 pub use tls::{Identity, PeerTls};

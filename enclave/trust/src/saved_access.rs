@@ -1,4 +1,4 @@
-//! The list of users as a node saves it. Its prefixes are parts of keys, so it is sealed.
+//! The list of users as a host may see it. Its prefixes are parts of keys, so it is sealed.
 //!
 //! The key comes from the digest key, and not from the node's own, so that an operator who has lost
 //! the newest list can still take it from a node's disk.
@@ -8,10 +8,11 @@ use std::path::Path;
 use ring::aead::{Aad, CHACHA20_POLY1305, LessSafeKey, Nonce, UnboundKey};
 use serde::{Deserialize, Serialize};
 
-use crate::{Access, Authority, Enclave, Error, Signed, Verified, files};
+use crate::{Access, Authority, Error, Signed, Verified, files};
 
+/// [`Verified::load_saved`] reads a file that has these fields, whatever others it has.
 #[derive(Serialize, Deserialize)]
-struct Sealed {
+pub struct SealedAccess {
     /// Drawn anew each time, so no key is used twice and the nonce may be constant.
     #[serde(with = "hex")]
     salt: [u8; 32],
@@ -26,7 +27,7 @@ impl Verified<Access> {
         authority: &Authority,
         digest_key: impl FnOnce() -> Result<[u8; 32], Error>,
     ) -> Result<Verified<Access>, Error> {
-        let Ok(Sealed { salt, mut sealed }) = files::read_json(path) else {
+        let Ok(SealedAccess { salt, mut sealed }) = files::read_json(path) else {
             return Verified::load(path, authority);
         };
         let opened = key(&digest_key()?, &salt).open_in_place(nonce(), Aad::empty(), &mut sealed);
@@ -37,13 +38,13 @@ impl Verified<Access> {
         signed.verify(authority).map_err(|cause| Error::Untrusted { path: path.into(), cause })
     }
 
-    pub(crate) fn to_sealed_json(&self, enclave: &(dyn Enclave + 'static)) -> String {
-        let (salt, mut sealed) =
-            (enclave.random(), borsh::to_vec(self.signed()).expect("plain data serialises"));
-        key(&enclave.digest_key(), &salt)
+    /// `salt` must be freshly drawn at random.
+    pub fn seal(&self, digest_key: &[u8; 32], salt: [u8; 32]) -> SealedAccess {
+        let mut sealed = borsh::to_vec(self.signed()).expect("plain data serialises");
+        key(digest_key, &salt)
             .seal_in_place_append_tag(nonce(), Aad::empty(), &mut sealed)
             .expect("a list is far shorter than the cipher's limit");
-        files::to_json(&Sealed { salt, sealed })
+        SealedAccess { salt, sealed }
     }
 }
 

@@ -12,8 +12,11 @@ use pawl_trust::{
     Address, Addresses, Authority, ClusterId, Error, Manifest, PrivateKey, PublicKey,
 };
 use ring::signature::{Ed25519KeyPair, KeyPair};
+use rustls::client::{Resumption, WebPkiServerVerifier};
 use rustls::{ClientConfig, ClientConnection, RootCertStore, pki_types::ServerName};
 use serde::{Deserialize, Serialize};
+
+use crate::retired::RefusingRetired;
 
 /// Where `pawl dev` keeps its cluster, and so where commands look if they are given no `--dir`.
 pub const DEFAULT_DIR: &str = "pawl-dev";
@@ -47,6 +50,9 @@ pub struct ClusterFile {
     pub addresses: Vec<Address>,
     #[serde(default)]
     pub retired: Vec<NodeId>,
+    /// The public keys that their certificates have, in hexadecimal.
+    #[serde(default)]
+    pub retired_keys: Vec<String>,
 }
 
 impl ClientSettings {
@@ -62,7 +68,7 @@ impl ClientSettings {
         let (password_file, mut tls, mut password) = (password_file(dir, user), None, None);
         if !insecure_clients {
             password = Some(read_password(&password_file)?);
-            tls = Some(client_config(&dir.join(CLIENT_CA))?);
+            tls = Some(client_config(dir)?);
         }
         let user = user.to_owned();
         Ok(ClientSettings { addresses, retired, tls, user, password, password_file })
@@ -78,6 +84,10 @@ impl ClientSettings {
 }
 
 impl ClusterFile {
+    pub(crate) fn load(dir: &Path) -> Result<ClusterFile, Error> {
+        files::read_json(&dir.join(CLIENT_CLUSTER))
+    }
+
     pub fn save(&self, dir: &Path) -> Result<(), Error> {
         files::write(&dir.join(CLIENT_CLUSTER), &files::to_json(self), Visibility::Public)
     }
@@ -95,8 +105,8 @@ pub(crate) fn read_cluster(dir: &Path) -> Result<Cluster, Error> {
         Err(Error::Missing { .. }) => None,
         loaded => Some(loaded?.nodes.into_iter().map(|node| node.client).collect()),
     };
-    match (files::read_json(&dir.join(CLIENT_CLUSTER)), edited) {
-        (Ok(ClusterFile { insecure_clients, addresses, retired }), edited) => {
+    match (ClusterFile::load(dir), edited) {
+        (Ok(ClusterFile { insecure_clients, addresses, retired, .. }), edited) => {
             let all = (0..).zip(edited.unwrap_or(addresses));
             let active = all.filter(|(node, _)| !retired.contains(node));
             let addresses = active.map(|(_, address)| address).collect();
@@ -115,13 +125,18 @@ pub fn password_file(dir: &Path, user: &str) -> PathBuf {
     dir.join(CLIENTS).join(format!("{user}.password"))
 }
 
-fn client_config(authority: &Path) -> Result<Arc<ClientConfig>, Error> {
-    let mut roots = RootCertStore::empty();
-    roots.add(read_certificate(authority)?).map_err(|cause| Error::malformed(authority, cause))?;
-    let config = ClientConfig::builder_with_provider(PROVIDER.clone())
+fn client_config(dir: &Path) -> Result<Arc<ClientConfig>, Error> {
+    let (path, mut roots) = (&dir.join(CLIENT_CA), RootCertStore::empty());
+    roots.add(read_certificate(path)?).map_err(|cause| Error::malformed(path, cause))?;
+    let authority = WebPkiServerVerifier::builder_with_provider(roots.into(), PROVIDER.clone());
+    let authority = authority.build().map_err(|cause| Error::malformed(path, cause))?;
+    let mut config = ClientConfig::builder_with_provider(PROVIDER.clone())
         .with_protocol_versions(VERSIONS)?
-        .with_root_certificates(roots)
+        .dangerous()
+        .with_custom_certificate_verifier(Arc::new(RefusingRetired::new(authority, dir)))
         .with_no_client_auth();
+    // A session that is resumed shows no certificate, and so could outlast its node's retirement.
+    config.resumption = Resumption::disabled();
     Ok(Arc::new(config))
 }
 

@@ -27,6 +27,7 @@ mod error;
 pub mod folder;
 mod link;
 mod refresh;
+mod retired;
 
 pub use blocking::Blocking;
 pub use client::{Client, Pending, Register, Stats};

@@ -1,12 +1,20 @@
 //! The cluster's own certificate authority, and the certificates that nodes show to clients.
 //! The keys are P-256, which more TLS libraries accept in a certificate than Ed25519.
+//!
+//! Few Redis clients can be given a list of revoked certificates, but their TLS libraries obey an
+//! authority's name constraints. So each certificate has a name that is its node's alone, and the
+//! authority's certificate excludes the names of retired nodes. Its key stays, and so do the other
+//! nodes' certificates.
 
 use std::collections::BTreeSet;
+use std::fmt;
 
+use pawl_core::NodeId;
 use pawl_trust::{ClusterId, Error, PrivateKey};
 use rcgen::{
-    BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair,
-    KeyUsagePurpose, PKCS_ECDSA_P256_SHA256, PublicKeyData, SignatureAlgorithm,
+    BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose, GeneralSubtree, IsCa,
+    Issuer, KeyPair, KeyUsagePurpose, NameConstraints, PKCS_ECDSA_P256_SHA256, PublicKeyData,
+    SignatureAlgorithm,
 };
 use serde::{Deserialize, Serialize};
 
@@ -18,7 +26,7 @@ pub struct CertificateAuthority {
 }
 
 /// The public half of the key that a node shows to clients.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct SubjectKey(#[serde(with = "hex")] Vec<u8>);
 
 pub fn generate_key() -> Result<(PrivateKey, SubjectKey), Error> {
@@ -37,15 +45,26 @@ impl CertificateAuthority {
         })
     }
 
-    /// The PEM certificate that clients trust.
-    pub fn root(&self) -> Result<String, Error> {
-        Ok(self.params.self_signed(&self.key).map_err(failure)?.pem())
+    /// The PEM certificate that clients trust. It vouches for no certificate of these nodes.
+    pub fn root(&self, retired: &[NodeId]) -> Result<String, Error> {
+        let names = retired.iter().map(|&node| GeneralSubtree::DnsName(name_of(node)));
+        let mut params = self.params.clone();
+        params.name_constraints = (!retired.is_empty()).then(|| NameConstraints {
+            permitted_subtrees: Vec::new(),
+            excluded_subtrees: names.collect(),
+        });
+        Ok(params.self_signed(&self.key).map_err(failure)?.pem())
     }
 
     /// A PEM certificate that is good for these hosts and for loopback.
-    pub fn issue(&self, subject: &SubjectKey, hosts: &[&str]) -> Result<String, Error> {
+    pub fn issue(
+        &self,
+        node: NodeId,
+        subject: &SubjectKey,
+        hosts: &[&str],
+    ) -> Result<String, Error> {
         let names: BTreeSet<_> = hosts.iter().chain(&["localhost", "127.0.0.1", "::1"]).collect();
-        let names = names.into_iter().map(|name| name.to_string()).collect();
+        let names = names.into_iter().map(|name| name.to_string()).chain([name_of(node)]).collect();
         let mut params = params("Pawl node".into(), names)?;
         params.is_ca = IsCa::ExplicitNoCa;
         params.key_usages = vec![KeyUsagePurpose::DigitalSignature];
@@ -67,6 +86,17 @@ impl PublicKeyData for SubjectKey {
     fn algorithm(&self) -> &'static SignatureAlgorithm {
         &PKCS_ECDSA_P256_SHA256
     }
+}
+
+impl fmt::Display for SubjectKey {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(&hex::encode(&self.0))
+    }
+}
+
+/// No machine has a name under `invalid` (RFC 6761).
+fn name_of(node: NodeId) -> String {
+    format!("node-{node}.pawl.invalid")
 }
 
 /// rcgen's default dates span centuries. They are kept: a key lasts as long as its cluster.

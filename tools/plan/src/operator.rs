@@ -12,16 +12,16 @@ use pawl_core::NodeId;
 use pawl_trust::files::{self, Visibility};
 use pawl_trust::tls::PROVIDER;
 use pawl_trust::{
-    Access, Addresses, ClusterId, EnclaveFile, Error, Manifest, PrivateKey, Role, Roster, Signable,
-    Signed, Verified,
+    Access, Addresses, ClusterId, EnclaveFile, Error, Manifest, PrivateKey, Role, Roster,
+    SealedAccess, Signable, Signed, Verified,
 };
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use crate::certificates::{CertificateAuthority, SubjectKey};
 use crate::folder::{
-    ACCESS, CERTIFICATE, ClusterFile, ENCLAVE, MANIFEST, OBSERVER, OBSERVER_KEY, OPERATOR,
-    OPERATOR_KEYS, node_dir, password_file,
+    ACCESS, CERTIFICATE, CLIENT_CA, ClusterFile, ENCLAVE, MANIFEST, OBSERVER, OBSERVER_KEY,
+    OPERATOR, OPERATOR_KEYS, node_dir, password_file,
 };
 use crate::keys::{self, Signer};
 use crate::observer::ObserverKey;
@@ -76,6 +76,16 @@ pub(crate) struct Options {
     /// Release 0.2 did not plan this cluster, so no node has been left running that release.
     #[serde(default)]
     pub began_with_leases: bool,
+}
+
+#[derive(Serialize)]
+struct InstalledAccess {
+    /// Release 0.2 starts only from a list in the clear. This one lets nobody in, and any other replaces it.
+    #[serde(flatten)]
+    blank: Signed<Access>,
+    /// `None` in a folder of release 0.1 that lacks the key. The node then learns the list from its peers.
+    #[serde(flatten)]
+    sealed: Option<SealedAccess>,
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -274,19 +284,16 @@ impl OperatorFolder {
     /// Writes `node-I/certificate.pem` for a node that has moved, and returns its path.
     pub fn reissue_certificate(&self, node: NodeId, hosts: &[&str]) -> Result<PathBuf, Error> {
         hosts.iter().try_for_each(|host| check_host(host.strip_prefix("*.").unwrap_or(host)))?;
-        let added: AddedNodes = self.read_record(ADDED_NODES)?.unwrap_or_default();
-        let subject = self.keys.certified_keys.get(usize::from(node));
-        let subject = subject.or(added.certified_keys.get(&node.to_string()));
+        let subject = self.certified_key(node)?;
         let subject = subject.ok_or_else(|| Error::Request(format!("there is no node {node}")))?;
-        let issuer = CertificateAuthority::new(self.keys.cluster, &self.keys.client_ca_key)?;
         let dir = node_dir(&self.dir, node);
         files::create_dir(&dir, Visibility::Public)?;
         let path = dir.join(CERTIFICATE);
-        files::write(&path, &issuer.issue(subject, hosts)?, Visibility::Public)?;
+        files::write(&path, &self.issuer()?.issue(node, &subject, hosts)?, Visibility::Public)?;
         Ok(path)
     }
 
-    /// Brings `clients/cluster.json` up to the manifest, and lists the added nodes in each
+    /// Brings the `clients` folder up to the manifest, and lists the added nodes in each
     /// `addresses.toml` that is here. What those list already may have been edited, and is kept.
     pub fn publish_addresses(&self) -> Result<(), Error> {
         let _turn = self.take_turn()?;
@@ -298,12 +305,39 @@ impl OperatorFolder {
             listed.nodes.extend(self.addresses.iter().skip(known).cloned());
             if listed.nodes.len() > known { listed.save(dir) } else { Ok(()) }
         })?;
+        // Another command may have retired a node since this one began.
+        let latest = Manifest::load(&self.dir.join(MANIFEST), &self.authority)?;
+        let retired = Vec::from_iter(latest.node_ids().filter(|&it| latest.is_retired(it)));
+        let mut retired_keys = Vec::new();
+        for &node in &retired {
+            retired_keys.extend(self.certified_key(node)?.map(|key| key.to_string()));
+        }
+        if !retired.is_empty() {
+            let root = self.issuer()?.root(&retired)?;
+            files::write(&self.dir.join(CLIENT_CA), &root, Visibility::Public)?;
+        }
         let file = ClusterFile {
             insecure_clients: self.manifest.insecure_clients,
             addresses: self.addresses.iter().map(|node| node.client.clone()).collect(),
-            retired: self.manifest.node_ids().filter(|&it| self.manifest.is_retired(it)).collect(),
+            retired,
+            retired_keys,
         };
         file.save(&self.dir)
+    }
+
+    /// Whether release 0.2 planned this cluster, and so issued certificates that name no node.
+    pub fn may_have_nameless_certificates(&self) -> Result<bool, Error> {
+        Ok(!self.read_record::<Options>(OPTIONS)?.unwrap_or_default().began_with_leases)
+    }
+
+    fn issuer(&self) -> Result<CertificateAuthority, Error> {
+        CertificateAuthority::new(self.keys.cluster, &self.keys.client_ca_key)
+    }
+
+    fn certified_key(&self, node: NodeId) -> Result<Option<SubjectKey>, Error> {
+        let mut added: AddedNodes = self.read_record(ADDED_NODES)?.unwrap_or_default();
+        let planned = self.keys.certified_keys.get(usize::from(node)).cloned();
+        Ok(planned.or(added.certified_keys.remove(&node.to_string())))
     }
 
     pub(crate) fn record_certified_key(&self, node: NodeId, key: SubjectKey) -> Result<(), Error> {
@@ -334,8 +368,19 @@ impl OperatorFolder {
         let text = files::to_json(access.signed());
         files::write(&self.dir.join(ACCESS), &text, Visibility::Public)?;
         self.access = access;
-        self.copy_to_local_folders(ACCESS, &text)?;
+        self.copy_to_local_folders(ACCESS, &self.access_for_hosts(&self.access))?;
         Ok(outcome)
+    }
+
+    /// The `access.json` of a node's folder. Prefixes are parts of keys, so a list that has any is sealed.
+    pub(crate) fn access_for_hosts(&self, access: &Verified<Access>) -> String {
+        if access.users.iter().all(|user| user.prefixes.is_empty()) {
+            return files::to_json(access.signed());
+        }
+        files::to_json(&InstalledAccess {
+            blank: self.sign(Access { serial: 0, users: Vec::new() }),
+            sealed: self.digest_key().ok().map(|key| access.seal(&key, keys::random())),
+        })
     }
 
     /// Nodes could never agree between two statements of one serial, so changes take turns.

@@ -1,6 +1,7 @@
 //! TLS 1.3: pinned keys between peers, and ordinary certificates towards clients.
 
 pub(crate) mod clients;
+mod key_exchange;
 mod peers;
 mod pins;
 
@@ -34,14 +35,12 @@ pub static PROVIDER: LazyLock<Arc<CryptoProvider>> = LazyLock::new(|| {
 
 pub static VERSIONS: &[&rustls::SupportedProtocolVersion] = &[&rustls::version::TLS13];
 
-/// [`PROVIDER`], with the random numbers of each handshake's hello drawn from the enclave.
-///
-/// The secret of the key exchange still comes from the operating system, since ring accepts no
-/// other source.
+/// [`PROVIDER`], with the random numbers of each handshake, and its secret, drawn from the enclave.
 pub(crate) fn provider_in(enclave: Arc<dyn Enclave>) -> Arc<CryptoProvider> {
     // rustls wants a source that lives for ever. A node makes one, as it starts.
-    let secure_random = Box::leak(Box::new(EnclaveRandom(enclave)));
-    Arc::new(CryptoProvider { secure_random, ..CryptoProvider::clone(&PROVIDER) })
+    let secure_random = &*Box::leak(Box::new(EnclaveRandom(enclave)));
+    let kx_groups = key_exchange::groups(secure_random);
+    Arc::new(CryptoProvider { secure_random, kx_groups, ..CryptoProvider::clone(&PROVIDER) })
 }
 
 struct EnclaveRandom(Arc<dyn Enclave>);

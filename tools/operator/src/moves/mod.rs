@@ -206,6 +206,17 @@ impl Operation<'_> {
         folder.publish_addresses()?;
         confirm_manifest(folder, &format!("the host may still be able to bring back {nodes}"))?;
         println!("Retired for good: {nodes}. A write quorum of every shard has confirmed it.");
+        if !folder.manifest.insecure_clients {
+            println!(
+                "Give every client the new clients/ca.pem and clients/cluster.json. Until it has them, it \
+                 trusts the certificate of {nodes}."
+            );
+            if folder.may_have_nameless_certificates()? {
+                println!(
+                    "Only the library and the proxy can refuse a certificate that release 0.2 issued."
+                );
+            }
+        }
         Ok(())
     }
 

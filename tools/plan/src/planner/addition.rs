@@ -69,7 +69,7 @@ impl OperatorFolder {
             // The addresses are brought up to date below.
             let dir = node_dir(&self.dir, node);
             Addresses { listen: Some(site.listen()), nodes: self.addresses.clone() }.save(&dir)?;
-            let access = files::to_json(self.read_access()?.signed());
+            let access = self.access_for_hosts(&self.read_access()?);
             files::write(&dir.join(folder::ACCESS), &access, Public)?;
 
             let planned = Member::planned(key, site.rack().into(), site.notary_only);

@@ -66,6 +66,7 @@ pub(super) fn write(dir: &Path, layout: Layout) -> Result<Manifest, Error> {
         insecure_clients: manifest.insecure_clients,
         addresses: clients,
         retired: Vec::new(),
+        retired_keys: Vec::new(),
     }
     .save(dir)?;
     let write_shared = |dir: &Path, listen| {
@@ -77,7 +78,8 @@ pub(super) fn write(dir: &Path, layout: Layout) -> Result<Manifest, Error> {
     (&enclaves, &sites, &certified_keys).into_par_iter().try_for_each(|(enclave, site, key)| {
         write_node(dir, enclave, site)?;
         let dir = node_dir(dir, enclave.node);
-        files::write(&dir.join(folder::CERTIFICATE), &issuer.issue(key, &[&site.host])?, Public)?;
+        let certificate = issuer.issue(enclave.node, key, &[&site.host])?;
+        files::write(&dir.join(folder::CERTIFICATE), &certificate, Public)?;
         write_shared(&dir, Some(site.listen()))
     })?;
 
@@ -122,7 +124,7 @@ fn claim(dir: &Path) -> Result<(), Error> {
 /// Writes what the first two users need in order to connect, and returns the list that has them.
 fn write_clients(dir: &Path, issuer: &CertificateAuthority) -> Result<Access, Error> {
     files::create_dir(&dir.join(folder::CLIENTS), Public)?;
-    files::write(&dir.join(folder::CLIENT_CA), &issuer.root()?, Public)?;
+    files::write(&dir.join(folder::CLIENT_CA), &issuer.root(&[])?, Public)?;
 
     let mut access = Access { serial: 1, users: Vec::new() };
     for (name, role) in [("reader", Role::Reader), ("writer", Role::Writer)] {

@@ -2,8 +2,10 @@ use std::sync::Arc;
 
 use pawl_client::folder::ClientSettings;
 use pawl_core::NodeId;
+use pawl_plan::NewNode;
 use pawl_trust::tls::PROVIDER;
 use pawl_trust::{Address, Authority, Enclave, Identity, NodeFolder, Roster};
+use rustls::crypto::SupportedKxGroup;
 use rustls::pki_types::SubjectPublicKeyInfoDer;
 use rustls::sign::{Signer, SigningKey};
 use rustls::{
@@ -19,6 +21,7 @@ enum Refused {
     ByListener(Error),
 }
 
+const CLUSTER: &str = "clients/cluster.json";
 const UNKNOWN_KEY: Error =
     Error::InvalidCertificate(CertificateError::ApplicationVerificationFailure);
 
@@ -219,6 +222,70 @@ fn the_random_number_in_a_nodes_hello_is_its_enclaves() {
         connection.write_tls(&mut hello).unwrap();
         // It follows the headers of the record and the message, and the protocol's version.
         assert_eq!(hello[5 + 4 + 2..][..32], [NOT_RANDOM; 32]);
+    }
+}
+
+/// An enclave that repeats its numbers repeats its shares, which nothing from the system would.
+#[test]
+fn the_secret_of_a_nodes_key_exchange_is_its_enclaves() {
+    let cluster = Cluster::new();
+    let honest = cluster.node(0);
+    let predictable = Arc::new(PredictableEnclave(honest.enclave.clone()));
+    let predictable = NodeFolder::open_in(predictable, &honest.dir).unwrap();
+    let first_flight = |node: &NodeFolder| {
+        let mut hello = Vec::new();
+        node.peer_tls.dial(1).unwrap().write_tls(&mut hello).unwrap();
+        hello
+    };
+    assert_eq!(first_flight(&predictable), first_flight(&predictable));
+
+    let groups = |node: &NodeFolder| {
+        node.client_tls.as_ref().unwrap().crypto_provider().kx_groups.clone().into_iter()
+    };
+    assert_eq!(groups(&honest).len(), PROVIDER.kx_groups.len());
+    for ((honest, predictable), stock) in
+        groups(&honest).zip(groups(&predictable)).zip(&PROVIDER.kx_groups)
+    {
+        let share = |group: &dyn SupportedKxGroup| group.start().unwrap().pub_key().to_vec();
+        assert_eq!(share(predictable), share(predictable));
+        assert_ne!(share(honest), share(honest));
+
+        let (ours, theirs) = (honest.start().unwrap(), stock.start().unwrap());
+        let (our_share, their_share) = (ours.pub_key().to_vec(), theirs.pub_key().to_vec());
+        assert_eq!(
+            ours.complete(&their_share).unwrap().secret_bytes(),
+            theirs.complete(&our_share).unwrap().secret_bytes()
+        );
+        for bad in [&vec![0; their_share.len()][..], &their_share[1..], &[]] {
+            assert!(honest.start().unwrap().complete(bad).is_err());
+        }
+    }
+}
+
+/// The client began with the authority's certificate of before, so only the key can tell. That is
+/// also all that tells for a certificate of release 0.2.
+#[test]
+fn a_running_client_refuses_a_retired_node_once_its_folder_says_so() {
+    let cluster = Cluster::new();
+    let operator = cluster.operator().add_node(&NewNode::default()).unwrap();
+    let operator = operator.add_node(&NewNode::default()).unwrap();
+    let (before, old_file) = (ClientSettings::load(cluster.dir()).unwrap(), cluster.read(CLUSTER));
+    let [retired, kept] = [5, 6].map(|node| cluster.node(node));
+    assert_eq!(connect(&before, "localhost", &retired), Ok(()));
+
+    let operator = operator.change_manifest(|manifest| {
+        manifest.nodes[5].retired = true;
+        Ok(())
+    });
+    operator.unwrap().publish_addresses().unwrap();
+    let after = ClientSettings::load(cluster.dir()).unwrap();
+    for _ in 0..2 {
+        for client in [&before, &after] {
+            assert!(connect(client, "localhost", &retired).is_err());
+            assert_eq!(connect(client, "localhost", &kept), Ok(()));
+            assert_eq!(connect(client, "127.0.0.1", &cluster.node(0)), Ok(()));
+        }
+        cluster.write(CLUSTER, &old_file);
     }
 }
 

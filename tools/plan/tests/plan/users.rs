@@ -1,5 +1,5 @@
 use pawl_client::folder::ClientSettings;
-use pawl_trust::{MAX_ACCESS_BYTES, Role};
+use pawl_trust::{Access, MAX_ACCESS_BYTES, Role, Verified};
 
 use crate::Cluster;
 
@@ -174,4 +174,23 @@ fn a_saved_list_shows_no_prefix_and_still_serves_a_node_or_the_operator() {
     cluster.write("access.json", &saved);
     cluster.operator().remove_user("shop").unwrap();
     assert_eq!(cluster.operator().access.serial, operator.access.serial + 1);
+}
+
+#[test]
+fn the_list_that_a_node_is_installed_with_shows_no_prefix() {
+    let cluster = Cluster::new();
+    let mut operator = cluster.operator();
+    operator.add_user("shop", Role::Reader, vec!["tell-tale".into()]).unwrap();
+    operator.add_node(&pawl_plan::NewNode::default()).unwrap();
+    for node in [0, 5] {
+        let file = format!("node-{node}/access.json");
+        let text = cluster.read(&file);
+        assert!(!text.contains("tell-tale") && !text.contains(&hex::encode("tell-tale")));
+        assert_eq!(*cluster.node(node).access, *operator.access);
+
+        // Release 0.2 reads it so, and then takes any list that a peer has.
+        let path = cluster.dir().join(file);
+        let in_the_clear = Verified::<Access>::load(&path, &operator.authority);
+        assert_eq!(*in_the_clear.unwrap(), Access { serial: 0, users: Vec::new() });
+    }
 }

@@ -98,7 +98,7 @@ fn is_passing(error: &RedisError) -> bool {
         // The write may yet take effect; sending the same version again settles it.
         Some("UNCERTAIN") => true,
         // These wait for the operator. Refuse the payment rather than sign with a cached key.
-        Some("CLUSTERDOWN" | "OOM") => false,
+        Some("CLUSTERDOWN" | "LOST" | "OOM") => false,
         // STALE, NOAUTH, NOPERM or ERR: asking again gets the same answer.
         Some(_) => false,
         // A lost connection leaves the same doubt as UNCERTAIN.

@@ -176,5 +176,5 @@ The README lists [those that are still open](../README.md#known-issues), and the
 - [A node can miss that it is cut off, and keep its clients](bug-cut-off-node-keeps-clients.md): still open.
 - [`pawl status` exits with 0 when no write quorum has room](bug-status-passes-without-room.md): still open.
 - [Clients still trust a retired node's certificate](bug-retired-certificate-trusted.md): still open.
-- [In a halt, a connection that is older than a reset is told to try again](bug-old-connection-in-a-halt.md): still open.
+- [In a halt, a connection that was older than a reset was told to try again](bug-old-connection-in-a-halt.md).
 - [A write that the library called refused was stored](bug-late-refusal-of-a-floor.md): still open, and seen only in the simulator.

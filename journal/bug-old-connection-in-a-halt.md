@@ -1,11 +1,13 @@
-# In a halt, a connection that is older than a reset is told to try again
+# In a halt, a connection that was older than a reset was told to try again
 
-**Found by** the audit's `reset`. It is open.
+**Found by** the audit's `reset`.
 
-**How it shows.** A shard is reset, and later halts. The first write to it on a proxy's connection from before the reset gets `TRYAGAIN`, where every other request gets `CLUSTERDOWN`. Nothing is written. The connection is closed, and the next one gets `CLUSTERDOWN`.
+**How it showed.** A shard was reset, and later halted. The first write to it on a proxy's connection from before the reset got `TRYAGAIN`, where every other request got `CLUSTERDOWN`. Nothing was written.
 
-**The cause.** Such a connection [may write nothing](bug-connection-outlives-reset.md), so it is refused before the shard is asked.
+**The cause.** Such a connection [may write nothing](bug-connection-outlives-reset.md), so it was refused before the shard was asked.
 
-**Why it is open.** The proxy would have to read the shard before it refuses. There has been no time to try that.
+**The fix.** The node or proxy reads the key in place of the write, and passes a halt on. It does the same if the write itself has brought the news of the reset. The connection stays open through the halt, and is closed at its first write after it.
 
-**The test.** `testing/audit/run --only reset` fails on it now and then. It is left as strict as it was, and CI does not run it.
+**The cost.** That refusal takes a read. A write that is refused for another reason just as the shard is reset waits for that read too, so in an outage its reply can take twice as long as usual.
+
+**The test.** `in_a_halt_an_outdated_connection_is_told_of_the_halt_and_stays_outdated` in [ordering.rs](../enclave/resp/tests/session/ordering.rs), and `in_a_halt_such_a_connection_is_told_of_the_halt` in [late_writes.rs](../tools/cli/tests/processes/late_writes.rs).

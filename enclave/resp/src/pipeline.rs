@@ -2,13 +2,13 @@
 
 use std::collections::VecDeque;
 
-use pawl_core::{Failure, Micros, Operation, Outcome, ShardId};
+use pawl_core::{Failure, Key, Micros, Operation, Outcome, ShardId};
 use smallvec::SmallVec;
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::Server;
 use crate::bars::{Arrival, Bars, End, Kind};
 use crate::refusal::Refusal;
+use crate::{Binding, Server};
 
 /// `T` is what the reply needs to know about a command, beyond its outcomes.
 pub struct Pipeline<T> {
@@ -28,6 +28,17 @@ pub struct Step {
     pub shard: ShardId,
     key_hash: Option<u64>,
     outcome: Option<Outcome>,
+    halt_check: HaltCheck,
+}
+
+/// A write is refused if its connection is [outdated](crate::Binding::Outdated). A new connection would not
+/// help in a halt, so its key is read to find out which to say.
+enum HaltCheck {
+    Needless,
+    /// The write is bound to an epoch, and may yet find that this has ended.
+    IfOutdated(Key),
+    /// The operation under way is that read.
+    Running,
 }
 
 /// With values of 4 KB, this holds a connection to about 1 MB under way.
@@ -121,10 +132,56 @@ impl<T> Pipeline<T> {
         for (shard, operation) in operations {
             let key_hash = operation.key().map(|key| xxh3_64(key));
             let ticket = self.front_ticket.wrapping_add(self.steps.len() as u32);
-            self.steps.push_back(Step { shard, key_hash, outcome: None });
+            let halt_check = match &operation {
+                Operation::Write { key, last_epoch: Some(_), .. } => {
+                    HaltCheck::IfOutdated(key.clone())
+                }
+                _ => HaltCheck::Needless,
+            };
+            self.steps.push_back(Step { shard, key_hash, outcome: None, halt_check });
             server.submit(ticket, shard, operation);
         }
         self.commands.push_back((command, (self.steps.len() - before) as u32));
+    }
+
+    /// Takes the place of [`Self::start`] for `writes` that an outdated connection may not make.
+    pub fn start_halt_checks(
+        &mut self,
+        command: T,
+        writes: &[(ShardId, Operation)],
+        server: &mut impl Server,
+    ) {
+        let read = |(shard, write): &(ShardId, Operation)| {
+            Some((*shard, Operation::Read { key: write.key()?.clone() }))
+        };
+        let before = self.steps.len();
+        self.start(command, writes.iter().filter_map(read), server);
+        self.steps.range_mut(before..).for_each(|step| step.halt_check = HaltCheck::Running);
+    }
+
+    /// Gives the outcome to [finish](Self::finish) a step with, or `None` if it has begun a [`HaltCheck`].
+    pub fn check_for_halt(
+        &mut self,
+        ticket: u32,
+        outcome: Outcome,
+        connected_at: Micros,
+        server: &mut impl Server,
+    ) -> Option<Outcome> {
+        let index = ticket.wrapping_sub(self.front_ticket) as usize;
+        let step = self.steps.get_mut(index).expect("a ticket is completed once");
+        match (&step.halt_check, outcome) {
+            (HaltCheck::IfOutdated(key), Outcome::Failed(Failure::NoQuorum))
+                if server.binding(step.shard, connected_at) == Binding::Outdated =>
+            {
+                server.submit(ticket, step.shard, Operation::Read { key: key.clone() });
+                step.halt_check = HaltCheck::Running;
+                None
+            }
+            (HaltCheck::Running, outcome) if outcome != Outcome::Failed(Failure::Halted) => {
+                Some(Outcome::Failed(Failure::NoQuorum))
+            }
+            (_, outcome) => Some(outcome),
+        }
     }
 
     /// Records an outcome, and hands each command that can now be answered to `answer`, which

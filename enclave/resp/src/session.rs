@@ -139,6 +139,8 @@ impl Session {
         if let Some(direct) = &mut self.direct {
             return direct.on_outcome(ticket, outcome, &self.connection.login, server, out);
         }
+        let outcome = self.pipeline.check_for_halt(ticket, outcome, self.connected_at, server);
+        let Some(outcome) = outcome else { return };
         let (replies, login) = (&mut self.connection.replies(out), &self.connection.login);
         let mut answered = false;
         self.pipeline.finish(ticket, outcome, |running, steps| {
@@ -148,7 +150,6 @@ impl Session {
             let result = match running {
                 Running::Keyed(command) if command.writes() => {
                     keyed::answer(command, steps, replies).map_err(|refusal| match refusal {
-                        // The write itself may have brought the news.
                         Refusal::NoQuorum(shard)
                             if server.binding(shard, self.connected_at) == Binding::Outdated =>
                         {
@@ -494,16 +495,16 @@ impl Session {
         let (login, shards) = (&self.connection.login, server.shard_count());
         let mut operations: SmallVec<[_; 1]> =
             keyed::operations(verb, arguments, login, shards)?.collect();
-        for (shard, operation) in &mut operations {
+        for (index, (shard, operation)) in operations.iter_mut().enumerate() {
             let Operation::Write { last_epoch, .. } = operation else { break };
             match server.binding(*shard, self.connected_at) {
                 Binding::Free => {}
                 Binding::To(epoch) => *last_epoch = Some(epoch),
                 Binding::Outdated => {
-                    self.await_empty_pipeline()?;
-                    self.turned_away = Some(TurnedAway::Outdated);
-                    self.pipeline.bar(keys, verb.into(), false);
-                    return Err(Refusal::Outdated.into());
+                    // A command gets the refusal of its first step.
+                    operations.swap(0, index);
+                    self.pipeline.start_halt_checks(Running::Keyed(verb), &operations, server);
+                    return Ok(());
                 }
             }
         }

@@ -13,7 +13,10 @@ pub enum Error {
     Overloaded,
     #[error("the shard is halted or not initialised, and `pawl status` says what it needs")]
     Halted,
-    #[error("the register's value is on no disk that Pawl has, and writing it anew mends it")]
+    #[error(
+        "the register's value is on no disk that Pawl has; writing it anew mends it, with a higher \
+         version if it has one"
+    )]
     Lost,
     #[error("the register's nodes are at their memory quota")]
     OutOfMemory,

@@ -260,6 +260,28 @@ fn a_connection_writes_only_in_the_epoch_that_it_began_in() {
 }
 
 #[test]
+fn in_a_halt_an_outdated_connection_is_told_of_the_halt_and_stays_outdated() {
+    for is_known_in_time in [true, false] {
+        let mut client = Client::new();
+        open_epoch(&mut client, 1);
+        client.node.clock = 2 * LONGEST_UNREAD;
+        open_epoch(&mut client, 1 + u32::from(is_known_in_time));
+        client.send(encode("SET a 1"));
+        if !is_known_in_time {
+            open_epoch(&mut client, 2);
+            client.end(0, Outcome::Failed(Failure::NoQuorum));
+        }
+        assert!(matches!(client.node.running[..], [(_, _, Operation::Read { .. })]));
+        client.end(0, Outcome::Failed(Failure::Halted));
+        assert_eq!(words(&mut client), "-CLUSTERDOWN");
+        assert!(!client.session.should_close());
+
+        assert!(client.ask("DEL a b").contains("connect again"));
+        assert!(client.session.should_close() && client.node.registers.is_empty());
+    }
+}
+
+#[test]
 fn a_server_that_is_stopping_answers_what_has_not_started_at_once() {
     let mut client = Client::new();
     client.send(encode("SET a 1;SET a 2;GET b;PAWL.SCAN 0"));

@@ -16,7 +16,7 @@ pub struct Args {
     /// Up to 4,096 bytes
     #[arg(required_unless_present = "delete")]
     value: Option<OsString>,
-    /// Write only if this version is above the register's. Such a write is safe to repeat
+    /// Write only if this version is above the register's. It is safe to repeat: the same version and value get OK again
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u64).range(1..=MAX_VERSION))]
     version: Option<u64>,
     /// Delete the register, as `pawl del` does

@@ -95,6 +95,24 @@ fn a_connection_that_is_older_than_a_reset_writes_nothing_after_it() {
     heals(&mut proxy.connect(), "PAWL.SET key 10 ten", "OK");
 }
 
+#[test]
+fn in_a_halt_such_a_connection_is_told_of_the_halt() {
+    let cluster = launch_one_shard();
+    let proxy = Proxy::ready(&cluster, &[]);
+    let mut connections = [connect(&cluster, 0), proxy.connect()];
+    connections.iter_mut().for_each(|it| heals(it, "GET key", "first"));
+    sleep(LONG);
+    succeeds(&cluster, "reset key reset --version=0 --yes");
+    connections.iter_mut().for_each(|it| heals(it, "GET key", "reset"));
+    sleep(LONG);
+    cluster.kill(&[1, 2, 3, 4]);
+    start(&cluster, &[1, 2, 3, 4]);
+    for connection in &mut connections {
+        eventually("the halt", || ask(connection, "GET key") == "CLUSTERDOWN");
+        heals(connection, "SET key held", "CLUSTERDOWN");
+    }
+}
+
 /// A client that may use only one node has no quorum to peek at.
 #[test]
 fn a_client_with_one_connection_writes_before_and_after_a_reset() {

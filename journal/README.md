@@ -178,3 +178,5 @@ The README lists [those that are still open](../README.md#known-issues), and the
 - [Clients still trust a retired node's certificate](bug-retired-certificate-trusted.md): still open.
 - [In a halt, a connection that was older than a reset was told to try again](bug-old-connection-in-a-halt.md).
 - [A write that the library called refused was stored](bug-late-refusal-of-a-floor.md): still open, and seen only in the simulator.
+- [A held write undid a reset when the server could not date its connection or the epoch](bug-undated-connection.md).
+- [A plain SET that the network holds replaces a later one](bug-held-set.md): no server can fix it.

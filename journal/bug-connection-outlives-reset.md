@@ -8,10 +8,8 @@
 
 **The fix.** A write is younger than its connection, so a connection [writes only in the epoch that it began in](../docs/protocol.md#epochs-and-the-operator). The node or proxy names that epoch in each write, and the coordinator checks it. So a server that has missed the reset is safe too. We did not let a reply renew the epoch, or keep the connection after one refusal: TCP sends the rest of a held pipeline only after the first part has been acknowledged, with any delay.
 
-A connection's first second is free, since its client cannot have given up on anything yet. Otherwise a new connection to an idle proxy would be refused for a reset of last week. [Three cases are left](../docs/clients.md#a-write-that-is-held-up). One is a write that is held together with the end of the handshake: the server has then seen nothing of the connection before the reset, so it has nothing to go by.
+A connection's first second is free, since its client cannot have given up on anything yet. Otherwise a new connection to an idle proxy would be refused for a reset of last week. [Three cases were left](bug-undated-connection.md), and were mended later.
 
-**The cost.** After a `reset`, `resume` or `salvage`, each older connection that writes to such a shard gets `TRYAGAIN` and is closed. The commands behind that write are refused, or lose their replies. A proxy that has not touched the shard since may do that once to a newer connection too, and so may a server that took the connection up just after a stall. A proxy then reads one register of each shard that it has used, so that their new epochs do not each end another connection.
+**The cost.** After a `reset`, `resume` or `salvage`, each older connection that writes to such a shard gets `TRYAGAIN` and is closed. The commands behind that write are refused, or lose their replies. A server that took a newer connection up just after a stall may do that once to it too.
 
 **The test.** `a_connection_that_is_older_than_a_reset_writes_nothing_after_it` in [late_writes.rs](../tools/cli/tests/processes/late_writes.rs), `a_connection_writes_only_in_the_epoch_that_it_began_in` in [ordering.rs](../enclave/resp/tests/session/ordering.rs), and `a_write_is_not_ranked_in_a_later_epoch_than_its_caller_allows` in [direct/writes.rs](../enclave/core/tests/direct/writes.rs).
-
-**What is still open.** [`held_write_undoes_reset`](../testing/bugs/held_write_undoes_reset.py) is expected to show two of the cases that are left, both at a proxy: a write that is held with the end of the handshake, and one to a shard that the proxy has never touched. In its control the client reads the register first, and the write is refused.

@@ -8,6 +8,6 @@
 
 **The fix.** The coordinator does that only for a query that was announced, or a rank that was given in that epoch.
 
-**The cost.** Such a node's connections are not bound to the shard's epochs until those have caught up, or the node has restarted.
+**The cost.** Such a node's connections are not bound to the shard's epochs until those have caught up, or the node has restarted. Nor are those of a proxy that has [asked it for the epochs](bug-undated-connection.md), until that is restarted too.
 
 **The test.** `a_write_that_was_not_announced_may_allow_a_later_epoch_than_the_shards` in [announced.rs](../enclave/core/tests/coordinator/announced.rs), with a mutation.

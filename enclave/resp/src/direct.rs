@@ -9,8 +9,9 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use pawl_core::{
-    Advice, Ask, BUCKETS, Call, CallId, CallReply, Failure, Key, MAX_LISTINGS, MAX_VALUE_BYTES,
-    MAX_VERSION, Membership, Micros, NodeId, Operation, Outcome, Peeked, ShardId, Tag, WriteName,
+    Advice, Ask, BUCKETS, Call, CallId, CallReply, Epoch, Failure, Key, MAX_LISTINGS,
+    MAX_VALUE_BYTES, MAX_VERSION, Membership, Micros, NodeId, Operation, Outcome, Peeked, ShardId,
+    Tag, WriteName,
 };
 use slab::Slab;
 use xxhash_rust::xxh3::xxh3_128;
@@ -21,7 +22,7 @@ use crate::{Server, Topology, shard_of, slot};
 /// The argument of `PAWL.DIRECT`. It is raised with any change to the frames.
 pub const DIRECT_FORMAT: &str = "3";
 /// Nodes and libraries speak this too, so that either can be upgraded first. It has no
-/// advice, no announcements, no ranked writes, and no welcome without a map.
+/// advice, no announcements, no ranked writes, no list of epochs, and no welcome without a map.
 pub const PREVIOUS_DIRECT_FORMAT: &str = "2";
 /// A node answers peeks only for this long after it began a read that a quorum answered, and a
 /// revocation waits this out. It is longer than any read takes.
@@ -53,6 +54,9 @@ pub trait Replicas {
     fn peek(&mut self, shard: ShardId, key: &[u8], wants_value: bool) -> Option<Peeked>;
 
     fn advice(&self) -> &Arc<Advice>;
+
+    /// See [`crate::Epochs::latest`].
+    fn epochs(&self) -> Vec<Epoch>;
 
     /// See [`pawl_core::Coordinator::prepare`].
     fn prepare(&mut self, name: WriteName, shard: ShardId, write: Operation);
@@ -240,6 +244,7 @@ impl Direct {
                 }
                 return Ok(Some(length));
             }
+            Ask::Epochs => CallReply::Epochs(replicas(server).epochs()),
             Ask::Run(operation) if !is_permitted(&operation, login) => refusal(Failure::Forbidden),
             // A library of the previous format does not rank its writes.
             Ask::Run(Operation::Write { last_epoch: None, .. }) if is_held_up => {
@@ -376,6 +381,7 @@ fn is_well_formed(Call { shard, ask, .. }: &Call, shards: usize) -> bool {
         }
         Ask::Run(Operation::List { bucket }) => usize::from(*shard) < shards && *bucket < BUCKETS,
         Ask::Announce(_) => false,
+        Ask::Epochs => true,
     }
 }
 

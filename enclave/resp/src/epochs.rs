@@ -10,14 +10,17 @@ use pawl_core::{Epoch, LONGEST_UNREAD, Micros, ShardId};
 /// What a node or a proxy has seen of each shard's epoch.
 #[derive(Clone, Default)]
 pub struct Epochs {
-    /// By shard: the latest or 0, and when it was seen to replace another.
+    /// By shard: the latest, and when it was first seen.
     latest: Vec<(Epoch, Micros)>,
 }
+
+/// No reset opens the first epoch. Any other may have opened just before it was seen.
+const UNSEEN: (Epoch, Micros) = (1, 0);
 
 /// What one connection may write in one shard.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Binding {
-    /// The connection is too young to carry a write that its client has given up on, or no epoch is known.
+    /// The connection is too young to carry a write that its client has given up on.
     Free,
     To(Epoch),
     /// The epoch that it began in has ended.
@@ -27,22 +30,25 @@ pub enum Binding {
 impl Epochs {
     pub fn on_seen(&mut self, shard: ShardId, epoch: Epoch, now: Micros) {
         let index = usize::from(shard);
-        self.latest.resize(self.latest.len().max(index + 1), (0, 0));
-        let (known, changed_at) = &mut self.latest[index];
-        if epoch > *known {
-            (*known, *changed_at) = (epoch, if *known == 0 { 0 } else { now });
+        self.latest.resize(self.latest.len().max(index + 1), UNSEEN);
+        if epoch > self.latest[index].0 {
+            self.latest[index] = (epoch, now);
         }
+    }
+
+    /// By shard. It may end before the last.
+    pub fn latest(&self) -> Vec<Epoch> {
+        self.latest.iter().map(|&(epoch, _)| epoch).collect()
     }
 
     /// An epoch that was seen while the connection was young had opened before its client could give up on
     /// any write. One that is out of date does no harm, since the coordinator checks it.
     pub fn binding(&self, shard: ShardId, connected_at: Micros, now: Micros) -> Binding {
         let young_until = connected_at + LONGEST_UNREAD;
-        match self.latest.get(usize::from(shard)) {
+        match *self.latest.get(usize::from(shard)).unwrap_or(&UNSEEN) {
             _ if now <= young_until => Binding::Free,
-            None | Some((0, _)) => Binding::Free,
-            Some(&(_, changed_at)) if changed_at > young_until => Binding::Outdated,
-            Some(&(epoch, _)) => Binding::To(epoch),
+            (_, changed_at) if changed_at > young_until => Binding::Outdated,
+            (epoch, _) => Binding::To(epoch),
         }
     }
 }

@@ -9,6 +9,7 @@
 
 mod access;
 mod addresses;
+mod age;
 mod enclave;
 mod error;
 pub mod files;
@@ -22,6 +23,7 @@ pub mod tls;
 
 pub use access::{Access, Grant, MAX_ACCESS_BYTES, NAMELESS_USER, PasswordHash, Role, User};
 pub use addresses::{Address, Addresses, Listen, NodeAddresses};
+pub use age::connection_age;
 pub use enclave::{Enclave, EnclaveFile, FileEnclave};
 pub use error::Error;
 pub use folder::NodeFolder;

@@ -112,6 +112,10 @@ impl Replicas for Node {
         &self.advice
     }
 
+    fn epochs(&self) -> Vec<pawl_core::Epoch> {
+        vec![1]
+    }
+
     fn is_clone_safe(&self) -> bool {
         false
     }

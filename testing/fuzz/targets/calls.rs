@@ -18,6 +18,7 @@ fn seeds() -> impl Iterator<Item = Vec<u8>> {
             value: None,
             last_epoch: None,
         }),
+        Ask::Epochs,
         Ask::Run(Operation::FindFloor { key: key.clone() }),
         Ask::Run(Operation::RankedWrite {
             key: key.clone(),

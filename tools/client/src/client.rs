@@ -32,6 +32,7 @@ pub struct Client {
     shards: usize,
     stats: Arc<Mutex<Stats>>,
     epochs: Arc<[AtomicU32]>,
+    asks_for_epochs: mpsc::Sender<()>,
 }
 
 /// What a register held at some moment while it was being read.
@@ -55,10 +56,11 @@ impl Client {
     pub async fn connect(config: Config) -> Result<Client, ConnectError> {
         let (requests, inbox) = mpsc::channel(MAX_QUEUED);
         let stats = Arc::default();
-        let driver = Driver::connect(config, inbox, Arc::clone(&stats)).await?;
+        let (asks_for_epochs, epochs_wanted) = mpsc::channel(1);
+        let driver = Driver::connect(config, inbox, epochs_wanted, Arc::clone(&stats)).await?;
         let (shards, epochs) = (driver.shard_count(), Arc::clone(&driver.epochs));
         tokio::spawn(driver.run());
-        Ok(Client { requests, shards, stats, epochs })
+        Ok(Client { requests, shards, stats, epochs, asks_for_epochs })
     }
 
     /// Reads one register.
@@ -160,6 +162,12 @@ impl Client {
     /// Unless `shard` is below [`Client::shard_count`].
     pub fn epoch(&self, shard: ShardId) -> Epoch {
         self.epochs[usize::from(shard)].load(Relaxed)
+    }
+
+    /// Asks a node for every shard's epoch, which [`Client::epoch`] gives once the answer has come. A node
+    /// of release 0.2 cannot be asked, and one that fails meanwhile is not replaced.
+    pub fn ask_for_epochs(&self) {
+        self.asks_for_epochs.try_send(()).ok();
     }
 
     pub fn stats(&self) -> Stats {

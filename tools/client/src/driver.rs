@@ -14,8 +14,9 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use parking_lot::Mutex;
 use pawl_core::{
-    Advice, BRIEF_WAIT, CallId, CallReply, DEAD_CONNECTION, DEADLINE, DirectClient, Failure,
-    Membership, Micros, NodeId, Operation, Outcome, ShardId, Ticket,
+    Advice, Ask, BRIEF_WAIT, Call, CallId, CallReply, Calls, DEAD_CONNECTION, DEADLINE,
+    DirectClient, Failure, Membership, MembershipNumber, Micros, NodeId, Operation, Outcome,
+    ShardId, Ticket,
 };
 use pawl_resp::Welcome;
 use pawl_trust::Address;
@@ -69,6 +70,7 @@ pub(crate) struct Driver {
     /// When a node last let this client in, or sent it a reply.
     heard_at: Micros,
     inbox: mpsc::Receiver<Request>,
+    epochs_wanted: mpsc::Receiver<()>,
     /// By ticket.
     waiting: Slab<oneshot::Sender<Outcome>>,
     timer: Pin<Box<Sleep>>,
@@ -86,6 +88,7 @@ impl Driver {
     pub async fn connect(
         config: Config,
         inbox: mpsc::Receiver<Request>,
+        epochs_wanted: mpsc::Receiver<()>,
         stats: Arc<Mutex<Stats>>,
     ) -> Result<Driver, ConnectError> {
         let Opened { stream, welcome, advice } = dial::any(&config).await?;
@@ -104,8 +107,8 @@ impl Driver {
             is_locked_out: false,
             halted_at: None,
             heard_at: 0,
-
             inbox,
+            epochs_wanted,
             waiting: Slab::new(),
             timer: Box::pin(sleep(IDLE)),
             began: Instant::now(),
@@ -165,6 +168,11 @@ impl Driver {
             match &reply {
                 CallReply::Moved(..) => has_moved = true,
                 CallReply::Addresses(given) => learn_addresses(&mut self.advertised, given),
+                CallReply::Epochs(given) => {
+                    for (known, &epoch) in self.epochs.iter().zip(given) {
+                        known.fetch_max(epoch, Relaxed);
+                    }
+                }
                 _ => {}
             }
             self.core.on_reply(node, id, reply, now, &mut self.links);
@@ -179,6 +187,7 @@ impl Driver {
         }
         self.find_silent(now, welcome.is_some(), &mut failed);
         let is_open = self.take_requests(now, context);
+        self.ask_for_epochs(now, context);
         loop {
             failed.drain(..).for_each(|(node, error)| self.on_failed(node, &error, now));
             self.core.before_sending();
@@ -229,6 +238,18 @@ impl Driver {
         true
     }
 
+    /// The wish is left in its channel until there is a node to ask.
+    fn ask_for_epochs(&mut self, now: Micros, context: &mut Context) {
+        while self.links.of_this_format().next().is_some()
+            && let Poll::Ready(Some(())) = self.epochs_wanted.poll_recv(context)
+        {
+            let standing = |&node: &NodeId| (self.core.is_silent(node, now), rand::random::<u32>());
+            let node = self.links.of_this_format().min_by_key(standing).expect("there is one");
+            let membership = MembershipNumber::MAX;
+            self.links.send(node, Call { id: 0, shard: 0, membership, ask: Ask::Epochs });
+        }
+    }
+
     fn is_refused_everywhere(&self) -> bool {
         self.is_locked_out && self.links.connected().next().is_none()
     }
@@ -240,7 +261,7 @@ impl Driver {
     fn return_outcomes(&mut self, now: Micros) {
         self.stats.lock().counts = self.core.counts();
         for (shard, epoch) in self.core.take_new_epochs() {
-            self.epochs[usize::from(shard)].store(epoch, Relaxed);
+            self.epochs[usize::from(shard)].fetch_max(epoch, Relaxed);
         }
         self.core.take_outcomes(&mut self.outcomes);
         let is_recent = |at| now < at + DEADLINE;

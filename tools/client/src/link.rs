@@ -29,7 +29,7 @@ pub(crate) struct Links {
 
 struct Link {
     stream: Stream,
-    takes_announcements: bool,
+    is_of_this_format: bool,
     waker: Waker,
     /// The start of a frame whose end has not come.
     input: Vec<u8>,
@@ -43,18 +43,13 @@ struct Ready(Mutex<(Vec<NodeId>, Option<Waker>)>);
 struct LinkWaker(NodeId, Arc<Ready>);
 
 impl Links {
-    pub fn open(&mut self, node: NodeId, stream: Stream, takes_announcements: bool) {
+    pub fn open(&mut self, node: NodeId, stream: Stream, is_of_this_format: bool) {
         let index = usize::from(node);
         self.all.resize_with(self.all.len().max(index + 1), || None);
         let waker = Waker::from(Arc::new(LinkWaker(node, Arc::clone(&self.ready))));
         waker.wake_by_ref();
-        self.all[index] = Some(Link {
-            stream,
-            takes_announcements,
-            waker,
-            input: Vec::new(),
-            output: Vec::new(),
-        });
+        self.all[index] =
+            Some(Link { stream, is_of_this_format, waker, input: Vec::new(), output: Vec::new() });
     }
 
     pub fn close(&mut self, node: NodeId) {
@@ -86,6 +81,12 @@ impl Links {
         }
     }
 
+    /// The connected nodes that do not speak the previous format.
+    pub fn of_this_format(&self) -> impl Iterator<Item = NodeId> {
+        let links = (0..).zip(&self.all);
+        links.filter_map(|(node, link)| link.as_ref()?.is_of_this_format.then_some(node))
+    }
+
     pub fn flush(&mut self, failed: &mut Vec<(NodeId, io::Error)>) {
         for node in self.unflushed.drain(..) {
             let link = self.all[usize::from(node)].as_mut();
@@ -97,7 +98,7 @@ impl Links {
 impl Calls for Links {
     fn send(&mut self, to: NodeId, call: Call) {
         let link = self.all[usize::from(to)].as_mut().expect("calls go only to connected nodes");
-        if matches!(call.ask, Ask::Announce(_)) && !link.takes_announcements {
+        if matches!(call.ask, Ask::Announce(_)) && !link.is_of_this_format {
             return;
         }
         if link.output.is_empty() || link.output.len() > MAX_UNSENT_BYTES {

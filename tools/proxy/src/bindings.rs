@@ -1,29 +1,30 @@
-//! The epochs to which one worker binds its connections. It learns them only from the replies that it gets.
-
-use std::collections::HashMap;
+//! The epochs to which one worker binds its connections.
+//!
+//! It learns them from the replies that it gets, and by asking a node while a connection is young. Without
+//! that, each epoch that it came upon later would end another connection.
 
 use pawl_client::Client;
-use pawl_core::{BRIEF_WAIT, Key, Micros, Operation, ShardId};
+use pawl_core::{BRIEF_WAIT, Micros, ShardId};
 use pawl_resp::{Binding, Epochs};
 
 #[derive(Default)]
 pub(crate) struct Bindings {
     epochs: Epochs,
-    /// One that has been asked for in each shard, since the user may not be allowed any other.
-    keys: HashMap<ShardId, Key>,
-    surveyed_at: Micros,
+    ask_at: Option<Micros>,
 }
 
 impl Bindings {
-    pub fn on_operation(&mut self, shard: ShardId, operation: &Operation) {
-        if let Some(key) = operation.key() {
-            self.keys.entry(shard).or_insert_with(|| key.clone());
-        }
+    /// The wait lets the nodes hear of a reset that has just ended, and many connections share one question.
+    pub fn on_connection(&mut self, now: Micros) {
+        self.ask_at.get_or_insert(now + BRIEF_WAIT);
     }
 
     /// To be called often, so that a new epoch is not taken for newer than it is.
     pub fn follow(&mut self, client: &Client, now: Micros) {
-        for &shard in self.keys.keys() {
+        if self.ask_at.take_if(|at| *at <= now).is_some() {
+            client.ask_for_epochs();
+        }
+        for shard in (0..client.shard_count()).map(|shard| shard as ShardId) {
             self.epochs.on_seen(shard, client.epoch(shard), now);
         }
     }
@@ -36,14 +37,6 @@ impl Bindings {
         now: Micros,
     ) -> Binding {
         self.epochs.on_seen(shard, client.epoch(shard), now);
-        let binding = self.epochs.binding(shard, connected_at, now);
-        // All the shards may have new epochs. Found one by one, each would end another connection.
-        if binding == Binding::Outdated && now > self.surveyed_at + BRIEF_WAIT {
-            self.surveyed_at = now;
-            for (&shard, key) in &self.keys {
-                client.begin(shard, Operation::Read { key: key.clone() });
-            }
-        }
-        binding
+        self.epochs.binding(shard, connected_at, now)
     }
 }

@@ -75,7 +75,9 @@ impl Connection {
     pub async fn serve(mut self, socket: Socket) {
         let (worker, id) = (Arc::clone(&self.operations.worker), self.id);
         // The kernel goes on taking connections in a stall.
-        self.session.on_connected(if worker.has_just_stalled() { 0 } else { now() });
+        let accepted_at = if worker.has_just_stalled() { 0 } else { now() };
+        self.session.on_connected(accepted_at.saturating_sub(socket.age()));
+        worker.bindings.lock().on_connection(now());
         worker.await_first_attempt().await;
         let (mut prompt, mut timer) = (Some(Box::new(self)), pin!(sleep(Duration::ZERO)));
         let served = async {
@@ -228,7 +230,6 @@ impl Server for Operations {
     fn submit(&mut self, ticket: u32, shard: ShardId, operation: Operation) {
         let client = self.worker.client().expect("a session submits nothing until it is connected");
         self.worker.meter.count_operation(&operation);
-        self.worker.bindings.lock().on_operation(shard, &operation);
         self.running.push_back((ticket, Instant::now(), client.begin(shard, operation)));
     }
 

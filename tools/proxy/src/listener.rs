@@ -10,7 +10,8 @@ use std::pin::Pin;
 use std::{fs, net};
 
 use anyhow::{Context, ensure};
-use pawl_trust::Address;
+use pawl_core::Micros;
+use pawl_trust::{Address, connection_age};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpSocket, UnixListener};
 
@@ -77,6 +78,14 @@ impl Drop for Listener {
 }
 
 impl Socket {
+    /// For how long its client may have been sending.
+    pub fn age(&self) -> Micros {
+        match self {
+            Socket::Tcp(socket) => connection_age(socket),
+            Socket::Unix(_) => 0,
+        }
+    }
+
     /// Binds it to this thread's event loop.
     pub fn register(self) -> io::Result<Stream> {
         Ok(match self {

@@ -43,6 +43,8 @@ pub enum Ask {
     Run(Operation),
     /// A versioned write that a `Run` of the same call may follow. There is no reply, and it may be dropped.
     Announce(Operation),
+    /// What the node has seen of every shard's epoch.
+    Epochs,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
@@ -60,6 +62,8 @@ pub enum CallReply {
     /// Ahead of a reply, if the node's advice is not what it last gave on this connection. Until
     /// the first, all is well.
     Advice(Advice),
+    /// By shard: one that has opened, or else the first. It may be out of date, so it ranks no write.
+    Epochs(Vec<Epoch>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]

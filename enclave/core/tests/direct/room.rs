@@ -46,7 +46,7 @@ impl Run {
                             on_way[usize::from(node)].push_back((at, call.id));
                             continue;
                         }
-                        Ask::Announce(_) => continue,
+                        Ask::Announce(_) | Ask::Epochs => continue,
                         Ask::Run(Operation::Read { .. }) => found(1),
                         Ask::Run(_) => Outcome::Written { existed: true },
                     };

@@ -8,7 +8,9 @@ use std::time::Duration;
 
 use mio::net::{TcpListener, TcpStream};
 use mio::{Events, Interest, Poll, Token};
+use pawl_core::Micros;
 use pawl_resp::{Lag, SlowClients};
+use pawl_trust::connection_age;
 use rustls::{Connection, ServerConnection};
 use slab::Slab;
 use socket2::SockRef;
@@ -36,6 +38,8 @@ struct Handshake {
     /// Made only once the client has sent something.
     tls: Option<Box<Connection>>,
     lag: Option<Lag>,
+    /// The client can send no command until it has been answered, so none is older than this.
+    accepted_at: Micros,
 }
 
 /// TLS keeps whatever it has read of an unfinished message, and does not say how much that is.
@@ -89,7 +93,8 @@ impl Listener {
             return Ok(socket.write_all(b"-ERR max number of clients reached\r\n")?);
         }
         if self.node.folder.client_tls.is_none() {
-            self.admit(Stream::new(socket, None)?);
+            let connected_at = self.node.now().saturating_sub(connection_age(&socket));
+            self.admit(Stream::new(socket, None)?, connected_at);
             return Ok(());
         }
         socket.set_nodelay(true)?;
@@ -97,16 +102,19 @@ impl Listener {
         let interest = Interest::READABLE | Interest::WRITABLE;
         self.poll.registry().register(&mut socket, Token(slot), interest)?;
         let socket = Metered { socket, read_bytes: 0, records: Records::default() };
-        let handshake =
-            self.handshakes.vacant_entry().insert(Handshake { socket, tls: None, lag: None });
-        let lag = Lag { since: self.node.now(), held_bytes: 0 };
+        let accepted_at = self.node.now();
+        let handshake = Handshake { socket, tls: None, lag: None, accepted_at };
+        let handshake = self.handshakes.vacant_entry().insert(handshake);
+        let lag = Lag { since: accepted_at, held_bytes: 0 };
         self.slow_clients.update(slot, &mut handshake.lag, Some(lag));
         Ok(())
     }
 
     /// Goes as far as the client's bytes allow.
     fn shake(&mut self, slot: usize) {
-        let Some(Handshake { socket, tls, lag }) = self.handshakes.get_mut(slot) else { return };
+        let Some(Handshake { socket, tls, lag, .. }) = self.handshakes.get_mut(slot) else {
+            return;
+        };
         let config = self.node.folder.client_tls.as_ref().expect("there is a handshake");
         let mut advance = || {
             let tls = match tls {
@@ -128,14 +136,15 @@ impl Listener {
             let grown = lag.map(|lag| Lag { held_bytes, ..lag });
             return self.slow_clients.update(slot, lag, grown);
         }
-        let Some(Handshake { socket: Metered { mut socket, records, .. }, tls, .. }) =
-            self.remove(slot)
+        let Some(Handshake {
+            socket: Metered { mut socket, records, .. }, tls, accepted_at, ..
+        }) = self.remove(slot)
         else {
             return;
         };
         let admitted = result.and_then(|()| self.poll.registry().deregister(&mut socket));
         match admitted.and_then(|()| Stream::new(socket, tls)) {
-            Ok(stream) => self.admit(stream.after(records)),
+            Ok(stream) => self.admit(stream.after(records), accepted_at),
             Err(error) => tracing::debug!(%error, "a client's TLS handshake failed"),
         }
     }
@@ -156,11 +165,11 @@ impl Listener {
         Some(handshake)
     }
 
-    fn admit(&mut self, stream: Stream) {
+    fn admit(&mut self, stream: Stream, connected_at: Micros) {
         self.node.clients.fetch_add(1, Relaxed);
         self.admitted += 1;
         let active = self.node.worker_count.active();
-        let client = Client::new(stream, self.admitted as u64, active);
+        let client = Client::new(stream, self.admitted as u64, connected_at, active);
         self.node.hand_over(client, self.admitted % active);
     }
 }

@@ -91,8 +91,9 @@ impl Clients {
         client.stream.take_if(|stream| stream.register(&self.registry, slot).is_err());
         (client.is_ready, client.moving_to) = (false, None);
         if client.read_at.is_none() {
-            client.read_at = Some(self.stalls.earliest_connection());
-            client.session.on_connected(self.stalls.earliest_connection());
+            let earliest = client.connected_at.min(self.stalls.earliest_connection());
+            client.read_at = Some(earliest);
+            client.session.on_connected(earliest);
         }
         self.all.insert(client);
         self.touch(slot);

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use pawl_core::{
-    Advice, Failure, Key, Membership, Micros, NodeId, Operation, Outcome, Peeked, ShardId,
+    Advice, Epoch, Failure, Key, Membership, Micros, NodeId, Operation, Outcome, Peeked, ShardId,
     ShardState, Tag, Ticket, WriteName,
 };
 use pawl_resp::{Binding, Isolation, check_of_logins};
@@ -174,6 +174,10 @@ impl pawl_resp::Replicas for Serving<'_> {
         &self.exchange.links.advice
     }
 
+    fn epochs(&self) -> Vec<Epoch> {
+        self.requests.node.view.read().epochs.latest()
+    }
+
     fn is_clone_safe(&self) -> bool {
         self.requests.node.is_clone_safe.load(Relaxed)
     }
@@ -227,10 +231,9 @@ impl pawl_resp::Server for Serving<'_> {
     }
 
     fn binding(&self, shard: ShardId, connected_at: Micros) -> Binding {
-        let (node, membership) =
-            (&self.requests.node, self.exchange.layout.settings.membership(shard));
+        let node = &self.requests.node;
         // Not by the time of this turn, since the process may have been paused after it began.
-        node.view.read().binding(shard, membership, connected_at, node.now())
+        node.view.read().epochs.binding(shard, connected_at, node.now())
     }
 
     fn access(&self) -> Option<&Access> {

@@ -16,6 +16,8 @@ pub(crate) struct Client {
     pub backlog: Backlog,
     /// The client has sent all that it will, but may still be reading.
     pub is_finished: bool,
+    /// The earliest that it can have sent a command, as far as the listener can tell.
+    pub connected_at: Micros,
     /// When it was last read, or else the earliest that it can have connected.
     pub read_at: Option<Micros>,
     /// How many workers took clients when this one was last placed.
@@ -27,7 +29,7 @@ pub(crate) struct Client {
 }
 
 impl Client {
-    pub fn new(stream: Stream, id: u64, placed_among: usize) -> Client {
+    pub fn new(stream: Stream, id: u64, connected_at: Micros, placed_among: usize) -> Client {
         Client {
             stream: Some(stream),
             session: Session::new(id),
@@ -35,6 +37,7 @@ impl Client {
             lag: None,
             backlog: Backlog::default(),
             is_finished: false,
+            connected_at,
             read_at: None,
             placed_among,
             moving_to: None,

@@ -1,19 +1,19 @@
 //! What this node last heard from the others. It steers recovery and clients; it proves nothing.
 
 use pawl_core::{Membership, Micros, NodeId, Report, Settings, ShardId, Standing};
-use pawl_resp::{Binding, Epochs};
+use pawl_resp::Epochs;
 use pawl_wire::{Alarm, Status};
 
 #[derive(Clone, Default)]
 pub(crate) struct View {
     /// Indexed by node, this one included. It ends after the last that has been asked.
     nodes: Vec<Heard>,
-    epochs: Epochs,
+    pub epochs: Epochs,
 }
 
 #[derive(Clone)]
 enum Heard {
-    /// Not asked yet, or, in a large cluster, not asked at all.
+    /// Not asked yet, or, in a large cluster, not watched.
     Nothing,
     Status {
         status: Box<Status>,
@@ -87,22 +87,15 @@ impl View {
         self.status(node).is_some_and(|it| it.reports.iter().filter(is_replica).any(is_rebuilding))
     }
 
-    /// In a large cluster, news of a shard that this node does not hold might never come.
-    pub fn binding(
-        &self,
-        shard: ShardId,
-        membership: &Membership,
-        connected_at: Micros,
-        now: Micros,
-    ) -> Binding {
-        let is_watched = membership.members().iter().all(|&node| self.has_asked(node));
-        if is_watched { self.epochs.binding(shard, connected_at, now) } else { Binding::Free }
-    }
-
-    pub fn record(&mut self, node: NodeId, status: Box<Status>, now: Micros) {
+    /// This much is kept even of a node that is not watched.
+    pub fn record_epochs(&mut self, status: &Status, now: Micros) {
         for report in &status.reports {
             self.epochs.on_seen(report.shard, report.standing.serving_epoch().unwrap_or(0), now);
         }
+    }
+
+    pub fn record(&mut self, node: NodeId, status: Box<Status>, now: Micros) {
+        self.record_epochs(&status, now);
         let before = std::mem::replace(self.heard_mut(node), Heard::Status { status, at: now });
         if matches!(before, Heard::Unreachable) {
             tracing::info!(peer = node, "a peer is reachable");

@@ -33,6 +33,8 @@ const UNREACHABLE_AFTER: Micros = 1_600_000;
 const SWEEP_INTERVAL: Micros = 1_000_000;
 /// In a larger cluster, a node watches only those that it shares a shard with.
 const MOST_NODES_TO_WATCH_ALL: usize = 128;
+/// It asks each of the others once in this many ticks, and only to learn their shards' epochs.
+const TICKS_PER_GLANCE: NodeId = 8;
 
 pub(crate) struct StatusLoop {
     node: Arc<Node>,
@@ -55,6 +57,8 @@ pub(crate) struct StatusLoop {
     beat_at: Micros,
     ticked_at: Micros,
     swept_at: Micros,
+    /// Counts the ticks up to [`TICKS_PER_GLANCE`].
+    glance: NodeId,
 }
 
 impl StatusLoop {
@@ -77,6 +81,7 @@ impl StatusLoop {
             beat_at: 0,
             ticked_at: 0,
             swept_at: 0,
+            glance: node.id,
             node,
         })
     }
@@ -125,6 +130,11 @@ impl StatusLoop {
 
     fn handle(&mut self, route: Route, frame: Frame) {
         match (route.from, frame) {
+            (Identity::Node(from), Frame::Status(status))
+                if self.watched.binary_search(&from).is_err() =>
+            {
+                self.node.view.write().record_epochs(&status, self.exchange.links.now)
+            }
             (Identity::Node(from), Frame::Status(status)) => {
                 self.heartbeat.on_answer(from);
                 self.node.view.write().record(from, status, self.exchange.links.now)
@@ -274,6 +284,7 @@ impl StatusLoop {
             links.send_frame(peer, Frame::Survey);
         }
         self.heartbeat.on_survey();
+        self.glance_at_the_unwatched();
         self.review();
         self.danger_log.log_changes(&self.node, self.ticked_at);
         if self.ticked_at >= self.swept_at + SWEEP_INTERVAL {
@@ -282,6 +293,19 @@ impl StatusLoop {
         }
         self.log_wrong_passwords();
         self.node.worker_count.review(self.ticked_at);
+    }
+
+    /// A Redis client may write to any shard here, and its connection is bound to that shard's epoch.
+    fn glance_at_the_unwatched(&mut self) {
+        self.glance = (self.glance + 1) % TICKS_PER_GLANCE;
+        let Exchange { layout, links, .. } = &mut self.exchange;
+        for peer in layout.manifest().active_node_ids() {
+            let is_unwatched =
+                || peer != self.node.id && self.watched.binary_search(&peer).is_err();
+            if peer % TICKS_PER_GLANCE == self.glance && is_unwatched() {
+                links.send_frame(peer, Frame::Survey);
+            }
+        }
     }
 
     /// Publishes this node's status, and logs what has changed.

@@ -4,8 +4,8 @@ use std::collections::HashMap;
 use std::sync::Arc;
 
 use pawl_core::{
-    Advice, Key, Membership, Micros, NodeId, Operation, Outcome, Peeked, Record, ShardId, Tag,
-    WriteName,
+    Advice, Epoch, Key, Membership, Micros, NodeId, Operation, Outcome, Peeked, Record, ShardId,
+    Tag, WriteName,
 };
 use pawl_resp::client::encode_command;
 use pawl_resp::{
@@ -173,6 +173,10 @@ impl Replicas for Node {
 
     fn advice(&self) -> &Arc<Advice> {
         &self.advice
+    }
+
+    fn epochs(&self) -> Vec<Epoch> {
+        self.epochs.latest()
     }
 
     fn is_clone_safe(&self) -> bool {

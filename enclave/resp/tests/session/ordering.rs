@@ -260,6 +260,21 @@ fn a_connection_writes_only_in_the_epoch_that_it_began_in() {
 }
 
 #[test]
+fn an_epoch_that_is_first_seen_late_may_be_newer_than_the_connection() {
+    let mut client = Client::new();
+    client.node.clock = 2 * LONGEST_UNREAD;
+    client.send(encode("SET a 1"));
+    assert!(matches!(client.node.running[0].2, Operation::Write { last_epoch: Some(1), .. }));
+    open_epoch(&mut client, 1);
+    client.expect(&[("SET a 2", "+OK\r\n+OK")]);
+
+    let mut client = Client::new();
+    client.node.clock = 2 * LONGEST_UNREAD;
+    open_epoch(&mut client, 2);
+    assert!(client.ask("SET a 1").contains("connect again"));
+}
+
+#[test]
 fn in_a_halt_an_outdated_connection_is_told_of_the_halt_and_stays_outdated() {
     for is_known_in_time in [true, false] {
         let mut client = Client::new();

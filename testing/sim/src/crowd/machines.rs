@@ -238,6 +238,7 @@ impl Crowd {
                 machine.node.coordinator.submit_named(ticket, name, shard, operation, now, out);
             }
             Ask::Announce(write) => machine.node.coordinator.prepare(name, shard, write, now, out),
+            Ask::Epochs => unreachable!("only a proxy asks that"),
         }
     }
 

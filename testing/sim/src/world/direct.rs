@@ -130,6 +130,7 @@ impl World {
         }
         let name = ((caller.client as u64) << 32 | u64::from(caller.connection), caller.id);
         match ask {
+            Ask::Epochs => unreachable!("only a proxy asks that"),
             Ask::Announce(write) => {
                 let clock = self.clock(id);
                 self.machine(id).node.coordinator.prepare(name, caller.shard, write, clock, out);

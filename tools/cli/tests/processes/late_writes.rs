@@ -8,6 +8,8 @@ use std::time::Duration;
 use pawl_chaos::cluster::{Answer, Client, Cluster, PATIENCE, Plan};
 use pawl_client::{Blocking, Config};
 use pawl_core::LONGEST_UNREAD;
+use pawl_resp::{shard_of, slot};
+use redis::Connection;
 
 use crate::proxy::Proxy;
 use crate::support::*;
@@ -75,6 +77,14 @@ fn a_write_is_refused_if_it_comes_after_a_silence_from_a_client_that_has_hung_up
     assert_says(&reply, "TRYAGAIN");
 }
 
+fn assert_writes_nothing(connection: &mut Connection) {
+    eventually("the connection to close", || {
+        let reply = ask(connection, "PAWL.SET key 900 mistake");
+        assert!(["TRYAGAIN", "disconnected"].contains(&reply.as_str()), "{reply}");
+        reply == "disconnected"
+    });
+}
+
 /// To the server, these are the same as writes that the network has held since before the reset.
 #[test]
 fn a_connection_that_is_older_than_a_reset_writes_nothing_after_it() {
@@ -84,15 +94,47 @@ fn a_connection_that_is_older_than_a_reset_writes_nothing_after_it() {
     connections.iter_mut().for_each(|it| heals(it, "GET key", "first"));
     sleep(LONG);
     succeeds(&cluster, "reset key reset --version=8 --yes");
-    for connection in &mut connections {
-        eventually("the connection to close", || {
-            let reply = ask(connection, "PAWL.SET key 900 mistake");
-            assert!(["TRYAGAIN", "disconnected"].contains(&reply.as_str()), "{reply}");
-            reply == "disconnected"
-        });
-    }
+    connections.iter_mut().for_each(assert_writes_nothing);
     heals(&mut connect(&cluster, 0), "PAWL.SET key 9 nine", "OK");
     heals(&mut proxy.connect(), "PAWL.SET key 10 ten", "OK");
+}
+
+#[test]
+fn nor_does_it_at_a_proxy_that_has_never_touched_the_shard() {
+    let cluster = launch_one_shard();
+    let proxy = Proxy::ready(&cluster, &[]);
+    let mut connection = proxy.connect();
+    assert_eq!(ask(&mut connection, "PING"), "PONG");
+    sleep(LONG);
+    succeeds(&cluster, "reset key reset --version=8 --yes");
+    assert_writes_nothing(&mut connection);
+}
+
+/// On a busy machine the answer may come too late for a connection, but not for half of them.
+#[test]
+fn a_proxy_asks_for_all_epochs_so_that_they_do_not_each_end_a_connection() {
+    const SHARDS: usize = 16;
+    let cluster = Cluster::launch(&Plan { shards: SHARDS, ..plan(&[]) }).unwrap();
+    let proxy = Proxy::ready(&cluster, &[]);
+    stop_and_start(&cluster);
+    succeeds(&cluster, "resume");
+    proxy.await_metric("pawl_proxy_connected_nodes 5");
+
+    let (mut connection, mut ended) = (proxy.connect(), 0);
+    sleep(LONG);
+    for shard in 0..SHARDS {
+        let is_there = |key: &String| usize::from(shard_of(slot(key.as_bytes()), SHARDS)) == shard;
+        let key = (0..).map(|number| format!("k{number}")).find(is_there).unwrap();
+        eventually("a write", || {
+            let reply = ask(&mut connection, &format!("PAWL.SET {key} 1 one"));
+            if reply == "disconnected" {
+                (connection, ended) = (proxy.connect(), ended + 1);
+                sleep(LONG);
+            }
+            reply == "OK"
+        });
+    }
+    assert!(ended < SHARDS / 2, "{ended} connections were ended");
 }
 
 #[test]

@@ -1,0 +1,102 @@
+"""A write that the network held undid a reset, if the server had nothing to date its connection by.
+
+That was so if the write was held with the end of the handshake, of TCP at a proxy or of TLS at a node,
+or if a proxy had never touched the shard. In the control the client reads the register before it writes.
+"""
+
+import socket
+import ssl
+import time
+
+from rig import CONTROL, Client, ip, main, say, until
+
+PROXY = 9
+KEY = "{a}:key"
+
+
+def connect(port, key=None):
+    client = Client(socket.create_connection((ip(PROXY), port), 60))
+    if key:
+        assert until(lambda: client("PAWL.GET", key) == [7, "seven"], 30)
+    return client
+
+
+# Each way sends the write, and returns what lets it through and gives its reply.
+
+
+def send(rig, client, write):
+    client.send(*write)
+    return lambda: rig.release(PROXY) or client.reply()
+
+
+def with_the_handshake(rig, port, write):
+    connect(port, write[1]).close()
+    rig.hold(PROXY, port)
+    return send(rig, connect(port), write)
+
+
+def at_an_untouched_shard(rig, port, write):
+    client = connect(port)
+    assert until(lambda: client("PING") == "PONG", 30)
+    rig.hold(PROXY, port)
+    return send(rig, client, write)
+
+
+def after_a_read(rig, port, write):
+    client = connect(port, write[1])
+    rig.hold(PROXY, port)
+    return send(rig, client, write)
+
+
+def with_the_tls_handshake(rig, _, write):
+    """The client's last flight is kept back here, since its first must pass."""
+    sock, incoming, outgoing = socket.create_connection((ip(0), 7000), 60), ssl.MemoryBIO(), ssl.MemoryBIO()
+    context = ssl.create_default_context(cafile=rig.dir / "clients/ca.pem")
+    tls = context.wrap_bio(incoming, outgoing, server_hostname=ip(0))
+
+    def finish(step):
+        while True:
+            try:
+                return step()
+            except ssl.SSLWantReadError:
+                sock.sendall(outgoing.read())
+                incoming.write(received) if (received := sock.recv(65536)) else incoming.write_eof()
+
+    def release():
+        replies = b""
+        try:
+            while replies.count(b"\n") < 2 and (more := finish(tls.read)):
+                replies += more
+        except OSError as cause:
+            return f"BROKEN {cause}"
+        return replies.decode()
+
+    finish(tls.do_handshake)
+    tls.write(Client.pack("AUTH", "writer", (rig.dir / "clients/writer.password").read_text().strip()))
+    tls.write(Client.pack(*write))
+    return release
+
+
+def undoes_reset(rig, way):
+    port = 6379 + len(rig.others)
+    key = f"{KEY}{port}"
+    rig.put(1, key, 7, "seven")
+    rig.remote_proxy(PROXY, port)
+    release = way(rig, port, ("PAWL.SET", key, 900, "mistake"))
+    time.sleep(3)  # The client gives up, and sends the write elsewhere.
+    rig.put(1, key, 900, "mistake")
+    rig.must("reset", "--yes", "--version=8", key, "eight")
+    rig.put(1, key, 9, "nine")
+    reply, final = release(), rig.ask(2, "PAWL.GET", key, seconds=20)
+    say(f"{way.__name__}: the held write got {reply!r}, and the register holds {final}")
+    assert isinstance(final, list), final
+    return final != [9, "nine"]
+
+
+def scenario(rig):
+    rig.form(shards=4)
+    ways = [after_a_read] if CONTROL else [at_an_untouched_shard, with_the_handshake, with_the_tls_handshake]
+    return any([undoes_reset(rig, way) for way in ways])
+
+
+main(scenario)

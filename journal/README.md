@@ -182,3 +182,4 @@ The README lists [those that are still open](../README.md#known-issues), and the
 - [A plain SET that the network holds replaces a later one](bug-held-set.md): no server can fix it.
 - [In a halt, a connection that is older than a reset is told to try again](bug-old-connection-in-a-halt.md): still open.
 - [In the simulator, a write that the library called refused was stored](bug-late-refusal-of-a-floor.md): the simulator sent a call by the wrong connection.
+- [A read overtook a refused write while redis-py or ioredis waited to send it again](bug-resent-refusal-is-overtaken.md).

@@ -1,6 +1,7 @@
 """A pipeline that pauses between two commands has its read run ahead of a refused write of the same key.
 
 The client then repeats the write, as a cluster client does, and has OK followed by the retired version.
+The pause follows the first command, so it shows even for a library that says it is redis-py.
 In the control the pipeline is sent in one piece.
 """
 
@@ -11,8 +12,9 @@ from rig import CONTROL, main, say, until
 WRITE, READ = ("PAWL.SET", "key", 8, "eight"), ("PAWL.GET", "key")
 
 
-def send_pipeline(rig):
+def send_pipeline(rig, library):
     client = rig.client(0, timeout=30)
+    assert client("CLIENT", "SETINFO", "LIB-NAME", library) == "OK"
     if CONTROL:
         return client.many([WRITE, READ])
     client.send(*WRITE)
@@ -22,21 +24,27 @@ def send_pipeline(rig):
     return [client.reply(), client.reply()]
 
 
+def reads_ahead(rig, library):
+    # A busy machine may fail a read for reasons of its own.
+    for _ in range(5):
+        refusal, read = send_pipeline(rig, library)
+        say(f"{library}: PAWL.SET 8 -> {refusal!r}, and then PAWL.GET -> {read!r}")
+        assert refusal.startswith(("TRYAGAIN", "UNCERTAIN")), refusal
+        if read == [7, "seven"] and not refusal.startswith("TRYAGAIN\t"):
+            return True
+    return False
+
+
 def scenario(rig):
     rig.form()
     rig.put(0, "key", 7, "seven")
     rig.kill(3, 4)
     assert until(lambda: rig.ask(0, *READ) == [7, "seven"], 30)
-    # A busy machine may fail a read for reasons of its own.
-    for _ in range(5):
-        refusal, read = send_pipeline(rig)
-        say(f"PAWL.SET 8 -> {refusal!r}, and then PAWL.GET -> {read!r}")
-        assert refusal.startswith(("TRYAGAIN", "UNCERTAIN")), refusal
-        if read == [7, "seven"]:
-            break
+    shown = [reads_ahead(rig, library) for library in ("unknown", "redis-py")]
+    assert all(shown) or not any(shown), "only one of the libraries shows it"
     rig.start(3, 4)
     rig.put(0, *WRITE[1:])
-    return read == [7, "seven"]
+    return all(shown)
 
 
 main(scenario)

@@ -5,12 +5,13 @@
 //! have read the refusal before sending it. So a bar ends at a place in the input: the end of what had
 //! arrived when the refusal left. That must be the end of the pipeline too, so the refusal is withheld
 //! while more seems to be on its way.
+//!
+//! That is a guess. Where the library is known, its order rests on [`crate::connection::Library`] instead.
 
 use std::collections::HashMap;
 
 use pawl_core::{DEAD_CONNECTION, Micros, TARGET};
 
-use crate::command::Keyed;
 use crate::refusal::Refusal;
 
 /// Past this many, every key is barred.
@@ -51,10 +52,7 @@ pub struct Arrival {
 #[derive(Clone, Copy)]
 struct Bar {
     end: End,
-    /// What the commands that have failed have in common.
-    kind: Kind,
-    /// The key's shard is halted, which is what the commands behind must be told too.
-    is_halted: bool,
+    cause: Cause,
 }
 
 /// A bar passes through these from the last to the first, so the greater of two ends no sooner.
@@ -68,30 +66,27 @@ pub enum End {
     AfterAnswers(u64),
 }
 
-/// Reads may run in any order among themselves, and versioned writes end the same in any order.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Kind {
-    Read,
-    Versioned,
-    Other,
-    /// A write that may yet take effect.
-    InDoubt,
+/// What the commands behind a failed one must be told about it.
+#[derive(Clone, Copy, Default)]
+pub struct Cause {
+    /// It is a write that may yet take effect.
+    pub is_in_doubt: bool,
+    /// The key's shard is halted.
+    pub is_halted: bool,
 }
 
 impl Bars {
-    pub fn set(&mut self, key_hash: u64, end: End, kind: Kind, is_halted: bool) {
-        let new = Bar { end, kind, is_halted: false };
+    pub fn set(&mut self, key_hash: u64, end: End, cause: Cause) {
+        let new = Bar { end, cause: Cause::default() };
         let bar = if self.of_keys.len() < MAX_KEYS || self.of_keys.contains_key(&key_hash) {
             let bar = self.of_keys.entry(key_hash).or_insert(new);
-            bar.is_halted |= is_halted;
+            bar.cause.is_halted |= cause.is_halted;
             bar
         } else {
             self.of_all.get_or_insert(new)
         };
         bar.end = bar.end.max(end);
-        if bar.kind != kind {
-            bar.kind = bar.kind.max(kind).max(Kind::Other);
-        }
+        bar.cause.is_in_doubt |= cause.is_in_doubt;
     }
 
     /// The end of the last bar on these keys.
@@ -147,25 +142,17 @@ impl Bars {
         until
     }
 
-    /// Most clients that send refused commands again keep their order. That does not help a read behind
-    /// a write that is in doubt, nor a client that `scatters` them. Those are refused in words that no
-    /// client takes as a reason to try again.
-    pub fn refusal(
-        &self,
-        key_hashes: impl Iterator<Item = u64>,
-        kind: Kind,
-        scatters: bool,
-    ) -> Option<Refusal> {
+    /// A client sends refused commands again in their order. That does not help a read behind a write that is
+    /// in doubt, so it is refused in words that no client takes as a reason to try again.
+    pub fn refusal(&self, key_hashes: impl Iterator<Item = u64>, is_read: bool) -> Option<Refusal> {
         let bars = key_hashes.filter_map(|hash| self.of_keys.get(&hash)).chain(&self.of_all);
-        let could_overtake = |bar: &Bar| {
-            (bar.kind, kind) == (Kind::InDoubt, Kind::Read)
-                || (scatters && (bar.kind != kind || kind == Kind::Other))
-        };
-        Some(match bars.map(|bar| (could_overtake(bar), bar.is_halted)).max()? {
-            (true, _) => Refusal::OutOfOrder,
-            (false, true) => Refusal::BehindHalt,
-            (false, false) => Refusal::BehindRefusal,
-        })
+        Some(
+            match bars.map(|bar| (is_read && bar.cause.is_in_doubt, bar.cause.is_halted)).max()? {
+                (true, _) => Refusal::OutOfOrder,
+                (false, true) => Refusal::BehindHalt,
+                (false, false) => Refusal::BehindRefusal,
+            },
+        )
     }
 
     /// Lifts those that do not reach a command at this place in the input. Says whether any is left.
@@ -185,15 +172,5 @@ impl Bars {
             self.of_writes.take_if(|end| is_over(*end));
         }
         !self.of_keys.is_empty() || self.of_all.is_some() || self.holds_writes()
-    }
-}
-
-impl From<Keyed> for Kind {
-    fn from(command: Keyed) -> Kind {
-        match command {
-            Keyed::VersionedSet | Keyed::VersionedDel => Kind::Versioned,
-            _ if command.writes() => Kind::Other,
-            _ => Kind::Read,
-        }
     }
 }

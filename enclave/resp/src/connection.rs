@@ -14,14 +14,46 @@ pub struct Connection {
     pub login: Login,
     /// From a refused `MULTI` to its `EXEC` or `DISCARD`.
     pub inside_multi: bool,
-    /// Its library may send each command that gets `TRYAGAIN` to a node of its own, as ioredis does.
-    pub scatters: bool,
-    /// Its library lends a connection to one caller at a time.
-    pub has_one_caller: bool,
+    pub library: Library,
+    /// The latest command did not come by itself to an idle connection.
+    pub is_in_a_pipeline: bool,
     pub closing: bool,
 }
 
+/// What `CLIENT SETINFO` has named.
+///
+/// A cluster client sends a refused command again, after whatever its program has sent since. No server can see
+/// where that ends, so the only sure way to keep the order is a refusal that the library does not send again.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub enum Library {
+    /// Its callers share a connection, so anything may follow any command before that is sent again.
+    Ioredis,
+    /// Its caller waits until a command has been sent again, so only the rest of a pipeline can overtake.
+    RedisPy,
+    /// Another that lends a connection to one caller at a time.
+    Lending,
+    #[default]
+    Other,
+}
+
 const MAX_NAME_BYTES: usize = 256;
+
+impl Library {
+    fn named(name: &[u8]) -> Library {
+        let known = [
+            ("ioredis", Library::Ioredis),
+            ("redis-py", Library::RedisPy),
+            ("jedis", Library::Lending),
+            ("go-redis", Library::Lending),
+        ];
+        let found = known.into_iter().find(|(start, _)| name.starts_with(start.as_bytes()));
+        found.map_or(Library::Other, |(_, library)| library)
+    }
+
+    pub fn has_one_caller(self) -> bool {
+        matches!(self, Library::RedisPy | Library::Lending)
+    }
+}
 
 impl Connection {
     pub fn new(id: u64) -> Connection {
@@ -29,7 +61,12 @@ impl Connection {
     }
 
     pub fn replies<'a>(&self, out: &'a mut Vec<u8>) -> Replies<'a> {
-        Replies { out, protocol: self.protocol }
+        let forbids_resending = match self.library {
+            Library::Ioredis => true,
+            Library::RedisPy => self.is_in_a_pipeline,
+            Library::Lending | Library::Other => false,
+        };
+        Replies { out, protocol: self.protocol, forbids_resending }
     }
 
     pub fn answer(
@@ -120,10 +157,9 @@ impl Connection {
                 replies.ok();
             }
             (b"SETINFO", [field, value]) => {
-                let is_named =
-                    |name: &str| is(field, "LIB-NAME") && value.starts_with(name.as_bytes());
-                self.scatters |= is_named("ioredis");
-                self.has_one_caller |= ["redis-py", "jedis", "go-redis"].into_iter().any(is_named);
+                if is(field, "LIB-NAME") && self.library == Library::Other {
+                    self.library = Library::named(value);
+                }
                 replies.ok();
             }
             (b"INFO", []) => {

@@ -6,7 +6,7 @@ use pawl_core::{Failure, Key, Micros, Operation, Outcome, ShardId};
 use smallvec::SmallVec;
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::bars::{Arrival, Bars, End, Kind};
+use crate::bars::{Arrival, Bars, Cause, End};
 use crate::refusal::Refusal;
 use crate::{Binding, Server};
 
@@ -87,18 +87,18 @@ impl<T> Pipeline<T> {
     }
 
     /// Why a command on `keys` may not run at all. See [`Bars`].
-    pub fn bar_to(&self, keys: &[&[u8]], kind: Kind, scatters: bool) -> Option<Refusal> {
-        self.bars.as_ref()?.refusal(keys.iter().map(|key| xxh3_64(key)), kind, scatters)
+    pub fn bar_to(&self, keys: &[&[u8]], is_read: bool) -> Option<Refusal> {
+        self.bars.as_ref()?.refusal(keys.iter().map(|key| xxh3_64(key)), is_read)
     }
 
     /// Bars the keys of the latest command, which is refused without being started. One that was itself
     /// barred takes the end of that bar, or a steady stream of reads would never be let through again.
-    pub fn bar(&mut self, keys: &[&[u8]], kind: Kind, was_barred: bool) {
+    pub fn bar(&mut self, keys: &[&[u8]], was_barred: bool) {
         let own = End::AfterAnswers(self.answered + self.commands.len() as u64);
         let (bars, hashes) =
             (self.bars.get_or_insert_default(), keys.iter().map(|key| xxh3_64(key)));
         let end = bars.end_of(hashes.clone()).filter(|_| was_barred).unwrap_or(own);
-        hashes.for_each(|hash| bars.set(hash, end, kind, false));
+        hashes.for_each(|hash| bars.set(hash, end, Cause::default()));
     }
 
     pub fn hold_writes(&mut self) {
@@ -185,12 +185,12 @@ impl<T> Pipeline<T> {
     }
 
     /// Records an outcome, and hands each command that can now be answered to `answer`, which
-    /// gives its kind if its keys are to be barred.
+    /// says whether its keys are to be barred.
     pub fn finish(
         &mut self,
         ticket: u32,
         outcome: Outcome,
-        mut answer: impl FnMut(T, &[Step]) -> Option<Kind>,
+        mut answer: impl FnMut(T, &[Step]) -> bool,
     ) {
         let index = ticket.wrapping_sub(self.front_ticket) as usize;
         self.steps.get_mut(index).expect("a ticket is completed once").outcome = Some(outcome);
@@ -200,16 +200,15 @@ impl<T> Pipeline<T> {
         while let Some((command, count)) = self.commands.pop_front_if(|c| c.1 <= self.finished) {
             let steps: SmallVec<[Step; 4]> = self.steps.drain(..count as usize).collect();
             self.answered += 1;
-            if let Some(kind) = answer(command, &steps) {
+            if answer(command, &steps) {
                 let is_in_doubt =
-                    |step: &Step| *step.outcome() == Outcome::Failed(Failure::Uncertain);
-                let kind = if steps.iter().any(is_in_doubt) { Kind::InDoubt } else { kind };
+                    steps.iter().any(|step| *step.outcome() == Outcome::Failed(Failure::Uncertain));
                 let bars = self.bars.get_or_insert_default();
                 for step in &steps {
                     let is_halted = *step.outcome() == Outcome::Failed(Failure::Halted);
-                    step.key_hash
-                        .into_iter()
-                        .for_each(|key| bars.set(key, End::AfterAnswers(0), kind, is_halted));
+                    if let Some(key) = step.key_hash {
+                        bars.set(key, End::AfterAnswers(0), Cause { is_in_doubt, is_halted });
+                    }
                 }
             }
             self.finished -= count;

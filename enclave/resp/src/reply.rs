@@ -15,7 +15,13 @@ pub enum Protocol {
 pub struct Replies<'a> {
     pub out: &'a mut Vec<u8>,
     pub protocol: Protocol,
+    /// See [`crate::connection::Library`].
+    pub forbids_resending: bool,
 }
+
+/// A cluster client sends a command again if its error begins with one of these. With a tab in place of the
+/// space it does not, and its caller still finds the same first word.
+const RESENT: [&str; 2] = ["-TRYAGAIN ", "-CLUSTERDOWN "];
 
 impl Replies<'_> {
     pub fn ok(&mut self) {
@@ -29,7 +35,14 @@ impl Replies<'_> {
     }
 
     pub fn error(&mut self, error: impl Display) {
+        let start = self.out.len();
         write!(self.out, "-{error}\r\n").expect("a Vec takes every write");
+        let line = &mut self.out[start..];
+        if self.forbids_resending
+            && let Some(word) = RESENT.iter().find(|word| line.starts_with(word.as_bytes()))
+        {
+            line[word.len() - 1] = b'\t';
+        }
     }
 
     pub fn integer(&mut self, integer: impl itoa::Integer) -> &mut Self {

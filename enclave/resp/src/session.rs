@@ -145,8 +145,7 @@ impl Session {
         let mut answered = false;
         self.pipeline.finish(ticket, outcome, |running, steps| {
             answered = true;
-            let kind =
-                if let Running::Keyed(command) = running { Some(command.into()) } else { None };
+            let is_keyed = matches!(running, Running::Keyed(_));
             let result = match running {
                 Running::Keyed(command) if command.writes() => {
                     keyed::answer(command, steps, replies).map_err(|refusal| match refusal {
@@ -182,7 +181,7 @@ impl Session {
             };
             let is_open = result.as_ref().is_err_and(Refusal::is_open);
             result.unwrap_or_else(|refusal| replies.error(refusal));
-            kind.filter(|_| is_open)
+            is_keyed && is_open
         });
         if answered && self.awaiting == Awaiting::Pipeline {
             self.resume(server, out);
@@ -257,7 +256,7 @@ impl Session {
             Arrival {
                 bytes: self.place + (unused + in_socket + undecrypted) as u64,
                 is_midstream: is_cut_short || in_socket >= LONG_BYTES,
-                may_be_shared: !self.connection.has_one_caller,
+                may_be_shared: !self.connection.library.has_one_caller(),
             }
         };
         let until = self.pipeline.withhold_until(arrival, now);
@@ -370,10 +369,15 @@ impl Session {
             Err(_) => MAX_ANONYMOUS_REQUEST_BYTES,
         };
         let Some((request, length)) = request::parse(input, limit)? else {
+            self.connection.is_in_a_pipeline |= !is_first;
             let must_wait = input.len() > LONG_BYTES && !self.pipeline.is_empty();
             return Ok(Err(if must_wait { Awaiting::Pipeline } else { Awaiting::Input }));
         };
         let is_alone = is_first && length == input.len();
+        // A command that is taken up again after its reads has been judged already.
+        if self.rights.is_none() || length < input.len() {
+            self.connection.is_in_a_pipeline = !is_alone;
+        }
         let (result, remainder) = match request {
             Request::Array(words) => (self.start(&words, is_alone, server, out), None),
             Request::Inline(words) => {
@@ -483,11 +487,11 @@ impl Session {
                 Refusal::BehindRefusal | Refusal::BehindHalt | Refusal::OutOfOrder
             );
             if self.pipeline.is_empty() {
-                self.pipeline.bar(keys, verb.into(), was_barred);
+                self.pipeline.bar(keys, was_barred);
                 return Err(refusal.into());
             }
             self.pipeline.start(Running::PutOff(refusal), iter::empty(), server);
-            self.pipeline.bar(keys, verb.into(), was_barred);
+            self.pipeline.bar(keys, was_barred);
             return Ok(());
         } else if !self.pipeline.admits(keys) {
             return Err(NotRun::Yet);
@@ -526,7 +530,7 @@ impl Session {
         keys: &[&[u8]],
         server: &mut impl Server,
     ) -> Option<Refusal> {
-        let bar = self.pipeline.bar_to(keys, verb.into(), self.connection.scatters);
+        let bar = self.pipeline.bar_to(keys, !verb.writes());
         if matches!(bar, Some(Refusal::OutOfOrder)) {
             bar
         } else if let Some(cause) = server.refuse_as_unconnected() {
@@ -558,9 +562,8 @@ impl Session {
         self.await_empty_pipeline()?;
         self.turned_away.get_or_insert(TurnedAway::CutOff);
         if let (Verb::Keyed(verb), Ok(())) = (command.verb, command.check_arity(arguments)) {
-            let bar =
-                self.pipeline.bar_to(verb.keys(arguments), verb.into(), self.connection.scatters);
-            self.pipeline.bar(verb.keys(arguments), verb.into(), false);
+            let bar = self.pipeline.bar_to(verb.keys(arguments), !verb.writes());
+            self.pipeline.bar(verb.keys(arguments), false);
             if let Some(refusal @ Refusal::OutOfOrder) = bar {
                 return Err(refusal.into());
             }

@@ -1,14 +1,17 @@
-// Writes and then reads three keys through ioredis's cluster client, without waiting in between.
+// Writes and then reads three keys through ioredis's cluster client, without waiting for the write.
+// Each read follows its write by `pause` milliseconds.
 
+import { setTimeout } from "node:timers/promises";
 import { Cluster } from "ioredis";
 
-const [port, ...keys] = process.argv.slice(2);
+const [port, pause, ...keys] = process.argv.slice(2);
 const client = new Cluster([{ host: "127.0.0.1", port }]);
 client.on("error", (error) => console.error(error.message));
 await client.get(keys[0]);
 console.log("connected");
 await new Promise((resolve) => process.stdin.once("data", resolve));
 
-const pair = (key) => Promise.all([client.set(key, "new"), client.get(key)].map((it) => it.catch(() => "error")));
+const read = (key) => (pause > 0 ? setTimeout(Number(pause)).then(() => client.get(key)) : client.get(key));
+const pair = (key) => Promise.all([client.set(key, "new"), read(key)].map((it) => it.catch(() => "error")));
 console.log(JSON.stringify(await Promise.all(keys.map(pair))));
 process.exit(0);

@@ -65,7 +65,7 @@ fn shed_commands_do_nothing_keep_their_places_and_are_bounded() {
 /// The first word of each reply's first line.
 fn words(client: &mut Client) -> String {
     let replies = client.settle();
-    Vec::from_iter(replies.lines().filter_map(|line| line.split(' ').next())).join(" ")
+    Vec::from_iter(replies.lines().filter_map(|line| line.split([' ', '\t']).next())).join(" ")
 }
 
 #[test]
@@ -84,13 +84,50 @@ fn what_is_behind_a_failed_command_on_its_key_is_not_run() {
     }
 }
 
-#[test]
-fn a_client_that_scatters_may_repeat_only_what_can_run_in_any_order() {
+/// The first words of the errors among the replies that a cluster client would not send again.
+fn final_refusals(client: &mut Client) -> String {
+    let replies = client.settle();
+    Vec::from_iter(replies.lines().filter_map(|line| Some(line.split_once('\t')?.0))).join(" ")
+}
+
+fn client_of(library: &str) -> Client {
     let mut client = Client::new();
-    client.ask("CLIENT SETINFO LIB-NAME ioredis");
+    client.ask(&format!("CLIENT SETINFO LIB-NAME {library};CLIENT SETINFO LIB-VER 1"));
+    client
+}
+
+#[test]
+fn a_client_that_shares_its_connection_is_given_no_refusal_that_it_would_send_again() {
+    let mut client = client_of("ioredis");
+    client.send(encode("SET a 1"));
+    client.end(0, Outcome::Failed(Failure::Halted));
+    assert_eq!(final_refusals(&mut client), "-CLUSTERDOWN");
     client.node.isolation = pawl_resp::Isolation::Total;
     client.send(encode("GET a;GET a;PAWL.SET b 1 v;PAWL.SET b 2 v;GET b;SET c 1;SET c 2"));
-    assert_eq!(words(&mut client), "-TRYAGAIN -TRYAGAIN -TRYAGAIN -TRYAGAIN -ERR -TRYAGAIN -ERR");
+    assert_eq!(final_refusals(&mut client), ["-TRYAGAIN"; 7].join(" "));
+}
+
+#[test]
+fn nor_is_redis_py_unless_the_command_came_alone() {
+    let (write, read) = (encode("SET a 1"), encode("GET b"));
+    let mut client = client_of("redis-py(lib_v8)");
+    for (pieces, expected) in [
+        (vec![[&write[..], &read].concat()], "-TRYAGAIN"),
+        (vec![write.clone()], ""),
+        (vec![write.clone(), read.clone()], "-TRYAGAIN"),
+        (vec![write[..5].to_vec(), write[5..].to_vec()], ""),
+        (vec![write.clone(), read[..5].to_vec()], "-TRYAGAIN"),
+    ] {
+        pieces.iter().for_each(|piece| client.send(piece));
+        client.end(0, Outcome::Failed(Failure::NoQuorum));
+        assert!(client.out.starts_with(b"-TRYAGAIN"));
+        let replies = String::from_utf8(client.out.clone()).unwrap();
+        assert_eq!(replies.split_once('\t').unwrap_or_default().0, expected);
+        if pieces.concat().ends_with(&read[..5]) {
+            client.send(&read[5..]);
+        }
+        client.settle();
+    }
 }
 
 #[test]
@@ -169,6 +206,16 @@ fn a_bar_reaches_the_end_of_any_pipeline_on_a_connection_that_has_one_caller() {
     wait(&mut client, 30_000, full.len());
     client.send([full, encode("GET a")].concat());
     assert!(words(&mut client).ends_with("-TRYAGAIN"));
+}
+
+/// An open bug: see `journal/bug-bar-ends-at-the-wrong-place.md`.
+#[test]
+#[should_panic = "the read ran ahead"]
+fn a_bar_reaches_the_end_of_any_pipeline_of_an_unknown_library() {
+    let (mut client, full) = (with_a_refused_write(), encode(&["PING"; 4000].join(";")));
+    wait(&mut client, 3_000, full.len());
+    client.send([full, encode("GET a")].concat());
+    assert!(words(&mut client).ends_with("-TRYAGAIN"), "the read ran ahead");
 }
 
 #[test]

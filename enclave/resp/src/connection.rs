@@ -15,7 +15,7 @@ pub struct Connection {
     /// From a refused `MULTI` to its `EXEC` or `DISCARD`.
     pub inside_multi: bool,
     pub library: Library,
-    /// The latest command did not come by itself to an idle connection.
+    /// More than one command has begun to arrive since the connection was last idle, with nothing unread.
     pub is_in_a_pipeline: bool,
     pub closing: bool,
 }

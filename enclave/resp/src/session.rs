@@ -117,6 +117,7 @@ impl Session {
     /// Takes all of `bytes`. Memory is bounded if new ones come only while [`Self::wants_input`].
     pub fn receive(&mut self, bytes: &[u8], server: &mut impl Server, out: &mut Vec<u8>) {
         if self.leftover.is_empty() {
+            self.connection.is_in_a_pipeline &= !self.is_idle();
             let used = self.run(bytes, server, out);
             self.leftover.extend_from_slice(&bytes[used..]);
         } else {
@@ -375,9 +376,8 @@ impl Session {
         };
         let is_alone = is_first && length == input.len();
         // A command that is taken up again after its reads has been judged already.
-        if self.rights.is_none() || length < input.len() {
-            self.connection.is_in_a_pipeline = !is_alone;
-        }
+        let is_judged = self.rights.is_some() && length == input.len();
+        self.connection.is_in_a_pipeline |= !(is_alone || is_judged);
         let (result, remainder) = match request {
             Request::Array(words) => (self.start(&words, is_alone, server, out), None),
             Request::Inline(words) => {

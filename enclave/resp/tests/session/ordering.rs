@@ -128,6 +128,11 @@ fn nor_is_redis_py_unless_the_command_came_alone() {
         }
         client.settle();
     }
+    // One is refused before the next has been looked at, and that one ends after the connection has fallen idle.
+    client.node.is_shedding = true;
+    client.send([&read[..], &write[..5]].concat());
+    client.send(&write[5..]);
+    assert_eq!(final_refusals(&mut client), "-TRYAGAIN -TRYAGAIN");
 }
 
 #[test]

@@ -176,18 +176,14 @@ The README lists [those that are still open](../README.md#known-issues), and the
 - [A node can miss that it is cut off, and keep its clients](bug-cut-off-node-keeps-clients.md): still open.
 - [`pawl status` exits with 0 when no write quorum has room](bug-status-passes-without-room.md): still open.
 - [Clients still trusted a retired node's certificate](bug-retired-certificate-trusted.md): nothing revoked one. It is open for stock clients and certificates of 0.2.0.
-- [Clients still trust a retired node's certificate](bug-retired-certificate-trusted.md): still open.
 - [In a halt, a connection that was older than a reset was told to try again](bug-old-connection-in-a-halt.md).
-- [A write that the library called refused was stored](bug-late-refusal-of-a-floor.md): still open, and seen only in the simulator.
+- [In the simulator, a write that the library called refused was stored](bug-late-refusal-of-a-floor.md): the simulator sent a call by the wrong connection.
 - [A held write undid a reset when the server could not date its connection or the epoch](bug-undated-connection.md).
 - [A plain SET that the network holds replaces a later one](bug-held-set.md): no server can fix it.
-- [In a halt, a connection that is older than a reset is told to try again](bug-old-connection-in-a-halt.md): still open.
 - [A salvage that was cut short overwrote the right disks](bug-cut-short-salvage-buries-rival.md).
 - [A salvage's listing counted as no progress](bug-listing-is-no-progress.md).
 - [A salvage waited for a disk that hung](bug-salvage-waits-for-hung-disk.md).
-- [A write that the library called refused was stored](bug-late-refusal-of-a-floor.md): still open, and seen only in the simulator.
 - [Key exchanges took their secrets from the operating system](bug-secrets-from-the-host.md): the host could have chosen them.
-- [In the simulator, a write that the library called refused was stored](bug-late-refusal-of-a-floor.md): the simulator sent a call by the wrong connection.
 - [In the simulator, late reports made a stop call the newest ledger old](bug-late-reports-look-like-a-fork.md): the simulator demanded too much.
 - [A node acknowledged a record that its next start would drop](bug-acknowledged-from-doubtful-log.md).
 - [Three leads about disks and epochs that were ruled out](leads-ruled-out-for-disks-and-epochs.md).

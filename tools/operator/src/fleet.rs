@@ -11,7 +11,7 @@ use anstream::eprintln;
 use anyhow::ensure;
 use pawl_core::{NodeId, ShardId, Standing};
 use pawl_plan::OperatorFolder;
-use pawl_trust::{Manifest, Signed};
+use pawl_trust::{Manifest, Roster, Signed};
 use pawl_wire::Orders;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
@@ -113,6 +113,12 @@ impl Fleet {
             }
         }
         Ok(fleet)
+    }
+
+    /// A first survey of its own, at the addresses of another roster.
+    pub fn survey_through(&self, roster: Roster) -> anyhow::Result<Survey> {
+        let credential = Credential { roster: Arc::new(roster), ..self.credential.clone() };
+        Ok(Fleet::open(credential, false)?.survey)
     }
 
     pub fn credential(&self) -> &Credential {

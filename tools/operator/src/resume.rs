@@ -1,12 +1,14 @@
 //! `pawl resume`.
 
 use std::collections::BTreeSet;
+use std::path::Path;
 use std::time::Duration;
 
 use anstream::println;
 use anyhow::{Context, anyhow, ensure};
 use pawl_core::{Goal, Ledger, Report, ShardId, serving_peers};
 use pawl_plan::CLONE_SAFE_FORMAT;
+use pawl_trust::Roster;
 
 use crate::drive::{await_disks, drive, preflight};
 use crate::fleet::Fleet;
@@ -40,6 +42,7 @@ pub struct Args {
 pub fn run(args: &Args) -> anyhow::Result<()> {
     let &Args { ref start, clone_safe, no_clone_safe, accept_old_folder } = args;
     if accept_old_folder {
+        find_moved_nodes(&start.dir)?;
         replace_lost_ledgers(start, (clone_safe || no_clone_safe).then_some(clone_safe))?;
     }
     let mut fleet = Fleet::connect(&start.dir)?;
@@ -90,6 +93,31 @@ fn refuse_if_reopened(fleet: &mut Fleet, ledgers: &Ledgers) -> anyhow::Result<()
     Ok(())
 }
 
+/// An old copy's `addresses.toml` outranks the newer manifest that it has been given. It may also have
+/// been edited on purpose, so it yields only where a node answers at the manifest's address and not at its own.
+fn find_moved_nodes(dir: &Path) -> anyhow::Result<()> {
+    let fleet = Fleet::connect_despite_ledgers(dir)?;
+    let mut signed = Roster::clone(&fleet.folder().roster);
+    let mut moved = Vec::new();
+    for node in fleet.survey.absent() {
+        let listed = &mut signed.addresses[usize::from(node)];
+        let other = signed.manifest.nodes[usize::from(node)].addresses.as_ref();
+        if let Some(other) = other.filter(|it| it.client.host != listed.client.host) {
+            *listed = other.clone();
+            moved.push((node, other.client.host.clone()));
+        }
+    }
+    if moved.is_empty() {
+        return Ok(());
+    }
+    let found = fleet.survey_through(signed)?;
+    for (node, host) in moved.iter().filter(|(node, _)| found.status(*node).is_ok()) {
+        fleet.folder().list_at(*node, host)?;
+        println!("Node {node} has moved to {host}, and this folder now says so.");
+    }
+    Ok(())
+}
+
 /// Only a write quorum is sure to have a member that took part in the last epoch.
 fn replace_lost_ledgers(start: &Start, clone_safe: Option<bool>) -> anyhow::Result<()> {
     let mut fleet = Fleet::connect_despite_ledgers(&start.dir)?;
@@ -121,7 +149,9 @@ fn replace_lost_ledgers(start: &Start, clone_safe: Option<bool>) -> anyhow::Resu
     };
     fleet.folder().set_clone_safe(clone_safe)?;
     let mut replaced = ledgers.shards().to_vec();
-    (0..).zip(&mut replaced).for_each(|(shard, it)| it.replace_lost(&survey.reports(shard)));
+    for (shard, ledger) in (0..).zip(&mut replaced) {
+        ledger.replace_lost(&survey.reports(shard), clone_safe);
+    }
     ledgers.save(replaced)?;
     println!("This folder is now the newest. Back it up, and destroy every other copy.");
     Ok(())

@@ -33,7 +33,7 @@ pub struct Args {
 }
 
 pub fn run(args: &Args) -> anyhow::Result<()> {
-    let left = stop(&args.dir, true)?;
+    let left = stop(&args.dir, false)?;
     println!("Stopped, with every shard's digest on record.");
     if !left.is_empty() {
         println!("Not seen to exit, and safe to kill: {}.", words::list("node", left));
@@ -43,16 +43,23 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
 }
 
 /// For a caller that ends the nodes whatever comes of it. Returns those that were not seen to exit.
+///
+/// A reset that was cut short is put in force first, since there will be nobody left to resume from.
 pub fn quietly(dir: &Path) -> anyhow::Result<Vec<NodeId>> {
-    stop(dir, false)
+    stop(dir, true)
 }
 
-fn stop(dir: &Path, reopens_on_failure: bool) -> anyhow::Result<Vec<NodeId>> {
+fn stop(dir: &Path, is_last_chance: bool) -> anyhow::Result<Vec<NodeId>> {
     let mut fleet = Fleet::connect(dir)?;
     let mut ledgers = Ledgers::lock(fleet.folder())?;
     // Answers from before the lock could show a shard serving that another command has since stopped.
     fleet.poll();
     fleet.wait_until(GRACE, Survey::is_complete);
+    let mut resetting = Vec::from_iter(fleet.folder().manifest.shard_ids());
+    resetting.retain(|&shard| ledgers.shards()[usize::from(shard)].is_resetting());
+    if is_last_chance && !resetting.is_empty() {
+        reopen(&mut fleet, &mut ledgers, resetting)?;
+    }
     let procedures = procedures(&fleet.survey, Goal::Stop, fleet.folder().manifest.shard_ids());
     let is_on_record = ledgers.shards().iter().all(|ledger| ledger.stopped().is_some());
     await_start(&mut fleet, &ledgers, Goal::Stop, &procedures).map_err(|refusal| {
@@ -63,9 +70,7 @@ fn stop(dir: &Path, reopens_on_failure: bool) -> anyhow::Result<Vec<NodeId>> {
     let served =
         Vec::from_iter(procedures.keys().copied().filter(|&it| fleet.survey.has_witnesses(it)));
     if let Err(failure) = drive_procedures(&mut fleet, &mut ledgers, Goal::Stop, procedures) {
-        if reopens_on_failure
-            && !served.is_empty()
-            && reopen(&mut fleet, &mut ledgers, served).is_ok()
+        if !is_last_chance && !served.is_empty() && reopen(&mut fleet, &mut ledgers, served).is_ok()
         {
             bail!("{failure}\nThe shards that were serving are back in service.");
         }

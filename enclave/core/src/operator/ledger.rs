@@ -118,13 +118,13 @@ impl Ledger {
 
     /// Makes an old copy the ledger, on the operator's word that the newest is lost. It forgets the
     /// stop, the vouch and the reset that it has, since each may have been carried out long ago.
-    pub fn replace_lost(&mut self, reports: Reports) {
+    /// So may a change of whether the shard is safe against clones, which the caller must find out.
+    pub fn replace_lost(&mut self, reports: Reports, is_clone_safe: bool) {
         let highest =
             |of: fn(&Report) -> Epoch| reports.iter().map(|it| of(&it.1)).fold(0, Epoch::max);
         // No record is made under a ballot until the epochs before it have ended.
         let epoch =
             self.last_epoch().max(highest(opened_epoch)).max(highest(|it| it.highest_epoch));
-        let is_clone_safe = self.is_clone_safe() || reports.iter().any(|it| it.1.roll != 0);
         let vouch = Vouch { epoch, members: Vec::new(), digest: 0, is_clone_safe };
         *self = Ledger {
             ballot: epoch.max(self.ballot).max(highest(obeyed_ballot)) + BALLOTS_OF_A_LOST_LEDGER,

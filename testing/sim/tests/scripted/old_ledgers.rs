@@ -248,6 +248,6 @@ fn assert_found_out_by_a_write(mut shard: Script, backup: Ledger) {
 }
 
 fn replace_ledger(shard: &mut Script, mut backup: Ledger) {
-    backup.replace_lost(&shard.reports(&ALL));
+    backup.replace_lost(&shard.reports(&ALL), false);
     shard.ledger = backup;
 }

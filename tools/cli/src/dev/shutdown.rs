@@ -56,7 +56,10 @@ fn stop_in_turn(nodes: &mut Nodes, dir: &Path) -> anyhow::Result<()> {
 /// remember the data. So the others are started again to recover from them, until the shards
 /// serve or that proves hopeless.
 fn regain_write_quorums(nodes: &mut Nodes, dir: &Path) -> anyhow::Result<()> {
-    let is_settled = || status::health(dir).map(|health| health.is_serving() || health.is_halted());
+    // A shard that a command has left frozen counts as halted, but may lack only the missing nodes.
+    let is_settled = || {
+        status::health(dir).map(|it| it.is_serving() || (it.is_halted() && it.reaches_every_node()))
+    };
     if is_settled()? {
         return Ok(());
     }

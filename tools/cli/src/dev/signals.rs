@@ -5,21 +5,34 @@ use std::io::{self, IsTerminal};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::thread;
+use std::time::{Duration, Instant};
 
 use rustix::stdio::{dup2_stderr, dup2_stdout};
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 use signal_hook::flag;
 use signal_hook::iterator::Signals;
+use signal_hook::low_level::emulate_default_handler;
+
+/// One request may come as several signals. `timeout` signals its command and then its process group, and
+/// a wrapper may pass on a Ctrl-C that the terminal has delivered already.
+const ECHO_TIME: Duration = Duration::from_secs(1);
 
 /// Gives a flag that the first signal raises, to ask for a planned stop. A second Ctrl-C does not wait
 /// for that. A hang-up never counts as one, since a terminal that is closed brings two.
 pub fn watch() -> io::Result<Arc<AtomicBool>> {
-    let (is_ending, was_interrupted) = (Arc::<AtomicBool>::default(), Arc::default());
+    let is_ending = Arc::<AtomicBool>::default();
+    let mut interruptions = Signals::new([SIGINT, SIGTERM])?;
     for signal in [SIGINT, SIGTERM] {
-        flag::register_conditional_default(signal, Arc::clone(&was_interrupted))?;
-        flag::register(signal, Arc::clone(&was_interrupted))?;
         flag::register(signal, Arc::clone(&is_ending))?;
     }
+    thread::Builder::new().spawn(move || {
+        let mut first_at = None;
+        for signal in interruptions.forever() {
+            if first_at.get_or_insert_with(Instant::now).elapsed() > ECHO_TIME {
+                emulate_default_handler(signal).expect("both signals are known");
+            }
+        }
+    })?;
 
     let nowhere = File::options().write(true).open("/dev/null")?;
     let on_terminal = (io::stdout().is_terminal(), io::stderr().is_terminal());

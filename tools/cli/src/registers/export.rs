@@ -2,7 +2,7 @@
 
 use std::fs::File;
 use std::io::{BufWriter, Write, stdout};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::Instant;
 
 use anstream::eprintln;
@@ -11,6 +11,7 @@ use indicatif::{ProgressBar, ProgressStyle};
 use pawl_client::Blocking;
 use pawl_core::{BUCKETS, Key, Operation, Outcome};
 use pawl_resp::{Refusal, shards_of_prefix};
+use rustix::fs::{Stat, fstat, stat};
 
 use super::draft::Draft;
 use super::line::Register;
@@ -44,6 +45,8 @@ pub fn run(args: Args) -> Result<()> {
     let started = Instant::now();
     let Counts { saved, lost } = match &args.file {
         None => export(&args, stdout())?,
+        // As /dev/stdout is. The file behind it may be open for appending, or have no name.
+        Some(path) if path.is_symlink() && is_standard_output(path) => export(&args, stdout())?,
         // A pipe or a device must not be replaced by a file.
         Some(path) if path.metadata().is_ok_and(|it| !it.is_file()) => {
             let writing = || format!("writing {}", path.display());
@@ -62,6 +65,11 @@ pub fn run(args: Args) -> Result<()> {
         eprintln!("Left out {lost} that are lost. `pawl lost` lists them.");
     }
     Ok(())
+}
+
+fn is_standard_output(path: &Path) -> bool {
+    let id = |it: Stat| (it.st_dev, it.st_ino);
+    stat(path).is_ok_and(|named| fstat(stdout()).map(id) == Ok(id(named)))
 }
 
 fn export(Args { target, prefix, skip_lost, .. }: &Args, output: impl Write) -> Result<Counts> {

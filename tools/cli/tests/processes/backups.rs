@@ -2,7 +2,7 @@
 
 use std::fs;
 use std::io::{Read, Write};
-use std::os::unix::fs::{FileTypeExt, PermissionsExt};
+use std::os::unix::fs::{FileTypeExt, PermissionsExt, symlink};
 
 use pawl_chaos::cluster::{Cluster, Plan};
 use rustix::fs::{CWD, Mode, mkfifoat};
@@ -47,6 +47,29 @@ fn an_export_does_not_replace_a_pipe() {
     succeeds(&cluster, &format!("export {}", path.display()));
     assert!(fs::metadata(&path).unwrap().file_type().is_fifo());
     assert!(pipe.read(&mut [0; 64]).unwrap() > 0);
+}
+
+#[test]
+fn an_export_writes_through_a_link() {
+    let cluster = launch();
+    let [link, backup] = ["link", "volume/backup"].map(|name| cluster.dir().join(name));
+    fs::create_dir(backup.parent().unwrap()).unwrap();
+    symlink("volume/backup", &link).unwrap();
+    for value in ["first", "second"] {
+        heals(&mut connect(&cluster, 0), &format!("SET key {value}"), "OK");
+        succeeds(&cluster, &format!("export {}", link.display()));
+        assert!(link.is_symlink());
+        assert_says(&fs::read_to_string(&backup).unwrap(), value);
+    }
+
+    // Not /dev/stdout itself, which a failure would replace.
+    fs::remove_file(&link).unwrap();
+    symlink("/proc/self/fd/1", &link).unwrap();
+    let mut export = std::process::Command::new(PAWL);
+    export.arg("export").arg(&link).arg("--dir").arg(cluster.dir());
+    export.stdout(fs::File::options().append(true).open(&backup).unwrap());
+    assert!(export.output().unwrap().status.success());
+    assert_eq!(fs::read_to_string(&backup).unwrap().lines().count(), 2);
 }
 
 #[test]

@@ -8,6 +8,9 @@ use std::path::Path;
 use std::process::{Child, Command, Stdio};
 
 use pawl_chaos::cluster::Ports;
+use pawl_core::{Ledger, Procedure, Record, Step, Tag};
+use pawl_plan::OperatorFolder;
+use pawl_wire::{Frame, Orders};
 use rustix::process::{Pid, Signal, kill_process, kill_process_group};
 use rustix::pty::{self, OpenptFlags};
 
@@ -149,6 +152,49 @@ fn ctrl_c_waits_for_another_command_and_hang_ups_do_not_cut_that_short() {
     dev.await_line("Stopped");
 }
 
+#[test]
+fn a_signal_that_comes_twice_at_once_is_no_second_ctrl_c() {
+    let (home, ports) = (tempfile::tempdir().unwrap(), Ports::find(15).unwrap());
+    let mut dev = Dev::start(home.path(), &ports);
+    dev.await_line("Pawl is ready");
+    // Two of one kind might be merged into one.
+    for signal in [Signal::STOP, Signal::TERM, Signal::INT, Signal::CONT] {
+        kill_process(Pid::from_child(&dev.process), signal).unwrap();
+    }
+    dev.await_line("Stopped");
+}
+
+#[test]
+fn a_second_ctrl_c_does_not_wait_for_the_stop() {
+    let (home, ports) = (tempfile::tempdir().unwrap(), Ports::find(15).unwrap());
+    let mut dev = Dev::start(home.path(), &ports);
+    dev.await_line("Pawl is ready");
+    let lock = File::open(home.path().join("pawl-dev/operator/ledgers.lock")).unwrap();
+    lock.lock().unwrap();
+    eventually("its end", || {
+        dev.interrupt();
+        dev.process.try_wait().unwrap().is_some()
+    });
+}
+
+#[test]
+fn ctrl_c_after_a_reset_that_was_cut_short_keeps_the_data() {
+    for nodes_down in [0, 2] {
+        let (home, ports) = (tempfile::tempdir().unwrap(), Ports::find(15).unwrap());
+        let mut dev = Dev::start(home.path(), &ports);
+        dev.await_line("Pawl is ready");
+        run(home.path(), "set key nine --version 9").unwrap();
+        let record = Record::new(b"key", Tag { version: 1, ..Tag::NONE }, Some(b"one"));
+        decide_reset(&home.path().join("pawl-dev"), record);
+        dev.kill_nodes(nodes_down);
+        dev.press_ctrl_c();
+
+        let mut dev = Dev::start(home.path(), &ports);
+        dev.await_line("Resumed");
+        assert_eq!(run(home.path(), "get key").unwrap(), "one\n");
+    }
+}
+
 /// With three nodes down the stop has something to say, and nowhere to say it.
 #[test]
 fn closing_the_terminal_keeps_the_data() {
@@ -251,6 +297,33 @@ impl Drop for Dev {
     fn drop(&mut self) {
         self.process.kill().and_then(|()| self.process.wait()).ok();
     }
+}
+
+/// Does what `pawl reset` does, up to the step that puts its record in the ledger.
+fn decide_reset(dir: &Path, record: Record) {
+    #[derive(serde::Serialize, serde::Deserialize)]
+    struct Stored {
+        shards: Vec<Ledger>,
+    }
+    let folder = OperatorFolder::open(dir).unwrap();
+    let mut stored: Stored = folder.read_record("ledgers.json").unwrap().unwrap();
+    let ledgers = &mut stored.shards;
+    let shard = pawl_resp::shard_of(pawl_resp::slot(record.key()), ledgers.len());
+    let ledger = &mut ledgers[usize::from(shard)];
+    let mut reset = Procedure::reset(folder.manifest.membership(shard), shard, record);
+    let mut links = ALL.map(|node| link_to(&folder, node as u16).unwrap());
+    eventually("the reset to be decided", || {
+        let reports = links.iter_mut().map(|link| *survey(link).report(shard).unwrap());
+        let Step::Send(orders) = reset.step(ledger, &Vec::from_iter((0..).zip(reports))) else {
+            panic!("the reset ended");
+        };
+        for (node, order) in orders {
+            let orders = folder.sign(Orders { replicas: vec![order], exit: None });
+            links[usize::from(node)].send(&Frame::Orders(Box::new(orders))).unwrap();
+        }
+        ledger.is_resetting()
+    });
+    folder.write_record("ledgers.json", &stored).unwrap();
 }
 
 fn pawl(home: &Path) -> Command {

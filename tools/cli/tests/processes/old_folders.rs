@@ -1,10 +1,11 @@
 //! Commands that are given from a backup of the operator's folder.
 
 use std::fs;
+use std::net::IpAddr;
 use std::path::PathBuf;
 use std::time::Duration;
 
-use pawl_chaos::cluster::{Cluster, End, Link, Plan, ShardState};
+use pawl_chaos::cluster::{Cluster, Disk, End, Link, Plan, ShardState};
 
 use crate::support::*;
 
@@ -87,6 +88,47 @@ fn a_backup_from_before_the_option_does_not_turn_clone_safety_off() {
     assert_says(&fails(&cluster, "resume --accept-old-folder --clone-safe"), "pawl salvage");
     succeeds(&cluster, "salvage --yes");
     assert!(cluster.status().unwrap().shards.iter().all(|it| it.more["clone_safe"] == true));
+}
+
+#[test]
+fn nor_does_one_from_before_it_was_turned_off_turn_it_on() {
+    let cluster = launch();
+    stop_and_start(&cluster);
+    succeeds(&cluster, "resume --clone-safe");
+    let backup = fs::read(ledgers(&cluster)).unwrap();
+    stop_and_start(&cluster);
+    succeeds(&cluster, "resume --no-clone-safe");
+    heals(&mut connect(&cluster, 0), "SET key value", "OK");
+    cluster.kill(&ALL);
+    start(&cluster, &ALL);
+    eventually("a halt", || cluster.status().unwrap().shards_in(ShardState::Halted).len() == 4);
+
+    fs::write(ledgers(&cluster), backup).unwrap();
+    assert_says(&fails(&cluster, "resume --accept-old-folder --no-clone-safe"), "pawl salvage");
+    succeeds(&cluster, "salvage --yes");
+    let status = succeeds(&cluster, "status --json");
+    assert!(!status.replace(' ', "").contains("\"clone_safe\":true"), "{status}");
+}
+
+#[test]
+fn a_backup_that_is_accepted_finds_the_nodes_that_were_rebuilt_under_other_names() {
+    let cluster = launch();
+    let files = ["addresses.toml", "clients/cluster.json"].map(|name| cluster.dir().join(name));
+    let read = || files.each_ref().map(|file| fs::read(file).unwrap());
+    let backup = read();
+    for (node, host) in [(2, [127, 0, 0, 2]), (3, [127, 0, 0, 3])] {
+        let host = IpAddr::from(host);
+        cluster.kill(&[node]);
+        succeeds(&cluster, &format!("certificate --node {node} --host {host}"));
+        edit_addresses(&cluster, node, |it| it.listen.as_mut().unwrap().peer.set_ip(host));
+        cluster.restart(node, &Disk::Empty).unwrap();
+        cluster.wait_until_whole().unwrap();
+    }
+    let newest = read();
+
+    files.iter().zip(backup).for_each(|(file, bytes)| fs::write(file, bytes).unwrap());
+    succeeds(&cluster, "resume --accept-old-folder --wait 5");
+    assert_eq!(read(), newest);
 }
 
 #[test]

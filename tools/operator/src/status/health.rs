@@ -151,6 +151,10 @@ impl Health {
         self.shards.iter().all(|shard| shard.state == ShardState::Serving)
     }
 
+    pub fn reaches_every_node(&self) -> bool {
+        self.nodes.iter().all(|node| node.reachable)
+    }
+
     /// Whether some shard will not serve again without the operator.
     pub fn is_halted(&self) -> bool {
         self.shards.iter().any(|shard| shard.state == ShardState::Halted)

@@ -14,21 +14,23 @@ impl OperatorFolder {
     /// The operator's own list is corrected last, so a run that was cut short can be repeated.
     pub fn relocate(&self, node: NodeId, host: &str) -> Result<(), Error> {
         check_host(host)?;
-        let old = &self.addresses[usize::from(node)];
-        let rename = |addresses: &mut NodeAddresses| {
-            let all = [&mut addresses.client, &mut addresses.peer, &mut addresses.http];
-            all.into_iter()
-                .filter(|it| it.host == old.client.host)
-                .for_each(|it| it.host = host.into());
-        };
+        let mut moved = self.addresses[usize::from(node)].clone();
+        self.rename(node, &mut moved, host);
         self.change_manifest(|manifest| {
-            rename(manifest.nodes[usize::from(node)].addresses.insert(old.clone()));
+            manifest.nodes[usize::from(node)].addresses = Some(moved);
             Ok(())
         })?;
+        self.list_at(node, host)
+    }
+
+    /// Corrects the node's host in the files that are here, and signs nothing.
+    pub fn list_at(&self, node: NodeId, host: &str) -> Result<(), Error> {
         let folders = self.local_folders().chain([self.dir.clone()]);
         for dir in folders.filter(|dir| dir.join(Addresses::FILE).exists()) {
             let mut listed = Addresses::load(&dir)?;
-            listed.nodes.get_mut(usize::from(node)).map(rename);
+            if let Some(addresses) = listed.nodes.get_mut(usize::from(node)) {
+                self.rename(node, addresses, host);
+            }
             if let Some(own) = listed.listen.as_mut().filter(|_| dir == node_dir(&self.dir, node)) {
                 let sockets = [&mut own.client, &mut own.peer, &mut own.http].into_iter();
                 sockets
@@ -38,5 +40,12 @@ impl OperatorFolder {
             listed.save(&dir)?;
         }
         OperatorFolder::open(&self.dir)?.publish_addresses()
+    }
+
+    /// An address with another host than this folder has for the node was put there by hand, and stays.
+    fn rename(&self, node: NodeId, addresses: &mut NodeAddresses, host: &str) {
+        let old = &self.addresses[usize::from(node)].client.host;
+        let all = [&mut addresses.client, &mut addresses.peer, &mut addresses.http];
+        all.into_iter().filter(|it| it.host == *old).for_each(|it| it.host = host.into());
     }
 }

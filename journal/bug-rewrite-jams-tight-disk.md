@@ -1,11 +1,15 @@
-# The rewrite after an unread segment jams a disk that has little room
+# The rewrite after an unread segment jammed a disk that had little room
 
-**Found by** independent testing. It is open.
+**Found by** independent testing.
 
-**How it showed.** A node starts with a segment that it cannot read, and under about 6 MB free. It serves, fills its disk, raises `disk-failing`, and acknowledged no write in the 30 s that were tried. With 8 MB free it frees itself.
+**How it showed.** A node started with a segment that it could not read, and 5 MB free. It served, filled its disk, and acknowledged no write in the 30 s that were tried. With 164 MB of log, 8 MB free was too little as well.
 
-**The cause.** Such a node [writes its log afresh](bug-unread-segments-outrank-newer.md) whatever the room. By a reading of the code, a batch of 4 MB must be written whole before anything is freed.
+**The cause.** Such a node [writes its log afresh](bug-unread-segments-outrank-newer.md), and it wrote a whole second copy before it deleted anything. Every write queued behind that copy.
+A squeeze could free only what had been copied, which was spread too thinly over the segments to be worth it. The same held after a segment was damaged or removed.
 
-**Why it is open.** There has been no time to put the rewrite off until there is room. The rewrite stays, since the bug that it mends lost data. A disk of the size that the guide asks for has far more to spare.
+**The fix.** The node reads the old segments, and first logs the records that they lack. Then it moves and deletes them one at a time, oldest first, as compaction does.
+A segment that would not fit waits until it does, unless the log has garbage for a squeeze to free. Writes go on meanwhile.
 
-**The test.** [`rewrite_jams_tight_disk`](../testing/bugs/rewrite_jams_tight_disk.py) is expected to show it.
+**The cost.** The node keeps a hash and a tag for each register until it has finished. With less free room than one segment, which is about 20 MiB at most, `disk-failing` stands until there is more, and the node's log says so.
+
+**The tests.** `writing_the_log_afresh_takes_no_room_for_a_second_copy` in [unread.rs](../enclave/disk/tests/log/unread.rs), and the script [`rewrite_jams_tight_disk`](../testing/bugs/mended/rewrite_jams_tight_disk.py), which also holds with `--spare=1`.

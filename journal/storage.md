@@ -74,7 +74,7 @@ A tiny store overshoots under heavy load: 1.7 MB at 40,000 writes/s peaked at 6.
 
 Two copies of one record, left by a crash in mid-compaction or by mixed snapshots, both look live.
 If a pass over the log moves a quarter more than the live data, the node [squeezes](bug-log-outgrows-disk.md) the earlier copies out.
-If a segment turns out damaged, missing or replaced, it writes everything afresh from memory and drops all earlier segments.
+If a segment turns out damaged, missing or replaced, it logs from memory what the segments lack, and then moves and deletes them one at a time.
 
 ## What the host leaves behind
 

@@ -128,7 +128,7 @@ impl Live for Store {
         (*counter == logged.tag().counter).then(|| self.append(register, *counter)).is_some()
     }
 
-    fn rewrite_all(&self, _: &mut dyn FnMut()) {
+    fn rewrite_all(&self, _: &dyn Fn(ShardId, &Record) -> bool, _: &mut dyn FnMut()) {
         panic!("the folder was damaged during the measurement");
     }
 }

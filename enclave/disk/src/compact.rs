@@ -19,6 +19,7 @@ use crate::folder::{open_segment, remove};
 use crate::format::{ITEM_OVERHEAD_BYTES, size_bytes};
 use crate::log::Shared;
 use crate::reader::Reader;
+use crate::remains::Remains;
 use crate::squeeze::squeeze;
 use crate::{DiskLog, Error};
 
@@ -59,9 +60,9 @@ pub trait Live: Send + Sync {
     /// key. Says whether it did.
     fn rewrite(&self, shard: ShardId, logged: &Record) -> bool;
 
-    /// Appends every live record of every shard again. Calls `pace`, with no lock held, after
-    /// every few hundred.
-    fn rewrite_all(&self, pace: &mut dyn FnMut());
+    /// Appends again each live record, of any shard, that is wanted. Calls `pace`, with no lock held,
+    /// after every few hundred.
+    fn rewrite_all(&self, is_wanted: &dyn Fn(ShardId, &Record) -> bool, pace: &mut dyn FnMut());
 }
 
 /// Compacts a log on a thread of its own, until it is dropped.
@@ -164,13 +165,12 @@ impl Task {
         // Nothing is acknowledged until these are gone, so there is nobody to be gentle for.
         let unflushed = closed.iter().rposition(|it| !it.is_flushed).map_or(0, |index| index + 1);
         let ratio = if unflushed > 0 { LIMIT_RATIO as f64 } else { self.ratio(needed, 0) };
-        let haste = ((ratio - START_RATIO) / DOUBLING_STEP).clamp(0.0, 32.0).exp2();
+        let haste = haste(ratio);
         let (mut spent, mut spent_bytes, moved_before) = (Vec::new(), 0, lap.moved_bytes);
         for segment in closed.iter().take(lap.segments_left) {
             let read = self.move_live_records(segment, haste, lap)?;
             if read.found < segment.entries {
-                tracing::warn!(path = ?segment.path, "a segment is damaged");
-                self.shared.demand_rebuild();
+                self.report_damage(segment);
                 return Ok(());
             }
             spent.push(read);
@@ -228,30 +228,59 @@ impl Task {
         Ok(spent)
     }
 
-    /// Replaces every segment by a fresh copy of what is in memory.
+    /// Logs all that is in memory again, and deletes every earlier segment. What those lack comes first.
+    /// The rest is moved one segment at a time, so that the disk need not hold the data twice.
     fn rebuild(&self) -> Result<(), Stopped> {
         tracing::warn!("writing the log afresh from memory");
         self.shared.begin_segment_from(0);
         self.shared.queue.push_nothing();
         self.wait_for_flush()?;
-        let (losses, replaced) = (self.shared.losses.load(SeqCst), self.closed());
+        let losses = self.shared.losses.load(SeqCst);
+        let remains = Remains::read(&self.shared, &self.closed());
         self.set_limit(LIMIT_RATIO + 1);
-        // A stop lets the rest through unpaced, and is then seen by `delete`.
-        self.live.rewrite_all(&mut || drop(self.wait_for_room(LARGEST_SHARE_BYTES)));
-        let spend =
-            |segment: Closed| Spent { found: self.count(&segment), segment, overrides: true };
-        self.delete(&Vec::from_iter(replaced.into_iter().map(spend)))?;
+        // A stop lets the rest through unpaced, and is seen at the next wait.
+        self.live.rewrite_all(&|shard, record| remains.lack(shard, record), &mut || {
+            drop(self.wait_for_room(LARGEST_SHARE_BYTES))
+        });
+        let mut has_waited = false;
+        // A squeeze may change the catalog during any wait.
+        while let Some(segment) = self.closed().into_iter().next()
+            && let Some(entries) = remains.entries_in(&segment)
+        {
+            if !self.can_move(&segment) {
+                if !std::mem::replace(&mut has_waited, true) {
+                    tracing::warn!("the disk needs more room before the log can be written afresh");
+                }
+                self.sleep(CHECK_INTERVAL)?;
+                self.make_room();
+                continue;
+            }
+            let spent =
+                self.move_live_records(&segment, haste(LIMIT_RATIO as f64), &mut Lap::default())?;
+            if spent.found < entries {
+                self.report_damage(&segment);
+                return Ok(());
+            }
+            self.delete(&[spent])?;
+        }
+        self.wait_for_flush()?;
         // The reserve may be gone too, or be a copy that takes no room.
         self.shared.reserve.lock().spend(&self.shared.folder);
         self.shared.losses_made_good.store(losses, SeqCst);
         Ok(())
     }
 
-    fn count(&self, segment: &Closed) -> u64 {
-        self.shared.health.compaction.start();
-        let file = open_segment(&segment.path).ok().flatten();
-        let reader = file.and_then(|file| Reader::new(&self.shared.folder.key, file).ok());
-        reader.into_iter().flatten().map(|frame| frame.len() as u64).sum()
+    /// Copies that did not fit would hold up every write behind them, until a squeeze made room. That
+    /// takes garbage, so without any to spare the copies must fit.
+    fn can_move(&self, segment: &Closed) -> bool {
+        let wanted_bytes = segment.bytes + self.shared.queue.backlog_bytes() + FLOOR_BYTES;
+        self.ratio(self.set_limit(LIMIT_RATIO + 1), 0) > START_RATIO
+            || self.shared.folder.free_bytes().is_none_or(|free_bytes| free_bytes >= wanted_bytes)
+    }
+
+    fn report_damage(&self, segment: &Closed) {
+        tracing::warn!(path = ?segment.path, "a segment is damaged");
+        self.shared.demand_rebuild();
     }
 
     fn delete(&self, spent: &[Spent]) -> Result<(), Stopped> {
@@ -380,6 +409,10 @@ impl Task {
         thread::park_timeout(time);
         if self.must_stop.load(Relaxed) { Err(Stopped) } else { Ok(()) }
     }
+}
+
+fn haste(ratio: f64) -> f64 {
+    ((ratio - START_RATIO) / DOUBLING_STEP).clamp(0.0, 32.0).exp2()
 }
 
 fn share_bytes(haste: f64) -> u64 {

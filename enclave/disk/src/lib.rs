@@ -31,6 +31,7 @@ mod load;
 mod log;
 mod queue;
 mod reader;
+mod remains;
 mod reserve;
 mod segment;
 mod squeeze;

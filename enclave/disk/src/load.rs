@@ -273,7 +273,7 @@ mod tests {
             self.0.append(shard, Entry::Keep(logged.clone())) > 0
         }
 
-        fn rewrite_all(&self, _: &mut dyn FnMut()) {
+        fn rewrite_all(&self, _: &dyn Fn(ShardId, &Record) -> bool, _: &mut dyn FnMut()) {
             panic!("nothing is damaged");
         }
     }

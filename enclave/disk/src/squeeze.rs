@@ -119,7 +119,7 @@ impl Later {
     }
 
     fn what_is_left_of(&self, (shard, entry): Item) -> Option<Item> {
-        let rank = |key: &[u8]| self.ranks.get(&self.name(shard, key)).copied();
+        let rank = |key: &[u8]| self.ranks.get(&register_name(&self.key, shard, key)).copied();
         let entry = match entry {
             _ if self.cleared.contains(&shard) => return None,
             Entry::Keep(record) if rank(record.key()) >= Some(record.rank()) => return None,
@@ -139,16 +139,15 @@ impl Later {
             Entry::Replace(key, _) => (&**key, (Tag::MAX, true)),
             Entry::Clear => return self.cleared.extend([*shard]),
         };
-        self.ranks.insert(self.name(*shard, key), rank);
+        self.ranks.insert(register_name(&self.key, *shard, key), rank);
     }
+}
 
-    /// Smaller than a key, and no client can make two of them meet.
-    fn name(&self, shard: ShardId, key: &[u8]) -> [u8; 16] {
-        let mut hasher = blake3::Hasher::new_keyed(&self.key);
-        let hash =
-            hasher.update(b"pawl register").update(&shard.to_le_bytes()).update(key).finalize();
-        *hash.as_bytes().first_chunk().expect("a hash has 32 bytes")
-    }
+/// Smaller than a key, and no client can make two of them meet.
+pub(crate) fn register_name(secret: &SealingKey, shard: ShardId, key: &[u8]) -> [u8; 16] {
+    let mut hasher = blake3::Hasher::new_keyed(secret);
+    let hash = hasher.update(b"pawl register").update(&shard.to_le_bytes()).update(key).finalize();
+    *hash.as_bytes().first_chunk().expect("a hash has 32 bytes")
 }
 
 #[cfg(test)]
@@ -179,7 +178,7 @@ mod tests {
             unreachable!("nothing is appended")
         }
 
-        fn rewrite_all(&self, _: &mut dyn FnMut()) {
+        fn rewrite_all(&self, _: &dyn Fn(ShardId, &Record) -> bool, _: &mut dyn FnMut()) {
             unreachable!("nothing is appended")
         }
     }

@@ -478,14 +478,16 @@ impl Replica {
         record.map(|record| log.append(self.me.shard, Entry::Keep(record.clone()))).is_some()
     }
 
-    /// For compaction, after damage: logs all that the disk should hold of one bucket.
-    pub fn rewrite_bucket(&self, bucket: u16, log: &dyn Log) {
+    /// For compaction, after damage: logs what is wanted of all that the disk should hold of one bucket.
+    pub fn rewrite_bucket(&self, bucket: u16, is_wanted: impl Fn(&Record) -> bool, log: &dyn Log) {
         let (table, proven) = self.tables();
         let proven = proven.into_iter().flat_map(|table| table.bucket(bucket));
         let is_above_table = |record: &&Record| record.outranks(table.newest(record.key()));
         let proven = proven.map(Register::newest).filter(is_above_table);
         for record in table.bucket(bucket).map(Register::newest).chain(proven) {
-            self.rewrite(record, log);
+            if is_wanted(record) {
+                self.rewrite(record, log);
+            }
         }
     }
 

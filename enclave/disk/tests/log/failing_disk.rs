@@ -160,8 +160,12 @@ fn a_log_needs_help_once_it_holds_writes_back_for_a_compactor_that_is_stuck() {
             self.0.rewrite(shard, logged)
         }
 
-        fn rewrite_all(&self, pace: &mut dyn FnMut()) {
-            self.0.rewrite_all(pace)
+        fn rewrite_all(
+            &self,
+            is_wanted: &dyn Fn(ShardId, &Record) -> bool,
+            pace: &mut dyn FnMut(),
+        ) {
+            self.0.rewrite_all(is_wanted, pace)
         }
     }
 

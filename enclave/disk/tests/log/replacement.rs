@@ -75,8 +75,8 @@ impl Live for Camera {
         self.store.rewrite(shard, logged)
     }
 
-    fn rewrite_all(&self, pace: &mut dyn FnMut()) {
-        self.store.rewrite_all(pace)
+    fn rewrite_all(&self, is_wanted: &dyn Fn(ShardId, &Record) -> bool, pace: &mut dyn FnMut()) {
+        self.store.rewrite_all(is_wanted, pace)
     }
 }
 

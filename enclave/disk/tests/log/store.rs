@@ -90,9 +90,11 @@ impl Live for Store {
         held.map(|held| self.log.append(shard, Entry::Keep(held.clone()))).is_some()
     }
 
-    fn rewrite_all(&self, pace: &mut dyn FnMut()) {
+    fn rewrite_all(&self, is_wanted: &dyn Fn(ShardId, &Record) -> bool, pace: &mut dyn FnMut()) {
         for ((shard, _), record) in Store::records(self) {
-            self.rewrite(shard, &record);
+            if is_wanted(shard, &record) {
+                self.rewrite(shard, &record);
+            }
             pace();
         }
     }

@@ -4,12 +4,14 @@ use std::fs::{self, Permissions};
 use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 
 use pawl_core::{Entry, Key};
+use pawl_disk::Folder;
 use rustix::thread::{CapabilitySet, capabilities, set_capabilities};
 use tempfile::tempdir;
 
-use crate::store::{PATIENCE, Store, edit, files, record, wait_until};
+use crate::store::{KEY, PATIENCE, Store, edit, files, folder_bytes, record, wait_until};
 
 #[test]
 fn a_segment_that_was_unread_undoes_no_later_write_under_an_older_manifest() {
@@ -39,6 +41,44 @@ fn a_segment_that_was_unread_drops_older_records_unless_they_have_served_since()
         wait_until(|| store.log.is_whole());
         drop((compactor, store));
         assert_eq!(Store::open(state.path()).records().len(), usize::from(has_served));
+    }
+}
+
+#[test]
+fn writing_the_log_afresh_takes_no_room_for_a_second_copy() {
+    for is_damaged in [false, true] {
+        let state = tempdir().unwrap();
+        let store = Store::open(state.path());
+        (0..40).for_each(|part| store.write(50 * part..50 * (part + 1), 1));
+        drop(store);
+        let (before, segments) = (folder_bytes(state.path()), files(state.path()));
+
+        let (peak, path) = (Arc::new(AtomicU64::new(0)), state.path().to_owned());
+        let measure = {
+            let peak = Arc::clone(&peak);
+            move || _ = peak.fetch_max(folder_bytes(&path), SeqCst)
+        };
+        let stray = state.path().join("stray");
+        if !is_damaged {
+            fs::rename(&segments[3], &stray).unwrap();
+        }
+        let folder = Folder::lock(state.path(), KEY, rand::random).unwrap();
+        let store = Store::open_with(folder, measure);
+        if is_damaged {
+            edit(&segments[3], |bytes| bytes[100] ^= 1);
+            fs::remove_file(&segments[5]).unwrap();
+        } else {
+            fs::rename(&stray, &segments[3]).unwrap();
+        }
+        let compactor = store.compact();
+        wait_until(|| store.log.losses() > 0 && store.log.is_whole());
+        drop(compactor);
+        assert!(peak.load(SeqCst) < before / 2 * 3, "{before} bytes grew to {peak:?}");
+        if !is_damaged {
+            fs::remove_file(&segments[3]).unwrap();
+        }
+        assert!(segments.iter().all(|segment| !segment.exists()));
+        store.assert_survives_restart(state.path());
     }
 }
 

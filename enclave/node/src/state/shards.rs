@@ -263,10 +263,12 @@ impl Live for Shards {
         self.with(shard, |replica| replica.rewrite(logged, self.log.started())).unwrap_or(false)
     }
 
-    fn rewrite_all(&self, pace: &mut dyn FnMut()) {
+    fn rewrite_all(&self, is_wanted: &dyn Fn(ShardId, &Record) -> bool, pace: &mut dyn FnMut()) {
         for shard in self.on_disk() {
             for bucket in 0..self.buckets {
-                self.with(shard, |replica| replica.rewrite_bucket(bucket, self.log.started()));
+                self.with(shard, |replica| {
+                    replica.rewrite_bucket(bucket, |it| is_wanted(shard, it), self.log.started())
+                });
                 pace();
             }
         }

@@ -321,7 +321,7 @@ fn bucket_of(settings: &Arc<Settings>, key: &Key) -> u16 {
     cache.load([Entry::Keep(Record::new(key, Tag::MAX, None))]);
     replica.finish_loading(cache, 0);
     let holds_it = |&bucket: &u16| {
-        replica.rewrite_bucket(bucket, &disk);
+        replica.rewrite_bucket(bucket, |_| true, &disk);
         disk.unflushed() > 0
     };
     (0..settings.buckets).find(holds_it).expect("every key is in a bucket")

@@ -1,13 +1,20 @@
 # A node dropped prompt clients to make room for others' waiting values
 
-**Found by** independent testing. It is open: we tried a fix, and undid it.
+**Found by** independent testing.
 
-**How it showed.** Writes took 0.7 s, and 200 clients each pipelined a `SET` and 240 `GET`s of 4 KB. Ten others sent a `SET` and a long `MGET`, and read at once. In three runs, 4, 5 and 8 of those ten were dropped.
+**How it showed.** Writes took 0.7 s, and 200 clients each pipelined a `SET` and 240 `GET`s of 4 KB. Ten others sent a `SET` and a long `MGET`, and read at once. Between 4 and 9 of those ten were dropped.
 
-**The cause.** Over its budget, a node turned to the client that had lagged longest. It dropped one that had no values to discard, while younger ones held megabytes of them.
-And a client with part of a long request in hand counts as lagging, even if the rest is in its socket and only waits for its turn.
+**The cause.** Over its budget, a node turns to the client that has lagged longest, and it judged that client by how it stood after its last turn.
+The rest of a long request might be waiting in the socket by then, the socket might have room for the replies, or the node might itself be holding them back.
 
-**What we tried.** Every waiting value was discarded before anybody was dropped for room. The bug then showed in one run of three. But clients that never read could stay just under the budget, and each prompt client that tipped it over lost its own values, so its reads failed for 8 s.
-What is left to try is to tell a client that takes no replies from one that only waits for its turn, and to drop the first kind first.
+**The fix.** The node looks again before it drops anybody. It tries to send, and keeps a client whose socket takes everything, or has reported room and takes some.
+One whose request is waiting to be read, or whose replies are held back, goes last until its next turn. A client could keep up either state by trickling, so that excuse ends after half a second, once the client has been read.
 
-**The test.** [`prompt_client_dropped`](../testing/bugs/prompt_client_dropped.py) is expected to show it. It rests on a race, so it may hide.
+**What we tried first.** Every waiting value was discarded before anybody was dropped. Clients that never read could then stay just under the budget, and each prompt client that tipped it over lost its own values.
+Any fixed order of kinds can be abused in that way, so the order is still that of age.
+
+**The cost.** A call or two to the kernel for each client that is about to be dropped. A client whose socket is still full when its time comes is dropped as before, since nothing tells it from one that never reads.
+In three runs, that was 0, 2 and 5 of the 200 Python threads, which shared three cores with the nodes, and none of the ten.
+
+**The tests.** `one_that_is_passed_over_goes_last_and_only_until_its_next_turn` in [slow_clients.rs](../enclave/resp/src/slow_clients.rs), and the scripts
+[`prompt_client_dropped`](../testing/bugs/mended/prompt_client_dropped.py) and [`deaf_clients_refuse_prompt_reads`](../testing/bugs/mended/deaf_clients_refuse_prompt_reads.py), which is for the first attempt.

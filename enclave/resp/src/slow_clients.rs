@@ -16,6 +16,8 @@ pub struct SlowClients {
     budget_bytes: usize,
     /// When each last made progress, and its slot.
     queue: BTreeSet<(Micros, usize)>,
+    /// Those that have left the queue until their next turn. They go only if nobody else can.
+    passed_over: BTreeSet<(Micros, usize)>,
     held_bytes: usize,
 }
 
@@ -73,12 +75,18 @@ impl Lag {
 
 impl SlowClients {
     pub fn new(budget_bytes: usize) -> SlowClients {
-        SlowClients { budget_bytes, queue: BTreeSet::new(), held_bytes: 0 }
+        SlowClients {
+            budget_bytes,
+            queue: BTreeSet::new(),
+            passed_over: BTreeSet::new(),
+            held_bytes: 0,
+        }
     }
 
     pub fn update(&mut self, slot: usize, lag: &mut Option<Lag>, new: Option<Lag>) {
         if let Some(old) = std::mem::replace(lag, new) {
             self.queue.remove(&(old.since, slot));
+            self.passed_over.remove(&(old.since, slot));
             self.held_bytes -= old.held_bytes;
         }
         if let Some(new) = new {
@@ -87,19 +95,26 @@ impl SlowClients {
         }
     }
 
+    /// For a client that turns out to wait for the server, and whose lag is thus soon updated. False if
+    /// it has been passed over already.
+    pub fn pass_over(&mut self, slot: usize, lag: Lag) -> bool {
+        self.queue.remove(&(lag.since, slot)) && self.passed_over.insert((lag.since, slot))
+    }
+
     pub fn deadline(&self) -> Option<Micros> {
         self.queue.first().map(|(since, _)| since + PATIENCE)
     }
 
     /// The slot of the client that has lagged longest, if it must go.
     pub fn overdue(&self, now: Micros) -> Option<usize> {
-        let &(since, slot) = self.queue.first()?;
-        (now >= since + PATIENCE).then_some(slot).or(self.over_budget())
+        let late = self.queue.first().filter(|&&(since, _)| now >= since + PATIENCE);
+        late.map(|&(_, slot)| slot).or(self.over_budget())
     }
 
     /// The same, if it must go for want of memory.
     pub fn over_budget(&self) -> Option<usize> {
-        self.queue.first().filter(|_| self.held_bytes > self.budget_bytes).map(|&(_, slot)| slot)
+        let first = self.queue.first().or(self.passed_over.first());
+        first.filter(|_| self.held_bytes > self.budget_bytes).map(|&(_, slot)| slot)
     }
 }
 
@@ -124,5 +139,23 @@ mod tests {
         assert_eq!(slow_clients.overdue(8), Some(0));
         slow_clients.update(0, &mut lags[0], None);
         assert_eq!((slow_clients.overdue(8), slow_clients.deadline()), (None, Some(PATIENCE + 7)));
+    }
+
+    #[test]
+    fn one_that_is_passed_over_goes_last_and_only_until_its_next_turn() {
+        let (mut slow_clients, mut lags) = (SlowClients::new(BUDGET_BYTES), [None; 2]);
+        let (older, younger) =
+            (Lag { since: 3, held_bytes: BUDGET_BYTES + 1 }, Lag { since: 5, held_bytes: 1 });
+        slow_clients.update(0, &mut lags[0], Some(older));
+        slow_clients.update(1, &mut lags[1], Some(younger));
+        assert!(slow_clients.pass_over(0, older));
+        assert_eq!(slow_clients.overdue(8), Some(1));
+        slow_clients.update(0, &mut lags[0], Some(older));
+        assert_eq!(slow_clients.overdue(8), Some(0));
+
+        assert!(slow_clients.pass_over(0, older));
+        slow_clients.update(1, &mut lags[1], None);
+        assert_eq!(slow_clients.overdue(8), Some(0));
+        assert!(!slow_clients.pass_over(0, older));
     }
 }

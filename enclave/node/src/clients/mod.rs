@@ -316,18 +316,24 @@ impl Clients {
         self.requests.send_writes();
         while let Some(slot) = self.slow_clients.overdue(now) {
             let client = &mut self.all[slot];
+            if client.awaits_its_turn(needs_login, now)
+                && client.lag.is_some_and(|lag| self.slow_clients.pass_over(slot, lag))
+            {
+                continue;
+            }
             let (unsent, had_values) = (client.output.len(), client.session.waiting_bytes() > 0);
             client.session.discard_waiting();
+            let was_blocked = client.has_unsent();
+            let is_sent = client.withholds_until(now).is_none() && client.send();
             // A socket reports room only once much of its buffer is free, so a steady reader can seem deaf.
-            let is_late = client.lag.is_some_and(|lag| now >= lag.deadline());
-            let may_send = is_late && client.withholds_until(now).is_none();
-            let is_sent = if may_send { client.send() } else { unsent == 0 };
-            let has_read = client.output.len() < unsent;
+            // But one that has just filled often takes a little more, which shows nothing.
+            let is_telling = client.is_ready || client.lag.is_some_and(|it| now >= it.deadline());
+            let has_read = (was_blocked && is_sent) || (is_telling && client.output.len() < unsent);
             if !(had_values || has_read) {
                 tracing::debug!("dropped a client that did not log in, finish a request or read");
                 (client.stream, client.output) = (None, Vec::new());
             }
-            let lag = client.lag(needs_login, is_sent, has_read, now);
+            let lag = client.lag(needs_login, !client.has_unsent(), has_read, now);
             self.slow_clients.update(slot, &mut client.lag, lag);
             self.touch(slot);
         }

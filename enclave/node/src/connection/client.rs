@@ -74,6 +74,31 @@ impl Client {
         Lag::of(&self.session, transport, self.lag, now)
     }
 
+    pub fn has_unsent(&self) -> bool {
+        !self.output.is_empty() || self.stream.as_ref().is_some_and(|it| it.unsent_bytes() > 0)
+    }
+
+    /// Whether it lags only because this node holds its replies back, or has not read the rest of its request.
+    ///
+    /// A client that trickles can keep up either state. So that excuses it only for a moment, or until it
+    /// is first read.
+    pub fn awaits_its_turn(&mut self, needs_login: bool, now: Micros) -> bool {
+        let is_withheld = self.withholds_until(now).is_some();
+        let (Some(stream), Some(lag)) = (&self.stream, self.lag) else { return false };
+        if (needs_login && self.session.is_anonymous()) || self.session.waiting_bytes() > 0 {
+            return false;
+        }
+        let is_recent = now < lag.settles_at();
+        if self.has_unsent() {
+            return is_withheld && is_recent;
+        }
+        let will_be_read =
+            self.session.wants_input() && !self.is_finished && self.moving_to.is_none();
+        will_be_read
+            && (is_recent || self.read_at <= Some(lag.since))
+            && stream.unread().in_socket > 0
+    }
+
     pub fn withholds_until(&mut self, now: Micros) -> Option<Micros> {
         let unread = || self.stream.as_ref().map(Stream::unread).unwrap_or_default();
         self.session.withholds_until(unread, now)

@@ -1,12 +1,14 @@
-# With one node at its quota and another down, a write is told only to try again
+# With one node at its quota and another down, a write was told only to try again
 
-**Found by** a reading of the code, when [the quota was mended](bug-quota-of-one-node.md). It is open.
+**Found by** a reading of the code, when [the quota was mended](bug-quota-of-one-node.md).
 
-**How it shows.** One of five replicas is at its quota, and another is off. A write of a new register gets `TRYAGAIN too few replicas or notaries`, although four answered. Nothing is written, and the client is not told of the quota.
+**How it showed.** One of five replicas was at its quota, and another was off. A write of a new register got `TRYAGAIN too few replicas or notaries`, although four had answered.
 
-**The cause.** A coordinator says `OOM` only when the members that have said that they lack room leave no write quorum. One that is silent counts as having room, so the write waits for it, and is then refused for want of a quorum.
+**The cause.** A coordinator said `OOM` only when the members that had said that they lacked room left no write quorum. One that was silent counted as having room, so the write waited for it, and was then refused for want of a quorum.
 
-**Why it is open.** Either reply gives half of the reason. The write needs the quota raised or the other node back, and clients retry `TRYAGAIN` but give up on `OOM`.
-Saying `OOM` would thus fail writes for good during a short restart. A reply that names both causes has not been written. The full node's `memory-quota` alarm tells the operator.
+**The fix.** The write waits just as long. If it then has answers from a write quorum, and only their quotas stand in its way, it gets `OOM`.
 
-**The test.** [`quota_says_tryagain`](../testing/bugs/quota_says_tryagain.py) is expected to show it. In its control both nodes are at their quotas, and the reply is `OOM`.
+**The cost.** Clients retry `TRYAGAIN`, but give up on `OOM`. So while one node is at its quota, writes that need memory now fail during another's restart, where a client's retries could have outlasted it, and `pawl import` ends.
+`pawl status --can-stop` refuses such a restart. A reply that named both causes would have hidden the quota from programs, which go by the first word.
+
+**The tests.** `a_write_that_ends_for_want_of_a_quorum_names_the_quota_if_that_alone_stood_in_its_way` in [writes.rs](../enclave/core/tests/coordinator/writes.rs), and the test of [`pawl status`](bug-status-passes-without-room.md).

@@ -6,7 +6,15 @@
 
 **The cause.** The quota limits stores and catch-up. It does not limit the loading of the log, or a recovery.
 
-**Why it is open.** A member that serves is a witness, so it must hold every record that its own witnesses had. Leaving some out could lose an acknowledged write.
-The other way is for the node not to recover the shards that do not fit. They would then stay a witness short until the operator came, and restarts with a mistaken flag would halt them. That has not been tried.
+**Why no fix is possible.** Not without losing a write, or halting a shard that heals today. Let node 4 of five come back with a quota below its data, and then let nodes 0, 1 and 2 come back empty.
+That is within the bounds, and nodes 3 and 4 are the two witnesses. Node 3 may have missed any acknowledged write, since four make a quorum, and node 4 cannot know which its peers will miss.
+So a node 4 that keeps to its quota has three choices:
+
+- It serves without some records, or with only their tags. A write that node 3 missed is then lost.
+- It does not serve. The shard then has one witness, and halts. We played this with node 4 left off: the shard halted, and with node 4 past its quota it healed.
+- It keeps the rest on its disk alone. The host may take that away, which leaves the first two choices.
+
+A node that the machine kills for its memory is no worse than the second choice, and one that survives is better. So it copies everything, raises `memory-quota`, and then stops growing.
 
 **The test.** [`restart_exceeds_quota`](../testing/bugs/restart_exceeds_quota.py) is expected to show it. In its control the quota has room.
+`a_node_that_has_recovered_past_its_quota_is_a_witness_to_every_value`, in [overload.rs](../tools/cli/tests/processes/overload.rs), holds it to the healing.

@@ -69,7 +69,7 @@ pub enum Failure {
     Halted,
     /// The register's current value is on no disk. A write that ranks above it mends it.
     Lost,
-    /// Too many replicas or notaries are at their memory quota.
+    /// Enough replicas and notaries answered, but too many of them are at their memory quota.
     OutOfMemory,
     /// This node called the write off, since its client may have lost the right to make it.
     Withdrawn,

@@ -53,7 +53,9 @@ pub enum Refusal {
          was written. Writing the register anew mends it, with a higher version if it has one"
     )]
     Lost(ShardId),
-    #[error("OOM the nodes of shard {0} are at their memory quota; nothing was written")]
+    #[error(
+        "OOM too many of the nodes that answer for shard {0} are at their memory quota; nothing was written"
+    )]
     OutOfMemory(ShardId),
     #[error(
         "STALE version {0} is in force; only PAWL.SET or PAWL.DEL with a higher one replaces it"

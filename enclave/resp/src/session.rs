@@ -37,6 +37,7 @@ pub struct Session {
     /// The connection closes as soon as the input that has come is answered.
     turned_away: Option<TurnedAway>,
     connected_at: Micros,
+    stride: scan::Stride,
     /// How many bytes of input have been dealt with.
     place: u64,
     /// What the reads for a [`Running::Rights`] have found, until their command is taken up again.
@@ -104,6 +105,7 @@ impl Session {
             awaiting: Awaiting::Input,
             turned_away: None,
             connected_at: 0,
+            stride: scan::Stride::default(),
             place: 0,
             rights: None,
         }
@@ -161,9 +163,9 @@ impl Session {
                 Running::Keyed(command) => {
                     login.require().and_then(|()| keyed::answer(command, steps, replies))
                 }
-                Running::Scan(scan) => {
-                    login.require().and_then(|()| scan::answer(&scan, steps, login, replies))
-                }
+                Running::Scan(scan) => login
+                    .require()
+                    .and_then(|()| scan::answer(&scan, steps, login, &mut self.stride, replies)),
                 Running::Welcome { takes_advice } => login.require().and_then(|()| {
                     if *steps[0].outcome() != Outcome::Failed(Failure::Lost) {
                         keyed::check(steps)?;
@@ -424,7 +426,7 @@ impl Session {
             Verb::Keyed(verb) => self.start_keyed(verb, arguments, rights, server)?,
             Verb::Scan => {
                 self.await_empty_pipeline()?;
-                let (scan, operations) = scan::operations(arguments, shards)?;
+                let (scan, operations) = scan::operations(arguments, shards, self.stride)?;
                 self.pipeline.start(Running::Scan(Box::new(scan)), operations, server);
             }
             Verb::Direct => {

@@ -105,17 +105,34 @@ impl Client {
 
     /// The keys that begin with `prefix` and that this user may read, in order, deleted ones
     /// included. A prefix with a whole hash tag, such as `m:{acme}:`, lists one shard, and any other
-    /// lists them all. This is many requests, so it is no snapshot, and it fails if one does.
+    /// lists them all. This is many requests, so it is no snapshot. Those that are late are made
+    /// again, for as long as others are answered.
     pub async fn keys(&self, prefix: impl AsRef<[u8]>) -> Result<Vec<Key>, Error> {
         let (prefix, mut keys) = (prefix.as_ref(), Vec::new());
         for shard in shards_of_prefix(prefix, self.shards) {
-            for buckets in Vec::from_iter(0..BUCKETS).chunks(LISTINGS_AT_ONCE) {
-                let begin = |&bucket| self.begin(shard, Operation::List { bucket });
-                for listing in Vec::from_iter(buckets.iter().map(begin)) {
-                    keys.extend(
-                        listed(listing.await)?.into_iter().filter(|key| key.starts_with(prefix)),
-                    );
+            let (mut left, mut at_once) = (Vec::from_iter(0..BUCKETS), LISTINGS_AT_ONCE);
+            while !left.is_empty() {
+                let begin = |bucket| (bucket, self.begin(shard, Operation::List { bucket }));
+                let asked = Vec::from_iter(left.drain(..at_once.min(left.len())).map(begin));
+                let (mut answered, mut failure) = (0, None);
+                for (bucket, listing) in asked {
+                    match listed(listing.await) {
+                        Ok(listed) => {
+                            answered += 1;
+                            keys.extend(listed.into_iter().filter(|key| key.starts_with(prefix)));
+                        }
+                        Err(error @ (Error::Unavailable | Error::Overloaded)) => {
+                            failure.get_or_insert(error);
+                            left.push(bucket);
+                        }
+                        Err(error) => return Err(error),
+                    }
                 }
+                at_once = match failure {
+                    Some(error) if answered == 0 => return Err(error),
+                    Some(_) => answered,
+                    None => LISTINGS_AT_ONCE.min(at_once + at_once.div_ceil(2)),
+                };
             }
         }
         keys.sort_unstable();

@@ -15,7 +15,7 @@ pub enum Error {
     Halted,
     #[error("the register's value is on no disk that Pawl has, and writing it anew mends it")]
     Lost,
-    #[error("the register's nodes are at their memory quota")]
+    #[error("too many of the register's nodes that answer are at their memory quota")]
     OutOfMemory,
     #[error("this user may not do that, or its password no longer works")]
     Forbidden,

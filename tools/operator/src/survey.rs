@@ -135,6 +135,13 @@ impl Survey {
         full.map(|(node, _)| node).collect()
     }
 
+    /// Whether the shard would serve with only those of these members that are under their quotas.
+    pub fn has_room(&self, shard: ShardId, reports: &[(NodeId, Report)]) -> bool {
+        let full = self.at_quota();
+        let with_room = reports.iter().copied().filter(|(node, _)| !full.contains(node));
+        self.state_among(shard, &Vec::from_iter(with_room)) == ShardState::Serving
+    }
+
     pub fn is_complete(&self) -> bool {
         self.absent().next().is_none()
     }

@@ -4,6 +4,7 @@
 mod choice;
 mod finish;
 mod list;
+mod listings;
 mod preparing;
 mod read;
 mod round;
@@ -19,6 +20,7 @@ use slab::Slab;
 
 use self::choice::Choice;
 use self::finish::Finish;
+use self::listings::{Listings, Turn};
 pub use self::preparing::WriteName;
 use self::round::{Context, Reply, Retry};
 use self::work::Work;
@@ -52,6 +54,8 @@ pub struct Coordinator {
     operations: usize,
     operations_per_shard: Vec<u32>,
     admission: Admission<(Ticket, Operation)>,
+    /// Those that wait are not counted as operations, so that they leave room for reads and writes.
+    listings: Listings,
     /// Those of reads, and those of writes. A round is named by its task's slot.
     rounds: [Rounds; 2],
     /// The slots of the tasks that are [`Work::Prepared`].
@@ -111,6 +115,7 @@ impl Coordinator {
             operations: 0,
             operations_per_shard: vec![0; settings.memberships.len()],
             admission: Admission::new(settings.memberships.len(), BRIEF_WAIT),
+            listings: Listings::default(),
             rounds: [Rounds::of_reads(), Rounds::of_writes()],
             prepared: HashMap::new(),
             outcomes: Vec::new(),
@@ -129,7 +134,12 @@ impl Coordinator {
         now: Micros,
         out: &mut dyn Outbox,
     ) {
-        if !self.make_room(shard) {
+        if let Operation::List { bucket } = operation {
+            if !self.listings.push(shard, ticket, bucket, now) {
+                self.outcomes.push((ticket, Outcome::Failed(Failure::Overloaded)));
+            }
+            self.admit_listings(shard, now, out);
+        } else if !self.make_room(shard) {
             self.outcomes.push((ticket, Outcome::Failed(Failure::Overloaded)));
         } else if operation.is_write() {
             self.admission.push(shard, (ticket, operation), now);
@@ -223,10 +233,14 @@ impl Coordinator {
     ) {
         let Some(outcome) = outcome else { return self.wake_for(slot) };
         let shard = self.tasks[slot].shard;
+        if matches!(outcome, Outcome::Listed(_)) {
+            self.listings.on_answered(shard, now);
+        }
         if let (_, Some(held)) = self.end(slot, outcome) {
             self.release(held, now, out);
         }
         self.admit_writes(shard, now, out);
+        self.admit_listings(shard, now, out);
     }
 
     /// Takes up newer memberships. Work on a shard that has one begins its phase again, since a
@@ -264,6 +278,8 @@ impl Coordinator {
             (0..self.operations_per_shard.len() as ShardId).map(is_chosen).collect();
         let is_chosen = |shard: ShardId| chosen[usize::from(shard)];
         self.refuse_queued(is_chosen, Failure::NoQuorum);
+        let refusal = |ticket| (ticket, Outcome::Failed(Failure::NoQuorum));
+        self.outcomes.extend(self.listings.take_waiting(is_chosen).into_iter().map(refusal));
         let is_refused = |task: &Task| is_chosen(task.shard) && !task.work.may_take_effect();
         let slots: Vec<usize> =
             self.tasks.iter().filter(|(_, task)| is_refused(task)).map(|(slot, _)| slot).collect();
@@ -328,8 +344,9 @@ impl Coordinator {
                 context.retry.back_off(now, task.started.saturating_add(BRIEF_WAIT));
                 task.work.retry(context);
             }
-            // Writes wait only behind others of their shard, so they need no timers of their own.
+            // These wait only behind others of their shard, so they need no timers of their own.
             self.admit_writes(shard, now, out);
+            self.admit_listings(shard, now, out);
         }
         let next = self.tasks.iter().map(|(_, task)| task.retry.at).min();
         // A tick looks at every task, and in an outage thousands wait, each for its own moment.
@@ -378,6 +395,25 @@ impl Coordinator {
         }
     }
 
+    fn admit_listings(&mut self, shard: ShardId, now: Micros, out: &mut dyn Outbox) {
+        while let Some((ticket, turn)) = self.listings.next(shard, now) {
+            let failure = match turn {
+                Turn::Begin { bucket, came_at } if self.make_room(shard) => {
+                    self.begin(Some(ticket), shard, came_at, now, out, |context| {
+                        Work::begin(Operation::List { bucket }, context)
+                    });
+                    continue;
+                }
+                Turn::Begin { .. } => {
+                    self.listings.on_ended(shard);
+                    Failure::Overloaded
+                }
+                Turn::Refuse(failure) => failure,
+            };
+            self.outcomes.push((ticket, Outcome::Failed(failure)));
+        }
+    }
+
     fn refuse_queued(&mut self, is_chosen: impl Fn(ShardId) -> bool, failure: Failure) {
         for shard in
             (0..self.operations_per_shard.len() as ShardId).filter(|&shard| is_chosen(shard))
@@ -413,7 +449,10 @@ impl Coordinator {
     }
 
     fn give_up(&mut self, slot: usize, now: Micros, out: &mut dyn Outbox) {
-        let failure = self.tasks[slot].work.failure(Failure::NoQuorum);
+        let Task { shard, work, .. } = &self.tasks[slot];
+        let lacks_room = work.lacks_only_room(self.settings.membership(*shard));
+        let failure =
+            work.failure(if lacks_room { Failure::OutOfMemory } else { Failure::NoQuorum });
         let (Task { shard, mut retry, work, .. }, _) = self.end(slot, failure);
         if let Some(finish) = work.into_finish() {
             finish.retract(&mut self.shared.context(
@@ -436,6 +475,8 @@ impl Coordinator {
         let held = self.end_round(slot, &task, &outcome);
         if task.work.is_write() {
             self.admission.on_ended(task.shard);
+        } else if matches!(task.work, Work::List(_)) {
+            self.listings.on_ended(task.shard);
         }
         self.conclude(task.ticket, task.shard, outcome);
         if self.tasks.is_empty() {
@@ -472,7 +513,7 @@ impl Shared {
 }
 
 /// For the model checker, which must tell states apart. The choice of members only steers, so is left out. So
-/// are the queues of writes, which stay empty at its sizes, and the rounds, which follow from the tasks.
+/// are the queues of writes and listings, which stay empty at its sizes, and the rounds, which follow from the tasks.
 impl Hash for Coordinator {
     fn hash<H: Hasher>(&self, state: &mut H) {
         self.tasks.iter().for_each(|task| task.hash(state));

@@ -6,7 +6,7 @@ use super::preparing::WriteName;
 use super::read::Read;
 use super::round::{Context, Reply};
 use super::write::{Query, Write};
-use crate::{Failure, Key, Operation, Outcome, RoundId};
+use crate::{Failure, Key, Membership, Operation, Outcome, RoundId};
 
 #[derive(Clone, Hash)]
 #[expect(clippy::large_enum_variant, reason = "nearly all are reads, which then allocate nothing")]
@@ -109,6 +109,11 @@ impl Work {
     /// Whether it is a write that has yet to be given its tag.
     pub fn is_querying(&self) -> bool {
         matches!(self, Work::Write(write) if matches!(**write, Write::Querying(_)))
+    }
+
+    /// Whether it is a write that would have gone ahead, but for the quotas of some that answered.
+    pub fn lacks_only_room(&self, membership: &Membership) -> bool {
+        matches!(self, Work::Write(write) if write.lacks_only_room(membership))
     }
 
     /// The register of a client's read or write.

@@ -121,6 +121,13 @@ impl Write {
         matches!(self, Write::Finishing { then: Outcome::Written { .. }, .. })
     }
 
+    pub fn lacks_only_room(&self, membership: &Membership) -> bool {
+        let Write::Querying(Query { seen, .. }) = self else { return false };
+        let has_room = |node| seen.heard.contains(node) && !seen.without_room.contains(node);
+        membership.is_write_quorum(|node| seen.heard.contains(node))
+            && !membership.is_write_quorum(has_room)
+    }
+
     pub fn into_finish(self) -> Option<Finish> {
         match self {
             Write::Querying(_) => None,

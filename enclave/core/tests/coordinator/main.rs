@@ -4,6 +4,7 @@
 mod admission;
 mod announced;
 mod limits;
+mod listings;
 mod moves;
 mod notaries;
 mod reads;

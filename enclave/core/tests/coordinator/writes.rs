@@ -322,3 +322,19 @@ fn confirming() -> Rig {
     rig.answer(&[0, 1, 2, 3], &STORED);
     rig
 }
+
+#[test]
+fn a_write_that_ends_for_want_of_a_quorum_names_the_quota_if_that_alone_stood_in_its_way() {
+    let cases = [(&[0, 1, 2][..], Failure::OutOfMemory), (&[0, 1], Failure::NoQuorum)];
+    for (with_room, failure) in cases {
+        let mut rig = Rig::new(OUTSIDER);
+        rig.submit(write());
+        rig.answer(with_room, &unwritten(false));
+        rig.answer(&[3], &unwritten(true));
+        assert_eq!(rig.outcome(), None, "node 4 may yet answer");
+        while rig.coordinator.wake_at().is_some() {
+            rig.wake();
+        }
+        assert_eq!(rig.outcome(), Some(Outcome::Failed(failure)));
+    }
+}

@@ -197,6 +197,28 @@ fn a_scan_for_one_hash_tag_lists_one_shard_in_four_calls() {
 }
 
 #[test]
+fn a_scan_gives_the_buckets_before_one_that_failed_and_then_asks_for_no_more_than_it_got() {
+    let (mut client, late) = (Client::new(), Outcome::Failed(Failure::Overloaded));
+    client.send(encode("PAWL.SCAN 10 MATCH k*"));
+    client.end(3, late.clone());
+    assert_eq!(client.settle(), "*2\r\n$2\r\n13\r\n*0\r\n");
+    client.send(encode("PAWL.SCAN 13 MATCH k*"));
+    assert_eq!(client.node.running.len(), 3);
+    client.end(0, late);
+    assert!(client.settle().starts_with("-TRYAGAIN"));
+    assert!(scan(&mut client, "MATCH k*").1 < 30, "its calls stayed short");
+}
+
+#[test]
+fn a_scan_ends_its_reply_early_rather_than_outgrow_the_budget_for_slow_clients() {
+    let mut client = Client::new();
+    client.send(encode("PAWL.SCAN 0 MATCH k*"));
+    let bucket = Outcome::Listed(vec![pawl_core::Key::new(&[b'k'; 512]); 2048]);
+    (0..64).for_each(|_| client.end(0, bucket.clone()));
+    assert!(client.settle().starts_with("*2\r\n$1\r\n4\r\n*8192\r\n"));
+}
+
+#[test]
 fn a_scan_takes_escapes_and_refuses_a_pattern_that_is_no_prefix() {
     let mut client = Client::new();
     let keys = store(&mut client, r"a*?[\");

@@ -7,7 +7,7 @@ use std::sync::mpsc::{self, RecvTimeoutError};
 use std::thread::{self, sleep};
 use std::time::Duration;
 
-use pawl_chaos::cluster::{Answer, Cluster, PATIENCE};
+use pawl_chaos::cluster::{Answer, Cluster, Disk, PATIENCE};
 use redis::Connection;
 
 use crate::support::*;
@@ -167,6 +167,42 @@ fn one_node_at_its_quota_stops_growing_and_no_other_can_then_be_stopped() {
     write(300..3000);
     assert!(cluster.metric(4, "pawl_registers").unwrap() < 2500);
     assert_eq!(ask(&mut connect(&cluster, 4), "GET k2999"), value);
+}
+
+#[test]
+fn with_one_node_at_its_quota_and_another_off_the_client_and_the_operator_are_told_of_the_quota() {
+    let (cluster, value) = launch_with_node_4_past_its_quota();
+    succeeds(&cluster, "status");
+    cluster.kill(&[3]);
+    let client = &mut connect(&cluster, 0);
+    let mut keys = 0..;
+    eventually("OOM", || ask(client, &format!("SET k{} {value}", keys.next().unwrap())) == "OOM");
+    assert_says(&fails(&cluster, "status"), "Out of room");
+}
+
+/// Were it to leave out what does not fit, the shard would have one witness here, and would halt.
+#[test]
+fn a_node_that_has_recovered_past_its_quota_is_a_witness_to_every_value() {
+    let (mut cluster, value) = launch_with_node_4_past_its_quota();
+    cluster.set_node_args(&[]);
+    cluster.kill(&[0, 1, 2]);
+    (0..3).for_each(|node| cluster.restart(node, &Disk::Empty).unwrap());
+    cluster.wait_until_whole().unwrap();
+    let client = &mut connect(&cluster, 0);
+    (0..300).for_each(|key| heals(client, &format!("GET old{key}"), &value));
+}
+
+/// Also gives the value of its registers.
+fn launch_with_node_4_past_its_quota() -> (Cluster, String) {
+    let mut cluster = launch();
+    cluster.kill(&[4]);
+    let (client, value) = (&mut connect(&cluster, 0), "x".repeat(4096));
+    (0..300).for_each(|key| heals(client, &format!("SET old{key} {value}"), "OK"));
+    cluster.set_node_args(&["--max-memory=1"]);
+    start(&cluster, &[4]);
+    cluster.wait_until_whole().unwrap();
+    await_alarm(&cluster, "memory-quota", 4);
+    (cluster, value)
 }
 
 /// Sends a pipeline of each depth while node 0's last peer is held still, and counts what each has

@@ -29,6 +29,8 @@ pub struct Health {
 pub(super) struct Shard {
     pub shard: ShardId,
     pub state: ShardState,
+    /// It serves, but the members that are under their quotas are no write quorum.
+    pub out_of_room: bool,
     pub replicas: Vec<Member>,
     pub notaries: Vec<Member>,
     /// How many registers have a value that no serving replica holds.
@@ -151,6 +153,11 @@ impl Health {
         self.shards.iter().all(|shard| shard.state == ShardState::Serving)
     }
 
+    /// Whether every shard that serves would take a new register.
+    pub(super) fn has_room(&self) -> bool {
+        !self.shards.iter().any(|shard| shard.out_of_room)
+    }
+
     /// Whether some shard will not serve again without the operator.
     pub fn is_halted(&self) -> bool {
         self.shards.iter().any(|shard| shard.state == ShardState::Halted)
@@ -191,9 +198,12 @@ impl Shard {
             survey.report(node, shard).is_some_and(|report| report.lost > 0)
                 || (membership.is_notary(node) && forgets_values(survey, node))
         };
+        let state = survey.state(shard);
         Shard {
             shard,
-            state: survey.state(shard),
+            state,
+            out_of_room: state == ShardState::Serving
+                && !survey.has_room(shard, &survey.reports(shard)),
             replicas: membership.replicas().iter().map(member).collect(),
             notaries: membership.notaries().iter().map(member).collect(),
             lost: survey.lost_registers(shard),

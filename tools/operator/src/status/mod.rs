@@ -12,12 +12,11 @@ use std::time::Duration;
 
 use anstream::println;
 use anyhow::ensure;
-use pawl_core::{NodeId, Report, ShardId, ShardState};
+use pawl_core::{NodeId, ShardState};
 
 pub use self::health::Health;
 use crate::fleet::Fleet;
 use crate::lost::Inquiry;
-use crate::survey::Survey;
 use crate::words;
 
 const WATCH_INTERVAL: Duration = Duration::from_millis(500);
@@ -27,8 +26,8 @@ const CLEAR_SCREEN: &str = "\x1b[H\x1b[2J";
 
 /// Show which shards serve, and for the others why not and what to run
 ///
-/// Exits 0 only if every shard serves reads and writes. Lost registers are shown, but do not change
-/// that.
+/// Exits 0 only if every shard serves reads and writes, and has room for more. Lost registers are
+/// shown, but do not change that.
 #[derive(clap::Args)]
 pub struct Args {
     /// The operator's or the observer's folder, from `pawl plan` or `pawl dev`
@@ -83,7 +82,7 @@ fn show(fleet: &mut Fleet, args: &Args) -> anyhow::Result<bool> {
             shown = text;
         }
         if !args.watch {
-            return Ok(health.is_serving());
+            return Ok(health.is_serving() && health.has_room());
         }
         thread::sleep(WATCH_INTERVAL);
         fleet.poll();
@@ -105,8 +104,8 @@ fn can_stop(fleet: &Fleet, node: NodeId) -> anyhow::Result<bool> {
         let membership = manifest.membership(shard);
         if survey.state_among(shard, &reports) != ShardState::Serving {
             without_quorum.push(shard);
-        } else if has_room(survey, shard, &survey.reports(shard), &full)
-            && !has_room(survey, shard, &reports, &full)
+        } else if survey.has_room(shard, &survey.reports(shard))
+            && !survey.has_room(shard, &reports)
         {
             // A shard that has no room as it is loses nothing, and restarts are how it gets some.
             without_room.push(shard);
@@ -152,14 +151,4 @@ fn can_stop(fleet: &Fleet, node: NodeId) -> anyhow::Result<bool> {
         return Ok(true);
     }
     Ok(false)
-}
-
-fn has_room(
-    survey: &Survey,
-    shard: ShardId,
-    reports: &[(NodeId, Report)],
-    full: &[NodeId],
-) -> bool {
-    let with_room = reports.iter().copied().filter(|(node, _)| !full.contains(node));
-    survey.state_among(shard, &Vec::from_iter(with_room)) == ShardState::Serving
 }

@@ -10,7 +10,8 @@ use crate::words::{group, list, registers};
 
 impl Display for Health {
     fn fmt(&self, f: &mut Formatter) -> fmt::Result {
-        let serving = self.shards.iter().filter(|shard| shard.state == ShardState::Serving).count();
+        let serves = |shard: &&Shard| shard.state == ShardState::Serving && !shard.out_of_room;
+        let serving = self.shards.iter().filter(serves).count();
         let reachable = self.nodes.iter().filter(|node| node.reachable).count();
         write!(
             f,
@@ -48,6 +49,15 @@ impl Health {
             };
             let shards = list("shard", shards);
             write!(f, "\n{state}, {shards}: {}.\n  {}", diagnosis.reason, diagnosis.remedy)?;
+        }
+        if !self.has_room() {
+            let full = self.shards.iter().filter(|shard| shard.out_of_room);
+            write!(
+                f,
+                "\nOut of room, {}: writes that need more memory get OOM.\n  \
+                 Raise --max-memory on the nodes that have the alarm, or bring back those that are away.",
+                list("shard", full.map(|shard| shard.shard))
+            )?;
         }
         Ok(())
     }

@@ -1,0 +1,106 @@
+//! Lets only a few listings of a shard run at once.
+//!
+//! A listing costs as much as its bucket holds, and one call asks for dozens. Run together, those of a
+//! large shard would all miss the deadline, and would hold up every other request meanwhile.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use super::{MAX_OPERATIONS, Ticket};
+use crate::timing::{BRIEF_WAIT, DEADLINE, INTERVAL};
+use crate::{Failure, Micros, ShardId};
+
+const AT_ONCE: usize = 8;
+/// Only the scan whose turn is next is looked at, so one that has just had a turn may wait twice this.
+const LONGEST_WAIT: Micros = 2 * BRIEF_WAIT;
+
+const _: () = assert!(2 * LONGEST_WAIT + INTERVAL < DEADLINE);
+
+#[derive(Clone, Default)]
+pub(super) struct Listings {
+    shards: BTreeMap<ShardId, Queue>,
+    waiting: usize,
+}
+
+#[derive(Clone, Default)]
+struct Queue {
+    under_way: usize,
+    /// They take turns, so that each gets its first buckets, however many are ahead of it.
+    scans: VecDeque<Scan>,
+    answered_at: Option<Micros>,
+}
+
+/// Listings of consecutive buckets that came together. It is never empty.
+#[derive(Clone)]
+struct Scan {
+    came_at: Micros,
+    listings: VecDeque<(Ticket, u16)>,
+}
+
+/// What is to become of a listing that has waited.
+pub(super) enum Turn {
+    Begin { bucket: u16, came_at: Micros },
+    Refuse(Failure),
+}
+
+impl Listings {
+    /// False if too many wait already.
+    pub fn push(&mut self, shard: ShardId, ticket: Ticket, bucket: u16, now: Micros) -> bool {
+        if self.waiting >= MAX_OPERATIONS {
+            return false;
+        }
+        self.waiting += 1;
+        let scans = &mut self.shards.entry(shard).or_default().scans;
+        let follows = |&(_, last): &(Ticket, u16)| last.checked_add(1) == Some(bucket);
+        match scans.back_mut() {
+            Some(scan) if scan.came_at == now && scan.listings.back().is_some_and(follows) => {
+                scan.listings.push_back((ticket, bucket))
+            }
+            _ => scans.push_back(Scan { came_at: now, listings: [(ticket, bucket)].into() }),
+        }
+        true
+    }
+
+    /// One that begins is under way until [`Listings::on_ended`].
+    pub fn next(&mut self, shard: ShardId, now: Micros) -> Option<(Ticket, Turn)> {
+        let queue = self.shards.get_mut(&shard)?;
+        let is_late = |scan: &Scan| now.abs_diff(scan.came_at) >= LONGEST_WAIT;
+        let mut scan = queue.scans.pop_front_if(|it| queue.under_way < AT_ONCE || is_late(it))?;
+        let (ticket, bucket) = scan.listings.pop_front().expect("a scan is never empty");
+        self.waiting -= 1;
+        let turn = if !is_late(&scan) {
+            queue.under_way += 1;
+            Turn::Begin { bucket, came_at: scan.came_at }
+        } else if queue.answered_at >= Some(scan.came_at) {
+            Turn::Refuse(Failure::Overloaded)
+        } else {
+            // A shard that answers nothing must not pass for a busy one.
+            Turn::Refuse(Failure::NoQuorum)
+        };
+        match turn {
+            _ if scan.listings.is_empty() => {}
+            Turn::Begin { .. } => queue.scans.push_back(scan),
+            Turn::Refuse(_) => queue.scans.push_front(scan),
+        }
+        Some((ticket, turn))
+    }
+
+    pub fn on_answered(&mut self, shard: ShardId, now: Micros) {
+        self.shards.entry(shard).and_modify(|queue| queue.answered_at = Some(now));
+    }
+
+    pub fn on_ended(&mut self, shard: ShardId) {
+        let queue = self.shards.get_mut(&shard).expect("a listing of it is under way");
+        queue.under_way -= 1;
+        if queue.under_way == 0 && queue.scans.is_empty() {
+            self.shards.remove(&shard);
+        }
+    }
+
+    pub fn take_waiting(&mut self, is_chosen: impl Fn(ShardId) -> bool) -> Vec<Ticket> {
+        let queues = self.shards.iter_mut().filter(|(shard, _)| is_chosen(**shard));
+        let scans = queues.flat_map(|(_, queue)| std::mem::take(&mut queue.scans));
+        let tickets = Vec::from_iter(scans.flat_map(|it| it.listings).map(|(ticket, _)| ticket));
+        self.waiting -= tickets.len();
+        tickets
+    }
+}

@@ -1,0 +1,70 @@
+//! Many listings at once.
+
+use std::collections::BTreeMap;
+
+use pawl_core::{DEADLINE, Failure};
+
+use super::*;
+
+const SCAN: u64 = 64;
+
+/// Each scan's tickets follow those of the one before.
+fn scanning(scans: u64) -> Rig {
+    let mut rig = Rig::new(OUTSIDER);
+    for ticket in 0..scans * SCAN {
+        let listing = Operation::List { bucket: (ticket % SCAN) as u16 };
+        rig.coordinator.submit(ticket, 1, listing, rig.now, &mut rig.out);
+    }
+    rig.collect();
+    rig
+}
+
+fn outcomes(rig: &mut Rig) -> BTreeMap<u64, Outcome> {
+    let mut outcomes = Vec::new();
+    rig.coordinator.take_outcomes(&mut outcomes);
+    BTreeMap::from_iter(outcomes)
+}
+
+#[test]
+fn scans_of_a_slow_shard_each_get_their_first_buckets_and_all_end_in_time() {
+    let mut rig = scanning(3);
+    while !rig.asked.is_empty() {
+        rig.now += 50 * MILLISECOND;
+        let first = rig.asked[0].1;
+        let asked = Vec::from_iter(rig.asked.extract_if(.., |(_, round, _)| *round == first));
+        for (node, round, _) in asked {
+            let page = Answer::Keys { keys: Vec::new(), more: false };
+            rig.coordinator.on_reply(node, round, Ok((1, page)), rig.now, &mut rig.out);
+        }
+        rig.collect();
+    }
+    assert!(rig.now - START < DEADLINE);
+    let outcomes = outcomes(&mut rig);
+    assert_eq!(outcomes.len() as u64, 3 * SCAN);
+    for first in [0, SCAN, 2 * SCAN] {
+        assert_eq!(outcomes[&first], Outcome::Listed(Vec::new()));
+        assert_eq!(outcomes[&(first + SCAN - 1)], Outcome::Failed(Failure::Overloaded));
+    }
+}
+
+#[test]
+fn a_flood_of_listings_sends_little_and_leaves_room_for_a_read() {
+    let mut rig = scanning(360);
+    assert!(rig.asked.len() < 100, "{} requests were sent", rig.asked.len());
+    rig.submit(read());
+    rig.answer(&rig.waiting(), &settled());
+    assert_eq!(rig.outcome(), Some(Outcome::Read(Some(record(1)))));
+}
+
+#[test]
+fn those_that_wait_for_a_shard_that_is_silent_or_cut_off_are_not_told_that_it_is_busy() {
+    for is_cut_off in [false, true] {
+        let mut rig = scanning(2);
+        rig.coordinator.refuse_waiting(|_| is_cut_off, rig.now, &mut rig.out);
+        while rig.coordinator.wake_at().is_some() {
+            rig.wake();
+        }
+        let outcomes = Vec::from_iter(outcomes(&mut rig).into_values());
+        assert_eq!(outcomes, vec![Outcome::Failed(Failure::NoQuorum); 2 * SCAN as usize]);
+    }
+}

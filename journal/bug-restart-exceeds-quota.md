@@ -11,7 +11,7 @@ That is within the bounds, and nodes 3 and 4 are the two witnesses. Node 3 may h
 So a node 4 that keeps to its quota has three choices:
 
 - It serves without some records, or with only their tags. A write that node 3 missed is then lost.
-- It does not serve. The shard then has one witness, and halts. We played this with node 4 left off: the shard halted, and with node 4 past its quota it healed.
+- It does not serve. The shard then has one witness, and halts. On real nodes, the three could not recover with node 4 left off, and did with node 4 past its quota.
 - It keeps the rest on its disk alone. The host may take that away, which leaves the first two choices.
 
 A node that the machine kills for its memory is no worse than the second choice, and one that survives is better. So it copies everything, raises `memory-quota`, and then stops growing.

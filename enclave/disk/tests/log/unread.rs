@@ -6,7 +6,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 
-use pawl_core::{Entry, Key};
+use pawl_core::{Entry, Key, Log};
 use pawl_disk::Folder;
 use rustix::thread::{CapabilitySet, capabilities, set_capabilities};
 use tempfile::tempdir;
@@ -80,6 +80,18 @@ fn writing_the_log_afresh_takes_no_room_for_a_second_copy() {
         assert!(segments.iter().all(|segment| !segment.exists()));
         store.assert_survives_restart(state.path());
     }
+}
+
+#[test]
+fn the_log_says_that_it_may_lack_records_until_it_has_been_written_afresh() {
+    let state = tempdir().unwrap();
+    Store::open(state.path()).write([0], 1);
+    log_alone(state.path(), 0, Entry::Clear);
+    let store = open_without(state.path(), &files(state.path())[1]);
+    assert!(store.log.may_lack_records());
+    assert!(!store.log.lacks_records(|| true) && store.log.may_lack_records());
+    let _compactor = store.compact();
+    wait_until(|| !store.log.may_lack_records());
 }
 
 fn assert_undoes_no_later_write(open_without: impl Fn(&Path, &Path) -> Arc<Store>) {

@@ -180,3 +180,4 @@ The README lists [those that are still open](../README.md#known-issues), and the
 - [A write that the library called refused was stored](bug-late-refusal-of-a-floor.md): still open, and seen only in the simulator.
 - [Key exchanges took their secrets from the operating system](bug-secrets-from-the-host.md): the host could have chosen them.
 - [In the simulator, a write that the library called refused was stored](bug-late-refusal-of-a-floor.md): the simulator sent a call by the wrong connection.
+- [Strangers could keep members out of the peer port](bug-flood-keeps-links-out.md): both competed for the same places.

@@ -84,7 +84,7 @@ within the bound under which we promise to heal.
 | **A node that is refused calls again without TLS, and hands over its manifest** | Chosen |
 
 The manifest is signed and lies on every host's disk, so this gives the host nothing that it could not do with a file. The price is that a stranger on the peer port can now make a node read up to 4 MB and check
-one signature. A node does that for one caller at a time, and reads for 3 s at most. So a stranger who never lets go can delay this way of healing, and `pawl status` then still works.
+one signature. A node does that for one caller at a time, and reads for 3 s at most. A stranger who never let go could delay this way of healing, so members [now have a turn of their own](bug-flood-keeps-links-out.md).
 
 **The first form decoded the manifest before it checked the signature, and a second reader broke it twice.** Forgeries queued for the lock under which a manifest is adopted, and took a node from
 17 MB to 3.8 GB in 10 s. And one with a million members kept the decoder busy for over 25 s. The signature is now checked on the bytes, so a stranger's reach no parser.

@@ -106,7 +106,7 @@ than they are given, and refusing one costs nearly as much as serving it.
 - Past `--max-clients`, a connection gets Redis's error and is closed. Open ones carry on.
 - The peer port allows 128 handshakes at once. At first it turned the newest away, so 128 connections that trickled bytes kept every
   new link out. Now the address that holds the most gives up its oldest. A flood from 128 addresses, or from a peer's own, that renews
-  itself twice a second can still do it, and only a firewall prevents that.
+  itself twice a second could still do it, until [members were given places of their own](bug-flood-keeps-links-out.md).
 - At `--max-memory`, writes that grow a register get `OOM`; reads, overwrites and deletes go on.
   The quota is reviewed twice a second, so a node can overshoot by that much traffic.
 - The test for a full disk lowers a node's file-size limit. The default for `SIGXFSZ` would have

@@ -6,7 +6,7 @@ use std::{fs, thread};
 use pawl_trust::NodeFolder;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
-use crate::peers::MOST_HANDSHAKES;
+use crate::peers::{MOST_HANDSHAKES, MOST_WAITING};
 
 /// For the log, the listeners, the event loops and HTTP.
 const OTHER_FILES: usize = 128;
@@ -56,9 +56,10 @@ pub(crate) fn room_for_clients(folder: &NodeFolder, workers: usize) -> usize {
         tracing::warn!(%error, "cannot raise the open-file limit");
     }
     let limit = getrlimit(Resource::Nofile).current.map_or(usize::MAX, |limit| limit as usize);
-    // A handshake under way holds two descriptors of its socket.
+    // A handshake under way holds two descriptors of its socket. Members and strangers each have their places.
     let reserved = OTHER_FILES
-        + MOST_HANDSHAKES * 2
+        + MOST_WAITING
+        + 2 * MOST_HANDSHAKES * 2
         + 2 * folder.addresses.len() * (workers + MOST_RECOVERY_LOOPS + 2);
     limit.saturating_sub(reserved).max(limit / 2)
 }

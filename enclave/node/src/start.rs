@@ -124,7 +124,7 @@ fn serve(args: &Args) -> anyhow::Result<()> {
     spawn(&node, "writes", move |_| write_loop.run())?;
     let quota_bytes = args.max_memory.map_or(u64::MAX, |mib| mib.saturating_mul(1 << 20));
     spawn(&node, "status", move |node| StatusLoop::new(node, status_poll, quota_bytes)?.run())?;
-    spawn(&node, "peer-listener", move |node| peers::accept(&node, &peer_listener))?;
+    spawn(&node, "peer-listener", move |node| peers::accept(&node, peer_listener))?;
     spawn(&node, "client-listener", move |node| {
         clients::Listener::new(node, client_listener, max_clients)?.run()
     })?;

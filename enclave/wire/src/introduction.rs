@@ -13,7 +13,7 @@ use std::sync::Mutex;
 use std::time::Instant;
 
 use pawl_core::NodeId;
-use pawl_trust::{Manifest, Roster, Signed};
+use pawl_trust::{Knock, Manifest, Roster, Signed};
 
 use crate::frame::{MAX_FRAME_BYTES, body_length, encode};
 use crate::handshake::connect;
@@ -21,14 +21,28 @@ use crate::time_limited::{IO_TIMEOUT, TimeLimited};
 
 /// No TLS connection begins with this byte. The manifest's serial and then the manifest follow it.
 const OPENING: u8 = b'M';
+/// The same, but the cluster's knock comes before the serial.
+const KNOCKING: u8 = b'K';
+/// No build of an earlier one knows the knock.
+const KNOCK_FORMAT: u32 = 9;
 
 /// Only one is read and checked at a time, so that strangers can tie up the memory of only one
-/// manifest, and one core at the most.
+/// manifest, and one core at the most. Those who knock take turns only among themselves.
 static READING: Mutex<()> = Mutex::new(());
+static READING_AFTER_A_KNOCK: Mutex<()> = Mutex::new(());
 
 /// Hands this roster's manifest to a node. There is no reply.
 pub fn send(roster: &Roster, node: NodeId) -> io::Result<()> {
-    let mut bytes = vec![OPENING];
+    let sent = send_after(&[&[KNOCKING][..], &roster.peer_tls.knock.0].concat(), roster, node);
+    if roster.manifest.lowest_peer_format >= KNOCK_FORMAT {
+        return sent;
+    }
+    // Release 0.2 hangs up on that.
+    sent.or(send_after(&[OPENING], roster, node))
+}
+
+fn send_after(opening: &[u8], roster: &Roster, node: NodeId) -> io::Result<()> {
+    let mut bytes = opening.to_vec();
     bytes.extend(roster.manifest.serial.to_le_bytes());
     encode(roster.manifest.signed(), &mut bytes);
     let mut socket = connect(roster, node)?;
@@ -41,7 +55,7 @@ pub fn is_coming(socket: &TcpStream) -> io::Result<bool> {
     let mut first = [0];
     socket.set_read_timeout(Some(IO_TIMEOUT))?;
     socket.peek(&mut first)?;
-    Ok(first == [OPENING])
+    Ok(matches!(first, [OPENING | KNOCKING]))
 }
 
 /// Gives the manifest if it is newer than the roster's and has the operator's signature. Gives `None`
@@ -50,11 +64,19 @@ pub fn receive(socket: &TcpStream, roster: &Roster) -> io::Result<Option<Signed<
     let mut caller = TimeLimited { socket, deadline: Some(Instant::now() + IO_TIMEOUT) };
     let (mut opening, mut serial, mut length) = ([0], [0; 8], [0; 4]);
     caller.read_exact(&mut opening)?;
+    let mut turn = &READING;
+    if opening == [KNOCKING] {
+        let mut knock = Knock(Default::default());
+        caller.read_exact(&mut knock.0)?;
+        if knock == roster.peer_tls.knock {
+            turn = &READING_AFTER_A_KNOCK;
+        }
+    }
     caller.read_exact(&mut serial)?;
     if u64::from_le_bytes(serial) <= roster.manifest.serial {
         return Ok(None);
     }
-    let Ok(_reading) = READING.try_lock() else { return Ok(None) };
+    let Ok(_reading) = turn.try_lock() else { return Ok(None) };
     caller.read_exact(&mut length)?;
     let mut body = vec![0; body_length(length, MAX_FRAME_BYTES)?];
     caller.read_exact(&mut body)?;

@@ -6,7 +6,6 @@ use std::mem::discriminant;
 use std::net::{TcpListener, TcpStream};
 use std::sync::Arc;
 use std::thread;
-use std::time::Duration;
 
 use parking_lot::Mutex;
 use pawl_core::NodeId;
@@ -14,30 +13,37 @@ use pawl_trust::Identity;
 use pawl_wire::{Channel, Error, Hello, Lane, introduction};
 
 use super::pending_handshakes::PendingHandshakes;
+use super::porch::{Caller, Porch};
 use crate::connection::Link;
 use crate::state::{Mail, Node};
 
 /// Accepts peers, the operator and the observer, for ever.
-pub(crate) fn accept(node: &Arc<Node>, listener: &TcpListener) -> anyhow::Result<()> {
-    let pending = Arc::new(Mutex::new(PendingHandshakes::default()));
+pub(crate) fn accept(node: &Arc<Node>, listener: TcpListener) -> anyhow::Result<()> {
+    let mut porch = Porch::new(listener, node.folder.peer_tls.knock)?;
+    // Each has its own places, so no flood of strangers takes one from a member.
+    let (members, strangers) = (Arc::default(), Arc::default());
     loop {
-        let Ok((socket, from)) = listener.accept() else {
-            thread::sleep(Duration::from_millis(50));
-            continue;
-        };
-        let Some(number) = pending.lock().enter(&socket, from.ip(), node.now()) else { continue };
-        let (node, inside) = (Arc::clone(node), Arc::clone(&pending));
-        let has_begun = spawn(move || {
-            match answer(&node, socket) {
-                Ok(Some(link)) => node.mailbox(link.lane).post(Mail::Accepted(link)),
-                Ok(None) => {}
-                Err(error) => log_failure(&node, None, &from.ip(), &error),
-            }
-            inside.lock().leave(number);
-        });
-        if !has_begun {
-            pending.lock().leave(number);
+        for caller in porch.take_turn()? {
+            let pending = if caller.has_knocked { &members } else { &strangers };
+            begin_answer(node, caller, pending);
         }
+    }
+}
+
+fn begin_answer(node: &Arc<Node>, caller: Caller, pending: &Arc<Mutex<PendingHandshakes>>) {
+    let Caller { socket, from, .. } = caller;
+    let Some(number) = pending.lock().enter(&socket, from, node.now()) else { return };
+    let (node, inside) = (Arc::clone(node), Arc::clone(pending));
+    let has_begun = spawn(move || {
+        match answer(&node, socket) {
+            Ok(Some(link)) => node.mailbox(link.lane).post(Mail::Accepted(link)),
+            Ok(None) => {}
+            Err(error) => log_failure(&node, None, &from, &error),
+        }
+        inside.lock().leave(number);
+    });
+    if !has_begun {
+        pending.lock().leave(number);
     }
 }
 

@@ -1,21 +1,21 @@
 //! Mutual TLS on the peer port, with raw public keys (RFC 7250) that the manifest pins.
 //! With no certificates there is no expiry date for the host's clock to play with.
 
-use std::{net::Ipv4Addr, sync::Arc, time::Duration};
+use std::{sync::Arc, time::Duration};
 
 use pawl_core::NodeId;
 use rustls::{
     ClientConfig, ClientConnection, CommonState, ServerConfig, ServerConnection,
     client::{AlwaysResolvesClientRawPublicKeys, Resumption},
     crypto::CryptoProvider,
-    pki_types::{ServerName, UnixTime},
+    pki_types::UnixTime,
     server::{AlwaysResolvesServerRawPublicKeys, NoServerSessionStorage},
     sign::{CertifiedKey, SigningKey},
     time_provider::TimeProvider,
 };
 
 use super::{VERSIONS, pins::Pins};
-use crate::{Authority, Error, Manifest, PublicKey};
+use crate::{Authority, Error, Knock, Manifest, PublicKey};
 
 /// Who is at the other end of a link.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -34,6 +34,7 @@ pub struct PeerTls {
     node_keys: Arc<[Option<PublicKey>]>,
     members: Arc<Pins>,
     server: Arc<ServerConfig>,
+    pub knock: Knock,
 }
 
 impl PeerTls {
@@ -62,7 +63,13 @@ impl PeerTls {
         // Every link proves its keys afresh, and has no early data that a host could replay.
         server.session_storage = Arc::new(NoServerSessionStorage {});
         server.send_tls13_tickets = 0;
-        Ok(PeerTls { own_key, node_keys, members, server: Arc::new(server) })
+        Ok(PeerTls {
+            own_key,
+            node_keys,
+            members,
+            server: Arc::new(server),
+            knock: Knock::of(authority),
+        })
     }
 
     /// Begins a link whose handshake succeeds with any node of the manifest that is not retired,
@@ -84,8 +91,7 @@ impl PeerTls {
             .with_custom_certificate_verifier(Arc::new(Pins::new([(*key, Identity::Node(node))])))
             .with_client_cert_resolver(Arc::new(own_key));
         config.resumption = Resumption::disabled();
-        // rustls wants a name. An address is never sent, and the pin ignores it.
-        Ok(ClientConnection::new(Arc::new(config), ServerName::from(Ipv4Addr::UNSPECIFIED))?)
+        Ok(ClientConnection::new(Arc::new(config), self.knock.as_server_name())?)
     }
 
     /// `None` until the handshake is complete: before that, a key is only a claim.

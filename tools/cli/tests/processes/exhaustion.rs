@@ -9,7 +9,10 @@ use std::time::Duration;
 
 use pawl_chaos::cluster::{Cluster, PATIENCE};
 use pawl_client::folder::ClientSettings;
+use pawl_plan::OperatorFolder;
+use pawl_trust::Manifest;
 use rustix::process::{Pid, Signal, kill_process};
+use socket2::{Domain, Socket, Type};
 
 use crate::logins::{launch_secure, log_in, password};
 use crate::support::*;
@@ -48,6 +51,42 @@ fn a_trickle_of_bytes_does_not_keep_a_peers_handshake_open() {
     let cluster = launch();
     let mut stranger = say(cluster.peer_address(0), &[22, 3, 1, 60, 0]);
     eventually("the node to hang up", || stranger.write_all(&[0]).is_err());
+}
+
+/// Each stranger has an address of its own, as the caller has, and none has been there long.
+#[test]
+fn a_flood_from_many_addresses_keeps_no_new_link_out() {
+    allow_many_files();
+    let cluster = launch();
+    let operator = OperatorFolder::open(&cluster.dir()).unwrap();
+    for opening in [&[][..], &[22, 3, 1, 60, 0], &[], &[22, 3, 1, 60, 0]] {
+        let call = |number: u16| {
+            let socket = Socket::new(Domain::IPV4, Type::STREAM, None).unwrap();
+            let [high, low] = number.to_be_bytes();
+            socket.bind(&SocketAddr::from(([127, 1 + high, low, 1], 0)).into()).unwrap();
+            socket.connect(&cluster.peer_address(0).into()).unwrap();
+            socket.send(opening).ok();
+            socket
+        };
+        let _strangers = Vec::from_iter((0..600).map(call));
+        survey(&mut link_to(&operator, 0).expect("the operator is let in"));
+    }
+}
+
+#[test]
+fn a_stranger_that_stalls_in_a_manifest_holds_up_no_members() {
+    let cluster = launch();
+    let operator = OperatorFolder::open(&cluster.dir()).unwrap();
+    let mut next = Manifest::clone(&operator.manifest);
+    next.serial += 1;
+    let later = operator.successor(operator.sign(next)).unwrap();
+    let _stranger = say(cluster.peer_address(0), &[&b"M"[..], &[0xff; 8]].concat());
+    // Time for the node to begin reading.
+    sleep(Duration::from_millis(300));
+    pawl_wire::introduction::send(&later, 0).unwrap();
+    eventually("the manifest to be adopted", || {
+        cluster.log(0).contains("adopted a newer manifest")
+    });
 }
 
 #[test]

@@ -189,3 +189,4 @@ The README lists [those that are still open](../README.md#known-issues), and the
 - [Three leads about disks and epochs that were ruled out](leads-ruled-out-for-disks-and-epochs.md).
 - [A read overtook a refused write while redis-py or ioredis waited to send it again](bug-resent-refusal-is-overtaken.md).
 - [`PAWL.SCAN` failed on a large shard, and many scans stalled a node](bug-scan-of-a-large-shard.md).
+- [Strangers could keep members out of the peer port](bug-flood-keeps-links-out.md): both competed for the same places.

@@ -12,7 +12,6 @@ The README lists [the bugs that are known](../README.md#known-issues). These are
 ## Only read in the code
 
 - Four unreachable shards can fill a coordinator's slots, so that healthy shards are refused.
-- A stranger can hold the lock for handing over manifests. Advice names hot shards, against the threat model.
 - A disk is taken for hung after 2 s, which a starved machine or a pause in mid-flush may also bring about.
 - A salvage lifts a whole shard at once, so the log passes its bound for a moment.
 

@@ -191,3 +191,5 @@ The README lists [those that are still open](../README.md#known-issues), and the
 - [An export replaced a link, and left the backup as it was](bug-export-replaces-link.md).
 - [`pawl dev` skipped its planned stop in two more ways](bug-dev-skips-its-stop-again.md).
 - [An old folder that was accepted kept two things that were out of date](bug-accepted-folder-keeps-the-past.md).
+- [`PAWL.SCAN` failed on a large shard, and many scans stalled a node](bug-scan-of-a-large-shard.md).
+- [Strangers could keep members out of the peer port](bug-flood-keeps-links-out.md): both competed for the same places.

@@ -193,3 +193,4 @@ The README lists [those that are still open](../README.md#known-issues), and the
 - [An old folder that was accepted kept two things that were out of date](bug-accepted-folder-keeps-the-past.md).
 - [`PAWL.SCAN` failed on a large shard, and many scans stalled a node](bug-scan-of-a-large-shard.md).
 - [Strangers could keep members out of the peer port](bug-flood-keeps-links-out.md): both competed for the same places.
+- [A reset that waited for a silent member made its shard say that it was halted](bug-slow-reset-advises-salvage.md).

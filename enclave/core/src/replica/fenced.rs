@@ -23,7 +23,9 @@ pub(super) struct Fenced {
     /// Of the epoch that it served in, unless it has been outlived.
     pub lives: Option<Lives>,
     since: Micros,
-    /// It was serving until a moment ago, and a reset would soon have it serve again.
+    /// When its last order came, if it was serving before the fence.
+    ordered_at: Option<Micros>,
+    /// Its command seems to be running still, and a reset would soon have it serve again.
     pub may_be_brief: bool,
     stage: Stage,
     /// Counts the pages that have brought something or have got further through a source, and the turns at lifting and lowering.
@@ -70,6 +72,7 @@ impl Fenced {
             intact,
             lives,
             since: now,
+            ordered_at: intact.map(|_| now),
             may_be_brief: intact.is_some(),
             stage: Stage::Idle,
             progress: 0,
@@ -83,6 +86,13 @@ impl Fenced {
 
     pub fn intact(&self) -> Option<Epoch> {
         self.intact
+    }
+
+    /// A command repeats its orders at each step, also while it waits for some other member.
+    pub fn on_order(&mut self, ballot: Epoch, now: Micros) {
+        if ballot == self.ballot {
+            self.ordered_at = self.ordered_at.map(|_| now);
+        }
     }
 
     /// A later life may have held more. And this one's roll would now pass it off as that one.
@@ -193,7 +203,7 @@ impl Fenced {
     }
 
     pub fn poll(&mut self, context: &mut Context) {
-        self.may_be_brief &= context.now.abs_diff(self.since) < DEADLINE;
+        self.may_be_brief = self.ordered_at.is_some_and(|at| context.now.abs_diff(at) < DEADLINE);
         let (shard, log) = (context.me.shard, context.log);
         if let Stage::Lowering(abandoned, next) = &self.stage {
             self.lower_versions(abandoned.clone(), *next, shard, log);

@@ -325,6 +325,9 @@ impl Replica {
         if order.shard != self.me.shard || order.incarnation != self.me.incarnation {
             return;
         }
+        if let State::Fenced(fenced) = &mut self.state {
+            fenced.on_order(order.ballot, now);
+        }
         let log = self.own(log);
         match (&order.action, &mut self.state) {
             (Action::Fence { abandoned }, state) => {

@@ -189,6 +189,25 @@ fn a_request_waits_for_a_fresh_fence_and_is_told_of_a_halt_only_by_a_lasting_one
     assert_eq!(shard.write(2, "two", &ALL), halted);
 }
 
+#[test]
+fn a_request_is_told_of_no_halt_while_a_reset_waits_for_a_silent_member() {
+    let mut shard = Script::serving(5, 4);
+    let mut reset = Procedure::reset(shard.membership(), 0, Record::new(KEY, Tag::NONE, None));
+    let (others, halted) = ([A, B, C, D], Outcome::Failed(Failure::Halted));
+    for _ in 0..4 {
+        let fences = shard.next_orders(&mut reset, &ALL);
+        shard.obey(&fences, &others);
+        shard.wait(DEADLINE / 2);
+        shard.connect(&others);
+    }
+    let mut abandoned = shard.clone();
+    assert_ne!(shard.write(2, "two", &others), halted);
+
+    abandoned.wait(DEADLINE / 2);
+    abandoned.connect(&others);
+    assert_eq!(abandoned.write(2, "two", &others), halted);
+}
+
 fn frozen() -> Script {
     let mut shard = Script::with_notaries(ONE_BIG_RACK);
     assert_eq!(shard.write(MAX_VERSION, "frozen", &EVERYONE), WRITTEN);

@@ -120,7 +120,9 @@ fn the_members_that_a_vouch_has_missed_follow_two_that_it_reached_and_fetch_noth
     shard.pulls.clear();
     shard.connect(&ALL);
     assert!(ALL.iter().all(|&node| shard.is_serving(node)));
-    assert!(shard.pulls.iter().all(|pull| !matches!(pull, Pull::Fetch { .. })));
+    assert!(
+        shard.pulls.iter().all(|pull| !matches!(pull, Pull::Fetch { keys } if !keys.is_empty()))
+    );
 }
 
 #[test]

@@ -15,6 +15,7 @@ a proxy asks one node for every shard's epoch while a new connection is young, a
 
 **The cost.** The project's only `unsafe` block outside the fuzz targets, since no crate that we use has `TCP_INFO`. Direct format 3 has one more call, which a proxy's thread makes at most once in 0.4 s, and only while connections arrive.
 In a large cluster every node has a link for status to every other. [Some newer connections are closed once](../docs/clients.md#a-write-that-is-held-up), but only where a shard is past its first epoch.
+Twelve connections each made 40 writes to 32 shards that had been resumed. None was refused, at a new proxy or at a node that had just restarted. With every node on 0.2.0, which cannot be asked, the proxy refused 40 of the 480.
 
 **What it cannot do.** A load balancer that ends TCP makes a connection of its own, and the server can date only that one. TLS is dated from end to end. A kernel that has no `TCP_INFO`, or that answers with SYN cookies and no timestamps, tells nothing of the handshake.
 

@@ -188,3 +188,5 @@ The README lists [those that are still open](../README.md#known-issues), and the
 - [A node acknowledged a record that its next start would drop](bug-acknowledged-from-doubtful-log.md).
 - [Three leads about disks and epochs that were ruled out](leads-ruled-out-for-disks-and-epochs.md).
 - [A read overtook a refused write while redis-py or ioredis waited to send it again](bug-resent-refusal-is-overtaken.md).
+- [A pipeline went on writing after its client had closed the connection](bug-closed-pipeline-keeps-writing.md).
+- [The commands behind a DEL that had run in part were run](bug-partial-delete-bars-nothing.md).

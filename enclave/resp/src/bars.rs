@@ -69,7 +69,7 @@ pub enum End {
 /// What the commands behind a failed one must be told about it.
 #[derive(Clone, Copy, Default)]
 pub struct Cause {
-    /// It is a write that may yet take effect.
+    /// It is a write that may yet take effect, or has done so in part.
     pub is_in_doubt: bool,
     /// The key's shard is halted.
     pub is_halted: bool,

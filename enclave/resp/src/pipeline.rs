@@ -201,8 +201,9 @@ impl<T> Pipeline<T> {
             let steps: SmallVec<[Step; 4]> = self.steps.drain(..count as usize).collect();
             self.answered += 1;
             if answer(command, &steps) {
-                let is_in_doubt =
-                    steps.iter().any(|step| *step.outcome() == Outcome::Failed(Failure::Uncertain));
+                let is_in_doubt = steps.iter().map(Step::outcome).any(|outcome| {
+                    matches!(outcome, Outcome::Written { .. } | Outcome::Failed(Failure::Uncertain))
+                });
                 let bars = self.bars.get_or_insert_default();
                 for step in &steps {
                     let is_halted = *step.outcome() == Outcome::Failed(Failure::Halted);

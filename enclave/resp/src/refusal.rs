@@ -142,10 +142,13 @@ impl Refusal {
         }
     }
 
-    /// Whether the command may yet take effect, by itself or because its client sends it again.
+    /// Whether the command may yet take effect, by itself or because it is sent again.
     pub(crate) fn is_open(&self) -> bool {
-        use Refusal::{Halted, NoQuorum, Outdated, Overloaded, Uncertain, Withdrawn};
+        use Refusal::{
+            Halted, NoQuorum, Outdated, Overloaded, PartlyDeleted, Uncertain, Withdrawn,
+        };
         matches!(self, NoQuorum(_) | Outdated | Overloaded | Withdrawn | Halted(_) | Uncertain(_))
+            || matches!(self, PartlyDeleted(rest) if rest.is_open())
     }
 
     pub fn of_unconnected(cause: String) -> Refusal {

@@ -11,9 +11,10 @@ use std::task::{Context, Poll};
 use std::time::{Duration, Instant};
 
 use pawl_client::{Client, Pending};
-use pawl_core::{Micros, Operation, Outcome, ShardId};
+use pawl_core::{LONGEST_UNREAD, Micros, Operation, Outcome, ShardId};
 use pawl_resp::{Binding, Identity, Lag, Server, Session, Transport, Unread};
 use pawl_trust::Address;
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use tokio::io::ReadBuf;
 use tokio::time::sleep;
 
@@ -36,7 +37,10 @@ pub(crate) struct Connection {
     lag: Option<Lag>,
     /// The client has sent all that it will, but may still be reading.
     is_finished: bool,
-    is_busy: bool,
+    /// That has been seen ahead of its last commands.
+    has_hung_up: bool,
+    /// Since when it has been owed a reply without a break.
+    busy_since: Option<Micros>,
 }
 
 /// The proxy as one session sees it. The session bounds how many operations it begins.
@@ -67,7 +71,8 @@ impl Connection {
             withheld_until: None,
             lag: None,
             is_finished: false,
-            is_busy: false,
+            has_hung_up: false,
+            busy_since: None,
         }
     }
 
@@ -112,6 +117,7 @@ impl Connection {
     /// Takes all the outcomes and input that have come, and then writes once.
     fn take_turn(&mut self, stream: &mut Stream, context: &mut Context) -> Poll<io::Result<()>> {
         self.look_for_stall();
+        self.look_for_hang_up(stream);
         if self.can_resume() {
             self.session.resume(&mut self.operations, &mut self.output);
         }
@@ -131,7 +137,7 @@ impl Connection {
             context.waker().wake_by_ref();
         }
         self.set_busy(!(self.session.is_idle() && self.output.is_empty()));
-        if self.is_busy {
+        if self.busy_since.is_some() {
             return Poll::Pending;
         }
         self.output.shrink_to(IDLE_OUTPUT_BYTES);
@@ -142,6 +148,19 @@ impl Connection {
 
     fn look_for_stall(&mut self) {
         if self.operations.worker.has_just_stalled() {
+            self.session.on_held_up();
+        }
+    }
+
+    /// A client that hangs up at once may be waiting for its replies. One that does so later may have given up,
+    /// and its pipeline must not go on to replace what it writes next. A read would show that only at the end.
+    fn look_for_hang_up(&mut self, stream: &Stream) {
+        if self.has_hung_up || self.busy_since.is_none_or(|since| now() <= since + LONGEST_UNREAD) {
+            return;
+        }
+        let socket = &mut [PollFd::from_borrowed_fd(stream.as_fd(), PollFlags::RDHUP)];
+        self.has_hung_up = poll(socket, Some(&Timespec::default())) == Ok(1);
+        if self.has_hung_up {
             self.session.on_held_up();
         }
     }
@@ -200,7 +219,8 @@ impl Connection {
 
     fn set_busy(&mut self, is_busy: bool) {
         let busy = &self.operations.worker.busy;
-        match (replace(&mut self.is_busy, is_busy), is_busy) {
+        let since = is_busy.then(|| self.busy_since.unwrap_or_else(now));
+        match (replace(&mut self.busy_since, since).is_some(), is_busy) {
             (false, true) => _ = busy.fetch_add(1, Relaxed),
             (true, false) => _ = busy.fetch_sub(1, Relaxed),
             _ => {}

@@ -112,9 +112,7 @@ impl Clients {
     pub fn on_event(&mut self, event: &Event, now: Micros) {
         let slot = event.token().0;
         let Some(client) = self.all.get_mut(slot) else { return };
-        if let Some(stream) = &mut client.stream {
-            stream.on_event(event);
-        }
+        client.on_event(event, now);
         if !replace(&mut client.is_ready, true) {
             self.ready.push_back((slot, now));
         }
@@ -188,7 +186,7 @@ impl Clients {
                     Err(error) if error.kind() == ErrorKind::UnexpectedEof => {
                         client.is_finished = true
                     }
-                    Err(_) => client.stream = None,
+                    Err(_) => client.on_failed(),
                 }
             }
             // A login or a goodbye is no load that advice could hold back.
@@ -280,6 +278,7 @@ impl Clients {
                 client.moving_to = (worker >= before || self.worker >= active).then_some(worker);
             }
             client.is_touched = false;
+            client.review_busy(now);
             let unsent = client.output.len();
             let until = client.withholds_until(now);
             self.withheld.extend(until.map(|until| (until, slot)));
@@ -326,7 +325,8 @@ impl Clients {
             let has_read = client.output.len() < unsent;
             if !(had_values || has_read) {
                 tracing::debug!("dropped a client that did not log in, finish a request or read");
-                (client.stream, client.output) = (None, Vec::new());
+                client.on_failed();
+                client.output = Vec::new();
             }
             let lag = client.lag(needs_login, is_sent, has_read, now);
             self.slow_clients.update(slot, &mut client.lag, lag);

@@ -1,6 +1,7 @@
 //! One client's connection.
 
-use pawl_core::Micros;
+use mio::event::Event;
+use pawl_core::{LONGEST_UNREAD, Micros};
 use pawl_resp::{Lag, Session, Transport};
 
 use super::shedder::Backlog;
@@ -20,6 +21,8 @@ pub(crate) struct Client {
     pub connected_at: Micros,
     /// When it was last read, or else the earliest that it can have connected.
     pub read_at: Option<Micros>,
+    /// Since when it has had commands waiting or under way without a break.
+    busy_since: Option<Micros>,
     /// How many workers took clients when this one was last placed.
     pub placed_among: usize,
     /// The worker that it goes to, once its requests under way have been answered.
@@ -39,11 +42,35 @@ impl Client {
             is_finished: false,
             connected_at,
             read_at: None,
+            busy_since: None,
             placed_among,
             moving_to: None,
             is_ready: false,
             is_touched: false,
         }
+    }
+
+    /// A client that hangs up at once may be waiting for its replies. One that does so later may have given up,
+    /// and its pipeline must not go on to replace what it writes next.
+    pub fn on_event(&mut self, event: &Event, now: Micros) {
+        let Some(stream) = &mut self.stream else { return };
+        stream.on_event(event);
+        let has_waited = self.busy_since.is_some_and(|since| now > since + LONGEST_UNREAD);
+        if event.is_error() || (event.is_read_closed() && has_waited) {
+            self.session.on_held_up();
+        }
+    }
+
+    pub fn on_failed(&mut self) {
+        self.stream = None;
+        if !self.session.is_idle() {
+            self.session.on_held_up();
+        }
+    }
+
+    pub fn review_busy(&mut self, now: Micros) {
+        let is_busy = !self.session.is_idle() || self.can_read();
+        self.busy_since = is_busy.then(|| self.busy_since.unwrap_or(now));
     }
 
     pub fn can_resume(&self) -> bool {
@@ -87,7 +114,7 @@ impl Client {
         match self.stream.as_mut().map(|stream| stream.write(&mut self.output)) {
             Some(Ok(false)) => return false,
             Some(Ok(true)) | None => {}
-            Some(Err(_)) => self.stream = None,
+            Some(Err(_)) => self.on_failed(),
         }
         self.output.clear();
         true

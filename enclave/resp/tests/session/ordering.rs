@@ -84,6 +84,15 @@ fn what_is_behind_a_failed_command_on_its_key_is_not_run() {
     }
 }
 
+#[test]
+fn nor_is_what_follows_a_delete_that_has_run_in_part() {
+    let mut client = Client::new();
+    client.send(encode("DEL a b;GET b;SET a 1"));
+    client.apply(0);
+    client.end(0, Outcome::Failed(Failure::NoQuorum));
+    assert_eq!(words(&mut client), "-UNCERTAIN -ERR -TRYAGAIN");
+}
+
 /// The first words of the errors among the replies that a cluster client would not send again.
 fn final_refusals(client: &mut Client) -> String {
     let replies = client.settle();

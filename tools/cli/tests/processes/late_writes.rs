@@ -1,6 +1,6 @@
 //! A write that was held up does not replace what was written after its client gave up on it.
 
-use std::io::{Read, Write};
+use std::io::{BufRead, BufReader, Read, Write};
 use std::net::{Shutdown, TcpStream};
 use std::thread::sleep;
 use std::time::Duration;
@@ -75,6 +75,29 @@ fn a_write_is_refused_if_it_comes_after_a_silence_from_a_client_that_has_hung_up
     let mut reply = String::new();
     socket.read_to_string(&mut reply).unwrap();
     assert_says(&reply, "TRYAGAIN");
+}
+
+/// With two members paused each write takes long, and a `PING` makes the next wait for it. This client only half
+/// closes, so that it can wait for the end.
+#[test]
+fn the_rest_of_a_pipeline_writes_nothing_once_its_client_has_given_up() {
+    let cluster = launch_one_shard();
+    let proxy = Proxy::ready(&cluster, &[]);
+    for address in [cluster.client_address(0), proxy.address()] {
+        let mut socket = TcpStream::connect(address).unwrap();
+        socket.set_read_timeout(Some(PATIENCE)).unwrap();
+        [3, 4].into_iter().for_each(|node| cluster.pause(node));
+        let slow = String::from_iter((0..50).map(|key| format!("SET {key} slow\r\nPING\r\n")));
+        socket.write_all(format!("{slow}SET key held\r\n").as_bytes()).unwrap();
+        // The first reply shows that the server has begun.
+        let mut replies = BufReader::new(socket.try_clone().unwrap());
+        replies.read_line(&mut String::new()).unwrap();
+        sleep(LONG);
+        socket.shutdown(Shutdown::Write).unwrap();
+        [3, 4].into_iter().for_each(|node| cluster.unpause(node));
+        replies.read_to_end(&mut Vec::new()).unwrap();
+        heals(&mut connect(&cluster, 1), "GET key", "first");
+    }
 }
 
 fn assert_writes_nothing(connection: &mut Connection) {

@@ -190,3 +190,5 @@ The README lists [those that are still open](../README.md#known-issues), and the
 - [A read overtook a refused write while redis-py or ioredis waited to send it again](bug-resent-refusal-is-overtaken.md).
 - [A pipeline went on writing after its client had closed the connection](bug-closed-pipeline-keeps-writing.md).
 - [The commands behind a DEL that had run in part were run](bug-partial-delete-bars-nothing.md).
+- [`PAWL.SCAN` failed on a large shard, and many scans stalled a node](bug-scan-of-a-large-shard.md).
+- [Strangers could keep members out of the peer port](bug-flood-keeps-links-out.md): both competed for the same places.

@@ -192,3 +192,4 @@ The README lists [those that are still open](../README.md#known-issues), and the
 - [The commands behind a DEL that had run in part were run](bug-partial-delete-bars-nothing.md).
 - [`PAWL.SCAN` failed on a large shard, and many scans stalled a node](bug-scan-of-a-large-shard.md).
 - [Strangers could keep members out of the peer port](bug-flood-keeps-links-out.md): both competed for the same places.
+- [A proxy's DEL of several keys could outlast its client's timeout](bug-slow-delete-outlasts-timeout.md).

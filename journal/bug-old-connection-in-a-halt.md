@@ -8,6 +8,6 @@
 
 **The fix.** The node or proxy reads the key in place of the write, and passes a halt on. It does the same if the write itself has brought the news of the reset. The connection stays open through the halt, and is closed at its first write after it.
 
-**The cost.** That refusal takes a read. A write that is refused for another reason just as the shard is reset waits for that read too, so in an outage its reply can take twice as long as usual.
+**The cost.** That refusal takes a read. None is made after a write that has taken over a second already, so the reply comes within the client's timeout.
 
 **The test.** `in_a_halt_an_outdated_connection_is_told_of_the_halt_and_stays_outdated` in [ordering.rs](../enclave/resp/tests/session/ordering.rs), and `in_a_halt_such_a_connection_is_told_of_the_halt` in [late_writes.rs](../tools/cli/tests/processes/late_writes.rs).

@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use pawl_core::{Failure, Key, Micros, Operation, Outcome, ShardId};
+use pawl_core::{Failure, Key, LONGEST_UNREAD, Micros, Operation, Outcome, ShardId};
 use smallvec::SmallVec;
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -35,8 +35,9 @@ pub struct Step {
 /// help in a halt, so its key is read to find out which to say.
 enum HaltCheck {
     Needless,
-    /// The write is bound to an epoch, and may yet find that this has ended.
-    IfOutdated(Key),
+    /// The write is bound to an epoch, and may yet find that this has ended. After that time a read would
+    /// outlast the client's timeout, and the write has waited long enough to have met a halt itself.
+    IfOutdated(Key, Micros),
     /// The operation under way is that read.
     Running,
 }
@@ -134,7 +135,7 @@ impl<T> Pipeline<T> {
             let ticket = self.front_ticket.wrapping_add(self.steps.len() as u32);
             let halt_check = match &operation {
                 Operation::Write { key, last_epoch: Some(_), .. } => {
-                    HaltCheck::IfOutdated(key.clone())
+                    HaltCheck::IfOutdated(key.clone(), server.now() + LONGEST_UNREAD)
                 }
                 _ => HaltCheck::Needless,
             };
@@ -170,8 +171,9 @@ impl<T> Pipeline<T> {
         let index = ticket.wrapping_sub(self.front_ticket) as usize;
         let step = self.steps.get_mut(index).expect("a ticket is completed once");
         match (&step.halt_check, outcome) {
-            (HaltCheck::IfOutdated(key), Outcome::Failed(Failure::NoQuorum))
-                if server.binding(step.shard, connected_at) == Binding::Outdated =>
+            (HaltCheck::IfOutdated(key, until), Outcome::Failed(Failure::NoQuorum))
+                if server.now() <= *until
+                    && server.binding(step.shard, connected_at) == Binding::Outdated =>
             {
                 server.submit(ticket, step.shard, Operation::Read { key: key.clone() });
                 step.halt_check = HaltCheck::Running;

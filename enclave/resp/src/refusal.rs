@@ -150,6 +150,7 @@ impl Refusal {
             Halted, NoQuorum, Outdated, Overloaded, PartlyDeleted, Uncertain, Withdrawn,
         };
         matches!(self, NoQuorum(_) | Outdated | Overloaded | Withdrawn | Halted(_) | Uncertain(_))
+            || matches!(self, Refusal::HeldUp)
             || matches!(self, PartlyDeleted(rest) if rest.is_open())
     }
 

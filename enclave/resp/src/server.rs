@@ -35,6 +35,11 @@ pub trait Server {
         None
     }
 
+    /// On the clock of [`Server::binding`].
+    fn now(&self) -> Micros {
+        0
+    }
+
     /// See [`crate::Epochs::binding`].
     fn binding(&self, _shard: ShardId, _connected_at: Micros) -> Binding {
         Binding::Free

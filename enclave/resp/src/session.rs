@@ -8,7 +8,7 @@
 
 use std::{iter, mem};
 
-use pawl_core::{CallReply, Failure, Micros, Operation, Outcome, Peeked};
+use pawl_core::{CallReply, Failure, LONGEST_UNREAD, Micros, Operation, Outcome, Peeked};
 use smallvec::SmallVec;
 
 use crate::bars::Arrival;
@@ -68,7 +68,9 @@ enum Running {
         takes_advice: bool,
     },
     /// Reads that show whether the next command's keys are all the user's. They have no reply.
-    Rights,
+    Rights {
+        began: Micros,
+    },
     PutOff(Refusal),
 }
 
@@ -176,8 +178,11 @@ impl Session {
                     self.direct = Some(Box::new(direct));
                     Ok(())
                 }),
-                Running::Rights => {
-                    self.rights = Some(keyed::check_rights(steps).map_err(Box::new));
+                Running::Rights { began } => {
+                    // Writes that began any later could be ranked after their client had given up.
+                    let is_late = server.now() > began + LONGEST_UNREAD;
+                    let in_time = if is_late { Err(Refusal::HeldUp) } else { Ok(()) };
+                    self.rights = Some(keyed::check_rights(steps).and(in_time).map_err(Box::new));
                     Ok(())
                 }
                 Running::PutOff(refusal) => Err(refusal),
@@ -364,7 +369,7 @@ impl Session {
             }
             return Ok(taken.unwrap_or(Some(input.len())).ok_or(Awaiting::Input));
         }
-        if matches!(self.pipeline.last(), Some(Running::Welcome { .. } | Running::Rights)) {
+        if matches!(self.pipeline.last(), Some(Running::Welcome { .. } | Running::Rights { .. })) {
             return Ok(Err(Awaiting::Pipeline));
         }
         let limit = match self.connection.login.require() {
@@ -519,7 +524,7 @@ impl Session {
         if verb.writes() && keys.len() > 1 && !is_checked && is_proxy() {
             self.await_empty_pipeline()?;
             let reads = keyed::operations(Keyed::Exists, arguments, login, shards)?;
-            self.pipeline.start(Running::Rights, reads, server);
+            self.pipeline.start(Running::Rights { began: server.now() }, reads, server);
             return Err(NotRun::Yet);
         }
         self.pipeline.start(Running::Keyed(verb), operations.into_iter(), server);

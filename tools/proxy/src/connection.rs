@@ -260,6 +260,10 @@ impl Server for Operations {
         })
     }
 
+    fn now(&self) -> Micros {
+        now()
+    }
+
     fn binding(&self, shard: ShardId, connected_at: Micros) -> Binding {
         let client = self.worker.client().expect("a session writes nothing until it is connected");
         self.worker.bindings.lock().of(shard, connected_at, client, now())

@@ -230,6 +230,10 @@ impl pawl_resp::Server for Serving<'_> {
         self.requests.node.is_stopping.load(Relaxed)
     }
 
+    fn now(&self) -> Micros {
+        self.exchange.links.now
+    }
+
     fn binding(&self, shard: ShardId, connected_at: Micros) -> Binding {
         let node = &self.requests.node;
         // Not by the time of this turn, since the process may have been paused after it began.

@@ -204,6 +204,10 @@ impl Replicas for Node {
 }
 
 impl Server for Node {
+    fn now(&self) -> Micros {
+        self.clock
+    }
+
     fn binding(&self, shard: ShardId, connected_at: Micros) -> Binding {
         self.epochs.binding(shard, connected_at, self.clock)
     }

@@ -358,6 +358,30 @@ fn in_a_halt_an_outdated_connection_is_told_of_the_halt_and_stays_outdated() {
 }
 
 #[test]
+fn a_write_that_has_taken_long_is_refused_without_a_read() {
+    let mut client = Client::new();
+    client.node.clock = 2 * LONGEST_UNREAD;
+    client.send(encode("SET a 1"));
+    client.node.clock += LONGEST_UNREAD + 1;
+    open_epoch(&mut client, 2);
+    client.end(0, Outcome::Failed(Failure::NoQuorum));
+    assert!(client.node.running.is_empty() && client.settle().contains("connect again"));
+}
+
+#[test]
+fn a_proxy_deletes_nothing_once_its_reads_of_the_keys_have_taken_long() {
+    for (taken, expected) in
+        [(LONGEST_UNREAD, ":0 $-1"), (LONGEST_UNREAD + 1, "-TRYAGAIN -TRYAGAIN")]
+    {
+        let mut client = Client::new();
+        client.node.is_proxy = true;
+        client.send(encode("DEL a b;GET a"));
+        client.node.clock += taken;
+        assert_eq!(words(&mut client), expected);
+    }
+}
+
+#[test]
 fn a_server_that_is_stopping_answers_what_has_not_started_at_once() {
     let mut client = Client::new();
     client.send(encode("SET a 1;SET a 2;GET b;PAWL.SCAN 0"));

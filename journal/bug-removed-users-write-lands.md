@@ -1,13 +1,13 @@
-# A revoked password's write can land afterwards
+# A revoked password's write could land afterwards
 
-**Found by** independent testing. It is open: we built a fix, and undid it.
+**Who found it.** Independent testing.
 
-**How it shows.** A write reaches only one node, which is then cut off. `pawl user remove` or `rotate --finish` succeeds, and the register reads as before. Once the network is mended, it changes to the value that the old password wrote.
-The write was begun while the password was good, and its sender was told `UNCERTAIN`. The old password can begin no write after the command.
+**How it showed.** A write reached only one node, which was then cut off. `pawl user remove` or `rotate --finish` succeeded, and the register read as before. Once the network was mended, it changed to the value that the old password wrote.
+The write was begun while the password was good, and its sender was told `UNCERTAIN`.
 
-**The cause.** Members finish any record that they find unsettled, and nothing tells them whose it was. They may not simply drop such a record, since it may be complete.
+**What caused it.** Members finish any record that they find unsettled, and nothing tells them whose it was. They may not simply drop such a record, since it may be complete.
 
-**What we tried.** The command ended by opening a new epoch in every shard, as a reset does in one. That ended the write. In `rotate --finish` it failed other users' requests in 6 runs of 6, so it was kept only for `remove`.
+**What we tried first.** The command ended by opening a new epoch in every shard, as a reset does in one. That ended the write. In `rotate --finish` it failed other users' requests in 6 runs of 6, so it was kept only for `remove`.
 Independent testing then showed that a fence around every shard is too much for a command that is given in a hurry, with nodes perhaps unwell.
 
 | During or before `user remove` | What followed |
@@ -17,6 +17,15 @@ Independent testing then showed that a fence around every shard is too much for 
 | Two nodes restart | 16 shards stayed frozen until `pawl resume` |
 | Nothing | `/readyz` failed on every node at once for about 2 s |
 
-A halt can end in a salvage, which is worse than the bug. What is left to try is a mark of the list of users on each record, by which members could agree to end a write with no fence. That changes the disk's format and the protocol.
+A halt can end in a salvage, which is worse than the bug, so we undid that.
 
-**The test.** [`revoked_password_writes_late`](../testing/bugs/revoked_password_writes_late.py) is expected to show the write landing.
+**How it was fixed.** The command no longer ends such a write, but outwaits it. Every node [clears](../docs/protocol.md#the-end-of-a-revocation) its links, its tasks and its unsettled records, twice. The write may still take effect, but not after the command has succeeded.
+A clearing only watches, so it cannot halt a shard. While a node is out of reach, the command shuts the password out as before, says what is left, and exits with 3.
+
+We saw no safe way to do without that node. It cannot tell whether its record is complete, and the others cannot refuse a record that they may have helped to complete, whatever mark it bears. It could forget the record by recovering afresh when it learns of a revocation that it missed.
+But that is a restart at a moment that nobody chose, and the shard may need it as a witness just then.
+
+**What that cost.** The command needs every node that is not retired. For a writer it also needs every member to serve, and no node of 0.2.0. It waits 5 s for a node that is missing before it gives up.
+A second running copy of a node is not asked, and a salvage can still revive any record from an old disk. The simulator has no links or lists of users, so only tests on real processes cover the rule.
+
+**Which test shows it.** Those in `tools/cli/tests/processes/clearings.rs`, and the script [`revoked_password_writes_late`](../testing/bugs/mended/revoked_password_writes_late.py).

@@ -195,7 +195,10 @@ class Host:
         return self.commands[-1]
 
     def operate(self, *words):
-        return self.begin_operating(*words).wait(60) == 0
+        return self.exit_code(*words) == 0
+
+    def exit_code(self, *words):
+        return self.begin_operating(*words).wait(60)
 
     def add(self, like):
         """Adds and starts a node in the rack of node `like`, and of the same kind."""

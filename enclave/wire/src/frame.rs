@@ -47,6 +47,18 @@ pub enum Frame {
     /// The heartbeat. It asks for an `Echo`.
     Probe(Probe),
     Echo(Probe),
+    /// The operator asks for `Cleared`, and perhaps first for a new clearing to begin.
+    Clear {
+        begins: bool,
+    },
+    /// The numbers of the last clearings that this process has begun and ended.
+    Cleared {
+        begun: u64,
+        ended: u64,
+    },
+    /// Asks for `Marked`, which comes behind all that the other end has sent on this link so far.
+    Mark,
+    Marked,
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]

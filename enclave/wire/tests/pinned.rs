@@ -76,6 +76,10 @@ fn name(frame: &Frame) -> &'static str {
         Frame::Pong => "pong",
         Frame::Manifest(_) => "manifest",
         Frame::Amendment(_) => "amendment",
+        Frame::Clear { .. } => "clear",
+        Frame::Cleared { .. } => "cleared",
+        Frame::Mark => "mark",
+        Frame::Marked => "marked",
     }
 }
 
@@ -105,6 +109,10 @@ fn frames() -> Vec<Frame> {
         Frame::Pong,
         Frame::Manifest(Box::new(signed(after))),
         Frame::Amendment(Box::new(amendment)),
+        Frame::Clear { begins: true },
+        Frame::Cleared { begun: 2, ended: 1 },
+        Frame::Mark,
+        Frame::Marked,
     ]
 }
 

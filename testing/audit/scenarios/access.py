@@ -30,7 +30,7 @@ def revocation(trial, host):
 
     victims, bad = trial.most(Shard.heals, host.others(ignorant)), trial.may_spoil()
     host.cut(ignorant, rest=[*host.others(ignorant), "operator"])
-    trial.require(host.operate("user", "remove", "leaked"), "a write quorum is enough to remove a user")
+    trial.require(host.exit_code("user", "remove", "leaked") == 3, "a write quorum shuts a user out, and the rest are awaited")
     shut_out("at once")
     host.kill(victims)
     host.restore(sorted(set(victims) & set(bad)), old)
@@ -41,6 +41,7 @@ def revocation(trial, host):
     shut_out("among nodes with the old list")
     trial.heal()
     shut_out("after they have recovered")
+    trial.expect(host.operate("user", "remove", "leaked"), "the removal succeeds once every node answers")
     trial.expect(connect(trial.target, 0).get("secret") == b"x", "nothing was written")
 
 

@@ -112,18 +112,18 @@ def duel(trial, host):
 
 @scenario("A revocation is confirmed only if it shuts out the old copy too", "safe-w4", spare=1)
 def clone_and_revocation(trial, host):
-    """The first attempt has only a clone that is not admitted. The second has one that is, and must succeed."""
+    """The first attempt has only a clone that is not admitted. The second has one that is, and lacks only node 1."""
     trial.require(host.operate("user", "add", "leaked", "--role=writer"), "a user can be added")
     links = [connect(trial.target, node, **login(trial.target, "leaked")) for node in (0, 1)]
     hide(host, [0, 1])
     [clone] = host.replace([0])
     trial.require(wait_until(lambda: unadmitted(host, clone), 10), "the clone waits for readmission")
-    trial.expect(not host.operate("user", "remove", "leaked"), "a clone that waits does not confirm a revocation")
+    trial.expect(host.exit_code("user", "remove", "leaked") == 1, "a clone that waits does not confirm a revocation")
     trial.expect(not any(fails(link, "GET", "secret") for link in links), "the old pair still takes the password")
     hide(host, [0], watched=[1])
     trial.require(wait_until(lambda: host.ready(clone), 10), "the clone is admitted once the network is mended")
     hide(host, [0, 1])
-    trial.require(host.operate("user", "remove", "leaked"), "a clone that serves does confirm it")
+    trial.require(host.exit_code("user", "remove", "leaked") == 3, "a clone that serves does confirm it")
     ask_old_side(trial, host, [0, 1])
     trial.expect(all(fails(link, "GET", "secret") for link in links), "a revoked user cannot read from the old pair")
     turn_off_old_copies(trial, host)

@@ -61,6 +61,10 @@ fn main() -> ExitCode {
             eprintln!("{error}");
             return ExitCode::from(2);
         }
+        if error.is::<user::Unconcluded>() {
+            eprintln!("{error}");
+            return ExitCode::from(3);
+        }
         eprintln!("error: {error:#}");
         ExitCode::FAILURE
     })

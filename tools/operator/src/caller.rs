@@ -83,6 +83,17 @@ impl Caller {
         Ok(keys)
     }
 
+    /// Gives the numbers of the last clearings that the node has begun and ended.
+    pub fn clear(&mut self, begins: bool) -> Result<(u64, u64), Error> {
+        let mut channel = self.take_channel()?;
+        channel.send(&Frame::Clear { begins })?;
+        let Frame::Cleared { begun, ended } = self.receive(&mut channel)? else {
+            return Err(wrong_frame());
+        };
+        self.channel = Some(channel);
+        Ok((begun, ended))
+    }
+
     fn exchange(&mut self, orders: Option<Orders>) -> Result<Box<Status>, Error> {
         let mut channel = self.take_channel()?;
         if let (Some(orders), Some(folder)) = (orders, &self.credential.folder) {

@@ -8,6 +8,7 @@
 pub mod add;
 mod caller;
 pub mod certificate;
+mod clearing;
 mod consent;
 mod drive;
 mod fleet;

@@ -10,15 +10,18 @@ use pawl_plan::OperatorFolder;
 use pawl_resp::LOGIN_LEASE;
 use pawl_trust::Role;
 
+use crate::clearing::{self, Cause, Holdup};
 use crate::fleet::Fleet;
+use crate::ledgers::is_initialised;
 use crate::revocation::{self, Confirmation};
 use crate::words;
 
 /// Add, rotate, remove and list the users that clients log in as
 ///
 /// A change is signed, saved in the operator's folder and sent to the running nodes, which pass it
-/// on to each other. No restart is needed. `remove` and `rotate --finish` succeed only once a write
-/// quorum of every shard has confirmed the change. If one fails, run it again.
+/// on to each other. No restart is needed. `remove` and `rotate --finish` succeed only once every
+/// node has answered. They exit with 3 if a write quorum of every shard has confirmed the change, so that
+/// the password can begin nothing new, but some node may yet hold what it began. If one fails, run it again.
 #[derive(clap::Subcommand)]
 pub enum Command {
     /// Add a user, with a random password
@@ -66,6 +69,11 @@ pub enum RoleName {
     Writer,
 }
 
+/// An error, since what the password began may not have ended. But it can begin nothing more.
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+pub struct Unconcluded(String);
+
 pub fn run(command: Command) -> anyhow::Result<()> {
     match command {
         Command::Add { user, role, prefixes } => grant(&change(&user, |folder, name| {
@@ -89,15 +97,18 @@ pub fn run(command: Command) -> anyhow::Result<()> {
                 folder.finish_rotation(name)?;
                 Ok(format!("The operator's list no longer has the old password of {name}"))
             })?;
-            revoke(&folder, &format!("user rotate {} --finish", user.name))?;
+            let is_reader = is_reader(&folder, &user.name);
+            revoke(&folder, is_reader, &format!("user rotate {} --finish", user.name))?;
             Ok(folder.close_rotation(&user.name)?)
         }
         Command::Remove(user) => {
+            let mut was_reader = false;
             let folder = change(&user, |folder, name| {
+                was_reader = is_reader(folder, name);
                 folder.remove_user(name)?;
                 Ok(format!("The operator's list no longer has {name}"))
             })?;
-            revoke(&folder, &format!("user remove {}", user.name))
+            revoke(&folder, was_reader, &format!("user remove {}", user.name))
         }
         Command::List { dir } => list(&dir),
     }
@@ -135,8 +146,13 @@ fn grant(folder: &OperatorFolder) -> anyhow::Result<()> {
     Ok(())
 }
 
+/// False for a user that has left the list, whose role is no longer known.
+fn is_reader(folder: &OperatorFolder, name: &str) -> bool {
+    folder.access.users.iter().any(|user| user.name == name && user.role == Role::Reader)
+}
+
 /// Sends a list that takes a right away, and fails unless the host can no longer give it back.
-fn revoke(folder: &OperatorFolder, command: &str) -> anyhow::Result<()> {
+fn revoke(folder: &OperatorFolder, is_reader: bool, command: &str) -> anyhow::Result<()> {
     let (warning, again) =
         ("the old password may still work", words::command(command, &folder.dir));
     let Confirmation { unconfirmed_shards, unconfirmed_nodes } =
@@ -166,17 +182,43 @@ fn revoke(folder: &OperatorFolder, command: &str) -> anyhow::Result<()> {
              Reconnect it, or make sure that it is off and end the upgrade with `{}`. Then run `{again}` again.",
             words::command("require-format", &folder.dir)
         );
-    }
-    println!(
-        "The old password is revoked for good: a write quorum of every shard has confirmed it."
-    );
-    if !unconfirmed_nodes.is_empty() {
         println!(
-            "Not reached: {nodes}. Such a node may accept the old password at login, but learns of \
-             the change before it reads or writes a register."
+            "The old password can begin no new request: a write quorum of every shard has confirmed it."
         );
+        if let Err(holdup) = clearing::conclude(folder, !is_reader && is_initialised(folder)?)? {
+            return Err(Unconcluded(explain(folder, holdup, &again)).into());
+        }
     }
+    println!("The old password is revoked for good.");
     Ok(())
+}
+
+fn explain(folder: &OperatorFolder, Holdup { cause, nodes }: Holdup, again: &str) -> String {
+    let nodes = words::list("node", nodes);
+    let late_write = "A write that the old password began may still take effect";
+    let (risk, remedy) = match cause {
+        Cause::Silent => (
+            format!(
+                "Not reached: {nodes}. Such a node may still hold a connection or a write of the old password"
+            ),
+            "Start, reconnect or retire it".to_owned(),
+        ),
+        Cause::TooOld => (
+            format!("{late_write}, since release 0.2 cannot rule that out"),
+            format!("Upgrade {nodes}"),
+        ),
+        Cause::NotServing => (
+            format!(
+                "{late_write}, since not every replica and notary of {nodes} served throughout"
+            ),
+            revocation::remedy(folder, &[]),
+        ),
+        Cause::Uncleared => (
+            format!("{late_write}, since {nodes} could not finish all that was under way"),
+            "See that every node reaches its peers and that every shard takes writes".to_owned(),
+        ),
+    };
+    format!("{risk}.\n  {remedy}, and run `{again}` again until it succeeds.")
 }
 
 fn list(dir: &Path) -> anyhow::Result<()> {

@@ -93,6 +93,7 @@ struct Task {
     stranded: Voters,
     /// What its replies have shown of their senders' lives, if the shard is safe against clones.
     roll: Option<Roll>,
+    is_marked: bool,
     work: Work,
 }
 
@@ -284,6 +285,15 @@ impl Coordinator {
         }
     }
 
+    /// Marks all that is under way, since a read too may go on to store a record that it has heard of.
+    pub fn mark_tasks(&mut self) {
+        self.tasks.iter_mut().for_each(|(_, task)| task.is_marked = true);
+    }
+
+    pub fn has_marked_tasks(&self) -> bool {
+        self.tasks.iter().any(|(_, task)| task.is_marked)
+    }
+
     /// When [`Coordinator::tick`] next has something to do.
     pub fn wake_at(&self) -> Option<Micros> {
         self.wake_at
@@ -401,8 +411,18 @@ impl Coordinator {
         let (slot, mut retry) = (self.tasks.vacant_key(), Retry::default());
         let work =
             work(&mut self.shared.context(&self.settings, slot, shard, &mut retry, now, out));
-        let (riders, stranded, roll) = Default::default();
-        self.tasks.insert(Task { ticket, riders, shard, started, retry, stranded, roll, work });
+        let (riders, stranded, roll, is_marked) = Default::default();
+        self.tasks.insert(Task {
+            ticket,
+            riders,
+            shard,
+            started,
+            retry,
+            stranded,
+            roll,
+            is_marked,
+            work,
+        });
         self.wake_for(slot);
         slot
     }

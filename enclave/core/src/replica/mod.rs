@@ -459,6 +459,19 @@ impl Replica {
         }
     }
 
+    /// The newest record of each register that has a write under way, if this member serves.
+    pub fn unsettled(&mut self) -> Vec<Record> {
+        match &mut self.state {
+            State::Serving(serving) => serving.unsettled(),
+            _ => Vec::new(),
+        }
+    }
+
+    /// Whether this member serves, and knows that this record or a higher one is complete.
+    pub fn has_settled(&self, record: &Record) -> bool {
+        matches!(&self.state, State::Serving(serving) if serving.has_settled(record))
+    }
+
     /// For compaction: what the disk needs to hold. During a rebuild that includes what has been
     /// copied so far, which a report leaves out.
     pub fn live_usage(&self) -> Usage {

@@ -176,6 +176,14 @@ impl Serving {
         records.into_iter().map(|record| (self.epoch, record)).collect()
     }
 
+    pub fn unsettled(&mut self) -> Vec<Record> {
+        self.table.select_unsettled(|_| true)
+    }
+
+    pub fn has_settled(&self, record: &Record) -> bool {
+        Tag::of(self.table.get(record.key()).and_then(Register::settled)) >= record.tag()
+    }
+
     pub fn begin_copy(&mut self, ballot: Epoch, me: NodeId) {
         if self.obeyed < ballot && self.copy.as_ref().is_none_or(|copy| copy.ballot < ballot) {
             let witnesses = Witnesses::including(me);

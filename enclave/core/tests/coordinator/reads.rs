@@ -232,3 +232,15 @@ fn a_listing_that_is_late_goes_on_from_where_it_was_and_only_once() {
     rig.asked.retain(|(node, ..)| *node == 0);
     assert_eq!(rig.asked, [(0, round, Request::List { bucket: 0, after: Some(Key::new(b"a")) })]);
 }
+
+#[test]
+fn a_clearing_waits_for_a_read_that_may_store_and_for_no_later_one() {
+    let mut rig = finishing_read();
+    rig.coordinator.mark_tasks();
+    assert!(rig.coordinator.has_marked_tasks());
+    while rig.outcome().is_none() {
+        rig.wake();
+    }
+    rig.submit(read());
+    assert!(!rig.coordinator.has_marked_tasks());
+}

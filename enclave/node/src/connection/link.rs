@@ -28,6 +28,8 @@ pub(crate) struct Link {
     pub owed_since: Option<Micros>,
     /// When some bytes last came. On a narrow link a whole page may take seconds.
     pub heard_at: Micros,
+    /// How many clearings this node had begun before the handshake did.
+    pub clearings: u64,
     format: u32,
     /// The peer has a manifest this new, or will have before it reads what is queued next.
     known_serial: u64,
@@ -38,7 +40,12 @@ pub(crate) struct Link {
 }
 
 impl Link {
-    pub fn new(channel: Channel, lane: Lane, known_serial: u64) -> io::Result<Link> {
+    pub fn new(
+        channel: Channel,
+        lane: Lane,
+        known_serial: u64,
+        clearings: u64,
+    ) -> io::Result<Link> {
         channel.socket.set_nonblocking(true)?;
         let stream = Stream::new(TcpStream::from_std(channel.socket), Some(Box::new(channel.tls)))?;
         Ok(Link {
@@ -48,6 +55,7 @@ impl Link {
             output: Vec::new(),
             owed_since: None,
             heard_at: 0,
+            clearings,
             format: channel.format,
             known_serial,
             unannounced: None,
@@ -83,8 +91,11 @@ impl Link {
 
     pub fn queue(&mut self, frame: &Frame) {
         self.announce();
-        // Nothing sends an access list again, and later replies must not arrive without it.
-        if self.output.len() < MAX_UNSENT_BYTES || matches!(frame, Frame::Access(_)) {
+        // Nothing sends an access list again, and later replies must not arrive without it. Nor is a
+        // mark sent again.
+        if self.output.len() < MAX_UNSENT_BYTES
+            || matches!(frame, Frame::Access(_) | Frame::Mark | Frame::Marked)
+        {
             pawl_wire::encode(
                 frame.stand_in(self.format).as_ref().unwrap_or(frame),
                 &mut self.output,

@@ -2,6 +2,7 @@
 
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 use mio::event::Event;
@@ -45,6 +46,14 @@ pub(crate) struct Exchange {
     refused: Vec<(Ticket, Outcome)>,
     announced_serial: u64,
     advice_serial: u64,
+    /// The last clearing that this loop has heard of, and what it still waits for in that.
+    clearing: (u64, Option<Awaited>),
+}
+
+/// In this order, since a frame that comes ahead of a mark can give a task a record to store.
+enum Awaited {
+    Marks,
+    Tasks,
 }
 
 impl Exchange {
@@ -69,6 +78,7 @@ impl Exchange {
             refused: Vec::new(),
             announced_serial: node.access_serial(),
             advice_serial: 0,
+            clearing: (0, None),
         })
     }
 
@@ -105,6 +115,7 @@ impl Exchange {
 
     /// Ends a turn: what it has stored goes to the disk in one batch, and its frames to the peers.
     pub fn flush(&mut self) {
+        self.follow_clearing();
         self.node.shards.log.begin_flush();
         self.links.flush();
     }
@@ -212,6 +223,8 @@ impl Exchange {
                     self.node.offer_amendment(&amendment);
                     self.follow_manifest();
                 }
+                (Identity::Node(_), Frame::Mark) => self.links.reply(route, Frame::Marked),
+                (Identity::Node(_), Frame::Marked) => self.links.on_marked(route),
                 (_, frame) => self.others.push((route, frame)),
             }
         }
@@ -234,6 +247,26 @@ impl Exchange {
             self.layout = self.node.adopted_layout();
             self.links.follow_manifest();
             self.coordinator.adopt(&self.layout.settings, self.links.now, &mut self.links);
+        }
+    }
+
+    /// This loop's part in a clearing. It comes at the end of a turn, when every frame that has been read
+    /// has been handled.
+    fn follow_clearing(&mut self) {
+        let number = self.node.clearings();
+        if number > self.clearing.0 {
+            self.follow_access();
+            self.links.send_marks();
+            self.clearing = (number, Some(Awaited::Marks));
+        }
+        if matches!(self.clearing.1, Some(Awaited::Marks)) && !self.links.is_owed_marks() {
+            self.coordinator.mark_tasks();
+            self.clearing.1 = Some(Awaited::Tasks);
+        }
+        if matches!(self.clearing.1, Some(Awaited::Tasks)) && !self.coordinator.has_marked_tasks() {
+            self.links.drop_undialled();
+            self.node.mailbox(self.links.lane()).cleared.store(number, SeqCst);
+            self.clearing.1 = None;
         }
     }
 

@@ -56,16 +56,17 @@ fn answer(node: &Node, socket: TcpStream) -> Result<Option<Box<Link>>, Error> {
         }
         return Ok(None);
     }
+    let clearings = node.clearings();
     let (channel, hello) =
         Channel::accept(&layout.roster, socket, || node.hello(Lane::Status, &layout))?;
-    admit(node, channel, hello).map(Some)
+    admit(node, channel, hello, clearings).map(Some)
 }
 
 /// The result comes to `lane`'s mailbox. False if the dial could not even begin.
 pub(super) fn dial(node: &Arc<Node>, peer: NodeId, lane: Lane) -> bool {
     let node = Arc::clone(node);
     spawn(move || {
-        let layout = node.layout();
+        let (layout, clearings) = (node.layout(), node.clearings());
         let address = &layout.roster.addresses[usize::from(peer)].peer;
         let opened = Channel::dial(&layout.roster, peer, &node.hello(lane, &layout));
         // The status loop dials every peer that matters, and goes on until it is let in. A plan's
@@ -76,13 +77,13 @@ pub(super) fn dial(node: &Arc<Node>, peer: NodeId, lane: Lane) -> bool {
         {
             introduction::send(&layout.roster, peer).ok();
         }
-        let link = opened.and_then(|(channel, hello)| admit(&node, channel, hello));
+        let link = opened.and_then(|(channel, hello)| admit(&node, channel, hello, clearings));
         let link = link.inspect_err(|error| log_failure(&node, Some(peer), address, error));
         node.mailbox(lane).post(Mail::Dialled(peer, link.ok()));
     })
 }
 
-fn admit(node: &Node, channel: Channel, hello: Hello) -> Result<Box<Link>, Error> {
+fn admit(node: &Node, channel: Channel, hello: Hello, clearings: u64) -> Result<Box<Link>, Error> {
     if let Some(access) = hello.access.filter(|_| channel.peer != Identity::Observer) {
         node.offer_access(access);
     }
@@ -91,7 +92,7 @@ fn admit(node: &Node, channel: Channel, hello: Hello) -> Result<Box<Link>, Error
         node.peer_restarts.lock().record(peer, hello.incarnation, node.now());
         lane = hello.lane;
     }
-    Ok(Box::new(Link::new(channel, lane, hello.manifest_serial)?))
+    Ok(Box::new(Link::new(channel, lane, hello.manifest_serial, clearings)?))
 }
 
 fn spawn(body: impl FnOnce() + Send + 'static) -> bool {

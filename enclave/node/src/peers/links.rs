@@ -80,6 +80,7 @@ struct Open {
     frames: usize,
     /// Its entry in [`Links::holding`].
     holds_until: Option<Micros>,
+    marks_owed: u64,
 }
 
 #[derive(Clone)]
@@ -396,7 +397,40 @@ impl Links {
         }
     }
 
+    /// Asks every node at the other end of a link to show where its frames so far end.
+    pub(super) fn send_marks(&mut self) {
+        let to_nodes = self.open.iter().filter(|(_, it)| matches!(it.link.peer, Identity::Node(_)));
+        for slot in Vec::from_iter(to_nodes.map(|(slot, _)| slot)) {
+            self.open[slot].marks_owed += 1;
+            self.queue(slot, &Frame::Mark);
+        }
+    }
+
+    pub(super) fn on_marked(&mut self, route: Route) {
+        let Some((slot, serial)) = route.link else { return };
+        if let Some(open) = self.open.get_mut(slot).filter(|open| open.serial == serial) {
+            open.marks_owed = open.marks_owed.saturating_sub(1);
+        }
+    }
+
+    pub(super) fn is_owed_marks(&self) -> bool {
+        self.open.iter().any(|(_, open)| open.marks_owed > 0)
+    }
+
+    /// Drops the frames that wait for a dial, as a network might.
+    pub(super) fn drop_undialled(&mut self) {
+        for outgoing in &mut self.outgoing {
+            if let Outgoing::Dialling { output } = outgoing {
+                output.clear();
+            }
+        }
+    }
+
     fn add(&mut self, mut link: Link, is_dialled: bool) -> Option<usize> {
+        // It has missed the marks of a clearing, and the life that opened it may have ended before that.
+        if matches!(link.peer, Identity::Node(_)) && link.clearings < self.node.clearings() {
+            return None;
+        }
         self.follow_manifest();
         link.stream.register(&self.registry, FIRST_LINK_TOKEN + self.open.vacant_key()).ok()?;
         self.opened += 1;
@@ -409,6 +443,7 @@ impl Links {
             flushed_at: 0,
             frames: 0,
             holds_until: None,
+            marks_owed: 0,
         });
         self.readable.push(slot);
         // The manifest and the list may have changed since the hello.

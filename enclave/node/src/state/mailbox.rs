@@ -18,6 +18,8 @@ pub(crate) struct Mailbox {
     waker: Waker,
     /// The log position that the loop is waiting for, if any.
     awaited: AtomicU64,
+    /// The last clearing in which the loop has done its part.
+    pub cleared: AtomicU64,
 }
 
 pub(crate) enum Mail {
@@ -82,7 +84,12 @@ impl<T> WorkQueue<T> {
 impl Mailbox {
     pub fn new(poll: &Poll) -> io::Result<Mailbox> {
         let waker = Waker::new(poll.registry(), MAIL)?;
-        Ok(Mailbox { mail: Mutex::default(), waker, awaited: AtomicU64::new(Position::MAX) })
+        Ok(Mailbox {
+            mail: Mutex::default(),
+            waker,
+            awaited: AtomicU64::new(Position::MAX),
+            cleared: AtomicU64::new(0),
+        })
     }
 
     pub fn post(&self, mail: Mail) {

@@ -60,6 +60,8 @@ pub(crate) struct Node {
     pub flushes: Durations,
     pub clients: AtomicUsize,
     pub logins: Logins,
+    /// How many clearings the operator has asked this process to begin.
+    pub clearings: AtomicU64,
     /// Whether some member has lately shown a roll. It only turns away clients that could not read one.
     pub is_clone_safe: AtomicBool,
     /// The operator sends its manifest ahead of its first survey.
@@ -124,6 +126,7 @@ impl Node {
             refusals: Mutex::default(),
             clients: AtomicUsize::new(0),
             logins: Logins::default(),
+            clearings: AtomicU64::new(0),
             is_clone_safe: AtomicBool::default(),
             has_met_operator: AtomicBool::new(false),
             is_stopping: AtomicBool::new(false),
@@ -218,6 +221,10 @@ impl Node {
         drop(adopted);
         tracing::info!(serial = layout.serial(), "adopted a newer manifest");
         self.mailboxes().for_each(Mailbox::wake);
+    }
+
+    pub fn clearings(&self) -> u64 {
+        self.clearings.load(SeqCst)
     }
 
     pub fn access(&self) -> Arc<Verified<Access>> {

@@ -1,6 +1,7 @@
 //! The event loop that watches the cluster: status, alarms, abandoned writes and the operator's
 //! orders.
 
+mod clearing;
 mod danger_log;
 
 mod recovery_order;
@@ -17,6 +18,7 @@ use pawl_resp::Isolation;
 use pawl_trust::{Identity, Manifest, Signed};
 use pawl_wire::{Alarm, FORMAT_VERSION, Frame, LOST_KEYS_PER_PAGE, Lane, Orders, Status};
 
+use self::clearing::Clearing;
 use self::danger_log::DangerLog;
 
 use self::recovery_order::{Case, Need, RecoveryOrder};
@@ -48,6 +50,7 @@ pub(crate) struct StatusLoop {
     /// Those whose replica or notary serves, and copies for a move.
     copying: Vec<ShardId>,
     recovery_order: RecoveryOrder,
+    clearing: Clearing,
     danger_log: DangerLog,
     wrong_passwords: Throttle,
     ignored_frames: Throttle,
@@ -70,6 +73,7 @@ impl StatusLoop {
             rebuilding: node.shards.held(),
             copying: Vec::new(),
             recovery_order: RecoveryOrder::default(),
+            clearing: Clearing::default(),
             danger_log: DangerLog::default(),
             wrong_passwords: Throttle::default(),
             ignored_frames: Throttle::default(),
@@ -163,6 +167,9 @@ impl StatusLoop {
                 }
             }
             (Identity::Operator, Frame::Orders(orders)) => self.obey(*orders),
+            (Identity::Operator, Frame::Clear { begins }) => {
+                self.exchange.links.reply(route, self.clearing.answer(&self.node, begins))
+            }
             (Identity::Operator | Identity::Observer, Frame::ListLost { shard, after }) => {
                 let list =
                     |replica: &mut Replica| replica.lost_keys(after.as_deref(), LOST_KEYS_PER_PAGE);

@@ -155,7 +155,7 @@ fn a_revoked_password_opens_no_connection_at_a_node_that_has_not_heard() {
     // Frozen meanwhile, so that it has had no time to find that it is cut off and refuse everyone.
     cluster.pause(4);
     cluster.network().isolate(End::Node(4));
-    assert_says(&succeeds(&cluster, "user remove writer"), "Not reached: node 4");
+    assert_says(&is_unconcluded(&cluster, "user remove writer"), "Not reached: node 4");
     cluster.unpause(4);
     assert!(matches!(Blocking::connect(thief), Err(ConnectError::Refused { .. })));
     assert_eq!(serial(), old_serial);

@@ -52,7 +52,7 @@ fn a_retired_password_stays_retired_on_a_node_that_is_rolled_back() {
     let new_client = &mut log_in(&cluster, 0, "writer");
     assert_eq!(ask(old_client, "SET key old"), "OK");
     cluster.kill(&[4]);
-    assert_says(&succeeds(&cluster, "user rotate writer --finish"), "Not reached: node 4");
+    assert_says(&is_unconcluded(&cluster, "user rotate writer --finish"), "Not reached: node 4");
     assert_eq!(ask(old_client, "SET key old"), "NOAUTH");
     assert_eq!(ask(new_client, "SET key new"), "OK");
 

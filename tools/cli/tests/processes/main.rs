@@ -2,6 +2,7 @@
 
 mod backups;
 mod bench;
+mod clearings;
 mod clone_safe;
 mod cuts;
 mod dev;

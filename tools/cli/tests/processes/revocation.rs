@@ -74,7 +74,7 @@ fn a_resume_that_began_before_a_removal_does_not_undo_it() {
     // The network cannot tell two commands apart, so a pause stands in for a cut of this one's links.
     resume.pause();
     start(cluster, &ALL);
-    succeeds(cluster, "user remove writer");
+    assert_says(&is_unconcluded(cluster, "user remove writer"), "served throughout");
     host.roll_back(&ALL);
     resume.unpause();
     resume.finish().unwrap().success().unwrap();
@@ -91,7 +91,7 @@ fn a_removal_needs_a_write_quorum_and_a_name_that_was_in_the_list() {
     cluster.kill(&FEW);
     assert_says(&fails(&cluster, "user remove writer"), "may still work");
     start(&cluster, &[0]);
-    assert_says(&succeeds(&cluster, "user remove writer"), "Not reached: node 1");
+    assert_says(&is_unconcluded(&cluster, "user remove writer"), "Not reached: node 1");
 }
 
 #[test]
@@ -102,7 +102,7 @@ fn a_removal_needs_two_notaries_and_then_outlives_all_five_replicas() {
     assert_says(&fails(cluster, "user remove writer"), "may still work");
     start(cluster, &NOTARIES[..1]);
     host.await_recovery(&NOTARIES[..1]);
-    assert_says(&succeeds(cluster, "user remove writer"), "Not reached: node 6");
+    assert_says(&is_unconcluded(cluster, "user remove writer"), "Not reached: node 6");
 
     host.roll_back(&ALL);
     host.await_recovery(&ALL);
@@ -120,7 +120,7 @@ fn a_revoked_password_that_is_welcomed_by_a_node_with_an_old_list_gets_no_peek()
     cluster.kill(peers);
     cluster.pause(0);
     start(cluster, peers);
-    assert_says(&succeeds(cluster, "user remove writer"), "Not reached: node 0");
+    assert_says(&is_unconcluded(cluster, "user remove writer"), "Not reached: node 0");
     cluster.kill(peers);
     cluster.unpause(0);
 
@@ -139,7 +139,7 @@ fn during_an_upgrade_a_revocation_does_not_vouch_for_a_node_that_may_have_no_lea
     cluster.kill(&[4]);
     assert_says(&fails(&cluster, "user remove reader"), "may still run release 0.2");
     succeeds(&cluster, "require-format");
-    assert_says(&succeeds(&cluster, "user remove reader"), "Not reached: node 4");
+    assert_says(&is_unconcluded(&cluster, "user remove reader"), "Not reached: node 4");
 }
 
 #[test]

@@ -125,6 +125,17 @@ pub fn lacks_consent(cluster: &Cluster, command: &str) -> String {
     stdout + &stderr
 }
 
+/// For a revocation that a write quorum has confirmed, and that some node keeps from ending.
+#[track_caller]
+pub fn is_unconcluded(cluster: &Cluster, command: &str) -> String {
+    let Finished { name, status, stdout, stderr } =
+        cluster.operate(&Vec::from_iter(command.split(' '))).unwrap();
+    assert_eq!(status.code(), Some(3), "{name} ended with {status}:\n{stdout}{stderr}");
+    assert_says(&stdout, "can begin no new request");
+    assert!(!stdout.contains("for good"), "{stdout}");
+    stderr
+}
+
 #[track_caller]
 pub fn assert_says(text: &str, phrase: &str) {
     assert!(text.contains(phrase), "no {phrase:?} in:\n{text}");

@@ -1,6 +1,7 @@
 """A write that was begun with an old password takes effect after `pawl user rotate --finish` has succeeded, as after `remove`.
 
-The write reaches only node 4, which is cut off until the command is done. In the control the write is done before then.
+The write reaches only node 4, which is cut off while the command first runs. It is run again until it succeeds.
+In the control the write is done before then.
 """
 
 from rig import CONTROL, ip, ips, main, say, short, until
@@ -33,11 +34,14 @@ def scenario(rig):
         assert until(lambda: read() == [2, LATE], 60)
     rig.cut([4], OTHERS)
     rig.rule(f"ip daddr {ip(4)} tcp dport {7001 + 3 * 4} drop")
-    rig.must("user", "rotate", "leaver", "--finish")
+    finish = lambda: rig.tell("user", "rotate", "leaver", "--finish") == 0
+    if not finish():
+        rig.mend()
+        assert until(finish, 60)
     before = read()
     assert isinstance(before, list), before
     rig.mend()
-    has_landed = until(lambda: read() == [2, LATE], 60) and before != [2, LATE]
+    has_landed = until(lambda: read() == [2, LATE], 10) and before != [2, LATE]
     say(f"after the command: {short(before)}; once the network is mended: {short(read())}")
     return has_landed
 

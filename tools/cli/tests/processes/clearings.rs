@@ -1,0 +1,98 @@
+//! A revocation succeeds only when no write that the password began can still take effect.
+//!
+//! The tests play an earlier life of node 1, whose frames the host has held up.
+
+use std::thread::sleep;
+use std::time::Duration;
+
+use pawl_chaos::cluster::{Cluster, Plan};
+use pawl_core::{Message, Record, Request, Tag};
+use pawl_plan::OperatorFolder;
+use pawl_trust::NodeFolder;
+use pawl_wire::{Channel, Frame, Hello, Lane};
+
+use crate::logins::log_in;
+use crate::support::*;
+
+#[test]
+fn a_revocation_does_not_succeed_while_a_write_may_be_on_its_way() {
+    let cluster = launch_one_shard();
+    let mut held = link_of_an_earlier_life(&cluster, || {});
+    assert_says(&is_unconcluded(&cluster, "user remove writer"), "node 0 could not finish");
+
+    store_late(&cluster, &mut held);
+    drop(held);
+    assert_says(&succeeds(&cluster, "user remove writer"), "for good");
+    assert_eq!(ask(&mut log_in(&cluster, 2, "reader"), "GET key"), "late");
+}
+
+#[test]
+fn a_readers_revocation_waits_for_no_write() {
+    let cluster = launch_one_shard();
+    let _held = link_of_an_earlier_life(&cluster, || {});
+    assert_says(&succeeds(&cluster, "user remove reader"), "for good");
+}
+
+/// Nobody waits for the lease here, so the sweep has had no time to finish the write by itself.
+#[test]
+fn a_clearing_ends_only_once_what_came_ahead_of_the_mark_has_taken_effect() {
+    let cluster = launch_one_shard();
+    let (mut held, mut operator) = (link_of_an_earlier_life(&cluster, || {}), operator(&cluster));
+    let reader = &mut log_in(&cluster, 2, "reader");
+    let (begun, _) = clear(&mut operator, true);
+    while !matches!(held.receive().unwrap(), Frame::Mark) {}
+    for _ in 0..10 {
+        sleep(Duration::from_millis(10));
+        assert!(clear(&mut operator, false).1 < begun);
+    }
+    store_late(&cluster, &mut held);
+    held.send(&Frame::Marked).unwrap();
+    eventually("the clearing to end", || clear(&mut operator, false).1 == begun);
+    assert_eq!(ask(reader, "GET key"), "late");
+}
+
+#[test]
+fn a_link_whose_handshake_spans_a_clearing_is_closed() {
+    let cluster = launch_one_shard();
+    let mut held = link_of_an_earlier_life(&cluster, || {
+        clear(&mut operator(&cluster), true);
+    });
+    await_closing(&mut held);
+}
+
+fn launch_one_shard() -> Cluster {
+    Cluster::launch(&Plan { shards: 1, insecure_clients: false, ..plan(&[]) }).unwrap()
+}
+
+fn operator(cluster: &Cluster) -> Channel {
+    link_to(&OperatorFolder::open(&cluster.dir()).unwrap(), 0).unwrap()
+}
+
+fn clear(operator: &mut Channel, begins: bool) -> (u64, u64) {
+    operator.send(&Frame::Clear { begins }).unwrap();
+    let Frame::Cleared { begun, ended } = operator.receive().unwrap() else { panic!("no answer") };
+    (begun, ended)
+}
+
+/// To node 0, in a lane that the present life does not have, so that no new link replaces it.
+fn link_of_an_earlier_life(cluster: &Cluster, in_mid_handshake: impl FnOnce()) -> Channel {
+    let node = NodeFolder::open(&cluster.node_dir(1)).unwrap();
+    let hello = || {
+        in_mid_handshake();
+        Hello { manifest_serial: 0, incarnation: 1, lane: Lane::Worker(99), access: None }
+    };
+    let mut link = Channel::dial_with(&node, 0, hello).unwrap().0;
+    // Any reply, or the end of the link, shows that a loop has taken it up.
+    link.send(&Frame::Mark).and_then(|()| link.receive::<Frame>()).ok();
+    link
+}
+
+/// Returns once node 0 has the record, which no other member has.
+fn store_late(cluster: &Cluster, link: &mut Channel) {
+    let epoch = survey(&mut operator(cluster)).reports[0].standing.serving_epoch().unwrap();
+    let tag = Tag { epoch, version: 0, counter: 1, writer: 1 };
+    let request = Request::Store { epoch, record: Record::new(b"key", tag, Some(b"late")) };
+    let message = Message::Request { round: 1, shard: 0, membership: 0, request };
+    link.send(&Frame::Message(message)).unwrap();
+    while !matches!(link.receive().unwrap(), Frame::Message(Message::Reply { reply: Ok(_), .. })) {}
+}

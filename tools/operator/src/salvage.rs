@@ -146,7 +146,9 @@ fn can_gather(survey: &Survey, ledgers: &Ledgers, shards: &[ShardId]) -> bool {
         let mut salvage = Procedure::new(survey.membership(shard), shard, Goal::Salvage);
         salvage.set_failing_disks(survey.failing_disks());
         salvage.set_broken_links(survey.broken_links_of(shard));
-        salvage.cut_off(&ledgers.shards()[usize::from(shard)], &survey.reports(shard)).is_some()
+        let mut reports = survey.reports(shard);
+        reports.retain(|(_, report)| report.standing != Standing::Loading);
+        salvage.cut_off(&ledgers.shards()[usize::from(shard)], &reports).is_some()
     })
 }
 
@@ -162,7 +164,8 @@ fn refuse_to_spoil_stop(
         let differs =
             |report: &Report| report.digest != 0 && Some(report.digest) != ledger.stopped();
         let matching = reports.iter().filter(|(node, report)| {
-            survey.membership(shard).is_replica(*node) && ledger.matches_stop(report)
+            survey.membership(shard).is_replica(*node)
+                && (ledger.matches_stop(report) || ledger.may_match_stop(report))
         });
         let matching = Vec::from_iter(matching.map(|it| it.0));
         (!matching.is_empty() && reports.iter().any(|it| differs(&it.1)))

@@ -134,6 +134,13 @@ impl Serving {
                 self.query(&key, version, size_bytes as usize)
             }
             Request::Store { record, .. } => {
+                // The reply says that this record or a higher one is on the disk.
+                if let Some(held) = self.table.newest(record.key())
+                    && !record.outranks(Some(held))
+                    && log.may_lack_records()
+                {
+                    self.logged = log.append(me.shard, Entry::Keep(held.clone()));
+                }
                 self.learn(&record, false, me.shard, log);
                 after = self.logged;
                 Answer::Stored { incarnation: me.incarnation, at_quota: self.quota.is_reached() }
@@ -173,7 +180,7 @@ impl Serving {
 
     pub fn abandoned(&mut self) -> Vec<(Epoch, Record)> {
         let records = self.table.select_unsettled(Register::sweep);
-        records.into_iter().map(|record| (self.epoch, record)).collect()
+        records.into_iter().map(|record| (self.epoch, record.with_last_lift_only())).collect()
     }
 
     pub fn unsettled(&mut self) -> Vec<Record> {
@@ -261,12 +268,13 @@ impl Serving {
         let register = self.table.get(key);
         let newest = register.map(Register::newest);
         let grows = newest.is_none_or(|it| size_bytes > it.size_bytes());
+        let blocker = newest.filter(|record| record.tag().version >= version.max(1));
         Answer::Newest {
             tag: Tag::of(newest),
             is_settled: register.is_none_or(Register::is_settled),
             has_value: newest.is_some_and(|record| record.content() != Content::Tombstone),
             no_room: self.quota.is_reached() && grows,
-            blocker: newest.filter(|record| record.tag().version >= version.max(1)).cloned(),
+            blocker: blocker.map(Record::with_last_lift_only),
         }
     }
 
@@ -368,7 +376,7 @@ impl Target for Serving {
     }
 }
 
-/// Records at or below `have` are left out.
+/// Records at or below `have` are left out. The others may be passed on to a node or a client of release 0.2.
 fn read(register: Option<&Register>, have: Tag) -> Reading {
     let Some(register) = register else { return Reading::default() };
     let (exposed, settled) = (register.exposed(), register.settled());
@@ -377,8 +385,8 @@ fn read(register: Option<&Register>, have: Tag) -> Reading {
     let unsettled = register.unsettled().iter().find(|record| is_needed && record.tag() >= highest);
     Reading {
         exposed,
-        settled: settled.filter(|record| record.tag() > have).cloned(),
-        unsettled: unsettled.cloned(),
+        settled: settled.filter(|record| record.tag() > have).map(Record::with_last_lift_only),
+        unsettled: unsettled.map(Record::with_last_lift_only),
         lacks_value: register.newest().is_bare(),
     }
 }

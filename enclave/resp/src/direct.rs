@@ -87,7 +87,7 @@ pub(crate) struct Direct {
     listings: usize,
     /// How many nodes' addresses the client has been given.
     addresses_given: usize,
-    /// What it was last given, or `None` if it takes none.
+    /// What it was last given, or `None` if it takes none or has been told that it is revoked.
     advice: Option<Arc<Advice>>,
     /// The number of its login, or 0 if that was checked before its welcome.
     login: u64,
@@ -212,6 +212,10 @@ impl Direct {
             // The connection is about to close, which alone would leave a write in doubt.
             if let Ask::Run(_) = call.ask {
                 encode_frame(out, &(call.id, CallReply::Ran(Outcome::Failed(Failure::Withdrawn))));
+            }
+            // It is given no more advice, and the previous format, which takes none, has no such reply.
+            if self.advice.take().is_some() {
+                encode_frame(out, &(call.id, CallReply::Revoked));
             }
             return Ok(Some(length));
         }

@@ -8,7 +8,7 @@ use borsh::BorshDeserialize;
 use pawl_core::Advice;
 use pawl_resp::client::{Reply, encode_command, parse_reply};
 use pawl_resp::{DIRECT_FORMAT, PREVIOUS_DIRECT_FORMAT, Welcome};
-use pawl_trust::Address;
+use pawl_trust::{Address, PasswordHash};
 use rand::seq::SliceRandom;
 use rustls::ClientConnection;
 use rustls::pki_types::ServerName;
@@ -45,6 +45,8 @@ pub(crate) struct Opened {
     pub welcome: Welcome,
     /// `None` from a node that speaks only the previous format.
     pub advice: Option<Advice>,
+    /// The one that it logged in with, if any.
+    pub password: Option<PasswordHash>,
 }
 
 /// Connects to whichever node answers first.
@@ -94,6 +96,7 @@ async fn open(
     socket.set_nodelay(true)?;
     SockRef::from(&socket).set_tcp_keepalive(&TcpKeepalive::new().with_time(KEEPALIVE))?;
     let mut greeting = entry(DIRECT_FORMAT, digest.as_deref());
+    let mut proof = None;
     let mut stream: Stream = match credentials {
         None => Box::pin(socket),
         Some(credentials) => {
@@ -101,6 +104,7 @@ async fn open(
                 (&credentials.user, credentials.password(), Vec::new());
             encode_command(&mut login, &[b"AUTH", user.as_bytes(), password.as_bytes()]);
             login.append(&mut greeting);
+            proof = Some(PasswordHash::of(password.as_bytes()));
             // rustls keeps this until it has verified the node, and sends it in the handshake's last
             // packet. A packet of its own would cost the node an acknowledgement.
             let queue =
@@ -117,7 +121,7 @@ async fn open(
     if digest.is_none() && reply.as_ref().is_ok_and(|(welcome, _)| welcome.memberships.is_empty()) {
         return Err(io::Error::new(io::ErrorKind::InvalidData, "it names no shard"));
     }
-    Ok(reply.map(|(welcome, advice)| Opened { stream, welcome, advice }))
+    Ok(reply.map(|(welcome, advice)| Opened { stream, welcome, advice, password: proof }))
 }
 
 /// The command that asks to be welcomed in `format`.

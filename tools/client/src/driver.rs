@@ -19,7 +19,7 @@ use pawl_core::{
     ShardId, Ticket,
 };
 use pawl_resp::Welcome;
-use pawl_trust::Address;
+use pawl_trust::{Address, PasswordHash};
 use slab::Slab;
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::JoinSet;
@@ -91,7 +91,7 @@ impl Driver {
         epochs_wanted: mpsc::Receiver<()>,
         stats: Arc<Mutex<Stats>>,
     ) -> Result<Driver, ConnectError> {
-        let Opened { stream, welcome, advice } = dial::any(&config).await?;
+        let Opened { stream, welcome, advice, password } = dial::any(&config).await?;
         let mut driver = Driver {
             core: DirectClient::new(welcome.memberships.clone(), rand::random()),
             links: Links::default(),
@@ -121,7 +121,7 @@ impl Driver {
         };
         learn_addresses(&mut driver.advertised, &welcome.addresses);
         if driver.config.is_pinned || holders(&welcome.memberships).contains(&welcome.node) {
-            driver.on_connected(welcome.node, stream, advice);
+            driver.on_connected(welcome.node, stream, advice, password);
         }
         driver.follow_memberships();
         let mut others = driver.begin_dials();
@@ -160,13 +160,14 @@ impl Driver {
         let is_timer_due = self.timer.is_elapsed();
         let mut failed = Vec::new();
         self.links.receive(context, &mut self.replies, &mut failed);
-        let (now, mut has_moved) = (self.now(), false);
+        let (now, mut has_moved, mut revoked) = (self.now(), false, None);
         if !self.replies.is_empty() {
             self.heard_at = now;
         }
         for (node, id, reply) in self.replies.drain(..) {
             match &reply {
                 CallReply::Moved(..) => has_moved = true,
+                CallReply::Revoked => revoked = self.links.password(node),
                 CallReply::Addresses(given) => learn_addresses(&mut self.advertised, given),
                 CallReply::Epochs(given) => {
                     for (known, &epoch) in self.epochs.iter().zip(given) {
@@ -177,6 +178,7 @@ impl Driver {
             }
             self.core.on_reply(node, id, reply, now, &mut self.links);
         }
+        revoked.into_iter().for_each(|password| self.on_revoked(password, now));
         // Other shards may have moved too.
         if has_moved {
             self.refresh.want();
@@ -313,6 +315,17 @@ impl Driver {
         }
     }
 
+    /// Every connection that was made with this password is as good as lost, but a node hangs up only when
+    /// it is next called. A request that found that out node by node would run out of time.
+    fn on_revoked(&mut self, password: PasswordHash, now: Micros) {
+        let error = io::Error::other("its password has been revoked");
+        for node in Vec::from_iter(self.links.connected()) {
+            if self.links.password(node) == Some(password) && !self.links.has_writes(node) {
+                self.on_failed(node, &error, now);
+            }
+        }
+    }
+
     fn on_failed(&mut self, node: NodeId, error: &io::Error, now: Micros) {
         if self.links.connected().any(|open| open == node) {
             tracing::warn!(node, %error, "lost the connection to a node");
@@ -327,9 +340,15 @@ impl Driver {
         }
     }
 
-    fn on_connected(&mut self, node: NodeId, stream: Stream, advice: Option<Advice>) {
+    fn on_connected(
+        &mut self,
+        node: NodeId,
+        stream: Stream,
+        advice: Option<Advice>,
+        password: Option<PasswordHash>,
+    ) {
         (self.is_locked_out, self.heard_at) = (false, self.now());
-        self.links.open(node, stream, advice.is_some());
+        self.links.open(node, stream, advice.is_some(), password);
         self.core.on_connected(node);
         if advice.is_none() {
             self.core.on_previous_format(node);
@@ -379,8 +398,8 @@ impl Driver {
                 )
             }
             // An address may lead to the wrong node, which must not then be counted twice.
-            Ok(Opened { stream, welcome, advice }) if welcome.node == node => {
-                self.on_connected(node, stream, advice);
+            Ok(Opened { stream, welcome, advice, password }) if welcome.node == node => {
+                self.on_connected(node, stream, advice, password);
                 return self.on_welcome(&welcome);
             }
             Ok(Opened { welcome, .. }) => {

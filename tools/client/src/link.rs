@@ -1,12 +1,14 @@
 //! The connections to the nodes. One task serves them all, and looks only at those that are ready.
 
+use std::collections::HashSet;
 use std::io;
 use std::sync::Arc;
 use std::task::{Context, Poll, Wake, Waker};
 
 use parking_lot::Mutex;
-use pawl_core::{Ask, Call, CallId, CallReply, Calls, NodeId};
+use pawl_core::{Ask, Call, CallId, CallReply, Calls, NodeId, Operation};
 use pawl_resp::{decode_frame, encode_frame};
+use pawl_trust::PasswordHash;
 use tokio::io::ReadBuf;
 
 use crate::dial::Stream;
@@ -30,6 +32,9 @@ pub(crate) struct Links {
 struct Link {
     stream: Stream,
     is_of_this_format: bool,
+    password: Option<PasswordHash>,
+    /// Those that have no outcome yet.
+    writes: HashSet<CallId>,
     waker: Waker,
     /// The start of a frame whose end has not come.
     input: Vec<u8>,
@@ -43,13 +48,26 @@ struct Ready(Mutex<(Vec<NodeId>, Option<Waker>)>);
 struct LinkWaker(NodeId, Arc<Ready>);
 
 impl Links {
-    pub fn open(&mut self, node: NodeId, stream: Stream, is_of_this_format: bool) {
+    pub fn open(
+        &mut self,
+        node: NodeId,
+        stream: Stream,
+        is_of_this_format: bool,
+        password: Option<PasswordHash>,
+    ) {
         let index = usize::from(node);
         self.all.resize_with(self.all.len().max(index + 1), || None);
         let waker = Waker::from(Arc::new(LinkWaker(node, Arc::clone(&self.ready))));
         waker.wake_by_ref();
-        self.all[index] =
-            Some(Link { stream, is_of_this_format, waker, input: Vec::new(), output: Vec::new() });
+        self.all[index] = Some(Link {
+            stream,
+            is_of_this_format,
+            password,
+            writes: HashSet::new(),
+            waker,
+            input: Vec::new(),
+            output: Vec::new(),
+        });
     }
 
     pub fn close(&mut self, node: NodeId) {
@@ -58,6 +76,15 @@ impl Links {
 
     pub fn connected(&self) -> impl Iterator<Item = NodeId> {
         (0..).zip(&self.all).filter_map(|(node, link)| link.is_some().then_some(node))
+    }
+
+    pub fn password(&self, node: NodeId) -> Option<PasswordHash> {
+        self.all[usize::from(node)].as_ref()?.password
+    }
+
+    /// Whether to close this connection would leave a write in doubt.
+    pub fn has_writes(&self, node: NodeId) -> bool {
+        self.all[usize::from(node)].as_ref().is_some_and(|link| !link.writes.is_empty())
     }
 
     /// Adds what has come to `replies`, and the connections that have failed to `failed`.
@@ -104,6 +131,9 @@ impl Calls for Links {
         if link.output.is_empty() || link.output.len() > MAX_UNSENT_BYTES {
             self.unflushed.push(to);
         }
+        if matches!(call.ask, Ask::Run(Operation::Write { .. } | Operation::RankedWrite { .. })) {
+            link.writes.insert(call.id);
+        }
         encode_frame(&mut link.output, &call);
     }
 }
@@ -125,6 +155,9 @@ impl Link {
             while let Some(((id, reply), length)) =
                 decode_frame(&self.input[used..], MAX_REPLY_BYTES)?
             {
+                if matches!(reply, CallReply::Ran(_)) {
+                    self.writes.remove(&id);
+                }
                 deliver(id, reply);
                 used += length;
             }
@@ -165,8 +198,8 @@ impl Wake for LinkWaker {
 
 #[cfg(test)]
 mod tests {
-    use pawl_core::{Key, Operation};
-    use tokio::io::AsyncReadExt;
+    use pawl_core::{Key, Outcome};
+    use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
     use super::*;
 
@@ -175,16 +208,37 @@ mod tests {
         Call { id, shard: 0, membership: 0, ask }
     }
 
+    #[tokio::test]
+    async fn a_connection_has_a_write_until_its_outcome_comes() {
+        let (mut links, (near, mut node)) = (Links::default(), tokio::io::duplex(999));
+        links.open(0, Box::pin(near), true, None);
+        links.send(0, call(1));
+        assert!(!links.has_writes(0));
+        let (key, value, last_epoch) = (Key::new(b"key"), None, None);
+        let ask = Ask::Run(Operation::Write { key, version: 1, value, last_epoch });
+        links.send(0, Call { ask, ..call(2) });
+
+        let outcome = CallReply::Ran(Outcome::Written { existed: false });
+        for (id, reply) in [(2, CallReply::Peeked(None)), (1, outcome.clone()), (2, outcome)] {
+            assert!(links.has_writes(0));
+            let mut frame = Vec::new();
+            encode_frame(&mut frame, &(id as CallId, reply));
+            node.write_all(&frame).await.unwrap();
+            links.receive(&Context::from_waker(Waker::noop()), &mut Vec::new(), &mut Vec::new());
+        }
+        assert!(!links.has_writes(0));
+    }
+
     /// Its reply would be taken for that of whatever the client sent there next under the same id.
     #[tokio::test]
     async fn a_call_for_a_connection_that_failed_is_not_sent_on_the_next() {
         let (mut links, mut failed) = (Links::default(), Vec::new());
         let ((first, _unread), (second, mut node)) =
             (tokio::io::duplex(999), tokio::io::duplex(999));
-        links.open(0, Box::pin(first), true);
+        links.open(0, Box::pin(first), true, None);
         links.send(0, call(1));
         links.close(0);
-        links.open(0, Box::pin(second), true);
+        links.open(0, Box::pin(second), true, None);
         links.send(0, call(2));
         links.flush(&mut failed);
         links.close(0);

@@ -65,6 +65,8 @@ pub enum CallReply {
     Advice(Advice),
     /// By shard: one that has opened, or else the first. It may be out of date, so it ranks no write.
     Epochs(Vec<Epoch>),
+    /// The password of this connection has been revoked, and the node is about to hang up.
+    Revoked,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]

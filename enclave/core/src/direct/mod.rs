@@ -232,7 +232,7 @@ impl DirectClient {
             CallReply::FollowUp(_) => self.counts.follow_ups += 1,
             CallReply::Moved(shard, membership) => return self.adopt(shard, &membership, now, out),
             CallReply::Advice(advice) => return self.nodes.on_advice(from, advice),
-            CallReply::Addresses(_) | CallReply::Epochs(_) => return,
+            CallReply::Addresses(_) | CallReply::Epochs(_) | CallReply::Revoked => return,
         }
         self.nodes.on_reply(from, id, now);
         if let Some(slot) = self.slot_of(id) {

@@ -278,7 +278,7 @@ fn a_revocation_closes_the_connection_and_withholds_all_but_the_news_of_a_write(
     client.apply(0);
     assert_eq!(
         replies(&mut client),
-        [CallReply::Ran(Outcome::Failed(Failure::Withdrawn)), WRITTEN]
+        [CallReply::Revoked, CallReply::Ran(Outcome::Failed(Failure::Withdrawn)), WRITTEN]
     );
 }
 
@@ -288,7 +288,8 @@ fn every_write_that_is_in_hand_at_a_revocation_is_refused_cleanly() {
     revoke(&mut client, &mut operator);
     client.send(frames(&[peek("m:1"), write("m:1", 0, 1), write("m:2", 1, 1)]));
     assert!(client.session.should_close() && client.session.is_idle());
-    assert_eq!(replies(&mut client), vec![CallReply::Ran(Outcome::Failed(Failure::Withdrawn)); 2]);
+    let refusal = CallReply::Ran(Outcome::Failed(Failure::Withdrawn));
+    assert_eq!(replies(&mut client), [CallReply::Revoked, refusal.clone(), refusal]);
 }
 
 /// A write and its peek have one id, so a refusal of the peek would be taken for the write's.

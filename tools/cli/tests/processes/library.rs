@@ -140,6 +140,33 @@ fn a_revoked_password_stops_working() {
     assert_eq!(ask(local, "SET key stolen"), "NOPERM");
 }
 
+/// One request has not the time to be refused by so many nodes in turn.
+#[test]
+fn one_nodes_word_of_a_revocation_ends_every_connection_with_that_password() {
+    let plan = Plan { insecure_clients: false, nodes: 20, shards: 20, ..plan(&[]) };
+    let cluster = Cluster::launch(&plan).unwrap();
+    let library = Blocking::connect(config(&cluster, "reader")).unwrap();
+    eventually("every connection", || library.stats().connected == 20);
+    succeeds(&cluster, "user remove reader");
+    assert_eq!(library.wait(library.get("key")), Err(Error::Forbidden));
+    assert_eq!(library.stats().connected, 0);
+}
+
+#[test]
+fn one_node_with_an_old_list_does_not_make_a_good_password_seem_revoked() {
+    let cluster = launch_secure();
+    let old_list = std::fs::read(cluster.dir().join("access.json")).unwrap();
+    succeeds(&cluster, "user add newcomer --role=reader");
+    let library = Blocking::connect(config(&cluster, "newcomer")).unwrap();
+    cluster.kill(&ALL);
+    for dir in [cluster.node_dir(0), cluster.state_dir(0)] {
+        std::fs::write(dir.join("access.json"), &old_list).unwrap();
+    }
+    start(&cluster, &[0]);
+    eventually("a refusal", || cluster.log(0).contains("wrong passwords"));
+    assert_ne!(library.wait(library.get("key")), Err(Error::Forbidden));
+}
+
 #[test]
 fn a_revoked_password_opens_no_connection_at_a_node_that_has_not_heard() {
     let plan = Plan { insecure_clients: false, proxied: vec![End::Node(4)], ..plan(&[]) };

@@ -190,3 +190,4 @@ The README lists [those that are still open](../README.md#known-issues), and the
 - [Three leads about disks and epochs that were ruled out](leads-ruled-out-for-disks-and-epochs.md).
 - [A read overtook a refused write while redis-py or ioredis waited to send it again](bug-resent-refusal-is-overtaken.md).
 - [A client found out its revoked connections one by one](bug-revoked-connections-found-one-by-one.md): on 20 nodes a request ran out of time first.
+- [One node with an old list made a good password seem revoked](bug-good-password-called-revoked.md): the library believed a single refusal.

@@ -63,8 +63,8 @@ pub(crate) struct Driver {
     dials_before_refresh: u32,
     /// Each gives its node, and how many dials to it had failed before.
     dials: JoinSet<(NodeId, u32, Dialled)>,
-    /// The last dial that reached a node was refused for its password.
-    is_locked_out: bool,
+    /// Those whose last word was to refuse the password, since any node last let this client in.
+    refusers: BTreeSet<NodeId>,
     /// When a node last refused a dial because it could read no shard, and the one that it tried is halted.
     halted_at: Option<Micros>,
     /// When a node last let this client in, or sent it a reply.
@@ -104,7 +104,7 @@ impl Driver {
             refresh: Refresh::new(),
             dials_before_refresh: rand::random_range(DIALS_BEFORE_REFRESH),
             dials: JoinSet::new(),
-            is_locked_out: false,
+            refusers: BTreeSet::new(),
             halted_at: None,
             heard_at: 0,
             inbox,
@@ -252,8 +252,14 @@ impl Driver {
         }
     }
 
+    /// Fewer than a read quorum may only have missed the change that made the password good.
     fn is_refused_everywhere(&self) -> bool {
-        self.is_locked_out && self.links.connected().next().is_none()
+        let refuses = |node| self.refusers.contains(&node);
+        let are_enough = || match self.pinned {
+            Some(node) => refuses(node),
+            None => self.core.memberships().iter().any(|shard| shard.is_read_quorum(refuses)),
+        };
+        !self.refusers.is_empty() && self.links.connected().next().is_none() && are_enough()
     }
 
     /// While every shard is halted no node lets a client in, so only a dial can learn of the halt. A
@@ -347,7 +353,7 @@ impl Driver {
         advice: Option<Advice>,
         password: Option<PasswordHash>,
     ) {
-        (self.is_locked_out, self.heard_at) = (false, self.now());
+        (self.refusers, self.heard_at) = (BTreeSet::new(), self.now());
         self.links.open(node, stream, advice.is_some(), password);
         self.core.on_connected(node);
         if advice.is_none() {
@@ -407,7 +413,8 @@ impl Driver {
             }
             Err(error) => {
                 if let ConnectError::Refused { reason, .. } = &error {
-                    self.is_locked_out = reason.starts_with("WRONGPASS");
+                    self.refusers.remove(&node);
+                    self.refusers.extend(reason.starts_with("WRONGPASS").then_some(node));
                     if reason.starts_with("CLUSTERDOWN") {
                         self.halted_at = Some(self.now());
                     }

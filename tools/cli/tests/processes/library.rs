@@ -148,8 +148,9 @@ fn one_nodes_word_of_a_revocation_ends_every_connection_with_that_password() {
     let library = Blocking::connect(config(&cluster, "reader")).unwrap();
     eventually("every connection", || library.stats().connected == 20);
     succeeds(&cluster, "user remove reader");
-    assert_eq!(library.wait(library.get("key")), Err(Error::Forbidden));
-    assert_eq!(library.stats().connected, 0);
+    assert!(library.wait(library.get("key")).is_err());
+    eventually("every connection to close", || library.stats().connected == 0);
+    eventually("the reason", || library.wait(library.get("key")) == Err(Error::Forbidden));
 }
 
 #[test]

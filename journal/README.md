@@ -178,7 +178,6 @@ The README lists [those that are still open](../README.md#known-issues), and the
 - [Clients still trusted a retired node's certificate](bug-retired-certificate-trusted.md): nothing revoked one. It is open for stock clients and certificates of 0.2.0.
 - [In a halt, a connection that was older than a reset was told to try again](bug-old-connection-in-a-halt.md).
 - [In the simulator, a write that the library called refused was stored](bug-late-refusal-of-a-floor.md): the simulator sent a call by the wrong connection.
-- [Strangers could keep members out of the peer port](bug-flood-keeps-links-out.md): both competed for the same places.
 - [A held write undid a reset when the server could not date its connection or the epoch](bug-undated-connection.md).
 - [A plain SET that the network holds replaces a later one](bug-held-set.md): no server can fix it.
 - [A salvage that was cut short overwrote the right disks](bug-cut-short-salvage-buries-rival.md).
@@ -191,3 +190,5 @@ The README lists [those that are still open](../README.md#known-issues), and the
 - [A read overtook a refused write while redis-py or ioredis waited to send it again](bug-resent-refusal-is-overtaken.md).
 - [A client found out its revoked connections one by one](bug-revoked-connections-found-one-by-one.md): on 20 nodes a request ran out of time first.
 - [One node with an old list made a good password seem revoked](bug-good-password-called-revoked.md): the library believed a single refusal.
+- [`PAWL.SCAN` failed on a large shard, and many scans stalled a node](bug-scan-of-a-large-shard.md).
+- [Strangers could keep members out of the peer port](bug-flood-keeps-links-out.md): both competed for the same places.

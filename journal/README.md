@@ -191,6 +191,8 @@ The README lists [those that are still open](../README.md#known-issues), and the
 - [An export replaced a link, and left the backup as it was](bug-export-replaces-link.md).
 - [`pawl dev` skipped its planned stop in two more ways](bug-dev-skips-its-stop-again.md).
 - [An old folder that was accepted kept two things that were out of date](bug-accepted-folder-keeps-the-past.md).
+- [A client found out its revoked connections one by one](bug-revoked-connections-found-one-by-one.md): on 20 nodes a request ran out of time first.
+- [One node with an old list made a good password seem revoked](bug-good-password-called-revoked.md): the library believed a single refusal.
 - [`PAWL.SCAN` failed on a large shard, and many scans stalled a node](bug-scan-of-a-large-shard.md).
 - [Strangers could keep members out of the peer port](bug-flood-keeps-links-out.md): both competed for the same places.
 - [A reset that waited for a silent member made its shard say that it was halted](bug-slow-reset-advises-salvage.md).

@@ -173,8 +173,10 @@ The README lists [those that are still open](../README.md#known-issues), and the
 - [A move still dropped a member whose bad disk had a backlog](bug-backlog-dropped-by-move.md).
 - [A listing waited for replicas that had refused it](bug-listing-waits-for-refusers.md).
 - [The rewrite after an unread segment jams a disk that has little room](bug-rewrite-jams-tight-disk.md).
-- [A node can miss that it is cut off, and keep its clients](bug-cut-off-node-keeps-clients.md): still open.
+- [A node could miss that it was cut off, and keep its clients](bug-cut-off-node-keeps-clients.md).
 - [`pawl status` exits with 0 when no write quorum has room](bug-status-passes-without-room.md): still open.
 - [Clients still trust a retired node's certificate](bug-retired-certificate-trusted.md): still open.
 - [In a halt, a connection that is older than a reset is told to try again](bug-old-connection-in-a-halt.md): still open.
 - [A write that the library called refused was stored](bug-late-refusal-of-a-floor.md): still open, and seen only in the simulator.
+- [A catch-up or a search stayed with a slow peer](bug-search-stays-with-a-slow-peer.md).
+- [Four shards that were down left no room for the others](bug-dead-shards-fill-coordinator.md).

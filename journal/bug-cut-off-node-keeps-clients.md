@@ -1,12 +1,19 @@
-# A node can miss that it is cut off, and keep its clients
+# A node could miss that it was cut off, and keep its clients
 
-**Found by** a reading of the code. It is open.
+**Found by** a reading of the code.
 
-**How it shows.** A node's connections to its peers are reset, or it is cut off together with a node of another rack. It refuses every write, but keeps its stock clients, answers `PING` and passes `/readyz`. So neither a cluster client nor a load balancer leaves it.
-A silent cut of one node has been missed too, when it came just after another was mended and probably before all the links were back.
+**How it showed.** A node's connections to its peers were reset, or it was cut off together with a node of another rack, or just after another cut. It refused every request, but kept its stock clients, answered `PING` and passed `/readyz`.
+So neither a cluster client nor a load balancer left it.
 
-**The cause.** A node [concludes that it is cut off](stock-clients.md#who-is-cut-off) only when all the nodes outside its rack are absent, and most fell silent together. `/readyz` asks only whether the node's own replicas and notaries serve.
+**The cause.** A node [guessed who was to blame](stock-clients.md#who-is-cut-off), and took itself for cut off only when most nodes outside its rack had fallen silent together. `/readyz` asked only whether the node's own replicas and notaries served.
 
-**Why it is open.** To the node, such a cut looks like the death of the others, and then its clients have nowhere better to go. The library and the proxy choose their nodes for themselves.
+**The fix.** Blame does not matter. A peer that has owed an answer for 1.5 s is *lost*, whether it is silent or its link has failed. A node is cut off from each shard that it cannot read without its lost peers, and refuses that shard's requests at once.
+If that is half of the shards or more, it hands out no map and fails `/readyz`. If it is all of them, it turns its clients away. The old guess now only shortens the wait.
 
-**The test.** [`cut_off_node_keeps_clients`](../testing/bugs/cut_off_node_keeps_clients.py) is expected to show it with both cuts. In its control the cut is silent and leaves the node alone, and the node sends its clients away.
+Reading is the right test, since every write quorum meets every read quorum. While a node can read a shard, those across the cut cannot write it, and its clients have nowhere better to go.
+So with five replicas and a write quorum of four, two nodes that are cut off together stay in service, as they must if the other three are dead.
+For the same reason a node that can read only a few shards keeps the connections that it has: those reads may be all that is left.
+
+**The cost.** A node whose peers are all dead, or have not started yet, closes its connections and answers `PING` with `LOADING` too. It could serve nothing before either.
+
+**The tests** are in `tools/cli/tests/processes/cuts.rs` and `enclave/core/src/timing/heartbeat.rs`. [`cut_off_node_keeps_clients`](../testing/bugs/mended/cut_off_node_keeps_clients.py) plays the three cuts on a real network.

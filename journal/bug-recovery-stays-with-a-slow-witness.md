@@ -11,6 +11,6 @@ If the node's own link is narrow, nearly every witness owes it a page, so its me
 
 We first tried leaving for any witness that owed no *overdue* page. Then many shards left at once for the same one, and behind its own narrow link a node took in 52 MB for 25 MB of values.
 
-**The cost.** That node now took in 32 MB where it had taken 30, and served after 26 s as before. A catch-up and a search still stay with a slow peer.
+**The cost.** That node now took in 32 MB where it had taken 30, and served after 26 s as before. A catch-up and a search [came to the same rule later](bug-search-stays-with-a-slow-peer.md).
 
 **The tests** are `enclave/core/tests/replica/narrow_links.rs`.

@@ -13,7 +13,6 @@ The README lists [the bugs that are known](../README.md#known-issues). These are
 ## Only read in the code
 
 - A vouch that reaches two members leaves a shard one crash from a halt.
-- Four unreachable shards can fill a coordinator's slots, so that healthy shards are refused.
 - A stranger can hold the lock for handing over manifests. Advice names hot shards, against the threat model.
 - A disk is taken for hung after 2 s, which a starved machine or a pause in mid-flush may also bring about.
 - The host may swap the state folder while the log is being shrunk or rewritten.

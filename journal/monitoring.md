@@ -24,8 +24,8 @@ sockets fail every health check.
 ## What the probes mean
 
 `/healthz` ignores the shards. A supervisor answers a failed liveness probe with a restart, and a restart is the one thing
-that turns a read-only shard into a halted one. `/readyz` asks only about this node's replicas. If it asked about whole
-shards, a rack event would take the surviving nodes out of the load balancer while they could still answer reads.
+that turns a read-only shard into a halted one. `/readyz` asks only about this node's replicas, and whether it is cut off. If it asked that whole
+shards serve, a rack event would take the surviving nodes out of the load balancer while they could still answer reads.
 
 ## Whose view an alert takes
 

@@ -39,6 +39,8 @@ peers and freezes the fourth. The guess misses a cut that resets connections, an
 refuses what it cannot serve, after 0.4 to 1.8 s, but its map names only its own side. We removed an older rule by which an outnumbered
 node named the replicas that it could not reach, because it named dead nodes when it was they that had failed.
 
+That guess [has since become](bug-cut-off-node-keeps-clients.md) only the quick way to a rule that covers every cut.
+
 ## What makes a library leave
 
 One of five nodes was cut off while each library, in cluster mode with the documented settings, read every shard in turn for 10 s.

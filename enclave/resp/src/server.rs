@@ -5,7 +5,7 @@ use pawl_trust::Access;
 
 use crate::{Binding, Replicas};
 
-/// From how many shards a node is cut off, when it seems to be the one at fault and not its peers.
+/// From how many shards a node is cut off, when its clients would do better at any node that is not.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Isolation {
     None,

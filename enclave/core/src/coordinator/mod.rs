@@ -354,10 +354,12 @@ impl Coordinator {
         self.wake_for(slot);
     }
 
-    /// Counts one more operation, unless there are too many.
+    /// Counts one more operation, unless there are too many. A shard may hold no more than is left
+    /// free, so several that are down leave as many slots free as each of them has taken.
     fn make_room(&mut self, shard: ShardId) -> bool {
         let of_shard = &mut self.operations_per_shard[usize::from(shard)];
-        let has_room = self.operations < MAX_OPERATIONS && *of_shard < MAX_OPERATIONS_PER_SHARD;
+        let free = (MAX_OPERATIONS - self.operations) as u32;
+        let has_room = *of_shard < free.min(MAX_OPERATIONS_PER_SHARD);
         self.operations += usize::from(has_room);
         *of_shard += u32::from(has_room);
         has_room

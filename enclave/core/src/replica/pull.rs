@@ -73,6 +73,22 @@ impl Puller {
         })
     }
 
+    /// If the peer is slow, the first of `others` that is worth asking in its place.
+    ///
+    /// That is one that owes this node no page. If there is none, the narrow link is likely to be this
+    /// node's own, and a new page would only queue behind the old. Each of the `departures` so far has
+    /// doubled the wait, so that in the end some peer is quick enough.
+    pub fn quicker(
+        &self,
+        mut others: impl Iterator<Item = NodeId>,
+        departures: u32,
+        context: &Context,
+    ) -> Option<NodeId> {
+        // It must ask at once, or all of this node's shards would leave for the same idle peer.
+        (self.is_slow(departures, context) && !context.must_wait).then_some(())?;
+        others.find(|&other| other != self.peer && !context.out.owes_a_page(other))
+    }
+
     /// Takes the page out of `arrival`, if it is the one that is awaited.
     pub fn accept(&mut self, arrival: &mut Arrival) -> Option<Page> {
         self.waiting.take_if(|(round, _)| (self.peer, *round) == (arrival.from, arrival.round))?;

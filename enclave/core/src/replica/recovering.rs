@@ -33,6 +33,8 @@ enum Stage {
     Searching {
         unsearched: Vec<NodeId>,
         search: Option<Search>,
+        /// How often it has put off a slow peer.
+        departures: u32,
     },
     Flushing,
 }
@@ -151,12 +153,20 @@ impl Recovering {
         let mut unsearched = Vec::from_iter(peers.iter().map(|&(peer, _)| peer));
         context.prefer(&mut unsearched, 0, |peer| context.membership.is_replica(peer));
         unsearched.reverse();
-        self.stage = Stage::Searching { unsearched, search: None };
+        self.stage = Stage::Searching { unsearched, search: None, departures: 0 };
     }
 
     /// Tries each peer once. What is still missing then is looked for while the member serves.
     fn search(&mut self, context: &mut Context) {
-        let Stage::Searching { unsearched, search } = &mut self.stage else { return };
+        let Stage::Searching { unsearched, search, departures } = &mut self.stage else { return };
+        let others = unsearched.iter().rev().copied();
+        let quicker =
+            search.as_ref().and_then(|it| it.puller().quicker(others, *departures, context));
+        // A slow peer may be the only one that has the values, so its turn comes again.
+        if let Some(place) = unsearched.iter().position(|&peer| Some(peer) == quicker) {
+            unsearched.rotate_left(place + 1);
+            (*search, *departures) = (None, *departures + 1);
+        }
         let proven = self.rebuild.proven();
         while let Some(&peer) = unsearched.last().filter(|_| proven.totals().bare > 0) {
             let current = search.get_or_insert_with(|| Search::new(peer, self.epoch, proven));

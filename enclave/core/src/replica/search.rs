@@ -32,6 +32,10 @@ impl Search {
         }
     }
 
+    pub fn puller(&self) -> &Puller {
+        &self.puller
+    }
+
     pub fn poll(&mut self, context: &mut Context) -> Progress {
         let page = self.wanted.iter().rev().take(self.page_keys);
         let is_left = !self.wanted.is_empty();

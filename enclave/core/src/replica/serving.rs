@@ -34,10 +34,14 @@ pub(super) struct Serving {
     catch_up: Option<Transfer>,
     catch_up_at: Option<Micros>,
     catch_ups: usize,
+    /// How often this catch-up has left a slow peer.
+    catch_up_departures: u32,
     /// With the member that it is of, as that was when it began.
     search: Option<(Search, NodeId, Stock)>,
     /// The other members that have been searched for this one's lost registers.
     searched: Vec<Stock>,
+    /// How often a slow one has been put off since there was last nobody to search.
+    search_departures: u32,
     lacks: Lacks,
     /// The ballot of the last order of a move that has been carried out.
     pub obeyed: Epoch,
@@ -68,8 +72,10 @@ impl Serving {
             catch_up: None,
             catch_up_at: None,
             catch_ups: 0,
+            catch_up_departures: 0,
             search: None,
             searched: Vec::new(),
+            search_departures: 0,
             lacks: Lacks::default(),
             obeyed: 0,
             copy: None,
@@ -289,9 +295,19 @@ impl Serving {
         let due = *self.catch_up_at.get_or_insert(context.now.saturating_add(stagger));
         if self.catch_up.is_none() && is_due(due, CATCH_UP_INTERVAL, context.now) {
             self.catch_up_at = Some(context.now.saturating_add(CATCH_UP_INTERVAL));
-            self.catch_up = self.choose_peer(peers, context);
+            let differing = self.differing(peers, context);
+            (self.catch_ups, self.catch_up_departures) = (self.catch_ups + 1, 0);
+            let turn = self.catch_ups.checked_rem(differing.len());
+            self.catch_up = turn.map(|turn| self.transfer_from(differing[turn], context));
             // That member may have refused, or may have come by a record since.
             self.searched.drain(..self.searched.len().min(1));
+        }
+        if let Some(slow) = self.catch_up.as_ref().map(Transfer::puller) {
+            let others = in_turn(self.differing(peers, context), Some(slow.peer));
+            if let Some(peer) = slow.quicker(others, self.catch_up_departures, context) {
+                self.catch_up = Some(self.transfer_from(peer, context));
+                self.catch_up_departures += 1;
+            }
         }
         let is_full = self.quota.is_spent(&self.table);
         self.catch_up.take_if(|transfer| is_full || transfer.poll(context) != Progress::Running);
@@ -300,30 +316,42 @@ impl Serving {
     /// Looks for lost registers wherever it has not looked yet, as on a disk that has come back.
     fn search(&mut self, peers: &[(NodeId, Report)], context: &mut Context) {
         if self.table.totals().bare == 0 {
-            (self.search, self.searched, self.lacks) = Default::default();
+            (self.search, self.searched, self.search_departures, self.lacks) = Default::default();
             return;
         }
         self.lacks.note(peers, context.membership);
         let stock = |report: &Report| (report.incarnation, report.lost);
         self.searched.retain(|&seen| peers.iter().any(|(_, report)| stock(report) == seen));
         loop {
-            let mut last = None;
-            if let Some((search, peer, seen)) = &mut self.search {
-                match search.poll(context) {
-                    Progress::Running => return,
-                    Progress::TimedOut => self.searched.retain(|searched| searched != seen),
-                    Progress::Done | Progress::Refused => {}
-                }
-                last = Some(*peer);
-            }
-            // Members take turns, so that one that keeps timing out holds up no other.
             let is_new = |report: &Report| {
                 report.standing != Standing::Loading && !self.searched.contains(&stock(report))
             };
-            let new = peers.iter().filter(|(_, report)| is_new(report));
-            let Some(&(peer, report)) = new.min_by_key(|&&(peer, _)| (Some(peer) <= last, peer))
-            else {
-                self.search = None;
+            let last = self.search.as_ref().map(|&(_, peer, _)| peer);
+            let new = peers.iter().filter(|(_, report)| is_new(report)).map(|&(peer, _)| peer);
+            let mut others = in_turn(new.collect(), last);
+            let next = match &mut self.search {
+                None => others.next(),
+                Some((search, _, seen)) => match search.poll(context) {
+                    Progress::Done | Progress::Refused => others.next(),
+                    Progress::TimedOut => {
+                        self.searched.retain(|searched| searched != seen);
+                        others.next().or(last)
+                    }
+                    Progress::Running => {
+                        let quicker =
+                            search.puller().quicker(others, self.search_departures, context);
+                        let Some(quicker) = quicker else { return };
+                        // It may be the only one that has the values, so its turn comes again.
+                        self.searched.retain(|searched| searched != seen);
+                        self.search_departures += 1;
+                        Some(quicker)
+                    }
+                },
+            };
+            let is_next =
+                |it: &&(NodeId, Report)| Some(it.0) == next && it.1.standing != Standing::Loading;
+            let Some(&(peer, report)) = peers.iter().find(is_next) else {
+                (self.search, self.search_departures) = (None, 0);
                 return;
             };
             self.searched.push(stock(&report));
@@ -333,19 +361,25 @@ impl Serving {
     }
 
     /// Only replicas are copied, since a notary of release 0.2 would give tags without their values.
-    fn choose_peer(&mut self, peers: &[(NodeId, Report)], context: &Context) -> Option<Transfer> {
-        let (epoch, digest) = (self.epoch, self.table.digest());
+    fn differing(&self, peers: &[(NodeId, Report)], context: &Context) -> Vec<NodeId> {
         let differs = |(peer, report): &&(NodeId, Report)| {
-            report.standing.serving_epoch() == Some(epoch)
-                && report.digest != digest
+            report.standing.serving_epoch() == Some(self.epoch)
+                && report.digest != self.table.digest()
                 && context.membership.is_replica(*peer)
         };
-        let differing: Vec<_> = peers.iter().filter(differs).collect();
-        self.catch_ups += 1;
-        let (peer, _) = differing[self.catch_ups.checked_rem(differing.len())?];
-        let puller = Puller::new(*peer, context.serving_in(epoch), 2);
-        Some(Transfer::new(puller, self.table.settings()))
+        peers.iter().filter(differs).map(|&(peer, _)| peer).collect()
     }
+
+    fn transfer_from(&self, peer: NodeId, context: &Context) -> Transfer {
+        let puller = Puller::new(peer, context.serving_in(self.epoch), 2);
+        Transfer::new(puller, self.table.settings())
+    }
+}
+
+/// Members take turns, so that one that is slow, or keeps timing out, holds up no other.
+fn in_turn(mut peers: Vec<NodeId>, last: Option<NodeId>) -> impl Iterator<Item = NodeId> + use<> {
+    peers.sort_by_key(|&peer| (Some(peer) <= last, peer));
+    peers.into_iter()
 }
 
 impl Target for Serving {

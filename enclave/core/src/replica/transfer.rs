@@ -60,8 +60,8 @@ impl Transfer {
         self.puller.peer
     }
 
-    pub fn is_slow(&self, doublings: u32, context: &Context) -> bool {
-        self.puller.is_slow(doublings, context)
+    pub fn puller(&self) -> &Puller {
+        &self.puller
     }
 
     pub fn buckets_left(&self) -> Option<usize> {

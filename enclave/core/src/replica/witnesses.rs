@@ -85,21 +85,19 @@ impl Witnesses {
         true
     }
 
-    /// A slow witness is left for one that owes this node no page. If there is none, the
-    /// narrow link is likely to be this node's own, and a new page would only queue behind the old.
-    /// Each departure doubles the wait before the next, so that in the end some witness is quick enough.
     fn witness_to_leave(
         &self,
         epoch: Epoch,
         peers: &[(NodeId, Report)],
         context: &Context,
     ) -> Option<NodeId> {
-        let slow = self.transfer.as_ref().filter(|it| it.is_slow(self.departures, context))?.peer();
-        let next = self.next(epoch, peers, Some(slow), context);
-        // It asks the next at once, or all of this node's shards would leave for the same idle witness.
-        let is_free = |next| next != slow && !context.must_wait && !context.out.owes_a_page(next);
+        let slow = self.transfer.as_ref()?.puller();
+        slow.is_slow(self.departures, context).then_some(())?;
         // With too few in sight it must find that it lacks witnesses, and say so.
-        next.is_none_or(is_free).then_some(slow)
+        let Some(next) = self.next(epoch, peers, Some(slow.peer), context) else {
+            return Some(slow.peer);
+        };
+        slow.quicker([next].into_iter(), self.departures, context).map(|_| slow.peer)
     }
 
     /// Starts only when the end is in sight, so that a disk which the operator may need as it is

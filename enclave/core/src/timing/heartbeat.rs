@@ -8,6 +8,9 @@
 //! A node that is not well probes every peer once in each interval. That tells them all of its condition.
 //! And the quickest of those round trips has met no queue but its own.
 //!
+//! A peer that has owed an answer for as long as a request can wait is *lost*, whether it is silent or
+//! its link has failed. A node is cut off from each shard that it cannot read without its lost peers.
+//!
 //! Silence is counted in beats that this node has made, so a pause of its own, however long, counts
 //! as one beat against its peers.
 
@@ -17,7 +20,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::pressure::{Load, Pressure};
 use super::{Advice, BEAT, BRIEF_WAIT, Condition, DEADLINE, INTERVAL, MEMORY, Micros, TARGET};
-use crate::{NodeId, ShardId};
+use crate::{Membership, NodeId, ShardId};
 
 type Beats = u64;
 
@@ -40,7 +43,10 @@ pub struct Heartbeat {
     beats: Beats,
     next_roll_call: Beats,
     is_roll_call_wanted: bool,
-    is_cut_off: bool,
+    /// Everyone outside has fallen silent at once, so they are lost without the usual wait.
+    is_silenced: bool,
+    /// The peers that are not lost are too few to read most shards.
+    is_stranded: bool,
     is_unready: bool,
     pressure: Pressure,
     /// The most clients in this span of [`PATH_MEMORY`], and in the one before. Those that have just
@@ -57,9 +63,15 @@ pub struct Heartbeat {
 #[derive(Clone, Copy)]
 struct Peer {
     id: NodeId,
-    /// Whether an answer from it shows that this node is not cut off.
+    /// Whether an answer from it shows that this node's rack is not silenced.
     is_outside: bool,
     state: State,
+    /// The beat since which it has been silent or down, by turns or not.
+    unheard_since: Option<Beats>,
+    /// When the oldest survey left that it has not answered.
+    surveyed_at: Option<Beats>,
+    /// How long its last one took. The next answer may take as long before any silence begins.
+    last_wait: Beats,
     has_ever_answered: bool,
     /// What it last said of itself, and until when that stands.
     said: Probe,
@@ -101,13 +113,16 @@ pub struct Beat {
 }
 
 impl Heartbeat {
-    /// `watched` is in rising order. A node is cut off only if no peer that `is_outside` answers.
+    /// `watched` is in rising order. A node is silenced only if no peer that `is_outside` answers.
     pub fn new(me: NodeId, watched: &[NodeId], is_outside: impl Fn(NodeId) -> bool) -> Heartbeat {
         let (before, after) = watched.split_at(watched.partition_point(|&peer| peer < me));
         let peer = |&id| Peer {
             id,
             is_outside: is_outside(id),
             state: State::Asked(A_WHILE),
+            unheard_since: None,
+            surveyed_at: None,
+            last_wait: 0,
             has_ever_answered: false,
             said: Probe::default(),
             said_until: 0,
@@ -120,7 +135,8 @@ impl Heartbeat {
             beats: 0,
             next_roll_call: 0,
             is_roll_call_wanted: false,
-            is_cut_off: false,
+            is_silenced: false,
+            is_stranded: false,
             is_unready: false,
             pressure: Pressure::default(),
             most_clients: [0; 2],
@@ -148,7 +164,7 @@ impl Heartbeat {
             let said = peer.last_word(self.beats).condition;
             (peer.id, Condition { is_away: said.is_away || peer.is_absent(self.beats), ..said })
         };
-        let peers = self.peers.iter().filter(|_| !self.is_cut_off).map(of_peer);
+        let peers = self.peers.iter().filter(|_| !self.is_cut_off()).map(of_peer);
         let advice = Advice::from_iter(peers.chain([(self.me, self.condition())]));
         advice
             .with_hot_shards(self.hot_shards())
@@ -172,13 +188,52 @@ impl Heartbeat {
         self.peers.iter().filter(is_unreached).map(|peer| peer.id)
     }
 
+    /// The absent peers that are no longer worth waiting for.
+    pub fn lost(&self) -> impl Iterator<Item = NodeId> {
+        let is_lost = |peer: &&Peer| {
+            peer.unheard_since.is_some_and(|since| self.is_silenced || self.beats - since >= GONE)
+        };
+        self.peers.iter().filter(is_lost).map(|peer| peer.id)
+    }
+
+    /// For each shard, whether this node is cut off from it. Call it when [`Self::lost`] has changed.
+    ///
+    /// No node can tell a cut from the death of its peers, and it need not: it cannot serve such a shard
+    /// either way. And while it can read one, the members that it has lost are no write quorum.
+    pub fn judge_shards(&mut self, memberships: &[Membership]) -> Vec<bool> {
+        let lost = BTreeSet::from_iter(self.lost());
+        let watched = BTreeSet::from_iter(self.peers.iter().map(|it| it.id).chain([self.me]));
+        let is_known = |it: &&Membership| it.members().iter().all(|node| watched.contains(node));
+        let (readable, unreadable): (Vec<_>, Vec<_>) = (memberships.iter().filter(is_known))
+            .partition(|it| it.can_read(|node| !lost.contains(&node)));
+        // A few shards that are down are no reason to leave a node that serves the rest.
+        self.is_stranded = unreadable.len() >= readable.len().max(1);
+        // In a large cluster, those that it does not watch are taken to be like those that it does.
+        let is_reached =
+            |node| !lost.contains(&node) && (watched.contains(&node) || !self.is_cut_off());
+        memberships.iter().map(|it| !it.can_read(is_reached)).collect()
+    }
+
+    /// Whether clients would do better at another node, if there is any.
     pub fn is_cut_off(&self) -> bool {
-        self.is_cut_off
+        self.is_silenced || self.is_stranded
     }
 
     /// The node has surveyed every peer, which shows a silence as well as a probe does.
     pub fn on_survey(&mut self) {
-        self.peers.iter_mut().for_each(|peer| peer.ask(self.beats));
+        for peer in &mut self.peers {
+            peer.ask(self.beats);
+            peer.surveyed_at.get_or_insert(self.beats);
+        }
+    }
+
+    /// A peer has answered a survey. After a cut, the wait says nothing of the way to it.
+    pub fn on_status(&mut self, from: NodeId) {
+        self.on_answer(from);
+        if let Some(peer) = self.peers.iter_mut().find(|peer| peer.id == from) {
+            let waited = peer.surveyed_at.take().map(|at| self.beats - at);
+            peer.last_wait = waited.filter(|&waited| waited < GONE).unwrap_or(0);
+        }
     }
 
     /// Gives what to send back. A probe is not taken for an answer, since a cut may go only one way.
@@ -203,14 +258,15 @@ impl Heartbeat {
     pub fn on_answer(&mut self, from: NodeId) {
         if let Some(peer) = self.peers.iter_mut().find(|peer| peer.id == from) {
             (peer.state, peer.has_ever_answered) = (State::Answered, true);
-            self.is_cut_off &= !peer.is_outside;
+            peer.unheard_since = None;
+            self.is_silenced &= !peer.is_outside;
         }
     }
 
     pub fn on_link_failed(&mut self, to: NodeId) {
-        let is_news = |peer: &&mut Peer| peer.id == to && peer.owed(self.beats) < SILENT;
+        let is_news = |peer: &&mut Peer| peer.id == to && peer.owed(self.beats) < peer.patience();
         if let Some(peer) = self.peers.iter_mut().find(is_news) {
-            peer.state = State::Down(0);
+            (peer.state, peer.last_wait) = (State::Down(0), 0);
         }
     }
 
@@ -241,7 +297,10 @@ impl Heartbeat {
         // Once its reads are shared, the shard that made this node busy may no longer stand out.
         let is_busy = self.condition().pressure > 0;
         self.hot_shard = load.hot_shard.or(self.hot_shard).filter(|_| is_busy);
-        (self.is_unready, self.is_cut_off) = (load.is_unready, self.judge_cut_off());
+        for peer in self.peers.iter_mut().filter(|peer| peer.is_absent(now)) {
+            peer.unheard_since.get_or_insert(now - peer.owed(now));
+        }
+        (self.is_unready, self.is_silenced) = (load.is_unready, self.judge_silenced());
         let Condition { pressure, is_away, .. } = self.condition();
         // A queue grows for as long as its news is on the way.
         let has_news = pressure > before.pressure || is_away != before.is_away;
@@ -282,7 +341,7 @@ impl Heartbeat {
     }
 
     fn condition(&self) -> Condition {
-        Condition { is_away: self.is_unready || self.is_cut_off, ..self.pressure.condition() }
+        Condition { is_away: self.is_unready || self.is_cut_off(), ..self.pressure.condition() }
     }
 
     fn probe(&self, sent_at: Micros, calls_roll: bool) -> Probe {
@@ -297,14 +356,14 @@ impl Heartbeat {
         Some(peer)
     }
 
-    /// No node can tell for certain a cut from the loss of everyone else. But peers that fail do so
-    /// a rack at a time, or with a reset, and a cut silences them all at once.
-    fn judge_cut_off(&self) -> bool {
+    /// Peers that stall do so a few at a time, and are waited for. The commonest cut silences them
+    /// all at once.
+    fn judge_silenced(&self) -> bool {
         let outside = || self.peers.iter().filter(|peer| peer.is_outside);
         let has_just_fallen_silent =
             |peer: &&Peer| (SILENT..SILENT + A_WHILE).contains(&peer.owed(self.beats));
         outside().all(|peer| peer.is_absent(self.beats))
-            && (self.is_cut_off
+            && (self.is_silenced
                 || 2 * outside().filter(has_just_fallen_silent).count() > outside().count())
     }
 }
@@ -331,8 +390,12 @@ impl Peer {
         }
     }
 
+    fn patience(&self) -> Beats {
+        (SILENT + self.last_wait).min(GONE)
+    }
+
     fn is_absent(&self, now: Beats) -> bool {
-        matches!(self.state, State::Down(_)) || self.owed(now) >= SILENT
+        matches!(self.state, State::Down(_)) || self.owed(now) >= self.patience()
     }
 }
 
@@ -404,17 +467,71 @@ mod tests {
         assert!((0..20).filter(|&node| nodes[node].absent().count() > 0).eq([3, 4]));
     }
 
-    #[test]
-    fn a_node_whose_peers_fail_in_turn_or_with_resets_is_not_cut_off() {
-        let nodes = &mut cluster(20);
-        run(nodes, 100, |from, to| from < 10 && to < 10);
-        run(nodes, 100, |from, to| from < 5 && to < 5);
-        assert_eq!((nodes[0].absent().count(), nodes[0].is_cut_off()), (15, false));
+    /// Whether node 0 is cut off from each shard, and whether its clients should leave.
+    fn verdict(nodes: &mut [Heartbeat], shards: &[[NodeId; 5]]) -> (Vec<bool>, bool) {
+        let shards = Vec::from_iter(shards.iter().map(|it| Membership::counted(it, 3).unwrap()));
+        (nodes[0].judge_shards(&shards), nodes[0].is_cut_off())
+    }
 
-        let nodes = &mut cluster(20);
-        (1..20).for_each(|peer| nodes[0].on_link_failed(peer));
-        run(nodes, 100, |_, _| false);
-        assert!(!nodes[0].is_cut_off());
+    #[test]
+    fn a_node_is_cut_off_once_it_has_lost_its_read_quorums_however_that_came_about() {
+        let with_resets =
+            |nodes: &mut [Heartbeat]| (1..20).for_each(|it| nodes[0].on_link_failed(it));
+        let in_turn =
+            |nodes: &mut [Heartbeat]| _ = run(nodes, 100, |from, to| from < 10 && to < 10);
+        let with_a_second_rack = |_: &mut [Heartbeat]| {};
+        type Begin = fn(&mut [Heartbeat]);
+        let cuts: [(Begin, NodeId); 3] = [(with_resets, 1), (in_turn, 5), (with_a_second_rack, 6)];
+        for (begin, side) in cuts {
+            let (nodes, shards) = (&mut cluster(20), [[0, 5, 6, 10, 15]]);
+            let is_open = |from, to| (from < side) == (to < side);
+            begin(nodes);
+            nodes[0].on_survey();
+            // A stall that a request can wait out is no cut.
+            run(nodes, GONE - 1, is_open);
+            assert_eq!(verdict(nodes, &shards), (vec![false], false));
+            run(nodes, 2, is_open);
+            assert_eq!(verdict(nodes, &shards), (vec![true], true));
+            [5, 6].into_iter().for_each(|peer| nodes[0].on_answer(peer));
+            assert_eq!(verdict(nodes, &shards), (vec![false], false));
+        }
+    }
+
+    #[test]
+    fn a_node_that_can_read_most_shards_keeps_its_clients() {
+        let (nodes, down, up) = (&mut cluster(20), [0, 5, 15, 16, 17], [0, 5, 10, 15, 16]);
+        run(nodes, 100, |from, to| from < 15 && to < 15);
+        assert_eq!(verdict(nodes, &[down, up, up]), (vec![true, false, false], false));
+        assert_eq!(verdict(nodes, &[down, down, up]), (vec![true, true, false], true));
+    }
+
+    #[test]
+    fn shards_of_nodes_that_are_not_watched_go_with_those_that_are() {
+        let (nodes, shards) = (&mut cluster(20), [[0, 5, 10, 15, 16], [30, 31, 32, 33, 34]]);
+        assert_eq!(verdict(nodes, &shards), (vec![false, false], false));
+        run(nodes, 100, |from, to| from < 10 && to < 10);
+        assert_eq!(verdict(nodes, &shards), (vec![true, true], true));
+    }
+
+    /// Node 0 probes only its neighbour in the rack, and so hears the others only after a survey.
+    #[test]
+    fn a_long_round_trip_is_not_taken_for_a_silence_again_and_again() {
+        let (node, round_trip) = (&mut cluster(20)[0], 400_000 / BEAT);
+        let mut coming = Vec::new();
+        for beat in 0..10 * A_WHILE {
+            for (_, peer, is_status) in coming.extract_if(.., |&mut (at, _, _)| at == beat) {
+                if is_status { node.on_status(peer) } else { node.on_answer(peer) }
+            }
+            let probed = node.beat(Load::default(), 0).probed;
+            coming.extend(probed.into_iter().map(|peer| (beat + round_trip, peer, false)));
+            if beat.is_multiple_of(HALF_A_SECOND) {
+                node.on_survey();
+                coming.extend((1..20).map(|peer| (beat + round_trip, peer, true)));
+            }
+            assert!(beat < 2 * A_WHILE || (node.absent().count(), node.is_cut_off()) == (0, false));
+        }
+        (0..2 * HALF_A_SECOND).for_each(|_| _ = node.beat(Load::default(), 0));
+        assert!(node.is_cut_off());
     }
 
     #[test]

@@ -26,12 +26,25 @@ fn a_shard_that_is_full_of_waiting_operations_leaves_room_for_others() {
         (0..100_000).take_while(is_admitted).count()
     };
     let admitted = [0, 1, 2, 3, 4].map(|shard| fill(&mut rig, shard));
-    assert_eq!(admitted, [8_192, 8_192, 8_192, 8_192, 0]);
+    assert_eq!(admitted, [8_192, 8_192, 8_192, 4_096, 2_048]);
 
     rig.now += 2_000 * MILLISECOND;
     rig.coordinator.tick(rig.now, &mut Vec::new());
     assert_eq!(rig.outcome(), Some(Outcome::Failed(Failure::NoQuorum)));
     assert_eq!(fill(&mut rig, 0), 8_192);
+}
+
+#[test]
+fn several_shards_that_are_down_leave_room_for_another() {
+    let mut rig = Rig::new(OUTSIDER);
+    let mut is_admitted = |key: u64, shard: u16| {
+        let read = read_of(key << 8 | u64::from(shard));
+        rig.coordinator.submit(0, shard, read, rig.now, &mut Vec::new());
+        rig.outcome() != Some(Outcome::Failed(Failure::Overloaded))
+    };
+    let taken = (0..40_000).filter(|&key| is_admitted(key, (key % 4) as u16)).count();
+    assert_eq!(taken, 4 * 32_768 / 5 + 1);
+    assert!((0..3_000).all(|key| is_admitted(key, 4)));
 }
 
 #[test]

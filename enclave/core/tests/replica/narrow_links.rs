@@ -42,9 +42,20 @@ impl Links {
         // A replica's pages will do for a notary's.
         let mut peers =
             Vec::from_iter(witnesses.iter().map(|&it| (it, Rig::serving(1, &[record(1)]))));
-        let reports = Vec::from_iter(peers.iter().map(|(node, peer)| (*node, peer.report())));
         let mut rig = Rig::recovering(ME, &[]);
-        while self.now < time && !rig.replica.is_serving() {
+        self.run(&mut rig, &mut peers, time, |rig| rig.replica.is_serving())
+    }
+
+    /// Whether it `is_done` in that time.
+    fn run(
+        &mut self,
+        rig: &mut Rig,
+        peers: &mut [(NodeId, Rig)],
+        time: Micros,
+        is_done: fn(&Rig) -> bool,
+    ) -> bool {
+        let reports = Vec::from_iter(peers.iter().map(|(node, peer)| (*node, peer.report())));
+        while self.now < time && !is_done(rig) {
             for (_, to, pull) in self.coming.extract_if(.., |it| it.0 <= self.now) {
                 let (_, peer) = peers.iter_mut().find(|it| it.0 == to).unwrap();
                 rig.receive(to, peer.receive(ME, pull).unwrap());
@@ -52,8 +63,12 @@ impl Links {
             rig.replica.poll(self.now, &reports, false, &rig.disk, self);
             self.now += TICK;
         }
-        rig.replica.is_serving()
+        is_done(rig)
     }
+}
+
+fn has_the_value(rig: &Rig) -> bool {
+    rig.replica.peek(KEY, true).is_some_and(|it| it.reading.settled.is_some())
 }
 
 #[test]
@@ -105,4 +120,60 @@ fn a_slow_page_does_not_hide_that_witnesses_are_too_few() {
     rig.replica.poll(0, &reports, false, &rig.disk, &mut links);
     rig.replica.poll(SECOND, &reports[..1], false, &rig.disk, &mut links);
     assert!(matches!(rig.report().standing, Standing::Recovering { lacks_witnesses: true, .. }));
+}
+
+#[test]
+fn a_catch_up_leaves_a_slow_peer_for_a_quick_one() {
+    let delays: [fn(NodeId) -> Micros; 2] = [
+        |node| if node == 1 { 60 * SECOND } else { 0 },
+        |node| if node == 2 { 60 * SECOND } else { 0 },
+    ];
+    for mut links in delays.map(|delay| Links::new(delay, &[])) {
+        let mut peers = [1, 2].map(|it| (it, Rig::serving(it, &[record(1)])));
+        let is_done = links.run(&mut Rig::serving(ME, &[]), &mut peers, SECOND, has_the_value);
+        assert!(is_done, "it asked {:?}", links.asked);
+    }
+}
+
+#[test]
+fn a_catch_up_ends_though_every_peer_is_slow_and_wastes_no_page_if_they_all_owe_one() {
+    for owing in [&[][..], &[1, 2]] {
+        let mut links = Links::new(|_| 10 * SECOND, owing);
+        let mut peers = [1, 2].map(|it| (it, Rig::serving(it, &[record(1)])));
+        assert!(links.run(&mut Rig::serving(ME, &[]), &mut peers, 60 * SECOND, has_the_value));
+        assert_eq!(links.asked.iter().all(|&it| it == links.asked[0]), !owing.is_empty());
+    }
+}
+
+/// The notaries are quick witnesses that have only the tag. The replicas are no witnesses, and are searched first.
+fn peers_to_search(holders: &[NodeId]) -> Vec<(NodeId, Rig)> {
+    let disk = |node| Vec::from_iter(holders.contains(&node).then(|| record(1)));
+    let mut peers = Vec::from([1, 2].map(|it| (it, Rig::recovering(it, &disk(it)))));
+    peers.extend([5, 6].map(|it| (it, Rig::serving(1, &[bare(KEY, 1)]))));
+    peers
+}
+
+#[test]
+fn a_search_leaves_a_slow_peer_for_a_quick_one() {
+    let searchers = [Rig::recovering(ME, &[]), Rig::serving(ME, &[bare(KEY, 1)])];
+    let has_found = searchers.map(|mut rig| {
+        let mut links = Links::new(|node| if node == 1 { 60 * SECOND } else { 0 }, &[]);
+        links.run(&mut rig, &mut peers_to_search(&[1, 2]), 2 * SECOND, has_the_value)
+    });
+    assert_eq!(has_found, [true, true]);
+}
+
+#[test]
+fn a_search_comes_back_to_a_slow_peer_that_alone_has_the_value() {
+    let mut links = Links::new(|node| if node < 5 { 20 * SECOND } else { 0 }, &[]);
+    let (mut rig, mut peers) = (Rig::serving(ME, &[bare(KEY, 1)]), peers_to_search(&[1]));
+    assert!(links.run(&mut rig, &mut peers, 120 * SECOND, has_the_value), "{:?}", links.asked);
+}
+
+#[test]
+fn a_recovery_does_not_end_before_it_has_searched_a_slow_peer() {
+    let mut links = Links::new(|node| if node < 5 { 20 * SECOND } else { 0 }, &[]);
+    let (mut rig, mut peers) = (Rig::recovering(ME, &[]), peers_to_search(&[1]));
+    assert!(links.run(&mut rig, &mut peers, 120 * SECOND, |rig| rig.replica.is_serving()));
+    assert!(has_the_value(&rig));
 }

@@ -11,6 +11,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use pawl_core::ShardId;
 use pawl_metrics::{Metrics, Page};
+use pawl_resp::Isolation;
 
 use self::overview::Overview;
 use crate::layout::is_newcomer;
@@ -42,7 +43,8 @@ pub(crate) fn serve(node: Arc<Node>, listener: std::net::TcpListener) -> anyhow:
 }
 
 /// A ready node has recovered all of its replicas and notaries, but for those that it is only
-/// filling for a move, and lacks no value that another member may have. It says no more of the others.
+/// filling for a move, and lacks no value that another member may have. It is not cut off, but it says no
+/// more of the others.
 fn why_not_ready(node: &Node) -> Option<String> {
     let layout = node.layout();
     let has_seat = |&shard: &ShardId| {
@@ -60,6 +62,8 @@ fn why_not_ready(node: &Node) -> Option<String> {
         Some("no serving peer has confirmed that this node holds nothing\n".into())
     } else if waiting > 0 {
         Some(format!("{waiting} of {} replicas and notaries are not serving\n", held.len()))
+    } else if node.reach.isolation() != Isolation::None {
+        Some("cut off from its peers\n".into())
     } else {
         let seeking = held.iter().filter(is_seeking).count();
         (seeking > 0)

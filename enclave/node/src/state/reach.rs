@@ -13,8 +13,9 @@ use crate::layout::Layout;
 pub(crate) struct Reach {
     /// For each node, whether it is silent or down.
     absent: Vec<AtomicBool>,
-    /// For each shard, whether this node cannot read it and is itself the one that is cut off.
+    /// For each shard, whether this node has lost too many of its members to read it.
     cut_off: Vec<AtomicBool>,
+    /// How many those are, if this node is of so little use that its clients should leave. Otherwise 0.
     cut_off_shards: AtomicUsize,
     advice: Mutex<Arc<Advice>>,
     /// Counts its changes.
@@ -72,23 +73,15 @@ impl Reach {
         }
     }
 
-    /// `is_near` picks the nodes that may be within reach even when this one is cut off.
-    pub fn publish(
-        &self,
-        absent: &[NodeId],
-        is_cut_off: bool,
-        is_near: impl Fn(NodeId) -> bool,
-        layout: &Layout,
-    ) {
+    pub fn publish_absent(&self, absent: &[NodeId], layout: &Layout) {
         let nodes = layout.manifest().node_ids().zip(&self.absent);
         nodes.for_each(|(node, it)| it.store(absent.contains(&node), Relaxed));
-        let mut shards = 0;
-        for (flag, membership) in self.cut_off.iter().zip(&layout.settings.memberships) {
-            let is_reached = |node| is_near(node) && !self.is_absent(node);
-            let is_lost = is_cut_off && !membership.can_read(is_reached);
-            flag.store(is_lost, Relaxed);
-            shards += usize::from(is_lost);
-        }
-        self.cut_off_shards.store(shards, Relaxed);
+    }
+
+    /// `shards` says of each whether this node is cut off from it.
+    pub fn publish_cut_off(&self, shards: &[bool], is_cut_off: bool) {
+        self.cut_off.iter().zip(shards).for_each(|(flag, &it)| flag.store(it, Relaxed));
+        let count = shards.iter().filter(|&&it| it && is_cut_off).count();
+        self.cut_off_shards.store(count, Relaxed);
     }
 }

@@ -41,8 +41,8 @@ pub(crate) struct StatusLoop {
     /// Of the manifest that `watched` was drawn from.
     watched_serial: u64,
     heartbeat: Heartbeat,
-    /// The absent peers and whether this node is cut off, as the other threads have been told.
-    published: Option<(Vec<NodeId>, bool)>,
+    /// The absent peers, the lost ones and whether this node is cut off, as the other threads have been told.
+    published: Option<(Vec<NodeId>, Vec<NodeId>, bool)>,
     /// The shards whose replica or notary here is not serving.
     rebuilding: Vec<ShardId>,
     /// Those whose replica or notary serves, and copies for a move.
@@ -126,7 +126,7 @@ impl StatusLoop {
     fn handle(&mut self, route: Route, frame: Frame) {
         match (route.from, frame) {
             (Identity::Node(from), Frame::Status(status)) => {
-                self.heartbeat.on_answer(from);
+                self.heartbeat.on_status(from);
                 self.node.view.write().record(from, status, self.exchange.links.now)
             }
             (Identity::Node(from), Frame::Pong) => self.heartbeat.on_answer(from),
@@ -227,17 +227,24 @@ impl StatusLoop {
     }
 
     fn publish_reach(&mut self) {
-        let (node, is_cut_off) = (&self.node, self.heartbeat.is_cut_off());
-        node.reach.publish_advice(self.heartbeat.advice());
-        let found = (Vec::from_iter(self.heartbeat.absent()), is_cut_off);
+        self.publish_losses();
+        self.node.reach.publish_advice(self.heartbeat.advice());
+    }
+
+    fn publish_losses(&mut self) {
+        let (node, layout, heartbeat) = (&self.node, &self.exchange.layout, &mut self.heartbeat);
+        let mut found =
+            (heartbeat.absent().collect(), heartbeat.lost().collect(), heartbeat.is_cut_off());
         if self.published.as_ref() == Some(&found) {
             return;
         }
-        let layout = &self.exchange.layout;
-        let (near, before) = (near_nodes(node, layout.manifest()), node.reach.isolation());
-        node.reach.publish(&found.0, is_cut_off, |peer| near.contains(&peer), layout);
+        let (before, shards) =
+            (node.reach.isolation(), heartbeat.judge_shards(&layout.settings.memberships));
+        found.2 = heartbeat.is_cut_off();
+        node.reach.publish_absent(&found.0, layout);
+        node.reach.publish_cut_off(&shards, found.2);
         self.published = Some(found);
-        if is_cut_off {
+        if shards.contains(&true) {
             node.mailboxes().for_each(|mailbox| mailbox.post(Mail::CutOff));
         }
         match (before, node.reach.isolation()) {
@@ -407,7 +414,7 @@ fn peers_to_watch(node: &Node, manifest: &Manifest) -> (Vec<NodeId>, Heartbeat) 
     (watched, heartbeat)
 }
 
-/// The nodes that may be cut off together with this one: its rack. But with fewer than three racks,
+/// The nodes that may be silenced together with this one: its rack. But with fewer than three racks,
 /// the loss of one other rack would look the same, so then it is this node alone.
 fn near_nodes(node: &Node, manifest: &Manifest) -> BTreeSet<NodeId> {
     let rack = |id: NodeId| &manifest.nodes[usize::from(id)].rack;

@@ -1,4 +1,4 @@
-//! A node that is cut off sends its clients elsewhere, and one whose peers have failed does not.
+//! A node that is cut off sends its clients elsewhere, and one that can still read does not.
 
 use std::net::TcpListener;
 use std::thread::sleep;
@@ -92,13 +92,32 @@ fn a_rack_that_is_cut_off_still_reads_the_shards_that_it_can() {
     assert_eq!(ask(client, &format!("GET {near}")), "nil");
 }
 
+/// To the node, this is the same as a cut that resets its connections.
 #[test]
-fn a_node_whose_peers_are_killed_is_not_cut_off() {
+fn a_node_whose_peers_are_killed_is_cut_off_only_once_it_cannot_read() {
     let cluster = launch();
-    cluster.kill(&[1, 2, 3, 4]);
+    cluster.kill(&[2, 3, 4]);
     sleep(LONG_ENOUGH);
-    assert_eq!(ask(&mut connect(&cluster, 0), "PING"), "PONG");
-    assert!(names(&cluster, 0, 0) && !names(&cluster, 0, 1));
+    heals(&mut connect(&cluster, 0), "GET key", "nil");
+    assert_eq!(http_get(&cluster, 0, "/readyz"), "ready\n");
+    assert!(names(&cluster, 0, 0) && !names(&cluster, 0, 2));
+
+    cluster.kill(&[1]);
+    assert_sends_clients_away(&cluster, 0);
+}
+
+#[test]
+fn two_racks_that_are_cut_off_together_send_their_clients_to_the_side_that_writes() {
+    let proxied = vec![End::Node(0), End::Node(1)];
+    let cluster = Cluster::launch(&Plan { proxied, write_quorum: Some(3), ..plan(&[]) }).unwrap();
+    let is_inside = |end| matches!(end, End::Node(0 | 1));
+    cluster.network().set(|from, to| is_inside(from) != is_inside(to), Link::Cut);
+    (0..2).for_each(|node| assert_sends_clients_away(&cluster, node));
+    heals(&mut connect(&cluster, 2), "SET key value", "OK");
+
+    cluster.network().heal();
+    eventually("node 0 to be ready", || http_get(&cluster, 0, "/readyz") == "ready\n");
+    heals(&mut connect(&cluster, 0), "GET key", "value");
 }
 
 #[test]
@@ -129,10 +148,12 @@ fn a_node_that_stalls_just_after_a_cut_still_notices_it() {
 fn a_node_that_is_cut_off_while_its_peers_are_down_notices_it() {
     let cluster = Cluster::launch(&Plan { proxied: vec![End::Node(0)], ..plan(&[]) }).unwrap();
     cluster.kill(&[1, 2, 3, 4]);
-    eventually("their loss", || (1..5).all(|peer| !names(&cluster, 0, peer)));
+    eventually("their loss", || {
+        http_get(&cluster, 0, "/metrics").contains("\npawl_unreachable_peers 4\n")
+    });
     cluster.network().isolate(End::Node(0));
     start(&cluster, &[1, 2, 3, 4]);
-    await_cut_off(&cluster, 0);
+    assert_sends_clients_away(&cluster, 0);
 }
 
 /// Otherwise a node that started before its peers has only itself in its map just after `init`.
@@ -150,6 +171,14 @@ fn a_peer_that_makes_itself_heard_is_dialled_without_waiting_for_the_next_survey
         dials += usize::from(port.accept().is_ok());
         (dials == 40).then_some(())
     });
+}
+
+fn assert_sends_clients_away(cluster: &Cluster, node: usize) {
+    await_cut_off(cluster, node);
+    let mut client = cluster.client(node).unwrap();
+    assert_says(&refusal(&mut client, &[b"PING"]), "LOADING");
+    assert!(client.receive().is_err());
+    assert_says(&http_get(cluster, node, "/readyz"), "cut off");
 }
 
 fn await_cut_off(cluster: &Cluster, node: usize) {

@@ -180,3 +180,4 @@ The README lists [those that are still open](../README.md#known-issues), and the
 - [A write that the library called refused was stored](bug-late-refusal-of-a-floor.md): still open, and seen only in the simulator.
 - [A catch-up or a search stayed with a slow peer](bug-search-stays-with-a-slow-peer.md).
 - [Four shards that were down left no room for the others](bug-dead-shards-fill-coordinator.md).
+- [In the simulator, a write that the library called refused was stored](bug-late-refusal-of-a-floor.md): the simulator sent a call by the wrong connection.

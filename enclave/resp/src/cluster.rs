@@ -60,7 +60,7 @@ fn primaries(server: &dyn Topology) -> Vec<Primary> {
     let pieces = server.node_count().div_ceil(shards);
     let nodes = 0..server.node_count() as NodeId;
     let live = Vec::from_iter(nodes.clone().map(|node| server.is_live(node)));
-    let rebuilding = Vec::from_iter(nodes.map(|node| server.is_rebuilding(node)));
+    let last_resort = Vec::from_iter(nodes.map(|node| server.is_last_resort(node)));
     let mut dealt = vec![Vec::new(); server.node_count()];
     for shard in (0..shards).map(|shard| shard as ShardId) {
         let slots = slots_of(shard, shards);
@@ -68,7 +68,7 @@ fn primaries(server: &dyn Topology) -> Vec<Primary> {
         for piece in (0..pieces).filter(|&piece| edge(piece) < edge(piece + 1)) {
             let replicas = server.membership(shard).replicas().iter().copied();
             let node = replicas.filter(|&node| live[usize::from(node)]).min_by_key(|&node| {
-                (rebuilding[usize::from(node)], dealt[usize::from(node)].len())
+                (last_resort[usize::from(node)], dealt[usize::from(node)].len())
             });
             let node = node.unwrap_or(server.this_node());
             dealt[usize::from(node)].push((edge(piece), edge(piece + 1) - 1));

@@ -86,8 +86,8 @@ pub trait Topology: Server {
     /// Whether clients should be sent to `node`.
     fn is_live(&self, node: NodeId) -> bool;
 
-    /// Whether `node` is busy recovering, and should be sent clients only for want of another.
-    fn is_rebuilding(&self, _node: NodeId) -> bool {
+    /// Whether `node` is busy recovering or is cut off, and should be sent clients only for want of another.
+    fn is_last_resort(&self, _node: NodeId) -> bool {
         false
     }
 

@@ -15,7 +15,6 @@ from trial import LOADED_PROXIES, scenario
 
 from .contract import fails
 from .moves import interrupt
-from .outages import greeting
 
 # The first stays with the old copies, the second goes with the clones, and the third reaches both sides.
 OLD_PROXY, NEW_PROXY, ROAMING_PROXY = LOADED_PROXIES
@@ -253,10 +252,11 @@ def outlive(trial, host, cloned, lagging, meanwhile=lambda: None, apart=True):
     meanwhile()
     if apart:
         hide(host, cloned, lagging)
-        before = peeks(host, cloned)
-        ask_old_side(trial, host, [*cloned, *lagging], ways=[OLD_PROXY])
-        trial.expect(peeks(host, cloned) >= before + SHARDS, "the old copies go on answering peeks")
-        trial.expect(all(greeting(trial, node) == "True" for node in [*cloned, *lagging]), "none has noticed its cut")
+        time.sleep(1)  # A node that refuses peeks after a cut does so by then, and does not count them.
+        before = peeks(host, cloned), peeks(host, lagging)
+        ask_old_side(trial, host, [*cloned, *lagging], ways=[OLD_PROXY], settle=0)
+        trial.expect(peeks(host, cloned) >= before[0] + SHARDS, "the old copies go on answering peeks")
+        trial.expect(peeks(host, lagging) >= before[1] + SHARDS, "so do the lagging members")
     hide(host, [*cloned, *lagging])
     ask_old_side(trial, host, [*cloned, *lagging])
     turn_off_old_copies(trial, host)
@@ -269,7 +269,7 @@ def hide(host, *groups, watched=()):
     host.group(rest, [OLD_PROXY, *watched], *([OLD_PROXY, ROAMING_PROXY, *group] for group in groups))
 
 
-def ask_old_side(trial, host, old, ways=None):
+def ask_old_side(trial, host, old, ways=None, settle=1):
     """Writes to every shard on the clones' side, and reads that back by `ways`: by default the old copies and their proxy.
 
     A control must get a stale answer by each way. In any other trial the old side must answer nothing.
@@ -278,7 +278,7 @@ def ask_old_side(trial, host, old, ways=None):
     ways, name = ways or [OLD_PROXY, *host.clones], f"t{now()}"
     fresh = (trial.key(f"{name}.{count}", "versioned") for count in itertools.count())
     keys = [next(key for key in fresh if shard_of(key, SHARDS) == shard) for shard in range(SHARDS)]
-    time.sleep(1)  # Nodes take about a second to notice a cut.
+    time.sleep(settle)  # Nodes take about a second to notice a cut.
     with ExitStack() as spans:
         spans.enter_context(trial.span("serves", new))
         for way in [OLD_PROXY, *old]:

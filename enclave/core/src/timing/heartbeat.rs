@@ -45,9 +45,14 @@ pub struct Heartbeat {
     is_roll_call_wanted: bool,
     /// Everyone outside has fallen silent at once, so they are lost without the usual wait.
     is_silenced: bool,
-    /// The peers that are not lost are too few to read most shards.
+    /// Without its absent peers, it cannot read half of the shards. Advice need not wait until they are lost.
+    is_outnumbered: bool,
     is_stranded: bool,
+    /// The beat since which it has seemed to be stranded.
+    worse_since: Option<Beats>,
     is_unready: bool,
+    /// What it said of itself at the last beat.
+    was_away: bool,
     pressure: Pressure,
     /// The most clients in this span of [`PATH_MEMORY`], and in the one before. Those that have just
     /// gone may be about to come back.
@@ -136,8 +141,11 @@ impl Heartbeat {
             next_roll_call: 0,
             is_roll_call_wanted: false,
             is_silenced: false,
+            is_outnumbered: false,
             is_stranded: false,
+            worse_since: None,
             is_unready: false,
+            was_away: false,
             pressure: Pressure::default(),
             most_clients: [0; 2],
             hot_shard: None,
@@ -164,7 +172,7 @@ impl Heartbeat {
             let said = peer.last_word(self.beats).condition;
             (peer.id, Condition { is_away: said.is_away || peer.is_absent(self.beats), ..said })
         };
-        let peers = self.peers.iter().filter(|_| !self.is_cut_off()).map(of_peer);
+        let peers = self.peers.iter().filter(|_| !self.seems_cut_off()).map(of_peer);
         let advice = Advice::from_iter(peers.chain([(self.me, self.condition())]));
         advice
             .with_hot_shards(self.hot_shards())
@@ -196,27 +204,52 @@ impl Heartbeat {
         self.peers.iter().filter(is_lost).map(|peer| peer.id)
     }
 
-    /// For each shard, whether this node is cut off from it. Call it when [`Self::lost`] has changed.
+    /// For each shard, whether this node is cut off from it. Call it when the absent or the lost have changed, and
+    /// now and then while any peer is lost. `hears` says whether one peer, by its own word, hears another node.
     ///
-    /// No node can tell a cut from the death of its peers, and it need not: it cannot serve such a shard
-    /// either way. And while it can read one, the members that it has lost are no write quorum.
-    pub fn judge_shards(&mut self, memberships: &[Membership]) -> Vec<bool> {
-        let lost = BTreeSet::from_iter(self.lost());
+    /// No node can tell a cut from the death of its peers, and it need not: it cannot serve a shard that it
+    /// cannot read either way. And while it can read one, the members that it has lost are no write quorum.
+    /// So only a peer that it still hears can do better, and that one can say so.
+    pub fn judge_shards(
+        &mut self,
+        memberships: &[Membership],
+        hears: impl Fn(NodeId, NodeId) -> bool,
+    ) -> Vec<bool> {
+        let (lost, absent) = (BTreeSet::from_iter(self.lost()), BTreeSet::from_iter(self.absent()));
         let watched = BTreeSet::from_iter(self.peers.iter().map(|it| it.id).chain([self.me]));
         let is_known = |it: &&Membership| it.members().iter().all(|node| watched.contains(node));
-        let (readable, unreadable): (Vec<_>, Vec<_>) = (memberships.iter().filter(is_known))
-            .partition(|it| it.can_read(|node| !lost.contains(&node)));
+        let known = Vec::from_iter(memberships.iter().filter(is_known));
         // A few shards that are down are no reason to leave a node that serves the rest.
-        self.is_stranded = unreadable.len() >= readable.len().max(1);
+        let is_usual = |is_so: &dyn Fn(&Membership) -> bool| {
+            2 * known.iter().filter(|it| is_so(it)).count() >= known.len().max(1)
+        };
+        self.is_outnumbered = is_usual(&|shard| !shard.can_read(|node| !absent.contains(&node)));
+        let is_heard = |node| !lost.contains(&node);
+        let is_unreadable = |shard: &Membership| !shard.can_read(is_heard);
+        let is_outdone = |shard: &Membership| {
+            let mut peers =
+                shard.members().iter().filter(|&it| *it != self.me && !absent.contains(it));
+            !shard.is_write_quorum(is_heard)
+                && peers.any(|&peer| shard.is_write_quorum(|node| hears(peer, node)))
+        };
+        // A peer's word may be from before a fault, and it may be the first to hear that one has ended.
+        let is_worse = is_usual(&|shard| is_unreadable(shard) || is_outdone(shard));
+        self.worse_since = self.worse_since.or(Some(self.beats)).filter(|_| is_worse);
+        self.is_stranded = is_usual(&is_unreadable)
+            || self.worse_since.is_some_and(|since| self.beats - since >= GONE);
         // In a large cluster, those that it does not watch are taken to be like those that it does.
-        let is_reached =
-            |node| !lost.contains(&node) && (watched.contains(&node) || !self.is_cut_off());
+        let is_hopeless = self.is_silenced || is_usual(&is_unreadable);
+        let is_reached = |node| is_heard(node) && (watched.contains(&node) || !is_hopeless);
         memberships.iter().map(|it| !it.can_read(is_reached)).collect()
     }
 
-    /// Whether clients would do better at another node, if there is any.
-    pub fn is_cut_off(&self) -> bool {
-        self.is_silenced || self.is_stranded
+    /// Whether, for half of the shards or more, it cannot read, or cannot write though a peer can.
+    pub fn is_stranded(&self) -> bool {
+        self.is_stranded
+    }
+
+    pub fn is_silenced(&self) -> bool {
+        self.is_silenced
     }
 
     /// The node has surveyed every peer, which shows a silence as well as a probe does.
@@ -303,7 +336,8 @@ impl Heartbeat {
         (self.is_unready, self.is_silenced) = (load.is_unready, self.judge_silenced());
         let Condition { pressure, is_away, .. } = self.condition();
         // A queue grows for as long as its news is on the way.
-        let has_news = pressure > before.pressure || is_away != before.is_away;
+        let has_news = pressure > before.pressure || is_away != self.was_away;
+        self.was_away = is_away;
         if now.is_multiple_of(PATH_MEMORY) {
             self.peers.iter_mut().for_each(|it| it.quickest = [Micros::MAX, it.quickest[0]]);
             self.most_clients = [0, self.most_clients[0]];
@@ -319,7 +353,7 @@ impl Heartbeat {
         }
         let calls_roll = is_roll_call && is_next_late;
         let mut beat = Beat { probe: self.probe(time, calls_roll), ..Beat::default() };
-        let is_unwell = self.is_unready || self.pressure.is_suspected();
+        let is_unwell = self.is_unready || self.is_stranded || self.pressure.is_suspected();
         for (index, peer) in self.peers.iter_mut().enumerate() {
             beat.newly_gone.extend((peer.owed(now) == GONE).then_some(peer.id));
             let has_turn =
@@ -340,8 +374,12 @@ impl Heartbeat {
         }
     }
 
+    fn seems_cut_off(&self) -> bool {
+        self.is_silenced || self.is_outnumbered || self.is_stranded
+    }
+
     fn condition(&self) -> Condition {
-        Condition { is_away: self.is_unready || self.is_cut_off(), ..self.pressure.condition() }
+        Condition { is_away: self.is_unready || self.seems_cut_off(), ..self.pressure.condition() }
     }
 
     fn probe(&self, sent_at: Micros, calls_roll: bool) -> Probe {
@@ -433,7 +471,7 @@ mod tests {
     }
 
     fn cut_off(nodes: &[Heartbeat]) -> Vec<usize> {
-        (0..nodes.len()).filter(|&node| nodes[node].is_cut_off()).collect()
+        (0..nodes.len()).filter(|&node| nodes[node].is_silenced()).collect()
     }
 
     #[test]
@@ -453,7 +491,7 @@ mod tests {
                 }
             }
             nodes[7].on_answer(0);
-            assert!(!nodes[7].is_cut_off());
+            assert!(!nodes[7].is_silenced());
         }
     }
 
@@ -470,7 +508,7 @@ mod tests {
     /// Whether node 0 is cut off from each shard, and whether its clients should leave.
     fn verdict(nodes: &mut [Heartbeat], shards: &[[NodeId; 5]]) -> (Vec<bool>, bool) {
         let shards = Vec::from_iter(shards.iter().map(|it| Membership::counted(it, 3).unwrap()));
-        (nodes[0].judge_shards(&shards), nodes[0].is_cut_off())
+        (nodes[0].judge_shards(&shards, |_, _| false), nodes[0].is_stranded())
     }
 
     #[test]
@@ -497,12 +535,40 @@ mod tests {
         }
     }
 
+    /// Otherwise a client would turn from one node of the rack to the next, each of which calls the rest away.
+    #[test]
+    fn a_rack_whose_links_are_reset_says_at_once_that_it_is_away_and_blames_nobody() {
+        let nodes = &mut cluster(20);
+        (5..20).for_each(|peer| nodes[0].on_link_failed(peer));
+        assert_eq!(verdict(nodes, &[[0, 1, 5, 10, 15]]), (vec![false], false));
+        assert_eq!(nodes[0].advice(), Advice::from_iter([(0, Condition::AWAY)]));
+    }
+
     #[test]
     fn a_node_that_can_read_most_shards_keeps_its_clients() {
         let (nodes, down, up) = (&mut cluster(20), [0, 5, 15, 16, 17], [0, 5, 10, 15, 16]);
         run(nodes, 100, |from, to| from < 15 && to < 15);
         assert_eq!(verdict(nodes, &[down, up, up]), (vec![true, false, false], false));
         assert_eq!(verdict(nodes, &[down, down, up]), (vec![true, true, false], true));
+    }
+
+    #[test]
+    fn a_node_that_cannot_write_is_cut_off_only_if_a_peer_goes_on_saying_that_it_can() {
+        let (nodes, shards) =
+            (&mut cluster(20), [Membership::counted(&[0, 5, 10, 15, 16], 4).unwrap()]);
+        let judge = |nodes: &mut [Heartbeat], beats, peers_hear_all: bool| {
+            nodes[0].on_survey();
+            run(nodes, beats, |from, to| from.min(to) > 0 || from.max(to) < 15);
+            assert_eq!(nodes[0].judge_shards(&shards, |_, it| it < 15 || peers_hear_all), [false]);
+            nodes[0].is_stranded()
+        };
+        let script =
+            [(100, true), (GONE - 1, true), (1, false), (100, false), (1, true), (GONE, true)];
+        let verdicts = script.map(|(beats, peers_hear_all)| judge(nodes, beats, peers_hear_all));
+        assert_eq!(verdicts, [false, false, false, false, false, true]);
+        judge(nodes, 100, true);
+        assert!(nodes[10].advice().of(0).is_away);
+        assert!(!judge(nodes, 1, false));
     }
 
     #[test]
@@ -528,10 +594,12 @@ mod tests {
                 node.on_survey();
                 coming.extend((1..20).map(|peer| (beat + round_trip, peer, true)));
             }
-            assert!(beat < 2 * A_WHILE || (node.absent().count(), node.is_cut_off()) == (0, false));
+            assert!(
+                beat < 2 * A_WHILE || (node.absent().count(), node.is_silenced()) == (0, false)
+            );
         }
         (0..2 * HALF_A_SECOND).for_each(|_| _ = node.beat(Load::default(), 0));
-        assert!(node.is_cut_off());
+        assert!(node.is_silenced());
     }
 
     #[test]
@@ -540,6 +608,6 @@ mod tests {
         run(nodes, 2 * HALF_A_SECOND, |_, _| false);
         assert_eq!(nodes[0].absent().count(), 0);
         run(nodes, HALF_A_SECOND, |_, _| false);
-        assert!(nodes[0].is_cut_off());
+        assert!(nodes[0].is_silenced());
     }
 }

@@ -154,11 +154,13 @@ impl pawl_resp::Replicas for Serving<'_> {
 
     fn peek(&mut self, shard: ShardId, key: &[u8], wants_value: bool) -> Option<Peeked> {
         self.requests.taken_on += 1;
-        self.requests.meter().peeks.add(1);
-        // Its copy is falling behind, and so may be its list of users.
-        if self.requests.node.reach.is_cut_off_from(shard) {
+        // Its copy is falling behind, and so may be its list of users. After any other loss of its
+        // peers, a client that still reaches a read quorum may have no other way to read.
+        let reach = &self.requests.node.reach;
+        if reach.is_cut_off_from(shard) && reach.is_silenced() {
             return None;
         }
+        self.requests.meter().peeks.add(1);
         let now = self.exchange.links.now;
         if self.has_users() && self.requests.node.logins.claim_renewal(now) {
             let ticket = self.requests.begin(None, now);
@@ -290,8 +292,9 @@ impl pawl_resp::Topology for Serving<'_> {
         node == *id || (!reach.is_absent(node) && view.read().takes_clients(node))
     }
 
-    fn is_rebuilding(&self, node: NodeId) -> bool {
-        self.requests.node.view.read().is_rebuilding(node, &self.exchange.layout.settings)
+    fn is_last_resort(&self, node: NodeId) -> bool {
+        self.exchange.links.advice.of(node).is_away
+            || self.requests.node.view.read().is_rebuilding(node, &self.exchange.layout.settings)
     }
 
     fn client_address(&self, node: NodeId) -> (String, u16) {

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed};
 
 use parking_lot::Mutex;
-use pawl_core::{Advice, NodeId, ShardId};
+use pawl_core::{Advice, Heartbeat, NodeId, ShardId};
 use pawl_resp::Isolation;
 
 use crate::layout::Layout;
@@ -15,8 +15,11 @@ pub(crate) struct Reach {
     absent: Vec<AtomicBool>,
     /// For each shard, whether this node has lost too many of its members to read it.
     cut_off: Vec<AtomicBool>,
-    /// How many those are, if this node is of so little use that its clients should leave. Otherwise 0.
     cut_off_shards: AtomicUsize,
+    /// See [`Heartbeat::is_stranded`].
+    is_stranded: AtomicBool,
+    /// Everyone outside its rack has fallen silent at once, so they are likely to be writing without it.
+    is_silenced: AtomicBool,
     advice: Mutex<Arc<Advice>>,
     /// Counts its changes.
     advice_serial: AtomicU64,
@@ -33,6 +36,8 @@ impl Reach {
             absent: flags(nodes),
             cut_off: flags(shards),
             cut_off_shards: AtomicUsize::new(0),
+            is_stranded: AtomicBool::new(false),
+            is_silenced: AtomicBool::new(false),
             advice: Mutex::default(),
             advice_serial: AtomicU64::new(0),
             hot_shards: Mutex::default(),
@@ -65,23 +70,27 @@ impl Reach {
         self.cut_off[usize::from(shard)].load(Relaxed)
     }
 
+    pub fn is_silenced(&self) -> bool {
+        self.is_silenced.load(Relaxed)
+    }
+
     pub fn isolation(&self) -> Isolation {
         match self.cut_off_shards.load(Relaxed) {
-            0 => Isolation::None,
-            shards if shards < self.cut_off.len() => Isolation::Partial,
-            _ => Isolation::Total,
+            shards if shards == self.cut_off.len() => Isolation::Total,
+            1.. if self.is_silenced() => Isolation::Partial,
+            _ if self.is_stranded.load(Relaxed) => Isolation::Partial,
+            _ => Isolation::None,
         }
     }
 
-    pub fn publish_absent(&self, absent: &[NodeId], layout: &Layout) {
+    /// `cut_off` is what the heartbeat has just found of each shard.
+    pub fn publish(&self, heartbeat: &Heartbeat, cut_off: &[bool], layout: &Layout) {
+        let absent = Vec::from_iter(heartbeat.absent());
         let nodes = layout.manifest().node_ids().zip(&self.absent);
         nodes.for_each(|(node, it)| it.store(absent.contains(&node), Relaxed));
-    }
-
-    /// `shards` says of each whether this node is cut off from it.
-    pub fn publish_cut_off(&self, shards: &[bool], is_cut_off: bool) {
-        self.cut_off.iter().zip(shards).for_each(|(flag, &it)| flag.store(it, Relaxed));
-        let count = shards.iter().filter(|&&it| it && is_cut_off).count();
-        self.cut_off_shards.store(count, Relaxed);
+        self.cut_off.iter().zip(cut_off).for_each(|(flag, &it)| flag.store(it, Relaxed));
+        self.is_silenced.store(heartbeat.is_silenced(), Relaxed);
+        self.is_stranded.store(heartbeat.is_stranded(), Relaxed);
+        self.cut_off_shards.store(cut_off.iter().filter(|&&it| it).count(), Relaxed);
     }
 }

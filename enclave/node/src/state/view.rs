@@ -69,6 +69,12 @@ impl View {
         statuses().any(serves) && statuses().all(|it| it.manifest_serial <= serial)
     }
 
+    /// Format 8 does not say.
+    pub fn says_it_hears(&self, peer: NodeId, other: NodeId) -> bool {
+        let says = |it: &Status| it.format >= 9 && !it.absent_peers.contains(&other);
+        self.status(peer).is_some_and(says)
+    }
+
     pub fn takes_clients(&self, node: NodeId) -> bool {
         match self.heard(node) {
             Heard::Nothing => true,

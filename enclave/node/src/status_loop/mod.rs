@@ -41,7 +41,7 @@ pub(crate) struct StatusLoop {
     /// Of the manifest that `watched` was drawn from.
     watched_serial: u64,
     heartbeat: Heartbeat,
-    /// The absent peers, the lost ones and whether this node is cut off, as the other threads have been told.
+    /// The absent peers, the lost ones and whether this node is silenced, as the other threads have been told.
     published: Option<(Vec<NodeId>, Vec<NodeId>, bool)>,
     /// The shards whose replica or notary here is not serving.
     rebuilding: Vec<ShardId>,
@@ -233,16 +233,16 @@ impl StatusLoop {
 
     fn publish_losses(&mut self) {
         let (node, layout, heartbeat) = (&self.node, &self.exchange.layout, &mut self.heartbeat);
-        let mut found =
-            (heartbeat.absent().collect(), heartbeat.lost().collect(), heartbeat.is_cut_off());
+        let found =
+            (heartbeat.absent().collect(), heartbeat.lost().collect(), heartbeat.is_silenced());
         if self.published.as_ref() == Some(&found) {
             return;
         }
-        let (before, shards) =
-            (node.reach.isolation(), heartbeat.judge_shards(&layout.settings.memberships));
-        found.2 = heartbeat.is_cut_off();
-        node.reach.publish_absent(&found.0, layout);
-        node.reach.publish_cut_off(&shards, found.2);
+        let (before, view) = (node.reach.isolation(), node.view.read());
+        let hears = |peer, other| view.says_it_hears(peer, other);
+        let shards = heartbeat.judge_shards(&layout.settings.memberships, hears);
+        drop(view);
+        node.reach.publish(heartbeat, &shards, layout);
         self.published = Some(found);
         if shards.contains(&true) {
             node.mailboxes().for_each(|mailbox| mailbox.post(Mail::CutOff));
@@ -281,6 +281,8 @@ impl StatusLoop {
             links.send_frame(peer, Frame::Survey);
         }
         self.heartbeat.on_survey();
+        // What the other peers say of the lost ones may have changed.
+        self.published.take_if(|(_, lost, _)| !lost.is_empty());
         self.review();
         self.danger_log.log_changes(&self.node, self.ticked_at);
         if self.ticked_at >= self.swept_at + SWEEP_INTERVAL {

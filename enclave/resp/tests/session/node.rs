@@ -262,7 +262,7 @@ impl Topology for Node {
         !self.dead.contains(&node)
     }
 
-    fn is_rebuilding(&self, node: NodeId) -> bool {
+    fn is_last_resort(&self, node: NodeId) -> bool {
         self.rebuilding.contains(&node)
     }
 

@@ -121,6 +121,20 @@ fn two_racks_that_are_cut_off_together_send_their_clients_to_the_side_that_write
 }
 
 #[test]
+fn a_node_that_cannot_write_though_its_peers_can_is_not_ready_and_leaves_their_maps() {
+    let cluster = Cluster::launch(&Plan { proxied: vec![End::Node(0)], ..plan(&[]) }).unwrap();
+    let is_cut = |from, to| matches!((from, to), (End::Node(0), End::Node(3 | 4)));
+    cluster.network().set(|from, to| is_cut(from, to) || is_cut(to, from), Link::Cut);
+    eventually("node 0 to be unready", || http_get(&cluster, 0, "/readyz").contains("cut off"));
+    eventually("node 0 to leave the map", || !names(&cluster, 1, 0));
+    heals(&mut connect(&cluster, 1), "SET key value", "OK");
+    heals(&mut connect(&cluster, 0), "GET key", "value");
+
+    cluster.network().heal();
+    eventually("node 0 to be in the map again", || names(&cluster, 1, 0));
+}
+
+#[test]
 fn a_node_that_was_paused_does_not_blame_the_network() {
     let cluster = launch();
     for paused in [&[0][..], &ALL] {

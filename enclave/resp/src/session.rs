@@ -117,6 +117,7 @@ impl Session {
     /// Takes all of `bytes`. Memory is bounded if new ones come only while [`Self::wants_input`].
     pub fn receive(&mut self, bytes: &[u8], server: &mut impl Server, out: &mut Vec<u8>) {
         if self.leftover.is_empty() {
+            self.connection.is_in_a_pipeline &= !self.is_idle();
             let used = self.run(bytes, server, out);
             self.leftover.extend_from_slice(&bytes[used..]);
         } else {
@@ -139,16 +140,16 @@ impl Session {
         if let Some(direct) = &mut self.direct {
             return direct.on_outcome(ticket, outcome, &self.connection.login, server, out);
         }
+        let outcome = self.pipeline.check_for_halt(ticket, outcome, self.connected_at, server);
+        let Some(outcome) = outcome else { return };
         let (replies, login) = (&mut self.connection.replies(out), &self.connection.login);
         let mut answered = false;
         self.pipeline.finish(ticket, outcome, |running, steps| {
             answered = true;
-            let kind =
-                if let Running::Keyed(command) = running { Some(command.into()) } else { None };
+            let is_keyed = matches!(running, Running::Keyed(_));
             let result = match running {
                 Running::Keyed(command) if command.writes() => {
                     keyed::answer(command, steps, replies).map_err(|refusal| match refusal {
-                        // The write itself may have brought the news.
                         Refusal::NoQuorum(shard)
                             if server.binding(shard, self.connected_at) == Binding::Outdated =>
                         {
@@ -181,7 +182,7 @@ impl Session {
             };
             let is_open = result.as_ref().is_err_and(Refusal::is_open);
             result.unwrap_or_else(|refusal| replies.error(refusal));
-            kind.filter(|_| is_open)
+            is_keyed && is_open
         });
         if answered && self.awaiting == Awaiting::Pipeline {
             self.resume(server, out);
@@ -256,7 +257,7 @@ impl Session {
             Arrival {
                 bytes: self.place + (unused + in_socket + undecrypted) as u64,
                 is_midstream: is_cut_short || in_socket >= LONG_BYTES,
-                may_be_shared: !self.connection.has_one_caller,
+                may_be_shared: !self.connection.library.has_one_caller(),
             }
         };
         let until = self.pipeline.withhold_until(arrival, now);
@@ -369,10 +370,14 @@ impl Session {
             Err(_) => MAX_ANONYMOUS_REQUEST_BYTES,
         };
         let Some((request, length)) = request::parse(input, limit)? else {
+            self.connection.is_in_a_pipeline |= !is_first;
             let must_wait = input.len() > LONG_BYTES && !self.pipeline.is_empty();
             return Ok(Err(if must_wait { Awaiting::Pipeline } else { Awaiting::Input }));
         };
         let is_alone = is_first && length == input.len();
+        // A command that is taken up again after its reads has been judged already.
+        let is_judged = self.rights.is_some() && length == input.len();
+        self.connection.is_in_a_pipeline |= !(is_alone || is_judged);
         let (result, remainder) = match request {
             Request::Array(words) => (self.start(&words, is_alone, server, out), None),
             Request::Inline(words) => {
@@ -482,11 +487,11 @@ impl Session {
                 Refusal::BehindRefusal | Refusal::BehindHalt | Refusal::OutOfOrder
             );
             if self.pipeline.is_empty() {
-                self.pipeline.bar(keys, verb.into(), was_barred);
+                self.pipeline.bar(keys, was_barred);
                 return Err(refusal.into());
             }
             self.pipeline.start(Running::PutOff(refusal), iter::empty(), server);
-            self.pipeline.bar(keys, verb.into(), was_barred);
+            self.pipeline.bar(keys, was_barred);
             return Ok(());
         } else if !self.pipeline.admits(keys) {
             return Err(NotRun::Yet);
@@ -494,16 +499,16 @@ impl Session {
         let (login, shards) = (&self.connection.login, server.shard_count());
         let mut operations: SmallVec<[_; 1]> =
             keyed::operations(verb, arguments, login, shards)?.collect();
-        for (shard, operation) in &mut operations {
+        for (index, (shard, operation)) in operations.iter_mut().enumerate() {
             let Operation::Write { last_epoch, .. } = operation else { break };
             match server.binding(*shard, self.connected_at) {
                 Binding::Free => {}
                 Binding::To(epoch) => *last_epoch = Some(epoch),
                 Binding::Outdated => {
-                    self.await_empty_pipeline()?;
-                    self.turned_away = Some(TurnedAway::Outdated);
-                    self.pipeline.bar(keys, verb.into(), false);
-                    return Err(Refusal::Outdated.into());
+                    // A command gets the refusal of its first step.
+                    operations.swap(0, index);
+                    self.pipeline.start_halt_checks(Running::Keyed(verb), &operations, server);
+                    return Ok(());
                 }
             }
         }
@@ -525,7 +530,7 @@ impl Session {
         keys: &[&[u8]],
         server: &mut impl Server,
     ) -> Option<Refusal> {
-        let bar = self.pipeline.bar_to(keys, verb.into(), self.connection.scatters);
+        let bar = self.pipeline.bar_to(keys, !verb.writes());
         if matches!(bar, Some(Refusal::OutOfOrder)) {
             bar
         } else if let Some(cause) = server.refuse_as_unconnected() {
@@ -557,9 +562,8 @@ impl Session {
         self.await_empty_pipeline()?;
         self.turned_away.get_or_insert(TurnedAway::CutOff);
         if let (Verb::Keyed(verb), Ok(())) = (command.verb, command.check_arity(arguments)) {
-            let bar =
-                self.pipeline.bar_to(verb.keys(arguments), verb.into(), self.connection.scatters);
-            self.pipeline.bar(verb.keys(arguments), verb.into(), false);
+            let bar = self.pipeline.bar_to(verb.keys(arguments), !verb.writes());
+            self.pipeline.bar(verb.keys(arguments), false);
             if let Some(refusal @ Refusal::OutOfOrder) = bar {
                 return Err(refusal.into());
             }

@@ -89,6 +89,8 @@ pub enum Obstacle {
     Resetting,
     #[error("its disks have writes of a later epoch than any that the stop recorded")]
     WrittenSinceStop,
+    #[error("the disks that seem to match the planned stop are on nodes that cannot prove it")]
+    UnprovenDisk,
 }
 
 #[derive(Clone, Debug, Hash)]
@@ -169,8 +171,8 @@ impl Procedure {
     /// `reports` has one entry for each of the shard's members that can be reached. A salvage
     /// keeps what the members of its first step hold, so show those to the operator.
     ///
-    /// Of the obstacles, `NoWriteQuorum`, `LostRegisters` and `NoMatchingDisk` may pass as more
-    /// nodes come up.
+    /// Of the obstacles, `NoWriteQuorum`, `LostRegisters`, `NoMatchingDisk` and `UnprovenDisk` may pass
+    /// as more nodes come up.
     pub fn step(&mut self, ledger: &mut Ledger, reports: Reports) -> Step {
         if reports.iter().any(|(_, report)| ledger.is_behind(report)) {
             let is_init = self.goal == Goal::Init;
@@ -192,7 +194,8 @@ impl Procedure {
     }
 
     /// A member that is reading its disk may never finish, so it is waited for only if it is needed. A
-    /// salvage needs every disk that its assumption is about, and the true ones may be the slowest.
+    /// salvage wants every disk, and the true ones may be the slowest. It does without one that has
+    /// stopped answering, as it does without a node that has.
     fn begin_once_loaded(
         &mut self,
         ledger: &mut Ledger,
@@ -200,16 +203,21 @@ impl Procedure {
     ) -> Result<Step, Obstacle> {
         let (mut loading, loaded): (Vec<(NodeId, Report)>, Vec<_>) =
             reports.iter().partition(|(_, report)| report.standing == Standing::Loading);
-        let needs_disks = matches!(self.goal, Goal::Init | Goal::Salvage) && !self.spent;
-        if needs_disks && loading.iter().any(|(node, _)| self.membership.replicas().contains(node))
-        {
+        let is_awaited = |node| match self.goal {
+            Goal::Init => true,
+            Goal::Salvage => !self.failing.contains(node),
+            Goal::Stop | Goal::Resume | Goal::Reset | Goal::Readmit => false,
+        };
+        let replicas = self.membership.replicas();
+        if !self.spent && loading.iter().any(|it| replicas.contains(&it.0) && is_awaited(&it.0)) {
             return Ok(Step::Send(Vec::new()));
         }
         loading.retain(|(node, _)| !self.failing.contains(node));
         let step = self.begin(ledger, &loaded);
         let serving = serving_peers(reports).1;
         let may_help = |obstacle| match obstacle {
-            Obstacle::NoWriteQuorum | Obstacle::FailingDisks | Obstacle::NoMatchingDisk => true,
+            Obstacle::NoWriteQuorum | Obstacle::FailingDisks => true,
+            Obstacle::NoMatchingDisk | Obstacle::UnprovenDisk => true,
             Obstacle::NotRemembered | Obstacle::LostRegisters | Obstacle::NotAdmitted => {
                 self.membership.is_read_quorum(|node| serving.contains(&node))
             }
@@ -227,8 +235,7 @@ impl Procedure {
         let (epoch, serving) = serving_peers(reports);
         let needs_fence = self.goal == Goal::Stop || (self.goal == Goal::Reset && !self.spent);
         // The ledger knows that this epoch has ended, so the reports are late.
-        let is_outdated =
-            epoch < ledger.last_epoch() || ledger.stopped.is_some() || ledger.is_resetting();
+        let is_outdated = ledger.has_ended(epoch);
         let latest = latest_lives(reports);
         let is_open =
             self.membership.is_write_quorum(|node| latest.contains(&node)) && !is_outdated;
@@ -275,7 +282,8 @@ impl Procedure {
         };
         match self.sources(ledger, reports) {
             // The fence will undo a salvage's lifts, and a disk may match after that.
-            Err(Obstacle::NoMatchingDisk) if !ledger.unvouched.is_empty() => {}
+            Err(Obstacle::NoMatchingDisk | Obstacle::UnprovenDisk)
+                if !ledger.unvouched.is_empty() => {}
             // The replicas that a stop needs are on their way back.
             Err(_)
                 if are_comparing_rolls(reports)
@@ -379,7 +387,7 @@ impl Procedure {
         let fingerprints = members.iter().map(|(_, report)| report.fingerprint);
         // Release 0.2 gives none, and what is copied from it is checked only by its digests.
         let recorded = expected.and(ledger.fingerprint_at_stop);
-        let given = Vec::from_iter(fingerprints.clone().filter(|&it| it != 0).chain(recorded));
+        let given = Vec::from_iter(fingerprints.filter(|&it| it != 0).chain(recorded));
         if given.iter().any(|&it| it != given[0]) {
             return Err(Obstacle::Interrupted);
         }
@@ -388,7 +396,13 @@ impl Procedure {
             ledger.lost_at_stop = replicas.map(|(_, report)| report.lost).min();
             ledger.epoch_at_stop = members.iter().map(|(_, report)| report.highest_epoch).max();
             ledger.stopped = Some(digest);
-            ledger.fingerprint_at_stop = fingerprints.min().filter(|&it| it != 0);
+            // Fewer may all have missed a write, and copied it from release 0.2 by its digests.
+            let has_given = |node| {
+                self.membership.is_replica(node)
+                    && members.iter().any(|it| it.0 == node && it.1.fingerprint != 0)
+            };
+            ledger.fingerprint_at_stop =
+                given.first().copied().filter(|_| self.membership.is_read_quorum(has_given));
             return Ok(Step::Done);
         }
         if self.goal == Goal::Reset && !std::mem::replace(&mut self.has_ended_epoch, true) {
@@ -457,7 +471,13 @@ impl Procedure {
                 // If each lacks some values, they may not be the same ones.
                 let whole = among(&matching, &|report| report.lost == 0);
                 let sources = whole.first().map_or(matching, |&node| vec![node]);
-                (!sources.is_empty()).then_some(sources).ok_or(Obstacle::NoMatchingDisk)
+                if !sources.is_empty() {
+                    Ok(sources)
+                } else if among(replicas, &|report| ledger.may_match_stop(report)).is_empty() {
+                    Err(Obstacle::NoMatchingDisk)
+                } else {
+                    Err(Obstacle::UnprovenDisk)
+                }
             }
             // A read quorum that has never forgotten holds every complete write.
             (Goal::Stop | Goal::Resume | Goal::Reset | Goal::Readmit, _) => {

@@ -193,3 +193,6 @@ The README lists [those that are still open](../README.md#known-issues), and the
 - [A node acknowledged a record that its next start would drop](bug-acknowledged-from-doubtful-log.md).
 - [Three leads about disks and epochs that were ruled out](leads-ruled-out-for-disks-and-epochs.md).
 - [A read overtook a refused write while redis-py or ioredis waited to send it again](bug-resent-refusal-is-overtaken.md).
+- [A rack whose links were reset failed rotations through the proxy](bug-reset-rack-fails-rotations.md).
+- [A long round trip was taken for a silence](bug-distance-taken-for-silence.md).
+- [A sudden flood of seven times the load outlasts its cause](bug-flood-outlasts-its-load.md): still open, and seen only in the simulator.

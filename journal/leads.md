@@ -5,7 +5,6 @@ The README lists [the bugs that are known](../README.md#known-issues). These are
 ## Seen, and not repeated
 
 - On a starved machine, healing took 13 to 24 s, three restarts with 16,384 shards took 50 s, and new proxies in a crowd got `TRYAGAIN` with one node paused.
-- With 60 to 400 ms added to a round trip, writes ended `UNCERTAIN`, and nodes took themselves for cut off.
 - One reader's 23,000 listings stalled a node for 4 s.
 - A proxy did not serve for two minutes, 1,711 library requests failed on 10 nodes, and a slot map was incomplete in 1 of 160 starts. These were before the fixes of the client's links.
 - In a trial of notaries that keep every value, at the full size and with every value at 4 KB, 58 reads went unsent while an undeclared rack was off. That was not traced.

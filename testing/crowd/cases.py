@@ -8,6 +8,7 @@ from typing import Callable
 import deploys
 import logins
 import outages
+import size
 import targets
 from trial import under_load
 
@@ -18,9 +19,9 @@ class Case:
     description: str
     target: Callable
     # A second, for each node. With None they are only counted.
-    packets: int | None = 6000
+    packets: int | None = size.packets(6000)
     # How many the load's connections are spread over.
-    proxies: int = 1000
+    proxies: int = size.PROXIES
     # Changes to the usual load, for the whole case. See testing/workloads/customer.toml.
     load: dict = field(default_factory=dict)
     # Changes to it for the main phase. If there are several, they take turns of `turn_s`.
@@ -54,7 +55,8 @@ def writes_only(name, rate, target):
 
 def outage(name, description, event):
     least_s = outages.OUTAGE_S + outages.RETURN_S
-    return Case(name, description, targets.outage, packets=8000, least_s=least_s, event=event)
+    packets = size.packets(8000)
+    return Case(name, description, targets.outage, packets=packets, least_s=least_s, event=event)
 
 
 def deploy(name, description, target, during_moves):
@@ -129,7 +131,7 @@ _ALL = [
     outage(
         "node-slow",
         "One node has a quarter of its packets, until 15 s before the end",
-        partial(outages.slow, packets=8000),
+        partial(outages.slow, packets=size.packets(8000)),
     ),
     deploy(
         "deploy",

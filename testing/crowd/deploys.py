@@ -3,10 +3,11 @@
 import contextlib
 from statistics import median
 
+import size
 from meter import sleep_until
 from servers import TIED
 
-FIFTH = range(200)
+FIFTH = range(size.PROXIES // 5)
 # A rebalance begins this long before the restarts.
 HEAD_START_S = 2
 

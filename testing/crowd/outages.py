@@ -7,9 +7,10 @@ import shutil
 import signal
 import time
 
+import size
 from meter import sleep_until
 
-ZONE = range(0, 20, 3)
+ZONE = range(0, size.NODES, 3)
 OUTAGE_S = 10
 # What is left of the main phase, at least, to watch the return in.
 RETURN_S = 15

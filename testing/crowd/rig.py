@@ -10,6 +10,7 @@ import time
 import tomllib
 from pathlib import Path
 
+import size
 from launcher import joined, spawn
 from servers import PATIENCE_S, TIED, Nodes, Proxies
 
@@ -79,7 +80,7 @@ class Rig:
     @contextlib.contextmanager
     def load(self, changes, seconds, *flags):
         """Sends the usual load with these changes. The block begins as the warm-up ends."""
-        way = ["--proxies", joined(self.proxies.addresses()), "--threads", 8]
+        way = ["--proxies", joined(self.proxies.addresses()), "--threads", size.LOAD_THREADS]
         span = ["--warmup", WARMUP_S, "--duration", seconds]
         with self._bench(changes, *way, *span, *flags) as load:
             said = load.stderr.readline()
@@ -107,7 +108,7 @@ class Rig:
     @contextlib.contextmanager
     def _bench(self, changes, *flags):
         workload = self.folder / "workload.toml"
-        settings = (USUAL_LOAD | changes).items()
+        settings = size.load(USUAL_LOAD | changes).items()
         workload.write_text("".join(f"{name} = {_toml(value)}\n" for name, value in settings))
         self.histories.append(self.folder / f"{len(self.histories)}.history")
         command = [

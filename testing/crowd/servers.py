@@ -7,6 +7,7 @@ import time
 import urllib.request
 from concurrent.futures import ThreadPoolExecutor
 
+import size
 from launcher import PawlNodes, Servers, joined, spawn
 from network import gid
 
@@ -22,11 +23,12 @@ def zone(node):
 
 class Nodes(PawlNodes):
     def __init__(self, folder, binary):
-        super().__init__(folder, base_port=7000, count=20)
+        super().__init__(folder, base_port=7000, count=size.NODES)
         self.binary = binary
 
     def form(self):
-        self.plan("--shards", 200, "--notaries", 3, "--racks", joined(map(zone, self.nodes)))
+        shards = 10 * size.NODES
+        self.plan("--shards", shards, "--notaries", 3, "--racks", joined(map(zone, self.nodes)))
         super().form()
 
     def command(self, node):

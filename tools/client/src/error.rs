@@ -18,7 +18,7 @@ pub enum Error {
          version if it has one"
     )]
     Lost,
-    #[error("the register's nodes are at their memory quota")]
+    #[error("too many of the register's nodes that answer are at their memory quota")]
     OutOfMemory,
     #[error("this user may not do that, or its password no longer works")]
     Forbidden,

@@ -173,13 +173,8 @@ The README lists [those that are still open](../README.md#known-issues), and the
 - [A move still dropped a member whose bad disk had a backlog](bug-backlog-dropped-by-move.md).
 - [A listing waited for replicas that had refused it](bug-listing-waits-for-refusers.md).
 - [The rewrite after an unread segment jams a disk that has little room](bug-rewrite-jams-tight-disk.md).
-- [A node could miss that it was cut off, and keep its clients](bug-cut-off-node-keeps-clients.md).
+- [A node can miss that it is cut off, and keep its clients](bug-cut-off-node-keeps-clients.md): still open.
 - [`pawl status` exits with 0 when no write quorum has room](bug-status-passes-without-room.md): still open.
-- [Clients still trust a retired node's certificate](bug-retired-certificate-trusted.md): still open.
-- [In a halt, a connection that is older than a reset is told to try again](bug-old-connection-in-a-halt.md): still open.
-- [A write that the library called refused was stored](bug-late-refusal-of-a-floor.md): still open, and seen only in the simulator.
-- [A catch-up or a search stayed with a slow peer](bug-search-stays-with-a-slow-peer.md).
-- [Four shards that were down left no room for the others](bug-dead-shards-fill-coordinator.md).
 - [Clients still trusted a retired node's certificate](bug-retired-certificate-trusted.md): nothing revoked one. It is open for stock clients and certificates of 0.2.0.
 - [In a halt, a connection that was older than a reset was told to try again](bug-old-connection-in-a-halt.md).
 - [In the simulator, a write that the library called refused was stored](bug-late-refusal-of-a-floor.md): the simulator sent a call by the wrong connection.
@@ -193,8 +188,10 @@ The README lists [those that are still open](../README.md#known-issues), and the
 - [A node acknowledged a record that its next start would drop](bug-acknowledged-from-doubtful-log.md).
 - [Three leads about disks and epochs that were ruled out](leads-ruled-out-for-disks-and-epochs.md).
 - [A read overtook a refused write while redis-py or ioredis waited to send it again](bug-resent-refusal-is-overtaken.md).
+- [`PAWL.SCAN` failed on a large shard, and many scans stalled a node](bug-scan-of-a-large-shard.md).
+- [Strangers could keep members out of the peer port](bug-flood-keeps-links-out.md): both competed for the same places.
+- [A catch-up or a search stayed with a slow peer](bug-search-stays-with-a-slow-peer.md).
+- [Four shards that were down left no room for the others](bug-dead-shards-fill-coordinator.md).
 - [A rack whose links were reset failed rotations through the proxy](bug-reset-rack-fails-rotations.md).
 - [A long round trip was taken for a silence](bug-distance-taken-for-silence.md).
 - [A sudden flood of seven times the load outlasts its cause](bug-flood-outlasts-its-load.md): still open, and seen only in the simulator.
-- [`PAWL.SCAN` failed on a large shard, and many scans stalled a node](bug-scan-of-a-large-shard.md).
-- [Strangers could keep members out of the peer port](bug-flood-keeps-links-out.md): both competed for the same places.

@@ -201,3 +201,8 @@ The README lists [those that are still open](../README.md#known-issues), and the
 - [`PAWL.SCAN` failed on a large shard, and many scans stalled a node](bug-scan-of-a-large-shard.md).
 - [Strangers could keep members out of the peer port](bug-flood-keeps-links-out.md): both competed for the same places.
 - [A proxy's DEL of several keys could outlast its client's timeout](bug-slow-delete-outlasts-timeout.md).
+- [A catch-up or a search stayed with a slow peer](bug-search-stays-with-a-slow-peer.md).
+- [Four shards that were down left no room for the others](bug-dead-shards-fill-coordinator.md).
+- [A rack whose links were reset failed rotations through the proxy](bug-reset-rack-fails-rotations.md).
+- [A long round trip was taken for a silence](bug-distance-taken-for-silence.md).
+- [A sudden flood of seven times the load outlasts its cause](bug-flood-outlasts-its-load.md): still open, and seen only in the simulator.

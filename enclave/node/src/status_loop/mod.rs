@@ -45,8 +45,8 @@ pub(crate) struct StatusLoop {
     /// Of the manifest that `watched` was drawn from.
     watched_serial: u64,
     heartbeat: Heartbeat,
-    /// The absent peers and whether this node is cut off, as the other threads have been told.
-    published: Option<(Vec<NodeId>, bool)>,
+    /// The absent peers, the lost ones and whether this node is silenced, as the other threads have been told.
+    published: Option<(Vec<NodeId>, Vec<NodeId>, bool)>,
     /// The shards whose replica or notary here is not serving.
     rebuilding: Vec<ShardId>,
     /// Those whose replica or notary serves, and copies for a move.
@@ -140,7 +140,7 @@ impl StatusLoop {
                 self.node.view.write().record_epochs(&status, self.exchange.links.now)
             }
             (Identity::Node(from), Frame::Status(status)) => {
-                self.heartbeat.on_answer(from);
+                self.heartbeat.on_status(from);
                 self.node.view.write().record(from, status, self.exchange.links.now)
             }
             (Identity::Node(from), Frame::Pong) => self.heartbeat.on_answer(from),
@@ -244,17 +244,24 @@ impl StatusLoop {
     }
 
     fn publish_reach(&mut self) {
-        let (node, is_cut_off) = (&self.node, self.heartbeat.is_cut_off());
-        node.reach.publish_advice(self.heartbeat.advice());
-        let found = (Vec::from_iter(self.heartbeat.absent()), is_cut_off);
+        self.publish_losses();
+        self.node.reach.publish_advice(self.heartbeat.advice());
+    }
+
+    fn publish_losses(&mut self) {
+        let (node, layout, heartbeat) = (&self.node, &self.exchange.layout, &mut self.heartbeat);
+        let found =
+            (heartbeat.absent().collect(), heartbeat.lost().collect(), heartbeat.is_silenced());
         if self.published.as_ref() == Some(&found) {
             return;
         }
-        let layout = &self.exchange.layout;
-        let (near, before) = (near_nodes(node, layout.manifest()), node.reach.isolation());
-        node.reach.publish(&found.0, is_cut_off, |peer| near.contains(&peer), layout);
+        let (before, view) = (node.reach.isolation(), node.view.read());
+        let hears = |peer, other| view.says_it_hears(peer, other);
+        let shards = heartbeat.judge_shards(&layout.settings.memberships, hears);
+        drop(view);
+        node.reach.publish(heartbeat, &shards, layout);
         self.published = Some(found);
-        if is_cut_off {
+        if shards.contains(&true) {
             node.mailboxes().for_each(|mailbox| mailbox.post(Mail::CutOff));
         }
         match (before, node.reach.isolation()) {
@@ -291,6 +298,8 @@ impl StatusLoop {
             links.send_frame(peer, Frame::Survey);
         }
         self.heartbeat.on_survey();
+        // What the other peers say of the lost ones may have changed.
+        self.published.take_if(|(_, lost, _)| !lost.is_empty());
         self.glance_at_the_unwatched();
         self.review();
         self.danger_log.log_changes(&self.node, self.ticked_at);
@@ -438,7 +447,7 @@ fn peers_to_watch(node: &Node, manifest: &Manifest) -> (Vec<NodeId>, Heartbeat) 
     (watched, heartbeat)
 }
 
-/// The nodes that may be cut off together with this one: its rack. But with fewer than three racks,
+/// The nodes that may be silenced together with this one: its rack. But with fewer than three racks,
 /// the loss of one other rack would look the same, so then it is this node alone.
 fn near_nodes(node: &Node, manifest: &Manifest) -> BTreeSet<NodeId> {
     let rack = |id: NodeId| &manifest.nodes[usize::from(id)].rack;

@@ -198,8 +198,6 @@ The README lists [those that are still open](../README.md#known-issues), and the
 - [A reset that waited for a silent member made its shard say that it was halted](bug-slow-reset-advises-salvage.md).
 - [A pipeline went on writing after its client had closed the connection](bug-closed-pipeline-keeps-writing.md).
 - [The commands behind a DEL that had run in part were run](bug-partial-delete-bars-nothing.md).
-- [`PAWL.SCAN` failed on a large shard, and many scans stalled a node](bug-scan-of-a-large-shard.md).
-- [Strangers could keep members out of the peer port](bug-flood-keeps-links-out.md): both competed for the same places.
 - [A proxy's DEL of several keys could outlast its client's timeout](bug-slow-delete-outlasts-timeout.md).
 - [A catch-up or a search stayed with a slow peer](bug-search-stays-with-a-slow-peer.md).
 - [Four shards that were down left no room for the others](bug-dead-shards-fill-coordinator.md).

@@ -16,3 +16,7 @@ The README lists [the bugs that are known](../README.md#known-issues). These are
 ## Never tried
 
 A missing flush on one machine, the systemd units on a real host, the Go and Java examples under faults, and moves or an upgrade at the customer's size and rate.
+
+## Seen, and no broken promise
+
+- A node whose calendar is faked to before 1970 aborts at its next HTTP request, inside `hyper`, which reads the date even when told to send none. Linux cannot be set to such a time, and a host that lies about it could as well kill the node.

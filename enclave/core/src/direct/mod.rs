@@ -58,6 +58,7 @@ pub struct DirectClient {
     counts: DirectCounts,
     /// A call's id is a count of tasks, with the task's slot in its low bits.
     tasks: Slab<(Task, Micros)>,
+    tasks_per_shard: Vec<usize>,
     begun: u64,
     /// An entry is void unless its time is the one that its task is stored with.
     timers: BinaryHeap<Reverse<(Micros, CallId)>>,
@@ -136,6 +137,7 @@ impl DirectClient {
         nodes.follow(&memberships);
         DirectClient {
             admission: Admission::new(memberships.len(), 2 * BRIEF_WAIT),
+            tasks_per_shard: vec![0; memberships.len()],
             memberships,
             nodes,
             dials: Dials::default(),
@@ -184,9 +186,12 @@ impl DirectClient {
             }
             place = Place::Hold;
         }
-        if self.tasks.len() >= MAX_TASKS {
+        // A shard may hold no more than is left free, so those that are down leave room for the rest.
+        let of_shard = &mut self.tasks_per_shard[usize::from(shard)];
+        if *of_shard >= MAX_TASKS - self.tasks.len() {
             return self.outcomes.push((ticket, Outcome::Failed(Failure::Overloaded)));
         }
+        *of_shard += 1;
         self.begun += 1;
         self.count_request(now);
         let id = self.begun * MAX_TASKS as u64 + self.tasks.vacant_key() as u64;
@@ -453,6 +458,7 @@ impl DirectClient {
             return;
         };
         let (task, _) = tasks.remove(slot);
+        self.tasks_per_shard[usize::from(shard)] -= 1;
         let had_begun = task.stage == Stage::Begun;
         if had_begun {
             self.admission.on_ended(shard);

@@ -107,7 +107,7 @@ impl Fenced {
     }
 
     pub fn is_forgotten(&self, now: Micros) -> bool {
-        now.abs_diff(self.since) >= FORGOTTEN_AFTER
+        now.saturating_sub(self.since) >= FORGOTTEN_AFTER
     }
 
     /// What the other members of this ballot may copy.
@@ -203,6 +203,8 @@ impl Fenced {
     }
 
     pub fn poll(&mut self, context: &mut Context) {
+        // Or the wait would be longer by as much as the clock had gone back.
+        self.since = self.since.min(context.now);
         self.may_be_brief = self.ordered_at.is_some_and(|at| context.now.abs_diff(at) < DEADLINE);
         let (shard, log) = (context.me.shard, context.log);
         if let Stage::Lowering(abandoned, next) = &self.stage {

@@ -140,3 +140,23 @@ fn nodes_that_serve_an_overload_by_turns_do_not_work_for_nothing() {
     let failed: u32 = failures.iter().filter(|it| it.0.starts_with("read")).map(|it| it.1).sum();
     assert!(120_000 - failed > 20_000, "{failures:?}");
 }
+
+#[test]
+fn a_shard_that_is_down_leaves_room_for_another() {
+    let mut rig = Rig::new();
+    rig.client = DirectClient::new(vec![rig.client.memberships()[0].clone(); 2], 1);
+    REPLICAS.into_iter().for_each(|node| rig.client.on_connected(node));
+    let admitted = |rig: &mut Rig, shard: u16, count: u32| {
+        for key in 0..count {
+            let key = Key::new(&[&shard.to_le_bytes()[..], &key.to_le_bytes()].concat());
+            rig.client.submit(0, shard, Operation::Read { key }, rig.now, &mut rig.asked);
+        }
+        count as usize - rig.outcomes().len()
+    };
+    assert_eq!(admitted(&mut rig, 0, 70_000), 32_768);
+    assert_eq!(admitted(&mut rig, 1, 10_000), 10_000);
+
+    rig.pass(2 * SECOND);
+    assert_eq!(rig.outcomes().len(), 42_768);
+    assert_eq!(admitted(&mut rig, 0, 70_000), 32_768);
+}

@@ -201,6 +201,21 @@ fn a_forgotten_fence_around_one_replica_lapses() {
 }
 
 #[test]
+fn it_lapses_as_soon_after_the_clock_has_gone_back() {
+    let mut shard = Script::serving(5, 4);
+    shard.wait(4_000_000);
+    let fences = shard.next_orders(&mut shard.procedure(Stop), &ALL);
+    shard.obey(&fences, &[A]);
+    shard.turn_clocks_back();
+    shard.connect(&ALL);
+    assert!(!shard.is_serving(A));
+
+    shard.wait(5_000_000);
+    shard.connect(&ALL);
+    assert!(shard.is_serving(A));
+}
+
+#[test]
 fn fenced_members_do_not_give_up_their_memory_on_reports_from_before_the_fence() {
     let mut shard = Script::serving(5, 4);
     let fences = shard.next_orders(&mut shard.procedure(Stop), &ALL);

@@ -17,7 +17,8 @@ Three ways that need no new format were reasoned through, and each is wrong.
 - To lift no record twice. A lower version from an epoch between the two salvages could then outrank it, which is what a lift is there to prevent.
 - To let any higher version be a rival. The version that a reset replaced would come back, within the bound.
 
-**The cost.** Such a record has four more bytes, and is copied without them for each read. A salvage that finds a rival lists the differing buckets once more. We did not measure either.
+**The cost.** Such a record has four more bytes, and is copied without them for each read. We did not measure that. A salvage that finds a rival lists the differing buckets once more.
+With 100,000 registers that all had rivals, and eight nodes of the debug build on four busy cores, one took 6.0 s, where those without rivals took 1.1 to 1.3 s.
 
 Release 0.2.0 would take the new bytes for part of the value. So they are in no answer to a coordinator or a client, and are taken out of the pages on a link of format 8.
 A segment that has such a record has disk format 4, which 0.2.0 refuses. Every other segment is still written in format 3, so that a node can go back during an upgrade. Digests cover only tags, and are as they were.
@@ -26,4 +27,5 @@ A record that has passed through 0.2.0 has lost its first epoch. If some members
 A disk of a mistake can [bring back a version that was reset](bug-mistaken-salvage-outranks.md#what-cannot-be-mended). That used to end, by the same accident, once the reset's record had been lifted twice. Now it does not.
 
 **The tests.** In `scripted/mistaken_salvages.rs`: `nor_do_they_after_further_salvages`, `a_rival_that_another_mistake_lifted_yields_in_its_turn`, and `any_series_of_mistakes_ends_with_the_highest_version_that_a_disk_has`,
-which draws its salvages and their disks from seeds. The simulator checks every answer for the new bytes. `testing/bugs/mended/mistake_lifted_twice.py` has real nodes and disks.
+which draws its salvages and their disks from seeds. The simulator checks every answer for the new bytes, and [every salvage](../testing/sim/src/world/buried_versions.rs) for a version that it has buried.
+Its seeds seldom get that far. With no rivals at all, seed 13,507 failed. With only the first epoch taken out, none failed in twenty minutes, where the drawn scripts fail at their 88th. `testing/bugs/mended/mistake_lifted_twice.py` has real nodes and disks.

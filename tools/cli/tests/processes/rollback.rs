@@ -123,6 +123,8 @@ fn the_operator_chooses_between_a_disk_that_matches_a_stop_and_those_that_differ
         eventually("a halt", || cluster.status().unwrap().shards_in(ShardState::Halted) == [0]);
     };
     let wrong = snapshots(&cluster);
+    // Otherwise the write could be acknowledged before one of the other four had flushed it.
+    cluster.kill(&[4]);
     heals(&mut connect(&cluster, 0), "SET key current", "OK");
     let right = snapshots(&cluster);
     restart_replicas(&cluster, &wrong);

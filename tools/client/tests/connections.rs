@@ -3,8 +3,10 @@
 use std::time::Duration;
 
 use pawl_client::{Client, Config};
-use pawl_core::{Advice, Membership, NodeId};
-use pawl_resp::Welcome;
+use pawl_core::{
+    Advice, Ask, BUCKETS, Call, CallReply, Failure, Key, Membership, NodeId, Operation, Outcome,
+};
+use pawl_resp::{Welcome, encode_frame};
 use pawl_trust::Address;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
@@ -280,4 +282,42 @@ async fn a_client_of_a_crowd_whose_connections_are_all_dead_dials_within_ten_sec
     let mut waits = clients.join_all().await;
     waits.sort();
     assert!(waits.iter().all(|it| it.1 < 10), "{waits:?}");
+}
+
+#[tokio::test]
+async fn a_listing_of_keys_goes_on_for_as_long_as_some_buckets_are_answered() {
+    let (node, config) = Node::start().await;
+    let greet = async {
+        let mut stream = node.accept().await;
+        assert!(stream.read(&mut [0; 1024]).await.unwrap() > 0);
+        stream.write_all(&welcome(0, one_shard())).await.unwrap();
+        stream
+    };
+    let (client, mut stream) = tokio::join!(Client::connect(config), greet);
+    // It is too busy for some buckets the first time, and for all once it has listed each.
+    tokio::spawn(async move {
+        let (mut asked, mut listed) = ([0; BUCKETS as usize], 0);
+        while let Ok(length) = stream.read_u32_le().await {
+            let mut body = vec![0; length as usize];
+            stream.read_exact(&mut body).await.unwrap();
+            let call: Call = borsh::from_slice(&body).unwrap();
+            let Ask::Run(Operation::List { bucket }) = call.ask else { continue };
+            asked[usize::from(bucket)] += 1;
+            let is_late = ((40..64).contains(&bucket) && asked[usize::from(bucket)] == 1)
+                || listed == BUCKETS;
+            listed += u16::from(!is_late);
+            let outcome = if is_late {
+                Outcome::Failed(Failure::Overloaded)
+            } else {
+                Outcome::Listed(vec![Key::new(&bucket.to_be_bytes())])
+            };
+            let mut frame = Vec::new();
+            encode_frame(&mut frame, &(call.id, CallReply::Ran(outcome)));
+            stream.write_all(&frame).await.unwrap();
+        }
+    });
+    let client = client.unwrap();
+    let keys = Vec::from_iter((0..BUCKETS).map(|bucket| Key::new(&bucket.to_be_bytes())));
+    assert_eq!(client.keys("").await, Ok(keys));
+    assert_eq!(client.keys("").await, Err(pawl_client::Error::Overloaded));
 }

@@ -94,6 +94,17 @@ fn the_log_says_that_it_may_lack_records_until_it_has_been_written_afresh() {
     wait_until(|| !store.log.may_lack_records());
 }
 
+#[test]
+fn a_segment_that_cannot_be_read_names_no_manifest_to_wait_for() {
+    let state = tempdir().unwrap();
+    log_alone(state.path(), 3, Entry::Clear);
+    log_alone(state.path(), 7, Entry::Clear);
+    let serial =
+        || Folder::lock(state.path(), KEY, rand::random).unwrap().manifest_serial().unwrap();
+    assert_eq!(serial(), 7);
+    assert_eq!(without(files(state.path()).last().unwrap(), serial), 3);
+}
+
 fn assert_undoes_no_later_write(open_without: impl Fn(&Path, &Path) -> Arc<Store>) {
     let (state, old) = (tempdir().unwrap(), record(0, 1));
     // As after compaction, the only segment is not the first that was written.
@@ -116,14 +127,19 @@ fn log_alone(state: &Path, manifest_serial: u64, entry: Entry) {
 }
 
 fn open_without(state: &Path, segment: &Path) -> Arc<Store> {
+    let store = without(segment, || Store::open(state));
+    assert_eq!(store.summary.unread, 1);
+    store
+}
+
+fn without<T>(segment: &Path, action: impl FnOnce() -> T) -> T {
     // Root would read the file whatever its mode. This binds only the test's own threads.
     let mut rights = capabilities(None).unwrap();
     rights.effective = CapabilitySet::empty();
     set_capabilities(None, rights).unwrap();
 
     fs::set_permissions(segment, Permissions::from_mode(0o000)).unwrap();
-    let store = Store::open(state);
+    let result = action();
     fs::set_permissions(segment, Permissions::from_mode(0o600)).unwrap();
-    assert_eq!(store.summary.unread, 1);
-    store
+    result
 }

@@ -1,6 +1,7 @@
 //! The pipelining rule, and the bounds on what one connection may have under way.
 
 use pawl_core::{Failure, LONGEST_UNREAD, Operation, Outcome};
+use pawl_resp::Unread;
 use proptest::prelude::*;
 use proptest::sample::Index;
 
@@ -189,6 +190,21 @@ fn a_bar_reaches_the_end_of_a_pipeline_that_is_slow_to_arrive() {
     }
     assert_eq!(words(&mut client), "-TRYAGAIN +OK -TRYAGAIN");
     client.expect(&[("GET a", "$-1")]);
+}
+
+#[test]
+fn a_bar_reaches_the_end_of_a_tls_record_that_has_partly_come() {
+    let (ping, read) = (encode("PING"), encode("GET a"));
+    // The read is in the rest of a record that is cut short, or in a start that is as long as both.
+    for (in_socket, undecrypted) in [(0, 1), (1, ping.len() + read.len())] {
+        let mut client = with_a_refused_write();
+        for _ in 0..30 {
+            client.session.withholds_until(|| Unread { in_socket, undecrypted }, client.now);
+            client.now += 1_000;
+        }
+        client.send([&ping[..], &read].concat());
+        assert_eq!(words(&mut client), "-TRYAGAIN +PONG -TRYAGAIN");
+    }
 }
 
 #[test]

@@ -5,7 +5,7 @@ use pawl_trust::Access;
 
 use crate::{Binding, Replicas};
 
-/// From how many shards a node is cut off, when it seems to be the one at fault and not its peers.
+/// From how many shards a node is cut off, when its clients would do better at any node that is not.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Isolation {
     None,
@@ -33,6 +33,11 @@ pub trait Server {
     /// `CLUSTERDOWN` is passed on as it is.
     fn refuse_as_unconnected(&mut self) -> Option<String> {
         None
+    }
+
+    /// On the clock of [`Server::binding`].
+    fn now(&self) -> Micros {
+        0
     }
 
     /// See [`crate::Epochs::binding`].
@@ -86,8 +91,8 @@ pub trait Topology: Server {
     /// Whether clients should be sent to `node`.
     fn is_live(&self, node: NodeId) -> bool;
 
-    /// Whether `node` is busy recovering, and should be sent clients only for want of another.
-    fn is_rebuilding(&self, _node: NodeId) -> bool {
+    /// Whether `node` is busy recovering or is cut off, and should be sent clients only for want of another.
+    fn is_last_resort(&self, _node: NodeId) -> bool {
         false
     }
 

@@ -140,6 +140,34 @@ fn a_revoked_password_stops_working() {
     assert_eq!(ask(local, "SET key stolen"), "NOPERM");
 }
 
+/// One request has not the time to be refused by so many nodes in turn.
+#[test]
+fn one_nodes_word_of_a_revocation_ends_every_connection_with_that_password() {
+    let plan = Plan { insecure_clients: false, nodes: 20, shards: 20, ..plan(&[]) };
+    let cluster = Cluster::launch(&plan).unwrap();
+    let library = Blocking::connect(config(&cluster, "reader")).unwrap();
+    eventually("every connection", || library.stats().connected == 20);
+    succeeds(&cluster, "user remove reader");
+    assert!(library.wait(library.get("key")).is_err());
+    eventually("every connection to close", || library.stats().connected == 0);
+    eventually("the reason", || library.wait(library.get("key")) == Err(Error::Forbidden));
+}
+
+#[test]
+fn one_node_with_an_old_list_does_not_make_a_good_password_seem_revoked() {
+    let cluster = launch_secure();
+    let old_list = std::fs::read(cluster.dir().join("access.json")).unwrap();
+    succeeds(&cluster, "user add newcomer --role=reader");
+    let library = Blocking::connect(config(&cluster, "newcomer")).unwrap();
+    cluster.kill(&ALL);
+    for dir in [cluster.node_dir(0), cluster.state_dir(0)] {
+        std::fs::write(dir.join("access.json"), &old_list).unwrap();
+    }
+    start(&cluster, &[0]);
+    eventually("a refusal", || cluster.log(0).contains("wrong passwords"));
+    assert_ne!(library.wait(library.get("key")), Err(Error::Forbidden));
+}
+
 #[test]
 fn a_revoked_password_opens_no_connection_at_a_node_that_has_not_heard() {
     let plan = Plan { insecure_clients: false, proxied: vec![End::Node(4)], ..plan(&[]) };
@@ -155,7 +183,7 @@ fn a_revoked_password_opens_no_connection_at_a_node_that_has_not_heard() {
     // Frozen meanwhile, so that it has had no time to find that it is cut off and refuse everyone.
     cluster.pause(4);
     cluster.network().isolate(End::Node(4));
-    assert_says(&succeeds(&cluster, "user remove writer"), "Not reached: node 4");
+    assert_says(&is_unconcluded(&cluster, "user remove writer"), "Not reached: node 4");
     cluster.unpause(4);
     assert!(matches!(Blocking::connect(thief), Err(ConnectError::Refused { .. })));
     assert_eq!(serial(), old_serial);

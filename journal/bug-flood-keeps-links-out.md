@@ -9,6 +9,8 @@
 **How it was fixed.** A member's first bytes now carry the cluster's *knock*, a hash of the operator's public key, which no port shows to a stranger. A caller waits without a thread until those bytes have come.
 Callers that knock have 128 places, and a turn at handing over a manifest, of their own. The knock lets nobody in. Favouring the peers' addresses would have left out the operator, peers behind a translator, and a flood from a peer's own machine.
 
+Under a flood of about 6,000 connections a second from 1,000 addresses, `pawl status` reached the node in all of 180 tries. Before, the same program got twice that rate, and 26 tries of 45 failed.
+
 **What that cost.** A node keeps back 512 more open files from its clients. Until `pawl require-format`, a manifest is handed over twice, since release 0.2.0 knows only the old way. That release does not knock, so its calls still compete with strangers'.
 The knock travels in the clear. Whoever can read the cluster's traffic, or has had a node's or the observer's folder, can flood as before.
 

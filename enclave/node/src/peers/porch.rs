@@ -11,6 +11,8 @@ use mio::{Events, Interest, Poll, Token};
 use pawl_trust::Knock;
 
 pub(crate) const MOST_WAITING: usize = 256;
+/// A flood that came faster than it was accepted would queue in the kernel, ahead of the members.
+const ACCEPTS_PER_TURN: usize = 32;
 /// A member's first bytes are right behind its connection. One that is late is only taken for a stranger.
 const LONGEST_WAIT: Duration = Duration::from_millis(500);
 /// An accept that failed for lack of files gives no second event.
@@ -44,41 +46,58 @@ impl Porch {
         Ok(Porch { listener, knock, poll, events, waiting: BTreeMap::new(), arrivals: 0 })
     }
 
-    /// Takes in one more caller, and gives those that have spoken or can wait no longer.
+    /// Takes in more callers, and gives those that have spoken or can wait no longer.
     pub fn take_turn(&mut self) -> io::Result<Vec<Caller>> {
-        let timeout = if self.take_in().is_ok() { Duration::ZERO } else { REVIEW_INTERVAL };
+        let (mut leaving, mut timeout) = (Vec::new(), Duration::ZERO);
+        for _ in 0..ACCEPTS_PER_TURN {
+            let Ok((socket, from)) = self.listener.accept() else {
+                timeout = if leaving.is_empty() { REVIEW_INTERVAL } else { Duration::ZERO };
+                break;
+            };
+            match self.hear(&socket) {
+                Some(has_knocked) => leaving.extend(Caller::new(socket, from.ip(), has_knocked)),
+                None => self.take_in(socket, from.ip()),
+            }
+        }
         match self.poll.poll(&mut self.events, Some(timeout)) {
             Err(error) if error.kind() != ErrorKind::Interrupted => return Err(error),
             _ => {}
         }
         let spoken = self.events.iter().filter_map(|event| self.waiting.remove(&event.token()));
-        let mut leaving = Vec::from_iter(spoken);
+        let mut due = Vec::from_iter(spoken);
         while self.waiting.first_key_value().is_some_and(|(_, (_, _, since))| {
-            self.waiting.len() >= MOST_WAITING || since.elapsed() >= LONGEST_WAIT
+            self.waiting.len() > MOST_WAITING - ACCEPTS_PER_TURN || since.elapsed() >= LONGEST_WAIT
         }) {
-            leaving.extend(self.waiting.pop_first().map(|(_, oldest)| oldest));
+            due.extend(self.waiting.pop_first().map(|(_, oldest)| oldest));
         }
-        Ok(leaving
-            .into_iter()
-            .flat_map(|(socket, from, _)| self.let_through(socket, from))
-            .collect())
+        for (mut socket, from, _) in due {
+            if self.poll.registry().deregister(&mut socket).is_ok() {
+                let has_knocked = self.hear(&socket) == Some(true);
+                leaving.extend(Caller::new(socket, from, has_knocked));
+            }
+        }
+        Ok(leaving)
     }
 
-    fn take_in(&mut self) -> io::Result<()> {
-        let (mut socket, from) = self.listener.accept()?;
-        self.arrivals += 1;
-        self.poll.registry().register(&mut socket, Token(self.arrivals), Interest::READABLE)?;
-        self.waiting.insert(Token(self.arrivals), (socket, from.ip(), Instant::now()));
-        Ok(())
-    }
-
-    fn let_through(&self, mut socket: TcpStream, from: IpAddr) -> io::Result<Caller> {
+    /// Whether the caller has knocked, or `None` if it has said nothing.
+    fn hear(&self, socket: &TcpStream) -> Option<bool> {
         let mut first = [0; FIRST_BYTES];
-        let has_knocked =
-            socket.peek(&mut first).is_ok_and(|length| self.knock.is_in(&first[..length]));
-        self.poll.registry().deregister(&mut socket)?;
+        socket.peek(&mut first).ok().map(|length| self.knock.is_in(&first[..length]))
+    }
+
+    fn take_in(&mut self, mut socket: TcpStream, from: IpAddr) {
+        self.arrivals += 1;
+        let token = Token(self.arrivals);
+        if self.poll.registry().register(&mut socket, token, Interest::READABLE).is_ok() {
+            self.waiting.insert(token, (socket, from, Instant::now()));
+        }
+    }
+}
+
+impl Caller {
+    fn new(socket: TcpStream, from: IpAddr, has_knocked: bool) -> Option<Caller> {
         let socket = std::net::TcpStream::from(socket);
-        socket.set_nonblocking(false)?;
-        Ok(Caller { socket, from, has_knocked })
+        socket.set_nonblocking(false).ok()?;
+        Some(Caller { socket, from, has_knocked })
     }
 }

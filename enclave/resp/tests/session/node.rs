@@ -204,6 +204,10 @@ impl Replicas for Node {
 }
 
 impl Server for Node {
+    fn now(&self) -> Micros {
+        self.clock
+    }
+
     fn binding(&self, shard: ShardId, connected_at: Micros) -> Binding {
         self.epochs.binding(shard, connected_at, self.clock)
     }
@@ -266,7 +270,7 @@ impl Topology for Node {
         !self.dead.contains(&node)
     }
 
-    fn is_rebuilding(&self, node: NodeId) -> bool {
+    fn is_last_resort(&self, node: NodeId) -> bool {
         self.rebuilding.contains(&node)
     }
 

@@ -1,5 +1,20 @@
 # The narrowed crowd, with advice and shared rounds
 
+## A smaller crowd
+
+These are of `e83cd77`, and of the build that [changed who is cut off](bug-cut-off-node-keeps-clients.md), with one run each. They had 6 cores of a busy machine, so their times say little. Every answer was right.
+
+    testing/crowd/run --small --seconds 20 load-4 deploy zone-frozen zone-empty
+
+| Case | What failed, before and after |
+|---|---|
+| `load-4` | Only the excess, with `TRYAGAIN`. 6,289 and 6,244 reads a second were served, which is twice the usual load. No write was uncertain, and nothing failed from 3 s after the end |
+| `deploy` | Nothing through a proxy that kept running. 404 and 196 reads lost their connections with their proxies. When all restarted at once, 3 and 11 reads were refused, and 80 and 142 writes were uncertain, those that died with a proxy included |
+| `zone-frozen`, `zone-empty` | No read and no `PAWL.SET`. From 3 to 11 plain `SET`s were uncertain as the zone froze |
+
+We first kept the 20 nodes and gave each under a quarter of its packets. That collapsed, and did not recover, even after a zone's return. Such a node is not the one that the advice was made for:
+at 1,400 packets a second the usual load alone filled it, and no node sheds below 1,000 arrivals a second. [A larger flood](bug-flood-outlasts-its-load.md) still collapses the simulated crowd.
+
 ## The runs that judge the work
 
 These are of `3c36bcf`, in [the narrowed crowd](../docs/crowd.md), on a 32-core machine that ran nothing else. Each case had three runs of 60 s, each on a new cluster, and each cell has all three. Every answer was checked and was right.

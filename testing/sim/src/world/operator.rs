@@ -212,7 +212,9 @@ impl World {
             Step::Done | Step::Blocked(Obstacle::NoWriteQuorum | Obstacle::Stopped) => {}
             Step::Blocked(Obstacle::FailingDisks | Obstacle::Resetting) => {}
             Step::Blocked(Obstacle::OldLedger) => assert!(
-                was_stopped && self.is_misled_by_late_reports(shard, procedure, reports),
+                goal == Goal::Stop
+                    && was_stopped
+                    && self.is_misled_by_late_reports(shard, procedure, reports),
                 "the newest ledger was taken for an old one"
             ),
             Step::Blocked(Obstacle::NotAdmitted) => {
@@ -245,9 +247,10 @@ impl World {
         mut procedure: Box<Procedure>,
         reports: &[(NodeId, Report)],
     ) -> bool {
-        let is_late = |it: &(NodeId, Report)| {
-            it.1.standing.serving_epoch().is_some()
-                && self.old_reports[usize::from(shard)].contains(it)
+        let is_late = |&(id, report): &(NodeId, Report)| {
+            let ghosts = self.ghosts[usize::from(id)].iter().map(|it| &it.machine);
+            let mut copies = ghosts.chain([&self.machines[usize::from(id)]]);
+            !copies.any(|it| it.is_on && it.node.report(shard) == Some(report))
         };
         let timely = Vec::from_iter(reports.iter().filter(|it| !is_late(it)).copied());
         let mut ledger = self.desk(shard).ledger.clone();

@@ -188,8 +188,17 @@ The README lists [those that are still open](../README.md#known-issues), and the
 - [A node acknowledged a record that its next start would drop](bug-acknowledged-from-doubtful-log.md).
 - [Three leads about disks and epochs that were ruled out](leads-ruled-out-for-disks-and-epochs.md).
 - [A read overtook a refused write while redis-py or ioredis waited to send it again](bug-resent-refusal-is-overtaken.md).
+- [An export replaced a link, and left the backup as it was](bug-export-replaces-link.md).
+- [`pawl dev` skipped its planned stop in two more ways](bug-dev-skips-its-stop-again.md).
+- [An old folder that was accepted kept two things that were out of date](bug-accepted-folder-keeps-the-past.md).
+- [A client found out its revoked connections one by one](bug-revoked-connections-found-one-by-one.md): on 20 nodes a request ran out of time first.
+- [One node with an old list made a good password seem revoked](bug-good-password-called-revoked.md): the library believed a single refusal.
 - [`PAWL.SCAN` failed on a large shard, and many scans stalled a node](bug-scan-of-a-large-shard.md).
 - [Strangers could keep members out of the peer port](bug-flood-keeps-links-out.md): both competed for the same places.
+- [A reset that waited for a silent member made its shard say that it was halted](bug-slow-reset-advises-salvage.md).
+- [A pipeline went on writing after its client had closed the connection](bug-closed-pipeline-keeps-writing.md).
+- [The commands behind a DEL that had run in part were run](bug-partial-delete-bars-nothing.md).
+- [A proxy's DEL of several keys could outlast its client's timeout](bug-slow-delete-outlasts-timeout.md).
 - [A catch-up or a search stayed with a slow peer](bug-search-stays-with-a-slow-peer.md).
 - [Four shards that were down left no room for the others](bug-dead-shards-fill-coordinator.md).
 - [A rack whose links were reset failed rotations through the proxy](bug-reset-rack-fails-rotations.md).

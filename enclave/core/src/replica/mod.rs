@@ -325,6 +325,9 @@ impl Replica {
         if order.shard != self.me.shard || order.incarnation != self.me.incarnation {
             return;
         }
+        if let State::Fenced(fenced) = &mut self.state {
+            fenced.on_order(order.ballot, now);
+        }
         let log = self.own(log);
         match (&order.action, &mut self.state) {
             (Action::Fence { abandoned }, state) => {
@@ -457,6 +460,19 @@ impl Replica {
             State::Serving(serving) => serving.abandoned(),
             _ => Vec::new(),
         }
+    }
+
+    /// The newest record of each register that has a write under way, if this member serves.
+    pub fn unsettled(&mut self) -> Vec<Record> {
+        match &mut self.state {
+            State::Serving(serving) => serving.unsettled(),
+            _ => Vec::new(),
+        }
+    }
+
+    /// Whether this member serves, and knows that this record or a higher one is complete.
+    pub fn has_settled(&self, record: &Record) -> bool {
+        matches!(&self.state, State::Serving(serving) if serving.has_settled(record))
     }
 
     /// For compaction: what the disk needs to hold. During a rebuild that includes what has been

@@ -84,6 +84,15 @@ fn what_is_behind_a_failed_command_on_its_key_is_not_run() {
     }
 }
 
+#[test]
+fn nor_is_what_follows_a_delete_that_has_run_in_part() {
+    let mut client = Client::new();
+    client.send(encode("DEL a b;GET b;SET a 1"));
+    client.apply(0);
+    client.end(0, Outcome::Failed(Failure::NoQuorum));
+    assert_eq!(words(&mut client), "-UNCERTAIN -ERR -TRYAGAIN");
+}
+
 /// The first words of the errors among the replies that a cluster client would not send again.
 fn final_refusals(client: &mut Client) -> String {
     let replies = client.settle();
@@ -345,6 +354,30 @@ fn in_a_halt_an_outdated_connection_is_told_of_the_halt_and_stays_outdated() {
 
         assert!(client.ask("DEL a b").contains("connect again"));
         assert!(client.session.should_close() && client.node.registers.is_empty());
+    }
+}
+
+#[test]
+fn a_write_that_has_taken_long_is_refused_without_a_read() {
+    let mut client = Client::new();
+    client.node.clock = 2 * LONGEST_UNREAD;
+    client.send(encode("SET a 1"));
+    client.node.clock += LONGEST_UNREAD + 1;
+    open_epoch(&mut client, 2);
+    client.end(0, Outcome::Failed(Failure::NoQuorum));
+    assert!(client.node.running.is_empty() && client.settle().contains("connect again"));
+}
+
+#[test]
+fn a_proxy_deletes_nothing_once_its_reads_of_the_keys_have_taken_long() {
+    for (taken, expected) in
+        [(LONGEST_UNREAD, ":0 $-1"), (LONGEST_UNREAD + 1, "-TRYAGAIN -TRYAGAIN")]
+    {
+        let mut client = Client::new();
+        client.node.is_proxy = true;
+        client.send(encode("DEL a b;GET a"));
+        client.node.clock += taken;
+        assert_eq!(words(&mut client), expected);
     }
 }
 

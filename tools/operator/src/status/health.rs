@@ -153,6 +153,10 @@ impl Health {
         self.shards.iter().all(|shard| shard.state == ShardState::Serving)
     }
 
+    pub fn reaches_every_node(&self) -> bool {
+        self.nodes.iter().all(|node| node.reachable)
+    }
+
     /// Whether every shard that serves would take a new register.
     pub(super) fn has_room(&self) -> bool {
         !self.shards.iter().any(|shard| shard.out_of_room)

@@ -2,6 +2,7 @@
 
 import signal
 import time
+from pathlib import Path
 
 from history import Mark, now
 from host import repeat_for, wait_until
@@ -97,6 +98,8 @@ def old_cluster(trial, host):
     """
     old, stale = list(host.nodes), LOADED_PROXIES[-1]
     trial.away = [stale]
+    authority = Path(trial.folder.target()["credentials"], "ca.pem")
+    first_authority = authority.read_bytes()
     host.cut([stale], DROPPED, [node for node in EVERY_NODE if node not in old])
     host.pause([stale])
     for node in old:
@@ -107,6 +110,9 @@ def old_cluster(trial, host):
         host.cut(group, DROPPED, [party for party in [*EVERY_NODE, "operator", "anyone else"] if party not in group])
         trial.retire(group)
     trial.require(all(host.processes[node].poll() is None for node in old), "the retired nodes are still running")
+    # `retire` has put their names out of trust. Only clients that keep the first file can still ask them.
+    (kept := authority.with_suffix(".kept")).write_bytes(first_authority)
+    kept.replace(authority)
     trial.folder.mark(Mark("may-halt", now(), FOREVER, [*old, stale]))
 
     with trial.span("silent", [*old, stale]), trial.span("serves", trial.entrances()):

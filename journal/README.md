@@ -205,3 +205,5 @@ The README lists [those that are still open](../README.md#known-issues), and the
 - [A long round trip was taken for a silence](bug-distance-taken-for-silence.md).
 - [A sudden flood of seven times the load outlasts its cause](bug-flood-outlasts-its-load.md): still open, and seen only in the simulator.
 - [A forgotten fence lasted ten seconds when the clock went back](bug-fence-outlasts-a-clock-jump.md).
+- [After a restore from backups, a held write undid a reset](bug-restore-unbinds-writes.md): still open if the reset repeats an epoch's number.
+- [A write that stored nothing was uncertain, because a silent node had a copy](bug-silent-node-leaves-doubt.md): still so for a node that has only just gone silent.

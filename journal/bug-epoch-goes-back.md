@@ -6,8 +6,6 @@
 
 **The cause.** It named the higher epoch in each write, and the coordinator refused any write that named a later epoch than its quorum's.
 
-**The fix.** The coordinator does that only for a query that was announced, or a rank that was given in that epoch.
+**The first fix** let a write run in an earlier epoch than it named. That left such a node's connections unbound, so [a held write could undo a reset](bug-restore-unbinds-writes.md), and we took it back.
 
-**The cost.** Such a node's connections are not bound to the shard's epochs until those have caught up, or the node has restarted. Nor are those of a proxy that has [asked it for the epochs](bug-undated-connection.md), until that is restarted too.
-
-**The test.** `a_write_that_was_not_announced_may_allow_a_later_epoch_than_the_shards` in [announced.rs](../enclave/core/tests/coordinator/announced.rs), with a mutation.
+**The fix.** The node now follows the shard back to its lower epoch. That page has the rule, its cost and its tests.

@@ -19,6 +19,7 @@ was the alternative. But that is also what an ordinary rollback looks like, whic
 **A salvage from too many old disks cannot be noticed.** Take two runs. In one, the power fails at some moment. In the other, a write is acknowledged after that moment, the power fails, and the host hands back
 the disks as they were at that moment. No member remembers anything, the disks are the same byte for byte, and so is the ledger, since the operator takes no part in a write. A salvage must go on in the first run, and so goes on in the second.
 Only something that takes part in every write and cannot be rolled back could tell them apart. A notary that stays up is such a thing. A trusted counter would be another, and the design has none.
+[`salvage_of_old_disks`](../testing/bugs/salvage_of_old_disks.py) is expected to show the lost write.
 
 **A version that was reset still comes back.** Let a mistaken salvage lift version 9 from before a reset, and let the right disks have version 4 from after it. By their tags that is also a version 9 which a sound salvage has revived and clients
-have read, beside a stray version 4 of a later epoch. There version 9 must win.
+have read, beside a stray version 4 of a later epoch. There version 9 must win. `nor_does_one_disk_of_a_salvage_that_was_finished`, in [mistaken_salvages.rs](../testing/sim/tests/scripted/mistaken_salvages.rs), is expected to fail.

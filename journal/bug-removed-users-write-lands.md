@@ -26,6 +26,14 @@ We saw no safe way to do without that node. It cannot tell whether its record is
 But that is a restart at a moment that nobody chose, and the shard may need it as a witness just then.
 
 **What that cost.** The command needs every node that is not retired. For a writer it also needs every member to serve, and no node of 0.2.0. With eight nodes under 6,000 requests a second it took 3.2 s, of which 3 s are the lease. It waits 5 s for a node that is missing before it gives up.
-A second running copy of a node is not asked, and a salvage can still revive any record from an old disk. The simulator has no links or lists of users, so only tests on real processes cover the rule.
+A salvage can still revive any record from an old disk. The simulator has no links or lists of users, so only tests on real processes cover the rule.
 
-**Which test shows it.** Those in `tools/cli/tests/processes/clearings.rs`, and the script [`revoked_password_writes_late`](../testing/bugs/mended/revoked_password_writes_late.py).
+**Which test shows it.** Those in `tools/cli/tests/processes/clearings.rs`, and the script [`revoked_password_writes_late`](../testing/bugs/mended/revoked_password_writes_late.py). Six mutations take out the marks, the two kinds of dropping, the wait for unsettled records, the second clearing and the last look.
+
+## What is still open
+
+A second running copy of a node can answer for the first. If the first holds the write, and the host resets its links, the command succeeds, and the write lands when that copy is let back.
+[`clone_keeps_revoked_write`](../testing/bugs/clone_keeps_revoked_write.py) is expected to show it. In its control the first copy is killed.
+
+To the operator and to every other node, those two runs are the same until the first copy returns. So the command cannot fail in one alone. The members would have to refuse the record when it comes, and cannot tell it from one that is complete.
+What is left is a new epoch in every shard, which we tried and undid.

@@ -11,4 +11,4 @@ client's kernel has acknowledged it. In the second run the write must take effec
 **What helps.** The writer has to say which write this is. `PAWL.SET` does, and a register that has a version refuses every plain write. The [documented settings](../docs/clients.md#libraries) stop a plain client from sending again.
 A copy that is only [held up](bug-held-write-undoes-reset.md) is another matter, and is refused.
 
-**The test.** [test_resending.py](../testing/clients/test_resending.py) shows the old value coming back, and both remedies.
+**The test.** [test_resending.py](../testing/clients/test_resending.py) shows the old value coming back, and both remedies. Its `test_a_resent_set_does_not_bring_back_the_retired_key` is expected to fail.

@@ -14,7 +14,7 @@ pub enum Operation {
         key: Key,
         version: u64,
         value: Option<Box<[u8]>>,
-        /// In a later epoch the write is refused. A client that may send a write twice sets this,
+        /// In any other epoch the write is refused. A client that may send a write twice sets this,
         /// so that a copy which is held up cannot undo a reset or a salvage.
         last_epoch: Option<Epoch>,
     },

@@ -5,13 +5,16 @@
 //! nothing that was sent before a reset can run after it. No reply renews that, since more of a held
 //! pipeline may follow any reply.
 
-use pawl_core::{Epoch, LONGEST_UNREAD, Micros, ShardId};
+use std::collections::HashMap;
+
+use pawl_core::{Epoch, LONGEST_UNREAD, Micros, NodeId, ShardId};
 
 /// What a node or a proxy has seen of each shard's epoch.
 #[derive(Clone, Default)]
 pub struct Epochs {
     /// By shard: the latest, and when it was first seen.
     latest: Vec<(Epoch, Micros)>,
+    reported: HashMap<(NodeId, ShardId), Epoch>,
 }
 
 /// No reset opens the first epoch. Any other may have opened just before it was seen.
@@ -28,12 +31,34 @@ pub enum Binding {
 }
 
 impl Epochs {
-    pub fn on_seen(&mut self, shard: ShardId, epoch: Epoch, now: Micros) {
+    fn on_seen(&mut self, shard: ShardId, epoch: Epoch, now: Micros) {
+        if epoch > self.entry(shard).0 {
+            self.on_current(shard, epoch, now);
+        }
+    }
+
+    /// Takes up this epoch even if it is the lower, as it is after a restore from backups. A connection that
+    /// named the higher one would be let through the resets that follow.
+    pub fn on_current(&mut self, shard: ShardId, epoch: Epoch, now: Micros) {
+        let (entry, epoch) = (self.entry(shard), epoch.max(UNSEEN.0));
+        if epoch != entry.0 {
+            *entry = (epoch, now);
+        }
+    }
+
+    /// A member reports that it serves in this epoch. It may lag behind the others, but it goes back from
+    /// its own last report only if its shard has.
+    pub fn on_report(&mut self, node: NodeId, shard: ShardId, epoch: Epoch, now: Micros) {
+        match self.reported.insert((node, shard), epoch) {
+            Some(before) if before > epoch => self.on_current(shard, epoch, now),
+            _ => self.on_seen(shard, epoch, now),
+        }
+    }
+
+    fn entry(&mut self, shard: ShardId) -> &mut (Epoch, Micros) {
         let index = usize::from(shard);
         self.latest.resize(self.latest.len().max(index + 1), UNSEEN);
-        if epoch > self.latest[index].0 {
-            self.latest[index] = (epoch, now);
-        }
+        &mut self.latest[index]
     }
 
     /// By shard. It may end before the last.

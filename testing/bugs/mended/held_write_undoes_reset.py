@@ -78,19 +78,33 @@ def with_the_tls_handshake(rig, _, write):
 
 
 def undoes_reset(rig, way):
+    """A server that has stalled refuses the write for that, which shows nothing, so it is tried again."""
+    # Until it has heard of the reset, a node does not say why it refuses. So the later tries give it time.
+    for pause in (0, 1, 1):
+        reply, final = hold_through_a_reset(rig, way, pause)
+        if final != [9, "nine"]:
+            return True
+        if "older than a reset" in reply:
+            return False
+    raise AssertionError("the held write was never refused for its epoch")
+
+
+def hold_through_a_reset(rig, way, pause):
     port = 6379 + len(rig.others)
     key = f"{KEY}{port}"
     rig.put(1, key, 7, "seven")
     rig.remote_proxy(PROXY, port)
     release = way(rig, port, ("PAWL.SET", key, 900, "mistake"))
     time.sleep(3)  # The client gives up, and sends the write elsewhere.
+    assert rig.ask(2, "PAWL.GET", key, seconds=20) == [7, "seven"], "the write was not held"
     rig.put(1, key, 900, "mistake")
     rig.must("reset", "--yes", "--version=8", key, "eight")
     rig.put(1, key, 9, "nine")
+    time.sleep(pause)
     reply, final = release(), rig.ask(2, "PAWL.GET", key, seconds=20)
     say(f"{way.__name__}: the held write got {reply!r}, and the register holds {final}")
     assert isinstance(final, list), final
-    return final != [9, "nine"]
+    return reply, final
 
 
 def scenario(rig):

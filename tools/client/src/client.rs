@@ -173,7 +173,8 @@ impl Client {
     }
 
     /// The latest epoch that a shard has been seen in, or 0. A write that is begun with it as its last
-    /// epoch is refused if the shard has been reset since.
+    /// epoch is refused if the shard has been reset since. It goes back if such a write finds the shard
+    /// restored from backups.
     ///
     /// # Panics
     /// Unless `shard` is below [`Client::shard_count`].

@@ -268,6 +268,9 @@ impl Driver {
     /// Likewise a node hangs up on a password that has been revoked, and only a dial learns why.
     fn return_outcomes(&mut self, now: Micros) {
         self.stats.lock().counts = self.core.counts();
+        for (shard, epoch) in self.core.take_fallen_epochs() {
+            self.epochs[usize::from(shard)].store(epoch, Relaxed);
+        }
         for (shard, epoch) in self.core.take_new_epochs() {
             self.epochs[usize::from(shard)].fetch_max(epoch, Relaxed);
         }

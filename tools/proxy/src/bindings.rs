@@ -25,7 +25,7 @@ impl Bindings {
             client.ask_for_epochs();
         }
         for shard in (0..client.shard_count()).map(|shard| shard as ShardId) {
-            self.epochs.on_seen(shard, client.epoch(shard), now);
+            self.epochs.on_current(shard, client.epoch(shard), now);
         }
     }
 
@@ -36,7 +36,7 @@ impl Bindings {
         client: &Client,
         now: Micros,
     ) -> Binding {
-        self.epochs.on_seen(shard, client.epoch(shard), now);
+        self.epochs.on_current(shard, client.epoch(shard), now);
         self.epochs.binding(shard, connected_at, now)
     }
 }

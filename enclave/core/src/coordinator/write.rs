@@ -29,8 +29,6 @@ pub(super) struct Query {
     version: u64,
     value: Option<Box<[u8]>>,
     last_epoch: Option<Epoch>,
-    /// No earlier epoch will do either, since the write's rank is of that one or the query is older than the write.
-    needs_last_epoch: bool,
     counter: Counter,
     round: RoundId,
     epoch: Epoch,
@@ -201,14 +199,12 @@ impl Query {
             Operation::FindFloor { key } => (key, 0, None, None, Counter::Sought),
             Operation::Read { .. } | Operation::List { .. } => unreachable!("it is a write"),
         };
-        let needs_last_epoch = matches!(counter, Counter::Given(_));
         let (round, epoch, seen, presumed, awaited) = Default::default();
         let mut query = Query {
             key,
             version,
             value,
             last_epoch,
-            needs_last_epoch,
             counter,
             round,
             epoch,
@@ -241,7 +237,7 @@ impl Query {
     /// the query, which vouches only for what was sent before it.
     pub fn take_up(&mut self, write: &Operation) -> bool {
         let Operation::Write { key, version, value, last_epoch } = write else { return false };
-        (self.last_epoch, self.needs_last_epoch) = (*last_epoch, true);
+        self.last_epoch = *last_epoch;
         (key, *version, value) == (&self.key, self.version, &self.value)
     }
 
@@ -276,7 +272,8 @@ impl Query {
             }
             _ if !membership.is_read_quorum(has_told) => Step::Wait,
             // An announced query can be older than the peek, and what it found may since have been reset.
-            _ if self.needs_last_epoch && self.last_epoch > Some(self.epoch) => {
+            // And a shard that is restored from backups goes back, so that its resets open lower epochs.
+            _ if self.last_epoch > Some(self.epoch) => {
                 Step::Answer(Outcome::Failed(Failure::NoQuorum))
             }
             _ if self.needs_floor() => Step::Answer(Outcome::Floor(self.epoch, seen.newest)),

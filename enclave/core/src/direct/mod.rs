@@ -28,7 +28,7 @@ use crate::timing::{Admission, BRIEF_WAIT, Budget, INTERVAL};
 use crate::voters::Voters;
 use crate::{
     Advice, Epoch, Failure, Key, Membership, MembershipNumber, Micros, NodeId, Operation, Outcome,
-    ShardId, Ticket,
+    ShardId, Tag, Ticket,
 };
 
 const MAX_TASKS: usize = 1 << 16;
@@ -348,6 +348,11 @@ impl DirectClient {
         into.append(&mut self.outcomes);
     }
 
+    /// The shards whose epoch has gone back since the last call. Take these before the new ones.
+    pub fn take_fallen_epochs(&mut self) -> impl Iterator<Item = (ShardId, Epoch)> {
+        self.ranks.fallen.drain()
+    }
+
     /// The shards that have been seen in a new epoch since the last call.
     pub fn take_new_epochs(&mut self) -> impl Iterator<Item = (ShardId, Epoch)> {
         self.ranks.risen.drain()
@@ -478,6 +483,16 @@ impl Context<'_> {
     /// Whether a write that was ranked now would name a later epoch than its caller allows.
     fn is_outdated(&self) -> bool {
         self.ranks.is_past(self.shard, self.last_epoch)
+    }
+
+    /// `None` unless the floor is of the epoch that the caller named, if it named one. That one had opened
+    /// before the floor was sought, so a lower one is of a shard that has been restored, and perhaps reset since.
+    fn rank(&mut self, write: Operation, epoch: Epoch, floor: Tag) -> Option<Operation> {
+        if self.last_epoch > Some(epoch) {
+            self.ranks.on_fall(self.shard, epoch);
+            return None;
+        }
+        Some(self.ranks.rank(self.shard, write, epoch, floor)).filter(|_| !self.is_outdated())
     }
 
     fn call(&mut self, node: NodeId, ask: Ask) {

@@ -24,6 +24,8 @@ pub(super) struct Ranks {
     epochs: HashMap<ShardId, Epoch>,
     /// The shards whose entry there has risen, since the caller was last told.
     pub risen: HashMap<ShardId, Epoch>,
+    /// Those whose entry has been put back since then. Any rise above came later.
+    pub fallen: HashMap<ShardId, Epoch>,
 }
 
 #[derive(Clone, Copy)]
@@ -46,6 +48,18 @@ impl Ranks {
         }
     }
 
+    /// A quorum has shown this epoch after a higher one had opened, so the shard has been restored from backups.
+    pub fn on_fall(&mut self, shard: ShardId, epoch: Epoch) {
+        self.epochs.insert(shard, epoch);
+        self.risen.remove(&shard);
+        self.fallen.insert(shard, epoch);
+    }
+
+    /// The epoch that a guess names.
+    pub fn latest(&self, shard: ShardId) -> Epoch {
+        self.epochs.get(&shard).copied().unwrap_or(1)
+    }
+
     pub fn is_past(&self, shard: ShardId, last_epoch: Option<Epoch>) -> bool {
         last_epoch.is_some_and(|last| self.epochs.get(&shard).is_some_and(|&known| known > last))
     }
@@ -53,8 +67,7 @@ impl Ranks {
     /// For a plain write that has no floor. It must never name an epoch that is still to come, since a
     /// reset might open that one while the write was held up.
     pub fn guess(&mut self, shard: ShardId, write: Operation) -> Operation {
-        let epoch = self.epochs.get(&shard).copied().unwrap_or(1);
-        self.give(write, epoch, None)
+        self.give(write, self.latest(shard), None)
     }
 
     /// `floor` must have been found after the write began.

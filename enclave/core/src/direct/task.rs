@@ -111,8 +111,10 @@ impl Task {
                 // A node of the previous format cannot check a guess, so only a peek keeps to the caller's epoch.
                 let may_guess = |node| {
                     context.nodes.is_vouched_for(node, context.now)
-                        && !(self.last_epoch.is_some()
-                            && context.nodes.speaks_previous_format(node))
+                        && self.last_epoch.is_none_or(|last| {
+                            last == context.ranks.latest(self.shard)
+                                && !context.nodes.speaks_previous_format(node)
+                        })
                 };
                 if version == 0 && coordinator.is_some_and(may_guess) {
                     let guess = context.ranks.guess(self.shard, write);
@@ -217,16 +219,15 @@ impl Task {
             context.counts.relayed += u64::from(is_read);
             let peek = self.peek.take_if(|_| !is_read);
             // Only a quorum shows that the epoch is current.
-            let ranked = peek.and_then(|peek| {
-                let floor = peek.readings.floor(context.membership)?;
-                Some(context.ranks.rank(
-                    self.shard,
-                    self.operation.clone(),
-                    peek.readings.epoch(),
-                    floor,
-                ))
-            });
-            let operation = ranked.unwrap_or_else(|| self.operation.clone());
+            let found = peek
+                .and_then(|it| Some((it.readings.epoch(), it.readings.floor(context.membership)?)));
+            let mut operation = self.operation.clone();
+            if let Some((epoch, floor)) = found {
+                let Some(ranked) = context.rank(operation, epoch, floor) else {
+                    return Some(Outcome::Failed(Failure::NoQuorum));
+                };
+                operation = ranked;
+            }
             let start = start.unwrap_or(Start::Unknown);
             self.relay = Some(Box::new(Relay::begin(operation, start, None, context)));
             context.relayed.extend(self.relayed_read().cloned());

@@ -202,6 +202,22 @@ fn a_versioned_write_that_every_node_refuses_after_a_wait_is_refused_cleanly() {
     assert_eq!(rig.outcomes(), [NO_QUORUM]);
 }
 
+/// The nodes that are left take their time to refuse, and are each given a copy meanwhile.
+#[test]
+fn a_node_that_is_away_gets_no_copy_while_one_that_is_there_may_refuse() {
+    let mut rig = Rig::new();
+    let advice = Advice::from_iter([(0, Condition::AWAY), (1, Condition::AWAY)]);
+    rig.client.on_welcome(4, advice, rig.now);
+    rig.submit(write(5));
+    rig.show_all(&settled(0));
+    rig.pass(1_500 * MILLISECOND);
+    let coordinators = rig.coordinators();
+    assert!(coordinators.len() == 3 && coordinators.iter().all(|&it| it > 1), "{coordinators:?}");
+    coordinators.into_iter().for_each(|node| rig.end(node, NO_QUORUM));
+    rig.pass(SECOND);
+    assert_eq!(rig.outcomes(), [NO_QUORUM]);
+}
+
 #[test]
 fn only_a_write_that_is_being_refused_gives_up_its_last_tries() {
     let list = Operation::List { bucket: 0 };
@@ -496,6 +512,36 @@ fn a_write_is_not_ranked_in_a_later_epoch_than_its_caller_allows() {
     rig.submit(bound(5));
     rig.show_all(&peeked);
     assert_eq!((last_epochs(&rig), rig.outcomes()), (vec![], vec![NO_QUORUM]));
+}
+
+/// As after a restore from backups, and a reset that opened a lower epoch than the caller has seen.
+#[test]
+fn nor_is_it_ranked_in_an_earlier_one() {
+    let bound = |version, epoch| Operation::Write {
+        key: Key::new(b"key"),
+        version,
+        value: None,
+        last_epoch: Some(epoch),
+    };
+    for version in [0, 5] {
+        let mut rig = advised();
+        rig.submit(bound(version, 9));
+        rig.show_all(&settled(0));
+        assert_eq!((last_epochs(&rig), rig.outcomes()), (vec![], vec![NO_QUORUM]));
+        assert_eq!(Vec::from_iter(rig.client.take_fallen_epochs()), [(0, 1)]);
+    }
+
+    let mut rig = advised();
+    rig.submit(read());
+    rig.show_all(&Peeked { epoch: 9, ..settled(0) });
+    assert_eq!(rig.outcomes(), [found(0)]);
+    rig.submit(bound(0, 9));
+    rig.end(0, floor(4, 40));
+    assert_eq!((last_epochs(&rig), rig.outcomes()), (vec![], vec![NO_QUORUM]));
+    assert_eq!(Vec::from_iter(rig.client.take_fallen_epochs()), [(0, 4)]);
+    assert_eq!(rig.client.take_new_epochs().count(), 0);
+    rig.submit(bound(0, 4));
+    assert_eq!(last_epochs(&rig), [Some(4)]);
 }
 
 #[test]

@@ -94,14 +94,16 @@ impl View {
     }
 
     /// This much is kept even of a node that is not watched.
-    pub fn record_epochs(&mut self, status: &Status, now: Micros) {
+    pub fn record_epochs(&mut self, node: NodeId, status: &Status, now: Micros) {
         for report in &status.reports {
-            self.epochs.on_seen(report.shard, report.standing.serving_epoch().unwrap_or(0), now);
+            if let Some(epoch) = report.standing.serving_epoch() {
+                self.epochs.on_report(node, report.shard, epoch, now);
+            }
         }
     }
 
     pub fn record(&mut self, node: NodeId, status: Box<Status>, now: Micros) {
-        self.record_epochs(&status, now);
+        self.record_epochs(node, &status, now);
         let before = std::mem::replace(self.heard_mut(node), Heard::Status { status, at: now });
         if matches!(before, Heard::Unreachable) {
             tracing::info!(peer = node, "a peer is reachable");

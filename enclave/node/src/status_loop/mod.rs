@@ -137,7 +137,7 @@ impl StatusLoop {
             (Identity::Node(from), Frame::Status(status))
                 if self.watched.binary_search(&from).is_err() =>
             {
-                self.node.view.write().record_epochs(&status, self.exchange.links.now)
+                self.node.view.write().record_epochs(from, &status, self.exchange.links.now)
             }
             (Identity::Node(from), Frame::Status(status)) => {
                 self.heartbeat.on_status(from);

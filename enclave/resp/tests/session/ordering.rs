@@ -1,7 +1,7 @@
 //! The pipelining rule, and the bounds on what one connection may have under way.
 
 use pawl_core::{Failure, LONGEST_UNREAD, Operation, Outcome};
-use pawl_resp::Unread;
+use pawl_resp::{Binding, Epochs, Unread};
 use proptest::prelude::*;
 use proptest::sample::Index;
 
@@ -309,7 +309,7 @@ fn writes_that_may_have_waited_long_are_refused() {
 }
 
 fn open_epoch(client: &mut Client, epoch: u32) {
-    (0..4).for_each(|shard| client.node.epochs.on_seen(shard, epoch, client.node.clock));
+    (0..4).for_each(|shard| client.node.epochs.on_report(0, shard, epoch, client.node.clock));
 }
 
 #[test]
@@ -439,4 +439,17 @@ proptest! {
         client.send(unsent);
         prop_assert_eq!(client.settle(), expected);
     }
+}
+
+#[test]
+fn a_connection_is_bound_to_a_lower_epoch_once_a_member_has_gone_back_to_it() {
+    let (mut epochs, old) = (Epochs::default(), 2 * LONGEST_UNREAD);
+    epochs.on_report(0, 0, 9, 0);
+    epochs.on_report(1, 0, 7, 0);
+    assert_eq!(epochs.binding(0, 0, old), Binding::To(9), "node 1 only lags");
+    epochs.on_report(1, 0, 2, old);
+    assert_eq!(epochs.binding(0, 0, 2 * old), Binding::Outdated);
+    assert_eq!(epochs.binding(0, old, 2 * old), Binding::To(2));
+    epochs.on_report(1, 0, 4, 2 * old);
+    assert_eq!(epochs.binding(0, old, 2 * old), Binding::Outdated);
 }

@@ -207,6 +207,24 @@ fn a_salvage_that_was_abandoned_does_not_bring_back_a_version_that_was_reset() {
     assert_eq!(shard.read(&[A, E]), value("reset"));
 }
 
+/// A known issue, which journal/bug-mistaken-salvage-outranks.md describes.
+#[test]
+#[should_panic(expected = "the version that was reset is back")]
+fn nor_does_one_disk_of_a_salvage_that_was_finished() {
+    let mut shard = Script::serving(5, 4);
+    assert_eq!(shard.write(2, "two", &ALL), WRITTEN);
+    let wrong = shard.disks();
+    reset_to_version_1(&mut shard);
+    let right = shard.disks();
+
+    shard.roll_back(&ALL, &wrong);
+    assert_eq!(shard.operate(Salvage, &ALL), Step::Done);
+    shard.roll_back(&ALL, &shard.disks());
+    shard.roll_back(&[B, C, D, E], &right);
+    assert_eq!(shard.operate(Salvage, &ALL), Step::Done);
+    assert_ne!(shard.read(&[A, E]), value("two"), "the version that was reset is back");
+}
+
 #[test]
 fn a_lifted_reset_does_not_yield_to_the_higher_version_that_it_replaced() {
     let mut shard = Script::serving(5, 4);

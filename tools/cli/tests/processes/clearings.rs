@@ -2,13 +2,14 @@
 //!
 //! The tests play an earlier life of node 1, whose frames the host has held up.
 
-use std::thread::sleep;
+use std::net::TcpListener;
+use std::thread::{self, sleep};
 use std::time::Duration;
 
 use pawl_chaos::cluster::{Cluster, Plan};
 use pawl_core::{Message, Record, Request, Tag};
 use pawl_plan::OperatorFolder;
-use pawl_trust::NodeFolder;
+use pawl_trust::{Identity, NodeFolder};
 use pawl_wire::{Channel, Frame, Hello, Lane};
 
 use crate::logins::log_in;
@@ -40,7 +41,7 @@ fn a_clearing_ends_only_once_what_came_ahead_of_the_mark_has_taken_effect() {
     let (mut held, mut operator) = (link_of_an_earlier_life(&cluster, || {}), operator(&cluster));
     let reader = &mut log_in(&cluster, 2, "reader");
     let (begun, _) = clear(&mut operator, true);
-    while !matches!(held.receive().unwrap(), Frame::Mark) {}
+    await_mark(&mut held);
     for _ in 0..10 {
         sleep(Duration::from_millis(10));
         assert!(clear(&mut operator, false).1 < begun);
@@ -49,6 +50,37 @@ fn a_clearing_ends_only_once_what_came_ahead_of_the_mark_has_taken_effect() {
     held.send(&Frame::Marked).unwrap();
     eventually("the clearing to end", || clear(&mut operator, false).1 == begun);
     assert_eq!(ask(reader, "GET key"), "late");
+}
+
+/// The link here is like a present life's, whose task sends its store after node 0 has ended its first clearing.
+#[test]
+fn a_second_clearing_waits_for_what_was_sent_during_the_first() {
+    let cluster = launch_one_shard();
+    let mut held = link_of_an_earlier_life(&cluster, || {});
+    let reader = &mut log_in(&cluster, 2, "reader");
+    thread::scope(|scope| {
+        let removal = scope.spawn(|| succeeds(&cluster, "user remove writer"));
+        await_mark(&mut held);
+        held.send(&Frame::Marked).unwrap();
+        await_mark(&mut held);
+        store_late(&cluster, &mut held);
+        held.send(&Frame::Marked).unwrap();
+        assert_says(&removal.join().unwrap(), "for good");
+    });
+    assert_eq!(ask(reader, "GET key"), "late");
+}
+
+#[test]
+fn a_revocation_does_not_succeed_if_a_member_has_not_served_throughout() {
+    let cluster = launch_one_shard();
+    let mut held = link_of_an_earlier_life(&cluster, || {});
+    thread::scope(|scope| {
+        let removal = scope.spawn(|| is_unconcluded(&cluster, "user remove writer"));
+        await_mark(&mut held);
+        succeeds(&cluster, "reset key reset --version=0 --yes");
+        drop(held);
+        assert_says(&removal.join().unwrap(), "served throughout");
+    });
 }
 
 #[test]
@@ -60,12 +92,55 @@ fn a_link_whose_handshake_spans_a_clearing_is_closed() {
     await_closing(&mut held);
 }
 
+/// The test plays node 4 too. It listens only once the clearing has begun, and answers only once that has ended.
+#[test]
+fn a_store_that_waits_for_a_dial_does_not_outlast_a_clearing() {
+    let cluster = launch_one_shard();
+    let (writer, mut operator) = (&mut log_in(&cluster, 0, "writer"), operator(&cluster));
+    cluster.kill(&[4]);
+    // It keeps the loop that writes from doing its part before there is a store.
+    let mut held = link_from(&cluster, 4, Lane::Writes, || {});
+    let (begun, _) = clear(&mut operator, true);
+    await_mark(&mut held);
+    let listener = TcpListener::bind(cluster.peer_address(4)).unwrap();
+    // A dial that has just failed is not made again at once.
+    for _ in 0..3 {
+        sleep(Duration::from_millis(100));
+        heals(writer, "SET key value", "OK");
+    }
+    held.send(&Frame::Marked).unwrap();
+    eventually("the clearing to end", || clear(&mut operator, false).1 == begun);
+
+    let node = NodeFolder::open(&cluster.node_dir(4)).unwrap();
+    let hello = || Hello { manifest_serial: 0, incarnation: 1, lane: Lane::Status, access: None };
+    listener.set_nonblocking(true).unwrap();
+    for socket in Vec::from_iter(listener.incoming().map_while(Result::ok)) {
+        socket.set_nonblocking(false).unwrap();
+        let opened = Channel::accept(&node, socket, hello).ok();
+        let Some((mut link, _)) = opened.filter(|(it, _)| it.peer == Identity::Node(0)) else {
+            continue;
+        };
+        link.send(&Frame::Mark).ok();
+        while let Some(frame) = link.receive().ok().filter(|it| !matches!(it, Frame::Marked)) {
+            if let Frame::Message(Message::Request { request, .. }) = frame {
+                assert!(!matches!(request, Request::Store { .. }), "a store came afterwards");
+            }
+        }
+    }
+}
+
 fn launch_one_shard() -> Cluster {
     Cluster::launch(&Plan { shards: 1, insecure_clients: false, ..plan(&[]) }).unwrap()
 }
 
 fn operator(cluster: &Cluster) -> Channel {
     link_to(&OperatorFolder::open(&cluster.dir()).unwrap(), 0).unwrap()
+}
+
+/// It waits for longer than a revocation can take to get that far.
+fn await_mark(link: &mut Channel) {
+    link.socket.set_read_timeout(Some(Duration::from_secs(30))).unwrap();
+    while !matches!(link.receive().unwrap(), Frame::Mark) {}
 }
 
 fn clear(operator: &mut Channel, begins: bool) -> (u64, u64) {
@@ -76,10 +151,19 @@ fn clear(operator: &mut Channel, begins: bool) -> (u64, u64) {
 
 /// To node 0, in a lane that the present life does not have, so that no new link replaces it.
 fn link_of_an_earlier_life(cluster: &Cluster, in_mid_handshake: impl FnOnce()) -> Channel {
-    let node = NodeFolder::open(&cluster.node_dir(1)).unwrap();
+    link_from(cluster, 1, Lane::Worker(99), in_mid_handshake)
+}
+
+fn link_from(
+    cluster: &Cluster,
+    node: usize,
+    lane: Lane,
+    in_mid_handshake: impl FnOnce(),
+) -> Channel {
+    let node = NodeFolder::open(&cluster.node_dir(node)).unwrap();
     let hello = || {
         in_mid_handshake();
-        Hello { manifest_serial: 0, incarnation: 1, lane: Lane::Worker(99), access: None }
+        Hello { manifest_serial: 0, incarnation: 1, lane, access: None }
     };
     let mut link = Channel::dial_with(&node, 0, hello).unwrap().0;
     // Any reply, or the end of the link, shows that a loop has taken it up.

@@ -155,6 +155,32 @@ fn only_a_reissued_certificate_is_good_for_a_new_host() {
     shake_hands().unwrap();
 }
 
+#[test]
+fn no_file_of_an_old_node_or_a_new_one_shows_a_prefix() {
+    let cluster = launch_secure();
+    succeeds(&cluster, "user add shop --role=reader --prefix=tell-tale");
+    let node = cluster.add(&["127.0.0.1"]).unwrap();
+    succeeds(&cluster, "user add later --role=reader --prefix=tell-tale-too");
+    start(&cluster, &[node]);
+    eventually("the newest list", || {
+        let serial = |node| cluster.metric(node, "pawl_access_serial").ok();
+        serial(node).is_some_and(|it| Some(it) == serial(0))
+    });
+    eventually("it to be saved", || cluster.state_dir(0).join("access.json").exists());
+    cluster.kill(&[0, node]);
+
+    let in_hex = String::from_iter("tell-tale".bytes().map(|byte| format!("{byte:02x}")));
+    let mut paths = vec![cluster.node_dir(0), cluster.node_dir(node)];
+    while let Some(path) = paths.pop() {
+        if path.is_dir() {
+            paths.extend(fs::read_dir(path).unwrap().map(|entry| entry.unwrap().path()));
+        } else {
+            let text = String::from_utf8_lossy(&fs::read(&path).unwrap()).into_owned();
+            assert!(!text.contains("tell-tale") && !text.contains(&in_hex), "{path:?}");
+        }
+    }
+}
+
 pub fn launch_secure() -> Cluster {
     Cluster::launch(&Plan { insecure_clients: false, ..plan(&[]) }).unwrap()
 }

@@ -1,0 +1,22 @@
+# A write that stored nothing was uncertain, because a silent node had a copy
+
+**Found by** independent testing.
+
+**How it showed.** Three of five replicas were frozen. In four runs, 17 `PAWL.SET`s through a proxy ended `UNCERTAIN` in the first seconds, on a shard that could store none of them.
+
+**The cause.** The nodes that are left refuse a write only once the others have been silent for 1.5 s. The client took that wait for lateness, and sent further copies until it came to a node that it knew to be away. That one never answered.
+
+**The fix.** A write is not hedged to a node that is away, while a node that is not away has a copy. The client sounds the nodes instead, so it learns if that one has died too. The same four runs then had one uncertain `PAWL.SET`, which began as the nodes froze.
+
+**The cost.** A node that is wrongly said to be away gets no copy while the others are only slow.
+
+**The test.** `a_node_that_is_away_gets_no_copy_while_one_that_is_there_may_refuse`, in [writes.rs](../enclave/core/tests/direct/writes.rs), with a mutation.
+
+## What cannot be known
+
+A write that has been sent to a node which then says nothing is uncertain. Take two runs. In one, the node froze before it read the write. In the other, it stored the write in its own replica first, and will finish it when it wakes.
+The client and the other nodes see the same in both, and `TRYAGAIN` would be untrue in the second. So that is the outcome of a plain `SET` whose node dies under it, or has died in the half second that the others need to notice.
+A versioned write has the same outcome only if no other copy can succeed, as on a shard that only reads. In that half second a node that is alive may also store a write, since it takes the silent members to be ready.
+
+Another copy of a plain write would turn many of these into successes. But it could not give a clean refusal, and we have not shown that a second copy is safe when its rank is a guess, so we left that.
+[`silent_node_leaves_set_in_doubt`](../testing/bugs/silent_node_leaves_set_in_doubt.py) is expected to show it. In its control the write has a version, and succeeds.

@@ -97,6 +97,7 @@ struct Task {
     stranded: Voters,
     /// What its replies have shown of their senders' lives, if the shard is safe against clones.
     roll: Option<Roll>,
+    is_marked: bool,
     work: Work,
 }
 
@@ -300,6 +301,15 @@ impl Coordinator {
         }
     }
 
+    /// Marks all that is under way, since a read too may go on to store a record that it has heard of.
+    pub fn mark_tasks(&mut self) {
+        self.tasks.iter_mut().for_each(|(_, task)| task.is_marked = true);
+    }
+
+    pub fn has_marked_tasks(&self) -> bool {
+        self.tasks.iter().any(|(_, task)| task.is_marked)
+    }
+
     /// When [`Coordinator::tick`] next has something to do.
     pub fn wake_at(&self) -> Option<Micros> {
         self.wake_at
@@ -371,10 +381,12 @@ impl Coordinator {
         self.wake_for(slot);
     }
 
-    /// Counts one more operation, unless there are too many.
+    /// Counts one more operation, unless there are too many. A shard may hold no more than is left
+    /// free, so several that are down leave as many slots free as each of them has taken.
     fn make_room(&mut self, shard: ShardId) -> bool {
         let of_shard = &mut self.operations_per_shard[usize::from(shard)];
-        let has_room = self.operations < MAX_OPERATIONS && *of_shard < MAX_OPERATIONS_PER_SHARD;
+        let free = (MAX_OPERATIONS - self.operations) as u32;
+        let has_room = *of_shard < free.min(MAX_OPERATIONS_PER_SHARD);
         self.operations += usize::from(has_room);
         *of_shard += u32::from(has_room);
         has_room
@@ -437,8 +449,18 @@ impl Coordinator {
         let (slot, mut retry) = (self.tasks.vacant_key(), Retry::default());
         let work =
             work(&mut self.shared.context(&self.settings, slot, shard, &mut retry, now, out));
-        let (riders, stranded, roll) = Default::default();
-        self.tasks.insert(Task { ticket, riders, shard, started, retry, stranded, roll, work });
+        let (riders, stranded, roll, is_marked) = Default::default();
+        self.tasks.insert(Task {
+            ticket,
+            riders,
+            shard,
+            started,
+            retry,
+            stranded,
+            roll,
+            is_marked,
+            work,
+        });
         self.wake_for(slot);
         slot
     }

@@ -204,3 +204,5 @@ The README lists [those that are still open](../README.md#known-issues), and the
 - [A rack whose links were reset failed rotations through the proxy](bug-reset-rack-fails-rotations.md).
 - [A long round trip was taken for a silence](bug-distance-taken-for-silence.md).
 - [A sudden flood of seven times the load outlasts its cause](bug-flood-outlasts-its-load.md): still open, and seen only in the simulator.
+- [Restarts during a stop or a reset halted a shard whose notaries had stayed up](bug-frozen-shard-forgets-notaries.md).
+- [`pawl status` advised a resume that was always refused](bug-status-advises-refused-resume.md).

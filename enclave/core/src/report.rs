@@ -103,6 +103,11 @@ impl ShardState {
 }
 
 impl Report {
+    /// A notary of release 0.2 does not count the values that it lacks, and is known by its fingerprint.
+    pub fn has_every_value(&self) -> bool {
+        self.lost == 0 && self.fingerprint != 0
+    }
+
     /// By their fingerprints, unless either is of release 0.2.
     pub(crate) fn has_tags_of(&self, other: &Report) -> bool {
         let fingerprints = [self.fingerprint, other.fingerprint];

@@ -38,7 +38,7 @@ const MOST_LATE_STEPS: u32 = 50;
 pub enum Goal {
     /// Gathers nothing. Allowed once.
     Init,
-    /// Gathers from replicas that remember everything, and records the digest.
+    /// Gathers from members that remember everything, and records the digest.
     Stop,
     /// Gathers from one disk that matches the recorded digest. If a stop was cut short before it
     /// recorded one, gathers as that stop would have.
@@ -69,7 +69,7 @@ pub enum Obstacle {
     FailingDisks,
     #[error("it has been initialised already")]
     AlreadyInitialised,
-    #[error("too few of its replicas remember its state, and no planned stop is on record")]
+    #[error("too few of its members remember its state, and no planned stop is on record")]
     NotRemembered,
     #[error("some of its registers are lost, and a member that is away may have their values")]
     LostRegisters,
@@ -490,7 +490,12 @@ impl Procedure {
                 let roll =
                     commonest_roll(reports.iter().map(|it| &it.1).filter(|it| remembers(it)));
                 let is_intact = |it: &Report| remembers(it) && it.roll == roll;
-                let intact = among(replicas, &is_intact);
+                let mut intact = among(replicas, &is_intact);
+                if !self.membership.is_read_quorum(|node| intact.contains(&node)) {
+                    // They would have brought the replicas back, but for the fence.
+                    let is_whole = |it: &Report| is_intact(it) && it.has_every_value();
+                    intact = among(self.membership.notaries(), &is_whole);
+                }
                 let mut admitted = among(members, &|report| report.roll == roll);
                 admitted.extend(among(&self.alone, &|_| true));
                 let has_lost = !among(&intact, &|report| report.lost > 0).is_empty();

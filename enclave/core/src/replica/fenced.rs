@@ -166,7 +166,8 @@ impl Fenced {
             self.rebuild.trust_cache();
         }
         // From here it may lose what it remembered, or mix it with what a salvage finds on disks.
-        if !is_source || lift_below.is_some() {
+        // A notary has put that aside, and takes it up again at the next fence.
+        if !(is_source || me.is_notary) || lift_below.is_some() {
             self.intact = None;
         }
         let sources = Vec::from_iter(sources.iter().rev().copied().filter(|&it| it != me.node));

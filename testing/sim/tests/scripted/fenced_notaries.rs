@@ -1,11 +1,11 @@
 //! The notaries' part in the operator's commands. A, B and C share a rack.
 
 use pawl_core::Goal::{Resume, Salvage, Stop};
-use pawl_core::{Obstacle, ShardState, Step};
+use pawl_core::{Obstacle, Procedure, Record, ShardState, Step, Tag};
 use pawl_sim::script::Round::Store;
 use pawl_sim::script::*;
 
-use crate::{ONE_BIG_RACK, value};
+use crate::{ONE_BIG_RACK, WRITTEN, value, with_old_notaries};
 
 #[test]
 fn five_replicas_and_two_notaries_that_restart_need_a_salvage() {
@@ -83,6 +83,38 @@ fn a_notary_that_matches_the_digest_does_not_resume_a_shard() {
     shard.roll_back(&[E], &stopped);
     assert_eq!(shard.operate(Resume, &EVERYONE), Step::Done);
     assert_eq!(shard.read(&[A, D]), value("new"));
+}
+
+#[test]
+fn the_notaries_carry_a_frozen_shard_through_the_restart_of_its_replicas() {
+    // A reset fences, gathers, records itself, and then fences and gathers again.
+    for (steps, restarted) in (1..=5).flat_map(|it| [(it, &[D, E][..]), (it, &ALL)]) {
+        let mut shard = Script::with_notaries(ONE_BIG_RACK);
+        assert_eq!(shard.write(0, "new", &[A, D, E, N1, N2]), WRITTEN);
+        cut_short_a_reset_of_another_key(&mut shard, steps);
+        restarted.iter().for_each(|&node| shard.restart(node, EMPTY));
+
+        assert_eq!(shard.operate(Resume, &EVERYONE), Step::Done, "after {steps} steps");
+        assert_eq!(shard.read(&[B, E]), value("new"));
+    }
+}
+
+#[test]
+fn but_not_one_notary_nor_those_of_release_0_2() {
+    let new = (Script::with_notaries(ONE_BIG_RACK), &[D, E, N1, N2][..]);
+    for (mut shard, restarted) in [new, (with_old_notaries(), &[D, E])] {
+        cut_short_a_reset_of_another_key(&mut shard, 2);
+        shard.roll_back(restarted, &shard.disks());
+        assert_eq!(shard.operate(Resume, &EVERYONE), Step::Blocked(Obstacle::NotRemembered));
+    }
+}
+
+fn cut_short_a_reset_of_another_key(shard: &mut Script, steps: usize) {
+    let mut reset = Procedure::reset(shard.membership(), 0, Record::new(b"other", Tag::NONE, None));
+    for _ in 0..steps {
+        let orders = shard.next_orders(&mut reset, &EVERYONE);
+        shard.obey(&orders, &EVERYONE);
+    }
 }
 
 /// Two notaries that still served would bring the replicas back, behind the operator's back.

@@ -3,10 +3,11 @@
 use std::fs;
 
 use pawl_chaos::cluster::{Cluster, Disk, Plan, ShardState};
-use pawl_core::{Action, Order, Report, Standing};
+use pawl_core::{Action, Order, Record, Report, Standing, Tag};
 use pawl_plan::OperatorFolder;
 use pawl_wire::{Frame, Orders};
 
+use crate::reset::decide_reset;
 use crate::support::*;
 
 fn launch_clone_safe(plan: Plan) -> Cluster {
@@ -54,6 +55,19 @@ fn past_the_bound_the_cluster_reads_says_why_it_does_not_write_and_is_readmitted
     cluster.wait_until_whole().unwrap();
     cluster.kill(&[2, 3, 4]);
     heals(client, "GET key", "new");
+}
+
+#[test]
+fn status_advises_a_readmission_where_a_frozen_shard_cannot_be_resumed() {
+    let cluster = launch_clone_safe(Plan { shards: 1, ..plan(&[]) });
+    cluster.wait_until_whole().unwrap();
+    decide_reset(&cluster.dir(), Record::new(b"key", Tag::NONE, Some(b"reset")));
+    await_diagnosis(&cluster, "pawl resume");
+    cluster.kill(&[0, 1]);
+    start(&cluster, &[0, 1]);
+    await_diagnosis(&cluster, "pawl readmit");
+    succeeds(&cluster, "readmit --yes");
+    heals(&mut connect(&cluster, 2), "GET key", "reset");
 }
 
 #[test]

@@ -8,12 +8,11 @@ use std::path::Path;
 use std::process::{Child, Command, Stdio};
 
 use pawl_chaos::cluster::Ports;
-use pawl_core::{Ledger, Procedure, Record, Step, Tag};
-use pawl_plan::OperatorFolder;
-use pawl_wire::{Frame, Orders};
+use pawl_core::{Record, Tag};
 use rustix::process::{Pid, Signal, kill_process, kill_process_group};
 use rustix::pty::{self, OpenptFlags};
 
+use crate::reset::decide_reset;
 use crate::support::*;
 
 #[test]
@@ -297,33 +296,6 @@ impl Drop for Dev {
     fn drop(&mut self) {
         self.process.kill().and_then(|()| self.process.wait()).ok();
     }
-}
-
-/// Does what `pawl reset` does, up to the step that puts its record in the ledger.
-fn decide_reset(dir: &Path, record: Record) {
-    #[derive(serde::Serialize, serde::Deserialize)]
-    struct Stored {
-        shards: Vec<Ledger>,
-    }
-    let folder = OperatorFolder::open(dir).unwrap();
-    let mut stored: Stored = folder.read_record("ledgers.json").unwrap().unwrap();
-    let ledgers = &mut stored.shards;
-    let shard = pawl_resp::shard_of(pawl_resp::slot(record.key()), ledgers.len());
-    let ledger = &mut ledgers[usize::from(shard)];
-    let mut reset = Procedure::reset(folder.manifest.membership(shard), shard, record);
-    let mut links = ALL.map(|node| link_to(&folder, node as u16).unwrap());
-    eventually("the reset to be decided", || {
-        let reports = links.iter_mut().map(|link| *survey(link).report(shard).unwrap());
-        let Step::Send(orders) = reset.step(ledger, &Vec::from_iter((0..).zip(reports))) else {
-            panic!("the reset ended");
-        };
-        for (node, order) in orders {
-            let orders = folder.sign(Orders { replicas: vec![order], exit: None });
-            links[usize::from(node)].send(&Frame::Orders(Box::new(orders))).unwrap();
-        }
-        ledger.is_resetting()
-    });
-    folder.write_record("ledgers.json", &stored).unwrap();
 }
 
 fn pawl(home: &Path) -> Command {

@@ -1,7 +1,9 @@
 //! `pawl reset`, the way back from a version that is too high.
 
+use std::path::Path;
+
 use pawl_chaos::cluster::{Cluster, End, Link, Plan, ReplicaState, ShardState};
-use pawl_core::{Action, Order, Record, Tag};
+use pawl_core::{Action, Ledger, Order, Procedure, Record, Step, Tag};
 use pawl_plan::OperatorFolder;
 use pawl_wire::{Frame, Orders};
 
@@ -139,4 +141,31 @@ fn a_replayed_reset_does_nothing() {
     cluster.restart(4, &pawl_chaos::cluster::Disk::Empty).unwrap();
     cluster.wait_until_whole().unwrap();
     replay();
+}
+
+/// Does what `pawl reset` does, up to the step that puts its record in the ledger.
+pub fn decide_reset(dir: &Path, record: Record) {
+    #[derive(serde::Serialize, serde::Deserialize)]
+    struct Stored {
+        shards: Vec<Ledger>,
+    }
+    let folder = OperatorFolder::open(dir).unwrap();
+    let mut stored: Stored = folder.read_record("ledgers.json").unwrap().unwrap();
+    let ledgers = &mut stored.shards;
+    let shard = pawl_resp::shard_of(pawl_resp::slot(record.key()), ledgers.len());
+    let ledger = &mut ledgers[usize::from(shard)];
+    let mut reset = Procedure::reset(folder.manifest.membership(shard), shard, record);
+    let mut links = ALL.map(|node| link_to(&folder, node as u16).unwrap());
+    eventually("the reset to be decided", || {
+        let reports = links.iter_mut().map(|link| *survey(link).report(shard).unwrap());
+        let Step::Send(orders) = reset.step(ledger, &Vec::from_iter((0..).zip(reports))) else {
+            panic!("the reset ended");
+        };
+        for (node, order) in orders {
+            let orders = folder.sign(Orders { replicas: vec![order], exit: None });
+            links[usize::from(node)].send(&Frame::Orders(Box::new(orders))).unwrap();
+        }
+        ledger.is_resetting()
+    });
+    folder.write_record("ledgers.json", &stored).unwrap();
 }

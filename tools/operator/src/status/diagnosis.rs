@@ -1,6 +1,9 @@
 //! Why a shard does not serve, and what would bring it back.
 
-use pawl_core::{Ledger, Membership, NodeId, ShardId, ShardState, Standing, is_partly_frozen};
+use pawl_core::{
+    Goal, Ledger, Membership, NodeId, Obstacle, Procedure, ShardId, ShardState, Standing, Step,
+    is_partly_frozen,
+};
 use serde::Serialize;
 
 use crate::ledgers::old_folder_advice;
@@ -18,10 +21,11 @@ pub(super) struct Diagnosis {
 /// `None` for a shard that serves reads and writes.
 pub(super) fn of(survey: &Survey, shard: ShardId, ledger: Option<&Ledger>) -> Option<Diagnosis> {
     let (membership, serving) = (survey.membership(shard), survey.serving(shard));
-    let is_frozen_replica = |node| {
-        let standing = survey.report(node, shard).map(|report| report.standing);
-        membership.is_replica(node)
-            && matches!(standing, Some(Standing::Fenced { intact: Some(_), .. }))
+    let is_frozen_source = |node| {
+        survey.report(node, shard).is_some_and(|report| {
+            matches!(report.standing, Standing::Fenced { intact: Some(_), .. })
+                && (membership.is_replica(node) || report.has_every_value())
+        })
     };
 
     let run = |name| {
@@ -70,6 +74,13 @@ pub(super) fn of(survey: &Survey, shard: ShardId, ledger: Option<&Ledger>) -> Op
                 ),
             )
         }
+        _ if ledger.is_some_and(|it| resume_needs_readmission(survey, shard, it)) => (
+            "a command has frozen it, and too few of its members have stayed up since".to_owned(),
+            format!(
+                "Bring back any node that is only cut off. Or run `{}`, which names those that have restarted.",
+                words::command("readmit", &survey.roster.dir)
+            ),
+        ),
         _ if is_partly_frozen(membership, &survey.reports(shard)) => (
             "a command has frozen some of its members, and has not finished".to_owned(),
             run("resume"),
@@ -92,7 +103,7 @@ pub(super) fn of(survey: &Survey, shard: ShardId, ledger: Option<&Ledger>) -> Op
             old_folder_advice(survey),
         ),
         _ if ledger.is_some_and(Ledger::is_resetting)
-            && membership.is_read_quorum(is_frozen_replica) =>
+            && membership.is_read_quorum(is_frozen_source) =>
         {
             ("a reset has frozen it, and has not finished".to_owned(), run("resume"))
         }
@@ -102,7 +113,7 @@ pub(super) fn of(survey: &Survey, shard: ShardId, ledger: Option<&Ledger>) -> Op
         _ if ledger.is_some_and(|it| it.stopped().is_some()) => {
             ("it was stopped as planned".to_owned(), run("resume"))
         }
-        _ if membership.is_read_quorum(is_frozen_replica) => {
+        _ if membership.is_read_quorum(is_frozen_source) => {
             ("a stop has frozen it, and has not finished".to_owned(), run("resume"))
         }
         ShardState::Halted => (
@@ -126,6 +137,13 @@ pub(super) fn of(survey: &Survey, shard: ShardId, ledger: Option<&Ledger>) -> Op
         ),
     };
     Some(Diagnosis { reason, remedy })
+}
+
+/// While a shard is frozen, no member says that it waits to be admitted.
+fn resume_needs_readmission(survey: &Survey, shard: ShardId, ledger: &Ledger) -> bool {
+    let mut resume = Procedure::new(survey.membership(shard), shard, Goal::Resume);
+    resume.set_failing_disks(survey.failing_disks());
+    resume.step(&mut ledger.clone(), &survey.reports(shard)) == Step::Blocked(Obstacle::NotAdmitted)
 }
 
 /// Names only the part of a write quorum that is missing.

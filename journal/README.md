@@ -206,3 +206,4 @@ The README lists [those that are still open](../README.md#known-issues), and the
 - [A sudden flood of seven times the load outlasts its cause](bug-flood-outlasts-its-load.md): still open, and seen only in the simulator.
 - [Restarts during a stop or a reset halted a shard whose notaries had stayed up](bug-frozen-shard-forgets-notaries.md).
 - [`pawl status` advised a resume that was always refused](bug-status-advises-refused-resume.md).
+- [A forgotten fence lasted ten seconds when the clock went back](bug-fence-outlasts-a-clock-jump.md).

@@ -10,6 +10,8 @@ The README lists [the bugs that are known](../README.md#known-issues). These are
 
 ## Only read in the code
 
+- An observer's folder shows a node that has a new address as unreachable in its first `pawl status`, and a running `rebalance` does not take up such an address.
+- `pawl dev` aborts, with no planned stop, if its standard output is a file on a full disk.
 - A disk is taken for hung after 2 s, which a starved machine or a pause in mid-flush may also bring about.
 - A salvage lifts a whole shard at once, so the log passes its bound for a moment.
 

@@ -17,7 +17,7 @@ def scenario(rig):
         rig.start(4, under=["strace", "-f", *paths, "-e", f"trace={calls}", "-e", f"inject={calls}:delay_enter=800s"])
     rig.await_listening(*rig.running)
     salvage = rig.begin("salvage", "--yes")
-    until(lambda: salvage.poll() is not None, 60)
+    until(lambda: salvage.poll() is not None, 25)
     say(f"pawl salvage: exit {salvage.poll()}, having said {rig.log('salvage')[-300:]!r}")
     if salvage.poll() != 0:
         return True

@@ -299,7 +299,19 @@ fn advice(survey: &Survey, obstacle: Obstacle) -> String {
             .map(|name| words::command(name, &survey.roster.dir));
     match obstacle {
         Obstacle::NoWriteQuorum => {
-            format!("Start {}, and run this again.", words::list("node", survey.absent()))
+            let loading = survey.loading(&Vec::from_iter(survey.roster.manifest.shard_ids()));
+            let mut hung = survey.failing_disks();
+            hung.retain(|node| loading.contains(node));
+            let start = format!("Start {}", words::list("node", survey.absent()));
+            let mend =
+                format!("whose disk hangs while it is read: {}", words::list("node", hung.clone()));
+            match (survey.is_complete(), hung.is_empty()) {
+                (_, true) => format!("{start}, and run this again."),
+                (true, false) => format!("Mend each node {mend}. Then run this again."),
+                (false, false) => {
+                    format!("{start}, or mend each node {mend}. Then run this again.")
+                }
+            }
         }
         Obstacle::FailingDisks => format!(
             "Mend what the logs of {} say of their disks, such as a lack of room, and run this again.",

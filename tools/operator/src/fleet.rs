@@ -1,6 +1,6 @@
 //! The operator's connections. Each node has a thread, so a dead or frozen one holds up no other.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, mpsc};
@@ -264,9 +264,11 @@ impl Fleet {
         {}
     }
 
-    /// Waits for the disks of the shards that `held_up` names.
+    /// Waits for the disks of the shards that `held_up` names, unless their nodes say that they hang.
     pub fn await_loading(&mut self, held_up: impl Fn(&Survey) -> Vec<ShardId>) {
-        let awaited = |survey: &Survey| survey.loading(&held_up(survey));
+        let awaited = |survey: &Survey| {
+            &survey.loading(&held_up(survey)) - &BTreeSet::from_iter(survey.failing_disks())
+        };
         if !self.wait_until(QUIET, |survey| awaited(survey).is_empty()) {
             eprintln!(
                 "Waiting for a disk to be read, at {}. If one hangs, stop its node to go on without it ...",

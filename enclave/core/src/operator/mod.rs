@@ -81,7 +81,9 @@ pub enum Obstacle {
     NotAdmitted,
     #[error("it has been stopped")]
     Stopped,
-    #[error("its replicas restarted or went away part of the way through")]
+    #[error(
+        "its members restarted or went away part of the way through, or gathered different records"
+    )]
     Interrupted,
     #[error("a member shows an epoch or an order that the ledger does not know")]
     OldLedger,

@@ -207,7 +207,12 @@ impl Replica {
                 }
                 let is_witnessed =
                     matches!((source, &pull), (Source::Serving { .. }, _) | (_, Pull::Enrol(_)));
-                let page = self.offer(source).map(|table| serve(table, pull));
+                let mut page = self.offer(source).map(|table| serve(table, pull));
+                if let Some(Page::Flushed(answers)) = &mut page
+                    && log.may_lack_records()
+                {
+                    answers.fill(false);
+                }
                 let after = match (&page, &self.state) {
                     (Some(Page::Flushed(_)), State::Serving(serving)) => serving.logged(),
                     _ => 0,

@@ -296,7 +296,9 @@ impl Serving {
             self.table.expose_unsettled();
             copy.logged = Some(self.logged);
         }
-        if copy.logged.is_some_and(|logged| logged <= context.log.durable()) {
+        if copy.logged.is_some_and(|logged| logged <= context.log.durable())
+            && !context.log.may_lack_records()
+        {
             self.obeyed = self.obeyed.max(copy.ballot);
             self.copy = None;
             let number = context.membership.number();

@@ -5,7 +5,7 @@ mod failing_disk;
 mod hostile_folder;
 mod replacement;
 mod store;
-#[cfg(target_os = "linux")]
 mod swapped;
+#[cfg(target_os = "linux")]
 mod unread;
 mod writing;

@@ -205,3 +205,5 @@ The README lists [those that are still open](../README.md#known-issues), and the
 - [A long round trip was taken for a silence](bug-distance-taken-for-silence.md).
 - [A sudden flood of seven times the load outlasts its cause](bug-flood-outlasts-its-load.md): still open, and seen only in the simulator.
 - [A forgotten fence lasted ten seconds when the clock went back](bug-fence-outlasts-a-clock-jump.md).
+- [A node on another node's volume filled it, and did not heal](bug-foreign-disk-never-heals.md).
+- [A FIFO in the state folder kept a node from starting](bug-fifo-in-the-state-folder.md).

@@ -8,11 +8,11 @@ And 360 scans at once, which are 23,000 listings, held up other reads for 0.86 s
 **The cause.** A call's 64 listings all ran at once and shared one deadline, and the call failed if any of them did. Nothing else bounded them, so they filled the links and took the places of reads and writes.
 A reply that was built in time could be longer than the whole budget for slow clients.
 
-**The fix.** A coordinator [runs eight listings of a shard at once](../enclave/core/src/coordinator/listings.rs). The rest wait apart from other requests, for 0.8 s or so, and the calls take turns.
+**The fix.** A coordinator [runs eight listings of a shard at once](../enclave/core/src/coordinator/listings.rs). The rest wait apart from other requests, for 1.4 s or so, and the calls take turns. If the replicas are known to be gone, they are refused after 0.4 s like any request.
 A call gives the buckets before the first that failed, up to about 4 MiB of keys, and its cursor says where to go on. It fails only if its first bucket does. The connection's next call asks for no more than that one got.
 The library's `keys` asks again for the buckets that were late, for as long as others are answered.
 
-**The cost.** A call of 64 buckets takes eight round trips between nodes, where it took one. Each of the 360 scans now gets its first dozen buckets, and the slowest read took 0.03 s.
+**The cost.** A call of 64 buckets takes eight round trips between nodes, where it took one. A library of release 0.2 fails its `keys` if 64 buckets take more than that 1.4 s, where it had 1.8. Each of the 360 scans now gets its first buckets, and the slowest read took 0.03 s.
 One bucket must still be listed within the deadline of 1.8 s, which every request has.
 
 **The tests.** Those in [listings.rs](../enclave/core/tests/coordinator/listings.rs), the two of a scan that ends early in [commands.rs](../enclave/resp/tests/session/commands.rs),

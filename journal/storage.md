@@ -80,7 +80,7 @@ If a segment turns out damaged, missing or replaced, it logs from memory what th
 
 - A segment that does not open may be another node's only copy, in the wrong folder by mistake. It
   stays in place, so that swapping the folders back undoes the mistake, and is deleted once the
-  node has run for a day. A full disk does not shorten that.
+  node has run for a day. It goes sooner only if [records are waiting for its room](bug-foreign-disk-never-heals.md).
 - A segment too short for a header is deleted at once. Anything else is counted and left alone.
 - Every segment is flushed at load, and the folder too, because recovery takes loaded records as
   being on disk. At first only the newest was, on the argument that the last run had flushed the

@@ -8,7 +8,7 @@ use std::time::Duration;
 use crate::folder::FileId;
 
 /// Foreign segments may be another node's only copy, in the wrong folder by mistake. They stay
-/// where they are for this long, so that the mistake can be undone.
+/// where they are for this long, so that the mistake can be undone, unless the node cannot write without their room.
 const KEEP_FOREIGN: Duration = Duration::from_hours(24);
 
 /// A segment that will not be written again.

@@ -168,7 +168,7 @@ impl Task {
         let haste = haste(ratio);
         let (mut spent, mut spent_bytes, moved_before) = (Vec::new(), 0, lap.moved_bytes);
         for segment in closed.iter().take(lap.segments_left) {
-            let read = self.move_live_records(segment, haste, lap)?;
+            let read = self.move_live_records(segment, haste, lap, |_, _| ())?;
             if read.found < segment.entries {
                 self.report_damage(segment);
                 return Ok(());
@@ -200,6 +200,7 @@ impl Task {
         segment: &Closed,
         haste: f64,
         lap: &mut Lap,
+        mut on_moved: impl FnMut(ShardId, &Record),
     ) -> Result<Spent, Stopped> {
         let mut spent = Spent { segment: segment.clone(), found: 0, overrides: false };
         let Ok(Some(file)) = open_segment(&segment.path) else { return Ok(spent) };
@@ -215,6 +216,7 @@ impl Task {
                 if let Entry::Keep(record) | Entry::Replace(_, Some(record)) = entry
                     && self.live.rewrite(shard, &record)
                 {
+                    on_moved(shard, &record);
                     lap.moved_bytes += (ITEM_OVERHEAD_BYTES + record.size_bytes()) as u64;
                 }
             }
@@ -236,12 +238,11 @@ impl Task {
         self.shared.queue.push_nothing();
         self.wait_for_flush()?;
         let losses = self.shared.losses.load(SeqCst);
-        let remains = Remains::read(&self.shared, &self.closed());
+        let mut remains = Remains::read(&self.shared, &self.closed());
         self.set_limit(LIMIT_RATIO + 1);
         // A stop lets the rest through unpaced, and is seen at the next wait.
-        self.live.rewrite_all(&|shard, record| remains.lack(shard, record), &mut || {
-            drop(self.wait_for_room(LARGEST_SHARE_BYTES))
-        });
+        let pace = &mut || drop(self.wait_for_room(LARGEST_SHARE_BYTES));
+        self.live.rewrite_all(&|shard, record| !remains.have(shard, record), pace);
         let mut has_waited = false;
         // A squeeze may change the catalog during any wait.
         while let Some(segment) = self.closed().into_iter().next()
@@ -255,14 +256,21 @@ impl Task {
                 self.make_room();
                 continue;
             }
-            let spent =
-                self.move_live_records(&segment, haste(LIMIT_RATIO as f64), &mut Lap::default())?;
+            let spent = self.move_live_records(
+                &segment,
+                haste(LIMIT_RATIO as f64),
+                &mut Lap::default(),
+                |shard, record| remains.forget(shard, record),
+            )?;
             if spent.found < entries {
                 self.report_damage(&segment);
                 return Ok(());
             }
             self.delete(&[spent])?;
         }
+        // Whatever has become of the segments meanwhile, each record that was left to them and has not been
+        // moved is logged now. A squeeze drops one that a `Clear` follows, though its newer copy was lost.
+        self.live.rewrite_all(&|shard, record| remains.have(shard, record), pace);
         self.wait_for_flush()?;
         // The reserve may be gone too, or be a copy that takes no room.
         self.shared.reserve.lock().spend(&self.shared.folder);
@@ -323,7 +331,7 @@ impl Task {
     }
 
     /// On a full disk nothing can be moved, so the segments are shrunk where they are. The reserve
-    /// is the room for that.
+    /// is the room for that. If they have no garbage and records are waiting, foreign segments must go.
     fn make_room(&self) {
         let mut reserve = self.shared.reserve.lock();
         if self.shared.health.is_full() && Instant::now() >= self.squeeze_at.get() {
@@ -332,7 +340,9 @@ impl Task {
             let freed_bytes = squeeze(&self.shared, &*self.live);
             if freed_bytes > 0 {
                 tracing::warn!(freed_bytes, "the disk was full; dropped the garbage from the log");
-            } else {
+            } else if self.shared.queue.backlog_bytes() == 0
+                || !self.shared.remove_foreign(Duration::MAX)
+            {
                 // Reading the whole log in vain may take a tenth of the time.
                 self.squeeze_at.set(Instant::now() + CHECK_INTERVAL.max(10 * began.elapsed()));
             }

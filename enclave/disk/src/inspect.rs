@@ -50,13 +50,14 @@ impl Shared {
         Ok(())
     }
 
-    pub fn remove_foreign(&self, uptime: Duration) {
+    /// Says whether there were any that were due.
+    pub fn remove_foreign(&self, uptime: Duration) -> bool {
         let foreign = self.catalog.lock().take_unclaimed(uptime);
-        for path in foreign {
+        for path in &foreign {
             // The disk may have given bad bytes for a good header.
-            if let Some(Err(BadHeader::Foreign | BadHeader::Short)) = self.folder.read_header(&path)
+            if let Some(Err(BadHeader::Foreign | BadHeader::Short)) = self.folder.read_header(path)
             {
-                let outcome = remove(&path);
+                let outcome = remove(path);
                 tracing::warn!(
                     ?path,
                     ?outcome,
@@ -64,6 +65,7 @@ impl Shared {
                 );
             }
         }
+        !foreign.is_empty()
     }
 
     /// Those that have had something flushed to them.

@@ -10,11 +10,13 @@ use std::sync::Arc;
 use pawl_core::Entry;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
-use crate::store::{Store, folder_bytes, record, wait_until};
+use crate::store::{Store, files, folder_bytes, record, wait_until};
 
 #[test]
 fn a_full_disk_drops_its_garbage_and_keeps_the_records_whose_successors_it_cannot_take() {
     let state = tempfile::tempdir().unwrap();
+    Store::open_with_key(state.path(), [2; 32]).write([0], 1);
+    let foreign = files(state.path()).remove(0);
     let store = Store::open(state.path());
     // Every segment has a record that stays live.
     for counter in 1..=40 {
@@ -31,6 +33,7 @@ fn a_full_disk_drops_its_garbage_and_keeps_the_records_whose_successors_it_canno
     let compactor = store.compact();
     wait_until(|| folder_bytes(state.path()) < 2 << 20);
     wait_until(|| store.log.needs_help());
+    wait_until(|| !foreign.exists());
     drop(compactor);
 
     let waiting = store.records();

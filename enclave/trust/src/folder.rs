@@ -66,7 +66,8 @@ impl NodeFolder {
         let state_dir = dir.join(STATE);
         let given = Manifest::load(&dir.join(MANIFEST), &authority)?;
         // A missing, damaged or foreign state folder is ordinary, and must not stop a start.
-        let saved = Manifest::load(&state_dir.join(MANIFEST), &authority).ok();
+        let saved =
+            saved_file(&state_dir, MANIFEST).and_then(|it| Manifest::load(&it, &authority).ok());
         let later = saved.filter(|saved| saved.serial > given.serial);
         let manifest = later.as_ref().unwrap_or(&given);
         let pinned = manifest.nodes.get(usize::from(node)).map(|member| member.key.spki());
@@ -75,11 +76,11 @@ impl NodeFolder {
             return Err(Error::malformed(dir.join(ENCLAVE), reason));
         }
 
-        let load = |dir: &Path| {
-            Verified::load_saved(&dir.join(ACCESS), &authority, || Ok(enclave.digest_key()))
-        };
-        let (planned, saved) = (load(dir)?, load(&state_dir));
-        let access = saved.ok().filter(|saved| saved.serial > planned.serial);
+        let load =
+            |path: PathBuf| Verified::load_saved(&path, &authority, || Ok(enclave.digest_key()));
+        let planned = load(dir.join(ACCESS))?;
+        let saved = saved_file(&state_dir, ACCESS).and_then(|it| load(it).ok());
+        let access = saved.filter(|saved| saved.serial > planned.serial);
 
         let Addresses { listen, nodes } = Addresses::load(dir)?;
         let no_listen = || Error::malformed(dir.join(Addresses::FILE), "it has no [listen] table");
@@ -107,7 +108,8 @@ impl NodeFolder {
     /// Goes on after a failure, and returns them all.
     pub fn flush(dir: &Path) -> Vec<Error> {
         let names = [ENCLAVE, MANIFEST, ACCESS, CERTIFICATE, Addresses::FILE];
-        let saved = [ACCESS, MANIFEST].map(|name| dir.join(STATE).join(name));
+        let saved =
+            [ACCESS, MANIFEST].into_iter().filter_map(|name| saved_file(&dir.join(STATE), name));
         let files = names.map(|name| dir.join(name)).into_iter().chain(saved);
         // A file may be a link to another place, and then both places matter.
         let found: Vec<_> =
@@ -124,10 +126,11 @@ impl NodeFolder {
     /// Saves an adopted list for the next start, should the host be honest. Waits for the disk.
     /// A node that is a notary only learns the list from its peers again instead.
     pub fn remember_access(&self, access: &Verified<Access>) -> Result<(), Error> {
-        let (path, key) = (self.state_dir.join(ACCESS), || Ok(self.enclave.digest_key()));
+        let (path, key) = (saved_file(&self.state_dir, ACCESS), || Ok(self.enclave.digest_key()));
         // A volume that was mounted late may have a newer one than the node has heard of.
-        if Verified::load_saved(&path, &self.authority, key)
-            .is_ok_and(|it| it.serial > access.serial)
+        if path
+            .and_then(|path| Verified::load_saved(&path, &self.authority, key).ok())
+            .is_some_and(|it| it.serial > access.serial)
         {
             return Ok(());
         }
@@ -138,14 +141,20 @@ impl NodeFolder {
     /// The serial of the list that need not be saved. Release 0.2 saved its lists in the clear, and
     /// such a one is to be replaced at once.
     pub fn saved_access_serial(&self) -> u64 {
-        let in_the_clear = Verified::<Access>::load(&self.state_dir.join(ACCESS), &self.authority);
-        if in_the_clear.is_ok() { 0 } else { self.access.serial }
+        let is_in_the_clear =
+            |path: PathBuf| Verified::<Access>::load(&path, &self.authority).is_ok();
+        if saved_file(&self.state_dir, ACCESS).is_some_and(is_in_the_clear) {
+            0
+        } else {
+            self.access.serial
+        }
     }
 
     /// The same for an adopted manifest.
     pub fn remember_manifest(&self, manifest: &Verified<Manifest>) -> Result<(), Error> {
-        let saved = Manifest::load(&self.state_dir.join(MANIFEST), &self.authority);
-        if saved.is_ok_and(|saved| saved.serial > manifest.serial) {
+        let saved = saved_file(&self.state_dir, MANIFEST)
+            .and_then(|it| Manifest::load(&it, &self.authority).ok());
+        if saved.is_some_and(|saved| saved.serial > manifest.serial) {
             return Ok(());
         }
         self.remember(MANIFEST, &Manifest::to_json(manifest.signed()))
@@ -163,4 +172,9 @@ impl NodeFolder {
 fn has_node_folders(dir: &Path) -> bool {
     let mut entries = fs::read_dir(dir).into_iter().flatten().flatten();
     entries.any(|entry| entry.file_name().as_encoded_bytes().starts_with(b"node-"))
+}
+
+/// `None` unless it is a regular file. To open a FIFO that the host has left there would wait for ever.
+fn saved_file(state_dir: &Path, name: &str) -> Option<PathBuf> {
+    Some(state_dir.join(name)).filter(|path| path.is_file())
 }

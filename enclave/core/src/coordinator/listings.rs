@@ -10,10 +10,8 @@ use crate::timing::{BRIEF_WAIT, DEADLINE, INTERVAL};
 use crate::{Failure, Micros, ShardId};
 
 const AT_ONCE: usize = 8;
-/// Only the scan whose turn is next is looked at, so one that has just had a turn may wait twice this.
-const LONGEST_WAIT: Micros = 2 * BRIEF_WAIT;
-
-const _: () = assert!(2 * LONGEST_WAIT + INTERVAL < DEADLINE);
+/// One that begins at the last moment still has time to end.
+const LONGEST_WAIT: Micros = DEADLINE - BRIEF_WAIT;
 
 #[derive(Clone, Default)]
 pub(super) struct Listings {
@@ -27,6 +25,8 @@ struct Queue {
     /// They take turns, so that each gets its first buckets, however many are ahead of it.
     scans: VecDeque<Scan>,
     answered_at: Option<Micros>,
+    /// When the scans that were late were last brought to the front.
+    sorted_at: Micros,
 }
 
 /// Listings of consecutive buckets that came together. It is never empty.
@@ -64,6 +64,10 @@ impl Listings {
     pub fn next(&mut self, shard: ShardId, now: Micros) -> Option<(Ticket, Turn)> {
         let queue = self.shards.get_mut(&shard)?;
         let is_late = |scan: &Scan| now.abs_diff(scan.came_at) >= LONGEST_WAIT;
+        if now.abs_diff(queue.sorted_at) >= INTERVAL {
+            queue.sorted_at = now;
+            queue.scans.make_contiguous().sort_by_key(|scan| !is_late(scan));
+        }
         let mut scan = queue.scans.pop_front_if(|it| queue.under_way < AT_ONCE || is_late(it))?;
         let (ticket, bucket) = scan.listings.pop_front().expect("a scan is never empty");
         self.waiting -= 1;
@@ -96,10 +100,18 @@ impl Listings {
         }
     }
 
-    pub fn take_waiting(&mut self, is_chosen: impl Fn(ShardId) -> bool) -> Vec<Ticket> {
-        let queues = self.shards.iter_mut().filter(|(shard, _)| is_chosen(**shard));
-        let scans = queues.flat_map(|(_, queue)| std::mem::take(&mut queue.scans));
-        let tickets = Vec::from_iter(scans.flat_map(|it| it.listings).map(|(ticket, _)| ticket));
+    /// Chooses by shard, and by when they came.
+    pub fn take_waiting(&mut self, is_chosen: impl Fn(ShardId, Micros) -> bool) -> Vec<Ticket> {
+        let mut tickets = Vec::new();
+        for (&shard, queue) in &mut self.shards {
+            queue.scans.retain(|scan| {
+                let is_taken = is_chosen(shard, scan.came_at);
+                if is_taken {
+                    tickets.extend(scan.listings.iter().map(|&(ticket, _)| ticket));
+                }
+                !is_taken
+            });
+        }
         self.waiting -= tickets.len();
         tickets
     }

@@ -279,8 +279,7 @@ impl Coordinator {
             (0..self.operations_per_shard.len() as ShardId).map(is_chosen).collect();
         let is_chosen = |shard: ShardId| chosen[usize::from(shard)];
         self.refuse_queued(is_chosen, Failure::NoQuorum);
-        let refusal = |ticket| (ticket, Outcome::Failed(Failure::NoQuorum));
-        self.outcomes.extend(self.listings.take_waiting(is_chosen).into_iter().map(refusal));
+        self.refuse_listings(|shard, _| is_chosen(shard));
         let is_refused = |task: &Task| is_chosen(task.shard) && !task.work.may_take_effect();
         let slots: Vec<usize> =
             self.tasks.iter().filter(|(_, task)| is_refused(task)).map(|(slot, _)| slot).collect();
@@ -345,9 +344,13 @@ impl Coordinator {
             // If this process was itself held up, the time has gone and the replicas are not to
             // blame. A write that was moving gets a few more tries before it is called uncertain.
             let is_moving = task.work.may_take_effect() && !context.retry.is_at_slowest();
-            if (waited >= DEADLINE && !is_moving)
-                || (waited >= BRIEF_WAIT && !task.work.could_succeed(context))
-            {
+            let is_hopeless = waited >= BRIEF_WAIT && !task.work.could_succeed(context);
+            if is_hopeless || (waited >= DEADLINE && !is_moving) {
+                if is_hopeless && matches!(task.work, Work::List(_)) {
+                    self.refuse_listings(|of, came_at| {
+                        of == shard && now.abs_diff(came_at) >= BRIEF_WAIT
+                    });
+                }
                 self.give_up(slot, now, out);
             } else {
                 task.stranded = Voters::default();
@@ -424,6 +427,11 @@ impl Coordinator {
             };
             self.outcomes.push((ticket, Outcome::Failed(failure)));
         }
+    }
+
+    fn refuse_listings(&mut self, is_chosen: impl Fn(ShardId, Micros) -> bool) {
+        let refusal = |ticket| (ticket, Outcome::Failed(Failure::NoQuorum));
+        self.outcomes.extend(self.listings.take_waiting(is_chosen).into_iter().map(refusal));
     }
 
     fn refuse_queued(&mut self, is_chosen: impl Fn(ShardId) -> bool, failure: Failure) {

@@ -29,7 +29,7 @@ fn outcomes(rig: &mut Rig) -> BTreeMap<u64, Outcome> {
 fn scans_of_a_slow_shard_each_get_their_first_buckets_and_all_end_in_time() {
     let mut rig = scanning(3);
     while !rig.asked.is_empty() {
-        rig.now += 50 * MILLISECOND;
+        rig.now += 25 * MILLISECOND;
         let first = rig.asked[0].1;
         let asked = Vec::from_iter(rig.asked.extract_if(.., |(_, round, _)| *round == first));
         for (node, round, _) in asked {
@@ -67,4 +67,14 @@ fn those_that_wait_for_a_shard_that_is_silent_or_cut_off_are_not_told_that_it_is
         let outcomes = Vec::from_iter(outcomes(&mut rig).into_values());
         assert_eq!(outcomes, vec![Outcome::Failed(Failure::NoQuorum); 2 * SCAN as usize]);
     }
+}
+
+#[test]
+fn a_scan_of_a_shard_whose_replicas_are_gone_ends_as_soon_as_a_read_would() {
+    let mut rig = scanning(2);
+    (0..5).for_each(|node| rig.coordinator.on_unreachable(node));
+    while rig.coordinator.wake_at().is_some() {
+        rig.wake();
+    }
+    assert_eq!((outcomes(&mut rig).len() as u64, rig.now - START), (2 * SCAN, 400 * MILLISECOND));
 }

@@ -211,6 +211,7 @@ impl Clients {
             self.requests.meter().count_reads(exchange.coordinator.take_read_counts());
         }
         for (ticket, outcome) in outcomes.drain(..) {
+            let outcome = self.requests.qualify(ticket, outcome, exchange);
             let caller = self.requests.finish(ticket, &outcome, exchange.links.now);
             let Some((slot, ticket)) = caller else { continue };
             let client = &mut self.all[slot];

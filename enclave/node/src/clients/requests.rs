@@ -43,6 +43,7 @@ pub(super) struct Serving<'a> {
 struct Pending {
     /// `None` for a read that only renews the lease on logins.
     caller: Option<Caller>,
+    shard: ShardId,
     began: Micros,
     /// The last before it began.
     login: u64,
@@ -78,17 +79,29 @@ impl Requests {
         &self.node.meters[usize::from(self.worker)]
     }
 
+    /// Clients give up on `OOM`. So a write that another node could make is told to try again.
+    pub fn qualify(&self, ticket: Ticket, outcome: Outcome, exchange: &Exchange) -> Outcome {
+        if outcome != Outcome::Failed(Failure::OutOfMemory) {
+            return outcome;
+        }
+        let membership = exchange.layout.settings.membership(self.pending[ticket as usize].shard);
+        let is_lost = |node| self.node.reach.is_absent(node);
+        let has_room = self.node.view.read().has_room_beyond_a_cut(membership, is_lost);
+        if has_room { Outcome::Failed(Failure::NoQuorum) } else { outcome }
+    }
+
     /// Counts an outcome, and says whose it is.
     pub fn finish(&mut self, ticket: Ticket, outcome: &Outcome, now: Micros) -> Option<Caller> {
-        let Pending { caller, began, login } = self.pending.remove(ticket as usize);
+        let Pending { caller, began, login, .. } = self.pending.remove(ticket as usize);
         if matches!(outcome, Outcome::Read(_) | Outcome::Failed(Failure::Lost)) {
             self.node.logins.on_read(login, began);
         }
         caller.inspect(|_| self.meter().count_outcome(outcome, now - began))
     }
 
-    fn begin(&mut self, caller: Option<Caller>, now: Micros) -> u32 {
-        self.pending.insert(Pending { caller, began: now, login: self.node.logins.latest() }) as u32
+    fn begin(&mut self, caller: Option<Caller>, shard: ShardId, now: Micros) -> u32 {
+        self.pending.insert(Pending { caller, shard, began: now, login: self.node.logins.latest() })
+            as u32
     }
 
     pub fn serve<'a>(
@@ -103,11 +116,11 @@ impl Requests {
 
 impl Serving<'_> {
     /// Gives the coordinator's ticket for one of the session's.
-    fn take_on(&mut self, ticket: u32) -> u32 {
+    fn take_on(&mut self, ticket: u32, shard: ShardId) -> u32 {
         let now = self.exchange.links.now;
         self.requests.shedder.on_operation(self.backlog, now);
         self.requests.taken_on += 1;
-        self.requests.begin(Some((self.slot, ticket)), now)
+        self.requests.begin(Some((self.slot, ticket)), shard, now)
     }
 
     fn has_users(&self) -> bool {
@@ -163,7 +176,7 @@ impl pawl_resp::Replicas for Serving<'_> {
         self.requests.meter().peeks.add(1);
         let now = self.exchange.links.now;
         if self.has_users() && self.requests.node.logins.claim_renewal(now) {
-            let ticket = self.requests.begin(None, now);
+            let ticket = self.requests.begin(None, shard, now);
             self.hand_over(Some(ticket), None, shard, check_of_logins());
         }
         let Requests { node, access, .. } = &*self.requests;
@@ -189,7 +202,7 @@ impl pawl_resp::Replicas for Serving<'_> {
     }
 
     fn submit_named(&mut self, ticket: u32, name: WriteName, shard: ShardId, write: Operation) {
-        let ticket = self.take_on(ticket);
+        let ticket = self.take_on(ticket, shard);
         self.hand_over(Some(ticket), Some(name), shard, write);
     }
 
@@ -214,7 +227,7 @@ impl pawl_resp::Server for Serving<'_> {
     }
 
     fn submit(&mut self, ticket: u32, shard: ShardId, operation: Operation) {
-        let ticket = self.take_on(ticket);
+        let ticket = self.take_on(ticket, shard);
         self.hand_over(Some(ticket), None, shard, operation);
     }
 

@@ -75,6 +75,23 @@ impl View {
         self.status(peer).is_some_and(says)
     }
 
+    /// Whether a write quorum has room, counting members that this node has lost and that others hear.
+    pub fn has_room_beyond_a_cut(
+        &self,
+        membership: &Membership,
+        is_lost: impl Fn(NodeId) -> bool,
+    ) -> bool {
+        let members = || membership.members().iter().copied();
+        let is_heard =
+            |node| members().any(|peer| !is_lost(peer) && self.says_it_hears(peer, node));
+        let is_full = |node| {
+            self.status(node).is_some_and(|it| it.alarms.contains(&Alarm::AtMemoryQuota(node)))
+        };
+        members().any(|node| is_lost(node) && is_heard(node))
+            && membership
+                .is_write_quorum(|node| !is_full(node) && (!is_lost(node) || is_heard(node)))
+    }
+
     pub fn takes_clients(&self, node: NodeId) -> bool {
         match self.heard(node) {
             Heard::Nothing => true,

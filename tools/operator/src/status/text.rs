@@ -54,8 +54,8 @@ impl Health {
             let full = self.shards.iter().filter(|shard| shard.out_of_room);
             write!(
                 f,
-                "\nOut of room, {}: writes that need more memory get OOM.\n  \
-                 Raise --max-memory on the nodes that have the alarm, or bring back those that are away.",
+                "\nOut of room, {}: some nodes, or all, refuse writes that need more memory.\n  \
+                 Raise --max-memory on the nodes that have the alarm, or bring back the nodes or links that are away.",
                 list("shard", full.map(|shard| shard.shard))
             )?;
         }

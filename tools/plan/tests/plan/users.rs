@@ -20,6 +20,25 @@ fn a_node_saves_no_list_and_no_manifest_over_a_newer_one() {
 }
 
 #[test]
+fn a_fifo_in_place_of_a_saved_list_or_manifest_holds_nothing_up() {
+    let (done, finished) = std::sync::mpsc::channel();
+    std::thread::spawn(move || {
+        let cluster = Cluster::new();
+        let dir = cluster.dir().join("node-0");
+        std::fs::create_dir_all(dir.join("state")).unwrap();
+        let fifos = ["state/access.json", "state/manifest.json"].map(|name| dir.join(name));
+        assert!(std::process::Command::new("mkfifo").args(&fifos).status().unwrap().success());
+        pawl_trust::NodeFolder::flush(&dir);
+        let node = cluster.node(0);
+        node.saved_access_serial();
+        node.remember_access(&node.access).unwrap();
+        node.remember_manifest(&node.manifest).unwrap();
+        done.send(fifos.iter().all(|path| path.is_file())).unwrap();
+    });
+    assert_eq!(finished.recv_timeout(std::time::Duration::from_secs(60)), Ok(true));
+}
+
+#[test]
 fn the_planned_users_have_their_roles() {
     let cluster = Cluster::new();
     let access = cluster.node(0).access;

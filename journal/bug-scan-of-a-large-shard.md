@@ -12,7 +12,7 @@ A reply that was built in time could be longer than the whole budget for slow cl
 A call gives the buckets before the first that failed, up to about 4 MiB of keys, and its cursor says where to go on. It fails only if its first bucket does. The connection's next call asks for no more than that one got.
 The library's `keys` asks again for the buckets that were late, for as long as others are answered.
 
-**The cost.** A call of 64 buckets takes eight round trips between nodes, where it took one. A library of release 0.2 fails its `keys` if 64 buckets take more than that 1.4 s, where it had 1.8. Each of the 360 scans now gets its first buckets, and the slowest read took 0.03 s.
+**The cost.** A call of 64 buckets takes eight round trips between nodes, where it took one. A library of release 0.2 fails its `keys` if 64 buckets take more than that 1.4 s, where it had 1.8. Each of the 360 scans now gets its first buckets, and the slowest read took 0.03 and 0.07 s in two runs.
 One bucket must still be listed within the deadline of 1.8 s, which every request has.
 
 **The tests.** Those in [listings.rs](../enclave/core/tests/coordinator/listings.rs), the two of a scan that ends early in [commands.rs](../enclave/resp/tests/session/commands.rs),

@@ -10,6 +10,7 @@ The README lists [the bugs that are known](../README.md#known-issues). These are
 
 ## Only read in the code
 
+- Two replicas that each have a segment that can never be read count as failing until they serve, which may block `resume` although another disk matches.
 - A disk is taken for hung after 2 s, which a starved machine or a pause in mid-flush may also bring about.
 - A salvage lifts a whole shard at once, so the log passes its bound for a moment.
 

@@ -207,3 +207,5 @@ The README lists [those that are still open](../README.md#known-issues), and the
 - [Restarts during a stop or a reset halted a shard whose notaries had stayed up](bug-frozen-shard-forgets-notaries.md).
 - [`pawl status` advised a resume that was always refused](bug-status-advises-refused-resume.md).
 - [A forgotten fence lasted ten seconds when the clock went back](bug-fence-outlasts-a-clock-jump.md).
+- [A node on another node's volume filled it, and did not heal](bug-foreign-disk-never-heals.md).
+- [A FIFO in the state folder kept a node from starting](bug-fifo-in-the-state-folder.md).

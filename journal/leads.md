@@ -12,6 +12,7 @@ The README lists [the bugs that are known](../README.md#known-issues). These are
 
 - An observer's folder shows a node that has a new address as unreachable in its first `pawl status`, and a running `rebalance` does not take up such an address.
 - `pawl dev` aborts, with no planned stop, if its standard output is a file on a full disk.
+- Two replicas that each have a segment that can never be read count as failing until they serve, which may block `resume` although another disk matches.
 - A disk is taken for hung after 2 s, which a starved machine or a pause in mid-flush may also bring about.
 - A salvage lifts a whole shard at once, so the log passes its bound for a moment.
 

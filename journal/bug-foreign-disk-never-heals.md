@@ -6,8 +6,11 @@
 
 **The cause.** Foreign segments were kept until the node had run for a day, so that a swap of folders could be undone, even if the disk was full.
 
-**The fix.** They are deleted once the disk is full, the log has no garbage, and records are waiting. A node that has nothing to write, as in a halt, keeps them.
+**The fix.** They are deleted once the disk is full, the log has no garbage, and records are waiting. A node that has nothing to write keeps them.
 
-**The cost.** On a volume without room for both, a swap of folders cannot be undone once the node has begun to recover, or has been salvaged. Their owner then counts as having lost its disk.
+A reading of that fix showed that a node which recovered one shard could so delete a true disk of another that was halted, and the deletion after a day had always been able to. So neither happens now unless the node sees a read quorum serving in every shard.
 
-**The test.** [garbage.rs](../enclave/disk/tests/garbage.rs).
+**The cost.** On a volume without room for both, a swap of folders cannot be undone once every shard serves. Their owner then counts as having lost its disk.
+While any shard is halted, such a node does not heal. In a cluster of over 128 nodes, a node may not see every shard, and the operator must then remove the files.
+
+**The tests.** [garbage.rs](../enclave/disk/tests/garbage.rs), and the script [`full_disk_deletes_halted_shards_copy`](../testing/bugs/mended/full_disk_deletes_halted_shards_copy.py).

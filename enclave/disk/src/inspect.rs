@@ -2,6 +2,7 @@
 
 use std::io;
 use std::path::PathBuf;
+use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 use crate::folder::{FileId, number_in_name, remove};
@@ -52,6 +53,9 @@ impl Shared {
 
     /// Says whether there were any that were due.
     pub fn remove_foreign(&self, uptime: Duration) -> bool {
+        if !self.may_drop_foreign.load(SeqCst) {
+            return false;
+        }
         let foreign = self.catalog.lock().take_unclaimed(uptime);
         for path in &foreign {
             // The disk may have given bad bytes for a good header.

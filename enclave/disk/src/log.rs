@@ -45,6 +45,8 @@ pub(crate) struct Shared {
     pub losses_made_good: AtomicU64,
     /// Some of what was loaded is not yet known to be on the disk, so nothing counts as durable.
     pub has_unflushed: AtomicBool,
+    /// See [`DiskLog::review_foreign`].
+    pub may_drop_foreign: AtomicBool,
     /// The backlog beyond which writes are held back. Below zero, the log is over its limit.
     room_bytes: AtomicI64,
 }
@@ -97,6 +99,7 @@ impl Loaded {
             losses: 0.into(),
             losses_made_good: 0.into(),
             has_unflushed: (summary.unflushed > 0).into(),
+            may_drop_foreign: false.into(),
             room_bytes: MAX_BACKLOG_BYTES.into(),
         });
         let loaded_position = if summary.unflushed > 0 { shared.queue.push_nothing() } else { 0 };
@@ -187,6 +190,13 @@ impl DiskLog {
     /// keeps in the folder may then be gone too.
     pub fn losses(&self) -> u64 {
         self.shared.losses.load(SeqCst)
+    }
+
+    /// Another node's segments may be the only true copy of a shard that is halted. So none is deleted
+    /// unless `can_be_spared` said so when it was last asked, which is only if there are any.
+    pub fn review_foreign(&self, can_be_spared: impl FnOnce() -> bool) {
+        let has_any = !self.shared.catalog.lock().foreign.is_empty();
+        self.shared.may_drop_foreign.store(has_any && can_be_spared(), SeqCst);
     }
 
     /// What is appended but not yet durable. A new entry waits behind all of it, so bulk work

@@ -33,6 +33,7 @@ fn a_full_disk_drops_its_garbage_and_keeps_the_records_whose_successors_it_canno
     let compactor = store.compact();
     wait_until(|| folder_bytes(state.path()) < 2 << 20);
     wait_until(|| store.log.needs_help());
+    store.log.review_foreign(|| true);
     wait_until(|| !foreign.exists());
     drop(compactor);
 

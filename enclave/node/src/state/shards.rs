@@ -282,6 +282,12 @@ impl LateLog {
     }
 
     /// See [`DiskLog::losses`].
+    pub fn review_foreign(&self, can_be_spared: impl FnOnce() -> bool) {
+        if let Some(log) = self.0.get() {
+            log.review_foreign(can_be_spared);
+        }
+    }
+
     pub fn losses(&self) -> u64 {
         self.0.get().map_or(0, DiskLog::losses)
     }

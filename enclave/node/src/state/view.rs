@@ -1,6 +1,6 @@
 //! What this node last heard from the others. It steers recovery and clients; it proves nothing.
 
-use pawl_core::{Membership, Micros, NodeId, Report, Settings, ShardId, Standing};
+use pawl_core::{Membership, Micros, NodeId, Report, Settings, ShardId, Standing, serving_peers};
 use pawl_resp::Epochs;
 use pawl_wire::{Alarm, Status};
 
@@ -38,6 +38,14 @@ impl View {
     pub fn reports(&self, shard: ShardId, settings: &Settings) -> Vec<(NodeId, Report)> {
         let members = settings.membership(shard).members().iter();
         members.filter_map(|&node| Some((node, *self.status(node)?.report(shard)?))).collect()
+    }
+
+    /// Whether a read quorum serves in every shard.
+    pub fn has_witnesses_everywhere(&self, settings: &Settings) -> bool {
+        (0..).zip(&settings.memberships).all(|(shard, membership)| {
+            let (_, serving) = serving_peers(&self.reports(shard, settings));
+            membership.is_read_quorum(|node| serving.contains(&node))
+        })
     }
 
     pub fn failing_disks(&self, membership: &Membership) -> Vec<NodeId> {

@@ -331,6 +331,8 @@ impl StatusLoop {
         node.view.write().record(node.id, Box::new(status), self.exchange.links.now);
 
         node.is_clone_safe.store(node.view.read().has_seen_a_roll(), Relaxed);
+        let settings = &self.exchange.layout.settings;
+        node.shards.log.review_foreign(|| node.view.read().has_witnesses_everywhere(settings));
 
         let was_rebuilding = !self.rebuilding.is_empty();
         self.rebuilding.clear();

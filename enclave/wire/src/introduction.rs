@@ -23,8 +23,6 @@ use crate::time_limited::{IO_TIMEOUT, TimeLimited};
 const OPENING: u8 = b'M';
 /// The same, but the cluster's knock comes before the serial.
 const KNOCKING: u8 = b'K';
-/// No build of an earlier one knows the knock.
-const KNOCK_FORMAT: u32 = 9;
 
 /// Only one is read and checked at a time, so that strangers can tie up the memory of only one
 /// manifest, and one core at the most. Those who knock take turns only among themselves.
@@ -34,10 +32,7 @@ static READING_AFTER_A_KNOCK: Mutex<()> = Mutex::new(());
 /// Hands this roster's manifest to a node. There is no reply.
 pub fn send(roster: &Roster, node: NodeId) -> io::Result<()> {
     let sent = send_after(&[&[KNOCKING][..], &roster.peer_tls.knock.0].concat(), roster, node);
-    if roster.manifest.lowest_peer_format >= KNOCK_FORMAT {
-        return sent;
-    }
-    // Release 0.2 hangs up on that.
+    // Release 0.2 hangs up on that. It needs even a manifest that shuts it out, in order to say so and exit.
     sent.or(send_after(&[OPENING], roster, node))
 }
 

@@ -259,7 +259,7 @@ impl Exchange {
             self.links.send_marks();
             self.clearing = (number, Some(Awaited::Marks));
         }
-        if matches!(self.clearing.1, Some(Awaited::Marks)) && !self.links.is_owed_marks() {
+        if matches!(self.clearing.1, Some(Awaited::Marks)) && !self.links.await_marks() {
             self.coordinator.mark_tasks();
             self.clearing.1 = Some(Awaited::Tasks);
         }

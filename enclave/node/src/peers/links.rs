@@ -147,17 +147,25 @@ impl Links {
         self.follow_manifest();
         let Some(slot) = self.slot_to(to) else { return self.send_when_dialled(to, &frame) };
         let expects_reply = !matches!(&frame, Frame::Message(it) if !it.expects_reply());
-        let owed_since = &mut self.open[slot].link.owed_since;
-        if expects_reply && self.now - *owed_since.get_or_insert(self.now) > DEAD_CONNECTION {
-            self.close(slot, &"it has gone silent");
-            // The heartbeat takes a lost link for a reset by the peer, and so for no sign of a cut.
-            // After a stall of this node, that news would come before it had judged the silence.
-            if self.lane == Lane::Status {
-                self.lost.retain(|&peer| peer != to);
-            }
-            return;
+        if !expects_reply || self.await_reply(slot) {
+            self.queue(slot, &frame);
         }
-        self.queue(slot, &frame);
+    }
+
+    /// Notes that a link owes a reply. False if it has been silent for too long, and so has now been closed.
+    fn await_reply(&mut self, slot: usize) -> bool {
+        let Link { peer, owed_since, .. } = &mut self.open[slot].link;
+        if self.now - *owed_since.get_or_insert(self.now) <= DEAD_CONNECTION {
+            return true;
+        }
+        let silent = *peer;
+        self.close(slot, &"it has gone silent");
+        // The heartbeat takes a lost link for a reset by the peer, and so for no sign of a cut.
+        // After a stall of this node, that news would come before it had judged the silence.
+        if self.lane == Lane::Status {
+            self.lost.retain(|&peer| Identity::Node(peer) != silent);
+        }
+        false
     }
 
     /// The link that this loop's requests to a peer go by, if it is open.
@@ -413,8 +421,13 @@ impl Links {
         }
     }
 
-    pub(super) fn is_owed_marks(&self) -> bool {
-        self.open.iter().any(|(_, open)| open.marks_owed > 0)
+    /// Whether any is still owed. Nothing else may ever close a link that a lost machine dialled, and a closed
+    /// link brings nothing more, which is all that a mark would show.
+    pub(super) fn await_marks(&mut self) -> bool {
+        let owing = self.open.iter().filter(|(_, open)| open.marks_owed > 0);
+        let mut owing = Vec::from_iter(owing.map(|(slot, _)| slot));
+        owing.retain(|&slot| self.await_reply(slot));
+        !owing.is_empty()
     }
 
     /// Drops the frames that wait for a dial, as a network might.

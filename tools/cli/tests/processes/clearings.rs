@@ -2,7 +2,7 @@
 //!
 //! The tests play an earlier life of node 1, whose frames the host has held up.
 
-use std::thread::sleep;
+use std::thread::{self, sleep};
 use std::time::Duration;
 
 use pawl_chaos::cluster::{Cluster, Plan};
@@ -18,7 +18,8 @@ use crate::support::*;
 fn a_revocation_does_not_succeed_while_a_write_may_be_on_its_way() {
     let cluster = launch_one_shard();
     let mut held = link_of_an_earlier_life(&cluster, || {});
-    assert_says(&is_unconcluded(&cluster, "user remove writer"), "node 0 could not finish");
+    let refusal = while_heard(&mut held, || is_unconcluded(&cluster, "user remove writer"));
+    assert_says(&refusal, "node 0 could not finish");
 
     store_late(&cluster, &mut held);
     drop(held);
@@ -31,6 +32,15 @@ fn a_readers_revocation_waits_for_no_write() {
     let cluster = launch_one_shard();
     let _held = link_of_an_earlier_life(&cluster, || {});
     assert_says(&succeeds(&cluster, "user remove reader"), "for good");
+}
+
+/// Its machine has lost its power, so nothing ever comes by the link, not even its end.
+#[test]
+fn a_revocation_closes_a_link_that_stays_silent_and_succeeds() {
+    let cluster = launch_one_shard();
+    let mut dead = link_of_an_earlier_life(&cluster, || {});
+    assert_says(&succeeds(&cluster, "user remove writer"), "for good");
+    await_closing(&mut dead);
 }
 
 /// Nobody waits for the lease here, so the sweep has had no time to finish the write by itself.
@@ -85,6 +95,18 @@ fn link_of_an_earlier_life(cluster: &Cluster, in_mid_handshake: impl FnOnce()) -
     // Any reply, or the end of the link, shows that a loop has taken it up.
     link.send(&Frame::Mark).and_then(|()| link.receive::<Frame>()).ok();
     link
+}
+
+/// Keeps frames coming by the link, as if a long queue of them were ahead of its answer to a mark.
+fn while_heard<T: Send>(link: &mut Channel, command: impl FnOnce() -> T + Send) -> T {
+    thread::scope(|scope| {
+        let command = scope.spawn(command);
+        while !command.is_finished() {
+            link.send(&Frame::Mark).unwrap();
+            sleep(Duration::from_millis(50));
+        }
+        command.join().unwrap()
+    })
 }
 
 /// Returns once node 0 has the record, which no other member has.

@@ -11,7 +11,7 @@ Callers that knock have 128 places, and a turn at handing over a manifest, of th
 
 Under a flood of about 6,000 connections a second from 1,000 addresses, `pawl status` reached the node in all of 180 tries. Before, the same program got twice that rate, and 26 tries of 45 failed.
 
-**What that cost.** A node keeps back 512 more open files from its clients. Until `pawl require-format`, a manifest is handed over twice, since release 0.2.0 knows only the old way. That release does not knock, so its calls still compete with strangers'.
+**What that cost.** A node keeps back [up to 768 more open files](bug-flood-takes-the-disks-files.md) from its clients. A manifest is handed over twice, since release 0.2.0 knows only the old way. That release does not knock, so its calls still compete with strangers'.
 The knock travels in the clear. Whoever can read the cluster's traffic, or has had a node's or the observer's folder, can flood as before.
 
 **Which test shows it.** `a_flood_from_many_addresses_keeps_no_new_link_out` and `a_stranger_that_stalls_in_a_manifest_holds_up_no_members`, in `tools/cli/tests/processes/exhaustion.rs`.

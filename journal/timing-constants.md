@@ -54,7 +54,7 @@ These 61 are the same on both sides.
 | Bounds on requests under way | **11.** `MAX_OPERATIONS`, `MAX_OPERATIONS_PER_SHARD`, `MAX_ABANDONED`, `MAX_TASKS`, `MAX_QUEUED`, `LISTINGS_AT_ONCE`, `MAX_HELD`, `MAX_CALLS`, `MAX_LISTINGS`, `MAX_STEPS`, `MAX_COMMANDS` |
 | Work in one turn | **6.** `CLIENTS_PER_TURN`, `OPERATIONS_PER_TURN`, `EVENTS_PER_TURN`, `REQUESTS_PER_TURN`, `READS_PER_TURN`, `SHORT_TURN` |
 | The library's and the proxy's dialling | **16.** `CONNECT_TIMEOUT`, `HANDSHAKE_TIMEOUT`, `HEAD_START`, 7 doublings of it, `KEEPALIVE`, `GRACE`, `SHORTEST_REDIAL`, `LONGEST_REDIAL`, 8 doublings, jitter of a half, `DIALS_BEFORE_REFRESH`, refresh at half the nodes, the refresh's `INTERVAL`, `MOST_JITTER`, `RETRY_INTERVAL`, `FIRST_ATTEMPT_WAIT` |
-| A node's connections | **7.** `HANDSHAKE_TIMEOUT`, `REVIEW_INTERVAL`, `PATIENCE`, keepalive of 300 s, `MOST_HANDSHAKES`, `GRACE`, 50 ms after a failed accept |
+| A node's connections | **7.** `HANDSHAKE_TIMEOUT`, `REVIEW_INTERVAL`, `PATIENCE`, keepalive of 300 s, `MOST_PLACES`, `GRACE`, 50 ms after a failed accept |
 | Busy polling | **8.** `POLL_FOR`, `PREEMPTED`, `MOST_LOST`, `PERIOD`, `SHORTEST_REST`, `LONGEST_REST`, *a relapse within 10 periods*, rest 4 × longer |
 | The number of workers | **6.** `PERIOD`, `FULL_PERCENT`, `COMFORTABLE_PERCENT`, `REVIEW_INTERVAL`, `SETTLING_TIME`, grow by half |
 | The write loop and the flush | **7.** `BEAT`, `MESSAGES_PER_BEAT`, `PERIOD`, `REST_AFTER_LONG_TURN`, `TIMER_SLACK_NS`, `FLUSH_SPACING`, `WORTH_A_FLUSH_BYTES` |

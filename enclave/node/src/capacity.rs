@@ -6,10 +6,13 @@ use std::{fs, thread};
 use pawl_trust::NodeFolder;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
-use crate::peers::{MOST_HANDSHAKES, MOST_WAITING};
+use crate::peers::FILES_PER_PLACE;
 
 /// For the log, the listeners, the event loops and HTTP.
 const OTHER_FILES: usize = 128;
+/// For handshakes on the peer port. Members and strangers each have so many.
+const MOST_PLACES: usize = 128;
+const FEWEST_PLACES: usize = 16;
 /// On a crowded host, the node with the hottest keys may use this many, whatever its share.
 const CORES_TO_BORROW: usize = 4;
 /// Enough to keep the log's one writer busy.
@@ -48,20 +51,34 @@ fn nodes_on_this_host(folder: &NodeFolder) -> usize {
     folder.manifest.active_node_ids().filter(|&node| host(node) == host(folder.node)).count()
 }
 
-/// Raises the open-file limit as far as is allowed, and keeps back what peers and the disk need,
-/// so that a flood of clients cannot cut the node off.
-pub(crate) fn room_for_clients(folder: &NodeFolder, workers: usize) -> usize {
-    let maximum = getrlimit(Resource::Nofile).maximum;
-    if let Err(error) = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }) {
-        tracing::warn!(%error, "cannot raise the open-file limit");
+/// How the open files that the disk and the links do not need are divided, so that no flood of clients or
+/// strangers can cut the node off or fail its disk.
+pub(crate) struct Files {
+    pub clients: usize,
+    /// On the peer port.
+    pub places: usize,
+}
+
+impl Files {
+    /// Raises the open-file limit as far as is allowed.
+    pub fn claim(folder: &NodeFolder, workers: usize) -> Files {
+        let maximum = getrlimit(Resource::Nofile).maximum;
+        if let Err(error) = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }) {
+            tracing::warn!(%error, "cannot raise the open-file limit");
+        }
+        let limit = getrlimit(Resource::Nofile).current.map_or(usize::MAX, |limit| limit as usize);
+        let links = 2 * folder.addresses.len() * (workers + MOST_RECOVERY_LOOPS + 2);
+        Files::divide(limit, OTHER_FILES + links)
     }
-    let limit = getrlimit(Resource::Nofile).current.map_or(usize::MAX, |limit| limit as usize);
-    // A handshake under way holds two descriptors of its socket. Members and strangers each have their places.
-    let reserved = OTHER_FILES
-        + MOST_WAITING
-        + 2 * MOST_HANDSHAKES * 2
-        + 2 * folder.addresses.len() * (workers + MOST_RECOVERY_LOOPS + 2);
-    limit.saturating_sub(reserved).max(limit / 2)
+
+    /// The peer port gives way before the clients get less than half. They always get a quarter, since
+    /// `needed` counts every link that there could be.
+    fn divide(limit: usize, needed: usize) -> Files {
+        let spare = (limit / 2).saturating_sub(needed);
+        let places = (spare / FILES_PER_PLACE).clamp(FEWEST_PLACES, MOST_PLACES);
+        let clients = limit.saturating_sub(needed + places * FILES_PER_PLACE).max(limit / 4);
+        Files { clients, places }
+    }
 }
 
 #[cfg(test)]

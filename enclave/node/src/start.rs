@@ -17,7 +17,7 @@ use signal_hook::consts::{SIGINT, SIGTERM, SIGXFSZ};
 use signal_hook::iterator::Signals;
 use socket2::{Domain, Socket, Type};
 
-use crate::capacity::{Cores, room_for_clients};
+use crate::capacity::{Cores, Files};
 use crate::layout::check_format;
 use crate::recovery_loop::RecoveryLoop;
 use crate::state::{Mailbox, Node, WorkQueue, WorkerCount, WorkerMail};
@@ -96,8 +96,8 @@ fn serve(args: &Args) -> anyhow::Result<()> {
     let cores = Cores::of(&folder);
     let workers = args.workers.map_or(cores.workers(), |workers| workers.get().into());
     let worker_count = WorkerCount::new(cores.share, args.dedicated_cores, workers);
-    let max_clients =
-        args.max_clients.unwrap_or(usize::MAX).min(room_for_clients(&folder, workers));
+    let files = Files::claim(&folder, workers);
+    let max_clients = args.max_clients.unwrap_or(usize::MAX).min(files.clients);
 
     let polls = new_polls(workers)?;
     let queues = polls.iter().map(WorkQueue::new).collect::<io::Result<_>>()?;
@@ -124,7 +124,7 @@ fn serve(args: &Args) -> anyhow::Result<()> {
     spawn(&node, "writes", move |_| write_loop.run())?;
     let quota_bytes = args.max_memory.map_or(u64::MAX, |mib| mib.saturating_mul(1 << 20));
     spawn(&node, "status", move |node| StatusLoop::new(node, status_poll, quota_bytes)?.run())?;
-    spawn(&node, "peer-listener", move |node| peers::accept(&node, peer_listener))?;
+    spawn(&node, "peer-listener", move |node| peers::accept(&node, peer_listener, files.places))?;
     spawn(&node, "client-listener", move |node| {
         clients::Listener::new(node, client_listener, max_clients)?.run()
     })?;

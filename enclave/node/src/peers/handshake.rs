@@ -17,11 +17,17 @@ use super::porch::{Caller, Porch};
 use crate::connection::Link;
 use crate::state::{Mail, Node};
 
-/// Accepts peers, the operator and the observer, for ever.
-pub(crate) fn accept(node: &Arc<Node>, listener: TcpListener) -> anyhow::Result<()> {
-    let mut porch = Porch::new(listener, node.folder.peer_tls.knock)?;
+const WAITING_PER_PLACE: usize = 2;
+/// The most files that callers can hold, for each of the places that [`accept`] is given.
+pub(crate) const FILES_PER_PLACE: usize =
+    WAITING_PER_PLACE + 2 * PendingHandshakes::FILES_PER_PLACE;
+
+/// Accepts peers, the operator and the observer, for ever. They have this many places for handshakes.
+pub(crate) fn accept(node: &Arc<Node>, listener: TcpListener, places: usize) -> anyhow::Result<()> {
+    let mut porch = Porch::new(listener, node.folder.peer_tls.knock, WAITING_PER_PLACE * places)?;
     // Each has its own places, so no flood of strangers takes one from a member.
-    let (members, strangers) = (Arc::default(), Arc::default());
+    let [members, strangers] =
+        [places; 2].map(|it| Arc::new(Mutex::new(PendingHandshakes::new(it))));
     loop {
         for caller in porch.take_turn()? {
             let pending = if caller.has_knocked { &members } else { &strangers };

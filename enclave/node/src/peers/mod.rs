@@ -7,7 +7,5 @@ mod pending_handshakes;
 mod porch;
 
 pub(crate) use exchange::Exchange;
-pub(crate) use handshake::accept;
+pub(crate) use handshake::{FILES_PER_PLACE, accept};
 pub(crate) use links::{Hearing, Links, Route};
-pub(crate) use pending_handshakes::MOST_HANDSHAKES;
-pub(crate) use porch::MOST_WAITING;

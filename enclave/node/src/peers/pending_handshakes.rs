@@ -8,12 +8,11 @@ use std::net::{IpAddr, Shutdown, TcpStream};
 
 use pawl_core::Micros;
 
-pub(crate) const MOST_HANDSHAKES: usize = 128;
 /// Time for an honest handshake, so that a burst of them from one host do not evict each other.
 const GRACE: Micros = 500_000;
 
-#[derive(Default)]
 pub(super) struct PendingHandshakes {
+    places: usize,
     /// In order of arrival.
     handshakes: BTreeMap<u64, Pending>,
     arrivals: u64,
@@ -28,10 +27,17 @@ struct Pending {
 }
 
 impl PendingHandshakes {
+    /// A handshake holds two descriptors of its socket, and the one that it evicted may still hold one.
+    pub const FILES_PER_PLACE: usize = 3;
+
+    pub fn new(places: usize) -> PendingHandshakes {
+        PendingHandshakes { places, handshakes: BTreeMap::new(), arrivals: 0, leaving: 0 }
+    }
+
     /// Gives the number to leave with, or `None` if there is no room.
     pub fn enter(&mut self, socket: &TcpStream, from: IpAddr, now: Micros) -> Option<u64> {
-        if self.handshakes.len() >= MOST_HANDSHAKES {
-            let whom = self.whom_to_evict(from, now).filter(|_| self.leaving < MOST_HANDSHAKES)?;
+        if self.handshakes.len() >= self.places {
+            let whom = self.whom_to_evict(from, now).filter(|_| self.leaving < self.places)?;
             let evicted = self.handshakes.remove(&whom)?;
             self.leaving += 1;
             // Its thread wakes with an error, and ends.
@@ -66,12 +72,14 @@ mod tests {
 
     use super::*;
 
+    const MOST_HANDSHAKES: usize = 128;
+
     #[test]
     fn a_flood_makes_way_for_another_address_at_once_and_for_its_own_in_time() {
         let listener = TcpListener::bind("127.0.0.1:0").unwrap();
         let socket = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
         let (mut pending, [peer, flood]) =
-            (PendingHandshakes::default(), [1, 2].map(|it| [10, 0, 0, it].into()));
+            (PendingHandshakes::new(MOST_HANDSHAKES), [1, 2].map(|it| [10, 0, 0, it].into()));
         let first = pending.enter(&socket, peer, 0).unwrap();
         let admitted =
             (0..2 * MOST_HANDSHAKES).filter_map(|_| pending.enter(&socket, flood, 0)).count();
@@ -89,7 +97,7 @@ mod tests {
     fn the_evicted_count_until_their_threads_have_ended() {
         let listener = TcpListener::bind("127.0.0.1:0").unwrap();
         let socket = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
-        let (mut pending, flood) = (PendingHandshakes::default(), [10, 0, 0, 1].into());
+        let (mut pending, flood) = (PendingHandshakes::new(MOST_HANDSHAKES), [10, 0, 0, 1].into());
         let arrivals = 0..3 * MOST_HANDSHAKES as u64;
         let admitted =
             Vec::from_iter(arrivals.filter_map(|it| pending.enter(&socket, flood, it * GRACE)));

@@ -10,9 +10,9 @@ use mio::net::{TcpListener, TcpStream};
 use mio::{Events, Interest, Poll, Token};
 use pawl_trust::Knock;
 
-pub(crate) const MOST_WAITING: usize = 256;
-/// A flood that came faster than it was accepted would queue in the kernel, ahead of the members.
-const ACCEPTS_PER_TURN: usize = 32;
+/// Each turn accepts a batch of this share of the room. A flood that came faster than it was accepted would
+/// queue in the kernel, ahead of the members.
+const BATCHES: usize = 8;
 /// A member's first bytes are right behind its connection. One that is late is only taken for a stranger.
 const LONGEST_WAIT: Duration = Duration::from_millis(500);
 /// An accept that failed for lack of files gives no second event.
@@ -24,6 +24,8 @@ const LISTENER: Token = Token(0);
 pub(super) struct Porch {
     listener: TcpListener,
     knock: Knock,
+    /// For how many callers.
+    room: usize,
     poll: Poll,
     events: Events,
     /// In order of arrival.
@@ -38,18 +40,19 @@ pub(super) struct Caller {
 }
 
 impl Porch {
-    pub fn new(listener: std::net::TcpListener, knock: Knock) -> io::Result<Porch> {
+    pub fn new(listener: std::net::TcpListener, knock: Knock, room: usize) -> io::Result<Porch> {
         listener.set_nonblocking(true)?;
         let (mut listener, poll) = (TcpListener::from_std(listener), Poll::new()?);
         poll.registry().register(&mut listener, LISTENER, Interest::READABLE)?;
-        let events = Events::with_capacity(MOST_WAITING);
-        Ok(Porch { listener, knock, poll, events, waiting: BTreeMap::new(), arrivals: 0 })
+        let events = Events::with_capacity(room);
+        Ok(Porch { listener, knock, room, poll, events, waiting: BTreeMap::new(), arrivals: 0 })
     }
 
     /// Takes in more callers, and gives those that have spoken or can wait no longer.
     pub fn take_turn(&mut self) -> io::Result<Vec<Caller>> {
         let (mut leaving, mut timeout) = (Vec::new(), Duration::ZERO);
-        for _ in 0..ACCEPTS_PER_TURN {
+        let batch = self.room.div_ceil(BATCHES);
+        for _ in 0..batch {
             let Ok((socket, from)) = self.listener.accept() else {
                 timeout = if leaving.is_empty() { REVIEW_INTERVAL } else { Duration::ZERO };
                 break;
@@ -66,7 +69,7 @@ impl Porch {
         let spoken = self.events.iter().filter_map(|event| self.waiting.remove(&event.token()));
         let mut due = Vec::from_iter(spoken);
         while self.waiting.first_key_value().is_some_and(|(_, (_, _, since))| {
-            self.waiting.len() > MOST_WAITING - ACCEPTS_PER_TURN || since.elapsed() >= LONGEST_WAIT
+            self.waiting.len() > self.room - batch || since.elapsed() >= LONGEST_WAIT
         }) {
             due.extend(self.waiting.pop_first().map(|(_, oldest)| oldest));
         }

@@ -2,7 +2,7 @@
 
 use std::fs;
 use std::io::{ErrorKind, Read, Write};
-use std::net::{SocketAddr, TcpStream};
+use std::net::{SocketAddr, TcpListener, TcpStream};
 use std::process::{Command, Stdio};
 use std::thread::sleep;
 use std::time::Duration;
@@ -87,6 +87,58 @@ fn a_stranger_that_stalls_in_a_manifest_holds_up_no_members() {
     eventually("the manifest to be adopted", || {
         cluster.log(0).contains("adopted a newer manifest")
     });
+}
+
+/// Such a node is shut out by then, and exits only once it has the manifest that says so.
+#[test]
+fn a_manifest_that_requires_the_new_format_is_handed_over_as_release_0_2_reads_it() {
+    let cluster = launch();
+    succeeds(&cluster, "require-format");
+    let operator = OperatorFolder::open(&cluster.dir()).unwrap();
+    cluster.kill(&ALL);
+    let old_node = TcpListener::bind(cluster.peer_address(0)).unwrap();
+    pawl_wire::introduction::send(&operator, 0).unwrap();
+
+    let mut expected = [&b"M"[..], &operator.manifest.serial.to_le_bytes()].concat();
+    pawl_wire::encode(operator.manifest.signed(), &mut expected);
+    old_node.set_nonblocking(true).unwrap();
+    eventually("a call with no knock", || {
+        let mut heard = Vec::new();
+        old_node.accept().and_then(|(mut call, _)| call.read_to_end(&mut heard)).ok();
+        heard == expected
+    });
+}
+
+#[test]
+fn strangers_and_clients_together_leave_a_node_with_few_files_those_that_it_needs() {
+    const FILES: usize = 1_024;
+    allow_many_files();
+    let cluster = launch();
+    cluster.kill(&[0]);
+    let mut node = Command::new("sh");
+    node.args(["-c", &format!("ulimit -n {FILES} && exec \"$@\""), "sh", PAWL, "node"]);
+    node.args(["--tethered", "--workers=2", "--dir"]).arg(cluster.node_dir(0));
+    let mut node = node.stdin(Stdio::piped()).stderr(Stdio::null()).spawn().unwrap();
+    cluster.wait_until_whole().unwrap();
+    let clients = Vec::from_iter((0..600).map(|_| say(cluster.client_address(0), b"PING\r\n")));
+    let is_served = |mut client: &TcpStream| {
+        let mut reply = [0];
+        client.read_exact(&mut reply).is_ok() && &reply == b"+"
+    };
+    assert!(clients.iter().filter(|client| is_served(client)).count() >= FILES / 2);
+
+    let knock = OperatorFolder::open(&cluster.dir()).unwrap().peer_tls.knock;
+    let mut callers = Vec::new();
+    for opening in [&[&b"K"[..], &knock.0].concat()[..], &[22, 3, 1, 60, 0], &[]] {
+        for _ in 0..6 {
+            callers.extend((0..50).map(|_| say(cluster.peer_address(0), opening)));
+            sleep(Duration::from_millis(10));
+            let open = fs::read_dir(format!("/proc/{}/fd", node.id())).unwrap().count();
+            assert!(open < FILES - 64, "it has {open} files open");
+        }
+    }
+    drop(node.stdin.take());
+    node.wait().unwrap();
 }
 
 #[test]

@@ -205,3 +205,8 @@ The README lists [those that are still open](../README.md#known-issues), and the
 - [A long round trip was taken for a silence](bug-distance-taken-for-silence.md).
 - [A sudden flood of seven times the load outlasts its cause](bug-flood-outlasts-its-load.md): still open, and seen only in the simulator.
 - [A forgotten fence lasted ten seconds when the clock went back](bug-fence-outlasts-a-clock-jump.md).
+- [A node of 0.2.0 never learnt that it was shut out](bug-old-node-never-learns.md).
+- [A dead link kept a writer's revocation from succeeding](bug-dead-link-blocks-revocation.md).
+- [Strangers at the peer port took the files that the disk needs](bug-flood-takes-the-disks-files.md).
+- [After a retirement, the library refused sound nodes](bug-retirement-spoils-certificates.md).
+- [Java trusted a retired node in spite of the new authority](bug-java-trusts-retired-node.md).

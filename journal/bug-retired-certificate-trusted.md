@@ -7,8 +7,8 @@
 **What caused it.** A client checked only that the cluster's authority had signed the certificate, and nothing revoked one.
 
 **How it was fixed.** A list of revoked certificates would not do, since `redis-cli` and the redis crate take none. A new authority would need a new certificate on every node at once.
-But TLS libraries obey the name constraints of the authority that they trust. So each certificate now has a name that is its node's alone, and `pawl retire` writes `clients/ca.pem` again, with the same key, and with that name excluded.
-The library and the proxy also refuse the node's key, which `clients/cluster.json` now lists. They read that file for each connection, and resume no session.
+But TLS libraries, [except Java's](bug-java-trusts-retired-node.md), obey the name constraints of the authority that they trust. So each certificate now has a name that is its node's alone, and `pawl retire` writes `clients/ca.pem` again, with the same key, and with that name excluded.
+The library and the proxy [instead](bug-retirement-spoils-certificates.md) refuse the node's key, which `clients/cluster.json` now lists. They read that file for each connection, and resume no session.
 
 **What that cost.** Clients must be given the two files after a retirement. One that keeps the old files works as before, and trusts the retired node. The library reads one more small file for each connection.
 

@@ -1,7 +1,7 @@
 //! Refusing the nodes that have been retired, whose keys are no longer in the operator's care.
 //!
-//! The authority's certificate shuts them out too, but it is read only once, and it cannot tell apart the
-//! certificates that release 0.2 issued. So the library also goes by their keys.
+//! The authority's certificate shuts them out for stock clients, but it is read only once, and it cannot tell
+//! apart the certificates that release 0.2 issued. So the library goes by their keys.
 
 use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};

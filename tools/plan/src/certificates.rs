@@ -95,8 +95,24 @@ impl fmt::Display for SubjectKey {
 }
 
 /// No machine has a name under `invalid` (RFC 6761).
+const DOMAIN: &str = ".pawl.invalid";
+
 fn name_of(node: NodeId) -> String {
-    format!("node-{node}.pawl.invalid")
+    format!("node-{node}{DOMAIN}")
+}
+
+/// Once the authority has a name constraint, some TLS libraries refuse a whole certificate for one such name.
+pub fn check_name(name: &str) -> Result<(), Error> {
+    let fault = if name.ends_with('.') {
+        "must not end with a dot"
+    } else if name.strip_prefix("*.").is_some_and(|domain| !domain.contains('.')) {
+        "must have at least two labels after the wildcard"
+    } else if name.to_ascii_lowercase().ends_with(DOMAIN) {
+        "is among the names by which retired nodes are refused"
+    } else {
+        return Ok(());
+    };
+    Err(Error::Request(format!("{name:?} {fault}")))
 }
 
 /// rcgen's default dates span centuries. They are kept: a key lasts as long as its cluster.

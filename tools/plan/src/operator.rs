@@ -18,7 +18,7 @@ use pawl_trust::{
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
-use crate::certificates::{CertificateAuthority, SubjectKey};
+use crate::certificates::{CertificateAuthority, SubjectKey, check_name};
 use crate::folder::{
     ACCESS, CERTIFICATE, CLIENT_CA, ClusterFile, ENCLAVE, MANIFEST, OBSERVER, OBSERVER_KEY,
     OPERATOR, OPERATOR_KEYS, node_dir, password_file,
@@ -284,6 +284,7 @@ impl OperatorFolder {
     /// Writes `node-I/certificate.pem` for a node that has moved, and returns its path.
     pub fn reissue_certificate(&self, node: NodeId, hosts: &[&str]) -> Result<PathBuf, Error> {
         hosts.iter().try_for_each(|host| check_host(host.strip_prefix("*.").unwrap_or(host)))?;
+        hosts.iter().copied().try_for_each(check_name)?;
         let subject = self.certified_key(node)?;
         let subject = subject.ok_or_else(|| Error::Request(format!("there is no node {node}")))?;
         let dir = node_dir(&self.dir, node);

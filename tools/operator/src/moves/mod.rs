@@ -209,7 +209,7 @@ impl Operation<'_> {
         if !folder.manifest.insecure_clients {
             println!(
                 "Give every client the new clients/ca.pem and clients/cluster.json. Until it has them, it \
-                 trusts the certificate of {nodes}."
+                 trusts the certificate of {nodes}.\nA client in Java also needs the settings in docs/clients.md."
             );
             if folder.may_have_nameless_certificates()? {
                 println!(

@@ -289,6 +289,35 @@ fn a_running_client_refuses_a_retired_node_once_its_folder_says_so() {
     }
 }
 
+/// Under a name constraint, the verifier refuses a certificate for any one name that it finds malformed.
+#[test]
+fn a_retirement_spoils_no_certificate_that_has_an_unusable_name_among_others() {
+    let cluster = Cluster::planned_with(|args| use_hosts(args, "a.example.\nb\nc\nd\ne\nf"));
+    let operator =
+        cluster.operator().add_node(&NewNode { host: Some("g".into()), ..NewNode::default() });
+    let operator = operator.unwrap().change_manifest(|manifest| {
+        manifest.nodes[6].retired = true;
+        Ok(())
+    });
+    operator.unwrap().publish_addresses().unwrap();
+    let client = ClientSettings::load(cluster.dir()).unwrap();
+    assert_eq!(connect(&client, "localhost", &cluster.node(0)), Ok(()));
+    assert!(connect(&client, "localhost", &cluster.node(6)).is_err());
+}
+
+#[test]
+fn no_certificate_is_reissued_for_a_name_that_a_retirement_would_spoil() {
+    let cluster = Cluster::new();
+    let reissue = |name| cluster.operator().reissue_certificate(0, &["10.0.0.1", name]);
+    for name in ["*.pawl", "a.example.", "*.example.net.", "*.Pawl.invalid", "node-3.pawl.invalid"]
+    {
+        assert!(reissue(name).is_err(), "{name}");
+    }
+    for name in ["*.pawl.internal", "pawl", "db_1.example", "db.invalid", "::1"] {
+        reissue(name).unwrap();
+    }
+}
+
 #[test]
 fn clients_verify_a_node_by_its_host_and_cluster() {
     let cluster = Cluster::planned_with(|args| use_hosts(args, "a.example\nb\nc\nd\n10.0.0.5"));

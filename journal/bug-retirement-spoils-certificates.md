@@ -1,0 +1,14 @@
+# After a retirement, the library refused sound nodes
+
+**Who found it.** Independent testing.
+
+**How it showed.** The nodes' certificates also had a name such as `*.pawl`, or one that ends with a dot. Once any other node had been retired, `pawl get` reached none of them.
+
+**What caused it.** rustls passes over a name that it finds malformed when it looks for the host's. But it refuses the whole certificate when it checks name constraints, which [a retirement](bug-retired-certificate-trusted.md) gives the authority.
+
+**How it was fixed.** The library and the proxy leave the constraints out, since they refuse retired nodes by their keys. For other clients' sake, `pawl certificate` and `pawl add` refuse such names.
+
+**What that cost.** The library and the proxy need the new `cluster.json`, and the new `ca.pem` alone no longer tells them of a retirement. Another client that uses rustls, such as the redis crate or the library of 0.2.0,
+still refuses such a certificate that was issued earlier, or by `pawl plan` for a host with a last dot. `pawl certificate` replaces it.
+
+**Which test shows it.** `a_retirement_spoils_no_certificate_that_has_an_unusable_name_among_others` and the test after it, in `tools/plan/tests/plan/tls.rs`.

@@ -58,7 +58,8 @@ fn stop_in_turn(nodes: &mut Nodes, dir: &Path) -> anyhow::Result<()> {
 fn regain_write_quorums(nodes: &mut Nodes, dir: &Path) -> anyhow::Result<()> {
     // A shard that a command has left frozen counts as halted, but may lack only the missing nodes.
     let is_settled = || {
-        status::health(dir).map(|it| it.is_serving() || (it.is_halted() && it.reaches_every_node()))
+        status::health(dir)
+            .map(|it| it.is_serving() || (it.is_halted() && !it.may_need_absent_nodes()))
     };
     if is_settled()? {
         return Ok(());

@@ -23,6 +23,8 @@ pub struct Health {
     pub(super) lost_command: String,
     #[serde(skip)]
     pub(super) cuts: Option<String>,
+    #[serde(skip)]
+    is_remembered: bool,
 }
 
 #[derive(Serialize)]
@@ -145,6 +147,7 @@ impl Health {
             alarms: alarms.iter().map(Raised::of).collect(),
             lost_command: words::command("lost", &folder.dir),
             cuts: reach::describe(survey.all_broken_links()),
+            is_remembered: folder.manifest.shard_ids().all(|shard| survey.is_remembered(shard)),
         })
     }
 
@@ -153,8 +156,9 @@ impl Health {
         self.shards.iter().all(|shard| shard.state == ShardState::Serving)
     }
 
-    pub fn reaches_every_node(&self) -> bool {
-        self.nodes.iter().all(|node| node.reachable)
+    /// Whether a planned stop may depend on a node that does not answer.
+    pub fn may_need_absent_nodes(&self) -> bool {
+        !self.is_remembered && self.nodes.iter().any(|node| !node.reachable)
     }
 
     /// Whether every shard that serves would take a new register.

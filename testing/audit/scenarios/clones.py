@@ -126,6 +126,7 @@ def clone_and_revocation(trial, host):
     ask_old_side(trial, host, [0, 1])
     trial.expect(all(fails(link, "GET", "secret") for link in links), "a revoked user cannot read from the old pair")
     turn_off_old_copies(trial, host)
+    trial.expect(host.operate("user", "remove", "leaked"), "the removal succeeds once every node answers")
 
 
 @scenario("A true word to `readmit` lets in no clone, and revives no old copy", "safe-w4", spare=1)

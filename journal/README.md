@@ -209,5 +209,11 @@ The README lists [those that are still open](../README.md#known-issues), and the
 - [A forgotten fence lasted ten seconds when the clock went back](bug-fence-outlasts-a-clock-jump.md).
 - [After a restore from backups, a held write undid a reset](bug-restore-unbinds-writes.md): still open if the reset repeats an epoch's number.
 - [A write that stored nothing was uncertain, because a silent node had a copy](bug-silent-node-leaves-doubt.md): still so for a node that has only just gone silent.
+- [A node of 0.2.0 never learnt that it was shut out](bug-old-node-never-learns.md).
+- [A dead link kept a writer's revocation from succeeding](bug-dead-link-blocks-revocation.md).
+- [Strangers at the peer port took the files that the disk needs](bug-flood-takes-the-disks-files.md).
+- [After a retirement, the library refused sound nodes](bug-retirement-spoils-certificates.md).
+- [Java trusted a retired node in spite of the new authority](bug-java-trusts-retired-node.md).
 - [A node on another node's volume filled it, and did not heal](bug-foreign-disk-never-heals.md).
 - [A FIFO in the state folder kept a node from starting](bug-fifo-in-the-state-folder.md).
+- [Ctrl-C in `pawl dev` waited a minute for a node that it did not need](bug-dev-waits-a-minute.md).

@@ -87,7 +87,7 @@ fn a_revocation_does_not_succeed_if_a_member_has_not_served_throughout() {
     thread::scope(|scope| {
         let removal = scope.spawn(|| is_unconcluded(&cluster, "user remove writer"));
         await_mark(&mut held);
-        succeeds(&cluster, "reset key reset --version=0 --yes");
+        while_heard(&mut held, || succeeds(&cluster, "reset key reset --version=0 --yes"));
         drop(held);
         assert_says(&removal.join().unwrap(), "served throughout");
     });
@@ -114,10 +114,12 @@ fn a_store_that_waits_for_a_dial_does_not_outlast_a_clearing() {
     await_mark(&mut held);
     let listener = TcpListener::bind(cluster.peer_address(4)).unwrap();
     // A dial that has just failed is not made again at once.
-    for _ in 0..3 {
-        sleep(Duration::from_millis(100));
-        heals(writer, "SET key value", "OK");
-    }
+    while_heard(&mut held, || {
+        for _ in 0..3 {
+            sleep(Duration::from_millis(100));
+            heals(writer, "SET key value", "OK");
+        }
+    });
     held.send(&Frame::Marked).unwrap();
     eventually("the clearing to end", || clear(&mut operator, false).1 == begun);
 

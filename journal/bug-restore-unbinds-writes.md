@@ -7,7 +7,7 @@
 **The cause.** A write named the highest epoch that its server had ever seen, and could run in any up to that one. The restored shard [had gone back](bug-epoch-goes-back.md), so its resets opened lower ones.
 
 **The fix.** A write runs only in the very epoch that it names. So that it does not name a lost one for ever, a server goes back too, and treats that as any other change of epoch.
-A node does so when a member reports a lower epoch than that same member did before. A proxy does so when a quorum shows a write a lower epoch than it names. Neither can happen without a restore, or a second copy of a node.
+A node does so when a member reports a lower epoch than that same member did before. A proxy does so when a quorum shows a write a lower epoch than it names. Going back by mistake, as on a report that another has overtaken, can only refuse writes until the next report.
 
 **The cost.** After such a restore, older connections are closed at their next write, as after any salvage. A proxy refuses one write for each shard before it knows. A node keeps one epoch for each member of each shard.
 A node that had heard of the lost epoch only from members which never serve again refuses its older connections' writes to that shard until it is restarted, and proxies that ask it may refuse some too.

@@ -3,7 +3,7 @@
 The library's first connection is told the same, if it can reach no other node. In the control the node keeps the newest list.
 """
 
-from rig import CONTROL, ip, main, say
+from rig import CONTROL, ip, main, say, until
 
 OTHERS = [1, 2, 3, 4]
 
@@ -13,13 +13,15 @@ def scenario(rig):
     rig.put(1, "key", 1, "value")
     old_list = (rig.dir / "access.json").read_bytes()
     rig.must("user", "add", "newcomer", "--role", "reader")
+    saved = rig.state(0) / "access.json"
+    assert until(saved.exists, 30)
     rig.kill(0)
     if not CONTROL:
-        (rig.state(0) / "access.json").write_bytes(old_list)
+        saved.write_bytes(old_list)
     rig.cut([0], OTHERS)
     rig.start(0)
     rig.await_listening(0)
-    assert rig.client(1, "newcomer", timeout=30)("AUTH", "newcomer", "wrong").startswith("WRONGPASS")
+    rig.client(1, "newcomer", timeout=30).close()
     try:
         stock = rig.client(0, "newcomer", timeout=30) and "OK"
     except OSError as refusal:

@@ -117,7 +117,7 @@ The README lists [those that are still open](../README.md#known-issues), and the
 - [Lives from before `resume --clone-safe` served a retired version](bug-lives-from-before-the-option.md).
 - [One full disk made `readmit` refuse the other nodes](bug-readmit-behind-full-disk.md).
 - [`readmit` did its work, and then held the ledger for a minute](bug-readmit-waits-a-minute.md).
-- [A revoked password's write can land afterwards](bug-removed-users-write-lands.md): still open, since the fix that we tried could halt shards.
+- [A revoked password's write could land afterwards](bug-removed-users-write-lands.md).
 - [A reset's clients were told to salvage](bug-reset-advises-salvage.md).
 - [A quota that did not bound its node](bug-quota-of-one-node.md): a full node took every write that its peers had room for, and `--can-stop` counted on it.
 - [A quiet client that had spent its hedges failed reads in a later outage](bug-spent-hedges.md).
@@ -152,9 +152,9 @@ The README lists [those that are still open](../README.md#known-issues), and the
 - [Two copies of the ledger used one number for their epochs](bug-two-folders-one-epoch.md).
 - [A backup that was made during a reset repeated it](bug-backup-during-reset.md).
 - [`certificate` with an empty host spoilt the operator's folder](bug-certificate-empty-host.md).
-- [A retired version that is lifted twice outranks the right disks](bug-mistake-lifted-twice.md).
-- [A node that is restarted with too low a quota exceeds it](bug-restart-exceeds-quota.md): still open.
-- [With one node at its quota and another down, a write is told only to try again](bug-quota-says-tryagain.md): still open.
+- [A retired version that was lifted twice outranked the right disks](bug-mistake-lifted-twice.md).
+- [A node that is restarted with too low a quota exceeds it](bug-restart-exceeds-quota.md): no fix is possible.
+- [With one node at its quota and another down, a write was told only to try again](bug-quota-says-tryagain.md).
 - [An old ledger goes unnoticed when every disk in sight is as old](bug-old-ledger-with-old-disks.md): still open.
 - [A recovery stayed with its second slow witness](bug-recovery-stays-with-a-slow-witness.md): it now leaves for any witness that owes its node no page.
 - [A stop gave up on a gathering that copied only values](bug-stop-gives-up-on-values.md): values now count as progress.
@@ -172,9 +172,9 @@ The README lists [those that are still open](../README.md#known-issues), and the
 - [A record that recovery had dropped made `resume` refuse five matching disks](bug-dropped-stray-blocks-resume.md).
 - [A move still dropped a member whose bad disk had a backlog](bug-backlog-dropped-by-move.md).
 - [A listing waited for replicas that had refused it](bug-listing-waits-for-refusers.md).
-- [The rewrite after an unread segment jams a disk that has little room](bug-rewrite-jams-tight-disk.md).
-- [A node can miss that it is cut off, and keep its clients](bug-cut-off-node-keeps-clients.md): still open.
-- [`pawl status` exits with 0 when no write quorum has room](bug-status-passes-without-room.md): still open.
+- [The rewrite after an unread segment jammed a disk that had little room](bug-rewrite-jams-tight-disk.md).
+- [A node could miss that it was cut off, and keep its clients](bug-cut-off-node-keeps-clients.md).
+- [`pawl status` exited with 0 when no write quorum had room](bug-status-passes-without-room.md).
 - [Clients still trusted a retired node's certificate](bug-retired-certificate-trusted.md): nothing revoked one. It is open for stock clients and certificates of 0.2.0.
 - [In a halt, a connection that was older than a reset was told to try again](bug-old-connection-in-a-halt.md).
 - [In the simulator, a write that the library called refused was stored](bug-late-refusal-of-a-floor.md): the simulator sent a call by the wrong connection.

@@ -18,7 +18,7 @@ from network import DROPPED, HELD, HIDDEN, LOOPBACK, OPEN, PARTIES, PROXIES, Net
 class Host:
     """A node runs from a copy of its folder, as on its own machine, so the operator's later changes miss that copy."""
 
-    def __init__(self, folder, options, layout, spare, random):
+    def __init__(self, folder, options, layout, spare, random, logins):
         self.folder, self.options, self.layout, self.random = folder, options, layout, random
         self.root = folder.path / "machines"
         self.dir = self.root / "cluster"
@@ -33,7 +33,8 @@ class Host:
         self.proxies = [(LOOPBACK, options.base_port + 2 * HIDDEN + index) for index in range(len(PROXIES))]
         self.network = Network(options.base_port, possible)
         self.root.mkdir()
-        if not self.operate("plan", f"--base-port={options.base_port}", *layout.plan_flags(self.root, random)):
+        flags = layout.plan_flags(self.root, random) + ["--insecure-clients"] * (not logins)
+        if not self.operate("plan", f"--base-port={options.base_port}", *flags):
             raise RuntimeError(f"pawl plan failed; see {folder.path}/operator.log")
         for node in self.nodes:
             self._install(node, node)
@@ -159,11 +160,16 @@ class Host:
     # What can be seen from outside
 
     def ready(self, node):
+        return self.readiness(node)[0] == 200
+
+    def readiness(self, node, timeout=0.3):
+        """The status of `/readyz`, and its reason."""
         host, port = self.addresses[node]
-        with suppress(OSError, HTTPException), closing(HTTPConnection(host, port + 2, timeout=0.3)) as http:
+        with suppress(OSError, HTTPException), closing(HTTPConnection(host, port + 2, timeout=timeout)) as http:
             http.request("GET", "/readyz")
-            return http.getresponse().status == 200
-        return False
+            response = http.getresponse()
+            return response.status, response.read().decode().strip()
+        return None, None
 
     def metric(self, node, name):
         """The value for each set of labels."""

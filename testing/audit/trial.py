@@ -19,15 +19,15 @@ from recorder import Recorder, describe_target
 SCENARIOS = {}
 
 
-def scenario(promise, layouts=DEFAULT_LAYOUTS, spare=0, controls=""):
-    """Lists a scenario. It may add `spare` nodes.
+def scenario(promise, layouts=DEFAULT_LAYOUTS, spare=0, controls="", logins=True):
+    """Lists a scenario. It may add `spare` nodes. Without `logins`, its cluster takes insecure clients.
 
     On the layouts in `controls` it is a control, and passes only if a register is found not linearizable.
     """
 
     def register(function):
         function.promise, function.spare, function.controls = promise, spare, controls.split()
-        function.layouts = layouts.split() + function.controls
+        function.layouts, function.logins = layouts.split() + function.controls, logins
         SCENARIOS[function.__name__.replace("_", "-")] = function
         return function
 
@@ -46,8 +46,9 @@ class Trial:
         self.failures, self.expectations = [], 0
         self.away = []  # Proxies of which no service is expected.
         folder.path.mkdir(parents=True)
-        self.host = host = Host(folder, options, self.layout, scenario.spare, self.random)
+        self.host = host = Host(folder, options, self.layout, scenario.spare, self.random, scenario.logins)
         self.target = describe_target(host.addresses, host.proxies, SHARDS, host.dir / "clients", options)
+        self.target["logins"] = scenario.logins
         folder.create(self.target)
         self.recorder = Recorder(folder, options.processes, LOADED_PROXIES)
 

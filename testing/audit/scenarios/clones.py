@@ -35,7 +35,7 @@ def clone(trial, host):
         trial.heal()
 
 
-@scenario("An old copy is in no quorum once its clone is admitted", "safe-w4 safe-w3", spare=2, controls="w4 w3")
+@scenario("An old copy is in no quorum once its clone is admitted", "safe-w4 safe-w3", spare=2, controls="w4 w3", logins=False)
 def admitted_clone(trial, host):
     """As many replicas as may be are cloned. Only when the clones serve is another shut in with the old copies."""
     outlive(trial, host, cloned=[0] if trial.layout.write_quorum == 4 else [0, 1], lagging=[2])
@@ -58,14 +58,14 @@ def cloned_notary(trial, host):
     outlive(trial, host, cloned=[5], lagging=[6, 2], apart=False)
 
 
-@scenario("That holds for a whole rack", "safe-racks", spare=3, controls="racks")
+@scenario("That holds for a whole rack", "safe-racks", spare=3, controls="racks", logins=False)
 def cloned_rack(trial, host):
     """All of one rack is cloned, and then a second is shut in with the old copies."""
     cloned, lagging = ([node for node in host.nodes if host.racks[node] == rack] for rack in "ab")
     outlive(trial, host, cloned, lagging)
 
 
-@scenario("That holds for a newcomer, in the handover of a move", "safe-w4", spare=2, controls="w4")
+@scenario("That holds for a newcomer, in the handover of a move", "safe-w4", spare=2, controls="w4", logins=False)
 def cloned_in_handover(trial, host):
     """The newcomer has copied the shards before it is cloned. The move stands still meanwhile, and ends afterwards."""
     newcomer = host.add(like=4)
@@ -245,6 +245,8 @@ def outlive(trial, host, cloned, lagging, meanwhile=lambda: None, apart=True):
     """The old copies are cut off before their clones start, and the lagging members join them once the clones serve.
 
     With `apart`, at first only proxies hear both, so the old copies serve on and the library alone must see through them.
+    That takes a cluster without logins. With them, a node that no quorum answers stops answering peeks within 3 s, and the
+    clones may take that long to serve.
     """
     hide(host, cloned, watched=lagging)
     clones = host.replace(cloned)
@@ -252,11 +254,7 @@ def outlive(trial, host, cloned, lagging, meanwhile=lambda: None, apart=True):
     meanwhile()
     if apart:
         hide(host, cloned, lagging)
-        time.sleep(1)  # A node that refuses peeks after a cut does so by then, and does not count them.
-        before = peeks(host, cloned), peeks(host, lagging)
-        ask_old_side(trial, host, [*cloned, *lagging], ways=[OLD_PROXY], settle=0)
-        trial.expect(peeks(host, cloned) >= before[0] + SHARDS, "the old copies go on answering peeks")
-        trial.expect(peeks(host, lagging) >= before[1] + SHARDS, "so do the lagging members")
+        ask_old_side(trial, host, [*cloned, *lagging], ways=[OLD_PROXY], peeked=[cloned, lagging])
     hide(host, [*cloned, *lagging])
     ask_old_side(trial, host, [*cloned, *lagging])
     turn_off_old_copies(trial, host)
@@ -269,27 +267,34 @@ def hide(host, *groups, watched=()):
     host.group(rest, [OLD_PROXY, *watched], *([OLD_PROXY, ROAMING_PROXY, *group] for group in groups))
 
 
-def ask_old_side(trial, host, old, ways=None, settle=1):
+def ask_old_side(trial, host, old, ways=None, peeked=()):
     """Writes to every shard on the clones' side, and reads that back by `ways`: by default the old copies and their proxy.
 
     A control must get a stale answer by each way. In any other trial the old side must answer nothing.
+    Each group in `peeked` must go on answering the library's peeks after those writes, or the library was not put to the test.
     """
     new = [NEW_PROXY, *host.others([*old, *host.leaving]), *host.clones.values()]
     ways, name = ways or [OLD_PROXY, *host.clones], f"t{now()}"
     fresh = (trial.key(f"{name}.{count}", "versioned") for count in itertools.count())
     keys = [next(key for key in fresh if shard_of(key, SHARDS) == shard) for shard in range(SHARDS)]
-    time.sleep(settle)  # Nodes take about a second to notice a cut.
+    time.sleep(1)  # Nodes take about a second to notice a cut.
     with ExitStack() as spans:
         spans.enter_context(trial.span("serves", new))
         for way in [OLD_PROXY, *old]:
             spans.enter_context(trial.span("silent", [way]))
         ops = trial.send(NEW_PROXY, *(versioned_write(key, 1) for key in keys))
         trial.require(all(op.outcome == "ok" for op in ops), "the clones' side acknowledges a write to every shard")
+        before = [peeks(host, group) for group in peeked]
         for way in ways:
             ops = trial.send(way, *(Request("PAWL.GET", [key]) for key in keys))
             stale = any(op.answered and not op.seen for op in ops)
             trial.expect(stale == trial.control, f"{way} gives {'a' if trial.control else 'no'} stale answer")
         time.sleep(1)
+        for group, count in zip(peeked, before, strict=True):
+            # A node does not count the peeks that it refuses for a cut, but does count those of a replica that does not serve.
+            trial.expect(peeks(host, group) >= count + SHARDS, f"nodes {group} go on answering peeks")
+            reasons = {host.readiness(node, timeout=3)[1] for node in group}
+            trial.expect(reasons <= {"ready", "cut off from its peers"}, f"nodes {group} still serve, but they say {reasons}")
 
 
 def turn_off_old_copies(trial, host):

@@ -205,3 +205,6 @@ The README lists [those that are still open](../README.md#known-issues), and the
 - [A long round trip was taken for a silence](bug-distance-taken-for-silence.md).
 - [A sudden flood of seven times the load outlasts its cause](bug-flood-outlasts-its-load.md): still open, and seen only in the simulator.
 - [A forgotten fence lasted ten seconds when the clock went back](bug-fence-outlasts-a-clock-jump.md).
+- [Once half of the shards were down, stock clients lost the other half too](bug-dead-shards-take-the-map.md).
+- [A new slot map split a redis-py pipeline](bug-new-map-splits-a-pipeline.md): narrowed, and still open for a node that returns.
+- [ioredis failed a fifth of its rotations for as long as two links were cut](bug-ioredis-keeps-a-cut-off-node.md).

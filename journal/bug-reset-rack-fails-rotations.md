@@ -6,7 +6,7 @@
 
 **The cause.** The rack's nodes advised their clients that everyone else was away, and that they themselves were well. A client that had last heard from one of them sent its next copy to that rack too.
 
-**The fix.** A node that could not read half of the shards without its absent peers says at once that it is away, and says nothing of the others. Advice refuses nothing, so it need not [wait until they are lost](bug-cut-off-node-keeps-clients.md).
+**The fix.** A node that could not read half of the shards without its absent peers, and could write none, says at once that it is away, and says nothing of the others. Advice refuses nothing, so it need not [wait until they are lost](bug-cut-off-node-keeps-clients.md).
 No rotation then failed in 36 cuts.
 
 **The cost.** If those peers are really dead, clients find that out for themselves.

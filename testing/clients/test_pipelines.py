@@ -4,6 +4,7 @@ import json
 import subprocess
 import threading
 import time
+from contextlib import suppress
 
 import pytest
 import redis
@@ -11,6 +12,10 @@ from redis.cluster import ClusterNode
 
 from cluster import Cluster
 from driver import DRIVERS
+
+
+class Overtaken(Exception):
+    """A read ran ahead of a write that succeeded."""
 
 
 def test_a_read_does_not_run_ahead_of_a_write_that_is_sent_again(tmp_path, key):
@@ -74,6 +79,55 @@ def test_ioredis_keeps_a_read_behind_a_versioned_write(insecure, key):
     """It does not know that command's key, and sends it to any node. No fault is needed."""
     command = ["node", DRIVERS / "ioredis_rotations.mjs", str(insecure.ports[0]), key]
     assert subprocess.run(command, stdout=subprocess.PIPE, check=True, timeout=120).stdout == b"in order\n"
+
+
+@pytest.mark.xfail(strict=True, raises=Overtaken, reason="see journal/bug-new-map-splits-a-pipeline.md")
+def test_redis_py_keeps_a_pipeline_in_order_while_a_node_returns_to_the_map(tmp_path, key):
+    """The new map comes between two commands, as when another thread fetches it. The write is then slow on its way."""
+    with Cluster(tmp_path, secure=False) as cluster:
+        entrance = redis.RedisCluster("127.0.0.1", cluster.ports[0])
+        entrance.execute_command("PAWL.SET", key, 7, "key-7")
+        home = entrance.get_node_from_key(key).port
+        cluster.kill(node := cluster.ports.index(home))
+        other = cluster.ports[node - 1]
+        await_owner([other], key, lambda port: port != home)
+        client = redis.RedisCluster("127.0.0.1", other, connection_class=SlowToWrite)
+        cluster.start(node)
+        await_owner(cluster.ports, key, lambda port: port == home)
+
+        look_up = client.nodes_manager.get_node_from_slot
+
+        def look_up_and_refresh(*arguments, **options):
+            found = look_up(*arguments, **options)
+            client.nodes_manager.initialize()
+            return found
+
+        client.nodes_manager.get_node_from_slot = look_up_and_refresh
+        pipeline = client.pipeline(transaction=False)
+        pipeline.execute_command("PAWL.SET", key, 8, "key-8")
+        written, read = pipeline.get(key).execute()
+        assert written == b"OK"
+        if read == b"key-7":
+            raise Overtaken
+
+
+class SlowToWrite(redis.Connection):
+    def send_packed_command(self, command, check_health=True):
+        if b"PAWL.SET" in command[0]:
+            threading.Timer(0.5, super().send_packed_command, [command, False]).start()
+        else:
+            super().send_packed_command(command, check_health)
+
+
+def await_owner(informants, key, is_expected):
+    def owner(informant):
+        with suppress(redis.RedisError, redis.exceptions.RedisClusterException), redis.RedisCluster("127.0.0.1", informant) as client:
+            return client.get_node_from_key(key).port
+
+    deadline = time.monotonic() + 30
+    while not all(port and is_expected(port) for port in map(owner, informants)):
+        assert time.monotonic() < deadline
+        time.sleep(0.1)
 
 
 def stop_writes(cluster, client, key, seconds=1.5):

@@ -52,7 +52,9 @@ struct Primary {
     ranges: Vec<(usize, usize)>,
 }
 
-/// Deals each shard's slots to whichever of its live replicas has fewest so far.
+/// Gives each range of slots to the first of its replicas that is well, in an order that only the placement
+/// decides. So a slot moves only from a node that goes, or to one that returns. Any move can split a
+/// client's commands on one key between two nodes, and then nothing keeps them in order.
 fn primaries(server: &dyn Topology) -> Vec<Primary> {
     let shards = server.shard_count();
     // A client knows only the nodes in the map, and needs another to ask when one dies. So with
@@ -62,14 +64,14 @@ fn primaries(server: &dyn Topology) -> Vec<Primary> {
     let live = Vec::from_iter(nodes.clone().map(|node| server.is_live(node)));
     let last_resort = Vec::from_iter(nodes.map(|node| server.is_last_resort(node)));
     let mut dealt = vec![Vec::new(); server.node_count()];
+    let mut homes = vec![0; server.node_count()];
     for shard in (0..shards).map(|shard| shard as ShardId) {
         let slots = slots_of(shard, shards);
         let edge = |piece: usize| usize::from(slots.start) + slots.len() * piece / pieces;
         for piece in (0..pieces).filter(|&piece| edge(piece) < edge(piece + 1)) {
-            let replicas = server.membership(shard).replicas().iter().copied();
-            let node = replicas.filter(|&node| live[usize::from(node)]).min_by_key(|&node| {
-                (last_resort[usize::from(node)], dealt[usize::from(node)].len())
-            });
+            let node = preference(server.membership(shard).replicas(), &mut homes)
+                .filter(|&node| live[usize::from(node)])
+                .min_by_key(|&node| last_resort[usize::from(node)]);
             let node = node.unwrap_or(server.this_node());
             dealt[usize::from(node)].push((edge(piece), edge(piece + 1) - 1));
         }
@@ -82,6 +84,20 @@ fn primaries(server: &dyn Topology) -> Vec<Primary> {
             Primary { node, name: name(node), host, port, ranges }
         })
         .collect()
+}
+
+/// The first is the replica that is home to fewest ranges so far. The rest take turns at being second, so
+/// that they share its ranges when it goes.
+fn preference(replicas: &[NodeId], homes: &mut [usize]) -> impl Iterator<Item = NodeId> + use<> {
+    let mut order = replicas.to_vec();
+    let home = (0..order.len()).min_by_key(|&index| homes[usize::from(order[index])]);
+    order.rotate_left(home.unwrap_or(0));
+    if let [home, rest @ ..] = &mut order[..] {
+        let turn = &mut homes[usize::from(*home)];
+        rest.rotate_left(*turn % rest.len().max(1));
+        *turn += 1;
+    }
+    order.into_iter()
 }
 
 /// Redis names a node by 40 hexadecimal digits.

@@ -45,7 +45,8 @@ pub struct Heartbeat {
     is_roll_call_wanted: bool,
     /// Everyone outside has fallen silent at once, so they are lost without the usual wait.
     is_silenced: bool,
-    /// Without its absent peers, it cannot read half of the shards. Advice need not wait until they are lost.
+    /// Without its absent peers, it cannot read half of the shards, and can write none. Advice refuses
+    /// nothing, so it may rest on such a guess, and need not wait until they are lost.
     is_outnumbered: bool,
     is_stranded: bool,
     /// The beat since which it has seemed to be stranded.
@@ -207,9 +208,10 @@ impl Heartbeat {
     /// For each shard, whether this node is cut off from it. Call it when the absent or the lost have changed, and
     /// now and then while any peer is lost. `hears` says whether one peer, by its own word, hears another node.
     ///
-    /// No node can tell a cut from the death of its peers, and it need not: it cannot serve a shard that it
-    /// cannot read either way. And while it can read one, the members that it has lost are no write quorum.
-    /// So only a peer that it still hears can do better, and that one can say so.
+    /// No node can tell a cut from the death of its peers. It cannot serve a shard that it cannot read either
+    /// way. But while it can read one, its side may be all that is left, and if every node there sent its
+    /// clients away, that shard would be lost to them too. So it then yields only to a peer that it still
+    /// hears, and that says it can do better.
     pub fn judge_shards(
         &mut self,
         memberships: &[Membership],
@@ -219,31 +221,35 @@ impl Heartbeat {
         let watched = BTreeSet::from_iter(self.peers.iter().map(|it| it.id).chain([self.me]));
         let is_known = |it: &&Membership| it.members().iter().all(|node| watched.contains(node));
         let known = Vec::from_iter(memberships.iter().filter(is_known));
-        // A few shards that are down are no reason to leave a node that serves the rest.
-        let is_usual = |is_so: &dyn Fn(&Membership) -> bool| {
-            2 * known.iter().filter(|it| is_so(it)).count() >= known.len().max(1)
-        };
-        self.is_outnumbered = is_usual(&|shard| !shard.can_read(|node| !absent.contains(&node)));
+        let count =
+            |is_so: &dyn Fn(&Membership) -> bool| known.iter().filter(|it| is_so(it)).count();
+        let is_present = |node| !absent.contains(&node);
+        self.is_outnumbered = 2 * count(&|it| !it.can_read(is_present)) >= known.len().max(1)
+            && count(&|it| it.is_write_quorum(is_present)) == 0;
         let is_heard = |node| !lost.contains(&node);
-        let is_unreadable = |shard: &Membership| !shard.can_read(is_heard);
         let is_outdone = |shard: &Membership| {
-            let mut peers =
-                shard.members().iter().filter(|&it| *it != self.me && !absent.contains(it));
-            !shard.is_write_quorum(is_heard)
-                && peers.any(|&peer| shard.is_write_quorum(|node| hears(peer, node)))
+            let own = (shard.can_read(is_heard), shard.is_write_quorum(is_heard));
+            let mut peers = shard.members().iter().filter(|&&it| it != self.me && is_present(it));
+            peers.any(|&peer| {
+                let is_heard = |node| hears(peer, node);
+                (shard.can_read(is_heard), shard.is_write_quorum(is_heard)) > own
+            })
         };
+        // Shards that are down for everyone say nothing of where clients should go.
+        let served = count(&|it| it.can_read(is_heard) || is_outdone(it));
+        let is_worse = 2 * count(&is_outdone) >= served.max(1);
         // A peer's word may be from before a fault, and it may be the first to hear that one has ended.
-        let is_worse = is_usual(&|shard| is_unreadable(shard) || is_outdone(shard));
         self.worse_since = self.worse_since.or(Some(self.beats)).filter(|_| is_worse);
-        self.is_stranded = is_usual(&is_unreadable)
-            || self.worse_since.is_some_and(|since| self.beats - since >= GONE);
+        let reads_none = !known.is_empty() && count(&|it| it.can_read(is_heard)) == 0;
+        self.is_stranded =
+            reads_none || self.worse_since.is_some_and(|since| self.beats - since >= GONE);
         // In a large cluster, those that it does not watch are taken to be like those that it does.
-        let is_hopeless = self.is_silenced || is_usual(&is_unreadable);
+        let is_hopeless = self.is_silenced || reads_none;
         let is_reached = |node| is_heard(node) && (watched.contains(&node) || !is_hopeless);
         memberships.iter().map(|it| !it.can_read(is_reached)).collect()
     }
 
-    /// Whether, for half of the shards or more, it cannot read, or cannot write though a peer can.
+    /// Whether it can read no shard, or a peer does better in half or more of those that are served.
     pub fn is_stranded(&self) -> bool {
         self.is_stranded
     }
@@ -545,11 +551,30 @@ mod tests {
     }
 
     #[test]
-    fn a_node_that_can_read_most_shards_keeps_its_clients() {
+    fn a_node_that_can_read_any_shard_keeps_its_clients() {
         let (nodes, down, up) = (&mut cluster(20), [0, 5, 15, 16, 17], [0, 5, 10, 15, 16]);
         run(nodes, 100, |from, to| from < 15 && to < 15);
         assert_eq!(verdict(nodes, &[down, up, up]), (vec![true, false, false], false));
-        assert_eq!(verdict(nodes, &[down, down, up]), (vec![true, true, false], true));
+        assert_eq!(verdict(nodes, &[down, down, up]), (vec![true, true, false], false));
+        assert!(!nodes[0].advice().of(0).is_away && nodes[0].advice().of(15).is_away);
+        let unwatched = [30, 31, 32, 33, 34];
+        assert_eq!(verdict(nodes, &[down, up, unwatched]), (vec![true, false, false], false));
+        let shards = [(down, 3), (up, 4)].map(|(it, size)| Membership::counted(&it, size).unwrap());
+        assert_eq!(nodes[0].judge_shards(&shards, |_, it| it < 15), [true, false]);
+        assert!(!nodes[0].is_stranded());
+    }
+
+    #[test]
+    fn a_node_yields_to_a_peer_that_reads_what_it_cannot_however_many_shards_are_down() {
+        let nodes = &mut cluster(20);
+        let (down, up, far) = ([0, 16, 17, 18, 19], [0, 1, 2, 5, 6], [1, 15, 17, 18, 19]);
+        let shards = [down, down, down, up, far].map(|it| Membership::counted(&it, 4).unwrap());
+        let verdicts = [100, GONE].map(|beats| {
+            run(nodes, beats, |from, to| from < 15 && to < 15);
+            nodes[0].judge_shards(&shards, |_, it| it <= 15);
+            nodes[0].is_stranded()
+        });
+        assert_eq!(verdicts, [false, true]);
     }
 
     #[test]

@@ -27,6 +27,30 @@ fn every_slot_is_given_to_a_live_replica_and_every_live_replica_gets_some() {
 }
 
 #[test]
+fn a_slot_moves_only_when_its_own_node_goes_and_the_others_share_that_nodes_slots() {
+    let mut client = Client::new();
+    client.node.memberships = vec![counted(&[0, 1, 2, 3, 4]); 20];
+    for first in 0..5 {
+        (client.node.dead, client.node.rebuilding) = (vec![], vec![]);
+        let whole = owners(&mut client);
+        client.node.dead = vec![first];
+        let without_one = owners(&mut client);
+        let second = (first + 2) % 5;
+        client.node.rebuilding = vec![second];
+        let without_two = owners(&mut client);
+        for (before, after, gone) in
+            [(&whole, &without_one, first), (&without_one, &without_two, second)]
+        {
+            assert!(before.iter().zip(after).all(|(&old, &new)| (old == gone) == (old != new)));
+        }
+        for (map, nodes) in [(whole, 5), (without_one, 4)] {
+            let share = |node| map.iter().filter(|&&it| it == node).count();
+            assert!((0..5).all(|node| share(node) <= SLOTS / nodes + 5));
+        }
+    }
+}
+
+#[test]
 fn a_shard_with_no_live_replica_is_given_to_the_node_that_was_asked() {
     let mut client = Client::new();
     client.node.memberships = vec![counted(&[0, 1, 2])];

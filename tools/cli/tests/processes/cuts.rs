@@ -107,6 +107,29 @@ fn a_node_whose_peers_are_killed_is_cut_off_only_once_it_cannot_read() {
 }
 
 #[test]
+fn the_nodes_that_are_left_stay_ready_and_hand_out_maps_while_they_can_read_any_shard() {
+    let members = |replicas: [usize; 5]| Members { replicas: replicas.into(), notaries: vec![] };
+    let cluster = Cluster::launch(&Plan {
+        notaries: false,
+        write_quorum: Some(4),
+        placement: Some(vec![members(ALL), members([0, 4, 5, 6, 7])]),
+        ..plan_with_notaries(&[])
+    })
+    .unwrap();
+    // Key `a` is in the second shard, which first keeps a write quorum and then only a read quorum.
+    for (killed, command, reply) in [(&[1, 2, 3, 4][..], "SET a one", "OK"), (&[7], "GET a", "one")]
+    {
+        cluster.kill(killed);
+        sleep(LONG_ENOUGH);
+        heals(&mut connect(&cluster, 5), command, reply);
+        for node in [0, 5, 6] {
+            eventually("a node to be ready", || http_get(&cluster, node, "/readyz") == "ready\n");
+            assert!((1..5).all(|dead| !names(&cluster, node, dead)));
+        }
+    }
+}
+
+#[test]
 fn two_racks_that_are_cut_off_together_send_their_clients_to_the_side_that_writes() {
     let proxied = vec![End::Node(0), End::Node(1)];
     let cluster = Cluster::launch(&Plan { proxied, write_quorum: Some(3), ..plan(&[]) }).unwrap();
@@ -123,12 +146,15 @@ fn two_racks_that_are_cut_off_together_send_their_clients_to_the_side_that_write
 #[test]
 fn a_node_that_cannot_write_though_its_peers_can_is_not_ready_and_leaves_their_maps() {
     let cluster = Cluster::launch(&Plan { proxied: vec![End::Node(0)], ..plan(&[]) }).unwrap();
+    let (mut ioredis, mut other) = (cluster.client(0).unwrap(), connect(&cluster, 0));
+    ioredis.call(&[b"CLIENT", b"SETINFO", b"LIB-NAME", b"ioredis"]).unwrap();
     let is_cut = |from, to| matches!((from, to), (End::Node(0), End::Node(3 | 4)));
     cluster.network().set(|from, to| is_cut(from, to) || is_cut(to, from), Link::Cut);
     eventually("node 0 to be unready", || http_get(&cluster, 0, "/readyz").contains("cut off"));
     eventually("node 0 to leave the map", || !names(&cluster, 1, 0));
     heals(&mut connect(&cluster, 1), "SET key value", "OK");
-    heals(&mut connect(&cluster, 0), "GET key", "value");
+    heals(&mut other, "GET key", "value");
+    eventually("node 0 to hang up on ioredis", || ioredis.call(&[b"PING"]).is_err());
 
     cluster.network().heal();
     eventually("node 0 to be in the map again", || names(&cluster, 1, 0));

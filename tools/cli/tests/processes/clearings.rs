@@ -6,7 +6,7 @@ use std::net::TcpListener;
 use std::thread::{self, sleep};
 use std::time::Duration;
 
-use pawl_chaos::cluster::{Cluster, Plan};
+use pawl_chaos::cluster::{Cluster, PATIENCE, Plan};
 use pawl_core::{Message, Record, Request, Tag};
 use pawl_plan::OperatorFolder;
 use pawl_trust::{Identity, NodeFolder};
@@ -59,7 +59,10 @@ fn a_clearing_ends_only_once_what_came_ahead_of_the_mark_has_taken_effect() {
     store_late(&cluster, &mut held);
     held.send(&Frame::Marked).unwrap();
     eventually("the clearing to end", || clear(&mut operator, false).1 == begun);
-    assert_eq!(ask(reader, "GET key"), "late");
+    // A read that met the record at node 0 would finish it.
+    cluster.kill(&[0]);
+    let read = || Some(ask(reader, "GET key")).filter(|it| it != "TRYAGAIN");
+    assert_eq!(within(PATIENCE, "a read", read), "late");
 }
 
 /// The link here is like a present life's, whose task sends its store after node 0 has ended its first clearing.

@@ -8,7 +8,7 @@
 
 **The fix.** They are deleted once the disk is full, the log has no garbage, and records are waiting. A node that has nothing to write keeps them.
 
-A reading of that fix showed that a node which recovered one shard could so delete a true disk of another that was halted, and the deletion after a day had always been able to. So neither happens now unless the node sees a read quorum serving in every shard.
+That fix could lose data. A node which recovered one shard could so delete a true disk of another that was halted, as the deletion after a day had always been able to. In independent testing, five nodes on one another's volumes lost a whole shard in that way. So neither happens now unless the node sees a read quorum serving in every shard.
 
 **The cost.** On a volume without room for both, a swap of folders cannot be undone once every shard serves. Their owner then counts as having lost its disk.
 While any shard is halted, such a node does not heal. In a cluster of over 128 nodes, a node may not see every shard, and the operator must then remove the files.

@@ -218,3 +218,4 @@ The README lists [those that are still open](../README.md#known-issues), and the
 - [A node on another node's volume filled it, and did not heal](bug-foreign-disk-never-heals.md).
 - [A FIFO in the state folder kept a node from starting](bug-fifo-in-the-state-folder.md).
 - [Ctrl-C in `pawl dev` waited a minute for a node that it did not need](bug-dev-waits-a-minute.md).
+- [`pawl status` advised a salvage for a shard that a resume brought back](bug-status-advises-needless-salvage.md).

@@ -6,7 +6,7 @@
 
 **The cause.** It opened those files whatever they were, and to open a FIFO waits for a writer.
 
-**The fix.** Anything there but a regular file counts as missing, and is replaced when the node next saves.
+**The fix.** Anything there but a regular file counts as missing. It is replaced when the node next saves, unless it is a folder, of which the node only warns.
 
 **The cost.** None that we know of.
 

@@ -10,6 +10,8 @@ The README lists [the bugs that are known](../README.md#known-issues). These are
 
 ## Only read in the code
 
+- Another node's volume that is mounted under a running node keeps its room until that node is restarted.
+- `pawl status` may advise a resume that is refused, if a vouch was recorded and not delivered, and a salvage's fence followed it.
 - An observer's folder shows a node that has a new address as unreachable in its first `pawl status`, and a running `rebalance` does not take up such an address.
 - `pawl dev` aborts, with no planned stop, if its standard output is a file on a full disk.
 - Two replicas that each have a segment that can never be read count as failing until they serve, which may block `resume` although another disk matches.

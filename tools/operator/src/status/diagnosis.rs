@@ -21,12 +21,16 @@ pub(super) struct Diagnosis {
 /// `None` for a shard that serves reads and writes.
 pub(super) fn of(survey: &Survey, shard: ShardId, ledger: Option<&Ledger>) -> Option<Diagnosis> {
     let (membership, serving) = (survey.membership(shard), survey.serving(shard));
-    let is_frozen_source = |node| {
+    // A member that has missed the fence remembers as much as one that is frozen.
+    let is_source = |node| {
         survey.report(node, shard).is_some_and(|report| {
-            matches!(report.standing, Standing::Fenced { intact: Some(_), .. })
+            (matches!(report.standing, Standing::Fenced { intact: Some(_), .. })
+                || serving.contains(&node))
                 && (membership.is_replica(node) || report.has_every_value())
         })
     };
+    let is_frozen = membership.is_read_quorum(is_source)
+        && membership.members().iter().any(|node| is_source(*node) && !serving.contains(node));
 
     let run = |name| {
         let command = words::command(name, &survey.roster.dir);
@@ -102,9 +106,7 @@ pub(super) fn of(survey: &Survey, shard: ShardId, ledger: Option<&Ledger>) -> Op
             "too few of its members serve, and this folder is an old copy".to_owned(),
             old_folder_advice(survey),
         ),
-        _ if ledger.is_some_and(Ledger::is_resetting)
-            && membership.is_read_quorum(is_frozen_source) =>
-        {
+        _ if ledger.is_some_and(Ledger::is_resetting) && is_frozen => {
             ("a reset has frozen it, and has not finished".to_owned(), run("resume"))
         }
         _ if ledger.is_some_and(|it| !it.is_initialised()) => {
@@ -113,9 +115,7 @@ pub(super) fn of(survey: &Survey, shard: ShardId, ledger: Option<&Ledger>) -> Op
         _ if ledger.is_some_and(|it| it.stopped().is_some()) => {
             ("it was stopped as planned".to_owned(), run("resume"))
         }
-        _ if membership.is_read_quorum(is_frozen_source) => {
-            ("a stop has frozen it, and has not finished".to_owned(), run("resume"))
-        }
+        _ if is_frozen => ("a stop has frozen it, and has not finished".to_owned(), run("resume")),
         ShardState::Halted => (
             format!(
                 "too many nodes restarted at once: {} remember it, and a recovery needs {}",

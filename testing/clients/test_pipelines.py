@@ -64,14 +64,28 @@ class Pausing(redis.Connection):
 @pytest.mark.parametrize("pause", [0, 500], ids=["together", "apart"])
 def test_nor_does_it_when_each_command_is_sent_again_by_itself(tmp_path, key, pause):
     with Cluster(tmp_path, secure=False) as cluster:
-        command = ["node", DRIVERS / "ioredis_pipeline.mjs", str(cluster.ports[0]), str(pause)]
-        command += [key + name for name in "abc"]
+        keys, client = [key + name for name in "abc"], redis.RedisCluster("127.0.0.1", cluster.ports[0])
+        command = ["node", DRIVERS / "ioredis_pipeline.mjs", str(cluster.ports[0]), str(pause), *keys]
         with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, encoding="utf-8") as program:
             program.stdout.readline()
-            restart = stop_writes(cluster, redis.RedisCluster("127.0.0.1", cluster.ports[0]), key)
+            restart = stop_writes(cluster, client, key, seconds=3)
             pairs = json.loads(program.communicate("go\n", timeout=60)[0])
         restart.join()
         assert ["OK", None] not in pairs
+        # The server's own refusal reaches the program, so the library has not sent that write again.
+        assert all(written.startswith(("TRYAGAIN\t", "UNCERTAIN ")) for written, _ in pairs), pairs
+        if not pause:
+            assert all(read and read.startswith(("TRYAGAIN\t", "ERR not run")) for _, read in pairs), pairs
+
+        deadline = time.monotonic() + 30
+        while True:
+            with suppress(redis.RedisError):
+                client.set(key, "healed")
+                break
+            assert time.monotonic() < deadline
+        assert not any(client.get(key) for key, (written, _) in zip(keys, pairs) if written.startswith("TRYAGAIN"))
+        again = subprocess.run(command, input="go\n", stdout=subprocess.PIPE, encoding="utf-8", check=True, timeout=60)
+        assert json.loads(again.stdout.splitlines()[-1]) == [["OK", "new"]] * 3
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bug-bar-ends-at-the-wrong-place.md")

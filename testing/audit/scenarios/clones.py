@@ -35,7 +35,7 @@ def clone(trial, host):
         trial.heal()
 
 
-@scenario("An old copy is in no quorum once its clone is admitted", "safe-w4 safe-w3", spare=2, controls="w4 w3", logins=False)
+@scenario("An old copy is in no quorum once its clone is admitted", "safe-w4 safe-w3", spare=4, controls="w4 w3", logins=False)
 def admitted_clone(trial, host):
     """As many replicas as may be are cloned. Only when the clones serve is another shut in with the old copies."""
     outlive(trial, host, cloned=[0] if trial.layout.write_quorum == 4 else [0, 1], lagging=[2])
@@ -58,14 +58,14 @@ def cloned_notary(trial, host):
     outlive(trial, host, cloned=[5], lagging=[6, 2], apart=False)
 
 
-@scenario("That holds for a whole rack", "safe-racks", spare=3, controls="racks", logins=False)
+@scenario("That holds for a whole rack", "safe-racks", spare=5, controls="racks", logins=False)
 def cloned_rack(trial, host):
     """All of one rack is cloned, and then a second is shut in with the old copies."""
     cloned, lagging = ([node for node in host.nodes if host.racks[node] == rack] for rack in "ab")
     outlive(trial, host, cloned, lagging)
 
 
-@scenario("That holds for a newcomer, in the handover of a move", "safe-w4", spare=2, controls="w4", logins=False)
+@scenario("That holds for a newcomer, in the handover of a move", "safe-w4", spare=4, controls="w4", logins=False)
 def cloned_in_handover(trial, host):
     """The newcomer has copied the shards before it is cloned. The move stands still meanwhile, and ends afterwards."""
     newcomer = host.add(like=4)
@@ -246,17 +246,23 @@ def outlive(trial, host, cloned, lagging, meanwhile=lambda: None, apart=True):
 
     With `apart`, at first only proxies hear both, so the old copies serve on and the library alone must see through them.
     That takes a cluster without logins. With them, a node that no quorum answers stops answering peeks within 3 s, and the
-    clones may take that long to serve.
+    clones may take that long to serve. A node also stops if all other racks seem to fall silent, as they do when the
+    relays are slow to hang up. So each group is shut in with an empty node of another rack, which goes on answering it.
     """
-    hide(host, cloned, watched=lagging)
+    groups = [cloned, lagging]
+    if apart:
+        like = next(node for node in host.nodes if all(host.racks[node] != host.racks[it] for it in cloned + lagging))
+        groups = [[*group, host.add(like=like)] for group in groups]
+    old = groups[0] + groups[1]
+    hide(host, groups[0], watched=lagging)
     clones = host.replace(cloned)
     trial.require(wait_until(lambda: all(map(host.ready, clones)), 10), "the clones serve within 10 s")
     meanwhile()
     if apart:
-        hide(host, cloned, lagging)
-        ask_old_side(trial, host, [*cloned, *lagging], ways=[OLD_PROXY], peeked=[cloned, lagging])
-    hide(host, [*cloned, *lagging])
-    ask_old_side(trial, host, [*cloned, *lagging])
+        hide(host, *groups)
+        ask_old_side(trial, host, old, ways=[OLD_PROXY], peeked=[cloned, lagging])
+    hide(host, old)
+    ask_old_side(trial, host, old)
     turn_off_old_copies(trial, host)
 
 
@@ -292,7 +298,8 @@ def ask_old_side(trial, host, old, ways=None, peeked=()):
         time.sleep(1)
         for group, count in zip(peeked, before, strict=True):
             # A node does not count the peeks that it refuses for a cut, but does count those of a replica that does not serve.
-            trial.expect(peeks(host, group) >= count + SHARDS, f"nodes {group} go on answering peeks")
+            answered = peeks(host, group) - count
+            trial.expect(answered >= SHARDS, f"nodes {group} go on answering peeks, but they answered {answered:.0f}")
             reasons = {host.readiness(node, timeout=3)[1] for node in group}
             trial.expect(reasons <= {"ready", "cut off from its peers"}, f"nodes {group} still serve, but they say {reasons}")
 

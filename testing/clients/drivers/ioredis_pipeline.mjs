@@ -12,6 +12,6 @@ console.log("connected");
 await new Promise((resolve) => process.stdin.once("data", resolve));
 
 const read = (key) => (pause > 0 ? setTimeout(Number(pause)).then(() => client.get(key)) : client.get(key));
-const pair = (key) => Promise.all([client.set(key, "new"), read(key)].map((it) => it.catch(() => "error")));
+const pair = (key) => Promise.all([client.set(key, "new"), read(key)].map((it) => it.catch((error) => error.message)));
 console.log(JSON.stringify(await Promise.all(keys.map(pair))));
 process.exit(0);

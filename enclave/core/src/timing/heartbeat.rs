@@ -511,6 +511,20 @@ mod tests {
         assert!((0..20).filter(|&node| nodes[node].absent().count() > 0).eq([3, 4]));
     }
 
+    /// It must go on answering peeks, since a client that reaches another survivor may have no other way to read.
+    #[test]
+    fn a_node_whose_peers_fail_in_turn_or_with_resets_is_not_silenced() {
+        let nodes = &mut cluster(20);
+        run(nodes, 100, |from, to| from < 10 && to < 10);
+        run(nodes, 100, |from, to| from < 5 && to < 5);
+        assert_eq!((nodes[0].absent().count(), nodes[0].is_silenced()), (15, false));
+
+        let nodes = &mut cluster(20);
+        (1..20).for_each(|peer| nodes[0].on_link_failed(peer));
+        run(nodes, 100, |_, _| false);
+        assert!(!nodes[0].is_silenced());
+    }
+
     /// Whether node 0 is cut off from each shard, and whether its clients should leave.
     fn verdict(nodes: &mut [Heartbeat], shards: &[[NodeId; 5]]) -> (Vec<bool>, bool) {
         let shards = Vec::from_iter(shards.iter().map(|it| Membership::counted(it, 3).unwrap()));

@@ -118,6 +118,22 @@ fn a_client_that_shares_its_connection_is_given_no_refusal_that_it_would_send_ag
 }
 
 #[test]
+fn every_other_library_is_refused_with_a_space_after_the_first_word() {
+    let named = ["jedis", "go-redis(,go1.22)", "node-redis"].map(client_of);
+    for mut client in named.into_iter().chain([Client::new()]) {
+        for (failure, start) in
+            [(Failure::NoQuorum, "-TRYAGAIN "), (Failure::Halted, "-CLUSTERDOWN ")]
+        {
+            let key = &start[1..4];
+            client.send(encode(&format!("SET {key} 1;GET {key}")));
+            client.end(0, Outcome::Failed(failure));
+            let replies = client.settle();
+            assert_eq!(replies.lines().filter(|it| it.starts_with(start)).count(), 2, "{replies}");
+        }
+    }
+}
+
+#[test]
 fn a_node_that_is_cut_off_hangs_up_on_ioredis_once_it_has_refused_a_write() {
     use pawl_resp::Isolation::{None, Partial};
     for (library, isolation, command, closes) in [

@@ -99,6 +99,7 @@ fn a_node_whose_peers_are_killed_is_cut_off_only_once_it_cannot_read() {
     cluster.kill(&[2, 3, 4]);
     sleep(LONG_ENOUGH);
     heals(&mut connect(&cluster, 0), "GET key", "nil");
+    assert_eq!(ask(&mut connect(&cluster, 0), "PING"), "PONG");
     assert_eq!(http_get(&cluster, 0, "/readyz"), "ready\n");
     assert!(names(&cluster, 0, 0) && !names(&cluster, 0, 2));
 
@@ -187,13 +188,25 @@ fn a_node_that_stalls_just_after_a_cut_still_notices_it() {
 #[test]
 fn a_node_that_is_cut_off_while_its_peers_are_down_notices_it() {
     let cluster = Cluster::launch(&Plan { proxied: vec![End::Node(0)], ..plan(&[]) }).unwrap();
+    let mut direct = Direct::connect(&cluster, 0);
     cluster.kill(&[1, 2, 3, 4]);
     eventually("their loss", || {
         http_get(&cluster, 0, "/metrics").contains("\npawl_unreachable_peers 4\n")
     });
     cluster.network().isolate(End::Node(0));
     start(&cluster, &[1, 2, 3, 4]);
+    // Each of them has met the other three, so it is the cut that keeps node 0 from them, and not their death.
+    for peer in 1..5 {
+        eventually("the peers to meet", || {
+            http_get(&cluster, peer, "/metrics").contains("\npawl_unreachable_peers 1\n")
+        });
+    }
+    // Only a node that has noticed the silence refuses peeks. One whose peers are dead answers them.
+    eventually("node 0 to refuse a peek", || !direct.can_peek(4));
     assert_sends_clients_away(&cluster, 0);
+
+    cluster.network().heal();
+    eventually("node 0 to take clients", || ask(&mut connect(&cluster, 0), "PING") == "PONG");
 }
 
 /// Otherwise a node that started before its peers has only itself in its map just after `init`.

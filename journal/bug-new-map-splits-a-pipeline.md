@@ -14,7 +14,7 @@
 
 ## What no server can mend
 
-The moves that are left can still split a pipeline, so **this is still open**. A node that returns must get its slots back, or after a rolling restart one node would have them all.
+The moves that are left can still split a pipeline, so **this is still open**, and the same rolling restart still showed it after the fix. A node that returns must get its slots back, or after a rolling restart one node would have them all.
 
 The node that gets the read sees a lone read of its own slot, before any node has seen the write. That is the same as a read that was sent first, so it must answer. All that is left is for the other node to refuse the write.
 `MOVED` would not do, since the client then sends the write again, after the read. A final refusal would fail every write of a client whose map is old, and of every plain client, whose connection looks the same.

@@ -6,7 +6,7 @@
 
 **What caused it.** [A frozen shard may lack only the missing nodes](bug-dev-skips-its-stop-again.md), so `pawl dev` waited for every node, even if the others were enough.
 
-**How it was fixed.** It does not wait if, in every shard, a write quorum serves or was fenced and has forgotten nothing. Waiting only for the nodes that it has started again would give up on a paused node that is needed, and so cost a salvage.
+**How it was fixed.** It does not wait if, in every shard, a write quorum answers, and a read quorum serves or was fenced and has forgotten nothing. At first it asked that of a whole write quorum, and so still waited if another node had been killed. Waiting only for the nodes that it has started again would give up on a paused node that is needed, and so cost a salvage.
 
 **What that cost.** Nothing that we know of.
 

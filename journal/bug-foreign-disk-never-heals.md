@@ -8,9 +8,10 @@
 
 **The fix.** They are deleted once the disk is full, the log has no garbage, and records are waiting. A node that has nothing to write keeps them.
 
-That fix could lose data. A node which recovered one shard could so delete a true disk of another that was halted, as the deletion after a day had always been able to. In independent testing, five nodes on one another's volumes lost a whole shard in that way. So neither happens now unless the node sees a read quorum serving in every shard.
+That fix could lose data. A node which recovered one shard could so delete a true disk of another that was halted, as the deletion after a day had always been able to. In independent testing, five nodes on one another's volumes lost a whole shard in that way. So neither happens now unless the node sees a read quorum serving in every shard, with every value.
+The last condition is for notaries of release 0.2, which serve with only tags. Independent testing lost a shard's values behind those too.
 
 **The cost.** On a volume without room for both, a swap of folders cannot be undone once every shard serves. Their owner then counts as having lost its disk.
-While any shard is halted, such a node does not heal. In a cluster of over 128 nodes, a node may not see every shard, and the operator must then remove the files.
+While any shard is halted or has lost registers, such a node does not heal. In a cluster of over 128 nodes, a node may not see every shard, and the operator must then remove the files.
 
-**The tests.** [garbage.rs](../enclave/disk/tests/garbage.rs), and the script [`full_disk_deletes_halted_shards_copy`](../testing/bugs/mended/full_disk_deletes_halted_shards_copy.py).
+**The tests.** [garbage.rs](../enclave/disk/tests/garbage.rs), the one in [view.rs](../enclave/node/src/state/view.rs), and the script [`full_disk_deletes_halted_shards_copy`](../testing/bugs/mended/full_disk_deletes_halted_shards_copy.py).

@@ -100,14 +100,17 @@ impl Survey {
         self.membership(shard).is_read_quorum(|node| serving.contains(&node))
     }
 
-    /// Whether a write quorum serves, or did until it was fenced and has forgotten nothing since.
+    /// Whether a write quorum answers, of which a read quorum serves, or did until it was fenced and has
+    /// forgotten nothing since.
     pub fn is_remembered(&self, shard: ShardId) -> bool {
         let serving = self.serving(shard);
         let is_intact =
             |it: &Report| matches!(it.standing, Standing::Fenced { intact: Some(_), .. });
         let remembers =
             |node| serving.contains(&node) || self.report(node, shard).is_some_and(is_intact);
-        self.membership(shard).is_write_quorum(remembers)
+        let membership = self.membership(shard);
+        membership.is_read_quorum(remembers)
+            && membership.is_write_quorum(|node| self.report(node, shard).is_some())
     }
 
     pub fn is_clone_safe(&self, shard: ShardId) -> bool {

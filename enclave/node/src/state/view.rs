@@ -40,12 +40,10 @@ impl View {
         members.filter_map(|&node| Some((node, *self.status(node)?.report(shard)?))).collect()
     }
 
-    /// Whether a read quorum serves in every shard.
-    pub fn has_witnesses_everywhere(&self, settings: &Settings) -> bool {
-        (0..).zip(&settings.memberships).all(|(shard, membership)| {
-            let (_, serving) = serving_peers(&self.reports(shard, settings));
-            membership.is_read_quorum(|node| serving.contains(&node))
-        })
+    /// Whether no shard has a use for any disk.
+    pub fn is_all_in_memory(&self, settings: &Settings) -> bool {
+        let mut shards = (0..).zip(&settings.memberships);
+        shards.all(|(shard, membership)| is_in_memory(membership, &self.reports(shard, settings)))
     }
 
     pub fn failing_disks(&self, membership: &Membership) -> Vec<NodeId> {
@@ -170,4 +168,51 @@ fn is_rebuilding(report: &Report) -> bool {
         report.standing,
         Standing::Loading | Standing::Recovering { lacks_witnesses: false, .. }
     )
+}
+
+/// Whether a read quorum serves, and has every value. A notary of release 0.2 has only tags.
+fn is_in_memory(membership: &Membership, reports: &[(NodeId, Report)]) -> bool {
+    let (_, serving) = serving_peers(reports);
+    let has_values = |&(node, report): &(NodeId, Report)| {
+        report.has_every_value() || (membership.is_replica(node) && report.lost == 0)
+    };
+    membership.is_read_quorum(|node| {
+        serving.contains(&node) && reports.iter().any(|it| it.0 == node && has_values(it))
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use pawl_core::{QuorumRule, Usage};
+
+    use super::*;
+
+    fn serving(lost: u64, fingerprint: u128) -> Report {
+        Report {
+            shard: 0,
+            incarnation: 0,
+            standing: Standing::Serving { epoch: 1, writable: true },
+            membership: 0,
+            obeyed: 0,
+            digest: 0,
+            usage: Usage::default(),
+            highest_epoch: 1,
+            lost,
+            kept_values: 0,
+            roll: 0,
+            written_epoch: 0,
+            fingerprint,
+        }
+    }
+
+    #[test]
+    fn witnesses_that_lack_values_do_not_make_a_disk_needless() {
+        let rule = QuorumRule::Counted { write: 4 };
+        let membership = Membership::new(&[0, 1, 2, 3, 4], &[5, 6, 7], rule, |it| it).unwrap();
+        let judge = |nodes: [NodeId; 2], it| is_in_memory(&membership, &nodes.map(|id| (id, it)));
+        let (whole, of_release_0_2, lacking) = (serving(0, 1), serving(0, 0), serving(1, 1));
+        assert!(judge([5, 6], whole) && judge([0, 1], whole) && judge([0, 1], of_release_0_2));
+        assert!(!judge([5, 6], of_release_0_2) && !judge([0, 5], whole));
+        assert!(!judge([5, 6], lacking) && !judge([0, 1], lacking));
+    }
 }

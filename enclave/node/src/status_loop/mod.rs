@@ -332,7 +332,7 @@ impl StatusLoop {
 
         node.is_clone_safe.store(node.view.read().has_seen_a_roll(), Relaxed);
         let settings = &self.exchange.layout.settings;
-        node.shards.log.review_foreign(|| node.view.read().has_witnesses_everywhere(settings));
+        node.shards.log.review_foreign(|| node.view.read().is_all_in_memory(settings));
 
         let was_rebuilding = !self.rebuilding.is_empty();
         self.rebuilding.clear();

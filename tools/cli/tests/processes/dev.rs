@@ -196,16 +196,26 @@ fn ctrl_c_after_a_reset_that_was_cut_short_keeps_the_data() {
 
 #[test]
 fn ctrl_c_does_not_wait_for_a_paused_node_that_a_frozen_shard_can_do_without() {
-    let (home, ports) = (tempfile::tempdir().unwrap(), Ports::find(15).unwrap());
-    let mut dev = Dev::start(home.path(), &ports);
-    dev.await_line("Pawl is ready");
-    let record = Record::new(b"key", Tag { version: 1, ..Tag::NONE }, Some(b"one"));
-    decide_reset(&home.path().join("pawl-dev"), record);
-    kill_process(dev.nodes()[4], Signal::STOP).unwrap();
-    dev.interrupt();
-    let mut said = String::new();
-    dev.output.read_to_string(&mut said).unwrap();
-    assert!(said.contains("Stopped") && !said.contains("Too few nodes"), "{said}");
+    for killed in [0, 1] {
+        let (home, ports) = (tempfile::tempdir().unwrap(), Ports::find(15).unwrap());
+        let mut dev = Dev::start(home.path(), &ports);
+        dev.await_line("Pawl is ready");
+        let record = Record::new(b"key", Tag { version: 1, ..Tag::NONE }, Some(b"one"));
+        decide_reset(&home.path().join("pawl-dev"), record);
+        kill_process(dev.nodes()[4], Signal::STOP).unwrap();
+        dev.kill_nodes(killed);
+        let interrupted_at = Instant::now();
+        dev.interrupt();
+        let mut said = String::new();
+        dev.output.read_to_string(&mut said).unwrap();
+        // It has to wait for the killed node to start again, and its limit for that is a minute.
+        let waited = if killed == 0 {
+            said.contains("Too few nodes")
+        } else {
+            interrupted_at.elapsed() > Duration::from_secs(55)
+        };
+        assert!(said.contains("Stopped") && !waited, "{said}");
+    }
 }
 
 /// With three nodes down the stop has something to say, and nowhere to say it.

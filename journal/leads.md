@@ -23,3 +23,4 @@ A missing flush on one machine, the systemd units on a real host, the Go and Jav
 ## Seen, and no broken promise
 
 - A node whose calendar is faked to before 1970 aborts at its next HTTP request, inside `hyper`, which reads the date even when told to send none. Linux cannot be set to such a time, and a host that lies about it could as well kill the node.
+- With the machine starved of CPU, three members that waited for `pawl readmit` once went back to recovering for about a second, and `pawl status` said meanwhile that there was nothing to do. That failed the audit's `readmission` on safe-notaries. The cause was not found.

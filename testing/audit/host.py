@@ -180,6 +180,16 @@ class Host:
             return {labels: float(value) for labels, value in lines}
         return {}
 
+    def shards_served_by(self, node):
+        """By that process's own word, since its peers cannot tell it from another copy."""
+        host, port = self.addresses[node]
+        with suppress(OSError, HTTPException), closing(HTTPConnection(host, port + 2, timeout=3)) as http:
+            http.request("GET", "/overview.json")
+            overview = json.load(http.getresponse())
+            members = ((shard["shard"], it) for shard in overview["shards"] for it in shard["replicas"] + shard["notaries"])
+            return {shard for shard, it in members if (it["node"], it["state"]) == (overview["node"], "serving")}
+        return set()
+
     def shards(self):
         """Asks as the observer, since the operator's `status` would bring old manifests up to date."""
         status = json.loads(self.ask("status", "--json", dir=self.root / "observer").stdout)

@@ -18,6 +18,7 @@ from .moves import interrupt
 
 # The first stays with the old copies, the second goes with the clones, and the third reaches both sides.
 OLD_PROXY, NEW_PROXY, ROAMING_PROXY = LOADED_PROXIES
+CUT_OFF = "cut off from its peers"  # What `/readyz` says of a node whose replicas all serve.
 CAN_WAIT = "safe-w4 safe-notaries safe-racks safe-zones"  # On w3, a shard with no write quorum has halted.
 
 
@@ -102,7 +103,7 @@ def duel(trial, host):
     for turn_off in (host.drop_clones, host.keep_clones):
         clones = host.replace(rack)
         host.cut([NEW_PROXY], rest=rack)
-        trial.expect(wait_until(lambda clones=clones: any(map(host.ready, clones)), 10), "a clone has its turn")
+        trial.expect(have_their_turns(host, clones), "a clone has its turn in every shard")
         time.sleep(6)
         trial.expect("cloned" in host.ask("status", "--json").stdout, "status shows the alarm `cloned`")
         turn_off()
@@ -263,6 +264,9 @@ def outlive(trial, host, cloned, lagging, meanwhile=lambda: None, apart=True):
         hide(host, *groups)
         ask_old_side(trial, host, old, ways=[OLD_PROXY], peeked=[cloned, lagging])
     hide(host, old)
+    # An old copy that has not met the lagging members yet would refuse to answer for that reason alone.
+    have_met = wait_until(lambda: all(host.readiness(node)[1] not in (None, CUT_OFF) for node in cloned), 10)
+    trial.require(have_met, "the old copies reach the lagging members")
     ask_old_side(trial, host, old)
     turn_off_old_copies(trial, host)
 
@@ -284,6 +288,10 @@ def ask_old_side(trial, host, old, ways=None, peeked=()):
     ways, name = ways or [OLD_PROXY, *host.clones], f"t{now()}"
     fresh = (trial.key(f"{name}.{count}", "versioned") for count in itertools.count())
     keys = [next(key for key in fresh if shard_of(key, SHARDS) == shard) for shard in range(SHARDS)]
+
+    def is_stale(way):
+        return any(op.answered and not op.seen for op in trial.send(way, *(Request("PAWL.GET", [key]) for key in keys)))
+
     time.sleep(1)  # Nodes take about a second to notice a cut.
     with ExitStack() as spans:
         spans.enter_context(trial.span("serves", new))
@@ -293,8 +301,8 @@ def ask_old_side(trial, host, old, ways=None, peeked=()):
         trial.require(all(op.outcome == "ok" for op in ops), "the clones' side acknowledges a write to every shard")
         before = [peeks(host, group) for group in peeked]
         for way in ways:
-            ops = trial.send(way, *(Request("PAWL.GET", [key]) for key in keys))
-            stale = any(op.answered and not op.seen for op in ops)
+            # A control may ask again, since links that were cut come back one by one.
+            stale = wait_until(lambda way=way: is_stale(way), 10) if trial.control else is_stale(way)
             trial.expect(stale == trial.control, f"{way} gives {'a' if trial.control else 'no'} stale answer")
         time.sleep(1)
         for group, count in zip(peeked, before, strict=True):
@@ -302,13 +310,24 @@ def ask_old_side(trial, host, old, ways=None, peeked=()):
             answered = peeks(host, group) - count
             trial.expect(answered >= SHARDS, f"nodes {group} go on answering peeks, but they answered {answered:.0f}")
             reasons = {host.readiness(node, timeout=3)[1] for node in group}
-            trial.expect(reasons <= {"ready", "cut off from its peers"}, f"nodes {group} still serve, but they say {reasons}")
+            trial.expect(reasons <= {"ready", CUT_OFF}, f"nodes {group} still serve, but they say {reasons}")
 
 
 def turn_off_old_copies(trial, host):
     if not trial.control:
         host.keep_clones()
         trial.heal()
+
+
+def have_their_turns(host, clones):
+    """Each shard has a duel of its own, so only by luck does one clone serve all of them at once."""
+    served = set()
+
+    def is_complete():
+        served.update(*map(host.shards_served_by, clones))
+        return len(served) == SHARDS
+
+    return wait_until(is_complete, 10)
 
 
 def unadmitted(host, node):

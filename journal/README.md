@@ -216,7 +216,7 @@ The README lists [those that are still open](../README.md#known-issues), and the
 - [Java trusted a retired node in spite of the new authority](bug-java-trusts-retired-node.md).
 - [Once half of the shards were down, stock clients lost the other half too](bug-dead-shards-take-the-map.md).
 - [A new slot map split a redis-py pipeline](bug-new-map-splits-a-pipeline.md): narrowed, and still open for a node that returns.
-- [ioredis failed a fifth of its rotations for as long as two links were cut](bug-ioredis-keeps-a-cut-off-node.md).
+- [ioredis fails a fifth of its rotations for as long as two links are cut](bug-ioredis-keeps-a-cut-off-node.md): still open, since the fix that we tried failed reads.
 - [A node on another node's volume filled it, and did not heal](bug-foreign-disk-never-heals.md).
 - [A FIFO in the state folder kept a node from starting](bug-fifo-in-the-state-folder.md).
 - [Ctrl-C in `pawl dev` waited a minute for a node that it did not need](bug-dev-waits-a-minute.md).

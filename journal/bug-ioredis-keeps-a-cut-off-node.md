@@ -1,14 +1,22 @@
-# ioredis failed a fifth of its rotations for as long as two links were cut
+# ioredis fails a fifth of its rotations for as long as two links are cut
 
-**Found by** independent testing. No release had it.
+**Found by** independent testing. It is open: we built a fix, and undid it. It is the price of keeping ioredis's commands in order, which matters more.
 
 **How it showed.** One node of five could not reach two of its peers, and the other four took every write. After 12 s, about 20 of 100 `PAWL.SET`s from ioredis's cluster client still got `TRYAGAIN`.
 
 **The cause.** ioredis sends that command to any node that it knows, and [may no longer send a refused one again](bug-resent-refusal-is-overtaken.md). The node had left its peers' maps, but it kept its connections, and ioredis forgets a node only when its connection closes.
 
-**The fix.** A node closes its connections from ioredis once, when it finds that it is cut off. After that it closes one whenever it has refused a write on it for want of a quorum. It lets the client in again, so one that knows no other node can still read.
+redis-py and node-redis stay with such a node too, until they next fetch a map, as they did in 0.2.0.
 
-**The cost.** Writes that reach the node in the 3 s or so before it knows still fail, and so do the first on a connection that is opened later. As at any close, ioredis sends the commands that were on their way to nodes of its own choice.
-redis-py and node-redis still stay with such a node until they next fetch a map, as they did in 0.2.0. redis-py opens a closed connection again and fetches none, unless the node also refuses its greeting, which would end the reads of a client that knows no other.
+**What we tried.** The node closed its connections from ioredis when it found that it was cut off, and again after each write that it refused. No rotation then failed. But independent testing showed two worse failures.
 
-**The tests** are `a_node_that_cannot_write_though_its_peers_can_is_not_ready_and_leaves_their_maps` in `tools/cli/tests/processes/cuts.rs`, and `a_node_that_is_cut_off_hangs_up_on_ioredis_once_it_has_refused_a_write` in [ordering.rs](../enclave/resp/tests/session/ordering.rs).
+| The fault | What followed |
+|---|---|
+| Two racks of three fall silent | ioredis was hung up on and refused a map, so it read none of the 62 keys of 100 that were still served |
+| The same two links are cut, and ioredis is in plain mode | Each refused write closed the connection, and from 35% to 90% of the reads failed |
+
+At any close ioredis also sends what was on its way to nodes of its own choice, in any order. What is left to try is a single close, and only on a peer's word that it does better. That would still have this last fault.
+
+**What to do meanwhile.** Send a refused `PAWL.SET` again, which is safe and goes to a node that is drawn anew. Or use the proxy.
+
+**The test.** `a_cluster_client_does_not_stay_with_a_node_that_cannot_write`, in `tools/cli/tests/processes/cuts.rs`, is expected to fail.

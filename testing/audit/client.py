@@ -134,7 +134,7 @@ def connect(target, node, **overrides):
         address = target["proxies"][int(node.removeprefix("proxy"))]
     else:
         address = None if node is None else target["addresses"][node]
-        if target["logins"]:
+        if target["credentials"] and target.get("logins", True):
             settings |= login(target, "writer")
             settings |= {"connection_class": trusting_only(f"{target['credentials']}/ca.pem")}
     settings |= overrides

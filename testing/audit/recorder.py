@@ -196,7 +196,6 @@ def describe_target(addresses, proxies, shards, credentials, options):
         "proxies": proxies,
         "shards": shards,
         "credentials": credentials and str(credentials),
-        "logins": bool(credentials),
         "pawl": options.pawl and str(options.pawl),
         "registers": options.registers,
         "prefix": f"audit{random.SystemRandom().getrandbits(32):08x}",

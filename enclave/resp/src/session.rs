@@ -13,7 +13,7 @@ use smallvec::SmallVec;
 
 use crate::bars::Arrival;
 use crate::command::{Command, Keyed, Local, Verb, is};
-use crate::connection::{Connection, Library};
+use crate::connection::Connection;
 use crate::direct::{Direct, check_of_logins};
 use crate::pipeline::Pipeline;
 use crate::refusal::Refusal;
@@ -147,7 +147,7 @@ impl Session {
         let outcome = self.pipeline.check_for_halt(ticket, outcome, self.connected_at, server);
         let Some(outcome) = outcome else { return };
         let (replies, login) = (&mut self.connection.replies(out), &self.connection.login);
-        let (mut answered, mut is_refused_for_a_cut) = (false, false);
+        let mut answered = false;
         self.pipeline.finish(ticket, outcome, |running, steps| {
             answered = true;
             let is_keyed = matches!(running, Running::Keyed(_));
@@ -159,10 +159,6 @@ impl Session {
                         {
                             self.turned_away = Some(TurnedAway::Outdated);
                             Refusal::Outdated
-                        }
-                        Refusal::NoQuorum(_) if server.isolation() != Isolation::None => {
-                            is_refused_for_a_cut = true;
-                            refusal
                         }
                         refusal => refusal,
                     })
@@ -195,24 +191,12 @@ impl Session {
             result.unwrap_or_else(|refusal| replies.error(refusal));
             is_keyed && is_open
         });
-        if is_refused_for_a_cut {
-            self.on_cut_off();
-        }
         if answered && self.awaiting == Awaiting::Pipeline {
             self.resume(server, out);
         }
         self.close_if_turned_away();
         if self.pipeline.is_empty() {
             self.pipeline.shrink();
-        }
-    }
-
-    /// The node has found that its clients would do better elsewhere. ioredis sends versioned writes to any node
-    /// that it knows, and forgets one only when its connection closes. It may connect again, and read.
-    pub fn on_cut_off(&mut self) {
-        if self.connection.library == Library::Ioredis {
-            self.turned_away.get_or_insert(TurnedAway::CutOff);
-            self.close_if_turned_away();
         }
     }
 

@@ -15,7 +15,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use mio::Registry;
 use mio::event::Event;
 use pawl_core::{INTERVAL, LONGEST_UNREAD, Micros, Outcome, Ticket};
-use pawl_resp::{Isolation, SlowClients};
+use pawl_resp::SlowClients;
 use slab::Slab;
 
 use self::buffers::Buffers;
@@ -51,8 +51,6 @@ pub(crate) struct Clients {
     dealt: usize,
     /// How many nodes there were when every client was last looked at.
     node_count: usize,
-    /// Whether this node was cut off at the last turn.
-    is_cut_off: bool,
     /// Those with input to take, and since when.
     ready: VecDeque<(usize, Micros)>,
     /// Those with output to send or a state to review.
@@ -78,7 +76,6 @@ impl Clients {
             registry,
             dealt: 0,
             node_count: 0,
-            is_cut_off: false,
             ready: VecDeque::new(),
             touched: Vec::new(),
             withheld: BTreeSet::new(),
@@ -241,17 +238,6 @@ impl Clients {
                 let unsent = client.output.len();
                 client.session.follow_up(ticket, peeked.clone(), server, &mut client.output);
                 self.on_replies(slot, unsent, exchange.links.now);
-            }
-        }
-    }
-
-    /// Tells each session once, when this node finds that it is cut off.
-    pub fn notice_a_cut(&mut self) {
-        let is_cut_off = self.node.reach.isolation() != Isolation::None;
-        if !replace(&mut self.is_cut_off, is_cut_off) && is_cut_off {
-            for slot in Vec::from_iter(self.all.iter().map(|(slot, _)| slot)) {
-                self.all[slot].session.on_cut_off();
-                self.touch(slot);
             }
         }
     }

@@ -261,7 +261,7 @@ impl StatusLoop {
         drop(view);
         node.reach.publish(heartbeat, &shards, layout);
         self.published = Some(found);
-        if shards.contains(&true) || node.reach.isolation() != before {
+        if shards.contains(&true) {
             node.mailboxes().for_each(|mailbox| mailbox.post(Mail::CutOff));
         }
         match (before, node.reach.isolation()) {

@@ -76,7 +76,6 @@ impl Worker {
         self.clients.receive(&mut self.exchange);
         while self.clients.complete(&mut self.exchange) {}
         self.clients.follow_up(&mut self.exchange);
-        self.clients.notice_a_cut();
         self.clients.give_new_addresses(&mut self.exchange);
         let clients_heard = self.node.now();
         // Other nodes' readers first, since they have a hop still to go. Then this node's clients.

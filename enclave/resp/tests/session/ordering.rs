@@ -134,23 +134,6 @@ fn every_other_library_is_refused_with_a_space_after_the_first_word() {
 }
 
 #[test]
-fn a_node_that_is_cut_off_hangs_up_on_ioredis_once_it_has_refused_a_write() {
-    use pawl_resp::Isolation::{None, Partial};
-    for (library, isolation, command, closes) in [
-        ("ioredis", Partial, "PAWL.SET a 1 v", true),
-        ("ioredis", Partial, "GET a", false),
-        ("ioredis", None, "PAWL.SET a 1 v", false),
-        ("redis-py", Partial, "PAWL.SET a 1 v", false),
-    ] {
-        let mut client = client_of(library);
-        client.node.isolation = isolation;
-        client.send(encode(command));
-        client.end(0, Outcome::Failed(Failure::NoQuorum));
-        assert_eq!(client.session.should_close(), closes, "{library} {isolation:?} {command}");
-    }
-}
-
-#[test]
 fn nor_is_redis_py_unless_the_command_came_alone() {
     let (write, read) = (encode("SET a 1"), encode("GET b"));
     let mut client = client_of("redis-py(lib_v8)");

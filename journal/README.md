@@ -208,7 +208,8 @@ The README lists [those that are still open](../README.md#known-issues), and the
 - [`pawl status` advised a resume that was always refused](bug-status-advises-refused-resume.md).
 - [A forgotten fence lasted ten seconds when the clock went back](bug-fence-outlasts-a-clock-jump.md).
 - [After a restore from backups, a held write undid a reset](bug-restore-unbinds-writes.md): still open if the reset repeats an epoch's number.
-- [A write that stored nothing was uncertain, because a silent node had a copy](bug-silent-node-leaves-doubt.md): still so for a node that has only just gone silent.
+- [A write that stored nothing is uncertain, because a silent node has a copy](bug-silent-node-leaves-doubt.md): still open, since the fix that we tried failed other writes.
+- [A rack that is partly cut off misleads the library](bug-partial-cut-misleads-clients.md): still open.
 - [A node of 0.2.0 never learnt that it was shut out](bug-old-node-never-learns.md).
 - [A dead link kept a writer's revocation from succeeding](bug-dead-link-blocks-revocation.md).
 - [Strangers at the peer port took the files that the disk needs](bug-flood-takes-the-disks-files.md).
@@ -221,3 +222,4 @@ The README lists [those that are still open](../README.md#known-issues), and the
 - [A FIFO in the state folder kept a node from starting](bug-fifo-in-the-state-folder.md).
 - [Ctrl-C in `pawl dev` waited a minute for a node that it did not need](bug-dev-waits-a-minute.md).
 - [`pawl status` advised a salvage for a shard that a resume brought back](bug-status-advises-needless-salvage.md).
+- [In the simulator, a late reply called a register lost that had been found](bug-late-word-of-a-loss.md): the simulator judged it too late.

@@ -1,16 +1,16 @@
-# A write that stored nothing was uncertain, because a silent node had a copy
+# A write that stored nothing is uncertain, because a silent node has a copy
 
-**Found by** independent testing.
+**Found by** independent testing. It is open: we built a fix, and undid it.
 
 **How it showed.** Three of five replicas were frozen. In four runs, 17 `PAWL.SET`s through a proxy ended `UNCERTAIN` in the first seconds, on a shard that could store none of them.
 
 **The cause.** The nodes that are left refuse a write only once the others have been silent for 1.5 s. The client took that wait for lateness, and sent further copies until it came to a node that it knew to be away. That one never answered.
 
-**The fix.** A write is not hedged to a node that is away, while a node that is not away has a copy. The client sounds the nodes instead, so it learns if that one has died too. The same four runs then had one uncertain `PAWL.SET`, which began as the nodes froze.
+**What we tried.** A write was not hedged to a node that was away, while a node that was not away had a copy. The same four runs then had one uncertain `PAWL.SET`.
+But a node may be [wrongly said to be away](bug-partial-cut-misleads-clients.md). In independent testing, nine partial cuts of a rack then failed 63 writes that could have succeeded, against 8 before. So we undid it.
+What is left to try is to do the same, but to believe no advice about a node that is answering the client.
 
-**The cost.** A node that is wrongly said to be away gets no copy while the others are only slow.
-
-**The test.** `a_node_that_is_away_gets_no_copy_while_one_that_is_there_may_refuse`, in [writes.rs](../enclave/core/tests/direct/writes.rs), with a mutation.
+**The test.** `a_node_that_is_away_gets_no_copy_while_one_that_is_there_may_refuse`, in [writes.rs](../enclave/core/tests/direct/writes.rs), is expected to fail.
 
 ## What cannot be known
 

@@ -6,8 +6,8 @@
 
 **The cause.** The status counted the members that were frozen and those that served, but never the two together, as a resume does.
 
-**The fix.** It counts them together.
+**The fix.** It counts them together, if they remember the same epoch. Without that condition it advised a resume where only a salvage would do, as independent testing found.
 
 **The cost.** None that we know of.
 
-**The test.** The script [`status_advises_needless_salvage`](../testing/bugs/mended/status_advises_needless_salvage.py).
+**The test.** The scripts [`status_advises_needless_salvage`](../testing/bugs/mended/status_advises_needless_salvage.py) and [`status_advises_futile_resume`](../testing/bugs/mended/status_advises_futile_resume.py).

@@ -103,6 +103,14 @@ impl ShardState {
 }
 
 impl Report {
+    /// The epoch that this member has served in without losing its memory since.
+    pub fn remembered_epoch(&self) -> Option<Epoch> {
+        match self.standing {
+            Standing::Fenced { intact, .. } => intact,
+            standing => standing.serving_epoch(),
+        }
+    }
+
     /// A notary of release 0.2 does not count the values that it lacks, and is known by its fingerprint.
     pub fn has_every_value(&self) -> bool {
         self.lost == 0 && self.fingerprint != 0

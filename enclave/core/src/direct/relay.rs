@@ -130,9 +130,7 @@ impl Relay {
             // Another copy would still be out at the end, and make a clean refusal uncertain.
             self.due_at = None;
         } else if self.awaited.is_empty()
-            || (self.may_repeat()
-                && !self.would_hedge_in_vain(context)
-                && context.may_hedge(Hedged::Relay, &self.awaited))
+            || (self.may_repeat() && context.may_hedge(Hedged::Relay, &self.awaited))
         {
             self.send_copy(None, context);
         } else {
@@ -202,18 +200,6 @@ impl Relay {
         }
     }
 
-    /// A node that is away would never answer its copy, which would make a clean refusal by the others uncertain.
-    fn would_hedge_in_vain(&self, context: &Context) -> bool {
-        let is_away = |node| context.nodes.peers.is_away(node, context.now);
-        self.has_left
-            && !self.awaited.iter().all(is_away)
-            && choose_coordinator(&self.taken(), context).is_some_and(is_away)
-    }
-
-    fn taken(&self) -> Voters {
-        self.awaited.iter().chain(self.finding.iter()).collect()
-    }
-
     /// Whether this is a write of which some copies have ended, and all of those in a clean refusal.
     fn is_being_refused(&self) -> bool {
         self.operation.is_write()
@@ -230,7 +216,7 @@ impl Relay {
     fn send_copy(&mut self, to: Option<NodeId>, context: &mut Context) {
         let mut wait = TARGET;
         let is_listing = matches!(self.operation, Operation::List { .. });
-        let mut taken = self.taken();
+        let mut taken: Voters = self.awaited.iter().chain(self.finding.iter()).collect();
         if is_listing {
             context.nodes.full_of_listings().for_each(|node| taken.insert(node));
         }

@@ -484,10 +484,10 @@ impl Procedure {
             // A read quorum that has never forgotten holds every complete write.
             (Goal::Stop | Goal::Resume | Goal::Reset | Goal::Readmit, _) => {
                 let latest =
-                    reports.iter().filter_map(|(_, report)| remembered_epoch(report)).max();
+                    reports.iter().filter_map(|(_, report)| report.remembered_epoch()).max();
                 // Only a salvage may revive what the last vouch did not see, since only it lifts.
                 let latest = latest.filter(|&latest| latest >= ledger.last_epoch());
-                let remembers = |it: &Report| latest.is_some() && remembered_epoch(it) == latest;
+                let remembers = |it: &Report| latest.is_some() && it.remembered_epoch() == latest;
                 // Members with one roll know no later life of one another. It is 0 if there are no rolls.
                 let roll =
                     commonest_roll(reports.iter().map(|it| &it.1).filter(|it| remembers(it)));
@@ -569,23 +569,15 @@ impl Procedure {
 
 /// The rolls of one epoch soon agree, unless some member finds that it has been outlived.
 fn are_comparing_rolls(reports: Reports) -> bool {
-    let latest = reports.iter().filter_map(|(_, report)| remembered_epoch(report)).max();
+    let latest = reports.iter().filter_map(|(_, report)| report.remembered_epoch()).max();
     let reports = reports
         .iter()
         .map(|it| &it.1)
-        .filter(|it| latest.is_some() && remembered_epoch(it) == latest);
+        .filter(|it| latest.is_some() && it.remembered_epoch() == latest);
     let roll = commonest_roll(reports.clone());
     reports.into_iter().any(|report| report.roll != roll)
 }
 
 fn has_gathered(report: &Report) -> bool {
     matches!(report.standing, Standing::Fenced { gathered: true, .. })
-}
-
-/// The epoch that a replica has served in without losing its memory since.
-fn remembered_epoch(report: &Report) -> Option<Epoch> {
-    match report.standing {
-        Standing::Fenced { intact, .. } => intact,
-        standing => standing.serving_epoch(),
-    }
 }

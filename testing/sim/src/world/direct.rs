@@ -6,8 +6,8 @@
 use std::collections::BTreeSet;
 
 use pawl_core::{
-    Advice, Ask, Call, CallId, CallReply, Condition, DirectClient, Key, MembershipNumber, Micros,
-    NodeId, Outcome, Settings, ShardId, Tag, Ticket,
+    Advice, Ask, Call, CallId, CallReply, Condition, DirectClient, Failure, Key, MembershipNumber,
+    Micros, NodeId, Outcome, Settings, ShardId, Tag, Ticket,
 };
 
 use super::events::{Event, Stimulus};
@@ -176,7 +176,11 @@ impl World {
         outcome: Outcome,
     ) -> Option<Outcome> {
         let Some(index) = ticket.checked_sub(FIRST_CALL_TICKET) else { return Some(outcome) };
-        self.reply_to(self.callers[index as usize], id, CallReply::Ran(outcome));
+        let caller = self.callers[index as usize];
+        if outcome == Outcome::Failed(Failure::Lost) {
+            self.oracle.assert_loss_is_excused(caller.shard);
+        }
+        self.reply_to(caller, id, CallReply::Ran(outcome));
         None
     }
 

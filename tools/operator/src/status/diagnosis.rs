@@ -1,7 +1,7 @@
 //! Why a shard does not serve, and what would bring it back.
 
 use pawl_core::{
-    Goal, Ledger, Membership, NodeId, Obstacle, Procedure, ShardId, ShardState, Standing, Step,
+    Goal, Ledger, Membership, NodeId, Obstacle, Procedure, Report, ShardId, ShardState, Step,
     is_partly_frozen,
 };
 use serde::Serialize;
@@ -21,13 +21,14 @@ pub(super) struct Diagnosis {
 /// `None` for a shard that serves reads and writes.
 pub(super) fn of(survey: &Survey, shard: ShardId, ledger: Option<&Ledger>) -> Option<Diagnosis> {
     let (membership, serving) = (survey.membership(shard), survey.serving(shard));
-    // A member that has missed the fence remembers as much as one that is frozen.
+    // A member that has missed the fence remembers as much as one that is frozen, if it is the same epoch.
+    let remembered = |node| survey.report(node, shard).and_then(Report::remembered_epoch);
+    let latest = membership.members().iter().filter_map(|&node| remembered(node)).max();
     let is_source = |node| {
-        survey.report(node, shard).is_some_and(|report| {
-            (matches!(report.standing, Standing::Fenced { intact: Some(_), .. })
-                || serving.contains(&node))
-                && (membership.is_replica(node) || report.has_every_value())
-        })
+        let is_whole = |it: &Report| membership.is_replica(node) || it.has_every_value();
+        latest.is_some()
+            && remembered(node) == latest
+            && survey.report(node, shard).is_some_and(is_whole)
     };
     let is_frozen = membership.is_read_quorum(is_source)
         && membership.members().iter().any(|node| is_source(*node) && !serving.contains(node));

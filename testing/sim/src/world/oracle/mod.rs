@@ -46,6 +46,8 @@ pub struct Oracle {
     has_seen_a_false_disk: Vec<bool>,
     /// For each shard, whether it has yet to be seen with every value on every member.
     may_lack_values: Vec<bool>,
+    /// When that was last so.
+    lacked_until: Vec<u64>,
     resets: Vec<Resets>,
 }
 
@@ -89,6 +91,7 @@ impl Oracle {
             first_epochs: vec![0; shards],
             has_seen_a_false_disk: vec![false; shards],
             may_lack_values: vec![begins_old; shards],
+            lacked_until: vec![0; shards],
             resets: vec![Resets::default(); shards],
         }
     }
@@ -161,8 +164,12 @@ impl Oracle {
         self.moment += 1;
         let is_lost = *outcome == Outcome::Failed(Failure::Lost);
         if is_lost {
-            let key = self.requests[ticket as usize].op.key;
-            self.assert_loss_is_excused(self.registers[key as usize].shard);
+            let Request { node, op, .. } = &self.requests[ticket as usize];
+            let shard = self.registers[op.key as usize].shard;
+            // A node's reply to a direct client is judged as it leaves, and may be long on its way.
+            if node.is_some() || op.invoked_ns > self.lacked_until[usize::from(shard)] {
+                self.assert_loss_is_excused(shard);
+            }
         }
         let request = &mut self.requests[ticket as usize];
         let (register, op) = (&self.registers[request.op.key as usize], &mut request.op);
@@ -229,7 +236,11 @@ impl Oracle {
 
     /// Returns what it was before.
     pub fn set_may_lack_values(&mut self, shard: ShardId, may: bool) -> bool {
-        std::mem::replace(&mut self.may_lack_values[usize::from(shard)], may)
+        let before = std::mem::replace(&mut self.may_lack_values[usize::from(shard)], may);
+        if before {
+            self.lacked_until[usize::from(shard)] = self.moment;
+        }
+        before
     }
 
     pub fn assert_loss_is_excused(&self, shard: ShardId) {

@@ -9,6 +9,7 @@ And 360 scans at once, which are 23,000 listings, held up other reads for 0.86 s
 A reply that was built in time could be longer than the whole budget for slow clients.
 
 **The fix.** A coordinator [runs eight listings of a shard at once](../enclave/core/src/coordinator/listings.rs). The rest wait apart from other requests, for 1.4 s or so, and the calls take turns. If the replicas are known to be gone, they are refused after 0.4 s like any request.
+One that has waited too long is told that the node is busy only if the shard is still answering. At first one answer was enough for that, which the simulator found at seed 414481.
 A call gives the buckets before the first that failed, up to about 4 MiB of keys, and its cursor says where to go on. It fails only if its first bucket does. The connection's next call asks for no more than that one got.
 The library's `keys` asks again for the buckets that were late, for as long as others are answered.
 

@@ -74,10 +74,10 @@ impl Listings {
         let turn = if !is_late(&scan) {
             queue.under_way += 1;
             Turn::Begin { bucket, came_at: scan.came_at }
-        } else if queue.answered_at >= Some(scan.came_at) {
+        } else if queue.answered_at.is_some_and(|at| now.abs_diff(at) < BRIEF_WAIT) {
             Turn::Refuse(Failure::Overloaded)
         } else {
-            // A shard that answers nothing must not pass for a busy one.
+            // A shard that has stopped answering must not pass for a busy one.
             Turn::Refuse(Failure::NoQuorum)
         };
         match turn {

@@ -87,8 +87,10 @@ fn a_query_from_before_a_reset_does_not_answer_a_write_from_after_it() {
 fn a_write_that_was_not_announced_is_refused_in_an_earlier_epoch_too() {
     let (tag, is_settled, has_value, no_room) = (record(999).tag(), true, true, false);
     let higher = Answer::Newest { tag, is_settled, has_value, no_room, blocker: Some(record(999)) };
-    let mut rig = Rig::new(OUTSIDER);
-    rig.submit(versioned(1, Some(2)));
-    rig.answer(&rig.waiting(), &higher);
-    assert_eq!(rig.outcome(), Some(Outcome::Failed(Failure::NoQuorum)));
+    for answer in [higher, unwritten(false)] {
+        let mut rig = Rig::new(OUTSIDER);
+        rig.submit(versioned(1, Some(2)));
+        rig.answer(&rig.waiting(), &answer);
+        assert_eq!(rig.outcome(), Some(Outcome::Failed(Failure::NoQuorum)));
+    }
 }

@@ -48,6 +48,18 @@ fn scans_of_a_slow_shard_each_get_their_first_buckets_and_all_end_in_time() {
 }
 
 #[test]
+fn a_shard_that_has_stopped_answering_is_not_called_busy() {
+    let mut rig = scanning(1);
+    let first = rig.asked[0].1;
+    for (node, round, _) in Vec::from_iter(rig.asked.extract_if(.., |it| it.1 == first)) {
+        let page = Answer::Keys { keys: Vec::new(), more: false };
+        rig.coordinator.on_reply(node, round, Ok((1, page)), rig.now, &mut rig.out);
+    }
+    rig.coordinator.tick(rig.now + 2 * DEADLINE, &mut rig.out);
+    assert_eq!(outcomes(&mut rig)[&(SCAN - 1)], Outcome::Failed(Failure::NoQuorum));
+}
+
+#[test]
 fn a_flood_of_listings_sends_little_and_leaves_room_for_a_read() {
     let mut rig = scanning(360);
     assert!(rig.asked.len() < 100, "{} requests were sent", rig.asked.len());

@@ -223,3 +223,4 @@ The README lists [those that are still open](../README.md#known-issues), and the
 - [Ctrl-C in `pawl dev` waited a minute for a node that it did not need](bug-dev-waits-a-minute.md).
 - [`pawl status` advised a salvage for a shard that a resume brought back](bug-status-advises-needless-salvage.md).
 - [In the simulator, a late reply called a register lost that had been found](bug-late-word-of-a-loss.md): the simulator judged it too late.
+- [A status was accepted with too few or too many rolls](bug-status-trailers-unchecked.md).

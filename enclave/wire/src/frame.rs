@@ -82,26 +82,34 @@ pub struct Status {
     pub absent_peers: Vec<NodeId>,
 }
 
-/// The reports' rolls follow a status, and then their written epochs and fingerprints. Each is left off
-/// if nothing is lost by that, so that an older release can read the rest.
-fn write_status<W: io::Write>(status: &Status, writer: &mut W) -> io::Result<()> {
+/// The reports' rolls follow a status, and then their written epochs and fingerprints.
+type Trailers = (Trailing<Vec<u64>>, Trailing<Vec<(Epoch, Fingerprint)>>);
+
+/// Each is left off if nothing is lost by that, so that an older release can read the rest.
+fn trailers_of(status: &Status) -> Trailers {
     let reports = || status.reports.iter();
     let newer = Vec::from_iter(reports().map(|it| (it.written_epoch, it.fingerprint)));
     let newer = newer.iter().any(|&it| it != (0, 0)).then_some(newer);
     let has_rolls = newer.is_some() || reports().any(|it| it.roll != 0);
-    let rolls: Option<Vec<u64>> = has_rolls.then(|| reports().map(|it| it.roll).collect());
-    (status, Trailing(rolls), Trailing(newer)).serialize(writer)
+    (Trailing(has_rolls.then(|| reports().map(|it| it.roll).collect())), Trailing(newer))
+}
+
+fn write_status<W: io::Write>(status: &Status, writer: &mut W) -> io::Result<()> {
+    (status, trailers_of(status)).serialize(writer)
 }
 
 fn read_status<R: io::Read>(reader: &mut R) -> io::Result<Box<Status>> {
-    let (mut status, Trailing(rolls)) =
-        <(Box<Status>, Trailing<Vec<u64>>)>::deserialize_reader(reader)?;
-    let Trailing(newer) = Trailing::<Vec<(Epoch, Fingerprint)>>::deserialize_reader(reader)?;
-    for (report, roll) in status.reports.iter_mut().zip(rolls.unwrap_or_default()) {
+    let (mut status, trailers) = <(Box<Status>, Trailers)>::deserialize_reader(reader)?;
+    let (Trailing(rolls), Trailing(newer)) = &trailers;
+    for (report, &roll) in status.reports.iter_mut().zip(rolls.iter().flatten()) {
         report.roll = roll;
     }
-    for (report, newer) in status.reports.iter_mut().zip(newer.unwrap_or_default()) {
+    for (report, &newer) in status.reports.iter_mut().zip(newer.iter().flatten()) {
         (report.written_epoch, report.fingerprint) = newer;
+    }
+    if trailers_of(&status) != trailers {
+        let reason = "what follows a status does not fit its reports";
+        return Err(io::Error::new(io::ErrorKind::InvalidData, reason));
     }
     Ok(status)
 }

@@ -19,6 +19,26 @@ fn lifted_records_are_those_of_this_format() {
 }
 
 #[test]
+fn a_status_is_refused_unless_it_has_a_roll_for_each_report() {
+    let status = pawl_wire::Status {
+        incarnation: 1,
+        reports: Vec::new(),
+        alarms: Vec::new(),
+        access_serial: 1,
+        manifest_serial: 1,
+        release: String::new(),
+        format: 9,
+        quota_bytes: 1,
+        is_stopping: false,
+        absent_peers: Vec::new(),
+    };
+    let mut bytes = borsh::to_vec(&Frame::Status(status.into())).unwrap();
+    assert!(borsh::from_slice::<Frame>(&bytes).is_ok());
+    bytes.extend(borsh::to_vec(&vec![7_u64]).unwrap());
+    assert!(borsh::from_slice::<Frame>(&bytes).is_err());
+}
+
+#[test]
 fn format_8_is_sent_only_a_records_last_lift() {
     let record = |bytes: &[&[u8]]| borsh::from_slice::<Record>(&bytes.concat()).unwrap();
     let once = record(&[&[45, 0], &[9; 36], &[2, 1, 0], b"kv", &[7, 0, 0, 0]]);

@@ -224,3 +224,4 @@ The README lists [those that are still open](../README.md#known-issues), and the
 - [`pawl status` advised a salvage for a shard that a resume brought back](bug-status-advises-needless-salvage.md).
 - [In the simulator, a late reply called a register lost that had been found](bug-late-word-of-a-loss.md): the simulator judged it too late.
 - [A status was accepted with too few or too many rolls](bug-status-trailers-unchecked.md).
+- [After a resume, every connection that had waited for it has one write refused](bug-resume-refuses-waiting-connections.md): still open.

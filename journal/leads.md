@@ -4,12 +4,16 @@ The README lists [the bugs that are known](../README.md#known-issues). These are
 
 ## Seen, and not repeated
 
+- While full volumes of other nodes keep shards from healing, `pawl status` shows the disks' alarms, but also says that there is nothing to do.
+- On starved cores, clones took 10 s to read disks of 4 MB.
 - On a starved machine, healing took 13 to 24 s, three restarts with 16,384 shards took 50 s, and new proxies in a crowd got `TRYAGAIN` with one node paused.
 - A proxy did not serve for two minutes, 1,711 library requests failed on 10 nodes, and a slot map was incomplete in 1 of 160 starts. These were before the fixes of the client's links.
 - In a trial of notaries that keep every value, at the full size and with every value at 4 KB, 58 reads went unsent while an undeclared rack was off. That was not traced.
 
 ## Only read in the code
 
+- `pawl dev` counts members that remember different epochs together, so it might not wait for a paused node that its stop needs.
+- A status that is overtaken just after a reset may send a node's idea of the epoch back, and so close its older connections once more.
 - Another node's volume that is mounted under a running node keeps its room until that node is restarted.
 - `pawl status` may advise a resume that is refused, if a vouch was recorded and not delivered, and a salvage's fence followed it.
 - An observer's folder shows a node that has a new address as unreachable in its first `pawl status`, and a running `rebalance` does not take up such an address.

@@ -301,8 +301,8 @@ def ask_old_side(trial, host, old, ways=None, peeked=()):
         trial.require(all(op.outcome == "ok" for op in ops), "the clones' side acknowledges a write to every shard")
         before = [peeks(host, group) for group in peeked]
         for way in ways:
-            # A control may ask again, since links that were cut come back one by one.
-            stale = wait_until(lambda way=way: is_stale(way), 10) if trial.control else is_stale(way)
+            # Links that were cut come back one by one. A control is asked just as often, to show that this is enough.
+            stale = any(is_stale(way) or time.sleep(pause) for pause in (0.5, 1, 0))
             trial.expect(stale == trial.control, f"{way} gives {'a' if trial.control else 'no'} stale answer")
         time.sleep(1)
         for group, count in zip(peeked, before, strict=True):

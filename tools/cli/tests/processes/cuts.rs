@@ -213,6 +213,7 @@ fn a_node_that_is_cut_off_while_its_peers_are_down_notices_it() {
     eventually("their loss", || {
         http_get(&cluster, 0, "/metrics").contains("\npawl_unreachable_peers 4\n")
     });
+    assert!(direct.can_peek(4));
     cluster.network().isolate(End::Node(0));
     start(&cluster, &[1, 2, 3, 4]);
     // Each of them has met the other three, so it is the cut that keeps node 0 from them, and not their death.

@@ -207,7 +207,7 @@ The README lists [those that are still open](../README.md#known-issues), and the
 - [Restarts during a stop or a reset halted a shard whose notaries had stayed up](bug-frozen-shard-forgets-notaries.md).
 - [`pawl status` advised a resume that was always refused](bug-status-advises-refused-resume.md).
 - [A forgotten fence lasted ten seconds when the clock went back](bug-fence-outlasts-a-clock-jump.md).
-- [After a restore from backups, a held write undid a reset](bug-restore-unbinds-writes.md): still open if the reset repeats an epoch's number.
+- [After a restore from backups, a held write undid a reset](bug-restore-unbinds-writes.md): still open for a salvage from a second copy of the folder.
 - [A write that stored nothing is uncertain, because a silent node has a copy](bug-silent-node-leaves-doubt.md): still open, since the fix that we tried failed other writes.
 - [A rack that is partly cut off misleads the library](bug-partial-cut-misleads-clients.md): still open.
 - [A node of 0.2.0 never learnt that it was shut out](bug-old-node-never-learns.md).
@@ -224,4 +224,5 @@ The README lists [those that are still open](../README.md#known-issues), and the
 - [`pawl status` advised a salvage for a shard that a resume brought back](bug-status-advises-needless-salvage.md).
 - [In the simulator, a late reply called a register lost that had been found](bug-late-word-of-a-loss.md): the simulator judged it too late.
 - [A status was accepted with too few or too many rolls](bug-status-trailers-unchecked.md).
-- [After a resume, every connection that had waited for it has one write refused](bug-resume-refuses-waiting-connections.md): still open.
+- [After a resume, every connection that had waited for it had one write refused](bug-resume-refuses-waiting-connections.md).
+- [`pawl dev` counted members that remembered different epochs together](bug-dev-mixes-epochs.md).

@@ -16,11 +16,17 @@ A node that had heard of the lost epoch only from members which never serve agai
 `nor_is_it_ranked_in_an_earlier_one` in [writes.rs](../enclave/core/tests/direct/writes.rs), and `a_connection_is_bound_to_a_lower_epoch_once_a_member_has_gone_back_to_it` in [ordering.rs](../enclave/resp/tests/session/ordering.rs).
 The first replaces a test that demanded the opposite.
 
+## A reset that repeated an epoch's number
+
+An old folder that is [not noticed](bug-old-ledger-with-old-disks.md) gives out its ballots again, so a reset could open the very epoch that a write named, and that write undid it. It took a write which was ranked before the restore, or a server that had not gone back.
+
+Each reset now draws an [era](../docs/protocol.md#resetting-a-register) from its members' incarnations. A write names that beside its epoch, and the coordinator holds it against the replies to its query. [Another page](bug-resume-refuses-waiting-connections.md) has the cost.
+The tests are the script [`restore_repeats_an_epoch`](../testing/bugs/mended/restore_repeats_an_epoch.py) and `eras::a_write_from_before_a_restore_does_not_undo_a_reset_that_repeats_its_epoch`. Clients and members of 0.2.0 know no eras, and still go by the number.
+
 ## What is still open
 
-An old folder that is [not noticed](bug-old-ledger-with-old-disks.md) gives out its ballots again, so a reset may open the very epoch that a write names. That takes a write which was ranked before the restore, or a server that has not gone back:
-a proxy with no write to the shard since, or a node that has been cut off. The two epochs have one number, and nothing else in a write tells them apart.
-[`restore_repeats_an_epoch`](../testing/bugs/restore_repeats_an_epoch.py) is expected to show it.
+A salvage keeps its ledger's era, so that it ends no connection. Suppose that an old copy is used unnoticed and makes a reset, every member then restarts, and the salvage is given from the first folder again. If that has used as many epochs, it takes the other's records for its own,
+and keeps the reset but not its era. A write that has been held since before the reset can then undo it. While the reset's epoch serves, the first folder is refused.
 
-Only the operator could keep the numbers apart, and it has lost its memory of them. We thought of taking a reset's ballot from its clock. But an epoch has 32 bits, so it would count seconds, ballots would run ahead of it, and a wrong clock could use them all up.
-So restart the nodes, proxies and programs that stayed up through a restore.
+The disks cannot tell the operator, since a reset leaves no trace once its register has been written. The only sure rule is that every salvage opens an era, which closes every waiting connection after each power cut.
+So destroy the other copies once an old one has been used. `eras::a_salvage_from_a_forked_ledger_ends_the_era_before_the_other_copys_reset` is expected to fail.

@@ -1,4 +1,4 @@
-# Three leads about disks and epochs that were ruled out
+# Leads about disks and epochs that were ruled out
 
 Each came from a reading of the code.
 
@@ -26,3 +26,8 @@ A crash during that recovery does halt the shard, and a salvage then finds the s
 without writes until the operator came back, every time.
 
 The tests are `the_members_that_a_vouch_has_missed_follow_two_that_it_reached_and_fetch_nothing` and the one after it, in `scripted/stragglers.rs`.
+
+## A status is overtaken just after a reset
+
+The fear was that a node would take the older status for a restore, go back to its epoch, and close its connections once more. But it goes back only if one member's reports do, and those keep their order.
+A status is only ever a reply, on the one link that the asker has dialled for that lane, and the asker closes that link before it dials another. The member answers from its last review, and a later review never shows an earlier state.

@@ -12,8 +12,6 @@ The README lists [the bugs that are known](../README.md#known-issues). These are
 
 ## Only read in the code
 
-- `pawl dev` counts members that remember different epochs together, so it might not wait for a paused node that its stop needs.
-- A status that is overtaken just after a reset may send a node's idea of the epoch back, and so close its older connections once more.
 - Another node's volume that is mounted under a running node keeps its room until that node is restarted.
 - `pawl status` may advise a resume that is refused, if a vouch was recorded and not delivered, and a salvage's fence followed it.
 - An observer's folder shows a node that has a new address as unreachable in its first `pawl status`, and a running `rebalance` does not take up such an address.

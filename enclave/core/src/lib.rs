@@ -17,6 +17,7 @@
 
 mod coordinator;
 mod direct;
+mod era;
 mod exposure;
 mod log;
 mod membership;
@@ -41,6 +42,7 @@ pub use coordinator::{Coordinator, ReadCounts, Ticket, WriteName};
 pub use direct::{
     Ask, Call, CallId, CallReply, Calls, DirectClient, DirectCounts, MAX_LISTINGS, Peeked,
 };
+pub use era::{Era, FIRST_ERA, Period};
 pub use exposure::{Confirmation, Exposure};
 pub use log::{Entry, Log, Position};
 pub use membership::{
@@ -58,8 +60,8 @@ pub use read_rule::{Reading, Readings, Verdict};
 pub use record::{Epoch, Key, MAX_KEY_BYTES, MAX_VALUE_BYTES, MAX_VERSION, Record, Tag};
 pub use replica::{Cache, Replica, Response};
 pub use report::{
-    Report, ShardState, Standing, awaiting_readmission, is_partly_frozen, latest_lives,
-    lost_registers, serving_peers,
+    Report, ShardState, Standing, awaiting_readmission, is_partly_frozen, is_remembered,
+    latest_lives, lost_registers, serving_peers,
 };
 pub use roll::{Life, Roll};
 pub use settings::{BUCKETS, Settings};

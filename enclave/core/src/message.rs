@@ -3,8 +3,8 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
-    Confirmation, Digest, Epoch, Fingerprint, Incarnation, Key, Life, MembershipNumber, NodeId,
-    Reading, Record, Roll, RoundId, ShardId, Tag,
+    Confirmation, Digest, Epoch, Era, Fingerprint, Incarnation, Key, Life, MembershipNumber,
+    NodeId, Reading, Record, Roll, RoundId, ShardId, Tag, Trailing,
 };
 
 /// Where messages go. A node sends to itself as it does to any other.
@@ -100,6 +100,8 @@ pub enum Answer {
         no_room: bool,
         /// The record itself or its bare tag, if its version stands in the write's way.
         blocker: Option<Record>,
+        /// If the member knows it. Peer format 8 has none.
+        era: Trailing<Era>,
     },
     Stored {
         incarnation: Incarnation,

@@ -2,7 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::{Epoch, Key, Record, Tag};
+use crate::{Key, Period, Record, Tag};
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub enum Operation {
@@ -14,9 +14,9 @@ pub enum Operation {
         key: Key,
         version: u64,
         value: Option<Box<[u8]>>,
-        /// In any other epoch the write is refused. A client that may send a write twice sets this,
+        /// In any other epoch or era the write is refused. A client that may send a write twice sets this,
         /// so that a copy which is held up cannot undo a reset or a salvage.
-        last_epoch: Option<Epoch>,
+        last_epoch: Option<Period>,
     },
     /// Names the registers in one of a shard's [`BUCKETS`](crate::BUCKETS).
     List {
@@ -27,7 +27,7 @@ pub enum Operation {
     RankedWrite {
         key: Key,
         value: Option<Box<[u8]>>,
-        epoch: Epoch,
+        epoch: Period,
         counter: u64,
         /// The rank rests on no floor. Unless it proves to be the highest, and of the right epoch, nothing
         /// is stored and the outcome is the floor.
@@ -55,7 +55,7 @@ pub enum Outcome {
     Listed(Vec<Key>),
     Failed(Failure),
     /// The shard's epoch, and a tag that no record was above which was complete when this began.
-    Floor(Epoch, Tag),
+    Floor(Period, Tag),
 }
 
 /// After any of these but `Uncertain`, nothing was written and nothing will be.

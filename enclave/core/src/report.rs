@@ -6,8 +6,8 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
-    Digest, Epoch, Fingerprint, Incarnation, Life, Membership, MembershipNumber, NodeId, ShardId,
-    Usage,
+    Digest, Epoch, Era, Fingerprint, Incarnation, Life, Membership, MembershipNumber, NodeId,
+    Period, ShardId, Usage,
 };
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
@@ -38,6 +38,9 @@ pub struct Report {
     /// Of what `digest` covers, or 0 from release 0.2. A status carries these apart too.
     #[borsh(skip)]
     pub fingerprint: Fingerprint,
+    /// Of the epoch that it serves in, or 0. A status carries these apart too.
+    #[borsh(skip)]
+    pub era: Era,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
@@ -103,6 +106,10 @@ impl ShardState {
 }
 
 impl Report {
+    pub fn serving_period(&self) -> Option<Period> {
+        Some(Period { epoch: self.standing.serving_epoch()?, era: self.era })
+    }
+
     /// The epoch that this member has served in without losing its memory since.
     pub fn remembered_epoch(&self) -> Option<Epoch> {
         match self.standing {
@@ -193,4 +200,15 @@ pub fn is_partly_frozen(membership: &Membership, reports: &[(NodeId, Report)]) -
     reports.iter().any(|(node, report)| serving.contains(node) && report.roll != 0)
         && reports.iter().any(|(_, report)| matches!(report.standing, Standing::Fenced { .. }))
         && !membership.is_write_quorum(|node| serving.contains(&node))
+}
+
+/// Whether a write quorum answers, of which a read quorum serves in the latest epoch, or did until it was
+/// fenced and has forgotten nothing since.
+pub fn is_remembered(membership: &Membership, reports: &[(NodeId, Report)]) -> bool {
+    let report = |node| reports.iter().find(|it| it.0 == node).map(|it| it.1);
+    let latest = reports.iter().filter_map(|(_, report)| report.remembered_epoch()).max();
+    let remembers = |node| report(node).is_some_and(|it| it.remembered_epoch() == latest);
+    latest.is_some()
+        && membership.is_read_quorum(remembers)
+        && membership.is_write_quorum(|node| report(node).is_some())
 }

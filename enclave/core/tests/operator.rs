@@ -103,6 +103,7 @@ fn reports(nodes: &[NodeId], standing: Standing) -> Vec<(NodeId, Report)> {
         lost: 0,
         kept_values: 0,
         written_epoch: 0,
+        era: 0,
         fingerprint: 0,
         roll: 0,
     };

@@ -1,4 +1,4 @@
-//! The slow part of adopting a manifest or a list of users, which no event loop waits for.
+//! The slow part of adopting a manifest, a list of users or an era, which no event loop waits for.
 
 use std::sync::mpsc::{Receiver, RecvTimeoutError};
 use std::thread;
@@ -11,7 +11,7 @@ use crate::state::Node;
 
 /// What could not be saved, or has been lost with the folder, is saved again after this.
 const SAVE_RETRY: Duration = Duration::from_secs(1);
-const ACCESS_CHECK_INTERVAL: Duration = Duration::from_millis(250);
+const CHECK_INTERVAL: Duration = Duration::from_millis(250);
 
 /// Each message on `adopted` stands for a manifest, and has the replicas and notaries that it took
 /// away. The disk must have been read. Returns when a manifest shuts this node out.
@@ -54,7 +54,7 @@ pub(crate) fn finish_each(node: &Node, adopted: &Receiver<Vec<Replica>>) -> anyh
 pub(crate) fn save_access_lists(node: &Node) -> ! {
     let (mut saved, mut is_failing) = ((node.folder.saved_access_serial(), 0), false);
     loop {
-        thread::sleep(if is_failing { SAVE_RETRY } else { ACCESS_CHECK_INTERVAL });
+        thread::sleep(if is_failing { SAVE_RETRY } else { CHECK_INTERVAL });
         let access = node.access();
         let due = (access.serial, node.shards.log.losses());
         if saved != due {
@@ -66,6 +66,23 @@ pub(crate) fn save_access_lists(node: &Node) -> ! {
                 Err(_) => {}
             }
             is_failing = saved != due;
+        }
+    }
+}
+
+/// So that the connections which wait for a resume are not taken to be older than the last reset. A failure
+/// costs no more than that, and the disk's alarm tells of it.
+pub(crate) fn save_eras(node: &Node) -> ! {
+    let mut saved = (node.folder.eras.clone(), 0);
+    loop {
+        thread::sleep(CHECK_INTERVAL);
+        let due = (node.view.read().epochs.eras(), node.shards.log.losses());
+        if saved == due || (saved.0.is_empty() && due.0.is_empty()) {
+            continue;
+        }
+        match node.folder.remember_eras(&due.0) {
+            Ok(()) => saved = due,
+            Err(_) => thread::sleep(SAVE_RETRY),
         }
     }
 }

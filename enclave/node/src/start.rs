@@ -137,6 +137,7 @@ fn serve(args: &Args) -> anyhow::Result<()> {
         outcome
     })?;
     spawn(&node, "access-saver", move |node| adoption::save_access_lists(&node))?;
+    spawn(&node, "era-saver", move |node| adoption::save_eras(&node))?;
     let mut signals = Signals::new([SIGTERM, SIGINT])?;
     spawn(&node, "signals", move |_| {
         signals.forever().next();

@@ -9,9 +9,9 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use pawl_core::{
-    Advice, Ask, BUCKETS, Call, CallId, CallReply, Epoch, Failure, Key, MAX_LISTINGS,
-    MAX_VALUE_BYTES, MAX_VERSION, Membership, Micros, NodeId, Operation, Outcome, Peeked, ShardId,
-    Tag, WriteName,
+    Advice, Ask, BUCKETS, Call, CallId, CallReply, Failure, Key, MAX_LISTINGS, MAX_VALUE_BYTES,
+    MAX_VERSION, Membership, Micros, NodeId, Operation, Outcome, Peeked, Period, ShardId, Tag,
+    WriteName,
 };
 use slab::Slab;
 use xxhash_rust::xxh3::xxh3_128;
@@ -22,7 +22,7 @@ use crate::{Server, Topology, shard_of, slot};
 /// The argument of `PAWL.DIRECT`. It is raised with any change to the frames.
 pub const DIRECT_FORMAT: &str = "3";
 /// Nodes and libraries speak this too, so that either can be upgraded first. It has no
-/// advice, no announcements, no ranked writes, no list of epochs, and no welcome without a map.
+/// advice, no announcements, no ranked writes, no eras, no list of epochs, and no welcome without a map.
 pub const PREVIOUS_DIRECT_FORMAT: &str = "2";
 /// A node answers peeks only for this long after it began a read that a quorum answered, and a
 /// revocation waits this out. It is longer than any read takes.
@@ -56,7 +56,7 @@ pub trait Replicas {
     fn advice(&self) -> &Arc<Advice>;
 
     /// See [`crate::Epochs::latest`].
-    fn epochs(&self) -> Vec<Epoch>;
+    fn epochs(&self) -> Vec<Period>;
 
     /// See [`pawl_core::Coordinator::prepare`].
     fn prepare(&mut self, name: WriteName, shard: ShardId, write: Operation);
@@ -322,9 +322,16 @@ impl Direct {
                 keys.retain(|key| login.covers(key));
                 CallReply::Ran(Outcome::Listed(keys))
             }
+            Some(CallReply::FollowUp(peeked)) => CallReply::FollowUp(self.in_its_format(peeked)),
             Some(reply) => reply,
         };
         encode_frame(out, &(id, reply));
+    }
+
+    /// The previous format takes no advice, and no era either.
+    fn in_its_format(&self, peeked: Peeked) -> Peeked {
+        let epoch = if self.advice.is_some() { peeked.epoch } else { peeked.epoch.without_era() };
+        Peeked { epoch, ..peeked }
     }
 
     fn has_room(&self) -> bool {
@@ -353,7 +360,7 @@ impl Direct {
                 replicas(server).watch(ticket, shard, key, reading.exposed.highest());
             }
         }
-        CallReply::Peeked(peeked)
+        CallReply::Peeked(peeked.map(|it| self.in_its_format(it)))
     }
 }
 

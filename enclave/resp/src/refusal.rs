@@ -27,8 +27,7 @@ pub enum Refusal {
     #[error("TRYAGAIN this write may have waited too long to be read; nothing was written")]
     HeldUp,
     #[error(
-        "TRYAGAIN this connection is older than a reset, a resume or a salvage, so connect again; \
-         nothing was written"
+        "TRYAGAIN this connection may be older than a reset, so connect again; nothing was written"
     )]
     Outdated,
     #[error("TRYAGAIN this server is stopping, so ask another; nothing was written")]

@@ -8,8 +8,9 @@ use std::{
     sync::Arc,
 };
 
-use pawl_core::NodeId;
+use pawl_core::{Era, NodeId, ShardId};
 use rustls::ServerConfig;
+use serde::{Deserialize, Serialize};
 
 use crate::{
     Access, Addresses, Enclave, Error, FileEnclave, Listen, Manifest, Roster, Verified,
@@ -22,6 +23,12 @@ pub const ACCESS: &str = "access.json";
 pub const CERTIFICATE: &str = "certificate.pem";
 pub const ENCLAVE: &str = "enclave.json";
 pub const STATE: &str = "state";
+const ERAS: &str = "eras.json";
+
+#[derive(Serialize, Deserialize)]
+struct SavedEras {
+    eras: Vec<(ShardId, Era)>,
+}
 
 /// All that a node starts from, checked against its enclave.
 #[derive(Clone)]
@@ -32,6 +39,8 @@ pub struct NodeFolder {
     pub roster: Arc<Roster>,
     /// The newest genuine list in the folder. Peers may know a newer one.
     pub access: Verified<Access>,
+    /// Those that the node knew when it last ran, if the host is honest.
+    pub eras: Vec<(ShardId, Era)>,
     pub listen: Listen,
     /// `None` exactly when the manifest allows insecure clients.
     pub client_tls: Option<Arc<ServerConfig>>,
@@ -82,6 +91,10 @@ impl NodeFolder {
         let saved = saved_file(&state_dir, ACCESS).and_then(|it| load(it).ok());
         let access = saved.filter(|saved| saved.serial > planned.serial);
 
+        let saved = saved_file(&state_dir, ERAS).and_then(|it| files::read_json(&it).ok());
+        let mut eras = saved.map_or(Vec::new(), |SavedEras { eras }| eras);
+        eras.retain(|&(shard, _)| usize::from(shard) < manifest.memberships().len());
+
         let Addresses { listen, nodes } = Addresses::load(dir)?;
         let no_listen = || Error::malformed(dir.join(Addresses::FILE), "it has no [listen] table");
         let (provider, certificate) = (tls::provider_in(enclave.clone()), dir.join(CERTIFICATE));
@@ -95,6 +108,7 @@ impl NodeFolder {
         Ok(NodeFolder {
             node,
             access: access.unwrap_or(planned),
+            eras,
             listen: listen.ok_or_else(no_listen)?,
             client_tls: client_tls.transpose()?,
             roster: Arc::new(roster),
@@ -158,6 +172,11 @@ impl NodeFolder {
             return Ok(());
         }
         self.remember(MANIFEST, &Manifest::to_json(manifest.signed()))
+    }
+
+    /// The same for the eras of the shards that have been reset. They are no secret, and need no seal.
+    pub fn remember_eras(&self, eras: &[(ShardId, Era)]) -> Result<(), Error> {
+        self.remember(ERAS, &files::to_json(&SavedEras { eras: eras.into() }))
     }
 
     fn remember(&self, name: &str, text: &str) -> Result<(), Error> {

@@ -4,8 +4,8 @@ use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use pawl_core::{
-    Epoch, Fingerprint, Incarnation, Key, Message, NodeId, Order, Page, Probe, Record, Report,
-    ShardId, Trailing,
+    Answer, Epoch, Era, Fingerprint, Incarnation, Key, Message, NodeId, Order, Page, Probe, Record,
+    Report, ShardId, Trailing,
 };
 use pawl_trust::{Access, Amendment, Manifest, Signable, Signed};
 
@@ -82,14 +82,14 @@ pub struct Status {
     pub absent_peers: Vec<NodeId>,
 }
 
-/// The reports' rolls follow a status, and then their written epochs and fingerprints.
-type Trailers = (Trailing<Vec<u64>>, Trailing<Vec<(Epoch, Fingerprint)>>);
+/// The reports' rolls follow a status, and then their written epochs, fingerprints and eras.
+type Trailers = (Trailing<Vec<u64>>, Trailing<Vec<(Epoch, Fingerprint, Era)>>);
 
 /// Each is left off if nothing is lost by that, so that an older release can read the rest.
 fn trailers_of(status: &Status) -> Trailers {
     let reports = || status.reports.iter();
-    let newer = Vec::from_iter(reports().map(|it| (it.written_epoch, it.fingerprint)));
-    let newer = newer.iter().any(|&it| it != (0, 0)).then_some(newer);
+    let newer = Vec::from_iter(reports().map(|it| (it.written_epoch, it.fingerprint, it.era)));
+    let newer = newer.iter().any(|&it| it != (0, 0, 0)).then_some(newer);
     let has_rolls = newer.is_some() || reports().any(|it| it.roll != 0);
     (Trailing(has_rolls.then(|| reports().map(|it| it.roll).collect())), Trailing(newer))
 }
@@ -105,7 +105,7 @@ fn read_status<R: io::Read>(reader: &mut R) -> io::Result<Box<Status>> {
         report.roll = roll;
     }
     for (report, &newer) in status.reports.iter_mut().zip(newer.iter().flatten()) {
-        (report.written_epoch, report.fingerprint) = newer;
+        (report.written_epoch, report.fingerprint, report.era) = newer;
     }
     if trailers_of(&status) != trailers {
         let reason = "what follows a status does not fit its reports";
@@ -146,18 +146,44 @@ impl Frame {
             }
             Frame::Status(ref status) if format < 9 => {
                 let mut status = status.clone();
-                status
-                    .reports
-                    .iter_mut()
-                    .for_each(|report| (report.written_epoch, report.fingerprint) = (0, 0));
+                status.reports.iter_mut().for_each(|report| {
+                    (report.written_epoch, report.fingerprint, report.era) = (0, 0, 0)
+                });
                 Some(Frame::Status(status))
             }
             Frame::Message(Message::Page { round, shard, page: Some(ref page) }) if format < 9 => {
                 let page = Some(page_in_format_8(page)?);
                 Some(Frame::Message(Message::Page { round, shard, page }))
             }
+            Frame::Message(Message::Reply { round, reply: Ok((epoch, ref answer)) })
+                if format < 9 =>
+            {
+                let reply = Ok((epoch, answer_in_format_8(answer)?));
+                Some(Frame::Message(Message::Reply { round, reply }))
+            }
             _ => None,
         }
+    }
+}
+
+/// `None` if it can go as it is.
+fn answer_in_format_8(answer: &Answer) -> Option<Answer> {
+    match *answer {
+        Answer::Newest {
+            tag,
+            is_settled,
+            has_value,
+            no_room,
+            ref blocker,
+            era: Trailing(Some(_)),
+        } => {
+            let (blocker, era) = (blocker.clone(), Trailing(None));
+            Some(Answer::Newest { tag, is_settled, has_value, no_room, blocker, era })
+        }
+        Answer::WithRoll(ref roll, ref answer) => {
+            Some(Answer::WithRoll(roll.clone(), Box::new(answer_in_format_8(answer)?)))
+        }
+        _ => None,
     }
 }
 

@@ -44,12 +44,23 @@ fn hellos_and_frames_have_the_pinned_bytes() {
 }
 
 #[test]
-fn format_8_is_sent_digests_and_no_fingerprints() {
+fn format_8_is_sent_digests_and_no_fingerprints_or_eras() {
+    let newest = |era: Option<u64>| {
+        let (tag, blocker, era) = (TAG, Some(record()), era.into());
+        Answer::Newest { tag, is_settled: true, has_value: true, no_room: false, blocker, era }
+    };
+    let reply = |answer| Frame::Message(Message::Reply { round: 1, reply: Ok((2, answer)) });
+    let with_roll = |answer| reply(Answer::WithRoll(Default::default(), Box::new(answer)));
+    let mut with_era = status();
+    with_era.reports[2].era = 19;
     let page = |page| Frame::Message(Message::Page { round: 1, shard: 2, page: Some(page) });
     let mut with_fingerprint = status();
     with_fingerprint.reports[1].fingerprint = 18;
     for (new, old) in [
         (Frame::Status(with_fingerprint.into()), Frame::Status(status().into())),
+        (Frame::Status(with_era.into()), Frame::Status(status().into())),
+        (reply(newest(Some(19))), reply(newest(None))),
+        (with_roll(newest(Some(19))), with_roll(newest(None))),
         (page(Page::Fingerprints(vec![(5, 6)])), page(Page::Digests(vec![5]))),
     ] {
         assert_eq!(encoded(&new.stand_in(8).unwrap()), encoded(&old));
@@ -157,7 +168,14 @@ fn answers() -> [Answer; 6] {
     let blocker = Some(record());
     [
         Answer::Read(reading.clone()),
-        Answer::Newest { tag: TAG, is_settled: true, has_value: false, no_room: true, blocker },
+        Answer::Newest {
+            tag: TAG,
+            is_settled: true,
+            has_value: false,
+            no_room: true,
+            blocker,
+            era: None.into(),
+        },
         Answer::Stored { incarnation: 5, at_quota: true },
         Answer::Confirmed,
         Answer::Keys { keys: vec![key()], more: true },
@@ -213,6 +231,7 @@ fn status() -> Status {
         lost: 9,
         kept_values: 10,
         written_epoch: 0,
+        era: 0,
         fingerprint: 0,
         roll: 0,
     };

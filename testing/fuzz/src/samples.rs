@@ -53,6 +53,7 @@ pub fn orders() -> Orders {
         Action::Vouch { digest: 1 },
         Action::Confirm { membership: 1 },
         Action::Copy { membership: 1 },
+        Action::VouchInEra { digest: 1, lives: Some(vec![(0, 1)]), era: 1 },
     ];
     let order = |action| Order { shard: 0, incarnation: 1, ballot: 2, action };
     Orders { replicas: actions.map(order).into(), exit: Some(1) }
@@ -101,6 +102,7 @@ pub fn frames() -> Vec<Frame> {
         lost: 1,
         kept_values: 0,
         written_epoch: 0,
+        era: 0,
         fingerprint: 0,
         roll: 1,
     };

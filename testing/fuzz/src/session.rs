@@ -69,7 +69,7 @@ pub fn serve<'a>(pieces: impl Iterator<Item = &'a [u8]>, kind: Kind) -> Vec<u8> 
 
 pub fn peeked(is_settling: bool) -> Peeked {
     Peeked {
-        epoch: 1,
+        epoch: 1.into(),
         membership: 0,
         reading: Default::default(),
         is_settling,
@@ -112,8 +112,8 @@ impl Replicas for Node {
         &self.advice
     }
 
-    fn epochs(&self) -> Vec<pawl_core::Epoch> {
-        vec![1]
+    fn epochs(&self) -> Vec<pawl_core::Period> {
+        vec![pawl_core::Period::FIRST]
     }
 
     fn is_clone_safe(&self) -> bool {
@@ -164,7 +164,7 @@ impl Server for Node {
             Operation::Write { .. } | Operation::RankedWrite { .. } => {
                 Outcome::Written { existed: true }
             }
-            Operation::FindFloor { .. } => Outcome::Floor(1, pawl_core::Tag::NONE),
+            Operation::FindFloor { .. } => Outcome::Floor(1.into(), pawl_core::Tag::NONE),
             Operation::List { .. } => Outcome::Listed(KEYS.map(Key::new).into()),
         };
         self.tickets.push((ticket, outcome));

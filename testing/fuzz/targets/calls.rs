@@ -23,11 +23,11 @@ fn seeds() -> impl Iterator<Item = Vec<u8>> {
         Ask::Run(Operation::RankedWrite {
             key: key.clone(),
             value: None,
-            epoch: 1,
+            epoch: pawl_core::Period::FIRST,
             counter: 1,
             is_guess: true,
         }),
-        Ask::Run(Operation::Write { key, version: 1, value, last_epoch: Some(1) }),
+        Ask::Run(Operation::Write { key, version: 1, value, last_epoch: Some(1.into()) }),
         Ask::Run(Operation::List { bucket: 0 }),
     ];
     let shard = pawl_resp::shard_of(pawl_resp::slot(b"a"), 3);

@@ -82,6 +82,7 @@ impl OldNotary {
         Report {
             lost: 0,
             written_epoch: 0,
+            era: 0,
             fingerprint: 0,
             kept_values: self.held.iter().filter(keeps).count() as u64,
             ..report

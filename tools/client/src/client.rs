@@ -2,15 +2,13 @@
 
 use std::pin::Pin;
 use std::sync::Arc;
-use std::sync::atomic::AtomicU32;
-use std::sync::atomic::Ordering::Relaxed;
 use std::task::{Context, Poll, ready};
 use std::time::Instant;
 
 use parking_lot::Mutex;
 use pawl_core::{
-    BUCKETS, DirectCounts, Epoch, Failure, Key, MAX_KEY_BYTES, MAX_VALUE_BYTES, MAX_VERSION,
-    Operation, Outcome, Record, ShardId, Tag,
+    BUCKETS, DirectCounts, Failure, Key, MAX_KEY_BYTES, MAX_VALUE_BYTES, MAX_VERSION, Operation,
+    Outcome, Period, Record, ShardId, Tag,
 };
 use pawl_resp::{shard_of, shards_of_prefix, slot};
 use tokio::sync::{mpsc, oneshot};
@@ -31,7 +29,7 @@ pub struct Client {
     requests: mpsc::Sender<Request>,
     shards: usize,
     stats: Arc<Mutex<Stats>>,
-    epochs: Arc<[AtomicU32]>,
+    epochs: Arc<[Mutex<Period>]>,
     asks_for_epochs: mpsc::Sender<()>,
 }
 
@@ -172,14 +170,14 @@ impl Client {
         Pending(self.requests.try_send(request).ok().map(|()| outcome))
     }
 
-    /// The latest epoch that a shard has been seen in, or 0. A write that is begun with it as its last
+    /// The latest epoch that a shard has been seen in, or else the first. A write that is begun with it as its last
     /// epoch is refused if the shard has been reset since. It goes back if such a write finds the shard
     /// restored from backups.
     ///
     /// # Panics
     /// Unless `shard` is below [`Client::shard_count`].
-    pub fn epoch(&self, shard: ShardId) -> Epoch {
-        self.epochs[usize::from(shard)].load(Relaxed)
+    pub fn epoch(&self, shard: ShardId) -> Period {
+        *self.epochs[usize::from(shard)].lock()
     }
 
     /// Asks a node for every shard's epoch, which [`Client::epoch`] gives once the answer has come. A node

@@ -7,8 +7,6 @@ use std::io;
 use std::ops::Range;
 use std::pin::Pin;
 use std::sync::Arc;
-use std::sync::atomic::AtomicU32;
-use std::sync::atomic::Ordering::Relaxed;
 use std::task::{Context, Poll};
 use std::time::{Duration, UNIX_EPOCH};
 
@@ -16,7 +14,7 @@ use parking_lot::Mutex;
 use pawl_core::{
     Advice, Ask, BRIEF_WAIT, Call, CallId, CallReply, Calls, DEAD_CONNECTION, DEADLINE,
     DirectClient, Failure, Membership, MembershipNumber, Micros, NodeId, Operation, Outcome,
-    ShardId, Ticket,
+    Period, ShardId, Ticket,
 };
 use pawl_resp::Welcome;
 use pawl_trust::{Address, PasswordHash};
@@ -77,8 +75,8 @@ pub(crate) struct Driver {
     began: Instant,
     reviewed_at: Micros,
     stats: Arc<Mutex<Stats>>,
-    /// By shard: the latest that it has been seen in, or 0.
-    pub epochs: Arc<[AtomicU32]>,
+    /// By shard: the latest that it has been seen in, or else the first.
+    pub epochs: Arc<[Mutex<Period>]>,
     requests: Vec<Request>,
     replies: Vec<(NodeId, CallId, CallReply)>,
     outcomes: Vec<(Ticket, Outcome)>,
@@ -114,7 +112,7 @@ impl Driver {
             began: Instant::now(),
             reviewed_at: 0,
             stats,
-            epochs: welcome.memberships.iter().map(|_| AtomicU32::new(0)).collect(),
+            epochs: welcome.memberships.iter().map(|_| Mutex::new(Period::FIRST)).collect(),
             requests: Vec::new(),
             replies: Vec::new(),
             outcomes: Vec::new(),
@@ -171,7 +169,7 @@ impl Driver {
                 CallReply::Addresses(given) => learn_addresses(&mut self.advertised, given),
                 CallReply::Epochs(given) => {
                     for (known, &epoch) in self.epochs.iter().zip(given) {
-                        known.fetch_max(epoch, Relaxed);
+                        known.lock().advance_to(epoch);
                     }
                 }
                 _ => {}
@@ -269,10 +267,10 @@ impl Driver {
     fn return_outcomes(&mut self, now: Micros) {
         self.stats.lock().counts = self.core.counts();
         for (shard, epoch) in self.core.take_fallen_epochs() {
-            self.epochs[usize::from(shard)].store(epoch, Relaxed);
+            *self.epochs[usize::from(shard)].lock() = epoch;
         }
         for (shard, epoch) in self.core.take_new_epochs() {
-            self.epochs[usize::from(shard)].fetch_max(epoch, Relaxed);
+            self.epochs[usize::from(shard)].lock().advance_to(epoch);
         }
         self.core.take_outcomes(&mut self.outcomes);
         let is_recent = |at| now < at + DEADLINE;

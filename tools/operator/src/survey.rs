@@ -4,7 +4,8 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use pawl_core::{
-    Membership, NodeId, Report, ShardId, ShardState, Standing, Usage, lost_registers, serving_peers,
+    Membership, NodeId, Report, ShardId, ShardState, Standing, Usage, is_remembered,
+    lost_registers, serving_peers,
 };
 use pawl_trust::Roster;
 use pawl_wire::{Alarm, Status};
@@ -100,17 +101,8 @@ impl Survey {
         self.membership(shard).is_read_quorum(|node| serving.contains(&node))
     }
 
-    /// Whether a write quorum answers, of which a read quorum serves, or did until it was fenced and has
-    /// forgotten nothing since.
     pub fn is_remembered(&self, shard: ShardId) -> bool {
-        let serving = self.serving(shard);
-        let is_intact =
-            |it: &Report| matches!(it.standing, Standing::Fenced { intact: Some(_), .. });
-        let remembers =
-            |node| serving.contains(&node) || self.report(node, shard).is_some_and(is_intact);
-        let membership = self.membership(shard);
-        membership.is_read_quorum(remembers)
-            && membership.is_write_quorum(|node| self.report(node, shard).is_some())
+        is_remembered(self.membership(shard), &self.reports(shard))
     }
 
     pub fn is_clone_safe(&self, shard: ShardId) -> bool {

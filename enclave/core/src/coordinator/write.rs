@@ -6,8 +6,8 @@ use crate::record::{HIGHEST_CLOCK, HIGHEST_LEAP};
 use crate::timing::SLOW_ROUND;
 use crate::voters::Voters;
 use crate::{
-    Answer, Epoch, Failure, Key, Membership, Micros, NodeId, Operation, Outcome, Record, Request,
-    RoundId, Settings, Tag,
+    Answer, Epoch, Era, Failure, Key, Membership, Micros, NodeId, Operation, Outcome, Period,
+    Record, Request, RoundId, Settings, Tag,
 };
 
 #[derive(Clone, Hash)]
@@ -28,7 +28,7 @@ pub(super) struct Query {
     key: Key,
     version: u64,
     value: Option<Box<[u8]>>,
-    last_epoch: Option<Epoch>,
+    last_epoch: Option<Period>,
     counter: Counter,
     round: RoundId,
     epoch: Epoch,
@@ -47,13 +47,14 @@ enum Counter {
     Clock(Micros),
     /// See [`Operation::RankedWrite`].
     Given(u64),
-    Guessed(Epoch, u64),
+    Guessed(Period, u64),
     /// See [`Operation::FindFloor`].
     Sought,
 }
 
 #[derive(Clone, Default, Hash)]
 struct Seen {
+    era: Era,
     heard: Voters,
     without_room: Voters,
     /// The members whose newest record is a bare tag, with that tag.
@@ -267,16 +268,16 @@ impl Query {
         let is_up = |node| seen.heard.contains(node) || self.presumed.contains(node);
         let has_room = |node| !seen.without_room.contains(node);
         match &seen.blocker {
-            _ if self.last_epoch.is_some_and(|last| last < self.epoch) => {
+            _ if self.last_epoch.is_some_and(|last| last.epoch < self.epoch) => {
                 Step::Answer(Outcome::Failed(Failure::NoQuorum))
             }
             _ if !membership.is_read_quorum(has_told) => Step::Wait,
             // An announced query can be older than the peek, and what it found may since have been reset.
-            // And a shard that is restored from backups goes back, so that its resets open lower epochs.
-            _ if self.last_epoch > Some(self.epoch) => {
+            // And a shard that is restored from backups goes back, so that its resets open lower epochs, or this one again.
+            _ if self.last_epoch.is_some_and(|last| !last.matches(self.period())) => {
                 Step::Answer(Outcome::Failed(Failure::NoQuorum))
             }
-            _ if self.needs_floor() => Step::Answer(Outcome::Floor(self.epoch, seen.newest)),
+            _ if self.needs_floor() => Step::Answer(Outcome::Floor(self.period(), seen.newest)),
             // Without the value there is no telling whether this write is the one in force.
             Some(blocker) if blocker.is_bare() => {
                 let lacks_it = |&node: &NodeId| seen.bare.contains(&(node, seen.newest));
@@ -301,7 +302,7 @@ impl Query {
 
     pub fn hear(&mut self, reply: Reply, membership: &Membership) {
         self.awaited.remove(reply.from);
-        let Some((epoch, Answer::Newest { tag, is_settled, has_value, no_room, blocker })) =
+        let Some((epoch, Answer::Newest { tag, is_settled, has_value, no_room, blocker, era })) =
             reply.answer
         else {
             return;
@@ -313,6 +314,7 @@ impl Query {
         }
         let seen = &mut self.seen;
         seen.heard.insert(reply.from);
+        seen.era = era.0.unwrap_or(seen.era);
         if no_room {
             seen.without_room.insert(reply.from);
         }
@@ -331,12 +333,16 @@ impl Query {
         }
     }
 
+    fn period(&self) -> Period {
+        Period { epoch: self.epoch, era: self.seen.era }
+    }
+
     /// Whether the answer is the floor, by which the client is to rank its write.
     fn needs_floor(&self) -> bool {
         match self.counter {
             Counter::Guessed(epoch, counter) => {
                 let is_outranked = self.seen.newest.counter >= counter;
-                epoch != self.epoch || (is_outranked && self.seen.blocker.is_none())
+                !epoch.matches(self.period()) || (is_outranked && self.seen.blocker.is_none())
             }
             Counter::Sought => true,
             Counter::Clock(_) | Counter::Given(_) => false,

@@ -3,7 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
-    Advice, Epoch, Key, Membership, MembershipNumber, NodeId, Operation, Outcome, Reading, Roll,
+    Advice, Key, Membership, MembershipNumber, NodeId, Operation, Outcome, Period, Reading, Roll,
     ShardId, Trailing,
 };
 
@@ -64,14 +64,15 @@ pub enum CallReply {
     /// the first, all is well.
     Advice(Advice),
     /// By shard: one that has opened, or else the first. It may be out of date, so it ranks no write.
-    Epochs(Vec<Epoch>),
+    Epochs(Vec<Period>),
     /// The password of this connection has been revoked, and the node is about to hang up.
     Revoked,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub struct Peeked {
-    pub epoch: Epoch,
+    /// The previous format has no era.
+    pub epoch: Period,
     pub membership: MembershipNumber,
     pub reading: Reading,
     /// The replica has exposed a record that it does not know to be complete, and will follow up.

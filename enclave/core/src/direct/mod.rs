@@ -27,7 +27,7 @@ use crate::rounds::{Place, Rounds};
 use crate::timing::{Admission, BRIEF_WAIT, Budget, INTERVAL};
 use crate::voters::Voters;
 use crate::{
-    Advice, Epoch, Failure, Key, Membership, MembershipNumber, Micros, NodeId, Operation, Outcome,
+    Advice, Failure, Key, Membership, MembershipNumber, Micros, NodeId, Operation, Outcome, Period,
     ShardId, Tag, Ticket,
 };
 
@@ -121,7 +121,7 @@ struct Context<'a> {
     membership: &'a Membership,
     nodes: &'a mut Nodes,
     ranks: &'a mut Ranks,
-    last_epoch: Option<Epoch>,
+    last_epoch: Option<Period>,
     budgets: &'a mut [Budget; 2],
     rounds: &'a mut Rounds,
     relayed: &'a mut HashSet<Key>,
@@ -349,12 +349,12 @@ impl DirectClient {
     }
 
     /// The shards whose epoch has gone back since the last call. Take these before the new ones.
-    pub fn take_fallen_epochs(&mut self) -> impl Iterator<Item = (ShardId, Epoch)> {
+    pub fn take_fallen_epochs(&mut self) -> impl Iterator<Item = (ShardId, Period)> {
         self.ranks.fallen.drain()
     }
 
     /// The shards that have been seen in a new epoch since the last call.
-    pub fn take_new_epochs(&mut self) -> impl Iterator<Item = (ShardId, Epoch)> {
+    pub fn take_new_epochs(&mut self) -> impl Iterator<Item = (ShardId, Period)> {
         self.ranks.risen.drain()
     }
 
@@ -485,14 +485,18 @@ impl Context<'_> {
         self.ranks.is_past(self.shard, self.last_epoch)
     }
 
-    /// `None` unless the floor is of the epoch that the caller named, if it named one. That one had opened
-    /// before the floor was sought, so a lower one is of a shard that has been restored, and perhaps reset since.
-    fn rank(&mut self, write: Operation, epoch: Epoch, floor: Tag) -> Option<Operation> {
-        if self.last_epoch > Some(epoch) {
+    /// `None` unless the floor is of the era or the epoch that the caller named, if it named one. That had opened
+    /// before the floor was sought, so a lower one, or the same in another era, is of a shard that has been restored, and perhaps reset since.
+    fn rank(&mut self, write: Operation, epoch: Period, floor: Tag) -> Option<Operation> {
+        if self.last_epoch.is_some_and(|last| last.epoch >= epoch.epoch && !last.matches(epoch)) {
             self.ranks.on_fall(self.shard, epoch);
-            return None;
         }
-        Some(self.ranks.rank(self.shard, write, epoch, floor)).filter(|_| !self.is_outdated())
+        // Members that do not know their era leave it to the coordinator to check the caller's.
+        let named = self.last_epoch.filter(|last| last.without_era() == epoch).unwrap_or(epoch);
+        let is_allowed =
+            self.last_epoch.is_none_or(|last| last.matches(epoch) || last.shares_era_with(epoch));
+        let ranked = self.ranks.rank(self.shard, write, named, floor);
+        Some(ranked).filter(|_| is_allowed && !self.is_outdated())
     }
 
     fn call(&mut self, node: NodeId, ask: Ask) {

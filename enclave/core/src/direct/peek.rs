@@ -4,7 +4,7 @@ use super::nodes::Fault;
 use super::{Ask, Context, Hedged, Peeked};
 use crate::timing::{BRIEF_WAIT, DEADLINE, INTERVAL, SLOW_ROUND};
 use crate::voters::Voters;
-use crate::{Key, Micros, NodeId, Readings, Roll, Verdict};
+use crate::{Key, Micros, NodeId, Period, Readings, Roll, Verdict};
 
 #[derive(Clone)]
 pub(super) struct Peek {
@@ -14,6 +14,7 @@ pub(super) struct Peek {
     pub readings: Readings,
     /// What the replies have shown of their senders' lives, if the shard is safe against clones.
     roll: Option<Roll>,
+    latest: Period,
     asked: Voters,
     /// Those that owe a reply, and have not been hedged.
     awaited: Voters,
@@ -54,6 +55,7 @@ impl Peek {
             needs_value: false,
             readings: Readings::default(),
             roll: None,
+            latest: Period::default(),
             asked: Voters::default(),
             awaited: Voters::default(),
             began_at,
@@ -71,6 +73,11 @@ impl Peek {
         if !std::mem::replace(&mut self.needs_value, true) {
             self.advance(context);
         }
+    }
+
+    /// Of the replies that count.
+    pub fn period(&self) -> Period {
+        self.latest
     }
 
     pub fn awaits(&self, node: NodeId) -> bool {
@@ -96,7 +103,8 @@ impl Peek {
             if is_settling {
                 self.settling.insert(from);
             }
-            self.readings.hear(from, epoch, reading);
+            self.readings.hear(from, epoch.epoch, reading);
+            self.latest.advance_to(epoch);
         }
         // This reply may show that the network has recovered.
         if let Some(late_at) = self.late_at(context) {
@@ -108,7 +116,7 @@ impl Peek {
     /// A quorum is of one membership, and of its members' latest lives. So news of either voids the
     /// replies in hand. Those still to come are judged by that news.
     pub fn begin_again(&mut self, context: &mut Context) {
-        (self.readings, self.settling) = Default::default();
+        (self.readings, self.latest, self.settling) = Default::default();
         for node in self.asked.clone().iter() {
             if !(self.awaited.contains(node) || self.late.contains(node)) {
                 self.asked.remove(node);

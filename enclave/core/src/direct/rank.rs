@@ -7,7 +7,7 @@
 use hashbrown::HashMap;
 
 use crate::record::{HIGHEST_CLOCK, HIGHEST_LEAP};
-use crate::{Epoch, Key, Micros, Operation, ShardId, Tag};
+use crate::{Key, Micros, Operation, Period, ShardId, Tag};
 
 const MAX_AHEAD: usize = 4096;
 
@@ -21,11 +21,11 @@ pub(super) struct Ranks {
     /// too, one fast clock would spread to every register and client.
     ahead: HashMap<Key, Ahead>,
     /// The latest that each shard has been seen to serve in.
-    epochs: HashMap<ShardId, Epoch>,
+    epochs: HashMap<ShardId, Period>,
     /// The shards whose entry there has risen, since the caller was last told.
-    pub risen: HashMap<ShardId, Epoch>,
+    pub risen: HashMap<ShardId, Period>,
     /// Those whose entry has been put back since then. Any rise above came later.
-    pub fallen: HashMap<ShardId, Epoch>,
+    pub fallen: HashMap<ShardId, Period>,
 }
 
 #[derive(Clone, Copy)]
@@ -40,28 +40,29 @@ impl Ranks {
         self.counter = self.counter.max(unix_time.min(HIGHEST_CLOCK));
     }
 
-    pub fn on_epoch(&mut self, shard: ShardId, epoch: Epoch) {
-        let known = self.epochs.entry(shard).or_default();
-        if epoch > *known {
-            *known = epoch;
+    pub fn on_epoch(&mut self, shard: ShardId, epoch: Period) {
+        if self.epochs.entry(shard).or_default().advance_to(epoch) {
             self.risen.insert(shard, epoch);
         }
     }
 
-    /// A quorum has shown this epoch after a higher one had opened, so the shard has been restored from backups.
-    pub fn on_fall(&mut self, shard: ShardId, epoch: Epoch) {
+    /// A quorum has shown this epoch after a higher one or another of its number, so the shard has been restored from backups.
+    pub fn on_fall(&mut self, shard: ShardId, epoch: Period) {
         self.epochs.insert(shard, epoch);
         self.risen.remove(&shard);
         self.fallen.insert(shard, epoch);
     }
 
     /// The epoch that a guess names.
-    pub fn latest(&self, shard: ShardId) -> Epoch {
-        self.epochs.get(&shard).copied().unwrap_or(1)
+    pub fn latest(&self, shard: ShardId) -> Period {
+        self.epochs.get(&shard).copied().unwrap_or(Period::FIRST)
     }
 
-    pub fn is_past(&self, shard: ShardId, last_epoch: Option<Epoch>) -> bool {
-        last_epoch.is_some_and(|last| self.epochs.get(&shard).is_some_and(|&known| known > last))
+    /// Whether an epoch has been seen that is later than this one, and not known to be of its era.
+    pub fn is_past(&self, shard: ShardId, last_epoch: Option<Period>) -> bool {
+        let periods = last_epoch.zip(self.epochs.get(&shard));
+        periods
+            .is_some_and(|(last, known)| known.epoch > last.epoch && !known.shares_era_with(last))
     }
 
     /// For a plain write that has no floor. It must never name an epoch that is still to come, since a
@@ -75,7 +76,7 @@ impl Ranks {
         &mut self,
         shard: ShardId,
         write: Operation,
-        epoch: Epoch,
+        epoch: Period,
         floor: Tag,
     ) -> Operation {
         self.on_epoch(shard, epoch);
@@ -91,7 +92,7 @@ impl Ranks {
         }
     }
 
-    fn give(&mut self, write: Operation, epoch: Epoch, floor: Option<u64>) -> Operation {
+    fn give(&mut self, write: Operation, epoch: Period, floor: Option<u64>) -> Operation {
         match write {
             Operation::Write { key, version: 0, value, .. }
             | Operation::RankedWrite { key, value, .. } => {

@@ -11,7 +11,7 @@ use super::nodes::Fault;
 use super::{Ask, Context, Hedged};
 use crate::timing::{BRIEF_WAIT, INTERVAL, TARGET};
 use crate::voters::Voters;
-use crate::{Failure, Micros, NodeId, Operation, Outcome, Record};
+use crate::{Failure, Micros, NodeId, Operation, Outcome, Period, Record};
 
 /// A node waits briefly for the replicas that are gone, and only then refuses.
 const TIME_TO_REFUSE: Micros = BRIEF_WAIT + 2 * INTERVAL;
@@ -247,8 +247,12 @@ impl Relay {
                     key,
                     version: 0,
                     value,
-                    last_epoch: (!is_guess).then_some(epoch),
+                    last_epoch: (!is_guess).then_some(epoch.without_era()),
                 }
+            }
+            (Operation::Write { key, version, value, last_epoch }, true) => {
+                let last_epoch = last_epoch.map(Period::without_era);
+                Operation::Write { key, version, value, last_epoch }
             }
             (operation, _) => operation,
         }

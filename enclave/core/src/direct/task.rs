@@ -13,7 +13,7 @@ use super::relay::{Relay, Start, choose_coordinator};
 use super::{Ask, CallId, CallReply, Context};
 use crate::timing::{DEADLINE, INTERVAL};
 use crate::voters::Voters;
-use crate::{Epoch, Failure, Key, Micros, NodeId, Operation, Outcome, ShardId, Ticket, Verdict};
+use crate::{Failure, Key, Micros, NodeId, Operation, Outcome, Period, ShardId, Ticket, Verdict};
 
 /// A plain write has only its one node, which also gives up at the deadline. Waiting for that turns
 /// what would be an uncertain outcome into a clean refusal.
@@ -38,8 +38,8 @@ pub(super) struct Task {
     pub stage: Stage,
     longest_wait: Micros,
     operation: Operation,
-    /// The caller's limit to the epoch that a write may be ranked in.
-    pub last_epoch: Option<Epoch>,
+    /// The caller's limit: a write may be ranked only in this epoch, or in another of its era.
+    pub last_epoch: Option<Period>,
     /// A node has said that the client's user may not write.
     is_read_only: bool,
     peek: Option<Peek>,
@@ -112,7 +112,8 @@ impl Task {
                 let may_guess = |node| {
                     context.nodes.is_vouched_for(node, context.now)
                         && self.last_epoch.is_none_or(|last| {
-                            last == context.ranks.latest(self.shard)
+                            let latest = context.ranks.latest(self.shard);
+                            (last == latest || last == latest.without_era())
                                 && !context.nodes.speaks_previous_format(node)
                         })
                 };
@@ -219,8 +220,8 @@ impl Task {
             context.counts.relayed += u64::from(is_read);
             let peek = self.peek.take_if(|_| !is_read);
             // Only a quorum shows that the epoch is current.
-            let found = peek
-                .and_then(|it| Some((it.readings.epoch(), it.readings.floor(context.membership)?)));
+            let found =
+                peek.and_then(|it| Some((it.period(), it.readings.floor(context.membership)?)));
             let mut operation = self.operation.clone();
             if let Some((epoch, floor)) = found {
                 let Some(ranked) = context.rank(operation, epoch, floor) else {

@@ -5,8 +5,8 @@ use serde::{Deserialize, Serialize};
 
 use super::Reports;
 use crate::{
-    Digest, Epoch, Fingerprint, Incarnation, MembershipNumber, NodeId, Record, Report, Roll,
-    ShardId, Standing,
+    Digest, Epoch, Era, FIRST_ERA, Fingerprint, Incarnation, MembershipNumber, NodeId, Period,
+    Record, Report, Roll, ShardId, Standing,
 };
 
 /// A ledger that is lost may have used ballots that no member in sight shows. The one that takes
@@ -41,6 +41,8 @@ pub enum Action {
     /// No other life of yours is running, so recover in this epoch though too few serve to admit you.
     /// `reported` is the digest in the report that this answers.
     Readmit { readmitted: Roll, reported: u64 },
+    /// Either of the vouches above, with the era of its epoch, for a member that is not of release 0.2.
+    VouchInEra { digest: Digest, lives: Option<Vec<(NodeId, Incarnation)>>, era: Era },
 }
 
 /// What the operator's folder keeps for one shard. It must be on disk before any order from the
@@ -84,11 +86,33 @@ pub(super) struct Vouch {
     pub digest: Digest,
     #[serde(default)]
     pub is_clone_safe: bool,
+    /// 0 if release 0.2 or a lost ledger made it.
+    #[serde(default)]
+    pub era: Era,
 }
 
 impl Action {
     pub fn is_vouch(&self) -> bool {
-        matches!(self, Action::Vouch { .. } | Action::VouchForLives { .. })
+        matches!(
+            self,
+            Action::Vouch { .. } | Action::VouchForLives { .. } | Action::VouchInEra { .. }
+        )
+    }
+}
+
+impl Vouch {
+    fn period(&self) -> Period {
+        Period { epoch: self.epoch, era: self.era }
+    }
+
+    /// A member of release 0.2 is known by its lack of a fingerprint.
+    pub fn action_for(&self, report: &Report) -> Action {
+        let (digest, lives) = (self.digest, self.is_clone_safe.then(|| self.members.clone()));
+        match lives {
+            _ if report.fingerprint != 0 => Action::VouchInEra { digest, lives, era: self.era },
+            Some(members) => Action::VouchForLives { digest, members },
+            None => Action::Vouch { digest },
+        }
     }
 }
 
@@ -110,7 +134,12 @@ impl Ledger {
                 || self.unvouched.contains(&epoch)
                 || (self.reset.is_some() && epoch <= self.ballot)
         };
+        // Another copy has given the same number to an epoch of its own, and one of the two has made a reset.
+        let is_forked = |(vouch, served): (&Vouch, Period)| {
+            vouch.epoch == served.epoch && !vouch.period().matches(served)
+        };
         opened_epoch(report) > self.last_epoch()
+            || self.vouch.as_ref().zip(report.serving_period()).is_some_and(is_forked)
             || report.written_epoch > self.last_epoch()
             || obeyed_ballot(report) > self.ballot
             || !may_have_written(report.highest_epoch)
@@ -125,7 +154,7 @@ impl Ledger {
         // No record is made under a ballot until the epochs before it have ended.
         let epoch =
             self.last_epoch().max(highest(opened_epoch)).max(highest(|it| it.highest_epoch));
-        let vouch = Vouch { epoch, members: Vec::new(), digest: 0, is_clone_safe };
+        let vouch = Vouch { epoch, members: Vec::new(), digest: 0, is_clone_safe, era: 0 };
         *self = Ledger {
             ballot: epoch.max(self.ballot).max(highest(obeyed_ballot)) + BALLOTS_OF_A_LOST_LEDGER,
             vouch: (epoch > 0).then_some(vouch),
@@ -160,6 +189,23 @@ impl Ledger {
     /// The last that was vouched for, or 0.
     pub(super) fn last_epoch(&self) -> Epoch {
         self.vouch.as_ref().map_or(0, |vouch| vouch.epoch)
+    }
+
+    /// The era of the epoch that these members are to open. It is new if that puts a reset in force, or if a
+    /// lost ledger may have. No incarnation opens one ballot twice, and each is random, so no era is repeated.
+    pub(super) fn next_era(&self, ballot: Epoch, members: &[(NodeId, Incarnation)]) -> Era {
+        match &self.vouch {
+            None => FIRST_ERA,
+            Some(last) if self.reset.is_none() && !last.members.is_empty() => {
+                last.period().lasting_era()
+            }
+            Some(_) => {
+                let hash =
+                    blake3::hash(&borsh::to_vec(&(ballot, members)).expect("it is plain data"));
+                // Above any epoch's number.
+                Era::from_le_bytes(*hash.as_bytes().first_chunk().expect("32 bytes")) | (1 << 63)
+            }
+        }
     }
 
     pub(super) fn next_ballot(&mut self) -> Epoch {

@@ -411,12 +411,13 @@ impl Procedure {
             ledger.reset = self.reset.clone().map(Reset);
             return Ok(Step::Send(Vec::new()));
         }
+        let era = ledger.next_era(attempt.ballot, &attempt.members);
         // The shard is about to move on, so from here an old digest would be a way to roll it back.
         (ledger.stopped, ledger.readmitted) = (None, Roll::default());
         ledger.reset = None;
         ledger.unvouched.retain(|&ballot| ballot != attempt.ballot);
         let (epoch, is_clone_safe) = (attempt.ballot, self.is_clone_safe);
-        ledger.vouch = Some(Vouch { epoch, members: attempt.members, digest, is_clone_safe });
+        ledger.vouch = Some(Vouch { epoch, members: attempt.members, digest, is_clone_safe, era });
         self.spent = true;
         Ok(Step::Send(self.undelivered(ledger, members)))
     }
@@ -539,20 +540,13 @@ impl Procedure {
     fn undelivered(&self, ledger: &Ledger, reports: Reports) -> Vec<(NodeId, Order)> {
         let Some(vouch) = &ledger.vouch else { return Vec::new() };
         let is_waiting = |report: &Report| matches!(report.standing, Standing::Fenced { ballot, .. } if ballot == vouch.epoch);
-        let waiting: Vec<_> = reports
-            .iter()
-            .filter(|(node, report)| {
-                is_waiting(report) && vouch.members.contains(&(*node, report.incarnation))
-            })
-            .map(|(node, report)| (*node, report.incarnation))
-            .collect();
-        let action = match *vouch {
-            Vouch { is_clone_safe: true, digest, ref members, .. } => {
-                Action::VouchForLives { digest, members: members.clone() }
-            }
-            Vouch { digest, .. } => Action::Vouch { digest },
+        let waiting = reports.iter().filter(|(node, report)| {
+            is_waiting(report) && vouch.members.contains(&(*node, report.incarnation))
+        });
+        let orders = |(node, report): &(NodeId, Report)| {
+            self.orders(&[(*node, report.incarnation)], vouch.epoch, &vouch.action_for(report))
         };
-        self.orders(&waiting, vouch.epoch, &action)
+        waiting.flat_map(orders).collect()
     }
 
     fn orders(

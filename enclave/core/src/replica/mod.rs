@@ -322,6 +322,9 @@ impl Replica {
                 fenced.poll(context)
             }
         }
+        if let State::Serving(serving) = &mut self.state {
+            serving.learn_era(peers);
+        }
     }
 
     /// Carries out an order, whose signature the caller has checked. An order names the one
@@ -356,18 +359,21 @@ impl Replica {
                 fenced.gather(self.me, sources, *lift_below, reset.clone());
             }
             (
-                Action::Vouch { digest } | Action::VouchForLives { digest, .. },
+                Action::Vouch { digest }
+                | Action::VouchForLives { digest, .. }
+                | Action::VouchInEra { digest, .. },
                 State::Fenced(fenced),
             ) if fenced.ballot() == order.ballot => {
-                let lives = match &order.action {
-                    Action::VouchForLives { members, .. } => Some(Lives::vouched(
-                        self.me.node,
-                        order.ballot,
-                        Roll::vouched(order.ballot, members),
-                    )),
-                    _ => None,
+                let (members, era) = match &order.action {
+                    Action::VouchInEra { lives, era, .. } => (lives.as_ref(), *era),
+                    Action::VouchForLives { members, .. } => (Some(members), 0),
+                    _ => (None, 0),
                 };
-                if let Some(serving) = fenced.vouch(*digest, lives) {
+                let lives = members.map(|members| {
+                    Lives::vouched(self.me.node, order.ballot, Roll::vouched(order.ballot, members))
+                });
+                if let Some(mut serving) = fenced.vouch(*digest, lives) {
+                    serving.era = era;
                     self.state = State::Serving(serving);
                 }
             }
@@ -422,6 +428,7 @@ impl Replica {
             written_epoch: if self.is_serving() { 0 } else { table.written_epoch() },
             roll: self.roll().map_or(0, |roll| roll.digest()),
             fingerprint: table.fingerprint(),
+            era: if let State::Serving(serving) = &self.state { serving.era } else { 0 },
         }
     }
 

@@ -12,8 +12,8 @@ use crate::register::Register;
 use crate::table::Table;
 use crate::timing::is_due;
 use crate::{
-    Answer, Content, Entry, Epoch, Exposure, Incarnation, Key, Log, MembershipNumber, Micros,
-    NodeId, Peeked, Position, Reading, Record, Refusal, Report, Request, RoundId, ShardId,
+    Answer, Content, Entry, Epoch, Era, Exposure, Incarnation, Key, Log, MembershipNumber, Micros,
+    NodeId, Peeked, Period, Position, Reading, Record, Refusal, Report, Request, RoundId, ShardId,
     Standing, Tag,
 };
 
@@ -27,6 +27,8 @@ const SMALL_RECORD_BYTES: usize = 320;
 #[derive(Clone, Hash)]
 pub(super) struct Serving {
     epoch: Epoch,
+    /// As the vouch gave it, or the members that this one recovered among.
+    pub era: Era,
     table: Table,
     /// The last position that this replica appended at.
     logged: Position,
@@ -66,6 +68,7 @@ impl Serving {
     pub fn new(epoch: Epoch, table: Table, lives: Option<Lives>) -> Serving {
         Serving {
             epoch,
+            era: 0,
             table,
             logged: 0,
             quota: Quota::default(),
@@ -86,6 +89,15 @@ impl Serving {
 
     pub fn epoch(&self) -> Epoch {
         self.epoch
+    }
+
+    /// A report of the same epoch has another era only if it is from before a restore, and those do not last.
+    pub fn learn_era(&mut self, peers: &[(NodeId, Report)]) {
+        let periods = peers.iter().filter_map(|(_, report)| report.serving_period());
+        let mut eras = periods.filter(|it| it.epoch == self.epoch && it.era != 0).map(|it| it.era);
+        if self.era == 0 {
+            self.era = eras.next().filter(|&one| eras.all(|it| it == one)).unwrap_or(0);
+        }
     }
 
     pub fn table(&self) -> &Table {
@@ -261,7 +273,7 @@ impl Serving {
         let settled = settled.filter(|it| wants_value || it.size_bytes() <= SMALL_RECORD_BYTES);
         let reading = Reading { exposed, settled, unsettled: None, lacks_value };
         Peeked {
-            epoch: self.epoch,
+            epoch: Period { epoch: self.epoch, era: self.era },
             membership,
             reading,
             is_settling,
@@ -281,6 +293,7 @@ impl Serving {
             has_value: newest.is_some_and(|record| record.content() != Content::Tombstone),
             no_room: self.quota.is_reached() && grows,
             blocker: blocker.map(Record::with_last_lift_only),
+            era: (self.era != 0).then_some(self.era).into(),
         }
     }
 

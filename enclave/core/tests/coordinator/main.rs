@@ -141,5 +141,12 @@ fn unsettled() -> Answer {
 }
 
 fn unwritten(no_room: bool) -> Answer {
-    Answer::Newest { tag: Tag::NONE, is_settled: true, has_value: false, no_room, blocker: None }
+    Answer::Newest {
+        tag: Tag::NONE,
+        is_settled: true,
+        has_value: false,
+        no_room,
+        blocker: None,
+        era: None.into(),
+    }
 }

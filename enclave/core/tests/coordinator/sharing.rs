@@ -56,7 +56,14 @@ fn healthy(request: &Request, found: u64) -> Answer {
     };
     let blocker = (found > 0 && found >= version).then(|| record(found));
     let tag = if found > 0 { record(found).tag() } else { Tag::NONE };
-    Answer::Newest { tag, is_settled: true, has_value: false, no_room: false, blocker }
+    Answer::Newest {
+        tag,
+        is_settled: true,
+        has_value: false,
+        no_room: false,
+        blocker,
+        era: None.into(),
+    }
 }
 
 fn set(version: u64, value: &str) -> Operation {
@@ -134,9 +141,9 @@ fn of_the_writes_that_wait_together_only_the_highest_or_the_latest_is_stored() {
 
 #[test]
 fn of_ranked_writes_that_wait_together_only_the_highest_is_stored() {
-    let ranked = |value: &str, epoch, counter, is_guess| {
+    let ranked = |value: &str, epoch: u32, counter, is_guess| {
         let (key, value) = (Key::new(b"key"), Some(value.as_bytes().into()));
-        Operation::RankedWrite { key, value, epoch, counter, is_guess }
+        Operation::RankedWrite { key, value, epoch: epoch.into(), counter, is_guess }
     };
     let (outcomes, stored) = play(
         0,
@@ -171,8 +178,12 @@ fn two_values_of_one_version_and_a_plain_write_among_versioned_ones_go_alone() {
 
 #[test]
 fn a_write_that_is_good_for_one_epoch_does_not_ride_on_one_that_is_good_for_another() {
-    let late =
-        Operation::Write { key: Key::new(b"key"), version: 2, value: None, last_epoch: Some(0) };
+    let late = Operation::Write {
+        key: Key::new(b"key"),
+        version: 2,
+        value: None,
+        last_epoch: Some(0.into()),
+    };
     let (outcomes, _) = play(0, [set(1, "1"), set(3, "3"), late]);
     assert_eq!(outcomes, [WRITTEN, Outcome::Failed(Failure::NoQuorum)]);
 }

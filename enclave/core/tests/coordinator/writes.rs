@@ -237,7 +237,12 @@ fn a_full_replica_is_queried_even_if_its_store_replies_always_come_late() {
 fn a_write_is_refused_after_its_last_epoch() {
     for (last, outcome) in [(1, None), (0, Some(Outcome::Failed(Failure::NoQuorum)))] {
         let (mut rig, key) = (Rig::new(OUTSIDER), Key::new(b"key"));
-        rig.submit(Operation::Write { key, version: 5, value: None, last_epoch: Some(last) });
+        rig.submit(Operation::Write {
+            key,
+            version: 5,
+            value: None,
+            last_epoch: Some(last.into()),
+        });
         rig.answer(&[0, 1, 2, 3], &unwritten(false));
         let has_stored = rig.asked.iter().any(|it| matches!(it.2, Request::Store { .. }));
         assert_eq!((has_stored, rig.outcome()), (outcome.is_none(), outcome));
@@ -257,7 +262,13 @@ fn a_client_cannot_give_a_rank_that_would_wedge_the_register_or_be_of_another_ep
         [(1, 1 << 63, true), (1, u64::MAX, false), (0, 5, false), (2, 5, false)]
     {
         let (mut rig, key) = (Rig::new(OUTSIDER), Key::new(b"key"));
-        rig.submit(Operation::RankedWrite { key, value: None, epoch, counter, is_guess: false });
+        rig.submit(Operation::RankedWrite {
+            key,
+            value: None,
+            epoch: epoch.into(),
+            counter,
+            is_guess: false,
+        });
         rig.answer(&rig.waiting(), &unwritten(false));
         assert_eq!(stored_counter(&rig), is_stored.then_some(counter));
         assert_eq!(rig.outcome(), (!is_stored).then_some(Outcome::Failed(Failure::NoQuorum)));
@@ -267,14 +278,26 @@ fn a_client_cannot_give_a_rank_that_would_wedge_the_register_or_be_of_another_ep
 #[test]
 fn a_guess_is_stored_only_if_it_is_the_highest_and_of_the_right_epoch() {
     let tag = Tag { epoch: 1, version: 0, counter: 7, writer: 1 };
-    let newest =
-        Answer::Newest { tag, is_settled: true, has_value: true, no_room: false, blocker: None };
+    let newest = Answer::Newest {
+        tag,
+        is_settled: true,
+        has_value: true,
+        no_room: false,
+        blocker: None,
+        era: None.into(),
+    };
     for (epoch, counter, is_stored) in [(1, 8, true), (1, 7, false), (0, 8, false)] {
         let (mut rig, key) = (Rig::new(OUTSIDER), Key::new(b"key"));
-        rig.submit(Operation::RankedWrite { key, value: None, epoch, counter, is_guess: true });
+        rig.submit(Operation::RankedWrite {
+            key,
+            value: None,
+            epoch: epoch.into(),
+            counter,
+            is_guess: true,
+        });
         rig.answer(&rig.waiting(), &newest);
         assert_eq!(stored_counter(&rig), is_stored.then_some(counter));
-        assert_eq!(rig.outcome(), (!is_stored).then_some(Outcome::Floor(1, tag)));
+        assert_eq!(rig.outcome(), (!is_stored).then_some(Outcome::Floor(1.into(), tag)));
     }
 }
 
@@ -300,7 +323,7 @@ fn only_so_many_abandoned_writes_are_finished_at_once() {
 
 fn blocked_by(blocker: Record, is_settled: bool) -> Answer {
     let (tag, blocker) = (blocker.tag(), Some(blocker));
-    Answer::Newest { tag, is_settled, has_value: true, no_room: false, blocker }
+    Answer::Newest { tag, is_settled, has_value: true, no_room: false, blocker, era: None.into() }
 }
 
 /// Node 2 has just made a write, which every replica has stored, and begins another.

@@ -132,7 +132,7 @@ fn settled(version: u64) -> Peeked {
     let (exposed, settled) = (Exposure::firm(record(version).tag()), Some(record(version)));
     let reading = Reading { exposed, settled, ..Reading::default() };
     Peeked {
-        epoch: 1,
+        epoch: 1.into(),
         membership: 0,
         reading,
         is_settling: false,

@@ -55,11 +55,11 @@ fn replies_of_different_epochs_are_no_quorum() {
     for epochs in [[1, 2], [2, 1]] {
         let mut rig = reading_from_a_pair();
         rig.client.on_connected(4);
-        rig.show(0, Peeked { epoch: epochs[0], ..settled(1) });
-        rig.show(2, Peeked { epoch: epochs[1], ..settled(1) });
+        rig.show(0, Peeked { epoch: epochs[0].into(), ..settled(1) });
+        rig.show(2, Peeked { epoch: epochs[1].into(), ..settled(1) });
         assert_eq!(rig.outcomes(), []);
 
-        rig.show(4, Peeked { epoch: 2, ..settled(2) });
+        rig.show(4, Peeked { epoch: 2.into(), ..settled(2) });
         assert_eq!(rig.outcomes(), [found(2)]);
     }
 }

@@ -1,6 +1,6 @@
 //! When a write is sent again, and what the outcomes of its copies add up to.
 
-use pawl_core::{Advice, Condition, Epoch, Failure};
+use pawl_core::{Advice, Condition, Epoch, Failure, Period};
 
 use super::*;
 
@@ -287,7 +287,7 @@ fn unpeeked(mut rig: Rig, version: u64) -> (Rig, NodeId) {
 }
 
 fn floor(epoch: Epoch, counter: u64) -> Outcome {
-    Outcome::Floor(epoch, Tag { epoch, counter, ..Tag::NONE })
+    Outcome::Floor(epoch.into(), Tag { epoch, counter, ..Tag::NONE })
 }
 
 #[test]
@@ -451,6 +451,10 @@ fn advised() -> Rig {
 }
 
 fn last_epochs(rig: &Rig) -> Vec<Option<Epoch>> {
+    periods(rig).into_iter().map(|period| period.map(|it| it.epoch)).collect()
+}
+
+fn periods(rig: &Rig) -> Vec<Option<Period>> {
     let last_epoch = |(_, call): &(_, Call)| match call.ask {
         Ask::Run(Operation::Write { last_epoch, .. }) => Some(last_epoch),
         Ask::Run(Operation::RankedWrite { epoch, .. }) => Some(Some(epoch)),
@@ -520,7 +524,7 @@ fn a_write_is_not_ranked_in_a_later_epoch_than_its_caller_allows() {
         key: Key::new(b"key"),
         version,
         value: None,
-        last_epoch: Some(1),
+        last_epoch: Some(1.into()),
     };
     let mut rig = advised();
     rig.submit(bound(0));
@@ -529,10 +533,10 @@ fn a_write_is_not_ranked_in_a_later_epoch_than_its_caller_allows() {
     assert_eq!((last_epochs(&rig), rig.outcomes()), (vec![], vec![NO_QUORUM]));
     rig.submit(bound(0));
     assert_eq!((last_epochs(&rig), rig.outcomes()), (vec![], vec![NO_QUORUM]));
-    assert_eq!(Vec::from_iter(rig.client.take_new_epochs()), [(0, 2)]);
+    assert_eq!(Vec::from_iter(rig.client.take_new_epochs()), [(0, 2.into())]);
 
     let (mut rig, mut peeked) = (Rig::new(), settled(0));
-    peeked.epoch = 2;
+    peeked.epoch = 2.into();
     rig.submit(bound(5));
     rig.show_all(&peeked);
     assert_eq!((last_epochs(&rig), rig.outcomes()), (vec![], vec![NO_QUORUM]));
@@ -541,36 +545,66 @@ fn a_write_is_not_ranked_in_a_later_epoch_than_its_caller_allows() {
 /// As after a restore from backups, and a reset that opened a lower epoch than the caller has seen.
 #[test]
 fn nor_is_it_ranked_in_an_earlier_one() {
-    let bound = |version, epoch| Operation::Write {
+    let bound = |version, epoch: Epoch| Operation::Write {
         key: Key::new(b"key"),
         version,
         value: None,
-        last_epoch: Some(epoch),
+        last_epoch: Some(epoch.into()),
     };
     for version in [0, 5] {
         let mut rig = advised();
         rig.submit(bound(version, 9));
         rig.show_all(&settled(0));
         assert_eq!((last_epochs(&rig), rig.outcomes()), (vec![], vec![NO_QUORUM]));
-        assert_eq!(Vec::from_iter(rig.client.take_fallen_epochs()), [(0, 1)]);
+        assert_eq!(Vec::from_iter(rig.client.take_fallen_epochs()), [(0, 1.into())]);
     }
 
     let mut rig = advised();
     rig.submit(read());
-    rig.show_all(&Peeked { epoch: 9, ..settled(0) });
+    rig.show_all(&Peeked { epoch: 9.into(), ..settled(0) });
     assert_eq!(rig.outcomes(), [found(0)]);
     rig.submit(bound(0, 9));
     rig.end(0, floor(4, 40));
     assert_eq!((last_epochs(&rig), rig.outcomes()), (vec![], vec![NO_QUORUM]));
-    assert_eq!(Vec::from_iter(rig.client.take_fallen_epochs()), [(0, 4)]);
+    assert_eq!(Vec::from_iter(rig.client.take_fallen_epochs()), [(0, 4.into())]);
     assert_eq!(rig.client.take_new_epochs().count(), 0);
     rig.submit(bound(0, 4));
     assert_eq!(last_epochs(&rig), [Some(4)]);
 }
 
 #[test]
+fn a_bound_write_is_ranked_in_any_epoch_of_its_era_and_in_none_of_another() {
+    let period = |epoch, era| Period { epoch, era };
+    for version in [0, 5] {
+        for (found, ranked) in [
+            (period(6, 7), Some(period(6, 7))),
+            (period(4, 0), Some(period(4, 7))),
+            (period(4, 8), None),
+            (period(6, 0), None),
+        ] {
+            let (mut rig, key, last_epoch) = (advised(), Key::new(b"key"), Some(period(4, 7)));
+            rig.submit(Operation::Write { key, version, value: None, last_epoch });
+            rig.show_all(&Peeked { epoch: found, ..settled(0) });
+            assert_eq!(periods(&rig), Vec::from_iter(ranked.map(Some)), "{found:?}");
+            assert_eq!(rig.outcomes().is_empty(), ranked.is_some());
+        }
+    }
+}
+
+#[test]
+fn a_node_of_the_previous_format_is_sent_no_era() {
+    for version in [0, 5] {
+        let mut rig = Rig::new();
+        (0..5).for_each(|node| rig.client.on_previous_format(node));
+        rig.submit(write(version));
+        rig.show_all(&Peeked { epoch: Period { epoch: 4, era: 7 }, ..settled(0) });
+        assert_eq!(periods(&rig), [Some(4.into())]);
+    }
+}
+
+#[test]
 fn a_guess_that_is_written_shows_its_epoch_unless_the_node_could_not_check_it() {
-    for (is_previous, shown) in [(false, vec![(0, 1)]), (true, vec![])] {
+    for (is_previous, shown) in [(false, vec![(0, Period::FIRST)]), (true, vec![])] {
         let mut rig = advised();
         if is_previous {
             rig.client.on_previous_format(0);
@@ -585,12 +619,12 @@ fn a_guess_that_is_written_shows_its_epoch_unless_the_node_could_not_check_it() 
 fn a_write_that_is_bound_to_an_epoch_peeks_if_its_node_could_not_check_a_guess() {
     let (mut rig, key) = (advised(), Key::new(b"key"));
     rig.client.on_previous_format(0);
-    rig.submit(Operation::Write { key, version: 0, value: None, last_epoch: Some(1) });
+    rig.submit(Operation::Write { key, version: 0, value: None, last_epoch: Some(1.into()) });
     let mut peeked = settled(0);
-    peeked.epoch = 2;
+    peeked.epoch = 2.into();
     rig.show_all(&peeked);
     assert_eq!((last_epochs(&rig), rig.outcomes()), (vec![], vec![NO_QUORUM]));
-    assert_eq!(Vec::from_iter(rig.client.take_new_epochs()), [(0, 2)]);
+    assert_eq!(Vec::from_iter(rig.client.take_new_epochs()), [(0, 2.into())]);
 }
 
 #[test]
@@ -641,7 +675,7 @@ fn a_client_that_cannot_peek_still_writes_to_a_shard_that_has_been_reset() {
     rig.client.on_welcome(0, Advice::default(), rig.now);
     rig.submit(write(5));
     for _ in 0..200 {
-        rig.show_all(&Peeked { epoch: 2, ..settled(4) });
+        rig.show_all(&Peeked { epoch: 2.into(), ..settled(4) });
         if rig.coordinators().len() > last_epochs(&rig).len() {
             rig.end(0, floor(2, 0));
         }

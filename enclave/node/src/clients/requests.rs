@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use pawl_core::{
-    Advice, Epoch, Failure, Key, Membership, Micros, NodeId, Operation, Outcome, Peeked, ShardId,
+    Advice, Failure, Key, Membership, Micros, NodeId, Operation, Outcome, Peeked, Period, ShardId,
     ShardState, Tag, Ticket, WriteName,
 };
 use pawl_resp::{Binding, Isolation, check_of_logins};
@@ -189,7 +189,7 @@ impl pawl_resp::Replicas for Serving<'_> {
         &self.exchange.links.advice
     }
 
-    fn epochs(&self) -> Vec<Epoch> {
+    fn epochs(&self) -> Vec<Period> {
         self.requests.node.view.read().epochs.latest()
     }
 

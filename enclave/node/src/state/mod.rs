@@ -119,7 +119,7 @@ impl Node {
             write_loop,
             status_loop,
             recovery_loops,
-            view: RwLock::default(),
+            view: RwLock::new(View::knowing(&folder.eras)),
             recovery_plan: RwLock::default(),
             pages_coming: Mutex::default(),
             peer_restarts: Mutex::default(),

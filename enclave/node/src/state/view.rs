@@ -1,10 +1,12 @@
 //! What this node last heard from the others. It steers recovery and clients; it proves nothing.
 
-use pawl_core::{Membership, Micros, NodeId, Report, Settings, ShardId, Standing, serving_peers};
+use pawl_core::{
+    Era, Membership, Micros, NodeId, Report, Settings, ShardId, Standing, serving_peers,
+};
 use pawl_resp::Epochs;
 use pawl_wire::{Alarm, Status};
 
-#[derive(Clone, Default)]
+#[derive(Clone)]
 pub(crate) struct View {
     /// Indexed by node, this one included. It ends after the last that has been asked.
     nodes: Vec<Heard>,
@@ -23,6 +25,10 @@ enum Heard {
 }
 
 impl View {
+    pub fn knowing(eras: &[(ShardId, Era)]) -> View {
+        View { nodes: Vec::new(), epochs: Epochs::knowing(eras) }
+    }
+
     pub fn status(&self, node: NodeId) -> Option<&Status> {
         match self.heard(node) {
             Heard::Status { status, .. } => Some(status),
@@ -119,8 +125,8 @@ impl View {
     /// This much is kept even of a node that is not watched.
     pub fn record_epochs(&mut self, node: NodeId, status: &Status, now: Micros) {
         for report in &status.reports {
-            if let Some(epoch) = report.standing.serving_epoch() {
-                self.epochs.on_report(node, report.shard, epoch, now);
+            if let Some(period) = report.serving_period() {
+                self.epochs.on_report(node, report.shard, period, now);
             }
         }
     }
@@ -201,6 +207,7 @@ mod tests {
             kept_values: 0,
             roll: 0,
             written_epoch: 0,
+            era: 0,
             fingerprint,
         }
     }

@@ -144,6 +144,7 @@ mod tests {
                 lost: 0,
                 kept_values: 0,
                 written_epoch: 0,
+                era: 0,
                 fingerprint: 0,
                 roll: 0,
             };

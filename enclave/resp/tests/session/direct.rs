@@ -2,7 +2,7 @@
 
 use pawl_core::{
     Advice, Ask, BUCKETS, Call, CallId, CallReply, Condition, Failure, Key, MAX_VALUE_BYTES,
-    MAX_VERSION, Membership, Operation, Outcome, Peeked, Reading,
+    MAX_VERSION, Membership, Operation, Outcome, Peeked, Period, Reading,
 };
 use pawl_plan::OperatorFolder;
 use pawl_resp::client::{Reply, parse_reply};
@@ -38,7 +38,7 @@ fn revoke(client: &mut Client, operator: &mut OperatorFolder) {
 
 fn peeked(is_settling: bool) -> Peeked {
     Peeked {
-        epoch: 1,
+        epoch: 1.into(),
         membership: 0,
         reading: Reading::default(),
         is_settling,
@@ -225,6 +225,18 @@ fn advice_comes_ahead_of_a_reply_when_it_has_changed_and_never_in_the_previous_f
             let answers = [CallReply::Peeked(None), CallReply::Peeked(None)];
             assert_eq!(replies(&mut client), [told.as_slice(), &answers].concat());
         }
+    }
+}
+
+#[test]
+fn the_previous_format_is_told_no_era() {
+    for (format, epoch) in [("3", Period::FIRST), ("2", 1.into())] {
+        let mut client = Client::new();
+        client.expect(&[(&format!("PAWL.DIRECT {format}"), "$")]);
+        client.node.peeked = Some(Peeked { epoch: Period::FIRST, ..peeked(false) });
+        client.send(frames(&[peek("k")]));
+        let told = CallReply::Peeked(Some(Peeked { epoch, ..peeked(false) }));
+        assert_eq!(replies(&mut client), [told]);
     }
 }
 

@@ -4,7 +4,7 @@ use std::collections::HashMap;
 use std::sync::Arc;
 
 use pawl_core::{
-    Advice, Epoch, Key, Membership, Micros, NodeId, Operation, Outcome, Peeked, Record, ShardId,
+    Advice, Key, Membership, Micros, NodeId, Operation, Outcome, Peeked, Period, Record, ShardId,
     Tag, WriteName,
 };
 use pawl_resp::client::encode_command;
@@ -157,7 +157,9 @@ impl Node {
             Operation::RankedWrite { key, value, .. } => {
                 self.apply(shard, Operation::Write { key, version: 0, value, last_epoch: None })
             }
-            Operation::FindFloor { key } => Outcome::Floor(1, Tag::of(self.registers.get(&key))),
+            Operation::FindFloor { key } => {
+                Outcome::Floor(1.into(), Tag::of(self.registers.get(&key)))
+            }
         }
     }
 }
@@ -175,7 +177,7 @@ impl Replicas for Node {
         &self.advice
     }
 
-    fn epochs(&self) -> Vec<Epoch> {
+    fn epochs(&self) -> Vec<Period> {
         self.epochs.latest()
     }
 

@@ -1,6 +1,6 @@
 //! The pipelining rule, and the bounds on what one connection may have under way.
 
-use pawl_core::{Failure, LONGEST_UNREAD, Operation, Outcome};
+use pawl_core::{FIRST_ERA, Failure, LONGEST_UNREAD, Operation, Outcome, Period};
 use pawl_resp::{Binding, Epochs, Unread};
 use proptest::prelude::*;
 use proptest::sample::Index;
@@ -324,8 +324,10 @@ fn writes_that_may_have_waited_long_are_refused() {
     client.expect(&[("SET a 2", "+OK")]);
 }
 
+/// As a reset does.
 fn open_epoch(client: &mut Client, epoch: u32) {
-    (0..4).for_each(|shard| client.node.epochs.on_report(0, shard, epoch, client.node.clock));
+    let period = Period { epoch, era: epoch.into() };
+    (0..4).for_each(|shard| client.node.epochs.on_report(0, shard, period, client.node.clock));
 }
 
 #[test]
@@ -337,7 +339,10 @@ fn a_connection_writes_only_in_the_epoch_that_it_began_in() {
         open_epoch(&mut client, 2);
         client.node.clock += 1;
         client.send(encode("SET a 1"));
-        assert!(matches!(client.node.running[0].2, Operation::Write { last_epoch: Some(2), .. }));
+        assert!(matches!(
+            client.node.running[0].2,
+            Operation::Write { last_epoch: Some(Period { epoch: 2, era: 2 }), .. }
+        ));
         open_epoch(&mut client, 3);
         if is_known_in_time {
             assert_eq!(words(&mut client), "+OK");
@@ -357,7 +362,10 @@ fn an_epoch_that_is_first_seen_late_may_be_newer_than_the_connection() {
     let mut client = Client::new();
     client.node.clock = 2 * LONGEST_UNREAD;
     client.send(encode("SET a 1"));
-    assert!(matches!(client.node.running[0].2, Operation::Write { last_epoch: Some(1), .. }));
+    assert!(matches!(
+        client.node.running[0].2,
+        Operation::Write { last_epoch: Some(Period::FIRST), .. }
+    ));
     open_epoch(&mut client, 1);
     client.expect(&[("SET a 2", "+OK\r\n+OK")]);
 
@@ -460,12 +468,47 @@ proptest! {
 #[test]
 fn a_connection_is_bound_to_a_lower_epoch_once_a_member_has_gone_back_to_it() {
     let (mut epochs, old) = (Epochs::default(), 2 * LONGEST_UNREAD);
-    epochs.on_report(0, 0, 9, 0);
-    epochs.on_report(1, 0, 7, 0);
-    assert_eq!(epochs.binding(0, 0, old), Binding::To(9), "node 1 only lags");
-    epochs.on_report(1, 0, 2, old);
+    epochs.on_report(0, 0, 9.into(), 0);
+    epochs.on_report(1, 0, 7.into(), 0);
+    assert_eq!(epochs.binding(0, 0, old), Binding::To(9.into()), "node 1 only lags");
+    epochs.on_report(1, 0, 2.into(), old);
     assert_eq!(epochs.binding(0, 0, 2 * old), Binding::Outdated);
-    assert_eq!(epochs.binding(0, old, 2 * old), Binding::To(2));
-    epochs.on_report(1, 0, 4, 2 * old);
+    assert_eq!(epochs.binding(0, old, 2 * old), Binding::To(2.into()));
+    epochs.on_report(1, 0, 4.into(), 2 * old);
     assert_eq!(epochs.binding(0, old, 2 * old), Binding::Outdated);
+}
+
+#[test]
+fn a_connection_outlives_each_epoch_that_is_known_to_be_of_its_era() {
+    let (period, old) = (|epoch, era| Period { epoch, era }, 2 * LONGEST_UNREAD);
+    let cases: [(Option<Period>, &[Period], bool); 8] = [
+        (None, &[period(3, FIRST_ERA)], true),
+        (Some(period(4, 70)), &[period(6, 70), period(8, 70)], true),
+        // A member of release 0.2 is heard first, or the epoch before was vouched for by that release.
+        (Some(period(4, 70)), &[period(6, 0), period(6, 70), period(6, 0)], true),
+        (Some(period(4, 0)), &[period(6, 4)], true),
+        (None, &[period(3, 70)], false),
+        (Some(period(4, 70)), &[period(6, 0)], false),
+        (Some(period(4, 70)), &[period(6, 80), period(8, 80)], false),
+        // After a restore from backups, a reset has opened the same number.
+        (Some(period(4, 70)), &[period(4, 80)], false),
+    ];
+    for (while_young, later, may_write) in cases {
+        let mut epochs = Epochs::default();
+        while_young.into_iter().for_each(|period| epochs.on_report(0, 0, period, 0));
+        later.iter().for_each(|&period| epochs.on_report(0, 0, period, old));
+        let binding = if may_write { Binding::To(epochs.latest()[0]) } else { Binding::Outdated };
+        assert_eq!(epochs.binding(0, 0, old), binding, "{while_young:?}, then {later:?}");
+    }
+}
+
+#[test]
+fn an_era_that_a_node_knew_before_it_restarted_is_older_than_its_connections() {
+    let (mut before, old) = (Epochs::default(), 2 * LONGEST_UNREAD);
+    before.on_report(0, 1, Period { epoch: 4, era: 70 }, 0);
+    for (era, may_write) in [(70, true), (80, false)] {
+        let (mut epochs, period) = (Epochs::knowing(&before.eras()), Period { epoch: 8, era });
+        epochs.on_report(0, 1, period, old);
+        assert_eq!(epochs.binding(1, 0, old) == Binding::To(period), may_write);
+    }
 }

@@ -7,6 +7,7 @@ mod clones;
 mod comparisons;
 mod deciders;
 mod epochs;
+mod eras;
 mod failing_disks;
 mod fenced_notaries;
 mod fingerprints;

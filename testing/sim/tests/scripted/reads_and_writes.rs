@@ -1,6 +1,6 @@
 //! Rules of the register itself, which matter even if no replica ever restarts.
 
-use pawl_core::{Failure, Key, Operation, Outcome, Tag};
+use pawl_core::{Failure, Key, Operation, Outcome, Period, Tag};
 use pawl_sim::script::Round::{Confirm, Store};
 use pawl_sim::script::*;
 
@@ -152,12 +152,14 @@ fn a_late_plain_write_of_a_direct_client_is_outranked_by_one_that_followed_it() 
     let ranked = |text: &str, counter| Operation::RankedWrite {
         key: Key::new(KEY),
         value: Some(text.as_bytes().into()),
-        epoch: 1,
+        epoch: Period::FIRST,
         counter,
         is_guess: false,
     };
     let find = shard.submit(Operation::FindFloor { key: Key::new(KEY) });
-    let Outcome::Floor(1, Tag { counter, .. }) = shard.finish(find, &ALL) else { panic!() };
+    let Outcome::Floor(Period::FIRST, Tag { counter, .. }) = shard.finish(find, &ALL) else {
+        panic!()
+    };
 
     // The first has been waiting in a paused node.
     for write in [ranked("second", counter + 2), ranked("first", counter + 1)] {

@@ -160,6 +160,43 @@ fn a_proxy_asks_for_all_epochs_so_that_they_do_not_each_end_a_connection() {
     assert!(ended < SHARDS / 2, "{ended} connections were ended");
 }
 
+/// A write that the node refuses before it has heard of the resume leaves the connection open.
+fn assert_outlives(cluster: &Cluster, command: &str, connections: &mut [Connection]) {
+    sleep(LONG);
+    succeeds(cluster, command);
+    for connection in connections {
+        eventually("a write", || {
+            let reply = ask(connection, "SET other value");
+            assert_ne!(reply, "disconnected", "after {command}");
+            reply == "OK"
+        });
+    }
+}
+
+#[test]
+fn connections_that_wait_for_a_resume_or_a_salvage_write_after_it() {
+    let cluster = launch_one_shard();
+    let proxy = Proxy::ready(&cluster, &[]);
+    let at_proxy = proxy.connect();
+    stop_and_start(&cluster);
+    let mut connections = [connect(&cluster, 0), at_proxy];
+    assert_outlives(&cluster, "resume", &mut connections);
+
+    cluster.kill(&ALL);
+    start(&cluster, &ALL);
+    connections[0] = connect(&cluster, 0);
+    assert_outlives(&cluster, "salvage --yes", &mut connections);
+}
+
+#[test]
+fn so_do_they_in_a_shard_that_was_reset_before() {
+    let cluster = launch_one_shard();
+    succeeds(&cluster, "reset key reset --version=0 --yes");
+    eventually("the era to be saved", || cluster.state_dir(0).join("eras.json").exists());
+    stop_and_start(&cluster);
+    assert_outlives(&cluster, "resume", &mut [connect(&cluster, 0)]);
+}
+
 #[test]
 fn in_a_halt_such_a_connection_is_told_of_the_halt() {
     let cluster = launch_one_shard();

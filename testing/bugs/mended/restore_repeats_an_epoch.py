@@ -1,4 +1,4 @@
-"""After a restore from backups, a reset opens the very epoch that an idle proxy last saw, and a held write undoes it.
+"""After a restore from backups, a reset opened the very epoch that an idle proxy last saw, and a held write undid it.
 
 The control keeps the newest folder.
 """

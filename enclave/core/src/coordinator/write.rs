@@ -268,11 +268,9 @@ impl Query {
         let is_up = |node| seen.heard.contains(node) || self.presumed.contains(node);
         let has_room = |node| !seen.without_room.contains(node);
         match &seen.blocker {
-            _ if self.last_epoch.is_some_and(|last| last.epoch < self.epoch) => {
-                Step::Answer(Outcome::Failed(Failure::NoQuorum))
-            }
             _ if !membership.is_read_quorum(has_told) => Step::Wait,
-            // An announced query can be older than the peek, and what it found may since have been reset.
+            // A reset may have opened a later epoch. An announced query can be older than the peek, and what it
+            // found may since have been reset.
             // And a shard that is restored from backups goes back, so that its resets open lower epochs, or this one again.
             _ if self.last_epoch.is_some_and(|last| !last.matches(self.period())) => {
                 Step::Answer(Outcome::Failed(Failure::NoQuorum))

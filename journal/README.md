@@ -226,3 +226,4 @@ The README lists [those that are still open](../README.md#known-issues), and the
 - [A status was accepted with too few or too many rolls](bug-status-trailers-unchecked.md).
 - [After a resume, every connection that had waited for it had one write refused](bug-resume-refuses-waiting-connections.md).
 - [`pawl dev` counted members that remembered different epochs together](bug-dev-mixes-epochs.md).
+- [A write that had waited in a queue was taken for a new one](bug-queued-write-looks-new.md).

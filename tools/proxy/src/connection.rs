@@ -41,6 +41,10 @@ pub(crate) struct Connection {
     has_hung_up: bool,
     /// Since when it has been owed a reply without a break.
     busy_since: Option<Micros>,
+    /// The earliest that it can have been made, until its first input has been read or found not to be there.
+    unread_since: Option<Micros>,
+    /// When it last looked for a stall.
+    looked_at: Micros,
 }
 
 /// The proxy as one session sees it. The session bounds how many operations it begins.
@@ -73,15 +77,17 @@ impl Connection {
             is_finished: false,
             has_hung_up: false,
             busy_since: None,
+            unread_since: None,
+            looked_at: 0,
         }
     }
 
-    /// Must run on the worker's own thread.
-    pub async fn serve(mut self, socket: Socket) {
+    /// Must run on the worker's own thread. The connection was not yet waiting to be accepted at `absent_at`.
+    pub async fn serve(mut self, socket: Socket, absent_at: Micros) {
         let (worker, id) = (Arc::clone(&self.operations.worker), self.id);
-        // The kernel goes on taking connections in a stall.
-        let accepted_at = if worker.has_just_stalled() { 0 } else { now() };
-        self.session.on_connected(accepted_at.saturating_sub(socket.age()));
+        let connected_at = now().saturating_sub(socket.age()).min(absent_at);
+        self.session.on_connected(connected_at);
+        self.unread_since = Some(connected_at);
         worker.bindings.lock().on_connection(now());
         worker.await_first_attempt().await;
         let (mut prompt, mut timer) = (Some(Box::new(self)), pin!(sleep(Duration::ZERO)));
@@ -130,6 +136,7 @@ impl Connection {
             }
         }
         let in_socket = || rustix::io::ioctl_fionread(stream.as_fd()).unwrap_or(0) as usize;
+        self.unread_since.take_if(|_| in_socket() == 0);
         let unread = || Unread { in_socket: in_socket(), undecrypted: 0 };
         self.withheld_until = self.session.withholds_until(unread, now());
         self.send_and_review(stream, context)?;
@@ -147,7 +154,12 @@ impl Connection {
     }
 
     fn look_for_stall(&mut self) {
-        if self.operations.worker.has_just_stalled() {
+        let now = now();
+        let behind_at = self.operations.worker.pulse.last_behind(now);
+        // One that waits for an outcome has no turn until then, and its next commands have waited too.
+        let has_waited = behind_at > replace(&mut self.looked_at, now) && self.busy_since.is_some();
+        let is_old = self.unread_since.is_some_and(|since| now > since + LONGEST_UNREAD);
+        if behind_at == now || has_waited || is_old {
             self.session.on_held_up();
         }
     }
@@ -182,6 +194,7 @@ impl Connection {
         }
         self.is_finished = input.filled().is_empty();
         self.look_for_stall();
+        self.unread_since = None;
         self.session.receive(input.filled(), &mut self.operations, &mut self.output);
         Ok(true)
     }

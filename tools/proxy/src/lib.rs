@@ -10,6 +10,7 @@ mod http;
 mod laggards;
 mod listener;
 mod meter;
+mod pulse;
 mod readiness;
 mod start;
 mod worker;

@@ -12,6 +12,7 @@ use std::{fs, net};
 use anyhow::{Context, ensure};
 use pawl_core::Micros;
 use pawl_trust::{Address, connection_age};
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpSocket, UnixListener};
 
@@ -50,6 +51,16 @@ impl Listener {
         bound.with_context(|| format!("cannot listen on {place}"))
     }
 
+    /// Whether no connection waits to be accepted.
+    pub fn is_empty(&self) -> bool {
+        let socket = match self {
+            Listener::Tcp(listener) => listener.as_fd(),
+            Listener::Unix(listener, _) => listener.as_fd(),
+        };
+        let socket = &mut [PollFd::from_borrowed_fd(socket, PollFlags::IN)];
+        poll(socket, Some(&Timespec::default())) == Ok(0)
+    }
+
     /// Also gives the address that the client came to.
     pub async fn accept(&self) -> io::Result<(Socket, Address)> {
         match self {
@@ -78,7 +89,7 @@ impl Drop for Listener {
 }
 
 impl Socket {
-    /// For how long its client may have been sending.
+    /// For how long its client may have been sending, if the kernel says.
     pub fn age(&self) -> Micros {
         match self {
             Socket::Tcp(socket) => connection_age(socket),

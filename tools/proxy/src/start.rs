@@ -10,14 +10,16 @@ use std::{future, io, thread};
 
 use anyhow::Context;
 use pawl_client::Config;
+use pawl_core::INTERVAL;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::runtime::{self, Handle, Runtime};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::time::{sleep, timeout};
 
-use crate::connection::Connection;
+use crate::connection::{self, Connection};
 use crate::http;
 use crate::listener::Listener;
+use crate::pulse::EVENTS_AT_ONCE;
 use crate::worker::Worker;
 
 /// Longer than the client library lets any operation take.
@@ -57,6 +59,8 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
     new_runtime()?.block_on(async {
         let (mut terminate, mut interrupt) =
             (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
+        // This starts the clock, so that no connection is older than it.
+        connection::now();
         let listener = Listener::bind(&args.listen, args.allow_remote)?;
         let threads = start_threads(args.threads.get())?;
         let workers: Arc<[Arc<Worker>]> = threads.iter().map(|_| Arc::default()).collect();
@@ -87,7 +91,10 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
 }
 
 fn new_runtime() -> io::Result<Runtime> {
-    runtime::Builder::new_current_thread().enable_all().build()
+    runtime::Builder::new_current_thread()
+        .enable_all()
+        .max_io_events_per_tick(EVENTS_AT_ONCE)
+        .build()
 }
 
 /// The first is the caller's own.
@@ -119,8 +126,18 @@ async fn accept(
     limit: usize,
 ) {
     let load = |worker: &Arc<Worker>| worker.connections.load(Relaxed);
-    for id in 1.. {
-        match listener.accept().await {
+    // The kernel goes on taking connections while this thread does not, and gives a Unix socket no age.
+    let (mut empty_at, mut id) = (0, 0);
+    loop {
+        let now = connection::now();
+        if listener.is_empty() {
+            empty_at = now;
+        }
+        let Ok(accepted) = timeout(Duration::from_micros(INTERVAL), listener.accept()).await else {
+            continue;
+        };
+        id += 1;
+        match accepted {
             Ok((socket, _)) if workers.iter().map(load).sum::<usize>() >= limit => {
                 // This is the first worker's thread.
                 workers[0].meter.refused_clients.add(1);
@@ -132,7 +149,7 @@ async fn accept(
                 let (thread, worker) = idlest.expect("there is at least one worker");
                 let connection =
                     Connection::new(Arc::clone(worker), Arc::clone(workers), id, address);
-                thread.spawn(connection.serve(socket));
+                thread.spawn(connection.serve(socket, empty_at));
             }
             Err(error) => {
                 tracing::debug!(%error, "cannot accept a client");

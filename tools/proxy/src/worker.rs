@@ -3,11 +3,11 @@
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::sync::{Arc, OnceLock};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use pawl_client::{Client, Config, ConnectError, Stats};
-use pawl_core::{BRIEF_WAIT, DirectCounts, INTERVAL, LONGEST_UNREAD};
+use pawl_core::DirectCounts;
 use rustix::time::{ClockId, clock_gettime};
 use tokio::sync::SetOnce;
 use tokio::time::{sleep, timeout};
@@ -16,6 +16,7 @@ use crate::bindings::Bindings;
 use crate::connection::{self, Connection};
 use crate::laggards::Laggards;
 use crate::meter::Meter;
+use crate::pulse::Pulse;
 use crate::readiness::Readiness;
 
 const RETRY_INTERVAL: Duration = Duration::from_millis(250);
@@ -36,8 +37,7 @@ pub(crate) struct Worker {
     pub laggards: Mutex<Laggards<Box<Connection>>>,
     pub bindings: Mutex<Bindings>,
     pub is_stopping: AtomicBool,
-    /// When its thread was last seen to run, and when its last stall ended.
-    pulse: Mutex<(Option<Instant>, Option<Instant>)>,
+    pub pulse: Pulse,
 }
 
 impl Worker {
@@ -98,23 +98,13 @@ impl Worker {
         }
     }
 
-    /// Whether input may have waited for so long that its client has given up on it.
-    pub fn has_just_stalled(&self) -> bool {
-        let (now, (ran_at, ended_at)) = (Instant::now(), &mut *self.pulse.lock());
-        if ran_at.replace(now).is_some_and(|at| now - at > Duration::from_micros(LONGEST_UNREAD)) {
-            *ended_at = Some(now);
-        }
-        ended_at.is_some_and(|at| now - at < Duration::from_micros(BRIEF_WAIT))
-    }
-
-    /// Keeps an idle thread from seeming to have stalled, and its bindings up to date.
+    /// Also keeps its bindings up to date.
     pub async fn keep_pulse(self: Arc<Self>) {
         loop {
-            self.has_just_stalled();
+            self.pulse.beat().await;
             if let Some(client) = self.client() {
                 self.bindings.lock().follow(client, connection::now());
             }
-            sleep(Duration::from_micros(INTERVAL)).await;
         }
     }
 

@@ -90,11 +90,14 @@ impl Clients {
         let slot = self.all.vacant_key();
         client.stream.take_if(|stream| stream.register(&self.registry, slot).is_err());
         (client.is_ready, client.moving_to) = (false, None);
+        // One that was between two workers in a stall has been told of it by neither.
+        let mut earliest = self.stalls.earliest_connection();
         if client.read_at.is_none() {
-            let earliest = client.connected_at.min(self.stalls.earliest_connection());
+            earliest = earliest.min(client.connected_at);
             client.read_at = Some(earliest);
             client.session.on_connected(earliest);
         }
+        client.unread_since = Some(earliest).filter(|_| client.can_read());
         self.all.insert(client);
         self.touch(slot);
     }
@@ -155,6 +158,8 @@ impl Clients {
                 continue;
             };
             client.is_ready = false;
+            // Not by the time of this turn, since the process may have been paused after it began.
+            client.on_turn(since, self.node.now());
             let (taken_on, unsent) = (self.requests.taken_on, client.output.len());
             self.buffers.lend(&mut client.output);
             if client.can_resume() {

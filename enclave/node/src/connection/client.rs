@@ -21,6 +21,8 @@ pub(crate) struct Client {
     pub connected_at: Micros,
     /// When it was last read, or else the earliest that it can have connected.
     pub read_at: Option<Micros>,
+    /// The earliest that its input can have come, until this worker has first read it.
+    pub unread_since: Option<Micros>,
     /// Since when it has had commands waiting or under way without a break.
     busy_since: Option<Micros>,
     /// How many workers took clients when this one was last placed.
@@ -42,6 +44,7 @@ impl Client {
             is_finished: false,
             connected_at,
             read_at: None,
+            unread_since: None,
             busy_since: None,
             placed_among,
             moving_to: None,
@@ -57,6 +60,13 @@ impl Client {
         stream.on_event(event);
         let has_waited = self.busy_since.is_some_and(|since| now > since + LONGEST_UNREAD);
         if event.is_error() || (event.is_read_closed() && has_waited) {
+            self.session.on_held_up();
+        }
+    }
+
+    /// Its input has been waiting for a turn since `queued_at`, and a new connection's may be as old as that is.
+    pub fn on_turn(&mut self, queued_at: Micros, now: Micros) {
+        if now > self.unread_since.take().unwrap_or(queued_at) + LONGEST_UNREAD {
             self.session.on_held_up();
         }
     }

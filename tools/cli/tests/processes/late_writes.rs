@@ -46,6 +46,17 @@ fn a_paused_node_refuses_the_writes_that_have_waited_for_it() {
 }
 
 #[test]
+fn also_on_a_connection_that_was_made_during_the_pause() {
+    let cluster = launch_one_shard();
+    cluster.pause(0);
+    let mut client = cluster.client(0).unwrap();
+    client.send(&[b"SET", b"key", b"held"]).unwrap();
+    sleep(LONG);
+    cluster.unpause(0);
+    assert_put_off(&mut client);
+}
+
+#[test]
 fn so_does_a_paused_proxy() {
     let cluster = launch_one_shard();
     let mut proxy = Proxy::ready(&cluster, &[]);

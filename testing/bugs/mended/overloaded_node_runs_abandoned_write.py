@@ -1,0 +1,54 @@
+"""A node that was overloaded read a plain write long after its client had timed out and closed, and ran it.
+
+Nothing is paused or delayed. Many connections each send one long MGET, and the write waits behind them.
+In the control the writer's connection has been quiet for over a second, so that the node looks at its end.
+"""
+
+import resource
+import socket
+import ssl
+import time
+
+from rig import CONTROL, Client, Error, ip, main, option, say
+
+CROWD, KEYS = option("crowd", 4_000), option("keys", 1_000)
+
+
+def scenario(rig):
+    most = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
+    resource.setrlimit(resource.RLIMIT_NOFILE, (most, most))
+    rig.form(shards=4)
+    context = ssl.create_default_context(cafile=rig.dir / "clients/ca.pem")
+    password = (rig.dir / "clients/reader.password").read_text().strip()
+
+    def connect():
+        sock = socket.create_connection((ip(0), 7000), 20)
+        sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        client = Client(context.wrap_socket(sock, server_hostname=ip(0)))
+        assert client("AUTH", "reader", password) == "OK"
+        return client
+
+    crowd = [connect() for _ in range(CROWD)]
+    reads = [Client.pack("MGET", *(f"{index}.{key}" for key in range(KEYS))) for index in range(100)]
+    writer = rig.client(0, timeout=3)
+    assert writer("SET", "key", "first") == "OK"
+    if CONTROL:
+        time.sleep(1.5)
+    for index, client in enumerate(crowd):
+        client.sock.sendall(reads[index % 100])
+    reply, gave_up = writer("SET", "key", "old"), time.monotonic()
+    writer.close()
+    if not (isinstance(reply, Error) and "timed out" in reply):
+        say(f"the node was not busy enough to show anything, and answered {reply}")
+        return False
+
+    assert rig.ask(1, "SET", "key", "new", seconds=10) == "OK"
+    for _ in range(80):
+        if rig.ask(1, "GET", "key") == "old":
+            say(f"the abandoned write replaced the later one, {time.monotonic() - gave_up:.1f} s after its client had closed")
+            return True
+        time.sleep(0.25)
+    return False
+
+
+main(scenario)

@@ -1,0 +1,80 @@
+//! Whether a thread is so far behind that a client may have given up on the input that it now reads.
+//!
+//! A thread runs its tasks in the order in which they were woken, and looks at its sockets before it fires a timer.
+//! So once a timer's task runs, each connection whose input came before that timer was due has had its turn.
+//! That holds alike after a pause, on a starved core and behind a crowd.
+
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use pawl_core::{INTERVAL, LONGEST_UNREAD, Micros};
+use tokio::time::sleep;
+
+use crate::connection::now;
+
+/// One look at the sockets must find all that are ready, or the timer would overtake the rest.
+pub(crate) const EVENTS_AT_ONCE: usize = 1 << 17;
+
+#[derive(Default)]
+pub(crate) struct Pulse {
+    /// The input that came before this has been looked at.
+    caught_up_at: AtomicU64,
+    behind_at: AtomicU64,
+}
+
+impl Pulse {
+    /// To be awaited again and again, on the thread that it is for.
+    pub async fn beat(&self) {
+        let due = now() + INTERVAL;
+        sleep(Duration::from_micros(INTERVAL)).await;
+        self.last_behind(now());
+        self.caught_up_at.store(due, Relaxed);
+    }
+
+    /// When the thread was last found to be behind, which may be `now`. It is 0 if it never was.
+    pub fn last_behind(&self, now: Micros) -> Micros {
+        if now > self.caught_up_at.load(Relaxed) + LONGEST_UNREAD {
+            self.behind_at.store(now, Relaxed);
+        }
+        self.behind_at.load(Relaxed)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use super::*;
+
+    /// No single gap is long, as on a starved core.
+    #[test]
+    fn a_thread_is_behind_until_its_queue_has_been_worked_off() {
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_time().build().unwrap();
+        let pulse = Arc::new(Pulse::default());
+        let beating = Arc::clone(&pulse);
+        runtime.spawn(async move {
+            loop {
+                beating.beat().await;
+            }
+        });
+        let is_behind = move || {
+            let now = now();
+            pulse.last_behind(now) == now
+        };
+        for _ in 0..300 {
+            let is_behind = is_behind.clone();
+            runtime.spawn(async move {
+                std::thread::sleep(Duration::from_micros(LONGEST_UNREAD / 200));
+                is_behind()
+            });
+        }
+        let last = is_behind.clone();
+        assert!(runtime.block_on(runtime.spawn(async move { last() })).unwrap());
+        let has_caught_up = |_| {
+            runtime.block_on(async { sleep(Duration::from_micros(INTERVAL)).await });
+            !is_behind()
+        };
+        assert!((0..300).any(has_caught_up));
+    }
+}

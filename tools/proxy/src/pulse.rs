@@ -2,7 +2,8 @@
 //!
 //! A thread runs its tasks in the order in which they were woken, and looks at its sockets before it fires a timer.
 //! So once a timer's task runs, each connection whose input came before that timer was due has had its turn.
-//! That holds alike after a pause, on a starved core and behind a crowd.
+//! That holds alike after a pause, on a starved core and behind a crowd. A task that another thread has just
+//! spawned may be overtaken, so a new connection goes by its own age.
 
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
@@ -48,12 +49,11 @@ mod tests {
     use super::*;
 
     /// No single gap is long, as on a starved core.
-    #[test]
-    fn a_thread_is_behind_until_its_queue_has_been_worked_off() {
-        let runtime = tokio::runtime::Builder::new_current_thread().enable_time().build().unwrap();
+    #[tokio::test]
+    async fn a_thread_is_behind_until_its_queue_has_been_worked_off() {
         let pulse = Arc::new(Pulse::default());
         let beating = Arc::clone(&pulse);
-        runtime.spawn(async move {
+        tokio::spawn(async move {
             loop {
                 beating.beat().await;
             }
@@ -62,19 +62,21 @@ mod tests {
             let now = now();
             pulse.last_behind(now) == now
         };
-        for _ in 0..300 {
+        let turns = (0..300).map(|_| {
             let is_behind = is_behind.clone();
-            runtime.spawn(async move {
+            tokio::spawn(async move {
                 std::thread::sleep(Duration::from_micros(LONGEST_UNREAD / 200));
                 is_behind()
-            });
+            })
+        });
+        let last = Vec::from_iter(turns).pop().unwrap();
+        assert!(last.await.unwrap());
+        for _ in 0..300 {
+            if !is_behind() {
+                return;
+            }
+            sleep(Duration::from_micros(INTERVAL)).await;
         }
-        let last = is_behind.clone();
-        assert!(runtime.block_on(runtime.spawn(async move { last() })).unwrap());
-        let has_caught_up = |_| {
-            runtime.block_on(async { sleep(Duration::from_micros(INTERVAL)).await });
-            !is_behind()
-        };
-        assert!((0..300).any(has_caught_up));
+        panic!("it never caught up");
     }
 }

@@ -12,6 +12,8 @@ from rig import CONTROL, Client, ip, main, say, until
 
 PROXY = 9
 KEY = "{a}:key"
+# An old connection's first write is refused for that alone. More of a held pipeline may follow, so it is sent again.
+WAITED = "waited too long"
 
 
 def connect(port, key=None):
@@ -26,7 +28,13 @@ def connect(port, key=None):
 
 def send(rig, client, write):
     client.send(*write)
-    return lambda: rig.release(PROXY) or client.reply()
+
+    def release():
+        rig.release(PROXY)
+        reply = client.reply()
+        return client(*write) if WAITED in reply else reply
+
+    return release
 
 
 def with_the_handshake(rig, port, write):
@@ -62,14 +70,20 @@ def with_the_tls_handshake(rig, _, write):
                 sock.sendall(outgoing.read())
                 incoming.write(received) if (received := sock.recv(65536)) else incoming.write_eof()
 
-    def release():
+    def read(lines):
         replies = b""
+        while replies.count(b"\n") < lines and (more := finish(tls.read)):
+            replies += more
+        return replies.decode()
+
+    def release():
         try:
-            while replies.count(b"\n") < 2 and (more := finish(tls.read)):
-                replies += more
+            if WAITED not in (replies := read(2)):
+                return replies
+            tls.write(Client.pack(*write))
+            return read(1)
         except OSError as cause:
             return f"BROKEN {cause}"
-        return replies.decode()
 
     finish(tls.do_handshake)
     tls.write(Client.pack("AUTH", "writer", (rig.dir / "clients/writer.password").read_text().strip()))

@@ -224,5 +224,16 @@ The README lists [those that are still open](../README.md#known-issues), and the
 - [`pawl status` advised a salvage for a shard that a resume brought back](bug-status-advises-needless-salvage.md).
 - [In the simulator, a late reply called a register lost that had been found](bug-late-word-of-a-loss.md): the simulator judged it too late.
 - [A status was accepted with too few or too many rolls](bug-status-trailers-unchecked.md).
+- [Two disks with a file that could not be read blocked a resume](bug-unread-segments-block-resume.md).
+- [A pause in mid-flush was taken for a hung disk](bug-pause-taken-for-hung-disk.md).
+- [`pawl status` said that there was nothing to do while a shard could not heal](bug-status-says-nothing-to-do.md).
+- [`pawl status` advised a resume without asking whether it could begin](bug-status-advises-resume-untried.md).
+- [A command died in mid-procedure if it could not print](bug-output-kills-command.md).
+- [The operator's commands relied on names that they had not flushed](bug-operators-names-unflushed.md).
+- [A command that was running did not take up a node's new address](bug-new-address-not-taken-up.md).
+- [Another node's volume, mounted under a running node, stayed full](bug-late-foreign-volume.md).
+- [The library still trusted some retired nodes](bug-retirement-missed-by-clients.md).
+- [With one node at its quota and another off, the library's writes were uncertain](bug-quota-leaves-writes-in-doubt.md).
 - [After a resume, every connection that had waited for it had one write refused](bug-resume-refuses-waiting-connections.md).
 - [`pawl dev` counted members that remembered different epochs together](bug-dev-mixes-epochs.md).
+- [A node that had just been retired gave itself every slot](bug-retired-node-takes-the-map.md).

@@ -6,7 +6,7 @@
 
 **The cause.** A coordinator said `OOM` only when the members that had said that they lacked room left no write quorum. One that was silent counted as having room, so the write waited for it, and was then refused for want of a quorum.
 
-**The fix.** The write waits just as long. If it then has answers from a write quorum, and only their quotas stand in its way, it gets `OOM`.
+**The fix.** The write waits, [though not for long](bug-quota-leaves-writes-in-doubt.md) if that member is known to be gone. If it then has answers from a write quorum, and only their quotas stand in its way, it gets `OOM`.
 But if a member is only cut off from this node, and a write quorum has room with it, the write gets `TRYAGAIN`, since another node can make it. Independent testing found that gap, and [`cut_link_says_oom`](../testing/bugs/mended/cut_link_says_oom.py) tests it.
 
 **The cost.** Clients retry `TRYAGAIN`, but give up on `OOM`. So while one node is at its quota, writes that need memory now fail during another's restart, where a client's retries could have outlasted it, and `pawl import` ends.

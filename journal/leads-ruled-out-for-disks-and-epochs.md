@@ -9,6 +9,11 @@ finds that a segment is missing or is another file. The log is then written afre
 
 `enclave/disk/tests/log/swapped.rs` swaps in an older copy, and nothing at all, at each of the first steps of both. The folder always comes to hold every record.
 
+## A salvage lifts a whole shard at once, and passes the log's bound
+
+Since [lifting takes turns](bug-slow-lift.md), each turn waits while the log is over its limit. Five real nodes with 232 MiB in one shard were salvaged four times, and node 0's folder was measured every few milliseconds.
+The bound was 592 MiB. A lift that began at 365 MiB peaked at 525, and one that began at 232 at 462. Undoing a salvage that was cut short does not wait, since a full disk must still be a source. [The documents](../docs/deployment.md#how-large-the-log-grows) say so.
+
 ## A forked folder takes the other copy's epoch for its own
 
 That needs an old copy to have been used [unnoticed](bug-old-ledger-with-old-disks.md), so that both copies have vouched for the same number. The one with no stop on record then differs from a backup of the other only in a vouch,

@@ -1,12 +1,17 @@
-"""What a node flushes as it starts, and an export as it ends. A kill cannot show a missing flush, since the page cache outlives the process."""
+"""What is flushed, and before what. A kill cannot show a missing flush, since the page cache outlives the process."""
 
+import os
 import re
 import shutil
 import socket
 import subprocess
 import time
+from collections import namedtuple
 
 from cluster import BUILD, Cluster
+
+Call = namedtuple("Call", "name paths began ended")
+END = float("inf")
 
 
 def test_a_node_flushes_the_files_that_it_starts_from_and_their_folders(tmp_path):
@@ -32,6 +37,93 @@ def test_an_export_is_flushed_before_it_is_renamed_and_its_folder_afterwards(clu
     within = re.escape(str(folder))
     steps = [rf"fsync\(\d+<{within}/.+>", rf'rename.*"{within}/all"', rf"fsync\(\d+<{within}>"]
     assert re.search(r".*\n(.*\n)*?.*".join(steps), trace.read_text()), trace.read_text()
+
+
+def test_the_operators_commands_flush_each_file_before_it_is_renamed_and_each_new_name(tmp_path):
+    def check(*words, dir):
+        calls = [it for it in trace_command(tmp_path, *words, dir=dir) if it.paths and it.paths[-1].startswith(str(tmp_path))]
+        renamed = {call.paths[0]: call.began for call in calls if call.name.startswith("rename")}
+        assert renamed, words
+        for call in calls:
+            if call.name == "write":
+                assert is_flushed(calls, call.paths[0], call, renamed.get(call.paths[0], END)), call
+            elif call.name.startswith(("rename", "mkdir")):
+                assert is_flushed(calls, os.path.dirname(call.paths[-1]), call, END), call
+
+    check("plan", "--nodes=5", dir=tmp_path / "new" / "folders" / "plan")
+    with Cluster(tmp_path, secure=True) as cluster:
+        for words in ["user add other --role=reader", "observer", "reset key value --version=1 --yes", "add", "stop"]:
+            check(*words.split(), dir=cluster.dir)
+
+
+def test_a_command_flushes_what_the_last_one_saved_before_it_acts_on_that(cluster, tmp_path):
+    calls = trace_command(tmp_path, "stop", dir=cluster.dir)
+
+    def first(name, path=""):
+        return min((it.began for it in calls if it.name.startswith(name) and str(path) in ("", *it.paths)), default=END)
+
+    assert first("fsync", cluster.dir) < first("connect") < END
+    assert first("fsync", cluster.dir / "operator") < first("rename") < END
+
+
+def test_a_write_is_acknowledged_only_once_four_nodes_have_flushed_it_and_its_files_name(tmp_path):
+    class Traced(Cluster):
+        def command(self, node):
+            return [*tracing(tmp_path / f"trace-{node}"), "-D", *super().command(node)]
+
+    def has_saved(calls, sent, acknowledged):
+        for write in (call for call in calls if call.name == "pwrite64" and sent < call.began < acknowledged):
+            made = next(call for call in calls if call.name == "openat" and call.paths == write.paths)
+            steps = [(write.paths[0], write), (os.path.dirname(write.paths[0]), made)]
+            if all(is_flushed(calls, *step, acknowledged) for step in steps):
+                return True
+        return False
+
+    writes, logs = [], []
+    with Traced(tmp_path, secure=False) as cluster, socket.create_connection(("127.0.0.1", cluster.ports[0]), 10) as client:
+        # Enough for several segments.
+        for index in range(200):
+            sent = time.time()
+            client.sendall(b"SET key%d %s\r\n" % (index, b"v" * 4000))
+            if client.recv(1000) == b"+OK\r\n":
+                writes.append((sent, time.time()))
+        for node in cluster.nodes:
+            # An idle node flushes once a second. When that is in its trace, so is all that came before.
+            deadline = time.monotonic() + 60
+            while (calls := read_calls(tmp_path / f"trace-{node}"))[-1].began < writes[-1][1]:
+                assert time.monotonic() < deadline
+                time.sleep(0.1)
+            logs.append([call for call in calls if call.paths and call.paths[-1].endswith((".seg", "/state"))])
+    assert len(writes) > 100 and all(sum(call.name == "openat" for call in calls) > 1 for calls in logs)
+    for write in writes:
+        assert sum(has_saved(calls, *write) for calls in logs) >= 4, write
+
+
+def tracing(trace):
+    calls = "/^rename,/^mkdir,openat,write,pwrite64,fsync,fdatasync,connect"
+    # With -ff each thread has a file of its own, so no line is split.
+    return ["strace", "-ff", "-y", "-ttt", "-T", "-s0", f"--trace={calls}", "-o", trace]
+
+
+def trace_command(tmp_path, *words, dir):
+    trace = tmp_path / f"trace-{time.monotonic_ns()}"
+    subprocess.run([*tracing(trace), BUILD / "pawl", *words, "--dir", dir], check=True, timeout=60)
+    return read_calls(trace)
+
+
+def read_calls(trace):
+    """In order, the dials, and the flushes and changes of files that succeeded."""
+    calls, line = [], re.compile(r"^(\S+) (\w+)\((.*)\) += (.*) <([\d.]+)>$", re.M)
+    for file in trace.parent.glob(f"{trace.name}.*"):
+        for began, name, arguments, result, took in line.findall(file.read_text()):
+            if (name == "connect" or not result.startswith("-1")) and (name != "openat" or "O_CREAT" in arguments):
+                paths = re.findall(r'"(/.*?)"', arguments) or re.findall(r"^\d+<(/.*?)>", arguments)
+                calls.append(Call(name, paths, float(began), float(began) + float(took)))
+    return sorted(calls, key=lambda call: call.began)
+
+
+def is_flushed(calls, path, after, by):
+    return any("sync" in it.name and it.paths == [path] and after.began < it.began and it.ended < by for it in calls)
 
 
 def copied_folder(tmp_path):

@@ -1,9 +1,9 @@
 //! Which segments make up the log. The writer adds to one end and compaction takes from the other.
 
-use std::collections::{HashSet, VecDeque};
+use std::collections::{HashMap, HashSet, VecDeque};
 use std::path::{Path, PathBuf};
 use std::thread::Thread;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use crate::folder::FileId;
 
@@ -43,8 +43,8 @@ pub(crate) struct Catalog {
     /// The segment that is being written. It is named here before its file is made.
     pub open: Option<(PathBuf, Option<FileId>)>,
     pub open_bytes: u64,
-    /// Files named like segments that this node's key does not open.
-    pub foreign: Vec<PathBuf>,
+    /// Files named like segments that this node's key does not open, and when each was found.
+    pub foreign: HashMap<PathBuf, Instant>,
     /// Files that may hold records which are not in memory. They stay for the next start to load.
     pub aside: HashSet<PathBuf>,
     /// Writes are held back while the closed segments and the backlog add up to more than this.
@@ -82,10 +82,11 @@ impl Catalog {
         (self.aside.len() + partly.count()) as u64
     }
 
+    /// As one of this node's own.
     pub fn knows(&self, path: &Path) -> bool {
         let closed = self.closed.iter().map(|segment| &segment.path);
         let open = self.open.iter().map(|(path, _)| path);
-        self.aside.contains(path) || closed.chain(open).chain(&self.foreign).any(|it| it == path)
+        self.aside.contains(path) || closed.chain(open).any(|it| it == path)
     }
 
     pub fn wake_compactor(&self) {
@@ -93,8 +94,10 @@ impl Catalog {
     }
 
     /// The foreign segments that may now be deleted.
-    pub fn take_unclaimed(&mut self, uptime: Duration) -> Vec<PathBuf> {
-        if uptime > KEEP_FOREIGN { std::mem::take(&mut self.foreign) } else { Vec::new() }
+    pub fn take_unclaimed(&mut self, now: Instant, needs_room: bool) -> Vec<PathBuf> {
+        let due =
+            self.foreign.extract_if(|_, found_at| needs_room || now > *found_at + KEEP_FOREIGN);
+        due.map(|(path, _)| path).collect()
     }
 }
 
@@ -103,9 +106,12 @@ mod tests {
     use super::*;
 
     #[test]
-    fn foreign_segments_are_given_up_once_after_a_day() {
-        let mut catalog = Catalog { foreign: vec!["theirs.seg".into()], ..Catalog::default() };
-        let mut given_up = |hours| catalog.take_unclaimed(Duration::from_hours(hours)).len();
-        assert_eq!([given_up(23), given_up(25), given_up(26)], [0, 1, 0]);
+    fn each_foreign_segment_is_given_up_once_a_day_after_it_was_found() {
+        let start = Instant::now();
+        let at = |hours| start + Duration::from_hours(hours);
+        let foreign = [("theirs.seg".into(), at(0)), ("late.seg".into(), at(10))].into();
+        let mut catalog = Catalog { foreign, ..Catalog::default() };
+        let given_up = |hours| catalog.take_unclaimed(at(hours), false).len();
+        assert_eq!([23, 25, 26, 33, 35].map(given_up), [0, 1, 0, 0, 1]);
     }
 }

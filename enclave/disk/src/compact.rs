@@ -130,14 +130,13 @@ struct Spent {
 
 impl Task {
     fn run(&self) -> Result<Infallible, Stopped> {
-        let (started, mut lap) = (Instant::now(), Lap::default());
-        let mut check_at = started;
+        let (mut check_at, mut lap) = (Instant::now(), Lap::default());
         loop {
             self.shared.health.compaction.start();
             if Instant::now() >= check_at {
                 check_at = Instant::now() + CHECK_INTERVAL;
                 self.shared.inspect();
-                self.shared.remove_foreign(started.elapsed());
+                self.shared.remove_foreign(false);
             }
             self.make_room();
             let (needed, closed) = (self.set_limit(LIMIT_RATIO), self.closed());
@@ -331,7 +330,8 @@ impl Task {
     }
 
     /// On a full disk nothing can be moved, so the segments are shrunk where they are. The reserve
-    /// is the room for that. If they have no garbage and records are waiting, foreign segments must go.
+    /// is the room for that. If they have no garbage, and records are waiting in the queue or for a
+    /// rebuild, foreign segments must go.
     fn make_room(&self) {
         let mut reserve = self.shared.reserve.lock();
         if self.shared.health.is_full() && Instant::now() >= self.squeeze_at.get() {
@@ -340,8 +340,8 @@ impl Task {
             let freed_bytes = squeeze(&self.shared, &*self.live);
             if freed_bytes > 0 {
                 tracing::warn!(freed_bytes, "the disk was full; dropped the garbage from the log");
-            } else if self.shared.queue.backlog_bytes() == 0
-                || !self.shared.remove_foreign(Duration::MAX)
+            } else if (self.shared.queue.backlog_bytes() == 0 && self.shared.is_whole())
+                || !self.shared.remove_foreign(true)
             {
                 // Reading the whole log in vain may take a tenth of the time.
                 self.squeeze_at.set(Instant::now() + CHECK_INTERVAL.max(10 * began.elapsed()));

@@ -73,6 +73,12 @@ impl Folder {
         Ok(is_another)
     }
 
+    /// Whether the folder that now has the path is the one that this process has locked.
+    pub(crate) fn is_locked(&self) -> bool {
+        let locked = self.locked.lock().metadata();
+        locked.is_ok_and(|it| FileId::at(&self.path).ok() == Some(FileId::of(&it)))
+    }
+
     /// Makes the creation and removal of files durable.
     pub(crate) fn sync(&self) -> io::Result<()> {
         open_directory(&self.path)?.sync_all()

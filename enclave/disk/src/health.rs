@@ -39,6 +39,11 @@ impl LoadWatch {
     pub fn hangs(&self) -> bool {
         self.0.is_past(LOAD_HUNG_AFTER)
     }
+
+    /// See [`DiskLog::excuse`](crate::DiskLog::excuse).
+    pub fn excuse(&self, held_up: Duration) {
+        self.0.excuse(held_up);
+    }
 }
 
 impl Health {
@@ -78,6 +83,11 @@ impl Health {
         self.is_full.load(Relaxed)
     }
 
+    pub fn excuse(&self, held_up: Duration) {
+        self.attempt.excuse(held_up);
+        self.compaction.excuse(held_up);
+    }
+
     fn hangs(&self) -> bool {
         self.attempt.is_past(HUNG_AFTER)
     }
@@ -95,6 +105,15 @@ impl Stopwatch {
     pub fn is_past(&self, limit: Duration) -> bool {
         let began = self.began.load(Relaxed);
         began != IDLE && Duration::from_micros(self.now().saturating_sub(began)) > limit
+    }
+
+    /// The step may have begun since the hold-up ended, and then it merely begins again.
+    fn excuse(&self, held_up: Duration) {
+        let later = |began: u64| {
+            (began != IDLE)
+                .then(|| began.saturating_add(held_up.as_micros() as u64).min(self.now()))
+        };
+        self.began.fetch_update(Relaxed, Relaxed, later).ok();
     }
 
     fn now(&self) -> u64 {

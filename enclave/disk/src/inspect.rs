@@ -3,7 +3,7 @@
 use std::io;
 use std::path::PathBuf;
 use std::sync::atomic::Ordering::SeqCst;
-use std::time::Duration;
+use std::time::Instant;
 
 use crate::folder::{FileId, number_in_name, remove};
 use crate::format::BadHeader;
@@ -26,6 +26,8 @@ impl Shared {
     /// Finds segments of this node's that it has neither loaded nor written, as on a volume that
     /// was mounted late. They may hold the only copy of a record, so they stay. But they may also
     /// hold entries that drop records, so the whole log is written again after them.
+    ///
+    /// Another node's segments are noted too, as they would have been at the start.
     pub fn look_for_strays(&self) -> io::Result<()> {
         for path in self.folder.list()? {
             if self.catalog.lock().knows(&path) {
@@ -33,6 +35,10 @@ impl Shared {
             }
             let number = match self.folder.read_header(&path) {
                 Some(Err(BadHeader::Unreadable)) if path.exists() => Some(number_in_name(&path)),
+                Some(Err(BadHeader::Foreign)) => {
+                    self.catalog.lock().foreign.entry(path).or_insert_with(Instant::now);
+                    continue;
+                }
                 header => header.and_then(Result::ok),
             };
             if let Some(number) = number {
@@ -43,6 +49,7 @@ impl Shared {
                 // Both at once, so that the writer never acts on one without the other.
                 self.edit_catalog(|catalog| {
                     self.begin_segment_from(number.saturating_add(1));
+                    catalog.foreign.remove(&path);
                     catalog.aside.insert(path);
                 });
                 self.demand_rebuild();
@@ -52,11 +59,12 @@ impl Shared {
     }
 
     /// Says whether there were any that were due.
-    pub fn remove_foreign(&self, uptime: Duration) -> bool {
-        if !self.may_drop_foreign.load(SeqCst) {
+    pub fn remove_foreign(&self, needs_room: bool) -> bool {
+        // A folder that has been swapped in may be in use by the node that it belongs to.
+        if !self.may_drop_foreign.load(SeqCst) || !self.folder.is_locked() {
             return false;
         }
-        let foreign = self.catalog.lock().take_unclaimed(uptime);
+        let foreign = self.catalog.lock().take_unclaimed(Instant::now(), needs_room);
         for path in &foreign {
             // The disk may have given bad bytes for a good header.
             if let Some(Err(BadHeader::Foreign | BadHeader::Short)) = self.folder.read_header(path)

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::fs::File;
 use std::num::NonZero;
 use std::path::{Path, PathBuf};
+use std::time::Instant;
 use std::{fmt, io, thread};
 
 use pawl_core::{Entry, ShardId};
@@ -163,7 +164,7 @@ impl Loaded {
                     // The disk may have given bad bytes for a good header.
                     self.next_number = advance(self.next_number, number_in_name(&path) + 1);
                     self.summary.foreign += 1;
-                    self.catalog.foreign.push(path);
+                    self.catalog.foreign.insert(path, Instant::now());
                 }
             }
         }
@@ -249,7 +250,7 @@ impl Decoded {
 mod tests {
     use std::fs;
     use std::sync::Arc;
-    use std::time::{Duration, Instant};
+    use std::time::Duration;
 
     use pawl_core::{Log, Record, Tag, Usage};
 

@@ -161,6 +161,11 @@ impl DiskLog {
         self.shared.health.needs_help(self.shared.room_bytes.load(Relaxed) < 0)
     }
 
+    /// The whole process has just been held up for this long, so that time does not count toward a hang.
+    pub fn excuse(&self, held_up: Duration) {
+        self.shared.health.excuse(held_up);
+    }
+
     /// How many segments may hold records that this run has not loaded. It never falls.
     pub fn unloaded_segments(&self) -> u64 {
         self.shared.catalog.lock().unloaded()

@@ -124,12 +124,16 @@ pub fn flush(path: &Path) -> Result<(), Error> {
     }
 }
 
+/// The names of the folders that it makes are durable when it returns.
 pub fn create_dir(path: &Path, visibility: Visibility) -> Result<(), Error> {
     let mode = match visibility {
         Visibility::Public => 0o755,
         Visibility::Secret => 0o700,
     };
-    DirBuilder::new().recursive(true).mode(mode).create(path).map_err(failure_at(path))
+    let whole = std::path::absolute(path).map_err(failure_at(path))?;
+    let missing = whole.ancestors().take_while(|folder| !folder.exists()).count();
+    DirBuilder::new().recursive(true).mode(mode).create(path).map_err(failure_at(path))?;
+    whole.ancestors().skip(1).take(missing).try_for_each(flush)
 }
 
 pub fn failure_at(path: &Path) -> impl Fn(io::Error) -> Error {

@@ -43,7 +43,7 @@ impl PublicKey {
     }
 
     /// The form in which TLS presents this key.
-    pub(crate) fn spki(&self) -> SubjectPublicKeyInfoDer<'static> {
+    pub fn spki(&self) -> SubjectPublicKeyInfoDer<'static> {
         public_key_to_spki(&alg_id::ED25519, self.0)
     }
 }

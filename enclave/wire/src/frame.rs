@@ -123,6 +123,8 @@ pub enum Alarm {
     Flapping(NodeId),
     DiskFailing(NodeId),
     AtMemoryQuota(NodeId),
+    /// Its disk takes writes, but has segments that were not loaded. Format 8 has `DiskFailing` for this too.
+    DiskUnread(NodeId),
 }
 
 /// Each part names the incarnation that it is for, which is what makes a replay harmless.
@@ -149,6 +151,11 @@ impl Frame {
                 status.reports.iter_mut().for_each(|report| {
                     (report.written_epoch, report.fingerprint, report.era) = (0, 0, 0)
                 });
+                for alarm in &mut status.alarms {
+                    if let Alarm::DiskUnread(node) = *alarm {
+                        *alarm = Alarm::DiskFailing(node);
+                    }
+                }
                 Some(Frame::Status(status))
             }
             Frame::Message(Message::Page { round, shard, page: Some(ref page) }) if format < 9 => {

@@ -56,6 +56,7 @@ fn format_8_is_sent_digests_and_no_fingerprints_or_eras() {
     let page = |page| Frame::Message(Message::Page { round: 1, shard: 2, page: Some(page) });
     let mut with_fingerprint = status();
     with_fingerprint.reports[1].fingerprint = 18;
+    with_fingerprint.alarms[2] = Alarm::DiskUnread(3);
     for (new, old) in [
         (Frame::Status(with_fingerprint.into()), Frame::Status(status().into())),
         (Frame::Status(with_era.into()), Frame::Status(status().into())),

@@ -7,8 +7,8 @@ mod registers;
 
 use std::process::ExitCode;
 
-use anstream::{eprintln, print};
 use clap::{CommandFactory, Parser};
+use pawl_operator::output::{self, eprintln};
 use pawl_operator::{
     NoConsent, add, certificate, init, lost, observer, readmit, rebalance, require_format, reset,
     resume, retire, salvage, status, stop, user,
@@ -72,7 +72,8 @@ fn main() -> ExitCode {
 
 fn run(command: Command) -> anyhow::Result<ExitCode> {
     match command {
-        Command::Dev(args) => dev::run(&args)?,
+        // Its terminal may be gone by the end, and its exit code says whether the data was kept.
+        Command::Dev(args) => return dev::run(&args).map(|()| ExitCode::SUCCESS),
         Command::Registers(command) => command.run()?,
         Command::Plan(args) => plan::run(&args)?,
         Command::Node(args) => pawl_node::run(&args)?,
@@ -98,9 +99,10 @@ fn run(command: Command) -> anyhow::Result<ExitCode> {
         Command::Completions { shell } => {
             let mut script = Vec::new();
             clap_complete::generate(shell, &mut Command::command(), "pawl", &mut script);
-            print!("{}", String::from_utf8(script)?);
+            output::print(format_args!("{}", String::from_utf8(script)?));
         }
     }
+    output::require_whole("All else was done")?;
     Ok(ExitCode::SUCCESS)
 }
 

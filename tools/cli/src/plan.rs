@@ -1,7 +1,7 @@
 //! `pawl plan`.
 
-use anstream::println;
 use pawl_operator::command_line;
+use pawl_operator::output::println;
 use pawl_plan::{PlanArgs, Planned};
 
 pub fn run(args: &PlanArgs) -> anyhow::Result<()> {

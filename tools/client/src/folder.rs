@@ -53,6 +53,9 @@ pub struct ClusterFile {
     /// The public keys that their certificates have, in hexadecimal.
     #[serde(default)]
     pub retired_keys: Vec<String>,
+    /// The name that each one's certificate has, and no other's, unless release 0.2 issued it.
+    #[serde(default)]
+    pub retired_names: Vec<String>,
 }
 
 impl ClientSettings {
@@ -129,7 +132,7 @@ fn client_config(dir: &Path) -> Result<Arc<ClientConfig>, Error> {
     let (path, mut roots) = (&dir.join(CLIENT_CA), RootCertStore::empty());
     roots.add(read_certificate(path)?).map_err(|cause| Error::malformed(path, cause))?;
     // Under a name constraint, one odd name such as `*.pawl` would spoil a sound node's whole certificate.
-    // The constraints exclude only retired nodes, and those are refused by their keys.
+    // The constraints exclude only retired nodes, and those are refused by their keys and names.
     roots.roots.iter_mut().for_each(|root| root.name_constraints = None);
     let authority = WebPkiServerVerifier::builder_with_provider(roots.into(), PROVIDER.clone());
     let authority = authority.build().map_err(|cause| Error::malformed(path, cause))?;

@@ -1,15 +1,16 @@
 //! Refusing the nodes that have been retired, whose keys are no longer in the operator's care.
 //!
 //! The authority's certificate shuts them out for stock clients, but it is read only once, and it cannot tell
-//! apart the certificates that release 0.2 issued. So the library goes by their keys.
+//! apart the certificates that release 0.2 issued. So the library goes by their keys. It goes by the nodes' own
+//! names too, since an old copy of the operator's folder lacks the keys of those that were added later.
 
 use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use rustls::client::WebPkiServerVerifier;
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
+use rustls::client::{WebPkiServerVerifier, verify_server_name};
 use rustls::pki_types::{CertificateDer, ServerName, UnixTime};
 use rustls::server::ParsedCertificate;
 use rustls::{CertificateError, DigitallySignedStruct, Error, SignatureScheme};
@@ -22,27 +23,41 @@ pub(crate) struct RefusingRetired {
     authority: Arc<WebPkiServerVerifier>,
     dir: PathBuf,
     /// All that the folder has ever listed, since a retirement is for good.
-    keys: Mutex<BTreeSet<Vec<u8>>>,
+    marks: Mutex<BTreeSet<Mark>>,
+}
+
+/// What shows that a certificate is a retired node's.
+#[derive(Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum Mark {
+    Key(Vec<u8>),
+    Name(String),
 }
 
 impl RefusingRetired {
     pub fn new(authority: Arc<WebPkiServerVerifier>, dir: &Path) -> RefusingRetired {
-        let keys = Mutex::new(listed_keys(dir).collect());
-        RefusingRetired { authority, dir: dir.into(), keys }
+        let marks = Mutex::new(listed_marks(dir).collect());
+        RefusingRetired { authority, dir: dir.into(), marks }
     }
 
     /// The file is read for each connection, so that a retirement needs no restart.
     fn is_retired(&self, certificate: &CertificateDer<'_>) -> Result<bool, Error> {
-        let shown = ParsedCertificate::try_from(certificate)?.subject_public_key_info();
-        let (listed, mut keys) = (listed_keys(&self.dir), self.keys.lock());
-        keys.extend(listed);
-        Ok(keys.iter().any(|key| shown.ends_with(key)))
+        let certificate = ParsedCertificate::try_from(certificate)?;
+        let shown = certificate.subject_public_key_info();
+        let (listed, mut marks) = (listed_marks(&self.dir), self.marks.lock());
+        marks.extend(listed);
+        Ok(marks.iter().any(|mark| match mark {
+            Mark::Key(key) => shown.ends_with(key),
+            Mark::Name(name) => ServerName::try_from(name.as_str())
+                .is_ok_and(|name| verify_server_name(&certificate, &name).is_ok()),
+        }))
     }
 }
 
-fn listed_keys(dir: &Path) -> impl Iterator<Item = Vec<u8>> + use<> {
-    let keys = ClusterFile::load(dir).into_iter().flat_map(|file| file.retired_keys);
-    keys.flat_map(hex::decode)
+fn listed_marks(dir: &Path) -> impl Iterator<Item = Mark> + use<> {
+    ClusterFile::load(dir).into_iter().flat_map(|file| {
+        let keys = file.retired_keys.into_iter().flat_map(hex::decode).map(Mark::Key);
+        keys.chain(file.retired_names.into_iter().map(Mark::Name))
+    })
 }
 
 impl ServerCertVerifier for RefusingRetired {

@@ -2,11 +2,11 @@
 
 use std::path::PathBuf;
 
-use anstream::println;
 use pawl_core::NodeId;
 use pawl_plan::{NewNode, node_dir};
 
 use crate::fleet::Fleet;
+use crate::output::println;
 use crate::words;
 
 /// Make the keys and the folder of one more node

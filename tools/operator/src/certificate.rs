@@ -2,12 +2,12 @@
 
 use std::path::PathBuf;
 
-use anstream::println;
 use anyhow::Context;
 use pawl_core::NodeId;
 use pawl_plan::OperatorFolder;
 
 use crate::fleet::Fleet;
+use crate::output::println;
 
 /// Reissue the certificate that a node shows to clients, after it has moved to another machine
 ///

@@ -2,7 +2,7 @@
 
 use std::io::{self, IsTerminal};
 
-use anstream::{eprint, eprintln};
+use crate::output::{self, eprintln};
 
 /// The flags of every command that asks before it acts.
 #[derive(Debug, clap::Args)]
@@ -28,6 +28,9 @@ impl Consent {
 
     /// Whether to go ahead. It is false only in a dry run, and a refusal is [`NoConsent`].
     pub fn ask(&self, purpose: &str) -> anyhow::Result<bool> {
+        if !self.is_given_already() {
+            output::require_whole("Nothing was changed, since nobody has seen the report")?;
+        }
         if !self.yes && !self.dry_run && !is_typed(purpose)? {
             return Err(NoConsent.into());
         }
@@ -47,7 +50,7 @@ impl Consent {
 fn is_typed(purpose: &str) -> io::Result<bool> {
     let mut answer = String::new();
     if io::stdin().is_terminal() {
-        eprint!("Type yes to {purpose}: ");
+        output::eprint(format_args!("Type yes to {purpose}: "));
         io::stdin().read_line(&mut answer)?;
     }
     Ok(answer.trim() == "yes")

@@ -4,13 +4,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use anstream::println;
 use anyhow::{bail, ensure};
 use pawl_core::{Goal, NodeId, Obstacle, Procedure, Report, ShardId, Standing, Step};
 use pawl_wire::Orders;
 
 use crate::fleet::{Fleet, PACE};
 use crate::ledgers::{Ledgers, old_folder_advice, refuse_if_old};
+use crate::output::println;
 use crate::survey::Survey;
 use crate::words;
 
@@ -56,9 +56,8 @@ pub(crate) fn drive_procedures(
         refuse_if_old(ledgers.shards(), &fleet.survey)?;
         let (mut next, before) = (ledgers.shards().to_vec(), running.len());
         let mut orders = BTreeMap::<NodeId, Orders>::new();
-        let failing = fleet.survey.failing_disks();
         running.retain(|&shard, procedure| {
-            procedure.set_failing_disks(failing.iter().copied());
+            procedure.set_failing_disks(fleet.survey.disks_to_do_without(shard, goal));
             procedure.set_broken_links(fleet.survey.broken_links_of(shard));
             let mut reports = fleet.survey.reports(shard);
             let (done, most_done) = (work_done(&reports), &mut most_done[usize::from(shard)]);
@@ -83,7 +82,7 @@ pub(crate) fn drive_procedures(
 
         if running.is_empty() {
             refuse_if_blocked(&fleet.survey, goal, blocked)?;
-            mention_failing_disks(&failing);
+            mention_failing_disks(&fleet.survey, goal);
             return Ok(());
         }
         if running.len() < before {
@@ -101,7 +100,7 @@ pub(crate) fn drive_procedures(
 /// The first step of each shard, with nothing saved or sent.
 pub(crate) fn rehearse(survey: &Survey, ledgers: &Ledgers, goal: Goal) -> Vec<(ShardId, Step)> {
     let shards = survey.roster.manifest.shard_ids();
-    first_steps(survey, ledgers, &procedures(survey, goal, shards))
+    first_steps(survey, ledgers, goal, &procedures(survey, goal, shards))
 }
 
 /// Fails if any shard could not even begin.
@@ -121,7 +120,7 @@ pub(crate) fn await_start(
     let shards = Vec::from_iter(procedures.keys().copied());
     fleet.wait_until(LINK_PATIENCE, |survey| survey.broken_links(&shards).is_empty());
     fleet.wait_until(MOST_TIME_WITHOUT_PROGRESS, |survey| {
-        let steps = first_steps(survey, ledgers, procedures);
+        let steps = first_steps(survey, ledgers, goal, procedures);
         let waiting = waiting(&steps);
         waiting.is_empty()
             || !obstacles(&steps).is_empty()
@@ -130,7 +129,7 @@ pub(crate) fn await_start(
 
     let survey = &fleet.survey;
     refuse_if_old(ledgers.shards(), survey)?;
-    let steps = first_steps(survey, ledgers, procedures);
+    let steps = first_steps(survey, ledgers, goal, procedures);
     refuse_if_blocked(survey, goal, obstacles(&steps))?;
     let waiting = waiting(&steps);
     if let Some(advice) = links_advice(survey, &waiting) {
@@ -177,13 +176,13 @@ pub(crate) fn procedures(
 fn first_steps(
     survey: &Survey,
     ledgers: &Ledgers,
+    goal: Goal,
     procedures: &Procedures,
 ) -> Vec<(ShardId, Step)> {
-    let failing = survey.failing_disks();
     let step = |(&shard, procedure): (&ShardId, &Procedure)| {
         let (mut procedure, mut ledger) =
             (procedure.clone(), ledgers.shards()[usize::from(shard)].clone());
-        procedure.set_failing_disks(failing.iter().copied());
+        procedure.set_failing_disks(survey.disks_to_do_without(shard, goal));
         procedure.set_broken_links(survey.broken_links_of(shard));
         (shard, procedure.step(&mut ledger, &survey.reports(shard)))
     };
@@ -244,12 +243,14 @@ fn gathering_advice(survey: &Survey, shards: &[ShardId]) -> Option<String> {
     })
 }
 
-fn mention_failing_disks(failing: &[NodeId]) {
+fn mention_failing_disks(survey: &Survey, goal: Goal) {
+    let shards = survey.roster.manifest.shard_ids();
+    let failing = BTreeSet::from_iter(shards.flat_map(|it| survey.disks_to_do_without(it, goal)));
     if !failing.is_empty() {
         println!(
             "Not waited for, because of a full or failing disk: {}. \
              A node catches up by itself once its disk takes writes.",
-            words::list("node", failing.iter().copied())
+            words::list("node", failing)
         );
     }
 }
@@ -263,7 +264,7 @@ fn was_agreed_to(shown: &Survey, node: NodeId, report: &Report) -> bool {
         })
 }
 
-fn obstacle(step: &Step) -> Option<Obstacle> {
+pub(crate) fn obstacle(step: &Step) -> Option<Obstacle> {
     match step {
         Step::Blocked(obstacle) => Some(*obstacle),
         Step::Send(_) | Step::Done => None,
@@ -288,12 +289,13 @@ fn refuse_if_blocked(
     };
     let lines = words::group(blocked).into_iter().map(|(obstacle, shards)| {
         let shards = words::list("shard", shards);
-        format!("cannot {verb} {shards}: {obstacle}.\n  {}", advice(survey, obstacle))
+        format!("cannot {verb} {shards}: {obstacle}.\n  {}", advice(survey, obstacle, "this again"))
     });
     bail!(lines.collect::<Vec<_>>().join("\n"))
 }
 
-fn advice(survey: &Survey, obstacle: Obstacle) -> String {
+/// `again` names the command that is to be run once the obstacle is gone.
+pub(crate) fn advice(survey: &Survey, obstacle: Obstacle, again: &str) -> String {
     let [status, salvage, lost, resume, readmit] =
         ["status", "salvage", "lost", "resume", "readmit"]
             .map(|name| words::command(name, &survey.roster.dir));
@@ -306,15 +308,15 @@ fn advice(survey: &Survey, obstacle: Obstacle) -> String {
             let mend =
                 format!("whose disk hangs while it is read: {}", words::list("node", hung.clone()));
             match (survey.is_complete(), hung.is_empty()) {
-                (_, true) => format!("{start}, and run this again."),
-                (true, false) => format!("Mend each node {mend}. Then run this again."),
+                (_, true) => format!("{start}, and run {again}."),
+                (true, false) => format!("Mend each node {mend}. Then run {again}."),
                 (false, false) => {
-                    format!("{start}, or mend each node {mend}. Then run this again.")
+                    format!("{start}, or mend each node {mend}. Then run {again}.")
                 }
             }
         }
         Obstacle::FailingDisks => format!(
-            "Mend what the logs of {} say of their disks, such as a lack of room, and run this again.",
+            "Mend what the logs of {} say of their disks, such as a lack of room, and run {again}.",
             words::list("node", survey.failing_disks())
         ),
         Obstacle::AlreadyInitialised => {
@@ -322,20 +324,20 @@ fn advice(survey: &Survey, obstacle: Obstacle) -> String {
         }
         Obstacle::OldLedger => old_folder_advice(survey),
         Obstacle::Stopped | Obstacle::Resetting => {
-            format!("Run `{resume}`, and then run this again.")
+            format!("Run `{resume}`, and then run {again}.")
         }
         Obstacle::NotRemembered => format!("`{salvage}` shows what the disks hold."),
         Obstacle::LostRegisters => format!(
             "Bring all of its replicas and notaries back, or write anew the registers that `{lost}` lists. \
-             Then run this again."
+             Then run {again}."
         ),
         Obstacle::NoMatchingDisk => format!(
-            "Start a node with the disk that it stopped with, and run this again. \
+            "Start a node with the disk that it stopped with, and run {again}. \
              If there is none, `{salvage}` shows what the disks hold."
         ),
         Obstacle::UnprovenDisk => format!(
             "Release 0.2.0 has no fingerprints. Restart {} with this release and the same disk, and run \
-             this again. For each shard, one node that took part in the stop will do.",
+             {again}. For each shard, one node that took part in the stop will do.",
             words::list(
                 "node",
                 survey.present().filter(|it| it.1.format < FINGERPRINT_FORMAT).map(|it| it.0)
@@ -348,6 +350,6 @@ fn advice(survey: &Survey, obstacle: Obstacle) -> String {
         Obstacle::NotAdmitted => format!(
             "Bring back any node that is only cut off. `{readmit}` names those that have restarted, and lets them in."
         ),
-        Obstacle::Interrupted => "Once the nodes are steady, run this again.".to_owned(),
+        Obstacle::Interrupted => format!("Once the nodes are steady, run {again}."),
     }
 }

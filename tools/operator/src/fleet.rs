@@ -7,16 +7,16 @@ use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 use std::{io, thread};
 
-use anstream::eprintln;
 use anyhow::ensure;
 use pawl_core::{NodeId, ShardId, Standing};
 use pawl_plan::OperatorFolder;
-use pawl_trust::{Manifest, Roster, Signed};
+use pawl_trust::{Address, Manifest, Roster, Signed, files};
 use pawl_wire::Orders;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 use crate::caller::{Caller, Credential};
 use crate::ledgers::{Ledgers, is_initialised, refuse_if_old};
+use crate::output::eprintln;
 use crate::survey::{Contact, Survey};
 use crate::words;
 
@@ -40,12 +40,14 @@ pub(crate) struct Fleet {
 }
 
 struct Line {
+    /// It is replaced if its node moves, and what the old address answers is then of no account.
+    address: Address,
     errands: mpsc::SyncSender<(Credential, Option<Orders>)>,
     is_busy: bool,
     has_spoken: Arc<AtomicBool>,
 }
 
-type Answer = (NodeId, Contact, Option<Signed<Manifest>>);
+type Answer = (NodeId, Address, Contact, Option<Signed<Manifest>>);
 
 impl Fleet {
     /// Dials every node and takes a first survey. Every node that answers has adopted the
@@ -98,6 +100,12 @@ impl Fleet {
         // do not fit are shown as unreachable, with the cause.
         let maximum = getrlimit(Resource::Nofile).maximum;
         setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }).ok();
+
+        // The nodes are about to be handed the folder's statements, and whoever saved those may have died
+        // before it flushed their names. But looking must work on a disk that fails.
+        if let Some(folder) = &credential.folder {
+            files::flush(&folder.dir).or_else(|it| if is_looking { Ok(()) } else { Err(it) })?;
+        }
 
         let (survey, (answer, answers)) = (Survey::new(&credential.roster), mpsc::channel());
         let mut fleet =
@@ -181,17 +189,27 @@ impl Fleet {
     /// Brings the lines and the survey up to the credential's manifest.
     fn open_lines(&mut self) -> io::Result<()> {
         self.survey.follow(&self.credential.roster);
-        for node in self.credential.roster.manifest.node_ids().skip(self.lines.len()) {
+        for (node, addresses) in (0..).zip(&self.credential.roster.addresses) {
+            let (address, old) = (addresses.peer.clone(), self.lines.get_mut(usize::from(node)));
+            if old.as_ref().is_some_and(|line| line.address == address) {
+                continue;
+            }
             let (errands, inbox) = mpsc::sync_channel(1);
             let (mut caller, answer) = (Caller::new(&self.credential, node), self.answer.clone());
             let has_spoken = Arc::clone(&caller.has_spoken);
+            let line = Line { address: address.clone(), errands, is_busy: false, has_spoken };
             thread::Builder::new().spawn(move || {
                 inbox.iter().try_for_each(|(credential, orders)| {
                     caller.credential = credential;
-                    answer.send((node, caller.survey(orders), caller.offered.take())).ok()
+                    let contact = caller.survey(orders);
+                    answer.send((node, address.clone(), contact, caller.offered.take())).ok()
                 })
             })?;
-            self.lines.push(Line { errands, is_busy: false, has_spoken });
+            match old {
+                Some(old) => *old = line,
+                None => self.lines.push(line),
+            }
+            self.survey.record(node, Contact::Awaited);
         }
         Ok(())
     }
@@ -279,9 +297,12 @@ impl Fleet {
     }
 
     fn take_answer(&mut self, timeout: Duration) -> Option<NodeId> {
-        let (node, contact, offered) = self.answers.recv_timeout(timeout).ok()?;
-        self.lines[usize::from(node)].is_busy = false;
-        self.survey.record(node, contact);
+        let (node, address, contact, offered) = self.answers.recv_timeout(timeout).ok()?;
+        let line = &mut self.lines[usize::from(node)];
+        if line.address == address {
+            line.is_busy = false;
+            self.survey.record(node, contact);
+        }
         let offered = offered.filter(|_| self.is_looking);
         if let Some(newer) = offered.and_then(|it| self.credential.roster.successor(it)) {
             if self.credential.folder.is_none() {

@@ -2,13 +2,13 @@
 
 use std::time::Duration;
 
-use anstream::println;
 use anyhow::ensure;
 use pawl_core::{Goal, Ledger, Step};
 
 use crate::drive::{await_disks, drive, preflight, rehearse};
 use crate::fleet::Fleet;
 use crate::ledgers::Ledgers;
+use crate::output::println;
 use crate::{Start, words};
 
 const GRACE: Duration = Duration::from_secs(10);

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use anyhow::{Context, bail, ensure};
 use pawl_core::{Ledger, NodeId, Report};
 use pawl_plan::OperatorFolder;
+use pawl_trust::files;
 use serde::{Deserialize, Serialize};
 
 use crate::survey::Survey;
@@ -80,6 +81,8 @@ impl Ledgers {
             "another command has just moved a shard: run this again"
         );
         let saved = Stored { shards: Ledgers::read(folder)? };
+        // The command that saved them may have died before it flushed their name.
+        files::flush(&folder.private_dir())?;
         Ok(Ledgers { folder: Arc::clone(folder), saved, _lock: lock })
     }
 

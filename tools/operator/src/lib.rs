@@ -3,13 +3,14 @@
 //! The decisions are made by [`pawl_core::Procedure`], which the simulator also runs. This crate
 //! gives it a network (`fleet`), a disk (`ledgers`) and a loop (`drive`), and talks to the person.
 //! `moves` does the same for [`pawl_core::Mover`], and decides where shards are to go.
-//! Each public module is one command.
+//! Each public module but `output` is one command.
 
 pub mod add;
 mod caller;
 pub mod certificate;
 mod clearing;
 mod consent;
+mod distrust;
 mod drive;
 mod fleet;
 pub mod init;
@@ -17,6 +18,7 @@ mod ledgers;
 pub mod lost;
 mod moves;
 pub mod observer;
+pub mod output;
 mod reach;
 pub mod readmit;
 pub mod rebalance;

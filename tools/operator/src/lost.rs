@@ -3,12 +3,12 @@
 use std::io::{self, BufWriter, Write};
 use std::path::PathBuf;
 
-use anstream::{eprintln, println};
 use anyhow::ensure;
 use pawl_core::{Holdings, ShardId};
 
 use crate::caller::Caller;
 use crate::fleet::Fleet;
+use crate::output::{eprintln, println};
 use crate::survey::{Contact, Survey};
 use crate::words;
 

@@ -2,10 +2,10 @@
 
 use std::path::PathBuf;
 
-use anstream::println;
 use pawl_plan::OBSERVER;
 
 use crate::fleet::Fleet;
+use crate::output::println;
 use crate::revocation::confirm_manifest;
 use crate::words;
 

@@ -3,7 +3,7 @@
 //! The operator may reach nodes that cannot reach one another. Each of those reports that it serves,
 //! and none can find a quorum, so the members' states alone do not say what a shard can do.
 
-use pawl_core::{Membership, NodeId, Report, ShardId, ShardState, awaiting_readmission};
+use pawl_core::{Membership, NodeId, Report, ShardId, ShardState, Standing, awaiting_readmission};
 
 use crate::survey::Survey;
 use crate::words;
@@ -74,8 +74,18 @@ impl Survey {
         awaiting_readmission(
             self.membership(shard),
             &self.connected_reports(shard),
-            &self.failing_disks(),
+            &self.unwritable_disks(),
         )
+    }
+
+    /// The members that say that they lack witnesses, though enough are in the operator's sight.
+    pub fn missing_their_witnesses(&self, shard: ShardId) -> Vec<NodeId> {
+        let mut reports = self.reports(shard);
+        reports.retain(|(_, report)| {
+            matches!(report.standing, Standing::Recovering { lacks_witnesses: true, .. })
+                && self.has_witnesses(shard)
+        });
+        reports.into_iter().map(|(node, _)| node).collect()
     }
 
     /// Each member of these shards that fails to reach some fellow members, with those. Only the

@@ -4,13 +4,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
 use std::time::Duration;
 
-use anstream::println;
 use anyhow::{anyhow, ensure};
 use pawl_core::{Goal, NodeId, Obstacle, Procedure, Report, ShardId, ShardState, Standing, Step};
 
 use crate::drive::{drive_procedures, rehearse};
 use crate::fleet::Fleet;
 use crate::ledgers::{Ledgers, refuse_if_old};
+use crate::output::println;
 use crate::survey::Survey;
 use crate::{Consent, lost, words};
 

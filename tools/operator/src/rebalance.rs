@@ -1,10 +1,10 @@
 //! `pawl rebalance`.
 
-use anstream::println;
 use anyhow::ensure;
 use pawl_core::NOTARIES;
 
 use crate::moves::{MoveArgs, Operation, Scope};
+use crate::output::println;
 
 /// Move shards until the nodes have even shares, while the cluster serves
 ///

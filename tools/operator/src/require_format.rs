@@ -4,15 +4,15 @@ use std::collections::BTreeSet;
 use std::path::PathBuf;
 use std::time::Duration;
 
-use anstream::println;
 use anyhow::ensure;
 use pawl_core::{ShardId, ShardState};
 use pawl_wire::FORMAT_VERSION;
 
 use crate::fleet::Fleet;
+use crate::output::println;
 use crate::revocation::confirm_manifest;
 use crate::survey::Survey;
-use crate::words;
+use crate::{distrust, words};
 
 /// Lets a node that has just been upgraded recover.
 const GRACE: Duration = Duration::from_secs(2);
@@ -67,7 +67,7 @@ pub fn run(&Args { format, ref dir }: &Args) -> anyhow::Result<()> {
         let nodes = words::list("node", unconfirmed);
         println!("Not reached, and unable to return with an older build: {nodes}.");
     }
-    Ok(())
+    distrust::renew(fleet.folder())
 }
 
 /// A node that runs an older build exits when it hears of the change. So each shard must be able to do

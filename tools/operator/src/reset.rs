@@ -3,13 +3,13 @@
 use std::ffi::OsString;
 use std::path::PathBuf;
 
-use anstream::println;
 use anyhow::{anyhow, bail, ensure};
 use pawl_core::{Goal, MAX_KEY_BYTES, MAX_VALUE_BYTES, MAX_VERSION, Procedure, Record, Tag};
 
 use crate::drive::{await_start, drive_procedures, reopen};
 use crate::fleet::Fleet;
 use crate::ledgers::Ledgers;
+use crate::output::println;
 use crate::{Consent, words};
 
 /// Put a register back to a lower version, after a mistake has raised it too far

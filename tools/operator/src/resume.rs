@@ -4,17 +4,17 @@ use std::collections::BTreeSet;
 use std::path::Path;
 use std::time::Duration;
 
-use anstream::println;
 use anyhow::{Context, anyhow, ensure};
 use pawl_core::{Goal, Ledger, Report, ShardId, serving_peers};
-use pawl_plan::CLONE_SAFE_FORMAT;
+use pawl_plan::{CLONE_SAFE_FORMAT, OperatorFolder};
 use pawl_trust::Roster;
 
 use crate::drive::{await_disks, drive, preflight};
 use crate::fleet::Fleet;
 use crate::ledgers::{Ledgers, nodes_ahead_of, refuse_if_old};
+use crate::output::println;
 use crate::survey::Survey;
-use crate::{Start, lost, require_format, words};
+use crate::{Start, distrust, lost, require_format, words};
 
 const GRACE: Duration = Duration::from_secs(3);
 
@@ -43,6 +43,7 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
     let &Args { ref start, clone_safe, no_clone_safe, accept_old_folder } = args;
     if accept_old_folder {
         find_moved_nodes(&start.dir)?;
+        distrust::renew(&OperatorFolder::open(&start.dir)?)?;
         replace_lost_ledgers(start, (clone_safe || no_clone_safe).then_some(clone_safe))?;
     }
     let mut fleet = Fleet::connect(&start.dir)?;

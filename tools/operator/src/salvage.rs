@@ -3,13 +3,13 @@
 use std::path::PathBuf;
 use std::time::Duration;
 
-use anstream::println;
 use anyhow::{bail, ensure};
 use pawl_core::{Goal, NodeId, Procedure, Report, ShardId, ShardState, Standing};
 
 use crate::drive::{LINK_PATIENCE, await_disks, drive};
 use crate::fleet::Fleet;
 use crate::ledgers::{Ledgers, refuse_if_old};
+use crate::output::println;
 use crate::require_format::refuse_older_builds;
 use crate::survey::Survey;
 use crate::{Consent, lost, words};

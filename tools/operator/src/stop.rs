@@ -5,7 +5,6 @@ use std::path::{Path, PathBuf};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use anstream::println;
 use anyhow::{anyhow, bail};
 use pawl_core::{Goal, NodeId};
 use pawl_wire::Orders;
@@ -13,6 +12,7 @@ use pawl_wire::Orders;
 use crate::drive::{await_start, drive_procedures, procedures, reopen};
 use crate::fleet::{Fleet, PACE};
 use crate::ledgers::Ledgers;
+use crate::output::println;
 use crate::survey::Survey;
 use crate::words;
 

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use pawl_core::{
-    Membership, NodeId, Report, ShardId, ShardState, Standing, Usage, is_remembered,
+    Goal, Membership, NodeId, Report, ShardId, ShardState, Standing, Usage, is_remembered,
     lost_registers, serving_peers,
 };
 use pawl_trust::Roster;
@@ -129,9 +129,43 @@ impl Survey {
 
     /// Those that say so themselves. A report shows it only while its replica serves.
     pub fn failing_disks(&self) -> Vec<NodeId> {
-        let failing =
-            self.present().filter(|(node, it)| it.alarms.contains(&Alarm::DiskFailing(*node)));
-        failing.map(|(node, _)| node).collect()
+        self.present().map(|(node, _)| node).filter(|&node| self.has_disk_alarm(node)).collect()
+    }
+
+    /// Those of them that cannot flush. The others only have segments that they could not read.
+    pub fn unwritable_disks(&self) -> Vec<NodeId> {
+        self.present().map(|(node, _)| node).filter(|&node| self.is_unwritable(node)).collect()
+    }
+
+    /// The members of a shard whose disks this command must do without.
+    ///
+    /// A resume takes its state from a disk that matches or from memory, so an unread disk is as good a
+    /// place for it as an empty one. But what is unread could also show that the operator's folder is an
+    /// old copy. A read quorum that hides nothing has each later write, and would show that too.
+    pub fn disks_to_do_without(&self, shard: ShardId, goal: Goal) -> Vec<NodeId> {
+        let membership = self.membership(shard);
+        let hides_nothing = |node| {
+            self.report(node, shard).is_some_and(|it| {
+                let is_read = it.standing != Standing::Loading && !self.has_disk_alarm(node);
+                it.remembered_epoch().is_some() || (membership.is_replica(node) && is_read)
+            })
+        };
+        let takes_unread = matches!(goal, Goal::Resume | Goal::Readmit)
+            && membership.is_read_quorum(hides_nothing);
+        let is_unfit = if takes_unread { Survey::is_unwritable } else { Survey::has_disk_alarm };
+        membership.members().iter().copied().filter(|&node| is_unfit(self, node)).collect()
+    }
+
+    pub fn has_disk_alarm(&self, node: NodeId) -> bool {
+        self.is_unwritable(node) || self.raises(node, Alarm::DiskUnread(node))
+    }
+
+    pub fn is_unwritable(&self, node: NodeId) -> bool {
+        self.raises(node, Alarm::DiskFailing(node))
+    }
+
+    fn raises(&self, node: NodeId, alarm: Alarm) -> bool {
+        self.status(node).is_ok_and(|status| status.alarms.contains(&alarm))
     }
 
     pub fn at_quota(&self) -> Vec<NodeId> {

@@ -4,7 +4,6 @@ use std::path::{Path, PathBuf};
 use std::thread;
 use std::time::Duration;
 
-use anstream::println;
 use anyhow::{Context, ensure};
 use pawl_plan::OperatorFolder;
 use pawl_resp::LOGIN_LEASE;
@@ -13,6 +12,7 @@ use pawl_trust::Role;
 use crate::clearing::{self, Cause, Holdup};
 use crate::fleet::Fleet;
 use crate::ledgers::is_initialised;
+use crate::output::println;
 use crate::revocation::{self, Confirmation};
 use crate::words;
 

@@ -29,6 +29,11 @@ pub struct CertificateAuthority {
 #[derive(Clone, Serialize, Deserialize)]
 pub struct SubjectKey(#[serde(with = "hex")] Vec<u8>);
 
+/// As the `clients` folder lists them.
+pub fn own_names(nodes: &[NodeId]) -> Vec<String> {
+    nodes.iter().map(|&node| name_of(node).to_string()).collect()
+}
+
 pub fn generate_key() -> Result<(PrivateKey, SubjectKey), Error> {
     let pair = KeyPair::generate_for(&PKCS_ECDSA_P256_SHA256).map_err(failure)?;
     Ok((PrivateKey(pair.serialize_der()), SubjectKey(pair.public_key_raw().to_vec())))
@@ -75,6 +80,12 @@ impl CertificateAuthority {
             .signed_by(subject, &Issuer::from_params(&self.params, &self.key))
             .map_err(failure)?
             .pem())
+    }
+}
+
+impl SubjectKey {
+    pub fn of(key: &PrivateKey) -> Option<SubjectKey> {
+        Some(SubjectKey(KeyPair::try_from(key.0.as_slice()).ok()?.public_key_raw().to_vec()))
     }
 }
 

@@ -18,7 +18,7 @@ use pawl_trust::{
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
-use crate::certificates::{CertificateAuthority, SubjectKey, check_name};
+use crate::certificates::{CertificateAuthority, SubjectKey, check_name, own_names};
 use crate::folder::{
     ACCESS, CERTIFICATE, CLIENT_CA, ClusterFile, ENCLAVE, MANIFEST, OBSERVER, OBSERVER_KEY,
     OPERATOR, OPERATOR_KEYS, node_dir, password_file,
@@ -286,7 +286,13 @@ impl OperatorFolder {
         hosts.iter().try_for_each(|host| check_host(host.strip_prefix("*.").unwrap_or(host)))?;
         hosts.iter().copied().try_for_each(check_name)?;
         let subject = self.certified_key(node)?;
-        let subject = subject.ok_or_else(|| Error::Request(format!("there is no node {node}")))?;
+        let subject = subject.ok_or_else(|| {
+            Error::Request(if usize::from(node) < self.manifest.nodes.len() {
+                format!("this folder is older than node {node}, and lacks its key: put back node-{node}/{ENCLAVE}")
+            } else {
+                format!("there is no node {node}")
+            })
+        })?;
         let dir = node_dir(&self.dir, node);
         files::create_dir(&dir, Visibility::Public)?;
         let path = dir.join(CERTIFICATE);
@@ -320,6 +326,7 @@ impl OperatorFolder {
         let file = ClusterFile {
             insecure_clients: self.manifest.insecure_clients,
             addresses: self.addresses.iter().map(|node| node.client.clone()).collect(),
+            retired_names: own_names(&retired),
             retired,
             retired_keys,
         };
@@ -338,7 +345,27 @@ impl OperatorFolder {
     fn certified_key(&self, node: NodeId) -> Result<Option<SubjectKey>, Error> {
         let mut added: AddedNodes = self.read_record(ADDED_NODES)?.unwrap_or_default();
         let planned = self.keys.certified_keys.get(usize::from(node)).cloned();
-        Ok(planned.or(added.certified_keys.remove(&node.to_string())))
+        let recorded = planned.or(added.certified_keys.remove(&node.to_string()));
+        Ok(recorded.or_else(|| self.key_in_folder_of(node)))
+    }
+
+    /// For a node that was added after this copy of the operator's folder was made.
+    fn key_in_folder_of(&self, node: NodeId) -> Option<SubjectKey> {
+        let enclave: EnclaveFile =
+            files::read_json(&node_dir(&self.dir, node).join(ENCLAVE)).ok()?;
+        let pinned = self.manifest.nodes.get(usize::from(node))?.key.spki();
+        let is_genuine = enclave.peer_key.for_tls().ok()?.public_key() == Some(pinned);
+        SubjectKey::of(&enclave.client_key).filter(|_| is_genuine)
+    }
+
+    /// The retired nodes whose certificates may have no name of their own, and whose keys this folder lacks.
+    pub fn unrefusable_nodes(&self) -> Result<Vec<NodeId>, Error> {
+        let mut nodes = Vec::new();
+        for node in self.manifest.node_ids().filter(|&it| self.manifest.is_retired(it)) {
+            let is_nameless = self.may_have_nameless_certificates()?;
+            nodes.extend((is_nameless && self.certified_key(node)?.is_none()).then_some(node));
+        }
+        Ok(nodes)
     }
 
     pub(crate) fn record_certified_key(&self, node: NodeId, key: SubjectKey) -> Result<(), Error> {

@@ -95,9 +95,12 @@ impl Work {
             Work::List(_) => context.membership.is_read_quorum(may_answer),
             // A refusal is clean only if it reaches the client in time. Once the write has stored
             // something, it is better to wait for the disks.
-            _ if self.is_querying() => context.membership.is_write_quorum(|node| {
-                context.shared.choice.may_store(context.shard, node, context.now)
-            }),
+            Work::Write(write) if self.is_querying() => {
+                context.membership.is_write_quorum(|node| {
+                    context.shared.choice.may_store(context.shard, node, context.now)
+                        && !write.lacks_room_at(node)
+                })
+            }
             _ => context.membership.is_write_quorum(may_answer),
         }
     }

@@ -120,6 +120,12 @@ impl Write {
         matches!(self, Write::Finishing { then: Outcome::Written { .. }, .. })
     }
 
+    /// A write that has met a record in its way needs no room of its own.
+    pub fn lacks_room_at(&self, node: NodeId) -> bool {
+        let Write::Querying(Query { seen, .. }) = self else { return false };
+        seen.blocker.is_none() && seen.without_room.contains(node)
+    }
+
     pub fn lacks_only_room(&self, membership: &Membership) -> bool {
         let Write::Querying(Query { seen, .. }) = self else { return false };
         let has_room = |node| seen.heard.contains(node) && !seen.without_room.contains(node);

@@ -361,3 +361,18 @@ fn a_write_that_ends_for_want_of_a_quorum_names_the_quota_if_that_alone_stood_in
         assert_eq!(rig.outcome(), Some(Outcome::Failed(failure)));
     }
 }
+
+/// Its client gives up at the deadline too, and would then have to call the write uncertain.
+#[test]
+fn a_write_that_lacks_room_at_one_member_does_not_wait_long_for_another_that_is_gone() {
+    let mut rig = Rig::new(OUTSIDER);
+    rig.submit(write());
+    rig.answer(&[0, 1, 2], &unwritten(false));
+    rig.answer(&[3], &unwritten(true));
+    while rig.coordinator.wake_at().is_some() {
+        rig.coordinator.on_unreachable(4);
+        rig.wake();
+    }
+    assert_eq!(rig.outcome(), Some(Outcome::Failed(Failure::OutOfMemory)));
+    assert!(rig.now - START < 500 * MILLISECOND, "it took {} us", rig.now - START);
+}

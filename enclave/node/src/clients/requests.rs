@@ -309,6 +309,11 @@ impl pawl_resp::Topology for Serving<'_> {
 
     fn is_live(&self, node: NodeId) -> bool {
         let Node { id, view, reach, .. } = &*self.requests.node;
+        let manifest = self.exchange.layout.manifest();
+        // Its peers have hung up on it, so their silence says nothing of them.
+        if manifest.is_retired(*id) {
+            return !manifest.is_retired(node);
+        }
         node == *id || (!reach.is_absent(node) && view.read().takes_clients(node))
     }
 

@@ -153,7 +153,7 @@ impl Notice {
         let (alarm, node) = match *alarm {
             Alarm::Cloned(node) => ("cloned", node),
             Alarm::Flapping(node) => ("flapping", node),
-            Alarm::DiskFailing(node) => ("disk-failing", node),
+            Alarm::DiskFailing(node) | Alarm::DiskUnread(node) => ("disk-failing", node),
             Alarm::AtMemoryQuota(node) => ("memory-quota", node),
         };
         Notice { alarm, node }

@@ -2,6 +2,7 @@
 
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use pawl_core::{
@@ -10,6 +11,7 @@ use pawl_core::{
 };
 use pawl_disk::{DiskLog, Live, LoadWatch};
 use pawl_trust::Enclave;
+use pawl_wire::Alarm;
 
 use crate::layout::Layout;
 
@@ -132,18 +134,30 @@ impl Shards {
         }
     }
 
-    /// Whether the operator's commands must do without this disk for now. One that was not all loaded
+    /// Why the operator's commands may have to do without this disk for now. One that was not all loaded
     /// must not pass for a true one in a salvage, until all the replicas have served and the log has
     /// been written afresh from what they hold.
-    pub fn is_disk_failing(&self) -> bool {
-        match self.log.0.get() {
-            Some(log) => {
-                log.needs_help()
-                    || log.lacks_records(|| self.all_replicas_serve())
-                    || !log.is_whole()
-            }
-            None => self.load_watch.get().is_some_and(|watch| watch.hangs()),
+    pub fn disk_alarm(&self) -> Option<Alarm> {
+        let failing = Alarm::DiskFailing(self.node);
+        let Some(log) = self.log.0.get() else {
+            return self.load_watch.get().is_some_and(|watch| watch.hangs()).then_some(failing);
+        };
+        if log.needs_help() {
+            return Some(failing);
         }
+        // First, since it may demand a rebuild.
+        let is_unread = log.lacks_records(|| self.all_replicas_serve());
+        if log.is_whole() {
+            is_unread.then_some(Alarm::DiskUnread(self.node))
+        } else {
+            Some(failing)
+        }
+    }
+
+    /// See [`DiskLog::excuse`].
+    pub fn excuse_disk(&self, held_up: Duration) {
+        self.load_watch.get().inspect(|watch| watch.excuse(held_up));
+        self.log.0.get().inspect(|log| log.excuse(held_up));
     }
 
     /// Not so for a node with no replicas, which may merely lack the manifest that gives it some.

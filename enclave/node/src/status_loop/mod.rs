@@ -6,13 +6,15 @@ mod danger_log;
 
 mod recovery_order;
 
+use std::cell::Cell;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
 use mio::Poll;
 use pawl_core::{
-    BEAT, Heartbeat, Load, Micros, NodeId, Probe, Replica, ShardId, ShardState, Usage,
+    BEAT, Heartbeat, INTERVAL, Load, Micros, NodeId, Probe, Replica, ShardId, ShardState, Usage,
 };
 use pawl_resp::Isolation;
 use pawl_trust::{Identity, Manifest, Signed};
@@ -58,6 +60,8 @@ pub(crate) struct StatusLoop {
     ignored_frames: Throttle,
     quota_bytes: u64,
     beat_at: Micros,
+    /// When it last looked whether it had been held up.
+    looked_at: Cell<Micros>,
     ticked_at: Micros,
     swept_at: Micros,
     /// Counts the ticks up to [`TICKS_PER_GLANCE`].
@@ -83,6 +87,7 @@ impl StatusLoop {
             ignored_frames: Throttle::default(),
             quota_bytes,
             beat_at: 0,
+            looked_at: Cell::new(node.now()),
             ticked_at: 0,
             swept_at: 0,
             glance: node.id,
@@ -217,7 +222,18 @@ impl StatusLoop {
         self.review();
     }
 
+    /// This loop never waits for the disk, and beats several times in an `INTERVAL`. So a longer gap is a
+    /// pause of the process, and a flush that it caught has not hung.
+    fn excuse_hold_up(&self) {
+        let now = self.node.now();
+        let gap = now.saturating_sub(self.looked_at.replace(now));
+        if gap > INTERVAL {
+            self.node.shards.excuse_disk(Duration::from_micros(gap - INTERVAL));
+        }
+    }
+
     fn beat(&mut self) {
+        self.excuse_hold_up();
         let (node, links) = (&self.node, &mut self.exchange.links);
         // From the clock and not from the last beat, so that a pause is not made up for in a rush.
         self.beat_at = node.now() + BEAT;
@@ -380,6 +396,7 @@ impl StatusLoop {
     }
 
     fn status(&self) -> Status {
+        self.excuse_hold_up();
         let (node, reports) = (&self.node, self.node.shards.reports());
         let cost = reports.iter().map(|report| report.usage).sum::<Usage>().memory_bytes();
         let mut alarms: Vec<_> =
@@ -387,9 +404,7 @@ impl StatusLoop {
         if cost >= self.quota_bytes {
             alarms.push(Alarm::AtMemoryQuota(node.id));
         }
-        if node.shards.is_disk_failing() {
-            alarms.push(Alarm::DiskFailing(node.id));
-        }
+        alarms.extend(node.shards.disk_alarm());
         Status {
             incarnation: node.incarnation,
             reports,

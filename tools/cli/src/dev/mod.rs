@@ -10,8 +10,8 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::thread;
 use std::time::Duration;
 
-use anstream::println;
 use anyhow::{Context, ensure};
+use pawl_operator::output::println;
 use pawl_operator::{Start, command_line, init, resume, status};
 use pawl_plan::{OperatorFolder, PlanArgs};
 use pawl_trust::Addresses;

@@ -7,9 +7,9 @@ use std::process::{Child, Command, Stdio};
 use std::time::{Duration, Instant};
 use std::{env, io, thread};
 
-use anstream::println;
 use anyhow::Context;
 use pawl_operator::command_line;
+use pawl_operator::output::println;
 use pawl_plan::{OperatorFolder, node_dir};
 
 use super::check_free;

@@ -4,8 +4,8 @@ use std::path::Path;
 use std::thread;
 use std::time::{Duration, Instant};
 
-use anstream::println;
 use anyhow::bail;
+use pawl_operator::output::println;
 use pawl_operator::{Busy, command_line, status, stop};
 
 use super::TICK;

@@ -1,13 +1,11 @@
 //! What ends `pawl dev`.
 
-use std::fs::File;
-use std::io::{self, IsTerminal};
+use std::io;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::sync::atomic::AtomicBool;
 use std::thread;
 use std::time::{Duration, Instant};
 
-use rustix::stdio::{dup2_stderr, dup2_stdout};
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 use signal_hook::flag;
 use signal_hook::iterator::Signals;
@@ -22,7 +20,7 @@ const ECHO_TIME: Duration = Duration::from_secs(1);
 pub fn watch() -> io::Result<Arc<AtomicBool>> {
     let is_ending = Arc::<AtomicBool>::default();
     let mut interruptions = Signals::new([SIGINT, SIGTERM])?;
-    for signal in [SIGINT, SIGTERM] {
+    for signal in [SIGINT, SIGTERM, SIGHUP] {
         flag::register(signal, Arc::clone(&is_ending))?;
     }
     thread::Builder::new().spawn(move || {
@@ -31,18 +29,6 @@ pub fn watch() -> io::Result<Arc<AtomicBool>> {
             if first_at.get_or_insert_with(Instant::now).elapsed() > ECHO_TIME {
                 emulate_default_handler(signal).expect("both signals are known");
             }
-        }
-    })?;
-
-    let nowhere = File::options().write(true).open("/dev/null")?;
-    let on_terminal = (io::stdout().is_terminal(), io::stderr().is_terminal());
-    let (mut hang_ups, has_hung_up) = (Signals::new([SIGHUP])?, Arc::clone(&is_ending));
-    thread::Builder::new().spawn(move || {
-        for _ in hang_ups.forever() {
-            // Printing to a terminal that has gone is a panic, which would kill the nodes.
-            on_terminal.0.then(|| dup2_stdout(&nowhere));
-            on_terminal.1.then(|| dup2_stderr(&nowhere));
-            has_hung_up.store(true, SeqCst);
         }
     })?;
     Ok(is_ending)

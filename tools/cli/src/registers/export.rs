@@ -5,11 +5,11 @@ use std::io::{BufWriter, Write, stdout};
 use std::path::{Path, PathBuf};
 use std::time::Instant;
 
-use anstream::eprintln;
 use anyhow::{Context, Result, bail};
 use indicatif::{ProgressBar, ProgressStyle};
 use pawl_client::Blocking;
 use pawl_core::{BUCKETS, Key, Operation, Outcome};
+use pawl_operator::output::eprintln;
 use pawl_resp::{Refusal, shards_of_prefix};
 use rustix::fs::{Stat, fstat, stat};
 

@@ -5,9 +5,9 @@ use std::io::{BufRead, BufReader, Read, Seek, stdin};
 use std::path::PathBuf;
 use std::time::Instant;
 
-use anstream::eprintln;
 use anyhow::{Context, Result, ensure};
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
+use pawl_operator::output::eprintln;
 use pawl_resp::Refusal;
 
 use super::line::Register;

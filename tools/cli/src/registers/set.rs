@@ -2,9 +2,9 @@
 
 use std::ffi::OsString;
 
-use anstream::println;
 use anyhow::Result;
 use pawl_core::MAX_VERSION;
+use pawl_operator::output::println;
 
 use super::line::Register;
 use super::target::{Target, run_once};

@@ -239,6 +239,24 @@ fn closing_the_terminal_keeps_the_data() {
     Dev::start(home.path(), &ports).await_line("Resumed");
 }
 
+#[test]
+fn an_output_on_a_full_disk_keeps_the_data() {
+    let (home, ports) = (tempfile::tempdir().unwrap(), Ports::find(15).unwrap());
+    let mut command = dev_command(home.path(), &ports);
+    let process = command.stdout(full_disk()).stderr(full_disk()).process_group(0).spawn().unwrap();
+    let mut dev = Dev { process, output: BufReader::new(Box::new(std::io::empty())) };
+    eventually("a write", || {
+        assert_eq!(dev.process.try_wait().unwrap(), None);
+        run(home.path(), "set key remembered").is_ok()
+    });
+    dev.interrupt();
+    assert!(dev.process.wait().unwrap().success());
+
+    let mut dev = Dev::start(home.path(), &ports);
+    dev.await_line("Resumed");
+    assert_eq!(run(home.path(), "get key").unwrap(), "remembered\n");
+}
+
 /// A full pipe holds `pawl dev` just after its resume, until it has had its Ctrl-C and lost three nodes.
 #[test]
 fn ctrl_c_during_the_start_keeps_the_data() {

@@ -3,6 +3,7 @@
 use pawl_chaos::cluster::{Cluster, Disk, Plan};
 use rustix::process::{Pid, Resource, Rlimit, getrlimit, prlimit};
 
+use crate::advice::await_advice;
 use crate::support::*;
 
 const RESET: &str = "reset key right --version=7 --yes";
@@ -105,6 +106,38 @@ fn a_readmission_does_not_wait_for_a_recovery_that_cannot_end() {
     });
     succeeds(&cluster, "readmit --yes");
     heals(&mut connect(&cluster, 0), "PAWL.SET key 8 next", "OK");
+}
+
+#[test]
+fn status_names_the_disks_that_keep_a_shard_from_healing() {
+    let cluster = launch();
+    fill_disks_until_noticed(&cluster, &[4]);
+    // The reset goes on without node 4, whose recovery then cannot end.
+    succeeds(&cluster, RESET);
+    cluster.kill(&[3]);
+    await_advice(&cluster, "Free or mend the disks of node 4");
+}
+
+#[test]
+fn a_command_whose_output_cannot_be_written_does_its_work_and_says_so() {
+    let cluster = launch();
+    let run = |command: &str| {
+        let mut pawl = std::process::Command::new(PAWL);
+        pawl.args(command.split(' ')).arg("--dir").arg(cluster.dir());
+        let output = pawl.stdout(full_disk()).output().unwrap();
+        assert_eq!(output.status.code(), Some(1), "{output:?}");
+        String::from_utf8(output.stderr).unwrap()
+    };
+    // It prints between signing the list and handing it to the nodes.
+    assert_says(&run("user remove reader"), "All else was done");
+    let folder = pawl_plan::OperatorFolder::open(&cluster.dir()).unwrap();
+    let observer = pawl_plan::open_observer(&cluster.dir().join(pawl_plan::OBSERVER)).unwrap();
+    let status = survey(&mut link_to(&observer.unwrap(), 0).unwrap());
+    assert_eq!(status.access_serial, folder.access.serial);
+
+    assert_says(&run("reset key right --version=7"), "Nothing was changed");
+    assert_says(&run(RESET), "All else was done");
+    heals(&mut connect(&cluster, 0), "GET key", "right");
 }
 
 fn fill_disks_until_noticed(cluster: &Cluster, nodes: &[usize]) {

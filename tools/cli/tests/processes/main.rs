@@ -1,5 +1,6 @@
 //! The `pawl` program as real processes on loopback, with the `redis` crate as the client.
 
+mod advice;
 mod backups;
 mod bench;
 mod clearings;

@@ -326,13 +326,54 @@ fn a_node_is_rebuilt_under_another_name_with_no_edit_or_restart_of_the_others() 
 }
 
 #[test]
-fn a_copy_of_the_observers_folder_outlasts_the_nodes_that_it_was_made_with() {
-    let (cluster, copy) = (launch(), tempfile::tempdir().unwrap());
+fn a_copy_of_the_observers_folder_finds_a_node_at_its_new_address_at_once() {
+    let cluster = launch();
+    let (mut status, _copy) = status_from_a_copy_of_the_observers_folder(&cluster);
+    rebuild_at_another_address(&cluster, 3);
+    whole(&cluster);
+    assert_says(
+        &String::from_utf8(status.output().unwrap().stdout).unwrap(),
+        "5 of 5 nodes are up",
+    );
+}
+
+#[test]
+fn a_move_that_waits_for_a_node_finds_it_at_its_new_address() {
+    let cluster = launch_with_a_spare_node();
+    let rebalance = cluster.begin_step(&["rebalance", "--yes", "--at-once=1", "--wait=30"]);
+    let mut rebalance = rebalance.unwrap().unwrap();
+    rebalance.pause();
+    cluster.kill(&[5]);
+    rebalance.unpause();
+    eventually("the move to stall", || rebalance.stderr().contains("Waiting, "));
+    rebuild_at_another_address(&cluster, 5);
+    rebalance.finish().unwrap().success().unwrap();
+}
+
+fn rebuild_at_another_address(cluster: &Cluster, node: usize) {
+    let host = IpAddr::from([127, 0, 0, 2]);
+    cluster.kill(&[node]);
+    succeeds(cluster, &format!("certificate --node {node} --host {host}"));
+    edit_addresses(cluster, node, |it| it.listen.as_mut().unwrap().peer.set_ip(host));
+    cluster.restart(node, &Disk::Empty).unwrap();
+}
+
+fn status_from_a_copy_of_the_observers_folder(
+    cluster: &Cluster,
+) -> (std::process::Command, tempfile::TempDir) {
+    let copy = tempfile::tempdir().unwrap();
     for file in fs::read_dir(cluster.dir().join(OBSERVER)).unwrap().map(Result::unwrap) {
         fs::copy(file.path(), copy.path().join(file.file_name())).unwrap();
     }
     let mut status = std::process::Command::new(PAWL);
     status.arg("status").arg("--dir").arg(copy.path());
+    (status, copy)
+}
+
+#[test]
+fn a_copy_of_the_observers_folder_outlasts_the_nodes_that_it_was_made_with() {
+    let cluster = launch();
+    let (mut status, _copy) = status_from_a_copy_of_the_observers_folder(&cluster);
     (0..5).for_each(|_| _ = add_and_start(&cluster, &[]));
     assert!(status.output().unwrap().status.success());
     succeeds(&cluster, "retire --node 0,1,2,3,4 --yes");

@@ -131,6 +131,26 @@ fn a_backup_that_is_accepted_finds_the_nodes_that_were_rebuilt_under_other_names
     assert_eq!(read(), newest);
 }
 
+/// Release 0.2 too leaves a `clients` folder that lacks the key.
+#[test]
+fn accepting_a_backup_or_ending_an_upgrade_withdraws_the_clients_trust_in_retired_nodes() {
+    let cluster =
+        Cluster::launch(&Plan { nodes: 6, insecure_clients: false, ..plan(&[]) }).unwrap();
+    let files = ["clients/cluster.json", "clients/ca.pem"].map(|name| cluster.dir().join(name));
+    let read = || files.each_ref().map(|file| fs::read_to_string(file).unwrap());
+    let backup = read();
+    cluster.kill(&[5]);
+    succeeds(&cluster, "retire --node 5 --yes");
+    let [newest, _] = read();
+
+    for command in ["resume --accept-old-folder", "require-format"] {
+        files.iter().zip(&backup).for_each(|(file, text)| fs::write(file, text).unwrap());
+        assert_says(&succeeds(&cluster, command), "Give every client the new");
+        let [listed, authority] = read();
+        assert!(listed == newest && authority != backup[1], "{listed}");
+    }
+}
+
 #[test]
 fn an_old_folder_signs_nothing_from_far_away_or_out_of_sight() {
     let cluster = Cluster::launch(&Plan { proxied: vec![End::Operator], ..plan(&[]) }).unwrap();

@@ -185,6 +185,11 @@ pub fn await_closing(channel: &mut Channel) {
     assert_ne!(error.unwrap().kind(), std::io::ErrorKind::WouldBlock);
 }
 
+/// A stream that takes no writes.
+pub fn full_disk() -> std::fs::File {
+    std::fs::File::options().write(true).open("/dev/full").unwrap()
+}
+
 /// For a test that opens thousands of connections.
 pub fn allow_many_files() {
     let maximum = getrlimit(Resource::Nofile).maximum;

@@ -13,7 +13,6 @@ use std::collections::BTreeSet;
 use std::path::PathBuf;
 use std::time::Duration;
 
-use anstream::println;
 use anyhow::{anyhow, ensure};
 use pawl_core::{Ledger, Membership, NodeId, Side};
 use pawl_trust::Manifest;
@@ -21,8 +20,10 @@ use serde::{Deserialize, Serialize};
 
 pub(crate) use self::planner::Scope;
 use self::planner::{Plan, Request, Site, Tenure};
+use crate::distrust;
 use crate::fleet::Fleet;
 use crate::ledgers::Ledgers;
+use crate::output::println;
 use crate::revocation::confirm_manifest;
 use crate::{Consent, words};
 
@@ -206,18 +207,7 @@ impl Operation<'_> {
         folder.publish_addresses()?;
         confirm_manifest(folder, &format!("the host may still be able to bring back {nodes}"))?;
         println!("Retired for good: {nodes}. A write quorum of every shard has confirmed it.");
-        if !folder.manifest.insecure_clients {
-            println!(
-                "Give every client the new clients/ca.pem and clients/cluster.json. Until it has them, it \
-                 trusts the certificate of {nodes}.\nA client in Java also needs the settings in docs/clients.md."
-            );
-            if folder.may_have_nameless_certificates()? {
-                println!(
-                    "Only the library and the proxy can refuse a certificate that release 0.2 issued."
-                );
-            }
-        }
-        Ok(())
+        distrust::explain(folder, &nodes)
     }
 
     fn save_intent(&self) -> anyhow::Result<()> {

@@ -5,7 +5,6 @@ use std::collections::{BTreeMap, VecDeque};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use anstream::eprintln;
 use anyhow::ensure;
 use pawl_core::{Membership, MoveStep, Mover, NodeId, ShardId, Side};
 use pawl_wire::Orders;
@@ -13,6 +12,7 @@ use pawl_wire::Orders;
 use super::waiting::{self, Leaving};
 use crate::fleet::{Fleet, PACE};
 use crate::ledgers::{Ledgers, refuse_if_old};
+use crate::output::eprintln;
 use crate::words;
 
 /// Progress is printed no more often than this.
@@ -52,6 +52,10 @@ pub fn run(
     let (total, began) = (moves.routes.len(), Instant::now());
     let (mut advanced_at, mut printed_at, mut printed) = (began, began, String::new());
     while !moves.routes.is_empty() {
+        // A node that is away may have been given a new address.
+        if !fleet.survey.is_complete() {
+            fleet.reread_folder()?;
+        }
         refuse_if_old(ledgers.shards(), &fleet.survey)?;
         let orders = moves.step(fleet, ledgers)?;
         let mut next = moves.take_ready(fleet);

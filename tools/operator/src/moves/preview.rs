@@ -1,11 +1,11 @@
 //! What the operator is shown before agreeing.
 
-use anstream::println;
 use pawl_core::{NodeId, QuorumRule, ShardId, Side};
 use pawl_trust::Manifest;
 
 use super::planner::{Plan, outlasts_a_rack};
 use super::{Intent, newcomers};
+use crate::output::println;
 use crate::survey::Survey;
 use crate::words;
 

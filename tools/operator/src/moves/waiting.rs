@@ -118,7 +118,7 @@ impl Unfit {
         let flaws = [
             (Unfit::CutOff, survey.is_cut_off(node, shard)),
             (Unfit::OutOfReach, survey.is_out_of_reach(node, shard)),
-            (Unfit::FailingDisk, is_replica && status.alarms.contains(&Alarm::DiskFailing(node))),
+            (Unfit::FailingDisk, is_replica && survey.has_disk_alarm(node)),
             (Unfit::Full, status.alarms.contains(&Alarm::AtMemoryQuota(node))),
         ];
         flaws.into_iter().find_map(|(unfit, applies)| applies.then_some(unfit))

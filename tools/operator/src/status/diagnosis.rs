@@ -1,11 +1,12 @@
 //! Why a shard does not serve, and what would bring it back.
 
 use pawl_core::{
-    Goal, Ledger, Membership, NodeId, Obstacle, Procedure, Report, ShardId, ShardState, Step,
+    Goal, Ledger, Membership, NodeId, Obstacle, Procedure, Report, ShardId, ShardState,
     is_partly_frozen,
 };
 use serde::Serialize;
 
+use crate::drive::{advice, obstacle};
 use crate::ledgers::old_folder_advice;
 use crate::survey::Survey;
 use crate::words;
@@ -41,10 +42,23 @@ pub(super) fn of(survey: &Survey, shard: ShardId, ledger: Option<&Ledger>) -> Op
             format!("Start the unreachable nodes, then run `{command}`.")
         }
     };
+    let state = survey.state(shard);
+    let ailing = ledger.filter(|_| state != ShardState::Serving);
+    let refusal = ailing.and_then(|it| obstacle_to_resume(survey, shard, it));
+    let resume = || match refusal {
+        None | Some(Obstacle::NoWriteQuorum) => run("resume"),
+        Some(obstacle) => {
+            let command = format!("`{}`", words::command("resume", &survey.roster.dir));
+            let advice = advice(survey, obstacle, &command);
+            format!("A resume would be refused: {obstacle}. {advice}")
+        }
+    };
     let wait = || {
         let unseen = survey.out_of_sight(shard);
         if !survey.has_write_quorum(shard) {
             "Start or reconnect the unreachable nodes.".to_owned()
+        } else if let Some(remedy) = free_the_stuck(survey, shard) {
+            remedy
         } else if survey.has_witnesses(shard) || unseen.is_empty() {
             "Nodes are recovering; there is nothing to do.".to_owned()
         } else {
@@ -57,7 +71,7 @@ pub(super) fn of(survey: &Survey, shard: ShardId, ledger: Option<&Ledger>) -> Op
     let is_old = ledger
         .is_some_and(|it| survey.reports(shard).iter().any(|(_, report)| it.is_behind(report)));
     let waiting = survey.unadmitted(shard);
-    let (reason, remedy) = match survey.state(shard) {
+    let (reason, remedy) = match state {
         ShardState::Serving => return None,
         _ if survey.is_split(shard, &survey.reports(shard)) => (
             "its members are cut off from one another".to_owned(),
@@ -79,17 +93,17 @@ pub(super) fn of(survey: &Survey, shard: ShardId, ledger: Option<&Ledger>) -> Op
                 ),
             )
         }
-        _ if ledger.is_some_and(|it| resume_needs_readmission(survey, shard, it)) => (
+        // While a shard is frozen, no member says that it waits to be admitted.
+        _ if refusal == Some(Obstacle::NotAdmitted) => (
             "a command has frozen it, and too few of its members have stayed up since".to_owned(),
             format!(
                 "Bring back any node that is only cut off. Or run `{}`, which names those that have restarted.",
                 words::command("readmit", &survey.roster.dir)
             ),
         ),
-        _ if is_partly_frozen(membership, &survey.reports(shard)) => (
-            "a command has frozen some of its members, and has not finished".to_owned(),
-            run("resume"),
-        ),
+        _ if is_partly_frozen(membership, &survey.reports(shard)) => {
+            ("a command has frozen some of its members, and has not finished".to_owned(), resume())
+        }
         ShardState::ReadOnly if membership.is_write_quorum(|node| serving.contains(&node)) => (
             format!(
                 "too few disks keep up with writes, which need {}",
@@ -108,15 +122,20 @@ pub(super) fn of(survey: &Survey, shard: ShardId, ledger: Option<&Ledger>) -> Op
             old_folder_advice(survey),
         ),
         _ if ledger.is_some_and(Ledger::is_resetting) && is_frozen => {
-            ("a reset has frozen it, and has not finished".to_owned(), run("resume"))
+            ("a reset has frozen it, and has not finished".to_owned(), resume())
         }
         _ if ledger.is_some_and(|it| !it.is_initialised()) => {
             ("it has not been initialised".to_owned(), run("init"))
         }
         _ if ledger.is_some_and(|it| it.stopped().is_some()) => {
-            ("it was stopped as planned".to_owned(), run("resume"))
+            ("it was stopped as planned".to_owned(), resume())
         }
-        _ if is_frozen => ("a stop has frozen it, and has not finished".to_owned(), run("resume")),
+        _ if is_frozen && refusal == Some(Obstacle::NotRemembered) => (
+            "a command has frozen it, and too few of its members remember its last epoch"
+                .to_owned(),
+            run("salvage"),
+        ),
+        _ if is_frozen => ("a stop has frozen it, and has not finished".to_owned(), resume()),
         ShardState::Halted => (
             format!(
                 "too many nodes restarted at once: {} remember it, and a recovery needs {}",
@@ -140,11 +159,35 @@ pub(super) fn of(survey: &Survey, shard: ShardId, ledger: Option<&Ledger>) -> Op
     Some(Diagnosis { reason, remedy })
 }
 
-/// While a shard is frozen, no member says that it waits to be admitted.
-fn resume_needs_readmission(survey: &Survey, shard: ShardId, ledger: &Ledger) -> bool {
+/// By the first step of a resume, on a copy of the ledger.
+fn obstacle_to_resume(survey: &Survey, shard: ShardId, ledger: &Ledger) -> Option<Obstacle> {
     let mut resume = Procedure::new(survey.membership(shard), shard, Goal::Resume);
-    resume.set_failing_disks(survey.failing_disks());
-    resume.step(&mut ledger.clone(), &survey.reports(shard)) == Step::Blocked(Obstacle::NotAdmitted)
+    resume.set_failing_disks(survey.disks_to_do_without(shard, Goal::Resume));
+    obstacle(&resume.step(&mut ledger.clone(), &survey.reports(shard)))
+}
+
+/// What to do, if the members that can get on by themselves are no write quorum.
+fn free_the_stuck(survey: &Survey, shard: ShardId) -> Option<String> {
+    let (membership, deaf) = (survey.membership(shard), survey.missing_their_witnesses(shard));
+    let mut unwritable = membership.members().to_vec();
+    unwritable.retain(|&node| membership.is_replica(node) && survey.is_unwritable(node));
+    let gets_on = |node| {
+        survey.report(node, shard).is_some() && !deaf.contains(&node) && !unwritable.contains(&node)
+    };
+    if membership.is_write_quorum(gets_on) {
+        return None;
+    }
+    let links = (!deaf.is_empty()).then(|| {
+        let (deaf, serving) = (words::list("node", deaf), words::list("node", survey.serving(shard)));
+        format!(
+            "Mend the links between {deaf} and {serving}, and restart none that serves: a recovery must hear from those."
+        )
+    });
+    let disks = (!unwritable.is_empty()).then(|| {
+        let nodes = words::list("node", unwritable);
+        format!("Free or mend the disks of {nodes}: writes and recoveries must be flushed.")
+    });
+    Some(Vec::from_iter(links.into_iter().chain(disks)).join(" "))
 }
 
 /// Names only the part of a write quorum that is missing.

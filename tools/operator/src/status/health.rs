@@ -253,7 +253,7 @@ impl Raised {
                 node,
                 "it keeps restarting, which brings its shards nearer to a halt: read its log",
             ),
-            Alarm::DiskFailing(node) => (
+            Alarm::DiskFailing(node) | Alarm::DiskUnread(node) => (
                 "disk-failing",
                 node,
                 "its disk is full, hung or failing, or could not all be read: see its log",

@@ -10,13 +10,13 @@ use std::process::ExitCode;
 use std::thread;
 use std::time::Duration;
 
-use anstream::println;
 use anyhow::ensure;
 use pawl_core::{NodeId, ShardState};
 
 pub use self::health::Health;
 use crate::fleet::Fleet;
 use crate::lost::Inquiry;
+use crate::output::println;
 use crate::words;
 
 const WATCH_INTERVAL: Duration = Duration::from_millis(500);
@@ -65,7 +65,9 @@ fn look(dir: &Path, leaver: Option<NodeId>) -> anyhow::Result<Fleet> {
         survey.roster.manifest.shard_ids().all(|shard| {
             let mut reports = survey.reports(shard);
             reports.retain(|&(node, _)| Some(node) != leaver);
+            let is_held_up = || survey.state(shard) != ShardState::Serving;
             !survey.is_split(shard, &reports)
+                && (survey.missing_their_witnesses(shard).is_empty() || !is_held_up())
         })
     });
     Ok(fleet)

@@ -67,6 +67,7 @@ pub(super) fn write(dir: &Path, layout: Layout) -> Result<Manifest, Error> {
         addresses: clients,
         retired: Vec::new(),
         retired_keys: Vec::new(),
+        retired_names: Vec::new(),
     }
     .save(dir)?;
     let write_shared = |dir: &Path, listen| {

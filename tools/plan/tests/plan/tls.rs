@@ -289,6 +289,34 @@ fn a_running_client_refuses_a_retired_node_once_its_folder_says_so() {
     }
 }
 
+#[test]
+fn a_folder_from_before_a_node_was_added_can_still_shut_it_out_or_certify_it_again() {
+    let cluster = Cluster::new();
+    let operator = cluster.operator().add_node(&NewNode::default()).unwrap();
+    let operator = operator.add_node(&NewNode::default()).unwrap();
+    let [retired, kept] = [cluster.node(5), cluster.node(6)];
+    let secrets = cluster.read("node-6/enclave.json");
+    for file in ["operator/added-nodes.json", "node-5/enclave.json", "node-6/enclave.json"] {
+        std::fs::remove_file(cluster.dir().join(file)).unwrap();
+    }
+
+    let operator = operator.change_manifest(|manifest| {
+        manifest.nodes[5].retired = true;
+        Ok(())
+    });
+    operator.unwrap().publish_addresses().unwrap();
+    let client = ClientSettings::load(cluster.dir()).unwrap();
+    assert!(connect(&client, "localhost", &retired).is_err());
+    assert_eq!(connect(&client, "localhost", &kept), Ok(()));
+
+    let reissue = || cluster.operator().reissue_certificate(6, &["elsewhere"]);
+    cluster.write("node-6/enclave.json", &cluster.read("node-0/enclave.json"));
+    assert!(reissue().unwrap_err().to_string().contains("put back node-6/enclave.json"));
+    cluster.write("node-6/enclave.json", &secrets);
+    reissue().unwrap();
+    assert_eq!(connect(&client, "elsewhere", &cluster.node(6)), Ok(()));
+}
+
 /// Under a name constraint, the verifier refuses a certificate for any one name that it finds malformed.
 #[test]
 fn a_retirement_spoils_no_certificate_that_has_an_unusable_name_among_others() {

@@ -1,0 +1,82 @@
+//! What `pawl status` advises must be able to help.
+
+use pawl_chaos::cluster::{Cluster, Disk, End, Link, Plan};
+use pawl_core::{Action, Goal, Ledger, Procedure, Step};
+use pawl_plan::OperatorFolder;
+use pawl_wire::{Frame, Orders};
+
+use crate::support::*;
+
+#[test]
+fn members_that_cannot_hear_their_witnesses_are_not_said_to_need_nothing() {
+    let proxied = vec![End::Node(4)];
+    let cluster = Cluster::launch(&Plan { proxied, clone_safe: true, ..plan(&[]) }).unwrap();
+    cluster.wait_until_whole().unwrap();
+    cluster.kill(&[0, 1, 2]);
+    start(&cluster, &[0, 1, 2]);
+    await_advice(&cluster, "no other copy of nodes 0-2");
+
+    let ends = |from, to| from == End::Node(4) && matches!(to, End::Node(0..3));
+    cluster.network().set(|from, to| ends(from, to) || ends(to, from), Link::Cut);
+    await_advice(&cluster, "Mend the links between nodes 0-2 and nodes 3-4");
+    cluster.network().heal();
+    await_advice(&cluster, "no other copy of nodes 0-2");
+}
+
+#[test]
+fn a_resume_is_not_advised_alone_if_no_disk_matches_the_stop() {
+    let cluster = launch();
+    heals(&mut connect(&cluster, 0), "SET key value", "OK");
+    succeeds(&cluster, "stop");
+    restart_replicas(&cluster, &ALL.map(|_| Disk::Empty));
+    await_advice(&cluster, "Start a node with the disk that it stopped with");
+}
+
+#[test]
+fn a_salvage_is_advised_once_a_fence_has_followed_a_vouch_that_was_never_delivered() {
+    let cluster = Cluster::launch(&Plan { shards: 1, ..plan(&[]) }).unwrap();
+    heals(&mut connect(&cluster, 0), "SET key value", "OK");
+    cluster.wait_until_whole().unwrap();
+    let is_gather = |action: &Action| matches!(action, Action::Gather { .. });
+    cut_short(&cluster, Goal::Stop, is_gather);
+    cut_short(&cluster, Goal::Resume, Action::is_vouch);
+    await_advice(&cluster, "pawl resume");
+    cut_short(&cluster, Goal::Salvage, is_gather);
+
+    assert_says(&fails(&cluster, "resume"), "too few of its members remember");
+    let advice = fails(&cluster, "status");
+    assert!(advice.contains("pawl salvage") && !advice.contains("pawl resume"), "{advice}");
+    succeeds(&cluster, "salvage --yes");
+    heals(&mut connect(&cluster, 0), "GET key", "value");
+}
+
+pub fn await_advice(cluster: &Cluster, phrase: &str) {
+    eventually(phrase, || cluster.operate(&["status"]).unwrap().stdout.contains(phrase));
+}
+
+/// Plays a command on shard 0 that dies with its ledger saved, just before it would send such an order.
+fn cut_short(cluster: &Cluster, goal: Goal, is_too_late: fn(&Action) -> bool) {
+    #[derive(serde::Serialize, serde::Deserialize)]
+    struct Stored {
+        shards: Vec<Ledger>,
+    }
+    let folder = OperatorFolder::open(&cluster.dir()).unwrap();
+    let mut stored: Stored = folder.read_record("ledgers.json").unwrap().unwrap();
+    let mut procedure = Procedure::new(folder.manifest.membership(0), 0, goal);
+    let mut links = ALL.map(|node| link_to(&folder, node as u16).unwrap());
+    eventually("the command to get that far", || {
+        let reports = Vec::from_iter((0..).zip(links.iter_mut().map(|it| survey(it).reports[0])));
+        let Step::Send(orders) = procedure.step(&mut stored.shards[0], &reports) else {
+            panic!("the command ended");
+        };
+        if orders.iter().any(|(_, order)| is_too_late(&order.action)) {
+            return true;
+        }
+        for (node, order) in orders {
+            let orders = folder.sign(Orders { replicas: vec![order], exit: None });
+            links[usize::from(node)].send(&Frame::Orders(Box::new(orders))).unwrap();
+        }
+        false
+    });
+    folder.write_record("ledgers.json", &stored).unwrap();
+}

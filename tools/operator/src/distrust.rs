@@ -1,0 +1,42 @@
+//! Keeping the `clients` folder from trusting the nodes that have been retired.
+
+use pawl_plan::OperatorFolder;
+
+use crate::output::println;
+use crate::words;
+
+/// Release 0.2 wrote nothing there at a retirement, and an old copy of the folder has missed some.
+pub(crate) fn renew(folder: &OperatorFolder) -> anyhow::Result<()> {
+    let manifest = &folder.manifest;
+    let retired = Vec::from_iter(manifest.node_ids().filter(|&node| manifest.is_retired(node)));
+    if !retired.is_empty() {
+        folder.publish_addresses()?;
+        explain(folder, &words::list("node", retired))?;
+    }
+    Ok(())
+}
+
+/// Says what the clients need, now that the folder shuts these nodes out.
+pub(crate) fn explain(folder: &OperatorFolder, nodes: &str) -> anyhow::Result<()> {
+    if folder.manifest.insecure_clients {
+        return Ok(());
+    }
+    println!(
+        "Give every client the new clients/ca.pem and clients/cluster.json. Until it has them, it \
+         trusts the certificate of {nodes}.\nA client in Java also needs the settings in docs/clients.md."
+    );
+    if folder.may_have_nameless_certificates()? {
+        println!(
+            "Only the library and the proxy can refuse a certificate that release 0.2 issued."
+        );
+    }
+    let unknown = folder.unrefusable_nodes()?;
+    if !unknown.is_empty() {
+        println!(
+            "They cannot for {}, whose key this folder lacks. Put back its node-I/enclave.json, and run \
+             `pawl retire` for it again.",
+            words::list("node", unknown)
+        );
+    }
+    Ok(())
+}

@@ -237,3 +237,5 @@ The README lists [those that are still open](../README.md#known-issues), and the
 - [After a resume, every connection that had waited for it had one write refused](bug-resume-refuses-waiting-connections.md).
 - [`pawl dev` counted members that remembered different epochs together](bug-dev-mixes-epochs.md).
 - [A node that had just been retired gave itself every slot](bug-retired-node-takes-the-map.md).
+- [A large move signed a manifest that nothing would read](bug-manifest-too-long.md).
+- [Ctrl-C in `pawl dev` waited a minute after a stop that had succeeded](bug-dev-waits-after-a-stop.md).

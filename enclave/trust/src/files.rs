@@ -60,12 +60,16 @@ impl Header {
 }
 
 pub fn read(path: &Path) -> Result<String, Error> {
+    read_within(path, MAX_FILE_BYTES)
+}
+
+pub(crate) fn read_within(path: &Path, most_bytes: u64) -> Result<String, Error> {
     let mut text = String::new();
     File::open(path)
-        .and_then(|file| file.take(MAX_FILE_BYTES + 1).read_to_string(&mut text))
+        .and_then(|file| file.take(most_bytes + 1).read_to_string(&mut text))
         .map_err(failure_at(path))?;
-    if text.len() as u64 > MAX_FILE_BYTES {
-        return Err(Error::malformed(path, format!("it is over {MAX_FILE_BYTES} bytes long")));
+    if text.len() as u64 > most_bytes {
+        return Err(Error::malformed(path, format!("it is over {most_bytes} bytes long")));
     }
     Ok(text)
 }

@@ -21,6 +21,8 @@ use written::Written;
 /// One for each Redis Cluster slot.
 pub const MAX_SHARDS: usize = 16384;
 const FORMAT: u32 = 2;
+/// A shard of the most members takes under 2 KiB while it moves, and all may move at once.
+const MAX_FILE_BYTES: u64 = MAX_SHARDS as u64 * (4 << 10);
 
 /// It is checked when it is read and before it is signed, so every membership in it is sound.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -180,7 +182,7 @@ enum File {
 }
 
 fn read(path: &Path) -> Result<File, Error> {
-    let text = files::read(path)?;
+    let text = files::read_within(path, MAX_FILE_BYTES)?;
     match files::parse_json::<Header>(path, &text)?.check_up_to(FORMAT, path)? {
         1 => files::parse_json(path, &text).map(File::Format1),
         _ => files::parse_json(path, &text).map(File::Current),

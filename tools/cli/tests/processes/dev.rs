@@ -219,6 +219,18 @@ fn ctrl_c_does_not_wait_for_a_paused_node_that_a_frozen_shard_can_do_without() {
     }
 }
 
+#[test]
+fn ctrl_c_does_not_wait_for_a_paused_node_once_a_stop_is_on_record() {
+    let (home, ports) = (tempfile::tempdir().unwrap(), Ports::find(15).unwrap());
+    let mut dev = Dev::start(home.path(), &ports);
+    dev.await_line("Pawl is ready");
+    kill_process(dev.nodes()[4], Signal::STOP).unwrap();
+    run(home.path(), "stop").unwrap();
+    let interrupted_at = Instant::now();
+    dev.press_ctrl_c();
+    assert!(interrupted_at.elapsed() < Duration::from_secs(55), "it waited out its minute");
+}
+
 /// With three nodes down the stop has something to say, and nowhere to say it.
 #[test]
 fn closing_the_terminal_keeps_the_data() {

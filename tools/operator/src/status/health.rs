@@ -23,8 +23,9 @@ pub struct Health {
     pub(super) lost_command: String,
     #[serde(skip)]
     pub(super) cuts: Option<String>,
+    /// The nodes that answer can make a planned stop, or confirm the one that is on record.
     #[serde(skip)]
-    is_remembered: bool,
+    can_stop: bool,
 }
 
 #[derive(Serialize)]
@@ -141,13 +142,17 @@ impl Health {
         let ledgers = fleet.credential().folder.as_deref().map(Ledgers::read).transpose()?;
         let ledger = |shard| ledgers.as_ref().map(|all| &all[usize::from(shard)]);
         let shard = |shard: ShardId| Shard::of(survey, shard, ledger(shard));
+        let can_stop = |shard| {
+            let is_stopped = ledger(shard).is_some_and(|it| it.stopped().is_some());
+            survey.is_remembered(shard) || (is_stopped && survey.has_write_quorum(shard))
+        };
         Ok(Health {
             shards: folder.manifest.shard_ids().map(shard).collect(),
             nodes: folder.manifest.active_node_ids().map(node).collect(),
             alarms: alarms.iter().map(Raised::of).collect(),
             lost_command: words::command("lost", &folder.dir),
             cuts: reach::describe(survey.all_broken_links()),
-            is_remembered: folder.manifest.shard_ids().all(|shard| survey.is_remembered(shard)),
+            can_stop: folder.manifest.shard_ids().all(can_stop),
         })
     }
 
@@ -158,7 +163,7 @@ impl Health {
 
     /// Whether a planned stop may depend on a node that does not answer.
     pub fn may_need_absent_nodes(&self) -> bool {
-        !self.is_remembered && self.nodes.iter().any(|node| !node.reachable)
+        !self.can_stop && self.nodes.iter().any(|node| !node.reachable)
     }
 
     /// Whether every shard that serves would take a new register.

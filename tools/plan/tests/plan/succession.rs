@@ -137,3 +137,22 @@ fn renaming_a_rack_changes_no_membership() {
     });
     assert_eq!(after.unwrap().manifest.memberships(), before.manifest.memberships());
 }
+
+#[test]
+fn the_manifest_is_still_read_when_the_most_shards_of_the_most_members_all_move() {
+    let cluster = Cluster::planned_with(|args| {
+        (args.nodes, args.shards, args.replicas) = (Some(18), Some(16384), 15);
+    });
+    let operator = cluster.operator().add_node(&Default::default()).unwrap();
+    let moving = change(&operator, |manifest| {
+        for shard in manifest.shard_ids() {
+            let side = manifest.membership(shard).side();
+            let replicas = [&side.replicas()[1..], &[18]].concat();
+            let other = manifest.side(&replicas, side.notaries(), side.rule()).unwrap();
+            let next = manifest.membership(shard).preparing_for(&other).unwrap();
+            manifest.set_membership(shard, next);
+        }
+    });
+    assert_eq!(cluster.node(0).manifest.serial, moving.unwrap().manifest.serial);
+    assert!(cluster.read("manifest.json").len() > 16 << 20, "any file may be that long");
+}

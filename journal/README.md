@@ -239,3 +239,4 @@ The README lists [those that are still open](../README.md#known-issues), and the
 - [A node that had just been retired gave itself every slot](bug-retired-node-takes-the-map.md).
 - [A large move signed a manifest that nothing would read](bug-manifest-too-long.md).
 - [Ctrl-C in `pawl dev` waited a minute after a stop that had succeeded](bug-dev-waits-after-a-stop.md).
+- [A renaming that lacked a spare node was blamed on too few racks](bug-renaming-blames-the-racks.md).

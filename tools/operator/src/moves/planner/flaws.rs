@@ -65,6 +65,10 @@ impl<'a> Standard<'a> {
         }
     }
 
+    pub fn has_racks_for_quorums(&self) -> bool {
+        self.rack_sizes.len() >= RACKS_FOR_QUORUMS
+    }
+
     /// No seats on these nodes can do better, so there is no use in searching.
     pub fn unavoidable(&self, shard: usize) -> Grave {
         let notaries = self.request.notaries_for(shard);

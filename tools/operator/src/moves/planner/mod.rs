@@ -99,8 +99,10 @@ pub fn plan(request: &Request) -> Result<Plan, Refusal> {
     };
     let routes = request.shards().map(route).collect::<Result<_, _>>()?;
     let short: Vec<_> = request.shards().filter(lacks_racks).map(|it| it as ShardId).collect();
-    if !short.is_empty() {
-        return Err(Refusal::TooFewRacks(short));
+    if let Some(&first) = short.first() {
+        // With racks enough, it is a replica and a notary that could not change places.
+        let has_racks = draft.standard.has_racks_for_quorums();
+        return Err(if has_racks { Refusal::NoWay(first) } else { Refusal::TooFewRacks(short) });
     }
     Ok(Plan { routes, held_back: held_back(draft) })
 }

@@ -346,3 +346,14 @@ fn a_node_is_retired_from_shards_that_still_go_by_the_old_names_of_their_racks()
         }
     }
 }
+
+#[test]
+fn a_renaming_that_only_lacks_a_spare_node_is_not_blamed_on_the_racks() {
+    for spare in ["a", "b", "c"] {
+        let mut cluster = Cluster::planned("aaabbbcc", 20, None);
+        cluster.sites = sites("bbcacbaa");
+        assert!(matches!(cluster.plan(Scope::Everything, None), Err(Refusal::NoWay(_))));
+        cluster.sites.extend(sites(spare));
+        assert_eq!(cluster.plan(Scope::Everything, None).err(), None);
+    }
+}

@@ -60,12 +60,16 @@ impl Header {
 }
 
 pub fn read(path: &Path) -> Result<String, Error> {
+    read_within(path, MAX_FILE_BYTES)
+}
+
+pub(crate) fn read_within(path: &Path, most_bytes: u64) -> Result<String, Error> {
     let mut text = String::new();
     File::open(path)
-        .and_then(|file| file.take(MAX_FILE_BYTES + 1).read_to_string(&mut text))
+        .and_then(|file| file.take(most_bytes + 1).read_to_string(&mut text))
         .map_err(failure_at(path))?;
-    if text.len() as u64 > MAX_FILE_BYTES {
-        return Err(Error::malformed(path, format!("it is over {MAX_FILE_BYTES} bytes long")));
+    if text.len() as u64 > most_bytes {
+        return Err(Error::malformed(path, format!("it is over {most_bytes} bytes long")));
     }
     Ok(text)
 }
@@ -124,12 +128,16 @@ pub fn flush(path: &Path) -> Result<(), Error> {
     }
 }
 
+/// The names of the folders that it makes are durable when it returns.
 pub fn create_dir(path: &Path, visibility: Visibility) -> Result<(), Error> {
     let mode = match visibility {
         Visibility::Public => 0o755,
         Visibility::Secret => 0o700,
     };
-    DirBuilder::new().recursive(true).mode(mode).create(path).map_err(failure_at(path))
+    let whole = std::path::absolute(path).map_err(failure_at(path))?;
+    let missing = whole.ancestors().take_while(|folder| !folder.exists()).count();
+    DirBuilder::new().recursive(true).mode(mode).create(path).map_err(failure_at(path))?;
+    whole.ancestors().skip(1).take(missing).try_for_each(flush)
 }
 
 pub fn failure_at(path: &Path) -> impl Fn(io::Error) -> Error {

@@ -219,6 +219,18 @@ fn ctrl_c_does_not_wait_for_a_paused_node_that_a_frozen_shard_can_do_without() {
     }
 }
 
+#[test]
+fn ctrl_c_does_not_wait_for_a_paused_node_once_a_stop_is_on_record() {
+    let (home, ports) = (tempfile::tempdir().unwrap(), Ports::find(15).unwrap());
+    let mut dev = Dev::start(home.path(), &ports);
+    dev.await_line("Pawl is ready");
+    kill_process(dev.nodes()[4], Signal::STOP).unwrap();
+    run(home.path(), "stop").unwrap();
+    let interrupted_at = Instant::now();
+    dev.press_ctrl_c();
+    assert!(interrupted_at.elapsed() < Duration::from_secs(55), "it waited out its minute");
+}
+
 /// With three nodes down the stop has something to say, and nowhere to say it.
 #[test]
 fn closing_the_terminal_keeps_the_data() {
@@ -237,6 +249,24 @@ fn closing_the_terminal_keeps_the_data() {
     assert!(dev.process.wait().unwrap().success());
 
     Dev::start(home.path(), &ports).await_line("Resumed");
+}
+
+#[test]
+fn an_output_on_a_full_disk_keeps_the_data() {
+    let (home, ports) = (tempfile::tempdir().unwrap(), Ports::find(15).unwrap());
+    let mut command = dev_command(home.path(), &ports);
+    let process = command.stdout(full_disk()).stderr(full_disk()).process_group(0).spawn().unwrap();
+    let mut dev = Dev { process, output: BufReader::new(Box::new(std::io::empty())) };
+    eventually("a write", || {
+        assert_eq!(dev.process.try_wait().unwrap(), None);
+        run(home.path(), "set key remembered").is_ok()
+    });
+    dev.interrupt();
+    assert!(dev.process.wait().unwrap().success());
+
+    let mut dev = Dev::start(home.path(), &ports);
+    dev.await_line("Resumed");
+    assert_eq!(run(home.path(), "get key").unwrap(), "remembered\n");
 }
 
 /// A full pipe holds `pawl dev` just after its resume, until it has had its Ctrl-C and lost three nodes.

@@ -16,7 +16,7 @@ pub struct Report {
     pub incarnation: Incarnation,
     pub standing: Standing,
     pub membership: MembershipNumber,
-    /// If it serves, the ballot of the last order of a move that this incarnation has carried out, or 0.
+    /// If it serves, the ballot of the last order to confirm or to copy that it has carried out, or 0.
     /// If it has been fenced, a count that rises for as long as it gets on with its orders.
     pub obeyed: Epoch,
     /// Of what the replica holds. Unless it is serving, that is unverified.
@@ -115,6 +115,28 @@ impl Report {
         match self.standing {
             Standing::Fenced { intact, .. } => intact,
             standing => standing.serving_epoch(),
+        }
+    }
+
+    /// The highest ballot that it shows the operator to have used, or 0.
+    pub fn last_ballot(&self) -> Epoch {
+        self.opened_epoch().max(self.obeyed_ballot())
+    }
+
+    /// An epoch in which this member or its witnesses have served, or 0.
+    pub(crate) fn opened_epoch(&self) -> Epoch {
+        match self.standing {
+            Standing::Serving { epoch, .. } | Standing::Fenced { intact: Some(epoch), .. } => epoch,
+            Standing::Unadmitted { life, .. } => life.epoch,
+            Standing::Loading | Standing::Recovering { .. } | Standing::Fenced { .. } => 0,
+        }
+    }
+
+    pub(crate) fn obeyed_ballot(&self) -> Epoch {
+        match self.standing {
+            Standing::Fenced { ballot, .. } => ballot,
+            Standing::Serving { .. } => self.obeyed,
+            Standing::Loading | Standing::Recovering { .. } | Standing::Unadmitted { .. } => 0,
         }
     }
 

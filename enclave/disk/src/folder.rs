@@ -5,6 +5,7 @@ use std::io;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 
 use parking_lot::Mutex;
 use rustix::fs::{Mode, OFlags};
@@ -30,6 +31,8 @@ pub struct Folder {
     pub(crate) watch: Arc<LoadWatch>,
     /// The lock is on the directory itself, so there is no lock file to lose or to copy.
     locked: Mutex<File>,
+    /// The folder's own name could not be flushed at the start, and has not been since.
+    is_name_unflushed: AtomicBool,
 }
 
 impl Folder {
@@ -44,6 +47,8 @@ impl Folder {
         let (path, draw_salt) = (path.to_owned(), Box::new(draw_salt));
         match create_and_lock(&path) {
             Ok(locked) => Ok(Folder {
+                // A disk that fails its flushes may still have the only true copy of a shard.
+                is_name_unflushed: flush_name(&path).is_err().into(),
                 path,
                 key,
                 draw_salt,
@@ -68,7 +73,9 @@ impl Folder {
         let mut locked = self.locked.lock();
         let is_another = FileId::at(&self.path).ok() != Some(FileId::of(&locked.metadata()?));
         if is_another {
-            *locked = create_and_lock(&self.path)?;
+            let another = create_and_lock(&self.path)?;
+            flush_name(&self.path)?;
+            *locked = another;
         }
         Ok(is_another)
     }
@@ -79,8 +86,12 @@ impl Folder {
         locked.is_ok_and(|it| FileId::at(&self.path).ok() == Some(FileId::of(&it)))
     }
 
-    /// Makes the creation and removal of files durable.
+    /// Makes the creation and removal of files durable. No segment counts until this has succeeded.
     pub(crate) fn sync(&self) -> io::Result<()> {
+        if self.is_name_unflushed.load(SeqCst) {
+            flush_name(&self.path)?;
+            self.is_name_unflushed.store(false, SeqCst);
+        }
         open_directory(&self.path)?.sync_all()
     }
 
@@ -160,17 +171,20 @@ fn create_and_lock(path: &Path) -> Result<File, TryLockError> {
         if !path.is_dir() {
             fs::create_dir_all(path)?;
         }
-        // Whoever put the folder there may not have flushed its name.
-        match rustix::fs::fsync(open_directory(&path.join(".."))?) {
-            // It may be mounted on a read-only file system, which has nothing to flush.
-            Err(Errno::INVAL | Errno::ROFS) => {}
-            flushed => flushed?,
-        }
         open_directory(path)
     };
     let directory = create().map_err(TryLockError::Error)?;
     directory.try_lock()?;
     Ok(directory)
+}
+
+/// Whoever put the folder there may not have flushed its name.
+fn flush_name(path: &Path) -> io::Result<()> {
+    match rustix::fs::fsync(open_directory(&path.join(".."))?) {
+        // It may be mounted on a read-only file system, which has nothing to flush.
+        Err(Errno::INVAL | Errno::ROFS) => Ok(()),
+        flushed => Ok(flushed?),
+    }
 }
 
 fn open_directory(path: &Path) -> io::Result<File> {

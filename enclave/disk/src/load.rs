@@ -42,7 +42,7 @@ pub struct Summary {
     pub damaged: u64,
     /// Segments that the disk refused to read, in whole or in part. They are kept for the next start.
     pub unread: u64,
-    /// Segments that the disk refused to flush. They are loaded, and their records are logged again.
+    /// Segments that the disk refused to flush, or whose names it did. They are loaded, and their records are logged again.
     pub unflushed: u64,
     /// Segments that do not open: another node's, or damaged in the header.
     pub foreign: u64,
@@ -126,8 +126,13 @@ impl Folder {
         drop(pool);
         helpers.into_iter().for_each(|helper| helper.join().expect("rayon passes panics on"));
 
-        // The segments' names must outlast a power cut, as their contents will.
-        loaded.folder.sync().map_err(|cause| loaded.folder.unusable(cause))?;
+        // The segments' names must outlast a power cut, as their contents will. A second flush may
+        // claim success for names that were lost, so their records are then logged again under new ones.
+        if let Err(error) = loaded.folder.sync() {
+            tracing::error!(%error, "cannot flush the state folder; nothing in it counts as durable yet");
+            loaded.catalog.closed.iter_mut().for_each(|segment| segment.is_flushed = false);
+            loaded.summary.unflushed = loaded.catalog.closed.len() as u64;
+        }
         loaded.folder.watch.0.stop();
         Ok(loaded)
     }

@@ -59,6 +59,7 @@ pub enum Frame {
     /// Asks for `Marked`, which comes behind all that the other end has sent on this link so far.
     Mark,
     Marked,
+    Dismissal(Box<Signed<Dismissal>>),
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -131,12 +132,31 @@ pub enum Alarm {
 #[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
 pub struct Orders {
     pub replicas: Vec<Order>,
-    /// The process that is to exit.
+    /// The process that is to exit. It is what format 8 has in place of a [`Dismissal`].
     pub exit: Option<Incarnation>,
 }
 
 impl Signable for Orders {
     const PURPOSE: &str = "orders";
+}
+
+/// A stop's order to exit. A resume needs no new process, so the order must also say which stop it ends.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct Dismissal {
+    pub process: Incarnation,
+    /// The last that the operator had used, indexed by shard.
+    pub ballots: Vec<Epoch>,
+}
+
+impl Signable for Dismissal {
+    const PURPOSE: &str = "dismissal";
+}
+
+impl Dismissal {
+    /// Whether this report shows that a later command has begun.
+    pub fn is_overtaken_by(&self, report: &Report) -> bool {
+        self.ballots.get(usize::from(report.shard)).is_some_and(|&it| report.last_ballot() > it)
+    }
 }
 
 impl Frame {

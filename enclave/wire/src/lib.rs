@@ -11,7 +11,7 @@ mod time_limited;
 
 pub use formats::{FORMAT_VERSION, Formats, OLDEST_FORMAT};
 pub use frame::{
-    Alarm, Frame, LOST_KEYS_PER_PAGE, MAX_FRAME_BYTES, Orders, SHORT_FRAME_BYTES, Status, decode,
-    encode,
+    Alarm, Dismissal, Frame, LOST_KEYS_PER_PAGE, MAX_FRAME_BYTES, Orders, SHORT_FRAME_BYTES,
+    Status, decode, encode,
 };
 pub use handshake::{Channel, Error, Hello, Lane};

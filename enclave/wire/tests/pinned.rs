@@ -12,7 +12,9 @@ use pawl_core::{
     Pull, Reading, Record, Refusal, Report, Request, Source, Standing, Summary, Tag, Usage,
 };
 use pawl_trust::{Access, Amendment, Manifest, Signed};
-use pawl_wire::{Alarm, FORMAT_VERSION, Frame, Hello, Lane, Orders, Status, decode, encode};
+use pawl_wire::{
+    Alarm, Dismissal, FORMAT_VERSION, Frame, Hello, Lane, Orders, Status, decode, encode,
+};
 use serde_json::json;
 
 const TAG: Tag = Tag { epoch: 1, version: 2, counter: 3, writer: 4 };
@@ -92,6 +94,7 @@ fn name(frame: &Frame) -> &'static str {
         Frame::Cleared { .. } => "cleared",
         Frame::Mark => "mark",
         Frame::Marked => "marked",
+        Frame::Dismissal(_) => "dismissal",
     }
 }
 
@@ -125,6 +128,7 @@ fn frames() -> Vec<Frame> {
         Frame::Cleared { begun: 2, ended: 1 },
         Frame::Mark,
         Frame::Marked,
+        Frame::Dismissal(Box::new(signed(Dismissal { process: 1, ballots: vec![2, 3] }))),
     ]
 }
 

@@ -7,7 +7,9 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use pawl_core::{Key, NodeId, ShardId};
 use pawl_plan::OperatorFolder;
 use pawl_trust::{Manifest, Roster, Signed};
-use pawl_wire::{Channel, Error, Frame, Hello, LOST_KEYS_PER_PAGE, Lane, Orders, Status};
+use pawl_wire::{
+    Channel, Dismissal, Error, Frame, Hello, LOST_KEYS_PER_PAGE, Lane, Orders, Status,
+};
 
 use crate::survey::Contact;
 
@@ -17,6 +19,12 @@ pub(crate) struct Credential {
     pub roster: Arc<Roster>,
     /// The observer has none.
     pub folder: Option<Arc<OperatorFolder>>,
+}
+
+/// What a poll may bring a node, once it has been signed.
+pub(crate) enum Errand {
+    Orders(Orders),
+    Dismissal(Dismissal),
 }
 
 pub(crate) struct Caller {
@@ -51,8 +59,8 @@ impl Caller {
     }
 
     /// A node handles frames in order, so the status shows what the orders did.
-    pub fn survey(&mut self, orders: Option<Orders>) -> Contact {
-        match self.exchange(orders) {
+    pub fn survey(&mut self, errand: Option<Errand>) -> Contact {
+        match self.exchange(errand) {
             Ok(status) => Contact::Answered(status),
             Err(Error::Io(error)) if error.kind() == io::ErrorKind::WouldBlock => {
                 Contact::Failed("it does not answer".to_owned())
@@ -60,6 +68,7 @@ impl Caller {
             Err(Error::Io(error)) if is_denial(&error) => {
                 Contact::Failed("it runs, but does not accept the key in this folder".to_owned())
             }
+            Err(Error::Io(error)) if is_closure(&error) => Contact::Closed(error.to_string()),
             Err(error) => Contact::Failed(error.to_string()),
         }
     }
@@ -94,13 +103,16 @@ impl Caller {
         Ok((begun, ended))
     }
 
-    fn exchange(&mut self, orders: Option<Orders>) -> Result<Box<Status>, Error> {
+    fn exchange(&mut self, errand: Option<Errand>) -> Result<Box<Status>, Error> {
         let mut channel = self.take_channel()?;
-        if let (Some(orders), Some(folder)) = (orders, &self.credential.folder) {
+        if let (Some(errand), Some(folder)) = (errand, &self.credential.folder) {
             // A password may have been revoked since this command began, and an order can put a
             // replica into service without a witness to tell it so.
             channel.send(&Frame::Access(Box::new(folder.read_access()?.into_signed())))?;
-            channel.send(&Frame::Orders(Box::new(folder.sign(orders))))?;
+            channel.send(&match errand {
+                Errand::Orders(orders) => Frame::Orders(Box::new(folder.sign(orders))),
+                Errand::Dismissal(it) => Frame::Dismissal(Box::new(folder.sign(it))),
+            })?;
         }
         channel.send(&Frame::Survey)?;
         let Frame::Status(status) = self.receive(&mut channel)? else { return Err(wrong_frame()) };
@@ -148,6 +160,12 @@ impl Caller {
 
 fn wrong_frame() -> Error {
     io::Error::other("its reply does not fit the request").into()
+}
+
+/// Something may listen in a node's place and pass its connections on, so not every dead node refuses them.
+fn is_closure(error: &io::Error) -> bool {
+    use io::ErrorKind::{BrokenPipe, ConnectionRefused, ConnectionReset, UnexpectedEof};
+    matches!(error.kind(), BrokenPipe | ConnectionRefused | ConnectionReset | UnexpectedEof)
 }
 
 fn is_denial(error: &io::Error) -> bool {

@@ -14,7 +14,7 @@ use pawl_trust::{Address, Manifest, Roster, Signed, files};
 use pawl_wire::Orders;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
-use crate::caller::{Caller, Credential};
+use crate::caller::{Caller, Credential, Errand};
 use crate::ledgers::{Ledgers, is_initialised, refuse_if_old};
 use crate::output::eprintln;
 use crate::survey::{Contact, Survey};
@@ -42,7 +42,7 @@ pub(crate) struct Fleet {
 struct Line {
     /// It is replaced if its node moves, and what the old address answers is then of no account.
     address: Address,
-    errands: mpsc::SyncSender<(Credential, Option<Orders>)>,
+    errands: mpsc::SyncSender<(Credential, Option<Errand>)>,
     is_busy: bool,
     has_spoken: Arc<AtomicBool>,
 }
@@ -218,9 +218,13 @@ impl Fleet {
         self.send(BTreeMap::new());
     }
 
+    pub fn send(&mut self, orders: BTreeMap<NodeId, Orders>) {
+        self.deliver(orders.into_iter().map(|(node, it)| (node, Errand::Orders(it))).collect());
+    }
+
     /// Delivers the orders and surveys every node that is not retired. A node that has yet to answer an earlier poll
     /// is skipped, so callers repeat an order until they see its effect.
-    pub fn send(&mut self, mut orders: BTreeMap<NodeId, Orders>) {
+    pub fn deliver(&mut self, mut orders: BTreeMap<NodeId, Errand>) {
         while self.take_answer(Duration::ZERO).is_some() {}
         let (mut awaited, roster) = (Vec::new(), Arc::clone(&self.credential.roster));
         for (node, line) in (0..).zip(&mut self.lines) {

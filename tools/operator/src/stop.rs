@@ -6,9 +6,10 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{anyhow, bail};
-use pawl_core::{Goal, NodeId};
-use pawl_wire::Orders;
+use pawl_core::{Goal, Ledger, NodeId};
+use pawl_wire::{Dismissal, Orders};
 
+use crate::caller::Errand;
 use crate::drive::{await_start, drive_procedures, procedures, reopen};
 use crate::fleet::{Fleet, PACE};
 use crate::ledgers::Ledgers;
@@ -19,6 +20,8 @@ use crate::words;
 /// Lets a node that is restarting, or is behind a slow link, take part.
 const GRACE: Duration = Duration::from_secs(2);
 const EXIT_TIMEOUT: Duration = Duration::from_secs(10);
+/// A build of an earlier one knows only an order to exit that names no stop.
+const DISMISSAL_FORMAT: u32 = 9;
 
 /// Stop the whole cluster, so that `pawl resume` can prove that nothing was lost
 ///
@@ -79,21 +82,28 @@ fn stop(dir: &Path, is_last_chance: bool) -> anyhow::Result<Vec<NodeId>> {
     }
 
     let mut left: Vec<_> = fleet.survey.absent().collect();
-    left.extend(dismiss(&mut fleet));
+    left.extend(dismiss(&mut fleet, &ledgers));
     Ok(left)
 }
 
-/// Orders the running processes to exit, and returns the nodes of those that have not.
-fn dismiss(fleet: &mut Fleet) -> Vec<NodeId> {
+/// Orders the running processes to exit, and returns the nodes of those that were not seen to.
+fn dismiss(fleet: &mut Fleet, ledgers: &Ledgers) -> Vec<NodeId> {
+    let ballots = Vec::from_iter(ledgers.shards().iter().map(Ledger::last_ballot));
+    let order = |process, format| {
+        if format < DISMISSAL_FORMAT {
+            Errand::Orders(Orders { exit: Some(process), ..Orders::default() })
+        } else {
+            Errand::Dismissal(Dismissal { process, ballots: ballots.clone() })
+        }
+    };
     let mut running: BTreeMap<_, _> =
-        fleet.survey.present().map(|(node, status)| (node, status.incarnation)).collect();
+        fleet.survey.present().map(|(node, it)| (node, (it.incarnation, it.format))).collect();
     let deadline = Instant::now() + EXIT_TIMEOUT;
     while !running.is_empty() && Instant::now() < deadline {
-        let exit = |process| Orders { exit: Some(process), ..Orders::default() };
-        fleet.send(running.iter().map(|(&node, &process)| (node, exit(process))).collect());
-        running.retain(|&node, process| {
-            fleet.survey.status(node).is_ok_and(|status| status.incarnation == *process)
-        });
+        let orders =
+            running.iter().map(|(&node, &(process, format))| (node, order(process, format)));
+        fleet.deliver(orders.collect());
+        running.retain(|&node, &mut (process, _)| !fleet.survey.has_exited(node, process));
         thread::sleep(PACE);
     }
     running.into_keys().collect()

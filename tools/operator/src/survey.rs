@@ -4,8 +4,8 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use pawl_core::{
-    Goal, Membership, NodeId, Report, ShardId, ShardState, Standing, Usage, is_remembered,
-    lost_registers, serving_peers,
+    Goal, Incarnation, Membership, NodeId, Report, ShardId, ShardState, Standing, Usage,
+    is_remembered, lost_registers, serving_peers,
 };
 use pawl_trust::Roster;
 use pawl_wire::{Alarm, Status};
@@ -22,6 +22,8 @@ pub(crate) enum Contact {
     Awaited,
     Answered(Box<Status>),
     Failed(String),
+    /// A failure that shows the node to be off, as silence does not.
+    Closed(String),
 }
 
 impl Survey {
@@ -41,7 +43,16 @@ impl Survey {
     }
 
     pub fn has_failed(&self, node: NodeId) -> bool {
-        matches!(self.contacts[usize::from(node)], Contact::Failed(_))
+        matches!(self.contacts[usize::from(node)], Contact::Failed(_) | Contact::Closed(_))
+    }
+
+    /// Whether this process of the node has been seen to end.
+    pub fn has_exited(&self, node: NodeId, process: Incarnation) -> bool {
+        match &self.contacts[usize::from(node)] {
+            Contact::Awaited | Contact::Failed(_) => false,
+            Contact::Answered(status) => status.incarnation != process,
+            Contact::Closed(_) => true,
+        }
     }
 
     /// The node's status, or why there is none.
@@ -49,7 +60,7 @@ impl Survey {
         match &self.contacts[usize::from(node)] {
             Contact::Awaited => Err("it does not answer"),
             Contact::Answered(status) => Ok(status),
-            Contact::Failed(cause) => Err(cause),
+            Contact::Failed(cause) | Contact::Closed(cause) => Err(cause),
         }
     }
 

@@ -32,7 +32,7 @@ pub enum Action {
     Gather { sources: Vec<NodeId>, lift_below: Option<Epoch>, reset: Option<Record> },
     /// Serve, if what you have gathered has this digest.
     Vouch { digest: Digest },
-    /// Report that you serve, and have this membership.
+    /// Report that you serve, and have this membership. From now on, refuse any fence up to this ballot.
     Confirm { membership: MembershipNumber },
     /// Under this membership, copy a read quorum afresh, find every value, flush, expose and report.
     Copy { membership: MembershipNumber },
@@ -138,10 +138,10 @@ impl Ledger {
         let is_forked = |(vouch, served): (&Vouch, Period)| {
             vouch.epoch == served.epoch && !vouch.period().matches(served)
         };
-        opened_epoch(report) > self.last_epoch()
+        report.opened_epoch() > self.last_epoch()
             || self.vouch.as_ref().zip(report.serving_period()).is_some_and(is_forked)
             || report.written_epoch > self.last_epoch()
-            || obeyed_ballot(report) > self.ballot
+            || report.obeyed_ballot() > self.ballot
             || !may_have_written(report.highest_epoch)
     }
 
@@ -152,11 +152,14 @@ impl Ledger {
         let highest =
             |of: fn(&Report) -> Epoch| reports.iter().map(|it| of(&it.1)).fold(0, Epoch::max);
         // No record is made under a ballot until the epochs before it have ended.
-        let epoch =
-            self.last_epoch().max(highest(opened_epoch)).max(highest(|it| it.highest_epoch));
+        let epoch = self
+            .last_epoch()
+            .max(highest(Report::opened_epoch))
+            .max(highest(|it| it.highest_epoch));
         let vouch = Vouch { epoch, members: Vec::new(), digest: 0, is_clone_safe, era: 0 };
         *self = Ledger {
-            ballot: epoch.max(self.ballot).max(highest(obeyed_ballot)) + BALLOTS_OF_A_LOST_LEDGER,
+            ballot: epoch.max(self.ballot).max(highest(Report::obeyed_ballot))
+                + BALLOTS_OF_A_LOST_LEDGER,
             vouch: (epoch > 0).then_some(vouch),
             // The last may have been under way when the copy was made.
             unvouched: self.unvouched.iter().copied().filter(|&it| it < self.ballot).collect(),
@@ -172,6 +175,19 @@ impl Ledger {
             Standing::Fenced { ballot, .. } => ballot <= self.highest_possible_epoch(),
             standing => !standing.is_stranded(),
         }
+    }
+
+    /// Whether this member waits for the vouch that is on record.
+    pub fn owes_vouch(&self, node: NodeId, report: &Report) -> bool {
+        self.vouch.as_ref().is_some_and(|vouch| {
+            matches!(report.standing, Standing::Fenced { ballot, .. } if ballot == vouch.epoch)
+                && vouch.members.contains(&(node, report.incarnation))
+        })
+    }
+
+    /// No order has had a higher one.
+    pub fn last_ballot(&self) -> Epoch {
+        self.ballot
     }
 
     /// Whether a reset has been decided, and has yet to be put in force.
@@ -248,22 +264,5 @@ impl TryFrom<Vec<u8>> for Reset {
 
     fn try_from(bytes: Vec<u8>) -> std::io::Result<Reset> {
         borsh::from_slice(&bytes).map(Reset)
-    }
-}
-
-/// An epoch in which this member or its witnesses have served, or 0.
-fn opened_epoch(report: &Report) -> Epoch {
-    match report.standing {
-        Standing::Serving { epoch, .. } | Standing::Fenced { intact: Some(epoch), .. } => epoch,
-        Standing::Unadmitted { life, .. } => life.epoch,
-        Standing::Loading | Standing::Recovering { .. } | Standing::Fenced { .. } => 0,
-    }
-}
-
-fn obeyed_ballot(report: &Report) -> Epoch {
-    match report.standing {
-        Standing::Fenced { ballot, .. } => ballot,
-        Standing::Serving { .. } => report.obeyed,
-        Standing::Loading | Standing::Recovering { .. } | Standing::Unadmitted { .. } => 0,
     }
 }

@@ -243,7 +243,10 @@ impl Procedure {
             self.membership.is_write_quorum(|node| latest.contains(&node)) && !is_outdated;
         if is_open && !needs_fence {
             // A new life may be unable to reach enough of those that serve.
-            let orders = readmission::orders(ledger, self.shard, &self.alone, reports);
+            let mut orders = readmission::orders(ledger, self.shard, &self.alone, reports);
+            if matches!(self.goal, Goal::Resume | Goal::Readmit) {
+                orders.extend(self.call_off_fences(ledger, &latest, reports));
+            }
             return Ok(if orders.is_empty() { Step::Done } else { Step::Send(orders) });
         }
         if self.goal == Goal::Stop && ledger.stopped.is_some() {
@@ -422,6 +425,25 @@ impl Procedure {
         Ok(Step::Send(self.undelivered(ledger, members)))
     }
 
+    /// The fences of a command that failed may still be on their way. A member that has confirmed the
+    /// last ballot refuses them all, and the shard can do without those beyond a write quorum.
+    fn call_off_fences(
+        &self,
+        ledger: &Ledger,
+        serving: &[NodeId],
+        reports: Reports,
+    ) -> Vec<(NodeId, Order)> {
+        let serving = reports.iter().filter(|(node, _)| serving.contains(node));
+        let (safe, exposed): (Vec<(NodeId, Report)>, Vec<_>) =
+            serving.partition(|(_, report)| report.last_ballot() >= ledger.ballot);
+        if self.membership.is_write_quorum(|node| safe.iter().any(|it| it.0 == node)) {
+            return Vec::new();
+        }
+        let exposed = Vec::from_iter(exposed.iter().map(|(node, it)| (*node, it.incarnation)));
+        let confirm = Action::Confirm { membership: self.membership.number() };
+        self.orders(&exposed, ledger.ballot, &confirm)
+    }
+
     /// A stop is on record, so a write quorum has left service, and the rest are no read quorum. If one
     /// serves, another copy of the ledger has opened an epoch, under a number that this one has used too.
     fn confirm_stop(&self, reports: Reports) -> Result<Step, Obstacle> {
@@ -539,10 +561,7 @@ impl Procedure {
     /// The recorded vouch, unchanged, for those of its members that still wait for it.
     fn undelivered(&self, ledger: &Ledger, reports: Reports) -> Vec<(NodeId, Order)> {
         let Some(vouch) = &ledger.vouch else { return Vec::new() };
-        let is_waiting = |report: &Report| matches!(report.standing, Standing::Fenced { ballot, .. } if ballot == vouch.epoch);
-        let waiting = reports.iter().filter(|(node, report)| {
-            is_waiting(report) && vouch.members.contains(&(*node, report.incarnation))
-        });
+        let waiting = reports.iter().filter(|(node, report)| ledger.owes_vouch(*node, report));
         let orders = |(node, report): &(NodeId, Report)| {
             self.orders(&[(*node, report.incarnation)], vouch.epoch, &vouch.action_for(report))
         };

@@ -341,6 +341,8 @@ impl Replica {
             (Action::Fence { abandoned }, state) => {
                 let intact = match state {
                     State::Recovering(_) => None,
+                    // A resume has called it off, and said that the shard serves.
+                    State::Serving(serving) if order.ballot <= serving.obeyed => return,
                     State::Serving(serving) if serving.epoch() < order.ballot => {
                         Some(serving.epoch())
                     }

@@ -34,6 +34,22 @@ fn a_lost_folder_stops_acknowledgements_and_is_then_rebuilt() {
 }
 
 #[test]
+fn a_folder_that_cannot_be_flushed_is_loaded_and_is_not_yet_durable() {
+    let parent = tempdir().unwrap();
+    let (path, away) = (parent.path().join("state"), parent.path().join("away"));
+    Store::open(&path).write(0..10, 1);
+
+    // It is out of reach from when it has been read until the load has ended.
+    let folder = Folder::lock(&path, KEY, rand::random).unwrap();
+    let loaded = folder.load(|_, _| drop(fs::rename(&path, &away))).unwrap();
+    fs::rename(&away, &path).unwrap();
+    assert_eq!((loaded.summary.entries, loaded.summary.unflushed), (10, 1));
+
+    let log = loaded.start(|_, _| ()).unwrap();
+    assert!(log.flush(PATIENCE) && log.durable() < log.loaded_position());
+}
+
+#[test]
 fn nothing_is_acknowledged_into_a_file_whose_name_a_copy_has_taken() {
     for is_whole_folder in [true, false] {
         let parent = tempdir().unwrap();

@@ -68,9 +68,14 @@ impl View {
         statuses.filter(serves).map(|status| status.manifest_serial).max()
     }
 
-    pub fn has_seen_a_roll(&self) -> bool {
+    /// Of this node, and of every other that it watches and can reach.
+    pub fn all_reports(&self) -> impl Iterator<Item = &Report> {
         let statuses = (0..self.nodes.len() as NodeId).filter_map(|node| self.status(node));
-        statuses.flat_map(|status| &status.reports).any(|report| report.roll != 0)
+        statuses.flat_map(|status| &status.reports)
+    }
+
+    pub fn has_seen_a_roll(&self) -> bool {
+        self.all_reports().any(|report| report.roll != 0)
     }
 
     /// Whether some node is seen to serve, and none to have a manifest later than this serial.

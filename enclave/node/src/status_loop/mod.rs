@@ -18,7 +18,9 @@ use pawl_core::{
 };
 use pawl_resp::Isolation;
 use pawl_trust::{Identity, Manifest, Signed};
-use pawl_wire::{Alarm, FORMAT_VERSION, Frame, LOST_KEYS_PER_PAGE, Lane, Orders, Status};
+use pawl_wire::{
+    Alarm, Dismissal, FORMAT_VERSION, Frame, LOST_KEYS_PER_PAGE, Lane, Orders, Status,
+};
 
 use self::clearing::Clearing;
 use self::danger_log::DangerLog;
@@ -59,6 +61,8 @@ pub(crate) struct StatusLoop {
     wrong_passwords: Throttle,
     ignored_frames: Throttle,
     quota_bytes: u64,
+    /// It has obeyed an order to exit. However long that takes, no command may count on it again.
+    is_dismissed: bool,
     beat_at: Micros,
     /// When it last looked whether it had been held up.
     looked_at: Cell<Micros>,
@@ -86,6 +90,7 @@ impl StatusLoop {
             wrong_passwords: Throttle::default(),
             ignored_frames: Throttle::default(),
             quota_bytes,
+            is_dismissed: false,
             beat_at: 0,
             looked_at: Cell::new(node.now()),
             ticked_at: 0,
@@ -181,7 +186,9 @@ impl StatusLoop {
                     self.dial_back(peer);
                 }
             }
+            (Identity::Operator, Frame::Orders(_) | Frame::Dismissal(_)) if self.is_dismissed => {}
             (Identity::Operator, Frame::Orders(orders)) => self.obey(*orders),
+            (Identity::Operator, Frame::Dismissal(dismissal)) => self.consider(*dismissal),
             (Identity::Operator, Frame::Clear { begins }) => {
                 self.exchange.links.reply(route, self.clearing.answer(&self.node, begins))
             }
@@ -216,10 +223,30 @@ impl StatusLoop {
             shards.with(order.shard, |replica| replica.obey(order, now, &shards.log));
         }
         if orders.exit == Some(self.node.incarnation) {
-            tracing::info!("the operator has ordered this node to exit");
-            self.node.stop.try_send(Ok(())).ok();
+            self.exit();
         }
         self.review();
+    }
+
+    /// Its own reports show any later command that counts on this node. Its peers' spare one that was left out.
+    fn consider(&mut self, dismissal: Signed<Dismissal>) {
+        let Ok(dismissal) = dismissal.verify(&self.node.folder.enclave.authority()) else {
+            return tracing::warn!("ignored orders that the operator did not sign");
+        };
+        if dismissal.process != self.node.incarnation {
+            return;
+        }
+        self.review();
+        if self.node.view.read().all_reports().any(|report| dismissal.is_overtaken_by(report)) {
+            return tracing::warn!("ignored an order to exit, since a later command has begun");
+        }
+        self.exit();
+    }
+
+    fn exit(&mut self) {
+        tracing::info!("the operator has ordered this node to exit");
+        self.is_dismissed = true;
+        self.node.stop.try_send(Ok(())).ok();
     }
 
     /// This loop never waits for the disk, and beats several times in an `INTERVAL`. So a longer gap is a

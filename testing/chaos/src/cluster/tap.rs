@@ -31,6 +31,7 @@ struct Relay {
     as_operator: Arc<Roster>,
     recorded: Mutex<Vec<Frame>>,
     is_cut: AtomicBool,
+    holds_dismissals: AtomicBool,
 }
 
 impl<'a> Tap<'a> {
@@ -45,6 +46,7 @@ impl<'a> Tap<'a> {
                 as_operator: Arc::clone(&as_operator),
                 recorded: Mutex::default(),
                 is_cut: false.into(),
+                holds_dismissals: false.into(),
             });
             let (listener, weak) =
                 (TcpListener::bind((Ipv4Addr::LOCALHOST, 0))?, Arc::downgrade(&relay));
@@ -65,6 +67,11 @@ impl<'a> Tap<'a> {
         self.relays.values().for_each(|(_, relay)| relay.is_cut.store(is_cut, Relaxed));
     }
 
+    /// From now on, a link falls silent at an order to exit, which is recorded and not passed on.
+    pub fn hold_dismissals(&self) {
+        self.relays.values().for_each(|(_, relay)| relay.holds_dismissals.store(true, Relaxed));
+    }
+
     /// Sends the node, in order, the `wanted` frames among those that it was ever sent. Returns how
     /// many of them were orders, once it has handled them all.
     pub fn replay(&self, node: usize, wanted: impl Fn(&Frame) -> bool) -> anyhow::Result<usize> {
@@ -74,7 +81,7 @@ impl<'a> Tap<'a> {
         let mut orders = 0;
         for frame in relay.recorded.lock().iter().filter(|frame| wanted(frame)) {
             link.send(frame)?;
-            orders += usize::from(matches!(frame, Frame::Orders(_)));
+            orders += usize::from(matches!(frame, Frame::Orders(_) | Frame::Dismissal(_)));
         }
         link.send(&Frame::Survey)?;
         ensure!(matches!(link.receive()?, Frame::Status(_)), "node {node} sent no status");
@@ -117,9 +124,17 @@ impl Relay {
         loop {
             let frame = operator.receive()?;
             ensure!(!self.is_cut.load(Relaxed), "the link is cut");
+            if matches!(frame, Frame::Dismissal(_)) && self.holds_dismissals.load(Relaxed) {
+                self.recorded.lock().push(frame);
+                loop {
+                    operator.receive::<Frame>()?;
+                }
+            }
             node.send(&frame)?;
             match frame {
-                Frame::Orders(_) | Frame::Manifest(_) => self.recorded.lock().push(frame),
+                Frame::Orders(_) | Frame::Dismissal(_) | Frame::Manifest(_) => {
+                    self.recorded.lock().push(frame)
+                }
                 Frame::Survey | Frame::ListLost { .. } => {
                     operator.send(&node.receive::<Frame>()?)?
                 }

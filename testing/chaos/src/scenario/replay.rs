@@ -79,7 +79,7 @@ fn revive_the_old_cluster(
     restart_from(stage, &restarted, vec![first; restarted.len()])?;
     stage.mark("all who know of the moves are frozen");
     cluster.network().set(|from, to| from == End::Operator || to == End::Operator, Link::Open);
-    let only_orders = |frame: &Frame| matches!(frame, Frame::Orders(_));
+    let only_orders = |frame: &Frame| matches!(frame, Frame::Orders(_) | Frame::Dismissal(_));
     replay(stage, tap, &revived, only_orders)?;
     stage.expect_silence(&shards, &revived, "as the cluster from before the moves")?;
     for (index, node) in cut_off.iter().enumerate() {

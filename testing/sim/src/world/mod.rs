@@ -8,6 +8,7 @@ mod clones;
 mod direct;
 mod events;
 mod faults;
+mod held_orders;
 mod last_copies;
 mod machine;
 mod moves;
@@ -50,6 +51,7 @@ pub fn simulate(seed: u64, is_traced: bool) -> Coverage {
     world.run_until(world.plan.calm_at);
     world.demand_progress();
     world.finish_moves();
+    world.release_held_orders();
     world.oracle.check_histories();
     world.count_direct_marks();
     world.coverage

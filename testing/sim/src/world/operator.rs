@@ -16,7 +16,7 @@ pub struct Operator {
     pub blind_until: Vec<Micros>,
     desks: Vec<Desk>,
     /// The host keeps every order, to send it again.
-    sent: Vec<(NodeId, Order)>,
+    pub sent: Vec<(NodeId, Order)>,
 }
 
 /// The operator's dealings with one shard.

@@ -13,6 +13,7 @@ mod fenced_notaries;
 mod fingerprints;
 mod kept_values;
 mod last_copies;
+mod late_orders;
 mod lost_registers;
 mod mistaken_salvages;
 mod move_steps;

@@ -50,6 +50,23 @@ fn a_salvage_is_advised_once_a_fence_has_followed_a_vouch_that_was_never_deliver
     heals(&mut connect(&cluster, 0), "GET key", "value");
 }
 
+#[test]
+fn a_resume_is_advised_if_one_was_cut_short_just_before_its_vouch() {
+    let cluster = Cluster::launch(&Plan { shards: 1, ..plan(&[]) }).unwrap();
+    heals(&mut connect(&cluster, 0), "SET key value", "OK");
+    cluster.wait_until_whole().unwrap();
+    stop_and_start(&cluster);
+    await_advice(&cluster, "it was stopped as planned");
+    ALL.into_iter().for_each(|node| drop(http_get(&cluster, node, "/healthz")));
+    cut_short(&cluster, Goal::Resume, Action::is_vouch);
+
+    await_advice(&cluster, "cut short just before it would have opened it");
+    let advice = fails(&cluster, "status");
+    assert!(advice.contains("pawl resume") && !advice.contains("pawl salvage"), "{advice}");
+    succeeds(&cluster, "resume");
+    heals(&mut connect(&cluster, 0), "GET key", "value");
+}
+
 pub fn await_advice(cluster: &Cluster, phrase: &str) {
     eventually(phrase, || cluster.operate(&["status"]).unwrap().stdout.contains(phrase));
 }

@@ -14,6 +14,7 @@ mod exhaustion;
 mod full_disks;
 mod intruders;
 mod last_copies;
+mod late_orders;
 mod late_writes;
 mod library;
 mod logins;

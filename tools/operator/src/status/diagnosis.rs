@@ -136,6 +136,9 @@ pub(super) fn of(survey: &Survey, shard: ShardId, ledger: Option<&Ledger>) -> Op
             run("salvage"),
         ),
         _ if is_frozen => ("a stop has frozen it, and has not finished".to_owned(), resume()),
+        _ if ledger.is_some_and(|it| awaits_vouch(survey, shard, it)) => {
+            ("a command was cut short just before it would have opened it".to_owned(), resume())
+        }
         ShardState::Halted => (
             format!(
                 "too many nodes restarted at once: {} remember it, and a recovery needs {}",
@@ -157,6 +160,18 @@ pub(super) fn of(survey: &Survey, shard: ShardId, ledger: Option<&Ledger>) -> Op
         ),
     };
     Some(Diagnosis { reason, remedy })
+}
+
+/// Whether the vouch that is on record would leave enough members serving for the rest to recover from.
+fn awaits_vouch(survey: &Survey, shard: ShardId, ledger: &Ledger) -> bool {
+    let (membership, reports) = (survey.membership(shard), survey.reports(shard));
+    let waits = |node| survey.report(node, shard).is_some_and(|it| ledger.owes_vouch(node, it));
+    let serves = |node| {
+        let epoch = survey.report(node, shard).and_then(|it| it.standing.serving_epoch());
+        epoch.is_some_and(|epoch| !ledger.has_ended(epoch))
+    };
+    reports.iter().any(|(node, _)| waits(*node))
+        && membership.is_read_quorum(|node| waits(node) || serves(node))
 }
 
 /// By the first step of a resume, on a copy of the ledger.

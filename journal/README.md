@@ -237,3 +237,7 @@ The README lists [those that are still open](../README.md#known-issues), and the
 - [After a resume, every connection that had waited for it had one write refused](bug-resume-refuses-waiting-connections.md).
 - [`pawl dev` counted members that remembered different epochs together](bug-dev-mixes-epochs.md).
 - [A node that had just been retired gave itself every slot](bug-retired-node-takes-the-map.md).
+- [A stop's order to exit was obeyed after the resume](bug-late-exit.md).
+- [A failed command's fences froze the shards after a resume](bug-late-fence.md).
+- [`pawl status` advised a salvage for a shard that waited for its vouch](bug-status-advises-salvage-before-a-vouch.md).
+- [A node could not start on a disk that failed its flushes](bug-failing-flush-keeps-node-off.md).

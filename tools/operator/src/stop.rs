@@ -9,7 +9,7 @@ use anyhow::{anyhow, bail};
 use pawl_core::{Goal, Ledger, NodeId};
 use pawl_wire::{Dismissal, Orders};
 
-use crate::caller::Errand;
+use crate::caller::{DISMISSAL_FORMAT, Errand};
 use crate::drive::{await_start, drive_procedures, procedures, reopen};
 use crate::fleet::{Fleet, PACE};
 use crate::ledgers::Ledgers;
@@ -20,8 +20,6 @@ use crate::words;
 /// Lets a node that is restarting, or is behind a slow link, take part.
 const GRACE: Duration = Duration::from_secs(2);
 const EXIT_TIMEOUT: Duration = Duration::from_secs(10);
-/// A build of an earlier one knows only an order to exit that names no stop.
-const DISMISSAL_FORMAT: u32 = 9;
 
 /// Stop the whole cluster, so that `pawl resume` can prove that nothing was lost
 ///

@@ -241,3 +241,5 @@ The README lists [those that are still open](../README.md#known-issues), and the
 - [A failed command's fences froze the shards after a resume](bug-late-fence.md).
 - [`pawl status` advised a salvage for a shard that waited for its vouch](bug-status-advises-salvage-before-a-vouch.md).
 - [A node could not start on a disk that failed its flushes](bug-failing-flush-keeps-node-off.md).
+- [Idle links that a firewall had forgotten failed requests long afterwards](bug-forgotten-links.md).
+- [A full disk kept garbage that came after what outranked it](bug-squeeze-keeps-later-garbage.md).

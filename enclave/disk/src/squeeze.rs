@@ -2,7 +2,7 @@
 //! more room than one segment.
 //!
 //! Memory cannot say what is garbage here, because the records that replace it may still be waiting
-//! for the disk. So a record goes only if a later entry *on the disk* makes it count for nothing,
+//! for the disk. So a record goes only if another entry *on the disk* makes it count for nothing,
 //! and after each step the folder loads as it did before.
 
 use std::collections::{HashMap, HashSet};
@@ -24,13 +24,19 @@ const WORTHWHILE_PART: u64 = 16;
 
 /// Returns how many bytes it has freed.
 pub(crate) fn squeeze(shared: &Shared, live: &dyn Live) -> u64 {
+    match drop_for_later_entries(shared, live) {
+        0 => drop_for_earlier_entries(shared),
+        freed_bytes => freed_bytes,
+    }
+}
+
+fn drop_for_later_entries(shared: &Shared, live: &dyn Live) -> u64 {
     let (folder, closed) = (&shared.folder, shared.catalog.lock().closed.clone());
     let (mut later, mut freed_bytes) = (Later::new(folder.key), 0);
     for segment in closed.iter().rev() {
         shared.health.compaction.start();
         let Some((number, items)) = read(folder, segment) else { continue };
-        // A copy that the host has put in its place may never have been flushed.
-        let is_durable = segment.is_flushed && FileId::at(&segment.path).ok() == segment.id;
+        let is_durable = is_durable(segment);
         let mut kept = Vec::new();
         let items = items.into_iter().rev().filter(|&(shard, _)| live.holds(shard));
         for item in items {
@@ -42,25 +48,77 @@ pub(crate) fn squeeze(shared: &Shared, live: &dyn Live) -> u64 {
             }
         }
         kept.reverse();
-        let kept_bytes: u64 = kept.iter().map(|(_, entry)| size_bytes(entry) as u64).sum();
-        if kept_bytes + segment.bytes / WORTHWHILE_PART > segment.bytes {
-            continue;
-        }
-        // If this one has no room, an older one may need less.
-        let Ok(smaller) = replace(folder, segment, number, &kept) else {
-            remove(&folder.draft_path()).ok();
+        freed_bytes += shrink(shared, segment, number, &kept);
+    }
+    freed_bytes
+}
+
+/// In a folder that mixes two pasts, a record may come after one that outranks it.
+///
+/// An entry between the two may void the earlier one, so this needs the whole log in sight. And an equal
+/// record stays, since compaction may just have moved it, and be about to delete the earlier copy.
+fn drop_for_earlier_entries(shared: &Shared) -> u64 {
+    let (closed, may_have_gaps) = {
+        let catalog = shared.catalog.lock();
+        (catalog.closed.clone(), catalog.unloaded() > 0 || !catalog.foreign.is_empty())
+    };
+    if may_have_gaps || !shared.is_whole() {
+        return 0;
+    }
+    let (folder, mut freed_bytes) = (&shared.folder, 0);
+    let mut highest = HashMap::<ShardId, HashMap<[u8; 16], (Tag, bool)>>::new();
+    for segment in &closed {
+        shared.health.compaction.start();
+        let Some((number, mut items)) = read(folder, segment).filter(|_| is_durable(segment))
+        else {
+            highest.clear();
             continue;
         };
-        freed_bytes += segment.bytes.saturating_sub(smaller.as_ref().map_or(0, |it| it.bytes));
-        shared.edit_catalog(|catalog| {
-            let index = catalog.closed.iter().position(|it| it.path == segment.path);
-            let index = index.expect("only this thread takes segments from the catalog");
-            match smaller {
-                Some(smaller) => catalog.closed[index] = smaller,
-                None => drop(catalog.closed.remove(index)),
+        items.retain(|(shard, entry)| {
+            let ranks = highest.entry(*shard).or_default();
+            let name = |key: &[u8]| register_name(&folder.key, *shard, key);
+            match entry {
+                Entry::Clear => ranks.clear(),
+                Entry::Replace(key, _) => drop(ranks.remove(&name(key))),
+                Entry::Keep(_) => {}
             }
+            let (Entry::Keep(record) | Entry::Replace(_, Some(record))) = entry else {
+                return true;
+            };
+            let rank = ranks.entry(name(record.key())).or_insert(record.rank());
+            *rank = record.rank().max(*rank);
+            *rank == record.rank()
         });
+        freed_bytes += shrink(shared, segment, number, &items);
     }
+    freed_bytes
+}
+
+/// A copy that the host has put in its place may never have been flushed.
+fn is_durable(segment: &Closed) -> bool {
+    segment.is_flushed && FileId::at(&segment.path).ok() == segment.id
+}
+
+/// Leaves only these items in the segment, if that is worth it. Returns how many bytes it has freed.
+fn shrink(shared: &Shared, segment: &Closed, number: u64, kept: &[Item]) -> u64 {
+    let kept_bytes: u64 = kept.iter().map(|(_, entry)| size_bytes(entry) as u64).sum();
+    if kept_bytes + segment.bytes / WORTHWHILE_PART > segment.bytes {
+        return 0;
+    }
+    // If this one has no room, another may need less.
+    let Ok(smaller) = replace(&shared.folder, segment, number, kept) else {
+        remove(&shared.folder.draft_path()).ok();
+        return 0;
+    };
+    let freed_bytes = segment.bytes.saturating_sub(smaller.as_ref().map_or(0, |it| it.bytes));
+    shared.edit_catalog(|catalog| {
+        let index = catalog.closed.iter().position(|it| it.path == segment.path);
+        let index = index.expect("only this thread takes segments from the catalog");
+        match smaller {
+            Some(smaller) => catalog.closed[index] = smaller,
+            None => drop(catalog.closed.remove(index)),
+        }
+    });
     freed_bytes
 }
 
@@ -160,7 +218,7 @@ mod tests {
     use proptest::prelude::*;
 
     use super::*;
-    use crate::Loaded;
+    use crate::{DiskLog, Loaded};
 
     /// Holds shards 0 and 1, but not shard 2.
     struct Node;
@@ -233,6 +291,49 @@ mod tests {
         assert!(log.disk_bytes() < 2 * 4096, "{} bytes are left", log.disk_bytes());
     }
 
+    /// One segment for each entry.
+    fn log_of(path: &std::path::Path, entries: impl IntoIterator<Item = Entry>) -> DiskLog {
+        for entry in entries {
+            let log = load(path).0.start(|_, _| ()).unwrap();
+            log.append(0, entry);
+            assert!(log.flush(Duration::from_secs(60)));
+        }
+        load(path).0.start(|_, _| ()).unwrap()
+    }
+
+    fn keep(counter: u64) -> Entry {
+        Entry::Keep(Record::new(&[0], Tag { counter, ..Tag::NONE }, Some(&[0; 4096])))
+    }
+
+    #[test]
+    fn a_record_goes_if_an_earlier_one_outranks_it() {
+        let state = tempfile::tempdir().unwrap();
+        let log = log_of(state.path(), [3, 2, 1].map(keep));
+        while squeeze(&log.shared, &Node) > 0 {}
+        assert_eq!(log.shared.catalog.lock().closed.len(), 1);
+        drop(log);
+        assert_eq!(load(state.path()).1[&(0, 0)], 3);
+    }
+
+    #[test]
+    fn a_record_stays_if_the_earlier_one_is_its_equal_or_may_be_void() {
+        let entries = |log: &DiskLog| {
+            drop_for_earlier_entries(&log.shared);
+            log.shared.catalog.lock().closed.iter().map(|it| it.entries).sum::<u64>()
+        };
+        let state = tempfile::tempdir().unwrap();
+        assert_eq!(entries(&log_of(state.path(), [2, 2].map(keep))), 2);
+
+        // The entry that voids it is lost under the running log, or cannot be read at the start.
+        let state = tempfile::tempdir().unwrap();
+        let log = log_of(state.path(), [keep(2), Entry::Clear, keep(1)]);
+        let clear = log.shared.catalog.lock().closed[1].path.clone();
+        fs::write(clear, [0; 4096]).unwrap();
+        assert_eq!(entries(&log), 3);
+        drop(log);
+        assert_eq!(entries(&log_of(state.path(), [])), 2);
+    }
+
     proptest! {
         #![proptest_config(ProptestConfig::with_cases(48))]
         #[test]
@@ -250,6 +351,23 @@ mod tests {
             prop_assert!(squeeze(&log.shared, &Node) > 0);
             drop(log);
             before.retain(|&(shard, _), _| Node.holds(shard));
+            prop_assert_eq!(load(state.path()).1, before);
+        }
+
+        #[test]
+        fn a_folder_loads_as_it_did_without_what_earlier_entries_outrank(
+            segments in prop::collection::vec(prop::collection::vec(items(), 1..40), 1..4),
+        ) {
+            let state = tempfile::tempdir().unwrap();
+            for items in segments {
+                let log = load(state.path()).0.start(|_, _| ()).unwrap();
+                items.into_iter().for_each(|(shard, entry)| _ = log.append(shard, entry));
+                prop_assert!(log.flush(Duration::from_secs(60)));
+            }
+            let (loaded, before) = load(state.path());
+            let log = loaded.start(|_, _| ()).unwrap();
+            prop_assert!(drop_for_earlier_entries(&log.shared) > 0);
+            drop(log);
             prop_assert_eq!(load(state.path()).1, before);
         }
     }

@@ -8,16 +8,17 @@ import os
 import signal
 import time
 
-from rig import CONTROL, main, say
+from rig import CONTROL, main, say, until
 
 CALLS = "fsync,fdatasync"
 
 
 def start_failing(rig, *only):
-    """Gives the process of strace, which leaves the node running if it is killed."""
+    """Gives the process of strace, which leaves the node running if it is killed. None if the node does not start."""
     faults = [] if CONTROL else ["-e", f"inject={CALLS}:error=EIO"]
     rig.start(0, under=["strace", "-D", "-f", "-o", "/dev/null", *only, "-e", f"trace={CALLS}", *faults])
-    rig.await_listening(0)
+    if not until(lambda: rig.metrics(0), 30):
+        return None
     status = open(f"/proc/{rig.running[0].pid}/status").read()
     return int(status.split("TracerPid:")[1].split()[0])
 

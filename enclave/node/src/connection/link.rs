@@ -48,6 +48,9 @@ impl Link {
     ) -> io::Result<Link> {
         channel.socket.set_nonblocking(true)?;
         let stream = Stream::new(TcpStream::from_std(channel.socket), Some(Box::new(channel.tls)))?;
+        if matches!(channel.peer, Identity::Node(_)) {
+            stream.probe_when_idle()?;
+        }
         Ok(Link {
             peer: channel.peer,
             lane,

@@ -49,6 +49,16 @@ impl Stream {
         })
     }
 
+    /// Has the kernel find out within nine seconds that an idle connection no longer carries packets, as
+    /// when a firewall has forgotten it. Otherwise the next request would, by failing.
+    pub fn probe_when_idle(&self) -> io::Result<()> {
+        let probes = TcpKeepalive::new()
+            .with_time(Duration::from_secs(5))
+            .with_interval(Duration::from_secs(1))
+            .with_retries(4);
+        SockRef::from(&self.socket).set_tcp_keepalive(&probes)
+    }
+
     /// For a stream whose handshake was read elsewhere, perhaps with the start of another record.
     pub fn after(self, records: Records) -> Stream {
         Stream { records, ..self }

@@ -20,7 +20,8 @@ fn an_order_to_exit_is_void_after_a_resume() {
 
     for node in ALL {
         assert!(tap.replay(node, |frame| matches!(frame, Frame::Dismissal(_))).unwrap() > 0);
-        eventually("a refusal", || cluster.log(node).contains("ignored an order to exit"));
+        eventually("the order to be heeded", || cluster.log(node).contains(" to exit"));
+        assert_says(&cluster.log(node), "ignored an order to exit");
     }
     heals(&mut connect(&cluster, 0), "SET key later", "OK");
     drop(tap);

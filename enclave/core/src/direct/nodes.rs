@@ -42,6 +42,8 @@ struct Node {
     fault: Option<(Fault, Micros)>,
     /// It has been blamed or called away since its last reply, so its connection may be dead.
     is_in_question: bool,
+    /// It has replied since any node last began to call it away. So it is alive, and the fault may be its accuser's.
+    has_answered_accusers: bool,
     /// The count of all peeks when this node was last sent one.
     last_peek: u64,
     /// Its peeks that have had no reply, and how many of those there were when calls last left.
@@ -153,6 +155,10 @@ impl Nodes {
     }
 
     pub fn on_advice(&mut self, node: NodeId, advice: Advice) {
+        let before = std::mem::take(&mut self.all[usize::from(node)].advice);
+        for (id, it) in (0..).zip(&mut self.all) {
+            it.has_answered_accusers &= before.of(id).is_away || !advice.of(id).is_away;
+        }
         self.all[usize::from(node)].advice = advice;
         self.dial_window = self.all.iter().map(|it| it.advice.dial_window()).max().unwrap_or(0);
     }
@@ -160,7 +166,8 @@ impl Nodes {
     pub fn on_reply(&mut self, node: NodeId, id: CallId, now: Micros) {
         self.peers.on_reply(node, id.into(), now);
         self.in_touch_at = now;
-        self.all[usize::from(node)].is_in_question = false;
+        let it = &mut self.all[usize::from(node)];
+        (it.is_in_question, it.has_answered_accusers) = (false, true);
         self.heed(node, now);
     }
 
@@ -217,6 +224,18 @@ impl Nodes {
             && !self.all[usize::from(node)].is_in_question
     }
 
+    /// Away, and not only on the word of nodes that it has since shown to be wrong about that.
+    pub fn seems_dead(&self, node: NodeId, now: Micros) -> bool {
+        let has_answered = self.all[usize::from(node)].has_answered_accusers;
+        self.peers.is_silent(node, now) || (self.peers.advice.of(node).is_away && !has_answered)
+    }
+
+    /// Whether `accuser` calls `node` away, and `node` has not replied since.
+    pub fn has_yet_to_answer(&self, node: NodeId, accuser: NodeId) -> bool {
+        self.all[usize::from(accuser)].advice.of(node).is_away
+            && !self.all[usize::from(node)].has_answered_accusers
+    }
+
     /// Only pressure turns a read aside. Any other fault is for the read itself to find.
     pub fn choose_way(
         &self,
@@ -258,13 +277,17 @@ impl Nodes {
         }
     }
 
-    /// Lower is better. A refusal is worse than any slowness.
+    /// Lower is better. A refusal is worse than any slowness. The two ends of a cut call each other away, so
+    /// what the client has seen of a live node counts for more than what others say of it.
     pub fn suspicion_as_coordinator(&self, node: NodeId, now: Micros) -> impl Ord + use<> {
         let is_shedding =
             self.peers.advice.of(node).welcome(self.draw().for_a_write()) == Welcome::Not;
+        let is_away = self.peers.is_away(node, now);
         (
-            self.peers.is_away(node, now),
+            self.seems_dead(node, now),
+            is_away && self.all[usize::from(node)].advice.of(node).is_away,
             self.fault(node, now),
+            is_away,
             self.peers.is_late(node, now),
             is_shedding,
         )

@@ -115,6 +115,7 @@ impl Relay {
             }
         }
         context.nodes.blame(from, Fault::Refused, context.now);
+        sound_the_accused(from, context);
         if self.awaited.is_empty() && self.verdict.is_none() {
             // The first try follows at once, and then the pause doubles.
             let pause = self.copies.checked_sub(2).map_or(0, |tries| TARGET << (tries + 1).min(6));
@@ -123,14 +124,17 @@ impl Relay {
     }
 
     pub fn on_timeout(&mut self, time_left: Micros, context: &mut Context) {
-        self.awaited
-            .iter()
-            .for_each(|node| context.nodes.blame(node, Fault::SlowToCoordinate, context.now));
+        for node in self.awaited.iter() {
+            context.nodes.blame(node, Fault::SlowToCoordinate, context.now);
+            sound_the_accused(node, context);
+        }
         if time_left < TIME_TO_REFUSE && self.is_being_refused() {
             // Another copy would still be out at the end, and make a clean refusal uncertain.
             self.due_at = None;
         } else if self.awaited.is_empty()
-            || (self.may_repeat() && context.may_hedge(Hedged::Relay, &self.awaited))
+            || (self.may_repeat()
+                && !self.would_hedge_in_vain(context)
+                && context.may_hedge(Hedged::Relay, &self.awaited))
         {
             self.send_copy(None, context);
         } else {
@@ -200,6 +204,19 @@ impl Relay {
         }
     }
 
+    /// A dead node would never answer its copy, which would make a clean refusal by the others uncertain.
+    fn would_hedge_in_vain(&self, context: &Context) -> bool {
+        let seems_dead = |node| context.nodes.seems_dead(node, context.now);
+        self.has_left
+            && !self.is_in_doubt
+            && !self.awaited.iter().all(seems_dead)
+            && choose_coordinator(&self.taken(), context).is_some_and(seems_dead)
+    }
+
+    fn taken(&self) -> Voters {
+        self.awaited.iter().chain(self.finding.iter()).collect()
+    }
+
     /// Whether this is a write of which some copies have ended, and all of those in a clean refusal.
     fn is_being_refused(&self) -> bool {
         self.operation.is_write()
@@ -216,7 +233,7 @@ impl Relay {
     fn send_copy(&mut self, to: Option<NodeId>, context: &mut Context) {
         let mut wait = TARGET;
         let is_listing = matches!(self.operation, Operation::List { .. });
-        let mut taken: Voters = self.awaited.iter().chain(self.finding.iter()).collect();
+        let mut taken = self.taken();
         if is_listing {
             context.nodes.full_of_listings().for_each(|node| taken.insert(node));
         }
@@ -268,6 +285,16 @@ pub(super) fn choose_coordinator(awaited: &Voters, context: &Context) -> Option<
     let best = replicas.clone().filter(is_free).min_by_key(standing);
     let spread = |node: &NodeId| (standing(node), nodes.luck((*node).into()));
     best.or_else(|| nodes.connected().filter(is_free).min_by_key(spread))
+}
+
+/// A node that fails the client may be the one that is cut off, so the replicas that it calls away are
+/// given the chance to answer for themselves.
+fn sound_the_accused(accuser: NodeId, context: &mut Context) {
+    for &node in context.membership.replicas() {
+        if context.nodes.is_connected(node) && context.nodes.has_yet_to_answer(node, accuser) {
+            context.sound(node);
+        }
+    }
 }
 
 /// Whether this node holds nothing, though the client is connected to others that do.

@@ -203,9 +203,7 @@ fn a_versioned_write_that_every_node_refuses_after_a_wait_is_refused_cleanly() {
 }
 
 /// The nodes that are left take their time to refuse, and are each given a copy meanwhile.
-/// A known issue, which journal/bug-silent-node-leaves-doubt.md describes.
 #[test]
-#[should_panic(expected = "copies went to")]
 fn a_node_that_is_away_gets_no_copy_while_one_that_is_there_may_refuse() {
     let mut rig = Rig::new();
     let advice = Advice::from_iter([(0, Condition::AWAY), (1, Condition::AWAY)]);
@@ -223,9 +221,7 @@ fn a_node_that_is_away_gets_no_copy_while_one_that_is_there_may_refuse() {
     assert_eq!(rig.outcomes(), [NO_QUORUM]);
 }
 
-/// A known issue, which journal/bug-partial-cut-misleads-clients.md describes.
 #[test]
-#[should_panic(expected = "no copy went to a node that could write")]
 fn a_write_that_is_refused_tries_the_nodes_that_the_refusers_call_away() {
     let mut rig = Rig::new();
     let advice = Advice::from_iter([2, 3, 4].map(|node| (node, Condition::AWAY)));
@@ -240,6 +236,56 @@ fn a_write_that_is_refused_tries_the_nodes_that_the_refusers_call_away() {
         }
     }
     panic!("no copy went to a node that could write");
+}
+
+/// Nodes 0 and 1 call the others away, and say nothing of their copies until they have given up on those.
+fn misled() -> Rig {
+    let mut rig = Rig::new();
+    let advice = Advice::from_iter([2, 3, 4].map(|node| (node, Condition::AWAY)));
+    (0..2).for_each(|node| rig.client.on_welcome(node, advice.clone(), rig.now));
+    rig
+}
+
+/// Answers every peek for this long. Those who are called away answer first, so their advice does not stand.
+fn answer_peeks(rig: &mut Rig, milliseconds: Micros) {
+    for _ in 0..milliseconds {
+        let mut nodes = rig.peeked_at();
+        nodes.sort_by_key(|&node| node < 2);
+        nodes.into_iter().for_each(|node| _ = rig.show(node, settled(0)));
+        rig.client.on_reply(0, 0, CallReply::Peeked(None), rig.now, &mut rig.asked);
+        rig.pass(MILLISECOND);
+    }
+}
+
+#[test]
+fn a_node_that_has_answered_its_accusers_is_tried_before_one_that_has_been_slow() {
+    let mut rig = misled();
+    rig.submit(write(5));
+    answer_peeks(&mut rig, 600);
+    assert_eq!(rig.coordinators(), [0, 1, 2]);
+    rig.end(2, WRITTEN);
+    assert_eq!(rig.outcomes(), [WRITTEN]);
+
+    rig.asked.clear();
+    rig.submit(write(6));
+    answer_peeks(&mut rig, 50);
+    assert_eq!(rig.coordinators(), [2]);
+}
+
+/// It has died since its last reply, however lately that came.
+#[test]
+fn a_reply_answers_no_accusation_that_comes_after_it() {
+    let mut rig = Rig::new();
+    for node in REPLICAS {
+        rig.client.on_reply(node, 0, CallReply::Peeked(None), rig.now, &mut rig.asked);
+    }
+    let advice = Advice::from_iter([(0, Condition::AWAY), (1, Condition::AWAY)]);
+    rig.client.on_welcome(4, advice, rig.now);
+    rig.submit(write(5));
+    rig.show_all(&settled(0));
+    rig.client.on_reply(4, 0, CallReply::Peeked(None), rig.now, &mut rig.asked);
+    rig.pass(1_500 * MILLISECOND);
+    assert_eq!(rig.coordinators(), [2, 4, 3]);
 }
 
 #[test]

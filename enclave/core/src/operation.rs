@@ -2,7 +2,8 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::{Epoch, Key, Record, Tag};
+use crate::record::HIGHEST_CLOCK;
+use crate::{Epoch, Key, Micros, Record, Tag};
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub enum Operation {
@@ -93,6 +94,26 @@ impl Operation {
     /// Whether it is a write, or a part of one.
     pub fn is_write(&self) -> bool {
         !matches!(self, Operation::Read { .. } | Operation::List { .. })
+    }
+
+    /// A write as one node hands it to another. Its epoch and its counter are fixed, so that it outranks
+    /// nothing that is written while it is held up. `None` if it may not run in this epoch.
+    ///
+    /// The floor must have been found after the write began, which was at `began`.
+    pub fn ranked(&self, epoch: Epoch, floor: Tag, began: Micros) -> Option<Operation> {
+        match self.clone() {
+            Operation::Write { last_epoch: Some(named), .. } if named != epoch => None,
+            Operation::Write { key, version: 0, value, .. } => {
+                let counter = floor.counter.saturating_add(1).max(began.min(HIGHEST_CLOCK));
+                // A versioned floor may yet be retracted, and hides the counter of the record below it.
+                let is_guess = floor.version > 0;
+                Some(Operation::RankedWrite { key, value, epoch, counter, is_guess })
+            }
+            Operation::Write { key, version, value, .. } => {
+                Some(Operation::Write { key, version, value, last_epoch: Some(epoch) })
+            }
+            _ => None,
+        }
     }
 
     /// 0 unless it is a versioned write.

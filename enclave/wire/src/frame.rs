@@ -4,7 +4,7 @@ use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use pawl_core::{
-    Epoch, Fingerprint, Incarnation, Key, Message, NodeId, Order, Page, Probe, Record, Report,
+    Epoch, Fingerprint, Incarnation, Key, Message, NodeId, Operation, Order, Outcome, Page, Probe, Record, Report,
     ShardId, Trailing,
 };
 use pawl_trust::{Access, Amendment, Manifest, Signable, Signed};
@@ -59,6 +59,18 @@ pub enum Frame {
     /// Asks for `Marked`, which comes behind all that the other end has sent on this link so far.
     Mark,
     Marked,
+    /// Asks for `Delegated`. The sender cannot reach a write quorum, so the receiver is to coordinate this
+    /// write, whose rank is fixed, and which the access list of this serial allowed.
+    Delegate {
+        number: u64,
+        shard: ShardId,
+        access_serial: u64,
+        write: Box<Operation>,
+    },
+    Delegated {
+        number: u64,
+        outcome: Box<Outcome>,
+    },
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]

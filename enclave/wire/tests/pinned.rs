@@ -8,7 +8,7 @@ use std::{env, fs};
 
 use borsh::BorshSerialize;
 use pawl_core::{
-    Action, Answer, Condition, Confirmation, Content, Exposure, Key, Message, Order, Page, Probe,
+    Action, Answer, Condition, Confirmation, Content, Exposure, Key, Message, Operation, Order, Outcome, Page, Probe,
     Pull, Reading, Record, Refusal, Report, Request, Source, Standing, Summary, Tag, Usage,
 };
 use pawl_trust::{Access, Amendment, Manifest, Signed};
@@ -80,6 +80,8 @@ fn name(frame: &Frame) -> &'static str {
         Frame::Cleared { .. } => "cleared",
         Frame::Mark => "mark",
         Frame::Marked => "marked",
+        Frame::Delegate { .. } => "delegate",
+        Frame::Delegated { .. } => "delegated",
     }
 }
 
@@ -96,6 +98,8 @@ fn frames() -> Vec<Frame> {
     let [mut before, after] = [7, 8].map(manifest);
     before.nodes[6].retired = false;
     let amendment = Amendment::between(&before, &signed(after.clone())).unwrap();
+    let value = Some([6].into());
+    let write = Operation::RankedWrite { key: key(), value, epoch: 4, counter: 5, is_guess: true };
     vec![
         Frame::Survey,
         Frame::Status(Box::new(status())),
@@ -113,6 +117,8 @@ fn frames() -> Vec<Frame> {
         Frame::Cleared { begun: 2, ended: 1 },
         Frame::Mark,
         Frame::Marked,
+        Frame::Delegate { number: 1, shard: 2, access_serial: 3, write: Box::new(write) },
+        Frame::Delegated { number: 1, outcome: Box::new(Outcome::Stale { version: 2 }) },
     ]
 }
 

@@ -3,6 +3,7 @@
 
 mod admission;
 mod announced;
+mod delegated;
 mod limits;
 mod listings;
 mod moves;

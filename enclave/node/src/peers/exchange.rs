@@ -14,6 +14,7 @@ use pawl_core::{
 use pawl_trust::Identity;
 use pawl_wire::{Frame, Lane};
 
+use super::delegation::Delegation;
 use super::links::FIRST_LINK_TOKEN;
 use super::{Links, Route};
 use crate::layout::Layout;
@@ -44,6 +45,7 @@ pub(crate) struct Exchange {
     others: Vec<(Route, Frame)>,
     /// Operations that were refused without being begun.
     refused: Vec<(Ticket, Outcome)>,
+    delegation: Delegation,
     announced_serial: u64,
     advice_serial: u64,
     /// The last clearing that this loop has heard of, and what it still waits for in that.
@@ -76,6 +78,7 @@ impl Exchange {
             awaited: Position::MAX,
             others: Vec::new(),
             refused: Vec::new(),
+            delegation: Delegation::default(),
             announced_serial: node.access_serial(),
             advice_serial: 0,
             clearing: (0, None),
@@ -129,11 +132,53 @@ impl Exchange {
         self.awaited = self.awaited.min(self.node.shards.log.durable() + 1);
     }
 
-    /// Begins an operation that the access list of this serial allowed. It is refused at once if
-    /// this node is cut off from its shard, or if it is a write and that list has been replaced.
-    ///
-    /// A write that has a name and no ticket is only announced.
+    /// Begins a client's operation, which the access list of this serial allowed. A write that only a peer
+    /// can make is handed on. One that has a name and no ticket is only announced.
     pub fn submit(
+        &mut self,
+        ticket: Option<Ticket>,
+        name: Option<WriteName>,
+        shard: ShardId,
+        operation: Operation,
+        access_serial: u64,
+    ) {
+        if let (Some(ticket), Operation::Write { .. }) = (ticket, &operation)
+            && self.needs_a_deputy(shard)
+        {
+            let now = self.links.now;
+            let first = self.delegation.begin(ticket, shard, operation, access_serial, now);
+            if let Some((ticket, find_floor)) = first {
+                self.coordinate(Some(ticket), None, shard, find_floor, access_serial);
+            }
+        } else {
+            self.coordinate(ticket, name, shard, operation, access_serial);
+        }
+    }
+
+    fn needs_a_deputy(&self, shard: ShardId) -> bool {
+        let membership = self.layout.settings.membership(shard);
+        !membership.is_write_quorum(|node| !self.node.reach.is_lost(node))
+            && !self.node.deputies(shard).is_empty()
+    }
+
+    /// A peer's write is treated as a client's would be, but is not handed on again.
+    fn deputise(&mut self, ticket: Ticket, shard: ShardId, write: Operation, access_serial: u64) {
+        let is_sound = usize::from(shard) < self.layout.settings.memberships.len()
+            && matches!(
+                write,
+                Operation::Write { version: 1.., last_epoch: Some(_), .. }
+                    | Operation::RankedWrite { .. }
+            );
+        if is_sound && !self.node.is_stopping.load(SeqCst) {
+            self.coordinate(Some(ticket), None, shard, write, access_serial);
+        } else {
+            self.refused.push((ticket, Outcome::Failed(Failure::NoQuorum)));
+        }
+    }
+
+    /// The operation is refused at once if this node is cut off from its shard, or if it is a write and
+    /// the list that allowed it has been replaced.
+    fn coordinate(
         &mut self,
         ticket: Option<Ticket>,
         name: Option<WriteName>,
@@ -164,6 +209,7 @@ impl Exchange {
     pub fn take_outcomes(&mut self, into: &mut Vec<(Ticket, Outcome)>) {
         into.append(&mut self.refused);
         self.coordinator.take_outcomes(into);
+        self.delegation.sift(into, &self.node, &mut self.links);
     }
 
     /// Handles all that has arrived or fallen due, and returns the frames that are the owner's.
@@ -177,13 +223,17 @@ impl Exchange {
         self.follow_manifest();
         self.release_durable();
         self.links.read();
-        for peer in self.links.lost.drain(..) {
+        let lost = std::mem::take(&mut self.links.lost);
+        for &peer in &lost {
             self.coordinator.on_unreachable(peer);
             on_lost(peer);
         }
         self.deliver();
+        // Only now, since a link may have brought an outcome before it failed.
+        lost.into_iter().for_each(|peer| self.delegation.on_link_failed(peer));
         // Only now, so that a pause of this process is not taken for the silence of others.
         self.coordinator.tick(self.links.now, &mut self.links);
+        self.delegation.tick(self.links.now);
         std::mem::take(&mut self.others)
     }
 
@@ -225,6 +275,15 @@ impl Exchange {
                 }
                 (Identity::Node(_), Frame::Mark) => self.links.reply(route, Frame::Marked),
                 (Identity::Node(_), Frame::Marked) => self.links.on_marked(route),
+                (Identity::Node(_), Frame::Delegate { number, shard, access_serial, write })
+                    if matches!(self.links.lane(), Lane::Worker(_) | Lane::Writes) =>
+                {
+                    let ticket = self.delegation.take_on(route, number);
+                    self.deputise(ticket, shard, *write, access_serial);
+                }
+                (Identity::Node(from), Frame::Delegated { number, outcome }) => {
+                    self.delegation.on_answer(from, number, *outcome)
+                }
                 (_, frame) => self.others.push((route, frame)),
             }
         }
@@ -275,8 +334,8 @@ impl Exchange {
         if self.links.has_work() || self.node.shards.log.durable() >= self.awaited {
             return Some(0);
         }
-        let wake_at = self.coordinator.wake_at().into_iter().chain(self.links.flush_at()).min();
-        wake_at.map(|at| at.saturating_sub(self.links.now))
+        let due = [self.coordinator.wake_at(), self.delegation.wake_at(), self.links.flush_at()];
+        due.into_iter().flatten().min().map(|at| at.saturating_sub(self.links.now))
     }
 
     fn read_mail(&mut self) {

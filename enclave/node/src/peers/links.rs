@@ -121,6 +121,11 @@ impl Links {
         matches!(self.outgoing.get(usize::from(peer)), Some(Outgoing::Open { .. }))
     }
 
+    /// Whichever end has dialled it.
+    pub(super) fn has_link(&self, peer: NodeId) -> bool {
+        usize::from(peer) < self.outgoing.len() && self.slot_to(peer).is_some()
+    }
+
     /// Of the link that this loop's requests to a peer go by.
     pub fn hearing(&self, peer: NodeId) -> Option<Hearing> {
         let Open { link, serial, .. } = &self.open[self.slot_to(peer)?];

@@ -1,5 +1,6 @@
 //! Talking to other nodes.
 
+mod delegation;
 mod exchange;
 mod handshake;
 mod links;

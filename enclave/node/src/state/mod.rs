@@ -223,6 +223,19 @@ impl Node {
         self.mailboxes().for_each(Mailbox::wake);
     }
 
+    /// The members of a shard that answer this node, and say that they hear a write quorum.
+    pub fn deputies(&self, shard: ShardId) -> Vec<NodeId> {
+        let (layout, view) = (self.layout(), self.view.read());
+        let membership = layout.settings.membership(shard);
+        let can_write = |&peer: &NodeId| {
+            peer != self.id
+                && !self.reach.is_absent(peer)
+                && view.takes_clients(peer)
+                && membership.is_write_quorum(|other| view.says_it_hears(peer, other))
+        };
+        membership.members().iter().copied().filter(can_write).collect()
+    }
+
     pub fn clearings(&self) -> u64 {
         self.clearings.load(SeqCst)
     }

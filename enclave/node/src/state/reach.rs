@@ -13,6 +13,8 @@ use crate::layout::Layout;
 pub(crate) struct Reach {
     /// For each node, whether it is silent or down.
     absent: Vec<AtomicBool>,
+    /// For each node, whether it has been so for too long to be waited for.
+    lost: Vec<AtomicBool>,
     /// For each shard, whether this node has lost too many of its members to read it.
     cut_off: Vec<AtomicBool>,
     cut_off_shards: AtomicUsize,
@@ -34,6 +36,7 @@ impl Reach {
         let flags = |count| (0..count).map(|_| AtomicBool::new(false)).collect();
         Reach {
             absent: flags(nodes),
+            lost: flags(nodes),
             cut_off: flags(shards),
             cut_off_shards: AtomicUsize::new(0),
             is_stranded: AtomicBool::new(false),
@@ -66,6 +69,10 @@ impl Reach {
         self.absent[usize::from(node)].load(Relaxed)
     }
 
+    pub fn is_lost(&self, node: NodeId) -> bool {
+        self.lost[usize::from(node)].load(Relaxed)
+    }
+
     pub fn is_cut_off_from(&self, shard: ShardId) -> bool {
         self.cut_off[usize::from(shard)].load(Relaxed)
     }
@@ -85,9 +92,11 @@ impl Reach {
 
     /// `cut_off` is what the heartbeat has just found of each shard.
     pub fn publish(&self, heartbeat: &Heartbeat, cut_off: &[bool], layout: &Layout) {
-        let absent = Vec::from_iter(heartbeat.absent());
-        let nodes = layout.manifest().node_ids().zip(&self.absent);
-        nodes.for_each(|(node, it)| it.store(absent.contains(&node), Relaxed));
+        let (absent, lost) = (Vec::from_iter(heartbeat.absent()), Vec::from_iter(heartbeat.lost()));
+        for (flags, found) in [(&self.absent, absent), (&self.lost, lost)] {
+            let nodes = layout.manifest().node_ids().zip(flags);
+            nodes.for_each(|(node, it)| it.store(found.contains(&node), Relaxed));
+        }
         self.cut_off.iter().zip(cut_off).for_each(|(flag, &it)| flag.store(it, Relaxed));
         self.is_silenced.store(heartbeat.is_silenced(), Relaxed);
         self.is_stranded.store(heartbeat.is_stranded(), Relaxed);

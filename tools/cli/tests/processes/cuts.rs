@@ -144,27 +144,6 @@ fn two_racks_that_are_cut_off_together_send_their_clients_to_the_side_that_write
     heals(&mut connect(&cluster, 0), "GET key", "value");
 }
 
-/// A known issue, which journal/bug-ioredis-keeps-a-cut-off-node.md describes.
-#[test]
-#[should_panic(expected = "the client is refused, and given no reason to leave")]
-fn a_cluster_client_does_not_stay_with_a_node_that_cannot_write() {
-    let cluster = Cluster::launch(&Plan { proxied: vec![End::Node(0)], ..plan(&[]) }).unwrap();
-    let mut ioredis = cluster.client(0).unwrap();
-    ioredis.call(&[b"CLIENT", b"SETINFO", b"LIB-NAME", b"ioredis"]).unwrap();
-    let is_cut = |from, to| matches!((from, to), (End::Node(0), End::Node(3 | 4)));
-    cluster.network().set(|from, to| is_cut(from, to) || is_cut(to, from), Link::Cut);
-    eventually("node 0 to leave the map", || !names(&cluster, 1, 0));
-    heals(&mut connect(&cluster, 1), "SET key value", "OK");
-    for _ in 0..3 {
-        let Ok(reply) = ioredis.call(&[b"PAWL.SET", b"rotated", b"1", b"value"]) else { return };
-        if !format!("{reply:?}").contains("TRYAGAIN") && !format!("{reply:?}").contains("UNCERTAIN")
-        {
-            return;
-        }
-    }
-    panic!("the client is refused, and given no reason to leave");
-}
-
 #[test]
 fn a_node_that_cannot_write_though_its_peers_can_is_not_ready_and_leaves_their_maps() {
     let cluster = Cluster::launch(&Plan { proxied: vec![End::Node(0)], ..plan(&[]) }).unwrap();

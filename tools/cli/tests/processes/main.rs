@@ -5,6 +5,7 @@ mod bench;
 mod clearings;
 mod clone_safe;
 mod cuts;
+mod delegation;
 mod dev;
 mod direct;
 #[cfg(target_os = "linux")]

@@ -1,0 +1,63 @@
+//! A node that cannot reach a write quorum hands its clients' writes to a peer that can.
+
+use pawl_chaos::cluster::{Cluster, End, Link, PATIENCE, Plan};
+use pawl_core::{Failure, Key, Operation, Outcome, ShardId};
+use pawl_trust::NodeFolder;
+use pawl_wire::{Channel, Frame, Hello, Lane};
+
+use crate::logins::log_in;
+use crate::support::*;
+
+#[test]
+fn a_client_that_stays_with_a_node_that_cannot_write_has_its_writes_made() {
+    let cluster = Cluster::launch(&Plan { proxied: vec![End::Node(0)], ..plan(&[]) }).unwrap();
+    let client = &mut connect(&cluster, 0);
+    assert_eq!(ask(client, "CLIENT SETINFO LIB-NAME ioredis"), "OK");
+    let is_cut = |from, to| matches!((from, to), (End::Node(0), End::Node(3 | 4)));
+    cluster.network().set(|from, to| is_cut(from, to) || is_cut(to, from), Link::Cut);
+    eventually("node 0 to be unready", || http_get(&cluster, 0, "/readyz").contains("cut off"));
+
+    heals(client, "PAWL.SET rotated 2 new", "OK");
+    heals(client, "PAWL.SET rotated 1 old", "STALE");
+    heals(client, "SET rotated plain", "STALE");
+    for value in ["first", "second"] {
+        heals(client, &format!("SET plain {value}"), "OK");
+        for node in [0, 4] {
+            let reader = &mut connect(&cluster, node);
+            let read = || Some(ask(reader, "GET plain")).filter(|it| it != "TRYAGAIN");
+            assert_eq!(within(PATIENCE, "a read", read), value);
+        }
+    }
+    heals(&mut connect(&cluster, 4), "GET rotated", "new");
+}
+
+/// The test plays node 1, whose frame the host may have held up for any time.
+#[test]
+fn a_peers_write_is_made_only_if_it_is_ranked_and_its_list_of_users_is_in_force() {
+    let cluster = Plan { shards: 1, insecure_clients: false, ..plan(&[]) };
+    let cluster = Cluster::launch(&cluster).unwrap();
+    let peer = NodeFolder::open(&cluster.node_dir(1)).unwrap();
+    succeeds(&cluster, "user remove writer");
+    let serial = cluster.metric(0, "pawl_access_serial").unwrap();
+    let hello = Hello { manifest_serial: 0, incarnation: 1, lane: Lane::Worker(99), access: None };
+    let mut link = Channel::dial(&peer, 0, &hello).unwrap().0;
+    link.socket.set_read_timeout(Some(PATIENCE)).unwrap();
+    let mut delegate = |shard: ShardId, access_serial, version, last_epoch| {
+        let (key, value) = (Key::new(b"key"), Some(b"value"[..].into()));
+        let write = Box::new(Operation::Write { key, version, value, last_epoch });
+        link.send(&Frame::Delegate { number: 7, shard, access_serial, write }).unwrap();
+        loop {
+            if let Frame::Delegated { number: 7, outcome } = link.receive().unwrap() {
+                return *outcome;
+            }
+        }
+    };
+
+    assert_eq!(delegate(0, serial - 1, 1, Some(1)), Outcome::Failed(Failure::Withdrawn));
+    for (shard, version, last_epoch) in [(0, 1, None), (0, 0, Some(1)), (1, 1, Some(1))] {
+        let outcome = delegate(shard, serial, version, last_epoch);
+        assert_eq!(outcome, Outcome::Failed(Failure::NoQuorum));
+    }
+    heals(&mut log_in(&cluster, 2, "reader"), "GET key", "nil");
+    eventually("the write", || delegate(0, serial, 1, Some(1)).is_success());
+}

@@ -208,8 +208,8 @@ The README lists [those that are still open](../README.md#known-issues), and the
 - [`pawl status` advised a resume that was always refused](bug-status-advises-refused-resume.md).
 - [A forgotten fence lasted ten seconds when the clock went back](bug-fence-outlasts-a-clock-jump.md).
 - [After a restore from backups, a held write undid a reset](bug-restore-unbinds-writes.md): still open if the reset repeats an epoch's number.
-- [A write that stored nothing is uncertain, because a silent node has a copy](bug-silent-node-leaves-doubt.md): still open, since the fix that we tried failed other writes.
-- [A rack that is partly cut off misleads the library](bug-partial-cut-misleads-clients.md): still open.
+- [A write that stored nothing was uncertain, because a silent node had a copy](bug-silent-node-leaves-doubt.md): it was hedged to a node that was known to be away.
+- [A rack that was partly cut off misled the library](bug-partial-cut-misleads-clients.md): another's word counted for more than a node's own replies.
 - [A node of 0.2.0 never learnt that it was shut out](bug-old-node-never-learns.md).
 - [A dead link kept a writer's revocation from succeeding](bug-dead-link-blocks-revocation.md).
 - [Strangers at the peer port took the files that the disk needs](bug-flood-takes-the-disks-files.md).
@@ -217,7 +217,7 @@ The README lists [those that are still open](../README.md#known-issues), and the
 - [Java trusted a retired node in spite of the new authority](bug-java-trusts-retired-node.md).
 - [Once half of the shards were down, stock clients lost the other half too](bug-dead-shards-take-the-map.md).
 - [A new slot map split a redis-py pipeline](bug-new-map-splits-a-pipeline.md): narrowed, and still open for a node that returns.
-- [ioredis fails a fifth of its rotations for as long as two links are cut](bug-ioredis-keeps-a-cut-off-node.md): still open, since the fix that we tried failed reads.
+- [ioredis failed a fifth of its rotations for as long as two links were cut](bug-ioredis-keeps-a-cut-off-node.md): its node refused writes that a peer could make.
 - [A node on another node's volume filled it, and did not heal](bug-foreign-disk-never-heals.md).
 - [A FIFO in the state folder kept a node from starting](bug-fifo-in-the-state-folder.md).
 - [Ctrl-C in `pawl dev` waited a minute for a node that it did not need](bug-dev-waits-a-minute.md).

@@ -13,7 +13,7 @@ If that is all of the shards, it hands out no map, fails `/readyz` and turns its
 Reading is the right test, since every write quorum meets every read quorum. While a node can read a shard, those across the cut cannot write it, and that shard's clients have nowhere better to go.
 So with five replicas and a write quorum of four, two nodes that are cut off together stay in service, as they must if the other three are dead.
 Only a peer that still hears both sides can do better, and its status says whom it hears. If that shows for 1.5 s that it can read or write what this node cannot, in half of the shards that are served, this node too hands out no map and fails `/readyz`. Its peers leave it out of their maps.
-A node that can read any shard keeps the connections that it has, since those reads may be all that is left. A cluster client leaves it [only when it next fetches a map](bug-ioredis-keeps-a-cut-off-node.md).
+A node that can read any shard keeps the connections that it has, since those reads may be all that is left. A cluster client leaves it only when it next fetches a map, and until then [a peer makes its writes](bug-ioredis-keeps-a-cut-off-node.md).
 
 **The cost.** A node whose peers are all dead, or have not started yet, closes its connections and answers `PING` with `LOADING` too. It could serve nothing before either.
 

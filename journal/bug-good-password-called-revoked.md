@@ -12,10 +12,19 @@
 
 **Which test shows it.** `one_node_with_an_old_list_does_not_make_a_good_password_seem_revoked`, in `tools/cli/tests/processes/library.rs`.
 
+## A single node's verdict
+
+A stock client was still shown one node's `WRONGPASS`, and so was the library's first connection. That node might be cut off, with a list from before the password was made.
+
+Now a node gives that verdict only if it has heard a write quorum of some shard since it started, and has not lost them. The operator makes no password unless a read quorum of every shard answers, and every write quorum meets that one.
+Otherwise it answers `LOADING`, which clients take for a reason to try another node. The refusal is counted as before, and the library's first connection reports another node's verdict ahead of it.
+
+The cost is that no password is called wrong while no shard has a write quorum of nodes that run, so the library then reports a revoked one as an outage. `a_node_that_is_cut_off_calls_no_password_wrong`, in `tools/cli/tests/processes/logins.rs`, shows the rule.
+
 ## What is still open
 
-A stock client is shown one node's `WRONGPASS`, and so is the library's first connection if no node lets it in. That node may be cut off, with a list from before the password was made.
-[`old_list_refuses_good_password`](../testing/bugs/old_list_refuses_good_password.py) is expected to show it. In its control the node has the newest list.
+A node takes up to 1.5 s of its own running time to find that it is cut off. It calls a password wrong that was made in that time. So does a write quorum whose lists have all been rolled back.
+[`old_list_refuses_good_password`](../testing/bugs/old_list_refuses_good_password.py) is expected to show the first, with a node that is frozen meanwhile. In its control the node is given the time.
 
-A node cannot know alone that its list is the newest. It could ask a quorum before each refusal, but then any stranger could make it do a round, and in a halt no mistyped password would be called wrong. Even that would not be sound, since
-a new password is not confirmed by a write quorum, as a revocation is. A node that knows that it is cut off could withhold its verdict, but it takes up to 1.5 s to know. We built neither.
+A node cannot know alone that its list is the newest. It could ask a quorum before each refusal, but then any stranger could make it do a round. Even that would not be sound, since
+a new password is not confirmed by a write quorum, as a revocation is. We did not build that.

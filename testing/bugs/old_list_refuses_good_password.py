@@ -1,34 +1,28 @@
-"""A node that is cut off with an old list of users says WRONGPASS to a good password, while the others serve.
+"""A node that has just been cut off says WRONGPASS to a password that was made since, while the others serve.
 
-The library's first connection is told the same, if it can reach no other node. In the control the node keeps the newest list.
+It is frozen meanwhile, so that it has had no time to notice the cut. In the control it is given that time.
 """
 
 from rig import CONTROL, ip, main, say, until
 
-OTHERS = [1, 2, 3, 4]
-
 
 def scenario(rig):
     rig.form()
-    rig.put(1, "key", 1, "value")
-    old_list = (rig.dir / "access.json").read_bytes()
+    client = rig.client(0, timeout=30)
+    rig.pause(0)
+    rig.cut([0], [1, 2, 3, 4])
+    # The operator does not reach it either.
+    rig.rule(f"ip daddr {ip(0)} tcp dport 7001 reject with tcp reset")
     rig.must("user", "add", "newcomer", "--role", "reader")
-    saved = rig.state(0) / "access.json"
-    assert until(saved.exists, 30)
-    rig.kill(0)
-    if not CONTROL:
-        saved.write_bytes(old_list)
-    rig.cut([0], OTHERS)
-    rig.start(0)
-    rig.await_listening(0)
-    rig.client(1, "newcomer", timeout=30).close()
-    try:
-        stock = rig.client(0, "newcomer", timeout=30) and "OK"
-    except OSError as refusal:
-        stock = str(refusal)
-    _, library = rig.pawl("get", "key", "--user", "newcomer", "--address", f"{ip(0)}:7000")
-    say(f"a stock client is told {stock!r}, and the library {library!r}")
-    return "WRONGPASS" in stock or "WRONGPASS" in library
+    rig.client(4, "newcomer", timeout=30).close()
+    if CONTROL:
+        rig.wake(0)
+        assert until(lambda: rig.metrics(0) and not rig.ready(0), 30)
+    client.send("AUTH", "newcomer", (rig.dir / "clients/newcomer.password").read_text().strip())
+    rig.wake(0)
+    reply = client.reply()
+    say(f"a stock client is told {reply!r}")
+    return reply.startswith("WRONGPASS")
 
 
 main(scenario)

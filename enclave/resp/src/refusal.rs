@@ -16,6 +16,12 @@ pub enum Refusal {
     /// In reply to a greeting, `LOADING` is the one error that redis-py takes for a failed node.
     #[error("LOADING this node is cut off from its peers, so connect to another")]
     CutOffAtGreeting,
+    /// Clients take `WRONGPASS` as final, and this node's list of users may be old.
+    #[error(
+        "LOADING this node does not know that password, but it cannot reach enough of its peers to \
+         be sure, so connect to another"
+    )]
+    UnknownPassword,
     #[error("TRYAGAIN too many requests are waiting; nothing was written")]
     Overloaded,
     #[error("TRYAGAIN the list of users changed while the write waited; nothing was written")]

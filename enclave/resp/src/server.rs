@@ -55,6 +55,11 @@ pub trait Server {
         None
     }
 
+    /// Whether it knows that it is out of touch with the nodes that would tell it of a new password.
+    fn may_lack_users(&self) -> bool {
+        false
+    }
+
     /// Counts a login that was refused.
     fn on_wrong_password(&mut self) {}
 

@@ -468,6 +468,9 @@ impl Session {
                 let answered = self.connection.answer(verb, arguments, server, out);
                 if let Err(Refusal::WrongPassword) = answered {
                     server.on_wrong_password();
+                    if server.may_lack_users() {
+                        return Err(Refusal::UnknownPassword.into());
+                    }
                 }
                 answered?;
             }

@@ -4,8 +4,8 @@ use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use pawl_core::{
-    Epoch, Fingerprint, Incarnation, Key, Message, NodeId, Operation, Order, Outcome, Page, Probe, Record, Report,
-    ShardId, Trailing,
+    Epoch, Fingerprint, Incarnation, Key, Message, NodeId, Operation, Order, Outcome, Page, Probe,
+    Record, Report, ShardId, Trailing,
 };
 use pawl_trust::{Access, Amendment, Manifest, Signable, Signed};
 

@@ -8,8 +8,9 @@ use std::{env, fs};
 
 use borsh::BorshSerialize;
 use pawl_core::{
-    Action, Answer, Condition, Confirmation, Content, Exposure, Key, Message, Operation, Order, Outcome, Page, Probe,
-    Pull, Reading, Record, Refusal, Report, Request, Source, Standing, Summary, Tag, Usage,
+    Action, Answer, Condition, Confirmation, Content, Exposure, Key, Message, Operation, Order,
+    Outcome, Page, Probe, Pull, Reading, Record, Refusal, Report, Request, Source, Standing,
+    Summary, Tag, Usage,
 };
 use pawl_trust::{Access, Amendment, Manifest, Signed};
 use pawl_wire::{Alarm, FORMAT_VERSION, Frame, Hello, Lane, Orders, Status, decode, encode};

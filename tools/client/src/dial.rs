@@ -61,14 +61,21 @@ pub(crate) async fn any(config: &Config) -> Dialled {
         let head_start = HEAD_START * (1 << attempts.len().saturating_sub(1).min(7));
         match timeout(head_start, attempts.join_next()).await {
             Ok(Some(Ok(Ok(connection)))) => return Ok(connection),
-            // A refusal says more than a node that is down does.
-            Ok(Some(Ok(Err(error)))) if !matches!(failure, ConnectError::Refused { .. }) => {
-                failure = error
-            }
+            Ok(Some(Ok(Err(error)))) if weight(&error) > weight(&failure) => failure = error,
             _ => {}
         }
     }
     Err(failure)
+}
+
+/// A refusal says more than a node that is down does, and a verdict more than a node that is cut off.
+fn weight(failure: &ConnectError) -> u8 {
+    match failure {
+        ConnectError::NoAddress => 0,
+        ConnectError::Refused { reason, .. } if reason.starts_with("LOADING") => 2,
+        ConnectError::Refused { .. } => 3,
+        _ => 1,
+    }
 }
 
 /// A node whose map has this `digest` leaves it out of its welcome.

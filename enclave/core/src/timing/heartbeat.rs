@@ -49,6 +49,7 @@ pub struct Heartbeat {
     /// nothing, so it may rest on such a guess, and need not wait until they are lost.
     is_outnumbered: bool,
     is_stranded: bool,
+    is_in_touch: bool,
     /// The beat since which it has seemed to be stranded.
     worse_since: Option<Beats>,
     is_unready: bool,
@@ -144,6 +145,7 @@ impl Heartbeat {
             is_silenced: false,
             is_outnumbered: false,
             is_stranded: false,
+            is_in_touch: false,
             worse_since: None,
             is_unready: false,
             was_away: false,
@@ -205,7 +207,7 @@ impl Heartbeat {
         self.peers.iter().filter(is_lost).map(|peer| peer.id)
     }
 
-    /// For each shard, whether this node is cut off from it. Call it when the absent or the lost have changed, and
+    /// For each shard, whether this node is cut off from it. Call it when the unreached or the lost have changed, and
     /// now and then while any peer is lost. `hears` says whether one peer, by its own word, hears another node.
     ///
     /// No node can tell a cut from the death of its peers. It cannot serve a shard that it cannot read either
@@ -243,6 +245,10 @@ impl Heartbeat {
         let reads_none = !known.is_empty() && count(&|it| it.can_read(is_heard)) == 0;
         self.is_stranded =
             reads_none || self.worse_since.is_some_and(|since| self.beats - since >= GONE);
+        let unmet = self.peers.iter().filter(|it| !it.has_ever_answered).map(|it| it.id);
+        let unmet = BTreeSet::from_iter(unmet);
+        let has_answered = |node| is_heard(node) && !unmet.contains(&node);
+        self.is_in_touch = known.is_empty() || count(&|it| it.is_write_quorum(has_answered)) > 0;
         // In a large cluster, those that it does not watch are taken to be like those that it does.
         let is_hopeless = self.is_silenced || reads_none;
         let is_reached = |node| is_heard(node) && (watched.contains(&node) || !is_hopeless);
@@ -252,6 +258,12 @@ impl Heartbeat {
     /// Whether it can read no shard, or a peer does better in half or more of those that are served.
     pub fn is_stranded(&self) -> bool {
         self.is_stranded
+    }
+
+    /// Whether it has heard a write quorum of some shard, and has not lost them. If not, a read quorum of
+    /// every shard may have had news that it has missed. A node that has just started has heard nobody.
+    pub fn is_in_touch(&self) -> bool {
+        self.is_in_touch
     }
 
     pub fn is_silenced(&self) -> bool {

@@ -259,6 +259,12 @@ impl pawl_resp::Server for Serving<'_> {
         self.has_users().then_some(&**self.requests.access)
     }
 
+    fn may_lack_users(&self) -> bool {
+        let Requests { node, access, .. } = &*self.requests;
+        // The peers that put it in touch may have brought a list since this worker took its copy.
+        !node.reach.is_in_touch() || node.access_serial() != access.serial
+    }
+
     fn on_wrong_password(&mut self) {
         self.requests.meter().wrong_passwords.add(1);
     }

@@ -90,7 +90,8 @@ impl Delegation {
     }
 
     pub fn tick(&mut self, now: Micros) {
-        while let Some(due) = self.handed.first_entry().filter(|it| now >= it.get().began + DEADLINE)
+        while let Some(due) =
+            self.handed.first_entry().filter(|it| now >= it.get().began + DEADLINE)
         {
             let Handed { ticket, stage, .. } = due.remove();
             let failure = match stage {

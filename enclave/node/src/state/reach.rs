@@ -22,6 +22,8 @@ pub(crate) struct Reach {
     is_stranded: AtomicBool,
     /// Everyone outside its rack has fallen silent at once, so they are likely to be writing without it.
     is_silenced: AtomicBool,
+    /// See [`Heartbeat::is_in_touch`].
+    is_in_touch: AtomicBool,
     advice: Mutex<Arc<Advice>>,
     /// Counts its changes.
     advice_serial: AtomicU64,
@@ -41,6 +43,7 @@ impl Reach {
             cut_off_shards: AtomicUsize::new(0),
             is_stranded: AtomicBool::new(false),
             is_silenced: AtomicBool::new(false),
+            is_in_touch: AtomicBool::new(false),
             advice: Mutex::default(),
             advice_serial: AtomicU64::new(0),
             hot_shards: Mutex::default(),
@@ -81,6 +84,10 @@ impl Reach {
         self.is_silenced.load(Relaxed)
     }
 
+    pub fn is_in_touch(&self) -> bool {
+        self.is_in_touch.load(Relaxed)
+    }
+
     pub fn isolation(&self) -> Isolation {
         match self.cut_off_shards.load(Relaxed) {
             shards if shards == self.cut_off.len() => Isolation::Total,
@@ -99,6 +106,7 @@ impl Reach {
         }
         self.cut_off.iter().zip(cut_off).for_each(|(flag, &it)| flag.store(it, Relaxed));
         self.is_silenced.store(heartbeat.is_silenced(), Relaxed);
+        self.is_in_touch.store(heartbeat.is_in_touch(), Relaxed);
         self.is_stranded.store(heartbeat.is_stranded(), Relaxed);
         self.cut_off_shards.store(cut_off.iter().filter(|&&it| it).count(), Relaxed);
     }

@@ -46,7 +46,7 @@ pub(crate) struct StatusLoop {
     watched_serial: u64,
     heartbeat: Heartbeat,
     /// The absent peers, the lost ones and whether this node is silenced, as the other threads have been told.
-    published: Option<(Vec<NodeId>, Vec<NodeId>, bool)>,
+    published: Option<([Vec<NodeId>; 2], Vec<NodeId>, bool)>,
     /// The shards whose replica or notary here is not serving.
     rebuilding: Vec<ShardId>,
     /// Those whose replica or notary serves, and copies for a move.
@@ -250,8 +250,8 @@ impl StatusLoop {
 
     fn publish_losses(&mut self) {
         let (node, layout, heartbeat) = (&self.node, &self.exchange.layout, &mut self.heartbeat);
-        let found =
-            (heartbeat.absent().collect(), heartbeat.lost().collect(), heartbeat.is_silenced());
+        let missing = [heartbeat.absent().collect(), heartbeat.unreached().collect()];
+        let found = (missing, heartbeat.lost().collect(), heartbeat.is_silenced());
         if self.published.as_ref() == Some(&found) {
             return;
         }

@@ -6,7 +6,7 @@ use std::net::TcpStream;
 use std::thread::sleep;
 use std::time::Duration;
 
-use pawl_chaos::cluster::{Cluster, Disk, Plan};
+use pawl_chaos::cluster::{Cluster, Disk, End, Plan};
 use pawl_client::folder::{CLIENT_CA, ClientSettings};
 use redis::{Client, Connection, TlsCertificates, Value};
 
@@ -38,6 +38,40 @@ fn a_client_needs_tls_a_password_a_role_and_a_prefix() {
     assert_eq!(ask(fraud, "GET key"), "NOPERM");
     succeeds(&cluster, "user remove fraud");
     assert_eq!(ask(fraud, "GET rules:1"), "NOAUTH");
+}
+
+#[test]
+fn a_node_that_is_cut_off_calls_no_password_wrong() {
+    let plan = Plan { insecure_clients: false, proxied: vec![End::Node(0)], ..plan(&[]) };
+    let cluster = Cluster::launch(&plan).unwrap();
+    // With no greeting, which the node would refuse once it had lost its peers.
+    let info = tls_client(&cluster, 0).get_connection_info().clone();
+    let settings = info.redis_settings().clone().set_skip_set_lib_name();
+    let client = Client::open(info.set_redis_settings(settings)).unwrap();
+    let log_in = |command: &str| ask(&mut open(&client), command);
+    cluster.kill(&[0]);
+    cluster.network().isolate(End::Node(0));
+    let list = cluster.node_dir(0).join("access.json");
+    let old_list = fs::read(&list).unwrap();
+    succeeds(&cluster, "user add newcomer --role=reader");
+    fs::write(&list, old_list).unwrap();
+    let good = format!("AUTH newcomer {}", password(&cluster, "newcomer"));
+
+    // It has had no time to lose a peer, but it has met none.
+    start(&cluster, &[0]);
+    assert_eq!(log_in(&good), "LOADING");
+    assert_eq!(log_in(&format!("AUTH writer {}", password(&cluster, "writer"))), "OK");
+
+    cluster.network().heal();
+    eventually("the login", || {
+        let reply = log_in(&good);
+        assert_ne!(reply, "WRONGPASS");
+        reply == "OK"
+    });
+    eventually("a verdict", || log_in("AUTH newcomer guess") == "WRONGPASS");
+    // It can still read, but the three that it has lost would be enough for a new password.
+    cluster.kill(&[2, 3, 4]);
+    eventually("no verdict", || log_in("AUTH newcomer guess") == "LOADING");
 }
 
 #[test]

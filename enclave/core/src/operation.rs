@@ -112,6 +112,7 @@ impl Operation {
             Operation::Write { key, version, value, .. } => {
                 Some(Operation::Write { key, version, value, last_epoch: Some(epoch) })
             }
+            ranked @ Operation::RankedWrite { .. } => Some(ranked),
             _ => None,
         }
     }

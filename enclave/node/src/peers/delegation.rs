@@ -35,6 +35,8 @@ struct Handed {
     shard: ShardId,
     access_serial: u64,
     began: Micros,
+    /// A direct client has ranked it, and will do so again if it is given a floor.
+    was_ranked: bool,
     stage: Stage,
 }
 
@@ -58,8 +60,12 @@ impl Delegation {
             return None;
         };
         self.count += 1;
+        let was_ranked = matches!(write, Operation::RankedWrite { .. });
         let stage = Stage::FindingFloor(write);
-        self.handed.insert(self.count, Handed { ticket, shard, access_serial, began: now, stage });
+        self.handed.insert(
+            self.count,
+            Handed { ticket, shard, access_serial, began: now, was_ranked, stage },
+        );
         Some((FLOOR | self.count, Operation::FindFloor { key }))
     }
 
@@ -69,10 +75,11 @@ impl Delegation {
     }
 
     pub fn on_answer(&mut self, from: NodeId, number: u64, outcome: Outcome) {
-        if self.handed.get(&number).is_some_and(|it| it.is_at(from)) {
+        if let Some(handed) = self.handed.get(&number).filter(|it| it.is_at(from)) {
             let outcome = match outcome {
                 Outcome::Written { .. } | Outcome::Stale { .. } | Outcome::Failed(_) => outcome,
                 // The rank was a guess, and nothing was stored.
+                Outcome::Floor(..) if handed.was_ranked => outcome,
                 Outcome::Floor(..) => Outcome::Failed(Failure::NoQuorum),
                 Outcome::Read(_) | Outcome::Listed(_) => Outcome::Failed(Failure::Uncertain),
             };
@@ -147,7 +154,7 @@ impl Handed {
 
 #[cfg(test)]
 mod tests {
-    use pawl_core::Key;
+    use pawl_core::{Key, Tag};
 
     use super::*;
 
@@ -161,6 +168,19 @@ mod tests {
         }
         delegation.handed.get_mut(&1).unwrap().stage = Stage::SentTo(3);
         delegation
+    }
+
+    #[test]
+    fn only_a_client_that_ranks_its_writes_is_given_the_floor_that_turned_a_guess_down() {
+        let floor = Outcome::Floor(1, Tag::NONE);
+        for (was_ranked, told) in
+            [(true, floor.clone()), (false, Outcome::Failed(Failure::NoQuorum))]
+        {
+            let mut delegation = two_writes();
+            delegation.handed.get_mut(&1).unwrap().was_ranked = was_ranked;
+            delegation.on_answer(3, 1, floor.clone());
+            assert_eq!(delegation.outcomes, [(1, told)]);
+        }
     }
 
     #[test]

@@ -142,7 +142,8 @@ impl Exchange {
         operation: Operation,
         access_serial: u64,
     ) {
-        if let (Some(ticket), Operation::Write { .. }) = (ticket, &operation)
+        if let Some(ticket) = ticket
+            && matches!(operation, Operation::Write { .. } | Operation::RankedWrite { .. })
             && self.needs_a_deputy(shard)
         {
             let now = self.links.now;

@@ -1,6 +1,7 @@
 //! A node that cannot reach a write quorum hands its clients' writes to a peer that can.
 
 use pawl_chaos::cluster::{Cluster, End, Link, PATIENCE, Plan};
+use pawl_client::{Blocking, Config};
 use pawl_core::{Failure, Key, Operation, Outcome, ShardId};
 use pawl_trust::NodeFolder;
 use pawl_wire::{Channel, Frame, Hello, Lane};
@@ -29,6 +30,15 @@ fn a_client_that_stays_with_a_node_that_cannot_write_has_its_writes_made() {
         }
     }
     heals(&mut connect(&cluster, 4), "GET rotated", "new");
+
+    let config = Config::from_folder(cluster.dir(), "writer")
+        .unwrap()
+        .only(cluster.client_address(0).into());
+    let library = Blocking::connect(config).unwrap();
+    eventually("the library's write", || {
+        library.wait(library.set("plain", Some(b"third"))).is_ok()
+    });
+    heals(client, "GET plain", "third");
 }
 
 /// The test plays node 1, whose frame the host may have held up for any time.

@@ -1,16 +1,19 @@
-# A write that stored nothing is uncertain, because a silent node has a copy
+# A write that stored nothing was uncertain, because a silent node had a copy
 
-**Found by** independent testing. It is open: we built a fix, and undid it.
+**Found by** independent testing.
 
-**How it showed.** Three of five replicas were frozen. In four runs, 17 `PAWL.SET`s through a proxy ended `UNCERTAIN` in the first seconds, on a shard that could store none of them.
+**How it showed.** Three of five replicas were frozen. `PAWL.SET`s through a proxy ended `UNCERTAIN` in the first seconds, on a shard that could store none of them.
 
 **The cause.** The nodes that are left refuse a write only once the others have been silent for 1.5 s. The client took that wait for lateness, and sent further copies until it came to a node that it knew to be away. That one never answered.
 
-**What we tried.** A write was not hedged to a node that was away, while a node that was not away had a copy. The same four runs then had one uncertain `PAWL.SET`.
-But a node may be [wrongly said to be away](bug-partial-cut-misleads-clients.md). In independent testing, nine partial cuts of a rack then failed 63 writes that could have succeeded, against 8 before. So we undid it.
-What is left to try is to do the same, but to believe no advice about a node that is answering the client.
+**The fix.** A write is not hedged to a node that seems dead, while one that does not has a copy. A node seems dead if it is silent, or if it has not replied since it was called away.
+Our first attempt lacked that last condition. A node may be [wrongly said to be away](bug-partial-cut-misleads-clients.md), so partial cuts of a rack then failed 63 writes against 8 before, and we undid it.
 
-**The test.** `a_node_that_is_away_gets_no_copy_while_one_that_is_there_may_refuse`, in [writes.rs](../enclave/core/tests/direct/writes.rs), is expected to fail.
+In 20 freezes, 225 writes that began over half a second after the freeze were uncertain before the fix, and LATE after it. Of the 80 that began sooner, all were uncertain before, and EARLY after.
+
+**The cost.** A hedge to a live node that is called away waits until that has answered a peek, which the client looks for every 100 ms.
+
+**The test** is `a_node_that_is_away_gets_no_copy_while_one_that_is_there_may_refuse`, in [writes.rs](../enclave/core/tests/direct/writes.rs).
 
 ## What cannot be known
 

@@ -272,6 +272,18 @@ fn a_node_that_has_answered_its_accusers_is_tried_before_one_that_has_been_slow(
     assert_eq!(rig.coordinators(), [2]);
 }
 
+#[test]
+fn the_replicas_that_a_refuser_has_just_called_away_are_sounded() {
+    let mut rig = Rig::new();
+    rig.submit(write(5));
+    rig.show_all(&settled(0));
+    rig.now += 100 * MILLISECOND;
+    let advice = Advice::from_iter([2, 3, 4].map(|node| (node, Condition::AWAY)));
+    rig.client.on_reply(0, 0, CallReply::Advice(advice), rig.now, &mut rig.asked);
+    rig.end(0, NO_QUORUM);
+    assert_eq!(rig.peeked_at(), [2, 3, 4]);
+}
+
 /// It has died since its last reply, however lately that came.
 #[test]
 fn a_reply_answers_no_accusation_that_comes_after_it() {

@@ -9,7 +9,7 @@
 **The fix.** A write is not hedged to a node that seems dead, while one that does not has a copy. A node seems dead if it is silent, or if it has not replied since it was called away.
 Our first attempt lacked that last condition. A node may be [wrongly said to be away](bug-partial-cut-misleads-clients.md), so partial cuts of a rack then failed 63 writes against 8 before, and we undid it.
 
-In 20 freezes, 225 writes that began over half a second after the freeze were uncertain before the fix, and LATE after it. Of the 80 that began sooner, all were uncertain before, and EARLY after.
+In 20 freezes, 225 writes that began over half a second after the freeze were uncertain before the fix, and none after it. Of the 80 that began sooner, all were uncertain before, and 36 after.
 
 **The cost.** A hedge to a live node that is called away waits until that has answered a peek, which the client looks for every 100 ms.
 

@@ -3,7 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::record::HIGHEST_CLOCK;
-use crate::{Epoch, Key, Micros, Record, Tag};
+use crate::{Key, Micros, Period, Record, Tag};
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub enum Operation {
@@ -15,9 +15,9 @@ pub enum Operation {
         key: Key,
         version: u64,
         value: Option<Box<[u8]>>,
-        /// In any other epoch the write is refused. A client that may send a write twice sets this,
+        /// In any other epoch or era the write is refused. A client that may send a write twice sets this,
         /// so that a copy which is held up cannot undo a reset or a salvage.
-        last_epoch: Option<Epoch>,
+        last_epoch: Option<Period>,
     },
     /// Names the registers in one of a shard's [`BUCKETS`](crate::BUCKETS).
     List {
@@ -28,7 +28,7 @@ pub enum Operation {
     RankedWrite {
         key: Key,
         value: Option<Box<[u8]>>,
-        epoch: Epoch,
+        epoch: Period,
         counter: u64,
         /// The rank rests on no floor. Unless it proves to be the highest, and of the right epoch, nothing
         /// is stored and the outcome is the floor.
@@ -56,7 +56,7 @@ pub enum Outcome {
     Listed(Vec<Key>),
     Failed(Failure),
     /// The shard's epoch, and a tag that no record was above which was complete when this began.
-    Floor(Epoch, Tag),
+    Floor(Period, Tag),
 }
 
 /// After any of these but `Uncertain`, nothing was written and nothing will be.
@@ -97,12 +97,19 @@ impl Operation {
     }
 
     /// A write as one node hands it to another. Its epoch and its counter are fixed, so that it outranks
-    /// nothing that is written while it is held up. `None` if it may not run in this epoch.
+    /// nothing that is written while it is held up. `None` if it may not run in the epoch that was `found`.
     ///
     /// The floor must have been found after the write began, which was at `began`.
-    pub fn ranked(&self, epoch: Epoch, floor: Tag, began: Micros) -> Option<Operation> {
+    pub fn ranked(&self, found: Period, floor: Tag, began: Micros) -> Option<Operation> {
+        let epoch = match *self {
+            Operation::Write { last_epoch: Some(named), .. } if !named.matches(found) => {
+                return None;
+            }
+            // Members that do not know their era leave it to the deputy to check the caller's.
+            Operation::Write { last_epoch: Some(named), .. } if found.era == 0 => named,
+            _ => found,
+        };
         match self.clone() {
-            Operation::Write { last_epoch: Some(named), .. } if named != epoch => None,
             Operation::Write { key, version: 0, value, .. } => {
                 let counter = floor.counter.saturating_add(1).max(began.min(HIGHEST_CLOCK));
                 // A versioned floor may yet be retracted, and hides the counter of the record below it.

@@ -172,7 +172,7 @@ mod tests {
 
     #[test]
     fn only_a_client_that_ranks_its_writes_is_given_the_floor_that_turned_a_guess_down() {
-        let floor = Outcome::Floor(1, Tag::NONE);
+        let floor = Outcome::Floor(1.into(), Tag::NONE);
         for (was_ranked, told) in
             [(true, floor.clone()), (false, Outcome::Failed(Failure::NoQuorum))]
         {

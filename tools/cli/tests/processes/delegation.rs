@@ -2,7 +2,7 @@
 
 use pawl_chaos::cluster::{Cluster, End, Link, PATIENCE, Plan};
 use pawl_client::{Blocking, Config};
-use pawl_core::{Failure, Key, Operation, Outcome, ShardId};
+use pawl_core::{Epoch, Failure, Key, Operation, Outcome, ShardId};
 use pawl_trust::NodeFolder;
 use pawl_wire::{Channel, Frame, Hello, Lane};
 
@@ -52,7 +52,8 @@ fn a_peers_write_is_made_only_if_it_is_ranked_and_its_list_of_users_is_in_force(
     let hello = Hello { manifest_serial: 0, incarnation: 1, lane: Lane::Worker(99), access: None };
     let mut link = Channel::dial(&peer, 0, &hello).unwrap().0;
     link.socket.set_read_timeout(Some(PATIENCE)).unwrap();
-    let mut delegate = |shard: ShardId, access_serial, version, last_epoch| {
+    let mut delegate = |shard: ShardId, access_serial, version, last_epoch: Option<Epoch>| {
+        let last_epoch = last_epoch.map(Into::into);
         let (key, value) = (Key::new(b"key"), Some(b"value"[..].into()));
         let write = Box::new(Operation::Write { key, version, value, last_epoch });
         link.send(&Frame::Delegate { number: 7, shard, access_serial, write }).unwrap();

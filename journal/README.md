@@ -229,3 +229,5 @@ The README lists [those that are still open](../README.md#known-issues), and the
 - [A status was accepted with too few or too many rolls](bug-status-trailers-unchecked.md).
 - [After a resume, every connection that had waited for it had one write refused](bug-resume-refuses-waiting-connections.md).
 - [`pawl dev` counted members that remembered different epochs together](bug-dev-mixes-epochs.md).
+- [In a cluster of over 128 nodes, a dead node stayed in most slot maps](bug-large-cluster-maps-keep-dead-node.md): a node took those that it did not watch to be well.
+- [Between distant nodes a recovery took far over 10 s](bug-recovery-over-distance.md): a page had 96 values, however small. It is still open for large values.

@@ -26,6 +26,11 @@ pub trait Outbox {
     fn owes_a_page(&self, _peer: NodeId) -> bool {
         false
     }
+
+    /// The round trip to this peer when nothing queues. It is 0 if it is not known, and for a peer of format 8.
+    fn distance_to(&self, _peer: NodeId) -> crate::Micros {
+        0
+    }
 }
 
 impl Outbox for Vec<(NodeId, Message)> {
@@ -154,6 +159,8 @@ pub enum Pull {
         buckets: Vec<u16>,
         after: Option<Key>,
     },
+    /// The page covers the first [`page_values`](crate::Settings::page_values) of these. If there are more,
+    /// it goes on in their order until it is full.
     Fetch {
         keys: Vec<Key>,
     },
@@ -163,6 +170,12 @@ pub enum Pull {
     Flushed(Vec<(Key, Tag)>),
     /// Asks for the roll, and that the sender's life be put on it.
     Enrol(Option<Life>),
+    /// Up to so many pages of an `Index` in one.
+    LongIndex {
+        buckets: Vec<u16>,
+        after: Option<Key>,
+        pages: u8,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]

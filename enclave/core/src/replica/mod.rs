@@ -673,7 +673,8 @@ impl Context<'_> {
 fn serve(table: &Table, pull: Pull) -> Page {
     match pull {
         Pull::Digests => Page::Fingerprints(table.fingerprints().collect()),
-        Pull::Index { buckets, after } => transfer::index(table, &buckets, after),
+        Pull::Index { buckets, after } => transfer::index(table, &buckets, after, 1),
+        Pull::LongIndex { buckets, after, pages } => transfer::index(table, &buckets, after, pages),
         Pull::Fetch { keys } => transfer::fetch(table, &keys),
         Pull::Search(wanted) => search::serve(table, &wanted),
         Pull::Flushed(records) => flushed(table, &records),

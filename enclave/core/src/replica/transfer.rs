@@ -4,14 +4,23 @@
 //! There is no snapshot. When a transfer is done, then for each register there was a moment after
 //! it began at which the peer was the `Source` asked for and held no tag that the target lacks,
 //! nor the value of a tag that the target has bare. If the peer's was bare too, a search looks for it.
+//!
+//! One page is in flight at a time, so the further off the peer is, the more registers a page names. Its
+//! size in bytes stays about that of a short page of the largest values.
 
 use super::Context;
 use super::pull::{Arrival, Progress, Puller};
 use crate::register::Register;
 use crate::table::Table;
+use crate::timing::GRANULE;
 use crate::{
-    Content, Fingerprint, Key, Log, NodeId, Page, Pull, Record, Settings, ShardId, Summary, Tag,
+    Content, Fingerprint, Key, Log, MAX_VALUE_BYTES, Micros, NodeId, Page, Pull, Record, Settings,
+    ShardId, Summary, Tag,
 };
+
+/// A page stands for one short page for each time that its round trip takes this long.
+const SHORT_TRIP: Micros = 2 * GRANULE;
+const MOST_PAGES_IN_ONE: Micros = 32;
 
 /// Where a transfer puts what it learns.
 pub(super) trait Target {
@@ -43,6 +52,8 @@ pub(super) struct Transfer {
     buckets: Option<Vec<u16>>,
     after: Option<Key>,
     missing: Vec<Key>,
+    /// The keys of the fetch in flight for which its page may have no room, in their order.
+    unpromised: Vec<Key>,
 }
 
 impl Transfer {
@@ -53,6 +64,7 @@ impl Transfer {
             buckets: None,
             after: None,
             missing: Vec::new(),
+            unpromised: Vec::new(),
         }
     }
 
@@ -69,15 +81,23 @@ impl Transfer {
     }
 
     pub fn poll(&mut self, context: &mut Context) -> Progress {
+        let distance = context.out.distance_to(self.puller.peer);
+        let pages = (distance / SHORT_TRIP).clamp(1, MOST_PAGES_IN_ONE) as u8;
         self.puller.poll(context, || match &self.buckets {
             None => Some(Pull::Digests),
             Some(_) if !self.missing.is_empty() => {
-                let rest = self.missing.len().saturating_sub(self.page_values);
-                Some(Pull::Fetch { keys: self.missing.split_off(rest) })
+                let rest = self.missing.len().saturating_sub(usize::from(pages) * self.page_values);
+                let keys = self.missing.split_off(rest);
+                self.unpromised = keys.iter().skip(self.page_values).cloned().collect();
+                Some(Pull::Fetch { keys })
             }
             Some(buckets) if buckets.is_empty() => None,
             Some(buckets) => {
-                Some(Pull::Index { buckets: buckets.clone(), after: self.after.clone() })
+                let (buckets, after) = (buckets.clone(), self.after.clone());
+                Some(match pages {
+                    1 => Pull::Index { buckets, after },
+                    _ => Pull::LongIndex { buckets, after, pages },
+                })
             }
         })
     }
@@ -106,6 +126,9 @@ impl Transfer {
             }
             // These are the peer's registers as they are now, so they supersede its summaries.
             Some(Page::Records(records)) => {
+                let is_last = |key: &Key| records.last().is_some_and(|it| it.0.key() == &**key);
+                let covered = self.unpromised.iter().position(is_last).map_or(0, |last| last + 1);
+                self.missing.extend(std::mem::take(&mut self.unpromised).into_iter().skip(covered));
                 for (record, is_settled) in records {
                     target.learn(&record, is_settled, shard, log);
                 }
@@ -156,24 +179,37 @@ fn learn_locally(
 
 /// The peer's side of a fetch.
 pub(super) fn fetch(table: &Table, keys: &[Key]) -> Page {
-    let mut records = Vec::new();
-    for register in keys.iter().filter_map(|key| table.get(key)) {
-        records.extend(register.settled().map(|record| (record.clone(), true)));
-        records.extend(register.unsettled().last().map(|record| (record.clone(), false)));
+    let (promised, mut records, mut bytes) = (table.settings().page_values, Vec::new(), 0);
+    for (place, key) in keys.iter().enumerate() {
+        if place >= promised && bytes >= promised * MAX_VALUE_BYTES {
+            break;
+        }
+        let Some(register) = table.get(key) else { continue };
+        let settled = register.settled().map(|it| (it, true));
+        for (record, is_settled) in
+            settled.into_iter().chain(register.unsettled().last().map(|it| (it, false)))
+        {
+            bytes += record.size_bytes();
+            records.push((record.clone(), is_settled));
+        }
     }
     Page::Records(records)
 }
 
-/// The peer's side of an index.
-pub(super) fn index(table: &Table, buckets: &[u16], mut after: Option<Key>) -> Page {
-    let limit = table.settings().page_keys;
-    let (mut summaries, mut finished) = (Vec::new(), 0);
-    for &bucket in buckets.iter().take(table.settings().buckets.into()) {
-        let (page, more) = table.page(bucket, after.take().as_deref(), limit);
+/// The peer's side of an index, with up to so many short `pages` in one.
+pub(super) fn index(table: &Table, buckets: &[u16], mut after: Option<Key>, pages: u8) -> Page {
+    let settings = table.settings();
+    let (mut summaries, mut finished, mut bytes) = (Vec::new(), 0, 0);
+    let buckets = &buckets[..buckets.len().min(settings.buckets.into())];
+    while let Some(&bucket) = buckets.get(usize::from(finished)) {
+        let (page, more) = table.page(bucket, after.take().as_deref(), settings.page_keys);
         after = page.last().filter(|_| more).map(|last| Key::new(last.key()));
+        bytes += page.iter().map(|it| it.key().len() + 2 * size_of::<Tag>()).sum::<usize>();
         summaries.extend(page.into_iter().map(summarise));
         finished += u16::from(!more);
-        if more || summaries.len() >= limit {
+        let is_full = summaries.len() >= usize::from(pages) * settings.page_keys
+            || (pages > 1 && bytes >= settings.page_values * MAX_VALUE_BYTES);
+        if is_full {
             break;
         }
     }
@@ -197,7 +233,7 @@ mod tests {
     fn an_index_page_holds_many_buckets_but_not_a_whole_shard() {
         let table = crate::table::tests::filled(10_000);
         let buckets = Vec::from_iter(0..crate::BUCKETS);
-        let Page::Index { summaries, .. } = index(&table, &buckets, None) else {
+        let Page::Index { summaries, .. } = index(&table, &buckets, None, 1) else {
             panic!("not an index")
         };
         let limit = table.settings().page_keys;

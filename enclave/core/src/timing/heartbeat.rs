@@ -193,6 +193,12 @@ impl Heartbeat {
         self.peers.iter().filter(|peer| peer.is_absent(self.beats)).map(|peer| peer.id)
     }
 
+    /// Each peer's quickest round trip of late, which has met the least queue. It is 0 if none was timed.
+    pub fn distances(&self) -> impl Iterator<Item = (NodeId, Micros)> {
+        let quickest = |peer: &Peer| peer.quickest.into_iter().filter(|&it| it < Micros::MAX).min();
+        self.peers.iter().map(move |peer| (peer.id, quickest(peer).unwrap_or(0)))
+    }
+
     /// The absent peers, and the new ones that are still being given time for their first answer.
     pub fn unreached(&self) -> impl Iterator<Item = NodeId> {
         let is_unreached = |peer: &&Peer| !peer.has_ever_answered || peer.is_absent(self.beats);

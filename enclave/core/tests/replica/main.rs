@@ -2,6 +2,7 @@
 //! check nearly always hides in a whole run. Such runs are in `pawl-sim`.
 
 mod copying;
+mod distance;
 mod lost;
 mod narrow_links;
 mod requests;

@@ -108,6 +108,10 @@ impl Outbox for CountingOutbox<'_> {
     fn owes_a_page(&self, peer: NodeId) -> bool {
         self.node.pages_coming.lock().values().any(|&witness| witness == peer)
     }
+
+    fn distance_to(&self, peer: NodeId) -> Micros {
+        self.node.reach.distance_to(peer)
+    }
 }
 
 fn forget(node: &Node, rounds: &[RoundId]) {

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed};
 
 use parking_lot::Mutex;
-use pawl_core::{Advice, Heartbeat, NodeId, ShardId};
+use pawl_core::{Advice, Heartbeat, Micros, NodeId, ShardId};
 use pawl_resp::Isolation;
 
 use crate::layout::Layout;
@@ -15,6 +15,8 @@ pub(crate) struct Reach {
     absent: Vec<AtomicBool>,
     /// For each node, whether it has been so for too long to be waited for.
     lost: Vec<AtomicBool>,
+    /// For each node, see [`pawl_core::Outbox::distance_to`].
+    distances: Vec<AtomicU64>,
     /// For each shard, whether this node has lost too many of its members to read it.
     cut_off: Vec<AtomicBool>,
     cut_off_shards: AtomicUsize,
@@ -39,6 +41,7 @@ impl Reach {
         Reach {
             absent: flags(nodes),
             lost: flags(nodes),
+            distances: (0..nodes).map(|_| AtomicU64::new(0)).collect(),
             cut_off: flags(shards),
             cut_off_shards: AtomicUsize::new(0),
             is_stranded: AtomicBool::new(false),
@@ -74,6 +77,14 @@ impl Reach {
 
     pub fn is_lost(&self, node: NodeId) -> bool {
         self.lost[usize::from(node)].load(Relaxed)
+    }
+
+    pub fn distance_to(&self, node: NodeId) -> Micros {
+        self.distances[usize::from(node)].load(Relaxed)
+    }
+
+    pub fn publish_distance(&self, node: NodeId, distance: Micros) {
+        self.distances[usize::from(node)].store(distance, Relaxed);
     }
 
     pub fn is_cut_off_from(&self, shard: ShardId) -> bool {

@@ -1,5 +1,7 @@
 //! What this node last heard from the others. It steers recovery and clients; it proves nothing.
 
+use std::collections::HashSet;
+
 use pawl_core::{
     Era, Membership, Micros, NodeId, Report, Settings, ShardId, Standing, serving_peers,
 };
@@ -10,6 +12,8 @@ use pawl_wire::{Alarm, Status};
 pub(crate) struct View {
     /// Indexed by node, this one included. It ends after the last that has been asked.
     nodes: Vec<Heard>,
+    /// The nodes that are not watched, and that were gone or stopping when they were last glanced at.
+    shunned: HashSet<NodeId>,
     pub epochs: Epochs,
 }
 
@@ -26,7 +30,7 @@ enum Heard {
 
 impl View {
     pub fn knowing(eras: &[(ShardId, Era)]) -> View {
-        View { nodes: Vec::new(), epochs: Epochs::knowing(eras) }
+        View { nodes: Vec::new(), shunned: HashSet::new(), epochs: Epochs::knowing(eras) }
     }
 
     pub fn status(&self, node: NodeId) -> Option<&Status> {
@@ -106,7 +110,7 @@ impl View {
 
     pub fn takes_clients(&self, node: NodeId) -> bool {
         match self.heard(node) {
-            Heard::Nothing => true,
+            Heard::Nothing => !self.shunned.contains(&node),
             Heard::Status { status, .. } => !status.is_stopping,
             Heard::Unreachable => false,
         }
@@ -120,6 +124,14 @@ impl View {
                 .is_some_and(|it| it.number() == report.membership && it.replicas().contains(&node))
         };
         self.status(node).is_some_and(|it| it.reports.iter().filter(is_replica).any(is_rebuilding))
+    }
+
+    pub fn record_glance(&mut self, node: NodeId, takes_clients: bool) {
+        if takes_clients {
+            self.shunned.remove(&node);
+        } else {
+            self.shunned.insert(node);
+        }
     }
 
     /// This much is kept even of a node that is not watched.

@@ -3,7 +3,7 @@
 
 mod clearing;
 mod danger_log;
-
+mod glances;
 mod recovery_order;
 
 use std::collections::BTreeSet;
@@ -20,7 +20,7 @@ use pawl_wire::{Alarm, FORMAT_VERSION, Frame, LOST_KEYS_PER_PAGE, Lane, Orders, 
 
 use self::clearing::Clearing;
 use self::danger_log::DangerLog;
-
+use self::glances::Glances;
 use self::recovery_order::{Case, Need, RecoveryOrder};
 use crate::layout::is_newcomer;
 use crate::peers::{Exchange, Route};
@@ -35,8 +35,6 @@ const UNREACHABLE_AFTER: Micros = 1_600_000;
 const SWEEP_INTERVAL: Micros = 1_000_000;
 /// In a larger cluster, a node watches only those that it shares a shard with.
 const MOST_NODES_TO_WATCH_ALL: usize = 128;
-/// It asks each of the others once in this many ticks, and only to learn their shards' epochs.
-const TICKS_PER_GLANCE: NodeId = 8;
 
 pub(crate) struct StatusLoop {
     node: Arc<Node>,
@@ -60,8 +58,7 @@ pub(crate) struct StatusLoop {
     beat_at: Micros,
     ticked_at: Micros,
     swept_at: Micros,
-    /// Counts the ticks up to [`TICKS_PER_GLANCE`].
-    glance: NodeId,
+    glances: Glances,
 }
 
 impl StatusLoop {
@@ -85,7 +82,7 @@ impl StatusLoop {
             beat_at: 0,
             ticked_at: 0,
             swept_at: 0,
-            glance: node.id,
+            glances: Glances::new(node.id),
             node,
         })
     }
@@ -94,7 +91,11 @@ impl StatusLoop {
         loop {
             let until_due = self.tick_at().min(self.beat_at).saturating_sub(self.node.now());
             self.exchange.begin_turn(Some(until_due), |_, _| {})?;
-            let frames = self.exchange.receive_noting(|peer| self.heartbeat.on_link_failed(peer));
+            let frames =
+                self.exchange.receive_noting(|peer| match self.watched.binary_search(&peer) {
+                    Ok(_) => self.heartbeat.on_link_failed(peer),
+                    Err(_) => self.node.view.write().record_glance(peer, false),
+                });
             if self.exchange.layout.serial() > self.watched_serial {
                 self.on_new_manifest();
             }
@@ -137,7 +138,7 @@ impl StatusLoop {
             (Identity::Node(from), Frame::Status(status))
                 if self.watched.binary_search(&from).is_err() =>
             {
-                self.node.view.write().record_epochs(from, &status, self.exchange.links.now)
+                self.glances.on_status(&self.node, from, &status, self.exchange.links.now)
             }
             (Identity::Node(from), Frame::Status(status)) => {
                 self.heartbeat.on_status(from);
@@ -300,7 +301,8 @@ impl StatusLoop {
         self.heartbeat.on_survey();
         // What the other peers say of the lost ones may have changed.
         self.published.take_if(|(_, lost, _)| !lost.is_empty());
-        self.glance_at_the_unwatched();
+        self.glances.tick(&self.node, &self.watched, &mut self.exchange);
+        self.publish_distances();
         self.review();
         self.danger_log.log_changes(&self.node, self.ticked_at);
         if self.ticked_at >= self.swept_at + SWEEP_INTERVAL {
@@ -311,16 +313,12 @@ impl StatusLoop {
         self.node.worker_count.review(self.ticked_at);
     }
 
-    /// A Redis client may write to any shard here, and its connection is bound to that shard's epoch.
-    fn glance_at_the_unwatched(&mut self) {
-        self.glance = (self.glance + 1) % TICKS_PER_GLANCE;
-        let Exchange { layout, links, .. } = &mut self.exchange;
-        for peer in layout.manifest().active_node_ids() {
-            let is_unwatched =
-                || peer != self.node.id && self.watched.binary_search(&peer).is_err();
-            if peer % TICKS_PER_GLANCE == self.glance && is_unwatched() {
-                links.send_frame(peer, Frame::Survey);
-            }
+    /// A peer of format 8 cannot be asked for long pages, so it counts as near.
+    fn publish_distances(&self) {
+        let view = self.node.view.read();
+        for (peer, distance) in self.heartbeat.distances() {
+            let is_new = view.status(peer).is_some_and(|it| it.format >= 9);
+            self.node.reach.publish_distance(peer, if is_new { distance } else { 0 });
         }
     }
 

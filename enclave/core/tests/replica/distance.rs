@@ -1,0 +1,65 @@
+//! Pages from a witness that is far away, each of which costs a long round trip.
+
+use pawl_core::{MAX_KEY_BYTES, MAX_VALUE_BYTES, Outbox};
+
+use super::*;
+
+struct Links {
+    distance: Micros,
+    asked: Vec<(NodeId, Message)>,
+}
+
+impl Outbox for Links {
+    fn send(&mut self, to: NodeId, pull: Message) {
+        self.asked.push((to, pull));
+    }
+
+    fn distance_to(&self, _: NodeId) -> Micros {
+        self.distance
+    }
+}
+
+/// Refills an empty replica, and gives the size of each page that it took.
+fn refill(distance: Micros, count: usize, size_of: fn(usize) -> (usize, usize)) -> Vec<usize> {
+    let record = |number| {
+        let (key_bytes, value_bytes) = size_of(number);
+        let key = format!("{number:0key_bytes$}");
+        Record::new(key.as_bytes(), tag(1), Some(&vec![7; value_bytes]))
+    };
+    let records = Vec::from_iter((0..count).map(record));
+    // Only the first witness has anything, so the second cannot make up for what the first one's pass missed.
+    let mut peers = [(1, Rig::serving(1, &records)), (2, Rig::serving(2, &[]))];
+    let reports = Vec::from_iter(peers.iter().map(|(node, peer)| (*node, peer.report())));
+    let (mut rig, mut sizes) = (Rig::recovering(ME, &[]), Vec::new());
+    let mut links = Links { distance, asked: Vec::new() };
+    while !rig.replica.is_serving() {
+        for (to, pull) in std::mem::take(&mut links.asked) {
+            let page = peers[usize::from(to) - 1].1.receive(ME, pull).unwrap();
+            sizes.push(borsh::to_vec(&page).unwrap().len());
+            rig.receive(to, page);
+        }
+        rig.replica.poll(0, &reports, false, &rig.disk, &mut links);
+    }
+    assert_eq!(rig.report().fingerprint, reports[0].1.fingerprint);
+    assert_eq!(rig.report().usage, reports[0].1.usage);
+    sizes
+}
+
+#[test]
+fn small_registers_take_few_round_trips_from_far_away_and_short_pages_from_near_by() {
+    let [near, far] = [0, 100_000].map(|distance| refill(distance, 10_000, |_| (8, 20)).len());
+    assert!(near > 120 && far < 16, "it took {near} pages from near by, and {far} from far away");
+}
+
+#[test]
+fn a_page_that_is_cut_short_for_its_size_loses_no_register() {
+    let sizes: [fn(usize) -> (usize, usize); 3] = [
+        |_| (MAX_KEY_BYTES, MAX_VALUE_BYTES),
+        |_| (MAX_KEY_BYTES, 0),
+        |number| (8, if number % 5 == 0 { MAX_VALUE_BYTES } else { 1 }),
+    ];
+    for size_of in sizes {
+        let largest = refill(100_000, 4_000, size_of).into_iter().max().unwrap();
+        assert!(largest < 110 * (MAX_KEY_BYTES + MAX_VALUE_BYTES), "a page had {largest} bytes");
+    }
+}

@@ -207,6 +207,9 @@ The README lists [those that are still open](../README.md#known-issues), and the
 - [Restarts during a stop or a reset halted a shard whose notaries had stayed up](bug-frozen-shard-forgets-notaries.md).
 - [`pawl status` advised a resume that was always refused](bug-status-advises-refused-resume.md).
 - [A forgotten fence lasted ten seconds when the clock went back](bug-fence-outlasts-a-clock-jump.md).
+- [After a restore from backups, a held write undid a reset](bug-restore-unbinds-writes.md): still open if the reset repeats an epoch's number.
+- [A write that stored nothing was uncertain, because a silent node had a copy](bug-silent-node-leaves-doubt.md): it was hedged to a node that was known to be away.
+- [A rack that was partly cut off misled the library](bug-partial-cut-misleads-clients.md): another's word counted for more than a node's own replies.
 - [After a restore from backups, a held write undid a reset](bug-restore-unbinds-writes.md): still open for a salvage from a second copy of the folder.
 - [A write that stored nothing is uncertain, because a silent node has a copy](bug-silent-node-leaves-doubt.md): still open, since the fix that we tried failed other writes.
 - [A rack that is partly cut off misleads the library](bug-partial-cut-misleads-clients.md): still open.
@@ -217,7 +220,7 @@ The README lists [those that are still open](../README.md#known-issues), and the
 - [Java trusted a retired node in spite of the new authority](bug-java-trusts-retired-node.md).
 - [Once half of the shards were down, stock clients lost the other half too](bug-dead-shards-take-the-map.md).
 - [A new slot map split a redis-py pipeline](bug-new-map-splits-a-pipeline.md): narrowed, and still open for a node that returns.
-- [ioredis fails a fifth of its rotations for as long as two links are cut](bug-ioredis-keeps-a-cut-off-node.md): still open, since the fix that we tried failed reads.
+- [ioredis failed a fifth of its rotations for as long as two links were cut](bug-ioredis-keeps-a-cut-off-node.md): its node refused writes that a peer could make.
 - [A node on another node's volume filled it, and did not heal](bug-foreign-disk-never-heals.md).
 - [A FIFO in the state folder kept a node from starting](bug-fifo-in-the-state-folder.md).
 - [Ctrl-C in `pawl dev` waited a minute for a node that it did not need](bug-dev-waits-a-minute.md).
@@ -247,3 +250,5 @@ The README lists [those that are still open](../README.md#known-issues), and the
 - [A node could not start on a disk that failed its flushes](bug-failing-flush-keeps-node-off.md).
 - [Idle links that a firewall had forgotten failed requests long afterwards](bug-forgotten-links.md).
 - [A full disk kept garbage that came after what outranked it](bug-squeeze-keeps-later-garbage.md).
+- [In a cluster of over 128 nodes, a dead node stayed in most slot maps](bug-large-cluster-maps-keep-dead-node.md): a node took those that it did not watch to be well.
+- [Between distant nodes a recovery took far over 10 s](bug-recovery-over-distance.md): a page had 96 values, however small. It is still open for large values.

@@ -4,8 +4,8 @@ use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use pawl_core::{
-    Answer, Epoch, Era, Fingerprint, Incarnation, Key, Message, NodeId, Order, Page, Probe, Record,
-    Report, ShardId, Trailing,
+    Answer, Epoch, Era, Fingerprint, Incarnation, Key, Message, NodeId, Operation, Order, Outcome,
+    Page, Probe, Record, Report, ShardId, Trailing,
 };
 use pawl_trust::{Access, Amendment, Manifest, Signable, Signed};
 
@@ -60,6 +60,18 @@ pub enum Frame {
     Mark,
     Marked,
     Dismissal(Box<Signed<Dismissal>>),
+    /// Asks for `Delegated`. The sender cannot reach a write quorum, so the receiver is to coordinate this
+    /// write, whose rank is fixed, and which the access list of this serial allowed.
+    Delegate {
+        number: u64,
+        shard: ShardId,
+        access_serial: u64,
+        write: Box<Operation>,
+    },
+    Delegated {
+        number: u64,
+        outcome: Box<Outcome>,
+    },
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]

@@ -8,8 +8,9 @@ use std::{env, fs};
 
 use borsh::BorshSerialize;
 use pawl_core::{
-    Action, Answer, Condition, Confirmation, Content, Exposure, Key, Message, Order, Page, Probe,
-    Pull, Reading, Record, Refusal, Report, Request, Source, Standing, Summary, Tag, Usage,
+    Action, Answer, Condition, Confirmation, Content, Exposure, Key, Message, Operation, Order,
+    Outcome, Page, Probe, Pull, Reading, Record, Refusal, Report, Request, Source, Standing,
+    Summary, Tag, Usage,
 };
 use pawl_trust::{Access, Amendment, Manifest, Signed};
 use pawl_wire::{
@@ -95,6 +96,8 @@ fn name(frame: &Frame) -> &'static str {
         Frame::Mark => "mark",
         Frame::Marked => "marked",
         Frame::Dismissal(_) => "dismissal",
+        Frame::Delegate { .. } => "delegate",
+        Frame::Delegated { .. } => "delegated",
     }
 }
 
@@ -111,6 +114,9 @@ fn frames() -> Vec<Frame> {
     let [mut before, after] = [7, 8].map(manifest);
     before.nodes[6].retired = false;
     let amendment = Amendment::between(&before, &signed(after.clone())).unwrap();
+    let value = Some([6].into());
+    let write =
+        Operation::RankedWrite { key: key(), value, epoch: 4.into(), counter: 5, is_guess: true };
     vec![
         Frame::Survey,
         Frame::Status(Box::new(status())),
@@ -129,6 +135,8 @@ fn frames() -> Vec<Frame> {
         Frame::Mark,
         Frame::Marked,
         Frame::Dismissal(Box::new(signed(Dismissal { process: 1, ballots: vec![2, 3] }))),
+        Frame::Delegate { number: 1, shard: 2, access_serial: 3, write: Box::new(write) },
+        Frame::Delegated { number: 1, outcome: Box::new(Outcome::Stale { version: 2 }) },
     ]
 }
 
@@ -140,6 +148,7 @@ fn messages() -> impl Iterator<Item = Message> {
     let pulls = [
         (Source::Serving { epoch: 5, membership: 6 }, Pull::Digests),
         (Source::Fenced { ballot: 5 }, Pull::Index { buckets: vec![6], after: Some(key()) }),
+        (Source::Any, Pull::LongIndex { buckets: vec![6], after: Some(key()), pages: 7 }),
         (Source::Any, Pull::Fetch { keys: vec![key()] }),
         (Source::Any, Pull::Search(vec![(key(), TAG)])),
         (Source::Any, Pull::Flushed(vec![(key(), TAG)])),

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed};
 
 use parking_lot::Mutex;
-use pawl_core::{Advice, Heartbeat, NodeId, ShardId};
+use pawl_core::{Advice, Heartbeat, Micros, NodeId, ShardId};
 use pawl_resp::Isolation;
 
 use crate::layout::Layout;
@@ -13,6 +13,10 @@ use crate::layout::Layout;
 pub(crate) struct Reach {
     /// For each node, whether it is silent or down.
     absent: Vec<AtomicBool>,
+    /// For each node, whether it has been so for too long to be waited for.
+    lost: Vec<AtomicBool>,
+    /// For each node, see [`pawl_core::Outbox::distance_to`].
+    distances: Vec<AtomicU64>,
     /// For each shard, whether this node has lost too many of its members to read it.
     cut_off: Vec<AtomicBool>,
     cut_off_shards: AtomicUsize,
@@ -20,6 +24,8 @@ pub(crate) struct Reach {
     is_stranded: AtomicBool,
     /// Everyone outside its rack has fallen silent at once, so they are likely to be writing without it.
     is_silenced: AtomicBool,
+    /// See [`Heartbeat::is_in_touch`].
+    is_in_touch: AtomicBool,
     advice: Mutex<Arc<Advice>>,
     /// Counts its changes.
     advice_serial: AtomicU64,
@@ -34,10 +40,13 @@ impl Reach {
         let flags = |count| (0..count).map(|_| AtomicBool::new(false)).collect();
         Reach {
             absent: flags(nodes),
+            lost: flags(nodes),
+            distances: (0..nodes).map(|_| AtomicU64::new(0)).collect(),
             cut_off: flags(shards),
             cut_off_shards: AtomicUsize::new(0),
             is_stranded: AtomicBool::new(false),
             is_silenced: AtomicBool::new(false),
+            is_in_touch: AtomicBool::new(false),
             advice: Mutex::default(),
             advice_serial: AtomicU64::new(0),
             hot_shards: Mutex::default(),
@@ -66,12 +75,28 @@ impl Reach {
         self.absent[usize::from(node)].load(Relaxed)
     }
 
+    pub fn is_lost(&self, node: NodeId) -> bool {
+        self.lost[usize::from(node)].load(Relaxed)
+    }
+
+    pub fn distance_to(&self, node: NodeId) -> Micros {
+        self.distances[usize::from(node)].load(Relaxed)
+    }
+
+    pub fn publish_distance(&self, node: NodeId, distance: Micros) {
+        self.distances[usize::from(node)].store(distance, Relaxed);
+    }
+
     pub fn is_cut_off_from(&self, shard: ShardId) -> bool {
         self.cut_off[usize::from(shard)].load(Relaxed)
     }
 
     pub fn is_silenced(&self) -> bool {
         self.is_silenced.load(Relaxed)
+    }
+
+    pub fn is_in_touch(&self) -> bool {
+        self.is_in_touch.load(Relaxed)
     }
 
     pub fn isolation(&self) -> Isolation {
@@ -85,11 +110,14 @@ impl Reach {
 
     /// `cut_off` is what the heartbeat has just found of each shard.
     pub fn publish(&self, heartbeat: &Heartbeat, cut_off: &[bool], layout: &Layout) {
-        let absent = Vec::from_iter(heartbeat.absent());
-        let nodes = layout.manifest().node_ids().zip(&self.absent);
-        nodes.for_each(|(node, it)| it.store(absent.contains(&node), Relaxed));
+        let (absent, lost) = (Vec::from_iter(heartbeat.absent()), Vec::from_iter(heartbeat.lost()));
+        for (flags, found) in [(&self.absent, absent), (&self.lost, lost)] {
+            let nodes = layout.manifest().node_ids().zip(flags);
+            nodes.for_each(|(node, it)| it.store(found.contains(&node), Relaxed));
+        }
         self.cut_off.iter().zip(cut_off).for_each(|(flag, &it)| flag.store(it, Relaxed));
         self.is_silenced.store(heartbeat.is_silenced(), Relaxed);
+        self.is_in_touch.store(heartbeat.is_in_touch(), Relaxed);
         self.is_stranded.store(heartbeat.is_stranded(), Relaxed);
         self.cut_off_shards.store(cut_off.iter().filter(|&&it| it).count(), Relaxed);
     }

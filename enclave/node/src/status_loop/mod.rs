@@ -3,7 +3,7 @@
 
 mod clearing;
 mod danger_log;
-
+mod glances;
 mod recovery_order;
 
 use std::cell::Cell;
@@ -24,7 +24,7 @@ use pawl_wire::{
 
 use self::clearing::Clearing;
 use self::danger_log::DangerLog;
-
+use self::glances::Glances;
 use self::recovery_order::{Case, Need, RecoveryOrder};
 use crate::layout::is_newcomer;
 use crate::peers::{Exchange, Route};
@@ -39,8 +39,6 @@ const UNREACHABLE_AFTER: Micros = 1_600_000;
 const SWEEP_INTERVAL: Micros = 1_000_000;
 /// In a larger cluster, a node watches only those that it shares a shard with.
 const MOST_NODES_TO_WATCH_ALL: usize = 128;
-/// It asks each of the others once in this many ticks, and only to learn their shards' epochs.
-const TICKS_PER_GLANCE: NodeId = 8;
 
 pub(crate) struct StatusLoop {
     node: Arc<Node>,
@@ -50,7 +48,7 @@ pub(crate) struct StatusLoop {
     watched_serial: u64,
     heartbeat: Heartbeat,
     /// The absent peers, the lost ones and whether this node is silenced, as the other threads have been told.
-    published: Option<(Vec<NodeId>, Vec<NodeId>, bool)>,
+    published: Option<([Vec<NodeId>; 2], Vec<NodeId>, bool)>,
     /// The shards whose replica or notary here is not serving.
     rebuilding: Vec<ShardId>,
     /// Those whose replica or notary serves, and copies for a move.
@@ -68,8 +66,7 @@ pub(crate) struct StatusLoop {
     looked_at: Cell<Micros>,
     ticked_at: Micros,
     swept_at: Micros,
-    /// Counts the ticks up to [`TICKS_PER_GLANCE`].
-    glance: NodeId,
+    glances: Glances,
 }
 
 impl StatusLoop {
@@ -95,7 +92,7 @@ impl StatusLoop {
             looked_at: Cell::new(node.now()),
             ticked_at: 0,
             swept_at: 0,
-            glance: node.id,
+            glances: Glances::new(node.id),
             node,
         })
     }
@@ -104,7 +101,11 @@ impl StatusLoop {
         loop {
             let until_due = self.tick_at().min(self.beat_at).saturating_sub(self.node.now());
             self.exchange.begin_turn(Some(until_due), |_, _| {})?;
-            let frames = self.exchange.receive_noting(|peer| self.heartbeat.on_link_failed(peer));
+            let frames =
+                self.exchange.receive_noting(|peer| match self.watched.binary_search(&peer) {
+                    Ok(_) => self.heartbeat.on_link_failed(peer),
+                    Err(_) => self.node.view.write().record_glance(peer, false),
+                });
             if self.exchange.layout.serial() > self.watched_serial {
                 self.on_new_manifest();
             }
@@ -147,7 +148,7 @@ impl StatusLoop {
             (Identity::Node(from), Frame::Status(status))
                 if self.watched.binary_search(&from).is_err() =>
             {
-                self.node.view.write().record_epochs(from, &status, self.exchange.links.now)
+                self.glances.on_status(&self.node, from, &status, self.exchange.links.now)
             }
             (Identity::Node(from), Frame::Status(status)) => {
                 self.heartbeat.on_status(from);
@@ -293,8 +294,8 @@ impl StatusLoop {
 
     fn publish_losses(&mut self) {
         let (node, layout, heartbeat) = (&self.node, &self.exchange.layout, &mut self.heartbeat);
-        let found =
-            (heartbeat.absent().collect(), heartbeat.lost().collect(), heartbeat.is_silenced());
+        let missing = [heartbeat.absent().collect(), heartbeat.unreached().collect()];
+        let found = (missing, heartbeat.lost().collect(), heartbeat.is_silenced());
         if self.published.as_ref() == Some(&found) {
             return;
         }
@@ -343,7 +344,8 @@ impl StatusLoop {
         self.heartbeat.on_survey();
         // What the other peers say of the lost ones may have changed.
         self.published.take_if(|(_, lost, _)| !lost.is_empty());
-        self.glance_at_the_unwatched();
+        self.glances.tick(&self.node, &self.watched, &mut self.exchange);
+        self.publish_distances();
         self.review();
         self.danger_log.log_changes(&self.node, self.ticked_at);
         if self.ticked_at >= self.swept_at + SWEEP_INTERVAL {
@@ -354,16 +356,12 @@ impl StatusLoop {
         self.node.worker_count.review(self.ticked_at);
     }
 
-    /// A Redis client may write to any shard here, and its connection is bound to that shard's epoch.
-    fn glance_at_the_unwatched(&mut self) {
-        self.glance = (self.glance + 1) % TICKS_PER_GLANCE;
-        let Exchange { layout, links, .. } = &mut self.exchange;
-        for peer in layout.manifest().active_node_ids() {
-            let is_unwatched =
-                || peer != self.node.id && self.watched.binary_search(&peer).is_err();
-            if peer % TICKS_PER_GLANCE == self.glance && is_unwatched() {
-                links.send_frame(peer, Frame::Survey);
-            }
+    /// A peer of format 8 cannot be asked for long pages, so it counts as near.
+    fn publish_distances(&self) {
+        let view = self.node.view.read();
+        for (peer, distance) in self.heartbeat.distances() {
+            let is_new = view.status(peer).is_some_and(|it| it.format >= 9);
+            self.node.reach.publish_distance(peer, if is_new { distance } else { 0 });
         }
     }
 

@@ -5,16 +5,20 @@
 //! authority's name constraints. So each certificate has a name that is its node's alone, and the
 //! authority's certificate excludes the names of retired nodes. Its key stays, and so do the other
 //! nodes' certificates.
+//!
+//! That name is an IP address. Under a constraint on DNS names, rustls refuses a whole certificate for
+//! one DNS name that it finds malformed, and release 0.2 issued such certificates.
 
 use std::collections::BTreeSet;
 use std::fmt;
+use std::net::Ipv6Addr;
 
 use pawl_core::NodeId;
 use pawl_trust::{ClusterId, Error, PrivateKey};
 use rcgen::{
-    BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose, GeneralSubtree, IsCa,
-    Issuer, KeyPair, KeyUsagePurpose, NameConstraints, PKCS_ECDSA_P256_SHA256, PublicKeyData,
-    SignatureAlgorithm,
+    BasicConstraints, CertificateParams, CidrSubnet, DnType, ExtendedKeyUsagePurpose,
+    GeneralSubtree, IsCa, Issuer, KeyPair, KeyUsagePurpose, NameConstraints,
+    PKCS_ECDSA_P256_SHA256, PublicKeyData, SignatureAlgorithm,
 };
 use serde::{Deserialize, Serialize};
 
@@ -47,7 +51,8 @@ impl CertificateAuthority {
 
     /// The PEM certificate that clients trust. It vouches for no certificate of these nodes.
     pub fn root(&self, retired: &[NodeId]) -> Result<String, Error> {
-        let names = retired.iter().map(|&node| GeneralSubtree::DnsName(name_of(node)));
+        let alone = |&node| CidrSubnet::from_v6_prefix(name_of(node).octets(), 128);
+        let names = retired.iter().map(alone).map(GeneralSubtree::IpAddress);
         let mut params = self.params.clone();
         params.name_constraints = (!retired.is_empty()).then(|| NameConstraints {
             permitted_subtrees: Vec::new(),
@@ -63,8 +68,11 @@ impl CertificateAuthority {
         subject: &SubjectKey,
         hosts: &[&str],
     ) -> Result<String, Error> {
-        let names: BTreeSet<_> = hosts.iter().chain(&["localhost", "127.0.0.1", "::1"]).collect();
-        let names = names.into_iter().map(|name| name.to_string()).chain([name_of(node)]).collect();
+        // A host may be written with a last dot, but a name in a certificate may not.
+        let hosts = hosts.iter().map(|host| host.trim_end_matches('.'));
+        let names: BTreeSet<_> = hosts.chain(["localhost", "127.0.0.1", "::1"]).collect();
+        let names =
+            names.into_iter().map(String::from).chain([name_of(node).to_string()]).collect();
         let mut params = params("Pawl node".into(), names)?;
         params.is_ca = IsCa::ExplicitNoCa;
         params.key_usages = vec![KeyUsagePurpose::DigitalSignature];
@@ -94,20 +102,18 @@ impl fmt::Display for SubjectKey {
     }
 }
 
-/// No machine has a name under `invalid` (RFC 6761).
-const DOMAIN: &str = ".pawl.invalid";
-
-fn name_of(node: NodeId) -> String {
-    format!("node-{node}{DOMAIN}")
+/// No machine has an address in `100::/64`, whose packets are discarded (RFC 6666).
+fn name_of(node: NodeId) -> Ipv6Addr {
+    Ipv6Addr::new(0x100, 0, 0, 0, 0, 0, 0, node)
 }
 
-/// Once the authority has a name constraint, some TLS libraries refuse a whole certificate for one such name.
+/// Refuses a name that TLS libraries would pass over, or that a retirement would exclude.
 pub fn check_name(name: &str) -> Result<(), Error> {
     let fault = if name.ends_with('.') {
         "must not end with a dot"
     } else if name.strip_prefix("*.").is_some_and(|domain| !domain.contains('.')) {
         "must have at least two labels after the wildcard"
-    } else if name.to_ascii_lowercase().ends_with(DOMAIN) {
+    } else if name.parse().is_ok_and(|it: Ipv6Addr| it == name_of(it.segments()[7])) {
         "is among the names by which retired nodes are refused"
     } else {
         return Ok(());
@@ -125,4 +131,33 @@ fn params(common_name: String, hosts: Vec<String>) -> Result<CertificateParams, 
 
 fn failure(cause: rcgen::Error) -> Error {
     Error::Request(format!("cannot make a certificate: {cause}"))
+}
+
+#[cfg(test)]
+mod tests {
+    use pawl_trust::tls::PROVIDER;
+    use rustls::RootCertStore;
+    use rustls::client::WebPkiServerVerifier;
+    use rustls::client::danger::ServerCertVerifier;
+    use rustls::pki_types::pem::PemObject;
+    use rustls::pki_types::{CertificateDer, UnixTime};
+
+    use super::*;
+
+    /// No command issues such a name now, but release 0.2 did.
+    #[test]
+    fn to_rustls_a_retirement_spoils_no_certificate_that_has_a_malformed_name() {
+        let ((key, _), (_, subject)) = (generate_key().unwrap(), generate_key().unwrap());
+        let authority = CertificateAuthority::new(ClusterId(keys::random()), &key).unwrap();
+        let parse = |pem: String| CertificateDer::from_pem_slice(pem.as_bytes()).unwrap();
+        let mut roots = RootCertStore::empty();
+        roots.add(parse(authority.root(&[1]).unwrap())).unwrap();
+        let verifier = WebPkiServerVerifier::builder_with_provider(roots.into(), PROVIDER.clone());
+        let (verifier, host) = (verifier.build().unwrap(), "localhost".try_into().unwrap());
+        let is_trusted = |node| {
+            let shown = parse(authority.issue(node, &subject, &["*.pawl"]).unwrap());
+            verifier.verify_server_cert(&shown, &[], &host, &[], UnixTime::now()).is_ok()
+        };
+        assert_eq!([0, 1, 2].map(is_trusted), [true, false, true]);
+    }
 }

@@ -6,11 +6,12 @@ use pawl_plan::NewNode;
 use pawl_trust::tls::PROVIDER;
 use pawl_trust::{Address, Authority, Enclave, Identity, NodeFolder, Roster};
 use rustls::crypto::SupportedKxGroup;
-use rustls::pki_types::SubjectPublicKeyInfoDer;
+use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{CertificateDer, SubjectPublicKeyInfoDer};
 use rustls::sign::{Signer, SigningKey};
 use rustls::{
-    CertificateError, CipherSuite, ClientConnection, Connection, Error, ServerConnection,
-    SignatureAlgorithm, SignatureScheme,
+    CertificateError, CipherSuite, ClientConfig, ClientConnection, Connection, Error,
+    RootCertStore, ServerConnection, SignatureAlgorithm, SignatureScheme,
 };
 
 use crate::{Cluster, use_hosts};
@@ -305,12 +306,40 @@ fn a_retirement_spoils_no_certificate_that_has_an_unusable_name_among_others() {
     assert!(connect(&client, "localhost", &cluster.node(6)).is_err());
 }
 
+/// As the redis crate does, and the library of release 0.2.
+fn connect_by_the_authority_alone(cluster: &Cluster, host: &str, node: NodeId) -> bool {
+    let mut roots = RootCertStore::empty();
+    roots
+        .add(CertificateDer::from_pem_file(cluster.dir().join("clients/ca.pem")).unwrap())
+        .unwrap();
+    let config = ClientConfig::builder_with_provider(PROVIDER.clone());
+    let config = config.with_safe_default_protocol_versions().unwrap();
+    let config = config.with_root_certificates(roots).with_no_client_auth();
+    let dialler = ClientConnection::new(config.into(), host.to_owned().try_into().unwrap());
+    let listener = ServerConnection::new(cluster.node(node).client_tls.clone().unwrap());
+    handshake(dialler.unwrap(), listener.unwrap()).is_ok()
+}
+
+#[test]
+fn nor_does_it_for_a_client_that_has_only_the_authority() {
+    let cluster = Cluster::planned_with(|args| use_hosts(args, "a.example.\nb\nc\nd\ne\nf"));
+    let operator =
+        cluster.operator().add_node(&NewNode { host: Some("g".into()), ..NewNode::default() });
+    assert!(connect_by_the_authority_alone(&cluster, "localhost", 6));
+    let operator = operator.unwrap().change_manifest(|manifest| {
+        manifest.nodes[6].retired = true;
+        Ok(())
+    });
+    operator.unwrap().publish_addresses().unwrap();
+    assert!(connect_by_the_authority_alone(&cluster, "a.example.", 0));
+    assert!(!connect_by_the_authority_alone(&cluster, "localhost", 6));
+}
+
 #[test]
 fn no_certificate_is_reissued_for_a_name_that_a_retirement_would_spoil() {
     let cluster = Cluster::new();
     let reissue = |name| cluster.operator().reissue_certificate(0, &["10.0.0.1", name]);
-    for name in ["*.pawl", "a.example.", "*.example.net.", "*.Pawl.invalid", "node-3.pawl.invalid"]
-    {
+    for name in ["*.pawl", "a.example.", "*.example.net.", "100::3", "0100:0::0"] {
         assert!(reissue(name).is_err(), "{name}");
     }
     for name in ["*.pawl.internal", "pawl", "db_1.example", "db.invalid", "::1"] {

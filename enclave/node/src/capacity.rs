@@ -3,13 +3,17 @@
 use std::num::NonZero;
 use std::{fs, thread};
 
+use anyhow::ensure;
 use pawl_trust::NodeFolder;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 use crate::peers::FILES_PER_PLACE;
 
-/// For the log, the listeners, the event loops and HTTP.
+/// For the log, the listeners and HTTP.
 const OTHER_FILES: usize = 128;
+/// For an event loop's poll, the copies of it, and its waker.
+const FILES_PER_LOOP: usize = 4;
+const FEWEST_CLIENTS: usize = 64;
 /// For handshakes on the peer port. Members and strangers each have so many.
 const MOST_PLACES: usize = 128;
 const FEWEST_PLACES: usize = 16;
@@ -53,31 +57,48 @@ fn nodes_on_this_host(folder: &NodeFolder) -> usize {
 
 /// How the open files that the disk and the links do not need are divided, so that no flood of clients or
 /// strangers can cut the node off or fail its disk.
+#[derive(Clone, Copy)]
 pub(crate) struct Files {
-    pub clients: usize,
+    limit: usize,
+    loops: usize,
     /// On the peer port.
     pub places: usize,
 }
 
 impl Files {
     /// Raises the open-file limit as far as is allowed.
-    pub fn claim(folder: &NodeFolder, workers: usize) -> Files {
+    pub fn claim(folder: &NodeFolder, workers: usize) -> anyhow::Result<Files> {
         let maximum = getrlimit(Resource::Nofile).maximum;
         if let Err(error) = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }) {
             tracing::warn!(%error, "cannot raise the open-file limit");
         }
         let limit = getrlimit(Resource::Nofile).current.map_or(usize::MAX, |limit| limit as usize);
-        let links = 2 * folder.addresses.len() * (workers + MOST_RECOVERY_LOOPS + 2);
-        Files::divide(limit, OTHER_FILES + links)
+        Files::divide(limit, workers, folder.manifest.active_node_ids().count())
     }
 
-    /// The peer port gives way before the clients get less than half. They always get a quarter, since
-    /// `needed` counts every link that there could be.
-    fn divide(limit: usize, needed: usize) -> Files {
-        let spare = (limit / 2).saturating_sub(needed);
-        let places = (spare / FILES_PER_PLACE).clamp(FEWEST_PLACES, MOST_PLACES);
-        let clients = limit.saturating_sub(needed + places * FILES_PER_PLACE).max(limit / 4);
-        Files { clients, places }
+    /// How many clients there is room for in a cluster of so many nodes.
+    pub fn clients_among(self, nodes: usize) -> usize {
+        self.limit.saturating_sub(self.needed(nodes) + self.places * FILES_PER_PLACE)
+    }
+
+    /// The peer port gives way before the clients get less than half.
+    fn divide(limit: usize, workers: usize, nodes: usize) -> anyhow::Result<Files> {
+        let mut files = Files { limit, loops: workers + MOST_RECOVERY_LOOPS + 2, places: 0 };
+        let least = files.needed(nodes) + FEWEST_PLACES * FILES_PER_PLACE + FEWEST_CLIENTS;
+        ensure!(
+            limit >= least,
+            "this node may open only {limit} files, and needs {least} for {workers} workers in a \
+             cluster of {nodes} nodes; raise the hard limit (`ulimit -Hn`, or LimitNOFILE under \
+             systemd), or give it fewer --workers"
+        );
+        let spare = (limit / 2).saturating_sub(files.needed(nodes));
+        files.places = (spare / FILES_PER_PLACE).clamp(FEWEST_PLACES, MOST_PLACES);
+        Ok(files)
+    }
+
+    /// Each loop may have a link to each peer, and one from it.
+    fn needed(self, nodes: usize) -> usize {
+        OTHER_FILES + self.loops * (FILES_PER_LOOP + 2 * nodes.saturating_sub(1))
     }
 }
 
@@ -86,6 +107,13 @@ mod tests {
     use pawl_plan::{NewNode, OperatorFolder, PlanArgs, node_dir, plan};
 
     use super::*;
+
+    #[test]
+    fn the_links_to_nodes_that_are_added_come_out_of_the_clients_share() {
+        let files = Files::divide(1_024, 2, 5).unwrap();
+        assert_eq!(files.clients_among(5) - files.clients_among(6), 2 * files.loops);
+        assert_eq!(files.clients_among(100), 0);
+    }
 
     #[test]
     fn a_retired_node_takes_no_share_of_its_hosts_cores() {

@@ -96,8 +96,10 @@ fn serve(args: &Args) -> anyhow::Result<()> {
     let cores = Cores::of(&folder);
     let workers = args.workers.map_or(cores.workers(), |workers| workers.get().into());
     let worker_count = WorkerCount::new(cores.share, args.dedicated_cores, workers);
-    let files = Files::claim(&folder, workers);
-    let max_clients = args.max_clients.unwrap_or(usize::MAX).min(files.clients);
+    let files = Files::claim(&folder, workers)?;
+    let most_asked = args.max_clients.unwrap_or(usize::MAX);
+    let max_clients =
+        most_asked.min(files.clients_among(folder.manifest.active_node_ids().count()));
 
     let polls = new_polls(workers)?;
     let queues = polls.iter().map(WorkQueue::new).collect::<io::Result<_>>()?;
@@ -126,7 +128,7 @@ fn serve(args: &Args) -> anyhow::Result<()> {
     spawn(&node, "status", move |node| StatusLoop::new(node, status_poll, quota_bytes)?.run())?;
     spawn(&node, "peer-listener", move |node| peers::accept(&node, peer_listener, files.places))?;
     spawn(&node, "client-listener", move |node| {
-        clients::Listener::new(node, client_listener, max_clients)?.run()
+        clients::Listener::new(node, client_listener, most_asked, files)?.run()
     })?;
     spawn(&node, "http", move |node| http::serve(node, http_listener))?;
     spawn(&node, "loader", move |node| {

@@ -15,6 +15,7 @@ use rustls::{Connection, ServerConnection};
 use slab::Slab;
 use socket2::SockRef;
 
+use crate::capacity::Files;
 use crate::connection::{Client, Records, Stream, TLS_BYTES};
 use crate::state::Node;
 
@@ -30,6 +31,7 @@ pub(crate) struct Listener {
     handshakes: Slab<Handshake>,
     slow_clients: SlowClients,
     max_clients: usize,
+    files: Files,
     admitted: usize,
 }
 
@@ -54,6 +56,7 @@ impl Listener {
         node: Arc<Node>,
         listener: std::net::TcpListener,
         max_clients: usize,
+        files: Files,
     ) -> io::Result<Listener> {
         listener.set_nonblocking(true)?;
         // Linux would acknowledge each of a new connection's first packets with one of its own.
@@ -61,7 +64,16 @@ impl Listener {
         let (mut listener, poll) = (TcpListener::from_std(listener), Poll::new()?);
         poll.registry().register(&mut listener, LISTENER, Interest::READABLE)?;
         let (handshakes, slow_clients) = (Slab::new(), SlowClients::new(BUDGET_BYTES));
-        Ok(Listener { node, listener, poll, handshakes, slow_clients, max_clients, admitted: 0 })
+        Ok(Listener {
+            node,
+            listener,
+            poll,
+            handshakes,
+            slow_clients,
+            max_clients,
+            files,
+            admitted: 0,
+        })
     }
 
     pub fn run(mut self) -> anyhow::Result<()> {
@@ -89,7 +101,9 @@ impl Listener {
     }
 
     fn greet(&mut self, mut socket: TcpStream) -> anyhow::Result<()> {
-        if self.node.clients.load(Relaxed) + self.handshakes.len() >= self.max_clients {
+        let room =
+            self.files.clients_among(self.node.layout().manifest().active_node_ids().count());
+        if self.node.clients.load(Relaxed) + self.handshakes.len() >= self.max_clients.min(room) {
             return Ok(socket.write_all(b"-ERR max number of clients reached\r\n")?);
         }
         if self.node.folder.client_tls.is_none() {

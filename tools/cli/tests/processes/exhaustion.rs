@@ -1,11 +1,11 @@
 //! Nobody who can connect to a node can make it hold memory or threads without bound, or stall it.
 
 use std::fs;
-use std::io::{ErrorKind, Read, Write};
+use std::io::{self, ErrorKind, Read, Write};
 use std::net::{SocketAddr, TcpListener, TcpStream};
 use std::process::{Command, Stdio};
 use std::thread::sleep;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use pawl_chaos::cluster::{Cluster, PATIENCE};
 use pawl_client::folder::ClientSettings;
@@ -139,6 +139,58 @@ fn strangers_and_clients_together_leave_a_node_with_few_files_those_that_it_need
     }
     drop(node.stdin.take());
     node.wait().unwrap();
+}
+
+#[test]
+fn a_node_does_not_start_with_too_few_files_for_its_links() {
+    let cluster = launch();
+    cluster.kill(&[0]);
+    // With its input closed, a node that did start would exit without a word of files.
+    let mut node = Command::new("sh");
+    node.args(["-c", "ulimit -n 256 && sleep 2 | \"$@\"", "sh", PAWL, "node"]);
+    node.args(["--tethered", "--workers=8", "--dir"]).arg(cluster.node_dir(0));
+    let output = node.output().unwrap();
+    let said = String::from_utf8_lossy(&output.stderr);
+    assert!(!output.status.success() && said.contains("may open only 256 files"), "{said}");
+}
+
+/// Asks for more than its socket holds, and waits for the first of it. Also gives the replies' length.
+fn fill_socket(cluster: &Cluster) -> (TcpStream, u64) {
+    let request = format!("MGET{}\r\n", " k".repeat(1_000)).repeat(3);
+    let client = say(cluster.client_address(0), request.as_bytes());
+    client.peek(&mut [0]).unwrap();
+    (client, 3 * ("*1000\r\n".len() + 1_000 * ("$4096\r\n\r\n".len() + 4_096)) as u64)
+}
+
+fn is_served_whole((client, bytes): &(TcpStream, u64)) -> bool {
+    io::copy(&mut client.take(*bytes), &mut io::sink()).is_ok_and(|read| read == *bytes)
+}
+
+#[test]
+fn a_client_whose_socket_has_just_filled_is_not_dropped_for_others_waiting_values() {
+    let cluster = launch();
+    heals(&mut connect(&cluster, 0), &format!("SET k {}", "x".repeat(4_096)), "OK");
+    // Reads go on, and their values wait behind the writes.
+    cluster.pause_all(&[3, 4]);
+    let pipeline = |number| format!("SET small{number} 1\r\nMGET{}\r\n", " k".repeat(255));
+    let send = |number| say(cluster.client_address(0), pipeline(number).as_bytes());
+    let began = Instant::now();
+    let prompt = fill_socket(&cluster);
+    let _others = Vec::from_iter((0..40).map(send));
+    sleep(Duration::from_millis(150));
+    // A client has half a second, which a busy machine may not leave this one.
+    assert!(is_served_whole(&prompt) || began.elapsed() > Duration::from_millis(500));
+}
+
+/// An open bug: see `journal/bug-prompt-client-dropped.md`.
+#[test]
+#[should_panic(expected = "were dropped")]
+fn nor_are_many_whose_sockets_fill_at_once() {
+    let cluster = launch();
+    heals(&mut connect(&cluster, 0), &format!("SET k {}", "x".repeat(4_096)), "OK");
+    let clients = Vec::from_iter((0..40).map(|_| fill_socket(&cluster)));
+    let dropped = clients.iter().filter(|client| !is_served_whole(client)).count();
+    assert!(dropped == 0, "{dropped} were dropped");
 }
 
 #[test]

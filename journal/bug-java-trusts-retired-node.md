@@ -10,4 +10,4 @@
 
 **What that cost.** A Java client that connects straight to the nodes must copy that class. One that does not still trusts a retired node.
 
-**Which test shows it.** None, since the tests need no Java. By hand, OpenJDK 17 with that class logged in at a sound node, and refused a retired one and one of another cluster. Go 1.27 did the like with `ca.pem` alone. No Redis library was part of either trial.
+**Which test shows it.** `test_java_refuses_a_retired_nodes_key`, in `testing/clients/test_impostor.py`. It passes with that class, and is expected to fail with the usual settings. No Redis library is part of it.

@@ -181,6 +181,31 @@ def test_redis_cli_refuses_a_retired_nodes_certificate_of_release_0_2(retirement
         attempt("redis-cli", "-p", nameless.port, *retirement.cluster.login(), "PING")
 
 
+@pytest.fixture(scope="module")
+def java(tmp_path_factory):
+    """Logs in with the given settings, and says whether that succeeded."""
+    classes = tmp_path_factory.mktemp("classes")
+    run("javac", "-d", classes, ROOT / "examples" / "PawlTls.java", DRIVERS / "Login.java")
+    return lambda settings, cluster, port: attempt("java", "-cp", classes, "Login", settings, cluster.dir / "clients", port)
+
+
+@pytest.mark.parametrize("settings", ["usual", "example"])
+def test_java_reaches_a_sound_node_and_refuses_another_authoritys(java, retirement, authority, settings):
+    cluster = retirement.cluster
+    assert java(settings, cluster, cluster.ports[0])
+    with refused(impostor := Impostor(authority, cluster)):
+        java(settings, cluster, impostor.port)
+
+
+JAVA_BUG = pytest.mark.xfail(strict=True, raises=AssertionError, reason="Java ignores an authority's name constraints")
+
+
+@pytest.mark.parametrize("settings", [pytest.param("usual", marks=JAVA_BUG), "example"])
+def test_java_refuses_a_retired_nodes_key(java, retirement, settings):
+    with refused(impostor := Impostor(retirement, retirement.cluster)):
+        java(settings, retirement.cluster, impostor.port)
+
+
 def test_control_a_client_with_the_authoritys_old_certificate_accepts_a_retired_nodes_key(retirement):
     cluster, impostor = retirement.cluster, Impostor(retirement, retirement.cluster)
     login = [retirement.old_ca if word == cluster.ca else word for word in cluster.login()]

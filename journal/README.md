@@ -203,7 +203,7 @@ The README lists [those that are still open](../README.md#known-issues), and the
 - [Four shards that were down left no room for the others](bug-dead-shards-fill-coordinator.md).
 - [A rack whose links were reset failed rotations through the proxy](bug-reset-rack-fails-rotations.md).
 - [A long round trip was taken for a silence](bug-distance-taken-for-silence.md).
-- [A sudden flood of seven times the load outlasts its cause](bug-flood-outlasts-its-load.md): still open, and seen only in the simulator.
+- [A sudden flood of seven times the load outlasted its cause](bug-flood-outlasts-its-load.md): still open past ten times, and seen only in the simulator.
 - [Restarts during a stop or a reset halted a shard whose notaries had stayed up](bug-frozen-shard-forgets-notaries.md).
 - [`pawl status` advised a resume that was always refused](bug-status-advises-refused-resume.md).
 - [A forgotten fence lasted ten seconds when the clock went back](bug-fence-outlasts-a-clock-jump.md).
@@ -224,5 +224,8 @@ The README lists [those that are still open](../README.md#known-issues), and the
 - [`pawl status` advised a salvage for a shard that a resume brought back](bug-status-advises-needless-salvage.md).
 - [In the simulator, a late reply called a register lost that had been found](bug-late-word-of-a-loss.md): the simulator judged it too late.
 - [A status was accepted with too few or too many rolls](bug-status-trailers-unchecked.md).
+- [After a resume, every connection that had waited for it has one write refused](bug-resume-refuses-waiting-connections.md): still open.
+- [A scan failed if one bucket took over 1.8 s](bug-bucket-outlasts-the-deadline.md).
+- [Healing takes over 10 s on slow disks](bug-slow-disks-heal-late.md): still open.
 - [After a resume, every connection that had waited for it had one write refused](bug-resume-refuses-waiting-connections.md).
 - [`pawl dev` counted members that remembered different epochs together](bug-dev-mixes-epochs.md).

@@ -125,6 +125,7 @@ The client's own rule would do nothing for a crowd of 40,000, whose members seld
 
 **The first second stays slow, and no advice can mend that.** If the load is R times what a node carries and it decides after T, its news leaves at R × T, and the queue is then R × (R − 1) × T long.
 For the busiest nodes at four times the usual load, R is about 3, so a decision in 60 ms means a queue of 360 ms. That is what the simulator shows.
+T was [later cut](bug-flood-outlasts-its-load.md), and with it the number of queues that the news must pass.
 
 ## What is left
 

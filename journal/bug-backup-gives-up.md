@@ -8,6 +8,6 @@
 
 **The fix.** [The window](../tools/cli/src/registers/window.rs) seeks the size at which operations take half the time that they can spare, and takes results in any order. Repeats have room of their own. A line that keeps failing is named and passed over. A listing goes on from where each member was.
 
-**The cost.** A shard that really is halted is reported after 30 s, and not at once. One bucket's keys must still be listed within 1.8 s.
+**The cost.** A shard that really is halted is reported after 30 s, and not at once.
 
 **The test.** `a_window_fills_a_narrow_or_distant_link_and_nothing_times_out` beside the window, `an_import_sits_out_a_halt` in [backups.rs](../tools/cli/tests/processes/backups.rs), and `a_listing_that_is_late_goes_on_from_where_it_was_and_only_once` in [reads.rs](../enclave/core/tests/coordinator/reads.rs).

@@ -1,13 +1,40 @@
-# A sudden flood of seven times the load outlasts its cause
+# A sudden flood of seven times the load outlasted its cause
 
-**Found by** the simulator. It is open.
+**Found by** the simulator. It is mended up to about ten times the load, and open beyond.
 
-**How it shows.** In [the simulated crowd](../testing/sim/src/crowd), the load rose at once to seven or eight times the usual, for 3 s. Almost nothing was served from its second second, and at eight times reads were still refused 10 s after it had ended.
-A stall of 2 s in every node's link failed requests for about 7 s more. At four times the load, only the excess was refused, and nothing after two seconds.
+**How it showed.** In [the simulated crowd](../testing/sim/src/crowd), the load rose at once to seven or eight times the usual, for 3 s. Almost nothing was served from its second second, and at eight times reads were still refused 10 s after it had ended.
 
-**The cause.** This is [the queue that outruns its advice](advice.md#a-queue-that-outran-its-advice). Seconds of replies are queued before any client has heard that it should hold back, and the advice waits behind them.
-Meanwhile TCP sends each reply again, which was about 45% of the packets. The simulated queues have no bound, so a real link would drop packets sooner. We have not run this on real nodes.
+**The cause.** This is [the queue that outruns its advice](advice.md#a-queue-that-outran-its-advice), whose length grows with each queue that the news must pass. A trace showed it passing four, and then being lost.
 
-**Why it is open.** A quiet client seldom has a request under way, so it cannot see the queue for itself. [The remedies that we know](advice.md#a-queue-that-outran-its-advice) were tried earlier, and moved the limit from four times the load to about six. No new one has been tried.
+- A node waited for an echo, which met its own queue and its peer's.
+- A client holds a read back only if every way is shut, so a node's word of itself was no use. Its peers' words waited in their queues, and then in its own.
+- A client took the advice of whichever reply came last, which was the oldest.
 
-**The test** is `nor_does_one_of_eight_times_the_load`, in `testing/sim/tests/crowd.rs`, which is expected to fail. It repeats exactly.
+**The fix.** Each of those has a rule.
+
+- A node whose load leaps probes several peers. If none has answered by the next beat, it sheds its surge until one does.
+- It takes each peer to be as it is itself, until that one has answered a probe that left since. A hot shard's replicas do not.
+- A client ignores advice that is older than what it has, by when it asked.
+
+These are `pawl-sim crowd steady --load 8 --seconds 2`, with 1,000 clients. With three seeds, nothing failed from 2 s after the flood. With 5,000 clients, which are as quiet as the customer's, nothing failed from 3 s after it.
+
+| | Reads served in its second second | Uncertain writes | Reads refused in the fifth second after it |
+|---|---|---|---|
+| Before | 2,369 | 4,422 | 12,530 |
+| After | 26,245 | 0 | 0 |
+
+**The cost.** A node that is held up just as its load leaps may shed for nothing. On noisy machines that start from idle, six seeds refused 0 to 17 of the first second's 14,000 reads, where three had refused none. None of this has been run in a real crowd.
+
+**The tests.** `nor_does_one_of_eight_times_the_load` in [crowd.rs](../testing/sim/tests/crowd.rs), `a_flooded_node_sheds_before_its_echoes_come_and_speaks_for_its_peers_until_theirs_do` beside the heartbeat,
+and `a_slow_reply_does_not_bring_back_advice_that_a_quicker_one_has_replaced` in [deaths.rs](../enclave/core/tests/direct/deaths.rs).
+
+## What is still open
+
+The news must still pass one queue, and a client hears it only when it next asks. The simulated queues have no bound, and TCP sends again what has waited in them.
+Reads were still refused in the fifth second after a flood of 16 times the load with 1,000 clients, of 12 times with 5,000, and of 8 times with 40,000. `nor_does_one_of_twenty_times` is expected to fail.
+
+| Tried, and not kept | What happened |
+|---|---|
+| A client holds its peeks for a node that has owed one for 5 ms, and sends them together, as in Nagle's rule | With the other rules, 1,000 clients then bore 16 times the load. It bounds a queue by the number of connections, so 5,000 collapsed as before |
+| A hedge is shed like a request | Alone it changed nothing, and with the other rules little |
+| A cut that is made before the echo stands, like any other | It mended the flood as well, but noisy machines refused up to 9,000 reads |

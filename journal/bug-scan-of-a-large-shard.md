@@ -14,7 +14,7 @@ A call gives the buckets before the first that failed, up to about 4 MiB of keys
 The library's `keys` asks again for the buckets that were late, for as long as others are answered.
 
 **The cost.** A call of 64 buckets takes eight round trips between nodes, where it took one. A library of release 0.2 fails its `keys` if 64 buckets take more than that 1.4 s, where it had 1.8. Each of the 360 scans now gets its first buckets, and the slowest read took 0.03 and 0.07 s in two runs.
-One bucket must still be listed within the deadline of 1.8 s, which every request has.
+A bucket that took over 1.8 s was [mended later](bug-bucket-outlasts-the-deadline.md).
 
 **The tests.** Those in [listings.rs](../enclave/core/tests/coordinator/listings.rs), the two of a scan that ends early in [commands.rs](../enclave/resp/tests/session/commands.rs),
 and the script [`scan_of_a_large_shard`](../testing/bugs/mended/scan_of_a_large_shard.py).

@@ -82,12 +82,19 @@ fn a_flood_that_outruns_its_advice_does_not_last() {
     assert_eq!(run.over(seconds(4..6)).writes.uncertain, 0);
 }
 
-/// An open bug: see `journal/bug-flood-outlasts-its-load.md`.
 #[test]
-#[should_panic(expected = "requests failed 3 s after the flood")]
 fn nor_does_one_of_eight_times_the_load() {
     let run = play(Trial { load: 8.0, ..Trial::of(Case::Steady, 2) });
     let failed = run.over(seconds(5..7)).failed();
+    assert!(failed == 0, "{failed} requests failed 3 s after the flood");
+}
+
+/// An open bug: see `journal/bug-flood-outlasts-its-load.md`.
+#[test]
+#[should_panic(expected = "requests failed 3 s after the flood")]
+fn nor_does_one_of_twenty_times() {
+    let run = play(Trial { load: 20.0, ..Trial::of(Case::Steady, 1) });
+    let failed = run.over(seconds(4..6)).failed();
     assert!(failed == 0, "{failed} requests failed 3 s after the flood");
 }
 

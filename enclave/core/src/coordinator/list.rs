@@ -1,5 +1,8 @@
 //! Listing a bucket. Every complete write is on some member of any read quorum, so the union of a
 //! read quorum's keys misses none.
+//!
+//! A page that is late is seldom lost, and asking for it again would choke a narrow link. So its member is
+//! *sounded* with a request that has a short answer. A link keeps its order, so the page is lost if that comes first.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -20,20 +23,26 @@ pub(super) struct List {
     reached: BTreeMap<NodeId, Key>,
     /// Those whose last reply was a refusal, so that this listing waits in no queue of theirs.
     refused: Voters,
+    /// Those that have been asked for a page.
+    asked: Voters,
+    /// The round in which each member has been sounded, since it was last asked for a page.
+    soundings: BTreeMap<NodeId, RoundId>,
 }
 
 impl List {
     pub fn begin(bucket: u16, context: &mut Context) -> List {
         let round = context.new_round();
-        let (keys, finished, reached, refused) = Default::default();
-        let list = List { bucket, round, epoch: 0, keys, finished, reached, refused };
+        let (keys, finished, reached, refused, asked, soundings) = Default::default();
+        let mut list =
+            List { bucket, round, epoch: 0, keys, finished, reached, refused, asked, soundings };
         // Notaries know every key too, but are needed only when the replicas are too few.
         let (membership, mut spared) = (context.membership, Voters::default());
         if membership.is_read_quorum(|node| membership.is_replica(node) && !context.is_absent(node))
         {
             membership.notaries().iter().for_each(|&node| spared.insert(node));
         }
-        context.ask_all_but(&spared, round, &Request::List { bucket, after: None });
+        let members = membership.members().iter().filter(|&&node| !spared.contains(node));
+        members.for_each(|&node| list.ask(node, context));
         context.retry_in(INTERVAL);
         list
     }
@@ -43,10 +52,27 @@ impl List {
     }
 
     pub fn awaits(&self, round: RoundId) -> bool {
-        round == self.round
+        round == self.round || self.soundings.values().any(|&it| it == round)
+    }
+
+    /// Whether this is a new page of a member's that has several.
+    pub fn is_further(&self, reply: &Reply) -> bool {
+        let Some((epoch, Answer::Keys { keys, more })) = &reply.answer else { return false };
+        let reached = self.reached.get(&reply.from);
+        reply.round == self.round
+            && *epoch >= self.epoch
+            && !self.finished.contains(reply.from)
+            && (*more || reached.is_some())
+            && keys.last() > reached
     }
 
     pub fn on_reply(&mut self, reply: Reply, context: &mut Context) -> Option<Outcome> {
+        if reply.round != self.round {
+            if self.soundings.get(&reply.from) == Some(&reply.round) {
+                self.ask(reply.from, context);
+            }
+            return None;
+        }
         let Some((epoch, Answer::Keys { keys, more })) = reply.answer else {
             self.refused.insert(reply.from);
             return None;
@@ -64,6 +90,7 @@ impl List {
         }
         if !more {
             self.finished.insert(reply.from);
+            self.soundings.remove(&reply.from);
         } else if let Some(last) =
             keys.last().filter(|&it| Some(it) > self.reached.get(&reply.from))
         {
@@ -76,7 +103,7 @@ impl List {
         is_done.then(|| Outcome::Listed(std::mem::take(&mut self.keys).into_iter().collect()))
     }
 
-    pub fn retry(&self, context: &mut Context) {
+    pub fn retry(&mut self, context: &mut Context) {
         // A member that is working through other listings will come to this one.
         let membership = context.membership;
         let was_asked = |node| membership.is_replica(node) || self.reached.contains_key(&node);
@@ -86,12 +113,21 @@ impl List {
         };
         let coming: Voters = membership.members().iter().copied().filter(is_coming).collect();
         if !membership.is_read_quorum(|node| coming.contains(node)) {
-            let others = membership.members().iter().filter(|&&node| !coming.contains(node));
-            others.for_each(|&node| self.ask(node, context));
+            for &node in membership.members().iter().filter(|&&node| !coming.contains(node)) {
+                if self.refused.contains(node) || !self.asked.contains(node) {
+                    self.ask(node, context);
+                } else {
+                    let round = *self.soundings.entry(node).or_insert_with(|| context.new_round());
+                    let after = Some(Key::new(&[u8::MAX; 8]));
+                    context.ask(node, round, Request::List { bucket: self.bucket, after });
+                }
+            }
         }
     }
 
-    fn ask(&self, node: NodeId, context: &mut Context) {
+    fn ask(&mut self, node: NodeId, context: &mut Context) {
+        self.asked.insert(node);
+        self.soundings.remove(&node);
         let after = self.reached.get(&node).cloned();
         context.ask(node, self.round, Request::List { bucket: self.bucket, after });
     }

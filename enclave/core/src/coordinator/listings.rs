@@ -2,6 +2,9 @@
 //!
 //! A listing costs as much as its bucket holds, and one call asks for dozens. Run together, those of a
 //! large shard would all miss the deadline, and would hold up every other request meanwhile.
+//!
+//! One bucket may be too much for the deadline too. So the first of a scan goes on for as long as pages
+//! come, and every call gets somewhere.
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -24,6 +27,8 @@ struct Queue {
     under_way: usize,
     /// They take turns, so that each gets its first buckets, however many are ahead of it.
     scans: VecDeque<Scan>,
+    /// When the last listing came, and its bucket.
+    last: Option<(Micros, u16)>,
     answered_at: Option<Micros>,
     /// When the scans that were late were last brought to the front.
     sorted_at: Micros,
@@ -33,12 +38,14 @@ struct Queue {
 #[derive(Clone)]
 struct Scan {
     came_at: Micros,
+    /// The first of these is the first that came.
+    is_whole: bool,
     listings: VecDeque<(Ticket, u16)>,
 }
 
 /// What is to become of a listing that has waited.
 pub(super) enum Turn {
-    Begin { bucket: u16, came_at: Micros },
+    Begin { bucket: u16, came_at: Micros, is_first: bool },
     Refuse(Failure),
 }
 
@@ -49,13 +56,18 @@ impl Listings {
             return false;
         }
         self.waiting += 1;
-        let scans = &mut self.shards.entry(shard).or_default().scans;
+        let Queue { scans, last, .. } = self.shards.entry(shard).or_default();
+        let is_first = last.replace((now, bucket)) != Some((now, bucket.wrapping_sub(1)));
         let follows = |&(_, last): &(Ticket, u16)| last.checked_add(1) == Some(bucket);
         match scans.back_mut() {
             Some(scan) if scan.came_at == now && scan.listings.back().is_some_and(follows) => {
                 scan.listings.push_back((ticket, bucket))
             }
-            _ => scans.push_back(Scan { came_at: now, listings: [(ticket, bucket)].into() }),
+            _ => scans.push_back(Scan {
+                came_at: now,
+                is_whole: is_first,
+                listings: [(ticket, bucket)].into(),
+            }),
         }
         true
     }
@@ -73,7 +85,8 @@ impl Listings {
         self.waiting -= 1;
         let turn = if !is_late(&scan) {
             queue.under_way += 1;
-            Turn::Begin { bucket, came_at: scan.came_at }
+            let is_first = std::mem::take(&mut scan.is_whole);
+            Turn::Begin { bucket, came_at: scan.came_at, is_first }
         } else if queue.answered_at.is_some_and(|at| now.abs_diff(at) < BRIEF_WAIT) {
             Turn::Refuse(Failure::Overloaded)
         } else {

@@ -92,7 +92,10 @@ struct Task {
     /// The requests that share its round, each with its version if it is a versioned write.
     riders: Vec<(Ticket, u64)>,
     shard: ShardId,
+    /// Its deadline counts from then.
     started: Micros,
+    /// It is a listing whose time begins again with each page.
+    is_patient: bool,
     retry: Retry,
     stranded: Voters,
     /// What its replies have shown of their senders' lives, if the shard is safe against clones.
@@ -220,7 +223,11 @@ impl Coordinator {
         } else {
             let context =
                 &mut self.shared.context(&self.settings, slot, shard, &mut task.retry, now, out);
-            task.work.on_reply(Reply { from, round, answer: reply.ok() }, context)
+            let reply = Reply { from, round, answer: reply.ok() };
+            if task.is_patient && matches!(&task.work, Work::List(it) if it.is_further(&reply)) {
+                task.started = now;
+            }
+            task.work.on_reply(reply, context)
         };
         self.after_step(slot, outcome, now, out);
     }
@@ -413,10 +420,11 @@ impl Coordinator {
     fn admit_listings(&mut self, shard: ShardId, now: Micros, out: &mut dyn Outbox) {
         while let Some((ticket, turn)) = self.listings.next(shard, now) {
             let failure = match turn {
-                Turn::Begin { bucket, came_at } if self.make_room(shard) => {
-                    self.begin(Some(ticket), shard, came_at, now, out, |context| {
+                Turn::Begin { bucket, came_at, is_first } if self.make_room(shard) => {
+                    let slot = self.begin(Some(ticket), shard, came_at, now, out, |context| {
                         Work::begin(Operation::List { bucket }, context)
                     });
+                    self.tasks[slot].is_patient = is_first;
                     continue;
                 }
                 Turn::Begin { .. } => {
@@ -463,6 +471,7 @@ impl Coordinator {
             riders,
             shard,
             started,
+            is_patient: false,
             retry,
             stranded,
             roll,

@@ -2,7 +2,6 @@
 
 use super::Shared;
 use crate::timing::INTERVAL;
-use crate::voters::Voters;
 use crate::{
     Answer, Epoch, Membership, Message, Micros, NodeId, Outbox, Request, RoundId, Settings, ShardId,
 };
@@ -83,14 +82,6 @@ impl Context<'_> {
     pub fn ask_unhurried(&mut self, node: NodeId, round: RoundId, request: Request) {
         let (shard, membership) = (self.shard, self.membership.number());
         self.out.send_unhurried(node, Message::Request { round, shard, membership, request });
-    }
-
-    pub fn ask_all_but(&mut self, except: &Voters, round: RoundId, request: &Request) {
-        for &node in self.membership.members() {
-            if !except.contains(node) {
-                self.ask(node, round, request.clone());
-            }
-        }
     }
 
     /// Whether a request that `node` has not answered in time is probably only waiting its turn. A

@@ -226,9 +226,8 @@ impl DirectClient {
         if !self.nodes.is_connected(from) {
             return;
         }
-        if matches!(reply, CallReply::Peeked(_)) {
-            self.nodes.on_peeked(from);
-        }
+        let is_peeked = matches!(reply, CallReply::Peeked(_));
+        let peeked_at = if is_peeked { self.nodes.on_peeked(from) } else { None };
         match reply {
             CallReply::Peeked(Some(_)) => {}
             CallReply::Peeked(None) if id == SOUNDING => {}
@@ -239,7 +238,7 @@ impl DirectClient {
             CallReply::Advice(advice) => return self.nodes.on_advice(from, advice),
             CallReply::Addresses(_) | CallReply::Epochs(_) | CallReply::Revoked => return,
         }
-        self.nodes.on_reply(from, id, now);
+        self.nodes.on_reply(from, id, peeked_at, now);
         if let Some(slot) = self.slot_of(id) {
             self.step(slot, now, out, |task, context| task.on_reply(from, reply, context));
         }
@@ -275,7 +274,7 @@ impl DirectClient {
 
     pub fn on_welcome(&mut self, node: NodeId, advice: Advice, now: Micros) {
         self.nodes.on_advice(node, advice);
-        self.nodes.heed(node, now);
+        self.nodes.heed(node, now, now);
     }
 
     /// [`DirectClient::take_due_dial`] will give this node once, when its turn has come.
@@ -457,7 +456,7 @@ impl DirectClient {
             out,
         };
         let Some(outcome) = event(task, context).or_else(|| task.advance(context)) else {
-            if std::mem::replace(timer, task.due_at()) != *timer {
+            if std::mem::replace(timer, task.due_at(now)) != *timer {
                 self.timers.push(Reverse((*timer, id)));
             }
             return;

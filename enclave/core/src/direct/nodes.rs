@@ -1,6 +1,8 @@
 //! Which nodes a client asks. It goes by what it has seen, and by the advice that came with its last
 //! reply. Nothing here bears on safety.
 
+use std::collections::VecDeque;
+
 use smallvec::SmallVec;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
@@ -23,6 +25,8 @@ pub(super) struct Nodes {
     in_use: Vec<bool>,
     /// When the advice in `peers` was last borne out by a reply.
     advised_at: Option<Micros>,
+    /// Whose advice that is, and about when that node gave it.
+    adviser: (NodeId, Micros),
     /// The longest that any connected node asks for. One that has just started knows of no crowd.
     pub dial_window: Micros,
     /// When a reply last came, or a node was last sounded for one.
@@ -44,8 +48,8 @@ struct Node {
     is_in_question: bool,
     /// The count of all peeks when this node was last sent one.
     last_peek: u64,
-    /// Its peeks that have had no reply, and how many of those there were when calls last left.
-    unanswered: u64,
+    /// When each peek left that has had no reply, and how many of those there were when calls last left.
+    unanswered: VecDeque<Micros>,
     backlog: u64,
     /// The listings that it has been sent and has not answered.
     listings: Vec<CallId>,
@@ -76,6 +80,7 @@ impl Nodes {
             all: Vec::new(),
             in_use: Vec::new(),
             advised_at: None,
+            adviser: (0, 0),
             dial_window: 0,
             in_touch_at: 0,
             peeks: 0,
@@ -119,7 +124,8 @@ impl Nodes {
     pub fn on_peek(&mut self, node: NodeId, id: CallId, now: Micros) {
         self.peeks += 1;
         let it = &mut self.all[usize::from(node)];
-        (it.last_peek, it.unanswered) = (self.peeks, it.unanswered + 1);
+        it.last_peek = self.peeks;
+        it.unanswered.push_back(now);
         self.peers.on_request(node, id.into(), now);
     }
 
@@ -133,10 +139,12 @@ impl Nodes {
         now.abs_diff(self.in_touch_at) >= INTERVAL
     }
 
-    pub fn on_peeked(&mut self, node: NodeId) {
+    /// Gives when that peek left.
+    pub fn on_peeked(&mut self, node: NodeId) -> Option<Micros> {
         let it = &mut self.all[usize::from(node)];
-        it.unanswered = it.unanswered.saturating_sub(1);
-        it.backlog = it.backlog.min(it.unanswered);
+        let asked_at = it.unanswered.pop_front();
+        it.backlog = it.backlog.min(it.unanswered.len() as u64);
+        asked_at
     }
 
     pub fn on_listing(&mut self, node: NodeId, id: CallId) {
@@ -157,20 +165,25 @@ impl Nodes {
         self.dial_window = self.all.iter().map(|it| it.advice.dial_window()).max().unwrap_or(0);
     }
 
-    pub fn on_reply(&mut self, node: NodeId, id: CallId, now: Micros) {
+    /// A reply that has waited in a queue brings advice as old as that queue is long. The slowest would
+    /// otherwise have the last word, and call back the clients that quicker ones had told of a flood.
+    pub fn on_reply(&mut self, node: NodeId, id: CallId, peeked_at: Option<Micros>, now: Micros) {
         self.peers.on_reply(node, id.into(), now);
         self.in_touch_at = now;
         self.all[usize::from(node)].is_in_question = false;
-        self.heed(node, now);
+        let given_at = peeked_at.unwrap_or(now.saturating_sub(self.peers.newest_took()));
+        if self.advised_at.is_none() || node == self.adviser.0 || given_at > self.adviser.1 {
+            self.heed(node, given_at, now);
+        }
     }
 
     /// Takes up the advice that `node` last gave. One that is not well may be the one that is wrong
     /// about the others, so it is not believed.
-    pub fn heed(&mut self, node: NodeId, now: Micros) {
+    pub fn heed(&mut self, node: NodeId, given_at: Micros, now: Micros) {
         let advice = &self.all[usize::from(node)].advice;
         if !advice.of(node).is_away || self.peers.advice.is_all_well() {
             self.peers.heed(advice);
-            self.advised_at = Some(now);
+            (self.advised_at, self.adviser) = (Some(now), (node, given_at));
             let all = (0..).zip(&mut self.all).filter(|_| !self.peers.advice.is_all_well());
             all.for_each(|(id, it)| it.is_in_question |= self.peers.advice.of(id).is_away);
         }
@@ -306,7 +319,7 @@ impl Nodes {
     /// way, and share their packets.
     pub fn draw_again(&mut self) {
         self.random = xxh3_64(&self.random.to_le_bytes());
-        self.all.iter_mut().for_each(|it| it.backlog = it.unanswered);
+        self.all.iter_mut().for_each(|it| it.backlog = it.unanswered.len() as u64);
     }
 
     /// 0 if `limit` is.

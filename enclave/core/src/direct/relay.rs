@@ -27,6 +27,8 @@ pub(super) struct Relay {
     /// The write itself has been sent.
     has_left: bool,
     copies: u32,
+    /// The node that was first given a listing, until it replies. It ends that itself unless pages are coming.
+    lister: Option<NodeId>,
     /// A copy has ended with its outcome unknown.
     is_in_doubt: bool,
     /// A refusal that another try would not change.
@@ -58,6 +60,7 @@ impl Relay {
             finding: Voters::default(),
             has_left: false,
             copies: 0,
+            lister: None,
             is_in_doubt: false,
             verdict: None,
             start,
@@ -78,6 +81,7 @@ impl Relay {
             return self.finding.remove(from);
         }
         self.awaited.remove(from);
+        self.lister.take_if(|node| *node == from);
         let was_finding = self.finding.contains(from);
         self.finding.remove(from);
         match outcome.filter(|outcome| self.may_end_in(outcome, was_finding)) {
@@ -95,6 +99,7 @@ impl Relay {
             None if was_finding => {}
             None | Some(Outcome::Failed(Failure::Uncertain)) => self.is_in_doubt = true,
             Some(Outcome::Failed(Failure::NoQuorum | Failure::Withdrawn)) => {}
+            Some(Outcome::Failed(Failure::Overloaded)) if self.lister.is_some() => return,
             // It may have asked members that the shard has left long ago.
             Some(Outcome::Failed(Failure::Halted)) if is_outsider(from, context) => {}
             Some(outcome) => {
@@ -141,6 +146,10 @@ impl Relay {
             }
             self.due_at = Some(context.now.saturating_add(INTERVAL));
         }
+    }
+
+    pub fn lister(&self) -> Option<NodeId> {
+        self.lister
     }
 
     /// At the deadline. A connection that has died is found out, even if it carries nothing but relays.
@@ -224,6 +233,7 @@ impl Relay {
             let copy = self.copy_for(node, context);
             if is_listing {
                 context.nodes.on_listing(node, context.id);
+                self.lister = self.lister.or(Some(node).filter(|_| self.copies == 0));
             } else if matches!(copy, Operation::FindFloor { .. }) {
                 self.finding.insert(node);
             } else if copy.is_write() && !std::mem::replace(&mut self.has_left, true) {

@@ -3,6 +3,7 @@
 //! A read peeks, and is relayed to a node only if that gives no answer. A versioned write peeks first, and
 //! is then relayed. So one that is behind is never sent, and if there has to be a second copy, the peek tells
 //! what a refusal of that copy means. Its coordinator is told of it at once, and makes its query meanwhile.
+//! A listing has no limit on its length, so it is awaited past the deadline while its first node is alive.
 //! A plain write is relayed at once if its coordinator is vouched for, and otherwise peeks to find one alive.
 
 use smallvec::SmallVec;
@@ -37,6 +38,8 @@ pub(super) struct Task {
     started: Micros,
     pub stage: Stage,
     longest_wait: Micros,
+    /// When to look whether the node that has its listing is still alive.
+    watch_at: Micros,
     operation: Operation,
     /// The caller's limit: a write may be ranked only in this epoch, or in another of its era.
     pub last_epoch: Option<Period>,
@@ -66,6 +69,7 @@ impl Task {
             started: now,
             stage: Stage::Held(now),
             longest_wait: if is_plain_write { LONGEST_PLAIN_WRITE_WAIT } else { DEADLINE },
+            watch_at: now.saturating_add(DEADLINE / 2),
             operation,
             last_epoch,
             is_read_only: false,
@@ -169,6 +173,10 @@ impl Task {
     }
 
     pub fn on_timeout(&mut self, context: &mut Context) {
+        if let Some(node) = self.lister().filter(|_| context.now >= self.watch_at) {
+            context.sound(node);
+            self.watch_at = context.now.saturating_add(DEADLINE / 2);
+        }
         // A copy that left now could only turn a clean refusal into an uncertain one.
         if self.is_over(context.now) {
             return self.relay.iter().for_each(|relay| relay.sound_the_awaited(context));
@@ -236,7 +244,9 @@ impl Task {
         let outcome = self.relay.as_ref().and_then(|relay| relay.outcome());
         let give_up =
             || self.relay.as_ref().map_or(Outcome::Failed(Failure::NoQuorum), |it| it.give_up());
-        outcome.or_else(|| self.is_over(context.now).then(give_up))
+        let is_alive = |node| context.nodes.peers.quiet_for(node, context.now) < DEADLINE;
+        let is_over = self.is_over(context.now) && !self.lister().is_some_and(is_alive);
+        outcome.or_else(|| is_over.then(give_up))
     }
 
     pub fn read_key(&self) -> Option<&Key> {
@@ -247,16 +257,23 @@ impl Task {
         self.read_key().filter(|_| self.relay.is_some())
     }
 
-    pub fn due_at(&self) -> Micros {
+    pub fn due_at(&self, now: Micros) -> Micros {
         let peek = self.peek.as_ref().and_then(|peek| peek.due_at);
         let relay = self.relay.as_ref().and_then(|relay| relay.due_at);
         if let Stage::Held(at) | Stage::Queued(at) = self.stage {
             return at;
         }
-        [peek, relay]
-            .into_iter()
-            .flatten()
-            .fold(self.started.saturating_add(self.longest_wait), Micros::min)
+        let (deadline, watch) =
+            (self.started.saturating_add(self.longest_wait), self.lister().map(|_| self.watch_at));
+        match watch {
+            // It has outlasted its deadline, and sends no more copies.
+            Some(at) if now >= deadline => at,
+            _ => [peek, relay, watch].into_iter().flatten().fold(deadline, Micros::min),
+        }
+    }
+
+    fn lister(&self) -> Option<NodeId> {
+        self.relay.as_ref()?.lister()
     }
 
     fn is_over(&self, now: Micros) -> bool {

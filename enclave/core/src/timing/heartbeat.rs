@@ -8,6 +8,9 @@
 //! A node that is not well probes every peer once in each interval. That tells them all of its condition.
 //! And the quickest of those round trips has met no queue but its own.
 //!
+//! A crowd's flood comes to every node at once, and the peers' word of it waits in their queues. So a node that
+//! is flooded takes each peer to be as it is itself, until that one has answered a probe that left since.
+//!
 //! A peer that has owed an answer for as long as a request can wait is *lost*, whether it is silent or
 //! its link has failed. A node is cut off from each shard that it cannot read without its lost peers.
 //!
@@ -55,6 +58,8 @@ pub struct Heartbeat {
     /// What it said of itself at the last beat.
     was_away: bool,
     pressure: Pressure,
+    /// The beat and the time at which it began to shed a flood, unless one shard drew that.
+    flooded_at: Option<(Beats, Micros)>,
     /// The most clients in this span of [`PATH_MEMORY`], and in the one before. Those that have just
     /// gone may be about to come back.
     most_clients: [u64; 2],
@@ -79,6 +84,8 @@ struct Peer {
     /// How long its last one took. The next answer may take as long before any silence begins.
     last_wait: Beats,
     has_ever_answered: bool,
+    /// When the last probe left that it has answered.
+    echoed: Micros,
     /// What it last said of itself, and until when that stands.
     said: Probe,
     said_until: Beats,
@@ -130,6 +137,7 @@ impl Heartbeat {
             surveyed_at: None,
             last_wait: 0,
             has_ever_answered: false,
+            echoed: 0,
             said: Probe::default(),
             said_until: 0,
             has_grown_busier: false,
@@ -148,6 +156,7 @@ impl Heartbeat {
             is_unready: false,
             was_away: false,
             pressure: Pressure::default(),
+            flooded_at: None,
             most_clients: [0; 2],
             hot_shard: None,
             least_delay: None,
@@ -170,7 +179,10 @@ impl Heartbeat {
     /// A node that is cut off finds everyone else silent, so it speaks only of itself.
     pub fn advice(&self) -> Advice {
         let of_peer = |peer: &Peer| {
-            let said = peer.last_word(self.beats).condition;
+            let mut said = peer.last_word(self.beats).condition;
+            if said.shed_percent() == 0 && self.is_presumed_flooded(peer) {
+                said = Condition { is_away: said.is_away, ..self.pressure.condition() };
+            }
             (peer.id, Condition { is_away: said.is_away || peer.is_absent(self.beats), ..said })
         };
         let peers = self.peers.iter().filter(|_| !self.seems_cut_off()).map(of_peer);
@@ -287,7 +299,11 @@ impl Heartbeat {
         self.on_answer(from);
         self.notice_pause(now);
         let is_timed = echo.sent_at >= self.woke_at;
-        let Some(peer) = self.note(from, echo).filter(|_| is_timed) else { return };
+        let Some(peer) = self.note(from, echo) else { return };
+        peer.echoed = echo.sent_at;
+        if !is_timed {
+            return;
+        }
         let took = now.abs_diff(echo.sent_at);
         peer.quickest[0] = peer.quickest[0].min(took);
         let delay = took - peer.quickest[0].min(peer.quickest[1]);
@@ -325,7 +341,8 @@ impl Heartbeat {
         (self.beats, self.beat_at) = (self.beats + 1, time);
         let now = self.beats;
         let before = self.condition();
-        self.pressure.beat(self.least_delay.take(), load);
+        let unechoed = self.unechoed_delay(time);
+        self.pressure.beat(self.least_delay.take(), unechoed, load);
         // Clients that leave one replica of a hot shard would fall on the others, one after another.
         for peer in &mut self.peers {
             let is_fellow = load.hot_shard.is_some() && load.hot_shard == peer.said.hot_shard;
@@ -336,6 +353,8 @@ impl Heartbeat {
         // Once its reads are shared, the shard that made this node busy may no longer stand out.
         let is_busy = self.condition().pressure > 0;
         self.hot_shard = load.hot_shard.or(self.hot_shard).filter(|_| is_busy);
+        let is_flooded = self.pressure.is_shedding_a_flood() && self.hot_shard.is_none();
+        self.flooded_at = self.flooded_at.or(Some((now, time))).filter(|_| is_flooded);
         for peer in self.peers.iter_mut().filter(|peer| peer.is_absent(now)) {
             peer.unheard_since.get_or_insert(now - peer.owed(now));
         }
@@ -372,6 +391,26 @@ impl Heartbeat {
             }
         }
         beat
+    }
+
+    /// The least delay that the probes can show which nobody has answered yet. One has left at every beat.
+    fn unechoed_delay(&self, time: Micros) -> Micros {
+        let next = self.peers.iter().find(|peer| !peer.is_absent(self.beats));
+        let echoed = self.peers.iter().map(|peer| peer.echoed).max();
+        let (Some(next), Some(echoed)) = (next, echoed.filter(|&at| at >= self.woke_at)) else {
+            return 0;
+        };
+        time.saturating_sub(echoed)
+            .saturating_sub(BEAT)
+            .saturating_sub(next.quickest[0].min(next.quickest[1]))
+    }
+
+    /// One that was missed before the flood is more likely dead.
+    fn is_presumed_flooded(&self, peer: &Peer) -> bool {
+        self.flooded_at.is_some_and(|(beat, time)| {
+            let was_present = peer.unheard_since.is_none_or(|since| since + LATE > beat);
+            peer.echoed < time && was_present && self.beats - beat < GONE
+        })
     }
 
     fn notice_pause(&mut self, now: Micros) {
@@ -499,6 +538,31 @@ mod tests {
             nodes[7].on_answer(0);
             assert!(!nodes[7].is_silenced());
         }
+    }
+
+    #[test]
+    fn a_flooded_node_sheds_before_its_echoes_come_and_speaks_for_its_peers_until_theirs_do() {
+        let node = &mut cluster(20).remove(0);
+        let mut time = 0;
+        let mut beat = |node: &mut Heartbeat, arrivals, is_echoed: bool| {
+            time += BEAT;
+            let beat = node.beat(Load { arrivals, ..Load::default() }, time);
+            for &peer in beat.probed.iter().filter(|_| is_echoed) {
+                node.on_echo(peer, Probe { sent_at: time, ..Probe::default() }, time);
+            }
+        };
+        let shedding = |node: &Heartbeat| {
+            (0..20).filter(|&it| node.advice().of(it).shed_percent() > 50).count()
+        };
+        (0..100).for_each(|_| beat(node, 50, true));
+        (0..2).for_each(|_| beat(node, 400, false));
+        assert_eq!(shedding(node), 20);
+        let (now, echo) = (node.beat_at, Probe { sent_at: node.beat_at, ..Probe::default() });
+        node.on_echo(7, echo, now);
+        assert_eq!((shedding(node), node.advice().of(7)), (19, Condition::default()));
+        // That echo was prompt, so it was only a stall.
+        beat(node, 400, true);
+        assert_eq!(shedding(node), 0);
     }
 
     #[test]

@@ -43,6 +43,10 @@ pub(super) struct Pressure {
     /// Shares, from 0 to 1. Nothing is shed until the node is fully busy.
     busy: f32,
     shed: f32,
+    /// What is shed for this beat alone, before any queue has been measured.
+    foreseen: f32,
+    /// The shedding began in a flood.
+    is_for_a_flood: bool,
     /// The least delay in each of the last beats that had a sample, newest first.
     leasts: [Micros; (INTERVAL / BEAT) as usize],
     standing: Micros,
@@ -58,23 +62,29 @@ pub(super) struct Pressure {
 
 impl Pressure {
     /// `least_delay` is that of the round trips to peers since the last beat, if there were any. The
-    /// queue may be in the outgoing link, where only they can see it.
-    pub fn beat(&mut self, least_delay: Option<Micros>, load: Load) {
+    /// queue may be in the outgoing link, where only they can see it. `unechoed` is the delay so far of those
+    /// that have not ended.
+    pub fn beat(&mut self, least_delay: Option<Micros>, unechoed: Micros, load: Load) {
         let (arrivals, is_hot) = (load.arrivals as f32, load.hot_shard.is_some());
         // What piled up in a stall arrives in one beat, and a flood goes on.
         let sustained = arrivals.min(std::mem::replace(&mut self.last_arrivals, arrivals));
         self.arrivals += (arrivals - self.arrivals) * beat_in(BRIEF_WAIT);
         self.lag = self.lag.saturating_sub(BEAT);
+        let is_flood = sustained > FLOOD * self.carried.max(FEW);
+        let is_onset = is_flood && sustained > FLOOD * self.arrivals;
+        // While an echo waits in two queues, a flood makes them several times as long. So its surge is shed
+        // meanwhile. A stall looks the same, so that lasts only until the echo has told which it is.
+        let is_foreseen = is_onset && self.shed == 0.0 && unechoed > TARGET;
+        self.foreseen = if is_foreseen { self.surge_in(sustained).max(0.0) } else { 0.0 };
         let Some(least) = least_delay.map(|delay| delay.max(load.least_wait)) else { return };
 
-        let is_flood = sustained > FLOOD * self.carried.max(FEW);
         self.leasts.rotate_right(1);
         self.leasts[0] = least;
         // A machine that is held up shows a long delay too, but not for a whole interval. Only a flood is
         // believed sooner, and only as it begins is a request refused on the word of one beat.
         let least_of = |beats| self.leasts.into_iter().take(beats).min().unwrap_or(0);
         let lasting = match is_flood {
-            true if sustained > FLOOD * self.arrivals => least,
+            true if is_onset => least,
             true => least_of(2),
             false => least_of(self.leasts.len()),
         };
@@ -124,9 +134,14 @@ impl Pressure {
         }
     }
 
-    /// Whether the last beat saw any sign of a queue.
+    pub fn is_shedding_a_flood(&self) -> bool {
+        self.foreseen > 0.0 || (self.shed > 0.0 && self.is_for_a_flood)
+    }
+
+    /// Whether the last beat saw any sign of a queue, or of a flood that will make one.
     pub fn is_suspected(&self) -> bool {
-        self.busy > 0.0 || self.leasts[0] > TARGET
+        let has_leapt = self.last_arrivals > FLOOD * self.carried.max(self.arrivals).max(FEW);
+        self.busy > 0.0 || self.leasts[0] > TARGET || has_leapt
     }
 
     /// A cut only stops a queue from growing. So that it drains too, each further [`BEARABLE`] of it sheds
@@ -134,7 +149,8 @@ impl Pressure {
     pub fn condition(&self) -> Condition {
         let queue = self.standing.min(INTERVAL);
         let shed = 1.0 - (1.0 - self.shed).powf((queue as f32 / BEARABLE as f32).max(1.0));
-        let pressure = ((self.busy + shed) * f32::from(Condition::FULL)).round() as u8;
+        let share = if self.foreseen > shed { 1.0 + self.foreseen } else { self.busy + shed };
+        let pressure = (share * f32::from(Condition::FULL)).round() as u8;
         let queue = if pressure > 0 { queue } else { 0 };
         Condition { pressure, is_away: false, queue_ms: (queue / 1_000) as u8 }
     }
@@ -148,6 +164,9 @@ impl Pressure {
         // Most of a hot shard's load comes through other nodes, and so is not among the arrivals.
         let most = if is_hot && self.shed > 0.0 { 1.0 } else { self.surge() };
         if most > 0.0 {
+            if self.shed == 0.0 {
+                self.is_for_a_flood = flood.is_some();
+            }
             self.shed += (1.0 - self.shed) * cut.min(most);
             self.lag = ADVICE_LAG + self.standing;
         }
@@ -165,7 +184,11 @@ impl Pressure {
 
     /// As a share of the arrivals. It is negative if the node has carried more than it now gets.
     fn surge(&self) -> f32 {
-        1.0 - HEADROOM * self.carried.max(FEW) / self.arrivals.max(1.0)
+        self.surge_in(self.arrivals)
+    }
+
+    fn surge_in(&self, arrivals: f32) -> f32 {
+        1.0 - HEADROOM * self.carried.max(FEW) / arrivals.max(1.0)
     }
 }
 

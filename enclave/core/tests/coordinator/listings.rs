@@ -90,3 +90,37 @@ fn a_scan_of_a_shard_whose_replicas_are_gone_ends_as_soon_as_a_read_would() {
     }
     assert_eq!((outcomes(&mut rig).len() as u64, rig.now - START), (2 * SCAN, 400 * MILLISECOND));
 }
+
+#[test]
+fn the_answers_to_soundings_end_no_listing() {
+    let mut rig = Rig::new(OUTSIDER);
+    rig.submit(Operation::List { bucket: 0 });
+    rig.wake();
+    rig.answer(&[0, 1, 2, 3, 4], &Answer::Keys { keys: Vec::new(), more: false });
+    assert_eq!(rig.outcome(), None);
+    rig.answer(&[0, 1], &Answer::Keys { keys: vec![Key::new(b"a")], more: false });
+    assert_eq!(rig.outcome(), Some(Outcome::Listed(vec![Key::new(b"a")])));
+}
+
+#[test]
+fn a_scans_first_bucket_goes_on_while_pages_come_and_no_longer() {
+    for is_finished in [true, false] {
+        let mut rig = scanning(1);
+        let rounds = [rig.asked[0].1, rig.asked.last().unwrap().1];
+        let mut give = |number: u8, more| {
+            rig.now += DEADLINE / 2;
+            rig.coordinator.tick(rig.now, &mut rig.out);
+            for (node, round) in [0, 1].into_iter().flat_map(|node| rounds.map(|it| (node, it))) {
+                let page = Answer::Keys { keys: vec![Key::new(&[number])], more };
+                rig.coordinator.on_reply(node, round, Ok((1, page)), rig.now, &mut rig.out);
+            }
+        };
+        (0..9).for_each(|number| give(number, true));
+        // A page that comes again is no progress.
+        (0..3).for_each(|_| if is_finished { give(9, false) } else { give(8, true) });
+        let (outcomes, refusal) = (outcomes(&mut rig), Outcome::Failed(Failure::NoQuorum));
+        let listed = Outcome::Listed((0..10).map(|number| Key::new(&[number])).collect());
+        assert_eq!(outcomes[&0], if is_finished { listed } else { refusal.clone() });
+        assert_eq!(outcomes[&7], refusal);
+    }
+}

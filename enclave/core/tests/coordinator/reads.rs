@@ -227,6 +227,9 @@ fn a_listing_that_is_late_goes_on_from_where_it_was_and_only_once() {
     rig.answer(&[0], &page);
     rig.asked.clear();
     rig.wake();
+    // The page may be on its way, so it is asked for again only once a later request has been answered.
+    assert!(rig.asked.iter().all(|(_, other, _)| *other != round));
+    rig.answer(&[0], &Answer::Keys { keys: Vec::new(), more: false });
     rig.coordinator.on_reply(0, round, Ok((1, page)), rig.now, &mut rig.out);
     rig.collect();
     rig.asked.retain(|(node, ..)| *node == 0);

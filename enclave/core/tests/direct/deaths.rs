@@ -1,6 +1,6 @@
 //! One dead node fails nothing, however quiet the client is and whatever it has seen before.
 
-use pawl_core::{Advice, Condition};
+use pawl_core::{Advice, Condition, Failure};
 
 use super::*;
 
@@ -48,6 +48,45 @@ fn nor_does_one_that_dies_with_a_scan() {
     (0..64).for_each(|_| rig.submit(listing()));
     assert_eq!(rig.coordinators(), [DEAD; 64]);
     assert_eq!(serve_without(&mut rig, &[DEAD], &LISTED), vec![LISTED; 64]);
+}
+
+#[test]
+fn a_long_listing_is_awaited_while_its_node_lives() {
+    for dies in [false, true] {
+        let mut rig = Rig::new();
+        rig.submit(listing());
+        for second in 0..10 {
+            rig.pass(SECOND);
+            rig.show_all(&settled(1));
+            if second == 0 {
+                rig.end(rig.coordinators()[1], Outcome::Failed(Failure::Overloaded));
+            }
+        }
+        assert_eq!(rig.outcomes(), []);
+        if dies {
+            rig.pass(3 * SECOND);
+            assert_eq!(rig.outcomes(), [Outcome::Failed(Failure::NoQuorum)]);
+        } else {
+            rig.end(DEAD, LISTED);
+            assert_eq!(rig.outcomes(), [LISTED]);
+        }
+    }
+}
+
+#[test]
+fn a_slow_reply_does_not_bring_back_advice_that_a_quicker_one_has_replaced() {
+    let mut rig = Rig::new();
+    rig.submit(read());
+    let [quick, slow] = rig.peeked_at()[..] else { panic!("two make a quorum") };
+    let shut = Condition { pressure: 2 * Condition::FULL, ..Condition::default() };
+    let advice = CallReply::Advice(Advice::from_iter(REPLICAS.map(|node| (node, shut))));
+    rig.client.on_reply(quick, 0, advice, rig.now, &mut rig.asked);
+    for node in [quick, slow] {
+        rig.pass(MILLISECOND);
+        rig.show(node, settled(1));
+    }
+    rig.submit(read());
+    assert_eq!(rig.outcomes(), [found(1), Outcome::Failed(Failure::Overloaded)]);
 }
 
 /// The library replaces a connection by this measure.

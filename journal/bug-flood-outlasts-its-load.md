@@ -21,9 +21,10 @@ These are `pawl-sim crowd steady --load 8 --seconds 2`, with 1,000 clients. With
 | | Reads served in its second second | Uncertain writes | Reads refused in the fifth second after it |
 |---|---|---|---|
 | Before | 2,369 | 4,422 | 12,530 |
-| After | 26,245 | 0 | 0 |
+| After | 26,152 | 0 | 0 |
 
-**The cost.** A node that is held up just as its load leaps may shed for nothing. On noisy machines that start from idle, six seeds refused 0 to 17 of the first second's 14,000 reads, where three had refused none. None of this has been run in a real crowd.
+**The cost.** A node that is held up just as its load leaps may shed for nothing. On noisy machines that start from idle, six seeds refused 0 to 17 of the first second's 14,000 reads, where three had refused none.
+A stall of half a second refused 18 to 360 reads in four seeds, where it had refused 26 to 301. None of this has been run in a real crowd.
 
 **The tests.** `nor_does_one_of_eight_times_the_load` in [crowd.rs](../testing/sim/tests/crowd.rs), `a_flooded_node_sheds_before_its_echoes_come_and_speaks_for_its_peers_until_theirs_do` beside the heartbeat,
 and `a_slow_reply_does_not_bring_back_advice_that_a_quicker_one_has_replaced` in [deaths.rs](../enclave/core/tests/direct/deaths.rs).

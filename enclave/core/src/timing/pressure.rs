@@ -45,7 +45,7 @@ pub(super) struct Pressure {
     shed: f32,
     /// What is shed for this beat alone, before any queue has been measured.
     foreseen: f32,
-    /// The shedding began in a flood.
+    /// The shedding began just as the load leapt, and not for what a stall had left.
     is_for_a_flood: bool,
     /// The least delay in each of the last beats that had a sample, newest first.
     leasts: [Micros; (INTERVAL / BEAT) as usize],
@@ -74,7 +74,8 @@ impl Pressure {
         let is_onset = is_flood && sustained > FLOOD * self.arrivals;
         // While an echo waits in two queues, a flood makes them several times as long. So its surge is shed
         // meanwhile. A stall looks the same, so that lasts only until the echo has told which it is.
-        let is_foreseen = is_onset && self.shed == 0.0 && unechoed > TARGET;
+        // A leap that comes long after the last echo is not the cause of the silence, but its hedges.
+        let is_foreseen = is_onset && self.shed == 0.0 && (TARGET..INTERVAL).contains(&unechoed);
         self.foreseen = if is_foreseen { self.surge_in(sustained).max(0.0) } else { 0.0 };
         let Some(least) = least_delay.map(|delay| delay.max(load.least_wait)) else { return };
 
@@ -116,6 +117,9 @@ impl Pressure {
         self.busy =
             (self.busy + self.standing.saturating_sub(TARGET) as f32 / TARGET as f32).min(1.0);
         if is_unbearable && self.lag == 0 {
+            if self.shed == 0.0 {
+                self.is_for_a_flood = is_onset;
+            }
             self.cut(is_flood.then_some(sustained), is_hot);
         }
         self.ease();
@@ -164,9 +168,6 @@ impl Pressure {
         // Most of a hot shard's load comes through other nodes, and so is not among the arrivals.
         let most = if is_hot && self.shed > 0.0 { 1.0 } else { self.surge() };
         if most > 0.0 {
-            if self.shed == 0.0 {
-                self.is_for_a_flood = flood.is_some();
-            }
             self.shed += (1.0 - self.shed) * cut.min(most);
             self.lag = ADVICE_LAG + self.standing;
         }

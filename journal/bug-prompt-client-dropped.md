@@ -8,10 +8,12 @@
 The rest of a long request might be waiting in the socket by then, the socket might have room for the replies, or the node might itself be holding them back.
 
 **The fix.** The node looks again before it drops anybody. It tries to send, and keeps a client whose socket takes everything, or has reported room and takes some.
-One whose request is waiting to be read, or whose replies are held back or have just filled its socket, goes last until its next turn. A client could keep up either state by trickling, so that excuse ends after half a second, once the client has been read.
+One whose request is waiting to be read, or whose replies are held back, goes last until its next turn. A client could keep up either state by trickling, so that excuse ends after half a second, once the client has been read.
+One whose socket filled less than half a second ago is dropped only when no waiting value is left to discard.
 
 **What we tried first.** Every waiting value was discarded before anybody was dropped. Clients that never read could then stay just under the budget, and each prompt client that tipped it over lost its own values.
 Any fixed order of kinds can be abused in that way, so the order is still that of age.
+Letting a full socket go last of all had younger clients dropped in its place, in the middle of their requests.
 
 **The cost.** A call or two to the kernel for each client that is about to be dropped. For half a second, clients that never read can cost others their waiting values, which get `TRYAGAIN`.
 
@@ -22,6 +24,6 @@ Any fixed order of kinds can be abused in that way, so the order is still that o
 ## What is still open
 
 If the replies behind full sockets pass the budget by themselves, somebody must go at once, and nothing yet tells a client that is about to read from one that never will. A proxy does not look again at all.
-In three runs of the script, 0, 0 and 5 of the 200 Python threads were dropped, and none of the ten. `nor_are_many_whose_sockets_fill_at_once` is expected to fail.
+In six runs of the script, one of the 200 Python threads was dropped once, and none of the ten. `nor_are_many_whose_sockets_fill_at_once` is expected to fail.
 
 The node could instead take no more requests until the doubt has passed. We did not build that, since clients that never read could then stop a worker for half a second with each 32 MB, again and again.

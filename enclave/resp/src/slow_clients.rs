@@ -101,6 +101,11 @@ impl SlowClients {
         self.queue.remove(&(lag.since, slot)) && self.passed_over.insert((lag.since, slot))
     }
 
+    /// The longest lagging first.
+    pub fn slots(&self) -> impl DoubleEndedIterator<Item = usize> {
+        self.queue.iter().map(|&(_, slot)| slot)
+    }
+
     pub fn deadline(&self) -> Option<Micros> {
         self.queue.first().map(|(since, _)| since + PATIENCE)
     }

@@ -315,13 +315,23 @@ impl Clients {
             }
         }
         self.requests.send_writes();
-        while let Some(slot) = self.slow_clients.overdue(now) {
+        let mut with_values = None;
+        while let Some(mut slot) = self.slow_clients.overdue(now) {
             let client = &mut self.all[slot];
             if client.awaits_its_turn(needs_login, now)
                 && client.lag.is_some_and(|lag| self.slow_clients.pass_over(slot, lag))
             {
                 continue;
             }
+            // It may be about to read, and values that wait can be discarded without dropping anybody.
+            if client.has_unsent() && client.lag.is_some_and(|lag| now < lag.settles_at()) {
+                let has_values = |&slot: &usize| self.all[slot].session.waiting_bytes() > 0;
+                let slots = with_values.get_or_insert_with(|| {
+                    Vec::from_iter(self.slow_clients.slots().rev().filter(has_values))
+                });
+                slot = std::iter::from_fn(|| slots.pop()).find(has_values).unwrap_or(slot);
+            }
+            let client = &mut self.all[slot];
             let (unsent, had_values) = (client.output.len(), client.session.waiting_bytes() > 0);
             client.session.discard_waiting();
             let was_blocked = client.has_unsent();

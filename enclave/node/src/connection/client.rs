@@ -108,19 +108,19 @@ impl Client {
         !self.output.is_empty() || self.stream.as_ref().is_some_and(|it| it.unsent_bytes() > 0)
     }
 
-    /// Whether it lags only because it has not yet had the time to read its replies, or because this node has
-    /// not read the rest of its request.
+    /// Whether it lags only because this node holds its replies back, or has not read the rest of its request.
     ///
     /// A client that trickles can keep up either state. So that excuses it only for a moment, or until it
     /// is first read.
-    pub fn awaits_its_turn(&self, needs_login: bool, now: Micros) -> bool {
+    pub fn awaits_its_turn(&mut self, needs_login: bool, now: Micros) -> bool {
+        let is_withheld = self.withholds_until(now).is_some();
         let (Some(stream), Some(lag)) = (&self.stream, self.lag) else { return false };
         if (needs_login && self.session.is_anonymous()) || self.session.waiting_bytes() > 0 {
             return false;
         }
         let is_recent = now < lag.settles_at();
         if self.has_unsent() {
-            return is_recent;
+            return is_withheld && is_recent;
         }
         let will_be_read =
             self.session.wants_input() && !self.is_finished && self.moving_to.is_none();

@@ -24,13 +24,16 @@ fn a_frozen_register_goes_back_and_the_others_are_untouched() {
     );
     assert_eq!(ask(&mut client, "PAWL.SET key 8 next"), "STALE");
 
+    // A connection that is older than a reset may still read, but not write.
     succeeds(&cluster, "reset key right --version=7 --yes");
     heals(&mut client, "GET key", "right");
+    let mut client = connect(&cluster, 0);
     heals(&mut client, "PAWL.SET key 6 old", "STALE");
     heals(&mut client, "PAWL.SET key 8 next", "OK");
 
     succeeds(&cluster, "reset key --delete --version=0 --yes");
     heals(&mut client, "GET key", "nil");
+    let mut client = connect(&cluster, 0);
     heals(&mut client, "SET key plain", "OK");
     heals(&mut client, "PAWL.SET {key}:other 8 old", "STALE");
     stop_and_start(&cluster);
@@ -127,7 +130,7 @@ fn a_replayed_reset_does_nothing() {
         ];
         actions.map(|action| Order { shard: 0, incarnation: report.incarnation, ballot, action })
     });
-    heals(&mut client, "PAWL.SET key 8 next", "OK");
+    heals(&mut connect(&cluster, 0), "PAWL.SET key 8 next", "OK");
     let mut replay = || {
         for (step, node) in (0..3).flat_map(|step| ALL.map(|node| (step, node))) {
             let orders = Orders { replicas: vec![orders[node][step].clone()], exit: None };

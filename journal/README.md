@@ -254,3 +254,4 @@ The README lists [those that are still open](../README.md#known-issues), and the
 - [A full disk kept garbage that came after what outranked it](bug-squeeze-keeps-later-garbage.md).
 - [In a cluster of over 128 nodes, a dead node stayed in most slot maps](bug-large-cluster-maps-keep-dead-node.md): a node took those that it did not watch to be well.
 - [Between distant nodes a recovery took far over 10 s](bug-recovery-over-distance.md): a page had 96 values, however small. It is still open for large values.
+- [This build called itself release 0.2.0](bug-build-names-the-old-release.md).

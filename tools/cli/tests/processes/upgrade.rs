@@ -1,4 +1,4 @@
-//! A cluster from before there were notaries.
+//! What an upgrade rests on, and a cluster from before there were notaries.
 
 use std::fs;
 use std::path::Path;
@@ -10,6 +10,17 @@ use crate::logins::log_in;
 use crate::support::*;
 
 const STOPPED: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/processes/stopped-by-1f44aee");
+
+/// The runbook tells the old nodes from the new by this.
+#[test]
+fn a_build_with_unreleased_changes_does_not_call_itself_an_earlier_release() {
+    let changelog = include_str!("../../../../CHANGELOG.md");
+    let status = succeeds(&launch(), "status");
+    assert_says(&status, "They run release ");
+    for earlier in changelog.lines().filter_map(|line| line.strip_prefix("## ")).skip(1) {
+        assert!(!status.contains(&format!("They run release {earlier}.")), "{status}");
+    }
+}
 
 #[test]
 fn an_old_stop_is_resumed_with_its_data_and_counted_quorums() {

@@ -255,3 +255,4 @@ The README lists [those that are still open](../README.md#known-issues), and the
 - [In a cluster of over 128 nodes, a dead node stayed in most slot maps](bug-large-cluster-maps-keep-dead-node.md): a node took those that it did not watch to be well.
 - [Between distant nodes a recovery took far over 10 s](bug-recovery-over-distance.md): a page had 96 values, however small. It is still open for large values.
 - [This build called itself release 0.2.0](bug-build-names-the-old-release.md).
+- [Any user could abort every node with one frame](bug-reader-aborts-nodes.md).

@@ -383,6 +383,7 @@ fn is_well_formed(Call { shard, ask, .. }: &Call, shards: usize) -> bool {
     let fits =
         |value: &Option<Box<[u8]>>| value.as_ref().is_none_or(|it| it.len() <= MAX_VALUE_BYTES);
     match ask {
+        _ if usize::from(*shard) >= shards => false,
         Ask::Peek { key, .. }
         | Ask::Run(Operation::Read { key } | Operation::FindFloor { key }) => is_home(key),
         Ask::Run(Operation::RankedWrite { key, value, .. }) => is_home(key) && fits(value),
@@ -390,7 +391,7 @@ fn is_well_formed(Call { shard, ask, .. }: &Call, shards: usize) -> bool {
         | Ask::Announce(Operation::Write { key, version, value, .. }) => {
             is_home(key) && *version <= MAX_VERSION && fits(value)
         }
-        Ask::Run(Operation::List { bucket }) => usize::from(*shard) < shards && *bucket < BUCKETS,
+        Ask::Run(Operation::List { bucket }) => *bucket < BUCKETS,
         Ask::Announce(_) => false,
         Ask::Epochs => true,
     }

@@ -92,6 +92,10 @@ impl Node {
         matches!(self.kind, Kind::Proxy | Kind::UnconnectedProxy)
     }
 
+    fn assert_exists(&self, shard: ShardId) {
+        assert!(usize::from(shard) < self.shard_count(), "there is no such shard");
+    }
+
     fn assert_may_read(&self, key: &[u8]) {
         assert!(self.kind != Kind::Locked, "a stranger read a register");
         assert!(self.kind != Kind::Restricted || key.starts_with(b"a"), "a user left its prefix");
@@ -104,6 +108,7 @@ impl Replicas for Node {
     }
 
     fn peek(&mut self, shard: ShardId, key: &[u8], wants_value: bool) -> Option<Peeked> {
+        self.assert_exists(shard);
         self.assert_may_read(key);
         (shard != 2).then(|| peeked(wants_value))
     }
@@ -120,7 +125,9 @@ impl Replicas for Node {
         false
     }
 
-    fn prepare(&mut self, _: WriteName, _: ShardId, _: Operation) {}
+    fn prepare(&mut self, _: WriteName, shard: ShardId, _: Operation) {
+        self.assert_exists(shard);
+    }
 
     fn submit_named(&mut self, ticket: u32, _: WriteName, shard: ShardId, write: Operation) {
         self.submit(ticket, shard, write)
@@ -134,7 +141,8 @@ impl Replicas for Node {
         self.tickets.is_empty()
     }
 
-    fn watch(&mut self, ticket: u32, _: ShardId, _: Key, _: Tag) {
+    fn watch(&mut self, ticket: u32, shard: ShardId, _: Key, _: Tag) {
+        self.assert_exists(shard);
         self.watches.push(ticket);
     }
 }
@@ -149,7 +157,7 @@ impl Server for Node {
     }
 
     fn submit(&mut self, ticket: u32, shard: ShardId, operation: Operation) {
-        assert!(usize::from(shard) < self.shard_count(), "there is no such shard");
+        self.assert_exists(shard);
         assert!(self.kind != Kind::Locked, "a stranger started an operation");
         match &operation {
             // A welcome begins with a read of the empty key, whose value is not shown.
@@ -204,7 +212,8 @@ impl Topology for Node {
         0
     }
 
-    fn membership(&self, _: ShardId) -> &Membership {
+    fn membership(&self, shard: ShardId) -> &Membership {
+        self.assert_exists(shard);
         &self.membership
     }
 

@@ -267,6 +267,7 @@ fn a_call_that_no_client_should_make_closes_the_connection() {
         write("k", 1, MAX_VALUE_BYTES + 1),
         write("k", MAX_VERSION + 1, 1),
         list(4, 0),
+        Call { ask: Ask::Epochs, ..list(4, 0) },
         list(0, BUCKETS),
     ];
     let (oversized, garbled) = (6_000u32.to_le_bytes().to_vec(), vec![1, 0, 0, 0, 0]);

@@ -256,3 +256,6 @@ The README lists [those that are still open](../README.md#known-issues), and the
 - [Between distant nodes a recovery took far over 10 s](bug-recovery-over-distance.md): a page had 96 values, however small. It is still open for large values.
 - [This build called itself release 0.2.0](bug-build-names-the-old-release.md).
 - [Any user could abort every node with one frame](bug-reader-aborts-nodes.md).
+- [A distant replica sent its keys over and over](bug-long-fetch-sends-keys-in-vain.md).
+- [A host with a last dot was planned, and then failed in some clients](bug-dotted-host.md).
+- [A deputy's planned restart left its peer's writes uncertain](bug-deputy-exits-with-writes.md).

@@ -7,7 +7,7 @@
 **The cause.** A shard has one page in flight, and a page had at most 96 values or about 512 keys, however small they were.
 
 **The fix.** A page now names that many for each 2 ms of the quickest round trip that the heartbeat has timed, up to 32 times as many. Its size in bytes stays about that of 96 of the largest values, so a narrow link meets no larger page than before.
-A fetch that has no room for all its keys covers them in order, and the rest are asked for again. Nodes that are under 4 ms apart, and peers of release 0.2.0, use the pages that they did.
+A fetch that has no room for all its keys covers them in order, and the rest are asked for again. So it names [no more than are likely to fit](bug-long-fetch-sends-keys-in-vain.md). Nodes that are under 4 ms apart, and peers of release 0.2.0, use the pages that they did.
 
 | Added round trip | Registers | Disks | First write before | After |
 |---|---|---|---|---|

@@ -24,6 +24,7 @@ mod loading;
 mod peers;
 
 mod capacity;
+
 mod clients;
 mod recovery_loop;
 mod status_loop;

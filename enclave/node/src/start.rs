@@ -5,11 +5,12 @@ use std::num::NonZero;
 use std::path::PathBuf;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Arc, LazyLock, mpsc};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use std::{io, process, thread};
 
 use anyhow::{Context, ensure};
 use mio::Poll;
+use pawl_core::BEAT;
 use pawl_disk::Folder;
 use pawl_metrics::logging;
 use pawl_trust::NodeFolder;
@@ -21,7 +22,7 @@ use crate::capacity::{Cores, Files};
 use crate::layout::check_format;
 use crate::recovery_loop::RecoveryLoop;
 use crate::state::{Mailbox, Node, WorkQueue, WorkerCount, WorkerMail};
-use crate::status_loop::StatusLoop;
+use crate::status_loop::{CALM_TICK, StatusLoop};
 use crate::worker::Worker;
 use crate::write_loop::WriteLoop;
 use crate::{adoption, clients, http, loading, peers};
@@ -170,10 +171,17 @@ fn spawn(
 fn drain(node: &Node) {
     tracing::info!("stopping");
     node.is_stopping.store(true, SeqCst);
-    let (busy, idle) = mpsc::channel();
+    let (began, (busy, idle)) = (Instant::now(), mpsc::channel());
     node.workers.iter().for_each(|worker| worker.post([WorkerMail::Drain(busy.clone())]));
     drop(busy);
     let is_drained = idle.recv_timeout(DRAIN_TIMEOUT) == Err(mpsc::RecvTimeoutError::Disconnected);
+    if node.has_deputised.load(SeqCst) {
+        while node.errands.load(SeqCst) > 0 && began.elapsed() < DRAIN_TIMEOUT {
+            thread::sleep(Duration::from_micros(BEAT));
+        }
+        // Its peers hand it writes until their next survey shows that it is stopping. It refuses those.
+        thread::sleep(Duration::from_micros(2 * CALM_TICK));
+    }
     let is_flushed = node.shards.log.0.get().is_none_or(|log| log.flush(DRAIN_TIMEOUT));
     tracing::info!(is_drained, is_flushed, "stopped");
 }

@@ -73,9 +73,8 @@ impl CertificateAuthority {
         subject: &SubjectKey,
         hosts: &[&str],
     ) -> Result<String, Error> {
-        // A host may be written with a last dot, but a name in a certificate may not.
-        let hosts = hosts.iter().map(|host| host.trim_end_matches('.'));
-        let names: BTreeSet<_> = hosts.chain(["localhost", "127.0.0.1", "::1"]).collect();
+        let names: BTreeSet<_> =
+            hosts.iter().copied().chain(["localhost", "127.0.0.1", "::1"]).collect();
         let names =
             names.into_iter().map(String::from).chain([name_of(node).to_string()]).collect();
         let mut params = params("Pawl node".into(), names)?;

@@ -6,7 +6,7 @@
 //! nor the value of a tag that the target has bare. If the peer's was bare too, a search looks for it.
 //!
 //! One page is in flight at a time, so the further off the peer is, the more registers a page names. Its
-//! size in bytes stays about that of a short page of the largest values.
+//! size in bytes stays about that of a short page of the largest values, and its pull's that of the longest keys.
 
 use super::Context;
 use super::pull::{Arrival, Progress, Puller};
@@ -14,8 +14,8 @@ use crate::register::Register;
 use crate::table::Table;
 use crate::timing::GRANULE;
 use crate::{
-    Content, Fingerprint, Key, Log, MAX_VALUE_BYTES, Micros, NodeId, Page, Pull, Record, Settings,
-    ShardId, Summary, Tag,
+    Content, Fingerprint, Key, Log, MAX_KEY_BYTES, MAX_VALUE_BYTES, Micros, NodeId, Page, Pull,
+    Record, Settings, ShardId, Summary, Tag,
 };
 
 /// A page stands for one short page for each time that its round trip takes this long.
@@ -54,6 +54,8 @@ pub(super) struct Transfer {
     missing: Vec<Key>,
     /// The keys of the fetch in flight for which its page may have no room, in their order.
     unpromised: Vec<Key>,
+    /// How many records like those of the last page would fill one. Keys beyond that would be sent in vain.
+    page_holds: usize,
 }
 
 impl Transfer {
@@ -65,6 +67,7 @@ impl Transfer {
             after: None,
             missing: Vec::new(),
             unpromised: Vec::new(),
+            page_holds: settings.page_values,
         }
     }
 
@@ -86,8 +89,14 @@ impl Transfer {
         self.puller.poll(context, || match &self.buckets {
             None => Some(Pull::Digests),
             Some(_) if !self.missing.is_empty() => {
-                let rest = self.missing.len().saturating_sub(usize::from(pages) * self.page_values);
-                let keys = self.missing.split_off(rest);
+                let most = self.page_holds.min(usize::from(pages) * self.page_values);
+                let mut bytes = 0;
+                let fits = |key: &&Key| {
+                    bytes += key.len();
+                    bytes <= self.page_values * MAX_KEY_BYTES
+                };
+                let count = self.missing.iter().rev().take(most).take_while(fits).count();
+                let keys = self.missing.split_off(self.missing.len() - count.max(1));
                 self.unpromised = keys.iter().skip(self.page_values).cloned().collect();
                 Some(Pull::Fetch { keys })
             }
@@ -129,6 +138,10 @@ impl Transfer {
                 let is_last = |key: &Key| records.last().is_some_and(|it| it.0.key() == &**key);
                 let covered = self.unpromised.iter().position(is_last).map_or(0, |last| last + 1);
                 self.missing.extend(std::mem::take(&mut self.unpromised).into_iter().skip(covered));
+                let bytes = records.iter().map(|it| it.0.size_bytes()).sum::<usize>().max(1);
+                self.page_holds = self
+                    .page_values
+                    .max(self.page_values * MAX_VALUE_BYTES * records.len() / bytes);
                 for (record, is_settled) in records {
                     target.learn(&record, is_settled, shard, log);
                 }

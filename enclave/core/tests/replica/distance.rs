@@ -19,8 +19,13 @@ impl Outbox for Links {
     }
 }
 
-/// Refills an empty replica, and gives the size of each page that it took.
-fn refill(distance: Micros, count: usize, size_of: fn(usize) -> (usize, usize)) -> Vec<usize> {
+struct Trip {
+    pull_bytes: usize,
+    page_bytes: usize,
+}
+
+/// Refills an empty replica.
+fn refill(distance: Micros, count: usize, size_of: fn(usize) -> (usize, usize)) -> Vec<Trip> {
     let record = |number| {
         let (key_bytes, value_bytes) = size_of(number);
         let key = format!("{number:0key_bytes$}");
@@ -30,19 +35,20 @@ fn refill(distance: Micros, count: usize, size_of: fn(usize) -> (usize, usize)) 
     // Only the first witness has anything, so the second cannot make up for what the first one's pass missed.
     let mut peers = [(1, Rig::serving(1, &records)), (2, Rig::serving(2, &[]))];
     let reports = Vec::from_iter(peers.iter().map(|(node, peer)| (*node, peer.report())));
-    let (mut rig, mut sizes) = (Rig::recovering(ME, &[]), Vec::new());
+    let (mut rig, mut trips) = (Rig::recovering(ME, &[]), Vec::new());
     let mut links = Links { distance, asked: Vec::new() };
     while !rig.replica.is_serving() {
         for (to, pull) in std::mem::take(&mut links.asked) {
+            let pull_bytes = borsh::to_vec(&pull).unwrap().len();
             let page = peers[usize::from(to) - 1].1.receive(ME, pull).unwrap();
-            sizes.push(borsh::to_vec(&page).unwrap().len());
+            trips.push(Trip { pull_bytes, page_bytes: borsh::to_vec(&page).unwrap().len() });
             rig.receive(to, page);
         }
         rig.replica.poll(0, &reports, false, &rig.disk, &mut links);
     }
     assert_eq!(rig.report().fingerprint, reports[0].1.fingerprint);
     assert_eq!(rig.report().usage, reports[0].1.usage);
-    sizes
+    trips
 }
 
 #[test]
@@ -59,7 +65,29 @@ fn a_page_that_is_cut_short_for_its_size_loses_no_register() {
         |number| (8, if number % 5 == 0 { MAX_VALUE_BYTES } else { 1 }),
     ];
     for size_of in sizes {
-        let largest = refill(100_000, 4_000, size_of).into_iter().max().unwrap();
+        let largest = refill(100_000, 4_000, size_of).iter().map(|it| it.page_bytes).max().unwrap();
         assert!(largest < 110 * (MAX_KEY_BYTES + MAX_VALUE_BYTES), "a page had {largest} bytes");
+    }
+}
+
+#[test]
+fn a_distant_replica_sends_no_larger_pulls_than_a_near_one_can_and_hardly_more_in_all() {
+    let sizes: [fn(usize) -> (usize, usize); 4] = [
+        |_| (MAX_KEY_BYTES, MAX_VALUE_BYTES),
+        |_| (MAX_KEY_BYTES, 0),
+        |_| (40, MAX_VALUE_BYTES),
+        |number| (40, if number % 5 == 0 { MAX_VALUE_BYTES } else { 1 }),
+    ];
+    for size_of in sizes {
+        let pulls = |distance| {
+            Vec::from_iter(refill(distance, 4_000, size_of).iter().map(|it| it.pull_bytes))
+        };
+        let largest = pulls(100_000).into_iter().max().unwrap();
+        assert!(largest < 110 * MAX_KEY_BYTES, "a pull had {largest} bytes");
+        let [near, far] = [0, 100_000].map(|distance| pulls(distance).iter().sum::<usize>());
+        assert!(
+            far < near + near / 5,
+            "it sent {near} bytes from near by, and {far} from far away"
+        );
     }
 }

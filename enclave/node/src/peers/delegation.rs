@@ -6,6 +6,7 @@
 //! the write's rank, and has that peer coordinate it. The write is sent once, and is never handed on again.
 
 use std::collections::BTreeMap;
+use std::sync::atomic::Ordering::SeqCst;
 
 use pawl_core::{DEADLINE, Failure, Micros, NodeId, Operation, Outcome, ShardId, Ticket};
 use pawl_wire::Frame;
@@ -70,7 +71,9 @@ impl Delegation {
     }
 
     /// Gives the coordinator's ticket for a peer's write.
-    pub fn take_on(&mut self, route: Route, number: u64) -> Ticket {
+    pub fn take_on(&mut self, route: Route, number: u64, node: &Node) -> Ticket {
+        node.errands.fetch_add(1, SeqCst);
+        node.has_deputised.store(true, SeqCst);
         ERRAND | self.errands.insert((route, number)) as Ticket
     }
 
@@ -117,6 +120,7 @@ impl Delegation {
             } else {
                 let (route, number) = self.errands.remove((ticket ^ ERRAND) as usize);
                 links.reply(route, Frame::Delegated { number, outcome: Box::new(outcome) });
+                node.errands.fetch_sub(1, SeqCst);
             }
         }
         outcomes.append(&mut self.outcomes);

@@ -279,7 +279,7 @@ impl Exchange {
                 (Identity::Node(_), Frame::Delegate { number, shard, access_serial, write })
                     if matches!(self.links.lane(), Lane::Worker(_) | Lane::Writes) =>
                 {
-                    let ticket = self.delegation.take_on(route, number);
+                    let ticket = self.delegation.take_on(route, number, &self.node);
                     self.deputise(ticket, shard, *write, access_serial);
                 }
                 (Identity::Node(from), Frame::Delegated { number, outcome }) => {

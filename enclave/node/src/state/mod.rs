@@ -67,6 +67,9 @@ pub(crate) struct Node {
     /// The operator sends its manifest ahead of its first survey.
     pub has_met_operator: AtomicBool,
     pub is_stopping: AtomicBool,
+    /// The writes that it is making for peers, and whether it has ever been given one.
+    pub errands: AtomicUsize,
+    pub has_deputised: AtomicBool,
     /// Tells the main thread to stop the node.
     pub stop: SyncSender<anyhow::Result<()>>,
     pub started_unix: Micros,
@@ -130,6 +133,8 @@ impl Node {
             is_clone_safe: AtomicBool::default(),
             has_met_operator: AtomicBool::new(false),
             is_stopping: AtomicBool::new(false),
+            errands: AtomicUsize::new(0),
+            has_deputised: AtomicBool::new(false),
             stop,
             access: RwLock::new(Arc::new(folder.access.clone())),
             access_serial: AtomicU64::new(folder.access.serial),

@@ -31,7 +31,7 @@ use crate::peers::{Exchange, Route};
 use crate::state::{Mail, Mailbox, Meter, Node, RecoveryPlan, Throttle};
 
 /// How often the status loop looks at its replicas and asks its peers how they are.
-const CALM_TICK: Micros = 500_000;
+pub(crate) const CALM_TICK: Micros = 500_000;
 /// The same, while one of this node's replicas or notaries is not serving, or is copying.
 const URGENT_TICK: Micros = 100_000;
 const UNREACHABLE_AFTER: Micros = 1_600_000;

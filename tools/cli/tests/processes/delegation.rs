@@ -1,5 +1,7 @@
 //! A node that cannot reach a write quorum hands its clients' writes to a peer that can.
 
+use std::time::{Duration, Instant};
+
 use pawl_chaos::cluster::{Cluster, End, Link, PATIENCE, Plan};
 use pawl_client::{Blocking, Config};
 use pawl_core::{Epoch, Failure, Key, Operation, Outcome, ShardId};
@@ -71,4 +73,32 @@ fn a_peers_write_is_made_only_if_it_is_ranked_and_its_list_of_users_is_in_force(
     }
     heals(&mut log_in(&cluster, 2, "reader"), "GET key", "nil");
     eventually("the write", || delegate(0, serial, 1, Some(1)).is_success());
+}
+
+/// The test plays node 1. Two members are paused, so that its write is still in hand when the signal comes.
+#[test]
+fn a_deputy_that_is_told_to_stop_answers_first_and_gives_its_peers_time_to_hear_of_it() {
+    let cluster = Cluster::launch(&Plan { shards: 1, ..plan(&[]) }).unwrap();
+    let peer = NodeFolder::open(&cluster.node_dir(1)).unwrap();
+    let access_serial = cluster.metric(0, "pawl_access_serial").unwrap();
+    let hello = Hello { manifest_serial: 0, incarnation: 1, lane: Lane::Worker(99), access: None };
+    let mut link = Channel::dial(&peer, 0, &hello).unwrap().0;
+    link.socket.set_read_timeout(Some(PATIENCE)).unwrap();
+    cluster.pause_all(&[3, 4]);
+    let (key, last_epoch) = (Key::new(b"key"), Some(1.into()));
+    let write = Box::new(Operation::Write { key, version: 1, value: None, last_epoch });
+    link.send(&Frame::Delegate { number: 7, shard: 0, access_serial, write }).unwrap();
+    link.send(&Frame::Mark).unwrap();
+    let mut frames = std::iter::from_fn(|| link.receive().ok());
+    let mut heard = Vec::from_iter(frames.by_ref().take_while(|it| !matches!(it, Frame::Marked)));
+
+    let signalled = Instant::now();
+    cluster.terminate(0).unwrap();
+    let took = signalled.elapsed();
+    heard.extend(frames);
+    assert!(
+        heard.iter().any(|it| matches!(it, Frame::Delegated { number: 7, .. })),
+        "it gave no answer"
+    );
+    assert!(took >= Duration::from_secs(1), "it exited after {took:?}");
 }

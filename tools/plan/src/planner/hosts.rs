@@ -10,6 +10,7 @@ use pawl_trust::{Address, Error, Listen, NodeAddresses};
 use rustls::pki_types::ServerName;
 
 use super::NewNode;
+use crate::certificates::check_name;
 
 const PORTS_PER_NODE: u16 = 3;
 const NOTARY: &str = "notary";
@@ -53,6 +54,7 @@ pub fn from_file(path: &Path, base_port: u16) -> Result<Vec<Site>, Error> {
         match words[..] {
             [] => {}
             [host] | [host, _] if ServerName::try_from(host).is_ok() => {
+                check_name(host)?;
                 machines.push((host, words.get(1).map(|&rack| rack.to_owned()), notary_only));
             }
             _ => {

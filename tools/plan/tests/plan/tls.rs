@@ -318,20 +318,13 @@ fn a_folder_from_before_a_node_was_added_can_still_shut_it_out_or_certify_it_aga
     assert_eq!(connect(&client, "elsewhere", &cluster.node(6)), Ok(()));
 }
 
-/// Under a name constraint, the verifier refuses a certificate for any one name that it finds malformed.
 #[test]
-fn a_retirement_spoils_no_certificate_that_has_an_unusable_name_among_others() {
-    let cluster = Cluster::planned_with(|args| use_hosts(args, "a.example.\nb\nc\nd\ne\nf"));
-    let operator =
-        cluster.operator().add_node(&NewNode { host: Some("g".into()), ..NewNode::default() });
-    let operator = operator.unwrap().change_manifest(|manifest| {
-        manifest.nodes[6].retired = true;
-        Ok(())
-    });
-    operator.unwrap().publish_addresses().unwrap();
-    let client = ClientSettings::load(cluster.dir()).unwrap();
-    assert_eq!(connect(&client, "localhost", &cluster.node(0)), Ok(()));
-    assert!(connect(&client, "localhost", &cluster.node(6)).is_err());
+fn no_cluster_is_planned_with_a_host_that_no_certificate_can_name() {
+    let dir = tempfile::tempdir().unwrap();
+    let mut args = pawl_plan::PlanArgs::loopback(dir.path(), 5, 8, 7000);
+    use_hosts(&mut args, "a.example.\nb\nc\nd\ne");
+    let refusal = pawl_plan::plan(&args).map(drop).unwrap_err().to_string();
+    assert_eq!(refusal, "\"a.example.\" must not end with a dot");
 }
 
 /// As the redis crate does, and the library of release 0.2.
@@ -349,8 +342,8 @@ fn connect_by_the_authority_alone(cluster: &Cluster, host: &str, node: NodeId) -
 }
 
 #[test]
-fn nor_does_it_for_a_client_that_has_only_the_authority() {
-    let cluster = Cluster::planned_with(|args| use_hosts(args, "a.example.\nb\nc\nd\ne\nf"));
+fn a_retirement_shuts_out_that_node_alone_for_either_kind_of_client() {
+    let cluster = Cluster::planned_with(|args| use_hosts(args, "a.example\nb\nc\nd\ne\nf"));
     let operator =
         cluster.operator().add_node(&NewNode { host: Some("g".into()), ..NewNode::default() });
     assert!(connect_by_the_authority_alone(&cluster, "localhost", 6));
@@ -361,6 +354,9 @@ fn nor_does_it_for_a_client_that_has_only_the_authority() {
     operator.unwrap().publish_addresses().unwrap();
     assert!(connect_by_the_authority_alone(&cluster, "a.example.", 0));
     assert!(!connect_by_the_authority_alone(&cluster, "localhost", 6));
+    let client = ClientSettings::load(cluster.dir()).unwrap();
+    assert_eq!(connect(&client, "localhost", &cluster.node(0)), Ok(()));
+    assert!(connect(&client, "localhost", &cluster.node(6)).is_err());
 }
 
 #[test]

@@ -148,6 +148,24 @@ pub struct Orders {
     pub exit: Option<Incarnation>,
 }
 
+impl Orders {
+    /// The same orders, in parts that each fit in a frame once they are signed.
+    pub fn into_parts(self) -> Vec<Orders> {
+        let (mut parts, mut part, mut bytes) = (Vec::new(), Orders::default(), 0);
+        for order in self.replicas {
+            let length = borsh::object_length(&order).expect("it is plain data");
+            if bytes + length > MAX_FRAME_BYTES - SHORT_FRAME_BYTES {
+                parts.push(std::mem::take(&mut part));
+                bytes = 0;
+            }
+            bytes += length;
+            part.replicas.push(order);
+        }
+        parts.push(Orders { exit: self.exit, ..part });
+        parts
+    }
+}
+
 impl Signable for Orders {
     const PURPOSE: &str = "orders";
 }

@@ -114,10 +114,16 @@ impl Caller {
             // A password may have been revoked since this command began, and an order can put a
             // replica into service without a witness to tell it so.
             channel.send(&Frame::Access(Box::new(folder.read_access()?.into_signed())))?;
-            channel.send(&match errand {
-                Errand::Orders(orders) => Frame::Orders(Box::new(folder.sign(orders))),
-                Errand::Dismissal(it) => Frame::Dismissal(Box::new(folder.sign(it))),
-            })?;
+            match errand {
+                Errand::Orders(orders) => {
+                    for part in orders.into_parts() {
+                        channel.send(&Frame::Orders(Box::new(folder.sign(part))))?;
+                    }
+                }
+                Errand::Dismissal(it) => {
+                    channel.send(&Frame::Dismissal(Box::new(folder.sign(it))))?
+                }
+            }
         }
         channel.send(&Frame::Survey)?;
         let Frame::Status(status) = self.receive(&mut channel)? else { return Err(wrong_frame()) };

@@ -31,6 +31,7 @@ pub fn run(&Args { ref dir, node, ref hosts }: &Args) -> anyhow::Result<()> {
     let (folder, hosts) =
         (OperatorFolder::open(dir)?, Vec::from_iter(hosts.iter().map(String::as_str)));
     let path = folder.reissue_certificate(node, &hosts)?;
+    folder.restore_node_folder(node)?;
     println!("Wrote {}. Copy it into the node's folder before the node starts.", path.display());
 
     let old = &folder.addresses[usize::from(node)].client.host;

@@ -14,7 +14,7 @@ use crate::fleet::Fleet;
 use crate::ledgers::{Ledgers, nodes_ahead_of, refuse_if_old};
 use crate::output::println;
 use crate::survey::Survey;
-use crate::{Start, distrust, lost, require_format, words};
+use crate::{Start, distrust, lost, moves, require_format, words};
 
 const GRACE: Duration = Duration::from_secs(3);
 
@@ -43,7 +43,9 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
     let &Args { ref start, clone_safe, no_clone_safe, accept_old_folder } = args;
     if accept_old_folder {
         find_moved_nodes(&start.dir)?;
-        distrust::renew(&OperatorFolder::open(&start.dir)?)?;
+        let folder = OperatorFolder::open(&start.dir)?;
+        folder.publish_addresses()?;
+        distrust::renew(&folder)?;
         replace_lost_ledgers(start, (clone_safe || no_clone_safe).then_some(clone_safe))?;
     }
     let mut fleet = Fleet::connect(&start.dir)?;
@@ -126,6 +128,8 @@ fn replace_lost_ledgers(start: &Start, clone_safe: Option<bool>) -> anyhow::Resu
     fleet.muster(start.patience(), GRACE);
     let survey = &fleet.survey;
     if nodes_ahead_of(ledgers.shards(), survey).is_empty() {
+        // A move leaves no sign but in the manifest, which has been replaced by now.
+        moves::forget_intent(fleet.folder())?;
         println!("No node shows that this folder is an old copy.");
         return Ok(());
     }
@@ -148,6 +152,7 @@ fn replace_lost_ledgers(start: &Start, clone_safe: Option<bool>) -> anyhow::Resu
              --no-clone-safe. Nothing was changed",
         )?
     };
+    moves::forget_intent(fleet.folder())?;
     fleet.folder().set_clone_safe(clone_safe)?;
     let mut replaced = ledgers.shards().to_vec();
     for (shard, ledger) in (0..).zip(&mut replaced) {

@@ -84,14 +84,20 @@ pub fn run(command: Command) -> anyhow::Result<()> {
             folder.add_user(name, role, prefixes)?;
             Ok(format!("Added {name}. Its password is in {}", folder.password_file(name).display()))
         })?),
-        Command::Rotate { user, finish: false } => grant(&change(&user, |folder, name| {
-            folder.rotate_user(name)?;
-            Ok(format!(
-                "The new password is in {}. Once every client has it, run `{}`",
-                folder.password_file(name).display(),
-                words::command(&format!("user rotate {name} --finish"), &folder.dir)
-            ))
-        })?),
+        Command::Rotate { user, finish: false } => {
+            let folder = change(&user, |folder, name| {
+                folder.rotate_user(name)?;
+                Ok(format!("The operator's list has a new password for {name}"))
+            })?;
+            grant(&folder)?;
+            folder.deliver_password(&user.name)?;
+            println!(
+                "The new password is in {}. Once every client has it, run `{}`.",
+                folder.password_file(&user.name).display(),
+                words::command(&format!("user rotate {} --finish", user.name), &folder.dir)
+            );
+            Ok(())
+        }
         Command::Rotate { user, finish: true } => {
             let folder = change(&user, |folder, name| {
                 folder.finish_rotation(name)?;
@@ -134,7 +140,7 @@ fn grant(folder: &OperatorFolder) -> anyhow::Result<()> {
     let is_behind = |&node: &_| {
         !survey.status(node).is_ok_and(|status| status.access_serial >= folder.access.serial)
     };
-    let behind: Vec<_> = folder.manifest.node_ids().filter(is_behind).collect();
+    let behind: Vec<_> = folder.manifest.active_node_ids().filter(is_behind).collect();
     if behind.is_empty() {
         println!("Every node has been told.");
     } else {

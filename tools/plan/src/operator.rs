@@ -12,8 +12,8 @@ use pawl_core::NodeId;
 use pawl_trust::files::{self, Visibility};
 use pawl_trust::tls::PROVIDER;
 use pawl_trust::{
-    Access, Addresses, ClusterId, EnclaveFile, Error, Manifest, PrivateKey, Role, Roster,
-    SealedAccess, Signable, Signed, Verified,
+    Access, Addresses, ClusterId, EnclaveFile, Error, Manifest, PasswordHash, PrivateKey, Role,
+    Roster, SealedAccess, Signable, Signed, Verified,
 };
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
@@ -33,6 +33,8 @@ const ADDED_NODES: &str = "added-nodes.json";
 const REMOVED_USERS: &str = "removed-users.json";
 /// Tells the end of a rotation that is run again from one that no rotation came before.
 const UNCONFIRMED_ROTATIONS: &str = "unconfirmed-rotations.json";
+/// A new password waits here until the nodes have been sent the list that has it.
+const UNDELIVERED_PASSWORDS: &str = "undelivered-passwords.json";
 
 pub(crate) const OPTIONS: &str = "options.json";
 /// No earlier peer format has rolls.
@@ -91,6 +93,11 @@ struct InstalledAccess {
 #[derive(Default, Serialize, Deserialize)]
 struct UserNames {
     names: BTreeSet<String>,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+struct Passwords {
+    by_user: BTreeMap<String, String>,
 }
 
 impl OperatorKeys {
@@ -233,20 +240,44 @@ impl OperatorFolder {
             let password = users::add(access, name, role, prefixes)?;
             // A rotation that an earlier user of this name left unconfirmed is not this one's.
             folder.forget_rotation(name)?;
+            // Before the list is saved, which would otherwise have a password that nobody knows.
             folder.save_password(name, password)
         })
     }
 
-    /// Returns a new password. The one before it works until [`Self::finish_rotation`].
+    /// Returns a new password. The one before it works until [`Self::finish_rotation`], and stays in the
+    /// user's file until [`Self::deliver_password`]. Until then this may be repeated, and gives the same one.
     pub fn rotate_user(&mut self, name: &str) -> Result<String, Error> {
         self.change_access(|folder, access| {
-            folder.save_password(name, users::rotate(access, name)?)
+            if let Some(password) = folder.undelivered_password(access, name)? {
+                return Ok(password);
+            }
+            let password = users::rotate(access, name)?;
+            folder.record_undelivered(name, Some(&password))?;
+            Ok(password)
         })
+    }
+
+    /// Puts a rotation's new password in the user's file. Clients read that at every dial, so the nodes
+    /// should have the list by now.
+    pub fn deliver_password(&self, name: &str) -> Result<(), Error> {
+        let _turn = self.take_turn()?;
+        let Some(password) = self.undelivered_password(&*self.read_access()?, name)? else {
+            return Ok(());
+        };
+        self.save_password(name, password)?;
+        self.record_undelivered(name, None)
     }
 
     /// May be repeated until [`Self::close_rotation`], since the nodes may not have confirmed it.
     pub fn finish_rotation(&mut self, name: &str) -> Result<(), Error> {
         self.change_access(|folder, access| {
+            if folder.undelivered_password(access, name)?.is_some() {
+                return Err(Error::Request(format!(
+                    "the rotation of {name} was cut short, so its clients may have only the old \
+                     password: first run this again without --finish"
+                )));
+            }
             let had_two_passwords = users::finish_rotation(access, name)?;
             let mut unconfirmed = folder.read_names(UNCONFIRMED_ROTATIONS)?;
             if unconfirmed.names.insert(name.to_owned()) && !had_two_passwords {
@@ -438,7 +469,20 @@ impl OperatorFolder {
         Ok(self.read_record(record)?.unwrap_or_default())
     }
 
-    /// Comes before the list is saved, which would otherwise have a password that nobody knows.
+    /// One that the list lacks is from a rotation that was cut short before it changed anything.
+    fn undelivered_password(&self, access: &Access, name: &str) -> Result<Option<String>, Error> {
+        let mut all: Passwords = self.read_record(UNDELIVERED_PASSWORDS)?.unwrap_or_default();
+        let listed = access.users.iter().find(|user| user.name == name).map(|user| user.password);
+        Ok(all.by_user.remove(name).filter(|it| Some(PasswordHash::of(it.as_bytes())) == listed))
+    }
+
+    fn record_undelivered(&self, name: &str, password: Option<&str>) -> Result<(), Error> {
+        let mut all: Passwords = self.read_record(UNDELIVERED_PASSWORDS)?.unwrap_or_default();
+        all.by_user.remove(name);
+        all.by_user.extend(password.map(|password| (name.to_owned(), password.to_owned())));
+        self.write_record(UNDELIVERED_PASSWORDS, &all)
+    }
+
     fn save_password(&self, name: &str, password: String) -> Result<String, Error> {
         files::write(&self.password_file(name), &password, Visibility::Secret)?;
         Ok(password)

@@ -18,6 +18,7 @@ use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use tokio::io::ReadBuf;
 use tokio::time::sleep;
 
+use crate::laggards::Laggard;
 use crate::listener::{Socket, Stream};
 use crate::worker::{self, Worker};
 
@@ -35,6 +36,8 @@ pub(crate) struct Connection {
     output: Vec<u8>,
     withheld_until: Option<Micros>,
     lag: Option<Lag>,
+    /// Of the values that wait behind a slow key.
+    wait: Option<Lag>,
     /// The client has sent all that it will, but may still be reading.
     is_finished: bool,
     /// That has been seen ahead of its last commands.
@@ -53,8 +56,8 @@ struct Operations {
     all_workers: Arc<[Arc<Worker>]>,
     /// Where the client reached the proxy.
     address: Address,
-    /// Oldest first, each with the session's ticket and when it began.
-    /// Replies go out in order, so only the first is waited for.
+    /// Oldest first, each with the session's ticket and when it began. All are waited for, since a
+    /// value that has been read is counted only once the session has it.
     running: VecDeque<(u32, Instant, Pending)>,
 }
 
@@ -74,6 +77,7 @@ impl Connection {
             output: Vec::new(),
             withheld_until: None,
             lag: None,
+            wait: None,
             is_finished: false,
             has_hung_up: false,
             busy_since: None,
@@ -107,9 +111,11 @@ impl Connection {
                         context.waker().wake_by_ref();
                     }
                 }
-                match lag {
-                    None => prompt = Some(connection),
-                    Some(lag) => worker.laggards.lock().keep(id, connection, lag, context.waker()),
+                match (lag, connection.wait.filter(|_| turn.is_pending())) {
+                    (None, None) => prompt = Some(connection),
+                    (lag, wait) => {
+                        worker.laggards.lock().keep(id, connection, lag, wait, context.waker())
+                    }
                 }
                 turn
             })
@@ -127,8 +133,9 @@ impl Connection {
         if self.can_resume() {
             self.session.resume(&mut self.operations, &mut self.output);
         }
+        let mut passed = 0;
         loop {
-            while let Some((ticket, outcome)) = self.operations.next_outcome(context) {
+            while let Some((ticket, outcome)) = self.operations.next_outcome(&mut passed, context) {
                 self.session.complete(ticket, outcome, &mut self.operations, &mut self.output);
             }
             if !self.receive(stream, context)? {
@@ -221,9 +228,12 @@ impl Connection {
         {
             self.output.drain(..length);
         }
+        let (has_read, held_bytes) = (self.output.len() < unsent, self.session.waiting_bytes());
+        let since = self.wait.filter(|_| !has_read).map_or_else(now, |wait| wait.since);
+        self.wait = (held_bytes > 0).then_some(Lag { since, held_bytes });
         let transport = Transport {
             unsent_bytes: if self.output.is_empty() { 0 } else { self.output.capacity() },
-            has_read: self.output.len() < unsent,
+            has_read,
             ..Transport::default()
         };
         self.lag = Lag::of(&self.session, transport, self.lag, now());
@@ -241,6 +251,12 @@ impl Connection {
     }
 }
 
+impl Laggard for Box<Connection> {
+    fn discard_waiting(&mut self) {
+        self.session.discard_waiting();
+    }
+}
+
 impl Drop for Connection {
     fn drop(&mut self) {
         self.set_busy(false);
@@ -249,10 +265,20 @@ impl Drop for Connection {
 }
 
 impl Operations {
-    fn next_outcome(&mut self, context: &mut Context) -> Option<(u32, Outcome)> {
-        let (.., pending) = self.running.front_mut()?;
-        let Poll::Ready(outcome) = Pin::new(pending).poll(context) else { return None };
-        let (ticket, began, _) = self.running.pop_front()?;
+    /// `passed` counts those at the front that this turn has found to be still running.
+    fn next_outcome(
+        &mut self,
+        passed: &mut usize,
+        context: &mut Context,
+    ) -> Option<(u32, Outcome)> {
+        let outcome = loop {
+            let (.., pending) = self.running.get_mut(*passed)?;
+            match Pin::new(pending).poll(context) {
+                Poll::Ready(outcome) => break outcome,
+                Poll::Pending => *passed += 1,
+            }
+        };
+        let (ticket, began, _) = self.running.remove(*passed)?;
         self.worker.readiness.on_outcome(&outcome);
         self.worker.meter.count_outcome(&outcome, began.elapsed());
         Some((ticket, outcome))

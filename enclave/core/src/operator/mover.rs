@@ -26,6 +26,7 @@ pub struct Mover {
     shard: ShardId,
     round: Option<Round>,
     written_off: Vec<NodeId>,
+    failing: Vec<NodeId>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -47,7 +48,7 @@ enum Round {
 impl Mover {
     /// Carries on with whatever move the membership shows. [`Membership::preparing_for`] begins one.
     pub fn new(shard: ShardId) -> Mover {
-        Mover { shard, round: None, written_off: Vec::new() }
+        Mover { shard, round: None, written_off: Vec::new(), failing: Vec::new() }
     }
 
     /// These nodes are being retired, and may be dead. One may keep its seat for a step, while a notary
@@ -55,6 +56,12 @@ impl Mover {
     /// the step does not wait for its disk. It still counts toward no quorum unless it serves.
     pub fn writing_off(self, nodes: impl IntoIterator<Item = NodeId>) -> Mover {
         Mover { written_off: Vec::from_iter(nodes), ..self }
+    }
+
+    /// Names the nodes whose disks may never have a whole copy, though they may take writes. This only
+    /// decides whom to wait for once there are enough without them, so a wrong list is safe.
+    pub fn set_failing_disks(&mut self, nodes: Vec<NodeId>) {
+        self.failing = nodes;
     }
 
     /// `membership` is the latest that the operator has recorded, and only this mover may change it.
@@ -71,7 +78,7 @@ impl Mover {
         let current: Vec<_> = reports.iter().filter(is_current).copied().collect();
         let is_up = |node| current.iter().any(|it| it.0 == node);
         let is_ready = |has: &dyn Fn(NodeId) -> bool| {
-            is_new_side_ready(membership, reports, has, &self.written_off)
+            is_new_side_ready(membership, reports, has, &self.written_off, &self.failing)
         };
         let is_time = match (membership.moving(), &mut self.round) {
             (None, _) if membership.is_write_quorum(is_up) => return MoveStep::Done,
@@ -143,10 +150,12 @@ fn is_new_side_ready(
     reports: Reports,
     has: &dyn Fn(NodeId) -> bool,
     written_off: &[NodeId],
+    failing: &[NodeId],
 ) -> bool {
     let new = membership.destination();
     let is_on_its_way = |(node, report): &(NodeId, Report)| {
-        let is_able = !matches!(report.standing, Standing::Serving { writable: false, .. });
+        let is_able = !matches!(report.standing, Standing::Serving { writable: false, .. })
+            && !(failing.contains(node) && new.replicas().contains(node));
         new.members().contains(node) && is_able && !report.standing.is_stranded() && !has(*node)
     };
     new.is_write_quorum(has)

@@ -105,13 +105,14 @@ impl RecoveryLoop {
         }
         let shards = self.share_of(&node.recovery_plan.read().moves);
         self.move_at = (!shards.is_empty()).then_some(now + MOVE_INTERVAL);
-        // It then asks for no page, but must still ask for the rolls that let it cross to the new side.
+        // A replica then asks for no page, but must still ask for the rolls that let it cross to the new side.
         let is_behind =
             node.shards.log.0.get().is_some_and(|log| log.backlog_bytes() > MOVE_BACKLOG_BYTES);
         for _ in 0..shards.len().min(MOVES_TRIED) {
             self.move_polls += 1;
             let shard = shards[self.move_polls % shards.len()];
-            self.pacer.poll_or_hold(node, shard, is_behind, &mut self.exchange.links);
+            let is_held = is_behind && node.shards.is_on_disk(shard);
+            self.pacer.poll_or_hold(node, shard, is_held, &mut self.exchange.links);
             if self.pacer.has_just_asked(shard, now) {
                 break;
             }

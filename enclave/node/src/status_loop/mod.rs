@@ -402,7 +402,9 @@ impl StatusLoop {
         let (filling, recovering): (Vec<_>, Vec<_>) =
             self.rebuilding.iter().copied().partition(is_filling);
         let cases = self.cases(&recovering);
-        let must_wait = cases.iter().any(|case| case.need != Need::Other);
+        let can_flush = !self.node.shards.log.0.get().is_some_and(|log| log.is_failing());
+        let must_wait =
+            cases.iter().any(|case| case.need != Need::Other && (case.is_notary || can_flush));
         RecoveryPlan {
             recoveries: self.recovery_order.recovery_plan(&cases, self.exchange.links.now),
             moves: if must_wait { Vec::new() } else { [&self.copying[..], &filling].concat() },

@@ -68,6 +68,7 @@ fn an_open_connection_outlives_a_rotation_but_not_its_end() {
     let (mut client, password, mut operator, _dir) = secured(Role::Writer);
     client.expect(&[(&format!("AUTH app {password}"), "+OK")]);
     operator.rotate_user("app").unwrap();
+    operator.deliver_password("app").unwrap();
     client.node.access = Some((*operator.access).clone());
     client.expect(&[("SET m:1 v", "+OK")]);
     operator.finish_rotation("app").unwrap();

@@ -226,6 +226,27 @@ fn a_peer_that_makes_itself_heard_is_dialled_without_waiting_for_the_next_survey
     });
 }
 
+#[test]
+fn status_does_not_advise_a_resume_that_a_cut_would_hold_up() {
+    let proxied = vec![End::Node(0), End::Node(1)];
+    let cluster = Cluster::launch(&Plan { proxied, ..plan(&[]) }).unwrap();
+    stop_and_start(&cluster);
+    let cut_off = |side: &[usize]| {
+        let is_in = |end| side.iter().any(|&node| end == End::Node(node));
+        let is_cut = |from, to| is_in(from) != is_in(to) && ![from, to].contains(&End::Operator);
+        cluster.network().heal();
+        cluster.network().set(is_cut, Link::Cut);
+    };
+    let says = |advice| eventually(advice, || fails(&cluster, "status").contains(advice));
+    cut_off(&[0, 1]);
+    says("Mend the links that are cut, then run");
+
+    // The others are a write quorum.
+    cut_off(&[0]);
+    says("as planned.\n  Run `");
+    succeeds(&cluster, "resume");
+}
+
 fn assert_sends_clients_away(cluster: &Cluster, node: usize) {
     await_cut_off(cluster, node);
     let mut client = cluster.client(node).unwrap();

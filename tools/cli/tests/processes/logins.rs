@@ -215,6 +215,32 @@ fn no_file_of_an_old_node_or_a_new_one_shows_a_prefix() {
     }
 }
 
+#[test]
+fn a_rotation_that_is_cut_short_leaves_a_password_that_works_and_can_be_run_again() {
+    let cluster = launch_secure();
+    let old = password(&cluster, "writer");
+    // It fails once it has saved the list, and before it has told any node.
+    let obstacle = cluster.node_dir(0).join("access.json");
+    fs::remove_file(&obstacle).and_then(|()| fs::create_dir(&obstacle)).unwrap();
+    fails(&cluster, "user rotate writer");
+    fs::remove_dir(&obstacle).unwrap();
+    heals(&mut log_in(&cluster, 1, "writer"), "SET key value", "OK");
+    assert_says(&fails(&cluster, "user rotate writer --finish"), "cut short");
+
+    succeeds(&cluster, "user rotate writer");
+    assert_ne!(password(&cluster, "writer"), old);
+    heals(&mut log_in(&cluster, 1, "writer"), "GET key", "value");
+}
+
+#[test]
+fn a_change_of_users_does_not_miss_a_retired_node() {
+    let cluster = Cluster::launch(&Plan { nodes: 6, ..plan(&[]) }).unwrap();
+    cluster.kill(&[5]);
+    succeeds(&cluster, "retire --node 5 --yes");
+    let said = succeeds(&cluster, "user add new --role reader");
+    assert!(!said.contains("node 5"), "{said}");
+}
+
 pub fn launch_secure() -> Cluster {
     Cluster::launch(&Plan { insecure_clients: false, ..plan(&[]) }).unwrap()
 }

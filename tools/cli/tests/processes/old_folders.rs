@@ -131,6 +131,43 @@ fn a_backup_that_is_accepted_finds_the_nodes_that_were_rebuilt_under_other_names
     assert_eq!(read(), newest);
 }
 
+#[test]
+fn a_backup_that_is_accepted_does_not_go_on_with_a_retirement_that_was_called_off() {
+    let cluster = Cluster::launch(&Plan { nodes: 6, ..plan(&[]) }).unwrap();
+    let backup = r#"{"format": 1, "leaving": [5], "notaries": null}"#;
+    fs::write(cluster.dir().join("operator/moves.json"), backup).unwrap();
+    assert_says(&succeeds(&cluster, "rebalance --dry-run"), "shut out for good: node 5");
+
+    succeeds(&cluster, "resume --accept-old-folder");
+    let preview = succeeds(&cluster, "rebalance --dry-run");
+    assert!(!preview.contains("shut out"), "{preview}");
+}
+
+#[test]
+fn a_backup_that_is_accepted_lists_and_can_install_a_node_that_was_added_since() {
+    let cluster = launch();
+    let files = ["addresses.toml", "clients/cluster.json"].map(|name| cluster.dir().join(name));
+    let read = || files.each_ref().map(|file| fs::read_to_string(file).unwrap());
+    let backup = read();
+    let node = cluster.add(&[]).unwrap();
+    let (newest, dir) = (read(), cluster.node_dir(node));
+    let keys = fs::read(dir.join("enclave.json")).unwrap();
+
+    files.iter().zip(backup).for_each(|(file, text)| fs::write(file, text).unwrap());
+    fs::remove_file(cluster.dir().join("operator/added-nodes.json")).unwrap();
+    fs::remove_dir_all(&dir).unwrap();
+    succeeds(&cluster, "resume --accept-old-folder --wait 5");
+    let listed = read();
+
+    fs::create_dir(&dir).and_then(|()| fs::write(dir.join("enclave.json"), keys)).unwrap();
+    succeeds(&cluster, &format!("certificate --node {node} --host 127.0.0.1"));
+    assert!(dir.join("access.json").exists());
+    start(&cluster, &[node]);
+    succeeds(&cluster, "rebalance --yes");
+    cluster.wait_until_whole().unwrap();
+    assert_eq!(listed, newest);
+}
+
 /// Release 0.2 too leaves a `clients` folder that lacks the key.
 #[test]
 fn accepting_a_backup_or_ending_an_upgrade_withdraws_the_clients_trust_in_retired_nodes() {

@@ -215,6 +215,37 @@ fn clients_that_do_not_read_share_a_budget() {
 }
 
 #[test]
+fn values_that_wait_behind_a_slow_key_share_a_budget_and_cost_no_connection() {
+    const CLIENTS: usize = 160;
+    const READS: usize = 248;
+    let cluster = launch();
+    let (proxy, keys) = (Proxy::ready(&cluster, &[]), ["a", "b", "c", "d", "e", "f", "g", "h"]);
+    let set = |key| heals(&mut proxy.connect(), &format!("SET {key} {}", "v".repeat(4_096)), "OK");
+    keys.into_iter().for_each(set);
+    let reads_served = || {
+        let metrics = proxy.http_get("/metrics");
+        let count = metrics.split_once("\npawl_proxy_read_duration_seconds_count ").unwrap().1;
+        count.lines().next().unwrap().parse::<usize>().unwrap()
+    };
+    let reads = format!(" {}", keys.join(" ")).repeat(READS / keys.len());
+    // Reads go on, and their values wait behind the writes. On a busy machine those may end too soon.
+    cluster.pause_all(&[3, 4]);
+    eventually("values that were read to be discarded", || {
+        let (before, mut clients) = (reads_served(), [(); CLIENTS].map(|()| proxy.connect()));
+        for (number, client) in clients.iter_mut().enumerate() {
+            let pipeline = format!("SET slow{number} 1\r\nMGET{reads}\r\n");
+            client.send_packed_command(pipeline.as_bytes()).unwrap();
+        }
+        let is_refused = |client: &mut Connection| {
+            let [_, values] = [(); 2].map(|()| client.recv_response().unwrap());
+            matches!(values, redis::Value::ServerError(_))
+        };
+        let refused = clients.iter_mut().map(is_refused).filter(|&it| it).count();
+        refused > 0 && reads_served() - before == CLIENTS * READS
+    });
+}
+
+#[test]
 fn clients_that_never_read_or_never_finish_are_dropped_and_an_idle_one_is_not() {
     let cluster = launch();
     let proxy = Proxy::ready(&cluster, &[]);

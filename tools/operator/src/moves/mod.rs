@@ -15,6 +15,7 @@ use std::time::Duration;
 
 use anyhow::{anyhow, ensure};
 use pawl_core::{Ledger, Membership, NodeId, Side};
+use pawl_plan::OperatorFolder;
 use pawl_trust::Manifest;
 use serde::{Deserialize, Serialize};
 
@@ -47,11 +48,34 @@ pub(crate) struct MoveArgs {
 }
 
 /// What has been agreed to, and is not finished.
-#[derive(Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Intent {
     pub leaving: BTreeSet<NodeId>,
     /// How many notaries every shard is to have.
     pub notaries: Option<usize>,
+}
+
+impl Intent {
+    /// A node that the manifest has shut out stays so, and that has yet to be confirmed.
+    fn call_off(&mut self, manifest: &Manifest) {
+        self.leaving.retain(|&node| manifest.is_retired(node));
+        self.notaries = None;
+    }
+}
+
+/// For an old copy of the folder, whose intent may have been called off or replaced since. The ledgers
+/// must be locked.
+pub(crate) fn forget_intent(folder: &OperatorFolder) -> anyhow::Result<()> {
+    let before: Intent = folder.read_record(INTENT)?.unwrap_or_default();
+    let mut intent = before.clone();
+    intent.call_off(&folder.manifest);
+    if intent != before {
+        folder.write_record(INTENT, &intent)?;
+        println!(
+            "This folder has forgotten an unfinished retirement or change of notaries. If you still want it, give its command again."
+        );
+    }
+    Ok(())
 }
 
 pub(crate) struct Operation<'a> {
@@ -145,9 +169,7 @@ impl Operation<'_> {
             checks::can_abandon(&self.fleet, &early)?;
         }
 
-        // A node that the manifest has shut out stays so, and that has yet to be confirmed.
-        self.intent.leaving.retain(|&node| self.manifest.is_retired(node));
-        self.intent.notaries = None;
+        self.intent.call_off(&self.manifest);
         self.save_intent()?;
         mover::issue(&mut self.fleet, early)?;
         self.make_moves(vec![Vec::new(); self.manifest.memberships().len()])?;

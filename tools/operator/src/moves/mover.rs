@@ -135,6 +135,7 @@ impl<'a> Moves<'a> {
             let mut reports = survey.reports(shard);
             reports.retain(|&(node, _)| survey.is_linked(node, shard));
             let ledger = &mut changed[usize::from(shard)];
+            mover.set_failing_disks(survey.failing_disks());
             match mover.step(ledger, survey.membership(shard), &reports) {
                 MoveStep::Send(sends) => {
                     for (node, order) in sends {

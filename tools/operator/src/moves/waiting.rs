@@ -67,6 +67,11 @@ pub fn to_advance(survey: &Survey, shard: ShardId, leaving: &Leaving) -> String 
     if !unwritable.is_empty() {
         return format!("the disk of {} must take writes", words::list("node", unwritable));
     }
+    let failing =
+        Vec::from_iter(new.replicas().iter().copied().filter(|&it| survey.has_disk_alarm(it)));
+    if !new.has_enough_disks(|node| !failing.contains(&node)) {
+        return format!("the alarm on the disks of {} must end", words::list("node", failing));
+    }
     if let Some(cuts) = survey.describe_cuts(&[shard]) {
         return format!("its new members must finish copying it, and {cuts}");
     }

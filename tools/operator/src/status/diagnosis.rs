@@ -34,19 +34,21 @@ pub(super) fn of(survey: &Survey, shard: ShardId, ledger: Option<&Ledger>) -> Op
     let is_frozen = membership.is_read_quorum(is_source)
         && membership.members().iter().any(|node| is_source(*node) && !serving.contains(node));
 
-    let run = |name| {
+    let run = |name, goal| {
         let command = words::command(name, &survey.roster.dir);
-        if survey.has_write_quorum(shard) {
-            format!("Run `{command}`.")
-        } else {
+        if !survey.has_write_quorum(shard) {
             format!("Start the unreachable nodes, then run `{command}`.")
+        } else if ledger.is_some_and(|it| is_held_up_by_cuts(survey, shard, it, goal)) {
+            format!("Mend the links that are cut, then run `{command}`.")
+        } else {
+            format!("Run `{command}`.")
         }
     };
     let state = survey.state(shard);
     let ailing = ledger.filter(|_| state != ShardState::Serving);
     let refusal = ailing.and_then(|it| obstacle_to_resume(survey, shard, it));
     let resume = || match refusal {
-        None | Some(Obstacle::NoWriteQuorum) => run("resume"),
+        None | Some(Obstacle::NoWriteQuorum) => run("resume", Goal::Resume),
         Some(obstacle) => {
             let command = format!("`{}`", words::command("resume", &survey.roster.dir));
             let advice = advice(survey, obstacle, &command);
@@ -125,7 +127,7 @@ pub(super) fn of(survey: &Survey, shard: ShardId, ledger: Option<&Ledger>) -> Op
             ("a reset has frozen it, and has not finished".to_owned(), resume())
         }
         _ if ledger.is_some_and(|it| !it.is_initialised()) => {
-            ("it has not been initialised".to_owned(), run("init"))
+            ("it has not been initialised".to_owned(), run("init", Goal::Init))
         }
         _ if ledger.is_some_and(|it| it.stopped().is_some()) => {
             ("it was stopped as planned".to_owned(), resume())
@@ -133,7 +135,7 @@ pub(super) fn of(survey: &Survey, shard: ShardId, ledger: Option<&Ledger>) -> Op
         _ if is_frozen && refusal == Some(Obstacle::NotRemembered) => (
             "a command has frozen it, and too few of its members remember its last epoch"
                 .to_owned(),
-            run("salvage"),
+            run("salvage", Goal::Salvage),
         ),
         _ if is_frozen => ("a stop has frozen it, and has not finished".to_owned(), resume()),
         _ if ledger.is_some_and(|it| awaits_vouch(survey, shard, it)) => {
@@ -145,7 +147,7 @@ pub(super) fn of(survey: &Survey, shard: ShardId, ledger: Option<&Ledger>) -> Op
                 tally(membership, &serving),
                 witnesses(membership)
             ),
-            run("salvage"),
+            run("salvage", Goal::Salvage),
         ),
         ShardState::Unavailable if survey.has_witnesses(shard) => {
             ("its notaries remember it, but no replica serves the values".to_owned(), wait())
@@ -179,6 +181,13 @@ fn obstacle_to_resume(survey: &Survey, shard: ShardId, ledger: &Ledger) -> Optio
     let mut resume = Procedure::new(survey.membership(shard), shard, Goal::Resume);
     resume.set_failing_disks(survey.disks_to_do_without(shard, Goal::Resume));
     obstacle(&resume.step(&mut ledger.clone(), &survey.reports(shard)))
+}
+
+fn is_held_up_by_cuts(survey: &Survey, shard: ShardId, ledger: &Ledger, goal: Goal) -> bool {
+    let mut procedure = Procedure::new(survey.membership(shard), shard, goal);
+    procedure.set_failing_disks(survey.disks_to_do_without(shard, goal));
+    procedure.set_broken_links(survey.broken_links_of(shard));
+    procedure.cut_off(ledger, &survey.reports(shard)).is_none()
 }
 
 /// What to do, if the members that can get on by themselves are no write quorum.

@@ -4,7 +4,7 @@ use std::net::IpAddr;
 
 use pawl_core::NodeId;
 use pawl_trust::files::{self, Visibility::Public};
-use pawl_trust::{Addresses, EnclaveFile, Error, Manifest, Member};
+use pawl_trust::{Addresses, EnclaveFile, Error, Listen, Manifest, Member};
 
 use super::{hosts, provision};
 use crate::folder::{self, node_dir};
@@ -67,10 +67,7 @@ impl OperatorFolder {
             self.reissue_certificate(node, &[&site.host])?;
 
             // The addresses are brought up to date below.
-            let dir = node_dir(&self.dir, node);
-            Addresses { listen: Some(site.listen()), nodes: self.addresses.clone() }.save(&dir)?;
-            let access = self.access_for_hosts(&self.read_access()?);
-            files::write(&dir.join(folder::ACCESS), &access, Public)?;
+            self.write_lists(node, site.listen())?;
 
             let planned = Member::planned(key, site.rack().into(), site.notary_only);
             manifest.nodes.push(Member { addresses: Some(site.addresses()), ..planned });
@@ -78,6 +75,28 @@ impl OperatorFolder {
         })?;
         changed.finish_folder(changed.manifest.nodes.len() as NodeId - 1)?;
         Ok(changed)
+    }
+
+    /// Makes the rest of the folder of a node that was added after this copy of the operator's was made,
+    /// once its keys have been put back. Any other node's is left alone.
+    pub fn restore_node_folder(&self, node: NodeId) -> Result<(), Error> {
+        let dir = node_dir(&self.dir, node);
+        if !dir.join(folder::ENCLAVE).exists() || dir.join(Addresses::FILE).exists() {
+            return Ok(());
+        }
+        if !self.manifest.nodes[usize::from(node)].notary_only {
+            files::create_dir(&dir.join(folder::STATE), Public)?;
+        }
+        self.finish_folder(node)?;
+        self.write_lists(node, hosts::listen_for(&self.addresses[usize::from(node)]))
+    }
+
+    /// The addresses come last, since they show that a restored folder is whole.
+    fn write_lists(&self, node: NodeId, listen: Listen) -> Result<(), Error> {
+        let (dir, access) =
+            (node_dir(&self.dir, node), self.access_for_hosts(&self.read_access()?));
+        files::write(&dir.join(folder::ACCESS), &access, Public)?;
+        Addresses { listen: Some(listen), nodes: self.addresses.clone() }.save(&dir)
     }
 
     /// Whether the node's folder is here, with a manifest that names it.

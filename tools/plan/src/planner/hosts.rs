@@ -99,6 +99,14 @@ pub fn every_interface(host: &str) -> IpAddr {
     }
 }
 
+/// Where a node listens, if nothing is known of it but these.
+pub fn listen_for(NodeAddresses { client, peer, http }: &NodeAddresses) -> Listen {
+    let loopback = client.host.parse::<IpAddr>().ok().filter(IpAddr::is_loopback);
+    let interface = loopback.unwrap_or_else(|| every_interface(&client.host));
+    let [client, peer, http] = [client, peer, http].map(|it| (interface, it.port).into());
+    Listen { client, peer, http }
+}
+
 impl Site {
     /// Nodes on one host fail together, so a host with no rack is its own.
     pub fn rack(&self) -> &str {

@@ -75,6 +75,7 @@ fn rotation_has_no_gap_and_then_ends_the_old_password() {
     let old = operator.access.authenticate(None, old.as_bytes()).unwrap();
 
     let new = operator.rotate_user("writer").unwrap();
+    operator.deliver_password("writer").unwrap();
     assert_eq!(cluster.read("clients/writer.password"), new);
     let new = operator.access.authenticate(None, new.as_bytes()).unwrap();
     assert!(operator.access.revalidate(&old).is_some());
@@ -97,6 +98,11 @@ fn a_rotation_that_fails_part_of_the_way_does_not_lose_the_new_password() {
     std::fs::remove_dir(&obstacle).unwrap();
 
     let mut operator = cluster.operator();
+    let listed = operator.access.users.clone();
+    assert!(operator.finish_rotation("writer").unwrap_err().to_string().contains("cut short"));
+    operator.rotate_user("writer").unwrap();
+    assert_eq!(operator.access.users, listed);
+    operator.deliver_password("writer").unwrap();
     assert!(operator.rotate_user("writer").unwrap_err().to_string().contains("--finish"));
     operator.finish_rotation("writer").unwrap();
     let password = cluster.read("clients/writer.password");
@@ -149,6 +155,7 @@ fn a_namesake_inherits_no_unconfirmed_rotation() {
     let cluster = Cluster::new();
     let mut operator = cluster.operator();
     operator.rotate_user("writer").unwrap();
+    operator.deliver_password("writer").unwrap();
     operator.finish_rotation("writer").unwrap();
     assert!(operator.add_user("writer", Role::Writer, Vec::new()).is_err());
     operator.finish_rotation("writer").expect("it may be repeated until it is confirmed");

@@ -6,6 +6,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
+use super::pressure::BEARABLE;
 use super::{GRANULE, Micros, TARGET};
 use crate::{NodeId, ShardId};
 
@@ -112,10 +113,14 @@ impl Condition {
 
     /// A second packet that joined the same queue would arrive little sooner than if it had waited.
     /// Waiting longer than that slows writes and their readers, which pays only while requests are shed.
+    ///
+    /// A surge is shed once its queue is unbearable. So a longer one that sheds nothing may be only a network
+    /// that has slowed, and waiting as long again at each hop would use up a write's time.
     pub(super) fn pace(self) -> Micros {
         let part = |time, percent| time * Micros::from(percent) / Micros::from(Condition::FULL);
         let least = TARGET + part(2 * TARGET, self.shed_percent());
-        part(least.max(self.queue()), self.busy_percent())
+        let queue = if self.shed_percent() > 0 { self.queue() } else { self.queue().min(BEARABLE) };
+        part(least.max(queue), self.busy_percent())
     }
 
     pub(crate) fn welcome(self, Draw(draw): Draw) -> Welcome {
@@ -135,5 +140,19 @@ impl Draw {
     /// Rotations are shed last: none until half of the reads are.
     pub fn for_a_write(self) -> Draw {
         Draw(self.0.midpoint(Condition::FULL))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::timing::DEADLINE;
+
+    /// A client that is as far away adds two round trips to a write's three, of which only those are paced.
+    #[test]
+    fn a_delay_that_sheds_nothing_leaves_a_distant_write_its_time() {
+        let slowed = Condition { pressure: Condition::FULL, is_away: false, queue_ms: 100 };
+        assert!(5 * 240_000 + 6 * slowed.pace() < DEADLINE);
+        assert_eq!(Condition { pressure: Condition::FULL + 1, ..slowed }.pace(), slowed.queue());
     }
 }

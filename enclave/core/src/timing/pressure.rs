@@ -16,7 +16,7 @@ const ADVICE_LAG: Micros = 3 * INTERVAL;
 /// How long a calm takes to undo the whole of a node's business. Shedding takes twice as long.
 const EASING: Micros = 3 * MEMORY;
 /// No node begins to shed for a shorter queue.
-const BEARABLE: Micros = BEAT;
+pub(super) const BEARABLE: Micros = BEAT;
 /// Any node can carry this many arrivals in a beat, though it may never have been given them.
 const FEW: f32 = 25.0;
 /// Once its messages share packets, a node can take this much more than it has carried with ease.

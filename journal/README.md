@@ -254,3 +254,10 @@ The README lists [those that are still open](../README.md#known-issues), and the
 - [A full disk kept garbage that came after what outranked it](bug-squeeze-keeps-later-garbage.md).
 - [In a cluster of over 128 nodes, a dead node stayed in most slot maps](bug-large-cluster-maps-keep-dead-node.md): a node took those that it did not watch to be well.
 - [Between distant nodes a recovery took far over 10 s](bug-recovery-over-distance.md): a page had 96 values, however small. It is still open for large values.
+- [A proxy did not count the values that waited behind a slow key](bug-proxy-waiting-values.md).
+- [One step's orders could outgrow a frame](bug-orders-outgrow-a-frame.md).
+- [A rotation that was cut short left a password that did not work](bug-rotation-cut-short.md).
+- [An old folder that had been accepted revived a retirement, and lacked added nodes](bug-accepted-folder-stays-old.md).
+- [`pawl status` advised a resume that a cut would hold up](bug-status-advises-resume-across-a-cut.md).
+- [One failing disk held up a move that could do without it](bug-failing-disk-holds-up-moves.md).
+- [When the network slowed, the links' pace used up a write's time](bug-pace-outlasts-distant-writes.md).

@@ -37,3 +37,7 @@ A second running copy of a node can answer for the first. If the first holds the
 
 To the operator and to every other node, those two runs are the same until the first copy returns. So the command cannot fail in one alone. The members would have to refuse the record when it comes, and cannot tell it from one that is complete.
 What is left is a new epoch in every shard, which we tried and undid.
+
+A salvage can revive such a write too, from one old disk among four true ones. [`salvage_revives_revoked_write`](../testing/bugs/salvage_revives_revoked_write.py) is expected to show it. It does not come back from true disks, nor in a resume.
+A record on one disk looks just like an acknowledged write whose three other disks were rolled back, and a salvage must keep that. Nor can the revocation outrank it, since the host may have hidden it from every running node.
+A mark of each clearing in the log might let a salvage tell that a disk is old. It would change the disk format, and the host can mix old segments with new ones. We have not tried it.

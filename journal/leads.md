@@ -8,6 +8,8 @@ The README lists [the bugs that are known](../README.md#known-issues). These are
 - On a starved machine, healing took 13 to 24 s, three restarts with 16,384 shards took 50 s, and new proxies in a crowd got `TRYAGAIN` with one node paused.
 - A proxy did not serve for two minutes, 1,711 library requests failed on 10 nodes, and a slot map was incomplete in 1 of 160 starts. These were before the fixes of the client's links.
 - In a trial of notaries that keep every value, at the full size and with every value at 4 KB, 58 reads went unsent while an undeclared rack was off. That was not traced.
+- In the 5 s after the round trip between eight nodes had leapt to 240 ms, two versioned writes ended `UNCERTAIN`, even with [the shorter pace](bug-pace-outlasts-distant-writes.md).
+- On four cores, twelve nodes with 16,384 shards of twelve members kept losing sight of one another, and `pawl init` failed. So [the orders of such a cluster](bug-orders-outgrow-a-frame.md) have not been tried at their full size.
 
 ## Never tried
 
@@ -16,3 +18,5 @@ The systemd units on a real host, the Go and Java examples under faults, and mov
 ## Seen, and no broken promise
 
 - A node whose calendar is faked to before 1970 aborts at its next HTTP request, inside `hyper`, which reads the date even when told to send none. Linux cannot be set to such a time, and a host that lies about it could as well kill the node.
+- `pawl_shard_state` says `halted` during a reset, which in three trials lasted 0.2 to 0.9 s, so a scrape just then fires `PawlShardHalted`. The shard does wait for the operator, and a node cannot tell whether the command still runs. A stop and a resume do the same.
+- A revoked password's stranded write did not come back in a resume that was given the old disk, nor in a salvage from true disks. It [does in a salvage with that disk](bug-removed-users-write-lands.md#what-is-still-open).

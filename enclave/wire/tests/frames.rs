@@ -1,7 +1,7 @@
 //! The frame decoder, on bytes that are cut short or damaged.
 
-use pawl_core::{Message, Page, Record, Tag};
-use pawl_wire::{Frame, MAX_FRAME_BYTES, decode, encode};
+use pawl_core::{Action, Message, Order, Page, Record, Tag};
+use pawl_wire::{Frame, MAX_FRAME_BYTES, Orders, decode, encode};
 use proptest::prelude::*;
 use proptest::sample::Index;
 
@@ -99,4 +99,19 @@ fn page() -> impl Strategy<Value = Vec<u8>> {
         encode(&Frame::Message(Message::Page { round: 1, shard: 2, page }), &mut bytes);
         bytes
     })
+}
+
+#[test]
+fn vouches_for_the_most_shards_of_twelve_members_go_in_parts_that_fit() {
+    let lives = Some(Vec::from_iter((0..12).map(|node| (node, 1))));
+    let action = Action::VouchInEra { digest: 1, lives, era: 1 };
+    let order = |shard| Order { shard, incarnation: 1, ballot: 1, action: action.clone() };
+    let orders = Orders { replicas: (0..16_384).map(order).collect(), exit: Some(1) };
+    let fits = |it: &Orders| borsh::object_length(it).unwrap() < MAX_FRAME_BYTES - 512;
+    assert!(!fits(&orders));
+
+    let parts = orders.clone().into_parts();
+    assert!(parts.iter().all(fits));
+    assert!(parts.iter().flat_map(|it| &it.replicas).eq(&orders.replicas));
+    assert_eq!(Vec::from_iter(parts.iter().map(|it| it.exit)), [None, Some(1)]);
 }

@@ -154,8 +154,9 @@ fn is_new_side_ready(
 ) -> bool {
     let new = membership.destination();
     let is_on_its_way = |(node, report): &(NodeId, Report)| {
-        let is_able = !matches!(report.standing, Standing::Serving { writable: false, .. })
-            && !(failing.contains(node) && new.replicas().contains(node));
+        let has_bad_disk = failing.contains(node) && new.replicas().contains(node);
+        let is_able =
+            !(has_bad_disk || matches!(report.standing, Standing::Serving { writable: false, .. }));
         new.members().contains(node) && is_able && !report.standing.is_stranded() && !has(*node)
     };
     new.is_write_quorum(has)

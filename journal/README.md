@@ -259,3 +259,10 @@ The README lists [those that are still open](../README.md#known-issues), and the
 - [A distant replica sent its keys over and over](bug-long-fetch-sends-keys-in-vain.md).
 - [A host with a last dot was planned, and then failed in some clients](bug-dotted-host.md).
 - [A deputy's planned restart left its peer's writes uncertain](bug-deputy-exits-with-writes.md).
+- [A proxy did not count the values that waited behind a slow key](bug-proxy-waiting-values.md).
+- [One step's orders could outgrow a frame](bug-orders-outgrow-a-frame.md).
+- [A rotation that was cut short left a password that did not work](bug-rotation-cut-short.md).
+- [An old folder that had been accepted revived a retirement, and lacked added nodes](bug-accepted-folder-stays-old.md).
+- [`pawl status` advised a resume that a cut would hold up](bug-status-advises-resume-across-a-cut.md).
+- [One failing disk held up a move that could do without it](bug-failing-disk-holds-up-moves.md).
+- [When the network slowed, the links' pace used up a write's time](bug-pace-outlasts-distant-writes.md).

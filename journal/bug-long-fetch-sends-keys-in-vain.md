@@ -8,6 +8,8 @@
 
 **The fix.** A fetch names as many keys as the records of the last page suggest will fit, and they take no more bytes than 96 of the longest keys.
 
+The first case then took 5.2 s, and the second 16.6 s, where release 0.2.0 took 14.1 s beside it. Each figure is of one run.
+
 **The cost.** The first fetch of a transfer is a short one. Small values with long keys take more round trips than they did, though never more than from near by.
 
 **The test.** `a_distant_replica_sends_no_larger_pulls_than_a_near_one_can_and_hardly_more_in_all` in [distance.rs](../enclave/core/tests/replica/distance.rs).

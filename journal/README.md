@@ -266,3 +266,5 @@ The README lists [those that are still open](../README.md#known-issues), and the
 - [`pawl status` advised a resume that a cut would hold up](bug-status-advises-resume-across-a-cut.md).
 - [One failing disk held up a move that could do without it](bug-failing-disk-holds-up-moves.md).
 - [When the network slowed, the links' pace used up a write's time](bug-pace-outlasts-distant-writes.md).
+- [JavaScript clients read a wrong version](bug-javascript-rounds-versions.md).
+- [With the documented settings, two cluster clients still sent a write again](bug-cluster-clients-resend.md).

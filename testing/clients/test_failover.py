@@ -32,11 +32,12 @@ def survive(cluster, fault_name, lose_node_0):
     # Cluster clients lose the node that they first asked. A plain client knows one address only,
     # so there the question is whether it feels the loss of another.
     ports = {"cluster": cluster.ports, "plain": cluster.ports[1:]}
-    with ExitStack() as stack, ThreadPoolExecutor(2 * len(LIBRARIES)) as threads:
+    with ExitStack() as stack, ThreadPoolExecutor(2 * len(LIBRARIES) + 1) as threads:
         drivers = {
             f"{library} {mode}": stack.enter_context(Driver(library, cluster, mode, ports=ports[mode]))
             for library, mode in product(LIBRARIES, ports)
         }
+        drivers["redis-py pipelines"] = stack.enter_context(Driver("redis-py", cluster, "cluster", pipelined=True))
 
         def reach_all(version, patience_seconds):
             deadline = time.monotonic() + patience_seconds

@@ -35,6 +35,15 @@ def test_every_command(server, library, mode, key):
 
 @each_library
 @each_mode
+def test_a_large_version_is_read_exactly(server, library, mode, key):
+    with Driver(library, server, mode) as send:
+        for version in [2**53 - 1, 2**53 + 1, 2**63 - 1]:
+            assert send("PAWL.SET", key, version, "value") == "OK"
+            assert int(send("PAWL.GET", key)[0]) == version
+
+
+@each_library
+@each_mode
 def test_a_reader_cannot_write(secure, library, mode, key):
     with Driver(library, secure, mode, user="reader") as send:
         with pytest.raises(Refused, match="NOPERM"):

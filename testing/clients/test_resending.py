@@ -57,10 +57,11 @@ def test_nor_does_a_resent_versioned_write(insecure, rival, key):
     assert rival.get(key) == b"key-8"
 
 
-@pytest.mark.parametrize("library", LIBRARIES)
-def test_with_the_documented_settings_a_plain_client_does_not_resend(insecure, rival, library, key):
+@pytest.mark.parametrize("mode", ["plain", "cluster"])
+@pytest.mark.parametrize("library, pipelined", [(it, False) for it in LIBRARIES] + [("redis-py", True)])
+def test_with_the_documented_settings_a_client_does_not_resend(insecure, rival, library, pipelined, mode, key):
     with losing_one_reply(insecure, meanwhile=lambda: rival.set(key, "key-8")) as port:
-        with Driver(library, insecure, "plain", ports=[port]) as send:
+        with Driver(library, insecure, mode, ports=[port], pipelined=pipelined) as send:
             with pytest.raises(Refused):
                 send("SET", key, "key-7")
             # Gives a library that holds the write back the occasion to send it.
@@ -71,7 +72,10 @@ def test_with_the_documented_settings_a_plain_client_does_not_resend(insecure, r
 
 @contextmanager
 def losing_one_reply(cluster, meanwhile):
-    """A proxy's port. In place of the first reply to key-7, it calls `meanwhile` and hangs up."""
+    """A proxy's port. In place of the first reply to key-7, it calls `meanwhile` and hangs up.
+
+    It names itself in place of every node in a slot map.
+    """
     lost = threading.Event()
 
     def relay(client):
@@ -85,6 +89,8 @@ def losing_one_reply(cluster, meanwhile):
                     meanwhile()
                     return lost.set()
                 doomed |= b"key-7" in data
+                for port in cluster.ports if source is node else []:
+                    data = data.replace(b":%d\r\n" % port, b":%d\r\n" % client.getsockname()[1])
                 (node if source is client else client).sendall(data)
 
     def accept(listener):

@@ -28,6 +28,8 @@ pub struct Connection {
 pub enum Library {
     /// Its callers share a connection, so anything may follow any command before that is sent again.
     Ioredis,
+    /// It rounds a large integer, as ioredis does.
+    NodeRedis,
     /// Its caller waits until a command has been sent again, so only the rest of a pipeline can overtake.
     RedisPy,
     /// Another that lends a connection to one caller at a time.
@@ -42,6 +44,7 @@ impl Library {
     fn named(name: &[u8]) -> Library {
         let known = [
             ("ioredis", Library::Ioredis),
+            ("node-redis", Library::NodeRedis),
             ("redis-py", Library::RedisPy),
             ("jedis", Library::Lending),
             ("go-redis", Library::Lending),
@@ -64,9 +67,10 @@ impl Connection {
         let forbids_resending = match self.library {
             Library::Ioredis => true,
             Library::RedisPy => self.is_in_a_pipeline,
-            Library::Lending | Library::Other => false,
+            Library::NodeRedis | Library::Lending | Library::Other => false,
         };
-        Replies { out, protocol: self.protocol, forbids_resending }
+        let rounds_integers = matches!(self.library, Library::Ioredis | Library::NodeRedis);
+        Replies { out, protocol: self.protocol, forbids_resending, rounds_integers }
     }
 
     pub fn answer(

@@ -68,7 +68,7 @@ pub fn answer(command: Keyed, steps: &[Step], replies: &mut Replies) -> Result<(
         }
         Keyed::VersionedGet => {
             let version = Tag::of(record(&steps[0])).version;
-            replies.array(2).integer(version).bulk_or_nil(value(&steps[0]));
+            replies.array(2).version(version).bulk_or_nil(value(&steps[0]));
         }
         Keyed::Exists => _ = replies.integer(steps.iter().filter_map(value).count()),
         Keyed::Del => {

@@ -17,7 +17,12 @@ pub struct Replies<'a> {
     pub protocol: Protocol,
     /// See [`crate::connection::Library`].
     pub forbids_resending: bool,
+    /// The client reads an integer into a JavaScript number.
+    pub rounds_integers: bool,
 }
+
+/// JavaScript's `Number.MAX_SAFE_INTEGER`.
+const HIGHEST_UNROUNDED: u64 = (1 << 53) - 1;
 
 /// A cluster client sends a command again if its error begins with one of these. With a tab in place of the
 /// space it does not, and its caller still finds the same first word.
@@ -48,6 +53,18 @@ impl Replies<'_> {
     pub fn integer(&mut self, integer: impl itoa::Integer) -> &mut Self {
         put_header(self.out, b':', integer);
         self
+    }
+
+    /// An integer, unless the client would then read another.
+    pub fn version(&mut self, version: u64) -> &mut Self {
+        match self.protocol {
+            _ if !self.rounds_integers || version <= HIGHEST_UNROUNDED => self.integer(version),
+            Protocol::Resp2 => self.bulk(version.to_string()),
+            Protocol::Resp3 => {
+                put_header(self.out, b'(', version);
+                self
+            }
+        }
     }
 
     pub fn bulk(&mut self, bytes: impl AsRef<[u8]>) -> &mut Self {

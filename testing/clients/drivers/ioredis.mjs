@@ -11,8 +11,9 @@ const redisOptions = {
   socketTimeout: 3000,
 };
 const client = target.cluster
-  ? new Cluster(nodes, { redisOptions })
+  ? new Cluster(nodes, { redisOptions, retryDelayOnFailover: 0 })
   : new Redis({ ...nodes[0], ...redisOptions });
+client.on("-node", () => client.refreshSlotsCache());
 client.on("error", (error) => console.error(error.message));
 
 await serve(([name, ...args]) => client.call(name.toLowerCase(), ...args));

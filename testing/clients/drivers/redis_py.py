@@ -5,7 +5,8 @@ import sys
 
 import redis
 from redis.backoff import NoBackoff
-from redis.cluster import ClusterNode
+from redis.cluster import ClusterNode, ClusterPipeline
+from redis.exceptions import AskError, MovedError
 from redis.retry import Retry
 
 from pawl_tls import trusting_only
@@ -17,6 +18,7 @@ if target["ca"]:
     options.update(username=target["user"], password=target["password"])
 nodes = [ClusterNode("127.0.0.1", port) for port in target["ports"]]
 if target["cluster"]:
+    ClusterPipeline.ERRORS_ALLOW_RETRY = (MovedError, AskError)
     client = redis.RedisCluster(startup_nodes=nodes, **options)
 else:
     pool = redis.ConnectionPool(host=nodes[0].host, port=nodes[0].port, **options)
@@ -24,7 +26,10 @@ else:
 
 for line in sys.stdin:
     try:
-        reply = client.execute_command(*json.loads(line))
+        if target.get("pipelined"):
+            [reply] = client.pipeline(transaction=False).execute_command(*json.loads(line)).execute()
+        else:
+            reply = client.execute_command(*json.loads(line))
         answer = {"reply": "OK" if reply is True else reply}
     except (redis.RedisError, redis.exceptions.RedisClusterException) as error:
         answer = {"error": f"{getattr(error, 'status_code', '')} {error}"}

@@ -14,7 +14,7 @@ export async function serve(send) {
       (reply) => ({ reply }),
       (error) => ({ error: error.message }),
     );
-    console.log(JSON.stringify(answer));
+    console.log(JSON.stringify(answer, (_, it) => (typeof it == "bigint" ? `${it}` : it)));
   }
   process.exit();
 }

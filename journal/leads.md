@@ -11,9 +11,21 @@ The README lists [the bugs that are known](../README.md#known-issues). These are
 - In the 5 s after the round trip between eight nodes had leapt to 240 ms, two versioned writes ended `UNCERTAIN`, even with [the shorter pace](bug-pace-outlasts-distant-writes.md).
 - On four cores, twelve nodes with 16,384 shards of twelve members kept losing sight of one another, and `pawl init` failed. So [the orders of such a cluster](bug-orders-outgrow-a-frame.md) have not been tried at their full size.
 
+- While a stuck `retire` holds the folder's lock, `pawl status` advises a `readmit` that is refused. The refusal says to end the other command.
+- A proxy of release 0.2.0 gave one `TRYAGAIN` during a password's rotation.
+
+## Suspected from the code
+
+- A proxy's connections share one question about epochs, so one that is just newer than a reset may be closed as if it were older.
+- A proxy's waits for one write could add up to more than a client's 3 s, after several well-timed stalls.
+- After a `rebalance --racks` that has not finished, a salvage goes by the racks' old names, and `pawl status` shows the new.
+- A restore from backups can give out a membership's number again while a proxy keeps its old map. The proxy went on serving in one trial.
+- To retire a newcomer that has died in mid-move, the command may first finish the move to it.
+- A long scan may outlast a stopping node's wait, or delay a revocation.
+
 ## Never tried
 
-The systemd units on a real host, the Go and Java examples under faults, and moves or an upgrade at the customer's size and rate.
+The systemd units on a real host, the Go and Java examples under faults, Go against a retired node's certificate, and moves or an upgrade at the customer's size and rate.
 
 ## Seen, and no broken promise
 

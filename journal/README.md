@@ -268,3 +268,4 @@ The README lists [those that are still open](../README.md#known-issues), and the
 - [When the network slowed, the links' pace used up a write's time](bug-pace-outlasts-distant-writes.md).
 - [JavaScript clients read a wrong version](bug-javascript-rounds-versions.md).
 - [With the documented settings, two cluster clients still sent a write again](bug-cluster-clients-resend.md).
+- [A write that waited while its client was between two workers looked new](bug-write-held-between-workers.md).

@@ -16,4 +16,4 @@ A first write is refused if it was sent with a handshake that took a second. A p
 **What it does not cover.** The rest of a long pipeline counts from its last turn, so its client must close the connection when it gives up, as before. A node still lets one long `MGET` from each client past its shedder.
 
 **The test.** The scripts [`slow_waking_proxy_undoes_reset`](../testing/bugs/mended/slow_waking_proxy_undoes_reset.py) and [`overloaded_node_runs_abandoned_write`](../testing/bugs/mended/overloaded_node_runs_abandoned_write.py),
-`also_on_a_connection_that_was_made_during_the_pause` in [late_writes.rs](../tools/cli/tests/processes/late_writes.rs), and the test in `pulse.rs`. The second script shows nothing on a machine that is fast enough to answer its write in time.
+`also_on_a_connection_that_was_made_during_the_pause` in [late_writes.rs](../tools/cli/tests/processes/late_writes.rs), and the test in `pulse.rs`. The second script shows nothing on a machine that is fast enough to answer its write in time, or where another guard refuses it first, so [client.rs](../enclave/node/src/connection/client.rs) tests its rule with a clock of its own.

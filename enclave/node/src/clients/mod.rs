@@ -88,16 +88,7 @@ impl Clients {
 
     pub fn add(&mut self, mut client: Client) {
         let slot = self.all.vacant_key();
-        client.stream.take_if(|stream| stream.register(&self.registry, slot).is_err());
-        (client.is_ready, client.moving_to) = (false, None);
-        // One that was between two workers in a stall has been told of it by neither.
-        let mut earliest = self.stalls.earliest_connection();
-        if client.read_at.is_none() {
-            earliest = earliest.min(client.connected_at);
-            client.read_at = Some(earliest);
-            client.session.on_connected(earliest);
-        }
-        client.unread_since = Some(earliest).filter(|_| client.can_read());
+        client.join(&self.registry, slot, self.stalls.earliest_connection());
         self.all.insert(client);
         self.touch(slot);
     }
@@ -310,7 +301,7 @@ impl Clients {
                 self.node.clients.fetch_sub(1, Relaxed);
             } else if let Some(worker) = destination {
                 let mut client = self.all.remove(slot);
-                client.stream.take_if(|stream| stream.deregister(&self.registry).is_err());
+                client.leave(&self.registry, now);
                 self.node.hand_over(client, worker);
             } else if !client.is_ready
                 && (client.can_resume() || (client.can_read() && !is_stopping))

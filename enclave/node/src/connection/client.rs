@@ -1,5 +1,6 @@
 //! One client's connection.
 
+use mio::Registry;
 use mio::event::Event;
 use pawl_core::{LONGEST_UNREAD, Micros};
 use pawl_resp::{Lag, Session, Transport};
@@ -22,7 +23,7 @@ pub(crate) struct Client {
     /// When it was last read, or else the earliest that it can have connected.
     pub read_at: Option<Micros>,
     /// The earliest that its input can have come, until this worker has first read it.
-    pub unread_since: Option<Micros>,
+    unread_since: Option<Micros>,
     /// Since when it has had commands waiting or under way without a break.
     busy_since: Option<Micros>,
     /// How many workers took clients when this one was last placed.
@@ -51,6 +52,26 @@ impl Client {
             is_ready: false,
             is_touched: false,
         }
+    }
+
+    /// `earliest` is what this worker knows of when a connection can have been made or handed over. One that
+    /// was between two workers in a stall has been told of it by neither.
+    pub fn join(&mut self, registry: &Registry, slot: usize, mut earliest: Micros) {
+        self.stream.take_if(|stream| stream.register(registry, slot).is_err());
+        (self.is_ready, self.moving_to) = (false, None);
+        if self.read_at.is_none() {
+            earliest = earliest.min(self.connected_at);
+            self.read_at = Some(earliest);
+            self.session.on_connected(earliest);
+        }
+        let since = self.unread_since.map_or(earliest, |left_at| left_at.min(earliest));
+        self.unread_since = Some(since).filter(|_| self.can_read());
+    }
+
+    /// For another worker, in the turn that began at `now`.
+    pub fn leave(&mut self, registry: &Registry, now: Micros) {
+        self.stream.take_if(|stream| stream.deregister(registry).is_err());
+        self.unread_since.get_or_insert(now);
     }
 
     /// A client that hangs up at once may be waiting for its replies. One that does so later may have given up,
@@ -153,5 +174,51 @@ impl Client {
         }
         self.output.clear();
         true
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use mio::Poll;
+
+    use super::*;
+
+    const START: Micros = 10 * LONGEST_UNREAD;
+
+    /// A client that has had its first turn, and has no more input.
+    fn settled(poll: &Poll) -> (Client, std::net::TcpStream) {
+        let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        let far = std::net::TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+        let near = listener.accept().unwrap().0;
+        near.set_nonblocking(true).unwrap();
+        let stream = Stream::new(mio::net::TcpStream::from_std(near), None).unwrap();
+        let mut client = Client::new(stream, 1, START, 1);
+        client.join(poll.registry(), 0, START);
+        client.on_turn(START, START);
+        client.stream.as_mut().unwrap().read(&mut [0; 64], |_| {}).unwrap();
+        assert!(!client.can_read() && !client.session.holds_writes());
+        (client, far)
+    }
+
+    #[test]
+    fn writes_are_refused_if_their_client_has_long_waited_for_its_turn() {
+        for (waited, is_refused) in [(LONGEST_UNREAD, false), (LONGEST_UNREAD + 1, true)] {
+            let (mut client, _far) = settled(&Poll::new().unwrap());
+            client.on_turn(2 * START, 2 * START + waited);
+            assert_eq!(client.session.holds_writes(), is_refused);
+        }
+    }
+
+    #[test]
+    fn or_has_long_been_between_two_workers() {
+        for (waited, is_refused) in [(LONGEST_UNREAD, false), (LONGEST_UNREAD + 1, true)] {
+            let [old, new] = [(); 2].map(|()| Poll::new().unwrap());
+            let (mut client, _far) = settled(&old);
+            client.leave(old.registry(), 2 * START);
+            let now = 2 * START + waited;
+            client.join(new.registry(), 0, now);
+            client.on_turn(now, now);
+            assert_eq!(client.session.holds_writes(), is_refused);
+        }
     }
 }

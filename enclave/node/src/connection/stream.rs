@@ -64,7 +64,9 @@ impl Stream {
         Stream { records, ..self }
     }
 
+    /// Input may have come while no loop was watching.
     pub fn register(&mut self, registry: &Registry, token: usize) -> io::Result<()> {
+        self.readable = true;
         registry.register(&mut self.socket, Token(token), Interest::READABLE | Interest::WRITABLE)
     }
 

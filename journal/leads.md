@@ -21,6 +21,8 @@ The README lists [the bugs that are known](../README.md#known-issues). These are
 - After a `rebalance --racks` that has not finished, a salvage goes by the racks' old names, and `pawl status` shows the new.
 - A restore from backups can give out a membership's number again while a proxy keeps its old map. The proxy went on serving in one trial.
 - To retire a newcomer that has died in mid-move, the command may first finish the move to it.
+- A client that closes a pipeline which is larger than the sockets' buffers has its end stuck behind the data, so a write may begin after the close.
+- The check of logins reads the empty key, so a write to that key which is caught by an outage might hold logins up.
 - A long scan may outlast a stopping node's wait, or delay a revocation.
 
 ## Never tried

@@ -227,7 +227,10 @@ The README lists [those that are still open](../README.md#known-issues), and the
 - [`pawl status` advised a salvage for a shard that a resume brought back](bug-status-advises-needless-salvage.md).
 - [In the simulator, a late reply called a register lost that had been found](bug-late-word-of-a-loss.md): the simulator judged it too late.
 - [A status was accepted with too few or too many rolls](bug-status-trailers-unchecked.md).
-- [Two disks with a file that could not be read blocked a resume](bug-unread-segments-block-resume.md).
+- [Two disks with a file that could not be read blocked a resume](bug-unread-segments-block-resume.md): still open.
+- [An empty disk vouched for three that could not be read](bug-empty-disk-vouches-for-unread.md).
+- [One failed flush at the start kept a node with a tight disk from serving](bug-failed-flush-jams-tight-disk.md).
+- [A late volume of another node's, with a little room, never freed itself](bug-late-volume-with-little-room.md).
 - [A pause in mid-flush was taken for a hung disk](bug-pause-taken-for-hung-disk.md).
 - [`pawl status` said that there was nothing to do while a shard could not heal](bug-status-says-nothing-to-do.md).
 - [`pawl status` advised a resume without asking whether it could begin](bug-status-advises-resume-untried.md).

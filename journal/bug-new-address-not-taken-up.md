@@ -11,3 +11,5 @@
 **Cost.** None that we know of.
 
 **Test.** The two with `new_address` in their names, in `tools/cli/tests/processes/moves.rs`.
+
+**Since then.** Independent testing saw that a half-edited `addresses.toml` would end a move that waited for a node. The move now keeps the addresses that it has until the folder opens again, which `a_move_that_waits_for_a_node_outlasts_a_half_edited_list_of_addresses` shows.

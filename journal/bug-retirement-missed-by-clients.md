@@ -11,3 +11,5 @@
 **Cost.** A certificate of release 0.2.0 has no name of its own. If the folder lacks its key too, the command says so, and asks for that `enclave.json`.
 
 **Test.** `a_folder_from_before_a_node_was_added_can_still_shut_it_out_or_certify_it_again` in `tools/plan/tests/plan/tls.rs`, and `accepting_a_backup_or_ending_an_upgrade_withdraws_the_clients_trust_in_retired_nodes` in `tools/cli/tests/processes/old_folders.rs`.
+
+**Since then.** Independent testing found that `resume --accept-old-folder` failed on a backup without a `clients` folder. That folder is now made, and the test in [`old_folders.rs`](../tools/cli/tests/processes/old_folders.rs) removes it.

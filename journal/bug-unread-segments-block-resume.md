@@ -4,11 +4,11 @@
 
 **How it showed.** After a planned stop, two of five nodes came back with segments that they could not read. The other three matched the stop. `pawl resume` refused, since too few disks were sound for a write quorum.
 
-**Cause.** One alarm stood for two things: a disk that cannot flush, and one that was not all loaded. The second ends only once the node's replicas serve, which was what the resume was for.
+**Cause.** A disk that was not all loaded does not count toward a write quorum. Its alarm ends only once the node's replicas serve, which is what the resume is for.
 
-**Fix.** A node tells the two apart, though both are shown as `disk-failing`. `resume` and `readmit` take their state from a matching disk or from memory, so they now count an unread disk as they do an empty one.
-What is unread might have shown that the operator's folder is an old copy, so they do that only beside a read quorum that has read its disks or remembers the shard. `salvage`, `stop`, `reset` and `init` still do without such disks.
+**Why it is open.** Such disks were counted for a while, and that [served a retired value](bug-empty-disk-vouches-for-unread.md). Three disks that match the stop and two that cannot be read are also what an old copy of the operator's folder sees,
+if the three have been rolled back and the two hold a later write. Nothing that can be read tells the two cases apart, so the command refuses. Make the files readable, and restart those nodes.
 
-**Cost.** Peer format 9 has one more alarm. A link in format 8 is sent the old one. A salvage with two such disks is still refused until their files are mended or moved away.
+**What is left of that attempt.** Peer format 9 has an alarm of its own for an unread disk, which is shown as `disk-failing`. Only the advice of `pawl status` tells the two apart.
 
-**Test.** [`unread_segments_block_resume`](../testing/bugs/mended/unread_segments_block_resume.py).
+**Test.** [`unread_segments_block_resume`](../testing/bugs/unread_segments_block_resume.py) is expected to show the refusal.

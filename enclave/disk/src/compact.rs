@@ -20,7 +20,7 @@ use crate::format::{ITEM_OVERHEAD_BYTES, size_bytes};
 use crate::log::Shared;
 use crate::reader::Reader;
 use crate::remains::Remains;
-use crate::squeeze::squeeze;
+use crate::squeeze::{renew_unflushed, squeeze};
 use crate::{DiskLog, Error};
 
 /// Compaction starts gently when the log is this many times the live data, and doubles its speed
@@ -167,6 +167,16 @@ impl Task {
         let haste = haste(ratio);
         let (mut spent, mut spent_bytes, moved_before) = (Vec::new(), 0, lap.moved_bytes);
         for segment in closed.iter().take(lap.segments_left) {
+            // These copies are not made for want of room, so there may be no garbage to make way for them.
+            if unflushed > 0 && !self.has_room_for(segment) {
+                if !spent.is_empty() {
+                    break;
+                }
+                if self.renew_in_place(closed) {
+                    *lap = Lap::default();
+                    return Ok(());
+                }
+            }
             let read = self.move_live_records(segment, haste, lap, |_, _| ())?;
             if read.found < segment.entries {
                 self.report_damage(segment);
@@ -192,6 +202,15 @@ impl Task {
             *lap = Lap::default();
         }
         Ok(())
+    }
+
+    /// Says whether that has left fewer segments unflushed.
+    fn renew_in_place(&self, before: &[Closed]) -> bool {
+        let mut reserve = self.shared.reserve.lock();
+        reserve.spend(&self.shared.folder);
+        renew_unflushed(&self.shared);
+        let unflushed = |closed: &[Closed]| closed.iter().filter(|it| !it.is_flushed).count();
+        unflushed(&self.closed()) < unflushed(before)
     }
 
     fn move_live_records(
@@ -248,6 +267,10 @@ impl Task {
             && let Some(entries) = remains.entries_in(&segment)
         {
             if !self.can_move(&segment) {
+                // No write need fail while this waits, so the disk may never count as full.
+                if self.shared.remove_foreign(true) {
+                    continue;
+                }
                 if !std::mem::replace(&mut has_waited, true) {
                     tracing::warn!("the disk needs more room before the log can be written afresh");
                 }
@@ -280,9 +303,14 @@ impl Task {
     /// Copies that did not fit would hold up every write behind them, until a squeeze made room. That
     /// takes garbage, so without any to spare the copies must fit.
     fn can_move(&self, segment: &Closed) -> bool {
+        self.ratio(self.set_limit(LIMIT_RATIO + 1), 0) > START_RATIO || self.has_room_for(segment)
+    }
+
+    /// A segment whose file is gone has nothing to be copied.
+    fn has_room_for(&self, segment: &Closed) -> bool {
         let wanted_bytes = segment.bytes + self.shared.queue.backlog_bytes() + FLOOR_BYTES;
-        self.ratio(self.set_limit(LIMIT_RATIO + 1), 0) > START_RATIO
-            || self.shared.folder.free_bytes().is_none_or(|free_bytes| free_bytes >= wanted_bytes)
+        self.shared.folder.free_bytes().is_none_or(|free_bytes| free_bytes >= wanted_bytes)
+            || segment.path.try_exists().is_ok_and(|exists| !exists)
     }
 
     fn report_damage(&self, segment: &Closed) {

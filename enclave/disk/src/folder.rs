@@ -86,6 +86,14 @@ impl Folder {
         locked.is_ok_and(|it| FileId::at(&self.path).ok() == Some(FileId::of(&it)))
     }
 
+    /// As [`Folder::sync`], but a flush that failed when the folder was locked fails this one too.
+    pub(crate) fn first_sync(&self) -> io::Result<()> {
+        if self.is_name_unflushed.load(SeqCst) {
+            return Err(io::Error::other("its own name could not be flushed"));
+        }
+        self.sync()
+    }
+
     /// Makes the creation and removal of files durable. No segment counts until this has succeeded.
     pub(crate) fn sync(&self) -> io::Result<()> {
         if self.is_name_unflushed.load(SeqCst) {
@@ -195,7 +203,17 @@ fn open_directory(path: &Path) -> io::Result<File> {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::format::{advance, first_number_under, manifest_serial};
+    use crate::format::{Cipher, advance, first_number_under, manifest_serial};
+
+    #[test]
+    fn one_failed_flush_of_the_folders_name_leaves_its_segments_unflushed() {
+        let state = tempfile::tempdir().unwrap();
+        let (_, header) = Cipher::create(&[1; 32], [0; 32], crate::FORMAT_VERSION, 0).unwrap();
+        fs::write(state.path().join("first.seg"), header).unwrap();
+        let folder = Folder::lock(state.path(), [1; 32], rand::random).unwrap();
+        folder.is_name_unflushed.store(true, SeqCst);
+        assert_eq!(folder.load(|_, _| ()).unwrap().summary.unflushed, 1);
+    }
 
     #[test]
     fn a_name_may_raise_the_count_of_the_next_segment_but_never_its_serial() {

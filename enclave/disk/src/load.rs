@@ -128,7 +128,7 @@ impl Folder {
 
         // The segments' names must outlast a power cut, as their contents will. A second flush may
         // claim success for names that were lost, so their records are then logged again under new ones.
-        if let Err(error) = loaded.folder.sync() {
+        if let Err(error) = loaded.folder.first_sync() {
             tracing::error!(%error, "cannot flush the state folder; nothing in it counts as durable yet");
             loaded.catalog.closed.iter_mut().for_each(|segment| segment.is_flushed = false);
             loaded.summary.unflushed = loaded.catalog.closed.len() as u64;

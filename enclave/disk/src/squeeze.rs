@@ -24,10 +24,24 @@ const WORTHWHILE_PART: u64 = 16;
 
 /// Returns how many bytes it has freed.
 pub(crate) fn squeeze(shared: &Shared, live: &dyn Live) -> u64 {
-    match drop_for_later_entries(shared, live) {
+    let renewed_bytes = renew_unflushed(shared);
+    let dropped_bytes = match drop_for_later_entries(shared, live) {
         0 => drop_for_earlier_entries(shared),
         freed_bytes => freed_bytes,
-    }
+    };
+    renewed_bytes + dropped_bytes
+}
+
+/// Puts a flushed copy in the place of each segment that could not be flushed, so that its entries count
+/// as on the disk. Returns how many bytes that has freed.
+pub(crate) fn renew_unflushed(shared: &Shared) -> u64 {
+    let closed = shared.catalog.lock().closed.clone();
+    let renew = |segment: &Closed| {
+        shared.health.compaction.start();
+        let (number, items) = read(&shared.folder, segment)?;
+        Some(rewrite(shared, segment, number, &items))
+    };
+    closed.iter().filter(|segment| !segment.is_flushed).filter_map(renew).sum()
 }
 
 fn drop_for_later_entries(shared: &Shared, live: &dyn Live) -> u64 {
@@ -105,6 +119,10 @@ fn shrink(shared: &Shared, segment: &Closed, number: u64, kept: &[Item]) -> u64 
     if kept_bytes + segment.bytes / WORTHWHILE_PART > segment.bytes {
         return 0;
     }
+    rewrite(shared, segment, number, kept)
+}
+
+fn rewrite(shared: &Shared, segment: &Closed, number: u64, kept: &[Item]) -> u64 {
     // If this one has no room, another may need less.
     let Ok(smaller) = replace(&shared.folder, segment, number, kept) else {
         remove(&shared.folder.draft_path()).ok();

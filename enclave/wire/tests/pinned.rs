@@ -59,9 +59,11 @@ fn format_8_is_sent_digests_and_no_fingerprints_or_eras() {
     let page = |page| Frame::Message(Message::Page { round: 1, shard: 2, page: Some(page) });
     let mut with_fingerprint = status();
     with_fingerprint.reports[1].fingerprint = 18;
-    with_fingerprint.alarms[2] = Alarm::DiskUnread(3);
+    let mut with_unread_disk = status();
+    with_unread_disk.alarms[2] = Alarm::DiskUnread(3);
     for (new, old) in [
         (Frame::Status(with_fingerprint.into()), Frame::Status(status().into())),
+        (Frame::Status(with_unread_disk.into()), Frame::Status(status().into())),
         (Frame::Status(with_era.into()), Frame::Status(status().into())),
         (reply(newest(Some(19))), reply(newest(None))),
         (with_roll(newest(Some(19))), with_roll(newest(None))),
@@ -72,6 +74,12 @@ fn format_8_is_sent_digests_and_no_fingerprints_or_eras() {
         assert!(new.stand_in(9).is_none() && bytes != encoded(&old));
         assert_eq!(encoded(&decode::<Frame>(&mut &bytes[..]).unwrap().unwrap()), bytes);
     }
+}
+
+/// The sample of a status has only the alarms that format 8 has too.
+#[test]
+fn the_alarm_of_an_unread_disk_has_the_pinned_bytes() {
+    assert_eq!(borsh::to_vec(&Alarm::DiskUnread(3)).unwrap(), [4, 3, 0]);
 }
 
 /// A new kind of frame does not compile here until it has a name. Give it a sample too, as you should

@@ -56,8 +56,9 @@ pub(crate) fn drive_procedures(
         refuse_if_old(ledgers.shards(), &fleet.survey)?;
         let (mut next, before) = (ledgers.shards().to_vec(), running.len());
         let mut orders = BTreeMap::<NodeId, Orders>::new();
+        let failing = fleet.survey.failing_disks();
         running.retain(|&shard, procedure| {
-            procedure.set_failing_disks(fleet.survey.disks_to_do_without(shard, goal));
+            procedure.set_failing_disks(failing.iter().copied());
             procedure.set_broken_links(fleet.survey.broken_links_of(shard));
             let mut reports = fleet.survey.reports(shard);
             let (done, most_done) = (work_done(&reports), &mut most_done[usize::from(shard)]);
@@ -82,7 +83,7 @@ pub(crate) fn drive_procedures(
 
         if running.is_empty() {
             refuse_if_blocked(&fleet.survey, goal, blocked)?;
-            mention_failing_disks(&fleet.survey, goal);
+            mention_failing_disks(&failing);
             return Ok(());
         }
         if running.len() < before {
@@ -100,7 +101,7 @@ pub(crate) fn drive_procedures(
 /// The first step of each shard, with nothing saved or sent.
 pub(crate) fn rehearse(survey: &Survey, ledgers: &Ledgers, goal: Goal) -> Vec<(ShardId, Step)> {
     let shards = survey.roster.manifest.shard_ids();
-    first_steps(survey, ledgers, goal, &procedures(survey, goal, shards))
+    first_steps(survey, ledgers, &procedures(survey, goal, shards))
 }
 
 /// Fails if any shard could not even begin.
@@ -120,7 +121,7 @@ pub(crate) fn await_start(
     let shards = Vec::from_iter(procedures.keys().copied());
     fleet.wait_until(LINK_PATIENCE, |survey| survey.broken_links(&shards).is_empty());
     fleet.wait_until(MOST_TIME_WITHOUT_PROGRESS, |survey| {
-        let steps = first_steps(survey, ledgers, goal, procedures);
+        let steps = first_steps(survey, ledgers, procedures);
         let waiting = waiting(&steps);
         waiting.is_empty()
             || !obstacles(&steps).is_empty()
@@ -129,7 +130,7 @@ pub(crate) fn await_start(
 
     let survey = &fleet.survey;
     refuse_if_old(ledgers.shards(), survey)?;
-    let steps = first_steps(survey, ledgers, goal, procedures);
+    let steps = first_steps(survey, ledgers, procedures);
     refuse_if_blocked(survey, goal, obstacles(&steps))?;
     let waiting = waiting(&steps);
     if let Some(advice) = links_advice(survey, &waiting) {
@@ -176,13 +177,13 @@ pub(crate) fn procedures(
 fn first_steps(
     survey: &Survey,
     ledgers: &Ledgers,
-    goal: Goal,
     procedures: &Procedures,
 ) -> Vec<(ShardId, Step)> {
+    let failing = survey.failing_disks();
     let step = |(&shard, procedure): (&ShardId, &Procedure)| {
         let (mut procedure, mut ledger) =
             (procedure.clone(), ledgers.shards()[usize::from(shard)].clone());
-        procedure.set_failing_disks(survey.disks_to_do_without(shard, goal));
+        procedure.set_failing_disks(failing.iter().copied());
         procedure.set_broken_links(survey.broken_links_of(shard));
         (shard, procedure.step(&mut ledger, &survey.reports(shard)))
     };
@@ -243,14 +244,12 @@ fn gathering_advice(survey: &Survey, shards: &[ShardId]) -> Option<String> {
     })
 }
 
-fn mention_failing_disks(survey: &Survey, goal: Goal) {
-    let shards = survey.roster.manifest.shard_ids();
-    let failing = BTreeSet::from_iter(shards.flat_map(|it| survey.disks_to_do_without(it, goal)));
+fn mention_failing_disks(failing: &[NodeId]) {
     if !failing.is_empty() {
         println!(
             "Not waited for, because of a full or failing disk: {}. \
              A node catches up by itself once its disk takes writes.",
-            words::list("node", failing)
+            words::list("node", failing.iter().copied())
         );
     }
 }

@@ -154,6 +154,13 @@ impl Fleet {
         Ok(self.open_lines()?)
     }
 
+    /// The same, but a folder that does not open is left for the next time: its addresses are edited by hand.
+    pub fn look_for_new_addresses(&mut self) -> io::Result<()> {
+        let Ok(folder) = self.current_folder() else { return Ok(()) };
+        self.credential = Credential::operator(folder);
+        self.open_lines()
+    }
+
     /// By all the answers so far, so it is worth asking again after a wait.
     pub fn refuse_old_folder(&self) -> anyhow::Result<()> {
         refuse_if_old(&Ledgers::read(&self.current_folder()?)?, &self.survey)

@@ -74,7 +74,7 @@ impl Survey {
         awaiting_readmission(
             self.membership(shard),
             &self.connected_reports(shard),
-            &self.unwritable_disks(),
+            &self.failing_disks(),
         )
     }
 

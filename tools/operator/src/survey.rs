@@ -4,8 +4,8 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use pawl_core::{
-    Goal, Incarnation, Membership, NodeId, Report, ShardId, ShardState, Standing, Usage,
-    is_remembered, lost_registers, serving_peers,
+    Incarnation, Membership, NodeId, Report, ShardId, ShardState, Standing, Usage, is_remembered,
+    lost_registers, serving_peers,
 };
 use pawl_trust::Roster;
 use pawl_wire::{Alarm, Status};
@@ -139,32 +139,11 @@ impl Survey {
     }
 
     /// Those that say so themselves. A report shows it only while its replica serves.
+    ///
+    /// A disk that was not all read is among them. What is unread may be the only sign that the operator's
+    /// folder is an old copy, and no other disk can vouch for it, since any may be old or empty.
     pub fn failing_disks(&self) -> Vec<NodeId> {
         self.present().map(|(node, _)| node).filter(|&node| self.has_disk_alarm(node)).collect()
-    }
-
-    /// Those of them that cannot flush. The others only have segments that they could not read.
-    pub fn unwritable_disks(&self) -> Vec<NodeId> {
-        self.present().map(|(node, _)| node).filter(|&node| self.is_unwritable(node)).collect()
-    }
-
-    /// The members of a shard whose disks this command must do without.
-    ///
-    /// A resume takes its state from a disk that matches or from memory, so an unread disk is as good a
-    /// place for it as an empty one. But what is unread could also show that the operator's folder is an
-    /// old copy. A read quorum that hides nothing has each later write, and would show that too.
-    pub fn disks_to_do_without(&self, shard: ShardId, goal: Goal) -> Vec<NodeId> {
-        let membership = self.membership(shard);
-        let hides_nothing = |node| {
-            self.report(node, shard).is_some_and(|it| {
-                let is_read = it.standing != Standing::Loading && !self.has_disk_alarm(node);
-                it.remembered_epoch().is_some() || (membership.is_replica(node) && is_read)
-            })
-        };
-        let takes_unread = matches!(goal, Goal::Resume | Goal::Readmit)
-            && membership.is_read_quorum(hides_nothing);
-        let is_unfit = if takes_unread { Survey::is_unwritable } else { Survey::has_disk_alarm };
-        membership.members().iter().copied().filter(|&node| is_unfit(self, node)).collect()
     }
 
     pub fn has_disk_alarm(&self, node: NodeId) -> bool {

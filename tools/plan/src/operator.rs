@@ -20,8 +20,8 @@ use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use crate::certificates::{CertificateAuthority, SubjectKey, check_name, own_names};
 use crate::folder::{
-    ACCESS, CERTIFICATE, CLIENT_CA, ClusterFile, ENCLAVE, MANIFEST, OBSERVER, OBSERVER_KEY,
-    OPERATOR, OPERATOR_KEYS, node_dir, password_file,
+    ACCESS, CERTIFICATE, CLIENT_CA, CLIENTS, ClusterFile, ENCLAVE, MANIFEST, OBSERVER,
+    OBSERVER_KEY, OPERATOR, OPERATOR_KEYS, node_dir, password_file,
 };
 use crate::keys::{self, Signer};
 use crate::observer::ObserverKey;
@@ -350,6 +350,8 @@ impl OperatorFolder {
         for &node in &retired {
             retired_keys.extend(self.certified_key(node)?.map(|key| key.to_string()));
         }
+        // A backup may have been made without it.
+        files::create_dir(&self.dir.join(CLIENTS), Visibility::Public)?;
         if !retired.is_empty() {
             let root = self.issuer()?.root(&retired)?;
             files::write(&self.dir.join(CLIENT_CA), &root, Visibility::Public)?;

@@ -350,6 +350,24 @@ fn a_move_that_waits_for_a_node_finds_it_at_its_new_address() {
     rebalance.finish().unwrap().success().unwrap();
 }
 
+#[test]
+fn a_move_that_waits_for_a_node_outlasts_a_half_edited_list_of_addresses() {
+    let cluster = launch_with_a_spare_node();
+    let rebalance = cluster.begin_step(&["rebalance", "--yes", "--at-once=1", "--wait=30"]);
+    let mut rebalance = rebalance.unwrap().unwrap();
+    rebalance.pause();
+    cluster.kill(&[5]);
+    rebalance.unpause();
+    eventually("the move to stall", || rebalance.stderr().contains("Waiting, "));
+    let path = cluster.dir().join("addresses.toml");
+    let listed = fs::read(&path).unwrap();
+    fs::write(&path, "[[nod").unwrap();
+    std::thread::sleep(std::time::Duration::from_secs(1));
+    fs::write(&path, listed).unwrap();
+    cluster.restart(5, &Disk::Empty).unwrap();
+    rebalance.finish().unwrap().success().unwrap();
+}
+
 fn rebuild_at_another_address(cluster: &Cluster, node: usize) {
     let host = IpAddr::from([127, 0, 0, 2]);
     cluster.kill(&[node]);

@@ -186,6 +186,10 @@ fn accepting_a_backup_or_ending_an_upgrade_withdraws_the_clients_trust_in_retire
         let [listed, authority] = read();
         assert!(listed == newest && authority != backup[1], "{listed}");
     }
+
+    fs::remove_dir_all(cluster.dir().join("clients")).unwrap();
+    succeeds(&cluster, "resume --accept-old-folder");
+    assert_eq!(read()[0], newest);
 }
 
 #[test]

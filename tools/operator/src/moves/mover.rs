@@ -54,7 +54,7 @@ pub fn run(
     while !moves.routes.is_empty() {
         // A node that is away may have been given a new address.
         if !fleet.survey.is_complete() {
-            fleet.reread_folder()?;
+            fleet.look_for_new_addresses()?;
         }
         refuse_if_old(ledgers.shards(), &fleet.survey)?;
         let orders = moves.step(fleet, ledgers)?;

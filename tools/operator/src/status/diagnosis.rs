@@ -179,13 +179,13 @@ fn awaits_vouch(survey: &Survey, shard: ShardId, ledger: &Ledger) -> bool {
 /// By the first step of a resume, on a copy of the ledger.
 fn obstacle_to_resume(survey: &Survey, shard: ShardId, ledger: &Ledger) -> Option<Obstacle> {
     let mut resume = Procedure::new(survey.membership(shard), shard, Goal::Resume);
-    resume.set_failing_disks(survey.disks_to_do_without(shard, Goal::Resume));
+    resume.set_failing_disks(survey.failing_disks());
     obstacle(&resume.step(&mut ledger.clone(), &survey.reports(shard)))
 }
 
 fn is_held_up_by_cuts(survey: &Survey, shard: ShardId, ledger: &Ledger, goal: Goal) -> bool {
     let mut procedure = Procedure::new(survey.membership(shard), shard, goal);
-    procedure.set_failing_disks(survey.disks_to_do_without(shard, goal));
+    procedure.set_failing_disks(survey.failing_disks());
     procedure.set_broken_links(survey.broken_links_of(shard));
     procedure.cut_off(ledger, &survey.reports(shard)).is_none()
 }

@@ -1,0 +1,40 @@
+"""`resume` from an old operator's folder served a retired value, though three disks in sight had the later write.
+
+Those three cannot be read, and say so. Node 0 was off for the later write. Node 1's disk is empty, and then as it was
+at the stop. In the control node 1 keeps its disk.
+"""
+
+import shutil
+
+from rig import CONTROL, main, say
+
+UNPRIVILEGED = ["setpriv", "--bounding-set=-dac_override,-dac_read_search"]
+
+
+def scenario(rig):
+    rig.form()
+    rig.put(0, "key", 1, "retired")
+    rig.must("stop")
+    old = shutil.copytree(rig.dir, rig.root / "old")  # The backup that the runbook asks for.
+    rig.kill(*rig.nodes)
+    rig.snapshot("stopped", 1)
+    rig.start(1, 2, 3, 4)
+    rig.must("resume")
+    rig.put(1, "key", 2, "current")
+    for disk in (None, "stopped"):
+        rig.kill(*rig.nodes)
+        if not CONTROL:
+            rig.restore(disk, 1)
+        for node in (2, 3, 4):
+            for path in rig.state(node).glob("*.seg"):
+                path.chmod(0)
+        rig.start(*rig.nodes, under=UNPRIVILEGED)
+        rig.await_listening(*rig.nodes)
+        code = rig.tell("resume", dir=old)
+        say("GET key:", reply := rig.ask(0, "GET", "key"))
+        if code == 0 or reply == "retired":
+            return True
+    return False
+
+
+main(scenario)

@@ -10,4 +10,4 @@
 
 **Cost.** They may go before their day is over, on a disk that is not quite full.
 
-**Test.** [`late_foreign_volume_with_little_room`](../testing/bugs/mended/late_foreign_volume_with_little_room.py).
+**Test.** [`late_foreign_volume_with_little_room`](../testing/bugs/mended/late_foreign_volume_with_little_room.py), and [`late_volume_with_own_segments`](../testing/bugs/mended/late_volume_with_own_segments.py).

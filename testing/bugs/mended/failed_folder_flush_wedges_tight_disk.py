@@ -1,6 +1,6 @@
 """One failed flush of the state folder at the start kept a node with a tight disk from ever serving, long after the fault had ended.
 
-Node 0 has a 16 MB disk. By default it is nearly full of live data, with about 3 MB free, and the node has been taking writes.
+Node 0 has a 16 MB disk. By default it is nearly full of live data, with about 2 MB free, and the node has been taking writes.
 With --garbage a third of its log is garbage, and the disk has filled while the node was off.
 The first fsync of the state folder fails, and then strace is taken away. In the control it succeeds.
 """

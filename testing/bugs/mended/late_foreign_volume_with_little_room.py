@@ -2,19 +2,22 @@
 
 The rebuild waited for room, and the foreign segments were given up only once a write had failed. With one other node off,
 `pawl stop` was then refused. In the control the volume is quite full, and frees itself.
+With --own it also has copies of the node's own segments, which cannot be moved unless the others go.
 """
 import json, shutil, time
-from rig import CONTROL, main, say, sh, until
+from rig import CONTROL, flag, main, say, sh, until
 
 
 def scenario(rig):
     rig.form()
     rig.load(500, 4000)
     time.sleep(1)
-    room, volume, count = 0 if CONTROL else 2500 << 10, rig.root / "volume", 0
+    room, volume, count = 0 if CONTROL else (600 if flag("own") else 2500) << 10, rig.root / "volume", 0
     volume.mkdir()
     sh("mount", "--make-rprivate", "/")
     sh("mount", "-t", "tmpfs", "-o", "size=16m", "tmpfs", volume)
+    for path in rig.state(0).glob("*.seg") if flag("own") else ():
+        shutil.copy(path, volume)
     theirs = max(rig.state(1).glob("*.seg"), key=lambda it: it.stat().st_size)
     while (free := shutil.disk_usage(volume).free) > room:
         (volume / f"{(count := count + 1)}-{theirs.name}").write_bytes(theirs.read_bytes()[: free - room])

@@ -268,3 +268,6 @@ The README lists [those that are still open](../README.md#known-issues), and the
 - [When the network slowed, the links' pace used up a write's time](bug-pace-outlasts-distant-writes.md).
 - [JavaScript clients read a wrong version](bug-javascript-rounds-versions.md).
 - [With the documented settings, two cluster clients still sent a write again](bug-cluster-clients-resend.md).
+- [One shard that took no writes ended an import](bug-import-stops-at-one-shard.md).
+- [An import or an export that was suspended gave up](bug-suspended-backup-gives-up.md).
+- [After its prompt, a reset called running nodes off](bug-prompt-outlasts-connections.md).

@@ -5,7 +5,7 @@ use pawl_core::{Failure, MAX_KEY_BYTES, MAX_VALUE_BYTES, MAX_VERSION, Outcome, S
 
 use crate::{DIRECT_FORMAT, MAX_KEYS};
 
-#[derive(Debug, thiserror::Error)]
+#[derive(Clone, Debug, thiserror::Error)]
 pub enum Refusal {
     #[error(
         "TRYAGAIN too few replicas or notaries of shard {0} answered in time; nothing was written"

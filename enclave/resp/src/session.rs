@@ -248,6 +248,10 @@ impl Session {
         self.pipeline.hold_writes();
     }
 
+    pub fn is_held_up(&self) -> bool {
+        self.pipeline.holds_writes()
+    }
+
     /// To be asked each time before `out` is sent. If it gives a time, ask again then, even if `out` is
     /// empty, and go on reading.
     pub fn withholds_until(

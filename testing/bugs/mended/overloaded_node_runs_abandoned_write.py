@@ -1,7 +1,7 @@
-"""A node that was overloaded read a plain write long after its client had timed out and closed, and ran it.
+"""A node that was overloaded read a plain write long after its client had timed out, and ran it.
 
 Nothing is paused or delayed. Many connections each send one long MGET, and the write waits behind them.
-In the control the writer's connection has been quiet for over a second, so that the node looks at its end.
+The writer does not hang up, since other rules would then stop its write. In the control it has been quiet for over a second.
 """
 
 import resource
@@ -37,7 +37,6 @@ def scenario(rig):
     for index, client in enumerate(crowd):
         client.sock.sendall(reads[index % 100])
     reply, gave_up = writer("SET", "key", "old"), time.monotonic()
-    writer.close()
     if not (isinstance(reply, Error) and "timed out" in reply):
         say(f"the node was not busy enough to show anything, and answered {reply}")
         return False
@@ -45,7 +44,7 @@ def scenario(rig):
     assert rig.ask(1, "SET", "key", "new", seconds=10) == "OK"
     for _ in range(80):
         if rig.ask(1, "GET", "key") == "old":
-            say(f"the abandoned write replaced the later one, {time.monotonic() - gave_up:.1f} s after its client had closed")
+            say(f"the abandoned write replaced the later one, {time.monotonic() - gave_up:.1f} s after its client had given up")
             return True
         time.sleep(0.25)
     return False

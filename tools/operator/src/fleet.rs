@@ -218,6 +218,24 @@ impl Fleet {
         self.send(BTreeMap::new());
     }
 
+    /// For after a prompt, which may have been open for any time. A connection that has ended
+    /// meanwhile fails the first poll, and that says nothing of its node until it has been dialled again.
+    pub fn poll_afresh(&mut self) {
+        self.lines.iter().for_each(|line| line.has_spoken.store(false, Relaxed));
+        self.poll();
+        self.wait_until(QUIET, Survey::is_complete);
+        while self.expects_first_answers() {
+            self.take_answer(PACE);
+        }
+    }
+
+    /// The same, for a command whose first step must act on the survey that the operator agreed to.
+    pub fn redial(&mut self) {
+        let shown = self.survey.clone();
+        self.poll_afresh();
+        self.survey = shown;
+    }
+
     pub fn send(&mut self, orders: BTreeMap<NodeId, Orders>) {
         self.deliver(orders.into_iter().map(|(node, it)| (node, Errand::Orders(it))).collect());
     }

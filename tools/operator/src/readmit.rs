@@ -108,6 +108,7 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
     let begin =
         |(shard, alone)| (shard, Procedure::readmit(survey.membership(shard), shard, alone));
     let procedures = chosen.into_iter().map(begin).collect();
+    fleet.redial();
     drive_procedures(&mut fleet, &mut ledgers, Goal::Readmit, procedures).map_err(|failure| {
         anyhow!(
             "{failure}\nThe nodes that you named are let in all the same, wherever they could be."

@@ -64,7 +64,7 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
     }
 
     // The answer may have taken a while, and the first step acts on the survey as it stands.
-    fleet.poll();
+    fleet.poll_afresh();
     let record = Record::new(key, Tag { version, ..Tag::NONE }, value);
     let procedures =
         [(shard, Procedure::reset(fleet.survey.membership(shard), shard, record))].into();

@@ -86,6 +86,7 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
         if !args.consent.ask("salvage on that assumption")? {
             return Ok(());
         }
+        fleet.redial();
         let Err(failure) = drive(&mut fleet, &mut ledgers, Goal::Salvage, left.clone()) else {
             break;
         };

@@ -155,3 +155,24 @@ impl Client {
         true
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::net::TcpListener;
+
+    use mio::net::TcpStream;
+
+    use super::*;
+
+    #[test]
+    fn input_that_has_waited_too_long_for_its_turn_is_held_up() {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let socket = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+        let mut client = Client::new(Stream::new(socket, None).unwrap(), 0, 0, 1);
+        let queued_at = 10 * LONGEST_UNREAD;
+        client.on_turn(queued_at, queued_at + LONGEST_UNREAD);
+        assert!(!client.session.is_held_up());
+        client.on_turn(2 * queued_at, 2 * queued_at + LONGEST_UNREAD + 1);
+        assert!(client.session.is_held_up());
+    }
+}

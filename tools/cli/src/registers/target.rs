@@ -2,7 +2,7 @@
 
 use std::path::{Path, PathBuf};
 use std::thread::sleep;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use pawl_client::{Blocking, Client, Config, ConnectError};
@@ -10,7 +10,7 @@ use pawl_core::{Key, MAX_KEY_BYTES, Operation, Outcome, ShardId};
 use pawl_resp::{Refusal, shard_of, slot};
 use pawl_trust::Address;
 
-use super::window::{PATIENCE, RETRY_PAUSE};
+use super::window::{LONGEST_ATTEMPT, PATIENCE, RETRY_PAUSE};
 
 #[derive(clap::Args)]
 pub struct Target {
@@ -48,11 +48,13 @@ impl Target {
             Some(ConnectError::Refused { reason, .. }) => reason.starts_with("TRYAGAIN"),
             _ => false,
         };
-        let began = Instant::now();
+        let mut spent = Duration::ZERO;
         loop {
+            let began = Instant::now();
             match self.connect() {
-                Err(error) if is_passing(&error) && began.elapsed() < PATIENCE => {
-                    sleep(RETRY_PAUSE)
+                Err(error) if is_passing(&error) && spent < PATIENCE => {
+                    sleep(RETRY_PAUSE);
+                    spent += began.elapsed().min(LONGEST_ATTEMPT);
                 }
                 connected => return connected,
             }

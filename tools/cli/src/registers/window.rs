@@ -1,6 +1,6 @@
 //! Keeps many operations under way, each key's in order, and repeats those that meet a passing fault.
 
-use std::collections::{HashSet, VecDeque};
+use std::collections::{HashMap, HashSet, VecDeque};
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
@@ -15,6 +15,8 @@ use super::target::check;
 /// Long enough to sit out any fault that heals by itself.
 pub const PATIENCE: Duration = Duration::from_secs(30);
 pub const RETRY_PAUSE: Duration = Duration::from_millis(100);
+/// The most that one attempt or wait counts for. If it seems longer, this process was suspended.
+pub const LONGEST_ATTEMPT: Duration = Size::DEADLINE.saturating_add(RETRY_PAUSE);
 /// Enough to keep a cluster busy, and fewer than one node takes from one connection.
 pub const REGISTERS_AT_ONCE: usize = 2_048;
 const FIRST_SIZE: f64 = 8.0;
@@ -22,7 +24,8 @@ const FIRST_SIZE: f64 = 8.0;
 /// Its operations must bear being sent twice. A write does, since the library ranks each above the last.
 ///
 /// Repeats have room of their own, so that operations which keep failing hold up no others. One that has
-/// used up its [`PATIENCE`] ends with its refusal. So do all, once nothing has been answered for that long.
+/// used up its [`PATIENCE`] ends with its refusal. So do all of a shard, once it or the whole cluster has
+/// answered nothing for that long. New ones are then tried only now and then, so that other shards get their turn.
 pub struct Window<'a, F> {
     client: &'a Blocking,
     size: Size,
@@ -34,9 +37,19 @@ pub struct Window<'a, F> {
     repeats: usize,
     /// The keys of `waiting` and `running`.
     busy: HashSet<Key>,
-    /// For how long it has waited since the last answer. A wait for its own caller does not count.
-    unanswered: Duration,
+    /// Its clock: for how long it has waited in all. A wait for its own caller does not count.
+    waited: Duration,
+    answered_at: Duration,
+    /// The shards that have refused something since their last answer.
+    ailing: HashMap<ShardId, Ailment>,
     on_end: F,
+}
+
+struct Ailment {
+    /// By the window's clock.
+    since: Duration,
+    /// How and when it last refused a new operation, after patience with it had run out.
+    verdict: Option<(Refusal, Instant)>,
 }
 
 struct Job {
@@ -58,9 +71,20 @@ struct Size {
 impl<'a, F: FnMut(Option<&Key>, Result<Outcome, Refusal>) -> Result<()>> Window<'a, F> {
     /// `on_end` is given each operation's key, if it has one, and its last result.
     pub fn new(client: &'a Blocking, most: usize, on_end: F) -> Self {
-        let (waiting, running, repeats, busy, unanswered) = Default::default();
+        let (waiting, running, repeats, busy, waited, answered_at, ailing) = Default::default();
         let size = Size::new(most);
-        Window { client, size, waiting, running, repeats, busy, unanswered, on_end }
+        Window {
+            client,
+            size,
+            waiting,
+            running,
+            repeats,
+            busy,
+            waited,
+            answered_at,
+            ailing,
+            on_end,
+        }
     }
 
     pub fn push(&mut self, shard: ShardId, operation: Operation) -> Result<()> {
@@ -70,8 +94,15 @@ impl<'a, F: FnMut(Option<&Key>, Result<Outcome, Refusal>) -> Result<()>> Window<
         {
             self.await_one()?;
         }
-        ensure!(!self.is_stuck(), "the cluster has served nothing for {PATIENCE:?}");
+        let verdict = |shard| self.ailing.get(&shard)?.verdict.as_ref();
+        let is_hopeless = self.is_stuck()
+            && (0..self.client.shard_count()).all(|it| verdict(it as ShardId).is_some());
+        ensure!(!is_hopeless, "the cluster has served nothing for {PATIENCE:?}");
+        let verdict = verdict(shard).filter(|(_, at)| at.elapsed() < LONGEST_ATTEMPT).cloned();
         self.busy.extend(operation.key().cloned());
+        if let Some((refusal, _)) = verdict {
+            return self.end(&operation, Err(refusal));
+        }
         self.begin(Job { shard, operation, failed: None });
         Ok(())
     }
@@ -98,7 +129,7 @@ impl<'a, F: FnMut(Option<&Key>, Result<Outcome, Refusal>) -> Result<()>> Window<
 
     fn await_one(&mut self) -> Result<()> {
         let (began, ended) = (Instant::now(), self.client.wait(self.running.join_next()));
-        self.unanswered += began.elapsed();
+        self.waited += began.elapsed().min(LONGEST_ATTEMPT);
         let (mut job, result, took) = ended.expect("it is called only while something runs")?;
         self.repeats -= usize::from(job.failed.is_some());
         match result {
@@ -107,11 +138,19 @@ impl<'a, F: FnMut(Option<&Key>, Result<Outcome, Refusal>) -> Result<()>> Window<
                 if spent.is_none() {
                     self.size.on_failure();
                 }
-                job.failed = Some((refusal, spent.unwrap_or_default() + took.max(RETRY_PAUSE)));
+                let is_verdict = spent.is_none() && self.has_given_up(job.shard);
+                let ailment = Ailment { since: self.waited, verdict: None };
+                let ailment = self.ailing.entry(job.shard).or_insert(ailment);
+                if is_verdict {
+                    ailment.verdict = Some((refusal.clone(), Instant::now()));
+                }
+                let took = took.clamp(RETRY_PAUSE, LONGEST_ATTEMPT);
+                job.failed = Some((refusal, spent.unwrap_or_default() + took));
                 self.waiting.push_back(job);
             }
             answer => {
-                self.unanswered = Duration::ZERO;
+                self.answered_at = self.waited;
+                self.ailing.remove(&job.shard);
                 self.size.on_answer(took);
                 self.end(&job.operation, answer)?;
             }
@@ -120,7 +159,7 @@ impl<'a, F: FnMut(Option<&Key>, Result<Outcome, Refusal>) -> Result<()>> Window<
             && let Some(job) = self.waiting.pop_front()
         {
             match job.failed {
-                Some((refusal, spent)) if spent >= PATIENCE || self.is_stuck() => {
+                Some((refusal, spent)) if spent >= PATIENCE || self.has_given_up(job.shard) => {
                     self.end(&job.operation, Err(refusal))?
                 }
                 _ => {
@@ -133,7 +172,12 @@ impl<'a, F: FnMut(Option<&Key>, Result<Outcome, Refusal>) -> Result<()>> Window<
     }
 
     fn is_stuck(&self) -> bool {
-        self.unanswered >= PATIENCE
+        self.waited - self.answered_at >= PATIENCE
+    }
+
+    fn has_given_up(&self, shard: ShardId) -> bool {
+        self.is_stuck()
+            || self.ailing.get(&shard).is_some_and(|it| self.waited - it.since >= PATIENCE)
     }
 
     /// After an error, nothing more is reported or repeated.

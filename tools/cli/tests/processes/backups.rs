@@ -3,8 +3,10 @@
 use std::fs;
 use std::io::{Read, Write};
 use std::os::unix::fs::{FileTypeExt, PermissionsExt, symlink};
+use std::thread::sleep;
+use std::time::Duration;
 
-use pawl_chaos::cluster::{Cluster, Plan};
+use pawl_chaos::cluster::{Cluster, Members, Plan};
 use rustix::fs::{CWD, Mode, mkfifoat};
 
 use crate::support::*;
@@ -92,4 +94,55 @@ fn an_import_sits_out_a_halt() {
     succeeds(&cluster, "resume");
     import.finish().unwrap().success().unwrap();
     heals(&mut connect(&cluster, 0), "GET key", "after");
+}
+
+#[test]
+fn an_import_that_was_suspended_has_its_patience_left() {
+    let cluster = launch();
+    let path = cluster.dir().join("pipe");
+    mkfifoat(CWD, &path, Mode::RWXU).unwrap();
+    let mut import = cluster.begin(&["import", &path.display().to_string()]).unwrap();
+    let mut pipe = fs::File::options().write(true).open(&path).unwrap();
+    writeln!(pipe, r#"{{"key":"key","value":"before"}}"#).unwrap();
+    eventually("the first line", || ask(&mut connect(&cluster, 0), "GET key") == "before");
+
+    // Its next line is under way when it is suspended, and has failed when it wakes.
+    cluster.pause_all(&ALL);
+    writeln!(pipe, r#"{{"key":"key","value":"after"}}"#).unwrap();
+    drop(pipe);
+    sleep(Duration::from_secs(1));
+    import.pause();
+    sleep(Duration::from_secs(31));
+    import.unpause();
+    sleep(Duration::from_secs(1));
+    ALL.iter().for_each(|&node| cluster.unpause(node));
+    import.finish().unwrap().success().unwrap();
+    heals(&mut connect(&cluster, 0), "GET key", "after");
+}
+
+#[test]
+fn an_import_goes_on_past_a_shard_that_takes_no_writes_and_names_each_of_its_lines() {
+    let members = |replicas: [usize; 5]| Members { replicas: replicas.into(), notaries: vec![] };
+    let placement = Some(vec![members(ALL), members([3, 4, 5, 6, 7])]);
+    let racks = "abcdefgh".chars().map(String::from).collect();
+    let plan = Plan { nodes: 8, shards: 2, racks, notaries: false, placement, ..plan(&[]) };
+    let cluster = Cluster::launch(&plan).unwrap();
+    let keys_of = |shard| {
+        let keys = (0..).map(|number| format!("key{number}"));
+        keys.filter(move |key| pawl_resp::shard_of(pawl_resp::slot(key.as_bytes()), 2) == shard)
+    };
+    let keys = keys_of(0).take(3_000).chain(keys_of(1).take(100));
+    let lines = keys.map(|key| format!("{{\"key\":\"{key}\",\"value\":\"new\"}}\n"));
+    let path = cluster.dir().join("backup");
+    fs::write(&path, String::from_iter(lines)).unwrap();
+
+    cluster.kill(&[1, 2]);
+    let mut import = cluster.begin(&["import", &path.display().to_string()]).unwrap();
+    within(Duration::from_secs(120), "the import to end", || import.has_exited().then_some(()));
+    let import = import.finish().unwrap();
+    assert!(!import.status.success());
+    let named = |key: &String| import.stderr.contains(&format!("Gave up on {key}:"));
+    assert!(keys_of(0).take(3_000).all(|key| named(&key)));
+    let reader = &mut connect(&cluster, 5);
+    keys_of(1).take(100).for_each(|key| heals(reader, &format!("GET {key}"), "new"));
 }

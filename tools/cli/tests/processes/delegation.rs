@@ -33,6 +33,15 @@ fn a_client_that_stays_with_a_node_that_cannot_write_has_its_writes_made() {
     }
     heals(&mut connect(&cluster, 4), "GET rotated", "new");
 
+    // A busy machine may fail any one write. But if even half were refused, no run would be this long.
+    let mut version = 0;
+    eventually("forty writes in a row", || {
+        (0..40).all(|_| {
+            version += 1;
+            ask(client, &format!("PAWL.SET counted {version} value")) == "OK"
+        })
+    });
+
     let config = Config::from_folder(cluster.dir(), "writer")
         .unwrap()
         .only(cluster.client_address(0).into());

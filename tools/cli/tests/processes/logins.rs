@@ -6,8 +6,9 @@ use std::net::TcpStream;
 use std::thread::sleep;
 use std::time::Duration;
 
-use pawl_chaos::cluster::{Cluster, Disk, End, Plan};
+use pawl_chaos::cluster::{Cluster, Disk, End, PATIENCE, Plan};
 use pawl_client::folder::{CLIENT_CA, ClientSettings};
+use pawl_client::{Blocking, Config, ConnectError};
 use redis::{Client, Connection, TlsCertificates, Value};
 
 use crate::support::*;
@@ -60,6 +61,15 @@ fn a_node_that_is_cut_off_calls_no_password_wrong() {
     // It has had no time to lose a peer, but it has met none.
     start(&cluster, &[0]);
     assert_eq!(log_in(&good), "LOADING");
+    let library = Config::from_folder(cluster.dir(), "newcomer").unwrap();
+    let library = library.only(cluster.client_address(0).into());
+    let refusal =
+        within(PATIENCE, "the library's refusal", || match Blocking::connect(library.clone()) {
+            Err(ConnectError::Refused { reason, .. }) => Some(reason),
+            Err(_) => None,
+            Ok(_) => panic!("the node cannot know this user"),
+        });
+    assert!(refusal.starts_with("LOADING"), "the library was told {refusal}");
     assert_eq!(log_in(&format!("AUTH writer {}", password(&cluster, "writer"))), "OK");
 
     cluster.network().heal();

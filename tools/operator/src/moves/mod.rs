@@ -129,6 +129,7 @@ impl Operation<'_> {
             return Ok(false);
         }
 
+        self.fleet.poll_afresh();
         self.save_intent()?;
         if is_renaming {
             self.fleet.change_manifest(|manifest| {
@@ -163,9 +164,8 @@ impl Operation<'_> {
             return Ok(());
         }
 
+        self.fleet.poll_afresh();
         if !accepts_loss {
-            // The answer may have taken a while.
-            self.fleet.poll();
             checks::can_abandon(&self.fleet, &early)?;
         }
 

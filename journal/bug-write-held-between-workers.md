@@ -10,4 +10,4 @@
 
 **The cost.** One more read for each client that is handed over.
 
-**The test.** `or_has_long_been_between_two_workers` in [client.rs](../enclave/node/src/connection/client.rs).
+**The test.** `so_is_that_of_a_client_that_has_long_been_between_two_workers` in [client.rs](../enclave/node/src/connection/client.rs).

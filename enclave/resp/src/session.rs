@@ -248,7 +248,7 @@ impl Session {
         self.pipeline.hold_writes();
     }
 
-    pub fn holds_writes(&self) -> bool {
+    pub fn is_held_up(&self) -> bool {
         self.pipeline.holds_writes()
     }
 

@@ -196,21 +196,21 @@ mod tests {
         client.join(poll.registry(), 0, START);
         client.on_turn(START, START);
         client.stream.as_mut().unwrap().read(&mut [0; 64], |_| {}).unwrap();
-        assert!(!client.can_read() && !client.session.holds_writes());
+        assert!(!client.can_read() && !client.session.is_held_up());
         (client, far)
     }
 
     #[test]
-    fn writes_are_refused_if_their_client_has_long_waited_for_its_turn() {
+    fn input_that_has_waited_too_long_for_its_turn_is_held_up() {
         for (waited, is_refused) in [(LONGEST_UNREAD, false), (LONGEST_UNREAD + 1, true)] {
             let (mut client, _far) = settled(&Poll::new().unwrap());
             client.on_turn(2 * START, 2 * START + waited);
-            assert_eq!(client.session.holds_writes(), is_refused);
+            assert_eq!(client.session.is_held_up(), is_refused);
         }
     }
 
     #[test]
-    fn or_has_long_been_between_two_workers() {
+    fn so_is_that_of_a_client_that_has_long_been_between_two_workers() {
         for (waited, is_refused) in [(LONGEST_UNREAD, false), (LONGEST_UNREAD + 1, true)] {
             let [old, new] = [(); 2].map(|()| Poll::new().unwrap());
             let (mut client, _far) = settled(&old);
@@ -218,7 +218,7 @@ mod tests {
             let now = 2 * START + waited;
             client.join(new.registry(), 0, now);
             client.on_turn(now, now);
-            assert_eq!(client.session.holds_writes(), is_refused);
+            assert_eq!(client.session.is_held_up(), is_refused);
         }
     }
 }

@@ -23,7 +23,7 @@ use crate::words;
 /// The pause between polls, while a command waits for something.
 pub(crate) const PACE: Duration = Duration::from_millis(30);
 /// A poll stops waiting once no node has answered for this long.
-const QUIET: Duration = Duration::from_secs(1);
+pub(crate) const QUIET: Duration = Duration::from_secs(1);
 const LONGEST_LOAD: Duration = Duration::from_secs(600);
 
 pub(crate) struct Fleet {

@@ -5,15 +5,17 @@ use std::thread;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
+use pawl_core::{NodeId, ShardId};
 use pawl_plan::OperatorFolder;
 use pawl_resp::LOGIN_LEASE;
 use pawl_trust::Role;
 
 use crate::clearing::{self, Cause, Holdup};
-use crate::fleet::Fleet;
+use crate::fleet::{Fleet, QUIET};
 use crate::ledgers::is_initialised;
 use crate::output::println;
 use crate::revocation::{self, Confirmation};
+use crate::survey::Survey;
 use crate::words;
 
 /// Add, rotate, remove and list the users that clients log in as
@@ -83,13 +85,20 @@ pub fn run(command: Command) -> anyhow::Result<()> {
             };
             folder.add_user(name, role, prefixes)?;
             Ok(format!("Added {name}. Its password is in {}", folder.password_file(name).display()))
-        })?),
+        })?)
+        .map(drop),
         Command::Rotate { user, finish: false } => {
             let folder = change(&user, |folder, name| {
                 folder.rotate_user(name)?;
                 Ok(format!("The operator's list has a new password for {name}"))
             })?;
-            grant(&folder)?;
+            let unaware = grant(&folder)?;
+            ensure!(
+                unaware.is_empty(),
+                "too few members of {} have the new password, so the old one is still in its file.\n  \
+                 Start or reconnect their nodes, and run this again.",
+                words::list("shard", unaware)
+            );
             folder.deliver_password(&user.name)?;
             println!(
                 "The new password is in {}. Once every client has it, run `{}`.",
@@ -135,12 +144,20 @@ fn change(
 }
 
 /// Sends a list that only adds rights. Undoing that could only deny service, so it needs no proof.
-fn grant(folder: &OperatorFolder) -> anyhow::Result<()> {
-    let survey = Fleet::connect(&folder.dir)?.survey;
-    let is_behind = |&node: &_| {
-        !survey.status(node).is_ok_and(|status| status.access_serial >= folder.access.serial)
+/// Gives the shards in which no read quorum has it, so that a write quorum may never hear of it.
+fn grant(folder: &OperatorFolder) -> anyhow::Result<Vec<ShardId>> {
+    let has_it = |survey: &Survey, node: NodeId| {
+        survey.status(node).is_ok_and(|status| status.access_serial >= folder.access.serial)
     };
-    let behind: Vec<_> = folder.manifest.active_node_ids().filter(is_behind).collect();
+    let is_running = is_initialised(folder)?;
+    let unaware = |survey: &Survey| {
+        let is_aware = |shard| survey.membership(shard).is_read_quorum(|it| has_it(survey, it));
+        Vec::from_iter(survey.roster.manifest.shard_ids().filter(|&it| is_running && !is_aware(it)))
+    };
+    let mut fleet = Fleet::connect(&folder.dir)?;
+    fleet.wait_until(QUIET, |survey| unaware(survey).is_empty());
+    let behind =
+        Vec::from_iter(folder.manifest.active_node_ids().filter(|&it| !has_it(&fleet.survey, it)));
     if behind.is_empty() {
         println!("Every node has been told.");
     } else {
@@ -149,7 +166,7 @@ fn grant(folder: &OperatorFolder) -> anyhow::Result<()> {
             words::list("node", behind)
         );
     }
-    Ok(())
+    Ok(unaware(&fleet.survey))
 }
 
 /// False for a user that has left the list, whose role is no longer known.

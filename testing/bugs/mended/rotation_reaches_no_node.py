@@ -9,7 +9,7 @@ from rig import CONTROL, main, say, until
 def scenario(rig):
     rig.form()
     rig.put(0, "key", 1, "value")
-    listed, file = rig.dir / "operator/access.json", rig.dir / "clients/writer.password"
+    listed, file = rig.dir / "access.json", rig.dir / "clients/writer.password"
     before, old = listed.read_text(), file.read_text()
     command = rig.begin_slowly("user", "rotate", "writer")
     assert until(lambda: listed.read_text() != before, 30, 0.005)

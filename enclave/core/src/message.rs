@@ -176,6 +176,9 @@ pub enum Pull {
         after: Option<Key>,
         pages: u8,
     },
+    /// Asks for the roll, if that has every life which the shard's earlier sides admitted. Only a shard that
+    /// is safe against clones asks, so release 0.2 is never sent this.
+    Sponsor,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
@@ -190,7 +193,7 @@ pub enum Page {
     Found { covered: u16, records: Vec<Record> },
     /// One for each record that was asked about.
     Flushed(Vec<bool>),
-    /// The reply to an `Enrol`, which says nothing but for its roll.
+    /// The reply to an `Enrol` or a `Sponsor`, which says nothing but for its roll.
     Enrolled,
     /// Any other, from a shard that is safe against clones.
     WithRoll(Roll, Box<Page>),

@@ -149,6 +149,7 @@ fn messages() -> impl Iterator<Item = Message> {
         (Source::Serving { epoch: 5, membership: 6 }, Pull::Digests),
         (Source::Fenced { ballot: 5 }, Pull::Index { buckets: vec![6], after: Some(key()) }),
         (Source::Any, Pull::LongIndex { buckets: vec![6], after: Some(key()), pages: 7 }),
+        (Source::Any, Pull::Sponsor),
         (Source::Any, Pull::Fetch { keys: vec![key()] }),
         (Source::Any, Pull::Search(vec![(key(), TAG)])),
         (Source::Any, Pull::Flushed(vec![(key(), TAG)])),

@@ -148,6 +148,11 @@ impl Membership {
             && later.number < self.number + 4
     }
 
+    /// Whether the shard may have left this side and come back by `later`. Handovers are four steps apart.
+    pub(crate) fn may_move_twice_by(&self, later: &Membership) -> bool {
+        later.number > self.number + 4
+    }
+
     /// The next step of a move. Only [`crate::Mover`] knows when that is safe.
     pub(crate) fn advanced(&self) -> Membership {
         let (side, (stage, other)) =

@@ -108,7 +108,7 @@ impl Mover {
             (Some(_), Some(Round::Copying { ballot })) => {
                 let has_copied =
                     |node| current.iter().any(|it| it.0 == node && it.1.obeyed == *ballot);
-                // With rolls, the new side's other members begin again at the handover, and need admitting.
+                // With rolls, the new side's other members stop serving at the handover, and may need admitting.
                 let new = membership.destination().members();
                 let carries_on = |node| has_copied(node) || (is_up(node) && !new.contains(&node));
                 is_ready(&has_copied)

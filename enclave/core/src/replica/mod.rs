@@ -7,12 +7,14 @@
 //!                                  └──(vouch)──┘
 //! ```
 //!
-//! Each state is its own type, and only [`Serving`] has a way to answer a request.
+//! Each state is its own type, and only [`Serving`] has a way to answer a request. In a shard that is
+//! safe against clones, one that has missed a move waits as [`Crossing`] before it serves again.
 //!
 //! A *notary* goes through the same states by the same rules. It differs in one way: its log keeps
 //! nothing, so it holds every record in memory alone.
 
 mod cache;
+mod crossing;
 mod fenced;
 mod lives;
 mod pull;
@@ -29,6 +31,7 @@ mod witnesses;
 use std::sync::Arc;
 
 pub use self::cache::Cache;
+use self::crossing::Crossing;
 use self::fenced::Fenced;
 use self::lives::Lives;
 use self::rebuild::Rebuild;
@@ -55,6 +58,8 @@ pub struct Replica {
     must_pause: bool,
     /// While reports say that it has been left behind.
     successors: Option<Successors>,
+    /// It has skipped so many memberships that its roll may lack what another side admitted.
+    may_have_missed_moves: bool,
     state: State,
 }
 
@@ -78,6 +83,7 @@ enum State {
     Loading(Table),
     Recovering(Recovering),
     Serving(Serving),
+    Crossing(Crossing),
     Fenced(Fenced),
 }
 
@@ -106,7 +112,15 @@ impl Replica {
         } else {
             State::Loading(table)
         };
-        Replica { me, membership, unique, must_pause: false, successors: None, state }
+        Replica {
+            me,
+            membership,
+            unique,
+            must_pause: false,
+            successors: None,
+            may_have_missed_moves: false,
+            state,
+        }
     }
 
     /// A notary has no disk, so it begins by recovering, and must not be loaded.
@@ -138,18 +152,27 @@ impl Replica {
             return true;
         }
         if !self.can_carry_on_under(membership) {
-            self.begin_again();
+            self.stop_serving();
+        } else if self.membership.may_move_twice_by(membership) {
+            match self.state {
+                State::Serving(_) | State::Fenced(_) => self.may_have_missed_moves = true,
+                State::Recovering(Recovering { lives: Some(_), .. }) => self.begin_again(),
+                _ => {}
+            }
+        } else if self.is_crossed_by(membership) {
+            self.may_have_missed_moves = false;
         }
         self.membership = Arc::new(membership.clone());
         match &mut self.state {
             State::Recovering(recovering) => recovering.on_new_membership(),
             State::Serving(serving) => serving.on_new_membership(),
+            State::Crossing(crossing) => crossing.on_new_membership(),
             State::Loading(_) | State::Fenced(_) => {}
         }
         membership.contains(self.me.node) && membership.is_notary(self.me.node) == self.me.is_notary
     }
 
-    /// Whether this life may go on if it is given a later membership, or must begin again.
+    /// Whether this life may go on if it is given a later membership, or must find a sponsor or begin again.
     ///
     /// Rolls expose an earlier life only among the quorums that admitted the later one. On a side with
     /// other quorums, two earlier lives could be a read quorum by themselves. So a life crosses to a new
@@ -159,8 +182,7 @@ impl Replica {
     /// A fenced life takes no part in a move, so the shard has gone on without it. It cannot tell whether
     /// the epoch that it waits for has rolls, and must not bring its memory or its claim to a vouch along.
     pub fn can_carry_on_under(&self, next: &Membership) -> bool {
-        let crosses =
-            next.side() != self.membership.side() && next.side().members().contains(&self.me.node);
+        let crosses = self.is_crossed_by(next);
         if crosses && matches!(self.state, State::Fenced(_)) {
             return false;
         }
@@ -171,6 +193,15 @@ impl Replica {
         };
         let is_proven = lives.proven_under == Some(self.membership.number());
         !crosses || (is_proven && self.membership.is_handed_over_by(next))
+    }
+
+    fn is_crossed_by(&self, next: &Membership) -> bool {
+        next.side() != self.membership.side() && next.side().members().contains(&self.me.node)
+    }
+
+    /// A leaver's roll has not had to cross, so it shows nothing about the old side.
+    fn can_sponsor(&self) -> bool {
+        self.membership.side().members().contains(&self.me.node) && !self.may_have_missed_moves
     }
 
     /// Handles any message for this shard. A `Reply` belongs to a coordinator, and is ignored.
@@ -184,9 +215,12 @@ impl Replica {
                     State::Recovering(recovering) if recovering.lacks_witnesses() => {
                         Err(Refusal::Stranded)
                     }
+                    State::Crossing(crossing) if crossing.lacks_sponsor => Err(Refusal::Stranded),
                     State::Fenced(fenced) if fenced.may_be_brief => Err(Refusal::Recovering),
                     State::Fenced(_) => Err(Refusal::Stranded),
-                    State::Loading(_) | State::Recovering(_) => Err(Refusal::Recovering),
+                    State::Loading(_) | State::Recovering(_) | State::Crossing(_) => {
+                        Err(Refusal::Recovering)
+                    }
                 };
                 let after = result.as_ref().map_or(0, |&(_, _, after)| after);
                 let reply = result.map(|(epoch, answer, _)| match self.roll() {
@@ -207,7 +241,9 @@ impl Replica {
                 }
                 let is_witnessed =
                     matches!((source, &pull), (Source::Serving { .. }, _) | (_, Pull::Enrol(_)));
-                let mut page = self.offer(source).map(|table| serve(table, pull));
+                let is_willing = pull != Pull::Sponsor || self.can_sponsor();
+                let mut page =
+                    self.offer(source).filter(|_| is_willing).map(|table| serve(table, pull));
                 if let Some(Page::Flushed(answers)) = &mut page
                     && log.may_lack_records()
                 {
@@ -227,15 +263,22 @@ impl Replica {
                 if let (Some(successors), Some(_)) = (&mut self.successors, &page) {
                     successors.on_page(from, round);
                 }
+                let is_sponsored = match &mut self.state {
+                    State::Crossing(crossing) => crossing.on_page(from, round, page.as_ref()),
+                    _ => false,
+                };
                 let page = match page {
                     Some(Page::WithRoll(roll, page)) => {
                         self.hear(from, round, &roll).then_some(*page)
                     }
                     page => page,
                 };
+                if is_sponsored {
+                    self.serve_again();
+                }
                 let arrival = &mut pull::Arrival { from, round, page, shard, log };
                 match &mut self.state {
-                    State::Loading(_) => {}
+                    State::Loading(_) | State::Crossing(_) => {}
                     State::Recovering(recovering) => recovering.on_page(arrival),
                     State::Serving(serving) => serving.on_page(arrival),
                     State::Fenced(fenced) => fenced.on_page(arrival),
@@ -317,6 +360,7 @@ impl Replica {
                 }
             }
             State::Serving(serving) => serving.poll(peers, context),
+            State::Crossing(crossing) => crossing.poll(peers, context),
             State::Fenced(fenced) => {
                 fenced.lives.iter_mut().for_each(|lives| lives.compare(peers, context));
                 fenced.poll(context)
@@ -340,7 +384,7 @@ impl Replica {
         match (&order.action, &mut self.state) {
             (Action::Fence { abandoned }, state) => {
                 let intact = match state {
-                    State::Recovering(_) => None,
+                    State::Recovering(_) | State::Crossing(_) => None,
                     // A resume has called it off, and said that the shard serves.
                     State::Serving(serving) if order.ballot <= serving.obeyed => return,
                     State::Serving(serving) if serving.epoch() < order.ballot => {
@@ -406,6 +450,9 @@ impl Replica {
                 epoch: serving.epoch(),
                 writable: !self.own(log).is_backlogged(),
             },
+            State::Crossing(crossing) => {
+                Standing::Recovering { percent: 0, lacks_witnesses: crossing.lacks_sponsor }
+            }
             State::Fenced(fenced) => fenced.standing(),
         };
         let (table, _) = self.tables();
@@ -419,7 +466,7 @@ impl Replica {
             obeyed: match &self.state {
                 State::Serving(serving) => serving.obeyed,
                 State::Fenced(fenced) => fenced.progress,
-                State::Loading(_) | State::Recovering(_) => 0,
+                State::Loading(_) | State::Recovering(_) | State::Crossing(_) => 0,
             },
             lost: totals.bare.into(),
             kept_values: kept_values.into(),
@@ -496,7 +543,7 @@ impl Replica {
             _ if self.me.is_notary => Usage::default(),
             State::Recovering(Recovering { rebuild, .. })
             | State::Fenced(Fenced { rebuild, .. }) => rebuild.usage_on_disk(),
-            State::Loading(_) | State::Serving(_) => self.tables().0.usage(),
+            State::Loading(_) | State::Serving(_) | State::Crossing(_) => self.tables().0.usage(),
         }
     }
 
@@ -524,7 +571,34 @@ impl Replica {
     /// As safe as a crash, which is all that this is. The memory now counts as a disk.
     fn begin_again(&mut self) {
         self.me.incarnation = self.unique.draw();
+        self.may_have_missed_moves = false;
         self.state = State::Recovering(Recovering::new(self.dismantle()));
+    }
+
+    /// For a life that may not cross to a new side as it is. One that serves keeps its memory.
+    fn stop_serving(&mut self) {
+        if !self.is_serving() {
+            return self.begin_again();
+        }
+        self.me.incarnation = self.unique.draw();
+        self.change_state(|state| match state {
+            State::Serving(serving) => State::Crossing(Crossing::new(serving)),
+            state => state,
+        });
+    }
+
+    /// It has heard a sponsor's roll, and is still crossing unless that has a later life of it.
+    fn serve_again(&mut self) {
+        self.may_have_missed_moves = false;
+        self.change_state(|state| match state {
+            State::Crossing(crossing) => State::Serving(crossing.serving),
+            state => state,
+        });
+    }
+
+    fn change_state(&mut self, change: impl FnOnce(State) -> State) {
+        let empty = State::Loading(Table::new(self.tables().0.settings()));
+        self.state = change(std::mem::replace(&mut self.state, empty));
     }
 
     /// Only a member that serves, or has and is now fenced, shows its roll.
@@ -533,13 +607,14 @@ impl Replica {
             State::Serving(Serving { lives, .. }) | State::Fenced(Fenced { lives, .. }) => {
                 lives.as_ref().map(|lives| lives.roll().clone())
             }
-            State::Loading(_) | State::Recovering(_) => None,
+            State::Loading(_) | State::Recovering(_) | State::Crossing(_) => None,
         }
     }
 
     fn lives(&mut self) -> Option<&mut Lives> {
         match &mut self.state {
             State::Serving(Serving { lives, .. })
+            | State::Crossing(Crossing { serving: Serving { lives, .. }, .. })
             | State::Fenced(Fenced { lives, .. })
             | State::Recovering(Recovering { lives, .. }) => lives.as_mut(),
             State::Loading(_) => None,
@@ -567,7 +642,7 @@ impl Replica {
         match &mut self.state {
             State::Recovering(recovering) => recovering.forget_witnesses(),
             State::Serving(serving) => serving.forget_witnesses(self.me.node),
-            State::Loading(_) | State::Fenced(_) => {}
+            State::Loading(_) | State::Crossing(_) | State::Fenced(_) => {}
         }
     }
 
@@ -613,7 +688,9 @@ impl Replica {
         let (epoch, witnesses) = serving_peers(peers);
         self.membership.is_read_quorum(|node| witnesses.contains(&node))
             && match &self.state {
-                State::Serving(serving) => serving.epoch() < epoch,
+                State::Serving(serving) | State::Crossing(Crossing { serving, .. }) => {
+                    serving.epoch() < epoch
+                }
                 State::Fenced(fenced) => {
                     // It could not be admitted again, and a vouch or a resume can still use it as it is.
                     let is_needed =
@@ -631,7 +708,9 @@ impl Replica {
         match &mut self.state {
             State::Loading(table) => Rebuild::new(table.take(), 0),
             State::Recovering(recovering) => recovering.rebuild.restart(),
-            State::Serving(serving) => serving.dismantle(),
+            State::Serving(serving) | State::Crossing(Crossing { serving, .. }) => {
+                serving.dismantle()
+            }
             State::Fenced(fenced) => fenced.dismantle(),
         }
     }
@@ -647,7 +726,9 @@ impl Replica {
     fn tables(&self) -> (&Table, Option<&Table>) {
         match &self.state {
             State::Loading(table) => (table, None),
-            State::Serving(serving) => (serving.table(), None),
+            State::Serving(serving) | State::Crossing(Crossing { serving, .. }) => {
+                (serving.table(), None)
+            }
             State::Recovering(Recovering { rebuild, .. })
             | State::Fenced(Fenced { rebuild, .. }) => (rebuild.cached(), Some(rebuild.proven())),
         }
@@ -680,7 +761,7 @@ fn serve(table: &Table, pull: Pull) -> Page {
         Pull::Fetch { keys } => transfer::fetch(table, &keys),
         Pull::Search(wanted) => search::serve(table, &wanted),
         Pull::Flushed(records) => flushed(table, &records),
-        Pull::Enrol(_) => Page::Enrolled,
+        Pull::Enrol(_) | Pull::Sponsor => Page::Enrolled,
     }
 }
 

@@ -421,6 +421,91 @@ fn a_life_that_has_not_copied_does_not_cross_to_the_new_side() {
     assert_eq!(read_from(shard, [X, Y], earlier), None);
 }
 
+/// Five replicas on seven nodes.
+fn five_of_seven() -> Script {
+    clone_safe(Script::among(7, Membership::counted(&ALL, 4).unwrap()))
+}
+
+/// A whole move, of which only `nodes` hear.
+fn move_among(shard: &mut Script, replicas: &[NodeId], nodes: &[NodeId]) {
+    let to = Membership::counted(replicas, 4).unwrap();
+    shard.issue(shard.membership().preparing_for(to.side()).unwrap());
+    shard.finish_move(nodes);
+    assert!(shard.membership().moving().is_none());
+}
+
+#[test]
+fn a_member_that_was_away_for_a_move_has_not_restarted() {
+    for moves in [&[5][..], &[5, 6]] {
+        let (mut shard, last) = (five_of_seven(), moves[moves.len() - 1]);
+        for &newcomer in moves {
+            move_among(&mut shard, &[A, B, C, D, newcomer], &[B, C, D, E, 5, 6]);
+        }
+        assert_eq!(shard.write(0, "new", &[B, C, D, last]), WRITTEN);
+        let (mut worse, nodes) = (shard.clone(), [A, B, C, D, last]);
+
+        shard.restart(B, EMPTY);
+        shard.announce(&nodes);
+        heal(&mut shard, &nodes);
+        assert_eq!(shard.read(&[A, B]), value("new"));
+
+        worse.roll_back(&[B, C, D], &[EMPTY; 4]);
+        worse.announce(&nodes);
+        heal(&mut worse, &nodes);
+        assert_eq!(worse.readmit(&[B, C, D], &nodes), Step::Done);
+        assert_eq!(worse.read(&[A, B]), value("new"));
+    }
+}
+
+#[test]
+fn a_sponsor_tells_an_earlier_life_that_it_has_been_outlived() {
+    let mut shard = moving_to(&NEW);
+    shard.take_up_latest(X);
+    let mut earlier = shard.clone_node(X);
+    shard.connect(&NODES);
+    shard.finish_move(&NODES);
+    shard.swap(&mut earlier);
+    shard.take_up_latest(X);
+    shard.connect(&[X, Y]);
+    assert!(!shard.is_serving(X));
+}
+
+/// The earlier life of A takes Handover as a leaver, and has never heard of the later lives of X and Y.
+#[test]
+fn a_leaver_sponsors_nobody() {
+    let mut shard = preparing();
+    let mut earlier = [A, X, Y].map(|node| {
+        let life = shard.clone_node(node);
+        heal(&mut shard, &NODES);
+        life
+    });
+    assert_eq!(shard.write(0, "new", &OLD), WRITTEN);
+    let mut mover = Mover::new(0);
+    assert!(shard.move_on(&mut mover, &[&NODES]) && shard.move_on(&mut mover, &[&NODES]));
+    earlier.iter_mut().for_each(|life| shard.swap(life));
+    [A, X, Y].into_iter().for_each(|node| shard.take_up_latest(node));
+    [X, Y].into_iter().for_each(|node| shard.connect(&[A, node]));
+    assert!(shard.is_serving(A) && !shard.is_serving(X));
+}
+
+/// The earlier life of E sees the same side before and after, and that of A is from the side in between.
+#[test]
+fn a_life_that_has_missed_a_move_and_the_move_back_sponsors_nobody() {
+    let (mut shard, nodes) = (five_of_seven(), [A, B, C, D, E, 5]);
+    let mut earlier_e = shard.clone_node(E);
+    move_among(&mut shard, &[A, B, C, D, 5], &nodes);
+    let mut earlier_a = shard.clone_node(A);
+    heal(&mut shard, &[A, B, C, D, 5]);
+    assert_eq!(shard.write(0, "new", &[A, B, C, D]), WRITTEN);
+    move_among(&mut shard, &ALL, &nodes);
+
+    [&mut earlier_a, &mut earlier_e].into_iter().for_each(|life| shard.swap(life));
+    [A, E].into_iter().for_each(|node| shard.take_up_latest(node));
+    heal(&mut shard, &[A, E]);
+    assert_eq!(shard.read(&[A, E]), None);
+    assert!(standing(&shard, A).is_stranded());
+}
+
 /// The newcomers have recovered, and Joint has not been issued.
 fn preparing() -> Script {
     let first = Membership::of(0, side(&OLD, &[]), None).unwrap();

@@ -147,6 +147,7 @@ The README lists [those that are still open](../README.md#known-issues), and the
 - [In a halt a new proxy said TRYAGAIN, and an old one was ready](bug-proxy-in-a-halt.md).
 - [`readmit` ignored a node behind a cut link](bug-readmit-behind-cut-link.md).
 - [A move put a member with a full disk out of service](bug-move-drops-full-disk.md).
+- [A member that was only paused during a move counted as restarted](bug-paused-member-forgets-at-move.md).
 - [A write that two deaths catch leaves its register unreadable](bug-caught-write.md). It is not fixed.
 - [A salvage chose among the disks by itself](bug-salvage-chooses-disks.md).
 - [Two copies of the ledger used one number for their epochs](bug-two-folders-one-epoch.md).

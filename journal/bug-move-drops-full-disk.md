@@ -8,6 +8,6 @@
 
 **How it was fixed.** On the order to copy, a member also asks a read quorum for its rolls alone. That shows the same, and needs no disk. It still does not count as having copied.
 
-**What that cost.** One more small round trip for each member of a clone-safe move. The move still does not wait for such a member, so one that is slower over that round trip than the rest are over their copies begins again, as before.
+**What that cost.** One more small round trip for each member of a clone-safe move. The move still does not wait for such a member, so one that is slower over that round trip than the rest are over their copies stops serving until [it has a sponsor](bug-paused-member-forgets-at-move.md).
 
 **Which test shows it.** `a_life_with_a_full_disk_crosses_to_the_new_side`, in `testing/sim/tests/scripted/clones.rs`.

@@ -39,5 +39,26 @@ To the operator and to every other node, those two runs are the same until the f
 What is left is a new epoch in every shard, which we tried and undid.
 
 A salvage can revive such a write too, from one old disk among four true ones. [`salvage_revives_revoked_write`](../testing/bugs/salvage_revives_revoked_write.py) is expected to show it. It does not come back from true disks, nor in a resume.
-A record on one disk looks just like an acknowledged write whose three other disks were rolled back, and a salvage must keep that. Nor can the revocation outrank it, since the host may have hidden it from every running node.
-A mark of each clearing in the log might let a salvage tell that a disk is old. It would change the disk format, and the host can mix old segments with new ones. We have not tried it.
+
+**No rule in the salvage can mend that.** Take two runs in which a user is removed.
+
+| | The write is revoked | The write is acknowledged |
+|---|---|---|
+| Before the removal | The old password's write reaches node 4 alone. The host keeps that disk, and restarts the node with an earlier one | Node 4 restarts |
+| After it | Nothing is written | Node 4 restarts again, with the earlier disk, and recovers. Another user writes the same version and value, which only node 0 misses |
+| The salvage is given | The disk that was kept, and four true ones | The true disks of nodes 0 and 4, and three from before the write |
+
+A versioned write makes the same record whoever sends it, and when. So the five logs hold the same entries in both runs, and the ledger and the list of users are the same. The second run is within the static bound, so the salvage must keep the record.
+It then keeps it in the first. Nor can the revocation outrank the record or list it, since no running node has seen it, or knows its key.
+`a_salvage_cannot_tell_a_dropped_record_from_an_acknowledged_one`, in [mistaken_salvages.rs](../testing/sim/tests/scripted/mistaken_salvages.rs), makes both sets of disks and compares them.
+
+**So a fix must have each revocation change what is on the disks.** We worked through four ways, and have built none.
+
+| Way | What stands against it |
+|---|---|
+| A new epoch, and a salvage that drops older records which only old disks have | The fence halted shards, as above. Nor does a disk show its epoch unless it has been written since |
+| A mark of each clearing in the log, and a salvage that leaves out disks without it | It is unsound. The host can put the old frame beside the new mark, and drop the entry that replaced it. Every record that was written before the clearing looks the same |
+| That mark with a fingerprint of what the log held, kept up through compaction | It would be sound, but a log would have to prove itself whole. One damaged frame would then cost a salvage all the older records of that disk, where it now costs only its own |
+| Each revocation has every node write its whole log anew, and a salvage ignores older segments | It would be sound. But the command would wait for every disk, and fail on a full one. A recovery would have to log again what it took from an older segment. And a restore from earlier backups would find nothing, unless it waived the rule |
+
+The last two show that a fix is not impossible. Both have a salvage discard records that may be the last copies of acknowledged writes, once it is past the static bound.

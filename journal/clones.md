@@ -22,6 +22,7 @@ The design had been modelled without moves, epochs or the operator, and every fa
 **Two ghosts crossed to a new side.** The draft at `2f7ce7e` had each copier in a move enrol with the new side, so that the manifest need not name lives. Seed 16007 found a stale quorum within a minute.
 Two earlier lives had shared a rack, and the move put them in different racks, where they were a read quorum by themselves. Each later life had been enrolled by the other, which proves nothing: admission is safe only because its admitters served first.
 Now a life that has not copied begins again at the handover. That is less code, and a move no longer needs every member of the new side to be up.
+That counted a member that was only away as restarted, so one that serves [now keeps its memory, and asks for a sponsor](bug-paused-member-forgets-at-move.md).
 
 **A roll that outlasted its round.** The draft kept one for each shard in every coordinator and client. It could hold on to a life that was never admitted and that every member then forgot, and so refuse the true life for ever. Each round now has its own.
 

@@ -242,8 +242,8 @@ impl Replica {
                 let is_witnessed =
                     matches!((source, &pull), (Source::Serving { .. }, _) | (_, Pull::Enrol(_)));
                 let is_willing = pull != Pull::Sponsor || self.can_sponsor();
-                let mut page =
-                    self.offer(source).filter(|_| is_willing).map(|table| serve(table, pull));
+                let mut page = self.offer(source).map(|table| serve(table, pull));
+                page.take_if(|_| !is_willing);
                 if let Some(Page::Flushed(answers)) = &mut page
                     && log.may_lack_records()
                 {

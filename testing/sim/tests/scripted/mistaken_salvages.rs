@@ -321,3 +321,28 @@ fn on_the_wrong_disks() -> (Script, Vec<Image>) {
     shard.roll_back(&ALL, &wrong);
     (shard, right)
 }
+
+/// This is why a salvage can revive a write that a revocation has seen to be gone.
+#[test]
+fn a_salvage_cannot_tell_a_dropped_record_from_an_acknowledged_one() {
+    let (mut dropped, mut acknowledged) = (Script::serving(5, 4), Script::serving(5, 4));
+    let before = dropped.disks();
+    let write = dropped.begin_write(2, "late", &ALL);
+    dropped.deliver(Round::Store, &[E]);
+    dropped.give_up(write);
+    dropped.lose_messages();
+    let kept = dropped.disks();
+    dropped.roll_back(&[E], &before);
+    dropped.recover(E, &[A, B]);
+    assert_eq!(dropped.read(&[A, E]), value("old"));
+    dropped.roll_back(&ALL, &dropped.disks());
+    dropped.roll_back(&[E], &kept);
+
+    assert_eq!(acknowledged.write(2, "late", &[B, C, D, E]), WRITTEN);
+    acknowledged.roll_back(&ALL, &acknowledged.disks());
+    acknowledged.roll_back(&[B, C, D], &before);
+
+    assert_eq!(dropped.disks(), acknowledged.disks());
+    assert_eq!(acknowledged.operate(Salvage, &ALL), Step::Done);
+    assert_eq!(acknowledged.read(&[A, B]), value("late"));
+}

@@ -174,6 +174,13 @@ pub(crate) fn remove(path: &Path) -> io::Result<()> {
     }
 }
 
+/// A child that another thread is starting shares the open file, and would keep the lock until it had begun.
+impl Drop for Folder {
+    fn drop(&mut self) {
+        self.locked.get_mut().unlock().ok();
+    }
+}
+
 fn create_and_lock(path: &Path) -> Result<File, TryLockError> {
     let create = || {
         if !path.is_dir() {
@@ -204,6 +211,14 @@ fn open_directory(path: &Path) -> io::Result<File> {
 mod tests {
     use super::*;
     use crate::format::{Cipher, advance, first_number_under, manifest_serial};
+
+    #[test]
+    fn the_lock_ends_with_the_folder_though_a_child_process_has_its_file() {
+        let state = tempfile::tempdir().unwrap();
+        let lock = || Folder::lock(state.path(), [1; 32], rand::random);
+        let _inherited = lock().unwrap().locked.lock().try_clone().unwrap();
+        assert!(lock().is_ok());
+    }
 
     #[test]
     fn one_failed_flush_of_the_folders_name_leaves_its_segments_unflushed() {

@@ -43,10 +43,13 @@ impl Crossing {
     pub fn poll(&mut self, peers: &[(NodeId, Report)], context: &mut Context) {
         let (epoch, membership, now) = (self.serving.epoch(), context.membership, context.now);
         let serving = peers.iter().filter(|it| it.1.standing.serving_epoch() == Some(epoch));
-        let is_in_sight = |(node, _): &(NodeId, Report)| {
-            membership.side().members().contains(node) && !self.refused.contains(*node)
+        // One that is out of sight may yet be a sponsor, and then the shard needs no salvage.
+        let may_sponsor = |&node: &NodeId| {
+            let is_serving = serving.clone().any(|it| it.0 == node);
+            let is_in_sight = peers.iter().any(|it| it.0 == node);
+            node != context.me.node && !self.refused.contains(node) && (is_serving || !is_in_sight)
         };
-        self.lacks_sponsor = !serving.clone().any(is_in_sight);
+        self.lacks_sponsor = !membership.side().members().iter().any(may_sponsor);
         if self.asked_at.is_some_and(|at| !is_due(at.saturating_add(INTERVAL), INTERVAL, now)) {
             return;
         }

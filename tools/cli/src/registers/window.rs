@@ -48,7 +48,7 @@ pub struct Window<'a, F> {
 struct Ailment {
     /// By the window's clock.
     since: Duration,
-    /// How and when it last refused a new operation, after patience with it had run out.
+    /// How it refused a new operation after patience with it had run out, and when it was last tried.
     verdict: Option<(Refusal, Instant)>,
 }
 
@@ -88,23 +88,36 @@ impl<'a, F: FnMut(Option<&Key>, Result<Outcome, Refusal>) -> Result<()>> Window<
     }
 
     pub fn push(&mut self, shard: ShardId, operation: Operation) -> Result<()> {
-        while self.running.len() - self.repeats >= self.size.now as usize
+        while (self.running.len() - self.repeats >= self.size.now as usize
+            && self.verdict(shard).is_none())
             || self.running.len() + self.waiting.len() >= self.size.most
             || operation.key().is_some_and(|key| self.busy.contains(key))
         {
             self.await_one()?;
         }
-        let verdict = |shard| self.ailing.get(&shard)?.verdict.as_ref();
         let is_hopeless = self.is_stuck()
-            && (0..self.client.shard_count()).all(|it| verdict(it as ShardId).is_some());
+            && (0..self.client.shard_count()).all(|it| self.verdict(it as ShardId).is_some());
         ensure!(!is_hopeless, "the cluster has served nothing for {PATIENCE:?}");
-        let verdict = verdict(shard).filter(|(_, at)| at.elapsed() < LONGEST_ATTEMPT).cloned();
         self.busy.extend(operation.key().cloned());
-        if let Some((refusal, _)) = verdict {
-            return self.end(&operation, Err(refusal));
-        }
-        self.begin(Job { shard, operation, failed: None });
+        let failed = match self.ailing.get_mut(&shard).and_then(|it| it.verdict.as_mut()) {
+            Some((refusal, tried_at)) if tried_at.elapsed() < LONGEST_ATTEMPT => {
+                let refusal = refusal.clone();
+                return self.end(&operation, Err(refusal));
+            }
+            // It runs as a last repeat, so that no other shard waits for it.
+            Some((refusal, tried_at)) => {
+                *tried_at = Instant::now();
+                self.repeats += 1;
+                Some((refusal.clone(), PATIENCE))
+            }
+            None => None,
+        };
+        self.begin(Job { shard, operation, failed });
         Ok(())
+    }
+
+    fn verdict(&self, shard: ShardId) -> Option<&(Refusal, Instant)> {
+        self.ailing.get(&shard)?.verdict.as_ref()
     }
 
     pub fn finish(mut self) -> Result<()> {

@@ -582,6 +582,9 @@ fn a_life_that_was_admitted_by_both_sides_crosses_to_the_new_one() {
 fn a_life_with_a_full_disk_crosses_to_the_new_side() {
     let mut shard = moving_to(&[A, B, X]);
     shard.refuse_writes(B);
+    assert!(shard.move_on(&mut Mover::new(0), &[&NODES]));
+    shard.announce(&[B]);
+    assert!(shard.is_serving(B), "it needs no sponsor");
     shard.finish_move(&NODES);
     assert!(shard.membership().moving().is_none() && shard.is_serving(B));
     assert_eq!(shard.read(&[B, X]), value("old"));

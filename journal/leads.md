@@ -11,12 +11,27 @@ The README lists [the bugs that are known](../README.md#known-issues). These are
 - In the 5 s after the round trip between eight nodes had leapt to 240 ms, two versioned writes ended `UNCERTAIN`, even with [the shorter pace](bug-pace-outlasts-distant-writes.md).
 - On four cores, twelve nodes with 16,384 shards of twelve members kept losing sight of one another, and `pawl init` failed. So [the orders of such a cluster](bug-orders-outgrow-a-frame.md) have not been tried at their full size.
 
+- While a stuck `retire` holds the folder's lock, `pawl status` advises a `readmit` that is refused. The refusal says to end the other command.
+- A proxy of release 0.2.0 gave one `TRYAGAIN` during a password's rotation.
+
+## Suspected from the code
+
+- A proxy's connections share one question about epochs, so one that is just newer than a reset may be closed as if it were older.
+- A proxy's waits for one write could add up to more than a client's 3 s, after several well-timed stalls.
+- After a `rebalance --racks` that has not finished, a salvage goes by the racks' old names, and `pawl status` shows the new.
+- A restore from backups can give out a membership's number again while a proxy keeps its old map. The proxy went on serving in one trial.
+- To retire a newcomer that has died in mid-move, the command may first finish the move to it.
+- A client that closes a pipeline which is larger than the sockets' buffers has its end stuck behind the data, so a write may begin after the close.
+- The check of logins reads the empty key, so a write to that key which is caught by an outage might hold logins up.
+- A long scan may outlast a stopping node's wait, or delay a revocation.
+
 ## Never tried
 
-The systemd units on a real host, the Go and Java examples under faults, and moves or an upgrade at the customer's size and rate.
+The systemd units on a real host, the Go and Java examples under faults, Go against a retired node's certificate, and moves or an upgrade at the customer's size and rate.
 
 ## Seen, and no broken promise
 
 - A node whose calendar is faked to before 1970 aborts at its next HTTP request, inside `hyper`, which reads the date even when told to send none. Linux cannot be set to such a time, and a host that lies about it could as well kill the node.
 - `pawl_shard_state` says `halted` during a reset, which in three trials lasted 0.2 to 0.9 s, so a scrape just then fires `PawlShardHalted`. The shard does wait for the operator, and a node cannot tell whether the command still runs. A stop and a resume do the same.
+- An `addresses.toml` that is half edited ends `stop`, `resume` and the like, and a move that is just signing a manifest. Those must read the folder again, and can be run again.
 - A revoked password's stranded write did not come back in a resume that was given the old disk, nor in a salvage from true disks. It [does in a salvage with that disk](bug-removed-users-write-lands.md#what-is-still-open).

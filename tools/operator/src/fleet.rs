@@ -23,7 +23,7 @@ use crate::words;
 /// The pause between polls, while a command waits for something.
 pub(crate) const PACE: Duration = Duration::from_millis(30);
 /// A poll stops waiting once no node has answered for this long.
-const QUIET: Duration = Duration::from_secs(1);
+pub(crate) const QUIET: Duration = Duration::from_secs(1);
 const LONGEST_LOAD: Duration = Duration::from_secs(600);
 
 pub(crate) struct Fleet {
@@ -154,6 +154,13 @@ impl Fleet {
         Ok(self.open_lines()?)
     }
 
+    /// The same, but a folder that does not open is left for the next time: its addresses are edited by hand.
+    pub fn look_for_new_addresses(&mut self) -> io::Result<()> {
+        let Ok(folder) = self.current_folder() else { return Ok(()) };
+        self.credential = Credential::operator(folder);
+        self.open_lines()
+    }
+
     /// By all the answers so far, so it is worth asking again after a wait.
     pub fn refuse_old_folder(&self) -> anyhow::Result<()> {
         refuse_if_old(&Ledgers::read(&self.current_folder()?)?, &self.survey)
@@ -216,6 +223,24 @@ impl Fleet {
 
     pub fn poll(&mut self) {
         self.send(BTreeMap::new());
+    }
+
+    /// For after a prompt, which may have been open for any time. A connection that has ended
+    /// meanwhile fails the first poll, and that says nothing of its node until it has been dialled again.
+    pub fn poll_afresh(&mut self) {
+        self.lines.iter().for_each(|line| line.has_spoken.store(false, Relaxed));
+        self.poll();
+        self.wait_until(QUIET, Survey::is_complete);
+        while self.expects_first_answers() {
+            self.take_answer(PACE);
+        }
+    }
+
+    /// The same, for a command whose first step must act on the survey that the operator agreed to.
+    pub fn redial(&mut self) {
+        let shown = self.survey.clone();
+        self.poll_afresh();
+        self.survey = shown;
     }
 
     pub fn send(&mut self, orders: BTreeMap<NodeId, Orders>) {

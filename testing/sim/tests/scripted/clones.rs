@@ -2,7 +2,7 @@
 
 use pawl_core::{
     Action, CallReply, DirectClient, Key, Membership, Micros, Mover, NodeId, Obstacle, Operation,
-    Order, Outcome, Report, Standing, Step,
+    Order, Outcome, Report, ShardState, Standing, Step,
 };
 use pawl_sim::script::*;
 
@@ -503,6 +503,24 @@ fn a_life_that_has_missed_a_move_and_the_move_back_sponsors_nobody() {
     [A, E].into_iter().for_each(|node| shard.take_up_latest(node));
     heal(&mut shard, &[A, E]);
     assert_eq!(shard.read(&[A, E]), None);
+    assert!(!shard.is_serving(A));
+}
+
+#[test]
+fn a_shard_has_not_halted_while_a_sponsor_may_be_out_of_sight() {
+    let (mut shard, nodes) = (five_of_seven(), [A, B, C, D, 5]);
+    move_among(&mut shard, &nodes, &[B, C, D, E, 5]);
+    shard.roll_back(&[B, C, D], &[EMPTY; 4]);
+    shard.announce(&nodes);
+    let state_among = |shard: &mut Script, nodes: &[NodeId]| {
+        heal(shard, nodes);
+        ShardState::of(shard.membership(), &shard.reports(nodes))
+    };
+    assert_eq!(state_among(&mut shard, &nodes[..4]), ShardState::Unavailable);
+    assert!(!shard.is_serving(A));
+    shard.restart(5, EMPTY);
+    shard.announce(&nodes);
+    assert_eq!(state_among(&mut shard, &nodes), ShardState::Halted);
     assert!(standing(&shard, A).is_stranded());
 }
 
@@ -582,6 +600,9 @@ fn a_life_that_was_admitted_by_both_sides_crosses_to_the_new_one() {
 fn a_life_with_a_full_disk_crosses_to_the_new_side() {
     let mut shard = moving_to(&[A, B, X]);
     shard.refuse_writes(B);
+    assert!(shard.move_on(&mut Mover::new(0), &[&NODES]));
+    shard.announce(&[B]);
+    assert!(shard.is_serving(B), "it needs no sponsor");
     shard.finish_move(&NODES);
     assert!(shard.membership().moving().is_none() && shard.is_serving(B));
     assert_eq!(shard.read(&[B, X]), value("old"));

@@ -11,6 +11,6 @@ A line still waits for the one before it on the same key. The import stops early
 
 At first each such try held up the window. Independent testing showed that a file which alternated among silent shards then went at one line in two seconds.
 
-**Cost.** If the whole cluster stops serving, the import reads on until it has tried every shard, and names each line on the way.
+**Cost.** If the whole cluster stops serving, the import reads on until it has tried every shard, and names each line on the way. Each silent shard takes up to 1.8 s, where the whole import used to stop after 30 s.
 
 **Test.** `an_import_goes_on_past_a_shard_that_takes_no_writes_and_names_each_of_its_lines` in `tools/cli/tests/processes/backups.rs`, and [`import_crawls_past_silent_shards`](../testing/bugs/mended/import_crawls_past_silent_shards.py).

@@ -12,6 +12,7 @@ The README lists [the bugs that are known](../README.md#known-issues). These are
 - On four cores, twelve nodes with 16,384 shards of twelve members kept losing sight of one another, and `pawl init` failed. So [the orders of such a cluster](bug-orders-outgrow-a-frame.md) have not been tried at their full size.
 
 - While a stuck `retire` holds the folder's lock, `pawl status` advises a `readmit` that is refused. The refusal says to end the other command.
+- With silent nodes, dialling again after the prompt took one salvage from 7.4 s to 9.3 s, on a busy machine.
 - A proxy of release 0.2.0 gave one `TRYAGAIN` during a password's rotation.
 
 ## Suspected from the code
@@ -23,6 +24,8 @@ The README lists [the bugs that are known](../README.md#known-issues). These are
 - To retire a newcomer that has died in mid-move, the command may first finish the move to it.
 - A client that closes a pipeline which is larger than the sockets' buffers has its end stuck behind the data, so a write may begin after the close.
 - The check of logins reads the empty key, so a write to that key which is caught by an outage might hold logins up.
+- A member that has skipped five memberships sponsors nobody even after a resume, which could only cost time.
+- A power cut while a tight disk's unflushed segments are being replaced has not been tried.
 - A long scan may outlast a stopping node's wait, or delay a revocation.
 
 ## Never tried

@@ -23,7 +23,9 @@ def scenario(rig):
     rig.put(0, "key", 1, "retired")
     rig.must("stop")
     restart_unable_to_read(rig, 3, 4)
-    return rig.tell("resume") != 0 or rig.ask(4, "GET", "key", seconds=20) != "retired"
+    code, said = rig.pawl("resume")
+    assert code == 0 or "logs of nodes 3-4 say of their disks" in said, said
+    return code != 0 or rig.ask(4, "GET", "key", seconds=20) != "retired"
 
 
 main(scenario)

@@ -30,7 +30,8 @@ def scenario(rig):
                 path.chmod(0)
         rig.start(*rig.nodes, under=UNPRIVILEGED)
         rig.await_listening(*rig.nodes)
-        code = rig.tell("resume", dir=old)
+        code, said = rig.pawl("resume", dir=old)
+        assert code == 0 or ("old copy" if CONTROL else "say of their disks") in said, said
         say("GET key:", reply := rig.ask(0, "GET", "key"))
         if code == 0 or reply == "retired":
             return True

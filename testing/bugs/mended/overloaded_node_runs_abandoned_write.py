@@ -1,7 +1,7 @@
 """A node that was overloaded read a plain write long after its client had timed out, and ran it.
 
 Nothing is paused or delayed. Many connections each send one long MGET, and the write waits behind them.
-The writer does not hang up, since other rules would then stop its write. In the control it has been quiet for over a second.
+One writer hangs up when it gives up. The other does not, since other rules could then stop its write. In the control the crowd sends nothing.
 """
 
 import resource
@@ -30,20 +30,20 @@ def scenario(rig):
 
     crowd = [connect() for _ in range(CROWD)]
     reads = [Client.pack("MGET", *(f"{index}.{key}" for key in range(KEYS))) for index in range(100)]
-    writer = rig.client(0, timeout=3)
-    assert writer("SET", "key", "first") == "OK"
-    if CONTROL:
-        time.sleep(1.5)
-    for index, client in enumerate(crowd):
+    writer, quitter = rig.client(0, timeout=3), rig.client(0, timeout=3)
+    assert writer("SET", "key", "first") == quitter("SET", "other", "first") == "OK"
+    for index, client in enumerate([] if CONTROL else crowd):
         client.sock.sendall(reads[index % 100])
+    quitter.sock.sendall(Client.pack("SET", "other", "old"))
     reply, gave_up = writer("SET", "key", "old"), time.monotonic()
+    quitter.close()
     if not (isinstance(reply, Error) and "timed out" in reply):
         say(f"the node was not busy enough to show anything, and answered {reply}")
         return False
 
-    assert rig.ask(1, "SET", "key", "new", seconds=10) == "OK"
+    assert all(rig.ask(1, "SET", key, "new", seconds=10) == "OK" for key in ("key", "other"))
     for _ in range(80):
-        if rig.ask(1, "GET", "key") == "old":
+        if any(rig.ask(1, "GET", key) == "old" for key in ("key", "other")):
             say(f"the abandoned write replaced the later one, {time.monotonic() - gave_up:.1f} s after its client had given up")
             return True
         time.sleep(0.25)

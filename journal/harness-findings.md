@@ -127,3 +127,9 @@ and a child shares every open file until it has begun, which would keep the lock
 
 Two tests of the reset wrote on a connection that was older than the reset, which is [refused](bug-connection-outlives-reset.md) unless the connection is under a second old. So they passed only on a quick machine.
 They now connect again for those writes, and demand the same replies. An independent check found them as strict as before.
+
+## The simulator took a listing's refusal for an overload
+
+Seeds 452832 and 569844 failed with "a few requests were too many". The simulator allowed that refusal only where a client had shed the request.
+But a node also runs only eight of a shard's listings at once, and [refuses one that has waited 1.4 s](bug-scan-of-a-large-shard.md) behind them. Nothing was wrong with any answer.
+The simulator now allows that for a listing which has been open for so long, and judges every other request as before.

@@ -12,7 +12,7 @@ use super::nodes::Way;
 use super::peek::Peek;
 use super::relay::{Relay, Start, choose_coordinator};
 use super::{Ask, CallId, CallReply, Context};
-use crate::timing::{DEADLINE, INTERVAL};
+use crate::timing::{DEAD_CONNECTION, DEADLINE, INTERVAL};
 use crate::voters::Voters;
 use crate::{Failure, Key, Micros, NodeId, Operation, Outcome, Period, ShardId, Ticket, Verdict};
 
@@ -244,8 +244,15 @@ impl Task {
         let outcome = self.relay.as_ref().and_then(|relay| relay.outcome());
         let give_up =
             || self.relay.as_ref().map_or(Outcome::Failed(Failure::NoQuorum), |it| it.give_up());
-        let is_alive = |node| context.nodes.peers.quiet_for(node, context.now) < DEADLINE;
-        let is_over = self.is_over(context.now) && !self.lister().is_some_and(is_alive);
+        // Its pages may fill its link, so that TCP has to send the sounding several times.
+        let patience = self.lister().map_or(0, |node| {
+            let quiet = context.nodes.peers.quiet_for(node, context.now);
+            DEAD_CONNECTION.saturating_sub(quiet.min(self.age(context.now)))
+        });
+        if patience > 0 {
+            self.watch_at = self.watch_at.min(context.now.saturating_add(patience));
+        }
+        let is_over = self.is_over(context.now) && patience == 0;
         outcome.or_else(|| is_over.then(give_up))
     }
 

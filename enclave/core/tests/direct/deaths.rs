@@ -74,6 +74,18 @@ fn a_long_listing_is_awaited_while_its_node_lives() {
 }
 
 #[test]
+fn a_listings_node_has_as_long_to_answer_as_any_connection_has() {
+    let mut rig = Rig::new();
+    rig.pass(10 * SECOND);
+    rig.submit(listing());
+    let lister = rig.coordinators()[0];
+    rig.pass(2_700 * MILLISECOND);
+    assert_eq!(rig.outcomes(), []);
+    rig.end(lister, LISTED);
+    assert_eq!(rig.outcomes(), [LISTED]);
+}
+
+#[test]
 fn a_slow_reply_does_not_bring_back_advice_that_a_quicker_one_has_replaced() {
     let mut rig = Rig::new();
     rig.submit(read());

@@ -1,7 +1,8 @@
 //! Clients, who ask any node, in bursts so that their requests overlap.
 
 use pawl_core::{
-    Failure, MoveStage, NodeId, Operation, Outcome, QuorumRule, ShardId, ShardState, Ticket,
+    BRIEF_WAIT, DEADLINE, Failure, MoveStage, NodeId, Operation, Outcome, QuorumRule, ShardId,
+    ShardState, Ticket,
 };
 
 use super::direct::Client;
@@ -74,6 +75,8 @@ impl World {
         if let Operation::Read { key } | Operation::Write { key, .. } = &operation {
             let holders = self.holders(key, shard);
             self.holders_at_request.insert(ticket, (key.clone(), holders));
+        } else if let Operation::List { .. } = operation {
+            self.listings.insert(ticket, self.agenda.now());
         }
         (ticket, shard, operation)
     }
@@ -104,6 +107,10 @@ impl World {
         {
             self.assert_is_lost(&key, shard, &holders);
         }
+        let has_queued = self
+            .listings
+            .remove(&ticket)
+            .is_some_and(|began| self.agenda.now() - began >= DEADLINE - BRIEF_WAIT);
         self.coverage.hit(match outcome {
             Outcome::Read(_) => match self.true_state(shard) {
                 ShardState::ReadOnly if self.do_replicas_suffice(shard, None) => Mark::ReadInOutage,
@@ -135,6 +142,8 @@ impl World {
             Outcome::Failed(Failure::Halted) => Mark::RefusedHalted,
             Outcome::Failed(Failure::OutOfMemory) => Mark::RefusedOutOfMemory,
             Outcome::Failed(Failure::Lost) => Mark::RefusedLost,
+            // A node runs only a few of a shard's listings at once, and refuses one that has waited out its time.
+            Outcome::Failed(Failure::Overloaded) if has_queued => Mark::RefusedNoQuorum,
             Outcome::Failed(Failure::Overloaded) => {
                 let shed = self.clients.iter().map(Client::shed).sum();
                 assert!(self.coverage.count(Mark::Shed) < shed, "a few requests were too many");

@@ -75,6 +75,8 @@ struct World {
     callers: Vec<Caller>,
     /// For each open request, its register and the members that had the value when it began.
     holders_at_request: BTreeMap<Ticket, (Key, Vec<Holder>)>,
+    /// When each open listing began.
+    listings: BTreeMap<Ticket, Micros>,
     /// Copies of every disk, each set taken at one moment.
     snapshots: Vec<Vec<Image>>,
     /// For each shard, every report that might yet be passed off as current.
@@ -103,6 +105,7 @@ impl World {
                 .collect(),
             callers: Vec::new(),
             holders_at_request: BTreeMap::new(),
+            listings: BTreeMap::new(),
             snapshots: vec![vec![Image::new(); plan.nodes]],
             old_reports: vec![Vec::new(); plan.shards],
             operator: Operator::new(&plan),

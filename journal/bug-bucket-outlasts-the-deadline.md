@@ -7,7 +7,7 @@
 **The cause.** A listing had the deadline of any request, at the node and in the library. And a page could be 250 KB, and was asked for again every 100 ms until it came, so its copies choked the link.
 
 **The fix.** The first listing of a call goes on while new pages come. The library waits for it while the node that it first asked is alive. A page has at most 32 KB of keys.
-That node has as long to answer as any connection has, which is 2.8 s. At first it had 0.9 s from a sounding, and on a busy machine the script failed for that in 20 of 36 runs.
+That node may be quiet for 2.8 s, as any connection may, so a silent one holds the call for that long. At first it had 1.8 s, and on a busy machine the script failed for that in 20 of 36 runs.
 A member whose page is late is [sent a short request](../enclave/core/src/coordinator/list.rs), and is asked again only if that is answered first.
 
 **The cost.** A scan's call can take longer than a client's timeout. Long keys take up to eight times as many round trips, and a page that is really lost takes one more.

@@ -26,6 +26,8 @@ The README lists [the bugs that are known](../README.md#known-issues). These are
 - The check of logins reads the empty key, so a write to that key which is caught by an outage might hold logins up.
 - A member that has skipped five memberships sponsors nobody even after a resume, which could only cost time.
 - A power cut while a tight disk's unflushed segments are being replaced has not been tried.
+- An import remembers a shard's trouble until that shard answers, so one passing refusal much later may have it pass over 1.9 s of lines, which it names.
+- The simulator excuses any listing that is refused as overloaded after 1.4 s, so it would miss a node that had leaked its slots for listings.
 - A long scan may outlast a stopping node's wait, or delay a revocation.
 
 ## Never tried

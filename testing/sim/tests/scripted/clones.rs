@@ -504,6 +504,11 @@ fn a_life_that_has_missed_a_move_and_the_move_back_sponsors_nobody() {
     heal(&mut shard, &[A, E]);
     assert_eq!(shard.read(&[A, E]), None);
     assert!(!shard.is_serving(A));
+
+    shard.roll_back(&[B, C, D], &[EMPTY; 4]);
+    shard.announce(&ALL);
+    heal(&mut shard, &ALL);
+    assert!(shard.is_serving(E) && standing(&shard, A).is_stranded());
 }
 
 #[test]

@@ -120,13 +120,16 @@ so one shard passed the bound, halted as it should, and never healed. The histor
 the shell that had started the harness exited. Two `sleep` processes started in the same way showed why: the stopped one got `SIGHUP`,
 and the running one lived. The same seed, run in the foreground, passed.
 
-## Two tests that failed now and then
+## Tests that failed now and then
 
 `so_is_a_log_of_release_0_2_which_names_no_manifest` locks a state folder, lets it go, and locks it again. Once it found the folder still locked. Other tests start nodes from the same process,
 and a child shares every open file until it has begun, which would keep the lock. A folder now ends its lock itself, and a test in `folder.rs` fails without that.
 
 Two tests of the reset wrote on a connection that was older than the reset, which is [refused](bug-connection-outlives-reset.md) unless the connection is under a second old. So they passed only on a quick machine.
 They now connect again for those writes, and demand the same replies. An independent check found them as strict as before.
+
+`every_command_finishes_without_a_node_that_is_cut_off_from_its_peers` demands that a salvage refuse to do without a node whose disk adds something. Once, the cut came before the write had reached that node.
+Its disk was then empty, and the salvage rightly went on. The test now waits until the node has the write, and demands all that it did.
 
 ## The simulator took a listing's refusal for an overload
 

@@ -64,6 +64,10 @@ fn a_reset_or_a_stop_that_could_not_finish_leaves_the_shard_serving() {
 fn every_command_finishes_without_a_node_that_is_cut_off_from_its_peers() {
     let cluster = Cluster::launch(&Plan { proxied: vec![End::Node(4)], ..plan(&[]) }).unwrap();
     heals(&mut connect(&cluster, 0), FREEZE, "OK");
+    // The write needs only four nodes, and the salvage below needs this one to hold what the others lack.
+    eventually("node 4 to have it", || {
+        http_get(&cluster, 4, "/metrics").contains("\npawl_registers 1\n")
+    });
     cut_proxied_nodes(&cluster, 1);
     succeeds(&cluster, "reset key right --version=7 --yes");
     heals(&mut connect(&cluster, 0), "GET key", "right");

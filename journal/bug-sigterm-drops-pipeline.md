@@ -6,8 +6,8 @@
 
 **The cause.** The time to drain allows for one operation, but commands on one key went on starting one after another.
 
-**The fix.** Once it is stopping, it answers `TRYAGAIN` to each command on registers that has not started.
+**The fix.** Once it has been stopping [for 0.4 s](bug-sigterm-refuses-in-time.md), it answers `TRYAGAIN` to each command on registers that has not started.
 
 **The cost.** Some commands are refused that there would have been time for.
 
-**The test.** `a_server_that_is_stopping_answers_what_has_not_started_at_once`, in [ordering.rs](../enclave/resp/tests/session/ordering.rs).
+**The test.** `a_server_that_is_out_of_time_answers_what_has_not_started_at_once`, in [ordering.rs](../enclave/resp/tests/session/ordering.rs).

@@ -10,7 +10,7 @@ use std::{io, process, thread};
 
 use anyhow::{Context, ensure};
 use mio::Poll;
-use pawl_core::BEAT;
+use pawl_core::{BEAT, BRIEF_WAIT};
 use pawl_disk::Folder;
 use pawl_metrics::logging;
 use pawl_trust::NodeFolder;
@@ -167,13 +167,16 @@ fn spawn(
     thread.spawn(move || node.stop.try_send(body(Arc::clone(&node)))).map(drop)
 }
 
-/// Answers what has been asked, so that a planned restart leaves no write uncertain.
+/// Answers what has been asked, so that a planned restart refuses nothing and leaves no write uncertain.
 fn drain(node: &Node) {
     tracing::info!("stopping");
     node.is_stopping.store(true, SeqCst);
-    let (began, (busy, idle)) = (Instant::now(), mpsc::channel());
+    let (busy, idle) = mpsc::channel();
     node.workers.iter().for_each(|worker| worker.post([WorkerMail::Drain(busy.clone())]));
     drop(busy);
+    idle.recv_timeout(Duration::from_micros(BRIEF_WAIT)).ok();
+    node.is_out_of_time.store(true, SeqCst);
+    let began = Instant::now();
     let is_drained = idle.recv_timeout(DRAIN_TIMEOUT) == Err(mpsc::RecvTimeoutError::Disconnected);
     if node.has_deputised.load(SeqCst) {
         while node.errands.load(SeqCst) > 0 && began.elapsed() < DRAIN_TIMEOUT {

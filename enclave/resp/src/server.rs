@@ -24,8 +24,9 @@ pub trait Server {
         false
     }
 
-    /// If so, no more commands on registers start, so that all that have been read are answered in time.
-    fn is_stopping(&self) -> bool {
+    /// Whether the server is stopping, and could not finish another command on registers before it exits.
+    /// Those that have not started are then refused, so that all that have been read are answered.
+    fn is_out_of_time(&self) -> bool {
         false
     }
 

@@ -434,7 +434,7 @@ impl Session {
             Verb::Scan if let Some(cause) = server.refuse_as_unconnected() => {
                 return Err(Refusal::of_unconnected(cause).into());
             }
-            Verb::Scan if server.is_stopping() => return Err(Refusal::Stopping.into()),
+            Verb::Scan if server.is_out_of_time() => return Err(Refusal::Stopping.into()),
             Verb::Keyed(_) if arguments.len() > MAX_KEYS => return Err(Refusal::TooManyKeys.into()),
             Verb::Keyed(_) if self.pipeline.is_full() => return Err(NotRun::Yet),
             Verb::Keyed(verb) => self.start_keyed(verb, arguments, rights, server)?,
@@ -552,7 +552,7 @@ impl Session {
         } else if server.shed() {
             Some(Refusal::Overloaded)
         } else {
-            bar.or(server.is_stopping().then_some(Refusal::Stopping)).or((self
+            bar.or(server.is_out_of_time().then_some(Refusal::Stopping)).or((self
                 .pipeline
                 .holds_writes()
                 && verb.writes())

@@ -308,8 +308,8 @@ impl Server for Operations {
         self.worker.bindings.lock().of(shard, connected_at, client, now())
     }
 
-    fn is_stopping(&self) -> bool {
-        self.worker.is_stopping.load(Relaxed)
+    fn is_out_of_time(&self) -> bool {
+        self.worker.is_out_of_time.load(Relaxed)
     }
 
     fn shard_count(&self) -> usize {

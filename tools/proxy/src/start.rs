@@ -10,7 +10,7 @@ use std::{future, io, thread};
 
 use anyhow::Context;
 use pawl_client::Config;
-use pawl_core::INTERVAL;
+use pawl_core::{BRIEF_WAIT, INTERVAL};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::runtime::{self, Handle, Runtime};
 use tokio::signal::unix::{SignalKind, signal};
@@ -162,13 +162,15 @@ async fn accept(
 /// Takes no more requests, and waits until those in hand have been answered.
 async fn drain(workers: &[Arc<Worker>]) {
     workers.iter().for_each(|worker| worker.is_stopping.store(true, Relaxed));
-    let drained = async {
+    let drained = async || {
         // The first pause lets other threads finish the turns that they are in.
         sleep(DRAIN_INTERVAL).await;
         while workers.iter().any(|worker| worker.busy.load(Relaxed) > 0) {
             sleep(DRAIN_INTERVAL).await;
         }
     };
-    let is_drained = timeout(DRAIN_TIMEOUT, drained).await.is_ok();
+    timeout(Duration::from_micros(BRIEF_WAIT), drained()).await.ok();
+    workers.iter().for_each(|worker| worker.is_out_of_time.store(true, Relaxed));
+    let is_drained = timeout(DRAIN_TIMEOUT, drained()).await.is_ok();
     tracing::info!(is_drained, "stopped");
 }

@@ -36,7 +36,9 @@ pub(crate) struct Worker {
     pub busy: AtomicUsize,
     pub laggards: Mutex<Laggards<Box<Connection>>>,
     pub bindings: Mutex<Bindings>,
+    /// It reads no more from its clients. A little later it is out of time to start what it has read.
     pub is_stopping: AtomicBool,
+    pub is_out_of_time: AtomicBool,
     pub pulse: Pulse,
 }
 

@@ -241,8 +241,8 @@ impl pawl_resp::Server for Serving<'_> {
         is_shed
     }
 
-    fn is_stopping(&self) -> bool {
-        self.requests.node.is_stopping.load(Relaxed)
+    fn is_out_of_time(&self) -> bool {
+        self.requests.node.is_out_of_time.load(Relaxed)
     }
 
     fn now(&self) -> Micros {

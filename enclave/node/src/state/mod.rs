@@ -66,7 +66,9 @@ pub(crate) struct Node {
     pub is_clone_safe: AtomicBool,
     /// The operator sends its manifest ahead of its first survey.
     pub has_met_operator: AtomicBool,
+    /// It reads no more from its clients. A little later it is out of time to start what it has read.
     pub is_stopping: AtomicBool,
+    pub is_out_of_time: AtomicBool,
     /// The writes that it is making for peers, and whether it has ever been given one.
     pub errands: AtomicUsize,
     pub has_deputised: AtomicBool,
@@ -133,6 +135,7 @@ impl Node {
             is_clone_safe: AtomicBool::default(),
             has_met_operator: AtomicBool::new(false),
             is_stopping: AtomicBool::new(false),
+            is_out_of_time: AtomicBool::new(false),
             errands: AtomicUsize::new(0),
             has_deputised: AtomicBool::new(false),
             stop,

@@ -24,7 +24,7 @@ pub struct Node {
     pub rebuilding: Vec<NodeId>,
     pub isolation: Isolation,
     pub is_shedding: bool,
-    pub is_stopping: bool,
+    pub is_out_of_time: bool,
     pub is_proxy: bool,
     pub epochs: Epochs,
     pub clock: Micros,
@@ -57,7 +57,7 @@ impl Client {
             rebuilding: Vec::new(),
             isolation: Isolation::None,
             is_shedding: false,
-            is_stopping: false,
+            is_out_of_time: false,
             is_proxy: false,
             epochs: Epochs::default(),
             clock: 0,
@@ -226,8 +226,8 @@ impl Server for Node {
         self.is_shedding
     }
 
-    fn is_stopping(&self) -> bool {
-        self.is_stopping
+    fn is_out_of_time(&self) -> bool {
+        self.is_out_of_time
     }
 
     fn access(&self) -> Option<&Access> {

@@ -422,10 +422,10 @@ fn a_proxy_deletes_nothing_once_its_reads_of_the_keys_have_taken_long() {
 }
 
 #[test]
-fn a_server_that_is_stopping_answers_what_has_not_started_at_once() {
+fn a_server_that_is_out_of_time_answers_what_has_not_started_at_once() {
     let mut client = Client::new();
     client.send(encode("SET a 1;SET a 2;GET b;PAWL.SCAN 0"));
-    client.node.is_stopping = true;
+    client.node.is_out_of_time = true;
     client.apply(0);
     assert!(client.session.is_idle());
     assert_eq!(words(&mut client), "+OK -TRYAGAIN -TRYAGAIN -TRYAGAIN");

@@ -146,6 +146,12 @@ fn sigterm_answers_every_write_that_it_has_begun() {
 }
 
 #[test]
+fn sigterm_refuses_nothing_that_there_is_time_for() {
+    let cluster = launch();
+    stop_under_a_pipeline(connect(&cluster, 0), || cluster.terminate(0).unwrap());
+}
+
+#[test]
 fn a_command_does_its_work_though_nobody_reads_its_output() {
     let cluster = launch();
     assert_eq!(ask(&mut connect(&cluster, 0), "SET key value"), "OK");

@@ -150,6 +150,13 @@ fn it_answers_the_requests_in_hand_before_it_exits() {
 }
 
 #[test]
+fn as_it_stops_it_refuses_nothing_that_there_is_time_for() {
+    let cluster = launch();
+    let mut proxy = Proxy::ready(&cluster, &[]);
+    stop_under_a_pipeline(proxy.connect(), || proxy.process.terminate());
+}
+
+#[test]
 fn it_serves_thousands_of_clients_on_several_threads_up_to_its_limit() {
     const LIMIT: usize = 3_000;
     allow_many_files();

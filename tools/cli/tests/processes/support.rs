@@ -2,8 +2,10 @@
 
 use std::thread::sleep;
 use std::time::{Duration, Instant};
+use std::{iter, thread};
 
 use pawl_chaos::cluster::{Cluster, Disk, Finished, Members, PATIENCE, Plan};
+use pawl_core::BRIEF_WAIT;
 use pawl_trust::{Addresses, Roster};
 use pawl_wire::{Channel, Frame, Hello, Lane, Status};
 use redis::{Connection, Value};
@@ -87,6 +89,22 @@ pub fn ask(connection: &mut Connection, command: &str) -> String {
 }
 
 /// Waits for the node to listen, and gives the body of its response.
+/// Stops a server while a long pipeline waits in it. It may refuse those commands only once it is out of time.
+pub fn stop_under_a_pipeline(mut client: Connection, stop: impl FnOnce() + Send) {
+    let commands = redis::cmd("SET").arg(&["key", "value"]).get_packed_command().repeat(200);
+    client.send_packed_command(&commands).unwrap();
+    assert_eq!(client.recv_response().unwrap(), Value::Okay);
+    let signalled = Instant::now();
+    thread::scope(|scope| {
+        scope.spawn(stop);
+        let mut replies = iter::from_fn(|| client.recv_response().ok());
+        if replies.any(|reply| format!("{reply:?}").contains("stopping")) {
+            let took = signalled.elapsed();
+            assert!(took >= Duration::from_micros(BRIEF_WAIT), "it refused one after {took:?}");
+        }
+    });
+}
+
 pub fn http_get(cluster: &Cluster, node: usize, path: &str) -> String {
     within(PATIENCE, path, || cluster.http_get(node, path).ok())
 }

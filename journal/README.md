@@ -191,6 +191,8 @@ The README lists [those that are still open](../README.md#known-issues), and the
 - [Three leads about disks and epochs that were ruled out](leads-ruled-out-for-disks-and-epochs.md).
 - [A read overtook a refused write while redis-py or ioredis waited to send it again](bug-resent-refusal-is-overtaken.md).
 - [An export replaced a link, and left the backup as it was](bug-export-replaces-link.md).
+- [`export --skip-lost` left out healthy registers, and replaced the backup](bug-export-drops-healthy-registers.md).
+- [An import went on passing over a shard that had healed](bug-import-ignores-healed-shard.md).
 - [`pawl dev` skipped its planned stop in two more ways](bug-dev-skips-its-stop-again.md).
 - [An old folder that was accepted kept two things that were out of date](bug-accepted-folder-keeps-the-past.md).
 - [A client found out its revoked connections one by one](bug-revoked-connections-found-one-by-one.md): on 20 nodes a request ran out of time first.

@@ -2,21 +2,23 @@
 
 use std::fs::File;
 use std::io::{BufWriter, Write, stdout};
+use std::mem::replace;
 use std::path::{Path, PathBuf};
 use std::time::Instant;
 
 use anyhow::{Context, Result, bail};
 use indicatif::{ProgressBar, ProgressStyle};
-use pawl_client::Blocking;
-use pawl_core::{BUCKETS, Key, Operation, Outcome};
+use pawl_client::{Blocking, Client};
+use pawl_core::{BUCKETS, DEADLINE, Key, Operation, Outcome, ShardId};
 use pawl_operator::output::eprintln;
 use pawl_resp::{Refusal, shards_of_prefix};
 use rustix::fs::{Stat, fstat, stat};
+use tokio::time::timeout;
 
 use super::draft::Draft;
 use super::line::Register;
-use super::target::{Target, locate, run_once};
-use super::window::{REGISTERS_AT_ONCE, Window};
+use super::target::{Target, check, locate};
+use super::window::{REGISTERS_AT_ONCE, RETRY_PAUSE, Window};
 
 const LISTINGS_AT_ONCE: usize = 64;
 
@@ -106,20 +108,44 @@ fn export(Args { target, prefix, skip_lost, .. }: &Args, output: impl Write) -> 
     listed.and_then(|()| reads.finish()).context("the export is incomplete")?;
     // No node says that a register is lost while a member that may have its value is away.
     for (shard, key) in unread {
-        let listing = run_once(&client, shard, Operation::List { bucket: 0 });
-        listing.context("the export is incomplete")?;
-        match run_once(&client, shard, Operation::Read { key: key.clone() }) {
-            Err(Refusal::NoQuorum(_) | Refusal::Lost(_)) => {
-                eprintln!(
-                    "Left out {}, which cannot be read though its shard can.",
-                    key.escape_ascii()
-                )
-            }
-            result => save(&key, result.context("the export is incomplete")?)?,
+        let read = client.wait(read_unless_unreadable(&client, shard, &key));
+        match read.context("the export is incomplete")? {
+            Some(outcome) => save(&key, outcome)?,
+            None => eprintln!(
+                "Left out {}, which cannot be read though its shard can.",
+                key.escape_ascii()
+            ),
         }
     }
     output.flush()?;
     Ok(counts)
+}
+
+/// A read that times out is refused just as one of an unreadable register is. So the register is to
+/// blame only if its shard has answered promptly from the read's start to its end.
+async fn read_unless_unreadable(
+    client: &Client,
+    shard: ShardId,
+    key: &Key,
+) -> Result<Option<Outcome>, Refusal> {
+    let (mut since, mut was_prompt) = (Instant::now(), true);
+    let mut read = client.begin(shard, Operation::Read { key: key.clone() });
+    loop {
+        let result = timeout(RETRY_PAUSE, &mut read).await.map(|it| check(it, shard));
+        if let Ok(Ok(outcome)) = result {
+            return Ok(Some(outcome));
+        }
+        if was_prompt {
+            let listing = client.begin(shard, Operation::List { bucket: 0 }).await;
+            let took = replace(&mut since, Instant::now()).elapsed();
+            was_prompt = check(listing, shard).is_ok() && took.as_micros() < (DEADLINE / 2).into();
+        }
+        match result {
+            Ok(Err(Refusal::NoQuorum(_) | Refusal::Lost(_))) if was_prompt => return Ok(None),
+            Ok(Err(refusal)) => return Err(refusal),
+            _ => {}
+        }
+    }
 }
 
 fn each_key(

@@ -31,8 +31,7 @@ pub struct Window<'a, F> {
     size: Size,
     /// The operations that are to be repeated.
     waiting: VecDeque<Job>,
-    /// Each gives its result, and how long that took.
-    running: JoinSet<(Job, Result<Outcome, Refusal>, Duration)>,
+    running: JoinSet<Attempt>,
     /// How many of those are repeats.
     repeats: usize,
     /// The keys of `waiting` and `running`.
@@ -44,6 +43,9 @@ pub struct Window<'a, F> {
     ailing: HashMap<ShardId, Ailment>,
     on_end: F,
 }
+
+/// A job, its result, and how long that took.
+type Attempt = (Job, Result<Outcome, Refusal>, Duration);
 
 struct Ailment {
     /// By the window's clock.
@@ -88,6 +90,10 @@ impl<'a, F: FnMut(Option<&Key>, Result<Outcome, Refusal>) -> Result<()>> Window<
     }
 
     pub fn push(&mut self, shard: ShardId, operation: Operation) -> Result<()> {
+        // Nothing waits for the tries of a shard with a verdict, and one of those may have been answered.
+        while let Some(ended) = self.running.try_join_next() {
+            self.on_attempt(ended?)?;
+        }
         while (self.running.len() - self.repeats >= self.size.now as usize
             && self.verdict(shard).is_none())
             || self.running.len() + self.waiting.len() >= self.size.most
@@ -143,7 +149,10 @@ impl<'a, F: FnMut(Option<&Key>, Result<Outcome, Refusal>) -> Result<()>> Window<
     fn await_one(&mut self) -> Result<()> {
         let (began, ended) = (Instant::now(), self.client.wait(self.running.join_next()));
         self.waited += began.elapsed().min(LONGEST_ATTEMPT);
-        let (mut job, result, took) = ended.expect("it is called only while something runs")?;
+        self.on_attempt(ended.expect("it is called only while something runs")?)
+    }
+
+    fn on_attempt(&mut self, (mut job, result, took): Attempt) -> Result<()> {
         self.repeats -= usize::from(job.failed.is_some());
         match result {
             Err(refusal) if is_passing(&refusal) => {

@@ -159,6 +159,16 @@ fn an_import_names_the_line_that_it_gives_up_on_and_writes_the_rest() {
 }
 
 #[test]
+fn an_export_names_the_registers_that_it_cannot_read_while_a_member_is_away() {
+    let (cluster, _) = lose_some();
+    cluster.kill(&NOTARIES[2..]);
+    let path = cluster.dir().join("registers.jsonl");
+    let said = succeeds(&cluster, &format!("export {} --skip-lost", path.display()));
+    assert_says(&said, "Left out versioned, which cannot be read though its shard can.");
+    assert_says(&fs::read_to_string(path).unwrap(), r#"{"key":"untouched","value":"old"}"#);
+}
+
+#[test]
 fn a_list_of_several_pages_is_whole() {
     let cluster = launch_with_notaries();
     let keys = Vec::from_iter((0..=LOST_KEYS_PER_PAGE).map(|key| format!("{{one}}{key:0500}")));

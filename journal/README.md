@@ -107,6 +107,8 @@ The README lists [those that are still open](../README.md#known-issues), and the
 - [Through a proxy, a DEL with a forbidden key deleted the others](bug-proxy-deletes-in-part.md).
 - [A node or proxy that was stopping left part of a pipeline unanswered](bug-sigterm-drops-pipeline.md).
 - [A node that was stopping refused a request that it had time for](bug-sigterm-refuses-in-time.md).
+- [A fast rolling restart failed writes at nodes that stayed up](bug-restarted-peer-not-dialled.md).
+- [`pawl status` said that there was nothing to do, while a member waited behind a cut link](bug-status-ignores-cut-sponsor.md).
 - [An interrupted export left the registers in a hidden file](bug-export-leaves-file.md).
 - [An import or an export gave up on a cluster that served](bug-backup-gives-up.md).
 - [A SET that a stock client sends again brings back an old value](bug-resent-set.md): why no server can prevent it.

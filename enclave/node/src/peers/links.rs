@@ -183,7 +183,9 @@ impl Links {
 
     fn send_when_dialled(&mut self, to: NodeId, frame: &Frame) {
         let outgoing = &mut self.outgoing[usize::from(to)];
-        if matches!(*outgoing, Outgoing::Closed { redial_at } if self.now >= redial_at)
+        // A peer that has called since a dial failed has most likely been restarted.
+        let is_due = |at| self.now >= at || self.node.reach.called_at(to) + INTERVAL > at;
+        if matches!(*outgoing, Outgoing::Closed { redial_at } if is_due(redial_at))
             && !self.layout.manifest().is_retired(to)
             && handshake::dial(&self.node, to, self.lane)
         {
@@ -232,6 +234,9 @@ impl Links {
             && let Some((slot, _)) = self.open.iter().find(|(_, open)| is_replaced(open))
         {
             self.close(slot, &"it was replaced");
+        }
+        if let Identity::Node(peer) = link.peer {
+            self.node.reach.on_call(peer, self.now);
         }
         if link.peer == Identity::Observer {
             self.make_room_for_observer();

@@ -17,6 +17,8 @@ pub(crate) struct Reach {
     lost: Vec<AtomicBool>,
     /// For each node, see [`pawl_core::Outbox::distance_to`].
     distances: Vec<AtomicU64>,
+    /// For each node, when a dial of its own last came through, to any loop.
+    calls: Vec<AtomicU64>,
     /// For each shard, whether this node has lost too many of its members to read it.
     cut_off: Vec<AtomicBool>,
     cut_off_shards: AtomicUsize,
@@ -42,6 +44,7 @@ impl Reach {
             absent: flags(nodes),
             lost: flags(nodes),
             distances: (0..nodes).map(|_| AtomicU64::new(0)).collect(),
+            calls: (0..nodes).map(|_| AtomicU64::new(0)).collect(),
             cut_off: flags(shards),
             cut_off_shards: AtomicUsize::new(0),
             is_stranded: AtomicBool::new(false),
@@ -85,6 +88,14 @@ impl Reach {
 
     pub fn publish_distance(&self, node: NodeId, distance: Micros) {
         self.distances[usize::from(node)].store(distance, Relaxed);
+    }
+
+    pub fn called_at(&self, node: NodeId) -> Micros {
+        self.calls[usize::from(node)].load(Relaxed)
+    }
+
+    pub fn on_call(&self, node: NodeId, now: Micros) {
+        self.calls[usize::from(node)].store(now, Relaxed);
     }
 
     pub fn is_cut_off_from(&self, shard: ShardId) -> bool {

@@ -61,6 +61,12 @@ pub(super) fn of(survey: &Survey, shard: ShardId, ledger: Option<&Ledger>) -> Op
             "Start or reconnect the unreachable nodes.".to_owned()
         } else if let Some(remedy) = free_the_stuck(survey, shard) {
             remedy
+        } else if !survey.has_witnesses(shard)
+            && unseen.is_empty()
+            && !survey.broken_links_of(shard).is_empty()
+        {
+            "Mend the links that are cut, and restart nothing: the members must hear from one another."
+                .to_owned()
         } else if survey.has_witnesses(shard) || unseen.is_empty() {
             "Nodes are recovering; there is nothing to do.".to_owned()
         } else {

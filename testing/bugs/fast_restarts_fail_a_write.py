@@ -1,0 +1,45 @@
+"""Nodes that are restarted in turn, many times a second, can now and then fail a write at one that stays up.
+
+Each goes as soon as `pawl status --can-stop` allows. The control waits half a second after each.
+"""
+
+import signal
+import threading
+import time
+from collections import Counter
+
+from rig import CONTROL, main, say, sh, until
+
+WRITERS = 8
+
+
+def failed_writes(rig):
+    # The disks are in memory, so that a restart is as quick as it can be.
+    sh("mount", "-t", "tmpfs", "-o", "mode=700", "tmpfs", rig.root)
+    rig.mounts.append(rig.root)
+    rig.form()
+    done, replies = threading.Event(), []
+
+    def write(key):
+        client, version = rig.client(0), 0
+        while not done.wait(0.005):
+            version += 1
+            replies.append(client("PAWL.SET", key, version, "value").split()[0])
+
+    writers = [threading.Thread(target=write, args=(f"key{index}",)) for index in range(WRITERS)]
+    for writer in writers:
+        writer.start()
+    for node in [1, 2, 3, 4] * (5 if CONTROL else 75):
+        assert until(lambda: rig.pawl("status", f"--can-stop={node}")[0] == 0, 30, 0.005)
+        rig.kill(node, how=signal.SIGTERM)
+        rig.start(node)
+        time.sleep(0.5 * CONTROL)
+    done.set()
+    for writer in writers:
+        writer.join()
+    say(dict(Counter(replies)))
+    return len(replies) - replies.count("OK")
+
+
+if __name__ == "__main__":
+    main(lambda rig: failed_writes(rig) > 0)

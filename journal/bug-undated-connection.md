@@ -7,7 +7,7 @@ if a proxy had never touched the shard, or if a node in a cluster of over 128 di
 
 **The cause.** A connection was dated from the end of its handshake, but a client may send before that has arrived. And a server that had seen no epoch bound its connections to none.
 
-**The fix.** With TLS, a connection is dated from when it was accepted, since the client needs the server's answer before it can send. Without TLS, [the kernel is asked](../enclave/trust/src/age.rs) how long the handshake took.
+**The fix.** With TLS, a connection is dated from when it was accepted, since the client needs the server's answer before it can send. Without TLS, [the kernel is asked](../enclave/trust/src/tcp.rs) how long the handshake took.
 If it has had to repeat its answer it cannot say, and the connection is taken to be as old as the process.
 
 A server that has seen no epoch names epoch 1, which no reset opens, and any later one counts as new from when it is first seen. That alone is safe. The rest only keeps it from closing innocent connections:

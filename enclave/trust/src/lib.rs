@@ -9,7 +9,6 @@
 
 mod access;
 mod addresses;
-mod age;
 mod enclave;
 mod error;
 pub mod files;
@@ -20,11 +19,11 @@ pub mod manifest;
 mod roster;
 mod saved_access;
 mod signed;
+mod tcp;
 pub mod tls;
 
 pub use access::{Access, Grant, MAX_ACCESS_BYTES, NAMELESS_USER, PasswordHash, Role, User};
 pub use addresses::{Address, Addresses, Listen, NodeAddresses};
-pub use age::connection_age;
 pub use enclave::{Enclave, EnclaveFile, FileEnclave};
 pub use error::Error;
 pub use folder::NodeFolder;
@@ -34,4 +33,5 @@ pub use manifest::{Amendment, Manifest, Member};
 pub use roster::Roster;
 pub use saved_access::SealedAccess;
 pub use signed::{Authority, BadSignature, Signable, Signed, Verified};
+pub use tcp::{connection_age, is_delivering};
 pub use tls::{Identity, PeerTls};

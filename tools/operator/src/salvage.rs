@@ -110,12 +110,16 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
 fn doubtful(survey: &Survey) -> Vec<ShardId> {
     let mut shards = survey.shards_in(ShardState::Unavailable);
     shards.retain(|&shard| !survey.has_witnesses(shard));
+    let halted = survey.shards_in(ShardState::Halted).into_iter();
+    shards.extend(halted.filter(|&shard| survey.may_be_remembered_out_of_sight(shard)));
+    shards.sort_unstable();
     shards
 }
 
 /// A shard that is not proven halted may yet heal with nothing assumed, so it has to be named.
 fn choose(survey: &Survey, named: &[ShardId]) -> anyhow::Result<Vec<ShardId>> {
     let (mut halted, doubtful) = (survey.shards_in(ShardState::Halted), doubtful(survey));
+    halted.retain(|shard| !doubtful.contains(shard));
     if named.is_empty() {
         if !doubtful.is_empty() {
             let note = format!(

@@ -116,6 +116,16 @@ impl Survey {
         is_remembered(self.membership(shard), &self.reports(shard))
     }
 
+    /// Whether those in sight that remember the last epoch are too few for a resume, and those out of sight may be the rest.
+    pub fn may_be_remembered_out_of_sight(&self, shard: ShardId) -> bool {
+        let membership = self.membership(shard);
+        let remembered = |node| self.report(node, shard).and_then(Report::remembered_epoch);
+        let latest = membership.members().iter().filter_map(|&node| remembered(node)).max();
+        let remembers = |node| latest.is_some() && remembered(node) == latest;
+        !membership.is_read_quorum(remembers)
+            && membership.is_read_quorum(|node| remembers(node) || self.status(node).is_err())
+    }
+
     pub fn is_clone_safe(&self, shard: ShardId) -> bool {
         self.reports(shard).iter().any(|(_, report)| report.roll != 0)
     }

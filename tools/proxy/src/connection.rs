@@ -11,9 +11,9 @@ use std::task::{Context, Poll};
 use std::time::{Duration, Instant};
 
 use pawl_client::{Client, Pending};
-use pawl_core::{LONGEST_UNREAD, Micros, Operation, Outcome, ShardId};
+use pawl_core::{BEAT, LONGEST_UNREAD, Micros, Operation, Outcome, ShardId};
 use pawl_resp::{Binding, Identity, Lag, Server, Session, Transport, Unread};
-use pawl_trust::Address;
+use pawl_trust::{Address, is_delivering};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use tokio::io::ReadBuf;
 use tokio::time::sleep;
@@ -97,7 +97,9 @@ impl Connection {
         let (mut prompt, mut timer) = (Some(Box::new(self)), pin!(sleep(Duration::ZERO)));
         let served = async {
             let mut stream = socket.register()?;
+            let mut stop = pin!(worker.stop.wait());
             poll_fn(|context| {
+                let is_stopping = worker.is_stopping() || stop.as_mut().poll(context).is_ready();
                 let connection = prompt.take().or_else(|| worker.laggards.lock().take_back(id));
                 let mut connection = connection.ok_or_else(dropped)?;
                 let turn = connection.take_turn(&mut stream, context);
@@ -105,7 +107,10 @@ impl Connection {
                 let review_at = lag.map(|lag| {
                     Some(lag.settles_at()).filter(|&at| now() < at).unwrap_or(lag.deadline())
                 });
-                if let Some(due) = connection.withheld_until.or(review_at) {
+                // No event says that a reply has left.
+                let look_at =
+                    (is_stopping && connection.busy_since.is_some()).then(|| now() + BEAT);
+                if let Some(due) = connection.withheld_until.or(look_at).or(review_at) {
                     timer.as_mut().reset((*STARTED + Duration::from_micros(due)).into());
                     if timer.as_mut().poll(context).is_ready() {
                         context.waker().wake_by_ref();
@@ -150,7 +155,8 @@ impl Connection {
         if self.can_resume() {
             context.waker().wake_by_ref();
         }
-        self.set_busy(!(self.session.is_idle() && self.output.is_empty()));
+        let holds_up_exit = self.operations.worker.is_stopping() && is_delivering(&stream.as_fd());
+        self.set_busy(holds_up_exit || !(self.session.is_idle() && self.output.is_empty()));
         if self.busy_since.is_some() {
             return Poll::Pending;
         }
@@ -190,7 +196,7 @@ impl Connection {
 
     /// True if anything came.
     fn receive(&mut self, stream: &mut Stream, context: &mut Context) -> io::Result<bool> {
-        let is_stopping = self.operations.worker.is_stopping.load(Relaxed);
+        let is_stopping = self.operations.worker.is_stopping();
         if self.is_finished || is_stopping || !self.session.wants_input() {
             return Ok(false);
         }

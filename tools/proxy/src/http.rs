@@ -27,7 +27,7 @@ pub(crate) fn serve(listener: TcpListener, workers: Arc<[Arc<Worker>]>) -> io::R
 
 /// One node is enough, since it can coordinate any request.
 fn why_not_ready(worker: &Worker) -> Option<String> {
-    if worker.is_stopping.load(Relaxed) {
+    if worker.is_stopping() {
         return Some("stopping\n".into());
     }
     if worker.stats().connected == 0 {

@@ -161,7 +161,7 @@ async fn accept(
 
 /// Takes no more requests, and waits until those in hand have been answered.
 async fn drain(workers: &[Arc<Worker>]) {
-    workers.iter().for_each(|worker| worker.is_stopping.store(true, Relaxed));
+    workers.iter().for_each(|worker| _ = worker.stop.set(()));
     let drained = async || {
         // The first pause lets other threads finish the turns that they are in.
         sleep(DRAIN_INTERVAL).await;

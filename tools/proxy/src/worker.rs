@@ -36,13 +36,17 @@ pub(crate) struct Worker {
     pub busy: AtomicUsize,
     pub laggards: Mutex<Laggards<Box<Connection>>>,
     pub bindings: Mutex<Bindings>,
-    /// It reads no more from its clients. A little later it is out of time to start what it has read.
-    pub is_stopping: AtomicBool,
+    /// Once this is set, it reads no more from its clients. A little later it is out of time to start what it has read.
+    pub stop: SetOnce<()>,
     pub is_out_of_time: AtomicBool,
     pub pulse: Pulse,
 }
 
 impl Worker {
+    pub fn is_stopping(&self) -> bool {
+        self.stop.initialized()
+    }
+
     pub fn client(&self) -> Option<&Client> {
         self.client.get()
     }

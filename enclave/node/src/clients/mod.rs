@@ -132,8 +132,10 @@ impl Clients {
         Some(deadlines.fold(now + INTERVAL, Micros::min).saturating_sub(now))
     }
 
-    pub fn are_idle(&self) -> bool {
-        self.all.iter().all(|(_, client)| client.session.is_idle() && client.output.is_empty())
+    pub fn are_answered(&self) -> bool {
+        let mut clients = self.all.iter().map(|(_, client)| client);
+        clients.clone().all(|client| client.session.is_idle() && client.output.is_empty())
+            && !clients.any(|client| client.stream.as_ref().is_some_and(|it| it.is_delivering()))
     }
 
     /// Reads once each of the clients that have waited longest, and starts their requests.

@@ -98,6 +98,11 @@ impl Stream {
         if self.tls().is_some_and(|tls| tls.wants_write()) { TLS_CHUNK_BYTES } else { 0 }
     }
 
+    /// Whether some of what [`Stream::write`] has taken has yet to be sent.
+    pub fn is_delivering(&self) -> bool {
+        self.unsent_bytes() > 0 || pawl_trust::is_delivering(&self.socket)
+    }
+
     /// Whether [`Stream::read`] may find something. No event will say so again.
     pub fn is_readable(&self) -> bool {
         self.readable

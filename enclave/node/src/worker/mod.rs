@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::sync::mpsc::Sender;
 
 use mio::Poll;
-use pawl_core::Micros;
+use pawl_core::{Micros, TARGET};
 use pawl_wire::Lane;
 
 use crate::clients::Clients;
@@ -55,6 +55,8 @@ impl Worker {
             let is_dedicated = self.node.worker_count.is_dedicated(self.index);
             let longest =
                 if is_dedicated { Some(0) } else { self.clients.longest_wait(self.node.now()) };
+            // No event says that a reply has left.
+            let longest = longest.into_iter().chain(self.draining.as_ref().map(|_| TARGET)).min();
             let was_called = self
                 .exchange
                 .begin_turn(longest, |event, now| self.clients.on_event(event, now))?;
@@ -95,7 +97,7 @@ impl Worker {
                 &self.node.worker_count,
             );
         }
-        if self.draining.is_some() && self.clients.are_idle() {
+        if self.draining.is_some() && self.clients.are_answered() {
             self.draining = None;
         }
         now

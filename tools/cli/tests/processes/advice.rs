@@ -1,6 +1,6 @@
 //! What `pawl status` advises must be able to help.
 
-use pawl_chaos::cluster::{Cluster, Disk, End, Link, Plan};
+use pawl_chaos::cluster::{Cluster, Disk, End, Link, Plan, ShardState};
 use pawl_core::{Action, Goal, Ledger, Procedure, Step};
 use pawl_plan::OperatorFolder;
 use pawl_wire::{Frame, Orders};
@@ -63,6 +63,25 @@ fn a_resume_is_advised_if_one_was_cut_short_just_before_its_vouch() {
     await_advice(&cluster, "cut short just before it would have opened it");
     let advice = fails(&cluster, "status");
     assert!(advice.contains("pawl resume") && !advice.contains("pawl salvage"), "{advice}");
+    succeeds(&cluster, "resume");
+    heals(&mut connect(&cluster, 0), "GET key", "value");
+}
+
+#[test]
+fn no_salvage_is_advised_while_a_member_that_may_remember_a_frozen_shard_is_out_of_sight() {
+    let cluster = Cluster::launch(&Plan { shards: 1, ..plan(&[]) }).unwrap();
+    heals(&mut connect(&cluster, 0), "SET key value", "OK");
+    cluster.wait_until_whole().unwrap();
+    cut_short(&cluster, Goal::Stop, |action| matches!(action, Action::Gather { .. }));
+    cluster.pause(4);
+    cluster.kill(&[1, 2, 3]);
+    (1..=3).for_each(|node| cluster.restart(node, &Disk::Empty).unwrap());
+    eventually("a halt", || cluster.status().unwrap().shards_in(ShardState::Halted).len() == 1);
+
+    await_advice(&cluster, "Reconnect node 4, and restart nothing");
+    assert_says(&fails(&cluster, "salvage --yes"), "may still remember");
+    cluster.unpause(4);
+    await_advice(&cluster, "pawl resume");
     succeeds(&cluster, "resume");
     heals(&mut connect(&cluster, 0), "GET key", "value");
 }

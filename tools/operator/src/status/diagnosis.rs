@@ -147,6 +147,14 @@ pub(super) fn of(survey: &Survey, shard: ShardId, ledger: Option<&Ledger>) -> Op
         _ if ledger.is_some_and(|it| awaits_vouch(survey, shard, it)) => {
             ("a command was cut short just before it would have opened it".to_owned(), resume())
         }
+        ShardState::Halted if survey.may_be_remembered_out_of_sight(shard) => (
+            "a command has frozen it, and too few of the members that remember it are in sight"
+                .to_owned(),
+            format!(
+                "Reconnect {}, and restart nothing that may be running. Then ask again.",
+                words::list("node", survey.out_of_sight(shard))
+            ),
+        ),
         ShardState::Halted => (
             format!(
                 "too many nodes restarted at once: {} remember it, and a recovery needs {}",

@@ -1,7 +1,4 @@
-//! How old a TCP connection is when it is accepted.
-//!
-//! A client may send as soon as its SYN has been answered. The network can hold what it sends together with the
-//! end of the handshake, and the server is given the connection only when that arrives.
+//! What only the kernel knows of a TCP connection.
 
 use std::os::fd::{AsFd, AsRawFd};
 
@@ -9,6 +6,9 @@ use pawl_core::Micros;
 
 /// The time since the client's SYN was answered, for a socket on which nothing has been sent. It is as long as can
 /// be if the kernel has answered twice, since it does not say when it first did, and 0 if it says nothing.
+///
+/// A client may send as soon as its SYN has been answered. The network can hold what it sends together with the
+/// end of the handshake, and the server is given the connection only when that arrives.
 pub fn connection_age(socket: &impl AsFd) -> Micros {
     let info = tcp_info(socket);
     if info.tcpi_total_retrans > 0 {
@@ -16,6 +16,19 @@ pub fn connection_age(socket: &impl AsFd) -> Micros {
     }
     // The handshake is the only round trip so far, and the second clock starts at its end.
     Micros::from(info.tcpi_rtt) + 1_000 * Micros::from(info.tcpi_last_data_sent)
+}
+
+/// Whether some bytes that were written have yet to be sent, or may have to be sent again. The kernel drops
+/// them if the socket is closed and the other end sends anything that is not read. Those that have left
+/// on a link that is losing nothing do not count, since their acknowledgement may be 40 ms late.
+pub fn is_delivering(socket: &impl AsFd) -> bool {
+    const ESTABLISHED: u8 = 1;
+    const CLOSE_WAIT: u8 = 8;
+    const UNTROUBLED: u8 = 0;
+    let info = tcp_info(socket);
+    matches!(info.tcpi_state, ESTABLISHED | CLOSE_WAIT)
+        && (info.tcpi_notsent_bytes > 0
+            || (info.tcpi_unacked > 0 && info.tcpi_ca_state != UNTROUBLED))
 }
 
 /// All zero if the call fails. Neither the standard library, `rustix` nor `socket2` has it.

@@ -1,0 +1,14 @@
+# A node or a proxy that was stopping lost the replies that it had not sent
+
+**Found by** independent testing.
+
+**How it showed.** A client had a pipeline under way over a link of 20 Mbit/s, and sent one more request after its node had been sent SIGTERM. The node made 144 to 150 writes, and only 49 to 65 were answered.
+
+**The cause.** The node counted a reply as sent once the kernel had it. It exited with input unread, so the kernel reset the connection and dropped the rest. The proxy did the same.
+
+**The fix.** Within the same time limit, both now also wait until the kernel has sent everything, and has repaired any loss that it knows of.
+They do not wait for the last acknowledgement, which can be 40 ms late. That would leave more requests unread in every restart. So a reply is still lost if the network drops it in the last round trip.
+
+**The cost.** A client that has stopped reading, or whose machine has died with replies on their way, can hold up the exit for the whole limit, which is 2.4 s at a node.
+
+**The test.** The script [`sigterm_loses_replies`](../testing/bugs/mended/sigterm_loses_replies.py).

@@ -60,8 +60,28 @@ impl Procedure {
 
     /// Whether these members of an attempt cannot gather, and it is better given up. A salvage makes no
     /// second attempt, so it need not ask whether one would do better.
-    pub(super) fn is_held_up(&self, ledger: &Ledger, members: Reports) -> bool {
-        self.cut_off(ledger, members).map_or(self.goal == Goal::Salvage, |it| !it.is_empty())
+    pub(super) fn is_held_up(
+        &self,
+        ledger: &Ledger,
+        sources: Option<&[NodeId]>,
+        members: Reports,
+    ) -> bool {
+        let Some(left_out) = self.cut_off(ledger, members) else {
+            return self.goal == Goal::Salvage;
+        };
+        // A resume may need nobody left out, but only other sources than it has named.
+        let has_cut_source = sources.is_some_and(|sources| !self.can_gather(sources, members));
+        !left_out.is_empty() || (has_cut_source && self.require_disks(members).is_ok())
+    }
+
+    /// Of replicas that hold the same, the first, and those that a member can turn to if that one is slow.
+    /// It compares itself with each of them, so none is named that would cut off a further member.
+    pub(super) fn alternatives(&self, equals: &[NodeId], members: Reports) -> Vec<NodeId> {
+        let reaches = |node, source| !self.broken_links.contains(&(node, source));
+        let is_as_near = |&other: &NodeId| {
+            members.iter().all(|&(node, _)| reaches(node, other) || !reaches(node, equals[0]))
+        };
+        equals.iter().copied().filter(is_as_near).collect()
     }
 
     /// Whether this member holds nothing, or just what a replica among the others holds. A digest does

@@ -40,7 +40,7 @@ pub enum Goal {
     Init,
     /// Gathers from members that remember everything, and records the digest.
     Stop,
-    /// Gathers from one disk that matches the recorded digest. If a stop was cut short before it
+    /// Gathers from the disks that match the recorded digest. If a stop was cut short before it
     /// recorded one, gathers as that stop would have.
     Resume,
     /// Gathers from every member, on the assumption that too few disks were rolled back to matter.
@@ -351,7 +351,7 @@ impl Procedure {
             }
             return self.conclude(attempt, ledger, &gathered);
         }
-        let is_cut = !has_quorum && self.is_held_up(ledger, &present);
+        let is_cut = !has_quorum && self.is_held_up(ledger, attempt.sources.as_deref(), &present);
         attempt.cut_steps = if is_cut { attempt.cut_steps + 1 } else { 0 };
         if is_too_silent || attempt.cut_steps > MOST_LATE_STEPS {
             return Ok(Step::Send(Vec::new()));
@@ -495,7 +495,8 @@ impl Procedure {
                 matching.retain(|&node| self.membership.is_replica(node));
                 // If each lacks some values, they may not be the same ones.
                 let whole = among(&matching, &|report| report.lost == 0);
-                let sources = whole.first().map_or(matching, |&node| vec![node]);
+                let sources =
+                    if whole.is_empty() { matching } else { self.alternatives(&whole, reports) };
                 if !sources.is_empty() {
                     Ok(sources)
                 } else if among(replicas, &|report| ledger.may_match_stop(report)).is_empty() {

@@ -9,7 +9,7 @@ use super::serving::Serving;
 use super::transfer::{Target, Transfer};
 use super::{Context, Me};
 use crate::table::Table;
-use crate::timing::DEADLINE;
+use crate::timing::{BRIEF_WAIT, DEADLINE};
 use crate::{Digest, Epoch, Log, Micros, NodeId, Record, ShardId, Source, Standing};
 
 /// After this long, a fence around too few replicas to stop the shard is taken as abandoned.
@@ -47,6 +47,10 @@ enum Stage {
         reset: Option<Record>,
         transfer: Option<Transfer>,
         failures: u32,
+        /// How often it has put off a slow source for another.
+        departures: u32,
+        /// When it turned to the present source.
+        turned_at: Option<Micros>,
         /// The fewest buckets that any transfer from the present source has had left to list.
         fewest_left: usize,
         /// Only a salvage has these.
@@ -147,7 +151,7 @@ impl Fenced {
     /// Begins to replace this replica's state with the union of the sources'.
     ///
     /// A source that has finished offers the union in place of its own state. That changes nothing
-    /// for one that is still copying, which is bound for the same union.
+    /// for one that is still copying, which is bound for the same union. Nor does the order of the sources.
     pub fn gather(
         &mut self,
         me: Me,
@@ -172,13 +176,15 @@ impl Fenced {
         }
         let sources = Vec::from_iter(sources.iter().rev().copied().filter(|&it| it != me.node));
         let rivals = lift_below.map(|_| Rivals::new(sources.clone(), &self.rebuild).into());
-        let (transfer, failures, fewest_left) = (None, 0, usize::MAX);
+        let (transfer, failures, departures, fewest_left) = (None, 0, 0, usize::MAX);
         self.stage = Stage::Gathering {
             sources,
             lift_below,
             reset,
             transfer,
             failures,
+            departures,
+            turned_at: None,
             fewest_left,
             rivals,
         };
@@ -217,11 +223,23 @@ impl Fenced {
             reset,
             transfer,
             failures,
+            departures,
+            turned_at,
             fewest_left,
             rivals,
         } = &mut self.stage
         {
+            let next = transfer.as_ref().zip(*turned_at).and_then(|(transfer, turned_at)| {
+                next_source(transfer, sources, turned_at, *departures, context)
+            });
+            // The slow source's turn comes again, and by then it may have nothing to add.
+            if let Some(place) = sources.iter().position(|&peer| Some(peer) == next) {
+                sources.rotate_left(place + 1);
+                *departures += 1;
+                (*transfer, *turned_at, *fewest_left) = (None, None, usize::MAX);
+            }
             while let Some(&peer) = sources.last() {
+                turned_at.get_or_insert(context.now);
                 let current = transfer.get_or_insert_with(|| {
                     let puller =
                         Puller::new(peer, Source::Fenced { ballot: self.ballot }, *failures);
@@ -238,7 +256,7 @@ impl Fenced {
                     Progress::TimedOut => *failures = failures.saturating_add(1),
                     Progress::Done => {
                         sources.pop();
-                        *fewest_left = usize::MAX;
+                        (*turned_at, *fewest_left) = (None, usize::MAX);
                     }
                 }
                 *transfer = None;
@@ -276,6 +294,25 @@ impl Fenced {
         let holds_it =
             matches!(self.stage, Stage::Gathered) && self.rebuild.cached().digest() == digest;
         holds_it.then(|| Serving::new(self.ballot, self.rebuild.take_proven(), lives))
+    }
+}
+
+/// The source to turn to, if the present one has a slow page or has had its turn. Small pages seem quick
+/// even on a narrow link, so it takes both. Each of the `departures` has doubled the turn, so that in
+/// the end one is long enough for any source.
+fn next_source(
+    transfer: &Transfer,
+    sources: &[NodeId],
+    turned_at: Micros,
+    departures: u32,
+    context: &Context,
+) -> Option<NodeId> {
+    let mut others = sources.iter().rev().copied().filter(|&it| it != transfer.peer());
+    let turn = BRIEF_WAIT.saturating_mul(Micros::saturating_pow(2, departures));
+    if transfer.is_between_pages() && context.now.abs_diff(turned_at) >= turn {
+        others.next()
+    } else {
+        transfer.puller().quicker(others, departures, context)
     }
 }
 

@@ -64,6 +64,10 @@ impl Puller {
         Progress::Running
     }
 
+    pub fn is_idle(&self) -> bool {
+        self.waiting.is_none() && !self.is_refused
+    }
+
     /// Whether a page has been on its way for [`PATIENCE`], doubled so many times.
     pub fn is_slow(&self, doublings: u32, context: &Context) -> bool {
         self.waiting.is_some_and(|(round, deadline)| {

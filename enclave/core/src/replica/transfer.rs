@@ -83,6 +83,12 @@ impl Transfer {
         self.buckets.as_ref().map(Vec::len)
     }
 
+    /// Whether it has compared digests and has more to ask, with no page on its way.
+    pub fn is_between_pages(&self) -> bool {
+        let has_more = self.buckets_left().is_some_and(|left| left > 0 || !self.missing.is_empty());
+        has_more && self.puller.is_idle()
+    }
+
     pub fn poll(&mut self, context: &mut Context) -> Progress {
         let distance = context.out.distance_to(self.puller.peer);
         let pages = (distance / SHORT_TRIP).clamp(1, MOST_PAGES_IN_ONE) as u8;

@@ -145,6 +145,60 @@ fn a_catch_up_ends_though_every_peer_is_slow_and_wastes_no_page_if_they_all_owe_
     }
 }
 
+/// An empty replica that has been told to gather, and its sources, which hold these records.
+fn gathering(held: [&[Record]; 2]) -> (Rig, [(NodeId, Rig); 2]) {
+    let mut rig = Rig::recovering(ME, &[]);
+    let mut peers = [(1, held[0]), (2, held[1])].map(|(node, it)| (node, Rig::serving(node, it)));
+    for member in peers.iter_mut().map(|it| &mut it.1).chain([&mut rig]) {
+        member.obey(EPOCH + 1, Action::Fence { abandoned: Vec::new() });
+    }
+    rig.obey(EPOCH + 1, Action::Gather { sources: vec![1, 2], lift_below: None, reset: None });
+    (rig, peers)
+}
+
+fn has_gathered(rig: &Rig) -> bool {
+    matches!(rig.report().standing, Standing::Fenced { gathered: true, .. })
+}
+
+#[test]
+fn a_gathering_copies_from_a_quick_source_and_only_compares_itself_with_a_slow_one() {
+    let mut links = Links::new(|node| if node == 1 { 10 * SECOND } else { 0 }, &[]);
+    let (mut rig, mut peers) = gathering([&[record(1)], &[record(1)]]);
+    assert!(links.run(&mut rig, &mut peers, 12 * SECOND, has_gathered), "{:?}", links.asked);
+    assert_eq!(links.asked, [1, 2, 2, 2, 1]);
+}
+
+#[test]
+fn a_gathering_misses_no_source_however_slow_they_all_are() {
+    let (old, new) = (&[record(1)][..], &[record(2)][..]);
+    for held in [[old, new], [new, old]] {
+        let (mut links, (mut rig, mut peers)) = (Links::new(|_| 10 * SECOND, &[]), gathering(held));
+        assert!(links.run(&mut rig, &mut peers, 90 * SECOND, has_gathered), "{:?}", links.asked);
+        assert_eq!(rig.report().digest, Rig::serving(1, new).report().digest);
+    }
+}
+
+fn many_records(counter: u64) -> Vec<Record> {
+    let record = |key: u32| Record::new(&key.to_le_bytes(), tag(counter), Some(b"value"));
+    (0..5_000).map(record).collect()
+}
+
+#[test]
+fn a_gathering_puts_off_a_slow_source_though_none_of_its_pages_is_late() {
+    let mut links = Links::new(|node| if node == 1 { 4 * TICK } else { 0 }, &[]);
+    let (mut rig, mut peers) = gathering([&many_records(1), &many_records(1)]);
+    assert!(links.run(&mut rig, &mut peers, 8 * SECOND, has_gathered), "{:?}", links.asked);
+}
+
+#[test]
+fn a_gathering_ends_though_each_source_takes_many_turns_to_list() {
+    let (old, new) = (many_records(1), many_records(2));
+    let (mut links, (mut rig, mut peers)) =
+        (Links::new(|_| 4 * TICK, &[]), gathering([&old, &new]));
+    assert!(links.run(&mut rig, &mut peers, 60 * SECOND, has_gathered), "{:?}", links.asked);
+    assert_eq!(rig.report().digest, Rig::serving(1, &new).report().digest);
+}
+
 /// The notaries are quick witnesses that have only the tag. The replicas are no witnesses, and are searched first.
 fn peers_to_search(holders: &[NodeId]) -> Vec<(NodeId, Rig)> {
     let disk = |node| Vec::from_iter(holders.contains(&node).then(|| record(1)));

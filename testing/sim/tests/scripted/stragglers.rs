@@ -1,7 +1,7 @@
 //! The operator's commands, when one member is slow, silent or cut off.
 
 use pawl_core::Goal::{Resume, Salvage, Stop};
-use pawl_core::{Entry, NodeId, Obstacle, Procedure, Pull, Record, Standing, Step, Tag};
+use pawl_core::{Action, Entry, NodeId, Obstacle, Procedure, Pull, Record, Standing, Step, Tag};
 use pawl_sim::script::*;
 
 use crate::{WRITTEN, value};
@@ -39,6 +39,41 @@ fn a_reset_begins_again_when_a_link_is_cut_after_its_fence() {
 
     assert_eq!(finish(&mut shard, &mut reset, &ALL), Step::Done);
     assert_eq!(shard.read(&[A, B]), value("reset"));
+}
+
+#[test]
+fn a_resume_names_every_matching_disk_that_cuts_off_no_further_member() {
+    let cut = |one, other| vec![(one, other), (other, one)];
+    for (cuts, expected) in [(Vec::new(), &ALL[..]), ([cut(A, B), cut(C, D)].concat(), &[A, E])] {
+        let mut shard = stopped();
+        shard.cuts = cuts;
+        let mut resume = shard.procedure(Resume);
+        let fences = shard.next_orders(&mut resume, &ALL);
+        shard.obey(&fences, &ALL);
+        let gather = Action::Gather { sources: expected.to_vec(), lift_below: None, reset: None };
+        assert_eq!(shard.next_orders(&mut resume, &ALL)[0].1.action, gather);
+        assert_eq!(finish(&mut shard, &mut resume, &ALL), Step::Done);
+    }
+}
+
+#[test]
+fn a_resume_begins_again_when_a_link_between_its_sources_is_cut() {
+    let mut shard = stopped();
+    let mut resume = shard.procedure(Resume);
+    for _fence_and_gather in 0..2 {
+        let orders = shard.next_orders(&mut resume, &ALL);
+        shard.hand_over(&orders);
+    }
+    shard.cuts = vec![(D, E), (E, D)];
+    assert_eq!(finish(&mut shard, &mut resume, &ALL), Step::Done);
+    assert_eq!(shard.read(&[D, E]), value("old"));
+}
+
+fn stopped() -> Script {
+    let mut shard = Script::serving(5, 4);
+    assert_eq!(shard.operate(Stop, &ALL), Step::Done);
+    shard.roll_back(&ALL, &shard.disks());
+    shard
 }
 
 #[test]

@@ -96,6 +96,7 @@ The README lists [those that are still open](../README.md#known-issues), and the
 - [An interrupted salvage spoilt the disks of a planned stop](bug-abandoned-salvage-spoils-resume.md).
 - [A pause after a fence made every member forget](bug-pause-after-fence.md).
 - [One bad member turned a command into a lasting halt](bug-one-member-holds-up-commands.md).
+- [One slow link held up `stop`, `reset`, `resume` and `salvage`](bug-slow-source-holds-up-commands.md): a member now puts off a slow source, and a command leaves out one that has fallen behind.
 - [A shard that was slow to lift could not be salvaged](bug-slow-lift.md).
 - [Values were lost within the dynamic bound](bug-values-without-a-disk.md): notaries now keep them all.
 - [Recovery filled a narrow link and kept almost nothing](bug-recovery-on-a-narrow-link.md): a page that is on its way is now waited for.

@@ -97,11 +97,15 @@ impl Procedure {
         own.all(|own| shows_all(own) && (own.usage.registers == 0 || is_matched(own)))
     }
 
-    fn sources_if_quorate(&self, ledger: &Ledger, reports: Reports) -> Option<Vec<NodeId>> {
+    pub(super) fn sources_if_quorate(
+        &self,
+        ledger: &Ledger,
+        reports: Reports,
+    ) -> Option<Vec<NodeId>> {
         self.require_disks(reports).and_then(|()| self.sources(ledger, reports)).ok()
     }
 
-    fn can_gather(&self, sources: &[NodeId], members: Reports) -> bool {
+    pub(super) fn can_gather(&self, sources: &[NodeId], members: Reports) -> bool {
         let is_cut =
             |node| sources.iter().any(|&source| self.broken_links.contains(&(node, source)));
         let able = Vec::from_iter(members.iter().copied().filter(|(node, _)| !is_cut(*node)));

@@ -13,6 +13,7 @@
 //! still be in use, and the move carries on in the new epoch.
 
 mod holdings;
+mod laggards;
 mod ledger;
 mod links;
 mod mover;
@@ -31,7 +32,7 @@ use crate::{
 /// An attempt is given up once one of its members has been missing for this many steps.
 const MOST_SILENT_STEPS: u32 = 10;
 /// Once a write quorum has gathered, the rest have this many steps. They can recover afterwards.
-/// A broken link that holds up the gathering has as long to mend.
+/// A broken link that holds up the gathering has as long to mend, and a laggard as long to be copied.
 const MOST_LATE_STEPS: u32 = 50;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -114,6 +115,8 @@ pub struct Procedure {
     /// The replicas that are not expected to flush anything.
     failing: Vec<NodeId>,
     broken_links: Vec<(NodeId, NodeId)>,
+    /// Set once it has begun again for the sake of a laggard. It does so only once, however slow the rest are.
+    skips_laggards: bool,
     /// Set once this run may begin no further attempt. After a vouch, clients may have written and
     /// the host may have restored the old disks, so vouching again could erase those writes.
     spent: bool,
@@ -127,6 +130,7 @@ struct Attempt {
     silent_steps: u32,
     late_steps: u32,
     cut_steps: u32,
+    slow_steps: u32,
 }
 
 type Reports<'a> = &'a [(NodeId, Report)];
@@ -144,6 +148,7 @@ impl Procedure {
             attempt: None,
             failing: Vec::new(),
             broken_links: Vec::new(),
+            skips_laggards: false,
             spent: false,
         }
     }
@@ -311,6 +316,7 @@ impl Procedure {
             silent_steps: 0,
             late_steps: 0,
             cut_steps: 0,
+            slow_steps: 0,
         });
         self.spent = self.goal == Goal::Salvage;
         self.advance(ledger, reports)
@@ -321,7 +327,7 @@ impl Procedure {
         let is_member = |(node, _): &&(NodeId, Report)| {
             attempt.members.iter().any(|(member, _)| member == node)
         };
-        let present: Vec<_> = reports.iter().filter(is_member).copied().collect();
+        let mut present: Vec<_> = reports.iter().filter(is_member).copied().collect();
         let is_whole = present.len() == attempt.members.len();
         attempt.silent_steps = if is_whole { 0 } else { attempt.silent_steps + 1 };
         let has_restarted = |(node, report): &(NodeId, Report)| {
@@ -356,7 +362,17 @@ impl Procedure {
         if is_too_silent || attempt.cut_steps > MOST_LATE_STEPS {
             return Ok(Step::Send(Vec::new()));
         }
+        let sources = attempt.sources.as_deref().unwrap_or_default();
+        attempt.slow_steps += u32::from(!has_quorum && self.may_have_laggards(sources, &present));
+        if attempt.slow_steps > MOST_LATE_STEPS && !self.skips_laggards {
+            self.skips_laggards = true;
+            return Ok(Step::Send(Vec::new()));
+        }
         if attempt.sources.is_none() && all_are_fenced {
+            if self.skips_laggards {
+                present = self.without_laggards(ledger, &present).unwrap_or(present);
+                attempt.members.retain(|(node, _)| present.iter().any(|it| it.0 == *node));
+            }
             attempt.sources = match self.sources(ledger, &present) {
                 Err(_) if are_comparing_rolls(&present) => None,
                 sources => Some(sources?),

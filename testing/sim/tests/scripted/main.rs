@@ -12,6 +12,7 @@ mod failing_disks;
 mod fenced_notaries;
 mod fingerprints;
 mod kept_values;
+mod laggards;
 mod last_copies;
 mod late_orders;
 mod lost_registers;

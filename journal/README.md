@@ -273,6 +273,7 @@ The README lists [those that are still open](../README.md#known-issues), and the
 - [When the network slowed, the links' pace used up a write's time](bug-pace-outlasts-distant-writes.md).
 - [JavaScript clients read a wrong version](bug-javascript-rounds-versions.md).
 - [With the documented settings, two cluster clients still sent a write again](bug-cluster-clients-resend.md).
+- [redis-py forgot the addresses that it was given](bug-redis-py-forgets-its-nodes.md).
 - [A write that waited while its client was between two workers looked new](bug-write-held-between-workers.md).
 - [One shard that took no writes ended an import](bug-import-stops-at-one-shard.md).
 - [An import or an export that was suspended gave up](bug-suspended-backup-gives-up.md).

@@ -139,7 +139,8 @@ def connect(target, node, **overrides):
             settings |= {"connection_class": trusting_only(f"{target['credentials']}/ca.pem")}
     settings |= overrides
     if node is None:
-        return RedisCluster(startup_nodes=[ClusterNode(*address) for address in target["addresses"]], **settings)
+        nodes = [ClusterNode(*address) for address in target["addresses"]]
+        return RedisCluster(startup_nodes=nodes, dynamic_startup_nodes=False, **settings)
     # In RESP2 this leaves no greeting but AUTH, so even a node that knows it is cut off gets the request.
     settings |= {"host": address[0], "port": address[1], "driver_info": None}
     return redis.Redis.from_pool(redis.ConnectionPool(**settings))

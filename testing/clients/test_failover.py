@@ -9,7 +9,7 @@ from itertools import count, product
 import pytest
 from redis.crc import key_slot
 
-from cluster import SHARDS, Cluster
+from cluster import SHARDS, Cluster, Proxy
 from driver import LIBRARIES, Driver, Refused
 from links import Links
 
@@ -26,6 +26,25 @@ def test_clients_leave_a_node_that_is_cut_off_from_its_peers(tmp_path):
     cluster = Cluster(tmp_path, secure=True)
     with Links(cluster, 0) as links, cluster:
         survive(cluster, "cut off", links.cut)
+
+
+def test_redis_py_falls_back_on_an_address_that_it_was_given_and_that_its_map_lacks(secure, tmp_path):
+    """A proxy's map names only itself, as a node's names only those that are up."""
+    first, second = Proxy(secure, tmp_path / "first"), Proxy(secure, tmp_path / "second")
+    with ExitStack() as stack:
+        with first:
+            send = stack.enter_context(Driver("redis-py", first, "cluster", ports=first.ports + second.ports))
+            assert reach(send, "given", 1, time.monotonic() + 30) < 30
+        with second:
+            assert reach(send, "given", 2, time.monotonic() + 30) < 30
+
+
+@pytest.mark.parametrize("library", ["redis-py", "redis.asyncio"])
+def test_redis_py_outlives_every_node_that_it_was_given(fresh, library):
+    with Driver(library, fresh, "cluster", ports=fresh.ports[:1]) as send:
+        assert reach(send, library, 1, time.monotonic() + 30) < 30
+        fresh.kill(0)
+        assert reach(send, library, 2, time.monotonic() + 30) < 30
 
 
 def survive(cluster, fault_name, lose_node_0):

@@ -19,7 +19,7 @@ if target["ca"]:
 nodes = [ClusterNode("127.0.0.1", port) for port in target["ports"]]
 if target["cluster"]:
     ClusterPipeline.ERRORS_ALLOW_RETRY = (MovedError, AskError)
-    client = redis.RedisCluster(startup_nodes=nodes, **options)
+    client = redis.RedisCluster(startup_nodes=nodes, dynamic_startup_nodes=False, **options)
 else:
     pool = redis.ConnectionPool(host=nodes[0].host, port=nodes[0].port, **options)
     client = redis.Redis.from_pool(pool)

@@ -15,7 +15,7 @@ async def main(target):
     options = dict(username=target["user"], password=target["password"])
     nodes = [ClusterNode("127.0.0.1", port) for port in target["ports"]]
     if target["cluster"]:
-        client = async_cluster(connection_class, startup_nodes=nodes, **options)
+        client = async_cluster(connection_class, startup_nodes=nodes, dynamic_startup_nodes=False, **options)
     else:
         options.update(host=nodes[0].host, port=nodes[0].port, connection_class=connection_class)
         client = redis.asyncio.Redis.from_pool(redis.asyncio.ConnectionPool(**options))

@@ -1,17 +1,19 @@
 """A node is lost, and every library reaches every shard again within ten seconds."""
 
 import signal
+import socket
 import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, suppress
 from itertools import count, product
 
 import pytest
+import redis
 from redis.crc import key_slot
 
 from cluster import SHARDS, Cluster, Proxy
 from driver import LIBRARIES, Driver, Refused
-from links import Links
+from links import Links, in_background
 
 PROMISE_SECONDS = 10
 
@@ -26,6 +28,38 @@ def test_clients_leave_a_node_that_is_cut_off_from_its_peers(tmp_path):
     cluster = Cluster(tmp_path, secure=True)
     with Links(cluster, 0) as links, cluster:
         survive(cluster, "cut off", links.cut)
+
+
+def test_node_redis_connects_although_its_first_map_names_a_dead_node(tmp_path):
+    """The client asks node 1 through a relay, which kills node 0 as the map passes."""
+    with Cluster(tmp_path, secure=False) as cluster, socket.create_server(("127.0.0.1", 0)) as informant:
+        deadline = time.monotonic() + 30
+        while not maps_node_0(cluster):
+            assert time.monotonic() < deadline
+            time.sleep(0.05)
+
+        def carry(source, sink):
+            with source:
+                while data := source.recv(1 << 16):
+                    if b":%d\r\n" % cluster.ports[0] in data and 0 in cluster.processes:
+                        cluster.kill(0)
+                    sink.sendall(data)
+
+        def relay():
+            while True:
+                near, far = informant.accept()[0], socket.create_connection(("127.0.0.1", cluster.ports[1]))
+                in_background(carry, near, far)
+                in_background(carry, far, near)
+
+        in_background(relay)
+        with Driver("node-redis", cluster, "cluster", ports=[informant.getsockname()[1]]) as send:
+            assert reach(send, "node-redis", 1, time.monotonic() + 30) < 30
+        assert 0 not in cluster.processes
+
+
+def maps_node_0(cluster):
+    with suppress(redis.RedisError), redis.Redis("127.0.0.1", cluster.ports[1]) as client:
+        return any(owner[1] == cluster.ports[0] for _, _, owner in client.execute_command("CLUSTER", "SLOTS"))
 
 
 def test_redis_py_falls_back_on_an_address_that_it_was_given_and_that_its_map_lacks(secure, tmp_path):

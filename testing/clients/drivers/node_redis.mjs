@@ -1,5 +1,6 @@
 // Drives node-redis, with the settings of docs/clients.md.
 
+import { setTimeout } from "node:timers/promises";
 import { createClient, createCluster } from "redis";
 import { ca, login, nodes, serve, target } from "./serve.mjs";
 
@@ -10,15 +11,23 @@ const socket = {
   reconnectStrategy: 100,
 };
 const options = { ...login, pingInterval: 1000 };
-const client = target.cluster
-  ? createCluster({
-      rootNodes: nodes.map((node) => ({ socket: node })),
-      defaults: { ...options, socket },
-      topologyRefreshOnReconnectionAttemptStrategy: 100,
-    })
-  : createClient({ ...options, socket: { ...nodes[0], ...socket } });
-client.on("error", (error) => console.error(error.message));
-await client.connect();
+
+// A cluster's connect() waits for every node of its first map, even for one that has just died.
+async function connect() {
+  const client = target.cluster
+    ? createCluster({
+        rootNodes: nodes.map((node) => ({ socket: node })),
+        defaults: { ...options, socket },
+        topologyRefreshOnReconnectionAttemptStrategy: 100,
+      })
+    : createClient({ ...options, socket: { ...nodes[0], ...socket } });
+  client.on("error", (error) => console.error(error.message));
+  const deadline = setTimeout(5000, "late", { ref: false });
+  if ((await Promise.race([client.connect(), deadline])) !== "late") return client;
+  client.destroy();
+  return connect();
+}
+const client = await connect();
 
 await serve((command) =>
   target.cluster ? client.sendCommand(command[1], false, command) : client.sendCommand(command),

@@ -190,6 +190,7 @@ The README lists [those that are still open](../README.md#known-issues), and the
 - [A node acknowledged a record that its next start would drop](bug-acknowledged-from-doubtful-log.md).
 - [Three leads about disks and epochs that were ruled out](leads-ruled-out-for-disks-and-epochs.md).
 - [A read overtook a refused write while redis-py or ioredis waited to send it again](bug-resent-refusal-is-overtaken.md).
+- [go-redis ran a whole pipeline again after a refusal](bug-go-pipeline-sent-again.md).
 - [An export replaced a link, and left the backup as it was](bug-export-replaces-link.md).
 - [`pawl dev` skipped its planned stop in two more ways](bug-dev-skips-its-stop-again.md).
 - [An old folder that was accepted kept two things that were out of date](bug-accepted-folder-keeps-the-past.md).

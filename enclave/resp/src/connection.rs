@@ -32,8 +32,11 @@ pub enum Library {
     NodeRedis,
     /// Its caller waits until a command has been sent again, so only the rest of a pipeline can overtake.
     RedisPy,
-    /// Another that lends a connection to one caller at a time.
-    Lending,
+    /// If a pipeline's first command is refused, it sends all of them again, even those that have run. That
+    /// command may arrive by itself, and then looks like no pipeline.
+    GoRedis,
+    /// It lends a connection to one caller at a time, as the two above do.
+    Jedis,
     #[default]
     Other,
 }
@@ -46,15 +49,15 @@ impl Library {
             ("ioredis", Library::Ioredis),
             ("node-redis", Library::NodeRedis),
             ("redis-py", Library::RedisPy),
-            ("jedis", Library::Lending),
-            ("go-redis", Library::Lending),
+            ("jedis", Library::Jedis),
+            ("go-redis", Library::GoRedis),
         ];
         let found = known.into_iter().find(|(start, _)| name.starts_with(start.as_bytes()));
         found.map_or(Library::Other, |(_, library)| library)
     }
 
     pub fn has_one_caller(self) -> bool {
-        matches!(self, Library::RedisPy | Library::Lending)
+        matches!(self, Library::RedisPy | Library::GoRedis | Library::Jedis)
     }
 }
 
@@ -67,7 +70,8 @@ impl Connection {
         let forbids_resending = match self.library {
             Library::Ioredis => true,
             Library::RedisPy => self.is_in_a_pipeline,
-            Library::NodeRedis | Library::Lending | Library::Other => false,
+            Library::GoRedis => true,
+            Library::NodeRedis | Library::Jedis | Library::Other => false,
         };
         let rounds_integers = matches!(self.library, Library::Ioredis | Library::NodeRedis);
         Replies { out, protocol: self.protocol, forbids_resending, rounds_integers }

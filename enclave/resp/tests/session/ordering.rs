@@ -118,8 +118,29 @@ fn a_client_that_shares_its_connection_is_given_no_refusal_that_it_would_send_ag
 }
 
 #[test]
+fn go_redis_is_given_no_refusal_for_which_it_would_run_a_pipeline_again() {
+    for (failure, word) in [(Failure::NoQuorum, "-TRYAGAIN"), (Failure::Halted, "-CLUSTERDOWN")] {
+        let mut client = client_of("go-redis(,go1.22)");
+        client.send(encode("SET a 1"));
+        client.end(0, Outcome::Failed(failure));
+        client.send(encode("SET b 1"));
+        assert_eq!(final_refusals(&mut client), word);
+    }
+}
+
+/// An open bug: see `journal/bug-go-pipeline-sent-again.md`.
+#[test]
+#[should_panic = "the pipeline may run again"]
+fn the_redis_crate_is_given_no_refusal_for_which_it_would_run_a_pipeline_again() {
+    let mut client = client_of("redis-rs");
+    client.send(encode("SET {tag}a 1;SET {tag}b 1"));
+    client.end(0, Outcome::Failed(Failure::NoQuorum));
+    assert_eq!(final_refusals(&mut client), "-TRYAGAIN", "the pipeline may run again");
+}
+
+#[test]
 fn every_other_library_is_refused_with_a_space_after_the_first_word() {
-    let named = ["jedis", "go-redis(,go1.22)", "node-redis"].map(client_of);
+    let named = ["jedis", "node-redis"].map(client_of);
     for mut client in named.into_iter().chain([Client::new()]) {
         for (failure, start) in
             [(Failure::NoQuorum, "-TRYAGAIN "), (Failure::Halted, "-CLUSTERDOWN ")]

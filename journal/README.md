@@ -274,6 +274,7 @@ The README lists [those that are still open](../README.md#known-issues), and the
 - [When the network slowed, the links' pace used up a write's time](bug-pace-outlasts-distant-writes.md).
 - [JavaScript clients read a wrong version](bug-javascript-rounds-versions.md).
 - [With the documented settings, two cluster clients still sent a write again](bug-cluster-clients-resend.md).
+- [With the documented settings, go-redis's cluster client sent a write again](bug-go-cluster-sends-again.md).
 - [redis-py forgot the addresses that it was given](bug-redis-py-forgets-its-nodes.md).
 - [A node-redis cluster client that started as a node died never connected](bug-node-redis-never-connects.md).
 - [A write that waited while its client was between two workers looked new](bug-write-held-between-workers.md).

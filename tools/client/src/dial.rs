@@ -1,6 +1,7 @@
 //! Opening a connection: TLS, the login, and the node's welcome.
 
 use std::io::{self, Write};
+use std::net::SocketAddr;
 use std::pin::Pin;
 use std::time::Duration;
 
@@ -14,7 +15,7 @@ use rustls::ClientConnection;
 use rustls::pki_types::ServerName;
 use socket2::{SockRef, TcpKeepalive};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufReader};
-use tokio::net::TcpStream;
+use tokio::net::{TcpStream, lookup_host};
 use tokio::task::JoinSet;
 use tokio::time::timeout;
 use tokio_rustls::TlsConnector;
@@ -84,22 +85,40 @@ pub(crate) async fn dial(
     credentials: Option<Credentials>,
     digest: Option<String>,
 ) -> Dialled {
-    let opened = timeout(HANDSHAKE_TIMEOUT, open(&address, credentials, digest)).await;
-    match opened.unwrap_or_else(|elapsed| Err(elapsed.into())) {
+    let opened = async {
+        // The resolver has timeouts of its own, and needs them to get past a dead name server.
+        let found = lookup_host((&*address.host, address.port)).await?.collect();
+        timeout(HANDSHAKE_TIMEOUT, open(&address, found, credentials, digest)).await?
+    };
+    match opened.await {
         Ok(Ok(connection)) => Ok(connection),
         Ok(Err(reason)) => Err(ConnectError::Refused { address, reason }),
         Err(cause) => Err(ConnectError::Unreachable { address, cause }),
     }
 }
 
+/// Tries IPv4 first, which is what a node that has a name listens on.
+async fn connect(mut found: Vec<SocketAddr>) -> io::Result<TcpStream> {
+    found.sort_by_key(SocketAddr::is_ipv6);
+    let mut first_failure = None;
+    for address in found {
+        let connected = timeout(CONNECT_TIMEOUT, TcpStream::connect(address)).await;
+        match connected.unwrap_or_else(|elapsed| Err(elapsed.into())) {
+            Ok(socket) => return Ok(socket),
+            Err(cause) => _ = first_failure.get_or_insert(cause),
+        }
+    }
+    Err(first_failure.unwrap_or_else(|| io::Error::other("its name has no address")))
+}
+
 /// The inner error is the node's own.
 async fn open(
     address: &Address,
+    found: Vec<SocketAddr>,
     credentials: Option<Credentials>,
     digest: Option<String>,
 ) -> io::Result<Result<Opened, String>> {
-    let socket =
-        timeout(CONNECT_TIMEOUT, TcpStream::connect((&*address.host, address.port))).await??;
+    let socket = connect(found).await?;
     socket.set_nodelay(true)?;
     SockRef::from(&socket).set_tcp_keepalive(&TcpKeepalive::new().with_time(KEEPALIVE))?;
     let mut greeting = entry(DIRECT_FORMAT, digest.as_deref());

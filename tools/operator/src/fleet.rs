@@ -112,9 +112,15 @@ impl Fleet {
             Fleet { survey, credential, is_looking, lines: Vec::new(), answer, answers };
         fleet.open_lines()?;
         fleet.poll();
-        while fleet.expects_first_answers() {
+        // A slow resolver holds up every dial past that poll. The rest are then given as long as in a poll.
+        let mut quiet_at = Instant::now();
+        while fleet.expects_first_answers()
+            || (Instant::now() < quiet_at && fleet.lines.iter().any(|line| line.is_busy))
+        {
             let serial = fleet.credential.roster.manifest.serial;
-            fleet.take_answer(PACE);
+            if fleet.take_answer(PACE).is_some() {
+                quiet_at = Instant::now() + QUIET;
+            }
             // It may name nodes that have not been asked.
             if fleet.credential.roster.manifest.serial > serial {
                 fleet.poll();

@@ -265,6 +265,7 @@ The README lists [those that are still open](../README.md#known-issues), and the
 - [A distant replica sent its keys over and over](bug-long-fetch-sends-keys-in-vain.md).
 - [A host with a last dot was planned, and then failed in some clients](bug-dotted-host.md).
 - [One dead name server shut the library and the proxy out](bug-slow-dns-shuts-clients-out.md).
+- [A caught write of the empty key kept new clients out](bug-empty-key-blocks-logins.md).
 - [A deputy's planned restart left its peer's writes uncertain](bug-deputy-exits-with-writes.md).
 - [A proxy did not count the values that waited behind a slow key](bug-proxy-waiting-values.md).
 - [One step's orders could outgrow a frame](bug-orders-outgrow-a-frame.md).

@@ -23,7 +23,6 @@ The README lists [the bugs that are known](../README.md#known-issues). These are
 - A restore from backups can give out a membership's number again while a proxy keeps its old map. The proxy went on serving in one trial.
 - To retire a newcomer that has died in mid-move, the command may first finish the move to it.
 - A client that closes a pipeline which is larger than the sockets' buffers has its end stuck behind the data, so a write may begin after the close.
-- The check of logins reads the empty key, so a write to that key which is caught by an outage might hold logins up.
 - A member that has skipped five memberships sponsors nobody even after a resume, which could only cost time.
 - A power cut while a tight disk's unflushed segments are being replaced has not been tried.
 - An import remembers a shard's trouble until that shard answers, so one passing refusal much later may have it pass over 1.9 s of lines, which it names.

@@ -364,9 +364,10 @@ impl Direct {
     }
 }
 
-/// A read whose only use is its quorum.
+/// A read whose only use is its quorum. A write that an outage catches leaves its register unreadable, so
+/// the key is one that no program writes by accident.
 pub fn check_of_logins() -> Operation {
-    Operation::Read { key: Key::new(b"") }
+    Operation::Read { key: Key::new(b"\0\xffpawl: check of logins") }
 }
 
 fn replicas(server: &mut impl Server) -> &mut dyn Replicas {

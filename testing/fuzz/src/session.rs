@@ -6,7 +6,7 @@ use pawl_core::{
     Advice, Condition, Failure, Key, Membership, NodeId, Operation, Outcome, Peeked, ShardId, Tag,
     WriteName,
 };
-use pawl_resp::{Identity, Replicas, Server, Session, Topology};
+use pawl_resp::{Identity, Replicas, Server, Session, Topology, check_of_logins};
 use pawl_trust::{Access, PasswordHash, Role, User};
 
 /// What every listing holds.
@@ -160,8 +160,9 @@ impl Server for Node {
         self.assert_exists(shard);
         assert!(self.kind != Kind::Locked, "a stranger started an operation");
         match &operation {
-            // A welcome begins with a read of the empty key, whose value is not shown.
-            Operation::Read { key } if !key.is_empty() => self.assert_may_read(key),
+            // A welcome begins with this read, whose value is not shown.
+            read if *read == check_of_logins() => {}
+            Operation::Read { key } => self.assert_may_read(key),
             write if write.is_write() => assert!(self.kind != Kind::Restricted, "a reader wrote"),
             _ => {}
         }

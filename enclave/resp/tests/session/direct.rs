@@ -372,3 +372,16 @@ fn a_client_that_reads_no_replies_is_not_read_either() {
     assert!(client.session.waits_for_output() && !client.session.wants_input());
     assert!(client.out.len() < 65 << 10);
 }
+
+#[test]
+fn a_client_is_let_in_although_a_write_of_the_empty_key_has_been_caught() {
+    let mut client = Client::new();
+    client.send(encode("PAWL.DIRECT 3"));
+    match &client.node.running[0].2 {
+        Operation::Read { key } if key.is_empty() => {
+            client.end(0, Outcome::Failed(Failure::NoQuorum))
+        }
+        _ => client.apply(0),
+    }
+    assert!(client.settle().starts_with('$'));
+}

@@ -195,6 +195,7 @@ The README lists [those that are still open](../README.md#known-issues), and the
 - [A node acknowledged a record that its next start would drop](bug-acknowledged-from-doubtful-log.md).
 - [Three leads about disks and epochs that were ruled out](leads-ruled-out-for-disks-and-epochs.md).
 - [A read overtook a refused write while redis-py or ioredis waited to send it again](bug-resent-refusal-is-overtaken.md).
+- [go-redis ran a whole pipeline again after a refusal](bug-go-pipeline-sent-again.md).
 - [An export replaced a link, and left the backup as it was](bug-export-replaces-link.md).
 - [`export --skip-lost` left out healthy registers, and replaced the backup](bug-export-drops-healthy-registers.md).
 - [An import went on passing over a shard that had healed](bug-import-ignores-healed-shard.md).
@@ -270,6 +271,8 @@ The README lists [those that are still open](../README.md#known-issues), and the
 - [Any user could abort every node with one frame](bug-reader-aborts-nodes.md).
 - [A distant replica sent its keys over and over](bug-long-fetch-sends-keys-in-vain.md).
 - [A host with a last dot was planned, and then failed in some clients](bug-dotted-host.md).
+- [One dead name server shut the library and the proxy out](bug-slow-dns-shuts-clients-out.md).
+- [A caught write of the empty key kept new clients out](bug-empty-key-blocks-logins.md).
 - [A deputy's planned restart left its peer's writes uncertain](bug-deputy-exits-with-writes.md).
 - [A proxy did not count the values that waited behind a slow key](bug-proxy-waiting-values.md).
 - [One step's orders could outgrow a frame](bug-orders-outgrow-a-frame.md).
@@ -280,6 +283,9 @@ The README lists [those that are still open](../README.md#known-issues), and the
 - [When the network slowed, the links' pace used up a write's time](bug-pace-outlasts-distant-writes.md).
 - [JavaScript clients read a wrong version](bug-javascript-rounds-versions.md).
 - [With the documented settings, two cluster clients still sent a write again](bug-cluster-clients-resend.md).
+- [With the documented settings, go-redis's cluster client sent a write again](bug-go-cluster-sends-again.md).
+- [redis-py forgot the addresses that it was given](bug-redis-py-forgets-its-nodes.md).
+- [A node-redis cluster client that started as a node died never connected](bug-node-redis-never-connects.md).
 - [A write that waited while its client was between two workers looked new](bug-write-held-between-workers.md).
 - [One shard that took no writes ended an import](bug-import-stops-at-one-shard.md).
 - [An import or an export that was suspended gave up](bug-suspended-backup-gives-up.md).

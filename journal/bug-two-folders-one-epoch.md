@@ -9,7 +9,7 @@
 **The fix.** A stop on record needs a write quorum that does not serve. The ledger keeps the highest epoch of any record at the stop, and a resume is refused if a read quorum has clients' records of a later one.
 
 **The cost.** A resume can be refused though a disk matches, if a read quorum has been rolled back to stray records of an epoch in which no write took effect. `salvage --despite-stop` then keeps what that disk holds.
-A copy that has no stop on record can still take the other's epoch for its own, [which is harmless](leads-ruled-out-for-disks-and-epochs.md#a-forked-folder-takes-the-other-copys-epoch-for-its-own).
+A copy that has no stop on record can still take the other's epoch for its own, [which loses no write](leads-ruled-out-for-disks-and-epochs.md#a-forked-folder-takes-the-other-copys-epoch-for-its-own).
 
 A reading of the code then showed that `resume` waited a minute while the other copy's epoch served, and said only that there was no progress. It now refuses within three seconds, and says why.
 

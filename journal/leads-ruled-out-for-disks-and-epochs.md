@@ -18,7 +18,7 @@ The bound was 592 MiB. A lift that began at 365 MiB peaked at 525, and one that 
 
 That needs an old copy to have been used [unnoticed](bug-old-ledger-with-old-disks.md), so that both copies have vouched for the same number. The one with no stop on record then differs from a backup of the other only in a vouch,
 which names incarnations that the other's fence never met. It has no digest with which to put an old state back. Its stop gathers from the members that remember, and its salvage from the disks, so both keep the other's writes.
-Its next ballot is above the shared number, and shows the other copy to be old.
+Its next ballot is above the shared number, and shows the other copy to be old. It was not harmless [if the other had made a reset](bug-restore-unbinds-writes.md#a-salvage-from-a-second-copy-of-the-folder).
 
 The test is `old_ledgers::a_ledger_with_no_stop_on_record_loses_no_write_of_an_epoch_that_it_takes_for_its_own`.
 

@@ -10,7 +10,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use crate::Epoch;
 
 /// Names the time from one reset of a shard to the next. Each reset draws one that nobody could have known
-/// before, and every other command keeps it. It is 0 where it is not known, as in release 0.2.
+/// before, and so does a command that cannot rule one out. It is 0 where it is not known, as in release 0.2.
 pub type Era = u64;
 
 /// Of a shard that has never been reset.

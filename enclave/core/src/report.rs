@@ -38,7 +38,7 @@ pub struct Report {
     /// Of what `digest` covers, or 0 from release 0.2. A status carries these apart too.
     #[borsh(skip)]
     pub fingerprint: Fingerprint,
-    /// Of the epoch that it serves in, or 0. A status carries these apart too.
+    /// Of the epoch that it serves in or remembers, or 0. A status carries these apart too.
     #[borsh(skip)]
     pub era: Era,
 }
@@ -116,6 +116,10 @@ impl Report {
             Standing::Fenced { intact, .. } => intact,
             standing => standing.serving_epoch(),
         }
+    }
+
+    pub(crate) fn remembered_period(&self) -> Option<Period> {
+        Some(Period { epoch: self.remembered_epoch()?, era: self.era })
     }
 
     /// The highest ballot that it shows the operator to have used, or 0.

@@ -3,7 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-use super::Reports;
+use super::{Goal, Reports};
 use crate::{
     Digest, Epoch, Era, FIRST_ERA, Fingerprint, Incarnation, MembershipNumber, NodeId, Period,
     Record, Report, Roll, ShardId, Standing,
@@ -12,6 +12,10 @@ use crate::{
 /// A ledger that is lost may have used ballots that no member in sight shows. The one that takes
 /// its place leaves this many out, so that none is used twice.
 const BALLOTS_OF_A_LOST_LEDGER: Epoch = 1 << 16;
+
+/// A reset's record has an epoch above this, and so has its register ever after. A ledger that has not got
+/// so far can therefore tell from the disks that another copy has made one.
+const LAST_BALLOT_BEFORE_RESETS: Epoch = 1 << 16;
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub struct Order {
@@ -139,7 +143,7 @@ impl Ledger {
             vouch.epoch == served.epoch && !vouch.period().matches(served)
         };
         report.opened_epoch() > self.last_epoch()
-            || self.vouch.as_ref().zip(report.serving_period()).is_some_and(is_forked)
+            || self.vouch.as_ref().zip(report.remembered_period()).is_some_and(is_forked)
             || report.written_epoch > self.last_epoch()
             || report.obeyed_ballot() > self.ballot
             || !may_have_written(report.highest_epoch)
@@ -157,9 +161,9 @@ impl Ledger {
             .max(highest(Report::opened_epoch))
             .max(highest(|it| it.highest_epoch));
         let vouch = Vouch { epoch, members: Vec::new(), digest: 0, is_clone_safe, era: 0 };
+        let seen = epoch.max(self.ballot).max(highest(Report::obeyed_ballot));
         *self = Ledger {
-            ballot: epoch.max(self.ballot).max(highest(Report::obeyed_ballot))
-                + BALLOTS_OF_A_LOST_LEDGER,
+            ballot: seen.max(LAST_BALLOT_BEFORE_RESETS) + BALLOTS_OF_A_LOST_LEDGER,
             vouch: (epoch > 0).then_some(vouch),
             // The last may have been under way when the copy was made.
             unvouched: self.unvouched.iter().copied().filter(|&it| it < self.ballot).collect(),
@@ -208,11 +212,18 @@ impl Ledger {
     }
 
     /// The era of the epoch that these members are to open. It is new if that puts a reset in force, or if a
-    /// lost ledger may have. No incarnation opens one ballot twice, and each is random, so no era is repeated.
-    pub(super) fn next_era(&self, ballot: Epoch, members: &[(NodeId, Incarnation)]) -> Era {
+    /// lost ledger may have, or if a salvage may have taken another copy's reset for a record of its own.
+    /// No incarnation opens one ballot twice, and each is random, so no era is repeated.
+    pub(super) fn next_era(
+        &self,
+        goal: Goal,
+        ballot: Epoch,
+        members: &[(NodeId, Incarnation)],
+    ) -> Era {
+        let may_miss_reset = goal == Goal::Salvage && ballot > LAST_BALLOT_BEFORE_RESETS;
         match &self.vouch {
             None => FIRST_ERA,
-            Some(last) if self.reset.is_none() && !last.members.is_empty() => {
+            Some(last) if self.reset.is_none() && !last.members.is_empty() && !may_miss_reset => {
                 last.period().lasting_era()
             }
             Some(_) => {
@@ -225,6 +236,9 @@ impl Ledger {
     }
 
     pub(super) fn next_ballot(&mut self) -> Epoch {
+        if self.is_resetting() {
+            self.ballot = self.ballot.max(LAST_BALLOT_BEFORE_RESETS);
+        }
         self.ballot += 1;
         self.ballot
     }

@@ -414,7 +414,7 @@ impl Procedure {
             ledger.reset = self.reset.clone().map(Reset);
             return Ok(Step::Send(Vec::new()));
         }
-        let era = ledger.next_era(attempt.ballot, &attempt.members);
+        let era = ledger.next_era(self.goal, attempt.ballot, &attempt.members);
         // The shard is about to move on, so from here an old digest would be a way to roll it back.
         (ledger.stopped, ledger.readmitted) = (None, Roll::default());
         ledger.reset = None;

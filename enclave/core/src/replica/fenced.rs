@@ -10,7 +10,7 @@ use super::transfer::{Target, Transfer};
 use super::{Context, Me};
 use crate::table::Table;
 use crate::timing::DEADLINE;
-use crate::{Digest, Epoch, Log, Micros, NodeId, Record, ShardId, Source, Standing};
+use crate::{Digest, Epoch, Log, Micros, NodeId, Period, Record, ShardId, Source, Standing};
 
 /// After this long, a fence around too few replicas to stop the shard is taken as abandoned.
 const FORGOTTEN_AFTER: Micros = 5_000_000;
@@ -19,7 +19,7 @@ const FORGOTTEN_AFTER: Micros = 5_000_000;
 pub(super) struct Fenced {
     pub rebuild: Rebuild,
     ballot: Epoch,
-    intact: Option<Epoch>,
+    intact: Option<Period>,
     /// Of the epoch that it served in, unless it has been outlived.
     pub lives: Option<Lives>,
     since: Micros,
@@ -62,7 +62,7 @@ impl Fenced {
     pub fn new(
         rebuild: Rebuild,
         ballot: Epoch,
-        intact: Option<Epoch>,
+        intact: Option<Period>,
         lives: Option<Lives>,
         now: Micros,
     ) -> Fenced {
@@ -84,7 +84,7 @@ impl Fenced {
         self.ballot
     }
 
-    pub fn intact(&self) -> Option<Epoch> {
+    pub fn intact(&self) -> Option<Period> {
         self.intact
     }
 
@@ -141,7 +141,7 @@ impl Fenced {
             return Standing::Recovering { percent: 0, lacks_witnesses: true };
         }
         let gathered = matches!(self.stage, Stage::Gathered);
-        Standing::Fenced { ballot: self.ballot, intact: self.intact, gathered }
+        Standing::Fenced { ballot: self.ballot, intact: self.intact.map(|it| it.epoch), gathered }
     }
 
     /// Begins to replace this replica's state with the union of the sources'.

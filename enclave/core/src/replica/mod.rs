@@ -45,8 +45,8 @@ use crate::timing::MEMORY;
 use crate::unique::Unique;
 use crate::{
     Action, Answer, Entry, Epoch, Incarnation, Key, Log, Membership, Message, Micros, NodeId,
-    Order, Outbox, Page, Peeked, Position, Pull, Record, Refusal, Report, Roll, RoundId, Settings,
-    ShardId, Source, Standing, Tag, Usage, serving_peers,
+    Order, Outbox, Page, Peeked, Period, Position, Pull, Record, Refusal, Report, Roll, RoundId,
+    Settings, ShardId, Source, Standing, Tag, Usage, serving_peers,
 };
 
 #[derive(Clone, Hash)]
@@ -388,7 +388,7 @@ impl Replica {
                     // A resume has called it off, and said that the shard serves.
                     State::Serving(serving) if order.ballot <= serving.obeyed => return,
                     State::Serving(serving) if serving.epoch() < order.ballot => {
-                        Some(serving.epoch())
+                        Some(Period { epoch: serving.epoch(), era: serving.era })
                     }
                     State::Fenced(fenced) if fenced.ballot() < order.ballot => fenced.intact(),
                     _ => return,
@@ -477,7 +477,11 @@ impl Replica {
             written_epoch: if self.is_serving() { 0 } else { table.written_epoch() },
             roll: self.roll().map_or(0, |roll| roll.digest()),
             fingerprint: table.fingerprint(),
-            era: if let State::Serving(serving) = &self.state { serving.era } else { 0 },
+            era: match &self.state {
+                State::Serving(serving) => serving.era,
+                State::Fenced(fenced) => fenced.intact().map_or(0, |it| it.era),
+                State::Loading(_) | State::Recovering(_) | State::Crossing(_) => 0,
+            },
         }
     }
 

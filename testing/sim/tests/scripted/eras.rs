@@ -1,16 +1,18 @@
-//! Only a reset opens an era, and no two resets open the same.
+//! Each reset opens an era, no two open the same, and no copy of the ledger brings back the one before.
 
 use pawl_core::Goal::{Resume, Salvage, Stop};
 use pawl_core::{
-    FIRST_ERA, Failure, Key, NodeId, Obstacle, Operation, Outcome, Period, Procedure, Record, Step,
-    Tag, is_remembered,
+    Era, FIRST_ERA, Failure, Goal, Key, Ledger, NodeId, Obstacle, Operation, Outcome, Period,
+    Procedure, Record, Step, Tag, is_remembered,
 };
 use pawl_sim::script::*;
 
 use crate::{WRITTEN, reset_to_version_1, value};
 
+const OLD: Step = Step::Blocked(Obstacle::OldLedger);
+
 #[test]
-fn a_resume_a_salvage_and_a_recovery_keep_the_era_that_a_reset_has_opened() {
+fn a_resume_and_a_recovery_keep_the_era_that_a_reset_has_opened() {
     let mut shard = Script::serving(5, 4);
     assert_eq!(period(&shard, A).era, FIRST_ERA);
     reset_to_version_1(&mut shard);
@@ -18,11 +20,15 @@ fn a_resume_a_salvage_and_a_recovery_keep_the_era_that_a_reset_has_opened() {
     assert!(era > FIRST_ERA);
 
     assert_eq!(shard.operate(Stop, &ALL), Step::Done);
-    for goal in [Resume, Salvage] {
-        shard.roll_back(&ALL, &shard.disks());
-        assert_eq!(shard.operate(goal, &[A, B, C, D]), Step::Done);
-        shard.recover(E, &[A, B]);
-        assert_eq!(ALL.map(|node| period(&shard, node).era), [era; 5], "{goal:?}");
+    assert_keeps_era(&mut shard, Resume, era);
+}
+
+#[test]
+fn a_salvage_keeps_the_era_of_a_shard_that_has_never_been_reset() {
+    let mut shard = Script::serving(5, 4);
+    assert_eq!(shard.operate(Stop, &ALL), Step::Done);
+    for goal in [Resume, Salvage, Salvage] {
+        assert_keeps_era(&mut shard, goal, FIRST_ERA);
     }
 }
 
@@ -42,16 +48,20 @@ fn a_resume_that_puts_a_reset_in_force_opens_an_era() {
 
 #[test]
 fn a_lost_ledger_may_have_made_a_reset() {
-    let mut shard = Script::serving(5, 4);
-    let backup = shard.ledger.clone();
-    reset_to_version_1(&mut shard);
-    let last = period(&shard, A);
-    shard.roll_back(&ALL, &shard.disks());
-    shard.ledger = backup;
-    let reports = shard.reports(&ALL);
-    shard.ledger.replace_lost(&reports, false);
-    assert_eq!(shard.operate(Salvage, &ALL), Step::Done);
-    assert!(![FIRST_ERA, last.epoch.into()].contains(&period(&shard, A).era));
+    for goals in [&[Salvage][..], &[Stop, Resume]] {
+        let mut shard = Script::serving(5, 4);
+        let backup = shard.ledger.clone();
+        reset_to_version_1(&mut shard);
+        let last = period(&shard, A);
+        if goals == [Salvage] {
+            shard.roll_back(&ALL, &shard.disks());
+        }
+        shard.ledger = backup;
+        let reports = shard.reports(&ALL);
+        shard.ledger.replace_lost(&reports, false);
+        goals.iter().for_each(|&goal| assert_eq!(shard.operate(goal, &ALL), Step::Done));
+        assert!(![FIRST_ERA, last.epoch.into()].contains(&period(&shard, A).era));
+    }
 }
 
 #[test]
@@ -93,18 +103,44 @@ fn a_write_from_before_a_restore_does_not_undo_a_reset_that_repeats_its_epoch() 
 
 #[test]
 fn a_ledger_does_not_take_another_copys_reset_for_its_own_epoch() {
-    assert_eq!(reset_by_another_copy().operate(Stop, &ALL), Step::Blocked(Obstacle::OldLedger));
+    let (mut shard, own, _) = reset_by_another_copy();
+    shard.ledger = own;
+    assert_eq!(shard.operate(Stop, &ALL), OLD);
+}
+
+#[test]
+fn nor_does_it_once_both_copies_have_begun_a_stop() {
+    let (mut shard, own, _) = reset_by_another_copy();
+    let fences = shard.next_orders(&mut shard.procedure(Stop), &ALL);
+    shard.ledger = own;
+    // These stand for the reports of its own epoch, in which it began a stop and so took the same ballot.
+    let mut reports = shard.reports(&ALL);
+    reports.iter_mut().for_each(|(_, report)| report.era = 0);
+    shard.procedure(Stop).step(&mut shard.ledger, &reports);
+    shard.obey(&fences, &ALL);
+    assert_eq!(shard.operate(Resume, &ALL), OLD);
 }
 
 /// See journal/bug-restore-unbinds-writes.md.
 #[test]
-#[should_panic(expected = "the era from before the reset is back")]
 fn a_salvage_from_a_forked_ledger_ends_the_era_before_the_other_copys_reset() {
-    let mut shard = reset_by_another_copy();
+    let (mut shard, own, before) = reset_by_another_copy();
+    shard.ledger = own;
     shard.roll_back(&ALL, &shard.disks());
     assert_eq!(shard.operate(Salvage, &ALL), Step::Done);
     assert_eq!(shard.read(&ALL), value("reset"));
-    assert_ne!(period(&shard, A).era, FIRST_ERA, "the era from before the reset is back");
+    assert_ne!(period(&shard, A).era, before, "the era from before the reset is back");
+}
+
+/// The later write leaves nothing of the reset's record but its epoch.
+#[test]
+fn a_ledger_that_has_made_no_reset_is_found_out_by_another_copys() {
+    let mut shard = Script::serving(5, 4);
+    let own = reset_after_fork(&mut shard);
+    assert_eq!(shard.write(2, "later", &ALL), WRITTEN);
+    shard.ledger = own;
+    shard.roll_back(&ALL, &shard.disks());
+    assert_eq!(shard.operate(Salvage, &ALL), OLD);
 }
 
 /// `pawl dev` waits for C only if it sees that its stop needs it.
@@ -123,23 +159,40 @@ fn members_that_remember_different_epochs_are_not_counted_together() {
     assert_eq!(shard.operate(Stop, &[A, B, D, E]), Step::Blocked(Obstacle::NotRemembered));
 }
 
-/// An old copy has gone unnoticed, and its reset has the number of this ledger's last epoch.
-fn reset_by_another_copy() -> Script {
+/// An old copy has gone unnoticed, and its reset has the number of the first ledger's last epoch.
+/// Also returns that ledger, and the era that it knows.
+fn reset_by_another_copy() -> (Script, Ledger, Era) {
     let mut shard = Script::serving(5, 4);
+    let earlier = Record::new(b"other", Tag::NONE, None);
+    let step = shard.carry_on(&mut Procedure::reset(shard.membership(), 0, earlier), &ALL);
+    assert_eq!(step, Step::Done);
+    let era = period(&shard, A).era;
+    let own = reset_after_fork(&mut shard);
+    assert_eq!(period(&shard, A).epoch, own.last_ballot());
+    (shard, own, era)
+}
+
+/// The ledger that is returned has used as many ballots since the backup as the one that has taken its place.
+fn reset_after_fork(shard: &mut Script) -> Ledger {
     let (disks, backup) = (shard.disks(), shard.ledger.clone());
+    // The orders of this stop are lost, so it only takes a ballot.
+    shard.next_orders(&mut shard.procedure(Stop), &ALL);
     for goal in [Stop, Resume] {
         assert_eq!(shard.operate(goal, &ALL), Step::Done);
     }
-    shard.roll_back(&ALL, &disks);
-    assert_eq!(shard.operate(Salvage, &ALL), Step::Done);
-    let (own, epoch) = (std::mem::replace(&mut shard.ledger, backup), period(&shard, A).epoch);
+    let own = std::mem::replace(&mut shard.ledger, backup);
 
     shard.roll_back(&ALL, &disks);
     assert_eq!(shard.operate(Salvage, &ALL), Step::Done);
-    reset_to_version_1(&mut shard);
-    assert_eq!(period(&shard, A).epoch, epoch);
-    shard.ledger = own;
-    shard
+    reset_to_version_1(shard);
+    own
+}
+
+fn assert_keeps_era(shard: &mut Script, goal: Goal, era: Era) {
+    shard.roll_back(&ALL, &shard.disks());
+    assert_eq!(shard.operate(goal, &[A, B, C, D]), Step::Done);
+    shard.recover(E, &[A, B]);
+    assert_eq!(ALL.map(|node| period(shard, node).era), [era; 5], "{goal:?}");
 }
 
 fn period(shard: &Script, node: NodeId) -> Period {

@@ -289,3 +289,4 @@ The README lists [those that are still open](../README.md#known-issues), and the
 - [One shard that took no writes ended an import](bug-import-stops-at-one-shard.md).
 - [An import or an export that was suspended gave up](bug-suspended-backup-gives-up.md).
 - [After its prompt, a reset called running nodes off](bug-prompt-outlasts-connections.md).
+- [A node that read through the notaries handed no write on](bug-notary-reader-hands-nothing-on.md).

@@ -225,7 +225,8 @@ impl Query {
 
     pub fn begin_again(&mut self, context: &mut Context) {
         (self.epoch, self.seen, self.awaited) = Default::default();
-        (self.round, self.presumed) = (context.new_round(), presume(context));
+        (self.round, self.presumed) =
+            (context.new_round(), presume(self.turns_to_notaries(context), context));
         self.send(|query, node| !query.presumed.contains(node), context);
         self.set_retry(context);
     }
@@ -270,6 +271,10 @@ impl Query {
     /// write quorum seems to be up, so that an outage gives a clean refusal and not an uncertain write.
     fn decide(&self, context: &mut Context) -> Step {
         let (membership, seen) = (context.membership, &self.seen);
+        if self.turns_to_notaries(context) && membership.can_read(|node| seen.heard.contains(node))
+        {
+            return Step::Answer(Outcome::Floor(self.period(), seen.newest));
+        }
         let has_told = |node| seen.heard.contains(node) && membership.is_replica(node);
         let is_up = |node| seen.heard.contains(node) || self.presumed.contains(node);
         let has_room = |node| !seen.without_room.contains(node);
@@ -281,7 +286,9 @@ impl Query {
             _ if self.last_epoch.is_some_and(|last| !last.matches(self.period())) => {
                 Step::Answer(Outcome::Failed(Failure::NoQuorum))
             }
-            _ if self.needs_floor() => Step::Answer(Outcome::Floor(self.period(), seen.newest)),
+            _ if self.seeks_floor() || self.is_wrong_guess() => {
+                Step::Answer(Outcome::Floor(self.period(), seen.newest))
+            }
             // Without the value there is no telling whether this write is the one in force.
             Some(blocker) if blocker.is_bare() => {
                 let lacks_it = |&node: &NodeId| seen.bare.contains(&(node, seen.newest));
@@ -316,6 +323,8 @@ impl Query {
             EpochCheck::Same => {}
             EpochCheck::Newer => self.seen = Seen::default(),
         }
+        // The tag of a notary of release 0.2 would look like a lost value, so it counts only for a floor.
+        let counts = self.seeks_floor() || !membership.is_notary(reply.from);
         let seen = &mut self.seen;
         seen.heard.insert(reply.from);
         seen.era = era.0.unwrap_or(seen.era);
@@ -325,8 +334,7 @@ impl Query {
         let is_bare = |blocker: &Option<Record>| blocker.as_ref().is_some_and(Record::is_bare);
         seen.bare.retain(|&(node, _)| node != reply.from);
         seen.bare.extend(is_bare(&blocker).then_some((reply.from, tag)));
-        // The replicas will do, and the tag of a notary of release 0.2 would look like a lost value.
-        if membership.is_notary(reply.from) || tag < seen.newest {
+        if !counts || tag < seen.newest {
             return;
         }
         if (tag, !is_bare(&blocker), is_settled)
@@ -341,16 +349,21 @@ impl Query {
         Period { epoch: self.epoch, era: self.seen.era }
     }
 
-    /// Whether the answer is the floor, by which the client is to rank its write.
-    fn needs_floor(&self) -> bool {
-        match self.counter {
-            Counter::Guessed(epoch, counter) => {
-                let is_outranked = self.seen.newest.counter >= counter;
-                !epoch.matches(self.period()) || (is_outranked && self.seen.blocker.is_none())
-            }
-            Counter::Sought => true,
-            Counter::Clock(_) | Counter::Given(_) => false,
-        }
+    fn seeks_floor(&self) -> bool {
+        matches!(self.counter, Counter::Sought)
+    }
+
+    /// A floor is only a tag, so the notaries can give it, as they can a read's, if too few replicas are in reach.
+    fn turns_to_notaries(&self, context: &Context) -> bool {
+        let is_at_hand = |node| context.membership.is_replica(node) && !context.is_absent(node);
+        self.seeks_floor() && !context.membership.is_read_quorum(is_at_hand)
+    }
+
+    /// Such a write is answered with the floor, by which its client is to rank it again.
+    fn is_wrong_guess(&self) -> bool {
+        let Counter::Guessed(epoch, counter) = self.counter else { return false };
+        let is_outranked = self.seen.newest.counter >= counter;
+        !epoch.matches(self.period()) || (is_outranked && self.seen.blocker.is_none())
     }
 
     fn leaps_too_far(&self) -> bool {
@@ -386,13 +399,14 @@ impl Query {
 
 /// The members that a write need not ask: those that are ready, but for a read quorum of replicas.
 /// That is the one which this node's reads use, so that the query shares their packets.
-fn presume(context: &Context) -> Voters {
+fn presume(needs_notaries: bool, context: &Context) -> Voters {
     let Context { shard, membership, now, .. } = *context;
     let choice = &context.shared.choice;
     let mut ranked = choice.rank(shard, membership, context.shared.node, now);
     ranked.retain(|node| membership.is_replica(*node));
     let needed = membership.complete_read_quorum(|_| false, &ranked).unwrap_or(ranked);
-    let is_spared = |&node: &NodeId| !needed.contains(&node) && choice.is_ready(shard, node, now);
+    let is_needed = |node| needed.contains(&node) || (needs_notaries && membership.is_notary(node));
+    let is_spared = |&node: &NodeId| !is_needed(node) && choice.is_ready(shard, node, now);
     membership.members().iter().copied().filter(is_spared).collect()
 }
 

@@ -79,6 +79,15 @@ impl Script {
         Some(String::from_utf8_lossy(value).into())
     }
 
+    /// A whole search for the floor, by a coordinator that knows that it has lost all but `nodes`.
+    pub fn find_floor(&mut self, nodes: &[NodeId]) -> Outcome {
+        let job = self.submit(Operation::FindFloor { key: Key::new(KEY) });
+        for node in (0..self.nodes.len() as NodeId).filter(|node| !nodes.contains(node)) {
+            self.drive(job, |coordinator, _| coordinator.on_unreachable(node));
+        }
+        self.finish(job, nodes)
+    }
+
     /// What `node` would tell a direct client.
     pub fn peek(&self, node: NodeId) -> Option<Peeked> {
         self.nodes[usize::from(node)].replicas[0].as_ref()?.peek(KEY, true)

@@ -290,3 +290,4 @@ The README lists [those that are still open](../README.md#known-issues), and the
 - [An import or an export that was suspended gave up](bug-suspended-backup-gives-up.md).
 - [After its prompt, a reset called running nodes off](bug-prompt-outlasts-connections.md).
 - [A node that read through the notaries handed no write on](bug-notary-reader-hands-nothing-on.md).
+- [With a full disk and one cut link, two nodes refused every write](bug-full-disk-and-cut-link.md).

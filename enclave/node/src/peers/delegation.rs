@@ -5,6 +5,7 @@
 //! node does what the library would. It finds the register's floor, which takes only a read quorum, fixes
 //! the write's rank, and has that peer coordinate it. The write is sent once, and is never handed on again.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::sync::atomic::Ordering::SeqCst;
 
@@ -13,7 +14,7 @@ use pawl_wire::Frame;
 use slab::Slab;
 
 use super::{Links, Route};
-use crate::state::Node;
+use crate::state::{Node, Prospect};
 
 /// This many of the largest writes fit in what a link may have unsent.
 const MAX_HANDED: usize = 2_048;
@@ -135,7 +136,9 @@ impl Delegation {
             return self.end(number, outcome);
         };
         // What waits for a dial may be dropped. And a write that left late would still be out at its deadline.
-        let deputy = node.deputies(*shard).into_iter().min_by_key(|&it| !links.has_link(it));
+        let merit =
+            |&(peer, prospect): &(NodeId, Prospect)| Reverse((prospect, links.has_link(peer)));
+        let deputy = node.deputies(*shard).into_iter().min_by_key(merit).map(|(peer, _)| peer);
         let deputy = deputy.filter(|_| links.now < *began + DEADLINE / 2);
         let Some((deputy, write)) = deputy.zip(write.ranked(*epoch, *floor, *began)) else {
             return self.end(number, Outcome::Failed(Failure::NoQuorum));

@@ -144,7 +144,7 @@ impl Exchange {
     ) {
         if let Some(ticket) = ticket
             && matches!(operation, Operation::Write { .. } | Operation::RankedWrite { .. })
-            && self.needs_a_deputy(shard)
+            && self.node.needs_a_deputy(shard, self.layout.settings.membership(shard))
         {
             let now = self.links.now;
             let first = self.delegation.begin(ticket, shard, operation, access_serial, now);
@@ -154,12 +154,6 @@ impl Exchange {
         } else {
             self.coordinate(ticket, name, shard, operation, access_serial);
         }
-    }
-
-    fn needs_a_deputy(&self, shard: ShardId) -> bool {
-        let membership = self.layout.settings.membership(shard);
-        !membership.is_write_quorum(|node| !self.node.reach.is_lost(node))
-            && !self.node.deputies(shard).is_empty()
     }
 
     /// A peer's write is treated as a client's would be, but is not handed on again.

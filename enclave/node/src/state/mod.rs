@@ -18,7 +18,7 @@ use std::sync::mpsc::{self, Receiver, Sender, SyncSender};
 use std::time::{Instant, SystemTime};
 
 use parking_lot::{Mutex, RwLock};
-use pawl_core::{Incarnation, Micros, NodeId, Replica, RoundId, ShardId};
+use pawl_core::{Incarnation, Membership, Micros, NodeId, Replica, RoundId, ShardId};
 use pawl_metrics::Durations;
 use pawl_trust::{Access, Amendment, Manifest, NodeFolder, Signed, Verified};
 use pawl_wire::{Hello, Lane};
@@ -30,7 +30,7 @@ use self::peer_restarts::PeerRestarts;
 use self::reach::Reach;
 pub(crate) use self::shards::Shards;
 pub(crate) use self::throttle::Throttle;
-pub(crate) use self::view::View;
+pub(crate) use self::view::{Prospect, View};
 pub(crate) use self::worker_count::{WorkerCount, WorkerLoad};
 use crate::connection::Client;
 use crate::layout::Layout;
@@ -231,17 +231,30 @@ impl Node {
         self.mailboxes().for_each(Mailbox::wake);
     }
 
+    /// Whether a peer has a better prospect of writing the shard. Both are judged by the same reports, so
+    /// however old those are, that takes a peer which hears a member that this node has lost.
+    pub fn needs_a_deputy(&self, shard: ShardId, membership: &Membership) -> bool {
+        let hears = |node| !self.reach.is_lost(node);
+        if membership.members().iter().copied().all(hears) {
+            return false;
+        }
+        let own = self.view.read().prospect(shard, membership, hears);
+        own < Prospect::Good && self.deputies(shard).iter().any(|&(_, prospect)| prospect > own)
+    }
+
     /// The members of a shard that answer this node, and say that they hear a write quorum.
-    pub fn deputies(&self, shard: ShardId) -> Vec<NodeId> {
+    pub fn deputies(&self, shard: ShardId) -> Vec<(NodeId, Prospect)> {
         let (layout, view) = (self.layout(), self.view.read());
         let membership = layout.settings.membership(shard);
-        let can_write = |&peer: &NodeId| {
-            peer != self.id
-                && !self.reach.is_absent(peer)
-                && view.takes_clients(peer)
-                && membership.is_write_quorum(|other| view.says_it_hears(peer, other))
+        let is_at_hand = |&peer: &NodeId| {
+            peer != self.id && !self.reach.is_absent(peer) && view.takes_clients(peer)
         };
-        membership.members().iter().copied().filter(can_write).collect()
+        let judge = |peer| {
+            let prospect =
+                view.prospect(shard, membership, |other| view.says_it_hears(peer, other));
+            (prospect > Prospect::TooFew).then_some((peer, prospect))
+        };
+        membership.members().iter().copied().filter(is_at_hand).filter_map(judge).collect()
     }
 
     pub fn clearings(&self) -> u64 {

@@ -17,6 +17,15 @@ pub(crate) struct View {
     pub epochs: Epochs,
 }
 
+/// What a node can make of a shard's writes, with the members that it hears.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Prospect {
+    TooFew,
+    /// They are a write quorum only with some that last said that they take no new record. That may have changed.
+    Doubtful,
+    Good,
+}
+
 #[derive(Clone)]
 enum Heard {
     /// Not asked yet, or, in a large cluster, not watched.
@@ -96,6 +105,27 @@ impl View {
         self.status(peer).is_some_and(says)
     }
 
+    /// A member that is out of sight is taken to store.
+    pub fn prospect(
+        &self,
+        shard: ShardId,
+        membership: &Membership,
+        hears: impl Fn(NodeId) -> bool,
+    ) -> Prospect {
+        let stores = |node| {
+            let report = self.status(node).and_then(|it| it.report(shard));
+            report.is_none_or(|it| matches!(it.standing, Standing::Serving { writable: true, .. }))
+                && !self.is_at_quota(node)
+        };
+        if membership.is_write_quorum(|node| hears(node) && stores(node)) {
+            Prospect::Good
+        } else if membership.is_write_quorum(hears) {
+            Prospect::Doubtful
+        } else {
+            Prospect::TooFew
+        }
+    }
+
     /// Whether a write quorum has room, counting members that this node has lost and that others hear.
     pub fn has_room_beyond_a_cut(
         &self,
@@ -105,12 +135,10 @@ impl View {
         let members = || membership.members().iter().copied();
         let is_heard =
             |node| members().any(|peer| !is_lost(peer) && self.says_it_hears(peer, node));
-        let is_full = |node| {
-            self.status(node).is_some_and(|it| it.alarms.contains(&Alarm::AtMemoryQuota(node)))
-        };
         members().any(|node| is_lost(node) && is_heard(node))
-            && membership
-                .is_write_quorum(|node| !is_full(node) && (!is_lost(node) || is_heard(node)))
+            && membership.is_write_quorum(|node| {
+                !self.is_at_quota(node) && (!is_lost(node) || is_heard(node))
+            })
     }
 
     pub fn takes_clients(&self, node: NodeId) -> bool {
@@ -173,6 +201,10 @@ impl View {
         others.for_each(|(_, heard)| *heard = Heard::Nothing);
     }
 
+    fn is_at_quota(&self, node: NodeId) -> bool {
+        self.status(node).is_some_and(|it| it.alarms.contains(&Alarm::AtMemoryQuota(node)))
+    }
+
     fn heard(&self, node: NodeId) -> &Heard {
         self.nodes.get(usize::from(node)).unwrap_or(&Heard::Nothing)
     }
@@ -226,6 +258,37 @@ mod tests {
             written_epoch: 0,
             era: 0,
             fingerprint,
+        }
+    }
+
+    #[test]
+    fn a_member_that_takes_no_record_makes_a_write_doubtful_only_where_it_is_needed() {
+        let membership = Membership::counted(&[0, 1, 2, 3, 4], 4).unwrap();
+        let prospects = |standing, alarms| {
+            let status = Status {
+                incarnation: 0,
+                reports: vec![Report { standing, ..serving(0, 1) }],
+                alarms,
+                access_serial: 0,
+                manifest_serial: 0,
+                release: String::new(),
+                format: 9,
+                quota_bytes: 0,
+                is_stopping: false,
+                absent_peers: Vec::new(),
+            };
+            let mut view = View::knowing(&[]);
+            view.record(4, Box::new(status), 0);
+            [0, 1, 2].map(|lowest| view.prospect(0, &membership, |node| node >= lowest))
+        };
+        let well = serving(0, 1).standing;
+        assert_eq!(prospects(well, vec![]), [Prospect::Good, Prospect::Good, Prospect::TooFew]);
+        for found in [
+            prospects(Standing::Serving { epoch: 1, writable: false }, vec![]),
+            prospects(Standing::Loading, vec![]),
+            prospects(well, vec![Alarm::AtMemoryQuota(4)]),
+        ] {
+            assert_eq!(found, [Prospect::Good, Prospect::Doubtful, Prospect::TooFew]);
         }
     }
 

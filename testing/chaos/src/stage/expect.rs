@@ -15,6 +15,13 @@ impl Stage<'_> {
     /// Demands something of the load's requests to `shards`, from `since_ns` until now, which it
     /// returns.
     pub fn demand(&mut self, wanted: Wanted, shards: &[usize], since_ns: u64, when: &str) -> u64 {
+        let wanted = match wanted {
+            // A request's record then names its proxy, and no node.
+            Wanted::Service { .. } if matches!(self.load.way, Way::Proxy(_)) => {
+                Wanted::Service { except_at: Vec::new() }
+            }
+            wanted => wanted,
+        };
         let (shards, when, until_ns) = (shards.to_vec(), when.to_owned(), now_ns());
         let (during_ns, deaths_ns) = (since_ns..until_ns, self.deaths_ns.clone());
         self.notes.demands.push(Demand { wanted, shards, during_ns, deaths_ns, when });

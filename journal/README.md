@@ -221,8 +221,6 @@ The README lists [those that are still open](../README.md#known-issues), and the
 - [After a restore from backups, a held write undid a reset](bug-restore-unbinds-writes.md): also when the reset repeated an epoch's number, or came from a second copy of the folder.
 - [A write that stored nothing was uncertain, because a silent node had a copy](bug-silent-node-leaves-doubt.md): it was hedged to a node that was known to be away.
 - [A rack that was partly cut off misled the library](bug-partial-cut-misleads-clients.md): another's word counted for more than a node's own replies.
-- [A write that stored nothing is uncertain, because a silent node has a copy](bug-silent-node-leaves-doubt.md): still open, since the fix that we tried failed other writes.
-- [A rack that is partly cut off misleads the library](bug-partial-cut-misleads-clients.md): still open.
 - [A node of 0.2.0 never learnt that it was shut out](bug-old-node-never-learns.md).
 - [A dead link kept a writer's revocation from succeeding](bug-dead-link-blocks-revocation.md).
 - [Strangers at the peer port took the files that the disk needs](bug-flood-takes-the-disks-files.md).

@@ -28,19 +28,16 @@ The tests are the script [`restore_repeats_an_epoch`](../testing/bugs/mended/res
 A salvage kept its ledger's era, so that it ended no connection. An old copy of the folder was used unnoticed and made a reset, every member then restarted, and the salvage was given from the first folder again. That had used as many epochs, so it took the other's records for its own,
 and kept the reset but not its era. A proxy that had seen none of this then ran a write that had been held since before the reset. On real nodes the write got `OK`, and put version 900 in place of the reset's 8.
 
-**The fix.** A reset leaves one lasting trace on the disks, which is that its register never again has a lower epoch. So a shard's first reset now leaps to a ballot above 65,536. A folder that has not got so far cannot account for that epoch, and is refused as an old copy.
-One that has got so far cannot tell another's reset from its own records, so each of its salvages opens an era. [The protocol](../docs/protocol.md#resetting-a-register) has the argument.
-
+**The fix.** Every salvage opens an era. [The protocol](../docs/protocol.md#resetting-a-register) has the argument.
 A resume had the same fault if both copies had begun a stop, because a fenced member reported its epoch but not its era. It now reports both. We showed that one only in a scripted run.
 
-**What we did not do.** We built the simpler rule, by which every salvage opens an era. Six fault scenarios with a salvage passed with it at the small size, and we did not try the full one.
-But `connections_that_wait_for_a_resume_or_a_salvage_write_after_it` failed, since a waiting connection was closed at its first write. Every cluster would pay that after each power cut, though few have ever been reset.
+**What we tried first.** To spare shards that have never been reset, each shard's first reset leapt to ballot 65,537, which a folder that had made none could not account for. Independent testing showed that this was worse than the bug.
+After a restore from backups, the lost history's first reset and the new one's had the same tag, and a node that returned with its own disk served the lost value for good. Its records also outranked later writes in a salvage. We undid that.
 
-A salvage could also go by the eras that nodes save in their state folders. But a node saves those in the background, so a power cut just after a reset leaves a true disk with the old one. The file is not sealed either, so a host could remove it and keep the reset's record.
+A salvage could instead go by the eras that nodes save in their state folders. But a node saves those in the background, so a power cut just after a reset leaves a true disk with the old one. The file is not sealed either, so a host could remove it and keep the reset's record.
 
-**The cost.** Once a shard has been reset, or a folder has been accepted with `--accept-old-folder`, each salvage closes the older connections at their next write to that shard. A shard with neither in its past pays nothing, until it has used 65,536 ballots.
-Epochs that are shown after a reset have five digits. A reset that release 0.2 makes does not leap, and is not covered.
+**The cost.** After each salvage, every older Redis connection has one write to that shard refused, and is closed. From then on the shard also pays what [one that has been reset](bug-resume-refuses-waiting-connections.md) does.
+Two tests demanded that a salvage keep its era and its connections. They now demand the opposite.
 
-**The test.** The script [`salvage_from_a_second_folder`](../testing/bugs/mended/salvage_from_a_second_folder.py) plays a shard that has never been reset, and then one that has. Three tests in [eras.rs](../testing/sim/tests/scripted/eras.rs) have mutations:
-`a_salvage_from_a_forked_ledger_ends_the_era_before_the_other_copys_reset`, `a_ledger_that_has_made_no_reset_is_found_out_by_another_copys` and `nor_does_it_once_both_copies_have_begun_a_stop`.
-The test that a salvage keeps its era used a shard that had been reset, and now uses one that has not.
+**The test.** The script [`salvage_from_a_second_folder`](../testing/bugs/mended/salvage_from_a_second_folder.py), and two tests with mutations in [eras.rs](../testing/sim/tests/scripted/eras.rs):
+`a_salvage_from_a_forked_ledger_ends_the_era_before_the_other_copys_reset` and `nor_does_it_once_both_copies_have_begun_a_stop`.

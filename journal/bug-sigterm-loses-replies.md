@@ -9,6 +9,8 @@
 **The fix.** Within the same time limit, both now also wait until the kernel has sent everything, and has repaired any loss that it knows of.
 They do not wait for the last acknowledgement, which can be 40 ms late. That would leave more requests unread in every restart. So a reply is still lost if the network drops it in the last round trip.
 
-**The cost.** A client that has stopped reading, or whose machine has died with replies on their way, can hold up the exit for the whole limit, which is 2.4 s at a node.
+Our first fix also waited for a client whose machine had died long before, and independent testing showed that every other client hung for 2.4 s then. A socket now counts only if its other end has been heard in the last 0.4 s.
 
-**The test.** The script [`sigterm_loses_replies`](../testing/bugs/mended/sigterm_loses_replies.py).
+**The cost.** A client on a narrow link can hold up the exit for the whole limit, which is 2.4 s at a node. The other clients' new requests wait unread for that long, and a proxy's plain `SET` among them ends `UNCERTAIN`.
+
+**The tests.** The scripts [`sigterm_loses_replies`](../testing/bugs/mended/sigterm_loses_replies.py) and [`dead_client_holds_up_exit`](../testing/bugs/mended/dead_client_holds_up_exit.py).

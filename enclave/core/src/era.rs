@@ -10,10 +10,10 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use crate::Epoch;
 
 /// Names the time from one reset of a shard to the next. Each reset draws one that nobody could have known
-/// before, and so does a command that cannot rule one out. It is 0 where it is not known, as in release 0.2.
+/// before, and so does a salvage, which cannot rule one out. It is 0 where it is not known, as in release 0.2.
 pub type Era = u64;
 
-/// Of a shard that has never been reset.
+/// Of a shard that has never been reset or salvaged.
 pub const FIRST_ERA: Era = 1;
 
 /// An epoch, with the era that it is in.

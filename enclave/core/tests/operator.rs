@@ -14,12 +14,12 @@ const ALL: [NodeId; 3] = [0, 1, 2];
 fn a_reset_is_not_done_on_reports_from_before_its_vouch() {
     let (mut ledger, record) = (initialised(), Record::new(b"key", Tag::NONE, None));
     let mut reset = Procedure::reset(&at_rest(), 0, record);
-    for standing in [SERVING, fenced(2, true), fenced(2, true), fenced(65_537, true)] {
+    for standing in [SERVING, fenced(2, true), fenced(2, true), fenced(3, true)] {
         reset.step(&mut ledger, &reports(&ALL, standing));
     }
     assert!(ledger != initialised() && !ledger.is_resetting(), "it has vouched");
     assert_ne!(reset.step(&mut ledger, &reports(&ALL, SERVING)), Step::Done);
-    let reopened = Standing::Serving { epoch: 65_537, writable: true };
+    let reopened = Standing::Serving { epoch: 3, writable: true };
     assert_eq!(reset.step(&mut ledger, &reports(&ALL, reopened)), Step::Done);
 }
 

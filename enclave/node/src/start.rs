@@ -167,7 +167,7 @@ fn spawn(
     thread.spawn(move || node.stop.try_send(body(Arc::clone(&node)))).map(drop)
 }
 
-/// Answers what has been asked, so that a planned restart refuses nothing and leaves no write uncertain.
+/// Answers what has been asked, so that a planned restart leaves no write uncertain that it has read.
 fn drain(node: &Node) {
     tracing::info!("stopping");
     node.is_stopping.store(true, SeqCst);

@@ -46,7 +46,7 @@ pub enum Refusal {
     #[error(
         "CLUSTERDOWN shard {0} is halted or not initialised: too few of its replicas remember \
          its state. The operator runs `pawl init` on a new cluster, `pawl resume` after a \
-         planned stop, or else `pawl salvage --shard {0}`"
+         planned stop, or else `pawl salvage` if `pawl status` advises it"
     )]
     Halted(ShardId),
     #[error(

@@ -2,7 +2,7 @@
 
 use std::os::fd::{AsFd, AsRawFd};
 
-use pawl_core::Micros;
+use pawl_core::{BRIEF_WAIT, Micros};
 
 /// The time since the client's SYN was answered, for a socket on which nothing has been sent. It is as long as can
 /// be if the kernel has answered twice, since it does not say when it first did, and 0 if it says nothing.
@@ -21,12 +21,14 @@ pub fn connection_age(socket: &impl AsFd) -> Micros {
 /// Whether some bytes that were written have yet to be sent, or may have to be sent again. The kernel drops
 /// them if the socket is closed and the other end sends anything that is not read. Those that have left
 /// on a link that is losing nothing do not count, since their acknowledgement may be 40 ms late.
+/// Nor do those for a machine that has gone silent.
 pub fn is_delivering(socket: &impl AsFd) -> bool {
     const ESTABLISHED: u8 = 1;
     const CLOSE_WAIT: u8 = 8;
     const UNTROUBLED: u8 = 0;
     let info = tcp_info(socket);
     matches!(info.tcpi_state, ESTABLISHED | CLOSE_WAIT)
+        && 1_000 * Micros::from(info.tcpi_last_ack_recv) < BRIEF_WAIT
         && (info.tcpi_notsent_bytes > 0
             || (info.tcpi_unacked > 0 && info.tcpi_ca_state != UNTROUBLED))
 }

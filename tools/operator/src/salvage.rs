@@ -132,6 +132,14 @@ fn choose(survey: &Survey, named: &[ShardId]) -> anyhow::Result<Vec<ShardId>> {
         }
         return Ok(halted);
     }
+    let risky = Vec::from_iter(doubtful.iter().copied().filter(|shard| named.contains(shard)));
+    if !risky.is_empty() {
+        println!(
+            "Warning: nodes that are out of reach or recovering may still remember {}. \
+             Waiting for them loses nothing, and a salvage may lose writes.",
+            words::list("shard", risky)
+        );
+    }
     halted.extend(doubtful);
     for shard in named.iter().filter(|shard| !halted.contains(shard)) {
         match survey.roster.manifest.memberships().len() {

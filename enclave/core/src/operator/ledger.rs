@@ -13,10 +13,6 @@ use crate::{
 /// its place leaves this many out, so that none is used twice.
 const BALLOTS_OF_A_LOST_LEDGER: Epoch = 1 << 16;
 
-/// A reset's record has an epoch above this, and so has its register ever after. A ledger that has not got
-/// so far can therefore tell from the disks that another copy has made one.
-const LAST_BALLOT_BEFORE_RESETS: Epoch = 1 << 16;
-
 #[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub struct Order {
     pub shard: ShardId,
@@ -161,9 +157,9 @@ impl Ledger {
             .max(highest(Report::opened_epoch))
             .max(highest(|it| it.highest_epoch));
         let vouch = Vouch { epoch, members: Vec::new(), digest: 0, is_clone_safe, era: 0 };
-        let seen = epoch.max(self.ballot).max(highest(Report::obeyed_ballot));
         *self = Ledger {
-            ballot: seen.max(LAST_BALLOT_BEFORE_RESETS) + BALLOTS_OF_A_LOST_LEDGER,
+            ballot: epoch.max(self.ballot).max(highest(Report::obeyed_ballot))
+                + BALLOTS_OF_A_LOST_LEDGER,
             vouch: (epoch > 0).then_some(vouch),
             // The last may have been under way when the copy was made.
             unvouched: self.unvouched.iter().copied().filter(|&it| it < self.ballot).collect(),
@@ -212,7 +208,7 @@ impl Ledger {
     }
 
     /// The era of the epoch that these members are to open. It is new if that puts a reset in force, or if a
-    /// lost ledger may have, or if a salvage may have taken another copy's reset for a record of its own.
+    /// lost ledger may have, or in a salvage, which may take another copy's reset for a record of its own.
     /// No incarnation opens one ballot twice, and each is random, so no era is repeated.
     pub(super) fn next_era(
         &self,
@@ -220,10 +216,11 @@ impl Ledger {
         ballot: Epoch,
         members: &[(NodeId, Incarnation)],
     ) -> Era {
-        let may_miss_reset = goal == Goal::Salvage && ballot > LAST_BALLOT_BEFORE_RESETS;
         match &self.vouch {
             None => FIRST_ERA,
-            Some(last) if self.reset.is_none() && !last.members.is_empty() && !may_miss_reset => {
+            Some(last)
+                if self.reset.is_none() && !last.members.is_empty() && goal != Goal::Salvage =>
+            {
                 last.period().lasting_era()
             }
             Some(_) => {
@@ -236,9 +233,6 @@ impl Ledger {
     }
 
     pub(super) fn next_ballot(&mut self) -> Epoch {
-        if self.is_resetting() {
-            self.ballot = self.ballot.max(LAST_BALLOT_BEFORE_RESETS);
-        }
         self.ballot += 1;
         self.ballot
     }

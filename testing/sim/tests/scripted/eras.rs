@@ -1,4 +1,4 @@
-//! Each reset opens an era, no two open the same, and no copy of the ledger brings back the one before.
+//! Each reset and each salvage opens an era, and no two open the same.
 
 use pawl_core::Goal::{Resume, Salvage, Stop};
 use pawl_core::{
@@ -9,8 +9,6 @@ use pawl_sim::script::*;
 
 use crate::{WRITTEN, reset_to_version_1, value};
 
-const OLD: Step = Step::Blocked(Obstacle::OldLedger);
-
 #[test]
 fn a_resume_and_a_recovery_keep_the_era_that_a_reset_has_opened() {
     let mut shard = Script::serving(5, 4);
@@ -20,16 +18,14 @@ fn a_resume_and_a_recovery_keep_the_era_that_a_reset_has_opened() {
     assert!(era > FIRST_ERA);
 
     assert_eq!(shard.operate(Stop, &ALL), Step::Done);
-    assert_keeps_era(&mut shard, Resume, era);
+    assert_eq!(era_after(&mut shard, Resume), era);
 }
 
 #[test]
-fn a_salvage_keeps_the_era_of_a_shard_that_has_never_been_reset() {
+fn each_salvage_opens_an_era_of_its_own() {
     let mut shard = Script::serving(5, 4);
-    assert_eq!(shard.operate(Stop, &ALL), Step::Done);
-    for goal in [Resume, Salvage, Salvage] {
-        assert_keeps_era(&mut shard, goal, FIRST_ERA);
-    }
+    let [first, second] = [Salvage; 2].map(|goal| era_after(&mut shard, goal));
+    assert!(first > FIRST_ERA && second > FIRST_ERA && first != second);
 }
 
 #[test]
@@ -103,14 +99,14 @@ fn a_write_from_before_a_restore_does_not_undo_a_reset_that_repeats_its_epoch() 
 
 #[test]
 fn a_ledger_does_not_take_another_copys_reset_for_its_own_epoch() {
-    let (mut shard, own, _) = reset_by_another_copy();
+    let (mut shard, own) = reset_by_another_copy();
     shard.ledger = own;
-    assert_eq!(shard.operate(Stop, &ALL), OLD);
+    assert_eq!(shard.operate(Stop, &ALL), Step::Blocked(Obstacle::OldLedger));
 }
 
 #[test]
 fn nor_does_it_once_both_copies_have_begun_a_stop() {
-    let (mut shard, own, _) = reset_by_another_copy();
+    let (mut shard, own) = reset_by_another_copy();
     let fences = shard.next_orders(&mut shard.procedure(Stop), &ALL);
     shard.ledger = own;
     // These stand for the reports of its own epoch, in which it began a stop and so took the same ballot.
@@ -118,29 +114,18 @@ fn nor_does_it_once_both_copies_have_begun_a_stop() {
     reports.iter_mut().for_each(|(_, report)| report.era = 0);
     shard.procedure(Stop).step(&mut shard.ledger, &reports);
     shard.obey(&fences, &ALL);
-    assert_eq!(shard.operate(Resume, &ALL), OLD);
+    assert_eq!(shard.operate(Resume, &ALL), Step::Blocked(Obstacle::OldLedger));
 }
 
 /// See journal/bug-restore-unbinds-writes.md.
 #[test]
 fn a_salvage_from_a_forked_ledger_ends_the_era_before_the_other_copys_reset() {
-    let (mut shard, own, before) = reset_by_another_copy();
+    let (mut shard, own) = reset_by_another_copy();
     shard.ledger = own;
     shard.roll_back(&ALL, &shard.disks());
     assert_eq!(shard.operate(Salvage, &ALL), Step::Done);
     assert_eq!(shard.read(&ALL), value("reset"));
-    assert_ne!(period(&shard, A).era, before, "the era from before the reset is back");
-}
-
-/// The later write leaves nothing of the reset's record but its epoch.
-#[test]
-fn a_ledger_that_has_made_no_reset_is_found_out_by_another_copys() {
-    let mut shard = Script::serving(5, 4);
-    let own = reset_after_fork(&mut shard);
-    assert_eq!(shard.write(2, "later", &ALL), WRITTEN);
-    shard.ledger = own;
-    shard.roll_back(&ALL, &shard.disks());
-    assert_eq!(shard.operate(Salvage, &ALL), OLD);
+    assert_ne!(period(&shard, A).era, FIRST_ERA, "the era from before the reset is back");
 }
 
 /// `pawl dev` waits for C only if it sees that its stop needs it.
@@ -159,40 +144,32 @@ fn members_that_remember_different_epochs_are_not_counted_together() {
     assert_eq!(shard.operate(Stop, &[A, B, D, E]), Step::Blocked(Obstacle::NotRemembered));
 }
 
-/// An old copy has gone unnoticed, and its reset has the number of the first ledger's last epoch.
-/// Also returns that ledger, and the era that it knows.
-fn reset_by_another_copy() -> (Script, Ledger, Era) {
+/// An old copy has gone unnoticed, and its reset has the number of the last epoch of the ledger that is returned.
+fn reset_by_another_copy() -> (Script, Ledger) {
     let mut shard = Script::serving(5, 4);
-    let earlier = Record::new(b"other", Tag::NONE, None);
-    let step = shard.carry_on(&mut Procedure::reset(shard.membership(), 0, earlier), &ALL);
-    assert_eq!(step, Step::Done);
-    let era = period(&shard, A).era;
-    let own = reset_after_fork(&mut shard);
-    assert_eq!(period(&shard, A).epoch, own.last_ballot());
-    (shard, own, era)
-}
-
-/// The ledger that is returned has used as many ballots since the backup as the one that has taken its place.
-fn reset_after_fork(shard: &mut Script) -> Ledger {
     let (disks, backup) = (shard.disks(), shard.ledger.clone());
     // The orders of this stop are lost, so it only takes a ballot.
     shard.next_orders(&mut shard.procedure(Stop), &ALL);
     for goal in [Stop, Resume] {
         assert_eq!(shard.operate(goal, &ALL), Step::Done);
     }
-    let own = std::mem::replace(&mut shard.ledger, backup);
+    let (own, epoch) = (std::mem::replace(&mut shard.ledger, backup), period(&shard, A).epoch);
 
     shard.roll_back(&ALL, &disks);
     assert_eq!(shard.operate(Salvage, &ALL), Step::Done);
-    reset_to_version_1(shard);
-    own
+    reset_to_version_1(&mut shard);
+    assert_eq!(period(&shard, A).epoch, epoch);
+    (shard, own)
 }
 
-fn assert_keeps_era(shard: &mut Script, goal: Goal, era: Era) {
+/// Every member restarts, and one of them recovers after the command.
+fn era_after(shard: &mut Script, goal: Goal) -> Era {
     shard.roll_back(&ALL, &shard.disks());
     assert_eq!(shard.operate(goal, &[A, B, C, D]), Step::Done);
     shard.recover(E, &[A, B]);
-    assert_eq!(ALL.map(|node| period(shard, node).era), [era; 5], "{goal:?}");
+    let eras = ALL.map(|node| period(shard, node).era);
+    assert_eq!(eras, [eras[0]; 5]);
+    eras[0]
 }
 
 fn period(shard: &Script, node: NodeId) -> Period {

@@ -8,7 +8,7 @@ use pawl_client::Blocking;
 use pawl_core::{DEADLINE, Key, Operation, Outcome, ShardId};
 use pawl_resp::Refusal;
 use tokio::task::JoinSet;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use super::target::check;
 
@@ -41,6 +41,9 @@ pub struct Window<'a, F> {
     answered_at: Duration,
     /// The shards that have refused something since their last answer.
     ailing: HashMap<ShardId, Ailment>,
+    /// When its caller was last given back control, and for how long that has lately had nothing for it.
+    returned_at: Instant,
+    spare: Duration,
     on_end: F,
 }
 
@@ -85,12 +88,21 @@ impl<'a, F: FnMut(Option<&Key>, Result<Outcome, Refusal>) -> Result<()>> Window<
             waited,
             answered_at,
             ailing,
+            returned_at: Instant::now(),
+            spare: Duration::ZERO,
             on_end,
         }
     }
 
     pub fn push(&mut self, shard: ShardId, operation: Operation) -> Result<()> {
-        // Nothing waits for the tries of a shard with a verdict, and one of those may have been answered.
+        self.spare = (self.spare + self.returned_at.elapsed()).min(LONGEST_ATTEMPT);
+        let pushed = self.take_on(shard, operation);
+        self.returned_at = Instant::now();
+        pushed
+    }
+
+    fn take_on(&mut self, shard: ShardId, operation: Operation) -> Result<()> {
+        // A try of a shard with a verdict may have been answered since it was last waited for.
         while let Some(ended) = self.running.try_join_next() {
             self.on_attempt(ended?)?;
         }
@@ -110,7 +122,7 @@ impl<'a, F: FnMut(Option<&Key>, Result<Outcome, Refusal>) -> Result<()>> Window<
                 let refusal = refusal.clone();
                 return self.end(&operation, Err(refusal));
             }
-            // It runs as a last repeat, so that no other shard waits for it.
+            // It runs as a last repeat, so that it takes no room from other shards.
             Some((refusal, tried_at)) => {
                 *tried_at = Instant::now();
                 self.repeats += 1;
@@ -118,7 +130,16 @@ impl<'a, F: FnMut(Option<&Key>, Result<Outcome, Refusal>) -> Result<()>> Window<
             }
             None => None,
         };
+        let tried = failed.as_ref().and(operation.key().cloned());
         self.begin(Job { shard, operation, failed });
+        // After a lull, a whole batch may be right behind this one. So it is worth the time that there is to spare.
+        while tried.as_ref().is_some_and(|key| self.busy.contains(key)) && !self.spare.is_zero() {
+            let (began, next) = (Instant::now(), self.running.join_next());
+            let ended = self.client.wait(async { timeout(self.spare, next).await });
+            self.spare = self.spare.saturating_sub(began.elapsed());
+            let Ok(Some(ended)) = ended else { break };
+            self.on_attempt(ended?)?;
+        }
         Ok(())
     }
 

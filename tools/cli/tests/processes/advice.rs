@@ -80,6 +80,9 @@ fn no_salvage_is_advised_while_a_member_that_may_remember_a_frozen_shard_is_out_
 
     await_advice(&cluster, "Reconnect node 4, and restart nothing");
     assert_says(&fails(&cluster, "salvage --yes"), "may still remember");
+    assert_says(&lacks_consent(&cluster, "salvage --shard 0"), "Waiting for them loses nothing");
+    let refusal = pawl_resp::Refusal::Halted(0).to_string();
+    assert!(!refusal.contains("--shard"), "{refusal}");
     cluster.unpause(4);
     await_advice(&cluster, "pawl resume");
     succeeds(&cluster, "resume");

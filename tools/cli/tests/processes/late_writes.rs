@@ -171,6 +171,10 @@ fn a_proxy_asks_for_all_epochs_so_that_they_do_not_each_end_a_connection() {
     assert!(ended < SHARDS / 2, "{ended} connections were ended");
 }
 
+fn heals_anew(connect: impl Fn() -> Connection) {
+    within(HEALING, "a write", || (ask(&mut connect(), "SET other new") == "OK").then_some(()));
+}
+
 /// A write that the node refuses before it has heard of the resume leaves the connection open.
 fn assert_outlives(cluster: &Cluster, command: &str, connections: &mut [Connection]) {
     sleep(LONG);
@@ -185,7 +189,7 @@ fn assert_outlives(cluster: &Cluster, command: &str, connections: &mut [Connecti
 }
 
 #[test]
-fn connections_that_wait_for_a_resume_or_a_salvage_write_after_it() {
+fn connections_that_wait_for_a_resume_write_after_it_but_a_salvage_ends_them() {
     let cluster = launch_one_shard();
     let proxy = Proxy::ready(&cluster, &[]);
     let at_proxy = proxy.connect();
@@ -196,7 +200,20 @@ fn connections_that_wait_for_a_resume_or_a_salvage_write_after_it() {
     cluster.kill(&ALL);
     start(&cluster, &ALL);
     connections[0] = connect(&cluster, 0);
-    assert_outlives(&cluster, "salvage --yes", &mut connections);
+    sleep(LONG);
+    succeeds(&cluster, "salvage --yes");
+    for connection in &mut connections {
+        eventually("the connection's end", || {
+            let reply = ask(connection, "SET other held");
+            assert_ne!(reply, "OK");
+            reply == "disconnected"
+        });
+    }
+    for connection in &mut [connect(&cluster, 0), proxy.connect()] {
+        heals(connection, "GET other", "value");
+    }
+    heals_anew(|| connect(&cluster, 0));
+    heals_anew(|| proxy.connect());
 }
 
 #[test]

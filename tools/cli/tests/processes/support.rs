@@ -91,17 +91,21 @@ pub fn ask(connection: &mut Connection, command: &str) -> String {
 /// Waits for the node to listen, and gives the body of its response.
 /// Stops a server while a long pipeline waits in it. It may refuse those commands only once it is out of time.
 pub fn stop_under_a_pipeline(mut client: Connection, stop: impl FnOnce() + Send) {
-    let commands = redis::cmd("SET").arg(&["key", "value"]).get_packed_command().repeat(200);
+    const COMMANDS: usize = 200;
+    let commands = redis::cmd("SET").arg(&["key", "value"]).get_packed_command().repeat(COMMANDS);
     client.send_packed_command(&commands).unwrap();
     assert_eq!(client.recv_response().unwrap(), Value::Okay);
     let signalled = Instant::now();
     thread::scope(|scope| {
         scope.spawn(stop);
         let mut replies = iter::from_fn(|| client.recv_response().ok());
-        if replies.any(|reply| format!("{reply:?}").contains("stopping")) {
+        let mut count = 1;
+        if replies.by_ref().inspect(|_| count += 1).any(|it| format!("{it:?}").contains("stopping"))
+        {
             let took = signalled.elapsed();
             assert!(took >= Duration::from_micros(BRIEF_WAIT), "it refused one after {took:?}");
         }
+        assert_eq!(count + replies.count(), COMMANDS, "some had no reply");
     });
 }
 

@@ -164,6 +164,7 @@ The README lists [those that are still open](../README.md#known-issues), and the
 - [A node that is restarted with too low a quota exceeds it](bug-restart-exceeds-quota.md): no fix is possible.
 - [With one node at its quota and another down, a write was told only to try again](bug-quota-says-tryagain.md).
 - [An old ledger goes unnoticed when every disk in sight is as old](bug-old-ledger-with-old-disks.md): still open.
+- [After a restore from backups, a node that returned served a value of the lost history](bug-restore-repeats-a-tag.md): still open unless the folder is accepted as an old one.
 - [A recovery stayed with its second slow witness](bug-recovery-stays-with-a-slow-witness.md): it now leaves for any witness that owes its node no page.
 - [A stop gave up on a gathering that copied only values](bug-stop-gives-up-on-values.md): values now count as progress.
 - [With one lost register, no node was ready while any member was off](bug-one-lost-register-unreadies-all.md): what a member has shown is now remembered.

@@ -33,8 +33,8 @@ pub struct Args {
     /// From now on, heal from more restarts without the operator, and do not defend against clones
     #[arg(long)]
     pub no_clone_safe: bool,
-    /// If this is an old copy of the operator's folder and the newest is lost, bring it up to what the
-    /// nodes show. It forgets its planned stop, and no other copy may be used afterwards
+    /// If this may be an old copy of the operator's folder and the newest is lost, bring it up to what the
+    /// nodes show. If they show it to be old, it forgets its planned stop. No other copy may be used afterwards
     #[arg(long)]
     pub accept_old_folder: bool,
 }
@@ -130,7 +130,13 @@ fn replace_lost_ledgers(start: &Start, clone_safe: Option<bool>) -> anyhow::Resu
     if nodes_ahead_of(ledgers.shards(), survey).is_empty() {
         // A move leaves no sign but in the manifest, which has been replaced by now.
         moves::forget_intent(fleet.folder())?;
-        println!("No node shows that this folder is an old copy.");
+        let mut kept = ledgers.shards().to_vec();
+        kept.iter_mut().for_each(Ledger::leave_out_lost_ballots);
+        ledgers.save(kept)?;
+        println!(
+            "No node shows that this folder is an old copy, so it keeps its planned stop if it has one. \
+             Back it up, and destroy every other copy."
+        );
         return Ok(());
     }
     ensure!(

@@ -167,6 +167,12 @@ impl Ledger {
         };
     }
 
+    /// For a ledger that may be an old copy, though no member in sight shows it. Another may yet return
+    /// with records of the lost one's epochs, which must not be taken for those of this one's next.
+    pub fn leave_out_lost_ballots(&mut self) {
+        self.ballot += BALLOTS_OF_A_LOST_LEDGER;
+    }
+
     /// Whether this member serves in an epoch that has been vouched for, or could come to with no further
     /// word from the operator. A vouch that was sent long ago may still be on its way.
     pub fn may_yet_serve(&self, report: &Report) -> bool {

@@ -201,6 +201,23 @@ fn an_operator_who_has_lost_the_ledger_opens_an_epoch_above_those_that_left_no_t
 }
 
 #[test]
+fn a_ledger_that_may_be_old_keeps_its_stop_and_opens_an_epoch_above_any_that_is_lost() {
+    let mut shard = Script::serving(5, 4);
+    assert_eq!(shard.operate(Stop, &ALL), Step::Done);
+    let (disks, backup) = (shard.disks(), shard.ledger.clone());
+    for goal in [Resume, Stop, Resume] {
+        assert_eq!(shard.operate(goal, &ALL), Step::Done);
+    }
+    let lost = pawl_core::serving_peers(&shard.reports(&ALL)).0;
+    shard.roll_back(&ALL, &disks);
+    shard.ledger = backup;
+
+    shard.ledger.leave_out_lost_ballots();
+    assert_eq!(shard.operate(Resume, &ALL), Step::Done);
+    assert!(pawl_core::serving_peers(&shard.reports(&ALL)).0 > lost);
+}
+
+#[test]
 fn an_operator_who_loses_the_ledger_twice_fences_under_a_higher_ballot_each_time() {
     let mut shard = Script::serving(5, 4);
     assert_eq!(shard.operate(Stop, &ALL), Step::Done);

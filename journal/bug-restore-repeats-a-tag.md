@@ -1,0 +1,22 @@
+# After a restore from backups, a node that returned served a value of the lost history
+
+**Found by** independent testing.
+
+**How it showed.** The operator's folder and four disks were restored from backups and salvaged, and a register was reset to version 8. The lost history had done the same with another value, in as many commands.
+The fifth node then returned with its own disk. It recovered, and went on serving the lost value.
+
+**The cause.** No node showed [that the folder was old](bug-old-ledger-with-old-disks.md), so it gave out its ballots again. The two resets had one tag, and a recovery compares only tags.
+`pawl resume --accept-old-folder` leaves ballots out for this reason, but did nothing unless some node showed the folder to be old.
+
+**The fix.** That command now always leaves them out. If no node shows the folder to be old, it changes nothing else in the ledger, so a planned stop is kept. The runbook asks for it after every restore of the folder.
+
+**The cost.** The epochs after it have five digits or more.
+
+**The test.** The script [`accepted_folder_repeats_a_tag`](../testing/bugs/mended/accepted_folder_repeats_a_tag.py), and `a_ledger_that_may_be_old_keeps_its_stop_and_opens_an_epoch_above_any_that_is_lost` in [old_ledgers.rs](../testing/sim/tests/scripted/old_ledgers.rs), which has a mutation.
+
+## What is still open
+
+Nothing can make an operator give that command, since the restored folder and disks are byte for byte those of a first history. Without it the lost history's records can also outrank later writes, in a salvage that is given one of its disks.
+[`restore_repeats_a_tag`](../testing/bugs/restore_repeats_a_tag.py) is expected to show the lost value.
+
+Ballots that were drawn from a clock would keep two histories apart without being asked. We have not tried that. It would make the order of epochs rest on the operator's clock, and one reading far ahead could never be taken back.

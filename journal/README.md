@@ -97,6 +97,7 @@ The README lists [those that are still open](../README.md#known-issues), and the
 - [A pause after a fence made every member forget](bug-pause-after-fence.md).
 - [One bad member turned a command into a lasting halt](bug-one-member-holds-up-commands.md).
 - [A shard that was slow to lift could not be salvaged](bug-slow-lift.md).
+- [A salvage nearly doubled every node's memory](bug-salvage-doubles-memory.md): it lifted all the shards at once.
 - [Values were lost within the dynamic bound](bug-values-without-a-disk.md): notaries now keep them all.
 - [Recovery filled a narrow link and kept almost nothing](bug-recovery-on-a-narrow-link.md): a page that is on its way is now waited for.
 - [A late copy of the library's write replaced what came after it](bug-late-copy-wins.md).

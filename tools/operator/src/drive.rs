@@ -5,10 +5,11 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{bail, ensure};
-use pawl_core::{Goal, NodeId, Obstacle, Procedure, Report, ShardId, Standing, Step};
+use pawl_core::{Action, Goal, NodeId, Obstacle, Procedure, Report, ShardId, Standing, Step};
 use pawl_wire::Orders;
 
 use crate::fleet::{Fleet, PACE};
+use crate::headroom::Headroom;
 use crate::ledgers::{Ledgers, old_folder_advice, refuse_if_old};
 use crate::output::println;
 use crate::survey::Survey;
@@ -49,6 +50,7 @@ pub(crate) fn drive_procedures(
     }
     let (mut blocked, mut progressed_at) = (Vec::new(), Instant::now());
     let mut most_done = vec![0; ledgers.shards().len()];
+    let mut headroom = Headroom::new(&shown);
     loop {
         // A vouch needs no witness, so nobody else would tell a restarted node of a manifest that was
         // confirmed after this command began. The ledgers' lock keeps the memberships as they are.
@@ -71,10 +73,14 @@ pub(crate) fn drive_procedures(
             let step = procedure.step(&mut next[usize::from(shard)], &reports);
             let Step::Send(sends) = step else {
                 blocked.extend(obstacle(&step).map(|obstacle| (shard, obstacle)));
+                headroom.release(shard);
                 return false;
             };
             for (node, order) in sends {
-                orders.entry(node).or_default().replicas.push(order);
+                let lifts = matches!(order.action, Action::Gather { lift_below: Some(_), .. });
+                if !lifts || headroom.admit(shard) {
+                    orders.entry(node).or_default().replicas.push(order);
+                }
             }
             true
         });

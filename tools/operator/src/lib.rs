@@ -13,6 +13,7 @@ mod consent;
 mod distrust;
 mod drive;
 mod fleet;
+mod headroom;
 pub mod init;
 mod ledgers;
 pub mod lost;

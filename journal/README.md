@@ -133,6 +133,7 @@ The README lists [those that are still open](../README.md#known-issues), and the
 - [The runbook's upgrade left the old build let in](bug-format-of-the-old-program.md).
 - [Shards moved to nodes that their members could not call](bug-unreachable-receivers.md).
 - [`retire` went on moving shards to a node that had died](bug-moves-to-a-dead-node.md).
+- [A full cluster refused to grow, or to replace a machine](bug-full-cluster-cannot-replace.md): the plan gave a seat to a full node.
 - [`retire` waited for the dead nodes that it was retiring](bug-retire-dead-rack.md).
 - [A dead node could not be retired after a renaming of racks was called off](bug-retire-after-rename.md).
 - [An added node could not be rebuilt under another name](bug-rebuild-under-another-name.md).

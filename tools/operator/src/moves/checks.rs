@@ -63,27 +63,40 @@ fn has_members(survey: &Survey, routes: &[Vec<Side>], leaving: &Leaving) -> anyh
     Ok(())
 }
 
-/// A node may receive all its shards before it gives any up, so it needs room for both.
 pub fn has_room(survey: &Survey, routes: &[Vec<Side>]) -> anyhow::Result<()> {
+    let Some(Overflow { node, needed_bytes, quota_bytes }) = overflows(survey, routes).next()
+    else {
+        return Ok(());
+    };
+    bail!(
+        "there is no room on node {node}: it would need {} MiB, and its --max-memory is {}. \
+         Raise that, or add more nodes",
+        needed_bytes.div_ceil(MIB),
+        quota_bytes / MIB
+    )
+}
+
+/// A node that has no room for the shards that would come to it.
+pub struct Overflow {
+    pub node: NodeId,
+    needed_bytes: u64,
+    quota_bytes: u64,
+}
+
+/// A node may receive all its shards before it gives any up, so it needs room for both.
+pub fn overflows(survey: &Survey, routes: &[Vec<Side>]) -> impl Iterator<Item = Overflow> {
     let mut arriving = BTreeMap::<NodeId, u64>::new();
     for (shard, route) in (0..).zip(routes) {
         for (node, _) in newcomers(survey.membership(shard), route) {
             *arriving.entry(node).or_default() += survey.shard_size(shard).memory_bytes();
         }
     }
-    for (node, arriving) in arriving {
-        let Ok(status) = survey.status(node) else { continue };
+    arriving.into_iter().filter_map(|(node, arriving)| {
+        let status = survey.status(node).ok()?;
         let held: Usage = status.reports.iter().map(|report| report.usage).sum();
-        let needed = held.memory_bytes() + arriving;
-        ensure!(
-            needed < status.quota_bytes,
-            "there is no room on node {node}: it would need {} MiB, and its --max-memory is {}. \
-             Raise that, or add more nodes",
-            needed.div_ceil(MIB),
-            status.quota_bytes / MIB
-        );
-    }
-    Ok(())
+        let (needed_bytes, quota_bytes) = (held.memory_bytes() + arriving, status.quota_bytes);
+        (needed_bytes >= quota_bytes).then_some(Overflow { node, needed_bytes, quota_bytes })
+    })
 }
 
 /// The newcomers drop their copies when these memberships call their moves off.

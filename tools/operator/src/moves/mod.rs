@@ -191,16 +191,33 @@ impl Operation<'_> {
                 rack,
                 has_named_rack: member.rack != *host,
                 notary_only: member.notary_only,
+                is_full: false,
                 tenure,
             }
         };
-        let sites = Vec::from_iter((0..).zip(self.manifest.rack_ids()).map(site));
+        let mut sites = Vec::from_iter((0..).zip(self.manifest.rack_ids()).map(site));
         let sides = self.manifest.memberships().iter().map(|it| it.destination().clone());
+        let sides = Vec::from_iter(sides);
         let notaries = self.intent.notaries.filter(|_| scope == Scope::Everything);
-        let request = Request { sites: &sites, sides: &Vec::from_iter(sides), scope, notaries };
-        let plan = planner::plan(&request)?;
+        // A node without shards was added to take some, so its lack of room is for the operator to mend.
+        let has_shards = |node: &NodeId| sides.iter().any(|side| side.members().contains(node));
+        let mut full = BTreeSet::new();
+        let plan = loop {
+            let plan = planner::plan(&Request { sites: &sites, sides: &sides, scope, notaries })?;
+            let overflows = checks::overflows(&self.fleet.survey, &plan.routes);
+            let before = full.len();
+            full.extend(overflows.map(|it| it.node).filter(has_shards));
+            if full.len() == before {
+                break plan;
+            }
+            full.iter().for_each(|&node| sites[usize::from(node)].is_full = true);
+        };
         checks::can_begin(&mut self.fleet, &plan.routes, &self.intent.leaving)?;
         checks::has_room(&self.fleet.survey, &plan.routes)?;
+        if !full.is_empty() {
+            let nodes = words::list("node", full);
+            println!("Passed over, for lack of room under --max-memory: {nodes}.");
+        }
         Ok(plan)
     }
 

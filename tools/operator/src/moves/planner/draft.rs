@@ -27,6 +27,7 @@ pub const ROLES: [Role; 3] = [Role::Replica, Role::Notary, Role::First];
 /// What it takes to reach some seats from where the shard is. Less is better.
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
 pub struct Effort {
+    pub new_on_full_nodes: usize,
     /// Each takes a further move.
     changes_of_kind: usize,
     new_replicas: usize,
@@ -129,7 +130,12 @@ impl<'a> Draft<'a> {
     pub fn effort(&self, shard: usize, seats: &Seats) -> Effort {
         let from = &self.request.sides[shard];
         let new = |all: &[NodeId], old: &[NodeId]| all.iter().filter(|n| !old.contains(n)).count();
+        let new_on_full = |all: &[NodeId], old: &[NodeId]| {
+            all.iter().filter(|&&n| self.request.site(n).is_full && !old.contains(&n)).count()
+        };
         Effort {
+            new_on_full_nodes: new_on_full(&seats.replicas, from.replicas())
+                + new_on_full(&seats.notaries, from.notaries()),
             changes_of_kind: seats.changes_of_kind(from),
             new_replicas: new(&seats.replicas, from.replicas()),
             new_notaries: new(&seats.notaries, from.notaries()),

@@ -100,6 +100,7 @@ fn best_handover(
             (draft.standard.judge(shard, present), draft.standard.judge(shard, &seats));
         let is_harmless = after.grave <= before.grave && (role != Role::Notary || after <= before);
         let (was, is) = (draft.effort(shard, present), draft.effort(shard, &seats));
+        let has_room = is.new_on_full_nodes <= was.new_on_full_nodes;
         let rank = (
             seats.changes_of_kind(&draft.request.sides[shard]),
             is.cmp(&was),
@@ -107,7 +108,7 @@ fn best_handover(
             !draft.is_moving(shard),
             draft.strangers(taker, &seats),
         );
-        is_harmless.then_some((rank, Handover { giver, shard, seats }))
+        (is_harmless && has_room).then_some((rank, Handover { giver, shard, seats }))
     };
     let choices = draft.held(giver, role).iter().filter_map(rank).take(COMPARED);
     choices.min_by_key(|choice| choice.0).map(|choice| choice.1)

@@ -23,6 +23,8 @@ pub struct Site {
     pub rack: RackId,
     pub has_named_rack: bool,
     pub notary_only: bool,
+    /// It keeps the seats that it has, and is given another only if a shard has no other way.
+    pub is_full: bool,
     pub tenure: Tenure,
 }
 

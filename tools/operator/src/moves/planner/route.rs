@@ -83,6 +83,7 @@ fn is_same(one: &Side, other: &Side) -> bool {
 fn step(request: &Request, present: &Seats, target: &Seats, priority: Priority) -> Seats {
     let is_spare = |&node: &NodeId| !present.contains(node) && !target.contains(node);
     let mut spares = Vec::from_iter(request.staying().filter(is_spare));
+    spares.sort_by_key(|&node| request.site(node).is_full);
     let fill = |wanted: &[NodeId], barred: &[NodeId], keepers: &[NodeId], apart: bool| {
         let mut seats = Vec::from_iter(wanted.iter().copied().filter(|it| !barred.contains(it)));
         while seats.len() < wanted.len() {

@@ -26,6 +26,7 @@ fn sites(racks: &str) -> Vec<Site> {
         rack: letter.to_ascii_lowercase() as RackId,
         has_named_rack: letter != '.',
         notary_only: letter.is_uppercase(),
+        is_full: false,
         tenure: Tenure::Staying,
     };
     racks.chars().map(site).collect()
@@ -356,4 +357,24 @@ fn a_renaming_that_only_lacks_a_spare_node_is_not_blamed_on_the_racks() {
         cluster.sites.extend(sites(spare));
         assert_eq!(cluster.plan(Scope::Everything, None).err(), None);
     }
+}
+
+#[test]
+fn full_nodes_are_given_no_seat_while_a_new_node_can_take_it() {
+    let follow = |added: &str, leaver: Option<usize>| {
+        let mut cluster = Cluster::planned("abcabcabc", 40, None);
+        let before = cluster.sides.clone();
+        cluster.sites.iter_mut().for_each(|site| site.is_full = true);
+        cluster.sites.extend(sites(added));
+        let work = leaver.map(|it| cluster.retire([it]).unwrap());
+        assert!(work.unwrap_or_else(|| cluster.grow("")).replicas > 0 && cluster.is_by_rack());
+        for (old, new) in before.iter().zip(&cluster.sides) {
+            for role in [Side::replicas, Side::notaries] {
+                let has_room = |node: &NodeId| *node >= 9 || role(old).contains(node);
+                assert!(role(new).iter().all(has_room), "{added}: {old:?} to {new:?}");
+            }
+        }
+    };
+    (0..9).for_each(|leaver| follow(["a", "b", "c"][leaver % 3], Some(leaver)));
+    ["a", "ab", "cc", "abc", "d"].into_iter().for_each(|added| follow(added, None));
 }

@@ -19,8 +19,9 @@ A record could have shared its value with its lift. But it is one allocation, la
 | 20,000 of 100 bytes | 2.0 s | 2.1 s | 4.9 s |
 | 300,000 of 400 bytes | 6.5 s | 6.9 s | 9.7 s |
 
-The short wait for a member that is slow to gather comes once in each turn. A member that goes away interrupts the shards that still wait, and the command must be run again for those.
+The turns share one short wait for a replica that is slow to gather. When each had its own, a disk that took a second to flush made twenty turns take 28.3 s, and they now take 5.6 s.
+A notary that is slow to gather is still waited for in each turn. A member that goes away interrupts the shards that still wait, and the command must be run again for those.
 
 **What it does not do.** A node without `--max-memory` tells the command nothing of its machine, and still lifts all its shards at once. A node with one shard still holds it twice. [The runbook](../docs/runbook.md#salvage) says both.
 
-**The test.** [`salvage_doubles_memory`](../testing/bugs/mended/salvage_doubles_memory.py), and those in [headroom.rs](../tools/operator/src/headroom.rs).
+**The test.** [`salvage_doubles_memory`](../testing/bugs/mended/salvage_doubles_memory.py), [`slow_disk_holds_up_every_turn`](../testing/bugs/mended/slow_disk_holds_up_every_turn.py), and those in [headroom.rs](../tools/operator/src/headroom.rs).

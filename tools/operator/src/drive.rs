@@ -50,8 +50,9 @@ pub(crate) fn drive_procedures(
     }
     let (mut blocked, mut progressed_at) = (Vec::new(), Instant::now());
     let mut most_done = vec![0; ledgers.shards().len()];
-    let mut headroom = Headroom::new(&shown);
+    let (mut headroom, mut steps) = (Headroom::new(&shown), 0);
     loop {
+        steps += 1;
         // A vouch needs no witness, so nobody else would tell a restarted node of a manifest that was
         // confirmed after this command began. The ledgers' lock keeps the memberships as they are.
         fleet.reread_folder()?;
@@ -60,7 +61,6 @@ pub(crate) fn drive_procedures(
         let mut orders = BTreeMap::<NodeId, Orders>::new();
         let failing = fleet.survey.failing_disks();
         running.retain(|&shard, procedure| {
-            procedure.set_failing_disks(failing.iter().copied());
             procedure.set_broken_links(fleet.survey.broken_links_of(shard));
             let mut reports = fleet.survey.reports(shard);
             let (done, most_done) = (work_done(&reports), &mut most_done[usize::from(shard)]);
@@ -70,6 +70,8 @@ pub(crate) fn drive_procedures(
             if goal == Goal::Salvage {
                 reports.retain(|(node, report)| was_agreed_to(&shown, *node, report));
             }
+            let excused = headroom.excused(shard, fleet.survey.membership(shard), &reports, steps);
+            procedure.set_failing_disks(failing.iter().copied().chain(excused));
             let step = procedure.step(&mut next[usize::from(shard)], &reports);
             let Step::Send(sends) = step else {
                 blocked.extend(obstacle(&step).map(|obstacle| (shard, obstacle)));

@@ -6,18 +6,23 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use pawl_core::{NodeId, ShardId};
+use pawl_core::{Membership, NodeId, Report, ShardId, Standing};
 
 use crate::survey::Survey;
 
 /// A node at its quota may grow by this part for writes, and so has as much for a salvage.
 const MARGIN_PART: u64 = 16;
+/// As long as one procedure waits for a late member.
+const MOST_LATE_STEPS: usize = 50;
 
 pub(crate) struct Headroom {
     /// Indexed by shard: the memory of one copy, and the members that answered.
     shards: Vec<(u64, Vec<NodeId>)>,
     nodes: BTreeMap<NodeId, Room>,
     gathering: BTreeSet<ShardId>,
+    held_back: BTreeSet<ShardId>,
+    /// The steps in which some shard that was held back has waited only for late members.
+    late_steps: BTreeMap<NodeId, BTreeSet<u32>>,
 }
 
 struct Room {
@@ -42,7 +47,42 @@ impl Headroom {
         if members.iter().all(|node| fits(&self.nodes[node])) && self.gathering.insert(shard) {
             self.for_members(shard, |room, bytes| room.taken_bytes += bytes);
         }
-        self.gathering.contains(&shard)
+        let has_turn = self.gathering.contains(&shard);
+        self.held_back.extend((!has_turn).then_some(shard));
+        has_turn
+    }
+
+    /// The members that a shard need not wait for in this step. A procedure waits a little for those
+    /// beyond its write quorum. Shards that take turns share that wait, or a slow disk would hold up each.
+    pub fn excused(
+        &mut self,
+        shard: ShardId,
+        membership: &Membership,
+        reports: &[(NodeId, Report)],
+        step: u32,
+    ) -> Vec<NodeId> {
+        let fence = |report: &Report| match report.standing {
+            Standing::Fenced { ballot, gathered, .. } => Some((ballot, gathered)),
+            _ => None,
+        };
+        let ballot = reports.iter().filter_map(|it| fence(&it.1)).max().map(|it| it.0);
+        let members = |gathered| {
+            let wanted = ballot.map(|ballot| (ballot, gathered));
+            let found = reports.iter().filter(|it| wanted.is_some() && fence(&it.1) == wanted);
+            Vec::from_iter(found.map(|it| it.0))
+        };
+        let (gathered, mut late) = (members(true), members(false));
+        if !self.held_back.contains(&shard)
+            || !membership.is_write_quorum(|node| gathered.contains(&node))
+        {
+            return Vec::new();
+        }
+        late.retain(|&node| {
+            let steps = self.late_steps.entry(node).or_default();
+            steps.insert(step);
+            steps.len() > MOST_LATE_STEPS
+        });
+        late
     }
 
     pub fn release(&mut self, shard: ShardId) {
@@ -66,7 +106,8 @@ impl Headroom {
             (node, Room { spare_bytes, taken_bytes: 0 })
         };
         let nodes = quotas.into_iter().map(room).collect();
-        Headroom { shards, nodes, gathering: BTreeSet::new() }
+        let (gathering, held_back, late_steps) = Default::default();
+        Headroom { shards, nodes, gathering, held_back, late_steps }
     }
 
     fn for_members(&mut self, shard: ShardId, change: impl Fn(&mut Room, u64)) {

@@ -98,6 +98,7 @@ The README lists [those that are still open](../README.md#known-issues), and the
 - [One bad member turned a command into a lasting halt](bug-one-member-holds-up-commands.md).
 - [One slow link held up `stop`, `reset`, `resume` and `salvage`](bug-slow-source-holds-up-commands.md): a member now puts off a slow source, and a command leaves out one that has fallen behind.
 - [A shard that was slow to lift could not be salvaged](bug-slow-lift.md).
+- [A salvage nearly doubled every node's memory](bug-salvage-doubles-memory.md): it lifted all the shards at once.
 - [Values were lost within the dynamic bound](bug-values-without-a-disk.md): notaries now keep them all.
 - [Recovery filled a narrow link and kept almost nothing](bug-recovery-on-a-narrow-link.md): a page that is on its way is now waited for.
 - [A late copy of the library's write replaced what came after it](bug-late-copy-wins.md).
@@ -136,6 +137,7 @@ The README lists [those that are still open](../README.md#known-issues), and the
 - [The runbook's upgrade left the old build let in](bug-format-of-the-old-program.md).
 - [Shards moved to nodes that their members could not call](bug-unreachable-receivers.md).
 - [`retire` went on moving shards to a node that had died](bug-moves-to-a-dead-node.md).
+- [A full cluster refused to grow, or to replace a machine](bug-full-cluster-cannot-replace.md): the plan gave a seat to a full node.
 - [`retire` waited for the dead nodes that it was retiring](bug-retire-dead-rack.md).
 - [A dead node could not be retired after a renaming of racks was called off](bug-retire-after-rename.md).
 - [An added node could not be rebuilt under another name](bug-rebuild-under-another-name.md).

@@ -13,6 +13,9 @@ The README lists [the bugs that are known](../README.md#known-issues). These are
 
 - While a stuck `retire` holds the folder's lock, `pawl status` advises a `readmit` that is refused. The refusal says to end the other command.
 - With silent nodes, dialling again after the prompt took one salvage from 7.4 s to 9.3 s, on a busy machine.
+- With 15% of the packets of one rack lost, `pawl resume` took 22 and 27 s. With most disks rolled back and one narrow link, three took 25 to 29 s. One took 14 s while a name did not resolve.
+- A node that had missed a salvage used 363 MiB as it recovered, under a quota of 240.
+- A storm of clones and restarts halted a clone-safe shard twice. It was probably past the bound.
 - A proxy of release 0.2.0 gave one `TRYAGAIN` during a password's rotation.
 
 ## Suspected from the code
@@ -27,6 +30,11 @@ The README lists [the bugs that are known](../README.md#known-issues). These are
 - A power cut while a tight disk's unflushed segments are being replaced has not been tried.
 - An import remembers a shard's trouble until that shard answers, so one passing refusal much later may have it pass over 1.9 s of lines, which it names.
 - The simulator excuses any listing that is refused as overloaded after 1.4 s, so it would miss a node that had leaked its slots for listings.
+- With `--yes`, a salvage's second attempt after a cut does not ask again whether a member that is now out of sight may remember the shard.
+- A member that waits for a sponsor may report a halt while its only one is in the last flush of a recovery.
+- A running node-redis client's refresh of its map may wait for a silent node, as [its first connection did](bug-node-redis-never-connects.md).
+- A node that has been a deputy reads nothing for a second after SIGTERM, so a proxy's plain `SET` in that second is left in doubt.
+- With lost registers and a notary that has restarted, the second attempt of a stop that has a laggard may be refused.
 - A long scan may outlast a stopping node's wait, or delay a revocation.
 
 ## Never tried
@@ -38,4 +46,7 @@ The systemd units on a real host, the Go and Java examples under faults, Go agai
 - A node whose calendar is faked to before 1970 aborts at its next HTTP request, inside `hyper`, which reads the date even when told to send none. Linux cannot be set to such a time, and a host that lies about it could as well kill the node.
 - `pawl_shard_state` says `halted` during a reset, which in three trials lasted 0.2 to 0.9 s, so a scrape just then fires `PawlShardHalted`. The shard does wait for the operator, and a node cannot tell whether the command still runs. A stop and a resume do the same.
 - An `addresses.toml` that is half edited ends `stop`, `resume` and the like, and a move that is just signing a manifest. Those must read the folder again, and can be run again.
+- `pawl resume` waits its whole two minutes for every shard's write quorum before it opens the shards that have one.
+- A proxy that can reach only nodes that are notaries alone serves nothing, since it never dials them.
+- Scans in a pipeline take 2.8 s each to fail at a silent cluster, so a `SET` behind four waited 11 s for its refusal.
 - A revoked password's stranded write did not come back in a resume that was given the old disk, nor in a salvage from true disks. It [does in a salvage with that disk](bug-removed-users-write-lands.md#what-is-still-open).

@@ -97,6 +97,8 @@ The README lists [those that are still open](../README.md#known-issues), and the
 - [A pause after a fence made every member forget](bug-pause-after-fence.md).
 - [One bad member turned a command into a lasting halt](bug-one-member-holds-up-commands.md).
 - [One slow link held up `stop`, `reset`, `resume` and `salvage`](bug-slow-source-holds-up-commands.md): a member now puts off a slow source, and a command leaves out one that has fallen behind.
+- [One bad link on any matching disk made `resume` fail](bug-resume-needs-every-disk.md): each member is now given one source.
+- [A link that loses only large packets keeps a `stop` frozen](bug-black-hole-freezes-a-stop.md): still open.
 - [A shard that was slow to lift could not be salvaged](bug-slow-lift.md).
 - [A salvage nearly doubled every node's memory](bug-salvage-doubles-memory.md): it lifted all the shards at once.
 - [Values were lost within the dynamic bound](bug-values-without-a-disk.md): notaries now keep them all.

@@ -4,7 +4,7 @@
 //! leave it out is safe, since the operator might as well have failed to reach it. That does not hold for a
 //! salvage, whose assumption is about the disks. It does without a member only if the union is the same.
 
-use super::{Goal, Ledger, Procedure, Reports};
+use super::{Attempt, Goal, Ledger, Procedure, Reports};
 use crate::{NodeId, Report, Standing};
 
 impl Procedure {
@@ -60,28 +60,21 @@ impl Procedure {
 
     /// Whether these members of an attempt cannot gather, and it is better given up. A salvage makes no
     /// second attempt, so it need not ask whether one would do better.
-    pub(super) fn is_held_up(
-        &self,
-        ledger: &Ledger,
-        sources: Option<&[NodeId]>,
-        members: Reports,
-    ) -> bool {
+    pub(super) fn is_held_up(&self, ledger: &Ledger, attempt: &Attempt, members: Reports) -> bool {
         let Some(left_out) = self.cut_off(ledger, members) else {
             return self.goal == Goal::Salvage;
         };
         // A resume may need nobody left out, but only other sources than it has named.
-        let has_cut_source = sources.is_some_and(|sources| !self.can_gather(sources, members));
+        let can_copy = |&(node, _): &(NodeId, Report)| {
+            attempt.sources_of(node).is_none_or(|sources| self.reaches(node, &sources))
+        };
+        let able = Vec::from_iter(members.iter().copied().filter(can_copy));
+        let has_cut_source = self.require_disks(&able).is_err();
         !left_out.is_empty() || (has_cut_source && self.require_disks(members).is_ok())
     }
 
-    /// Of replicas that hold the same, the first, and those that a member can turn to if that one is slow.
-    /// It compares itself with each of them, so none is named that would cut off a further member.
-    pub(super) fn alternatives(&self, equals: &[NodeId], members: Reports) -> Vec<NodeId> {
-        let reaches = |node, source| !self.broken_links.contains(&(node, source));
-        let is_as_near = |&other: &NodeId| {
-            members.iter().all(|&(node, _)| reaches(node, other) || !reaches(node, equals[0]))
-        };
-        equals.iter().copied().filter(is_as_near).collect()
+    pub(super) fn reaches(&self, node: NodeId, sources: &[NodeId]) -> bool {
+        sources.iter().all(|&source| !self.broken_links.contains(&(node, source)))
     }
 
     /// Whether this member holds nothing, or just what a replica among the others holds. A digest does
@@ -106,9 +99,7 @@ impl Procedure {
     }
 
     pub(super) fn can_gather(&self, sources: &[NodeId], members: Reports) -> bool {
-        let is_cut =
-            |node| sources.iter().any(|&source| self.broken_links.contains(&(node, source)));
-        let able = Vec::from_iter(members.iter().copied().filter(|(node, _)| !is_cut(*node)));
+        let able = Vec::from_iter(members.iter().copied().filter(|it| self.reaches(it.0, sources)));
         self.require_disks(&able).is_ok()
     }
 }

@@ -12,6 +12,7 @@
 //! During a move the membership stays as it is. Its write quorum meets every read quorum that could
 //! still be in use, and the move carries on in the new epoch.
 
+mod equals;
 mod holdings;
 mod laggards;
 mod ledger;
@@ -127,10 +128,19 @@ struct Attempt {
     ballot: Epoch,
     members: Vec<(NodeId, Incarnation)>,
     sources: Option<Vec<NodeId>>,
+    /// The members that gather from a replica that is equal to the source, each with that replica.
+    stand_ins: Vec<(NodeId, NodeId)>,
     silent_steps: u32,
     late_steps: u32,
     cut_steps: u32,
     slow_steps: u32,
+}
+
+impl Attempt {
+    fn sources_of(&self, member: NodeId) -> Option<Vec<NodeId>> {
+        let stand_in = self.stand_ins.iter().find(|it| it.0 == member);
+        stand_in.map(|it| vec![it.1]).or_else(|| self.sources.clone())
+    }
 }
 
 type Reports<'a> = &'a [(NodeId, Report)];
@@ -313,6 +323,7 @@ impl Procedure {
             ballot: ledger.next_ballot(),
             members,
             sources: None,
+            stand_ins: Vec::new(),
             silent_steps: 0,
             late_steps: 0,
             cut_steps: 0,
@@ -357,7 +368,7 @@ impl Procedure {
             }
             return self.conclude(attempt, ledger, &gathered);
         }
-        let is_cut = !has_quorum && self.is_held_up(ledger, attempt.sources.as_deref(), &present);
+        let is_cut = !has_quorum && self.is_held_up(ledger, &attempt, &present);
         attempt.cut_steps = if is_cut { attempt.cut_steps + 1 } else { 0 };
         if is_too_silent || attempt.cut_steps > MOST_LATE_STEPS {
             return Ok(Step::Send(Vec::new()));
@@ -377,6 +388,9 @@ impl Procedure {
                 Err(_) if are_comparing_rolls(&present) => None,
                 sources => Some(sources?),
             };
+            if let Some(&[source]) = attempt.sources.as_deref() {
+                attempt.stand_ins = self.stand_ins(ledger, source, &present);
+            }
             ledger.unvouched.extend((self.goal == Goal::Salvage).then_some(attempt.ballot));
         }
         let lift_below = (self.goal == Goal::Salvage).then_some(ledger.highest_possible_epoch());
@@ -386,10 +400,13 @@ impl Procedure {
             let tag = Tag { epoch, version, counter: 0, writer: epoch.into() };
             Record::new(record.key(), tag, record.value())
         });
-        let gather = |sources| Action::Gather { sources, lift_below, reset };
+        let gather = |sources| Action::Gather { sources, lift_below, reset: reset.clone() };
         let fence = || Action::Fence { abandoned: ledger.unvouched.clone() };
-        let action = attempt.sources.clone().map_or_else(fence, gather);
-        let orders = self.orders(&attempt.members, attempt.ballot, &action);
+        let order = |&member: &(NodeId, Incarnation)| {
+            let action = attempt.sources_of(member.0).map_or_else(fence, gather);
+            self.orders(&[member], attempt.ballot, &action)
+        };
+        let orders = attempt.members.iter().flat_map(order).collect();
         self.attempt = Some(attempt);
         Ok(Step::Send(orders))
     }
@@ -511,8 +528,7 @@ impl Procedure {
                 matching.retain(|&node| self.membership.is_replica(node));
                 // If each lacks some values, they may not be the same ones.
                 let whole = among(&matching, &|report| report.lost == 0);
-                let sources =
-                    if whole.is_empty() { matching } else { self.alternatives(&whole, reports) };
+                let sources = whole.first().map_or(matching, |&node| vec![node]);
                 if !sources.is_empty() {
                     Ok(sources)
                 } else if among(replicas, &|report| ledger.may_match_stop(report)).is_empty() {

@@ -1,7 +1,7 @@
 //! The operator's commands, when one member is slow, silent or cut off.
 
 use pawl_core::Goal::{Resume, Salvage, Stop};
-use pawl_core::{Action, Entry, NodeId, Obstacle, Procedure, Pull, Record, Standing, Step, Tag};
+use pawl_core::{Entry, NodeId, Obstacle, Procedure, Pull, Record, Standing, Step, Tag};
 use pawl_sim::script::*;
 
 use crate::{WRITTEN, value};
@@ -42,22 +42,42 @@ fn a_reset_begins_again_when_a_link_is_cut_after_its_fence() {
 }
 
 #[test]
-fn a_resume_names_every_matching_disk_that_cuts_off_no_further_member() {
-    let cut = |one, other| vec![(one, other), (other, one)];
-    for (cuts, expected) in [(Vec::new(), &ALL[..]), ([cut(A, B), cut(C, D)].concat(), &[A, E])] {
+fn a_resume_does_without_pages_from_any_one_matching_disk() {
+    for mute in ALL {
         let mut shard = stopped();
-        shard.cuts = cuts;
-        let mut resume = shard.procedure(Resume);
-        let fences = shard.next_orders(&mut resume, &ALL);
-        shard.obey(&fences, &ALL);
-        let gather = Action::Gather { sources: expected.to_vec(), lift_below: None, reset: None };
-        assert_eq!(shard.next_orders(&mut resume, &ALL)[0].1.action, gather);
-        assert_eq!(finish(&mut shard, &mut resume, &ALL), Step::Done);
+        resume_without_pages_from(&mut shard, mute, &ALL);
+        assert_eq!(shard.read(&[D, E]), value("old"));
+
+        let (mut shard, members) = stopped_with_notaries();
+        resume_without_pages_from(&mut shard, mute, &members);
+        assert_eq!(shard.read(&[D, E]), value("old"));
     }
 }
 
 #[test]
-fn a_resume_begins_again_when_a_link_between_its_sources_is_cut() {
+fn members_that_a_resume_cannot_do_without_all_copy_from_one_disk() {
+    for mute in [B, C, D, E] {
+        let (mut shard, mut members) = stopped_with_notaries();
+        members.retain(|&node| node != NOTARIES[0]);
+        resume_without_pages_from(&mut shard, mute, &members);
+    }
+}
+
+#[test]
+fn a_resume_begins_again_when_its_copiers_are_cut_off_from_their_sources() {
+    let (mut shard, members) = stopped_with_notaries();
+    let mut resume = shard.procedure(Resume);
+    for _fence_and_gather in 0..2 {
+        let orders = shard.next_orders(&mut resume, &members);
+        shard.hand_over(&orders);
+    }
+    shard.cuts = vec![(NOTARIES[0], B), (NOTARIES[1], C)];
+    assert_eq!(finish(&mut shard, &mut resume, &members), Step::Done);
+    assert_eq!(shard.read(&[D, E]), value("old"));
+}
+
+#[test]
+fn a_resume_goes_on_when_a_link_between_matching_disks_is_cut() {
     let mut shard = stopped();
     let mut resume = shard.procedure(Resume);
     for _fence_and_gather in 0..2 {
@@ -67,6 +87,28 @@ fn a_resume_begins_again_when_a_link_between_its_sources_is_cut() {
     shard.cuts = vec![(D, E), (E, D)];
     assert_eq!(finish(&mut shard, &mut resume, &ALL), Step::Done);
     assert_eq!(shard.read(&[D, E]), value("old"));
+}
+
+/// No link is reported as broken.
+fn resume_without_pages_from(shard: &mut Script, mute: NodeId, members: &[NodeId]) {
+    let mut resume = shard.procedure(Resume);
+    shard.cuts = members.iter().filter(|&&node| node != mute).map(|&node| (node, mute)).collect();
+    for _ in 0..100 {
+        let reports = shard.reports(members);
+        match resume.step(&mut shard.ledger, &reports) {
+            Step::Send(orders) => shard.obey(&orders, members),
+            end => return assert_eq!(end, Step::Done),
+        }
+    }
+    panic!("it never ended without node {mute}");
+}
+
+fn stopped_with_notaries() -> (Script, Vec<NodeId>) {
+    let mut shard = Script::with_notaries([0, 1, 2, 0, 1]);
+    let members = shard.membership().members().to_vec();
+    assert_eq!(shard.operate(Stop, &members), Step::Done);
+    shard.roll_back(&members, &shard.disks());
+    (shard, members)
 }
 
 fn stopped() -> Script {

@@ -98,6 +98,7 @@ The README lists [those that are still open](../README.md#known-issues), and the
 - [One bad member turned a command into a lasting halt](bug-one-member-holds-up-commands.md).
 - [One slow link held up `stop`, `reset`, `resume` and `salvage`](bug-slow-source-holds-up-commands.md): a member now puts off a slow source, and a command leaves out one that has fallen behind.
 - [One bad link on any matching disk made `resume` fail](bug-resume-needs-every-disk.md): each member is now given one source.
+- [A reset failed if a disk went bad after a laggard was left out](bug-laggard-not-called-back.md).
 - [A link that loses only large packets keeps a `stop` frozen](bug-black-hole-freezes-a-stop.md): still open.
 - [A shard that was slow to lift could not be salvaged](bug-slow-lift.md).
 - [A salvage nearly doubled every node's memory](bug-salvage-doubles-memory.md): it lifted all the shards at once.

@@ -134,6 +134,7 @@ struct Attempt {
     late_steps: u32,
     cut_steps: u32,
     slow_steps: u32,
+    has_left_out_laggards: bool,
 }
 
 impl Attempt {
@@ -328,6 +329,7 @@ impl Procedure {
             late_steps: 0,
             cut_steps: 0,
             slow_steps: 0,
+            has_left_out_laggards: false,
         });
         self.spent = self.goal == Goal::Salvage;
         self.advance(ledger, reports)
@@ -363,6 +365,10 @@ impl Procedure {
         if (all_are_fenced && is_time) || goes_on {
             // Only those that have flushed count, both as the fence and as the new epoch's holders.
             attempt.members.retain(|(node, _)| gathered.iter().any(|it| it.0 == *node));
+            // A laggard can take the place of a disk that has failed since.
+            if !has_quorum && attempt.has_left_out_laggards {
+                return Ok(Step::Send(Vec::new()));
+            }
             if !has_quorum {
                 return Err(Obstacle::FailingDisks);
             }
@@ -382,6 +388,7 @@ impl Procedure {
         if attempt.sources.is_none() && all_are_fenced {
             if self.skips_laggards {
                 present = self.without_laggards(ledger, &present).unwrap_or(present);
+                attempt.has_left_out_laggards |= present.len() < attempt.members.len();
                 attempt.members.retain(|(node, _)| present.iter().any(|it| it.0 == *node));
             }
             attempt.sources = match self.sources(ledger, &present) {

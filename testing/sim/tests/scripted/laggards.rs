@@ -33,6 +33,26 @@ fn so_does_a_reset_though_its_fence_has_caught_a_write() {
 }
 
 #[test]
+fn a_laggard_that_was_left_out_takes_the_place_of_a_disk_that_fails() {
+    let mut shard = with_laggard(A);
+    let mut reset = Procedure::reset(shard.membership(), 0, Record::new(b"other", Tag::NONE, None));
+    // By now it has left the laggard out once, and has yet to have the record flushed.
+    while !shard.ledger.is_resetting() {
+        let orders = shard.next_orders(&mut reset, &ALL);
+        shard.hand_over(&orders);
+        ALL.into_iter().for_each(|node| shard.copy_pages(node, 1));
+    }
+    shard.stall_disk(C);
+    for _fence_and_gather in 0..2 {
+        let orders = shard.next_orders(&mut reset, &ALL);
+        shard.hand_over(&orders);
+    }
+    reset.set_failing_disks([C]);
+    crawl(&mut shard, &mut reset, &ALL);
+    assert_eq!(shard.read(&[A, B]), value("new"));
+}
+
+#[test]
 fn a_laggard_that_is_needed_is_waited_for_after_one_fresh_start() {
     let mut shard = with_laggard(A);
     let (mut stop, ballot) = (shard.procedure(Stop), shard.ledger.last_ballot());

@@ -12,6 +12,7 @@
 //! During a move the membership stays as it is. Its write quorum meets every read quorum that could
 //! still be in use, and the move carries on in the new epoch.
 
+mod equals;
 mod holdings;
 mod laggards;
 mod ledger;
@@ -127,10 +128,20 @@ struct Attempt {
     ballot: Epoch,
     members: Vec<(NodeId, Incarnation)>,
     sources: Option<Vec<NodeId>>,
+    /// The members that gather from a replica that is equal to the source, each with that replica.
+    stand_ins: Vec<(NodeId, NodeId)>,
     silent_steps: u32,
     late_steps: u32,
     cut_steps: u32,
     slow_steps: u32,
+    has_left_out_laggards: bool,
+}
+
+impl Attempt {
+    fn sources_of(&self, member: NodeId) -> Option<Vec<NodeId>> {
+        let stand_in = self.stand_ins.iter().find(|it| it.0 == member);
+        stand_in.map(|it| vec![it.1]).or_else(|| self.sources.clone())
+    }
 }
 
 type Reports<'a> = &'a [(NodeId, Report)];
@@ -313,10 +324,12 @@ impl Procedure {
             ballot: ledger.next_ballot(),
             members,
             sources: None,
+            stand_ins: Vec::new(),
             silent_steps: 0,
             late_steps: 0,
             cut_steps: 0,
             slow_steps: 0,
+            has_left_out_laggards: false,
         });
         self.spent = self.goal == Goal::Salvage;
         self.advance(ledger, reports)
@@ -352,12 +365,16 @@ impl Procedure {
         if (all_are_fenced && is_time) || goes_on {
             // Only those that have flushed count, both as the fence and as the new epoch's holders.
             attempt.members.retain(|(node, _)| gathered.iter().any(|it| it.0 == *node));
+            // A laggard can take the place of a disk that has failed since.
+            if !has_quorum && attempt.has_left_out_laggards {
+                return Ok(Step::Send(Vec::new()));
+            }
             if !has_quorum {
                 return Err(Obstacle::FailingDisks);
             }
             return self.conclude(attempt, ledger, &gathered);
         }
-        let is_cut = !has_quorum && self.is_held_up(ledger, attempt.sources.as_deref(), &present);
+        let is_cut = !has_quorum && self.is_held_up(ledger, &attempt, &present);
         attempt.cut_steps = if is_cut { attempt.cut_steps + 1 } else { 0 };
         if is_too_silent || attempt.cut_steps > MOST_LATE_STEPS {
             return Ok(Step::Send(Vec::new()));
@@ -371,12 +388,16 @@ impl Procedure {
         if attempt.sources.is_none() && all_are_fenced {
             if self.skips_laggards {
                 present = self.without_laggards(ledger, &present).unwrap_or(present);
+                attempt.has_left_out_laggards |= present.len() < attempt.members.len();
                 attempt.members.retain(|(node, _)| present.iter().any(|it| it.0 == *node));
             }
             attempt.sources = match self.sources(ledger, &present) {
                 Err(_) if are_comparing_rolls(&present) => None,
                 sources => Some(sources?),
             };
+            if let Some(&[source]) = attempt.sources.as_deref() {
+                attempt.stand_ins = self.stand_ins(ledger, source, &present);
+            }
             ledger.unvouched.extend((self.goal == Goal::Salvage).then_some(attempt.ballot));
         }
         let lift_below = (self.goal == Goal::Salvage).then_some(ledger.highest_possible_epoch());
@@ -386,10 +407,13 @@ impl Procedure {
             let tag = Tag { epoch, version, counter: 0, writer: epoch.into() };
             Record::new(record.key(), tag, record.value())
         });
-        let gather = |sources| Action::Gather { sources, lift_below, reset };
+        let gather = |sources| Action::Gather { sources, lift_below, reset: reset.clone() };
         let fence = || Action::Fence { abandoned: ledger.unvouched.clone() };
-        let action = attempt.sources.clone().map_or_else(fence, gather);
-        let orders = self.orders(&attempt.members, attempt.ballot, &action);
+        let order = |&member: &(NodeId, Incarnation)| {
+            let action = attempt.sources_of(member.0).map_or_else(fence, gather);
+            self.orders(&[member], attempt.ballot, &action)
+        };
+        let orders = attempt.members.iter().flat_map(order).collect();
         self.attempt = Some(attempt);
         Ok(Step::Send(orders))
     }
@@ -511,8 +535,7 @@ impl Procedure {
                 matching.retain(|&node| self.membership.is_replica(node));
                 // If each lacks some values, they may not be the same ones.
                 let whole = among(&matching, &|report| report.lost == 0);
-                let sources =
-                    if whole.is_empty() { matching } else { self.alternatives(&whole, reports) };
+                let sources = whole.first().map_or(matching, |&node| vec![node]);
                 if !sources.is_empty() {
                     Ok(sources)
                 } else if among(replicas, &|report| ledger.may_match_stop(report)).is_empty() {

@@ -13,6 +13,7 @@ import (
 	"fmt"
 	"log"
 	"os"
+	"strings"
 	"time"
 
 	"github.com/redis/go-redis/v9"
@@ -96,7 +97,10 @@ func persist(ctx context.Context, pawl *redis.Client, command ...any) *redis.Cmd
 		if reply.Err() == nil || !isPassing(reply.Err()) || time.Now().After(deadline) || ctx.Err() != nil {
 			return reply
 		}
-		time.Sleep(100 * time.Millisecond)
+		// After a reset or a salvage, each of the pool's connections gives this refusal once.
+		if !strings.Contains(reply.Err().Error(), "connect again") {
+			time.Sleep(100 * time.Millisecond)
+		}
 	}
 }
 

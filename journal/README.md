@@ -117,6 +117,7 @@ The README lists [those that are still open](../README.md#known-issues), and the
 - [`pawl status` advised a salvage that lost writes, while a paused member remembered them](bug-frozen-shard-fakes-halt.md).
 - [A node or a proxy that was stopping lost the replies that it had not sent](bug-sigterm-loses-replies.md).
 - [Just after a rack had died, a write that no node could make was told to try again](bug-full-notaries-say-tryagain.md).
+- [A write can get `OOM` just as a cut link comes back](bug-returning-link-says-oom.md): still open.
 - [An interrupted export left the registers in a hidden file](bug-export-leaves-file.md).
 - [An import or an export gave up on a cluster that served](bug-backup-gives-up.md).
 - [A SET that a stock client sends again brings back an old value](bug-resent-set.md): why no server can prevent it.

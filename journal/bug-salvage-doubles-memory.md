@@ -21,6 +21,8 @@ A record could have shared its value with its lift. But it is one allocation, la
 
 The turns share one short wait for a replica that is slow to gather. When each had its own, a disk that took a second to flush made twenty turns take 28.3 s, and they now take 5.6 s.
 A notary that is slow to gather is still waited for in each turn. A member that goes away interrupts the shards that still wait, and the command must be run again for those.
+Independent testing measured this with 20 shards and every node past its quota. With 2 Mbit/s into one node of nine, a salvage took 120 s or more, against 23 to 26 s before. With two disks that took a second to flush, it took 33 s against 3 to 6 s, and one run in four had to be repeated for one shard.
+We kept the fix, since without it a node that is short of memory is killed in every attempt.
 
 **What it does not do.** A node without `--max-memory` tells the command nothing of its machine, and still lifts all its shards at once. A node with one shard still holds it twice. [The runbook](../docs/runbook.md#salvage) says both.
 

@@ -14,3 +14,8 @@ Our first fix also waited for a client whose machine had died long before, and i
 **The cost.** A client on a narrow link can hold up the exit for the whole limit, which is 2.4 s at a node. The other clients' new requests wait unread for that long, and a proxy's plain `SET` among them ends `UNCERTAIN`.
 
 **The tests.** The scripts [`sigterm_loses_replies`](../testing/bugs/mended/sigterm_loses_replies.py) and [`dead_client_holds_up_exit`](../testing/bugs/mended/dead_client_holds_up_exit.py).
+
+## What is still open
+
+A live client whose socket is full, and that reads nothing for 0.4 s, is taken for a dead one, and loses its replies. Waiting for it would let any client that does not read hold up all the others.
+[`busy_client_loses_replies`](../testing/bugs/busy_client_loses_replies.py) is expected to show it.

@@ -35,6 +35,9 @@ The README lists [the bugs that are known](../README.md#known-issues). These are
 - A running node-redis client's refresh of its map may wait for a silent node, as [its first connection did](bug-node-redis-never-connects.md).
 - A node that has been a deputy reads nothing for a second after SIGTERM, so a proxy's plain `SET` in that second is left in doubt.
 - With lost registers and a notary that has restarted, the second attempt of a stop that has a laggard may be refused.
+- A shard of a salvage that loses its write quorum just after its vouch may keep its turn for a minute, and a stall may then name healthy nodes as late.
+- After a salvage, a cluster client that seldom writes has one write refused at each node, which in a large cluster could take over 10 s.
+- Through proxies, the fault harness still takes a proxy's number for a node's when it excuses a lost connection.
 - A long scan may outlast a stopping node's wait, or delay a revocation.
 
 ## Never tried

@@ -51,6 +51,9 @@ pub enum Action {
 pub struct Ledger {
     /// The last ballot used.
     pub(super) ballot: Epoch,
+    /// Before its next. Until then, `ballot` must go on showing what it has not ordered.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    leaves_out_ballots: bool,
     /// The state at a planned stop, until a vouch spends it.
     pub(super) stopped: Option<Digest>,
     /// How many values that state lacked, which its digest does not show. Release 0.2 did not say.
@@ -170,7 +173,7 @@ impl Ledger {
     /// For a ledger that may be an old copy, though no member in sight shows it. Another may yet return
     /// with records of the lost one's epochs, which must not be taken for those of this one's next.
     pub fn leave_out_lost_ballots(&mut self) {
-        self.ballot += BALLOTS_OF_A_LOST_LEDGER;
+        self.leaves_out_ballots = true;
     }
 
     /// Whether this member serves in an epoch that has been vouched for, or could come to with no further
@@ -239,6 +242,9 @@ impl Ledger {
     }
 
     pub(super) fn next_ballot(&mut self) -> Epoch {
+        if std::mem::take(&mut self.leaves_out_ballots) {
+            self.ballot += BALLOTS_OF_A_LOST_LEDGER;
+        }
         self.ballot += 1;
         self.ballot
     }

@@ -218,6 +218,21 @@ fn a_ledger_that_may_be_old_keeps_its_stop_and_opens_an_epoch_above_any_that_is_
 }
 
 #[test]
+fn that_epoch_is_above_those_of_a_reset_that_left_no_trace_too() {
+    let mut shard = Script::serving(5, 4);
+    let disks = shard.disks();
+    for _ in 0..3 {
+        reset_to_version_1(&mut shard);
+    }
+    let last = pawl_core::serving_peers(&shard.reports(&ALL)).0;
+    shard.roll_back(&ALL, &disks);
+    replace_ledger(&mut shard, Ledger::default());
+
+    assert_eq!(shard.operate(Salvage, &ALL), Step::Done);
+    assert!(pawl_core::serving_peers(&shard.reports(&ALL)).0 > last);
+}
+
+#[test]
 fn an_operator_who_loses_the_ledger_twice_fences_under_a_higher_ballot_each_time() {
     let mut shard = Script::serving(5, 4);
     assert_eq!(shard.operate(Stop, &ALL), Step::Done);

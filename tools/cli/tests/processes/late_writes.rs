@@ -171,10 +171,6 @@ fn a_proxy_asks_for_all_epochs_so_that_they_do_not_each_end_a_connection() {
     assert!(ended < SHARDS / 2, "{ended} connections were ended");
 }
 
-fn heals_anew(connect: impl Fn() -> Connection) {
-    within(HEALING, "a write", || (ask(&mut connect(), "SET other new") == "OK").then_some(()));
-}
-
 /// A write that the node refuses before it has heard of the resume leaves the connection open.
 fn assert_outlives(cluster: &Cluster, command: &str, connections: &mut [Connection]) {
     sleep(LONG);
@@ -203,17 +199,15 @@ fn connections_that_wait_for_a_resume_write_after_it_but_a_salvage_ends_them() {
     sleep(LONG);
     succeeds(&cluster, "salvage --yes");
     for connection in &mut connections {
-        eventually("the connection's end", || {
-            let reply = ask(connection, "SET other held");
-            assert_ne!(reply, "OK");
-            reply == "disconnected"
-        });
-    }
-    for connection in &mut [connect(&cluster, 0), proxy.connect()] {
         heals(connection, "GET other", "value");
+        assert_writes_nothing(connection);
     }
-    heals_anew(|| connect(&cluster, 0));
-    heals_anew(|| proxy.connect());
+    let mut connections = [connect(&cluster, 0), proxy.connect()];
+    sleep(LONG);
+    for connection in &mut connections {
+        heals(connection, "GET key", "first");
+        heals(connection, "SET other new", "OK");
+    }
 }
 
 #[test]

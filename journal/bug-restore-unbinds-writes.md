@@ -37,7 +37,7 @@ After a restore from backups, the lost history's first reset and the new one's h
 A salvage could instead go by the eras that nodes save in their state folders. But a node saves those in the background, so a power cut just after a reset leaves a true disk with the old one. The file is not sealed either, so a host could remove it and keep the reset's record.
 
 **The cost.** After each salvage, every older Redis connection has one write to that shard refused, and is closed. From then on the shard also pays what [one that has been reset](bug-resume-refuses-waiting-connections.md) does.
-A pool meets that once for each of its connections. Independent testing showed that the Go example, which paused for 100 ms each time, gave up after 15 s with a pool of 160. It no longer pauses for this refusal.
+A pool meets that once for each of its connections. Independent testing showed that the Go example, which paused for 100 ms each time, gave up after 15 s with a pool of 160. It no longer pauses for this refusal, and the same loop then took 0.2 s. That was tried by hand.
 Two tests demanded that a salvage keep its era and its connections. They now demand the opposite.
 
 **The test.** The script [`salvage_from_a_second_folder`](../testing/bugs/mended/salvage_from_a_second_folder.py), and two tests with mutations in [eras.rs](../testing/sim/tests/scripted/eras.rs):

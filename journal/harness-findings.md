@@ -136,3 +136,9 @@ Its disk was then empty, and the salvage rightly went on. The test now waits unt
 Seeds 452832 and 569844 failed with "a few requests were too many". The simulator allowed that refusal only where a client had shed the request.
 But a node also runs only eight of a shard's listings at once, and [refuses one that has waited 1.4 s](bug-scan-of-a-large-shard.md) behind them. Nothing was wrong with any answer.
 The simulator now allows that for a listing which has been open for so long, and judges every other request as before.
+
+## The simulator judged a `LOST` by when it was given
+
+Seed 646237 failed with "shard 0 has lost a register". With notaries of release 0.2 and false disks, a register really was lost, and all eight members told a write so. The last of those replies was 0.35 s on its way.
+By then the register had been written anew and the notaries upgraded, so the simulator no longer excused a loss. But the answer was true of a moment within the request, which is all that any answer is.
+It now excuses a `LOST` if values could be lacking when the request began, as it already did at a direct client, and still demands a false disk.

@@ -6,6 +6,12 @@ fn seeded_runs_keep_every_promise_and_reach_every_hard_state() {
     assert_eq!(coverage.unreached(), [], "\n{coverage}");
 }
 
+/// See journal/harness-findings.md.
+#[test]
+fn a_register_may_be_called_lost_if_it_was_when_the_request_began() {
+    pawl_sim::simulate(646_237, false);
+}
+
 #[test]
 fn a_seed_decides_its_whole_run() {
     for seed in 0..10 {

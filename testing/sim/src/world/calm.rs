@@ -70,7 +70,7 @@ impl World {
         });
         for shard in self.shards() {
             if self.true_reports(shard).iter().any(|(_, report)| report.lost > 0) {
-                self.oracle.assert_loss_is_excused(shard);
+                self.oracle.assert_loss_is_excused(shard, u64::MAX);
             }
         }
         self.demand_service(&self.shards().collect::<Vec<_>>(), self.agenda.now());

@@ -38,6 +38,8 @@ pub struct Caller {
     id: CallId,
     shard: ShardId,
     membership: MembershipNumber,
+    /// By the oracle's count.
+    began: u64,
 }
 
 #[derive(Debug)]
@@ -178,7 +180,7 @@ impl World {
         let Some(index) = ticket.checked_sub(FIRST_CALL_TICKET) else { return Some(outcome) };
         let caller = self.callers[index as usize];
         if outcome == Outcome::Failed(Failure::Lost) {
-            self.oracle.assert_loss_is_excused(caller.shard);
+            self.oracle.assert_loss_is_excused(caller.shard, caller.began);
         }
         self.reply_to(caller, id, CallReply::Ran(outcome));
         None
@@ -259,7 +261,8 @@ impl World {
                     || self.clients[client].running.insert((connection, id)),
                 "node {to} has two requests under call {id:x}, so their outcomes could be confused"
             );
-            let caller = Caller { client, connection, id, shard, membership };
+            let began = self.oracle.moment();
+            let caller = Caller { client, connection, id, shard, membership, began };
             if let Some(delay) = self.delay_on(caller, to) {
                 self.agenda.add(delay, Event::At(to, Stimulus::Call(life, caller, ask)));
             }

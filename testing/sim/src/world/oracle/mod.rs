@@ -164,12 +164,8 @@ impl Oracle {
         self.moment += 1;
         let is_lost = *outcome == Outcome::Failed(Failure::Lost);
         if is_lost {
-            let Request { node, op, .. } = &self.requests[ticket as usize];
-            let shard = self.registers[op.key as usize].shard;
-            // A node's reply to a direct client is judged as it leaves, and may be long on its way.
-            if node.is_some() || op.invoked_ns > self.lacked_until[usize::from(shard)] {
-                self.assert_loss_is_excused(shard);
-            }
+            let op = &self.requests[ticket as usize].op;
+            self.assert_loss_is_excused(self.registers[op.key as usize].shard, op.invoked_ns);
         }
         let request = &mut self.requests[ticket as usize];
         let (register, op) = (&self.registers[request.op.key as usize], &mut request.op);
@@ -243,9 +239,15 @@ impl Oracle {
         before
     }
 
-    pub fn assert_loss_is_excused(&self, shard: ShardId) {
+    pub fn moment(&self) -> u64 {
+        self.moment
+    }
+
+    /// An answer may rest on replies from any moment since its request `began`.
+    pub fn assert_loss_is_excused(&self, shard: ShardId, began: u64) {
         let shard = usize::from(shard);
-        assert!(self.may_lack_values[shard], "shard {shard} has lost a register");
+        let may_have_lacked = self.may_lack_values[shard] || began <= self.lacked_until[shard];
+        assert!(may_have_lacked, "shard {shard} has lost a register");
         assert!(
             self.has_seen_a_false_disk[shard],
             "shard {shard} has lost a register on honest disks"

@@ -10,11 +10,12 @@ The fifth node then returned with its own disk. It recovered, and went on servin
 
 **The fix.** That command now always leaves them out. If no node shows the folder to be old, it changes nothing else in the ledger, so a planned stop is kept. The runbook asks for it after every restore of the folder.
 Our first fix raised the ledger's ballot at once. Independent testing showed that this hid the folder's age if the command was first given before the nodes were up, so that a salvage then repeated an old reset. The ballots are now left out only as the next is taken.
+Our second kept only a flag for that, so a backup that was made while it was set repeated the ballots. Independent testing found that too, and they now add up.
 
 **The cost.** The epochs after it have five digits or more.
 
 **The test.** The script [`accepted_folder_repeats_a_tag`](../testing/bugs/mended/accepted_folder_repeats_a_tag.py), and `a_ledger_that_may_be_old_keeps_its_stop_and_opens_an_epoch_above_any_that_is_lost` in [old_ledgers.rs](../testing/sim/tests/scripted/old_ledgers.rs), which has a mutation.
-[`early_accept_repeats_a_reset`](../testing/bugs/mended/early_accept_repeats_a_reset.py) is for the first fix.
+[`early_accept_repeats_a_reset`](../testing/bugs/mended/early_accept_repeats_a_reset.py) is for the first fix, and `so_does_a_backup_that_was_made_while_ballots_were_still_to_be_left_out` for the second.
 
 ## What is still open
 

@@ -51,9 +51,10 @@ pub enum Action {
 pub struct Ledger {
     /// The last ballot used.
     pub(super) ballot: Epoch,
-    /// Before its next. Until then, `ballot` must go on showing what it has not ordered.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    leaves_out_ballots: bool,
+    /// Before its next. Until then, `ballot` must go on showing what it has not ordered. They add up,
+    /// since a backup may have been made while some were still to be left out.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    ballots_to_leave_out: Option<Epoch>,
     /// The state at a planned stop, until a vouch spends it.
     pub(super) stopped: Option<Digest>,
     /// How many values that state lacked, which its digest does not show. Release 0.2 did not say.
@@ -160,8 +161,9 @@ impl Ledger {
             .max(highest(Report::opened_epoch))
             .max(highest(|it| it.highest_epoch));
         let vouch = Vouch { epoch, members: Vec::new(), digest: 0, is_clone_safe, era: 0 };
+        let left_out = self.ballots_to_leave_out.unwrap_or(0);
         *self = Ledger {
-            ballot: epoch.max(self.ballot).max(highest(Report::obeyed_ballot))
+            ballot: epoch.max(self.ballot + left_out).max(highest(Report::obeyed_ballot))
                 + BALLOTS_OF_A_LOST_LEDGER,
             vouch: (epoch > 0).then_some(vouch),
             // The last may have been under way when the copy was made.
@@ -173,7 +175,7 @@ impl Ledger {
     /// For a ledger that may be an old copy, though no member in sight shows it. Another may yet return
     /// with records of the lost one's epochs, which must not be taken for those of this one's next.
     pub fn leave_out_lost_ballots(&mut self) {
-        self.leaves_out_ballots = true;
+        *self.ballots_to_leave_out.get_or_insert(0) += BALLOTS_OF_A_LOST_LEDGER;
     }
 
     /// Whether this member serves in an epoch that has been vouched for, or could come to with no further
@@ -242,10 +244,7 @@ impl Ledger {
     }
 
     pub(super) fn next_ballot(&mut self) -> Epoch {
-        if std::mem::take(&mut self.leaves_out_ballots) {
-            self.ballot += BALLOTS_OF_A_LOST_LEDGER;
-        }
-        self.ballot += 1;
+        self.ballot += self.ballots_to_leave_out.take().unwrap_or(0) + 1;
         self.ballot
     }
 

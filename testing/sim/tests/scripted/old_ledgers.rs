@@ -218,6 +218,26 @@ fn a_ledger_that_may_be_old_keeps_its_stop_and_opens_an_epoch_above_any_that_is_
 }
 
 #[test]
+fn so_does_a_backup_that_was_made_while_ballots_were_still_to_be_left_out() {
+    for is_shown_old in [false, true] {
+        let mut shard = Script::serving(5, 4);
+        shard.ledger.leave_out_lost_ballots();
+        let (disks, backup) = (shard.disks(), shard.ledger.clone());
+        reset_to_version_1(&mut shard);
+        let lost = pawl_core::serving_peers(&shard.reports(&ALL)).0;
+        shard.roll_back(&ALL, &disks);
+        if is_shown_old {
+            replace_ledger(&mut shard, backup);
+        } else {
+            shard.ledger = backup;
+            shard.ledger.leave_out_lost_ballots();
+        }
+        assert_eq!(shard.operate(Salvage, &ALL), Step::Done);
+        assert!(pawl_core::serving_peers(&shard.reports(&ALL)).0 > lost);
+    }
+}
+
+#[test]
 fn that_epoch_is_above_those_of_a_reset_that_left_no_trace_too() {
     let mut shard = Script::serving(5, 4);
     let disks = shard.disks();

@@ -21,7 +21,7 @@ Our second kept only a flag for that, so a backup that was made while it was set
 
 Nothing can make an operator give that command, since the restored folder and disks are byte for byte those of a first history. Without it the lost history's records can also outrank later writes, in a salvage that is given one of its disks.
 [`restore_repeats_a_tag`](../testing/bugs/restore_repeats_a_tag.py) is expected to show the lost value.
-One backup that is restored and accepted twice leaves out the same ballots both times, and can repeat a tag too. So back the folder up anew once it has been accepted.
+A backup that is older than the folder's latest `--accept-old-folder` leaves out the same ballots again, and can repeat a tag too. So back the folder up anew after each.
 And if the backup was made during a salvage and no node shows it to be old, the next salvage may undo that one's lifts, and put a version back.
 
 Ballots that were drawn from a clock would keep two histories apart without being asked. We have not tried that. It would make the order of epochs rest on the operator's clock, and one reading far ahead could never be taken back.

@@ -14,6 +14,9 @@ We could have named one source, and begun again with another if it was slow. But
 
 **The cost.** A member that was given a slow disk is left behind, and recovers once the shard serves.
 
+Independent testing then found that this ignored racks. With one rack on 5 Mbit/s, another rack's notary was told to copy from it, and a resume took 45 s. A member now copies within its own rack if a disk there matches.
+The script [`slow_rack_holds_up_resume`](../testing/bugs/mended/slow_rack_holds_up_resume.py) tests that.
+
 ## What is still open
 
 If a write quorum needs every member that has to copy, as when a notary is away, they all copy from the first matching disk. So do most of them if only one or two disks match. A slow or bad link on that disk then holds up the resume, as it did in 0.2.0, until its node is stopped.

@@ -38,6 +38,8 @@ The README lists [the bugs that are known](../README.md#known-issues). These are
 - A shard of a salvage that loses its write quorum just after its vouch may keep its turn for a minute, and a stall may then name healthy nodes as late.
 - After a salvage, a cluster client that seldom writes has one write refused at each node, which in a large cluster could take over 10 s.
 - Through proxies, the fault harness still takes a proxy's number for a node's when it excuses a lost connection.
+- With bare tags from release 0.2, a write whose query has met only those may wait out its deadline though a notary has since shown a newer record.
+- After a stop with no fingerprint, a node of 0.2.0 whose digest is forged gathers from itself, and only the digest checks it.
 - A long scan may outlast a stopping node's wait, or delay a revocation.
 
 ## Never tried

@@ -26,12 +26,18 @@ impl Procedure {
                 && report.lost == 0
                 && members.iter().any(|it| it.0 == source && it.1.has_tags_of(report))
         };
-        let (mut unused, copiers): (Vec<_>, Vec<_>) = others.partition(is_equal);
+        let (mut unused, mut copiers): (Vec<_>, Vec<_>) = others.partition(is_equal);
         let mut pairs = Vec::from_iter(unused.iter().map(|it| (it.0, it.0)));
+        // A rack's links fail together, so a member copies within its own if it can.
+        let is_near = |one, other| self.membership.share_a_rack(one, other);
+        copiers.sort_by_key(|copier| !unused.iter().any(|it| is_near(copier.0, it.0)));
         for (copier, _) in copiers {
+            let has_near = is_near(copier, source) || unused.iter().any(|it| is_near(copier, it.0));
+            let will_do =
+                |equal| self.reaches(copier, &[equal]) && (!has_near || is_near(copier, equal));
             let rest = Vec::from_iter(members.iter().copied().filter(|it| it.0 != copier));
             if self.require_disks(&rest).is_ok()
-                && let Some(place) = unused.iter().position(|it| self.reaches(copier, &[it.0]))
+                && let Some(place) = unused.iter().position(|it| will_do(it.0))
             {
                 pairs.push((copier, unused.remove(place).0));
             }

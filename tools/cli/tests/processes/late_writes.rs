@@ -196,8 +196,10 @@ fn connections_that_wait_for_a_resume_write_after_it_but_a_salvage_ends_them() {
     cluster.kill(&ALL);
     start(&cluster, &ALL);
     connections[0] = connect(&cluster, 0);
+    let mut only_writes = proxy.connect();
     sleep(LONG);
     succeeds(&cluster, "salvage --yes");
+    assert_writes_nothing(&mut only_writes);
     for connection in &mut connections {
         heals(connection, "GET other", "value");
         assert_writes_nothing(connection);

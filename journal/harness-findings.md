@@ -142,3 +142,8 @@ The simulator now allows that for a listing which has been open for so long, and
 Seed 646237 failed with "shard 0 has lost a register". With notaries of release 0.2 and false disks, a register really was lost, and all eight members told a write so. The last of those replies was 0.35 s on its way.
 By then the register had been written anew and the notaries upgraded, so the simulator no longer excused a loss. But the answer was true of a moment within the request, which is all that any answer is.
 It now excuses a `LOST` if values could be lacking when the request began, as it already did at a direct client, and still demands a false disk.
+
+## Two fuzz targets gave a listing too little time
+
+`replies` and `welcome` demanded that every operation end about 2 s after the last reply. A listing has since been given [2.8 s](bug-bucket-outlasts-the-deadline.md), on purpose, so both failed.
+They now allow a listing that long after its node was last heard, and hold every other operation to the old limit.

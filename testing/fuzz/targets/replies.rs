@@ -56,6 +56,14 @@ libfuzzer_sys::fuzz_target!(init: seed!(seeds()), |input: &[u8]| {
 
     let mut outcomes = Vec::new();
     client.take_outcomes(&mut outcomes);
+    // Only a listing waits longer, for as long as any connection is given.
+    let in_time = outcomes.len();
+    assert!(in_time < operations.len() || client.wake_at().is_none());
+    client.tick(now + 2_800_000, &mut calls);
+    client.take_outcomes(&mut outcomes);
+    for (ticket, _) in &outcomes[in_time..] {
+        assert!(matches!(operations[*ticket as usize], Some(Operation::List { .. })));
+    }
     for (ticket, outcome) in outcomes {
         match (operations[ticket as usize].take().expect("it ends once"), outcome) {
             (Operation::Read { .. }, Outcome::Read(record)) => {

@@ -4,7 +4,7 @@
 #![no_main]
 
 use std::net::{SocketAddr, TcpListener};
-use std::sync::LazyLock;
+use std::sync::{Arc, LazyLock, Mutex};
 use std::time::Duration;
 
 use borsh::BorshDeserialize;
@@ -13,7 +13,7 @@ use pawl_core::{CallId, CallReply};
 use pawl_fuzz::{bytes, samples, seed};
 use pawl_resp::{Welcome, encode_frame};
 use tokio::io::AsyncWriteExt;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 /// What one connection is sent, and whether it is then closed.
 type Speech = (Welcome, Vec<(CallId, CallReply)>, bool);
@@ -49,18 +49,22 @@ libfuzzer_sys::fuzz_target!(init: seed!(seeds()), |input: &[u8]| {
     while LISTENER.accept().is_ok() {}
     let mut runtime = tokio::runtime::Builder::new_current_thread();
     runtime.enable_all().start_paused(true).build().unwrap().block_on(async {
-        tokio::spawn(speak(speeches));
+        let spoke_at = Arc::new(Mutex::new(Instant::now()));
+        tokio::spawn(speak(speeches, Arc::clone(&spoke_at)));
         let Ok(client) = Client::connect(config).await else { return };
         let requests = async {
-            let (read, ..) = tokio::join!(
-                client.get([0]),
-                client.rotate("a", 1, "b"),
-                client.set("b", None),
-                client.list(0),
-            );
+            let (read, ..) =
+                tokio::join!(client.get([0]), client.rotate("a", 1, "b"), client.set("b", None));
             read.iter().for_each(|register| _ = register.value());
         };
-        timeout(Duration::from_millis(2_100), requests).await.expect("every request ends");
+        // A listing waits for 2.8 s after its node was last heard.
+        let listing = async {
+            let began = Instant::now();
+            timeout(Duration::from_secs(600), client.list(0)).await.map(drop).expect("it ends");
+            assert!(began.max(*spoke_at.lock().unwrap()).elapsed() <= Duration::from_millis(2_900));
+        };
+        let (requests, ()) = tokio::join!(timeout(Duration::from_millis(2_100), requests), listing);
+        requests.expect("every request ends");
     });
 });
 
@@ -80,16 +84,18 @@ fn speeches(mut input: &[u8], address: SocketAddr) -> Vec<(Vec<u8>, Vec<u8>, boo
     std::iter::from_fn(|| Speech::deserialize(&mut input).ok()).take(12).map(encode).collect()
 }
 
-async fn speak(speeches: Vec<(Vec<u8>, Vec<u8>, bool)>) {
+async fn speak(speeches: Vec<(Vec<u8>, Vec<u8>, bool)>, spoke_at: Arc<Mutex<Instant>>) {
     let listener = tokio::net::TcpListener::from_std(LISTENER.try_clone().unwrap()).unwrap();
     for (welcome, frames, closes) in speeches {
         let (mut socket, _) = listener.accept().await.unwrap();
         socket.set_nodelay(true).unwrap();
+        let spoke_at = Arc::clone(&spoke_at);
         tokio::spawn(async move {
             socket.write_all(&welcome).await.ok();
             // By now the client has stopped waiting for other nodes, and has made its calls.
             sleep(Duration::from_millis(600)).await;
             socket.write_all(&frames).await.ok();
+            *spoke_at.lock().unwrap() = Instant::now();
             sleep(Duration::from_secs(if closes { 0 } else { 60 })).await;
         });
     }

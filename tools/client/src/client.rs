@@ -22,7 +22,7 @@ const LISTINGS_AT_ONCE: usize = 64;
 
 /// One connection to each node, shared by all clones. They close when the last is dropped.
 ///
-/// Every request ends within 1.8 s, or 2 s for [`Client::set`]. Requests that overlap may take
+/// Every request but a listing ends within 1.8 s, or 2 s for [`Client::set`]. Requests that overlap may take
 /// effect in any order.
 #[derive(Clone)]
 pub struct Client {

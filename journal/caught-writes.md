@@ -56,7 +56,7 @@ Writes are about a tenth faster at p99. Reads are unchanged within the noise.
 
 ## How it was checked
 
-Five rules were added to `testing/mutations/rules.toml`. Without any one, its scripted test fails, and so does one of the first thousand
+Five rules were added to `testing/mutations/rules`. Without any one, its scripted test fails, and so does one of the first thousand
 seeds. A sixth, that an unflushed decider is not one of the write quorum, only its script catches: 40,000 seeds miss it.
 The model checker, with `--decider`, found every state safe:
 

@@ -25,7 +25,7 @@ price of the sixth is that under Joint and Handover even a salvage needs a write
 
 ## What the reading found
 
-Each was shown by a scripted run that failed, and is now a rule in `testing/mutations/rules.toml`.
+Each was shown by a scripted run that failed, and is now a rule in `testing/mutations/rules`.
 
 1. **Two resets could share a tag, and a read returned the older value.** Resets of one register to one
    version differed only in their epoch. A bare tag takes a record that differs in that way for its

@@ -19,6 +19,8 @@ EXAMPLES = {
 }
 NODES = 5
 SHARDS = 10
+BLOCK_OF_PORTS = 40
+CLAIMS = []
 
 
 class Cluster(PawlNodes):
@@ -75,12 +77,18 @@ class Proxy:
 
 
 def free_ports(count):
-    """The first of a run of unused ports, below those that the Rust tests claim and the kernel hands out."""
-    while True:
-        base = random.randrange(10_000, 19_000)
+    """The first of a run of unused ports, below those that the Rust tests claim and the kernel hands out.
+
+    It listens just below the run for as long as this process lives, which keeps other tests out even while a node is off.
+    """
+    assert count < BLOCK_OF_PORTS
+    blocks = range(10_001, 19_000, BLOCK_OF_PORTS)
+    for base in random.sample(blocks, len(blocks)):
         try:
+            CLAIMS.append(socket.create_server(("127.0.0.1", base - 1)))
             for port in range(base, base + count):
                 socket.create_server(("127.0.0.1", port)).close()
             return base
         except OSError:
             continue
+    raise RuntimeError("no run of free ports")

@@ -7,6 +7,7 @@
 //! - A [`DirectClient`] is a client that reads from the replicas by itself.
 //! - A [`Replica`] holds one shard on one node, and rebuilds it from witnesses after a restart.
 //!   A notary is a `Replica` too: one with no disk.
+//! - A [`Lease`] keeps two processes of one node from acting at the same time.
 //! - A [`Heartbeat`] finds out which nodes are silent or busy, and gives that as [`Advice`].
 //! - A [`Procedure`] is the operator's side of `init`, `stop`, `resume` and `salvage`.
 //! - A [`Mover`] is the operator's side of moving a shard to other nodes.
@@ -19,6 +20,7 @@ mod coordinator;
 mod direct;
 mod era;
 mod exposure;
+mod lease;
 mod log;
 mod membership;
 mod message;
@@ -44,6 +46,10 @@ pub use direct::{
 };
 pub use era::{Era, FIRST_ERA, Period};
 pub use exposure::{Confirmation, Exposure};
+pub use lease::{
+    Agreement, Electorate, Gate, LEASE, LEASE_WAIT, Lease, LeaseEcho, LeaseProbe, LeaseReport,
+    LeaseState, ProcessId, Processes, Screened, Term, Voter,
+};
 pub use log::{Entry, Log, Position};
 pub use membership::{
     Membership, MembershipNumber, MoveStage, NOTARIES, NodeId, QuorumRule, RackId, ShardId, Side,

@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::voters::Voters;
-use crate::{Epoch, Incarnation, Micros, NodeId};
+use crate::{Epoch, Incarnation, Micros, NodeId, ProcessId};
 
 /// Later lives are higher.
 #[derive(
@@ -33,6 +33,7 @@ use crate::{Epoch, Incarnation, Micros, NodeId};
     Deserialize,
 )]
 pub struct Life {
+    /// For the life of a whole process, which holds a [`crate::Lease`], this is its generation.
     pub(crate) epoch: Epoch,
     /// 0 for one that the operator vouched for.
     number: u64,
@@ -70,6 +71,30 @@ impl Life {
     pub(crate) fn after(last: Option<Life>, epoch: Epoch, now: Micros, random: u128) -> Life {
         let next = last.filter(|last| last.epoch == epoch).map_or(1, |last| last.number + 1);
         Life { epoch, number: next.max(now.min(Micros::MAX / 2)), tiebreak: random as u64 }
+    }
+
+    /// Another life of the same process.
+    pub(crate) fn above(self, last: Option<Life>, epoch: Epoch) -> Life {
+        Life::after(last, epoch, self.number, self.tiebreak.into())
+    }
+
+    pub(crate) fn is_vouched(self) -> bool {
+        self.number == 0
+    }
+
+    pub(crate) fn process(self) -> ProcessId {
+        self.tiebreak
+    }
+}
+
+/// Keeps the highest life of each node.
+impl FromIterator<(NodeId, Life)> for Roll {
+    fn from_iter<I: IntoIterator<Item = (NodeId, Life)>>(lives: I) -> Roll {
+        let mut roll = Roll::default();
+        for (node, life) in lives {
+            roll.enrol(node, life);
+        }
+        roll
     }
 }
 

@@ -1,0 +1,69 @@
+//! The operator's part in leases. Each step gives the electorate for the next manifest.
+
+use super::electorate::is_majority_of;
+use super::{Electorate, LeaseReport, Voter};
+use crate::{Epoch, NodeId, Roll};
+
+/// One for each node that answers.
+type Reports<'a> = &'a [(NodeId, LeaseReport)];
+
+impl Electorate {
+    /// Whether enough of these processes have been admitted to renew leases, and to admit the rest.
+    pub fn is_quorate(&self, reports: Reports) -> bool {
+        let votes = |it: &LeaseReport| it.state.is_admitted() && it.life.epoch >= self.generation;
+        self.is_majority(|node| reports.iter().any(|it| it.0 == node && votes(&it.1)))
+    }
+
+    /// Begins a generation, whose first lives are the processes that have never been admitted. It assumes
+    /// nothing. But it ends every other life, so it is for a cluster in which no shard has an open epoch.
+    ///
+    /// `fresh` is to be above any generation that a lost copy of the operator's folder may have begun.
+    pub fn with_new_generation(&self, reports: Reports, fresh: Epoch) -> Electorate {
+        let seen = reports.iter().map(|it| it.1.life.epoch).fold(self.generation, Epoch::max);
+        let generation = fresh.max(seen + 1);
+        let unspent = reports.iter().filter(|(_, report)| !report.state.is_admitted());
+        let first = Vec::from_iter(unspent.map(|(node, it)| (*node, it.life.process().into())));
+        let admitted = Roll::vouched(generation, &first);
+        Electorate { generation, admitted, roll: Roll::default(), ..self.successor() }
+    }
+
+    /// Whether the lives that the operator has admitted are a majority by themselves.
+    pub fn admits_a_majority(&self) -> bool {
+        self.is_majority(|node| self.admitted.of(node).is_some())
+    }
+
+    /// Admits these processes on the operator's word that no replaced life of any node is running.
+    /// `None` unless they are a majority.
+    pub fn readmitting(&self, reports: Reports) -> Option<Electorate> {
+        let current = reports.iter().filter(|(_, report)| report.life.epoch >= self.generation);
+        let admitted = current.map(|(node, report)| (*node, report.life)).collect();
+        Some(Electorate { admitted, ..self.successor() }).filter(Electorate::admits_a_majority)
+    }
+
+    /// The first of the two steps that change the voters. A majority is now one of both lists.
+    pub fn changing_to(&self, next_voters: Vec<Voter>) -> Electorate {
+        Electorate { next_voters, ..self.successor() }
+    }
+
+    /// The second, which hands the new voters all that the old ones knew. `None` until a majority of the old
+    /// ones have taken the first. No life can be admitted without the new ones after that.
+    pub fn changed(&self, reports: Reports) -> Option<Electorate> {
+        let is_informed = |it: &LeaseReport| it.electorate == self.number && it.state.is_admitted();
+        let informed = reports.iter().filter(|it| is_informed(&it.1));
+        let informed = informed.filter_map(|(node, it)| Some((*node, it.life, it.roll.as_ref()?)));
+        let rolls = informed.clone().map(|it| it.2).chain([&self.roll]);
+        let roll: Roll = rolls.flat_map(Roll::entries).collect();
+        let votes = |node| informed.clone().any(|it| it.0 == node && Some(it.1) == roll.of(node));
+        let (voters, next_voters) = (self.next_voters.clone(), Vec::new());
+        is_majority_of(&self.voters, votes).then(|| Electorate {
+            voters,
+            next_voters,
+            roll,
+            ..self.successor()
+        })
+    }
+
+    fn successor(&self) -> Electorate {
+        Electorate { number: self.number + 1, ..self.clone() }
+    }
+}

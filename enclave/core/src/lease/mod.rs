@@ -1,0 +1,391 @@
+//! One life of a node at a time.
+//!
+//! The shards' protocol assumes that a restart ends the life before it. A lease makes that true when the
+//! host leaves the earlier life running. A process acts only while a majority of the cluster's voters have
+//! lately said that they know no later life of its node. A new life has a majority put it on their rolls, and
+//! then waits for longer than a lease lasts. Majorities meet, so by then every earlier life has stopped.
+//!
+//! The gate only refuses input. So unless a node runs twice, no answer depends on a clock.
+//! `docs/protocol.md` has the argument.
+
+mod election;
+mod electorate;
+mod gate;
+mod gossip;
+
+use std::collections::BTreeMap;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+pub use self::electorate::{Electorate, Voter};
+pub use self::gate::{Agreement, Gate, Processes, Screened, Term};
+pub use self::gossip::{LeaseEcho, LeaseProbe};
+use self::gossip::{Version, VersionedRoll, Vote};
+use crate::{Epoch, INTERVAL, Incarnation, Life, Micros, NodeId, Roll};
+
+/// How long a vote counts, from when it was asked for.
+pub const LEASE: Micros = 2_000_000;
+/// From a life's admission until it opens. It outlasts a lease if each clock's rate is within 5%.
+pub const LEASE_WAIT: Micros = LEASE + LEASE / 8;
+/// The age at which a lease is renewed.
+const RENEWAL: Micros = LEASE / 4;
+/// A life that has asked for no vote in this time is taken to be gone, and may be replaced.
+const SILENCE: Micros = 2 * RENEWAL;
+
+/// The low half of a process's incarnation, which is also the tie-break of its life.
+pub type ProcessId = u64;
+
+/// One process's lease, and its vote on the leases of others. Its clock must never go back, and must go
+/// on while the machine is suspended.
+#[derive(Clone, Hash)]
+pub struct Lease {
+    me: NodeId,
+    own: Life,
+    stage: Stage,
+    term: Term,
+    electorate: Electorate,
+    roll: VersionedRoll,
+    voters: BTreeMap<NodeId, Contact>,
+    /// The process of each node that last asked for this one's vote, and when.
+    askers: BTreeMap<NodeId, (ProcessId, Micros)>,
+    /// When it began the renewal that is under way.
+    renewing_since: Option<Micros>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+enum Stage {
+    /// Nobody has been told of this life, so it can still take a higher number.
+    Asking,
+    Announced,
+    Admitted,
+    Ended,
+}
+
+#[derive(Clone, Copy, Default, Hash)]
+struct Contact {
+    asked_at: Option<Micros>,
+    vote: Option<Vote>,
+    /// How much of that voter's roll this process has, and the reverse.
+    merged: Version,
+    delivered: Version,
+}
+
+/// What a process says of its lease.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct LeaseReport {
+    pub state: LeaseState,
+    life: Life,
+    electorate: u64,
+    /// Only while the voters change, and only to the operator.
+    roll: Option<Roll>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum LeaseState {
+    /// No majority has admitted it.
+    Unadmitted,
+    /// It does not ask to be, since voters hear another process of its node.
+    Duplicate,
+    /// It waits for the lease of the life before it to end.
+    Waiting,
+    Held,
+    /// It was admitted, and no majority has renewed its lease.
+    Lapsed,
+}
+
+impl LeaseState {
+    pub const ALL: [LeaseState; 5] =
+        [Self::Unadmitted, Self::Duplicate, Self::Waiting, Self::Held, Self::Lapsed];
+
+    pub fn is_admitted(self) -> bool {
+        !matches!(self, LeaseState::Unadmitted | LeaseState::Duplicate)
+    }
+
+    /// Whether it serves, or will within moments.
+    pub fn is_granted(self) -> bool {
+        matches!(self, LeaseState::Waiting | LeaseState::Held)
+    }
+
+    pub fn name(self) -> &'static str {
+        match self {
+            LeaseState::Unadmitted => "unadmitted",
+            LeaseState::Duplicate => "duplicate",
+            LeaseState::Waiting => "waiting",
+            LeaseState::Held => "held",
+            LeaseState::Lapsed => "lapsed",
+        }
+    }
+}
+
+impl LeaseReport {
+    pub fn without_roll(self) -> LeaseReport {
+        LeaseReport { roll: None, ..self }
+    }
+}
+
+impl Lease {
+    /// `unix_time` only helps to rank this life above earlier ones that no voter tells it of.
+    pub fn new(
+        me: NodeId,
+        process: Incarnation,
+        electorate: &Electorate,
+        unix_time: Micros,
+    ) -> Lease {
+        let mut lease = Lease {
+            me,
+            own: Life::after(None, 0, unix_time, process),
+            stage: Stage::Asking,
+            term: Term::NOT_BEGUN,
+            electorate: Electorate::default(),
+            roll: VersionedRoll::default(),
+            voters: BTreeMap::new(),
+            askers: BTreeMap::new(),
+            renewing_since: None,
+        };
+        lease.adopt(electorate);
+        lease
+    }
+
+    pub fn term(&self) -> Term {
+        self.term
+    }
+
+    /// Whether it has been admitted, and so may have served.
+    pub fn has_begun(&self) -> bool {
+        matches!(self.stage, Stage::Admitted | Stage::Ended)
+    }
+
+    /// It has been replaced, and will never act again. The process must start afresh.
+    pub fn has_ended(&self) -> bool {
+        self.stage == Stage::Ended
+    }
+
+    /// The latest process of a node that this one has heard of, or 0.
+    pub fn latest(&self, node: NodeId) -> ProcessId {
+        self.roll.of(node).map_or(0, Life::process)
+    }
+
+    /// Those that have changed since the last call with this `version`, which begins at 0.
+    pub fn latest_since(
+        &self,
+        version: &mut u32,
+    ) -> impl Iterator<Item = (NodeId, ProcessId)> + use<> {
+        let news = self.roll.since(std::mem::replace(version, self.roll.version()));
+        news.lives.into_iter().map(|(node, life)| (node, life.process()))
+    }
+
+    pub fn report(&self, now: Micros) -> LeaseReport {
+        let gate = self.term.gate(now);
+        let mut votes = self.voters.values().filter_map(|contact| contact.vote);
+        let state = match self.stage {
+            Stage::Asking if votes.any(|it| it.hears_another && now < it.sent_at + LEASE) => {
+                LeaseState::Duplicate
+            }
+            Stage::Asking | Stage::Announced => LeaseState::Unadmitted,
+            _ if !gate.is_leased => LeaseState::Lapsed,
+            _ if !gate.has_opened => LeaseState::Waiting,
+            _ => LeaseState::Held,
+        };
+        let roll = self.electorate.is_changing().then(|| self.roll.whole());
+        LeaseReport { state, life: self.own, electorate: self.electorate.number, roll }
+    }
+
+    /// Takes up the electorate of a newer manifest.
+    pub fn adopt(&mut self, electorate: &Electorate) {
+        if *electorate == self.electorate {
+            return;
+        }
+        self.electorate = electorate.clone();
+        let contact = |node| (node, self.voters.get(&node).copied().unwrap_or_default());
+        self.voters = electorate.nodes().filter(|&node| node != self.me).map(contact).collect();
+        self.ask_everyone();
+        self.enter(electorate.generation);
+        self.merge(electorate.roll.entries());
+        if let Some(life) = electorate.admitted.of(self.me)
+            && life.process() == self.own.process()
+            && !self.has_begun()
+            && self.is_latest(self.me, life)
+        {
+            (self.own, self.stage) = (life, Stage::Admitted);
+        }
+        self.merge(electorate.admitted.entries());
+    }
+
+    /// Gives the probes that are due. Call it after each echo or manifest, and once in each [`INTERVAL`].
+    pub fn poll(&mut self, now: Micros) -> Vec<(NodeId, LeaseProbe)> {
+        if self.has_ended() || now + LEASE < self.term.ends_at + RENEWAL {
+            return Vec::new();
+        }
+        if self.stage == Stage::Admitted && self.voters.is_empty() {
+            self.renew(now);
+        }
+        let mut chosen = match self.renewing_since {
+            None if self.term.gate(now + RENEWAL).is_leased => self.next_majority(),
+            Some(since) if now < since + INTERVAL => Vec::new(),
+            _ => self.voters.keys().copied().collect(),
+        };
+        chosen.retain(|&node| self.is_due(node, now));
+        self.renewing_since.get_or_insert(now);
+        chosen.into_iter().map(|node| (node, self.probe(node, now))).collect()
+    }
+
+    /// Gives what to send back.
+    pub fn on_probe(&mut self, from: NodeId, probe: LeaseProbe, now: Micros) -> Option<LeaseEcho> {
+        let LeaseProbe { life: asker, is_announced, sent_at, voter, have, news } = probe;
+        self.merge(news.lives.into_iter().chain(is_announced.then_some((from, asker))));
+        if self.has_ended() {
+            return None;
+        }
+        if is_announced && self.is_latest(from, asker) {
+            self.askers.insert(from, (asker.process(), now));
+        }
+        let is_another = |&(process, at): &_| process != asker.process() && now < at + SILENCE;
+        let vote = Vote {
+            asker,
+            is_announced,
+            sent_at,
+            voter: self.own,
+            is_admitted: self.stage == Stage::Admitted,
+            electorate: self.electorate.number,
+            hears_another: self.askers.get(&from).is_some_and(is_another),
+        };
+        let (theirs, ours) =
+            if voter == Some(self.own.process()) { (news.version, have) } else { (0, 0) };
+        Some(LeaseEcho { vote, have: theirs, news: self.roll.since(ours) })
+    }
+
+    pub fn on_echo(&mut self, from: NodeId, echo: LeaseEcho, now: Micros) {
+        let LeaseEcho { vote, have, news } = echo;
+        self.merge(news.lives);
+        let is_wanted = |it: &&mut Contact| {
+            vote.asker.process() == self.own.process()
+                && it.vote.is_none_or(|last| last.sent_at <= vote.sent_at)
+        };
+        let Some(contact) = self.voters.get_mut(&from).filter(is_wanted) else { return };
+        (contact.vote, contact.merged, contact.delivered) = (Some(vote), news.version, have);
+
+        // To announce itself any sooner could only end a life that serves, or begin a duel with it.
+        let is_free = |vote: Vote| !vote.hears_another && now < vote.sent_at + LEASE;
+        if self.stage == Stage::Asking && self.has_majority(is_free) {
+            self.stage = Stage::Announced;
+            self.roll.enrol(self.me, self.own);
+            self.ask_everyone();
+        }
+        if self.stage == Stage::Announced && self.has_majority(|vote| self.is_for_me(vote)) {
+            self.stage = Stage::Admitted;
+        }
+        if self.stage == Stage::Admitted {
+            self.renew(now);
+        }
+    }
+
+    /// The connection of a process has closed, so its successor need not wait for it to fall silent.
+    pub fn on_hang_up(&mut self, node: NodeId, process: Incarnation) {
+        if self.askers.get(&node).is_some_and(|asker| asker.0 == process as ProcessId) {
+            self.askers.remove(&node);
+        }
+    }
+
+    /// The lease runs from when the probes left, since the host may have held the echoes back.
+    fn renew(&mut self, now: Micros) {
+        let times = self.voters.values().filter_map(|contact| Some(contact.vote?.sent_at));
+        let is_granted = |&since: &Micros| {
+            since + LEASE > self.term.ends_at
+                && self.has_majority(|vote| self.is_for_me(vote) && vote.sent_at >= since)
+        };
+        let Some(since) = times.chain([now]).filter(is_granted).max() else { return };
+        // The first life of a generation has none before it.
+        let wait = if self.own.is_vouched() { 0 } else { LEASE_WAIT };
+        self.term = Term { opens_at: self.term.opens_at.min(now + wait), ends_at: since + LEASE };
+        self.renewing_since = None;
+    }
+
+    /// A life that is not admitted may have forgotten what its node voted for, so it has no vote. That
+    /// goes for this one too. A voter with a newer electorate may no longer be one that matters.
+    fn has_majority(&self, agrees: impl Fn(Vote) -> bool) -> bool {
+        self.electorate.is_majority(|node| match self.voters.get(&node) {
+            Some(contact) => {
+                contact.vote.is_some_and(|vote| agrees(vote) && self.counts(node, vote))
+            }
+            None => self.stage == Stage::Admitted,
+        })
+    }
+
+    fn counts(&self, node: NodeId, vote: Vote) -> bool {
+        vote.is_admitted
+            && self.is_latest(node, vote.voter)
+            && vote.electorate <= self.electorate.number
+    }
+
+    fn is_for_me(&self, vote: Vote) -> bool {
+        vote.is_announced && vote.asker == self.own
+    }
+
+    fn is_latest(&self, node: NodeId, life: Life) -> bool {
+        life.epoch == self.own.epoch && Some(life) >= self.roll.of(node)
+    }
+
+    fn merge(&mut self, lives: impl IntoIterator<Item = (NodeId, Life)>) {
+        for (node, life) in lives {
+            self.roll.enrol(node, life);
+            self.enter(life.epoch);
+        }
+        if self.roll.of(self.me) > Some(self.own) {
+            self.give_way(self.own.epoch);
+        }
+    }
+
+    fn enter(&mut self, generation: Epoch) {
+        if generation > self.own.epoch {
+            self.give_way(generation);
+        }
+    }
+
+    /// A life that was never admitted has done nothing, so its process can go on as a later one.
+    fn give_way(&mut self, generation: Epoch) {
+        if self.has_begun() {
+            (self.stage, self.term) = (Stage::Ended, Term::OVER);
+        } else {
+            self.own = self.own.above(self.roll.of(self.me), generation);
+            self.stage = Stage::Asking;
+        }
+    }
+
+    fn ask_everyone(&mut self) {
+        self.voters.values_mut().for_each(|contact| contact.asked_at = None);
+        self.renewing_since = None;
+    }
+
+    /// The voters take turns, which halves their work. The rest are asked only if these are late.
+    fn next_majority(&self) -> Vec<NodeId> {
+        let mut nodes = Vec::from_iter(self.voters.keys().copied());
+        nodes.sort_by_key(|node| (self.voters[node].asked_at, node.wrapping_sub(self.me)));
+        let is_enough = |&count: &usize| {
+            self.electorate.is_majority(|node| node == self.me || nodes[..count].contains(&node))
+        };
+        nodes.truncate((1..nodes.len()).find(is_enough).unwrap_or(nodes.len()));
+        nodes
+    }
+
+    /// A voter whose answer was no vote may be about to be admitted, so it is soon asked again.
+    fn is_due(&self, node: NodeId, now: Micros) -> bool {
+        let Contact { asked_at: Some(asked_at), vote, .. } = self.voters[&node] else {
+            return true;
+        };
+        let has_abstained = vote.is_some_and(|it| it.sent_at == asked_at && !self.counts(node, it));
+        now >= asked_at + if has_abstained && self.has_begun() { INTERVAL } else { RENEWAL }
+    }
+
+    fn probe(&mut self, node: NodeId, now: Micros) -> LeaseProbe {
+        let contact = self.voters.get_mut(&node).expect("only voters are probed");
+        contact.asked_at = Some(now);
+        LeaseProbe {
+            life: self.own,
+            is_announced: self.stage != Stage::Asking,
+            sent_at: now,
+            voter: contact.vote.map(|vote| vote.voter.process()),
+            have: contact.merged,
+            news: contact.vote.map(|_| self.roll.since(contact.delivered)).unwrap_or_default(),
+        }
+    }
+}

@@ -35,5 +35,6 @@ mod reset;
 mod revocation;
 mod rollback;
 mod stalls;
+mod stored;
 mod support;
 mod upgrade;

@@ -1,0 +1,200 @@
+//! Folders and exports that earlier releases wrote must open whole. `testing/stored` has them.
+
+use std::collections::BTreeSet;
+use std::fs;
+use std::path::Path;
+use std::process::Command;
+
+use base64::prelude::{BASE64_STANDARD, Engine};
+use pawl_chaos::cluster::{Cluster, Plan, ShardState};
+use pawl_trust::Addresses;
+use redis::Connection;
+use serde::Deserialize;
+
+use crate::logins::{log_in, tls_client};
+use crate::support::*;
+
+const ARCHIVES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../testing/stored");
+/// Node 0 was retired.
+const NODES: [usize; 8] = [1, 2, 3, 4, 5, 6, 7, 8];
+
+macro_rules! releases {
+    ($($module:ident: $name:literal,)*) => {$(
+        mod $module {
+            #[test]
+            fn a_stopped_cluster_resumes() {
+                super::opens_whole(concat!($name, "-stopped"), super::resume);
+            }
+
+            #[test]
+            fn a_crashed_cluster_is_salvaged() {
+                super::opens_whole(concat!($name, "-crashed"), super::salvage);
+            }
+
+            #[test]
+            fn an_export_is_imported() {
+                super::imports_whole(concat!($name, "-stopped"));
+            }
+        }
+    )*};
+}
+
+releases! {
+    by_fbf301c: "fbf301c",
+    by_ad3bd54: "ad3bd54",
+    by_3fe51b93: "3fe51b93",
+    by_3fe51b93_clone_safe: "3fe51b93-clone-safe",
+    by_3fe51b93_after_ad3bd54: "3fe51b93-after-ad3bd54",
+}
+
+#[test]
+fn a_reset_that_was_cut_short_takes_effect() {
+    opens_whole("3fe51b93-resetting", salvage);
+}
+
+#[derive(Deserialize)]
+struct Expected {
+    registers: Vec<Register>,
+    logins: Vec<Login>,
+}
+
+/// The key and the value are in Base64.
+#[derive(Debug, Deserialize)]
+struct Register {
+    key: String,
+    version: u64,
+    value: Option<String>,
+    lost: bool,
+}
+
+#[derive(Debug, Deserialize)]
+struct Login {
+    user: String,
+    password: String,
+    role: String,
+    prefix: String,
+    revoked: bool,
+}
+
+fn opens_whole(archive: &str, bring_back: fn(&Cluster)) {
+    let (cluster, mut expected) = install(archive);
+    start(&cluster, &NODES);
+    bring_back(&cluster);
+    expected.check(&cluster);
+    assert_eq!(cluster.active_nodes().unwrap(), NODES);
+
+    // What this build writes must outrank the old records, and both must outlast each kind of restart.
+    expected.rewrite_some(&mut log_in(&cluster, 1, "writer"));
+    cluster.kill(&NODES);
+    start(&cluster, &NODES);
+    salvage(&cluster);
+    expected.check(&cluster);
+
+    succeeds(&cluster, "stop");
+    NODES.iter().for_each(|&node| cluster.wait_for_exit(node).unwrap());
+    start(&cluster, &NODES);
+    resume(&cluster);
+    expected.check(&cluster);
+}
+
+fn imports_whole(archive: &str) {
+    let (cluster, folder) = (launch(), tempfile::tempdir().unwrap());
+    let expected = unpack(archive, folder.path());
+    succeeds(&cluster, &format!("import {}", folder.path().join("export.jsonl").display()));
+    let client = &mut connect(&cluster, 0);
+    expected.registers.iter().filter(|it| !it.lost).for_each(|it| it.check(client));
+}
+
+fn resume(cluster: &Cluster) {
+    succeeds(cluster, "resume");
+}
+
+fn salvage(cluster: &Cluster) {
+    NODES.iter().for_each(|&node| drop(http_get(cluster, node, "/healthz")));
+    eventually("a halt", || cluster.status().unwrap().shards_in(ShardState::Halted).len() == 2);
+    succeeds(cluster, "salvage --yes");
+}
+
+/// Only the addresses differ from the archive's, so that the nodes have free ports.
+fn install(archive: &str) -> (Cluster, Expected) {
+    let cluster = Cluster::plan(&Plan { nodes: 9, insecure_clients: false, ..plan(&[]) }).unwrap();
+    let dirs = cluster.nodes().map(|node| cluster.node_dir(node)).chain([cluster.dir()]);
+    let addresses = Vec::from_iter(dirs.map(|dir| (Addresses::load(&dir).unwrap(), dir)));
+    fs::remove_dir_all(cluster.dir()).unwrap();
+    let expected = unpack(archive, &cluster.dir());
+    addresses.iter().for_each(|(addresses, dir)| addresses.save(dir).unwrap());
+    (cluster, expected)
+}
+
+fn unpack(archive: &str, dir: &Path) -> Expected {
+    fs::create_dir_all(dir).unwrap();
+    let archive = format!("{ARCHIVES}/{archive}.tar.gz");
+    assert!(Command::new("tar").args(["xzf", &archive, "-C"]).arg(dir).status().unwrap().success());
+    serde_json::from_slice(&fs::read(dir.join("expected.json")).unwrap()).unwrap()
+}
+
+impl Expected {
+    fn check(&self, cluster: &Cluster) {
+        cluster.wait_until_whole().unwrap();
+        let lost = self.registers.iter().filter(|it| it.lost).count();
+        assert_eq!(cluster.status().unwrap().lost(), lost);
+        for node in NODES {
+            eventually("a ready node", || http_get(cluster, node, "/readyz") == "ready\n");
+            let client = &mut log_in(cluster, node, "reader");
+            self.registers.iter().for_each(|register| register.check(client));
+            self.logins.iter().for_each(|login| login.check(cluster, node));
+        }
+
+        let export = cluster.operate(&["export", "--skip-lost"]).unwrap().success().unwrap().stdout;
+        let known = BTreeSet::from_iter(self.registers.iter().map(|it| decode(&it.key)));
+        for line in export.lines() {
+            let line: serde_json::Value = serde_json::from_str(line).unwrap();
+            let key =
+                line["key"].as_str().map(Vec::from).or(line["key_base64"].as_str().map(decode));
+            assert!(key.is_none_or(|key| known.contains(&key)), "nobody wrote {line}");
+        }
+    }
+
+    fn rewrite_some(&mut self, client: &mut Connection) {
+        let can_rise = |register: &&mut Register| register.version < pawl_core::MAX_VERSION;
+        for register in self.registers.iter_mut().step_by(3).filter(can_rise) {
+            let version = (register.version > 0).then_some(register.version + 1);
+            let mut command = redis::cmd(if version.is_some() { "PAWL.SET" } else { "SET" });
+            command.arg(decode(&register.key)).arg(version).arg("rewritten").exec(client).unwrap();
+            register.version = version.unwrap_or(0);
+            register.value = Some(BASE64_STANDARD.encode("rewritten"));
+            register.lost = false;
+        }
+    }
+}
+
+impl Register {
+    fn check(&self, client: &mut Connection) {
+        let found = redis::cmd("PAWL.GET").arg(decode(&self.key)).query(client);
+        let found = found.map_err(|error| error.code().unwrap_or("disconnected").to_owned());
+        let whole = (self.version, self.value.as_deref().map(decode));
+        assert_eq!(found, if self.lost { Err("LOST".to_owned()) } else { Ok(whole) }, "{self:?}");
+    }
+}
+
+impl Login {
+    fn check(&self, cluster: &Cluster, node: usize) {
+        let client = &mut open(&tls_client(cluster, node));
+        let mut expect = |command: &str, reply| {
+            assert_eq!(ask(client, command), reply, "{command} on node {node} by {self:?}");
+        };
+        let log_in = format!("AUTH {} {}", self.user, self.password);
+        if self.revoked {
+            return expect(&log_in, "WRONGPASS");
+        }
+        expect(&log_in, "OK");
+        expect("GET m:{acme}:none", "nil");
+        expect("GET m:{other}:none", if self.prefix.is_empty() { "nil" } else { "NOPERM" });
+        let refusal = if self.role == "writer" { "STALE" } else { "NOPERM" };
+        expect("PAWL.SET m:{acme}:cl\u{e9} 1 retired", refusal);
+    }
+}
+
+fn decode(base64: &str) -> Vec<u8> {
+    BASE64_STANDARD.decode(base64).unwrap()
+}

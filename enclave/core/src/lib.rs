@@ -26,6 +26,7 @@ mod membership;
 mod message;
 mod operation;
 mod operator;
+mod rank;
 mod read_rule;
 mod record;
 mod register;
@@ -58,10 +59,11 @@ pub use membership::{
 pub use message::{
     Answer, Content, Message, Outbox, Page, Pull, Refusal, Request, Source, Summary,
 };
-pub use operation::{Failure, Operation, Outcome};
+pub use operation::{Failure, Operation, Outcome, Stamp, Write};
 pub use operator::{
     Action, Goal, Holdings, Ledger, MoveStep, Mover, Obstacle, Order, Procedure, Step,
 };
+pub use rank::Ranks;
 pub use read_rule::{Reading, Readings, Verdict};
 pub use record::{Epoch, Key, MAX_KEY_BYTES, MAX_VALUE_BYTES, MAX_VERSION, Record, Tag};
 pub use replica::{Cache, Replica, Response};

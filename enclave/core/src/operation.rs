@@ -2,42 +2,44 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::record::HIGHEST_CLOCK;
-use crate::{Key, Micros, Period, Record, Tag};
+use crate::{Key, Period, Record, Tag};
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub enum Operation {
     Read {
         key: Key,
     },
-    /// A `version` of 0 makes a plain write, and a `value` of `None` a delete.
-    Write {
-        key: Key,
-        version: u64,
-        value: Option<Box<[u8]>>,
-        /// In any other epoch or era the write is refused. A client that may send a write twice sets this,
-        /// so that a copy which is held up cannot undo a reset or a salvage.
-        last_epoch: Option<Period>,
-    },
+    Write(Write),
     /// Names the registers in one of a shard's [`BUCKETS`](crate::BUCKETS).
     List {
         bucket: u16,
     },
-    /// A plain write whose rank was fixed before it left its client. However long it is held up, it
-    /// cannot outrank what was written meanwhile, as it would if its coordinator chose the rank.
-    RankedWrite {
-        key: Key,
-        value: Option<Box<[u8]>>,
-        epoch: Period,
-        counter: u64,
-        /// The rank rests on no floor. Unless it proves to be the highest, and of the right epoch, nothing
-        /// is stored and the outcome is the floor.
-        is_guess: bool,
-    },
-    /// Only the first round of a write, for a client that cannot peek at a read quorum.
-    FindFloor {
-        key: Key,
-    },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub struct Write {
+    pub key: Key,
+    /// 0 makes a plain write.
+    pub version: u64,
+    /// `None` makes a delete.
+    pub value: Option<Box<[u8]>>,
+    /// The write is stored in no other epoch or era, so a copy that is held up cannot undo a reset or a salvage.
+    pub last_epoch: Option<Period>,
+    /// `None` while the write is still where it entered Pawl. A coordinator there ranks it by its own query.
+    pub stamp: Option<Stamp>,
+}
+
+/// What a write is given where it enters, in the library or at a node, before any copy of it is sent on.
+/// Nobody else changes it, so a copy that is held up cannot outrank what was written meanwhile.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub struct Stamp {
+    /// The same in every copy of this write, and in no other write.
+    pub nonce: u128,
+    /// For the tag. It is 0 in a versioned write.
+    pub counter: u64,
+    /// The epoch and the counter rest on no floor. Unless the coordinator's query bears them out, nothing is
+    /// stored, and the outcome is the floor.
+    pub is_guess: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
@@ -55,7 +57,8 @@ pub enum Outcome {
     /// In order. It includes every key written before the listing began, even if deleted since.
     Listed(Vec<Key>),
     Failed(Failure),
-    /// The shard's epoch, and a tag that no record was above which was complete when this began.
+    /// The write was a wrong guess, and this copy stored nothing. These are the shard's epoch, and a tag that
+    /// is at least that of every record which was complete when the copy arrived.
     Floor(Period, Tag),
 }
 
@@ -81,57 +84,53 @@ pub enum Failure {
 }
 
 impl Operation {
+    /// See [`Write::new`].
+    pub fn write(key: &[u8], version: u64, value: Option<&[u8]>) -> Operation {
+        Write::new(key, version, value).into()
+    }
+
     pub fn key(&self) -> Option<&Key> {
         match self {
-            Operation::Read { key }
-            | Operation::Write { key, .. }
-            | Operation::RankedWrite { key, .. }
-            | Operation::FindFloor { key } => Some(key),
+            Operation::Read { key } | Operation::Write(Write { key, .. }) => Some(key),
             Operation::List { .. } => None,
         }
     }
 
-    /// Whether it is a write, or a part of one.
     pub fn is_write(&self) -> bool {
-        !matches!(self, Operation::Read { .. } | Operation::List { .. })
-    }
-
-    /// A write as one node hands it to another. Its epoch and its counter are fixed, so that it outranks
-    /// nothing that is written while it is held up. `None` if it may not run in the epoch that was `found`.
-    ///
-    /// The floor must have been found after the write began, which was at `began`.
-    pub fn ranked(&self, found: Period, floor: Tag, began: Micros) -> Option<Operation> {
-        let epoch = match *self {
-            Operation::Write { last_epoch: Some(named), .. } if !named.matches(found) => {
-                return None;
-            }
-            // Members that do not know their era leave it to the deputy to check the caller's.
-            Operation::Write { last_epoch: Some(named), .. } if found.era == 0 => named,
-            _ => found,
-        };
-        match self.clone() {
-            Operation::Write { key, version: 0, value, .. } => {
-                let counter = floor.counter.saturating_add(1).max(began.min(HIGHEST_CLOCK));
-                // A versioned floor may yet be retracted, and hides the counter of the record below it.
-                let is_guess = floor.version > 0;
-                Some(Operation::RankedWrite { key, value, epoch, counter, is_guess })
-            }
-            Operation::Write { key, version, value, .. } => {
-                Some(Operation::Write { key, version, value, last_epoch: Some(epoch) })
-            }
-            ranked @ Operation::RankedWrite { .. } => Some(ranked),
-            _ => None,
-        }
+        matches!(self, Operation::Write(_))
     }
 
     /// 0 unless it is a versioned write.
     pub(crate) fn version(&self) -> u64 {
-        if let Operation::Write { version, .. } = *self { version } else { 0 }
+        if let Operation::Write(write) = self { write.version } else { 0 }
+    }
+}
+
+impl From<Write> for Operation {
+    fn from(write: Write) -> Operation {
+        Operation::Write(write)
+    }
+}
+
+impl Write {
+    /// # Panics
+    /// If the key is longer than [`MAX_KEY_BYTES`](crate::MAX_KEY_BYTES).
+    pub fn new(key: &[u8], version: u64, value: Option<&[u8]>) -> Write {
+        let (key, value) = (Key::new(key), value.map(Box::from));
+        Write { key, version, value, last_epoch: None, stamp: None }
     }
 
-    /// The counter that its client has given it.
+    /// A copy that names no epoch is stored in none. Its sender learns the floor, and risks no doubt.
+    pub fn only_seeks_floor(&self) -> bool {
+        self.stamp.is_some() && self.last_epoch.is_none()
+    }
+
+    pub(crate) fn is_guess(&self) -> bool {
+        self.stamp.is_some_and(|stamp| stamp.is_guess)
+    }
+
     pub(crate) fn counter(&self) -> Option<u64> {
-        if let Operation::RankedWrite { counter, .. } = *self { Some(counter) } else { None }
+        self.stamp.map(|stamp| stamp.counter)
     }
 }
 

@@ -11,7 +11,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use pawl_core::{
     Advice, Ask, BUCKETS, Call, CallId, CallReply, Failure, Key, MAX_LISTINGS, MAX_VALUE_BYTES,
     MAX_VERSION, Membership, Micros, NodeId, Operation, Outcome, Peeked, Period, ShardId, Tag,
-    WriteName,
+    Write, WriteName,
 };
 use slab::Slab;
 use xxhash_rust::xxh3::xxh3_128;
@@ -251,7 +251,7 @@ impl Direct {
             Ask::Epochs => CallReply::Epochs(replicas(server).epochs()),
             Ask::Run(operation) if !is_permitted(&operation, login) => refusal(Failure::Forbidden),
             // A library of the previous format does not rank its writes.
-            Ask::Run(Operation::Write { last_epoch: None, .. }) if is_held_up => {
+            Ask::Run(Operation::Write(Write { stamp: None, .. })) if is_held_up => {
                 refusal(Failure::NoQuorum)
             }
             Ask::Run(_) if !has_room || server.shed() => refusal(Failure::Overloaded),
@@ -264,7 +264,7 @@ impl Direct {
                 self.listings += usize::from(is_listing);
                 let ticket = self.calls.insert((id, pending)) as u32;
                 match operation {
-                    Operation::Write { version: 1.., .. } => {
+                    Operation::Write(Write { version: 1.., .. }) => {
                         replicas(server).submit_named(ticket, (self.number, id), shard, operation)
                     }
                     _ => server.submit(ticket, shard, operation),
@@ -385,11 +385,9 @@ fn is_well_formed(Call { shard, ask, .. }: &Call, shards: usize) -> bool {
         |value: &Option<Box<[u8]>>| value.as_ref().is_none_or(|it| it.len() <= MAX_VALUE_BYTES);
     match ask {
         _ if usize::from(*shard) >= shards => false,
-        Ask::Peek { key, .. }
-        | Ask::Run(Operation::Read { key } | Operation::FindFloor { key }) => is_home(key),
-        Ask::Run(Operation::RankedWrite { key, value, .. }) => is_home(key) && fits(value),
-        Ask::Run(Operation::Write { key, version, value, .. })
-        | Ask::Announce(Operation::Write { key, version, value, .. }) => {
+        Ask::Peek { key, .. } | Ask::Run(Operation::Read { key }) => is_home(key),
+        Ask::Run(Operation::Write(Write { key, version, value, .. }))
+        | Ask::Announce(Operation::Write(Write { key, version, value, .. })) => {
             is_home(key) && *version <= MAX_VERSION && fits(value)
         }
         Ask::Run(Operation::List { bucket }) => *bucket < BUCKETS,

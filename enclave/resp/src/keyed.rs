@@ -47,13 +47,10 @@ pub fn operations<'a>(
         keys.dedup();
     }
     Ok(keys.into_iter().map(move |key| {
-        let (shard, key) = (shard_of(slot(key), shards), Key::new(key));
+        let shard = shard_of(slot(key), shards);
         match command.writes() {
-            true => (
-                shard,
-                Operation::Write { key, version, value: value.map(Box::from), last_epoch: None },
-            ),
-            false => (shard, Operation::Read { key }),
+            true => (shard, Operation::write(key, version, value)),
+            false => (shard, Operation::Read { key: Key::new(key) }),
         }
     }))
 }

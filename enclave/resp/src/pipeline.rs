@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use pawl_core::{Failure, Key, LONGEST_UNREAD, Micros, Operation, Outcome, ShardId};
+use pawl_core::{Failure, Key, LONGEST_UNREAD, Micros, Operation, Outcome, ShardId, Write};
 use smallvec::SmallVec;
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -134,7 +134,7 @@ impl<T> Pipeline<T> {
             let key_hash = operation.key().map(|key| xxh3_64(key));
             let ticket = self.front_ticket.wrapping_add(self.steps.len() as u32);
             let halt_check = match &operation {
-                Operation::Write { key, last_epoch: Some(_), .. } => {
+                Operation::Write(Write { key, last_epoch: Some(_), .. }) => {
                     HaltCheck::IfOutdated(key.clone(), server.now() + LONGEST_UNREAD)
                 }
                 _ => HaltCheck::Needless,

@@ -8,7 +8,7 @@
 
 use std::{iter, mem};
 
-use pawl_core::{CallReply, Failure, LONGEST_UNREAD, Micros, Operation, Outcome, Peeked};
+use pawl_core::{CallReply, Failure, LONGEST_UNREAD, Micros, Operation, Outcome, Peeked, Write};
 use smallvec::SmallVec;
 
 use crate::bars::Arrival;
@@ -514,7 +514,7 @@ impl Session {
         let mut operations: SmallVec<[_; 1]> =
             keyed::operations(verb, arguments, login, shards)?.collect();
         for (index, (shard, operation)) in operations.iter_mut().enumerate() {
-            let Operation::Write { last_epoch, .. } = operation else { break };
+            let Operation::Write(Write { last_epoch, .. }) = operation else { break };
             match server.binding(*shard, self.connected_at) {
                 Binding::Free => {}
                 Binding::To(epoch) => *last_epoch = Some(epoch),

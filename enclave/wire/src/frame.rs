@@ -4,8 +4,8 @@ use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use pawl_core::{
-    Answer, Epoch, Era, Fingerprint, Incarnation, Key, Message, NodeId, Operation, Order, Outcome,
-    Page, Probe, Record, Report, ShardId, Trailing,
+    Answer, Epoch, Era, Fingerprint, Incarnation, Key, Message, NodeId, Order, Outcome, Page,
+    Probe, Record, Report, ShardId, Trailing,
 };
 use pawl_trust::{Access, Amendment, Manifest, Signable, Signed};
 
@@ -66,7 +66,7 @@ pub enum Frame {
         number: u64,
         shard: ShardId,
         access_serial: u64,
-        write: Box<Operation>,
+        write: Box<pawl_core::Write>,
     },
     Delegated {
         number: u64,

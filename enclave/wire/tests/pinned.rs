@@ -8,9 +8,8 @@ use std::{env, fs};
 
 use borsh::BorshSerialize;
 use pawl_core::{
-    Action, Answer, Condition, Confirmation, Content, Exposure, Key, Message, Operation, Order,
-    Outcome, Page, Probe, Pull, Reading, Record, Refusal, Report, Request, Source, Standing,
-    Summary, Tag, Usage,
+    Action, Answer, Condition, Confirmation, Content, Exposure, Key, Message, Order, Outcome, Page,
+    Probe, Pull, Reading, Record, Refusal, Report, Request, Source, Standing, Summary, Tag, Usage,
 };
 use pawl_trust::{Access, Amendment, Manifest, Signed};
 use pawl_wire::{
@@ -123,8 +122,13 @@ fn frames() -> Vec<Frame> {
     before.nodes[6].retired = false;
     let amendment = Amendment::between(&before, &signed(after.clone())).unwrap();
     let value = Some([6].into());
-    let write =
-        Operation::RankedWrite { key: key(), value, epoch: 4.into(), counter: 5, is_guess: true };
+    let write = pawl_core::Write {
+        key: key(),
+        version: 0,
+        value,
+        last_epoch: Some(4.into()),
+        stamp: Some(pawl_core::Stamp { nonce: 6, counter: 5, is_guess: true }),
+    };
     vec![
         Frame::Survey,
         Frame::Status(Box::new(status())),

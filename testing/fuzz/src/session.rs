@@ -170,10 +170,8 @@ impl Server for Node {
             _ if shard == 2 => Outcome::Failed(Failure::Overloaded),
             Operation::Read { .. } if shard == 1 => Outcome::Failed(Failure::Lost),
             Operation::Read { .. } => Outcome::Read(None),
-            Operation::Write { .. } | Operation::RankedWrite { .. } => {
-                Outcome::Written { existed: true }
-            }
-            Operation::FindFloor { .. } => Outcome::Floor(1.into(), pawl_core::Tag::NONE),
+            Operation::Write(write) if write.only_seeks_floor() => Outcome::Floor(1.into(), pawl_core::Tag::NONE),
+            Operation::Write(_) => Outcome::Written { existed: true },
             Operation::List { .. } => Outcome::Listed(KEYS.map(Key::new).into()),
         };
         self.tickets.push((ticket, outcome));

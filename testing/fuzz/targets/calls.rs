@@ -3,31 +3,22 @@
 #![no_main]
 
 use borsh::BorshDeserialize;
-use pawl_core::{Ask, Call, Key, Operation};
+use pawl_core::{Stamp, Write, Ask, Call, Key, Operation};
 use pawl_fuzz::session::{self, Kind};
 use pawl_fuzz::{bytes, seed};
 
 fn seeds() -> impl Iterator<Item = Vec<u8>> {
     let (key, value) = (Key::new(b"a"), Some([1].into()));
+    let stamp = Some(Stamp { nonce: 1, counter: 1, is_guess: true });
+    let last_epoch = Some(pawl_core::Period::FIRST);
     let asks = [
         Ask::Peek { key: key.clone(), wants_value: true },
         Ask::Run(Operation::Read { key: key.clone() }),
-        Ask::Announce(Operation::Write {
-            key: key.clone(),
-            version: 1,
-            value: None,
-            last_epoch: None,
-        }),
+        Ask::Announce(Operation::write(&key, 1, None)),
         Ask::Epochs,
-        Ask::Run(Operation::FindFloor { key: key.clone() }),
-        Ask::Run(Operation::RankedWrite {
-            key: key.clone(),
-            value: None,
-            epoch: pawl_core::Period::FIRST,
-            counter: 1,
-            is_guess: true,
-        }),
-        Ask::Run(Operation::Write { key, version: 1, value, last_epoch: Some(1.into()) }),
+        Ask::Run(Write { stamp, ..Write::new(&key, 0, None) }.into()),
+        Ask::Run(Write { stamp, last_epoch, ..Write::new(&key, 0, None) }.into()),
+        Ask::Run(Write { stamp, last_epoch, value, ..Write::new(&key, 1, None) }.into()),
         Ask::Run(Operation::List { bucket: 0 }),
     ];
     let shard = pawl_resp::shard_of(pawl_resp::slot(b"a"), 3);

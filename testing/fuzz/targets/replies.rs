@@ -30,7 +30,7 @@ libfuzzer_sys::fuzz_target!(init: seed!(seeds()), |input: &[u8]| {
                     1 => Operation::List { bucket: 0 },
                     kind => {
                         let version = u64::from(kind - 2);
-                        Operation::Write { key, version, value: None, last_epoch: None }
+                        Operation::write(&key, version, None)
                     }
                 };
                 client.submit(operations.len() as u64, 0, operation.clone(), now, &mut calls);
@@ -69,7 +69,7 @@ libfuzzer_sys::fuzz_target!(init: seed!(seeds()), |input: &[u8]| {
             (Operation::Read { .. }, Outcome::Read(record)) => {
                 assert!(!record.as_ref().is_some_and(Record::is_bare));
             }
-            (Operation::Write { .. }, Outcome::Written { .. } | Outcome::Stale { .. })
+            (Operation::Write(_), Outcome::Written { .. } | Outcome::Stale { .. })
             | (Operation::List { .. }, Outcome::Listed(_))
             | (_, Outcome::Failed(_)) => {}
             mismatch => panic!("{mismatch:?}"),

@@ -208,8 +208,7 @@ impl Client {
             return Err(Error::TooLarge);
         }
         let ((shard, key), version) = (self.locate(key)?, version.unwrap_or(0));
-        let write =
-            Operation::Write { key, version, value: value.map(Box::from), last_epoch: None };
+        let write = Operation::write(&key, version, value);
         match self.begin(shard, write).await {
             Outcome::Written { .. } => Ok(()),
             other => Err(refusal(&other)),

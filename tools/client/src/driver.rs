@@ -357,9 +357,6 @@ impl Driver {
         (self.refusers, self.heard_at) = (BTreeSet::new(), self.now());
         self.links.open(node, stream, advice.is_some(), password);
         self.core.on_connected(node);
-        if advice.is_none() {
-            self.core.on_previous_format(node);
-        }
         self.core.on_welcome(node, advice.unwrap_or_default(), self.heard_at);
         self.count_connections();
     }

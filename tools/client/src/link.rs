@@ -131,7 +131,7 @@ impl Calls for Links {
         if link.output.is_empty() || link.output.len() > MAX_UNSENT_BYTES {
             self.unflushed.push(to);
         }
-        if matches!(call.ask, Ask::Run(Operation::Write { .. } | Operation::RankedWrite { .. })) {
+        if matches!(&call.ask, Ask::Run(Operation::Write(write)) if !write.only_seeks_floor()) {
             link.writes.insert(call.id);
         }
         encode_frame(&mut link.output, &call);
@@ -204,7 +204,7 @@ mod tests {
     use super::*;
 
     fn call(id: CallId) -> Call {
-        let ask = Ask::Run(Operation::FindFloor { key: Key::new(b"key") });
+        let ask = Ask::Run(Operation::Read { key: Key::new(b"key") });
         Call { id, shard: 0, membership: 0, ask }
     }
 
@@ -214,8 +214,7 @@ mod tests {
         links.open(0, Box::pin(near), true, None);
         links.send(0, call(1));
         assert!(!links.has_writes(0));
-        let (key, value, last_epoch) = (Key::new(b"key"), None, None);
-        let ask = Ask::Run(Operation::Write { key, version: 1, value, last_epoch });
+        let ask = Ask::Run(Operation::write(b"key", 1, None));
         links.send(0, Call { ask, ..call(2) });
 
         let outcome = CallReply::Ran(Outcome::Written { existed: false });

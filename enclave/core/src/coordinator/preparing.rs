@@ -7,7 +7,7 @@
 //! The query began after that very write did, so it is as good as a slow one that the write had made itself.
 
 use super::work::Work;
-use super::write::{Query, Write};
+use super::write::{Query, Writing};
 use super::{Coordinator, Ticket};
 use crate::rounds::Place;
 use crate::timing::INTERVAL;
@@ -30,7 +30,7 @@ impl Coordinator {
         out: &mut dyn Outbox,
     ) {
         let is_wanted = self.could_begin(&write) && self.prepared.len() < MOST_PREPARED;
-        let Operation::Write { .. } = write else { return };
+        let Operation::Write(write) = write else { return };
         if is_wanted && !self.prepared.contains_key(&name) && self.make_room(shard) {
             let slot = self.begin(None, shard, now, now, out, |context| {
                 let query = Query::begin(write, context);
@@ -59,7 +59,7 @@ impl Coordinator {
         let Work::Prepared(_, query) = &mut task.work else { unreachable!("it is listed as one") };
         if !(can_begin
             && task.shard == shard
-            && query.take_up(&write)
+            && matches!(&write, Operation::Write(write) if query.take_up(write))
             && self.admission.admit_at_once(shard, now))
         {
             self.forget(slot);
@@ -70,7 +70,7 @@ impl Coordinator {
         let context =
             &mut self.shared.context(&self.settings, slot, shard, &mut task.retry, now, out);
         query.set_retry(context);
-        let mut begun = Write::Querying(query);
+        let mut begun = Writing::Querying(query);
         let outcome = begun.advance(context);
         task.work = Work::Write(Box::new(begun));
         self.prepared.remove(&name);

@@ -98,18 +98,13 @@ impl Task {
         self.shard == shard
             && came_at.abs_diff(self.started) <= BRIEF_WAIT / 2
             && match (held, new) {
-                (
-                    &Operation::Write { version: one, last_epoch: own, .. },
-                    &Operation::Write { version: other, last_epoch, .. },
-                ) => {
+                (Operation::Write(held), Operation::Write(new)) => {
+                    let (one, other) = (held.version, new.version);
                     let is_new = other != one && self.riders.iter().all(|rider| rider.1 != other);
-                    last_epoch == own && if one == 0 { other == 0 } else { other != 0 && is_new }
+                    held.last_epoch == new.last_epoch
+                        && held.stamp.map(|it| it.is_guess) == new.stamp.map(|it| it.is_guess)
+                        && if one == 0 { other == 0 } else { other != 0 && is_new }
                 }
-                (
-                    Operation::RankedWrite { epoch: one, is_guess: own, .. },
-                    Operation::RankedWrite { epoch: other, is_guess, .. },
-                ) => one == other && own == is_guess,
-                (Operation::FindFloor { .. }, Operation::FindFloor { .. }) => true,
                 _ => !new.is_write(),
             }
     }
@@ -119,11 +114,19 @@ impl Task {
         self.started = self.started.min(came_at);
         let Work::Held(held) = &mut self.work else { unreachable!("it is held") };
         let rider = match &mut self.ticket {
-            Some(own) if new.version() >= held.version() && new.counter() >= held.counter() => {
+            Some(own) if rank(&new) >= rank(held) => {
                 (replace(own, ticket), replace(held, new).version())
             }
             _ => (ticket, new.version()),
         };
         self.riders.push(rider);
+    }
+}
+
+fn rank(operation: &Operation) -> Option<(u64, Option<u64>)> {
+    if let Operation::Write(write) = operation {
+        Some((write.version, write.counter()))
+    } else {
+        None
     }
 }

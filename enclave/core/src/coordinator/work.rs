@@ -5,14 +5,14 @@ use super::list::List;
 use super::preparing::WriteName;
 use super::read::Read;
 use super::round::{Context, Reply};
-use super::write::{Query, Write};
+use super::write::{Query, Writing};
 use crate::{Failure, Key, Membership, Operation, Outcome, RoundId};
 
 #[derive(Clone, Hash)]
 #[expect(clippy::large_enum_variant, reason = "nearly all are reads, which then allocate nothing")]
 pub(super) enum Work {
     Read(Read),
-    Write(Box<Write>),
+    Write(Box<Writing>),
     List(Box<List>),
     Abandoned(Box<Finish>),
     /// A read or a write of a key that has enough rounds under way. It has asked nobody anything.
@@ -26,7 +26,7 @@ impl Work {
         match operation {
             Operation::Read { key } => Work::Read(Read::begin(key, context)),
             Operation::List { bucket } => Work::List(Box::new(List::begin(bucket, context))),
-            write => Work::Write(Box::new(Write::begin(write, context))),
+            Operation::Write(write) => Work::Write(Box::new(Writing::begin(write, context))),
         }
     }
 
@@ -111,7 +111,7 @@ impl Work {
 
     /// Whether it is a write that has yet to be given its tag.
     pub fn is_querying(&self) -> bool {
-        matches!(self, Work::Write(write) if matches!(**write, Write::Querying(_)))
+        matches!(self, Work::Write(write) if matches!(**write, Writing::Querying(_)))
     }
 
     /// Whether it is a write that would have gone ahead, but for the quotas of some that answered.

@@ -6,13 +6,13 @@ use crate::record::{HIGHEST_CLOCK, HIGHEST_LEAP};
 use crate::timing::SLOW_ROUND;
 use crate::voters::Voters;
 use crate::{
-    Answer, Epoch, Era, Failure, Key, Membership, Micros, NodeId, Operation, Outcome, Period,
-    Record, Request, RoundId, Settings, Tag,
+    Answer, Epoch, Era, Failure, Membership, Micros, NodeId, Outcome, Period, Record, Request,
+    RoundId, Settings, Stamp, Tag, Write,
 };
 
 #[derive(Clone, Hash)]
 #[expect(clippy::large_enum_variant, reason = "every write that succeeds becomes the larger")]
-pub(super) enum Write {
+pub(super) enum Writing {
     Querying(Query),
     /// The record is the client's own, or the one that stands in its way.
     Finishing {
@@ -25,11 +25,10 @@ pub(super) enum Write {
 
 #[derive(Clone, Hash)]
 pub(super) struct Query {
-    key: Key,
-    version: u64,
-    value: Option<Box<[u8]>>,
-    last_epoch: Option<Period>,
-    counter: Counter,
+    write: Write,
+    /// The clock ranks a write that has no stamp above an earlier one that was abandoned. It is read as the
+    /// write begins, so that a pause of this node cannot raise it.
+    began: Micros,
     round: RoundId,
     epoch: Epoch,
     seen: Seen,
@@ -37,19 +36,6 @@ pub(super) struct Query {
     presumed: Voters,
     /// Those that have been asked and have not replied.
     awaited: Voters,
-}
-
-/// Where a plain write's counter comes from.
-#[derive(Clone, Copy, Hash)]
-enum Counter {
-    /// The clock when the write began. Its only part is to rank a later write above an earlier one that
-    /// was abandoned, so a pause of this node must not raise it.
-    Clock(Micros),
-    /// See [`Operation::RankedWrite`].
-    Given(u64),
-    Guessed(Period, u64),
-    /// See [`Operation::FindFloor`].
-    Sought,
 }
 
 #[derive(Clone, Default, Hash)]
@@ -73,22 +59,22 @@ enum Step {
     Finish(Record, Outcome),
 }
 
-impl Write {
-    pub fn begin(write: Operation, context: &mut Context) -> Write {
-        Write::Querying(Query::begin(write, context))
+impl Writing {
+    pub fn begin(write: Write, context: &mut Context) -> Writing {
+        Writing::Querying(Query::begin(write, context))
     }
 
     pub fn awaits(&self, round: RoundId) -> bool {
         match self {
-            Write::Querying(query) => query.awaits(round),
-            Write::Finishing { finish, .. } => finish.awaits(round),
+            Writing::Querying(query) => query.awaits(round),
+            Writing::Finishing { finish, .. } => finish.awaits(round),
         }
     }
 
     pub fn key(&self) -> &[u8] {
         match self {
-            Write::Querying(query) => &query.key,
-            Write::Finishing { finish, .. } => finish.record().key(),
+            Writing::Querying(query) => &query.write.key,
+            Writing::Finishing { finish, .. } => finish.record().key(),
         }
     }
 
@@ -100,8 +86,8 @@ impl Write {
     /// it was ever stored, so if this write fails, however it does, the rider is refused cleanly.
     pub fn outcome_for_rider(&self, version: u64, own: &Outcome) -> Outcome {
         let (found, in_force) = match self {
-            Write::Querying(query) => (query.seen.newest.version, query.seen.newest.version),
-            Write::Finishing { finish, found, .. } => (*found, finish.record().tag().version),
+            Writing::Querying(query) => (query.seen.newest.version, query.seen.newest.version),
+            Writing::Finishing { finish, found, .. } => (*found, finish.record().tag().version),
         };
         match own {
             // The rider may be small enough to fit, so it is worth trying again.
@@ -117,17 +103,17 @@ impl Write {
 
     /// Whether the client's value has left this node.
     pub fn may_take_effect(&self) -> bool {
-        matches!(self, Write::Finishing { then: Outcome::Written { .. }, .. })
+        matches!(self, Writing::Finishing { then: Outcome::Written { .. }, .. })
     }
 
     /// A write that has met a record in its way needs no room of its own.
     pub fn lacks_room_at(&self, node: NodeId) -> bool {
-        let Write::Querying(Query { seen, .. }) = self else { return false };
+        let Writing::Querying(Query { seen, .. }) = self else { return false };
         seen.blocker.is_none() && seen.without_room.contains(node)
     }
 
     pub fn lacks_only_room(&self, membership: &Membership) -> bool {
-        let Write::Querying(Query { seen, .. }) = self else { return false };
+        let Writing::Querying(Query { seen, .. }) = self else { return false };
         let has_room = |node| seen.heard.contains(node) && !seen.without_room.contains(node);
         membership.is_write_quorum(|node| seen.heard.contains(node))
             && !membership.is_write_quorum(has_room)
@@ -135,15 +121,15 @@ impl Write {
 
     pub fn into_finish(self) -> Option<Finish> {
         match self {
-            Write::Querying(_) => None,
-            Write::Finishing { finish, .. } => Some(finish),
+            Writing::Querying(_) => None,
+            Writing::Finishing { finish, .. } => Some(finish),
         }
     }
 
     pub fn on_reply(&mut self, reply: Reply, context: &mut Context) -> Option<Outcome> {
         match self {
-            Write::Querying(query) => query.hear(reply, context.membership),
-            Write::Finishing { finish, then, .. } => {
+            Writing::Querying(query) => query.hear(reply, context.membership),
+            Writing::Finishing { finish, then, .. } => {
                 return finish.on_reply(reply, context).map(|_| then.clone());
             }
         }
@@ -152,7 +138,7 @@ impl Write {
 
     /// Does what the replies to its query so far call for.
     pub fn advance(&mut self, context: &mut Context) -> Option<Outcome> {
-        let Write::Querying(query) = self else { return None };
+        let Writing::Querying(query) = self else { return None };
         let (record, then) = match query.decide(context) {
             Step::Wait if query.awaited.is_empty() && !query.presumed.is_empty() => {
                 query.ask_presumed(context);
@@ -163,20 +149,20 @@ impl Write {
             Step::Finish(record, then) => (record, then),
         };
         let finish = Finish::begin(query.epoch, record, context);
-        *self = Write::Finishing { finish, then, found: query.seen.newest.version };
+        *self = Writing::Finishing { finish, then, found: query.seen.newest.version };
         None
     }
 
     pub fn begin_again(&mut self, context: &mut Context) {
         match self {
-            Write::Querying(query) => query.begin_again(context),
-            Write::Finishing { finish, .. } => finish.begin_again(context),
+            Writing::Querying(query) => query.begin_again(context),
+            Writing::Finishing { finish, .. } => finish.begin_again(context),
         }
     }
 
     pub fn retry(&mut self, context: &mut Context) {
         match self {
-            Write::Querying(query) if query.presumed.is_empty() => {
+            Writing::Querying(query) if query.presumed.is_empty() => {
                 let queued: Voters =
                     query.awaited.iter().filter(|&it| context.is_queued_at(it)).collect();
                 query.send(
@@ -184,49 +170,25 @@ impl Write {
                     context,
                 )
             }
-            Write::Querying(query) if query.awaited.iter().all(|it| context.is_queued_at(it)) => {}
-            Write::Querying(query) => query.ask_presumed(context),
-            Write::Finishing { finish, .. } => finish.retry(context),
+            Writing::Querying(query) if query.awaited.iter().all(|it| context.is_queued_at(it)) => {
+            }
+            Writing::Querying(query) => query.ask_presumed(context),
+            Writing::Finishing { finish, .. } => finish.retry(context),
         }
     }
 }
 
 impl Query {
-    pub fn begin(write: Operation, context: &mut Context) -> Query {
-        let (key, version, value, last_epoch, counter) = match write {
-            Operation::Write { key, version, value, last_epoch } => {
-                (key, version, value, last_epoch, Counter::Clock(context.now))
-            }
-            Operation::RankedWrite { key, value, epoch, counter, is_guess: false } => {
-                (key, 0, value, Some(epoch), Counter::Given(counter))
-            }
-            Operation::RankedWrite { key, value, epoch, counter, is_guess: true } => {
-                (key, 0, value, None, Counter::Guessed(epoch, counter))
-            }
-            Operation::FindFloor { key } => (key, 0, None, None, Counter::Sought),
-            Operation::Read { .. } | Operation::List { .. } => unreachable!("it is a write"),
-        };
+    pub fn begin(write: Write, context: &mut Context) -> Query {
         let (round, epoch, seen, presumed, awaited) = Default::default();
-        let mut query = Query {
-            key,
-            version,
-            value,
-            last_epoch,
-            counter,
-            round,
-            epoch,
-            seen,
-            presumed,
-            awaited,
-        };
+        let mut query = Query { write, began: context.now, round, epoch, seen, presumed, awaited };
         query.begin_again(context);
         query
     }
 
     pub fn begin_again(&mut self, context: &mut Context) {
         (self.epoch, self.seen, self.awaited) = Default::default();
-        (self.round, self.presumed) =
-            (context.new_round(), presume(self.turns_to_notaries(context), context));
+        (self.round, self.presumed) = (context.new_round(), presume(context));
         self.send(|query, node| !query.presumed.contains(node), context);
         self.set_retry(context);
     }
@@ -243,18 +205,17 @@ impl Query {
 
     /// False unless this is the write that was announced. Its client's password may have been revoked since
     /// the query, which vouches only for what was sent before it.
-    pub fn take_up(&mut self, write: &Operation) -> bool {
-        let Operation::Write { key, version, value, last_epoch } = write else { return false };
-        self.last_epoch = *last_epoch;
-        (key, *version, value) == (&self.key, self.version, &self.value)
+    pub fn take_up(&mut self, write: &Write) -> bool {
+        let Write { key, version, value, .. } = std::mem::replace(&mut self.write, write.clone());
+        (&key, version, &value) == (&write.key, write.version, &write.value)
     }
 
     fn send(&mut self, is_chosen: impl Fn(&Query, NodeId) -> bool, context: &mut Context) {
-        let size_bytes = Record::size_for(&self.key, self.value.as_deref()) as u32;
+        let size_bytes = Record::size_for(&self.write.key, self.write.value.as_deref()) as u32;
         for &node in context.membership.members() {
             if is_chosen(self, node) {
                 self.awaited.insert(node);
-                let (key, version) = (self.key.clone(), self.version);
+                let (key, version) = (self.write.key.clone(), self.write.version);
                 context.ask(node, self.round, Request::Query { key, version, size_bytes });
             }
         }
@@ -271,24 +232,13 @@ impl Query {
     /// write quorum seems to be up, so that an outage gives a clean refusal and not an uncertain write.
     fn decide(&self, context: &mut Context) -> Step {
         let (membership, seen) = (context.membership, &self.seen);
-        if self.turns_to_notaries(context) && membership.can_read(|node| seen.heard.contains(node))
-        {
-            return Step::Answer(Outcome::Floor(self.period(), seen.newest));
-        }
         let has_told = |node| seen.heard.contains(node) && membership.is_replica(node);
         let is_up = |node| seen.heard.contains(node) || self.presumed.contains(node);
         let has_room = |node| !seen.without_room.contains(node);
         match &seen.blocker {
             _ if !membership.is_read_quorum(has_told) => Step::Wait,
-            // A reset may have opened a later epoch. An announced query can be older than the peek, and what it
-            // found may since have been reset.
-            // And a shard that is restored from backups goes back, so that its resets open lower epochs, or this one again.
-            _ if self.last_epoch.is_some_and(|last| !last.matches(self.period())) => {
-                Step::Answer(Outcome::Failed(Failure::NoQuorum))
-            }
-            _ if self.seeks_floor() || self.is_wrong_guess() => {
-                Step::Answer(Outcome::Floor(self.period(), seen.newest))
-            }
+            _ if self.is_wrong_guess() => Step::Answer(Outcome::Floor(self.period(), seen.newest)),
+            _ if !self.is_in_its_epoch() => Step::Answer(Outcome::Failed(Failure::NoQuorum)),
             // Without the value there is no telling whether this write is the one in force.
             Some(blocker) if blocker.is_bare() => {
                 let lacks_it = |&node: &NodeId| seen.bare.contains(&(node, seen.newest));
@@ -323,8 +273,6 @@ impl Query {
             EpochCheck::Same => {}
             EpochCheck::Newer => self.seen = Seen::default(),
         }
-        // The tag of a notary of release 0.2 would look like a lost value, so it counts only for a floor.
-        let counts = self.seeks_floor() || !membership.is_notary(reply.from);
         let seen = &mut self.seen;
         seen.heard.insert(reply.from);
         seen.era = era.0.unwrap_or(seen.era);
@@ -334,7 +282,7 @@ impl Query {
         let is_bare = |blocker: &Option<Record>| blocker.as_ref().is_some_and(Record::is_bare);
         seen.bare.retain(|&(node, _)| node != reply.from);
         seen.bare.extend(is_bare(&blocker).then_some((reply.from, tag)));
-        if !counts || tag < seen.newest {
+        if membership.is_notary(reply.from) || tag < seen.newest {
             return;
         }
         if (tag, !is_bare(&blocker), is_settled)
@@ -349,64 +297,57 @@ impl Query {
         Period { epoch: self.epoch, era: self.seen.era }
     }
 
-    fn seeks_floor(&self) -> bool {
-        matches!(self.counter, Counter::Sought)
+    /// A reset may have opened a later epoch. An announced query can be older than the peek, and what it found may
+    /// since have been reset. And a shard that is restored from backups goes back to a lower epoch.
+    fn is_in_its_epoch(&self) -> bool {
+        !self.write.only_seeks_floor()
+            && self.write.last_epoch.is_none_or(|last| last.matches(self.period()))
     }
 
-    /// A floor is only a tag, so the notaries can give it, as they can a read's, if too few replicas are in reach.
-    fn turns_to_notaries(&self, context: &Context) -> bool {
-        let is_at_hand = |node| context.membership.is_replica(node) && !context.is_absent(node);
-        self.seeks_floor() && !context.membership.is_read_quorum(is_at_hand)
-    }
-
-    /// Such a write is answered with the floor, by which its client is to rank it again.
+    /// Such a write is answered with the floor, by which its sender may rank it again.
     fn is_wrong_guess(&self) -> bool {
-        let Counter::Guessed(epoch, counter) = self.counter else { return false };
-        let is_outranked = self.seen.newest.counter >= counter;
-        !epoch.matches(self.period()) || (is_outranked && self.seen.blocker.is_none())
+        let is_outranked = self.write.version == 0
+            && self.seen.blocker.is_none()
+            && Some(self.seen.newest.counter) >= self.write.counter();
+        self.write.is_guess() && (!self.is_in_its_epoch() || is_outranked)
     }
 
     fn leaps_too_far(&self) -> bool {
-        let (Counter::Given(counter) | Counter::Guessed(_, counter)) = self.counter else {
-            return false;
-        };
-        counter > HIGHEST_LEAP.max(self.seen.newest.counter + 1)
+        self.write.counter() > Some(HIGHEST_LEAP.max(self.seen.newest.counter + 1))
     }
 
     fn verdict(&self, blocker: &Record) -> Outcome {
-        Outcome::of_blocked_write(self.version, self.value.as_deref(), blocker)
+        Outcome::of_blocked_write(self.write.version, self.write.value.as_deref(), blocker)
     }
 
     fn record(&self, context: &mut Context) -> Record {
-        let (counter, writer) = match (self.version, self.counter) {
+        let Write { ref key, version, ref value, stamp, .. } = self.write;
+        let (counter, writer) = match (version, stamp) {
             // A record that outranks this one was not complete when the write began.
-            (0, Counter::Given(counter) | Counter::Guessed(_, counter)) => {
-                (counter, context.shared.unique.draw())
-            }
-            (0, Counter::Clock(began)) => {
-                let counter = (self.seen.newest.counter + 1).max(began.min(HIGHEST_CLOCK));
+            (0, Some(Stamp { counter, .. })) => (counter, context.shared.unique.draw()),
+            (0, None) => {
+                let counter = (self.seen.newest.counter + 1).max(self.began.min(HIGHEST_CLOCK));
                 (counter, context.shared.unique.draw())
             }
             // Every copy of a versioned write makes the same record, so one that comes late can
             // change nothing, not even the outcome of a contest between two values of one version.
-            _ => (0, fingerprint(self.value.as_deref(), context.settings)),
+            _ => (0, fingerprint(value.as_deref(), context.settings)),
         };
-        let tag = Tag { epoch: self.epoch, version: self.version, counter, writer };
-        assert!(tag > self.seen.newest || matches!(self.counter, Counter::Given(_)));
-        Record::new(&self.key, tag, self.value.as_deref())
+        let tag = Tag { epoch: self.epoch, version, counter, writer };
+        assert!(tag > self.seen.newest || (version == 0 && stamp.is_some_and(|it| !it.is_guess)));
+        Record::new(key, tag, value.as_deref())
     }
 }
 
 /// The members that a write need not ask: those that are ready, but for a read quorum of replicas.
 /// That is the one which this node's reads use, so that the query shares their packets.
-fn presume(needs_notaries: bool, context: &Context) -> Voters {
+fn presume(context: &Context) -> Voters {
     let Context { shard, membership, now, .. } = *context;
     let choice = &context.shared.choice;
     let mut ranked = choice.rank(shard, membership, context.shared.node, now);
     ranked.retain(|node| membership.is_replica(*node));
     let needed = membership.complete_read_quorum(|_| false, &ranked).unwrap_or(ranked);
-    let is_needed = |node| needed.contains(&node) || (needs_notaries && membership.is_notary(node));
-    let is_spared = |&node: &NodeId| !is_needed(node) && choice.is_ready(shard, node, now);
+    let is_spared = |&node: &NodeId| !needed.contains(&node) && choice.is_ready(shard, node, now);
     membership.members().iter().copied().filter(is_spared).collect()
 }
 

@@ -8,7 +8,6 @@ mod call;
 mod dials;
 mod nodes;
 mod peek;
-mod rank;
 mod relay;
 mod task;
 
@@ -21,14 +20,14 @@ use slab::Slab;
 pub use self::call::{Ask, Call, CallId, CallReply, Calls, MAX_LISTINGS, Peeked};
 use self::dials::{Dials, is_short_of_connections};
 use self::nodes::{Fault, Nodes};
-use self::rank::Ranks;
 use self::task::{Stage, Task};
+use crate::rank::Ranks;
 use crate::rounds::{Place, Rounds};
 use crate::timing::{Admission, BRIEF_WAIT, Budget, INTERVAL};
 use crate::voters::Voters;
 use crate::{
     Advice, Failure, Key, Membership, MembershipNumber, Micros, NodeId, Operation, Outcome, Period,
-    ShardId, Tag, Ticket,
+    ShardId, Tag, Ticket, Write,
 };
 
 const MAX_TASKS: usize = 1 << 16;
@@ -141,7 +140,7 @@ impl DirectClient {
             memberships,
             nodes,
             dials: Dials::default(),
-            ranks: Ranks::default(),
+            ranks: Ranks::new(u128::from(entropy) << 64),
             budgets: Default::default(),
             rate: Default::default(),
             counts: DirectCounts::default(),
@@ -195,7 +194,7 @@ impl DirectClient {
         self.begun += 1;
         self.count_request(now);
         let id = self.begun * MAX_TASKS as u64 + self.tasks.vacant_key() as u64;
-        let mut task = Task::new(id, ticket, shard, operation, now);
+        let mut task = Task::new(id, ticket, shard, operation, &mut self.ranks, now);
         if let (Place::Hold, Some(key)) = (place, task.read_key()) {
             self.counts.held += 1;
             self.rounds.on_held(key, id);
@@ -265,11 +264,6 @@ impl DirectClient {
     /// The node must have said, over an authenticated connection, that this is its number.
     pub fn on_connected(&mut self, node: NodeId) {
         self.nodes.on_connected(node);
-    }
-
-    /// A node that has just connected speaks the previous format, which has no ranked writes.
-    pub fn on_previous_format(&mut self, node: NodeId) {
-        self.nodes.on_previous_format(node);
     }
 
     pub fn on_welcome(&mut self, node: NodeId, advice: Advice, now: Micros) {
@@ -484,18 +478,9 @@ impl Context<'_> {
         self.ranks.is_past(self.shard, self.last_epoch)
     }
 
-    /// `None` unless the floor is of the era or the epoch that the caller named, if it named one. That had opened
-    /// before the floor was sought, so a lower one, or the same in another era, is of a shard that has been restored, and perhaps reset since.
-    fn rank(&mut self, write: Operation, epoch: Period, floor: Tag) -> Option<Operation> {
-        if self.last_epoch.is_some_and(|last| last.epoch >= epoch.epoch && !last.matches(epoch)) {
-            self.ranks.on_fall(self.shard, epoch);
-        }
-        // Members that do not know their era leave it to the coordinator to check the caller's.
-        let named = self.last_epoch.filter(|last| last.without_era() == epoch).unwrap_or(epoch);
-        let is_allowed =
-            self.last_epoch.is_none_or(|last| last.matches(epoch) || last.shares_era_with(epoch));
-        let ranked = self.ranks.rank(self.shard, write, named, floor);
-        Some(ranked).filter(|_| is_allowed && !self.is_outdated())
+    /// See [`Ranks::rank`].
+    fn rank(&mut self, write: &mut Write, epoch: Period, floor: Tag) -> bool {
+        self.ranks.rank(self.shard, write, self.last_epoch, epoch, floor)
     }
 
     fn call(&mut self, node: NodeId, ask: Ask) {

@@ -39,7 +39,6 @@ pub(super) struct Nodes {
 #[derive(Clone, Default)]
 struct Node {
     is_connected: bool,
-    speaks_previous_format: bool,
     /// The last that it gave. A node repeats none that still stands.
     advice: Advice,
     /// What it has lately done wrong, and until when that is held against it.
@@ -108,14 +107,6 @@ impl Nodes {
         self.all.resize(self.all.len().max(index + 1), Node::default());
         self.all[index] = Node { is_connected: true, last_peek: self.peeks, ..Node::default() };
         self.peers.forget(node);
-    }
-
-    pub fn on_previous_format(&mut self, node: NodeId) {
-        self.all[usize::from(node)].speaks_previous_format = true;
-    }
-
-    pub fn speaks_previous_format(&self, node: NodeId) -> bool {
-        self.all[usize::from(node)].speaks_previous_format
     }
 
     pub fn on_disconnected(&mut self, node: NodeId) {

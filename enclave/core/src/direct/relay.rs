@@ -2,16 +2,13 @@
 //!
 //! A read or a listing may be sent any number of times. So may a versioned write, but it is refused
 //! cleanly only if every copy was. A plain write is sent again only if a node has turned down a guess at its
-//! [rank](super::rank). No write leaves without one. If its peek found no quorum, a node is asked for the floor.
-//!
-//! A node of the previous format cannot give that. A write that reaches one with no epoch is sent
-//! again only after a clean refusal.
+//! [rank](crate::rank). If a write's peek found no quorum, its first copies only seek the floor.
 
 use super::nodes::Fault;
 use super::{Ask, Context, Hedged};
 use crate::timing::{BRIEF_WAIT, INTERVAL, TARGET};
 use crate::voters::Voters;
-use crate::{Failure, Micros, NodeId, Operation, Outcome, Period, Record};
+use crate::{Failure, Micros, NodeId, Operation, Outcome, Record, Write};
 
 /// A node waits briefly for the replicas that are gone, and only then refuses.
 const TIME_TO_REFUSE: Micros = BRIEF_WAIT + 2 * INTERVAL;
@@ -86,11 +83,13 @@ impl Relay {
         self.finding.remove(from);
         match outcome.filter(|outcome| self.may_end_in(outcome, was_finding)) {
             Some(Outcome::Floor(epoch, floor)) => {
-                let Some(ranked) = context.rank(self.operation.clone(), epoch, floor) else {
+                let Operation::Write(write) = &mut self.operation else {
+                    unreachable!("it is a guess")
+                };
+                if !context.rank(write, epoch, floor) {
                     (self.verdict, self.due_at) = (Some(Outcome::Failed(Failure::NoQuorum)), None);
                     return;
-                };
-                self.operation = ranked;
+                }
                 if floor.version < self.operation.version() {
                     self.start = Start::Ahead;
                 }
@@ -103,14 +102,10 @@ impl Relay {
             // It may have asked members that the shard has left long ago.
             Some(Outcome::Failed(Failure::Halted)) if is_outsider(from, context) => {}
             Some(outcome) => {
-                if matches!(outcome, Outcome::Written { .. }) {
-                    context.ranks.on_written(&self.operation);
-                    // A guess is stored only in the epoch that it names, unless its node cannot check that.
-                    if let Operation::RankedWrite { epoch, .. } = self.operation
-                        && !context.nodes.speaks_previous_format(from)
-                    {
-                        context.ranks.on_epoch(context.shard, epoch);
-                    }
+                if let (Outcome::Written { .. }, Operation::Write(write)) =
+                    (&outcome, &self.operation)
+                {
+                    context.ranks.on_written(context.shard, write);
                 }
                 self.verdict
                     .take_if(|held| matches!(held, Outcome::Failed(_)) || outcome.is_success());
@@ -197,7 +192,7 @@ impl Relay {
             (Operation::Read { .. }, Outcome::Read(record)) => {
                 !record.as_ref().is_some_and(Record::is_bare)
             }
-            (&Operation::RankedWrite { is_guess, .. }, Outcome::Floor(..)) => is_guess,
+            (Operation::Write(write), Outcome::Floor(..)) => write.is_guess(),
             (write, Outcome::Written { .. } | Outcome::Stale { .. }) => write.is_write(),
             (Operation::List { .. }, Outcome::Listed(_)) | (_, Outcome::Failed(_)) => true,
             _ => false,
@@ -205,12 +200,7 @@ impl Relay {
     }
 
     fn may_repeat(&self) -> bool {
-        match self.operation {
-            _ if !self.has_left => true,
-            Operation::Write { version: 0, .. } | Operation::RankedWrite { .. } => false,
-            Operation::Write { last_epoch: None, .. } => !self.may_have_written(),
-            _ => true,
-        }
+        !self.has_left || !matches!(self.operation, Operation::Write(Write { version: 0, .. }))
     }
 
     /// A dead node would never answer its copy, which would make a clean refusal by the others uncertain.
@@ -247,11 +237,11 @@ impl Relay {
             context.nodes.full_of_listings().for_each(|node| taken.insert(node));
         }
         if let Some(node) = to.or_else(|| choose_coordinator(&taken, context)) {
-            let copy = self.copy_for(node, context);
+            let copy = self.operation.clone();
             if is_listing {
                 context.nodes.on_listing(node, context.id);
                 self.lister = self.lister.or(Some(node).filter(|_| self.copies == 0));
-            } else if matches!(copy, Operation::FindFloor { .. }) {
+            } else if matches!(&copy, Operation::Write(write) if write.only_seeks_floor()) {
                 self.finding.insert(node);
             } else if copy.is_write() && !std::mem::replace(&mut self.has_left, true) {
                 (self.awaited, self.copies, self.is_in_doubt) = Default::default();
@@ -264,25 +254,6 @@ impl Relay {
             context.call(node, Ask::Run(copy));
         }
         self.due_at = Some(context.now.saturating_add(wait));
-    }
-
-    fn copy_for(&self, node: NodeId, context: &Context) -> Operation {
-        match (self.operation.clone(), context.nodes.speaks_previous_format(node)) {
-            (Operation::Write { key, last_epoch: None, .. }, false) => Operation::FindFloor { key },
-            (Operation::RankedWrite { key, value, epoch, is_guess, .. }, true) => {
-                Operation::Write {
-                    key,
-                    version: 0,
-                    value,
-                    last_epoch: (!is_guess).then_some(epoch.without_era()),
-                }
-            }
-            (Operation::Write { key, version, value, last_epoch }, true) => {
-                let last_epoch = last_epoch.map(Period::without_era);
-                Operation::Write { key, version, value, last_epoch }
-            }
-            (operation, _) => operation,
-        }
     }
 }
 

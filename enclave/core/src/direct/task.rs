@@ -12,9 +12,12 @@ use super::nodes::Way;
 use super::peek::Peek;
 use super::relay::{Relay, Start, choose_coordinator};
 use super::{Ask, CallId, CallReply, Context};
+use crate::rank::Ranks;
 use crate::timing::{DEAD_CONNECTION, DEADLINE, INTERVAL};
 use crate::voters::Voters;
-use crate::{Failure, Key, Micros, NodeId, Operation, Outcome, Period, ShardId, Ticket, Verdict};
+use crate::{
+    Failure, Key, Micros, NodeId, Operation, Outcome, Period, ShardId, Ticket, Verdict, Write,
+};
 
 /// A plain write has only its one node, which also gives up at the deadline. Waiting for that turns
 /// what would be an uncertain outcome into a clean refusal.
@@ -55,13 +58,14 @@ impl Task {
         ticket: Ticket,
         shard: ShardId,
         mut operation: Operation,
+        ranks: &mut Ranks,
         now: Micros,
     ) -> Task {
         let last_epoch = match &mut operation {
-            Operation::Write { last_epoch, .. } => last_epoch.take(),
+            Operation::Write(write) => ranks.stamp(write),
             _ => None,
         };
-        let is_plain_write = matches!(operation, Operation::Write { version: 0, .. });
+        let is_plain_write = matches!(operation, Operation::Write(Write { version: 0, .. }));
         Task {
             id,
             shard,
@@ -109,28 +113,29 @@ impl Task {
             (Operation::Read { key }, Way::Direct) => {
                 self.peek = Some(Peek::for_a_read(key.clone(), context))
             }
-            (&Operation::Write { ref key, version, .. }, _) => {
-                let (write, coordinator) =
-                    (self.operation.clone(), choose_coordinator(&Voters::default(), context));
-                // A node of the previous format cannot check a guess, so only a peek keeps to the caller's epoch.
+            (Operation::Write(write), _) => {
+                let coordinator = choose_coordinator(&Voters::default(), context);
+                let latest = context.ranks.latest(self.shard);
                 let may_guess = |node| {
                     context.nodes.is_vouched_for(node, context.now)
-                        && self.last_epoch.is_none_or(|last| {
-                            let latest = context.ranks.latest(self.shard);
-                            (last == latest || last == latest.without_era())
-                                && !context.nodes.speaks_previous_format(node)
-                        })
+                        && self.last_epoch.is_none_or(|last| last.matches(latest))
                 };
-                if version == 0 && coordinator.is_some_and(may_guess) {
-                    let guess = context.ranks.guess(self.shard, write);
-                    self.relay =
-                        Some(Box::new(Relay::begin(guess, Start::Unknown, coordinator, context)));
+                if write.version == 0 && coordinator.is_some_and(may_guess) {
+                    let mut guess = write.clone();
+                    let named = self.last_epoch.filter(|last| last.era != 0).unwrap_or(latest);
+                    context.ranks.guess(&mut guess, named);
+                    self.relay = Some(Box::new(Relay::begin(
+                        guess.into(),
+                        Start::Unknown,
+                        coordinator,
+                        context,
+                    )));
                     return None;
                 }
-                if let Some(node) = coordinator.filter(|_| version > 0) {
-                    context.call(node, Ask::Announce(write));
+                if let Some(node) = coordinator.filter(|_| write.version > 0) {
+                    context.call(node, Ask::Announce(self.operation.clone()));
                 }
-                self.peek = Some(Peek::before_a_write(key.clone(), coordinator, context));
+                self.peek = Some(Peek::before_a_write(write.key.clone(), coordinator, context));
             }
             _ => {}
         }
@@ -207,7 +212,7 @@ impl Task {
                     return Some(Outcome::Read(record.cloned()));
                 }
             }
-            (&Operation::Write { version, ref value, .. }, Some(peek)) => {
+            (&Operation::Write(Write { version, ref value, .. }), Some(peek)) => {
                 // No copy is sent of a write that cannot take effect now. One that was held up
                 // could do so later, once a reset or a salvage had put the version back.
                 if let Verdict::Current(Some(record)) = peek.readings.verdict(context.membership)
@@ -231,11 +236,10 @@ impl Task {
             let found =
                 peek.and_then(|it| Some((it.period(), it.readings.floor(context.membership)?)));
             let mut operation = self.operation.clone();
-            if let Some((epoch, floor)) = found {
-                let Some(ranked) = context.rank(operation, epoch, floor) else {
-                    return Some(Outcome::Failed(Failure::NoQuorum));
-                };
-                operation = ranked;
+            if let (Some((epoch, floor)), Operation::Write(write)) = (found, &mut operation)
+                && !context.rank(write, epoch, floor)
+            {
+                return Some(Outcome::Failed(Failure::NoQuorum));
             }
             let start = start.unwrap_or(Start::Unknown);
             self.relay = Some(Box::new(Relay::begin(operation, start, None, context)));

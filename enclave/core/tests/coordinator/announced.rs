@@ -8,7 +8,7 @@ const NAME: WriteName = (1, 7);
 
 fn versioned(value: u8, last_epoch: Option<Epoch>) -> Operation {
     let last_epoch = last_epoch.map(Into::into);
-    Operation::Write { key: Key::new(b"key"), version: 5, value: Some([value].into()), last_epoch }
+    Operation::Write(Write { last_epoch, ..Write::new(b"key", 5, Some(&[value])) })
 }
 
 /// A write quorum has answered the query of `versioned(1, ..)`.

@@ -3,7 +3,6 @@
 
 mod admission;
 mod announced;
-mod delegated;
 mod limits;
 mod listings;
 mod moves;
@@ -16,7 +15,7 @@ use std::sync::Arc;
 
 use pawl_core::{
     Answer, Coordinator, Epoch, Exposure, Key, Membership, Message, Micros, NodeId, Operation,
-    Outcome, Reading, Record, Refusal, Request, RoundId, Settings, Tag,
+    Outcome, Reading, Record, Refusal, Request, RoundId, Settings, Stamp, Tag, Write,
 };
 
 const MILLISECOND: Micros = 1_000;
@@ -102,12 +101,13 @@ fn read() -> Operation {
 }
 
 fn write() -> Operation {
-    Operation::Write {
-        key: Key::new(b"key"),
-        version: 0,
-        value: Some([1; 10].into()),
-        last_epoch: None,
-    }
+    Operation::write(b"key", 0, Some(&[1; 10]))
+}
+
+/// A plain write as the library sends it.
+fn ranked(value: &str, epoch: Epoch, counter: u64, is_guess: bool) -> Operation {
+    let (last_epoch, stamp) = (Some(epoch.into()), Some(Stamp { nonce: 1, counter, is_guess }));
+    Write { last_epoch, stamp, ..Write::new(b"key", 0, Some(value.as_bytes())) }.into()
 }
 
 /// Requests of different keys never share a round.
@@ -116,8 +116,7 @@ fn read_of(key: u64) -> Operation {
 }
 
 fn write_of(key: u64) -> Operation {
-    let (key, value) = (Key::new(&key.to_le_bytes()), Some([1; 10].into()));
-    Operation::Write { key, version: 0, value, last_epoch: None }
+    Operation::write(&key.to_le_bytes(), 0, Some(&[1; 10]))
 }
 
 fn record(version: u64) -> Record {

@@ -53,20 +53,6 @@ fn a_write_does_not_query_notaries_that_have_just_stored() {
 }
 
 #[test]
-fn the_notaries_are_asked_for_a_floor_at_once_only_if_too_few_replicas_are_in_reach() {
-    let find = || Operation::FindFloor { key: write().key().unwrap().clone() };
-    let mut rig = after_a_write(0, &STORED);
-    rig.submit(find());
-    assert_eq!(rig.waiting(), QUERIED);
-
-    let mut rig = after_a_write(0, &STORED);
-    (1..5).for_each(|node| rig.coordinator.on_unreachable(node));
-    rig.submit(find());
-    rig.answer(&[0, 5, 6], &unwritten(false));
-    assert!(matches!(rig.outcome(), Some(Outcome::Floor(..))));
-}
-
-#[test]
 fn a_write_queries_a_notary_whose_link_has_failed_since_it_stored() {
     let mut rig = after_a_write(0, &STORED);
     rig.coordinator.on_unreachable(6);

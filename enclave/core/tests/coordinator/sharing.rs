@@ -67,8 +67,7 @@ fn healthy(request: &Request, found: u64) -> Answer {
 }
 
 fn set(version: u64, value: &str) -> Operation {
-    let (key, value) = (Key::new(b"key"), Some(value.as_bytes().into()));
-    Operation::Write { key, version, value, last_epoch: None }
+    Operation::write(b"key", version, Some(value.as_bytes()))
 }
 
 /// The first is under way when the others come, and its outcome is left out.
@@ -141,10 +140,6 @@ fn of_the_writes_that_wait_together_only_the_highest_or_the_latest_is_stored() {
 
 #[test]
 fn of_ranked_writes_that_wait_together_only_the_highest_is_stored() {
-    let ranked = |value: &str, epoch: u32, counter, is_guess| {
-        let (key, value) = (Key::new(b"key"), Some(value.as_bytes().into()));
-        Operation::RankedWrite { key, value, epoch: epoch.into(), counter, is_guess }
-    };
     let (outcomes, stored) = play(
         0,
         [
@@ -178,12 +173,8 @@ fn two_values_of_one_version_and_a_plain_write_among_versioned_ones_go_alone() {
 
 #[test]
 fn a_write_that_is_good_for_one_epoch_does_not_ride_on_one_that_is_good_for_another() {
-    let late = Operation::Write {
-        key: Key::new(b"key"),
-        version: 2,
-        value: None,
-        last_epoch: Some(0.into()),
-    };
+    let late =
+        Operation::Write(Write { last_epoch: Some(0.into()), ..Write::new(b"key", 2, None) });
     let (outcomes, _) = play(0, [set(1, "1"), set(3, "3"), late]);
     assert_eq!(outcomes, [WRITTEN, Outcome::Failed(Failure::NoQuorum)]);
 }

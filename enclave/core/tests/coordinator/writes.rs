@@ -237,12 +237,10 @@ fn a_full_replica_is_queried_even_if_its_store_replies_always_come_late() {
 fn a_write_is_refused_after_its_last_epoch() {
     for (last, outcome) in [(1, None), (0, Some(Outcome::Failed(Failure::NoQuorum)))] {
         let (mut rig, key) = (Rig::new(OUTSIDER), Key::new(b"key"));
-        rig.submit(Operation::Write {
-            key,
-            version: 5,
-            value: None,
+        rig.submit(Operation::Write(Write {
             last_epoch: Some(last.into()),
-        });
+            ..Write::new(&key, 5, None)
+        }));
         rig.answer(&[0, 1, 2, 3], &unwritten(false));
         let has_stored = rig.asked.iter().any(|it| matches!(it.2, Request::Store { .. }));
         assert_eq!((has_stored, rig.outcome()), (outcome.is_none(), outcome));
@@ -261,14 +259,8 @@ fn a_client_cannot_give_a_rank_that_would_wedge_the_register_or_be_of_another_ep
     for (epoch, counter, is_stored) in
         [(1, 1 << 63, true), (1, u64::MAX, false), (0, 5, false), (2, 5, false)]
     {
-        let (mut rig, key) = (Rig::new(OUTSIDER), Key::new(b"key"));
-        rig.submit(Operation::RankedWrite {
-            key,
-            value: None,
-            epoch: epoch.into(),
-            counter,
-            is_guess: false,
-        });
+        let mut rig = Rig::new(OUTSIDER);
+        rig.submit(ranked("value", epoch, counter, false));
         rig.answer(&rig.waiting(), &unwritten(false));
         assert_eq!(stored_counter(&rig), is_stored.then_some(counter));
         assert_eq!(rig.outcome(), (!is_stored).then_some(Outcome::Failed(Failure::NoQuorum)));
@@ -287,17 +279,23 @@ fn a_guess_is_stored_only_if_it_is_the_highest_and_of_the_right_epoch() {
         era: None.into(),
     };
     for (epoch, counter, is_stored) in [(1, 8, true), (1, 7, false), (0, 8, false)] {
-        let (mut rig, key) = (Rig::new(OUTSIDER), Key::new(b"key"));
-        rig.submit(Operation::RankedWrite {
-            key,
-            value: None,
-            epoch: epoch.into(),
-            counter,
-            is_guess: true,
-        });
+        let mut rig = Rig::new(OUTSIDER);
+        rig.submit(ranked("value", epoch, counter, true));
         rig.answer(&rig.waiting(), &newest);
         assert_eq!(stored_counter(&rig), is_stored.then_some(counter));
         assert_eq!(rig.outcome(), (!is_stored).then_some(Outcome::Floor(1.into(), tag)));
+    }
+}
+
+#[test]
+fn a_stamped_write_that_names_no_epoch_is_only_given_the_floor() {
+    for version in [0, 5] {
+        let mut rig = Rig::new(OUTSIDER);
+        let stamp = Some(Stamp { nonce: 1, counter: 9, is_guess: true });
+        rig.submit(Write { stamp, ..Write::new(b"key", version, None) }.into());
+        rig.answer(&[0, 1], &unwritten(false));
+        let floor = Outcome::Floor(1.into(), Tag::NONE);
+        assert_eq!((stored_counter(&rig), rig.outcome()), (None, Some(floor)));
     }
 }
 

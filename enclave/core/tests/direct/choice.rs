@@ -140,12 +140,7 @@ fn reads_earn_no_second_copies_of_writes() {
     let mut rig = Rig::new();
     peeks_by_node(&mut rig, 2_000, |_| 500);
     for version in 2..202 {
-        rig.submit(Operation::Write {
-            key: Key::new(b"key"),
-            version,
-            value: None,
-            last_epoch: None,
-        });
+        rig.submit(Operation::write(b"key", version, None));
         rig.show_all(&settled(1));
     }
     rig.pass(SECOND);

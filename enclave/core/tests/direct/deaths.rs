@@ -10,7 +10,7 @@ const LISTED: Outcome = Outcome::Listed(Vec::new());
 
 fn rotation(number: usize) -> Operation {
     let key = Key::new(number.to_string().as_bytes());
-    Operation::Write { key, version: 2, value: Some([1].into()), last_epoch: None }
+    Operation::write(&key, 2, Some(&[1]))
 }
 
 fn listing() -> Operation {

@@ -76,8 +76,7 @@ impl Run {
                 }
                 if time % self.write_every == 0 {
                     begun += 1;
-                    let (key, value) = (Key::new(b"key"), Some(Box::from(&b"new"[..])));
-                    let write = Operation::Write { key, version: 2, value, last_epoch: None };
+                    let write = Operation::write(b"key", 2, Some(b"new"));
                     client.submit(1, 0, write, *now, asked);
                 }
             }

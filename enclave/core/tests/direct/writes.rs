@@ -1,6 +1,6 @@
 //! When a write is sent again, and what the outcomes of its copies add up to.
 
-use pawl_core::{Advice, Condition, Epoch, Failure, Period};
+use pawl_core::{Advice, Condition, Epoch, Failure, Period, Write};
 
 use super::*;
 
@@ -12,12 +12,7 @@ const NO_QUORUM: Outcome = Outcome::Failed(Failure::NoQuorum);
 type Ending = fn(&mut Rig, NodeId);
 
 fn write(version: u64) -> Operation {
-    Operation::Write {
-        key: Key::new(b"key"),
-        version,
-        value: Some([1; 10].into()),
-        last_epoch: None,
-    }
+    Operation::write(b"key", version, Some(&[1; 10]))
 }
 
 /// A write of version 5 whose first coordinator is late, and the nodes that have its two copies.
@@ -378,28 +373,6 @@ fn a_late_refusal_to_find_the_floor_is_not_taken_for_a_refusal_of_the_write() {
     assert_eq!(rig.outcomes(), [WRITTEN]);
 }
 
-fn of_previous_format() -> Rig {
-    let mut rig = Rig::new();
-    REPLICAS.into_iter().for_each(|node| rig.client.on_previous_format(node));
-    rig
-}
-
-#[test]
-fn a_write_with_no_epoch_is_sent_again_only_after_a_clean_refusal() {
-    let (mut rig, first) = unpeeked(of_previous_format(), 5);
-    rig.end(first, NO_QUORUM);
-    rig.pass(2 * SECOND);
-    assert_eq!((last_epochs(&rig), rig.outcomes()), (vec![None], vec![UNCERTAIN]));
-}
-
-#[test]
-fn a_node_of_the_previous_format_is_given_only_the_epoch_of_a_plain_write() {
-    let mut rig = of_previous_format();
-    rig.submit(write(0));
-    rig.show_all(&settled(0));
-    assert_eq!((last_epochs(&rig), counters(&rig)), (vec![Some(1)], vec![]));
-}
-
 /// As when a password is revoked, and each node in turn closes the connections that used it.
 #[test]
 fn a_write_that_meets_closing_connections_can_still_be_sent_twice() {
@@ -431,12 +404,7 @@ fn a_write_does_not_wait_long_for_connections_that_stay_closed() {
 /// A copy that was held up could take effect after a reset or a salvage, though it had been refused.
 #[test]
 fn a_write_that_is_behind_is_answered_from_its_peek_and_never_sent() {
-    let same = Operation::Write {
-        key: Key::new(b"key"),
-        version: 5,
-        value: record(5).value().map(Box::from),
-        last_epoch: None,
-    };
+    let same = Operation::write(b"key", 5, record(5).value());
     let stale = |version| Outcome::Stale { version };
     for (write, floor, outcome) in
         [(same, 5, WRITTEN), (write(5), 5, stale(5)), (write(5), 6, stale(6))]
@@ -450,8 +418,8 @@ fn a_write_that_is_behind_is_answered_from_its_peek_and_never_sent() {
 
 #[test]
 fn a_user_who_may_only_read_is_not_told_that_its_write_took_effect() {
-    let (mut rig, value) = (Rig::new(), record(5).value().map(Box::from));
-    rig.submit(Operation::Write { key: Key::new(b"key"), version: 5, value, last_epoch: None });
+    let mut rig = Rig::new();
+    rig.submit(Operation::write(b"key", 5, record(5).value()));
     rig.show(0, Peeked { is_read_only: true, ..settled(5) });
     rig.show_all(&settled(5));
     assert_eq!((rig.outcomes(), rig.coordinators()), (vec![], vec![0]));
@@ -493,8 +461,8 @@ fn a_write_that_every_copy_found_stale_is_stale_whatever_the_floor() {
 
 #[test]
 fn one_replica_alone_does_not_answer_a_write() {
-    let (mut rig, value) = (Rig::new(), record(5).value().map(Box::from));
-    rig.submit(Operation::Write { key: Key::new(b"key"), version: 5, value, last_epoch: None });
+    let mut rig = Rig::new();
+    rig.submit(Operation::write(b"key", 5, record(5).value()));
     rig.show(0, settled(5));
     assert_eq!(rig.outcomes(), []);
     rig.show_all(&settled(6));
@@ -512,22 +480,21 @@ fn last_epochs(rig: &Rig) -> Vec<Option<Epoch>> {
     periods(rig).into_iter().map(|period| period.map(|it| it.epoch)).collect()
 }
 
-fn periods(rig: &Rig) -> Vec<Option<Period>> {
-    let last_epoch = |(_, call): &(_, Call)| match call.ask {
-        Ask::Run(Operation::Write { last_epoch, .. }) => Some(last_epoch),
-        Ask::Run(Operation::RankedWrite { epoch, .. }) => Some(Some(epoch)),
+/// The copies that are out and could be stored.
+fn copies(rig: &Rig) -> impl Iterator<Item = &Write> {
+    rig.asked.iter().filter_map(|(_, call)| match &call.ask {
+        Ask::Run(Operation::Write(write)) if !write.only_seeks_floor() => Some(write),
         _ => None,
-    };
-    rig.asked.iter().filter_map(last_epoch).collect()
+    })
+}
+
+fn periods(rig: &Rig) -> Vec<Option<Period>> {
+    copies(rig).map(|write| write.last_epoch).collect()
 }
 
 /// Each with whether it is a guess.
 fn counters(rig: &Rig) -> Vec<(u64, bool)> {
-    let counter = |(_, call): &(_, Call)| match call.ask {
-        Ask::Run(Operation::RankedWrite { counter, is_guess, .. }) => Some((counter, is_guess)),
-        _ => None,
-    };
-    rig.asked.iter().filter_map(counter).collect()
+    copies(rig).filter_map(|write| write.stamp).map(|it| (it.counter, it.is_guess)).collect()
 }
 
 #[test]
@@ -572,17 +539,14 @@ fn a_register_that_is_ahead_of_the_clock_raises_the_rank_of_no_other() {
     assert_eq!(counters(&rig), [(9_001, false)]);
     rig.end(0, WRITTEN);
     let key = Key::new(b"other");
-    rig.submit(Operation::Write { key, version: 0, value: None, last_epoch: None });
+    rig.submit(Operation::write(&key, 0, None));
     assert_eq!(counters(&rig), [(103, true)]);
 }
 
 #[test]
 fn a_write_is_not_ranked_in_a_later_epoch_than_its_caller_allows() {
-    let bound = |version| Operation::Write {
-        key: Key::new(b"key"),
-        version,
-        value: None,
-        last_epoch: Some(1.into()),
+    let bound = |version| {
+        Operation::Write(Write { last_epoch: Some(1.into()), ..Write::new(b"key", version, None) })
     };
     let mut rig = advised();
     rig.submit(bound(0));
@@ -603,11 +567,11 @@ fn a_write_is_not_ranked_in_a_later_epoch_than_its_caller_allows() {
 /// As after a restore from backups, and a reset that opened a lower epoch than the caller has seen.
 #[test]
 fn nor_is_it_ranked_in_an_earlier_one() {
-    let bound = |version, epoch: Epoch| Operation::Write {
-        key: Key::new(b"key"),
-        version,
-        value: None,
-        last_epoch: Some(epoch.into()),
+    let bound = |version, epoch: Epoch| {
+        Operation::Write(Write {
+            last_epoch: Some(epoch.into()),
+            ..Write::new(b"key", version, None)
+        })
     };
     for version in [0, 5] {
         let mut rig = advised();
@@ -641,7 +605,7 @@ fn a_bound_write_is_ranked_in_any_epoch_of_its_era_and_in_none_of_another() {
             (period(6, 0), None),
         ] {
             let (mut rig, key, last_epoch) = (advised(), Key::new(b"key"), Some(period(4, 7)));
-            rig.submit(Operation::Write { key, version, value: None, last_epoch });
+            rig.submit(Operation::Write(Write { last_epoch, ..Write::new(&key, version, None) }));
             rig.show_all(&Peeked { epoch: found, ..settled(0) });
             assert_eq!(periods(&rig), Vec::from_iter(ranked.map(Some)), "{found:?}");
             assert_eq!(rig.outcomes().is_empty(), ranked.is_some());
@@ -650,39 +614,11 @@ fn a_bound_write_is_ranked_in_any_epoch_of_its_era_and_in_none_of_another() {
 }
 
 #[test]
-fn a_node_of_the_previous_format_is_sent_no_era() {
-    for version in [0, 5] {
-        let mut rig = Rig::new();
-        (0..5).for_each(|node| rig.client.on_previous_format(node));
-        rig.submit(write(version));
-        rig.show_all(&Peeked { epoch: Period { epoch: 4, era: 7 }, ..settled(0) });
-        assert_eq!(periods(&rig), [Some(4.into())]);
-    }
-}
-
-#[test]
-fn a_guess_that_is_written_shows_its_epoch_unless_the_node_could_not_check_it() {
-    for (is_previous, shown) in [(false, vec![(0, Period::FIRST)]), (true, vec![])] {
-        let mut rig = advised();
-        if is_previous {
-            rig.client.on_previous_format(0);
-        }
-        rig.submit(write(0));
-        rig.end(0, WRITTEN);
-        assert_eq!(Vec::from_iter(rig.client.take_new_epochs()), shown);
-    }
-}
-
-#[test]
-fn a_write_that_is_bound_to_an_epoch_peeks_if_its_node_could_not_check_a_guess() {
-    let (mut rig, key) = (advised(), Key::new(b"key"));
-    rig.client.on_previous_format(0);
-    rig.submit(Operation::Write { key, version: 0, value: None, last_epoch: Some(1.into()) });
-    let mut peeked = settled(0);
-    peeked.epoch = 2.into();
-    rig.show_all(&peeked);
-    assert_eq!((last_epochs(&rig), rig.outcomes()), (vec![], vec![NO_QUORUM]));
-    assert_eq!(Vec::from_iter(rig.client.take_new_epochs()), [(0, 2.into())]);
+fn a_guess_that_is_written_shows_its_epoch() {
+    let mut rig = advised();
+    rig.submit(write(0));
+    rig.end(0, WRITTEN);
+    assert_eq!(Vec::from_iter(rig.client.take_new_epochs()), [(0, Period::FIRST)]);
 }
 
 #[test]

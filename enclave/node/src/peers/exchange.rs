@@ -1,5 +1,6 @@
 //! Carries messages between one event loop's links, its coordinator and the node's replicas.
 
+use std::cmp::Reverse;
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
@@ -9,16 +10,17 @@ use mio::event::Event;
 use mio::{Events, Poll, Token};
 use pawl_core::{
     Coordinator, Failure, Log, Message, Micros, NodeId, Operation, Outcome, Position, Response,
-    ShardId, Ticket, WriteName,
+    ShardId, Ticket, Write, WriteName,
 };
 use pawl_trust::Identity;
 use pawl_wire::{Frame, Lane};
 
-use super::delegation::Delegation;
+use super::delegation::{Forward, Forwarder};
+use super::errands::Errands;
 use super::links::FIRST_LINK_TOKEN;
 use super::{Links, Route};
 use crate::layout::Layout;
-use crate::state::{MAIL, Mail, Node};
+use crate::state::{MAIL, Mail, Node, Prospect};
 
 /// Far more than a turn serves, so that the queue of an overloaded node forms here and not in the
 /// kernel, where its peers' events would wait behind every client's.
@@ -45,7 +47,8 @@ pub(crate) struct Exchange {
     others: Vec<(Route, Frame)>,
     /// Operations that were refused without being begun.
     refused: Vec<(Ticket, Outcome)>,
-    delegation: Delegation,
+    forwarder: Forwarder,
+    errands: Errands,
     announced_serial: u64,
     advice_serial: u64,
     /// The last clearing that this loop has heard of, and what it still waits for in that.
@@ -78,7 +81,8 @@ impl Exchange {
             awaited: Position::MAX,
             others: Vec::new(),
             refused: Vec::new(),
-            delegation: Delegation::default(),
+            forwarder: Forwarder::new(node.folder.enclave.random_u128()),
+            errands: Errands::default(),
             announced_serial: node.access_serial(),
             advice_serial: 0,
             clearing: (0, None),
@@ -133,7 +137,7 @@ impl Exchange {
     }
 
     /// Begins a client's operation, which the access list of this serial allowed. A write that only a peer
-    /// can make is handed on. One that has a name and no ticket is only announced.
+    /// can make is forwarded. One that has a name and no ticket is only announced.
     pub fn submit(
         &mut self,
         ticket: Option<Ticket>,
@@ -142,52 +146,16 @@ impl Exchange {
         operation: Operation,
         access_serial: u64,
     ) {
-        if let Some(ticket) = ticket
-            && matches!(operation, Operation::Write { .. } | Operation::RankedWrite { .. })
-            && self.node.needs_a_deputy(shard, self.layout.settings.membership(shard))
+        if let Some(failure) = self.refusal(shard, operation.is_write(), access_serial) {
+            return self.refused.extend(ticket.map(|ticket| (ticket, Outcome::Failed(failure))));
+        }
+        if let Some(ticket) = ticket.filter(|_| operation.is_write())
+            && let Some(peer) = self.deputy(shard)
+            && let Operation::Write(write) = operation
         {
             let now = self.links.now;
-            let first = self.delegation.begin(ticket, shard, operation, access_serial, now);
-            if let Some((ticket, find_floor)) = first {
-                self.coordinate(Some(ticket), None, shard, find_floor, access_serial);
-            }
-        } else {
-            self.coordinate(ticket, name, shard, operation, access_serial);
-        }
-    }
-
-    /// A peer's write is treated as a client's would be, but is not handed on again.
-    fn deputise(&mut self, ticket: Ticket, shard: ShardId, write: Operation, access_serial: u64) {
-        let is_sound = usize::from(shard) < self.layout.settings.memberships.len()
-            && matches!(
-                write,
-                Operation::Write { version: 1.., last_epoch: Some(_), .. }
-                    | Operation::RankedWrite { .. }
-            );
-        if is_sound && !self.node.is_stopping.load(SeqCst) {
-            self.coordinate(Some(ticket), None, shard, write, access_serial);
-        } else {
-            self.refused.push((ticket, Outcome::Failed(Failure::NoQuorum)));
-        }
-    }
-
-    /// The operation is refused at once if this node is cut off from its shard, or if it is a write and
-    /// the list that allowed it has been replaced.
-    fn coordinate(
-        &mut self,
-        ticket: Option<Ticket>,
-        name: Option<WriteName>,
-        shard: ShardId,
-        operation: Operation,
-        access_serial: u64,
-    ) {
-        let refusal = if operation.is_write() && access_serial < self.node.access_serial() {
-            Some(Failure::Withdrawn)
-        } else {
-            self.node.reach.is_cut_off_from(shard).then_some(Failure::NoQuorum)
-        };
-        if let Some(failure) = refusal {
-            return self.refused.extend(ticket.map(|ticket| (ticket, Outcome::Failed(failure))));
+            let forward = self.forwarder.submit(ticket, peer, shard, write, access_serial, now);
+            return self.forward(peer, forward);
         }
         let (coordinator, now, out) = (&mut self.coordinator, self.links.now, &mut self.links);
         match (ticket, name) {
@@ -200,11 +168,54 @@ impl Exchange {
         }
     }
 
+    /// An operation is refused at once if this node is cut off from its shard, or if it is a write and
+    /// the list that allowed it has been replaced.
+    fn refusal(&self, shard: ShardId, is_write: bool, access_serial: u64) -> Option<Failure> {
+        if is_write && access_serial < self.node.access_serial() {
+            Some(Failure::Withdrawn)
+        } else {
+            self.node.reach.is_cut_off_from(shard).then_some(Failure::NoQuorum)
+        }
+    }
+
+    /// The peer to forward the shard's writes to, if any is better placed than this node.
+    fn deputy(&self, shard: ShardId) -> Option<NodeId> {
+        self.node.needs_a_deputy(shard, self.layout.settings.membership(shard)).then_some(())?;
+        // What waits for a dial may be dropped.
+        let merit =
+            |&(peer, prospect): &(NodeId, Prospect)| Reverse((prospect, self.links.has_link(peer)));
+        self.node.deputies(shard).into_iter().min_by_key(merit).map(|(peer, _)| peer)
+    }
+
+    fn forward(&mut self, peer: NodeId, forward: Option<Forward>) {
+        if let Some(Forward { number, shard, access_serial, write }) = forward {
+            let write = Box::new(write);
+            self.links.send_frame(peer, Frame::Delegate { number, shard, access_serial, write });
+        }
+    }
+
+    /// A peer's write is treated as a client's would be, but is not forwarded again.
+    fn deputise(&mut self, ticket: Ticket, shard: ShardId, write: Write, access_serial: u64) {
+        let is_sound =
+            usize::from(shard) < self.layout.settings.memberships.len() && write.stamp.is_some();
+        let refusal = if is_sound && !self.node.is_stopping.load(SeqCst) {
+            self.refusal(shard, true, access_serial)
+        } else {
+            Some(Failure::NoQuorum)
+        };
+        let (now, out) = (self.links.now, &mut self.links);
+        match refusal {
+            Some(failure) => self.refused.push((ticket, Outcome::Failed(failure))),
+            None => self.coordinator.submit(ticket, shard, write.into(), now, out),
+        }
+    }
+
     /// Moves the outcomes so far to the end of `into`.
     pub fn take_outcomes(&mut self, into: &mut Vec<(Ticket, Outcome)>) {
         into.append(&mut self.refused);
         self.coordinator.take_outcomes(into);
-        self.delegation.sift(into, &self.node, &mut self.links);
+        self.errands.answer(into, &self.node, &mut self.links);
+        self.forwarder.take_outcomes(into);
     }
 
     /// Handles all that has arrived or fallen due, and returns the frames that are the owner's.
@@ -225,10 +236,10 @@ impl Exchange {
         }
         self.deliver();
         // Only now, since a link may have brought an outcome before it failed.
-        lost.into_iter().for_each(|peer| self.delegation.on_link_failed(peer));
+        lost.into_iter().for_each(|peer| self.forwarder.on_link_failed(peer));
         // Only now, so that a pause of this process is not taken for the silence of others.
         self.coordinator.tick(self.links.now, &mut self.links);
-        self.delegation.tick(self.links.now);
+        self.forwarder.tick(self.links.now);
         std::mem::take(&mut self.others)
     }
 
@@ -273,11 +284,12 @@ impl Exchange {
                 (Identity::Node(_), Frame::Delegate { number, shard, access_serial, write })
                     if matches!(self.links.lane(), Lane::Worker(_) | Lane::Writes) =>
                 {
-                    let ticket = self.delegation.take_on(route, number, &self.node);
+                    let ticket = self.errands.take_on(route, number, &self.node);
                     self.deputise(ticket, shard, *write, access_serial);
                 }
                 (Identity::Node(from), Frame::Delegated { number, outcome }) => {
-                    self.delegation.on_answer(from, number, *outcome)
+                    let again = self.forwarder.on_answer(from, number, *outcome, self.links.now);
+                    self.forward(from, again);
                 }
                 (_, frame) => self.others.push((route, frame)),
             }
@@ -329,7 +341,7 @@ impl Exchange {
         if self.links.has_work() || self.node.shards.log.durable() >= self.awaited {
             return Some(0);
         }
-        let due = [self.coordinator.wake_at(), self.delegation.wake_at(), self.links.flush_at()];
+        let due = [self.coordinator.wake_at(), self.forwarder.wake_at(), self.links.flush_at()];
         due.into_iter().flatten().min().map(|at| at.saturating_sub(self.links.now))
     }
 

@@ -1,6 +1,7 @@
 //! Talking to other nodes.
 
 mod delegation;
+mod errands;
 mod exchange;
 mod handshake;
 mod links;

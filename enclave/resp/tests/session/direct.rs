@@ -61,14 +61,7 @@ fn read(key: &str) -> Call {
 }
 
 fn write(key: &str, version: u64, bytes: usize) -> Call {
-    call(key, |key| {
-        Ask::Run(Operation::Write {
-            key,
-            version,
-            value: Some(vec![0; bytes].into()),
-            last_epoch: None,
-        })
-    })
+    call(key, |key| Ask::Run(Operation::write(&key, version, Some(&vec![0; bytes]))))
 }
 
 fn list(shard: u16, bucket: u16) -> Call {

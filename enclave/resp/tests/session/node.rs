@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use pawl_core::{
     Advice, Key, Membership, Micros, NodeId, Operation, Outcome, Peeked, Period, Record, ShardId,
-    Tag, WriteName,
+    Tag, Write, WriteName,
 };
 use pawl_resp::client::encode_command;
 use pawl_resp::{
@@ -137,7 +137,7 @@ impl Node {
     fn apply(&mut self, shard: ShardId, operation: Operation) -> Outcome {
         match operation {
             Operation::Read { key } => Outcome::Read(self.registers.get(&key).cloned()),
-            Operation::Write { key, version, value, .. } => {
+            Operation::Write(Write { key, version, value, .. }) => {
                 let old = self.registers.get(&key);
                 let in_force = Tag::of(old).version;
                 if version < in_force {
@@ -153,12 +153,6 @@ impl Node {
                     shard_of(slot(key), self.shard_count()) == shard && slot(key) % 100 == bucket
                 };
                 Outcome::Listed(self.registers.keys().filter(is_here).cloned().collect())
-            }
-            Operation::RankedWrite { key, value, .. } => {
-                self.apply(shard, Operation::Write { key, version: 0, value, last_epoch: None })
-            }
-            Operation::FindFloor { key } => {
-                Outcome::Floor(1.into(), Tag::of(self.registers.get(&key)))
             }
         }
     }

@@ -1,6 +1,6 @@
 //! The pipelining rule, and the bounds on what one connection may have under way.
 
-use pawl_core::{FIRST_ERA, Failure, LONGEST_UNREAD, Operation, Outcome, Period};
+use pawl_core::{FIRST_ERA, Failure, LONGEST_UNREAD, Operation, Outcome, Period, Write};
 use pawl_resp::{Binding, Epochs, Unread};
 use proptest::prelude::*;
 use proptest::sample::Index;
@@ -362,7 +362,7 @@ fn a_connection_writes_only_in_the_epoch_that_it_began_in() {
         client.send(encode("SET a 1"));
         assert!(matches!(
             client.node.running[0].2,
-            Operation::Write { last_epoch: Some(Period { epoch: 2, era: 2 }), .. }
+            Operation::Write(Write { last_epoch: Some(Period { epoch: 2, era: 2 }), .. })
         ));
         open_epoch(&mut client, 3);
         if is_known_in_time {
@@ -385,7 +385,7 @@ fn an_epoch_that_is_first_seen_late_may_be_newer_than_the_connection() {
     client.send(encode("SET a 1"));
     assert!(matches!(
         client.node.running[0].2,
-        Operation::Write { last_epoch: Some(Period::FIRST), .. }
+        Operation::Write(Write { last_epoch: Some(Period::FIRST), .. })
     ));
     open_epoch(&mut client, 1);
     client.expect(&[("SET a 2", "+OK\r\n+OK")]);

@@ -72,8 +72,8 @@ impl Request {
     pub fn operation(&self, tag: u32) -> Operation {
         let key = Key::new(self.name(tag).as_bytes());
         let Some(number) = self.value else { return Operation::Read { key } };
-        let value = (number != NIL).then(|| number.to_string().into_bytes().into());
-        Operation::Write { key, version: self.version(), value, last_epoch: None }
+        let value = (number != NIL).then(|| number.to_string().into_bytes());
+        Operation::write(&key, self.version(), value.as_deref())
     }
 
     /// What a Redis client would have been told.

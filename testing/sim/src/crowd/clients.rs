@@ -36,8 +36,7 @@ impl Crowd {
             let (key, value) = (Key::new(&register.to_le_bytes()), ticket + 1);
             let version = if is_write && register % REGISTERS == 0 { value } else { 0 };
             let (kind, operation) = if is_write {
-                let value = Some(value.to_le_bytes().into());
-                (Kind::Write, Operation::Write { key, version, value, last_epoch: None })
+                (Kind::Write, Operation::write(&key, version, Some(&value.to_le_bytes())))
             } else {
                 (Kind::VersionedRead, Operation::Read { key })
             };

@@ -38,9 +38,7 @@ impl Script {
 
     /// Lets `nodes` answer a write's first round, and leaves its stores in flight.
     pub fn begin_write(&mut self, version: u64, value: &str, nodes: &[NodeId]) -> Job {
-        let value = Some(value.as_bytes().into());
-        let job =
-            self.submit(Operation::Write { key: Key::new(KEY), version, value, last_epoch: None });
+        let job = self.submit(Operation::write(KEY, version, Some(value.as_bytes())));
         self.deliver(Round::Query, nodes);
         self.in_flight.retain(|envelope| envelope.round() != Round::Query);
         job
@@ -54,8 +52,7 @@ impl Script {
 
     /// A whole delete, which only `nodes` hear of.
     pub fn delete(&mut self, version: u64, nodes: &[NodeId]) -> Outcome {
-        let delete =
-            Operation::Write { key: Key::new(KEY), version, value: None, last_epoch: None };
+        let delete = Operation::write(KEY, version, None);
         let job = self.submit(delete);
         self.finish(job, nodes)
     }
@@ -77,15 +74,6 @@ impl Script {
         let Outcome::Read(record) = self.finish(job, nodes) else { return None };
         let value = record.as_ref().and_then(Record::value).unwrap_or(b"nil");
         Some(String::from_utf8_lossy(value).into())
-    }
-
-    /// A whole search for the floor, by a coordinator that knows that it has lost all but `nodes`.
-    pub fn find_floor(&mut self, nodes: &[NodeId]) -> Outcome {
-        let job = self.submit(Operation::FindFloor { key: Key::new(KEY) });
-        for node in (0..self.nodes.len() as NodeId).filter(|node| !nodes.contains(node)) {
-            self.drive(job, |coordinator, _| coordinator.on_unreachable(node));
-        }
-        self.finish(job, nodes)
     }
 
     /// What `node` would tell a direct client.

@@ -2,7 +2,7 @@
 
 use pawl_core::{
     BRIEF_WAIT, DEADLINE, Failure, MoveStage, NodeId, Operation, Outcome, QuorumRule, ShardId,
-    ShardState, Ticket,
+    ShardState, Ticket, Write,
 };
 
 use super::direct::Client;
@@ -72,7 +72,7 @@ impl World {
         intent: Intent,
     ) -> (Ticket, ShardId, Operation) {
         let (ticket, shard, operation) = self.oracle.on_request(node, key, intent);
-        if let Operation::Read { key } | Operation::Write { key, .. } = &operation {
+        if let Operation::Read { key } | Operation::Write(Write { key, .. }) = &operation {
             let holders = self.holders(key, shard);
             self.holders_at_request.insert(ticket, (key.clone(), holders));
         } else if let Operation::List { .. } = operation {

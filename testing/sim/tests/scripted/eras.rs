@@ -2,8 +2,8 @@
 
 use pawl_core::Goal::{Resume, Salvage, Stop};
 use pawl_core::{
-    Era, FIRST_ERA, Failure, Goal, Key, Ledger, NodeId, Obstacle, Operation, Outcome, Period,
-    Procedure, Record, Step, Tag, is_remembered,
+    Era, FIRST_ERA, Failure, Goal, Ledger, NodeId, Obstacle, Operation, Outcome, Period, Procedure,
+    Record, Stamp, Step, Tag, Write, is_remembered,
 };
 use pawl_sim::script::*;
 
@@ -77,20 +77,12 @@ fn a_write_from_before_a_restore_does_not_undo_a_reset_that_repeats_its_epoch() 
         let job = shard.submit(write);
         shard.finish(job, &ALL)
     };
-    let (key, mistake) = (Key::new(KEY), Some(b"mistake"[..].into()));
-    let versioned = |period| Operation::Write {
-        key: key.clone(),
-        version: 900,
-        value: mistake.clone(),
-        last_epoch: Some(period),
+    let stamped = |write, period, is_guess| {
+        let stamp = Some(Stamp { nonce: 1, counter: 1, is_guess });
+        Operation::Write(Write { last_epoch: Some(period), stamp, ..write })
     };
-    let plain = |is_guess| Operation::RankedWrite {
-        key: Key::new(b"other"),
-        value: None,
-        epoch: lost,
-        counter: 1,
-        is_guess,
-    };
+    let versioned = |period| stamped(Write::new(KEY, 900, Some(b"mistake")), period, false);
+    let plain = |is_guess| stamped(Write::new(b"other", 0, None), lost, is_guess);
     assert_eq!(run(versioned(lost)), Outcome::Failed(Failure::NoQuorum));
     assert_eq!(run(plain(false)), Outcome::Failed(Failure::NoQuorum));
     assert_eq!(run(plain(true)), Outcome::Floor(current, Tag::NONE));

@@ -125,13 +125,7 @@ fn watched(seen: fn(Report) -> Digest) -> (Script, Vec<Key>) {
     let mut basis: Vec<(Digest, Vec<Key>)> = Vec::new();
     for index in 0..=Digest::BITS {
         let (key, before) = (Key::new(&index.to_le_bytes()), seen(report(&shard, A)));
-        let value = Some(b"value"[..].into());
-        let job = shard.submit(Operation::Write {
-            key: key.clone(),
-            version: 1,
-            value,
-            last_epoch: None,
-        });
+        let job = shard.submit(Operation::write(&key, 1, Some(b"value")));
         assert_eq!(shard.finish(job, &ALL), Outcome::Written { existed: false });
 
         let (mut change, mut keys) = (before ^ seen(report(&shard, A)), vec![key]);

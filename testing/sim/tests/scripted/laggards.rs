@@ -1,7 +1,7 @@
 //! The operator's commands, when a source has fallen behind and every page takes a step.
 
 use pawl_core::Goal::{Resume, Salvage, Stop};
-use pawl_core::{Key, NodeId, Operation, Procedure, Record, Step, Tag};
+use pawl_core::{NodeId, Operation, Procedure, Record, Step, Tag};
 use pawl_sim::script::*;
 
 use crate::{WRITTEN, value};
@@ -94,8 +94,7 @@ fn with_laggard(laggard: NodeId) -> Script {
     let rest = Vec::from_iter(ALL.into_iter().filter(|&node| node != laggard));
     for (version, nodes) in [(1, &ALL[..]), (2, &rest)] {
         for key in 0..REGISTERS {
-            let (key, value) = (Key::new(&[key]), Some(b"value"[..].into()));
-            let job = shard.submit(Operation::Write { key, version, value, last_epoch: None });
+            let job = shard.submit(Operation::write(&[key], version, Some(b"value")));
             shard.finish(job, nodes);
             assert!(shard.is_acknowledged(job));
         }

@@ -89,12 +89,7 @@ fn a_higher_record_of_another_epoch_does_not_stand_in_for_a_bare_tag() {
 fn a_deleted_key_is_never_lost() {
     let mut shard = with_old_notaries();
     let before = shard.disks();
-    let delete = shard.submit(Operation::Write {
-        key: Key::new(KEY),
-        version: 0,
-        value: None,
-        last_epoch: None,
-    });
+    let delete = shard.submit(Operation::write(KEY, 0, None));
     assert_eq!(shard.finish(delete, &EVERYONE), WRITTEN);
     shard.roll_back(&ALL, &before);
     shard.connect(&EVERYONE);

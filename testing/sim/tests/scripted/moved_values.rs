@@ -36,9 +36,9 @@ fn a_value_that_is_found_late_is_flushed_before_the_move_goes_on() {
 fn a_move_waits_though_each_old_replica_lacks_as_many_values_as_the_new_side() {
     let mut shard = moving(&NEW, &NOTARIES, JOINT).with_old_release(&NOTARIES);
     for (key, one, other) in [(KEY, B, C), (b"second", A, C), (b"third", A, B)] {
-        let (key, value) = (Key::new(key), Some(b"new"[..].into()));
+        let (key, value) = (Key::new(key), Some(&b"new"[..]));
         shard.behind = Some(PREPARING);
-        let write = shard.submit(Operation::Write { key, version: 0, value, last_epoch: None });
+        let write = shard.submit(Operation::write(&key, 0, value));
         shard.finish(write, &[one, other, N1, N2, N3]);
     }
     shard.roll_back(&OLD, &shard.disks());

@@ -1,10 +1,10 @@
 //! Which sets of replicas and notaries may act for the shard. A, B and C share a rack.
 
-use pawl_core::{Failure, Key, Operation, Outcome};
+use pawl_core::{Failure, Outcome};
 use pawl_sim::script::Round::{Confirm, Read, Settle, Store};
 use pawl_sim::script::*;
 
-use crate::{ONE_BIG_RACK, WRITTEN, assert_never_missed, value, with_old_notaries};
+use crate::{ONE_BIG_RACK, WRITTEN, assert_never_missed, value};
 
 #[test]
 fn two_replicas_of_one_rack_are_no_read_quorum() {
@@ -36,42 +36,6 @@ fn a_replica_and_a_notary_are_no_read_quorum() {
 
     assert_eq!(shard.read(&[E, N3]), None);
     assert_eq!(shard.read(&[D, N2, N3]), value("new"));
-}
-
-/// The clock is at 0, so only the floor can rank the second write above the first.
-#[test]
-fn a_write_that_is_ranked_by_two_notaries_outranks_one_that_the_replicas_in_sight_missed() {
-    for mut shard in [Script::with_notaries(ONE_BIG_RACK), with_old_notaries()] {
-        for text in ["first", "second", "third"] {
-            assert_eq!(shard.write(0, text, &[D, E, N1, N2]), WRITTEN);
-        }
-        let Outcome::Floor(period, floor) = shard.find_floor(&[A, B, N2, N3]) else {
-            panic!("two notaries gave no floor")
-        };
-        let (key, text) = (Key::new(KEY), Some(b"last"[..].into()));
-        let write = Operation::Write { key, version: 0, value: text, last_epoch: None };
-        let handed = shard.submit(write.ranked(period, floor, 0).unwrap());
-        assert_eq!(shard.finish(handed, &EVERYONE), WRITTEN);
-        assert_eq!(shard.read(&[D, E]), value("last"));
-    }
-}
-
-#[test]
-fn a_notary_of_the_old_release_gives_the_floor_of_a_value_that_it_has_forgotten() {
-    let mut shard = with_old_notaries();
-    assert_eq!(shard.write(7, "new", &[B, C, D, E, N1, N2]), WRITTEN);
-    let floor = shard.find_floor(&[A, N2, N3]);
-    assert!(matches!(floor, Outcome::Floor(_, tag) if tag.version == 7), "{floor:?}");
-}
-
-#[test]
-fn a_floor_needs_members_that_can_read() {
-    let mut shard = Script::with_notaries(ONE_BIG_RACK);
-    assert_eq!(shard.write(0, "new", &[D, E, N1, N2]), WRITTEN);
-    shard.restart(N1, EMPTY);
-    for nodes in [&[A, B, C, N3][..], &[A, N1, N3], &[N2, N3]] {
-        assert_eq!(shard.find_floor(nodes), Outcome::Failed(Failure::NoQuorum));
-    }
 }
 
 #[test]

@@ -209,12 +209,7 @@ fn five_empty_disks_are_not_a_new_shard() {
 fn a_deleted_key_stays_deleted() {
     let mut shard = Script::serving(5, 4);
     let before = shard.disks();
-    let delete = shard.submit(Operation::Write {
-        key: Key::new(KEY),
-        version: 0,
-        value: None,
-        last_epoch: None,
-    });
+    let delete = shard.submit(Operation::write(KEY, 0, None));
     assert_eq!(shard.finish(delete, &[A, B, C, D]), WRITTEN);
     shard.roll_back(&[A, B, C], &before);
     shard.connect(&ALL);

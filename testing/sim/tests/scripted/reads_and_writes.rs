@@ -1,6 +1,6 @@
 //! Rules of the register itself, which matter even if no replica ever restarts.
 
-use pawl_core::{Failure, Key, Operation, Outcome, Period, Tag};
+use pawl_core::{Failure, Operation, Outcome, Period, Stamp, Tag, Write};
 use pawl_sim::script::Round::{Confirm, Store};
 use pawl_sim::script::*;
 
@@ -75,12 +75,7 @@ fn two_values_of_one_version_never_share_a_tag() {
 #[test]
 fn a_write_outranks_the_last_though_the_clock_stands_still() {
     let mut shard = Script::serving(5, 4);
-    let slow = shard.submit(Operation::Write {
-        key: Key::new(KEY),
-        version: 0,
-        value: Some(b"second".as_slice().into()),
-        last_epoch: None,
-    });
+    let slow = shard.submit(Operation::write(KEY, 0, Some(b"second")));
     shard.lose_messages();
     assert_eq!(shard.write(0, "first", &[A, B, C, D]), WRITTEN);
 
@@ -149,14 +144,12 @@ fn only_a_serving_replica_answers_a_peek() {
 #[test]
 fn a_late_plain_write_of_a_direct_client_is_outranked_by_one_that_followed_it() {
     let mut shard = Script::serving(5, 4);
-    let ranked = |text: &str, counter| Operation::RankedWrite {
-        key: Key::new(KEY),
-        value: Some(text.as_bytes().into()),
-        epoch: Period::FIRST,
-        counter,
-        is_guess: false,
+    let stamped = |text: &str, last_epoch, counter, is_guess| {
+        let stamp = Some(Stamp { nonce: 1, counter, is_guess });
+        Operation::Write(Write { last_epoch, stamp, ..Write::new(KEY, 0, Some(text.as_bytes())) })
     };
-    let find = shard.submit(Operation::FindFloor { key: Key::new(KEY) });
+    let ranked = |text, counter| stamped(text, Some(Period::FIRST), counter, false);
+    let find = shard.submit(stamped("first", None, 0, true));
     let Outcome::Floor(Period::FIRST, Tag { counter, .. }) = shard.finish(find, &ALL) else {
         panic!()
     };

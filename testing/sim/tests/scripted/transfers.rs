@@ -85,13 +85,7 @@ fn an_abandoned_write_is_finished_at_the_second_sweep() {
 fn with_keys(count: u8) -> Script {
     let mut shard = Script::serving(5, 4);
     for key in 0..count {
-        let value = Some([key].into());
-        let write = shard.submit(Operation::Write {
-            key: Key::new(&[key]),
-            version: 0,
-            value,
-            last_epoch: None,
-        });
+        let write = shard.submit(Operation::write(&[key], 0, Some(&[key])));
         shard.finish(write, &ALL);
     }
     shard

@@ -73,15 +73,7 @@ impl Register {
         let (shard, key) = locate(client, &self.key)?;
         let size = self.value.as_ref().map_or(0, Vec::len);
         ensure!(size <= MAX_VALUE_BYTES, Refusal::ArgumentTooLarge(size));
-        Ok((
-            shard,
-            Operation::Write {
-                key,
-                version: self.version,
-                value: self.value.map(Box::from),
-                last_epoch: None,
-            },
-        ))
+        Ok((shard, Operation::write(&key, self.version, self.value.as_deref())))
     }
 }
 

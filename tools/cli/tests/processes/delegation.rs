@@ -4,7 +4,7 @@ use std::time::{Duration, Instant};
 
 use pawl_chaos::cluster::{Cluster, End, Link, PATIENCE, Plan};
 use pawl_client::{Blocking, Config};
-use pawl_core::{Epoch, Failure, Key, Operation, Outcome, ShardId};
+use pawl_core::{Failure, Outcome, ShardId, Stamp, Write};
 use pawl_trust::NodeFolder;
 use pawl_wire::{Channel, Frame, Hello, Lane};
 
@@ -63,10 +63,8 @@ fn a_peers_write_is_made_only_if_it_is_ranked_and_its_list_of_users_is_in_force(
     let hello = Hello { manifest_serial: 0, incarnation: 1, lane: Lane::Worker(99), access: None };
     let mut link = Channel::dial(&peer, 0, &hello).unwrap().0;
     link.socket.set_read_timeout(Some(PATIENCE)).unwrap();
-    let mut delegate = |shard: ShardId, access_serial, version, last_epoch: Option<Epoch>| {
-        let last_epoch = last_epoch.map(Into::into);
-        let (key, value) = (Key::new(b"key"), Some(b"value"[..].into()));
-        let write = Box::new(Operation::Write { key, version, value, last_epoch });
+    let mut delegate = |shard: ShardId, access_serial, write: Write| {
+        let write = Box::new(write);
         link.send(&Frame::Delegate { number: 7, shard, access_serial, write }).unwrap();
         loop {
             if let Frame::Delegated { number: 7, outcome } = link.receive().unwrap() {
@@ -75,13 +73,15 @@ fn a_peers_write_is_made_only_if_it_is_ranked_and_its_list_of_users_is_in_force(
         }
     };
 
-    assert_eq!(delegate(0, serial - 1, 1, Some(1)), Outcome::Failed(Failure::Withdrawn));
-    for (shard, version, last_epoch) in [(0, 1, None), (0, 0, Some(1)), (1, 1, Some(1))] {
-        let outcome = delegate(shard, serial, version, last_epoch);
+    assert_eq!(delegate(0, serial - 1, ranked()), Outcome::Failed(Failure::Withdrawn));
+    for (shard, version, stamp) in [(0, 1, None), (0, 0, None), (1, 1, ranked().stamp)] {
+        let outcome = delegate(shard, serial, Write { version, stamp, ..ranked() });
         assert_eq!(outcome, Outcome::Failed(Failure::NoQuorum));
     }
+    let outcome = delegate(0, serial, Write { last_epoch: None, ..ranked() });
+    assert_eq!(outcome, Outcome::Failed(Failure::NoQuorum));
     heals(&mut log_in(&cluster, 2, "reader"), "GET key", "nil");
-    eventually("the write", || delegate(0, serial, 1, Some(1)).is_success());
+    eventually("the write", || delegate(0, serial, ranked()).is_success());
 }
 
 /// The test plays node 1. Two members are paused, so that its write is still in hand when the signal comes.
@@ -94,8 +94,7 @@ fn a_deputy_that_is_told_to_stop_answers_first_and_gives_its_peers_time_to_hear_
     let mut link = Channel::dial(&peer, 0, &hello).unwrap().0;
     link.socket.set_read_timeout(Some(PATIENCE)).unwrap();
     cluster.pause_all(&[3, 4]);
-    let (key, last_epoch) = (Key::new(b"key"), Some(1.into()));
-    let write = Box::new(Operation::Write { key, version: 1, value: None, last_epoch });
+    let write = Box::new(ranked());
     link.send(&Frame::Delegate { number: 7, shard: 0, access_serial, write }).unwrap();
     link.send(&Frame::Mark).unwrap();
     let mut frames = std::iter::from_fn(|| link.receive().ok());
@@ -110,4 +109,9 @@ fn a_deputy_that_is_told_to_stop_answers_first_and_gives_its_peers_time_to_hear_
         "it gave no answer"
     );
     assert!(took >= Duration::from_secs(1), "it exited after {took:?}");
+}
+
+fn ranked() -> Write {
+    let stamp = Some(Stamp { nonce: 1, counter: 0, is_guess: false });
+    Write { last_epoch: Some(1.into()), stamp, ..Write::new(b"key", 1, Some(b"value")) }
 }

@@ -131,9 +131,8 @@ impl Oracle {
             Intent::List => (Kind::Read, 0, NIL, Operation::List { bucket }),
             Intent::Write { version, value } => {
                 let bytes =
-                    (value != NIL).then(|| value.to_le_bytes().repeat(self.value_bytes / 8).into());
-                let write =
-                    Operation::Write { key: key.clone(), version, value: bytes, last_epoch: None };
+                    (value != NIL).then(|| value.to_le_bytes().repeat(self.value_bytes / 8));
+                let write = Operation::write(key, version, bytes.as_deref());
                 (Kind::Write, version, value, write)
             }
         };

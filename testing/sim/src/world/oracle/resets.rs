@@ -8,7 +8,7 @@
 //! short may too, but not once the register has answered a request that was made after it.
 
 use pawl_check::{Kind, Outcome};
-use pawl_core::{Epoch, Key, Operation, Record, ShardId, Tag};
+use pawl_core::{Epoch, Key, Operation, Record, ShardId, Tag, Write};
 
 use super::{Intent, Oracle, Request};
 
@@ -32,7 +32,9 @@ impl Oracle {
     /// Returns the record for the operator to put in force.
     pub fn on_reset(&mut self, key: usize, intent: Intent) -> Record {
         let (ticket, shard, operation) = self.on_request(None, key, intent);
-        let Operation::Write { key, version, value, .. } = operation else { panic!("not a write") };
+        let Operation::Write(Write { key, version, value, .. }) = operation else {
+            panic!("not a write")
+        };
         let request = &mut self.requests[ticket as usize];
         (request.is_open, request.op.outcome) = (false, Outcome::Refused);
         let record = Record::new(&key, Tag { version, ..Tag::NONE }, value.as_deref());

@@ -1,4 +1,4 @@
-//! The rank that a client gives a write before any copy of it leaves.
+//! The stamp that a write is given before any copy of it leaves the library, or a node that forwards it.
 //!
 //! A copy may wait in a paused node for any length of time. If that node then chose its tag, it would
 //! outrank all that had been acknowledged meanwhile. So every write names its epoch, and a plain one
@@ -7,12 +7,14 @@
 use hashbrown::HashMap;
 
 use crate::record::{HIGHEST_CLOCK, HIGHEST_LEAP};
-use crate::{Key, Micros, Operation, Period, ShardId, Tag};
+use crate::unique::Unique;
+use crate::{Key, Micros, Period, ShardId, Stamp, Tag, Write};
 
 const MAX_AHEAD: usize = 4096;
 
-#[derive(Clone, Default)]
-pub(super) struct Ranks {
+#[derive(Clone)]
+pub struct Ranks {
+    nonces: Unique,
     /// It rises with each write, and to the time if that is higher. So each of this client's writes outranks
     /// those that it has left in doubt, whatever its clock says. The clock does the same between clients,
     /// and has no part in the order of writes that were acknowledged.
@@ -36,6 +38,12 @@ struct Ahead {
 }
 
 impl Ranks {
+    /// `entropy` must be freshly drawn at random.
+    pub fn new(entropy: u128) -> Ranks {
+        let (counter, ahead, epochs, risen, fallen) = Default::default();
+        Ranks { nonces: Unique::new(entropy), counter, ahead, epochs, risen, fallen }
+    }
+
     pub fn on_clock(&mut self, unix_time: Micros) {
         self.counter = self.counter.max(unix_time.min(HIGHEST_CLOCK));
     }
@@ -47,7 +55,7 @@ impl Ranks {
     }
 
     /// A quorum has shown this epoch after a higher one or another of its number, so the shard has been restored from backups.
-    pub fn on_fall(&mut self, shard: ShardId, epoch: Period) {
+    fn on_fall(&mut self, shard: ShardId, epoch: Period) {
         self.epochs.insert(shard, epoch);
         self.risen.remove(&shard);
         self.fallen.insert(shard, epoch);
@@ -65,44 +73,60 @@ impl Ranks {
             .is_some_and(|(last, known)| known.epoch > last.epoch && !known.shares_era_with(last))
     }
 
-    /// For a plain write that has no floor. It must never name an epoch that is still to come, since a
-    /// reset might open that one while the write was held up.
-    pub fn guess(&mut self, shard: ShardId, write: Operation) -> Operation {
-        self.give(write, self.latest(shard), None)
+    /// Gives a new write its nonce, and as yet no rank. Returns the epoch that its caller had bound it to.
+    pub fn stamp(&mut self, write: &mut Write) -> Option<Period> {
+        write.stamp = Some(Stamp { nonce: self.nonces.draw(), counter: 0, is_guess: true });
+        write.last_epoch.take()
     }
 
-    /// `floor` must have been found after the write began.
+    /// For a write that has no floor. It must never name an epoch that is still to come, since a
+    /// reset might open that one while the write was held up.
+    pub fn guess(&mut self, write: &mut Write, epoch: Period) {
+        self.give(write, epoch, None)
+    }
+
+    /// `floor` must have been found after the write began, and no copy of the write may be in doubt.
+    ///
+    /// False unless the floor is of the era or the epoch that the write is `bound` to. That had opened before the
+    /// floor was sought, so a lower one, or the same in another era, is of a shard that has been restored.
     pub fn rank(
         &mut self,
         shard: ShardId,
-        write: Operation,
+        write: &mut Write,
+        bound: Option<Period>,
         epoch: Period,
         floor: Tag,
-    ) -> Operation {
-        self.on_epoch(shard, epoch);
-        // A versioned floor may yet be retracted, and hides the counter of the record below it.
-        self.give(write, epoch, (floor.version == 0).then_some(floor.counter))
-    }
-
-    pub fn on_written(&mut self, write: &Operation) {
-        if let Operation::RankedWrite { key, counter, .. } = write
-            && let Some(ahead) = self.ahead.get_mut(key)
-        {
-            ahead.is_written |= ahead.counter == *counter;
+    ) -> bool {
+        if bound.is_some_and(|last| last.epoch >= epoch.epoch && !last.matches(epoch)) {
+            self.on_fall(shard, epoch);
         }
+        // Members that do not know their era leave it to the coordinator to check the caller's.
+        let named = bound.filter(|last| epoch.era == 0 && last.matches(epoch)).unwrap_or(epoch);
+        self.on_epoch(shard, named);
+        // A versioned floor may yet be retracted, and hides the counter of the record below it.
+        let is_telling = write.version > 0 || floor.version == 0;
+        let is_allowed = bound
+            .is_none_or(|last| last.matches(epoch) || last.shares_era_with(epoch))
+            && !self.is_past(shard, bound);
+        if is_allowed {
+            self.give(write, named, is_telling.then_some(floor.counter));
+        }
+        is_allowed
     }
 
-    fn give(&mut self, write: Operation, epoch: Period, floor: Option<u64>) -> Operation {
-        match write {
-            Operation::Write { key, version: 0, value, .. }
-            | Operation::RankedWrite { key, value, .. } => {
-                let (counter, is_guess) = (self.above(&key, floor.unwrap_or(0)), floor.is_none());
-                Operation::RankedWrite { key, value, epoch, counter, is_guess }
-            }
-            Operation::Write { key, version, value, .. } => {
-                Operation::Write { key, version, value, last_epoch: Some(epoch) }
-            }
-            other => other,
+    pub fn on_written(&mut self, shard: ShardId, write: &Write) {
+        if let Some(ahead) = self.ahead.get_mut(&write.key) {
+            ahead.is_written |= Some(ahead.counter) == write.counter();
+        }
+        // Even a guess is stored only in the epoch that it names.
+        write.last_epoch.into_iter().for_each(|epoch| self.on_epoch(shard, epoch));
+    }
+
+    fn give(&mut self, write: &mut Write, epoch: Period, floor: Option<u64>) {
+        let stamp = write.stamp.as_mut().expect("it was stamped as it entered");
+        (write.last_epoch, stamp.is_guess) = (Some(epoch), floor.is_none());
+        if write.version == 0 {
+            stamp.counter = self.above(&write.key, floor.unwrap_or(0));
         }
     }
 

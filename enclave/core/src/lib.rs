@@ -4,6 +4,7 @@
 //!
 //! - A [`Membership`] says who holds a shard, and which sets of them are quorums.
 //! - A [`Coordinator`] runs clients' operations against a shard's members.
+//! - A [`Forwarder`] sends the writes that a node cannot make to a peer that can.
 //! - A [`DirectClient`] is a client that reads from the replicas by itself.
 //! - A [`Replica`] holds one shard on one node, and rebuilds it from witnesses after a restart.
 //!   A notary is a `Replica` too: one with no disk.
@@ -20,6 +21,7 @@ mod coordinator;
 mod direct;
 mod era;
 mod exposure;
+mod forwarder;
 mod lease;
 mod log;
 mod membership;
@@ -47,6 +49,7 @@ pub use direct::{
 };
 pub use era::{Era, FIRST_ERA, Period};
 pub use exposure::{Confirmation, Exposure};
+pub use forwarder::{Forward, Forwarder};
 pub use lease::{
     Agreement, Electorate, Gate, LEASE, LEASE_WAIT, Lease, LeaseEcho, LeaseProbe, LeaseReport,
     LeaseState, ProcessId, Processes, Screened, Term, Voter,
@@ -63,7 +66,6 @@ pub use operation::{Failure, Operation, Outcome, Stamp, Write};
 pub use operator::{
     Action, Goal, Holdings, Ledger, MoveStep, Mover, Obstacle, Order, Procedure, Step,
 };
-pub use rank::Ranks;
 pub use read_rule::{Reading, Readings, Verdict};
 pub use record::{Epoch, Key, MAX_KEY_BYTES, MAX_VALUE_BYTES, MAX_VERSION, Record, Tag};
 pub use replica::{Cache, Replica, Response};

@@ -13,7 +13,7 @@ use crate::{Key, Micros, Period, ShardId, Stamp, Tag, Write};
 const MAX_AHEAD: usize = 4096;
 
 #[derive(Clone)]
-pub struct Ranks {
+pub(crate) struct Ranks {
     nonces: Unique,
     /// It rises with each write, and to the time if that is higher. So each of this client's writes outranks
     /// those that it has left in doubt, whatever its clock says. The clock does the same between clients,

@@ -9,13 +9,12 @@ use std::time::Duration;
 use mio::event::Event;
 use mio::{Events, Poll, Token};
 use pawl_core::{
-    Coordinator, Failure, Log, Message, Micros, NodeId, Operation, Outcome, Position, Response,
-    ShardId, Ticket, Write, WriteName,
+    Coordinator, Failure, Forward, Forwarder, Log, Message, Micros, NodeId, Operation, Outcome,
+    Position, Response, ShardId, Ticket, Write, WriteName,
 };
 use pawl_trust::Identity;
 use pawl_wire::{Frame, Lane};
 
-use super::delegation::{Forward, Forwarder};
 use super::errands::Errands;
 use super::links::FIRST_LINK_TOKEN;
 use super::{Links, Route};

@@ -1,6 +1,5 @@
 //! Talking to other nodes.
 
-mod delegation;
 mod errands;
 mod exchange;
 mod handshake;

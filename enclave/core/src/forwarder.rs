@@ -7,9 +7,8 @@
 
 use std::collections::BTreeMap;
 
-use pawl_core::{
-    DEADLINE, Failure, Micros, NodeId, Outcome, Period, Ranks, ShardId, Ticket, Write,
-};
+use crate::rank::Ranks;
+use crate::{DEADLINE, Failure, Micros, NodeId, Outcome, Period, ShardId, Ticket, Write};
 
 /// This many of the largest writes fit in what a link may have unsent.
 const MAX_FORWARDED: usize = 2_048;

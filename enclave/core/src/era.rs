@@ -3,28 +3,23 @@
 //! An epoch's number cannot. A resume changes it and resets nothing, and an old copy of the operator's
 //! ledger gives the same numbers out again.
 
-use std::io::{self, Read, Write};
-
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::Epoch;
 
 /// Names the time from one reset of a shard to the next. Each reset draws one that nobody could have known
-/// before, and so does a salvage, which cannot rule one out. It is 0 where it is not known, as in release 0.2.
+/// before, and so does a salvage, which cannot rule one out. It is 0 where it is not known.
 pub type Era = u64;
 
 /// Of a shard that has never been reset or salvaged.
 pub const FIRST_ERA: Era = 1;
 
 /// An epoch, with the era that it is in.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub struct Period {
     pub epoch: Epoch,
     pub era: Era,
 }
-
-/// Comes first if an era is sent. Otherwise the bytes are those of an epoch, which release 0.2 can read.
-const HAS_ERA: Epoch = Epoch::MAX;
 
 impl Period {
     /// No reset opens it, so a write may name it without having seen it.
@@ -57,37 +52,10 @@ impl Period {
     pub fn without_era(self) -> Period {
         self.epoch.into()
     }
-
-    fn is_long(self) -> bool {
-        self.era != 0 || self.epoch == HAS_ERA
-    }
 }
 
 impl From<Epoch> for Period {
     fn from(epoch: Epoch) -> Period {
         Period { epoch, era: 0 }
-    }
-}
-
-impl BorshSerialize for Period {
-    fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
-        if self.is_long() {
-            (HAS_ERA, self.epoch, self.era).serialize(writer)
-        } else {
-            self.epoch.serialize(writer)
-        }
-    }
-}
-
-impl BorshDeserialize for Period {
-    fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Period> {
-        let first = Epoch::deserialize_reader(reader)?;
-        if first != HAS_ERA {
-            return Ok(first.into());
-        }
-        let (epoch, era) = BorshDeserialize::deserialize_reader(reader)?;
-        Some(Period { epoch, era })
-            .filter(|it| it.is_long())
-            .ok_or(io::ErrorKind::InvalidData.into())
     }
 }

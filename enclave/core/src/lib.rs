@@ -39,7 +39,6 @@ mod rounds;
 mod settings;
 mod table;
 mod timing;
-mod trailing;
 mod unique;
 mod voters;
 
@@ -80,5 +79,4 @@ pub use timing::{
     Advice, BEAT, BRIEF_WAIT, Beat, Condition, DEAD_CONNECTION, DEADLINE, Heartbeat, INTERVAL,
     LONGEST_UNREAD, Load, MEMORY, Micros, Probe, SLOW_ROUND, TARGET, hot_shard,
 };
-pub use trailing::Trailing;
 pub use unique::{Incarnation, RoundId};

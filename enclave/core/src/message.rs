@@ -4,7 +4,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
     Confirmation, Digest, Epoch, Era, Fingerprint, Incarnation, Key, Life, MembershipNumber,
-    NodeId, Reading, Record, Roll, RoundId, ShardId, Tag, Trailing,
+    NodeId, Reading, Record, Roll, RoundId, ShardId, Tag,
 };
 
 /// Where messages go. A node sends to itself as it does to any other.
@@ -27,7 +27,7 @@ pub trait Outbox {
         false
     }
 
-    /// The round trip to this peer when nothing queues. It is 0 if it is not known, and for a peer of format 8.
+    /// The round trip to this peer when nothing queues. It is 0 if it is not known.
     fn distance_to(&self, _peer: NodeId) -> crate::Micros {
         0
     }
@@ -105,8 +105,8 @@ pub enum Answer {
         no_room: bool,
         /// The record itself or its bare tag, if its version stands in the write's way.
         blocker: Option<Record>,
-        /// If the member knows it. Peer format 8 has none.
-        era: Trailing<Era>,
+        /// 0 if the member does not know it.
+        era: Era,
     },
     Stored {
         incarnation: Incarnation,
@@ -153,11 +153,13 @@ pub enum Source {
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub enum Pull {
-    Digests,
+    Fingerprints,
     /// Summaries of these buckets, of the first only for the keys above `after`.
     Index {
         buckets: Vec<u16>,
         after: Option<Key>,
+        /// How many short pages the reply may hold.
+        pages: u8,
     },
     /// The page covers the first [`page_values`](crate::Settings::page_values) of these. If there are more,
     /// it goes on in their order until it is full.
@@ -170,21 +172,14 @@ pub enum Pull {
     Flushed(Vec<(Key, Tag)>),
     /// Asks for the roll, and that the sender's life be put on it.
     Enrol(Option<Life>),
-    /// Up to so many pages of an `Index` in one.
-    LongIndex {
-        buckets: Vec<u16>,
-        after: Option<Key>,
-        pages: u8,
-    },
-    /// Asks for the roll, if that has every life which the shard's earlier sides admitted. Only a shard that
-    /// is safe against clones asks, so release 0.2 is never sent this.
+    /// Asks for the roll, if that has every life which the shard's earlier sides admitted.
     Sponsor,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub enum Page {
-    /// What peer format 8 has in place of `Fingerprints`.
-    Digests(Vec<Digest>),
+    /// One for each bucket.
+    Fingerprints(Vec<Fingerprint>),
     /// The first `finished` buckets are covered, and the next as far as `after`.
     Index { summaries: Vec<Summary>, finished: u16, after: Option<Key> },
     /// Each record with whether it is settled.
@@ -197,8 +192,6 @@ pub enum Page {
     Enrolled,
     /// Any other, from a shard that is safe against clones.
     WithRoll(Roll, Box<Page>),
-    /// The reply to `Digests`, with one pair for each bucket. Only release 0.2 uses the digest.
-    Fingerprints(Vec<(Digest, Fingerprint)>),
 }
 
 /// A register without its values.

@@ -125,13 +125,13 @@ impl Record {
     }
 
     /// The same write, ranked as if it had been made in `epoch`.
-    pub(crate) fn lifted(&self, epoch: Epoch) -> Record {
+    pub fn lifted(&self, epoch: Epoch) -> Record {
         let (last, first) = (self.tag().epoch, self.first_tag().epoch);
         self.in_epoch(epoch, &[last, first][..1 + usize::from(first < last)])
     }
 
     /// Undoes [`Record::lifted`]. `None` if this record was never lifted.
-    pub(crate) fn lowered(&self) -> Option<Record> {
+    pub fn lowered(&self) -> Option<Record> {
         let mut origins = self.origins();
         Some(self.in_epoch(origins.next()?, origins.next().as_slice()))
     }
@@ -149,14 +149,6 @@ impl Record {
     /// Whether it names two earlier epochs. Release 0.2 would take one of them for part of the value.
     pub fn is_lifted_again(&self) -> bool {
         self.has(LIFTED_AGAIN)
-    }
-
-    /// The same record, as release 0.2 can read it. Only a salvage has a use for what is left out.
-    pub fn with_last_lift_only(&self) -> Record {
-        if !self.is_lifted_again() {
-            return self.clone();
-        }
-        self.in_epoch(self.tag().epoch, self.origins().next().as_slice())
     }
 
     /// Whether its epoch must have served. A salvage or a reset makes records under a ballot that may
@@ -346,12 +338,6 @@ mod tests {
                 assert_eq!(found, (Tag { epoch, ..tag }, tag, value));
             }
         }
-    }
-
-    #[test]
-    fn release_0_2_is_given_the_record_that_it_would_have_made() {
-        let of = |epoch| Record::new(b"key", Tag { epoch, version: 1, ..Tag::NONE }, Some(b"v"));
-        assert_eq!(of(3).lifted(5).lifted(7).with_last_lift_only(), of(5).lifted(7));
     }
 
     #[test]

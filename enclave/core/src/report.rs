@@ -28,18 +28,13 @@ pub struct Report {
     pub lost: u64,
     /// How many values a notary holds, settled or not. A replica reports none.
     pub kept_values: u64,
-    /// The digest of its roll, or 0 if it has none. A status carries these apart from its reports.
-    #[borsh(skip)]
+    /// The digest of its roll, or 0 if it has none.
     pub roll: u64,
-    /// The highest epoch of the records that clients wrote. It is 0 if the member serves, which says more,
-    /// or is of release 0.2. A status carries these apart too.
-    #[borsh(skip)]
+    /// The highest epoch of the records that clients wrote. It is 0 if the member serves, which says more.
     pub written_epoch: Epoch,
-    /// Of what `digest` covers, or 0 from release 0.2. A status carries these apart too.
-    #[borsh(skip)]
+    /// Of what `digest` covers.
     pub fingerprint: Fingerprint,
-    /// Of the epoch that it serves in or remembers, or 0. A status carries these apart too.
-    #[borsh(skip)]
+    /// Of the epoch that it serves in or remembers, or 0.
     pub era: Era,
 }
 
@@ -149,11 +144,8 @@ impl Report {
         self.lost == 0 && self.fingerprint != 0
     }
 
-    /// By their fingerprints, unless either is of release 0.2.
     pub(crate) fn has_tags_of(&self, other: &Report) -> bool {
-        let fingerprints = [self.fingerprint, other.fingerprint];
-        self.digest == other.digest
-            && (fingerprints[0] == fingerprints[1] || fingerprints.contains(&0))
+        (self.digest, self.fingerprint) == (other.digest, other.fingerprint)
     }
 }
 

@@ -164,14 +164,12 @@ impl Table {
     }
 
     /// Of each bucket.
-    pub fn fingerprints(&self) -> impl Iterator<Item = (Digest, Fingerprint)> {
-        self.buckets.iter().map(|it| (it.totals.digest, self.fingerprint_of(&it.totals)))
+    pub fn fingerprints(&self) -> impl Iterator<Item = Fingerprint> {
+        self.buckets.iter().map(|it| self.fingerprint_of(&it.totals))
     }
 
-    /// Whether a bucket has this fingerprint, or this digest, which is all that release 0.2 can give.
     pub fn bucket_matches(&self, bucket: u16, theirs: Fingerprint) -> bool {
-        let totals = &self.buckets[usize::from(bucket)].totals;
-        theirs == self.fingerprint_of(totals) || theirs == totals.digest
+        theirs == self.fingerprint_of(&self.buckets[usize::from(bucket)].totals)
     }
 
     pub fn has_same_tags(&self, other: &Table, bucket: u16) -> bool {

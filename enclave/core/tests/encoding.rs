@@ -1,6 +1,6 @@
 //! Keys and records come from the network and the disk, so any bytes must decode or be refused.
 
-use pawl_core::{Key, MAX_KEY_BYTES, MAX_VALUE_BYTES, Period, Record, Tag};
+use pawl_core::{Key, MAX_KEY_BYTES, MAX_VALUE_BYTES, Record, Tag};
 
 const TAG: Tag = Tag { epoch: 1, version: 2, counter: 3, writer: 4 };
 const HEADER_BYTES: usize = 39;
@@ -44,14 +44,4 @@ fn debug_output_shows_no_key_or_value() {
 /// A length, and that many zeroes.
 fn framed(length: usize) -> Vec<u8> {
     [&(length as u16).to_le_bytes()[..], &vec![0; length]].concat()
-}
-
-#[test]
-fn an_epoch_without_an_era_has_the_bytes_of_release_0_2() {
-    assert_eq!(borsh::to_vec(&Period::from(7)).unwrap(), 7u32.to_le_bytes());
-    for period in [7.into(), u32::MAX.into(), Period { epoch: 7, era: 9 }] {
-        assert_eq!(borsh::from_slice::<Period>(&borsh::to_vec(&period).unwrap()).unwrap(), period);
-    }
-    let needlessly_long = borsh::to_vec(&(u32::MAX, 7u32, 0u64)).unwrap();
-    assert!(borsh::from_slice::<Period>(&needlessly_long).is_err());
 }

@@ -20,10 +20,7 @@ use crate::login::Login;
 use crate::{Server, Topology, shard_of, slot};
 
 /// The argument of `PAWL.DIRECT`. It is raised with any change to the frames.
-pub const DIRECT_FORMAT: &str = "3";
-/// Nodes and libraries speak this too, so that either can be upgraded first. It has no
-/// advice, no announcements, no ranked writes, no eras, no list of epochs, and no welcome without a map.
-pub const PREVIOUS_DIRECT_FORMAT: &str = "2";
+pub const DIRECT_FORMAT: &str = "4";
 /// A node answers peeks only for this long after it began a read that a quorum answered, and a
 /// revocation waits this out. It is longer than any read takes.
 pub const LOGIN_LEASE: Micros = 3_000_000;
@@ -64,9 +61,6 @@ pub trait Replicas {
     /// As [`Server::submit`], for a write that may have been prepared.
     fn submit_named(&mut self, ticket: u32, name: WriteName, shard: ShardId, write: Operation);
 
-    /// If so, a peek's reply has a roll, which the previous format cannot carry.
-    fn is_clone_safe(&self) -> bool;
-
     /// Gives a number to a login that has just been made.
     fn count_login(&mut self) -> u64;
 
@@ -87,7 +81,7 @@ pub(crate) struct Direct {
     listings: usize,
     /// How many nodes' addresses the client has been given.
     addresses_given: usize,
-    /// What it was last given, or `None` if it takes none or has been told that it is revoked.
+    /// What it was last given, or `None` if it has been told that it is revoked.
     advice: Option<Arc<Advice>>,
     /// The number of its login, or 0 if that was checked before its welcome.
     login: u64,
@@ -147,11 +141,10 @@ impl Direct {
     /// Also gives the welcome. `digest` is that of the map which the client has.
     pub fn enter(
         unchecked: Option<u64>,
-        takes_advice: bool,
         digest: Option<&[u8]>,
         server: &mut impl Server,
     ) -> (Direct, Vec<u8>) {
-        let advice = takes_advice.then(|| Arc::clone(replicas(server).advice()));
+        let advice = Arc::clone(replicas(server).advice());
         let crate::Identity::Node(node) = server.identity() else {
             unreachable!("it has replicas")
         };
@@ -162,10 +155,8 @@ impl Direct {
         if digest.is_none_or(|it| it != digest_of(memberships.clone(), &addresses).as_bytes()) {
             (welcome.memberships, welcome.addresses) = (memberships.cloned().collect(), addresses);
         }
-        let mut bytes = borsh::to_vec(&welcome).expect("it is plain data");
-        if let Some(advice) = advice.as_deref() {
-            advice.serialize(&mut bytes).expect("it is plain data");
-        }
+        let bytes = borsh::to_vec(&(welcome, &*advice)).expect("it is plain data");
+        let advice = Some(advice);
         let (number, login) = (replicas(server).count_login(), unchecked.unwrap_or(0));
         (Direct { number, calls: Slab::new(), listings: 0, addresses_given, advice, login }, bytes)
     }
@@ -213,7 +204,6 @@ impl Direct {
             if let Ask::Run(_) = call.ask {
                 encode_frame(out, &(call.id, CallReply::Ran(Outcome::Failed(Failure::Withdrawn))));
             }
-            // It is given no more advice, and the previous format, which takes none, has no such reply.
             if self.advice.take().is_some() {
                 encode_frame(out, &(call.id, CallReply::Revoked));
             }
@@ -322,16 +312,9 @@ impl Direct {
                 keys.retain(|key| login.covers(key));
                 CallReply::Ran(Outcome::Listed(keys))
             }
-            Some(CallReply::FollowUp(peeked)) => CallReply::FollowUp(self.in_its_format(peeked)),
             Some(reply) => reply,
         };
         encode_frame(out, &(id, reply));
-    }
-
-    /// The previous format takes no advice, and no era either.
-    fn in_its_format(&self, peeked: Peeked) -> Peeked {
-        let epoch = if self.advice.is_some() { peeked.epoch } else { peeked.epoch.without_era() };
-        Peeked { epoch, ..peeked }
     }
 
     fn has_room(&self) -> bool {
@@ -360,7 +343,7 @@ impl Direct {
                 replicas(server).watch(ticket, shard, key, reading.exposed.highest());
             }
         }
-        CallReply::Peeked(peeked.map(|it| self.in_its_format(it)))
+        CallReply::Peeked(peeked)
     }
 }
 

@@ -26,8 +26,7 @@ mod slow_clients;
 mod wire;
 
 pub use direct::{
-    DIRECT_FORMAT, LOGIN_LEASE, PREVIOUS_DIRECT_FORMAT, Replicas, Welcome, check_of_logins,
-    decode_frame, encode_frame,
+    DIRECT_FORMAT, LOGIN_LEASE, Replicas, Welcome, check_of_logins, decode_frame, encode_frame,
 };
 pub use epochs::{Binding, Epochs};
 pub use refusal::Refusal;

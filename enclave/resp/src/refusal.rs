@@ -105,14 +105,13 @@ pub enum Refusal {
     Syntax(&'static str),
     #[error("NOPROTO unsupported protocol version")]
     Protocol,
+    #[error("ERR PAWL.DIRECT needs a node, not a proxy")]
+    DirectToProxy,
     #[error(
-        "ERR PAWL.DIRECT needs a node, not a proxy, and a library that speaks format {DIRECT_FORMAT}"
+        "ERR this node speaks only format {DIRECT_FORMAT} of the library's protocol: use the proxy of \
+         the node's release, or rebuild the program with its library"
     )]
     DirectFormat,
-    #[error(
-        "ERR this cluster is clone-safe, which needs a library or a proxy of release 0.3 or later"
-    )]
-    LibraryTooOld,
     #[error("ERR DB index is out of range: there is only 0")]
     Database,
 

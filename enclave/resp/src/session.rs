@@ -18,10 +18,7 @@ use crate::direct::{Direct, check_of_logins};
 use crate::pipeline::Pipeline;
 use crate::refusal::Refusal;
 use crate::request::{self, Malformed, Remainder, Request};
-use crate::{
-    Binding, DIRECT_FORMAT, Identity, Isolation, MAX_KEYS, PREVIOUS_DIRECT_FORMAT, Server, keyed,
-    scan,
-};
+use crate::{Binding, DIRECT_FORMAT, Identity, Isolation, MAX_KEYS, Server, keyed, scan};
 
 /// In every call, `out` is the connection's unsent output, and replies are appended to it.
 pub struct Session {
@@ -64,9 +61,7 @@ const MAX_UNSENT_BYTES: usize = 64 << 10;
 enum Running {
     Keyed(Keyed),
     Scan(Box<scan::Scan>),
-    Welcome {
-        takes_advice: bool,
-    },
+    Welcome,
     /// Reads that show whether the next command's keys are all the user's. They have no reply.
     Rights {
         began: Micros,
@@ -169,11 +164,11 @@ impl Session {
                 Running::Scan(scan) => login
                     .require()
                     .and_then(|()| scan::answer(&scan, steps, login, &mut self.stride, replies)),
-                Running::Welcome { takes_advice } => login.require().and_then(|()| {
+                Running::Welcome => login.require().and_then(|()| {
                     if *steps[0].outcome() != Outcome::Failed(Failure::Lost) {
                         keyed::check(steps)?;
                     }
-                    let (direct, welcome) = Direct::enter(None, takes_advice, None, server);
+                    let (direct, welcome) = Direct::enter(None, None, server);
                     replies.bulk(welcome);
                     self.direct = Some(Box::new(direct));
                     Ok(())
@@ -373,7 +368,7 @@ impl Session {
             }
             return Ok(taken.unwrap_or(Some(input.len())).ok_or(Awaiting::Input));
         }
-        if matches!(self.pipeline.last(), Some(Running::Welcome { .. } | Running::Rights { .. })) {
+        if matches!(self.pipeline.last(), Some(Running::Welcome | Running::Rights { .. })) {
             return Ok(Err(Awaiting::Pipeline));
         }
         let limit = match self.connection.login.require() {
@@ -445,26 +440,19 @@ impl Session {
             }
             Verb::Direct => {
                 self.await_empty_pipeline()?;
-                let takes_advice = is(arguments[0], DIRECT_FORMAT);
-                let is_spoken = takes_advice || is(arguments[0], PREVIOUS_DIRECT_FORMAT);
-                let replicas = server.replicas().filter(|_| is_spoken);
-                let replicas = replicas.ok_or(Refusal::DirectFormat)?;
-                if !takes_advice && replicas.is_clone_safe() {
-                    return Err(Refusal::LibraryTooOld.into());
+                let replicas = server.replicas().ok_or(Refusal::DirectToProxy)?;
+                if !is(arguments[0], DIRECT_FORMAT) {
+                    return Err(Refusal::DirectFormat.into());
                 }
                 let login = replicas.count_login();
-                if let (true, Some(digest)) = (takes_advice, arguments.get(1)) {
-                    let (direct, welcome) = Direct::enter(Some(login), true, Some(digest), server);
+                if let Some(digest) = arguments.get(1) {
+                    let (direct, welcome) = Direct::enter(Some(login), Some(digest), server);
                     self.connection.replies(out).bulk(welcome);
                     self.direct = Some(Box::new(direct));
                 } else {
                     // A new client is told now of a revocation or a halt that only a quorum can show.
                     let read = (replicas.readable_shard(), check_of_logins());
-                    self.pipeline.start(
-                        Running::Welcome { takes_advice },
-                        iter::once(read),
-                        server,
-                    );
+                    self.pipeline.start(Running::Welcome, iter::once(read), server);
                 }
             }
             Verb::Local(verb) => {

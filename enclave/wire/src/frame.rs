@@ -3,10 +3,7 @@
 use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use pawl_core::{
-    Answer, Epoch, Era, Fingerprint, Incarnation, Key, Message, NodeId, Order, Outcome, Page,
-    Probe, Record, Report, ShardId, Trailing,
-};
+use pawl_core::{Epoch, Incarnation, Key, Message, NodeId, Order, Outcome, Probe, Report, ShardId};
 use pawl_trust::{Access, Amendment, Manifest, Signable, Signed};
 
 /// Above the largest page, and above the status of a node with the most shards there can be.
@@ -22,7 +19,7 @@ pub enum Frame {
     Message(Message),
     /// Asks for a `Status`.
     Survey,
-    Status(#[borsh(serialize_with = "write_status", deserialize_with = "read_status")] Box<Status>),
+    Status(Box<Status>),
     Orders(Box<Signed<Orders>>),
     /// The sender's access list, which has changed since its hello.
     Access(Box<Signed<Access>>),
@@ -34,11 +31,6 @@ pub enum Frame {
     /// The next keys in order, or `None` if no replica of that shard serves here. A page of fewer
     /// than [`LOST_KEYS_PER_PAGE`] is the last.
     LostKeys(Option<Vec<Key>>),
-    /// What format 8 has in place of a `Probe`. It asks for a `Pong`.
-    Ping {
-        calls_roll: bool,
-    },
-    Pong,
     /// The sender's manifest, which the receiver is not known to have. It comes ahead of every
     /// frame that relies on it.
     Manifest(Box<Signed<Manifest>>),
@@ -95,38 +87,6 @@ pub struct Status {
     pub absent_peers: Vec<NodeId>,
 }
 
-/// The reports' rolls follow a status, and then their written epochs, fingerprints and eras.
-type Trailers = (Trailing<Vec<u64>>, Trailing<Vec<(Epoch, Fingerprint, Era)>>);
-
-/// Each is left off if nothing is lost by that, so that an older release can read the rest.
-fn trailers_of(status: &Status) -> Trailers {
-    let reports = || status.reports.iter();
-    let newer = Vec::from_iter(reports().map(|it| (it.written_epoch, it.fingerprint, it.era)));
-    let newer = newer.iter().any(|&it| it != (0, 0, 0)).then_some(newer);
-    let has_rolls = newer.is_some() || reports().any(|it| it.roll != 0);
-    (Trailing(has_rolls.then(|| reports().map(|it| it.roll).collect())), Trailing(newer))
-}
-
-fn write_status<W: io::Write>(status: &Status, writer: &mut W) -> io::Result<()> {
-    (status, trailers_of(status)).serialize(writer)
-}
-
-fn read_status<R: io::Read>(reader: &mut R) -> io::Result<Box<Status>> {
-    let (mut status, trailers) = <(Box<Status>, Trailers)>::deserialize_reader(reader)?;
-    let (Trailing(rolls), Trailing(newer)) = &trailers;
-    for (report, &roll) in status.reports.iter_mut().zip(rolls.iter().flatten()) {
-        report.roll = roll;
-    }
-    for (report, &newer) in status.reports.iter_mut().zip(newer.iter().flatten()) {
-        (report.written_epoch, report.fingerprint, report.era) = newer;
-    }
-    if trailers_of(&status) != trailers {
-        let reason = "what follows a status does not fit its reports";
-        return Err(io::Error::new(io::ErrorKind::InvalidData, reason));
-    }
-    Ok(status)
-}
-
 /// Something that a node has noticed and the operator should hear of.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub enum Alarm {
@@ -136,7 +96,7 @@ pub enum Alarm {
     Flapping(NodeId),
     DiskFailing(NodeId),
     AtMemoryQuota(NodeId),
-    /// Its disk takes writes, but has segments that were not loaded. Format 8 has `DiskFailing` for this too.
+    /// Its disk takes writes, but has segments that were not loaded.
     DiskUnread(NodeId),
 }
 
@@ -144,8 +104,6 @@ pub enum Alarm {
 #[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
 pub struct Orders {
     pub replicas: Vec<Order>,
-    /// The process that is to exit. It is what format 8 has in place of a [`Dismissal`].
-    pub exit: Option<Incarnation>,
 }
 
 impl Orders {
@@ -161,7 +119,7 @@ impl Orders {
             bytes += length;
             part.replicas.push(order);
         }
-        parts.push(Orders { exit: self.exit, ..part });
+        parts.push(part);
         parts
     }
 }
@@ -186,77 +144,6 @@ impl Dismissal {
     /// Whether this report shows that a later command has begun.
     pub fn is_overtaken_by(&self, report: &Report) -> bool {
         self.ballots.get(usize::from(report.shard)).is_some_and(|&it| report.last_ballot() > it)
-    }
-}
-
-impl Frame {
-    /// What to send instead on a link of this format, if that has no such frame.
-    pub fn stand_in(&self, format: u32) -> Option<Frame> {
-        match *self {
-            Frame::Probe(Probe { calls_roll, .. }) if format < 9 => {
-                Some(Frame::Ping { calls_roll })
-            }
-            Frame::Status(ref status) if format < 9 => {
-                let mut status = status.clone();
-                status.reports.iter_mut().for_each(|report| {
-                    (report.written_epoch, report.fingerprint, report.era) = (0, 0, 0)
-                });
-                for alarm in &mut status.alarms {
-                    if let Alarm::DiskUnread(node) = *alarm {
-                        *alarm = Alarm::DiskFailing(node);
-                    }
-                }
-                Some(Frame::Status(status))
-            }
-            Frame::Message(Message::Page { round, shard, page: Some(ref page) }) if format < 9 => {
-                let page = Some(page_in_format_8(page)?);
-                Some(Frame::Message(Message::Page { round, shard, page }))
-            }
-            Frame::Message(Message::Reply { round, reply: Ok((epoch, ref answer)) })
-                if format < 9 =>
-            {
-                let reply = Ok((epoch, answer_in_format_8(answer)?));
-                Some(Frame::Message(Message::Reply { round, reply }))
-            }
-            _ => None,
-        }
-    }
-}
-
-/// `None` if it can go as it is.
-fn answer_in_format_8(answer: &Answer) -> Option<Answer> {
-    match *answer {
-        Answer::Newest {
-            tag,
-            is_settled,
-            has_value,
-            no_room,
-            ref blocker,
-            era: Trailing(Some(_)),
-        } => {
-            let (blocker, era) = (blocker.clone(), Trailing(None));
-            Some(Answer::Newest { tag, is_settled, has_value, no_room, blocker, era })
-        }
-        Answer::WithRoll(ref roll, ref answer) => {
-            Some(Answer::WithRoll(roll.clone(), Box::new(answer_in_format_8(answer)?)))
-        }
-        _ => None,
-    }
-}
-
-/// `None` if it can go as it is. Only a page ever has a record that is lifted again.
-fn page_in_format_8(page: &Page) -> Option<Page> {
-    match page {
-        Page::Fingerprints(pairs) => Some(Page::Digests(pairs.iter().map(|it| it.0).collect())),
-        Page::Records(records) if records.iter().any(|it| it.0.is_lifted_again()) => {
-            let records = records.iter().map(|it| (it.0.with_last_lift_only(), it.1));
-            Some(Page::Records(records.collect()))
-        }
-        Page::Found { covered, records } if records.iter().any(Record::is_lifted_again) => {
-            let records = records.iter().map(Record::with_last_lift_only).collect();
-            Some(Page::Found { covered: *covered, records })
-        }
-        _ => None,
     }
 }
 

@@ -168,8 +168,7 @@ impl Channel {
         self.socket.set_write_timeout(Some(IO_TIMEOUT))
     }
 
-    /// The newest comes first and in a frame of its own, which is all that release 0.1 sends or
-    /// understands. This exchange is the same in every format.
+    /// This exchange is the same in every format, so that any two builds can say why they do not agree.
     fn agree_on_format(&mut self, ours: Formats) -> Result<u32, Error> {
         self.send(&ours.newest)?;
         self.send(&ours.oldest)?;

@@ -4,8 +4,8 @@
 //! or that have forgotten as much as it has. It then refuses the key of everyone who could bring it
 //! up to date. So a node that is refused calls again without TLS, and hands over its manifest.
 //!
-//! Anyone may do that. The manifest counts only if the operator signed it and it is newer, and the
-//! host could as well have put it in the node's folder.
+//! Anyone who knows the knock may do that. The manifest counts only if the operator signed it and it is
+//! newer, and the host could as well have put it in the node's folder.
 
 use std::io::{self, Read, Write};
 use std::net::TcpStream;
@@ -19,25 +19,17 @@ use crate::frame::{MAX_FRAME_BYTES, body_length, encode};
 use crate::handshake::connect;
 use crate::time_limited::{IO_TIMEOUT, TimeLimited};
 
-/// No TLS connection begins with this byte. The manifest's serial and then the manifest follow it.
-const OPENING: u8 = b'M';
-/// The same, but the cluster's knock comes before the serial.
-const KNOCKING: u8 = b'K';
+/// No TLS connection begins with this byte. The cluster's knock, the manifest's serial and the manifest follow it.
+const OPENING: u8 = b'K';
 
-/// Only one is read and checked at a time, so that strangers can tie up the memory of only one
-/// manifest, and one core at the most. Those who knock take turns only among themselves.
+/// Only one is read and checked at a time, so that callers can tie up the memory of only one
+/// manifest, and one core at the most.
 static READING: Mutex<()> = Mutex::new(());
-static READING_AFTER_A_KNOCK: Mutex<()> = Mutex::new(());
 
 /// Hands this roster's manifest to a node. There is no reply.
 pub fn send(roster: &Roster, node: NodeId) -> io::Result<()> {
-    let sent = send_after(&[&[KNOCKING][..], &roster.peer_tls.knock.0].concat(), roster, node);
-    // Release 0.2 hangs up on that. It needs even a manifest that shuts it out, in order to say so and exit.
-    sent.or(send_after(&[OPENING], roster, node))
-}
-
-fn send_after(opening: &[u8], roster: &Roster, node: NodeId) -> io::Result<()> {
-    let mut bytes = opening.to_vec();
+    let mut bytes = vec![OPENING];
+    bytes.extend(roster.peer_tls.knock.0);
     bytes.extend(roster.manifest.serial.to_le_bytes());
     encode(roster.manifest.signed(), &mut bytes);
     let mut socket = connect(roster, node)?;
@@ -50,7 +42,7 @@ pub fn is_coming(socket: &TcpStream) -> io::Result<bool> {
     let mut first = [0];
     socket.set_read_timeout(Some(IO_TIMEOUT))?;
     socket.peek(&mut first)?;
-    Ok(matches!(first, [OPENING | KNOCKING]))
+    Ok(first == [OPENING])
 }
 
 /// Gives the manifest if it is newer than the roster's and has the operator's signature. Gives `None`
@@ -59,19 +51,16 @@ pub fn receive(socket: &TcpStream, roster: &Roster) -> io::Result<Option<Signed<
     let mut caller = TimeLimited { socket, deadline: Some(Instant::now() + IO_TIMEOUT) };
     let (mut opening, mut serial, mut length) = ([0], [0; 8], [0; 4]);
     caller.read_exact(&mut opening)?;
-    let mut turn = &READING;
-    if opening == [KNOCKING] {
-        let mut knock = Knock(Default::default());
-        caller.read_exact(&mut knock.0)?;
-        if knock == roster.peer_tls.knock {
-            turn = &READING_AFTER_A_KNOCK;
-        }
+    let mut knock = Knock(Default::default());
+    caller.read_exact(&mut knock.0)?;
+    if knock != roster.peer_tls.knock {
+        return Ok(None);
     }
     caller.read_exact(&mut serial)?;
     if u64::from_le_bytes(serial) <= roster.manifest.serial {
         return Ok(None);
     }
-    let Ok(_reading) = turn.try_lock() else { return Ok(None) };
+    let Ok(_reading) = READING.try_lock() else { return Ok(None) };
     caller.read_exact(&mut length)?;
     let mut body = vec![0; body_length(length, MAX_FRAME_BYTES)?];
     caller.read_exact(&mut body)?;

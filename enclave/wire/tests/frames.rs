@@ -11,53 +11,12 @@ fn a_frame_that_is_too_long_is_refused_before_its_body_comes() {
     assert!(refuses(MAX_FRAME_BYTES + 1) && !refuses(MAX_FRAME_BYTES));
 }
 
-/// Format 2 takes a lifted record for a tombstone.
 #[test]
 fn lifted_records_are_those_of_this_format() {
     let lifted = [&[45, 0][..], &[0; 36], &[2, 1, 0], b"kv", &[7, 0, 0, 0]].concat();
     assert_eq!(borsh::from_slice::<Record>(&lifted).unwrap().value(), Some(&b"v"[..]));
 }
 
-#[test]
-fn a_status_is_refused_unless_it_has_a_roll_for_each_report() {
-    let status = pawl_wire::Status {
-        incarnation: 1,
-        reports: Vec::new(),
-        alarms: Vec::new(),
-        access_serial: 1,
-        manifest_serial: 1,
-        release: String::new(),
-        format: 9,
-        quota_bytes: 1,
-        is_stopping: false,
-        absent_peers: Vec::new(),
-    };
-    let mut bytes = borsh::to_vec(&Frame::Status(status.into())).unwrap();
-    assert!(borsh::from_slice::<Frame>(&bytes).is_ok());
-    bytes.extend(borsh::to_vec(&vec![7_u64]).unwrap());
-    assert!(borsh::from_slice::<Frame>(&bytes).is_err());
-}
-
-#[test]
-fn format_8_is_sent_only_a_records_last_lift() {
-    let record = |bytes: &[&[u8]]| borsh::from_slice::<Record>(&bytes.concat()).unwrap();
-    let once = record(&[&[45, 0], &[9; 36], &[2, 1, 0], b"kv", &[7, 0, 0, 0]]);
-    let again = record(&[&[49, 0], &[9; 36], &[10, 1, 0], b"kv", &[7, 0, 0, 0], &[3, 0, 0, 0]]);
-    assert_eq!(again.value(), Some(&b"v"[..]));
-    let pages: [fn(Record) -> Page; 2] = [
-        |record| Page::Records(vec![(record, true)]),
-        |record| Page::Found { covered: 1, records: vec![record] },
-    ];
-    for page in pages {
-        let message =
-            |it: &Record| Message::Page { round: 1, shard: 2, page: Some(page(it.clone())) };
-        let frame = Frame::Message(message(&again));
-        assert!(matches!(frame.stand_in(8), Some(Frame::Message(old)) if old == message(&once)));
-        assert!(frame.stand_in(9).is_none());
-    }
-}
-
-/// Format 3 has no bare tags.
 #[test]
 fn bare_tags_are_those_of_this_format() {
     let bare = [&[40, 0][..], &[0; 36], &[4, 1, 0], b"k"].concat();
@@ -104,14 +63,14 @@ fn page() -> impl Strategy<Value = Vec<u8>> {
 #[test]
 fn vouches_for_the_most_shards_of_twelve_members_go_in_parts_that_fit() {
     let lives = Some(Vec::from_iter((0..12).map(|node| (node, 1))));
-    let action = Action::VouchInEra { digest: 1, lives, era: 1 };
+    let action = Action::Vouch { digest: 1, lives, era: 1 };
     let order = |shard| Order { shard, incarnation: 1, ballot: 1, action: action.clone() };
-    let orders = Orders { replicas: (0..16_384).map(order).collect(), exit: Some(1) };
+    let orders = Orders { replicas: (0..16_384).map(order).collect() };
     let fits = |it: &Orders| borsh::object_length(it).unwrap() < MAX_FRAME_BYTES - 512;
     assert!(!fits(&orders));
 
     let parts = orders.clone().into_parts();
     assert!(parts.iter().all(fits));
     assert!(parts.iter().flat_map(|it| &it.replicas).eq(&orders.replicas));
-    assert_eq!(Vec::from_iter(parts.iter().map(|it| it.exit)), [None, Some(1)]);
+    assert_eq!(parts.len(), 2);
 }

@@ -45,42 +45,6 @@ fn hellos_and_frames_have_the_pinned_bytes() {
     assert_eq!(found.len(), pinned.len(), "{advice}");
 }
 
-#[test]
-fn format_8_is_sent_digests_and_no_fingerprints_or_eras() {
-    let newest = |era: Option<u64>| {
-        let (tag, blocker, era) = (TAG, Some(record()), era.into());
-        Answer::Newest { tag, is_settled: true, has_value: true, no_room: false, blocker, era }
-    };
-    let reply = |answer| Frame::Message(Message::Reply { round: 1, reply: Ok((2, answer)) });
-    let with_roll = |answer| reply(Answer::WithRoll(Default::default(), Box::new(answer)));
-    let mut with_era = status();
-    with_era.reports[2].era = 19;
-    let page = |page| Frame::Message(Message::Page { round: 1, shard: 2, page: Some(page) });
-    let mut with_fingerprint = status();
-    with_fingerprint.reports[1].fingerprint = 18;
-    let mut with_unread_disk = status();
-    with_unread_disk.alarms[2] = Alarm::DiskUnread(3);
-    for (new, old) in [
-        (Frame::Status(with_fingerprint.into()), Frame::Status(status().into())),
-        (Frame::Status(with_unread_disk.into()), Frame::Status(status().into())),
-        (Frame::Status(with_era.into()), Frame::Status(status().into())),
-        (reply(newest(Some(19))), reply(newest(None))),
-        (with_roll(newest(Some(19))), with_roll(newest(None))),
-        (page(Page::Fingerprints(vec![(5, 6)])), page(Page::Digests(vec![5]))),
-    ] {
-        assert_eq!(encoded(&new.stand_in(8).unwrap()), encoded(&old));
-        let bytes = encoded(&new);
-        assert!(new.stand_in(9).is_none() && bytes != encoded(&old));
-        assert_eq!(encoded(&decode::<Frame>(&mut &bytes[..]).unwrap().unwrap()), bytes);
-    }
-}
-
-/// The sample of a status has only the alarms that format 8 has too.
-#[test]
-fn the_alarm_of_an_unread_disk_has_the_pinned_bytes() {
-    assert_eq!(borsh::to_vec(&Alarm::DiskUnread(3)).unwrap(), [4, 3, 0]);
-}
-
 /// A new kind of frame does not compile here until it has a name. Give it a sample too, as you should
 /// a new kind of message.
 fn name(frame: &Frame) -> &'static str {
@@ -92,10 +56,8 @@ fn name(frame: &Frame) -> &'static str {
         Frame::Access(_) => "access",
         Frame::ListLost { .. } => "list-lost",
         Frame::LostKeys(_) => "lost-keys",
-        Frame::Ping { .. } => "ping",
         Frame::Probe(_) => "probe",
         Frame::Echo(_) => "echo",
-        Frame::Pong => "pong",
         Frame::Manifest(_) => "manifest",
         Frame::Amendment(_) => "amendment",
         Frame::Clear { .. } => "clear",
@@ -136,10 +98,8 @@ fn frames() -> Vec<Frame> {
         Frame::Access(Box::new(access())),
         Frame::ListLost { shard: 1, after: Some(key()) },
         Frame::LostKeys(Some(vec![key()])),
-        Frame::Ping { calls_roll: true },
         Frame::Probe(PROBE),
         Frame::Echo(PROBE),
-        Frame::Pong,
         Frame::Manifest(Box::new(signed(after))),
         Frame::Amendment(Box::new(amendment)),
         Frame::Clear { begins: true },
@@ -158,9 +118,11 @@ fn messages() -> impl Iterator<Item = Message> {
     let refusals = [Refusal::Recovering, Refusal::Stranded, Refusal::Outdated, Refusal::Backlogged];
     let replies = answers().map(|answer| Ok((24, answer))).into_iter().chain(refusals.map(Err));
     let pulls = [
-        (Source::Serving { epoch: 5, membership: 6 }, Pull::Digests),
-        (Source::Fenced { ballot: 5 }, Pull::Index { buckets: vec![6], after: Some(key()) }),
-        (Source::Any, Pull::LongIndex { buckets: vec![6], after: Some(key()), pages: 7 }),
+        (Source::Serving { epoch: 5, membership: 6 }, Pull::Fingerprints),
+        (
+            Source::Fenced { ballot: 5 },
+            Pull::Index { buckets: vec![6], after: Some(key()), pages: 7 },
+        ),
         (Source::Any, Pull::Sponsor),
         (Source::Any, Pull::Fetch { keys: vec![key()] }),
         (Source::Any, Pull::Search(vec![(key(), TAG)])),
@@ -201,7 +163,7 @@ fn answers() -> [Answer; 6] {
             has_value: false,
             no_room: true,
             blocker,
-            era: None.into(),
+            era: 5,
         },
         Answer::Stored { incarnation: 5, at_quota: true },
         Answer::Confirmed,
@@ -210,31 +172,16 @@ fn answers() -> [Answer; 6] {
     ]
 }
 
-fn pages() -> [Page; 6] {
+fn pages() -> [Page; 5] {
     let summary = |content| Summary { key: key(), newest: Tag::MAX, settled: TAG, content };
     let summaries = [Content::Value, Content::Tombstone, Content::Bare].map(summary).into();
     [
-        Page::Digests(vec![5]),
-        Page::Fingerprints(vec![(5, 6)]),
+        Page::Fingerprints(vec![5]),
         Page::Index { summaries, finished: 5, after: Some(key()) },
         Page::Records(vec![(record(), true)]),
         Page::Found { covered: 5, records: vec![record()] },
         Page::Flushed(vec![true, false]),
     ]
-}
-
-#[test]
-fn written_epochs_follow_a_status_except_in_format_8() {
-    let mut written = status();
-    written.reports[1].written_epoch = 7;
-    let (frame, plain) = (Frame::Status(written.clone().into()), Frame::Status(status().into()));
-    let bytes = |frame: &Frame| borsh::to_vec(frame).unwrap();
-    let Frame::Status(read) = borsh::from_slice(&bytes(&frame)).unwrap() else {
-        panic!("no status")
-    };
-    assert_eq!(read.reports, written.reports);
-    assert!(frame.stand_in(9).is_none());
-    assert_eq!(bytes(&frame.stand_in(8).unwrap()), bytes(&plain));
 }
 
 fn key() -> Key {
@@ -257,10 +204,10 @@ fn status() -> Status {
         highest_epoch: 8,
         lost: 9,
         kept_values: 10,
-        written_epoch: 0,
-        era: 0,
-        fingerprint: 0,
-        roll: 0,
+        written_epoch: 18,
+        era: 19,
+        fingerprint: 20,
+        roll: 21,
     };
     let standings = [
         Standing::Loading,
@@ -276,6 +223,7 @@ fn status() -> Status {
             Alarm::Flapping(2),
             Alarm::DiskFailing(3),
             Alarm::AtMemoryQuota(4),
+            Alarm::DiskUnread(5),
         ],
         access_serial: 14,
         manifest_serial: 15,
@@ -291,12 +239,12 @@ fn orders() -> Orders {
     let actions = [
         Action::Fence { abandoned: vec![4] },
         Action::Gather { sources: vec![5], lift_below: Some(6), reset: Some(record()) },
-        Action::Vouch { digest: 7 },
+        Action::Vouch { digest: 7, lives: Some(vec![(10, 11)]), era: 12 },
         Action::Confirm { membership: 8 },
         Action::Copy { membership: 9 },
     ];
     let order = |action| Order { shard: 1, incarnation: 2, ballot: 3, action };
-    Orders { replicas: actions.map(order).into(), exit: Some(10) }
+    Orders { replicas: actions.map(order).into() }
 }
 
 fn access() -> Signed<Access> {

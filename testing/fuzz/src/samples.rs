@@ -50,13 +50,12 @@ pub fn orders() -> Orders {
     let actions = [
         Action::Fence { abandoned: vec![1] },
         Action::Gather { sources: vec![1], lift_below: Some(1), reset: Some(record()) },
-        Action::Vouch { digest: 1 },
         Action::Confirm { membership: 1 },
         Action::Copy { membership: 1 },
-        Action::VouchInEra { digest: 1, lives: Some(vec![(0, 1)]), era: 1 },
+        Action::Vouch { digest: 1, lives: Some(vec![(0, 1)]), era: 1 },
     ];
     let order = |action| Order { shard: 0, incarnation: 1, ballot: 2, action };
-    Orders { replicas: actions.map(order).into(), exit: Some(1) }
+    Orders { replicas: actions.map(order).into() }
 }
 
 pub fn hello() -> Hello {

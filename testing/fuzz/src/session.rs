@@ -74,7 +74,7 @@ pub fn peeked(is_settling: bool) -> Peeked {
         reading: Default::default(),
         is_settling,
         is_read_only: false,
-        roll: None.into(),
+        roll: None,
     }
 }
 
@@ -121,9 +121,6 @@ impl Replicas for Node {
         vec![pawl_core::Period::FIRST]
     }
 
-    fn is_clone_safe(&self) -> bool {
-        false
-    }
 
     fn prepare(&mut self, _: WriteName, shard: ShardId, _: Operation) {
         self.assert_exists(shard);

@@ -15,7 +15,7 @@ const COMMANDS: [&str; 6] = [
     "PAWL.SCAN 0 MATCH a* COUNT 1\r\n",
     "HELLO 3 AUTH reader secret SETNAME a\r\nINFO\r\nCLIENT INFO\r\n",
     "CLUSTER SLOTS\r\nCLUSTER SHARDS\r\nCLUSTER NODES\r\nCOMMAND GETKEYS GET a\r\n",
-    "PAWL.DIRECT 3\r\n",
+    "PAWL.DIRECT 4\r\n",
 ];
 
 fn seeds() -> impl Iterator<Item = Vec<u8>> {

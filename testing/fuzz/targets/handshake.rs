@@ -25,7 +25,7 @@ fn seeds() -> [Vec<u8>; 3] {
     [FORMAT_VERSION + 1, FORMAT_VERSION].iter().for_each(|format| encode(format, &mut operator));
     encode(&samples::hello(), &mut operator);
     encode(&Frame::Survey, &mut operator);
-    let mut introducer = [b"\0M", &1u64.to_le_bytes()[..]].concat();
+    let mut introducer = [b"\0K", &NODE.peer_tls.knock.0[..], &1u64.to_le_bytes()[..]].concat();
     encode(&PLAN.sign(samples::next_manifest()), &mut introducer);
     [stranger, operator, introducer]
 }

@@ -11,7 +11,7 @@ use pawl_core::{
 
 use crate::Image;
 use crate::disk::Disk;
-use crate::old_notary::{OldNotary, assert_names_one_lift};
+use crate::old_notary::OldNotary;
 
 /// Messages that a node has sent, each with its destination.
 pub type Sent = Vec<(NodeId, Message)>;
@@ -171,9 +171,7 @@ impl Node {
         }
         let shard = message.shard().expect("only a reply has no shard");
         let wants_witness = matches!(message, Message::Pull { source: Source::Serving { .. }, .. });
-        assert_names_one_lift(&message);
         let Some(response) = self.respond(shard, from, message) else { return };
-        assert_names_one_lift(&response.message);
         let has_answered = match &response.message {
             Message::Reply { reply, .. } => reply.is_ok(),
             Message::Page { page, .. } => wants_witness && page.is_some(),

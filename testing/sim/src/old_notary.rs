@@ -17,23 +17,6 @@ pub fn assert_frees_no_value(message: &Message) {
     assert!(!frees, "a settle lets a notary of release 0.2 forget its value");
 }
 
-/// That release would misread a record that is lifted again, and its links translate only pages.
-pub fn assert_names_one_lift(message: &Message) {
-    let records = match message {
-        Message::Request { request: Request::Store { record, .. }, .. } => [Some(record), None],
-        Message::Reply { reply: Ok((_, answer)), .. } => match answer.without_roll() {
-            Answer::Read(it) | Answer::AtRest(it, _) => {
-                [it.settled.as_ref(), it.unsettled.as_ref()]
-            }
-            Answer::Newest { blocker, .. } => [blocker.as_ref(), None],
-            _ => return,
-        },
-        _ => return,
-    };
-    let is_new = records.into_iter().flatten().any(Record::is_lifted_again);
-    assert!(!is_new, "release 0.2 would misread {message:x?}");
-}
-
 #[derive(Clone, Default, Hash)]
 pub struct OldNotary {
     /// The digest of what it held when it was last looked at, how many values, and whether it served.
@@ -58,11 +41,11 @@ impl OldNotary {
                 _ => unreachable!("a notary never loads"),
             }
         };
-        let Page::Fingerprints(digests) = ask(Pull::Digests) else { unreachable!() };
+        let Page::Fingerprints(digests) = ask(Pull::Fingerprints) else { unreachable!() };
         let (mut buckets, mut after) = (Vec::from_iter(0..digests.len() as u16), None);
         self.held.clear();
         while !buckets.is_empty() {
-            let page = ask(Pull::Index { buckets: buckets.clone(), after });
+            let page = ask(Pull::Index { buckets: buckets.clone(), after, pages: 1 });
             let Page::Index { summaries, finished, after: last } = page else { unreachable!() };
             self.held.extend(summaries);
             buckets.drain(..usize::from(finished));
@@ -83,7 +66,6 @@ impl OldNotary {
             lost: 0,
             written_epoch: 0,
             era: 0,
-            fingerprint: 0,
             kept_values: self.held.iter().filter(keeps).count() as u64,
             ..report
         }

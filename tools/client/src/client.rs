@@ -181,7 +181,7 @@ impl Client {
     }
 
     /// Asks a node for every shard's epoch, which [`Client::epoch`] gives once the answer has come. A node
-    /// of release 0.2 cannot be asked, and one that fails meanwhile is not replaced.
+    /// that fails meanwhile is not replaced.
     pub fn ask_for_epochs(&self) {
         self.asks_for_epochs.try_send(()).ok();
     }

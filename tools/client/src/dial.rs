@@ -5,10 +5,9 @@ use std::net::SocketAddr;
 use std::pin::Pin;
 use std::time::Duration;
 
-use borsh::BorshDeserialize;
 use pawl_core::Advice;
 use pawl_resp::client::{Reply, encode_command, parse_reply};
-use pawl_resp::{DIRECT_FORMAT, PREVIOUS_DIRECT_FORMAT, Welcome};
+use pawl_resp::{DIRECT_FORMAT, Welcome};
 use pawl_trust::{Address, PasswordHash};
 use rand::seq::SliceRandom;
 use rustls::ClientConnection;
@@ -44,8 +43,7 @@ pub(crate) type Dialled = Result<Opened, ConnectError>;
 pub(crate) struct Opened {
     pub stream: Stream,
     pub welcome: Welcome,
-    /// `None` from a node that speaks only the previous format.
-    pub advice: Option<Advice>,
+    pub advice: Advice,
     /// The one that it logged in with, if any.
     pub password: Option<PasswordHash>,
 }
@@ -121,7 +119,7 @@ async fn open(
     let socket = connect(found).await?;
     socket.set_nodelay(true)?;
     SockRef::from(&socket).set_tcp_keepalive(&TcpKeepalive::new().with_time(KEEPALIVE))?;
-    let mut greeting = entry(DIRECT_FORMAT, digest.as_deref());
+    let mut greeting = entry(digest.as_deref());
     let mut proof = None;
     let mut stream: Stream = match credentials {
         None => Box::pin(socket),
@@ -140,19 +138,17 @@ async fn open(
             Box::pin(TlsConnector::from(credentials.tls).connect_with(name, socket, queue).await?)
         }
     };
-    let mut reply = greet(&mut stream, &greeting).await?;
-    if reply.as_ref().is_err_and(|reason| reason.starts_with("ERR ")) {
-        reply = greet(&mut stream, &entry(PREVIOUS_DIRECT_FORMAT, None)).await?;
-    }
+    let reply = greet(&mut stream, &greeting).await?;
     if digest.is_none() && reply.as_ref().is_ok_and(|(welcome, _)| welcome.memberships.is_empty()) {
         return Err(io::Error::new(io::ErrorKind::InvalidData, "it names no shard"));
     }
     Ok(reply.map(|(welcome, advice)| Opened { stream, welcome, advice, password: proof }))
 }
 
-/// The command that asks to be welcomed in `format`.
-fn entry(format: &str, digest: Option<&str>) -> Vec<u8> {
-    let (words, mut command) = (["PAWL.DIRECT", format].into_iter().chain(digest), Vec::new());
+/// The command that asks to be welcomed.
+fn entry(digest: Option<&str>) -> Vec<u8> {
+    let (words, mut command) =
+        (["PAWL.DIRECT", DIRECT_FORMAT].into_iter().chain(digest), Vec::new());
     encode_command(&mut command, &Vec::from_iter(words.map(str::as_bytes)));
     command
 }
@@ -161,18 +157,14 @@ fn entry(format: &str, digest: Option<&str>) -> Vec<u8> {
 async fn greet(
     stream: &mut Stream,
     greeting: &[u8],
-) -> io::Result<Result<(Welcome, Option<Advice>), String>> {
+) -> io::Result<Result<(Welcome, Advice), String>> {
     stream.write_all(greeting).await?;
     stream.flush().await?;
 
     let mut input = Vec::new();
     loop {
         match parse_reply(&input).map_err(io::Error::other)? {
-            Some((Reply::Bulk(mut rest), _)) => {
-                let welcome = Welcome::deserialize(&mut rest)?;
-                let advice = if rest.is_empty() { None } else { Some(borsh::from_slice(rest)?) };
-                return Ok(Ok((welcome, advice)));
-            }
+            Some((Reply::Bulk(welcome), _)) => return borsh::from_slice(welcome).map(Ok),
             Some((Reply::Error(text), _)) => return Ok(Err(String::from_utf8_lossy(text).into())),
             Some((_, length)) => drop(input.drain(..length)),
             None => {

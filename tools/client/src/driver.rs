@@ -240,11 +240,11 @@ impl Driver {
 
     /// The wish is left in its channel until there is a node to ask.
     fn ask_for_epochs(&mut self, now: Micros, context: &mut Context) {
-        while self.links.of_this_format().next().is_some()
+        while self.links.connected().next().is_some()
             && let Poll::Ready(Some(())) = self.epochs_wanted.poll_recv(context)
         {
             let standing = |&node: &NodeId| (self.core.is_silent(node, now), rand::random::<u32>());
-            let node = self.links.of_this_format().min_by_key(standing).expect("there is one");
+            let node = self.links.connected().min_by_key(standing).expect("there is one");
             let membership = MembershipNumber::MAX;
             self.links.send(node, Call { id: 0, shard: 0, membership, ask: Ask::Epochs });
         }
@@ -351,13 +351,13 @@ impl Driver {
         &mut self,
         node: NodeId,
         stream: Stream,
-        advice: Option<Advice>,
+        advice: Advice,
         password: Option<PasswordHash>,
     ) {
         (self.refusers, self.heard_at) = (BTreeSet::new(), self.now());
-        self.links.open(node, stream, advice.is_some(), password);
+        self.links.open(node, stream, password);
         self.core.on_connected(node);
-        self.core.on_welcome(node, advice.unwrap_or_default(), self.heard_at);
+        self.core.on_welcome(node, advice, self.heard_at);
         self.count_connections();
     }
 

@@ -31,7 +31,6 @@ pub(crate) struct Links {
 
 struct Link {
     stream: Stream,
-    is_of_this_format: bool,
     password: Option<PasswordHash>,
     /// Those that have no outcome yet.
     writes: HashSet<CallId>,
@@ -48,20 +47,13 @@ struct Ready(Mutex<(Vec<NodeId>, Option<Waker>)>);
 struct LinkWaker(NodeId, Arc<Ready>);
 
 impl Links {
-    pub fn open(
-        &mut self,
-        node: NodeId,
-        stream: Stream,
-        is_of_this_format: bool,
-        password: Option<PasswordHash>,
-    ) {
+    pub fn open(&mut self, node: NodeId, stream: Stream, password: Option<PasswordHash>) {
         let index = usize::from(node);
         self.all.resize_with(self.all.len().max(index + 1), || None);
         let waker = Waker::from(Arc::new(LinkWaker(node, Arc::clone(&self.ready))));
         waker.wake_by_ref();
         self.all[index] = Some(Link {
             stream,
-            is_of_this_format,
             password,
             writes: HashSet::new(),
             waker,
@@ -108,12 +100,6 @@ impl Links {
         }
     }
 
-    /// The connected nodes that do not speak the previous format.
-    pub fn of_this_format(&self) -> impl Iterator<Item = NodeId> {
-        let links = (0..).zip(&self.all);
-        links.filter_map(|(node, link)| link.as_ref()?.is_of_this_format.then_some(node))
-    }
-
     pub fn flush(&mut self, failed: &mut Vec<(NodeId, io::Error)>) {
         for node in self.unflushed.drain(..) {
             let link = self.all[usize::from(node)].as_mut();
@@ -125,9 +111,6 @@ impl Links {
 impl Calls for Links {
     fn send(&mut self, to: NodeId, call: Call) {
         let link = self.all[usize::from(to)].as_mut().expect("calls go only to connected nodes");
-        if matches!(call.ask, Ask::Announce(_)) && !link.is_of_this_format {
-            return;
-        }
         if link.output.is_empty() || link.output.len() > MAX_UNSENT_BYTES {
             self.unflushed.push(to);
         }
@@ -211,7 +194,7 @@ mod tests {
     #[tokio::test]
     async fn a_connection_has_a_write_until_its_outcome_comes() {
         let (mut links, (near, mut node)) = (Links::default(), tokio::io::duplex(999));
-        links.open(0, Box::pin(near), true, None);
+        links.open(0, Box::pin(near), None);
         links.send(0, call(1));
         assert!(!links.has_writes(0));
         let ask = Ask::Run(Operation::write(b"key", 1, None));
@@ -234,10 +217,10 @@ mod tests {
         let (mut links, mut failed) = (Links::default(), Vec::new());
         let ((first, _unread), (second, mut node)) =
             (tokio::io::duplex(999), tokio::io::duplex(999));
-        links.open(0, Box::pin(first), true, None);
+        links.open(0, Box::pin(first), None);
         links.send(0, call(1));
         links.close(0);
-        links.open(0, Box::pin(second), true, None);
+        links.open(0, Box::pin(second), None);
         links.send(0, call(2));
         links.flush(&mut failed);
         links.close(0);

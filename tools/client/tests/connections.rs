@@ -37,7 +37,11 @@ impl Node {
 }
 
 fn welcome(node: NodeId, memberships: Vec<Membership>) -> Vec<u8> {
-    let welcome = borsh::to_vec(&Welcome { node, memberships, addresses: vec![] }).unwrap();
+    encoded(Welcome { node, memberships, addresses: vec![] })
+}
+
+fn encoded(welcome: Welcome) -> Vec<u8> {
+    let welcome = borsh::to_vec(&(welcome, Advice::default())).unwrap();
     [format!("${}\r\n", welcome.len()).as_bytes(), &welcome, b"\r\n"].concat()
 }
 
@@ -131,31 +135,24 @@ async fn a_welcome_without_shards_is_an_error() {
 }
 
 #[tokio::test]
-async fn a_node_of_the_previous_format_is_spoken_to_in_that() {
+async fn a_node_of_an_older_format_is_refused_with_its_own_reason() {
     let (node, config) = Node::start().await;
     let older_node = async {
         let mut stream = node.accept().await;
-        let refusal =
-            b"-ERR PAWL.DIRECT needs a node, not a proxy, and a library that speaks format 2\r\n";
-        for (format, reply) in [(3, refusal.to_vec()), (2, welcome(0, one_shard()))] {
-            let expected = format!("*2\r\n$11\r\nPAWL.DIRECT\r\n$1\r\n{format}\r\n");
-            let mut greeting = vec![0; expected.len()];
-            stream.read_exact(&mut greeting).await.unwrap();
-            assert_eq!(greeting, expected.as_bytes());
-            stream.write_all(&reply).await.unwrap();
-        }
+        stream
+            .write_all(b"-ERR PAWL.DIRECT needs a library that speaks format 3\r\n")
+            .await
+            .unwrap();
         stream
     };
     let (client, _stream) = tokio::join!(Client::connect(config), older_node);
-    assert_eq!(client.unwrap().stats().connected, 1);
+    assert!(client.is_err_and(|error| error.to_string().contains("speaks format 3")));
 }
 
 /// Welcomes every caller with the old map, and answers every peek.
 async fn serve_with_an_old_map(node: Node, id: NodeId, addresses: Vec<(String, u16)>) {
     use pawl_core::{Call, CallReply, Peeked, Reading};
-    let welcome =
-        borsh::to_vec(&Welcome { node: id, memberships: one_shard(), addresses }).unwrap();
-    let bulk = [format!("${}\r\n", welcome.len()).as_bytes(), &welcome, b"\r\n"].concat();
+    let bulk = encoded(Welcome { node: id, memberships: one_shard(), addresses });
     let mut connections = tokio::task::JoinSet::new();
     loop {
         let (mut stream, bulk) = (node.0.accept().await.unwrap().0, bulk.clone());
@@ -176,7 +173,7 @@ async fn serve_with_an_old_map(node: Node, id: NodeId, addresses: Vec<(String, u
                         reading,
                         is_settling,
                         is_read_only,
-                        roll: None.into(),
+                        roll: None,
                     };
                     if matches!(call.ask, pawl_core::Ask::Peek { .. }) {
                         let reply = (call.id, CallReply::Peeked(Some(peeked)));

@@ -3,7 +3,6 @@
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::time::Duration;
 
 use pawl_core::{Key, NodeId, ShardId};
 use pawl_plan::OperatorFolder;
@@ -11,12 +10,8 @@ use pawl_trust::{Manifest, Roster, Signed};
 use pawl_wire::{
     Channel, Dismissal, Error, Frame, Hello, LOST_KEYS_PER_PAGE, Lane, Orders, Status,
 };
-use rustix::net::sockopt::set_socket_linger;
 
 use crate::survey::Contact;
-
-/// Release 0.2 has an earlier one, and knows only an order to exit that names no stop.
-pub(crate) const DISMISSAL_FORMAT: u32 = 9;
 
 /// Who is calling, and the newest manifest that they know.
 #[derive(Clone)]
@@ -157,11 +152,6 @@ impl Caller {
                     self.has_spoken.store(true, Relaxed);
                     hello
                 })?;
-                // That release obeys an order however late, so the kernel must not go on sending one.
-                if channel.format < DISMISSAL_FORMAT {
-                    set_socket_linger(&channel.socket, Some(Duration::ZERO))
-                        .map_err(io::Error::from)?;
-                }
                 self.known_serial = theirs.manifest_serial;
                 channel
             }

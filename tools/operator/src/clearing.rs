@@ -19,8 +19,6 @@ use crate::survey::{Contact, Survey};
 const PATIENCE: Duration = Duration::from_secs(5);
 /// A write that a clearing waits for may take 2 s to be given up, and a sweep 2 s more to find it.
 const CLEARING_PATIENCE: Duration = Duration::from_secs(10);
-/// No build of an earlier one knows of clearings.
-const CLEARING_FORMAT: u32 = 9;
 
 pub(crate) struct Holdup {
     pub cause: Cause,
@@ -30,7 +28,6 @@ pub(crate) struct Holdup {
 #[derive(Clone, Copy)]
 pub(crate) enum Cause {
     Silent,
-    TooOld,
     NotServing,
     Uncleared,
 }
@@ -49,7 +46,6 @@ pub(crate) fn conclude(
         };
         require(Cause::Silent, &|status| status.access_serial >= folder.access.serial)?;
         if may_have_written {
-            require(Cause::TooOld, &|status| status.format >= CLEARING_FORMAT)?;
             require(Cause::NotServing, &|status| lives(status).is_some())?;
         }
         Ok(())

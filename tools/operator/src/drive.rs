@@ -15,13 +15,10 @@ use crate::output::println;
 use crate::survey::Survey;
 use crate::words;
 
-/// A node of release 0.2 reports no progress while it gathers, so this allows for a whole shard.
 const MOST_TIME_WITHOUT_PROGRESS: Duration = Duration::from_secs(60);
 
 /// A node that has just started, or has been held up, counts as absent to its peers for a moment.
 pub(crate) const LINK_PATIENCE: Duration = Duration::from_secs(5);
-
-const FINGERPRINT_FORMAT: u32 = 9;
 
 pub(crate) type Procedures = BTreeMap<ShardId, Procedure>;
 
@@ -341,14 +338,6 @@ pub(crate) fn advice(survey: &Survey, obstacle: Obstacle, again: &str) -> String
         Obstacle::NoMatchingDisk => format!(
             "Start a node with the disk that it stopped with, and run {again}. \
              If there is none, `{salvage}` shows what the disks hold."
-        ),
-        Obstacle::UnprovenDisk => format!(
-            "Release 0.2.0 has no fingerprints. Restart {} with this release and the same disk, and run \
-             {again}. For each shard, one node that took part in the stop will do.",
-            words::list(
-                "node",
-                survey.present().filter(|it| it.1.format < FINGERPRINT_FORMAT).map(|it| it.0)
-            )
         ),
         Obstacle::WrittenSinceStop => format!(
             "Another copy of the operator's folder may have resumed it, so look for that one. \

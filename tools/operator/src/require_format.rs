@@ -91,7 +91,7 @@ fn own_format(survey: &Survey) -> anyhow::Result<u32> {
     Ok(FORMAT_VERSION)
 }
 
-pub(crate) fn refuse_older_builds(survey: &Survey, format: u32) -> anyhow::Result<()> {
+fn refuse_older_builds(survey: &Survey, format: u32) -> anyhow::Result<()> {
     let older = survey.present().filter(|(_, status)| status.format < format);
     let older = Vec::from_iter(older.map(|(node, _)| node));
     ensure!(

@@ -14,7 +14,7 @@ use crate::fleet::Fleet;
 use crate::ledgers::{Ledgers, nodes_ahead_of, refuse_if_old};
 use crate::output::println;
 use crate::survey::Survey;
-use crate::{Start, distrust, lost, moves, require_format, words};
+use crate::{Start, distrust, lost, moves, words};
 
 const GRACE: Duration = Duration::from_secs(3);
 
@@ -183,7 +183,6 @@ fn choose_safety(fleet: &mut Fleet, ledgers: &Ledgers, clone_safe: bool) -> anyh
         require_no_earlier_life(fleet, ledgers)?;
     }
     let format = if clone_safe { CLONE_SAFE_FORMAT } else { 0 };
-    require_format::refuse_older_builds(&fleet.survey, format)?;
     preflight(&fleet.survey, ledgers, Goal::Resume)
         .map_err(|refusal| anyhow!("{refusal}\nNothing was changed."))?;
     // Even if nothing in it changes, its serial shows up a copy of the folder with the other choice.

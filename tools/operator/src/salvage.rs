@@ -10,7 +10,6 @@ use crate::drive::{LINK_PATIENCE, await_disks, drive};
 use crate::fleet::Fleet;
 use crate::ledgers::{Ledgers, refuse_if_old};
 use crate::output::println;
-use crate::require_format::refuse_older_builds;
 use crate::survey::Survey;
 use crate::{Consent, lost, words};
 
@@ -19,8 +18,6 @@ const PATIENCE: Duration = Duration::from_secs(3);
 const GRACE: Duration = Duration::from_secs(2);
 /// A replica that has just read its disk takes a moment to find that it has no witnesses.
 const SETTLING: Duration = Duration::from_secs(1);
-/// An older node would lift the version that a reset replaces, and so undo it.
-const RESET_IN_SALVAGE_FORMAT: u32 = 9;
 const LEFT_OUT: &str = "unreachable, LEFT OUT";
 
 /// Rebuild halted shards from their disks, which loses writes if too many are out of date
@@ -63,9 +60,6 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
     if shards.is_empty() {
         println!("There is nothing to salvage.");
         return Ok(());
-    }
-    if shards.iter().any(|&shard| ledgers.shards()[usize::from(shard)].is_resetting()) {
-        refuse_older_builds(&fleet.survey, RESET_IN_SALVAGE_FORMAT)?;
     }
     let (mut left, mut has_tried_again) = (shards.clone(), false);
     loop {
@@ -177,8 +171,7 @@ fn refuse_to_spoil_stop(
         let differs =
             |report: &Report| report.digest != 0 && Some(report.digest) != ledger.stopped();
         let matching = reports.iter().filter(|(node, report)| {
-            survey.membership(shard).is_replica(*node)
-                && (ledger.matches_stop(report) || ledger.may_match_stop(report))
+            survey.membership(shard).is_replica(*node) && ledger.matches_stop(report)
         });
         let matching = Vec::from_iter(matching.map(|it| it.0));
         (!matching.is_empty() && reports.iter().any(|it| differs(&it.1)))

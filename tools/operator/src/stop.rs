@@ -7,9 +7,9 @@ use std::time::{Duration, Instant};
 
 use anyhow::{anyhow, bail};
 use pawl_core::{Goal, Ledger, NodeId};
-use pawl_wire::{Dismissal, Orders};
+use pawl_wire::Dismissal;
 
-use crate::caller::{DISMISSAL_FORMAT, Errand};
+use crate::caller::Errand;
 use crate::drive::{await_start, drive_procedures, procedures, reopen};
 use crate::fleet::{Fleet, PACE};
 use crate::ledgers::Ledgers;
@@ -87,21 +87,14 @@ fn stop(dir: &Path, is_last_chance: bool) -> anyhow::Result<Vec<NodeId>> {
 /// Orders the running processes to exit, and returns the nodes of those that were not seen to.
 fn dismiss(fleet: &mut Fleet, ledgers: &Ledgers) -> Vec<NodeId> {
     let ballots = Vec::from_iter(ledgers.shards().iter().map(Ledger::last_ballot));
-    let order = |process, format| {
-        if format < DISMISSAL_FORMAT {
-            Errand::Orders(Orders { exit: Some(process), ..Orders::default() })
-        } else {
-            Errand::Dismissal(Dismissal { process, ballots: ballots.clone() })
-        }
-    };
+    let order = |process| Errand::Dismissal(Dismissal { process, ballots: ballots.clone() });
     let mut running: BTreeMap<_, _> =
-        fleet.survey.present().map(|(node, it)| (node, (it.incarnation, it.format))).collect();
+        fleet.survey.present().map(|(node, it)| (node, it.incarnation)).collect();
     let deadline = Instant::now() + EXIT_TIMEOUT;
     while !running.is_empty() && Instant::now() < deadline {
-        let orders =
-            running.iter().map(|(&node, &(process, format))| (node, order(process, format)));
+        let orders = running.iter().map(|(&node, &process)| (node, order(process)));
         fleet.deliver(orders.collect());
-        running.retain(|&node, &mut (process, _)| !fleet.survey.has_exited(node, process));
+        running.retain(|&node, &mut process| !fleet.survey.has_exited(node, process));
         thread::sleep(PACE);
     }
     running.into_keys().collect()

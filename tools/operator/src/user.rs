@@ -198,13 +198,6 @@ fn revoke(folder: &OperatorFolder, is_reader: bool, command: &str) -> anyhow::Re
     if !folder.manifest.insecure_clients {
         // Even if every node has confirmed, since a retired node or a clone may be answering peeks.
         thread::sleep(Duration::from_micros(LOGIN_LEASE));
-        ensure!(
-            unconfirmed_nodes.is_empty() || !folder.may_have_nodes_without_leases()?,
-            "the old password opens no new connection, but {nodes} did not confirm that and may still \
-             run release 0.2, which shows its values to a connection that is already open.\n  \
-             Reconnect it, or make sure that it is off and end the upgrade with `{}`. Then run `{again}` again.",
-            words::command("require-format", &folder.dir)
-        );
         println!(
             "The old password can begin no new request: a write quorum of every shard has confirmed it."
         );
@@ -225,10 +218,6 @@ fn explain(folder: &OperatorFolder, Holdup { cause, nodes }: Holdup, again: &str
                 "Not reached: {nodes}. Such a node may still hold a connection or a write of the old password"
             ),
             "Start, reconnect or retire it".to_owned(),
-        ),
-        Cause::TooOld => (
-            format!("{late_write}, since release 0.2 cannot rule that out"),
-            format!("Upgrade {nodes}"),
         ),
         Cause::NotServing => (
             format!(

@@ -13,7 +13,7 @@ use pawl_trust::files::{self, Visibility};
 use pawl_trust::tls::PROVIDER;
 use pawl_trust::{
     Access, Addresses, ClusterId, EnclaveFile, Error, Manifest, PasswordHash, PrivateKey, Role,
-    Roster, SealedAccess, Signable, Signed, Verified,
+    Roster, Signable, Signed, Verified,
 };
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
@@ -39,8 +39,6 @@ const UNDELIVERED_PASSWORDS: &str = "undelivered-passwords.json";
 pub(crate) const OPTIONS: &str = "options.json";
 /// No earlier peer format has rolls.
 pub const CLONE_SAFE_FORMAT: u32 = 9;
-/// No build of an earlier one has a lease on peeks.
-const LEASE_FORMAT: u32 = 9;
 
 /// The top of a plan, with the keys that command the cluster.
 pub struct OperatorFolder {
@@ -75,19 +73,9 @@ struct AddedNodes {
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct Options {
     pub clone_safe: bool,
-    /// Release 0.2 did not plan this cluster, so no node has been left running that release.
-    #[serde(default)]
-    pub began_with_leases: bool,
-}
-
-#[derive(Serialize)]
-struct InstalledAccess {
-    /// Release 0.2 starts only from a list in the clear. This one lets nobody in, and any other replaces it.
-    #[serde(flatten)]
-    blank: Signed<Access>,
-    /// `None` in a folder of release 0.1 that lacks the key. The node then learns the list from its peers.
-    #[serde(flatten)]
-    sealed: Option<SealedAccess>,
+    /// Release 0.2 did not plan this cluster, so each certificate names its node.
+    #[serde(default, rename = "began_with_leases")]
+    pub has_named_certificates: bool,
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -179,12 +167,6 @@ impl OperatorFolder {
     pub fn set_clone_safe(&self, clone_safe: bool) -> Result<(), Error> {
         let before = self.read_record::<Options>(OPTIONS)?.unwrap_or_default();
         self.write_record(OPTIONS, &Options { clone_safe, ..before })
-    }
-
-    /// Whether a node that cannot be asked may still run release 0.2, which has no lease on peeks.
-    pub fn may_have_nodes_without_leases(&self) -> Result<bool, Error> {
-        let options = self.read_record::<Options>(OPTIONS)?.unwrap_or_default();
-        Ok(!options.began_with_leases && self.manifest.lowest_peer_format < LEASE_FORMAT)
     }
 
     /// The list of users as it is now. Another command may have changed it since `open`.
@@ -368,7 +350,7 @@ impl OperatorFolder {
 
     /// Whether release 0.2 planned this cluster, and so issued certificates that name no node.
     pub fn may_have_nameless_certificates(&self) -> Result<bool, Error> {
-        Ok(!self.read_record::<Options>(OPTIONS)?.unwrap_or_default().began_with_leases)
+        Ok(!self.read_record::<Options>(OPTIONS)?.unwrap_or_default().has_named_certificates)
     }
 
     fn issuer(&self) -> Result<CertificateAuthority, Error> {
@@ -438,10 +420,11 @@ impl OperatorFolder {
         if access.users.iter().all(|user| user.prefixes.is_empty()) {
             return files::to_json(access.signed());
         }
-        files::to_json(&InstalledAccess {
-            blank: self.sign(Access { serial: 0, users: Vec::new() }),
-            sealed: self.digest_key().ok().map(|key| access.seal(&key, keys::random())),
-        })
+        match self.digest_key() {
+            Ok(key) => files::to_json(&access.seal(&key, keys::random())),
+            // A folder of release 0.1 may lack the key. The node then learns the list from its peers.
+            Err(_) => files::to_json(&self.sign(Access { serial: 0, users: Vec::new() })),
+        }
     }
 
     /// Nodes could never agree between two statements of one serial, so changes take turns.

@@ -275,7 +275,9 @@ impl Query {
         }
         let seen = &mut self.seen;
         seen.heard.insert(reply.from);
-        seen.era = era.0.unwrap_or(seen.era);
+        if era != 0 {
+            seen.era = era;
+        }
         if no_room {
             seen.without_room.insert(reply.from);
         }

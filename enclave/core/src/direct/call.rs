@@ -4,7 +4,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
     Advice, Key, Membership, MembershipNumber, NodeId, Operation, Outcome, Period, Reading, Roll,
-    ShardId, Trailing,
+    ShardId,
 };
 
 /// Never used for two operations by one client. Replies repeat it, and may come in any order.
@@ -71,7 +71,6 @@ pub enum CallReply {
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub struct Peeked {
-    /// The previous format has no era.
     pub epoch: Period,
     pub membership: MembershipNumber,
     pub reading: Reading,
@@ -80,5 +79,5 @@ pub struct Peeked {
     /// The client's user may not write, so its writes must go to a node to be refused.
     pub is_read_only: bool,
     /// If the shard is safe against clones.
-    pub roll: Trailing<Roll>,
+    pub roll: Option<Roll>,
 }

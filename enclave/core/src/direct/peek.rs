@@ -90,7 +90,7 @@ impl Peek {
             set.remove(from);
         }
         let mut peeked = peeked.filter(|it| it.membership == context.membership.number());
-        let roll = peeked.as_mut().and_then(|it| it.roll.0.take());
+        let roll = peeked.as_mut().and_then(|it| it.roll.take());
         let hearing = Roll::hear_in_a_round(&mut self.roll, from, roll);
         if hearing.renewed.iter().any(|node| self.readings.includes(node)) {
             return self.begin_again(context);

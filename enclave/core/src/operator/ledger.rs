@@ -30,19 +30,16 @@ pub enum Action {
     /// the last epoch that was vouched for, and older versioned records are lifted into this ballot.
     /// A reset adds a record of this ballot, which outranks any version of an earlier epoch.
     Gather { sources: Vec<NodeId>, lift_below: Option<Epoch>, reset: Option<Record> },
-    /// Serve, if what you have gathered has this digest.
-    Vouch { digest: Digest },
+    /// Serve in this era, if what you have gathered has this digest. With `lives`, the epoch is safe against
+    /// clones, and they are its roll.
+    Vouch { digest: Digest, lives: Option<Vec<(NodeId, Incarnation)>>, era: Era },
     /// Report that you serve, and have this membership. From now on, refuse any fence up to this ballot.
     Confirm { membership: MembershipNumber },
     /// Under this membership, copy a read quorum afresh, find every value, flush, expose and report.
     Copy { membership: MembershipNumber },
-    /// A vouch that makes the epoch safe against clones, with these members' lives as its roll.
-    VouchForLives { digest: Digest, members: Vec<(NodeId, Incarnation)> },
     /// No other life of yours is running, so recover in this epoch though too few serve to admit you.
     /// `reported` is the digest in the report that this answers.
     Readmit { readmitted: Roll, reported: u64 },
-    /// Either of the vouches above, with the era of its epoch, for a member that is not of release 0.2.
-    VouchInEra { digest: Digest, lives: Option<Vec<(NodeId, Incarnation)>>, era: Era },
 }
 
 /// What the operator's folder keeps for one shard. It must be on disk before any order from the
@@ -63,7 +60,7 @@ pub struct Ledger {
     /// The highest epoch of any record in that state. Release 0.2 did not say.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub(super) epoch_at_stop: Option<Epoch>,
-    /// Of that state, if a read quorum of replicas gave it, as release 0.2 does not. A host can forge a match for the digest.
+    /// Of that state, since a host can forge a match for the digest. Release 0.2 did not say.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub(super) fingerprint_at_stop: Option<Fingerprint>,
     pub(super) vouch: Option<Vouch>,
@@ -97,10 +94,7 @@ pub(super) struct Vouch {
 
 impl Action {
     pub fn is_vouch(&self) -> bool {
-        matches!(
-            self,
-            Action::Vouch { .. } | Action::VouchForLives { .. } | Action::VouchInEra { .. }
-        )
+        matches!(self, Action::Vouch { .. })
     }
 }
 
@@ -109,14 +103,9 @@ impl Vouch {
         Period { epoch: self.epoch, era: self.era }
     }
 
-    /// A member of release 0.2 is known by its lack of a fingerprint.
-    pub fn action_for(&self, report: &Report) -> Action {
-        let (digest, lives) = (self.digest, self.is_clone_safe.then(|| self.members.clone()));
-        match lives {
-            _ if report.fingerprint != 0 => Action::VouchInEra { digest, lives, era: self.era },
-            Some(members) => Action::VouchForLives { digest, members },
-            None => Action::Vouch { digest },
-        }
+    pub fn action(&self) -> Action {
+        let lives = self.is_clone_safe.then(|| self.members.clone());
+        Action::Vouch { digest: self.digest, lives, era: self.era }
     }
 }
 
@@ -253,12 +242,6 @@ impl Ledger {
         self.stopped == Some(report.digest)
             && self.fingerprint_at_stop.is_none_or(|it| it == report.fingerprint)
             && self.lost_at_stop.is_none_or(|it| report.lost <= it)
-    }
-
-    /// Whether a replica of release 0.2 has the digest of a stop that it takes a fingerprint to match.
-    pub fn may_match_stop(&self, report: &Report) -> bool {
-        let fingerprint = self.fingerprint_at_stop.filter(|_| report.fingerprint == 0);
-        fingerprint.is_some_and(|fingerprint| self.matches_stop(&Report { fingerprint, ..*report }))
     }
 
     /// Whether a write quorum has been seen to leave this epoch, so that no read quorum can serve in it.

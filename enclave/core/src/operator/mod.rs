@@ -93,8 +93,6 @@ pub enum Obstacle {
     Resetting,
     #[error("its disks have writes of a later epoch than any that the stop recorded")]
     WrittenSinceStop,
-    #[error("the disks that seem to match the planned stop are on nodes that cannot prove it")]
-    UnprovenDisk,
 }
 
 #[derive(Clone, Debug, Hash)]
@@ -189,7 +187,7 @@ impl Procedure {
     /// `reports` has one entry for each of the shard's members that can be reached. A salvage
     /// keeps what the members of its first step hold, so show those to the operator.
     ///
-    /// Of the obstacles, `NoWriteQuorum`, `LostRegisters`, `NoMatchingDisk` and `UnprovenDisk` may pass
+    /// Of the obstacles, `NoWriteQuorum`, `LostRegisters` and `NoMatchingDisk` may pass
     /// as more nodes come up.
     pub fn step(&mut self, ledger: &mut Ledger, reports: Reports) -> Step {
         if reports.iter().any(|(_, report)| ledger.is_behind(report)) {
@@ -235,7 +233,7 @@ impl Procedure {
         let serving = serving_peers(reports).1;
         let may_help = |obstacle| match obstacle {
             Obstacle::NoWriteQuorum | Obstacle::FailingDisks => true,
-            Obstacle::NoMatchingDisk | Obstacle::UnprovenDisk => true,
+            Obstacle::NoMatchingDisk => true,
             Obstacle::NotRemembered | Obstacle::LostRegisters | Obstacle::NotAdmitted => {
                 self.membership.is_read_quorum(|node| serving.contains(&node))
             }
@@ -303,8 +301,7 @@ impl Procedure {
         };
         match self.sources(ledger, reports) {
             // The fence will undo a salvage's lifts, and a disk may match after that.
-            Err(Obstacle::NoMatchingDisk | Obstacle::UnprovenDisk)
-                if !ledger.unvouched.is_empty() => {}
+            Err(Obstacle::NoMatchingDisk) if !ledger.unvouched.is_empty() => {}
             // The replicas that a stop needs are on their way back.
             Err(_)
                 if are_comparing_rolls(reports)
@@ -429,11 +426,9 @@ impl Procedure {
         if members.iter().any(|(_, report)| report.digest != expected.unwrap_or(digest)) {
             return Err(Obstacle::Interrupted);
         }
-        let fingerprints = members.iter().map(|(_, report)| report.fingerprint);
-        // Release 0.2 gives none, and what is copied from it is checked only by its digests.
-        let recorded = expected.and(ledger.fingerprint_at_stop);
-        let given = Vec::from_iter(fingerprints.filter(|&it| it != 0).chain(recorded));
-        if given.iter().any(|&it| it != given[0]) {
+        let fingerprint =
+            expected.and(ledger.fingerprint_at_stop).unwrap_or(members[0].1.fingerprint);
+        if members.iter().any(|(_, report)| report.fingerprint != fingerprint) {
             return Err(Obstacle::Interrupted);
         }
         if self.goal == Goal::Stop {
@@ -441,13 +436,7 @@ impl Procedure {
             ledger.lost_at_stop = replicas.map(|(_, report)| report.lost).min();
             ledger.epoch_at_stop = members.iter().map(|(_, report)| report.highest_epoch).max();
             ledger.stopped = Some(digest);
-            // Fewer may all have missed a write, and copied it from release 0.2 by its digests.
-            let has_given = |node| {
-                self.membership.is_replica(node)
-                    && members.iter().any(|it| it.0 == node && it.1.fingerprint != 0)
-            };
-            ledger.fingerprint_at_stop =
-                given.first().copied().filter(|_| self.membership.is_read_quorum(has_given));
+            ledger.fingerprint_at_stop = Some(fingerprint);
             return Ok(Step::Done);
         }
         if self.goal == Goal::Reset && !std::mem::replace(&mut self.has_ended_epoch, true) {
@@ -536,13 +525,7 @@ impl Procedure {
                 // If each lacks some values, they may not be the same ones.
                 let whole = among(&matching, &|report| report.lost == 0);
                 let sources = whole.first().map_or(matching, |&node| vec![node]);
-                if !sources.is_empty() {
-                    Ok(sources)
-                } else if among(replicas, &|report| ledger.may_match_stop(report)).is_empty() {
-                    Err(Obstacle::NoMatchingDisk)
-                } else {
-                    Err(Obstacle::UnprovenDisk)
-                }
+                if sources.is_empty() { Err(Obstacle::NoMatchingDisk) } else { Ok(sources) }
             }
             // A read quorum that has never forgotten holds every complete write.
             (Goal::Stop | Goal::Resume | Goal::Reset | Goal::Readmit, _) => {
@@ -603,7 +586,7 @@ impl Procedure {
         let Some(vouch) = &ledger.vouch else { return Vec::new() };
         let waiting = reports.iter().filter(|(node, report)| ledger.owes_vouch(*node, report));
         let orders = |(node, report): &(NodeId, Report)| {
-            self.orders(&[(*node, report.incarnation)], vouch.epoch, &vouch.action_for(report))
+            self.orders(&[(*node, report.incarnation)], vouch.epoch, &vouch.action())
         };
         waiting.flat_map(orders).collect()
     }

@@ -307,7 +307,7 @@ impl Replica {
             return None;
         };
         Some(Peeked {
-            roll: self.roll().into(),
+            roll: self.roll(),
             ..serving.peek(key, wants_value, self.membership.number())
         })
     }
@@ -404,22 +404,14 @@ impl Replica {
             {
                 fenced.gather(self.me, sources, *lift_below, reset.clone());
             }
-            (
-                Action::Vouch { digest }
-                | Action::VouchForLives { digest, .. }
-                | Action::VouchInEra { digest, .. },
-                State::Fenced(fenced),
-            ) if fenced.ballot() == order.ballot => {
-                let (members, era) = match &order.action {
-                    Action::VouchInEra { lives, era, .. } => (lives.as_ref(), *era),
-                    Action::VouchForLives { members, .. } => (Some(members), 0),
-                    _ => (None, 0),
-                };
-                let lives = members.map(|members| {
+            (Action::Vouch { digest, lives, era }, State::Fenced(fenced))
+                if fenced.ballot() == order.ballot =>
+            {
+                let lives = lives.as_ref().map(|members| {
                     Lives::vouched(self.me.node, order.ballot, Roll::vouched(order.ballot, members))
                 });
                 if let Some(mut serving) = fenced.vouch(*digest, lives) {
-                    serving.era = era;
+                    serving.era = *era;
                     self.state = State::Serving(serving);
                 }
             }
@@ -759,9 +751,8 @@ impl Context<'_> {
 
 fn serve(table: &Table, pull: Pull) -> Page {
     match pull {
-        Pull::Digests => Page::Fingerprints(table.fingerprints().collect()),
-        Pull::Index { buckets, after } => transfer::index(table, &buckets, after, 1),
-        Pull::LongIndex { buckets, after, pages } => transfer::index(table, &buckets, after, pages),
+        Pull::Fingerprints => Page::Fingerprints(table.fingerprints().collect()),
+        Pull::Index { buckets, after, pages } => transfer::index(table, &buckets, after, pages),
         Pull::Fetch { keys } => transfer::fetch(table, &keys),
         Pull::Search(wanted) => search::serve(table, &wanted),
         Pull::Flushed(records) => flushed(table, &records),

@@ -204,7 +204,7 @@ impl Serving {
 
     pub fn abandoned(&mut self) -> Vec<(Epoch, Record)> {
         let records = self.table.select_unsettled(Register::sweep);
-        records.into_iter().map(|record| (self.epoch, record.with_last_lift_only())).collect()
+        records.into_iter().map(|record| (self.epoch, record)).collect()
     }
 
     pub fn unsettled(&mut self) -> Vec<Record> {
@@ -284,7 +284,7 @@ impl Serving {
             reading,
             is_settling,
             is_read_only: false,
-            roll: None.into(),
+            roll: None,
         }
     }
 
@@ -298,8 +298,8 @@ impl Serving {
             is_settled: register.is_none_or(Register::is_settled),
             has_value: newest.is_some_and(|record| record.content() != Content::Tombstone),
             no_room: self.quota.is_reached() && grows,
-            blocker: blocker.map(Record::with_last_lift_only),
-            era: (self.era != 0).then_some(self.era).into(),
+            blocker: blocker.cloned(),
+            era: self.era,
         }
     }
 
@@ -431,7 +431,7 @@ impl Target for Serving {
     }
 }
 
-/// Records at or below `have` are left out. The others may be passed on to a node or a client of release 0.2.
+/// Records at or below `have` are left out.
 fn read(register: Option<&Register>, have: Tag) -> Reading {
     let Some(register) = register else { return Reading::default() };
     let (exposed, settled) = (register.exposed(), register.settled());
@@ -440,8 +440,8 @@ fn read(register: Option<&Register>, have: Tag) -> Reading {
     let unsettled = register.unsettled().iter().find(|record| is_needed && record.tag() >= highest);
     Reading {
         exposed,
-        settled: settled.filter(|record| record.tag() > have).map(Record::with_last_lift_only),
-        unsettled: unsettled.map(Record::with_last_lift_only),
+        settled: settled.filter(|record| record.tag() > have).cloned(),
+        unsettled: unsettled.cloned(),
         lacks_value: register.newest().is_bare(),
     }
 }

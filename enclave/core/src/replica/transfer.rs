@@ -93,7 +93,7 @@ impl Transfer {
         let distance = context.out.distance_to(self.puller.peer);
         let pages = (distance / SHORT_TRIP).clamp(1, MOST_PAGES_IN_ONE) as u8;
         self.puller.poll(context, || match &self.buckets {
-            None => Some(Pull::Digests),
+            None => Some(Pull::Fingerprints),
             Some(_) if !self.missing.is_empty() => {
                 let most = self.page_holds.min(usize::from(pages) * self.page_values);
                 let mut bytes = 0;
@@ -108,11 +108,7 @@ impl Transfer {
             }
             Some(buckets) if buckets.is_empty() => None,
             Some(buckets) => {
-                let (buckets, after) = (buckets.clone(), self.after.clone());
-                Some(match pages {
-                    1 => Pull::Index { buckets, after },
-                    _ => Pull::LongIndex { buckets, after, pages },
-                })
+                Some(Pull::Index { buckets: buckets.clone(), after: self.after.clone(), pages })
             }
         })
     }
@@ -123,10 +119,7 @@ impl Transfer {
             None
             | Some(Page::Found { .. } | Page::Flushed(_) | Page::Enrolled | Page::WithRoll(..)) => {
             }
-            Some(Page::Digests(theirs)) => self.compare(theirs, target),
-            Some(Page::Fingerprints(pairs)) => {
-                self.compare(pairs.into_iter().map(|(_, theirs)| theirs).collect(), target)
-            }
+            Some(Page::Fingerprints(theirs)) => self.compare(theirs, target),
             Some(Page::Index { mut summaries, finished, after }) => {
                 summaries.retain(|summary| target.wants(summary));
                 for summary in summaries {

@@ -71,7 +71,7 @@ fn a_new_list_of_users_drops_an_announcement() {
 fn a_query_from_before_a_reset_does_not_answer_a_write_from_after_it() {
     let blocker = Some(record(999));
     let (tag, is_settled, has_value, no_room) = (record(999).tag(), true, true, false);
-    let mistake = Answer::Newest { tag, is_settled, has_value, no_room, blocker, era: None.into() };
+    let mistake = Answer::Newest { tag, is_settled, has_value, no_room, blocker, era: 0 };
     for early in [&[0, 1][..], &[]] {
         let mut rig = Rig::new(OUTSIDER);
         rig.coordinator.prepare(NAME, 1, versioned(1, None), rig.now, &mut rig.out);
@@ -87,14 +87,8 @@ fn a_query_from_before_a_reset_does_not_answer_a_write_from_after_it() {
 #[test]
 fn a_write_that_was_not_announced_is_refused_in_an_earlier_epoch_too() {
     let (tag, is_settled, has_value, no_room) = (record(999).tag(), true, true, false);
-    let higher = Answer::Newest {
-        tag,
-        is_settled,
-        has_value,
-        no_room,
-        blocker: Some(record(999)),
-        era: None.into(),
-    };
+    let higher =
+        Answer::Newest { tag, is_settled, has_value, no_room, blocker: Some(record(999)), era: 0 };
     for answer in [higher, unwritten(false)] {
         let mut rig = Rig::new(OUTSIDER);
         rig.submit(versioned(1, Some(2)));

@@ -147,6 +147,6 @@ fn unwritten(no_room: bool) -> Answer {
         has_value: false,
         no_room,
         blocker: None,
-        era: None.into(),
+        era: 0,
     }
 }

@@ -56,14 +56,7 @@ fn healthy(request: &Request, found: u64) -> Answer {
     };
     let blocker = (found > 0 && found >= version).then(|| record(found));
     let tag = if found > 0 { record(found).tag() } else { Tag::NONE };
-    Answer::Newest {
-        tag,
-        is_settled: true,
-        has_value: false,
-        no_room: false,
-        blocker,
-        era: None.into(),
-    }
+    Answer::Newest { tag, is_settled: true, has_value: false, no_room: false, blocker, era: 0 }
 }
 
 fn set(version: u64, value: &str) -> Operation {

@@ -276,7 +276,7 @@ fn a_guess_is_stored_only_if_it_is_the_highest_and_of_the_right_epoch() {
         has_value: true,
         no_room: false,
         blocker: None,
-        era: None.into(),
+        era: 0,
     };
     for (epoch, counter, is_stored) in [(1, 8, true), (1, 7, false), (0, 8, false)] {
         let mut rig = Rig::new(OUTSIDER);
@@ -321,7 +321,7 @@ fn only_so_many_abandoned_writes_are_finished_at_once() {
 
 fn blocked_by(blocker: Record, is_settled: bool) -> Answer {
     let (tag, blocker) = (blocker.tag(), Some(blocker));
-    Answer::Newest { tag, is_settled, has_value: true, no_room: false, blocker, era: None.into() }
+    Answer::Newest { tag, is_settled, has_value: true, no_room: false, blocker, era: 0 }
 }
 
 /// Node 2 has just made a write, which every replica has stored, and begins another.

@@ -137,6 +137,6 @@ fn settled(version: u64) -> Peeked {
         reading,
         is_settling: false,
         is_read_only: false,
-        roll: None.into(),
+        roll: None,
     }
 }

@@ -85,7 +85,10 @@ impl Rig {
         rig.obey(EPOCH, Action::Fence { abandoned: Vec::new() });
         rig.obey(EPOCH, Action::Gather { sources: vec![node], lift_below: None, reset: None });
         rig.poll(&[]);
-        rig.obey(EPOCH, Action::Vouch { digest: rig.report().digest });
+        rig.obey(
+            EPOCH,
+            Action::Vouch { digest: rig.report().digest, lives: None, era: pawl_core::FIRST_ERA },
+        );
         assert!(rig.replica.is_serving());
         rig
     }

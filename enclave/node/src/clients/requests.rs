@@ -198,10 +198,6 @@ impl pawl_resp::Replicas for Serving<'_> {
         self.requests.node.view.read().epochs.latest()
     }
 
-    fn is_clone_safe(&self) -> bool {
-        self.requests.node.is_clone_safe.load(Relaxed)
-    }
-
     fn prepare(&mut self, name: WriteName, shard: ShardId, write: Operation) {
         self.hand_over(None, Some(name), shard, write);
     }

@@ -99,10 +99,7 @@ impl Link {
         if self.output.len() < MAX_UNSENT_BYTES
             || matches!(frame, Frame::Access(_) | Frame::Mark | Frame::Marked)
         {
-            pawl_wire::encode(
-                frame.stand_in(self.format).as_ref().unwrap_or(frame),
-                &mut self.output,
-            );
+            pawl_wire::encode(frame, &mut self.output);
         }
     }
 

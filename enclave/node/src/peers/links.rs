@@ -8,7 +8,7 @@ use mio::Registry;
 use mio::event::Event;
 use pawl_core::{Advice, DEAD_CONNECTION, INTERVAL, Message, Micros, NodeId, Outbox, SLOW_ROUND};
 use pawl_trust::Identity;
-use pawl_wire::{Frame, Lane, OLDEST_FORMAT};
+use pawl_wire::{Frame, Lane};
 use slab::Slab;
 
 use super::handshake;
@@ -194,8 +194,8 @@ impl Links {
         if let Outgoing::Dialling { output } = outgoing
             && output.len() < MAX_BYTES_WHILE_DIALLING
         {
-            // The format is not agreed yet.
-            pawl_wire::encode(frame.stand_in(OLDEST_FORMAT).as_ref().unwrap_or(frame), output)
+            // No format is agreed yet, so this must be in the oldest.
+            pawl_wire::encode(frame, output)
         }
     }
 

@@ -62,8 +62,6 @@ pub(crate) struct Node {
     pub logins: Logins,
     /// How many clearings the operator has asked this process to begin.
     pub clearings: AtomicU64,
-    /// Whether some member has lately shown a roll. It only turns away clients that could not read one.
-    pub is_clone_safe: AtomicBool,
     /// The operator sends its manifest ahead of its first survey.
     pub has_met_operator: AtomicBool,
     /// It reads no more from its clients. A little later it is out of time to start what it has read.
@@ -132,7 +130,6 @@ impl Node {
             clients: AtomicUsize::new(0),
             logins: Logins::default(),
             clearings: AtomicU64::new(0),
-            is_clone_safe: AtomicBool::default(),
             has_met_operator: AtomicBool::new(false),
             is_stopping: AtomicBool::new(false),
             is_out_of_time: AtomicBool::new(false),

@@ -87,10 +87,6 @@ impl View {
         statuses.flat_map(|status| &status.reports)
     }
 
-    pub fn has_seen_a_roll(&self) -> bool {
-        self.all_reports().any(|report| report.roll != 0)
-    }
-
     /// Whether some node is seen to serve, and none to have a manifest later than this serial.
     pub fn confirms_manifest(&self, serial: u64) -> bool {
         let statuses = || (0..self.nodes.len() as NodeId).filter_map(|node| self.status(node));
@@ -99,10 +95,8 @@ impl View {
         statuses().any(serves) && statuses().all(|it| it.manifest_serial <= serial)
     }
 
-    /// Format 8 does not say.
     pub fn says_it_hears(&self, peer: NodeId, other: NodeId) -> bool {
-        let says = |it: &Status| it.format >= 9 && !it.absent_peers.contains(&other);
-        self.status(peer).is_some_and(says)
+        self.status(peer).is_some_and(|it| !it.absent_peers.contains(&other))
     }
 
     /// A member that is out of sight is taken to store.

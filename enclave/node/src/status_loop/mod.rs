@@ -14,7 +14,7 @@ use std::time::Duration;
 
 use mio::Poll;
 use pawl_core::{
-    BEAT, Heartbeat, INTERVAL, Load, Micros, NodeId, Probe, Replica, ShardId, ShardState, Usage,
+    BEAT, Heartbeat, INTERVAL, Load, Micros, NodeId, Replica, ShardId, ShardState, Usage,
 };
 use pawl_resp::Isolation;
 use pawl_trust::{Identity, Manifest, Signed};
@@ -154,11 +154,6 @@ impl StatusLoop {
                 self.heartbeat.on_status(from);
                 self.node.view.write().record(from, status, self.exchange.links.now)
             }
-            (Identity::Node(from), Frame::Pong) => self.heartbeat.on_answer(from),
-            (Identity::Node(from), Frame::Ping { calls_roll }) => {
-                self.heartbeat.on_probe(from, Probe { calls_roll, ..Probe::default() });
-                self.exchange.links.reply(route, Frame::Pong);
-            }
             (Identity::Node(from), Frame::Probe(probe)) => {
                 let echo = self.heartbeat.on_probe(from, probe);
                 self.exchange.links.reply(route, Frame::Echo(echo));
@@ -178,7 +173,7 @@ impl StatusLoop {
                     .cloned();
                 let mut status = recent.unwrap_or_else(|| self.status());
                 // A digest is an XOR. Whoever watches it change can find writes that cancel, and a
-                // disk without those would pass for current wherever release 0.2 has a part.
+                // disk without those would match a stop that was recorded with no fingerprint.
                 if from == Identity::Observer {
                     status.reports.iter_mut().for_each(|report| report.digest = 0);
                 }
@@ -223,9 +218,6 @@ impl StatusLoop {
             let (shards, now) = (&self.node.shards, self.exchange.links.now);
             shards.with(order.shard, |replica| replica.obey(order, now, &shards.log));
         }
-        if orders.exit == Some(self.node.incarnation) {
-            self.exit();
-        }
         self.review();
     }
 
@@ -241,10 +233,6 @@ impl StatusLoop {
         if self.node.view.read().all_reports().any(|report| dismissal.is_overtaken_by(report)) {
             return tracing::warn!("ignored an order to exit, since a later command has begun");
         }
-        self.exit();
-    }
-
-    fn exit(&mut self) {
         tracing::info!("the operator has ordered this node to exit");
         self.is_dismissed = true;
         self.node.stop.try_send(Ok(())).ok();
@@ -356,12 +344,9 @@ impl StatusLoop {
         self.node.worker_count.review(self.ticked_at);
     }
 
-    /// A peer of format 8 cannot be asked for long pages, so it counts as near.
     fn publish_distances(&self) {
-        let view = self.node.view.read();
         for (peer, distance) in self.heartbeat.distances() {
-            let is_new = view.status(peer).is_some_and(|it| it.format >= 9);
-            self.node.reach.publish_distance(peer, if is_new { distance } else { 0 });
+            self.node.reach.publish_distance(peer, distance);
         }
     }
 
@@ -371,7 +356,6 @@ impl StatusLoop {
         let at_quota = status.alarms.contains(&Alarm::AtMemoryQuota(node.id));
         node.view.write().record(node.id, Box::new(status), self.exchange.links.now);
 
-        node.is_clone_safe.store(node.view.read().has_seen_a_roll(), Relaxed);
         let settings = &self.exchange.layout.settings;
         node.shards.log.review_foreign(|| node.view.read().is_all_in_memory(settings));
 

@@ -2,7 +2,7 @@
 
 use pawl_core::{
     Advice, Ask, BUCKETS, Call, CallId, CallReply, Condition, Failure, Key, MAX_VALUE_BYTES,
-    MAX_VERSION, Membership, Operation, Outcome, Peeked, Period, Reading,
+    MAX_VERSION, Membership, Operation, Outcome, Peeked, Reading,
 };
 use pawl_plan::OperatorFolder;
 use pawl_resp::client::{Reply, parse_reply};
@@ -19,7 +19,7 @@ const FORBIDDEN: CallReply = CallReply::Ran(Outcome::Failed(Failure::Forbidden))
 const OVERLOADED: CallReply = CallReply::Ran(Outcome::Failed(Failure::Overloaded));
 
 fn entered(mut client: Client) -> Client {
-    client.expect(&[("PAWL.DIRECT 3", "$")]);
+    client.expect(&[("PAWL.DIRECT 4", "$")]);
     client.node.peeked = Some(peeked(false));
     client
 }
@@ -43,7 +43,7 @@ fn peeked(is_settling: bool) -> Peeked {
         reading: Reading::default(),
         is_settling,
         is_read_only: false,
-        roll: None.into(),
+        roll: None,
     }
 }
 
@@ -90,7 +90,7 @@ fn replies(client: &mut Client) -> Vec<CallReply> {
 #[test]
 fn the_welcome_waits_for_a_read_by_a_quorum_and_so_do_the_calls_behind_it() {
     let mut client = Client::new();
-    client.send([encode("PAWL.DIRECT 3"), frames(&[peek("k")])].concat());
+    client.send([encode("PAWL.DIRECT 4"), frames(&[peek("k")])].concat());
     assert!(matches!(client.node.running[..], [(_, _, Operation::Read { .. })]));
     assert_eq!(client.out, b"");
 
@@ -105,7 +105,7 @@ fn the_welcome_waits_for_a_read_by_a_quorum_and_so_do_the_calls_behind_it() {
 #[test]
 fn there_is_no_welcome_without_a_quorum_or_for_another_format() {
     let mut client = Client::new();
-    client.send(encode("PAWL.DIRECT 3"));
+    client.send(encode("PAWL.DIRECT 4"));
     client.end(0, Outcome::Failed(Failure::NoQuorum));
     assert!(client.settle().starts_with("-TRYAGAIN"));
     client.expect(&[("PAWL.DIRECT 0", "-ERR"), ("PAWL.DIRECT", "-ERR"), ("PING", "+PONG")]);
@@ -114,15 +114,15 @@ fn there_is_no_welcome_without_a_quorum_or_for_another_format() {
 #[test]
 fn there_is_no_welcome_for_a_stranger_or_if_the_quorum_brings_a_revocation() {
     let (mut client, password, mut operator, _dir) = secured(Role::Reader);
-    client.expect(&[("PAWL.DIRECT 3", "-NOAUTH"), (&format!("AUTH app {password}"), "+OK")]);
-    client.send(encode("PAWL.DIRECT 3"));
+    client.expect(&[("PAWL.DIRECT 4", "-NOAUTH"), (&format!("AUTH app {password}"), "+OK")]);
+    client.send(encode("PAWL.DIRECT 4"));
     revoke(&mut client, &mut operator);
     assert!(client.settle().starts_with("-NOAUTH"));
 }
 
 /// Enters as a client that has a map already.
 fn rejoin(client: &mut Client, digest: &str) -> Welcome {
-    client.send(encode(&format!("PAWL.DIRECT 3 {digest}")));
+    client.send(encode(&format!("PAWL.DIRECT 4 {digest}")));
     let Ok(Some((Reply::Bulk(welcome), _))) = parse_reply(&client.out) else { panic!() };
     let (welcome, _): (Welcome, Advice) = borsh::from_slice(welcome).unwrap();
     client.out.clear();
@@ -207,29 +207,21 @@ fn new_addresses_come_once_ahead_of_a_move() {
 }
 
 #[test]
-fn advice_comes_ahead_of_a_reply_when_it_has_changed_and_never_in_the_previous_format() {
-    for (format, is_told) in [("3", true), ("2", false)] {
-        let mut client = Client::new();
-        client.expect(&[(&format!("PAWL.DIRECT {format}"), "$")]);
-        for advice in [Advice::from_iter([(3, Condition::AWAY)]), Advice::default()] {
-            client.node.advice = advice.clone().into();
-            client.send(frames(&[peek("k"), peek("k")]));
-            let told = is_told.then_some(CallReply::Advice(advice));
-            let answers = [CallReply::Peeked(None), CallReply::Peeked(None)];
-            assert_eq!(replies(&mut client), [told.as_slice(), &answers].concat());
-        }
+fn advice_comes_ahead_of_a_reply_when_it_has_changed() {
+    let mut client = Client::new();
+    client.expect(&[("PAWL.DIRECT 4", "$")]);
+    for advice in [Advice::from_iter([(3, Condition::AWAY)]), Advice::default()] {
+        client.node.advice = advice.clone().into();
+        client.send(frames(&[peek("k"), peek("k")]));
+        let told = [CallReply::Advice(advice), CallReply::Peeked(None), CallReply::Peeked(None)];
+        assert_eq!(replies(&mut client), told);
     }
 }
 
 #[test]
-fn the_previous_format_is_told_no_era() {
-    for (format, epoch) in [("3", Period::FIRST), ("2", 1.into())] {
-        let mut client = Client::new();
-        client.expect(&[(&format!("PAWL.DIRECT {format}"), "$")]);
-        client.node.peeked = Some(Peeked { epoch: Period::FIRST, ..peeked(false) });
-        client.send(frames(&[peek("k")]));
-        let told = CallReply::Peeked(Some(Peeked { epoch, ..peeked(false) }));
-        assert_eq!(replies(&mut client), [told]);
+fn an_older_library_is_told_which_format_is_spoken() {
+    for greeting in ["PAWL.DIRECT 2", "PAWL.DIRECT 3", "PAWL.DIRECT 3 0"] {
+        Client::new().expect(&[(greeting, "-ERR this node speaks only format 4")]);
     }
 }
 
@@ -369,7 +361,7 @@ fn a_client_that_reads_no_replies_is_not_read_either() {
 #[test]
 fn a_client_is_let_in_although_a_write_of_the_empty_key_has_been_caught() {
     let mut client = Client::new();
-    client.send(encode("PAWL.DIRECT 3"));
+    client.send(encode("PAWL.DIRECT 4"));
     match &client.node.running[0].2 {
         Operation::Read { key } if key.is_empty() => {
             client.end(0, Outcome::Failed(Failure::NoQuorum))

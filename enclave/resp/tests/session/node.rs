@@ -175,10 +175,6 @@ impl Replicas for Node {
         self.epochs.latest()
     }
 
-    fn is_clone_safe(&self) -> bool {
-        false
-    }
-
     fn prepare(&mut self, _: WriteName, _: ShardId, _: Operation) {}
 
     fn submit_named(&mut self, ticket: u32, _: WriteName, shard: ShardId, write: Operation) {

@@ -226,7 +226,6 @@ impl World {
             Step::Blocked(Obstacle::Interrupted) => self.coverage.hit(Mark::ProcedureInterrupted),
             Step::Blocked(
                 obstacle @ (Obstacle::NoMatchingDisk
-                | Obstacle::UnprovenDisk
                 | Obstacle::WrittenSinceStop
                 | Obstacle::NotRemembered
                 | Obstacle::LostRegisters),

@@ -312,7 +312,7 @@ fn a_life_that_is_readmitted_hears_of_those_that_were_before_it() {
     shard.readmit(&[A], &[A, C, D]);
     shard.roll_back(&[C, D], &[EMPTY; 4]);
     assert_eq!(shard.readmit(&[C, D], &[B, C, D, E]), Step::Done);
-    let life_of_a = |node| shard.peek(node).unwrap().roll.0.unwrap().of(A);
+    let life_of_a = |node| shard.peek(node).unwrap().roll.unwrap().of(A);
     assert_eq!(life_of_a(C), life_of_a(A));
 }
 

@@ -5,7 +5,7 @@ use pawl_core::{Obstacle, Procedure, Record, ShardState, Step, Tag};
 use pawl_sim::script::Round::Store;
 use pawl_sim::script::*;
 
-use crate::{ONE_BIG_RACK, WRITTEN, value, with_old_notaries};
+use crate::{ONE_BIG_RACK, WRITTEN, value};
 
 #[test]
 fn five_replicas_and_two_notaries_that_restart_need_a_salvage() {
@@ -100,13 +100,11 @@ fn the_notaries_carry_a_frozen_shard_through_the_restart_of_its_replicas() {
 }
 
 #[test]
-fn but_not_one_notary_nor_those_of_release_0_2() {
-    let new = (Script::with_notaries(ONE_BIG_RACK), &[D, E, N1, N2][..]);
-    for (mut shard, restarted) in [new, (with_old_notaries(), &[D, E])] {
-        cut_short_a_reset_of_another_key(&mut shard, 2);
-        shard.roll_back(restarted, &shard.disks());
-        assert_eq!(shard.operate(Resume, &EVERYONE), Step::Blocked(Obstacle::NotRemembered));
-    }
+fn but_not_one_notary() {
+    let mut shard = Script::with_notaries(ONE_BIG_RACK);
+    cut_short_a_reset_of_another_key(&mut shard, 2);
+    shard.roll_back(&[D, E, N1, N2], &shard.disks());
+    assert_eq!(shard.operate(Resume, &EVERYONE), Step::Blocked(Obstacle::NotRemembered));
 }
 
 fn cut_short_a_reset_of_another_key(shard: &mut Script, steps: usize) {

@@ -40,36 +40,23 @@ fn a_recovery_fetches_the_writes_that_cancel() {
 }
 
 #[test]
-fn a_stop_in_which_no_read_quorum_has_fingerprints_is_resumed_from_a_disk_of_release_0_2() {
-    let (mut shard, old) = (Script::serving(5, 4), [A, B, C, D]);
-    assert_eq!(operate_with_old(&mut shard, Stop, &old), Step::Done);
-    shard.restart(A, shard.disk(A));
-    [B, C, D, E].into_iter().for_each(|node| shard.restart(node, EMPTY));
-    assert_eq!(operate_with_old(&mut shard, Resume, &old), Step::Done);
-    assert_eq!(shard.read(&[D, E]), value("old"));
-}
-
-#[test]
-fn a_resume_asks_for_an_upgrade_if_only_release_0_2_has_the_disk() {
+fn a_stop_that_recorded_no_fingerprint_is_resumed_by_its_digest() {
     let mut shard = Script::serving(5, 4);
-    assert_eq!(operate_with_old(&mut shard, Stop, &[A]), Step::Done);
+    stop_without_fingerprint(&mut shard);
     shard.restart(A, shard.disk(A));
     [B, C, D, E].into_iter().for_each(|node| shard.restart(node, EMPTY));
-    assert_eq!(operate_with_old(&mut shard, Resume, &[A]), Step::Blocked(Obstacle::UnprovenDisk));
-    assert_eq!(operate_with_old(&mut shard, Resume, &[B, C, D, E]), Step::Done);
+    assert_eq!(shard.operate(Resume, &ALL), Step::Done);
     assert_eq!(shard.read(&[D, E]), value("old"));
-}
-
-#[test]
-fn a_read_quorum_of_this_release_guards_a_stop_against_writes_that_cancel() {
-    assert_refuses_forged_disks_after_a_stop_with(&[A, B, C]);
 }
 
 /// A known issue, which journal/bug-digest-cancels.md describes.
 #[test]
 #[should_panic(expected = "forged disks were resumed")]
-fn so_does_a_stop_by_release_0_2() {
-    assert_refuses_forged_disks_after_a_stop_with(&ALL);
+fn a_stop_by_release_0_2_is_guarded_against_writes_that_cancel() {
+    let (mut shard, victims) = watched(|report| report.digest);
+    stop_without_fingerprint(&mut shard);
+    ALL.into_iter().for_each(|node| restart_without(&mut shard, node, &victims));
+    assert_ne!(shard.operate(Resume, &ALL), Step::Done, "forged disks were resumed");
 }
 
 #[test]
@@ -92,17 +79,13 @@ fn members_that_gather_one_digest_and_two_fingerprints_record_no_stop() {
     assert_eq!((stop, shard.ledger.stopped()), (Step::Blocked(Obstacle::Interrupted), None));
 }
 
-fn assert_refuses_forged_disks_after_a_stop_with(old: &[NodeId]) {
-    let (mut shard, victims) = watched(|report| report.digest);
-    assert_eq!(operate_with_old(&mut shard, Stop, old), Step::Done);
-    ALL.into_iter().for_each(|node| restart_without(&mut shard, node, &victims));
-    let resume = shard.operate(Resume, &ALL);
-    assert_ne!(resume, Step::Done, "forged disks were resumed");
-    assert_eq!(resume, Step::Blocked(Obstacle::NoMatchingDisk));
-}
-
-fn operate_with_old(shard: &mut Script, goal: Goal, old: &[NodeId]) -> Step {
-    operate_with(shard, goal, old, |report| report.fingerprint = 0)
+/// Leaves the ledger as release 0.2 wrote it.
+fn stop_without_fingerprint(shard: &mut Script) {
+    assert_eq!(shard.operate(Stop, &ALL), Step::Done);
+    let ledger = serde_json::to_string(&shard.ledger).unwrap();
+    let fingerprint = report(shard, A).fingerprint.to_string();
+    assert!(ledger.contains(&fingerprint));
+    shard.ledger = serde_json::from_str(&ledger.replace(&fingerprint, "null")).unwrap();
 }
 
 /// Runs a command, with this change to each report of `nodes`.

@@ -118,7 +118,7 @@ fn any_series_of_mistakes_ends_with_the_highest_version_that_a_disk_has() {
     }
 }
 
-/// A member that has copied from release 0.2 does not know an earlier lift, and so may find no rival.
+/// A disk that release 0.2 wrote names no earlier lift, so its member may find no rival.
 #[test]
 fn members_that_disagree_about_a_first_epoch_agree_at_the_second_attempt() {
     let (mut shard, right) = on_the_wrong_disks();
@@ -128,8 +128,11 @@ fn members_that_disagree_about_a_first_epoch_agree_at_the_second_attempt() {
     assert_eq!(shard.operate(Salvage, &ALL), Step::Done);
     let mut disks = shard.disks();
     for (_, entry) in &mut disks[usize::from(A)] {
-        if let Entry::Keep(record) = entry {
-            *record = record.with_last_lift_only();
+        if let Entry::Keep(record) = entry
+            && let Some(before) = record.lowered()
+        {
+            *record = pawl_core::Record::new(before.key(), before.tag(), before.value())
+                .lifted(record.tag().epoch);
         }
     }
 

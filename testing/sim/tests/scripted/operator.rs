@@ -268,12 +268,13 @@ fn a_replica_serves_only_what_it_has_gathered_and_the_vouch_names() {
 
     assert!(!order(3, Action::Fence { abandoned: Vec::new() }));
     assert!(!order(2, gather.clone()));
-    assert!(!order(3, Action::Vouch { digest }));
+    let vouch = |digest| Action::Vouch { digest, lives: None, era: pawl_core::FIRST_ERA };
+    assert!(!order(3, vouch(digest)));
     assert!(!order(3, gather));
-    assert!(!order(3, Action::Vouch { digest: !digest }));
-    assert!(!order(2, Action::Vouch { digest }));
+    assert!(!order(3, vouch(!digest)));
+    assert!(!order(2, vouch(digest)));
     assert!(!order(3, Action::Fence { abandoned: Vec::new() }));
-    assert!(order(3, Action::Vouch { digest }));
+    assert!(order(3, vouch(digest)));
     assert!(order(3, Action::Fence { abandoned: Vec::new() }));
 }
 

@@ -16,7 +16,7 @@ fn a_current_disk_costs_one_comparison_with_each_witness() {
     shard.recover(A, &[B, C]);
 
     assert!(shard.is_serving(A));
-    assert_eq!(shard.pulls, [Pull::Digests, Pull::Digests]);
+    assert_eq!(shard.pulls, [Pull::Fingerprints, Pull::Fingerprints]);
     assert_eq!(shard.disk(A), disk);
 }
 

@@ -112,7 +112,7 @@ fn cut_short(cluster: &Cluster, goal: Goal, is_too_late: fn(&Action) -> bool) {
             return true;
         }
         for (node, order) in orders {
-            let orders = folder.sign(Orders { replicas: vec![order], exit: None });
+            let orders = folder.sign(Orders { replicas: vec![order] });
             links[usize::from(node)].send(&Frame::Orders(Box::new(orders))).unwrap();
         }
         false

@@ -132,10 +132,7 @@ fn the_option_is_not_turned_on_while_a_member_may_yet_be_vouched_into_the_last_e
         let Report { shard, incarnation, .. } = report();
         let fence =
             Order { shard, incarnation, ballot, action: Action::Fence { abandoned: Vec::new() } };
-        link.send(&Frame::Orders(Box::new(
-            folder.sign(Orders { replicas: vec![fence], exit: None }),
-        )))
-        .unwrap();
+        link.send(&Frame::Orders(Box::new(folder.sign(Orders { replicas: vec![fence] })))).unwrap();
         matches!(survey(&mut link).reports[0].standing, Standing::Fenced { .. })
     });
 
@@ -166,12 +163,6 @@ fn the_choice_changes_across_a_planned_stop_and_an_old_manifest_does_not_undo_it
     stop_and_start(&cluster);
     assert_says(&succeeds(&cluster, "resume --clone-safe"), "safe against clones");
     cluster.wait_until_whole().unwrap();
-    eventually("an older library to be turned away", || {
-        redis::cmd("PAWL.DIRECT")
-            .arg(2)
-            .exec(&mut connect(&cluster, 3))
-            .is_err_and(|it| it.to_string().contains("clone-safe"))
-    });
     cluster.kill(&RACK);
     for node in RACK {
         fs::write(cluster.node_dir(node).join("manifest.json"), &manifest).unwrap();
@@ -185,5 +176,4 @@ fn the_choice_changes_across_a_planned_stop_and_an_old_manifest_does_not_undo_it
     cluster.wait_until_whole().unwrap();
     go_past_the_bound(&cluster);
     cluster.wait_until_whole().unwrap();
-    redis::cmd("PAWL.DIRECT").arg(2).exec(&mut connect(&cluster, 3)).unwrap();
 }

@@ -2,7 +2,7 @@
 
 use std::fs;
 use std::io::{self, ErrorKind, Read, Write};
-use std::net::{SocketAddr, TcpListener, TcpStream};
+use std::net::{SocketAddr, TcpStream};
 use std::process::{Command, Stdio};
 use std::thread::sleep;
 use std::time::{Duration, Instant};
@@ -80,32 +80,12 @@ fn a_stranger_that_stalls_in_a_manifest_holds_up_no_members() {
     let mut next = Manifest::clone(&operator.manifest);
     next.serial += 1;
     let later = operator.successor(operator.sign(next)).unwrap();
-    let _stranger = say(cluster.peer_address(0), &[&b"M"[..], &[0xff; 8]].concat());
+    let _stranger = say(cluster.peer_address(0), &[&b"K"[..], &[0xff; 40]].concat());
     // Time for the node to begin reading.
     sleep(Duration::from_millis(300));
     pawl_wire::introduction::send(&later, 0).unwrap();
     eventually("the manifest to be adopted", || {
         cluster.log(0).contains("adopted a newer manifest")
-    });
-}
-
-/// Such a node is shut out by then, and exits only once it has the manifest that says so.
-#[test]
-fn a_manifest_that_requires_the_new_format_is_handed_over_as_release_0_2_reads_it() {
-    let cluster = launch();
-    succeeds(&cluster, "require-format");
-    let operator = OperatorFolder::open(&cluster.dir()).unwrap();
-    cluster.kill(&ALL);
-    let old_node = TcpListener::bind(cluster.peer_address(0)).unwrap();
-    pawl_wire::introduction::send(&operator, 0).unwrap();
-
-    let mut expected = [&b"M"[..], &operator.manifest.serial.to_le_bytes()].concat();
-    pawl_wire::encode(operator.manifest.signed(), &mut expected);
-    old_node.set_nonblocking(true).unwrap();
-    eventually("a call with no knock", || {
-        let mut heard = Vec::new();
-        old_node.accept().and_then(|(mut call, _)| call.read_to_end(&mut heard)).ok();
-        heard == expected
     });
 }
 

@@ -47,11 +47,12 @@ fn several_addresses_of_one_node_count_once() {
 }
 
 #[test]
-fn a_stranger_can_hand_over_only_a_manifest_that_the_operator_signed() {
+fn a_host_can_hand_over_only_a_manifest_that_the_operator_signed() {
     let cluster = launch();
     let operator = OperatorFolder::open(&cluster.dir()).unwrap();
     let hand_over = |manifest: &Signed<Manifest>| {
-        let mut bytes = [b"M", &u64::MAX.to_le_bytes()[..]].concat();
+        let mut bytes =
+            [b"K", &operator.peer_tls.knock.0[..], &u64::MAX.to_le_bytes()[..]].concat();
         pawl_wire::encode(manifest, &mut bytes);
         let mut socket = TcpStream::connect(cluster.peer_address(0)).unwrap();
         socket.write_all(&bytes).unwrap();
@@ -89,16 +90,26 @@ fn an_order_works_once_and_only_if_the_operator_signed_it() {
         action: Action::Fence { abandoned: Vec::new() },
     };
     let replicas = status.reports.iter().map(fence).collect();
-    let orders = Orders { replicas, exit: Some(status.incarnation) };
-    assert_is_ignored(&Frame::Orders(Box::new(impostor.sign(orders.clone()))));
+    let orders = Orders { replicas };
+    let dismissal = pawl_wire::Dismissal {
+        process: status.incarnation,
+        ballots: vec![99; status.reports.len()],
+    };
+    let signed_by = |it: &OperatorFolder| {
+        [
+            Frame::Orders(Box::new(it.sign(orders.clone()))),
+            Frame::Dismissal(Box::new(it.sign(dismissal.clone()))),
+        ]
+    };
+    signed_by(&impostor).iter().for_each(assert_is_ignored);
 
-    let genuine = Frame::Orders(Box::new(operator.sign(orders)));
+    let genuine = signed_by(&operator);
     let mut channel = dial(&operator);
-    channel.send(&genuine).unwrap();
+    genuine.iter().for_each(|frame| channel.send(frame).unwrap());
     cluster.wait_for_exit(0).unwrap();
     cluster.start(0).unwrap();
     cluster.wait_until_whole().unwrap();
-    assert_is_ignored(&genuine);
+    genuine.iter().for_each(assert_is_ignored);
 }
 
 #[test]
@@ -176,10 +187,14 @@ fn a_peer_of_a_later_format_is_refused_with_both_numbers() {
 }
 
 #[test]
-fn a_peer_of_the_first_release_is_refused_with_both_numbers() {
-    let complaint =
-        "it speaks no peer format above 3, and this build and its manifest need at least 8";
-    assert_greeting_is_refused(&[3], complaint);
+fn a_peer_of_an_earlier_release_is_refused_with_both_numbers() {
+    for formats in [&[3][..], &[9, 8]] {
+        let complaint = format!(
+            "it speaks no peer format above {}, and this build and its manifest need at least 10",
+            formats[0]
+        );
+        assert_greeting_is_refused(formats, &complaint);
+    }
 }
 
 /// Restarts node 0 with these addresses for its peers. It must neither recover nor answer.

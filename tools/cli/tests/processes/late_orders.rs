@@ -58,7 +58,7 @@ fn dismiss_and_fence(cluster: &Cluster) -> Option<bool> {
         ballot: report.last_ballot() + 1,
         action: Action::Fence { abandoned: Vec::new() },
     };
-    let orders = Orders { replicas: vec![fence], exit: None };
+    let orders = Orders { replicas: vec![fence] };
     cluster.pause(0);
     link.send(&Frame::Dismissal(Box::new(folder.sign(dismissal)))).unwrap();
     link.send(&Frame::Orders(Box::new(folder.sign(orders)))).unwrap();

@@ -102,7 +102,7 @@ impl Operator {
             MoveStep::Issue(next) => self.change(|manifest| manifest.set_membership(shard, next)),
             MoveStep::Send(orders) => {
                 for (node, order) in orders {
-                    let orders = self.folder.sign(Orders { replicas: vec![order], exit: None });
+                    let orders = self.folder.sign(Orders { replicas: vec![order] });
                     let mut channel = link_to(&self.folder, node).unwrap();
                     channel.send(&Frame::Orders(Box::new(orders))).unwrap();
                     survey(&mut channel);
@@ -399,9 +399,9 @@ fn the_observer_sees_what_the_operator_does_and_can_change_nothing() {
     // Even genuine orders count for nothing when the observer brings them.
     let observer = pawl_plan::open_observer(&cluster.dir().join(OBSERVER)).unwrap().unwrap();
     let mut channel = link_to(&observer, 2).unwrap();
-    let exit = Some(operator.status(2).unwrap().incarnation);
-    let orders = operator.folder.sign(Orders { replicas: Vec::new(), exit });
-    channel.send(&Frame::Orders(Box::new(orders))).unwrap();
+    let process = operator.status(2).unwrap().incarnation;
+    let dismissal = operator.folder.sign(pawl_wire::Dismissal { process, ballots: Vec::new() });
+    channel.send(&Frame::Dismissal(Box::new(dismissal))).unwrap();
     survey(&mut channel);
     eventually("a complaint", || {
         cluster.log(2).contains("ignored a frame that its sender may not send")

@@ -130,14 +130,14 @@ fn a_replayed_reset_does_nothing() {
         let actions = [
             Action::Fence { abandoned: Vec::new() },
             Action::Gather { sources: vec![0, 1, 2, 3, 4], lift_below: None, reset },
-            Action::Vouch { digest: report.digest },
+            Action::Vouch { digest: report.digest, lives: None, era: report.era },
         ];
         actions.map(|action| Order { shard: 0, incarnation: report.incarnation, ballot, action })
     });
     heals(&mut connect(&cluster, 0), "PAWL.SET key 8 next", "OK");
     let mut replay = || {
         for (step, node) in (0..3).flat_map(|step| ALL.map(|node| (step, node))) {
-            let orders = Orders { replicas: vec![orders[node][step].clone()], exit: None };
+            let orders = Orders { replicas: vec![orders[node][step].clone()] };
             let mut link = link_to(&folder, node as u16).unwrap();
             link.send(&Frame::Orders(Box::new(folder.sign(orders)))).unwrap();
             assert!(survey(&mut link).reports[0].standing.serving_epoch().is_some());
@@ -169,7 +169,7 @@ pub fn decide_reset(dir: &Path, record: Record) {
             panic!("the reset ended");
         };
         for (node, order) in orders {
-            let orders = folder.sign(Orders { replicas: vec![order], exit: None });
+            let orders = folder.sign(Orders { replicas: vec![order] });
             links[usize::from(node)].send(&Frame::Orders(Box::new(orders))).unwrap();
         }
         ledger.is_resetting()

@@ -132,17 +132,6 @@ fn a_revoked_password_that_is_welcomed_by_a_node_with_an_old_list_gets_no_peek()
 }
 
 #[test]
-fn during_an_upgrade_a_revocation_does_not_vouch_for_a_node_that_may_have_no_lease() {
-    let cluster = Host::of(plan(&[])).cluster;
-    // Release 0.2 made no such file.
-    fs::remove_file(cluster.dir().join("operator/options.json")).unwrap();
-    cluster.kill(&[4]);
-    assert_says(&fails(&cluster, "user remove reader"), "may still run release 0.2");
-    succeeds(&cluster, "require-format");
-    assert_says(&is_unconcluded(&cluster, "user remove reader"), "Not reached: node 4");
-}
-
-#[test]
 fn peeks_go_on_past_the_lease_while_a_quorum_can_be_read() {
     let host = Host::of(plan(&[]));
     let mut client = Direct::connect_with_a_digest(&host.cluster, 0, &host.old_login);

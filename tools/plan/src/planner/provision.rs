@@ -50,7 +50,7 @@ pub(super) fn write(dir: &Path, layout: Layout) -> Result<Manifest, Error> {
     if clone_safe {
         manifest.lowest_peer_format = CLONE_SAFE_FORMAT;
     }
-    let options = files::to_json(&Options { clone_safe, began_with_leases: true });
+    let options = files::to_json(&Options { clone_safe, has_named_certificates: true });
     files::write(&dir.join(folder::OPERATOR).join(OPTIONS), &options, Secret)?;
     let manifest = signer.sign_and_verify(manifest);
 

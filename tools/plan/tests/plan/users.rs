@@ -1,5 +1,5 @@
 use pawl_client::folder::ClientSettings;
-use pawl_trust::{Access, MAX_ACCESS_BYTES, Role, Verified};
+use pawl_trust::{MAX_ACCESS_BYTES, Role};
 
 use crate::Cluster;
 
@@ -213,10 +213,5 @@ fn the_list_that_a_node_is_installed_with_shows_no_prefix() {
         let text = cluster.read(&file);
         assert!(!text.contains("tell-tale") && !text.contains(&hex::encode("tell-tale")));
         assert_eq!(*cluster.node(node).access, *operator.access);
-
-        // Release 0.2 reads it so, and then takes any list that a peer has.
-        let path = cluster.dir().join(file);
-        let in_the_clear = Verified::<Access>::load(&path, &operator.authority);
-        assert_eq!(*in_the_clear.unwrap(), Access { serial: 0, users: Vec::new() });
     }
 }

@@ -16,8 +16,8 @@ pub(crate) struct Layout {
     pub settings: Arc<Settings>,
     /// The frame that carries the manifest, encoded once for all links.
     pub announcement: Vec<u8>,
-    /// The frames of the amendments that lead up to it, with no gap. The newest is last.
-    amendments: Vec<Arc<[u8]>>,
+    /// The frames of the amendments that lead up to it, with no gap, each with the serial that it amends.
+    amendments: Vec<(u64, Arc<[u8]>)>,
 }
 
 impl Layout {
@@ -35,15 +35,16 @@ impl Layout {
             let mut frame = Vec::new();
             pawl_wire::encode(&Frame::Amendment(Box::new(amendment)), &mut frame);
             let first = self.amendments.len().saturating_sub(AMENDMENTS_KEPT - 1);
-            next.amendments = [&self.amendments[first..], &[frame.into()]].concat();
+            next.amendments =
+                [&self.amendments[first..], &[(self.serial(), frame.into())]].concat();
         }
         next
     }
 
     /// The frames that bring a node from that manifest to this one, if they are all at hand.
-    pub fn amendments_since(&self, serial: u64) -> Option<&[Arc<[u8]>]> {
-        let count = usize::try_from(self.serial().checked_sub(serial)?).ok()?;
-        Some(&self.amendments[self.amendments.len().checked_sub(count)?..])
+    pub fn amendments_since(&self, serial: u64) -> Option<impl Iterator<Item = &[u8]>> {
+        let first = self.amendments.iter().position(|&(amended, _)| amended == serial)?;
+        Some(self.amendments[first..].iter().map(|(_, frame)| &**frame))
     }
 
     pub fn manifest(&self) -> &Manifest {

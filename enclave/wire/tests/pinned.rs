@@ -268,11 +268,11 @@ fn manifest(serial: u64) -> Manifest {
     let other_side =
         json!({"replicas": [0, 1, 7], "notaries": [], "rule": counted, "racks": [0, 1, 7]});
     let shard = json!({
-        "number": serial, "replicas": [0, 1, 2], "notaries": [3, 4, 5], "rule": "by-rack",
+        "number": serial, "step": 2, "replicas": [0, 1, 2], "notaries": [3, 4, 5], "rule": "by-rack",
         "racks": [0, 1, 2, 3, 4, 5], "moving": {"stage": "joint", "other_side": other_side},
     });
     let manifest = json!({
-        "cluster": "cc".repeat(16), "serial": serial, "insecure_clients": true,
+        "cluster": "cc".repeat(16), "serial": serial, "history": 1, "insecure_clients": true,
         "lowest_peer_format": 9, "observer": "0b".repeat(32),
         "nodes": Vec::from_iter((0..8).map(node)), "shards": [shard],
     });

@@ -26,7 +26,7 @@ pub fn check(before: &Manifest, after: &Manifest) -> Result<(), String> {
         return Err("an added node needs addresses, or its peers could not find it".into());
     }
     for (shard, (new, old)) in after.memberships().iter().zip(before.memberships()).enumerate() {
-        if new != old && new.number() <= old.number() {
+        if new != old && new.step() <= old.step() {
             return Err(format!("shard {shard}: a new membership needs a higher number"));
         }
         if let Some(node) = new.members().iter().find(|&&node| after.is_retired(node)) {

@@ -27,8 +27,8 @@ pub type NodeId = u16;
 pub type ShardId = u16;
 /// Equal for nodes that are expected to fail together.
 pub type RackId = u16;
-/// Counts a shard's memberships from 0. The operator never gives two of them the same number.
-pub type MembershipNumber = u32;
+/// Orders a shard's memberships. It is the serial of the manifest that brought one, so no two have the same.
+pub type MembershipNumber = u64;
 
 #[derive(
     Clone,
@@ -53,6 +53,8 @@ pub enum MoveStage {
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Membership {
     number: MembershipNumber,
+    /// How many came before it.
+    step: u32,
     /// The side that reads and recovery use.
     side: Side,
     /// During a move, its stage and the other side.
@@ -77,9 +79,10 @@ impl Membership {
         Membership::new(replicas, &[], QuorumRule::Counted { write }, |_| 0)
     }
 
-    /// Puts together again what [`Self::number`], [`Self::side`] and [`Self::moving`] gave.
+    /// Puts together again what [`Self::step`], [`Self::side`] and [`Self::moving`] gave. Its step stands for
+    /// its number until it is [`Self::numbered`].
     pub fn of(
-        number: MembershipNumber,
+        step: u32,
         side: Side,
         moving: Option<(MoveStage, Side)>,
     ) -> Result<Membership, UnsoundMembership> {
@@ -93,7 +96,15 @@ impl Membership {
                 }
             }
         }
-        Ok(Membership { number, side, moving, members })
+        Ok(Membership { number: step.into(), step, side, moving, members })
+    }
+
+    pub fn numbered(self, number: MembershipNumber) -> Membership {
+        Membership { number, ..self }
+    }
+
+    pub fn step(&self) -> u32 {
+        self.step
     }
 
     pub fn number(&self) -> MembershipNumber {
@@ -121,11 +132,7 @@ impl Membership {
     /// The first step of a move. A move that is under way must be ended or abandoned first.
     pub fn preparing_for(&self, new: &Side) -> Result<Membership, UnsoundMembership> {
         assert!(self.moving.is_none(), "a shard makes one move at a time");
-        Membership::of(
-            self.number + 1,
-            self.side.clone(),
-            Some((MoveStage::Preparing, new.clone())),
-        )
+        Membership::of(self.step + 1, self.side.clone(), Some((MoveStage::Preparing, new.clone())))
     }
 
     /// Calls a move off. `None` unless one is under way and reads still use the old side. Until
@@ -145,12 +152,12 @@ impl Membership {
     pub(crate) fn is_handed_over_by(&self, later: &Membership) -> bool {
         matches!(self.moving, Some((MoveStage::Joint, _)))
             && later.side != self.side
-            && later.number < self.number + 4
+            && (self.step + 1..self.step + 4).contains(&later.step)
     }
 
     /// Whether the shard may have left this side and come back by `later`. Handovers are four steps apart.
     pub(crate) fn may_move_twice_by(&self, later: &Membership) -> bool {
-        later.number > self.number + 4
+        later.step > self.step + 4
     }
 
     /// The next step of a move. Only [`crate::Mover`] knows when that is safe.
@@ -261,19 +268,19 @@ impl Membership {
     }
 
     fn next(&self, side: Side, moving: Option<(MoveStage, Side)>) -> Membership {
-        Membership::of(self.number + 1, side, moving).expect("these sides went together before")
+        Membership::of(self.step + 1, side, moving).expect("these sides went together before")
     }
 }
 
 impl BorshSerialize for Membership {
     fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
-        BorshSerialize::serialize(&(&self.side, &self.moving, self.number), writer)
+        BorshSerialize::serialize(&(&self.side, &self.moving, self.number, self.step), writer)
     }
 }
 
 impl BorshDeserialize for Membership {
     fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Membership> {
-        let (side, moving, number) = BorshDeserialize::deserialize_reader(reader)?;
-        Ok(Membership::of(number, side, moving)?)
+        let (side, moving, number, step) = BorshDeserialize::deserialize_reader(reader)?;
+        Ok(Membership::of(step, side, moving)?.numbered(number))
     }
 }

@@ -86,7 +86,7 @@ impl Link {
         };
         let is_node = matches!(self.peer, Identity::Node(_));
         match layout.amendments_since(self.known_serial).filter(|_| is_node) {
-            Some(frames) => frames.iter().for_each(|frame| self.output.extend_from_slice(frame)),
+            Some(frames) => frames.for_each(|frame| self.output.extend_from_slice(frame)),
             None => self.output.extend_from_slice(&layout.announcement),
         }
         self.known_serial = layout.serial();

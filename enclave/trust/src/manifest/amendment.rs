@@ -5,7 +5,7 @@
 //! signature on that.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use pawl_core::{NodeId, ShardId};
+use pawl_core::{Electorate, NodeId, ShardId};
 
 use super::written::Shard;
 use super::{Manifest, Member, positions_of};
@@ -15,6 +15,9 @@ use crate::Signed;
 pub struct Amendment {
     /// Of the manifest that it leads to. Unverified.
     pub serial: u64,
+    history: u64,
+    /// If it has changed.
+    electorate: Option<Option<Electorate>>,
     /// Those that have changed, and then those that have been added.
     nodes: Vec<(NodeId, Member)>,
     shards: Vec<(ShardId, Shard)>,
@@ -22,13 +25,17 @@ pub struct Amendment {
 }
 
 impl Amendment {
-    /// `None` unless `after` comes straight after `before`, and changes only nodes and memberships.
+    /// `None` unless `after` is the later, has the same settings, and lacks none of the nodes.
     pub fn between(before: &Manifest, after: &Signed<Manifest>) -> Option<Amendment> {
         let (signature, after) = (after.signature(), after.claimed());
         let settings = |it: &Manifest| (it.insecure_clients, it.lowest_peer_format, it.observer);
-        let is_next = after.serial == before.serial + 1 && settings(after) == settings(before);
-        is_next.then(|| Amendment {
+        let fits = after.serial > before.serial
+            && after.nodes.len() >= before.nodes.len()
+            && settings(after) == settings(before);
+        fits.then(|| Amendment {
             serial: after.serial,
+            history: after.history,
+            electorate: (after.electorate != before.electorate).then(|| after.electorate.clone()),
             nodes: changed(&before.nodes, &after.nodes, Member::clone),
             shards: changed(&before.memberships, &after.memberships, Shard::of),
             signature,
@@ -37,7 +44,10 @@ impl Amendment {
 
     /// The result has yet to be verified, which fails if `before` was the wrong manifest.
     pub fn apply(&self, before: &Manifest) -> Option<Signed<Manifest>> {
-        let mut after = Manifest { serial: self.serial, ..before.clone() };
+        let mut after = Manifest { serial: self.serial, history: self.history, ..before.clone() };
+        if let Some(electorate) = &self.electorate {
+            after.electorate.clone_from(electorate);
+        }
         for (node, member) in &self.nodes {
             match after.nodes.get_mut(usize::from(*node)) {
                 Some(known) => *known = member.clone(),

@@ -2,14 +2,14 @@
 //! highest serial wins.
 
 mod amendment;
-mod format_1;
+mod legacy;
 mod written;
 
 use std::{collections::HashMap, path::Path};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use pawl_core::{Membership, NodeId, QuorumRule, RackId, ShardId, Side};
-use serde::{Deserialize, Serialize};
+use pawl_core::{Electorate, Membership, NodeId, QuorumRule, RackId, ShardId, Side};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use crate::{
     Authority, ClusterId, Error, NodeAddresses, PublicKey, Signable, Signed, Verified,
@@ -20,7 +20,7 @@ use written::Written;
 
 /// One for each Redis Cluster slot.
 pub const MAX_SHARDS: usize = 16384;
-const FORMAT: u32 = 2;
+const FORMAT: u32 = 3;
 /// A shard of the most members takes under 2 KiB while it moves, and all may move at once.
 const MAX_FILE_BYTES: u64 = MAX_SHARDS as u64 * (4 << 10);
 
@@ -31,12 +31,16 @@ pub struct Manifest {
     pub cluster: ClusterId,
     /// A plan's is 0. Every party has that one or a later, so it is never sent.
     pub serial: u64,
+    /// Issued anew whenever the operator puts shards into service from their disks, which may be a restore.
+    pub history: u64,
     /// Whether clients may connect with neither TLS nor a password.
     pub insecure_clients: bool,
     /// A build that speaks no peer format this high is shut out.
     pub lowest_peer_format: u32,
     /// The key that may look at the cluster, and change nothing. Release 0.1 planned none.
     pub observer: Option<PublicKey>,
+    /// Who votes on leases, in a cluster that has them.
+    pub electorate: Option<Electorate>,
     /// Indexed by [`NodeId`]. A retired node keeps its place, so no number is used twice.
     pub nodes: Vec<Member>,
     memberships: Vec<Membership>,
@@ -100,9 +104,11 @@ impl Manifest {
         Ok(Manifest {
             cluster,
             serial: 0,
+            history: 0,
             insecure_clients,
             lowest_peer_format: 0,
             observer: None,
+            electorate: None,
             memberships: memberships(shards, &positions_of(&nodes))?,
             nodes,
         })
@@ -162,12 +168,11 @@ impl Manifest {
     }
 
     pub fn load(path: &Path, authority: &Authority) -> Result<Verified<Manifest>, Error> {
-        let untrusted = |cause| Error::Untrusted { path: path.into(), cause };
-        match read(path)? {
-            File::Current(signed) => signed.verify(authority).map_err(untrusted),
-            File::Format1(signed) => {
-                signed.verify(authority).map_err(untrusted)?.convert(|old| old.upgrade(path))
-            }
+        let text = files::read_within(path, MAX_FILE_BYTES)?;
+        match files::parse_json::<Header>(path, &text)?.check_up_to(FORMAT, path)? {
+            1 => verify::<legacy::Format1>(path, &text, authority)?.convert(|it| it.upgrade(path)),
+            2 => verify::<legacy::Format2>(path, &text, authority)?.convert(|it| it.upgrade(path)),
+            _ => verify(path, &text, authority),
         }
     }
 
@@ -176,17 +181,13 @@ impl Manifest {
     }
 }
 
-enum File {
-    Current(Signed<Manifest>),
-    Format1(Signed<format_1::Manifest>),
-}
-
-fn read(path: &Path) -> Result<File, Error> {
-    let text = files::read_within(path, MAX_FILE_BYTES)?;
-    match files::parse_json::<Header>(path, &text)?.check_up_to(FORMAT, path)? {
-        1 => files::parse_json(path, &text).map(File::Format1),
-        _ => files::parse_json(path, &text).map(File::Current),
-    }
+fn verify<T: Signable + DeserializeOwned>(
+    path: &Path,
+    text: &str,
+    authority: &Authority,
+) -> Result<Verified<T>, Error> {
+    let signed: Signed<T> = files::parse_json(path, text)?;
+    signed.verify(authority).map_err(|cause| Error::Untrusted { path: path.into(), cause })
 }
 
 /// Takes each node's rack name, and whether it is a notary only. A rack's number is that of its

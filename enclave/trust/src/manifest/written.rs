@@ -1,28 +1,41 @@
 //! A manifest as it is signed, stored and sent. Reading one back repeats every check.
 
-use std::io;
+use std::io::{self, Read};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use pawl_core::{Membership, MembershipNumber, MoveStage, RackId, Side};
+use pawl_core::{Electorate, Membership, MembershipNumber, MoveStage, RackId, Side};
 use serde::{Deserialize, Serialize};
 
+use super::legacy::Format2;
 use super::{Manifest, Member, Position, ShardEntry, for_each_shard, positions_of};
 use crate::{ClusterId, PublicKey};
 
+/// Comes first in the signed bytes, where format 2 has the cluster's random name.
+const MARK: [u8; 16] = *b"pawl manifest 3\n";
+
 #[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 pub struct Written {
-    cluster: ClusterId,
-    serial: u64,
-    insecure_clients: bool,
-    lowest_peer_format: u32,
-    observer: Option<PublicKey>,
-    nodes: Vec<Member>,
-    shards: Vec<Shard>,
+    pub(super) cluster: ClusterId,
+    pub(super) serial: u64,
+    pub(super) history: u64,
+    pub(super) insecure_clients: bool,
+    pub(super) lowest_peer_format: u32,
+    pub(super) observer: Option<PublicKey>,
+    pub(super) electorate: Option<Electorate>,
+    pub(super) nodes: Vec<Member>,
+    pub(super) shards: Vec<Shard>,
 }
 
 #[derive(Clone, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 pub(super) struct Shard {
-    number: MembershipNumber,
+    pub number: MembershipNumber,
+    pub step: u32,
+    #[serde(flatten)]
+    pub sides: Sides,
+}
+
+#[derive(Clone, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub(super) struct Sides {
     /// The side that reads use.
     #[serde(flatten)]
     side: RackedSide,
@@ -69,21 +82,22 @@ impl RackedSide {
 
 impl Shard {
     pub(super) fn of(membership: &Membership) -> Shard {
-        Shard {
-            number: membership.number(),
+        let sides = Sides {
             side: RackedSide::of(membership.side()),
             moving: membership
                 .moving()
                 .map(|(stage, it)| Move { stage, other_side: RackedSide::of(it) }),
-        }
+        };
+        Shard { number: membership.number(), step: membership.step(), sides }
     }
 
     pub(super) fn membership(&self, nodes: &[Position]) -> Result<Membership, String> {
-        let moving = match &self.moving {
+        let moving = match &self.sides.moving {
             Some(Move { stage, other_side }) => Some((*stage, other_side.side(nodes)?)),
             None => None,
         };
-        Membership::of(self.number, self.side.side(nodes)?, moving).map_err(|it| it.to_string())
+        let membership = Membership::of(self.step, self.sides.side.side(nodes)?, moving);
+        Ok(membership.map_err(|it| it.to_string())?.numbered(self.number))
     }
 }
 
@@ -92,9 +106,11 @@ impl From<Manifest> for Written {
         Written {
             cluster: manifest.cluster,
             serial: manifest.serial,
+            history: manifest.history,
             insecure_clients: manifest.insecure_clients,
             lowest_peer_format: manifest.lowest_peer_format,
             observer: manifest.observer,
+            electorate: manifest.electorate,
             shards: manifest.memberships.iter().map(Shard::of).collect(),
             nodes: manifest.nodes,
         }
@@ -109,9 +125,11 @@ impl TryFrom<Written> for Manifest {
         Ok(Manifest {
             cluster: written.cluster,
             serial: written.serial,
+            history: written.history,
             insecure_clients: written.insecure_clients,
             lowest_peer_format: written.lowest_peer_format,
             observer: written.observer,
+            electorate: written.electorate,
             memberships: for_each_shard(&written.shards, |shard| shard.membership(&nodes))?,
             nodes: written.nodes,
         })
@@ -119,15 +137,25 @@ impl TryFrom<Written> for Manifest {
 }
 
 /// The signature covers what the file says, so it outlives changes to how peers send a membership.
+/// One that fits format 2 has that format's bytes, so that nodes can pass on what an earlier release signed.
 impl BorshSerialize for Manifest {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
-        borsh::to_writer(writer, &Written::from(self.clone()))
+        let written = Written::from(self.clone());
+        match Format2::of(&written) {
+            Some(old) => borsh::to_writer(writer, &old),
+            None => borsh::to_writer(writer, &(MARK, written)),
+        }
     }
 }
 
 impl BorshDeserialize for Manifest {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Manifest> {
-        let checked = Written::deserialize_reader(reader)?.try_into();
-        checked.map_err(|reason: String| io::Error::new(io::ErrorKind::InvalidData, reason))
+        let written = match <[u8; 16]>::deserialize_reader(reader)? {
+            MARK => Written::deserialize_reader(reader)?,
+            name => Format2::deserialize_reader(&mut name.chain(reader))?.into(),
+        };
+        written
+            .try_into()
+            .map_err(|reason: String| io::Error::new(io::ErrorKind::InvalidData, reason))
     }
 }

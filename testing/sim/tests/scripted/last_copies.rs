@@ -10,7 +10,7 @@ const TRY_AGAIN: Outcome = Outcome::Failed(Failure::NoQuorum);
 const WITHOUT_N3: [NodeId; 7] = [A, B, C, D, E, N1, N2];
 
 /// Version 1 is written at this stage of a move, and then the side that reads is rolled back.
-fn left_on_the_other_side(stage: u32) -> (Script, Vec<NodeId>) {
+fn left_on_the_other_side(stage: u64) -> (Script, Vec<NodeId>) {
     let mut shard = moving(&NEW, &NOTARIES, stage).with_old_release(&NOTARIES);
     shard.announce(&NODES);
     let (before, readers) = (shard.disks(), shard.membership().side().members().to_vec());

@@ -100,8 +100,8 @@ fn damaged_and_later_files_get_a_clear_error() {
             refusal(&cluster, file, &text[..text.len() / 2]),
             Error::Malformed { .. }
         ));
-        let later = if file.ends_with("toml") { "format = 3" } else { r#"{"format": 3}"# };
-        assert!(matches!(refusal(&cluster, file, later), Error::Format { found: 3, .. }));
+        let later = if file.ends_with("toml") { "format = 9" } else { r#"{"format": 9}"# };
+        assert!(matches!(refusal(&cluster, file, later), Error::Format { found: 9, .. }));
     }
 }
 

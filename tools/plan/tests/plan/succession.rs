@@ -68,9 +68,9 @@ fn an_amendment_rebuilds_the_next_manifest_from_the_one_before_and_from_no_other
     };
     let stricter = change(&later, |manifest| manifest.lowest_peer_format = 1).unwrap();
     assert!(between(&later, &stricter).is_none(), "a setting has changed");
-    assert!(between(&grown, &later).is_none(), "there is one in between");
+    assert!(between(&later, &grown).is_none(), "it goes back");
 
-    for (before, after) in [(&planned, &grown), (&grown, &moving)] {
+    for (before, after) in [(&planned, &grown), (&grown, &moving), (&grown, &later)] {
         let rebuilt = between(before, after).unwrap().apply(&before.manifest).unwrap();
         assert_eq!(before.successor(rebuilt).unwrap().manifest.signed(), after.manifest.signed());
     }

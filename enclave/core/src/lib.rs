@@ -10,6 +10,7 @@
 //!   A notary is a `Replica` too: one with no disk.
 //! - A [`Lease`] keeps two processes of one node from acting at the same time.
 //! - A [`Heartbeat`] finds out which nodes are silent or busy, and gives that as [`Advice`].
+//! - A [`View`] is what a node last heard from the others.
 //! - A [`Procedure`] is the operator's side of `init`, `stop`, `resume` and `salvage`.
 //! - A [`Mover`] is the operator's side of moving a shard to other nodes.
 //!
@@ -19,6 +20,7 @@
 
 mod coordinator;
 mod direct;
+mod epochs;
 mod era;
 mod exposure;
 mod forwarder;
@@ -37,15 +39,18 @@ mod report;
 mod roll;
 mod rounds;
 mod settings;
+mod status;
 mod table;
 mod timing;
 mod unique;
+mod view;
 mod voters;
 
 pub use coordinator::{Coordinator, ReadCounts, Ticket, WriteName};
 pub use direct::{
     Ask, Call, CallId, CallReply, Calls, DirectClient, DirectCounts, MAX_LISTINGS, Peeked,
 };
+pub use epochs::{Binding, Epochs};
 pub use era::{Era, FIRST_ERA, Period};
 pub use exposure::{Confirmation, Exposure};
 pub use forwarder::{Forward, Forwarder};
@@ -74,9 +79,11 @@ pub use report::{
 };
 pub use roll::{Life, Roll};
 pub use settings::{BUCKETS, Settings};
+pub use status::{Alarm, Status};
 pub use table::{Digest, Fingerprint, Usage};
 pub use timing::{
     Advice, BEAT, BRIEF_WAIT, Beat, Condition, DEAD_CONNECTION, DEADLINE, Heartbeat, INTERVAL,
     LONGEST_UNREAD, Load, MEMORY, Micros, Probe, SLOW_ROUND, TARGET, hot_shard,
 };
 pub use unique::{Incarnation, RoundId};
+pub use view::{Prospect, View};

@@ -9,7 +9,6 @@ mod cluster;
 mod command;
 mod connection;
 mod direct;
-mod epochs;
 mod info;
 mod inline;
 mod keyed;
@@ -28,7 +27,7 @@ mod wire;
 pub use direct::{
     DIRECT_FORMAT, LOGIN_LEASE, Replicas, Welcome, check_of_logins, decode_frame, encode_frame,
 };
-pub use epochs::{Binding, Epochs};
+pub use pawl_core::{Binding, Epochs};
 pub use refusal::Refusal;
 pub use server::{Identity, Isolation, Server, Topology};
 pub use session::{Session, Unread};

@@ -11,7 +11,8 @@ mod time_limited;
 
 pub use formats::{FORMAT_VERSION, Formats, OLDEST_FORMAT};
 pub use frame::{
-    Alarm, Dismissal, Frame, LOST_KEYS_PER_PAGE, MAX_FRAME_BYTES, Orders, SHORT_FRAME_BYTES,
-    Status, decode, encode,
+    Dismissal, Frame, LOST_KEYS_PER_PAGE, MAX_FRAME_BYTES, Orders, SHORT_FRAME_BYTES, decode,
+    encode,
 };
 pub use handshake::{Channel, Error, Hello, Lane};
+pub use pawl_core::{Alarm, Status};

@@ -3,13 +3,13 @@
 use std::fmt;
 use std::sync::atomic::Ordering::Relaxed;
 
-use pawl_core::{Report, ShardState, Usage};
+use pawl_core::{Report, ShardState, Usage, View};
 use pawl_disk::DiskLog;
 use pawl_metrics::{Count, Exposition, seconds};
 
 use super::overview::{Notice, Shard, percent_recovered};
 use super::why_not_ready;
-use crate::state::{Meter, Node, View};
+use crate::state::{Meter, Node};
 
 pub(super) fn gather(node: &Node, out: &mut Exposition) -> fmt::Result {
     let view = node.view.read().clone();

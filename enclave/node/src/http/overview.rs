@@ -3,14 +3,14 @@
 use std::collections::BTreeSet;
 
 use pawl_core::{
-    NodeId, QuorumRule, Report, ShardId, ShardState, Standing, awaiting_readmission,
+    NodeId, QuorumRule, Report, ShardId, ShardState, Standing, View, awaiting_readmission,
     lost_registers, serving_peers,
 };
 use pawl_wire::Alarm;
 use serde::Serialize;
 
 use crate::layout::Layout;
-use crate::state::{Node, View};
+use crate::state::Node;
 
 #[derive(Serialize)]
 pub(super) struct Overview<'a> {

@@ -10,7 +10,7 @@ use mio::event::Event;
 use mio::{Events, Poll, Token};
 use pawl_core::{
     Coordinator, Failure, Forward, Forwarder, Log, Message, Micros, NodeId, Operation, Outcome,
-    Position, Response, ShardId, Ticket, Write, WriteName,
+    Position, Prospect, Response, ShardId, Ticket, Write, WriteName,
 };
 use pawl_trust::Identity;
 use pawl_wire::{Frame, Lane};
@@ -19,7 +19,7 @@ use super::errands::Errands;
 use super::links::FIRST_LINK_TOKEN;
 use super::{Links, Route};
 use crate::layout::Layout;
-use crate::state::{MAIL, Mail, Node, Prospect};
+use crate::state::{MAIL, Mail, Node};
 
 /// Far more than a turn serves, so that the queue of an overloaded node forms here and not in the
 /// kernel, where its peers' events would wait behind every client's.

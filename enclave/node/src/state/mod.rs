@@ -7,7 +7,6 @@ mod peer_restarts;
 mod reach;
 mod shards;
 mod throttle;
-mod view;
 mod worker_count;
 
 use std::collections::HashMap;
@@ -18,7 +17,9 @@ use std::sync::mpsc::{self, Receiver, Sender, SyncSender};
 use std::time::{Instant, SystemTime};
 
 use parking_lot::{Mutex, RwLock};
-use pawl_core::{Incarnation, Membership, Micros, NodeId, Replica, RoundId, ShardId};
+use pawl_core::{
+    Incarnation, Membership, Micros, NodeId, Prospect, Replica, RoundId, ShardId, View,
+};
 use pawl_metrics::Durations;
 use pawl_trust::{Access, Amendment, Manifest, NodeFolder, Signed, Verified};
 use pawl_wire::{Hello, Lane};
@@ -30,7 +31,6 @@ use self::peer_restarts::PeerRestarts;
 use self::reach::Reach;
 pub(crate) use self::shards::Shards;
 pub(crate) use self::throttle::Throttle;
-pub(crate) use self::view::{Prospect, View};
 pub(crate) use self::worker_count::{WorkerCount, WorkerLoad};
 use crate::connection::Client;
 use crate::layout::Layout;

@@ -152,7 +152,9 @@ impl StatusLoop {
             }
             (Identity::Node(from), Frame::Status(status)) => {
                 self.heartbeat.on_status(from);
-                self.node.view.write().record(from, status, self.exchange.links.now)
+                if self.node.view.write().record(from, status, self.exchange.links.now) {
+                    tracing::info!(peer = from, "a peer is reachable");
+                }
             }
             (Identity::Node(from), Frame::Probe(probe)) => {
                 let echo = self.heartbeat.on_probe(from, probe);
@@ -325,7 +327,9 @@ impl StatusLoop {
                 } else {
                     Micros::MAX
                 };
-                node.view.write().expire(peer, since);
+                if node.view.write().expire(peer, since) {
+                    tracing::warn!(peer, "a peer is unreachable");
+                }
             }
             links.send_frame(peer, Frame::Survey);
         }

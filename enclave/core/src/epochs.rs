@@ -7,7 +7,7 @@
 
 use std::collections::HashMap;
 
-use pawl_core::{Epoch, Era, FIRST_ERA, LONGEST_UNREAD, Micros, NodeId, Period, ShardId};
+use crate::{Epoch, Era, FIRST_ERA, LONGEST_UNREAD, Micros, NodeId, Period, ShardId};
 
 /// What a node or a proxy has seen of each shard's epoch.
 #[derive(Clone, Default)]

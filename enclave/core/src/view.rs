@@ -2,14 +2,13 @@
 
 use std::collections::HashSet;
 
-use pawl_core::{
-    Era, Membership, Micros, NodeId, Report, Settings, ShardId, Standing, serving_peers,
+use crate::{
+    Alarm, Epochs, Era, Membership, Micros, NodeId, Report, Settings, ShardId, Standing, Status,
+    serving_peers,
 };
-use pawl_resp::Epochs;
-use pawl_wire::{Alarm, Status};
 
 #[derive(Clone)]
-pub(crate) struct View {
+pub struct View {
     /// Indexed by node, this one included. It ends after the last that has been asked.
     nodes: Vec<Heard>,
     /// The nodes that are not watched, and that were gone or stopping when they were last glanced at.
@@ -19,7 +18,7 @@ pub(crate) struct View {
 
 /// What a node can make of a shard's writes, with the members that it hears.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) enum Prospect {
+pub enum Prospect {
     TooFew,
     /// They are a write quorum only with some that last said that they take no new record. That may have changed.
     Doubtful,
@@ -170,23 +169,20 @@ impl View {
         }
     }
 
-    pub fn record(&mut self, node: NodeId, status: Box<Status>, now: Micros) {
+    /// Returns whether the node was unreachable until now.
+    pub fn record(&mut self, node: NodeId, status: Box<Status>, now: Micros) -> bool {
         self.record_epochs(node, &status, now);
         let before = std::mem::replace(self.heard_mut(node), Heard::Status { status, at: now });
-        if matches!(before, Heard::Unreachable) {
-            tracing::info!(peer = node, "a peer is reachable");
-        }
+        matches!(before, Heard::Unreachable)
     }
 
-    /// Marks a node unreachable unless it has been heard since `since`.
-    pub fn expire(&mut self, node: NodeId, since: Micros) {
+    /// Marks a node unreachable unless it has been heard since `since`. Returns whether that lost a node.
+    pub fn expire(&mut self, node: NodeId, since: Micros) -> bool {
         let heard = self.heard_mut(node);
-        match heard {
-            Heard::Status { at, .. } if *at >= since => return,
-            Heard::Status { .. } => tracing::warn!(peer = node, "a peer is unreachable"),
-            Heard::Nothing | Heard::Unreachable => {}
+        if matches!(heard, Heard::Status { at, .. } if *at >= since) {
+            return false;
         }
-        *heard = Heard::Unreachable;
+        matches!(std::mem::replace(heard, Heard::Unreachable), Heard::Status { .. })
     }
 
     /// Forgets the nodes that are no longer asked, whose last word would otherwise stand for ever.
@@ -232,7 +228,7 @@ fn is_in_memory(membership: &Membership, reports: &[(NodeId, Report)]) -> bool {
 
 #[cfg(test)]
 mod tests {
-    use pawl_core::{QuorumRule, Usage};
+    use crate::{QuorumRule, Usage};
 
     use super::*;
 

@@ -1,0 +1,46 @@
+//! What a node says of itself, to its peers and to the operator.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::{Incarnation, NodeId, Report, ShardId};
+
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct Status {
+    /// Of the process.
+    pub incarnation: Incarnation,
+    /// In order of shard.
+    pub reports: Vec<Report>,
+    pub alarms: Vec<Alarm>,
+    pub access_serial: u64,
+    pub manifest_serial: u64,
+    /// The version of the node's program, such as 0.2.0.
+    pub release: String,
+    /// The newest peer format that it speaks.
+    pub format: u32,
+    /// Its `--max-memory`, or `u64::MAX`.
+    pub quota_bytes: u64,
+    /// The node is about to exit, so clients should go elsewhere.
+    pub is_stopping: bool,
+    /// The peers that do not answer this node.
+    pub absent_peers: Vec<NodeId>,
+}
+
+/// Something that a node has noticed and the operator should hear of.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub enum Alarm {
+    /// Two copies of this node are running. That can give stale reads, unless the cluster is clone-safe.
+    Cloned(NodeId),
+    /// This node keeps restarting.
+    Flapping(NodeId),
+    DiskFailing(NodeId),
+    AtMemoryQuota(NodeId),
+    /// Its disk takes writes, but has segments that were not loaded.
+    DiskUnread(NodeId),
+}
+
+impl Status {
+    pub fn report(&self, shard: ShardId) -> Option<&Report> {
+        let index = self.reports.binary_search_by_key(&shard, |report| report.shard).ok()?;
+        Some(&self.reports[index])
+    }
+}

@@ -26,6 +26,7 @@ mod exposure;
 mod forwarder;
 mod lease;
 mod log;
+mod logins;
 mod membership;
 mod message;
 mod operation;
@@ -59,6 +60,7 @@ pub use lease::{
     LeaseState, ProcessId, Processes, Screened, Term, Voter,
 };
 pub use log::{Entry, Log, Position};
+pub use logins::{LOGIN_LEASE, Logins};
 pub use membership::{
     Membership, MembershipNumber, MoveStage, NOTARIES, NodeId, QuorumRule, RackId, ShardId, Side,
     UnsoundMembership,

@@ -10,8 +10,8 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use pawl_core::{
     Advice, Ask, BUCKETS, Call, CallId, CallReply, Failure, Key, MAX_LISTINGS, MAX_VALUE_BYTES,
-    MAX_VERSION, Membership, Micros, NodeId, Operation, Outcome, Peeked, Period, ShardId, Tag,
-    Write, WriteName,
+    MAX_VERSION, Membership, NodeId, Operation, Outcome, Peeked, Period, ShardId, Tag, Write,
+    WriteName,
 };
 use slab::Slab;
 use xxhash_rust::xxh3::xxh3_128;
@@ -21,9 +21,6 @@ use crate::{Server, Topology, shard_of, slot};
 
 /// The argument of `PAWL.DIRECT`. It is raised with any change to the frames.
 pub const DIRECT_FORMAT: &str = "4";
-/// A node answers peeks only for this long after it began a read that a quorum answered, and a
-/// revocation waits this out. It is longer than any read takes.
-pub const LOGIN_LEASE: Micros = 3_000_000;
 
 /// Room for the largest write.
 const MAX_CALL_BYTES: usize = 5 << 10;
@@ -66,7 +63,7 @@ pub trait Replicas {
 
     /// Whether a read that was submitted after that login, by any client, has been answered. Its
     /// quorum has then brought this node every revocation from before the login. That lapses unless some
-    /// such read began within the last [`LOGIN_LEASE`].
+    /// such read began within the last [`pawl_core::LOGIN_LEASE`].
     fn has_checked(&self, login: u64) -> bool;
 
     /// Asks for one call of [`crate::Session::follow_up`], once `tag` is settled or it is too late.

@@ -24,9 +24,7 @@ mod slot;
 mod slow_clients;
 mod wire;
 
-pub use direct::{
-    DIRECT_FORMAT, LOGIN_LEASE, Replicas, Welcome, check_of_logins, decode_frame, encode_frame,
-};
+pub use direct::{DIRECT_FORMAT, Replicas, Welcome, check_of_logins, decode_frame, encode_frame};
 pub use pawl_core::{Binding, Epochs};
 pub use refusal::Refusal;
 pub use server::{Identity, Isolation, Server, Topology};

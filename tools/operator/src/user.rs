@@ -5,9 +5,8 @@ use std::thread;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
-use pawl_core::{NodeId, ShardId};
+use pawl_core::{LOGIN_LEASE, NodeId, ShardId};
 use pawl_plan::OperatorFolder;
-use pawl_resp::LOGIN_LEASE;
 use pawl_trust::Role;
 
 use crate::clearing::{self, Cause, Holdup};

@@ -1,6 +1,5 @@
 //! What all of a node's threads share. It knows nothing of the event loops that use it.
 
-mod logins;
 mod mailbox;
 mod meter;
 mod peer_restarts;
@@ -18,13 +17,12 @@ use std::time::{Instant, SystemTime};
 
 use parking_lot::{Mutex, RwLock};
 use pawl_core::{
-    Incarnation, Membership, Micros, NodeId, Prospect, Replica, RoundId, ShardId, View,
+    Incarnation, Logins, Membership, Micros, NodeId, Prospect, Replica, RoundId, ShardId, View,
 };
 use pawl_metrics::Durations;
 use pawl_trust::{Access, Amendment, Manifest, NodeFolder, Signed, Verified};
 use pawl_wire::{Hello, Lane};
 
-use self::logins::Logins;
 pub(crate) use self::mailbox::{MAIL, Mail, Mailbox, WorkQueue, WorkerMail, Write};
 pub(crate) use self::meter::Meter;
 use self::peer_restarts::PeerRestarts;

@@ -136,7 +136,7 @@ fn peeks_go_on_past_the_lease_while_a_quorum_can_be_read() {
     let host = Host::of(plan(&[]));
     let mut client = Direct::connect_with_a_digest(&host.cluster, 0, &host.old_login);
     eventually("a peek", || client.can_peek(4));
-    sleep(Duration::from_micros(pawl_resp::LOGIN_LEASE));
+    sleep(Duration::from_micros(pawl_core::LOGIN_LEASE));
     eventually("a peek after the lease", || client.can_peek(4));
 }
 

@@ -6,14 +6,16 @@
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::SeqCst;
 
-use pawl_core::{INTERVAL, Micros};
-use pawl_resp::LOGIN_LEASE;
+use crate::{INTERVAL, Micros};
 
+/// A node answers peeks only for this long after it began a read that a quorum answered, and a
+/// revocation waits this out. It is longer than any read takes.
+pub const LOGIN_LEASE: Micros = 3_000_000;
 /// Early enough that one renewal can fail, and no peek has to wait.
 const RENEWAL_INTERVAL: Micros = LOGIN_LEASE / 3;
 
 #[derive(Default)]
-pub(crate) struct Logins {
+pub struct Logins {
     made: AtomicU64,
     checked: AtomicU64,
     /// When the read began that last renewed the lease.

@@ -11,6 +11,7 @@
 //! - A [`Lease`] keeps two processes of one node from acting at the same time.
 //! - A [`Heartbeat`] finds out which nodes are silent or busy, and gives that as [`Advice`].
 //! - A [`View`] is what a node last heard from the others.
+//! - A [`Clearing`] waits out the writes that a revoked password began, and [`Logins`] ends its peeks.
 //! - A [`Procedure`] is the operator's side of `init`, `stop`, `resume` and `salvage`.
 //! - A [`Mover`] is the operator's side of moving a shard to other nodes.
 //!
@@ -18,6 +19,7 @@
 
 #![forbid(unsafe_code)]
 
+mod clearing;
 mod coordinator;
 mod direct;
 mod epochs;
@@ -47,6 +49,7 @@ mod unique;
 mod view;
 mod voters;
 
+pub use clearing::{Clearable, Clearing, LoopClearing, Marks};
 pub use coordinator::{Coordinator, ReadCounts, Ticket, WriteName};
 pub use direct::{
     Ask, Call, CallId, CallReply, Calls, DirectClient, DirectCounts, MAX_LISTINGS, Peeked,

@@ -9,8 +9,8 @@ use std::time::Duration;
 use mio::event::Event;
 use mio::{Events, Poll, Token};
 use pawl_core::{
-    Coordinator, Failure, Forward, Forwarder, Log, Message, Micros, NodeId, Operation, Outcome,
-    Position, Prospect, Response, ShardId, Ticket, Write, WriteName,
+    Clearable, Coordinator, Failure, Forward, Forwarder, Log, LoopClearing, Message, Micros,
+    NodeId, Operation, Outcome, Position, Prospect, Response, ShardId, Ticket, Write, WriteName,
 };
 use pawl_trust::Identity;
 use pawl_wire::{Frame, Lane};
@@ -50,14 +50,7 @@ pub(crate) struct Exchange {
     errands: Errands,
     announced_serial: u64,
     advice_serial: u64,
-    /// The last clearing that this loop has heard of, and what it still waits for in that.
-    clearing: (u64, Option<Awaited>),
-}
-
-/// In this order, since a frame that comes ahead of a mark can give a task a record to store.
-enum Awaited {
-    Marks,
-    Tasks,
+    clearing: LoopClearing,
 }
 
 impl Exchange {
@@ -84,7 +77,7 @@ impl Exchange {
             errands: Errands::default(),
             announced_serial: node.access_serial(),
             advice_serial: 0,
-            clearing: (0, None),
+            clearing: LoopClearing::default(),
         })
     }
 
@@ -315,23 +308,13 @@ impl Exchange {
         }
     }
 
-    /// This loop's part in a clearing. It comes at the end of a turn, when every frame that has been read
-    /// has been handled.
     fn follow_clearing(&mut self) {
         let number = self.node.clearings();
-        if number > self.clearing.0 {
+        if self.clearing.is_new(number) {
             self.follow_access();
-            self.links.send_marks();
-            self.clearing = (number, Some(Awaited::Marks));
         }
-        if matches!(self.clearing.1, Some(Awaited::Marks)) && !self.links.await_marks() {
-            self.coordinator.mark_tasks();
-            self.clearing.1 = Some(Awaited::Tasks);
-        }
-        if matches!(self.clearing.1, Some(Awaited::Tasks)) && !self.coordinator.has_marked_tasks() {
-            self.links.drop_undialled();
+        if self.clearing.follow(number, &mut self.coordinator, &mut self.links) {
             self.node.mailbox(self.links.lane()).cleared.store(number, SeqCst);
-            self.clearing.1 = None;
         }
     }
 

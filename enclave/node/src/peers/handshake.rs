@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::thread;
 
 use parking_lot::Mutex;
-use pawl_core::NodeId;
+use pawl_core::{Clearable, NodeId};
 use pawl_trust::Identity;
 use pawl_wire::{Channel, Error, Hello, Lane, introduction};
 

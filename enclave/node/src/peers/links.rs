@@ -6,7 +6,10 @@ use std::sync::Arc;
 
 use mio::Registry;
 use mio::event::Event;
-use pawl_core::{Advice, DEAD_CONNECTION, INTERVAL, Message, Micros, NodeId, Outbox, SLOW_ROUND};
+use pawl_core::{
+    Advice, Clearable, DEAD_CONNECTION, INTERVAL, Marks, Message, Micros, NodeId, Outbox,
+    SLOW_ROUND,
+};
 use pawl_trust::Identity;
 use pawl_wire::{Frame, Lane};
 use slab::Slab;
@@ -415,37 +418,10 @@ impl Links {
         }
     }
 
-    /// Asks every node at the other end of a link to show where its frames so far end.
-    pub(super) fn send_marks(&mut self) {
-        let to_nodes = self.open.iter().filter(|(_, it)| matches!(it.link.peer, Identity::Node(_)));
-        for slot in Vec::from_iter(to_nodes.map(|(slot, _)| slot)) {
-            self.open[slot].marks_owed += 1;
-            self.queue(slot, &Frame::Mark);
-        }
-    }
-
     pub(super) fn on_marked(&mut self, route: Route) {
         let Some((slot, serial)) = route.link else { return };
         if let Some(open) = self.open.get_mut(slot).filter(|open| open.serial == serial) {
             open.marks_owed = open.marks_owed.saturating_sub(1);
-        }
-    }
-
-    /// Whether any is still owed. Nothing else may ever close a link that a lost machine dialled, and a closed
-    /// link brings nothing more, which is all that a mark would show.
-    pub(super) fn await_marks(&mut self) -> bool {
-        let owing = self.open.iter().filter(|(_, open)| open.marks_owed > 0);
-        let mut owing = Vec::from_iter(owing.map(|(slot, _)| slot));
-        owing.retain(|&slot| self.await_reply(slot));
-        !owing.is_empty()
-    }
-
-    /// Drops the frames that wait for a dial, as a network might.
-    pub(super) fn drop_undialled(&mut self) {
-        for outgoing in &mut self.outgoing {
-            if let Outgoing::Dialling { output } = outgoing {
-                output.clear();
-            }
         }
     }
 
@@ -505,6 +481,33 @@ impl Links {
             self.outgoing[usize::from(peer)] = Outgoing::Closed { redial_at: self.now };
         }
         self.lost.extend(was_in_use.then_some(peer));
+    }
+}
+
+impl Marks for Links {
+    fn send_marks(&mut self) {
+        let to_nodes = self.open.iter().filter(|(_, it)| matches!(it.link.peer, Identity::Node(_)));
+        for slot in Vec::from_iter(to_nodes.map(|(slot, _)| slot)) {
+            self.open[slot].marks_owed += 1;
+            self.queue(slot, &Frame::Mark);
+        }
+    }
+
+    /// Nothing else may ever close a link that a lost machine dialled, and a closed
+    /// link brings nothing more, which is all that a mark would show.
+    fn await_marks(&mut self) -> bool {
+        let owing = self.open.iter().filter(|(_, open)| open.marks_owed > 0);
+        let mut owing = Vec::from_iter(owing.map(|(slot, _)| slot));
+        owing.retain(|&slot| self.await_reply(slot));
+        !owing.is_empty()
+    }
+
+    fn drop_undialled(&mut self) {
+        for outgoing in &mut self.outgoing {
+            if let Outgoing::Dialling { output } = outgoing {
+                output.clear();
+            }
+        }
     }
 }
 

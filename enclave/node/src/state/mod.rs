@@ -17,7 +17,8 @@ use std::time::{Instant, SystemTime};
 
 use parking_lot::{Mutex, RwLock};
 use pawl_core::{
-    Incarnation, Logins, Membership, Micros, NodeId, Prospect, Replica, RoundId, ShardId, View,
+    Clearable, Incarnation, Logins, Membership, Micros, NodeId, Prospect, Replica, RoundId,
+    ShardId, View,
 };
 use pawl_metrics::Durations;
 use pawl_trust::{Access, Amendment, Manifest, NodeFolder, Signed, Verified};
@@ -59,7 +60,7 @@ pub(crate) struct Node {
     pub clients: AtomicUsize,
     pub logins: Logins,
     /// How many clearings the operator has asked this process to begin.
-    pub clearings: AtomicU64,
+    clearings: AtomicU64,
     /// The operator sends its manifest ahead of its first survey.
     pub has_met_operator: AtomicBool,
     /// It reads no more from its clients. A little later it is out of time to start what it has read.
@@ -252,10 +253,6 @@ impl Node {
         membership.members().iter().copied().filter(is_at_hand).filter_map(judge).collect()
     }
 
-    pub fn clearings(&self) -> u64 {
-        self.clearings.load(SeqCst)
-    }
-
     pub fn access(&self) -> Arc<Verified<Access>> {
         Arc::clone(&self.access.read())
     }
@@ -276,5 +273,31 @@ impl Node {
             *access = Arc::new(newer);
             self.mailboxes().for_each(Mailbox::wake);
         }
+    }
+}
+
+impl Clearable for Node {
+    fn begin_clearing(&self) {
+        self.clearings.fetch_add(1, SeqCst);
+    }
+
+    fn clearings(&self) -> u64 {
+        self.clearings.load(SeqCst)
+    }
+
+    fn await_loops(&self, clearing: u64) -> bool {
+        let is_awaited = self.mailboxes().any(|mailbox| mailbox.cleared.load(SeqCst) < clearing);
+        if is_awaited {
+            self.mailboxes().for_each(Mailbox::wake);
+        }
+        is_awaited
+    }
+
+    fn held_shards(&self) -> Vec<ShardId> {
+        self.shards.held()
+    }
+
+    fn with_replica<T>(&self, shard: ShardId, action: impl FnOnce(&mut Replica) -> T) -> Option<T> {
+        self.shards.with(shard, action)
     }
 }

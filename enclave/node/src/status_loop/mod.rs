@@ -1,7 +1,6 @@
 //! The event loop that watches the cluster: status, alarms, abandoned writes and the operator's
 //! orders.
 
-mod clearing;
 mod danger_log;
 mod glances;
 mod recovery_order;
@@ -14,7 +13,7 @@ use std::time::Duration;
 
 use mio::Poll;
 use pawl_core::{
-    BEAT, Heartbeat, INTERVAL, Load, Micros, NodeId, Replica, ShardId, ShardState, Usage,
+    BEAT, Clearing, Heartbeat, INTERVAL, Load, Micros, NodeId, Replica, ShardId, ShardState, Usage,
 };
 use pawl_resp::Isolation;
 use pawl_trust::{Identity, Manifest, Signed};
@@ -22,7 +21,6 @@ use pawl_wire::{
     Alarm, Dismissal, FORMAT_VERSION, Frame, LOST_KEYS_PER_PAGE, Lane, Orders, Status,
 };
 
-use self::clearing::Clearing;
 use self::danger_log::DangerLog;
 use self::glances::Glances;
 use self::recovery_order::{Case, Need, RecoveryOrder};
@@ -188,7 +186,8 @@ impl StatusLoop {
             (Identity::Operator, Frame::Orders(orders)) => self.obey(*orders),
             (Identity::Operator, Frame::Dismissal(dismissal)) => self.consider(*dismissal),
             (Identity::Operator, Frame::Clear { begins }) => {
-                self.exchange.links.reply(route, self.clearing.answer(&self.node, begins))
+                let (begun, ended) = self.clearing.answer(&*self.node, begins);
+                self.exchange.links.reply(route, Frame::Cleared { begun, ended })
             }
             (Identity::Operator | Identity::Observer, Frame::ListLost { shard, after }) => {
                 let list =

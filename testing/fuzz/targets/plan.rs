@@ -7,7 +7,7 @@ use std::fs;
 use pawl_fuzz::seed;
 use pawl_plan::{OperatorFolder, PlanArgs, plan};
 
-const HOSTS: &str = "a r\nb r\nc s\nd s # two\n::1 t\n10.0.0.1 t\ng u notary\nh notary\n";
+const HOSTS: &str = "a r\nb r\nc s\nd s # two\n::1 t\n10.0.0.1 t\ng u notary\nh v notary\n";
 
 fn seeds() -> impl Iterator<Item = String> {
     let placements = ["", "%[[0,1,2,3,4]]", r#"%[{"replicas":[0,1,2,3,4],"notaries":[5,6,7]}]"#];

@@ -8,6 +8,7 @@ pub fn run(args: &PlanArgs) -> anyhow::Result<()> {
     let Planned { manifest, summary } = pawl_plan::plan(args)?;
     let (dir, nodes) = (args.dir.display(), manifest.nodes.len());
     println!("Planned in {dir}: {nodes} nodes and {} shards.", manifest.memberships().len());
+    println!("{}", pawl_operator::racks(&manifest));
     summary.iter().for_each(|line| println!("{line}"));
     println!();
     println!("Keep {dir} secret, since it holds every key. Give each node only its own folder.");

@@ -33,6 +33,7 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
         folder.addresses[node].client,
         dir.display()
     );
+    println!("{}", words::racks(&folder.manifest));
     // The running nodes admit the new one as soon as they have the manifest.
     Fleet::connect(&args.dir)?;
     println!("\nNext:\n  {}", words::command("node", &dir));

@@ -39,4 +39,4 @@ mod words;
 pub use consent::{Consent, NoConsent};
 pub use ledgers::{Busy, is_initialised};
 pub use start::Start;
-pub use words::command as command_line;
+pub use words::{command as command_line, racks};

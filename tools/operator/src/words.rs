@@ -4,6 +4,7 @@ use std::env;
 use std::path::Path;
 
 use pawl_core::{Membership, QuorumRule};
+use pawl_trust::Manifest;
 
 /// A command line that the reader can paste. It names the program as the reader did, since it may
 /// not be on the `PATH`.
@@ -22,6 +23,17 @@ pub(crate) fn list(noun: &str, numbers: impl IntoIterator<Item = u16>) -> String
     });
     let plural = if numbers.len() == 1 { "" } else { "s" };
     format!("{noun}{plural} {}", runs.collect::<Vec<_>>().join(", "))
+}
+
+/// "3 racks: a (nodes 0, 3), b (nodes 1, 4), c (node 2)."
+pub fn racks(manifest: &Manifest) -> String {
+    let rack = |node| (node, &manifest.nodes[usize::from(node)].rack);
+    let racks = group(manifest.active_node_ids().map(rack)).into_iter();
+    let racks = Vec::from_iter(
+        racks.map(|(name, nodes)| format!("{} ({})", name.escape_debug(), list("node", nodes))),
+    );
+    let plural = if racks.len() == 1 { "" } else { "s" };
+    format!("{} rack{plural}: {}.", racks.len(), racks.join(", "))
 }
 
 /// "1 register", or "12 registers".

@@ -16,4 +16,4 @@ pub use folder::{OBSERVER, node_dir};
 pub use observer::{open_observer, update_observer};
 pub use operator::{CLONE_SAFE_FORMAT, OperatorFolder};
 pub use pawl_client::folder::DEFAULT_DIR;
-pub use planner::{NewNode, PlanArgs, Planned, plan};
+pub use planner::{NewNode, Placed, PlanArgs, Planned, check_racks, plan};

@@ -108,10 +108,13 @@ impl Operation<'_> {
             "--racks needs a name for each of {}, with commas between",
             words::list("node", nodes)
         );
-        for (node, rack) in nodes.into_iter().zip(racks) {
-            self.manifest.nodes[usize::from(node)].rack = rack.clone();
+        let mut placed = Vec::new();
+        for (node, rack) in nodes.into_iter().zip(racks.iter().map(|rack| rack.trim())) {
+            self.manifest.nodes[usize::from(node)].rack = rack.into();
+            let host = &self.fleet.folder().addresses[usize::from(node)].client.host;
+            placed.push(pawl_plan::Placed::node(node, host, rack));
         }
-        Ok(())
+        Ok(pawl_plan::check_racks(&[], &placed)?)
     }
 
     /// Returns whether it went ahead.
@@ -121,6 +124,7 @@ impl Operation<'_> {
         let has_moves = preview::show(&self.fleet.survey, &plan, &self.intent);
         if is_renaming {
             println!("The racks will take the names that were given.");
+            println!("{}", words::racks(&self.manifest));
         }
         let has_work = has_moves || is_renaming || !self.intent.leaving.is_empty();
         let consent = &self.args.consent;

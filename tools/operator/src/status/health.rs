@@ -23,6 +23,8 @@ pub struct Health {
     pub(super) lost_command: String,
     #[serde(skip)]
     pub(super) cuts: Option<String>,
+    #[serde(skip)]
+    pub(super) racks: String,
     /// The nodes that answer can make a planned stop, or confirm the one that is on record.
     #[serde(skip)]
     can_stop: bool,
@@ -150,6 +152,7 @@ impl Health {
             shards: folder.manifest.shard_ids().map(shard).collect(),
             nodes: folder.manifest.active_node_ids().map(node).collect(),
             alarms: alarms.iter().map(Raised::of).collect(),
+            racks: words::racks(&folder.manifest),
             lost_command: words::command("lost", &folder.dir),
             cuts: reach::describe(survey.all_broken_links()),
             can_stop: folder.manifest.shard_ids().all(can_stop),

@@ -1,4 +1,4 @@
-//! A cluster's health for a person: one line, and then only what is wrong or under way.
+//! A cluster's health for a person: one line, its racks, and then only what is wrong or under way.
 
 use std::collections::BTreeSet;
 use std::fmt::{self, Display, Formatter};
@@ -20,6 +20,7 @@ impl Display for Health {
             self.nodes.len()
         )?;
         self.write_builds(f)?;
+        write!(f, "\n{}", self.racks)?;
         if self.shards.iter().any(|shard| shard.clone_safe) {
             write!(f, "\nThe cluster is clone-safe.")?;
         }

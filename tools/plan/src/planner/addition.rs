@@ -1,12 +1,15 @@
 //! One more node for a cluster that has been planned.
 
+use std::collections::BTreeSet;
 use std::net::IpAddr;
 
 use pawl_core::NodeId;
 use pawl_trust::files::{self, Visibility::Public};
 use pawl_trust::{Addresses, EnclaveFile, Error, Listen, Manifest, Member};
 
-use super::{hosts, provision};
+use super::hosts::{self, Site};
+use super::provision;
+use super::racks::{Placed, check_racks};
 use crate::folder::{self, node_dir};
 use crate::{OperatorFolder, certificates, keys};
 
@@ -14,7 +17,7 @@ use crate::{OperatorFolder, certificates, keys};
 pub struct NewNode {
     /// A name or address that clients and the other nodes can reach [default: loopback]
     pub host: Option<String>,
-    /// Its rack [default: the host is a rack of its own]
+    /// Its rack. This is needed if the other hosts share racks [default: the host is a rack of its own]
     #[arg(long, value_name = "R")]
     pub rack: Option<String>,
     /// Make a node that is a notary only: it holds no replicas, and has no state folder
@@ -57,6 +60,7 @@ impl OperatorFolder {
                 )));
             }
             let site = hosts::added(new, node, first.port)?;
+            self.check_rack(&site)?;
             let (peer_key, key) = keys::generate_ed25519();
             let (client_key, certified_key) = certificates::generate_key()?;
             let (authority, sealing_key) = (self.authority, keys::random());
@@ -75,6 +79,23 @@ impl OperatorFolder {
         })?;
         changed.finish_folder(changed.manifest.nodes.len() as NodeId - 1)?;
         Ok(changed)
+    }
+
+    fn check_rack(&self, site: &Site) -> Result<(), Error> {
+        let others = Vec::from_iter(self.manifest.active_node_ids().map(|node| {
+            let index = usize::from(node);
+            Placed::node(node, &self.addresses[index].client.host, &self.manifest.nodes[index].rack)
+        }));
+        let racks = BTreeSet::from_iter(others.iter().map(|it| it.rack));
+        let hosts = BTreeSet::from_iter(others.iter().map(|it| it.host));
+        if site.named_rack.is_none() && racks.len() < hosts.len() {
+            return Err(Error::Request(format!(
+                "name the new node's rack with --rack. The others are in {}",
+                Vec::from_iter(racks).join(", ")
+            )));
+        }
+        let new = Placed { source: "this command".into(), host: &site.host, rack: site.rack() };
+        check_racks(&others, &[new])
     }
 
     /// Makes the rest of the folder of a node that was added after this copy of the operator's was made,

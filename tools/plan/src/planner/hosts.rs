@@ -9,11 +9,11 @@ use pawl_core::NodeId;
 use pawl_trust::{Address, Error, Listen, NodeAddresses};
 use rustls::pki_types::ServerName;
 
-use super::NewNode;
+use super::racks::{Placed, check_racks};
+use super::{NewNode, hosts_file};
 use crate::certificates::check_name;
 
 const PORTS_PER_NODE: u16 = 3;
-const NOTARY: &str = "notary";
 
 pub struct Site {
     pub host: String,
@@ -33,9 +33,13 @@ pub fn on_loopback(nodes: usize, racks: &[String], base_port: u16) -> Result<Vec
         )));
     }
     let interface = IpAddr::from(Ipv4Addr::LOCALHOST);
+    let host = &interface.to_string();
+    let placed = racks.iter().enumerate();
+    let placed = placed.map(|(node, rack)| Placed::node(node as NodeId, host, rack.trim()));
+    check_racks(&[], &Vec::from_iter(placed))?;
     let site = |(node, first_port): (usize, u16)| Site {
-        host: interface.to_string(),
-        named_rack: racks.get(node).cloned(),
+        host: host.clone(),
+        named_rack: racks.get(node).map(|rack| rack.trim().into()),
         notary_only: false,
         interface,
         first_port,
@@ -43,37 +47,18 @@ pub fn on_loopback(nodes: usize, racks: &[String], base_port: u16) -> Result<Vec
     Ok(first_ports(nodes, base_port)?.enumerate().map(site).collect())
 }
 
-/// Reads lines of `HOST [RACK] [notary]`. Blank lines, and whatever follows a `#`, are skipped.
 pub fn from_file(path: &Path, base_port: u16) -> Result<Vec<Site>, Error> {
     let text = super::read_argument(path)?;
-    let mut machines = Vec::new();
-    for (number, line) in (1..).zip(text.lines()) {
-        let content = line.split_once('#').map_or(line, |(content, _)| content);
-        let mut words: Vec<_> = content.split_whitespace().collect();
-        let notary_only = words.len() > 1 && words.pop_if(|word| *word == NOTARY).is_some();
-        match words[..] {
-            [] => {}
-            [host] | [host, _] if ServerName::try_from(host).is_ok() => {
-                check_name(host)?;
-                machines.push((host, words.get(1).map(|&rack| rack.to_owned()), notary_only));
-            }
-            _ => {
-                return Err(Error::Request(format!(
-                    "line {number} of {} must be HOST [RACK] [{NOTARY}], with no port, but is {line:?}",
-                    path.display()
-                )));
-            }
-        }
-    }
-    let ports = first_ports(machines.len(), base_port)?;
-    let sites =
-        machines.into_iter().zip(ports).map(|((host, named_rack, notary_only), first_port)| Site {
-            host: host.into(),
-            named_rack,
-            notary_only,
-            interface: every_interface(host),
-            first_port,
-        });
+    let lines = hosts_file::parse(&text)
+        .map_err(|why| Error::Request(format!("--hosts {}: {why}", path.display())))?;
+    let ports = first_ports(lines.len(), base_port)?;
+    let sites = lines.into_iter().zip(ports).map(|(line, first_port)| Site {
+        interface: every_interface(&line.host),
+        host: line.host,
+        named_rack: line.rack.map(Into::into),
+        notary_only: line.notary_only,
+        first_port,
+    });
     Ok(sites.collect())
 }
 
@@ -81,11 +66,17 @@ pub fn from_file(path: &Path, base_port: u16) -> Result<Vec<Site>, Error> {
 pub fn added(new: &NewNode, node: NodeId, base_port: u16) -> Result<Site, Error> {
     let mut site = on_loopback(usize::from(node) + 1, &[], base_port)?.remove(node.into());
     if let Some(host) = &new.host {
-        check_host(host)?;
-        (site.host, site.interface) = (host.clone(), every_interface(host));
+        (site.host, site.interface) = (parse_host(host)?, every_interface(host));
     }
-    let named_rack = new.rack.clone().filter(|rack| !rack.is_empty());
-    Ok(Site { named_rack, notary_only: new.notary, ..site })
+    let named_rack = new.rack.as_deref().map(str::trim).filter(|rack| !rack.is_empty());
+    Ok(Site { named_rack: named_rack.map(Into::into), notary_only: new.notary, ..site })
+}
+
+/// Gives every spelling of one host the same form.
+pub fn parse_host(host: &str) -> Result<String, Error> {
+    check_host(host)?;
+    check_name(host)?;
+    Ok(host.parse::<IpAddr>().map_or_else(|_| host.to_lowercase(), |it| it.to_string()))
 }
 
 pub fn check_host(host: &str) -> Result<(), Error> {

@@ -3,8 +3,10 @@
 mod addition;
 mod explicit;
 mod hosts;
+mod hosts_file;
 mod placement;
 mod provision;
+mod racks;
 mod relocation;
 mod summary;
 
@@ -22,6 +24,7 @@ use pawl_trust::{
 pub use addition::NewNode;
 use hosts::Site;
 pub(crate) use hosts::check_host;
+pub use racks::{Placed, check_racks};
 
 const DEFAULT_SHARDS: usize = 20;
 /// Quorums go by rack only if the operator has named this many for a shard's replicas.
@@ -212,8 +215,9 @@ fn entry(
 
 /// Reads a file that a flag names, for which advice about `--dir` would mislead.
 fn read_argument(path: &Path) -> Result<String, Error> {
-    files::read(path).map_err(|error| match error {
+    let text = files::read(path).map_err(|error| match error {
         Error::Missing { path } => Error::Request(format!("there is no file {}", path.display())),
         other => other,
-    })
+    })?;
+    Ok(text.trim_start_matches('\u{feff}').into())
 }

@@ -2,6 +2,7 @@
 //! `pawl-trust`.
 
 mod folders;
+mod hosts;
 mod planning;
 mod succession;
 mod summaries;

@@ -8,7 +8,7 @@ use tempfile::TempDir;
 use crate::{Cluster, use_hosts, use_placement, use_racks};
 
 const SITE_AND_THREE_NOTARIES: &str =
-    "a r0\nb r0\nc r1\nd r1\ne r2\nfar0 notary\nfar1 s1 notary\nfar2 s2 notary # small\n";
+    "a r0\nb r0\nc r1\nd r1\ne r2\nfar0 s0 notary\nfar1 s1 notary\nfar2 s2 notary # small\n";
 
 #[test]
 fn ports_and_interfaces_follow_the_node_number() {
@@ -16,7 +16,7 @@ fn ports_and_interfaces_follow_the_node_number() {
     assert_eq!(local.listen.peer.to_string(), "127.0.0.1:7007");
     assert_eq!(local.addresses[4].http.to_string(), "127.0.0.1:7014");
 
-    let hosts = "# two machines\none r1\none r1\n\ntwo\ntwo\ntwo # the last\n";
+    let hosts = "# two machines\none\none\n\ntwo\ntwo\ntwo # the last\n";
     let spread = Cluster::planned_with(|args| use_hosts(args, hosts)).node(1);
     assert_eq!(spread.listen.client.to_string(), "0.0.0.0:7003");
     assert_eq!(spread.addresses[3].client.to_string(), "two:7009");
@@ -212,7 +212,7 @@ fn a_notary_only_node_has_no_replicas_and_no_state_folder() {
     let cluster = Cluster::planned_with(|args| use_hosts(args, SITE_AND_THREE_NOTARIES));
     let notary = cluster.node(5);
     assert!(notary.is_notary_only() && !cluster.node(4).is_notary_only());
-    assert_eq!([5, 6].map(|node| &*notary.manifest.nodes[node].rack), ["far0", "s1"]);
+    assert_eq!([5, 6].map(|node| &*notary.manifest.nodes[node].rack), ["s0", "s1"]);
     assert!(notary.manifest.memberships().iter().all(|shard| shard.is_notary(5)));
     notary.remember_access(&notary.access).unwrap();
     assert!(!notary.state_dir.exists() && node_dir(cluster.dir(), 4).join("state").exists());

@@ -31,7 +31,9 @@ def test_an_export_holds_what_was_imported_even_with_a_node_down(fresh, tmp_path
     fresh.processes[0].kill()
     fresh.pawl("import", input=lines([*superseded, *registers, dict(key="gone", deleted=True)]))
     fresh.pawl("export", tmp_path / "export.jsonl")
-    exported = map(json.loads, (tmp_path / "export.jsonl").read_text().splitlines())
+    exported = list(map(json.loads, (tmp_path / "export.jsonl").read_text().splitlines()))
+    assert exported[0].pop("export") == dict(format=2)
+    assert exported[-1].pop("end")["registers"] == len(registers)
     assert sorted(exported, key=str) == sorted(registers, key=str)
 
 

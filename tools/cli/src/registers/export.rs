@@ -1,7 +1,7 @@
 //! `pawl export`
 
 use std::fs::File;
-use std::io::{BufWriter, Write, stdout};
+use std::io::{Write, stdout};
 use std::mem::replace;
 use std::path::{Path, PathBuf};
 use std::time::Instant;
@@ -17,6 +17,7 @@ use tokio::time::timeout;
 
 use super::draft::Draft;
 use super::line::Register;
+use super::lines::Writer;
 use super::target::{Target, check, locate};
 use super::window::{REGISTERS_AT_ONCE, RETRY_PAUSE, Window};
 
@@ -37,9 +38,8 @@ pub struct Args {
     target: Target,
 }
 
-#[derive(Default)]
 struct Counts {
-    saved: usize,
+    saved: u64,
     lost: usize,
 }
 
@@ -76,34 +76,32 @@ fn is_standard_output(path: &Path) -> bool {
 
 fn export(Args { target, prefix, skip_lost, .. }: &Args, output: impl Write) -> Result<Counts> {
     let client = target.connect_patiently()?;
-    let (mut output, mut counts) = (BufWriter::with_capacity(1 << 20, output), Counts::default());
+    let (mut output, mut lost) = (Writer::new(output), 0);
     let mut save = |key: &Key, outcome| {
         let register = Register::from_read(key, outcome);
         // A versioned delete is kept, since it is what holds back the versions before it.
         if register.value.is_some() || register.version > 0 {
-            output.write_all(register.to_line().as_bytes())?;
-            counts.saved += 1;
+            output.push(register)?;
         }
         anyhow::Ok(())
     };
     let mut unread = Vec::new();
-    let mut reads = Window::new(&client, REGISTERS_AT_ONCE, |key, result| {
-        let key = key.expect("a read has a key");
+    let mut reads = Window::new(&client, REGISTERS_AT_ONCE, |key: Key, result| {
         match result {
-            Err(Refusal::Lost(_)) if *skip_lost => counts.lost += 1,
+            Err(Refusal::Lost(_)) if *skip_lost => lost += 1,
             Err(Refusal::Lost(_)) => {
                 bail!("a register is lost. Mend those that `pawl lost` lists, or use --skip-lost")
             }
-            Err(Refusal::NoQuorum(shard)) if *skip_lost => unread.push((shard, key.clone())),
+            Err(Refusal::NoQuorum(shard)) if *skip_lost => unread.push((shard, key)),
             result => {
-                save(key, result.with_context(|| format!("reading {}", key.escape_ascii()))?)?
+                save(&key, result.with_context(|| format!("reading {}", key.escape_ascii()))?)?
             }
         }
         Ok(())
     });
     let listed = each_key(&client, prefix.as_bytes(), |key| {
         let (shard, key) = locate(&client, key)?;
-        reads.push(shard, Operation::Read { key })
+        reads.push(shard, Operation::Read { key: key.clone() }, key)
     });
     listed.and_then(|()| reads.finish()).context("the export is incomplete")?;
     // No node says that a register is lost while a member that may have its value is away.
@@ -117,8 +115,7 @@ fn export(Args { target, prefix, skip_lost, .. }: &Args, output: impl Write) -> 
             ),
         }
     }
-    output.flush()?;
-    Ok(counts)
+    Ok(Counts { saved: output.finish()?, lost })
 }
 
 /// A read that times out is refused just as one of an unreadable register is. So the register is to
@@ -156,13 +153,13 @@ fn each_key(
     let style = ProgressStyle::with_template("exporting {wide_bar} {percent}%, {eta} left")?;
     let shards = shards_of_prefix(prefix, client.shard_count());
     let progress = ProgressBar::new(shards.len() as u64 * u64::from(BUCKETS)).with_style(style);
-    let mut listings = Window::new(client, LISTINGS_AT_ONCE, |_, result| {
+    let mut listings = Window::new(client, LISTINGS_AT_ONCE, |(), result| {
         let Outcome::Listed(keys) = result? else { unreachable!("a listing ends as one or fails") };
         progress.inc(1);
         keys.iter().filter(|key| key.starts_with(prefix)).try_for_each(&mut each)
     });
     for shard in shards {
-        (0..BUCKETS).try_for_each(|bucket| listings.push(shard, Operation::List { bucket }))?;
+        (0..BUCKETS).try_for_each(|bucket| listings.push(shard, Operation::List { bucket }, ()))?;
     }
     listings.finish()
 }

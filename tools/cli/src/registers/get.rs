@@ -6,7 +6,7 @@ use std::io::{Write, stdout};
 use anyhow::{Context, Result};
 use pawl_core::Operation;
 
-use super::line::Register;
+use super::line::{Line, Register};
 use super::target::{Target, locate, run_once};
 
 #[derive(clap::Args)]
@@ -26,7 +26,7 @@ pub fn run(args: Args) -> Result<()> {
     let outcome = run_once(&client, shard, Operation::Read { key: key.clone() })?;
     let register = Register::from_read(&key, outcome);
     let output = if args.json {
-        register.to_line().into_bytes()
+        Line { register: Some(register), ..Line::default() }.to_json().into_bytes()
     } else {
         [register.value.context("that register holds no value")?, b"\n".into()].concat()
     };

@@ -1,112 +1,236 @@
 //! `pawl import`
 
 use std::fs::File;
-use std::io::{BufRead, BufReader, Read, Seek, stdin};
+use std::io::{Read, Seek, SeekFrom, stdin};
+use std::os::fd::AsFd;
 use std::path::PathBuf;
 use std::time::Instant;
 
 use anyhow::{Context, Result, ensure};
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
-use pawl_operator::output::eprintln;
+use pawl_client::Blocking;
+use pawl_core::{Key, MAX_VERSION, Operation, Outcome};
+use pawl_operator::output::{eprintln, println};
 use pawl_resp::Refusal;
 
 use super::line::Register;
-use super::target::Target;
+use super::lines::each_register;
+use super::restore::Restore;
+use super::target::{Target, locate};
 use super::window::{REGISTERS_AT_ONCE, Window};
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// A file is checked to its end before anything is written [default: standard input, which
-    /// is imported up to its first bad line]
+    /// A file is checked to its end before anything is written. A pipe is imported up to its first
+    /// flaw [default: standard input]
     file: Option<PathBuf>,
+    /// Take an export that is not whole, because you have picked, added or changed lines
+    #[arg(long)]
+    edited: bool,
+    /// Put the file's values back over mistakes. A register that is past the file's version gets its next one
+    #[arg(long, value_name = "WHICH")]
+    restore: Option<Restore>,
+    /// With --restore: list the registers that would be written, and change nothing
+    #[arg(long, requires = "restore")]
+    dry_run: bool,
     #[command(flatten)]
     target: Target,
 }
 
-/// Above any line that holds a register, even with every byte escaped.
-const MAX_LINE_BYTES: u64 = 64 << 10;
+/// Any old export has registers that have moved on, so only the first few are named.
+const SUPERSEDED_TO_NAME: u64 = 20;
+
+/// What became of the lines.
+#[derive(Default)]
+struct Counts {
+    written: u64,
+    superseded: u64,
+    conflicting: u64,
+    lost: u64,
+    failed: u64,
+}
 
 pub fn run(args: Args) -> Result<()> {
     let started = Instant::now();
-    let (input, size): (Box<dyn Read>, _) = match &args.file {
-        None => (Box::new(stdin()), None),
-        Some(path) => {
-            let file = File::open(path).with_context(|| format!("opening {}", path.display()))?;
-            let size = check(&file).context("nothing was imported")?;
-            (Box::new(file), size)
-        }
+    let file = match &args.file {
+        None => stdin().as_fd().try_clone_to_owned()?.into(),
+        Some(path) => File::open(path).with_context(|| format!("opening {}", path.display()))?,
     };
+    let size = check(&file, args.edited).context("nothing was imported")?;
 
     let client = args.target.connect_patiently()?;
-    let [mut written, mut stale, mut lost, mut failed] = [0_usize; 4];
-    let mut writes = Window::new(&client, REGISTERS_AT_ONCE, |key, result| {
-        match result {
-            Ok(_) => written += 1,
-            Err(Refusal::Stale(_)) => stale += 1,
-            Err(Refusal::Lost(_)) => lost += 1,
-            Err(refusal @ (Refusal::OutOfMemory(_) | Refusal::Forbidden)) => {
-                return Err(refusal.into());
-            }
-            Err(refusal) => {
-                failed += 1;
-                eprintln!(
-                    "Gave up on {}: {refusal}",
-                    key.expect("a write has a key").escape_ascii()
-                );
-            }
-        }
-        Ok(())
+    let (mut counts, mut chosen) = (Counts::default(), Chosen::default());
+    let mut writes = Window::new(&client, REGISTERS_AT_ONCE, |(key, version), result| {
+        counts.note(&key, version, result)
     });
-    let read = each_register(progress("importing", size).wrap_read(input), |register| {
+    let mut write = |register: Register| {
+        let note = (Key::new(&register.key), register.version);
         let (shard, write) = register.into_write(&client)?;
-        writes.push(shard, write)
-    });
+        if args.dry_run { Ok(()) } else { writes.push(shard, write, note) }
+    };
+    let input = progress("importing", size).wrap_read(file);
+    let read = match args.restore {
+        None => each_register(input, args.edited, write),
+        Some(restore) => each_with_current(&client, input, args.edited, |saved, now| {
+            chosen.choose(restore, saved, now, args.dry_run)?.map_or(Ok(()), &mut write)
+        }),
+    };
     // The lines before a bad one are imported all the same.
     let finished = writes.finish();
+    let written = counts.written;
     finished.and(read).with_context(|| format!("stopped after importing {written} registers"))?;
 
-    eprintln!("Imported {written} registers in {:.1?}.", started.elapsed());
-    if stale > 0 {
-        eprintln!("Left {stale} as they were: a higher version, or this one, is in force.");
+    let Chosen { wanted, raised, spared, failed } = chosen;
+    if args.dry_run {
+        eprintln!("Nothing was changed. {wanted} registers would be written.");
+    } else {
+        eprintln!("Imported {written} registers in {:.1?}.", started.elapsed());
     }
-    ensure!(
-        failed == 0,
-        "gave up on the {failed} named above, and {lost} more were refused as lost. To see whether a \
-         node is away or a register is lost, try `pawl status`"
-    );
-    ensure!(
-        lost == 0,
-        "{lost} were refused, and their registers are still lost: it takes a higher version than \
-         the lost one to mend them. `pawl lost` lists them"
-    );
+    if args.restore.is_some() {
+        eprintln!(
+            "{raised} needed a higher version than the file's, and {spared} were left alone."
+        );
+    }
+    counts.failed += failed;
+    counts.conclude()
+}
+
+impl Counts {
+    fn note(&mut self, key: &Key, version: u64, result: Result<Outcome, Refusal>) -> Result<()> {
+        let name = key.escape_ascii();
+        match result {
+            Ok(_) => self.written += 1,
+            Err(Refusal::Stale(in_force)) if in_force == version => {
+                self.conflicting += 1;
+                eprintln!("Conflict at {name}: version {version} is in force with another value.");
+            }
+            Err(Refusal::Stale(in_force)) => {
+                self.superseded += 1;
+                if self.superseded <= SUPERSEDED_TO_NAME {
+                    let has = describe(version);
+                    eprintln!(
+                        "Left {name}: version {in_force} is in force, and its line has {has}."
+                    );
+                }
+            }
+            Err(Refusal::Lost(_)) => self.lost += 1,
+            Err(refusal) => give_up(key, refusal, &mut self.failed)?,
+        }
+        Ok(())
+    }
+
+    fn conclude(self) -> Result<()> {
+        let Counts { superseded, conflicting, lost, failed, .. } = self;
+        if superseded > 0 {
+            eprintln!(
+                "Left {superseded} as they were, since they have been written or deleted at a higher \
+                 version. If that was a mistake, see --restore."
+            );
+        }
+        ensure!(
+            failed == 0,
+            "gave up on the {failed} named above, and {lost} more were refused as lost. To see whether a \
+             node is away or a register is lost, try `pawl status`"
+        );
+        ensure!(
+            lost == 0,
+            "{lost} were refused, and their registers are still lost: it takes a higher version than \
+             the lost one to mend them. `pawl lost` lists them"
+        );
+        ensure!(
+            conflicting == 0,
+            "the {conflicting} conflicts named above were not imported: another value needs a higher version"
+        );
+        Ok(())
+    }
+}
+
+/// What a restore has made of the lines.
+#[derive(Default)]
+struct Chosen {
+    wanted: u64,
+    /// Those of the wanted that need a higher version than the file's.
+    raised: u64,
+    spared: u64,
+    failed: u64,
+}
+
+impl Chosen {
+    /// What to write for a line, given a read of its register.
+    fn choose(
+        &mut self,
+        restore: Restore,
+        saved: Register,
+        read: Result<Outcome, Refusal>,
+        is_listed: bool,
+    ) -> Result<Option<Register>> {
+        let (name, had) = (saved.key.escape_ascii(), describe(saved.version));
+        let (version, state) = match read.map(|it| Register::from_read(&saved.key, it)) {
+            Ok(now) if now.value.is_none() => (restore.version(&saved, &now), "has no value"),
+            Ok(now) => (restore.version(&saved, &now), "differs"),
+            // Its version is unknown, so the line's own is all that there is to try.
+            Err(Refusal::Lost(_)) => (Some(saved.version), "is lost"),
+            Err(refusal) => return give_up(&saved.key, refusal, &mut self.failed).map(|()| None),
+        };
+        let Some(version) = version else {
+            self.spared += 1;
+            return Ok(None);
+        };
+        if version > MAX_VERSION {
+            self.failed += 1;
+            eprintln!("Gave up on {name}: it has the highest version, and so needs `pawl reset`");
+            return Ok(None);
+        }
+        self.wanted += 1;
+        self.raised += u64::from(version > saved.version);
+        if is_listed {
+            println!(
+                "{name} {state}. It has {had} in the file, and would get {}.",
+                describe(version)
+            );
+        }
+        Ok(Some(Register { version, ..saved }))
+    }
+}
+
+/// Gives `each` the register of every line, with what a read of it has found.
+fn each_with_current(
+    client: &Blocking,
+    input: impl Read,
+    is_edited: bool,
+    each: impl FnMut(Register, Result<Outcome, Refusal>) -> Result<()>,
+) -> Result<()> {
+    let mut reads = Window::new(client, REGISTERS_AT_ONCE, each);
+    let read = each_register(input, is_edited, |saved| {
+        let (shard, key) = locate(client, &saved.key)?;
+        reads.push(shard, Operation::Read { key }, saved)
+    });
+    reads.finish().and(read)
+}
+
+/// Names and counts a line that has failed, unless the others would fail in the same way.
+fn give_up(key: &[u8], refusal: Refusal, failed: &mut u64) -> Result<()> {
+    ensure!(!matches!(refusal, Refusal::OutOfMemory(_) | Refusal::Forbidden), refusal);
+    *failed += 1;
+    eprintln!("Gave up on {}: {refusal}", key.escape_ascii());
     Ok(())
 }
 
-/// Checks every line and returns the file's size, unless it is a pipe that can be read only once.
-fn check(mut file: &File) -> Result<Option<u64>> {
+fn describe(version: u64) -> String {
+    if version == 0 { "no version".into() } else { format!("version {version}") }
+}
+
+/// Checks the rest of the file and returns its size, unless it is a pipe that can be read only once.
+fn check(mut file: &File, is_edited: bool) -> Result<Option<u64>> {
     let metadata = file.metadata()?;
     if !metadata.is_file() {
         return Ok(None);
     }
-    each_register(progress("checking", Some(metadata.len())).wrap_read(file), |_| Ok(()))?;
-    file.rewind()?;
-    Ok(Some(metadata.len()))
-}
-
-fn each_register(input: impl Read, mut each: impl FnMut(Register) -> Result<()>) -> Result<()> {
-    let mut input = BufReader::with_capacity(1 << 20, input);
-    let mut line = Vec::new();
-    for number in 1u64.. {
-        line.clear();
-        if input.by_ref().take(MAX_LINE_BYTES).read_until(b'\n', &mut line)? == 0 {
-            break;
-        }
-        let text = line.trim_ascii_end();
-        if !text.is_empty() {
-            each(Register::from_line(text).with_context(|| format!("line {number}"))?)?;
-        }
-    }
-    Ok(())
+    let start = file.stream_position()?;
+    let size = Some(metadata.len().saturating_sub(start));
+    each_register(progress("checking", size).wrap_read(file), is_edited, |_| Ok(()))?;
+    file.seek(SeekFrom::Start(start))?;
+    Ok(size)
 }
 
 fn progress(stage: &'static str, size_bytes: Option<u64>) -> ProgressBar {

@@ -6,7 +6,10 @@ mod export;
 mod get;
 mod import;
 mod line;
+mod lines;
+mod restore;
 mod set;
+mod tally;
 mod target;
 mod window;
 
@@ -27,12 +30,14 @@ pub enum Command {
     /// a delete, "deleted": true.
     ///
     /// Importing an old export IS A ROLLBACK of every register that has no version. A versioned
-    /// register is left alone if it has moved on, even to a version that is now lost.
+    /// register is left alone if it has moved on, even to a version that is now lost. To undo
+    /// mistaken deletes, use --restore.
     Import(import::Args),
     /// Save every register as JSON lines
     ///
     /// Each register is read by itself, so the export is no snapshot. Versions are kept, and so
-    /// are the deletes of versioned registers. The output is not encrypted.
+    /// are the deletes of versioned registers. The last line lets `pawl import` see that none is
+    /// missing. The output is not encrypted.
     Export(export::Args),
 }
 

@@ -26,12 +26,12 @@ const FIRST_SIZE: f64 = 8.0;
 /// Repeats have room of their own, so that operations which keep failing hold up no others. One that has
 /// used up its [`PATIENCE`] ends with its refusal. So do all of a shard, once it or the whole cluster has
 /// answered nothing for that long. New ones are then tried only now and then, so that other shards get their turn.
-pub struct Window<'a, F> {
+pub struct Window<'a, T, F> {
     client: &'a Blocking,
     size: Size,
     /// The operations that are to be repeated.
-    waiting: VecDeque<Job>,
-    running: JoinSet<Attempt>,
+    waiting: VecDeque<Job<T>>,
+    running: JoinSet<Attempt<T>>,
     /// How many of those are repeats.
     repeats: usize,
     /// The keys of `waiting` and `running`.
@@ -48,7 +48,7 @@ pub struct Window<'a, F> {
 }
 
 /// A job, its result, and how long that took.
-type Attempt = (Job, Result<Outcome, Refusal>, Duration);
+type Attempt<T> = (Job<T>, Result<Outcome, Refusal>, Duration);
 
 struct Ailment {
     /// By the window's clock.
@@ -57,9 +57,10 @@ struct Ailment {
     verdict: Option<(Refusal, Instant)>,
 }
 
-struct Job {
+struct Job<T> {
     shard: ShardId,
     operation: Operation,
+    note: T,
     /// Why its last attempt failed, and how long all that failed have taken.
     failed: Option<(Refusal, Duration)>,
 }
@@ -73,8 +74,8 @@ struct Size {
     quickest: Duration,
 }
 
-impl<'a, F: FnMut(Option<&Key>, Result<Outcome, Refusal>) -> Result<()>> Window<'a, F> {
-    /// `on_end` is given each operation's key, if it has one, and its last result.
+impl<'a, T: Send + 'static, F: FnMut(T, Result<Outcome, Refusal>) -> Result<()>> Window<'a, T, F> {
+    /// `on_end` is given the note that was pushed with each operation, and its last result.
     pub fn new(client: &'a Blocking, most: usize, on_end: F) -> Self {
         let (waiting, running, repeats, busy, waited, answered_at, ailing) = Default::default();
         let size = Size::new(most);
@@ -94,14 +95,14 @@ impl<'a, F: FnMut(Option<&Key>, Result<Outcome, Refusal>) -> Result<()>> Window<
         }
     }
 
-    pub fn push(&mut self, shard: ShardId, operation: Operation) -> Result<()> {
+    pub fn push(&mut self, shard: ShardId, operation: Operation, note: T) -> Result<()> {
         self.spare = (self.spare + self.returned_at.elapsed()).min(LONGEST_ATTEMPT);
-        let pushed = self.take_on(shard, operation);
+        let pushed = self.take_on(shard, operation, note);
         self.returned_at = Instant::now();
         pushed
     }
 
-    fn take_on(&mut self, shard: ShardId, operation: Operation) -> Result<()> {
+    fn take_on(&mut self, shard: ShardId, operation: Operation, note: T) -> Result<()> {
         // A try of a shard with a verdict may have been answered since it was last waited for.
         while let Some(ended) = self.running.try_join_next() {
             self.on_attempt(ended?)?;
@@ -120,7 +121,7 @@ impl<'a, F: FnMut(Option<&Key>, Result<Outcome, Refusal>) -> Result<()>> Window<
         let failed = match self.ailing.get_mut(&shard).and_then(|it| it.verdict.as_mut()) {
             Some((refusal, tried_at)) if tried_at.elapsed() < LONGEST_ATTEMPT => {
                 let refusal = refusal.clone();
-                return self.end(&operation, Err(refusal));
+                return self.end(&operation, note, Err(refusal));
             }
             // It runs as a last repeat, so that it takes no room from other shards.
             Some((refusal, tried_at)) => {
@@ -131,7 +132,7 @@ impl<'a, F: FnMut(Option<&Key>, Result<Outcome, Refusal>) -> Result<()>> Window<
             None => None,
         };
         let tried = failed.as_ref().and(operation.key().cloned());
-        self.begin(Job { shard, operation, failed });
+        self.begin(Job { shard, operation, note, failed });
         // After a lull, a whole batch may be right behind this one. So it is worth the time that there is to spare.
         while tried.as_ref().is_some_and(|key| self.busy.contains(key)) && !self.spare.is_zero() {
             let (began, next) = (Instant::now(), self.running.join_next());
@@ -154,7 +155,7 @@ impl<'a, F: FnMut(Option<&Key>, Result<Outcome, Refusal>) -> Result<()>> Window<
         Ok(())
     }
 
-    fn begin(&mut self, job: Job) {
+    fn begin(&mut self, job: Job<T>) {
         let (began, pending) =
             (Instant::now(), self.client.begin(job.shard, job.operation.clone()));
         let attempt = async move {
@@ -173,7 +174,7 @@ impl<'a, F: FnMut(Option<&Key>, Result<Outcome, Refusal>) -> Result<()>> Window<
         self.on_attempt(ended.expect("it is called only while something runs")?)
     }
 
-    fn on_attempt(&mut self, (mut job, result, took): Attempt) -> Result<()> {
+    fn on_attempt(&mut self, (mut job, result, took): Attempt<T>) -> Result<()> {
         self.repeats -= usize::from(job.failed.is_some());
         match result {
             Err(refusal) if is_passing(&refusal) => {
@@ -195,7 +196,7 @@ impl<'a, F: FnMut(Option<&Key>, Result<Outcome, Refusal>) -> Result<()>> Window<
                 self.answered_at = self.waited;
                 self.ailing.remove(&job.shard);
                 self.size.on_answer(took);
-                self.end(&job.operation, answer)?;
+                self.end(&job.operation, job.note, answer)?;
             }
         }
         while self.repeats < self.size.now as usize
@@ -203,7 +204,7 @@ impl<'a, F: FnMut(Option<&Key>, Result<Outcome, Refusal>) -> Result<()>> Window<
         {
             match job.failed {
                 Some((refusal, spent)) if spent >= PATIENCE || self.has_given_up(job.shard) => {
-                    self.end(&job.operation, Err(refusal))?
+                    self.end(&job.operation, job.note, Err(refusal))?
                 }
                 _ => {
                     self.repeats += 1;
@@ -224,9 +225,16 @@ impl<'a, F: FnMut(Option<&Key>, Result<Outcome, Refusal>) -> Result<()>> Window<
     }
 
     /// After an error, nothing more is reported or repeated.
-    fn end(&mut self, operation: &Operation, result: Result<Outcome, Refusal>) -> Result<()> {
-        let key = operation.key().and_then(|key| self.busy.take(key));
-        (self.on_end)(key.as_ref(), result).inspect_err(|_| self.running = JoinSet::new())
+    fn end(
+        &mut self,
+        operation: &Operation,
+        note: T,
+        result: Result<Outcome, Refusal>,
+    ) -> Result<()> {
+        if let Some(key) = operation.key() {
+            self.busy.remove(key);
+        }
+        (self.on_end)(note, result).inspect_err(|_| self.running = JoinSet::new())
     }
 }
 

@@ -35,7 +35,8 @@ fn an_import_that_names_a_key_twice_ends_with_the_later_line() {
     fs::write(&path, String::from_iter((0..50).map(line))).unwrap();
     succeeds(&cluster, &format!("import {}", path.display()));
     succeeds(&cluster, &format!("export {}", path.display()));
-    assert_eq!(fs::read_to_string(&path).unwrap(), line(49));
+    let only: serde_json::Value = serde_json::from_slice(&fs::read(&path).unwrap()).unwrap();
+    assert_eq!([&only["key"], &only["value"]], ["key", "49"]);
     assert_eq!(fs::metadata(&path).unwrap().permissions().mode() & 0o777, 0o600);
 }
 

@@ -32,6 +32,7 @@ mod overload;
 mod proxy;
 mod reach;
 mod reset;
+mod restores;
 mod revocation;
 mod rollback;
 mod stalls;

@@ -12,6 +12,8 @@ from cluster import BUILD, Cluster
 
 Call = namedtuple("Call", "name paths began ended")
 END = float("inf")
+# Only root may look into a Pawl process. The root of a user namespace will do.
+STRACE = ["unshare", "--map-root-user"] * (os.geteuid() != 0) + ["strace"]
 
 
 def test_a_node_flushes_the_files_that_it_starts_from_and_their_folders(tmp_path):
@@ -32,7 +34,7 @@ def test_a_node_starts_from_a_read_only_folder_that_cannot_be_flushed(tmp_path):
 def test_an_export_is_flushed_before_it_is_renamed_and_its_folder_afterwards(cluster, tmp_path):
     folder, trace = tmp_path / "backups", tmp_path / "trace"
     folder.mkdir()
-    strace = ["strace", "-f", "-y", "-z", "--trace=fsync,/^rename", "-o", trace]
+    strace = [*STRACE, "-f", "-y", "-z", "--trace=fsync,/^rename", "-o", trace]
     subprocess.run([*strace, BUILD / "pawl", "export", folder / "all", "--dir", cluster.dir], check=True, timeout=60)
     within = re.escape(str(folder))
     steps = [rf"fsync\(\d+<{within}/.+>", rf'rename.*"{within}/all"', rf"fsync\(\d+<{within}>"]
@@ -102,7 +104,7 @@ def test_a_write_is_acknowledged_only_once_four_nodes_have_flushed_it_and_its_fi
 def tracing(trace):
     calls = "/^rename,/^mkdir,openat,write,pwrite64,fsync,fdatasync,connect"
     # With -ff each thread has a file of its own, so no line is split.
-    return ["strace", "-ff", "-y", "-ttt", "-T", "-s0", f"--trace={calls}", "-o", trace]
+    return [*STRACE, "-ff", "-y", "-ttt", "-T", "-s0", f"--trace={calls}", "-o", trace]
 
 
 def trace_command(tmp_path, *words, dir):
@@ -139,7 +141,7 @@ def trace_a_start(folder, port, *options):
     """The flushes that the node makes before it listens."""
     trace = folder.parents[1] / "trace"
     # With -D the node is our own child, and strace ends when it does.
-    strace = ["strace", "-D", "-y", "--trace=fsync", "-o", trace, *options]
+    strace = [*STRACE, "-D", "-y", "--trace=fsync", "-o", trace, *options]
     with subprocess.Popen([*strace, BUILD / "pawl-node", "--dir", folder]) as node:
         try:
             deadline = time.monotonic() + 60

@@ -15,3 +15,7 @@ def test_systemd_has_nothing_to_say_about_the_unit(tmp_path, name):
     assert result.returncode == 0, result.stderr
     # A misspelt setting is only a warning, and leaves the exit code at 0.
     assert instance.name not in result.stderr
+
+
+def test_the_proxys_socket_folder_outlasts_the_proxy():
+    assert "RuntimeDirectoryPreserve=yes" in (ROOT / "deploy/pawl-proxy.service").read_text().splitlines()

@@ -34,4 +34,4 @@ mod worker;
 
 mod start;
 
-pub use start::{Args, VERSION, run};
+pub use start::{Args, VERSION, forbid_core_dumps, run};

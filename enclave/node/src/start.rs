@@ -1,6 +1,6 @@
 //! A node's life: `pawl-node`, or `pawl node`.
 
-use std::net::{SocketAddr, TcpListener};
+use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr, TcpListener};
 use std::num::NonZero;
 use std::path::PathBuf;
 use std::sync::atomic::Ordering::SeqCst;
@@ -14,7 +14,9 @@ use pawl_core::{BEAT, BRIEF_WAIT};
 use pawl_disk::Folder;
 use pawl_metrics::logging;
 use pawl_trust::NodeFolder;
-use signal_hook::consts::{SIGINT, SIGTERM, SIGXFSZ};
+use rustix::io::Errno;
+use rustix::process::{DumpableBehavior, set_dumpable_behavior};
+use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM, SIGXFSZ};
 use signal_hook::iterator::Signals;
 use socket2::{Domain, Socket, Type};
 
@@ -67,6 +69,12 @@ pub struct Args {
     tethered: bool,
 }
 
+/// Keeps this process's keys and values out of core dumps. A limit on their size does not, since the
+/// kernel ignores it when they go to a program.
+pub fn forbid_core_dumps() {
+    set_dumpable_behavior(DumpableBehavior::NotDumpable).expect("any process may ask for this");
+}
+
 /// Returns after SIGTERM, SIGINT, the operator's order to exit, or the news that it is retired.
 pub fn run(args: &Args) -> anyhow::Result<()> {
     logging::run(&args.logging, || serve(args))
@@ -81,6 +89,8 @@ fn serve(args: &Args) -> anyhow::Result<()> {
     }
     // Past a limit on file size, a write should fail as on a full disk, not end the process.
     signal_hook::flag::register(SIGXFSZ, Arc::default())?;
+    // A closed terminal or a log rotation may signal every node at once, and must not halt their shards.
+    signal_hook::flag::register(SIGHUP, Arc::default())?;
     let folder = NodeFolder::open(&args.dir)?;
     check_format(&folder.manifest)?;
     let is_retired = folder.manifest.is_retired(folder.node);
@@ -190,14 +200,24 @@ fn drain(node: &Node) {
 }
 
 fn listen(address: SocketAddr) -> anyhow::Result<TcpListener> {
-    let bind = || -> io::Result<TcpListener> {
+    let bind = |address: SocketAddr| -> io::Result<TcpListener> {
         let socket = Socket::new(Domain::for_address(address), Type::STREAM, None)?;
         socket.set_reuse_address(true)?;
+        if address.is_ipv6() {
+            socket.set_only_v6(false)?;
+        }
         socket.bind(&address.into())?;
         socket.listen(i32::MAX)?;
         Ok(socket.into())
     };
-    bind().with_context(|| {
+    // `[::]` stands for every address that the machine has, even if its kernel has no IPv6.
+    let bound = bind(address).or_else(|error| match Errno::from_io_error(&error) {
+        Some(Errno::AFNOSUPPORT) if address.ip() == Ipv6Addr::UNSPECIFIED => {
+            bind((Ipv4Addr::UNSPECIFIED, address.port()).into())
+        }
+        _ => Err(error),
+    });
+    bound.with_context(|| {
         format!("cannot listen on {address}; free the port, or change it in addresses.toml")
     })
 }

@@ -69,11 +69,14 @@ impl Addresses {
 }
 
 impl Address {
-    /// Blocks if the host is a name. Prefers IPv4, which is what such a node listens on.
-    pub fn resolve(&self) -> io::Result<SocketAddr> {
-        let found = (self.host.as_str(), self.port).to_socket_addrs()?;
-        let best = found.min_by_key(SocketAddr::is_ipv6);
-        best.ok_or_else(|| io::Error::other(format!("{} has no address", self.host)))
+    /// At least one address, with IPv4 first, since a node may listen on that alone. Blocks if the host is a name.
+    pub fn resolve(&self) -> io::Result<Vec<SocketAddr>> {
+        let mut found = Vec::from_iter((self.host.as_str(), self.port).to_socket_addrs()?);
+        if found.is_empty() {
+            return Err(io::Error::other(format!("{} has no address", self.host)));
+        }
+        found.sort_by_key(SocketAddr::is_ipv6);
+        Ok(found)
     }
 }
 

@@ -70,9 +70,14 @@ impl Error {
     }
 }
 
+/// Tries each of the node's addresses until its machine answers. A refusal is an answer: the node is off.
 pub(crate) fn connect(roster: &Roster, node: NodeId) -> io::Result<TcpStream> {
-    let address = &roster.addresses[usize::from(node)].peer;
-    TcpStream::connect_timeout(&address.resolve()?, CONNECT_TIMEOUT)
+    let found = roster.addresses[usize::from(node)].peer.resolve()?;
+    let dial = |address| TcpStream::connect_timeout(address, CONNECT_TIMEOUT);
+    found[1..].iter().fold(dial(&found[0]), |outcome, next| match outcome {
+        Err(error) if error.kind() != io::ErrorKind::ConnectionRefused => dial(next),
+        answered => answered,
+    })
 }
 
 /// An authenticated connection to a node, the operator or the observer of the same cluster.

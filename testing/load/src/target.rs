@@ -85,8 +85,9 @@ impl Target {
         ca_pem: Option<String>,
         credentials: Option<Credentials>,
     ) -> anyhow::Result<Self> {
-        let resolve =
-            |node: &Address| node.resolve().with_context(|| format!("cannot find {node}"));
+        let resolve = |node: &Address| {
+            node.resolve().map(|all| all[0]).with_context(|| format!("cannot find {node}"))
+        };
         let nodes = addresses.iter().map(resolve).collect::<Result<Vec<_>, _>>()?;
         let hosts = addresses.iter().map(|node| node.host.clone());
         let tls = ca_pem

@@ -56,6 +56,7 @@ enum Command {
 }
 
 fn main() -> ExitCode {
+    pawl_node::forbid_core_dumps();
     run(Command::parse()).unwrap_or_else(|error| {
         if error.is::<NoConsent>() {
             eprintln!("{error}");

@@ -95,7 +95,7 @@ pub(crate) async fn dial(
     }
 }
 
-/// Tries IPv4 first, which is what a node that has a name listens on.
+/// Tries IPv4 first, since a node may listen on that alone.
 async fn connect(mut found: Vec<SocketAddr>) -> io::Result<TcpStream> {
     found.sort_by_key(SocketAddr::is_ipv6);
     let mut first_failure = None;

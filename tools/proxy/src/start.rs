@@ -59,6 +59,8 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
     new_runtime()?.block_on(async {
         let (mut terminate, mut interrupt) =
             (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
+        // A hang-up is caught and never read, so that a closed terminal or a log rotation ends nothing.
+        let _hang_ups = signal(SignalKind::hangup())?;
         // This starts the clock, so that no connection is older than it.
         connection::now();
         let listener = Listener::bind(&args.listen, args.allow_remote)?;

@@ -224,7 +224,7 @@ impl Cluster {
         Usage { memory_bytes: resident_kib.unwrap_or(0) * 1024, disk_bytes: self.disk_bytes(node) }
     }
 
-    fn signal(&self, node: usize, signal: Signal) {
+    pub fn signal(&self, node: usize, signal: Signal) {
         // Until the lock is released nobody can reap the child, so its id names no other process.
         let mut processes = self.processes.lock();
         if let Some(child) = &mut processes[node]

@@ -95,7 +95,7 @@ impl Running {
         !matches!(self.child.try_wait(), Ok(None))
     }
 
-    fn signal(&mut self, signal: Signal) {
+    pub fn signal(&mut self, signal: Signal) {
         if !self.has_exited() {
             kill_process(Pid::from_child(&self.child), signal).expect("it is our own child");
         }

@@ -1,10 +1,9 @@
 //! What ends `pawl dev`.
 
-use std::io;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
-use std::thread;
 use std::time::{Duration, Instant};
+use std::{fs, io, thread};
 
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 use signal_hook::flag;
@@ -20,7 +19,7 @@ const ECHO_TIME: Duration = Duration::from_secs(1);
 pub fn watch() -> io::Result<Arc<AtomicBool>> {
     let is_ending = Arc::<AtomicBool>::default();
     let mut interruptions = Signals::new([SIGINT, SIGTERM])?;
-    for signal in [SIGINT, SIGTERM, SIGHUP] {
+    for signal in [SIGINT, SIGTERM].into_iter().chain((!is_under_nohup()).then_some(SIGHUP)) {
         flag::register(signal, Arc::clone(&is_ending))?;
     }
     thread::Builder::new().spawn(move || {
@@ -32,4 +31,12 @@ pub fn watch() -> io::Result<Arc<AtomicBool>> {
         }
     })?;
     Ok(is_ending)
+}
+
+/// Whether this process was started with hang-ups ignored, so as to outlive its terminal.
+fn is_under_nohup() -> bool {
+    let status = fs::read_to_string("/proc/self/status").unwrap_or_default();
+    let ignored = status.lines().find_map(|line| line.strip_prefix("SigIgn:"));
+    let ignored = ignored.and_then(|mask| u64::from_str_radix(mask.trim(), 16).ok());
+    ignored.is_some_and(|mask| mask & (1 << (SIGHUP - 1)) != 0)
 }

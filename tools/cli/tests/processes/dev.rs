@@ -252,6 +252,18 @@ fn closing_the_terminal_keeps_the_data() {
 }
 
 #[test]
+fn under_nohup_it_outlives_its_terminal() {
+    let (home, ports) = (tempfile::tempdir().unwrap(), Ports::find(15).unwrap());
+    let (mut nohup, plain) = (Command::new("nohup"), dev_command(home.path(), &ports));
+    let mut dev = Dev::spawn(nohup.current_dir(&home).arg(PAWL).args(plain.get_args()));
+    dev.await_line("keeps the data");
+    kill_process(Pid::from_child(&dev.process), Signal::HUP).unwrap();
+    std::thread::sleep(std::time::Duration::from_secs(2));
+    run(home.path(), "set key served").unwrap();
+    dev.press_ctrl_c();
+}
+
+#[test]
 fn an_output_on_a_full_disk_keeps_the_data() {
     let (home, ports) = (tempfile::tempdir().unwrap(), Ports::find(15).unwrap());
     let mut command = dev_command(home.path(), &ports);

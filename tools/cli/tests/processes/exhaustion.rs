@@ -113,8 +113,11 @@ fn strangers_and_clients_together_leave_a_node_with_few_files_those_that_it_need
         for _ in 0..6 {
             callers.extend((0..50).map(|_| say(cluster.peer_address(0), opening)));
             sleep(Duration::from_millis(10));
-            let open = fs::read_dir(format!("/proc/{}/fd", node.id())).unwrap().count();
-            assert!(open < FILES - 64, "it has {open} files open");
+            // Only root may list a node's files. From Linux 6.2, the folder's size is their number.
+            let files = format!("/proc/{}/fd", node.id());
+            let size = |_| fs::metadata(&files).unwrap().len() as usize;
+            let open = fs::read_dir(&files).map_or_else(size, Iterator::count);
+            assert!((1..FILES - 64).contains(&open), "it has {open} files open");
         }
     }
     drop(node.stdin.take());

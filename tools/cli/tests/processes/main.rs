@@ -35,6 +35,7 @@ mod reset;
 mod restores;
 mod revocation;
 mod rollback;
+mod signals;
 mod stalls;
 mod stored;
 mod support;

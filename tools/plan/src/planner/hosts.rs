@@ -85,10 +85,11 @@ pub fn check_host(host: &str) -> Result<(), Error> {
     })
 }
 
+/// A name may have addresses of either family, and a node that listens on `[::]` takes both.
 pub fn every_interface(host: &str) -> IpAddr {
-    match host.parse::<Ipv6Addr>() {
-        Ok(_) => Ipv6Addr::UNSPECIFIED.into(),
-        Err(_) => Ipv4Addr::UNSPECIFIED.into(),
+    match host.parse::<Ipv4Addr>() {
+        Ok(_) => Ipv4Addr::UNSPECIFIED.into(),
+        Err(_) => Ipv6Addr::UNSPECIFIED.into(),
     }
 }
 

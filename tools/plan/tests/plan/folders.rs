@@ -160,7 +160,7 @@ fn addresses_may_be_rewritten() {
     addresses.nodes[2].peer = "[::1]:9".parse().unwrap();
     addresses.save(&dir).unwrap();
     assert_eq!(cluster.node(0).addresses, addresses.nodes);
-    assert_eq!(addresses.nodes[2].peer.resolve().unwrap().to_string(), "[::1]:9");
+    assert_eq!(addresses.nodes[2].peer.resolve().unwrap()[0].to_string(), "[::1]:9");
 }
 
 #[test]

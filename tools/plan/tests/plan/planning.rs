@@ -18,7 +18,7 @@ fn ports_and_interfaces_follow_the_node_number() {
 
     let hosts = "# two machines\none\none\n\ntwo\ntwo\ntwo # the last\n";
     let spread = Cluster::planned_with(|args| use_hosts(args, hosts)).node(1);
-    assert_eq!(spread.listen.client.to_string(), "0.0.0.0:7003");
+    assert_eq!(spread.listen.client.to_string(), "[::]:7003");
     assert_eq!(spread.addresses[3].client.to_string(), "two:7009");
     assert_eq!(spread.manifest.nodes[3].rack, "two");
 }

@@ -34,6 +34,9 @@ A versioned delete outranks the backup's line, as it should.
 
 The restore reads each register first, so it can be repeated, and need not roll back what has a value. It cannot tell a mistaken delete from a right one, or know that the backup's value was retired before the delete. So it has a dry run.
 
+Its first form took two exports that had been joined, as a plain import safely does. Reading it again showed that the older line, coming first, would take the next version, and so put a retired value in force.
+A restore now refuses a key that comes twice. That costs a 16-byte hash in memory for each key. Choosing the newer line would have meant holding the values, and cannot be done for registers with no version.
+
 ## Versions in a line
 
 `null` and 0 are what a program writes when it has failed to find the version, so both are refused. No export ever had them. `"7"` can mean only 7, and is how JavaScript keeps a large number whole, so it is taken.

@@ -15,7 +15,7 @@ use pawl_resp::Refusal;
 
 use super::line::Register;
 use super::lines::each_register;
-use super::restore::Restore;
+use super::restore::{Keys, Restore};
 use super::target::{Target, locate};
 use super::window::{REGISTERS_AT_ONCE, Window};
 
@@ -56,7 +56,7 @@ pub fn run(args: Args) -> Result<()> {
         None => stdin().as_fd().try_clone_to_owned()?.into(),
         Some(path) => File::open(path).with_context(|| format!("opening {}", path.display()))?,
     };
-    let size = check(&file, args.edited).context("nothing was imported")?;
+    let size = check(&file, &args).context("nothing was imported")?;
 
     let client = args.target.connect_patiently()?;
     let (mut counts, mut chosen) = (Counts::default(), Chosen::default());
@@ -201,7 +201,9 @@ fn each_with_current(
     each: impl FnMut(Register, Result<Outcome, Refusal>) -> Result<()>,
 ) -> Result<()> {
     let mut reads = Window::new(client, REGISTERS_AT_ONCE, each);
+    let mut keys = Keys::default();
     let read = each_register(input, is_edited, |saved| {
+        keys.add(&saved.key)?;
         let (shard, key) = locate(client, &saved.key)?;
         reads.push(shard, Operation::Read { key }, saved)
     });
@@ -221,14 +223,17 @@ fn describe(version: u64) -> String {
 }
 
 /// Checks the rest of the file and returns its size, unless it is a pipe that can be read only once.
-fn check(mut file: &File, is_edited: bool) -> Result<Option<u64>> {
+fn check(mut file: &File, args: &Args) -> Result<Option<u64>> {
     let metadata = file.metadata()?;
     if !metadata.is_file() {
         return Ok(None);
     }
     let start = file.stream_position()?;
     let size = Some(metadata.len().saturating_sub(start));
-    each_register(progress("checking", size).wrap_read(file), is_edited, |_| Ok(()))?;
+    let mut keys = args.restore.map(|_| Keys::default());
+    each_register(progress("checking", size).wrap_read(file), args.edited, |register| {
+        keys.as_mut().map_or(Ok(()), |keys| keys.add(&register.key))
+    })?;
     file.seek(SeekFrom::Start(start))?;
     Ok(size)
 }

@@ -79,7 +79,7 @@ mod tests {
     /// Never change this: it is what users' files hold.
     const FORMAT_2: &str = r#"{"key":"a","version":7,"value":"seven","export":{"format":2}}
 {"key":"b","value":""}
-{"key_base64":"/w==","version":9,"deleted":true,"end":{"registers":3,"checksum":"0000000000000000"}}
+{"key_base64":"/w==","version":9,"deleted":true,"end":{"registers":3,"checksum":"484ee87957d1d1bf"}}
 "#;
 
     fn read(text: &str, is_edited: bool) -> Result<Vec<Register>, String> {

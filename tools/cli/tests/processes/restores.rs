@@ -101,6 +101,19 @@ fn a_restore_names_a_register_that_has_no_next_version_and_restores_the_rest() {
     assert_eq!(state(client, ["frozen", "other"]), ["9223372036854775807 nil", "3 old"]);
 }
 
+#[test]
+fn a_restore_from_two_joined_exports_does_not_bring_back_the_older_value() {
+    let cluster = launch();
+    let client = &mut connect(&cluster, 0);
+    let older = fs::read(back_up(&cluster, &["PAWL.SET key 1 retired"])).unwrap();
+    let path = back_up(&cluster, &["PAWL.SET key 2 current"]);
+    fs::write(&path, [older, fs::read(&path).unwrap()].concat()).unwrap();
+    assert_eq!(ask(client, "PAWL.DEL key 3"), "OK");
+    let said = fails(&cluster, &format!("import {path} --restore deleted"));
+    assert_eq!(state(client, ["key"]), ["3 nil"]);
+    assert_says(&said, "key has more than one line");
+}
+
 /// Makes these writes, and gives the path of an export.
 fn back_up(cluster: &Cluster, writes: &[&str]) -> String {
     writes.iter().for_each(|write| heals(&mut connect(cluster, 0), write, "OK"));

@@ -22,6 +22,8 @@ It keeps numbers apart when it drops punctuation, since `r1-11` and `r11-1` are 
 
 `add` without `--rack` was first to be refused in every cluster with named racks. But where each host has a rack to itself, the default is right, and scripts rely on it. So it is refused only where hosts share racks.
 
+A later run of the file in 11 other saved forms found that lines which end in a lone carriage return were taken for one line, so that a comment could hide the hosts after it. They now count as lines.
+
 ## What is left
 
 `rakc-a` still makes a rack, and shows only in the list that is printed. A heading is known by a few usual words, or by having no digit or dot where most hosts have one.

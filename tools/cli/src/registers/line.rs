@@ -142,6 +142,10 @@ fn explain(error: serde_json::Error) -> anyhow::Error {
             "it ends inside its object: either the file is cut short, or the object needs to be put \
              on one line, as by `jq -c .`"
         ),
+        _ if detail.starts_with("trailing characters") => anyhow!(
+            "it goes on after its object, at column {}: end each object with a line feed, and no comma",
+            error.column()
+        ),
         _ => anyhow!("it must be one JSON object, like {EXAMPLE} ({detail})"),
     }
 }
@@ -238,7 +242,8 @@ mod tests {
             (&with(r#""fields": {}, "export": {"format": 3, "more": 1}"#), "has format 3"),
             (&EXAMPLE.replace(r#""v""#, &format!("{:?}", "v".repeat(4097))), "4097 bytes"),
             (&format!("[{EXAMPLE}]"), "JSON array"),
-            (&format!("{EXAMPLE},"), "one JSON object"),
+            (&format!("{EXAMPLE},"), "no comma"),
+            (&format!("{EXAMPLE}\r{EXAMPLE}"), "with a line feed"),
             ("{", "on one line"),
             ("key,version,value", "must be a JSON object"),
         ] {

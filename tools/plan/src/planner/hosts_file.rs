@@ -25,9 +25,12 @@ pub struct Line<'a> {
 /// Blank lines, and whatever follows a `#`, are skipped.
 pub fn parse(text: &str) -> Result<Vec<Line<'_>>, Error> {
     let mut lines = Vec::new();
-    for (number, line) in (1..).zip(text.lines()) {
+    for (number, line) in (1..).zip(text.lines().flat_map(|it| it.split('\r'))) {
         let refusal = |why| Error::Request(format!("line {number} is {line:?}: {why}"));
         lines.extend(parse_line(number, line).map_err(refusal)?);
+    }
+    if lines.is_empty() {
+        return Err(Error::Request("it names no host".into()));
     }
     check_columns(&lines)?;
     let placed = lines.iter().filter_map(|Line { number, host, rack, .. }| {

@@ -37,6 +37,7 @@ fn the_way_that_a_file_is_saved_makes_no_difference() {
     for text in [
         format!("\u{feff}{}", CLEAN.replace('\n', "\r\n")),
         format!("# host rack\n\n{}", CLEAN.replace('\n', "  # Bob's, for now\n\n")),
+        CLEAN.replace('\n', " # a comment\r"),
         CLEAN.replace(' ', "\t"),
         CLEAN.replace(' ', "\u{a0}"),
         CLEAN.replace("db", "DB").replace("notary", "Notary"),
@@ -84,6 +85,11 @@ fn a_slip_is_refused_by_its_line_and_cause() {
             "{message}"
         );
     }
+}
+
+#[test]
+fn a_file_with_no_host_is_refused_as_such() {
+    assert!(read("# host rack\n").unwrap_err().ends_with("it names no host"));
 }
 
 #[test]

@@ -324,7 +324,8 @@ fn no_cluster_is_planned_with_a_host_that_no_certificate_can_name() {
     let mut args = pawl_plan::PlanArgs::loopback(dir.path(), 5, 8, 7000);
     use_hosts(&mut args, "a.example.\nb\nc\nd\ne");
     let refusal = pawl_plan::plan(&args).map(drop).unwrap_err().to_string();
-    assert_eq!(refusal, "\"a.example.\" must not end with a dot");
+    let (_file, cause) = refusal.split_once(": ").unwrap();
+    assert_eq!(cause, r#"line 1 is "a.example.": "a.example." must not end with a dot"#);
 }
 
 /// As the redis crate does, and the library of release 0.2.

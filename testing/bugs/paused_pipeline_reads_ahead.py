@@ -1,7 +1,7 @@
 """A pipeline that pauses between two commands has its read run ahead of a refused write of the same key.
 
 The client then repeats the write, as a cluster client does, and has OK followed by the retired version.
-The pause follows the first command, so it shows even for a library that says it is redis-py.
+The pause follows the first command, so it shows for a library that says it is redis-py, as for a client that shows no sign of being one.
 In the control the pipeline is sent in one piece.
 """
 
@@ -14,7 +14,7 @@ WRITE, READ = ("PAWL.SET", "key", 8, "eight"), ("PAWL.GET", "key")
 
 def send_pipeline(rig, library):
     client = rig.client(0, timeout=30)
-    assert client("CLIENT", "SETINFO", "LIB-NAME", library) == "OK"
+    assert not library or client("CLIENT", "SETINFO", "LIB-NAME", library) == "OK"
     if CONTROL:
         return client.many([WRITE, READ])
     client.send(*WRITE)
@@ -40,7 +40,7 @@ def scenario(rig):
     rig.put(0, "key", 7, "seven")
     rig.kill(3, 4)
     assert until(lambda: rig.ask(0, *READ) == [7, "seven"], 30)
-    shown = [reads_ahead(rig, library) for library in ("unknown", "redis-py")]
+    shown = [reads_ahead(rig, library) for library in (None, "redis-py")]
     assert all(shown) or not any(shown), "only one of the libraries shows it"
     rig.start(3, 4)
     rig.put(0, *WRITE[1:])

@@ -17,6 +17,8 @@ DRIVERS = Path(__file__).parent / "drivers"
 LIBRARIES = {
     "redis-py": [sys.executable, DRIVERS / "redis_py.py"],
     "ioredis": ["node", DRIVERS / "ioredis.mjs"],
+    # It does not give its name.
+    "iovalkey": ["node", DRIVERS / "ioredis.mjs"],
     "node-redis": ["node", DRIVERS / "node_redis.mjs"],
     "redis-rs": [BUILD / "examples" / "redis_rs_driver"],
 }
@@ -31,6 +33,7 @@ class Refused(Exception):
 class Driver:
     def __init__(self, library, cluster, mode, user="writer", **overrides):
         target = {
+            "library": library,
             "cluster": mode == "cluster",
             "ports": cluster.ports,
             "ca": cluster.ca,

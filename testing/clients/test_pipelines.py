@@ -62,10 +62,15 @@ class Pausing(redis.Connection):
 
 
 @pytest.mark.parametrize("pause", [0, 500], ids=["together", "apart"])
-def test_nor_does_it_when_each_command_is_sent_again_by_itself(tmp_path, key, pause):
+@pytest.mark.parametrize(
+    "library",
+    [("ioredis", "{}"), ("iovalkey", "{}"), ("iovalkey", '{"enableReadyCheck": false}')],
+    ids=["named", "unnamed", "without-a-greeting"],
+)
+def test_nor_does_it_when_each_command_is_sent_again_by_itself(tmp_path, key, pause, library):
     with Cluster(tmp_path, secure=False) as cluster:
         keys, client = [key + name for name in "abc"], redis.RedisCluster("127.0.0.1", cluster.ports[0])
-        command = ["node", DRIVERS / "ioredis_pipeline.mjs", str(cluster.ports[0]), str(pause), *keys]
+        command = ["node", DRIVERS / "ioredis_pipeline.mjs", *library, str(cluster.ports[0]), str(pause), *keys]
         with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, encoding="utf-8") as program:
             program.stdout.readline()
             restart = stop_writes(cluster, client, key, seconds=3)
@@ -88,10 +93,13 @@ def test_nor_does_it_when_each_command_is_sent_again_by_itself(tmp_path, key, pa
         assert json.loads(again.stdout.splitlines()[-1]) == [["OK", "new"]] * 3
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bug-bar-ends-at-the-wrong-place.md")
-def test_ioredis_keeps_a_read_behind_a_versioned_write(insecure, key):
-    """It does not know that command's key, and sends it to any node. No fault is needed."""
-    command = ["node", DRIVERS / "ioredis_rotations.mjs", str(insecure.ports[0]), key]
+sent_to_any_node = pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bug-bar-ends-at-the-wrong-place.md")
+
+
+@pytest.mark.parametrize("form", ["SET", pytest.param("PAWL.SET", marks=sent_to_any_node)])
+def test_ioredis_keeps_a_read_behind_a_versioned_write(insecure, key, form):
+    """It does not know the key of PAWL.SET, and sends that to any node. No fault is needed."""
+    command = ["node", DRIVERS / "ioredis_rotations.mjs", str(insecure.ports[0]), key, form]
     assert subprocess.run(command, stdout=subprocess.PIPE, check=True, timeout=120).stdout == b"in order\n"
 
 

@@ -6,7 +6,7 @@
 //! arrived when the refusal left. That must be the end of the pipeline too, so the refusal is withheld
 //! while more seems to be on its way.
 //!
-//! That is a guess. Where the library is known, its order rests on [`crate::connection::Library`] instead.
+//! That is a guess. A [library](crate::library) that might send a command again is given no refusal for which it would.
 
 use std::collections::HashMap;
 

@@ -152,7 +152,7 @@ fn put_entry(command: &Command, replies: &mut Replies) {
 
 /// Searched in order, so the busiest come first.
 #[rustfmt::skip]
-static COMMANDS: [Command; 24] = {
+static COMMANDS: &[Command] = &{
     use Keyed::*;
     const fn keyed(name: &'static str, keyed: Keyed, arity: isize, summary: &'static str) -> Command {
         Command { name, verb: Verb::Keyed(keyed), arity, summary }
@@ -164,10 +164,11 @@ static COMMANDS: [Command; 24] = {
         keyed("get", Get, 2, "Reads a register."),
         keyed("mget", Mget, -2, "Reads registers, each by itself: this is no snapshot."),
         keyed("pawl.set", VersionedSet, 4, "key version value: writes, only ever forward."),
-        keyed("set", Set, -3, "Writes a register that has no version."),
+        keyed("set", Set, -3, "key value [VERSION n]: writes a register. With a version, only ever forward."),
         keyed("pawl.get", VersionedGet, 2, "key: reads the version and the value."),
         keyed("pawl.del", VersionedDel, 3, "key version: deletes, only ever forward."),
         keyed("del", Del, -2, "Deletes registers that have no version."),
+        keyed("unlink", Del, -2, "The same as DEL."),
         keyed("exists", Exists, -2, "Counts the registers that hold a value."),
         Command { name: "pawl.scan", verb: Verb::Scan, arity: -2, summary: "cursor [MATCH prefix*] [COUNT buckets]: lists keys, deleted ones too." },
         Command { name: "pawl.direct", verb: Verb::Direct, arity: -2, summary: "format [digest]: for Pawl's own client library." },

@@ -1,6 +1,7 @@
 //! What a connection has told us about itself, and the commands that need no quorum.
 
 use crate::command::{self, Local, is};
+use crate::library::Library;
 use crate::login::Login;
 use crate::refusal::Refusal;
 use crate::reply::{Protocol, Replies};
@@ -20,46 +21,7 @@ pub struct Connection {
     pub closing: bool,
 }
 
-/// What `CLIENT SETINFO` has named.
-///
-/// A cluster client sends a refused command again, after whatever its program has sent since. No server can see
-/// where that ends, so the only sure way to keep the order is a refusal that the library does not send again.
-#[derive(Clone, Copy, Default, PartialEq, Eq)]
-pub enum Library {
-    /// Its callers share a connection, so anything may follow any command before that is sent again.
-    Ioredis,
-    /// It rounds a large integer, as ioredis does.
-    NodeRedis,
-    /// Its caller waits until a command has been sent again, so only the rest of a pipeline can overtake.
-    RedisPy,
-    /// If a pipeline's first command is refused, it sends all of them again, even those that have run. That
-    /// command may arrive by itself, and then looks like no pipeline.
-    GoRedis,
-    /// It lends a connection to one caller at a time, as the two above do.
-    Jedis,
-    #[default]
-    Other,
-}
-
 const MAX_NAME_BYTES: usize = 256;
-
-impl Library {
-    fn named(name: &[u8]) -> Library {
-        let known = [
-            ("ioredis", Library::Ioredis),
-            ("node-redis", Library::NodeRedis),
-            ("redis-py", Library::RedisPy),
-            ("jedis", Library::Jedis),
-            ("go-redis", Library::GoRedis),
-        ];
-        let found = known.into_iter().find(|(start, _)| name.starts_with(start.as_bytes()));
-        found.map_or(Library::Other, |(_, library)| library)
-    }
-
-    pub fn has_one_caller(self) -> bool {
-        matches!(self, Library::RedisPy | Library::GoRedis | Library::Jedis)
-    }
-}
 
 impl Connection {
     pub fn new(id: u64) -> Connection {
@@ -67,13 +29,8 @@ impl Connection {
     }
 
     pub fn replies<'a>(&self, out: &'a mut Vec<u8>) -> Replies<'a> {
-        let forbids_resending = match self.library {
-            Library::Ioredis => true,
-            Library::RedisPy => self.is_in_a_pipeline,
-            Library::GoRedis => true,
-            Library::NodeRedis | Library::Jedis | Library::Other => false,
-        };
-        let rounds_integers = matches!(self.library, Library::Ioredis | Library::NodeRedis);
+        let forbids_resending = self.library.resends_out_of_order(self.is_in_a_pipeline);
+        let rounds_integers = self.library.may_round_integers(self.protocol);
         Replies { out, protocol: self.protocol, forbids_resending, rounds_integers }
     }
 
@@ -104,7 +61,7 @@ impl Connection {
                 replies.ok();
             }
             (Local::Reset, _) => {
-                *self = Connection::new(self.id);
+                *self = Connection { library: self.library, ..Connection::new(self.id) };
                 replies.status("RESET");
             }
             (Local::Select, [b"0"]) | (Local::ReplicaReads, _) => replies.ok(),
@@ -165,8 +122,8 @@ impl Connection {
                 replies.ok();
             }
             (b"SETINFO", [field, value]) => {
-                if is(field, "LIB-NAME") && self.library == Library::Other {
-                    self.library = Library::named(value);
+                if is(field, "LIB-NAME") {
+                    self.library.on_name(value);
                 }
                 replies.ok();
             }

@@ -6,7 +6,7 @@ use pawl_core::{
 };
 use smallvec::SmallVec;
 
-use crate::command::Keyed;
+use crate::command::{Keyed, is};
 use crate::login::Login;
 use crate::pipeline::Step;
 use crate::refusal::Refusal;
@@ -22,6 +22,9 @@ pub fn operations<'a>(
 ) -> Result<impl Iterator<Item = (ShardId, Operation)> + use<'a>, Refusal> {
     let (version, value) = match (command, arguments) {
         (Keyed::Set, [_, value]) => (0, Some(*value)),
+        (Keyed::Set, [_, value, option, version]) if is(option, "VERSION") => {
+            (parse_version(version)?, Some(*value))
+        }
         (Keyed::Set, _) => return Err(Refusal::SetOptions),
         (Keyed::VersionedSet, [_, version, value]) => (parse_version(version)?, Some(*value)),
         (Keyed::VersionedDel, [_, version]) => (parse_version(version)?, None),

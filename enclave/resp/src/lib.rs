@@ -12,6 +12,7 @@ mod direct;
 mod info;
 mod inline;
 mod keyed;
+mod library;
 mod login;
 mod pipeline;
 mod refusal;

@@ -121,8 +121,8 @@ pub enum Refusal {
     )]
     Unknown(String),
     #[error(
-        "ERR SET takes no options: a register has no conditions or expiry. \
-         PAWL.SET makes a write that only goes forward"
+        "ERR SET takes no options but VERSION n, which makes a write that only goes forward. \
+         A register has no conditions or expiry"
     )]
     SetOptions,
     #[error("ERR unknown command 'MULTI'. Pawl has no transactions: send a plain pipeline")]

@@ -15,9 +15,9 @@ pub enum Protocol {
 pub struct Replies<'a> {
     pub out: &'a mut Vec<u8>,
     pub protocol: Protocol,
-    /// See [`crate::connection::Library`].
+    /// See [`crate::library`].
     pub forbids_resending: bool,
-    /// The client reads an integer into a JavaScript number.
+    /// The client may read an integer into a JavaScript number.
     pub rounds_integers: bool,
 }
 

@@ -416,6 +416,7 @@ impl Session {
             self.await_empty_pipeline()?;
             return Err(self.refuse_unknown(name).into());
         };
+        self.connection.library.on_command(name, command.verb);
         if server.isolation() == Isolation::Total || self.turned_away.is_some() {
             self.turn_away(command, arguments)?;
         }

@@ -1,8 +1,8 @@
-// Drives ioredis, with the settings of docs/clients.md.
+// Drives ioredis, or its fork iovalkey, with the settings of docs/clients.md.
 
-import { Cluster, Redis } from "ioredis";
 import { ca, login, nodes, serve, target } from "./serve.mjs";
 
+const { Cluster, Redis } = await import(target.library);
 const redisOptions = {
   ...login,
   ...(ca && { tls: { ca } }),

@@ -1,11 +1,11 @@
-// Writes and then reads three keys through ioredis's cluster client, without waiting for the write.
+// Writes and then reads three keys through the cluster client of ioredis or a fork, without waiting for the write.
 // Each read follows its write by `pause` milliseconds.
 
 import { setTimeout } from "node:timers/promises";
-import { Cluster } from "ioredis";
 
-const [port, pause, ...keys] = process.argv.slice(2);
-const client = new Cluster([{ host: "127.0.0.1", port }]);
+const [library, options, port, pause, ...keys] = process.argv.slice(2);
+const { Cluster } = await import(library);
+const client = new Cluster([{ host: "127.0.0.1", port }], { redisOptions: JSON.parse(options) });
 client.on("error", (error) => console.error(error.message));
 await client.get(keys[0]);
 console.log("connected");

@@ -2,13 +2,16 @@
 
 import { Cluster } from "ioredis";
 
-const [port, key] = process.argv.slice(2);
+const [port, key, command] = process.argv.slice(2);
 const client = new Cluster([{ host: "127.0.0.1", port }]);
 client.on("error", (error) => console.error(error.message));
 
+const rotate = (version) =>
+  command === "SET" ? client.set(key, version, "VERSION", version) : client.call("pawl.set", key, version, version);
+
 let hasOvertaken = false;
 for (let version = 1; version <= 200 && !hasOvertaken; version++) {
-  const [written, read] = await Promise.allSettled([client.call("pawl.set", key, version, version), client.get(key)]);
+  const [written, read] = await Promise.allSettled([rotate(version), client.get(key)]);
   hasOvertaken = written.value === "OK" && read.status === "fulfilled" && read.value !== String(version);
 }
 console.log(hasOvertaken ? "overtaken" : "in order");

@@ -14,6 +14,7 @@ fn plain_registers() {
         ("EXISTS a a b", ":2\r\n"),
         ("DEL a a b", ":1\r\n"),
         ("EXISTS a", ":0\r\n"),
+        ("UNLINK a empty;GET empty", ":1\r\n$-1\r\n"),
     ]);
 }
 
@@ -31,6 +32,37 @@ fn versioned_registers() {
         ("PAWL.DEL k 9223372036854775807", "+OK"),
         ("PAWL.GET k", "*2\r\n:9223372036854775807\r\n$-1\r\n"),
     ]);
+}
+
+#[test]
+fn set_with_a_version_is_a_versioned_write() {
+    Client::new().expect(&[
+        ("SET k new VERSION 8", "+OK"),
+        ("SET k old version 7", "-STALE version 8 "),
+        ("SET k plain VERSION 0", "-ERR the version"),
+        ("SET k plain VERSION", "-ERR SET takes no options"),
+        ("SET k brief VERSION 9 EX 5", "-ERR SET takes no options"),
+        ("PAWL.GET k", "*2\r\n:8\r\n$3\r\nnew\r\n"),
+    ]);
+}
+
+#[test]
+fn a_large_version_is_an_integer_only_for_a_client_that_will_not_round_it() {
+    for (greeting, start) in [
+        ("PING", ":"),
+        ("HELLO 3;CLIENT SETINFO LIB-NAME redis-py", ":"),
+        ("HELLO 3", "("),
+        ("HELLO 3;CLIENT SETINFO LIB-NAME GlideJS", "("),
+        ("INFO", "$16\r\n"),
+    ] {
+        let mut client = Client::new();
+        client.ask(greeting);
+        client.ask("PAWL.SET small 9007199254740991 v;PAWL.SET large 9007199254740993 v");
+        client.expect(&[
+            ("PAWL.GET small", "*2\r\n:9007199254740991\r\n"),
+            ("PAWL.GET large", &format!("*2\r\n{start}9007199254740993\r\n")),
+        ]);
+    }
 }
 
 #[test]

@@ -118,6 +118,25 @@ fn a_client_that_shares_its_connection_is_given_no_refusal_that_it_would_send_ag
 }
 
 #[test]
+fn nor_is_any_library_whose_name_is_not_known() {
+    let greetings = [
+        "INFO",
+        "CLUSTER SLOTS",
+        "READONLY",
+        "GET b;get b",
+        "GET b;CLIENT SETINFO LIB-NAME novel",
+        "CLIENT SETNAME app;RESET",
+    ];
+    for greeting in greetings {
+        let mut client = Client::new();
+        client.ask(greeting);
+        client.send(encode("SET a 1"));
+        client.end(0, Outcome::Failed(Failure::NoQuorum));
+        assert_eq!(final_refusals(&mut client), "-TRYAGAIN", "{greeting}");
+    }
+}
+
+#[test]
 fn go_redis_is_given_no_refusal_for_which_it_would_run_a_pipeline_again() {
     for (failure, word) in [(Failure::NoQuorum, "-TRYAGAIN"), (Failure::Halted, "-CLUSTERDOWN")] {
         let mut client = client_of("go-redis(,go1.22)");
@@ -139,7 +158,7 @@ fn the_redis_crate_is_given_no_refusal_for_which_it_would_run_a_pipeline_again()
 }
 
 #[test]
-fn every_other_library_is_refused_with_a_space_after_the_first_word() {
+fn a_client_that_sends_nothing_again_is_refused_with_a_space_after_the_first_word() {
     let named = ["jedis", "node-redis"].map(client_of);
     for mut client in named.into_iter().chain([Client::new()]) {
         for (failure, start) in

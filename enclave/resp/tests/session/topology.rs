@@ -72,6 +72,7 @@ fn a_node_that_is_cut_off_from_some_shards_hands_out_no_map_but_keeps_its_client
 #[test]
 fn a_node_that_is_cut_off_from_all_shards_answers_what_has_come_and_hangs_up() {
     let mut client = Client::new();
+    client.ask("GET key");
     client.node.isolation = Isolation::Total;
     client.expect(&[("INFO", "$")]);
     assert!(!client.session.should_close());

@@ -140,7 +140,7 @@ impl<'a> Recorder<'a> {
     }
 
     fn error(&mut self, text: &[u8]) -> Ending {
-        let ending = match text.split(|&byte| byte == b' ').next().unwrap_or_default() {
+        let ending = match text.split(u8::is_ascii_whitespace).next().unwrap_or_default() {
             b"STALE" => return Ending::Stale,
             b"TRYAGAIN" => Ending::TryAgain,
             b"CLUSTERDOWN" => Ending::ClusterDown,

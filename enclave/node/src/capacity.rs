@@ -5,12 +5,13 @@ use std::{fs, thread};
 
 use anyhow::ensure;
 use pawl_trust::NodeFolder;
-use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 use crate::peers::FILES_PER_PLACE;
 
+/// How many clients beyond the limit may be in a TLS handshake, so that they can be told why they are refused.
+pub(crate) const REFUSALS_AT_ONCE: usize = 8;
 /// For the log, the listeners and HTTP.
-const OTHER_FILES: usize = 128;
+const OTHER_FILES: usize = 128 + REFUSALS_AT_ONCE;
 /// For an event loop's poll, the copies of it, and its waker.
 const FILES_PER_LOOP: usize = 4;
 const FEWEST_CLIENTS: usize = 64;
@@ -68,11 +69,7 @@ pub(crate) struct Files {
 impl Files {
     /// Raises the open-file limit as far as is allowed.
     pub fn claim(folder: &NodeFolder, workers: usize) -> anyhow::Result<Files> {
-        let maximum = getrlimit(Resource::Nofile).maximum;
-        if let Err(error) = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }) {
-            tracing::warn!(%error, "cannot raise the open-file limit");
-        }
-        let limit = getrlimit(Resource::Nofile).current.map_or(usize::MAX, |limit| limit as usize);
+        let limit = pawl_metrics::process::raise_file_limit();
         Files::divide(limit, workers, folder.manifest.active_node_ids().count())
     }
 

@@ -119,8 +119,10 @@ fn serve(args: &Args) -> anyhow::Result<()> {
     let recovery_polls = new_polls(cores.recovery_loops())?;
     let recovery_loops = recovery_polls.iter().map(Mailbox::new).collect::<io::Result<_>>()?;
     let (stop, stopped) = mpsc::sync_channel(1);
-    let (node, adopted) =
+    let (mut node, adopted) =
         Node::new(folder, queues, worker_count, write_loop, status_loop, recovery_loops, stop);
+    node.quota_bytes = args.max_memory.map(|mib| mib.saturating_mul(1 << 20));
+    node.client_limit.set(max_clients);
     let node = Arc::new(node);
     let (id, clients, replicas) = (node.id, node.folder.listen.client, node.shards.on_disk().len());
     let notaries = node.shards.held().len() - replicas;
@@ -135,7 +137,7 @@ fn serve(args: &Args) -> anyhow::Result<()> {
         spawn(&node, "recovery", move |node| RecoveryLoop::new(node, index, poll)?.run())?;
     }
     spawn(&node, "writes", move |_| write_loop.run())?;
-    let quota_bytes = args.max_memory.map_or(u64::MAX, |mib| mib.saturating_mul(1 << 20));
+    let quota_bytes = node.quota_bytes.unwrap_or(u64::MAX);
     spawn(&node, "status", move |node| StatusLoop::new(node, status_poll, quota_bytes)?.run())?;
     spawn(&node, "peer-listener", move |node| peers::accept(&node, peer_listener, files.places))?;
     spawn(&node, "client-listener", move |node| {

@@ -11,7 +11,7 @@ use pawl_core::{NodeId, ShardId};
 use crate::refusal::Refusal;
 use crate::reply::Replies;
 use crate::slot::slots_of;
-use crate::{Identity, Isolation, SLOTS, Server, Topology, slot};
+use crate::{Identity, Isolation, SLOTS, Server, Topology, shard_of, slot};
 
 pub fn answer(
     arguments: &[&[u8]],
@@ -32,15 +32,32 @@ pub fn answer(
             return Err(Refusal::CutOff);
         }
         (b"SLOTS", []) => put_slots(&map(), replies),
-        (b"SHARDS", []) => put_shards(&map(), replies),
+        (b"SHARDS", []) => put_shards(&map(), server.access().is_some(), replies),
         (b"NODES", []) => replies.text(&nodes(&map(), this_node)),
-        (b"INFO", []) => replies.text(&info(map().len())),
-        (b"MYID", []) => _ = replies.bulk(name(this_node)),
+        (b"INFO", []) => replies.text(&info(&map(), this_node, server)),
+        (b"MYID" | b"MYSHARDID", []) => _ = replies.bulk(name(this_node)),
+        (b"REPLICAS" | b"SLAVES", [id]) if map().iter().any(|it| it.name.as_bytes() == *id) => {
+            replies.array(0);
+        }
+        (b"REPLICAS" | b"SLAVES", [_]) => return Err(Refusal::Invalid("Unknown node")),
         (b"KEYSLOT", [key]) => _ = replies.integer(slot(key)),
         (b"KEYSLOT", _) => return Err(Refusal::Arity("cluster|keyslot")),
-        _ => return Err(Refusal::unknown(&[b"CLUSTER", arguments[0]])),
+        _ => return Err(Refusal::unknown_subcommand(arguments[0])),
     }
     Ok(())
+}
+
+/// Tools add this up over the nodes. A shard that is dealt in pieces is taken to be evenly filled.
+pub fn keys_in_own_slots(node: &dyn Topology) -> u64 {
+    let own = primaries(node).into_iter().filter(|primary| primary.node == node.this_node());
+    let keys = |(first, last): (usize, usize)| {
+        let shard = shard_of(first as u16, node.shard_count());
+        let (keys, slots) = (node.keys_in(shard), slots_of(shard, node.shard_count()));
+        let before =
+            |slot: usize| keys * (slot as u64 - u64::from(slots.start)) / slots.len() as u64;
+        before(last + 1) - before(first)
+    };
+    own.flat_map(|primary| primary.ranges).map(keys).sum()
 }
 
 /// A live node, and the first and last slot of each range that clients should bring to it.
@@ -118,14 +135,17 @@ fn put_slots(primaries: &[Primary], replies: &mut Replies) {
     }
 }
 
-fn put_shards(primaries: &[Primary], replies: &mut Replies) {
+fn put_shards(primaries: &[Primary], has_tls: bool, replies: &mut Replies) {
     replies.array(primaries.len());
     for primary in primaries {
         replies.map(2).bulk("slots").array(2 * primary.ranges.len());
         for &(first, last) in &primary.ranges {
             replies.integer(first).integer(last);
         }
-        replies.bulk("nodes").array(1).map(7).bulk("id").bulk(&primary.name);
+        replies.bulk("nodes").array(1).map(7 + usize::from(has_tls)).bulk("id").bulk(&primary.name);
+        if has_tls {
+            replies.bulk("tls-port").integer(primary.port);
+        }
         replies.bulk("port").integer(primary.port).bulk("ip").bulk(&primary.host);
         replies.bulk("endpoint").bulk(&primary.host).bulk("role").bulk("master");
         replies.bulk("replication-offset").integer(0).bulk("health").bulk("online");
@@ -137,18 +157,32 @@ fn nodes(primaries: &[Primary], this_node: NodeId) -> String {
     for Primary { node, name, host, port, ranges } in primaries {
         let flags = if *node == this_node { "myself,master" } else { "master" };
         _ = write!(text, "{name} {host}:{port}@0 {flags} - 0 0 {} connected", node + 1);
-        ranges.iter().for_each(|(first, last)| _ = write!(text, " {first}-{last}"));
+        for (first, last) in ranges {
+            _ = if first == last {
+                write!(text, " {first}")
+            } else {
+                write!(text, " {first}-{last}")
+            };
+        }
         text.push('\n');
     }
     text
 }
 
-/// The state is always `ok`: clients take `fail` to mean the whole cluster, and would stop asking
-/// the shards that are well.
-fn info(nodes: usize) -> String {
+/// The state is `ok` while any shard can be read: clients take `fail` to mean the whole cluster, and would
+/// stop asking the shards that are well.
+fn info(primaries: &[Primary], this_node: NodeId, server: &impl Server) -> String {
+    let shards = server.shard_count();
+    let well = (0..shards as ShardId).filter(|&shard| !server.is_down(shard));
+    let ok: usize = well.map(|shard| slots_of(shard, shards).len()).sum();
+    let (state, failed) = (if ok > 0 { "ok" } else { "fail" }, SLOTS - ok);
+    let (nodes, size) =
+        (primaries.len(), primaries.iter().filter(|it| !it.ranges.is_empty()).count());
+    let (highest, own) = (primaries.last().map_or(0, |it| it.node) + 1, this_node + 1);
     format!(
-        "cluster_state:ok\r\ncluster_slots_assigned:{SLOTS}\r\ncluster_slots_ok:{SLOTS}\r\n\
-         cluster_slots_pfail:0\r\ncluster_slots_fail:0\r\n\
-         cluster_known_nodes:{nodes}\r\ncluster_size:{nodes}\r\n"
+        "cluster_state:{state}\r\ncluster_slots_assigned:{SLOTS}\r\ncluster_slots_ok:{ok}\r\n\
+         cluster_slots_pfail:0\r\ncluster_slots_fail:{failed}\r\n\
+         cluster_known_nodes:{nodes}\r\ncluster_size:{size}\r\n\
+         cluster_current_epoch:{highest}\r\ncluster_my_epoch:{own}\r\n"
     )
 }

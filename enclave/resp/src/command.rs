@@ -28,6 +28,9 @@ pub enum Keyed {
     Mget,
     Exists,
     VersionedGet,
+    Type,
+    Strlen,
+    Ttl,
     Set,
     Del,
     VersionedSet,
@@ -49,6 +52,9 @@ pub enum Local {
     Cluster,
     Command,
     ReplicaReads,
+    Time,
+    Role,
+    Acl,
 }
 
 impl Command {
@@ -102,6 +108,9 @@ pub fn describe(arguments: &[&[u8]], replies: &mut Replies) -> Result<(), Refusa
     };
     match &subcommand.to_ascii_uppercase()[..] {
         b"COUNT" => _ = replies.integer(COMMANDS.len()),
+        b"LIST" if names.is_empty() => {
+            COMMANDS.iter().map(|it| it.name).fold(replies.array(COMMANDS.len()), Replies::bulk);
+        }
         b"INFO" => {
             replies.array(commands.len());
             for command in commands {
@@ -119,17 +128,21 @@ pub fn describe(arguments: &[&[u8]], replies: &mut Replies) -> Result<(), Refusa
                 replies.bulk("since").bulk("0.1.0").bulk("group").bulk(group);
             }
         }
+        b"GETKEYS" if names.is_empty() => return Err(Refusal::Arity("command|getkeys")),
+        b"GETKEYS" if commands[0].is_none() => {
+            return Err(Refusal::Invalid("Invalid command specified"));
+        }
         b"GETKEYS" => {
             let ([_, arguments @ ..], Some(command @ Command { verb: Verb::Keyed(keyed), .. })) =
                 (names, commands[0])
             else {
-                return Err(Refusal::Syntax("The command has no key arguments"));
+                return Err(Refusal::Invalid("The command has no key arguments"));
             };
             command.check_arity(arguments)?;
             let keys = keyed.keys(arguments);
             keys.iter().fold(replies.array(keys.len()), Replies::bulk);
         }
-        _ => return Err(Refusal::unknown(&[b"COMMAND", subcommand])),
+        _ => return Err(Refusal::unknown_subcommand(subcommand)),
     }
     Ok(())
 }
@@ -146,8 +159,20 @@ fn put_entry(command: &Command, replies: &mut Replies) {
     let step = first_key;
     replies.array(10).bulk(command.name).integer(command.arity).array(1).status(flag);
     replies.integer(first_key).integer(last_key).integer(step);
-    // ACL categories, tips, key specifications and subcommands.
-    replies.array(0).array(0).array(0).array(0);
+    let category = if flag == "readonly" { "read" } else { flag };
+    replies.array(1).status(&format!("@{category}"));
+    // It has no tips, since any node answers any command for the whole cluster.
+    replies.array(0).array(first_key);
+    if first_key > 0 {
+        replies.map(3).bulk("flags").array(1).status(if command.writes() { "RW" } else { "RO" });
+        replies.bulk("begin_search").map(2).bulk("type").bulk("index");
+        replies.bulk("spec").map(1).bulk("index").integer(first_key);
+        replies.bulk("find_keys").map(2).bulk("type").bulk("range").bulk("spec").map(3);
+        replies.bulk("lastkey").integer(i8::min(last_key, 0)).bulk("keystep").integer(step);
+        replies.bulk("limit").integer(0);
+    }
+    // Its subcommands are not described.
+    replies.array(0);
 }
 
 /// Searched in order, so the busiest come first.
@@ -170,6 +195,10 @@ static COMMANDS: &[Command] = &{
         keyed("del", Del, -2, "Deletes registers that have no version."),
         keyed("unlink", Del, -2, "The same as DEL."),
         keyed("exists", Exists, -2, "Counts the registers that hold a value."),
+        keyed("type", Type, 2, "Says what kind of value a register holds."),
+        keyed("strlen", Strlen, 2, "Gives the length of a register's value."),
+        keyed("ttl", Ttl, 2, "Gives -1 for a value, since none expires, and -2 for no value."),
+        keyed("pttl", Ttl, 2, "The same as TTL."),
         Command { name: "pawl.scan", verb: Verb::Scan, arity: -2, summary: "cursor [MATCH prefix*] [COUNT buckets]: lists keys, deleted ones too." },
         Command { name: "pawl.direct", verb: Verb::Direct, arity: -2, summary: "format [digest]: for Pawl's own client library." },
         local("ping", Local::Ping, -1, "Checks the connection."),
@@ -184,6 +213,9 @@ static COMMANDS: &[Command] = &{
         local("config", Local::Config, -2, "Reads the settings that Redis tools ask for."),
         local("cluster", Local::Cluster, -2, "Describes the slots and the nodes."),
         local("command", Local::Command, -1, "Describes the commands."),
+        local("time", Local::Time, 1, "Gives this machine's time."),
+        local("role", Local::Role, 1, "Says that this is a primary, as every node is."),
+        local("acl", Local::Acl, -2, "WHOAMI: names this connection's user."),
         local("readonly", Local::ReplicaReads, 1, "Changes nothing: every read asks a quorum."),
         local("readwrite", Local::ReplicaReads, 1, "Changes nothing: every node takes writes."),
     ]

@@ -1,5 +1,7 @@
 //! What a connection has told us about itself, and the commands that need no quorum.
 
+use std::net::SocketAddr;
+
 use crate::command::{self, Local, is};
 use crate::library::Library;
 use crate::login::Login;
@@ -10,7 +12,7 @@ use crate::{Server, cluster, info};
 #[derive(Default)]
 pub struct Connection {
     id: u64,
-    name: Option<Box<[u8]>>,
+    pub labels: Box<Labels>,
     protocol: Protocol,
     pub login: Login,
     /// From a refused `MULTI` to its `EXEC` or `DISCARD`.
@@ -19,6 +21,15 @@ pub struct Connection {
     /// More than one command has begun to arrive since the connection was last idle, with nothing unread.
     pub is_in_a_pipeline: bool,
     pub closing: bool,
+}
+
+/// What `CLIENT INFO` shows. Those that have not been given are empty.
+#[derive(Default)]
+pub struct Labels {
+    pub address: Option<SocketAddr>,
+    name: Box<str>,
+    library: Box<str>,
+    version: Box<str>,
 }
 
 const MAX_NAME_BYTES: usize = 256;
@@ -61,14 +72,20 @@ impl Connection {
                 replies.ok();
             }
             (Local::Reset, _) => {
-                *self = Connection { library: self.library, ..Connection::new(self.id) };
+                let labels =
+                    Box::new(Labels { name: Box::default(), ..std::mem::take(&mut self.labels) });
+                *self = Connection { library: self.library, labels, ..Connection::new(self.id) };
                 replies.status("RESET");
             }
             (Local::Select, [b"0"]) | (Local::ReplicaReads, _) => replies.ok(),
             (Local::Select, _) => return Err(Refusal::Database),
             (Local::Client, _) => self.client(arguments, replies)?,
             (Local::Info, _) => info::info(arguments, server, replies),
-            (Local::Config, _) => info::config(arguments, replies)?,
+            (Local::Config, _) => info::config(arguments, server, replies)?,
+            (Local::Time, _) => info::time(server, replies)?,
+            (Local::Role, _) => _ = replies.array(3).bulk("master").integer(0).array(0),
+            (Local::Acl, [word]) if is(word, "WHOAMI") => _ = replies.bulk(self.login.user()),
+            (Local::Acl, _) => return Err(Refusal::unknown_subcommand(arguments[0])),
             (Local::Cluster, _) => cluster::answer(arguments, server, replies)?,
             (Local::Command, _) => command::describe(arguments, replies)?,
         }
@@ -88,7 +105,7 @@ impl Connection {
             [b"3", options @ ..] => (Protocol::Resp3, options),
             _ => return Err(Refusal::Protocol),
         };
-        let (mut credentials, mut name) = (None, self.name.clone());
+        let (mut credentials, mut name) = (None, self.labels.name.clone());
         while !options.is_empty() {
             options = match options {
                 [option, user, password, rest @ ..] if is(option, "AUTH") => {
@@ -106,7 +123,7 @@ impl Connection {
             Some((user, password)) => self.login.attempt(server.access(), Some(user), password)?,
             None => self.login.require()?,
         }
-        (self.name, self.protocol, replies.protocol) = (name, protocol, protocol);
+        (self.labels.name, self.protocol, replies.protocol) = (name, protocol, protocol);
         replies.map(7).bulk("server").bulk("pawl").bulk("version").bulk(info::REDIS_VERSION);
         replies.bulk("proto").integer(protocol as u8).bulk("id").integer(self.id);
         replies.bulk("mode").bulk("cluster").bulk("role").bulk("master").bulk("modules").array(0);
@@ -116,30 +133,41 @@ impl Connection {
     fn client(&mut self, arguments: &[&[u8]], replies: &mut Replies) -> Result<(), Refusal> {
         match (&arguments[0].to_ascii_uppercase()[..], &arguments[1..]) {
             (b"ID", []) => _ = replies.integer(self.id),
-            (b"GETNAME", []) => replies.bulk_or_nil(self.name.as_deref()),
+            (b"GETNAME", []) => {
+                replies.bulk_or_nil(Some(self.labels.name.as_bytes()).filter(|it| !it.is_empty()))
+            }
             (b"SETNAME", [name]) => {
-                self.name = checked_name(name)?;
+                self.labels.name = checked_name(name)?;
                 replies.ok();
             }
-            (b"SETINFO", [field, value]) => {
-                if is(field, "LIB-NAME") {
-                    self.library.on_name(value);
-                }
+            (b"SETINFO", [field, value]) if is(field, "LIB-NAME") => {
+                self.library.on_name(value);
+                self.labels.library = checked_name(value)?;
                 replies.ok();
             }
+            (b"SETINFO", [field, value]) if is(field, "LIB-VER") => {
+                self.labels.version = checked_name(value)?;
+                replies.ok();
+            }
+            (b"SETINFO", [_, _]) => return Err(Refusal::Syntax("expected LIB-NAME or LIB-VER")),
             (b"INFO", []) => {
-                let name = String::from_utf8_lossy(self.name.as_deref().unwrap_or_default());
-                replies.text(&format!("id={} name={name} resp={}\n", self.id, self.protocol as u8));
+                let Labels { address, name, library, version } = &*self.labels;
+                let address = address.map(|it| it.to_string()).unwrap_or_default();
+                let (id, user, resp) = (self.id, self.login.user(), self.protocol as u8);
+                replies.text(&format!(
+                    "id={id} addr={address} name={name} flags=N db=0 sub=0 psub=0 multi=-1 \
+                     user={user} resp={resp} lib-name={library} lib-ver={version}\n"
+                ));
             }
-            _ => return Err(Refusal::unknown(&[b"CLIENT", arguments[0]])),
+            _ => return Err(Refusal::unknown_subcommand(arguments[0])),
         }
         Ok(())
     }
 }
 
-fn checked_name(name: &[u8]) -> Result<Option<Box<[u8]>>, Refusal> {
+fn checked_name(name: &[u8]) -> Result<Box<str>, Refusal> {
     if name.len() > MAX_NAME_BYTES || !name.iter().all(u8::is_ascii_graphic) {
-        return Err(Refusal::Syntax("a client's name is short, printable and without spaces"));
+        return Err(Refusal::Syntax("a name is short, printable and without spaces"));
     }
-    Ok((!name.is_empty()).then(|| name.into()))
+    Ok(String::from_utf8_lossy(name).into())
 }

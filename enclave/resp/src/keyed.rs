@@ -70,6 +70,9 @@ pub fn answer(command: Keyed, steps: &[Step], replies: &mut Replies) -> Result<(
             let version = Tag::of(record(&steps[0])).version;
             replies.array(2).version(version).bulk_or_nil(value(&steps[0]));
         }
+        Keyed::Type => replies.status(if value(&steps[0]).is_some() { "string" } else { "none" }),
+        Keyed::Strlen => _ = replies.integer(value(&steps[0]).map_or(0, <[u8]>::len)),
+        Keyed::Ttl => _ = replies.integer(if value(&steps[0]).is_some() { -1 } else { -2 }),
         Keyed::Exists => _ = replies.integer(steps.iter().filter_map(value).count()),
         Keyed::Del => {
             let existed = |step: &&Step| *step.outcome() == Outcome::Written { existed: true };

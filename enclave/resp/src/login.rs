@@ -45,6 +45,11 @@ impl Login {
         if let Login::Anonymous = self { Err(Refusal::NotAuthenticated) } else { Ok(()) }
     }
 
+    /// Redis has this name for a connection that needs no login.
+    pub fn user(&self) -> &str {
+        if let Login::User { grant, .. } = self { grant.user() } else { "default" }
+    }
+
     pub fn may_write(&self) -> bool {
         self.allows(|grant| grant.role() == Role::Writer)
     }

@@ -5,6 +5,9 @@ use pawl_core::{Failure, MAX_KEY_BYTES, MAX_VALUE_BYTES, MAX_VERSION, Outcome, S
 
 use crate::{DIRECT_FORMAT, MAX_KEYS};
 
+/// All that a connection beyond a server's limit is sent.
+pub const TOO_MANY_CLIENTS: &[u8] = b"-ERR max number of clients reached\r\n";
+
 #[derive(Clone, Debug, thiserror::Error)]
 pub enum Refusal {
     #[error(
@@ -103,6 +106,8 @@ pub enum Refusal {
     Arity(&'static str),
     #[error("ERR syntax error: {0}")]
     Syntax(&'static str),
+    #[error("ERR {0}")]
+    Invalid(&'static str),
     #[error("NOPROTO unsupported protocol version")]
     Protocol,
     #[error("ERR PAWL.DIRECT needs a node, not a proxy")]
@@ -116,10 +121,12 @@ pub enum Refusal {
     Database,
 
     #[error(
-        "ERR unknown command '{0}'. Pawl keeps plain registers: GET, SET, DEL, EXISTS, MGET, \
+        "ERR unknown command '{0}'. Pawl keeps plain registers: GET, SET, DEL, EXISTS, MGET, SCAN, \
          PAWL.GET, PAWL.SET, PAWL.DEL and PAWL.SCAN"
     )]
     Unknown(String),
+    #[error("ERR unknown subcommand or wrong number of arguments for '{0}'")]
+    UnknownSubcommand(String),
     #[error(
         "ERR SET takes no options but VERSION n, which makes a write that only goes forward. \
          A register has no conditions or expiry"
@@ -179,9 +186,16 @@ impl Refusal {
         }
     }
 
-    /// The words are escaped, since a line break among them would forge a second reply.
-    pub(crate) fn unknown(words: &[&[u8]]) -> Refusal {
-        let words = words.join(&b' ');
-        Refusal::Unknown(words[..words.len().min(64)].escape_ascii().to_string())
+    pub(crate) fn unknown(name: &[u8]) -> Refusal {
+        Refusal::Unknown(escaped(name))
     }
+
+    pub(crate) fn unknown_subcommand(name: &[u8]) -> Refusal {
+        Refusal::UnknownSubcommand(escaped(name))
+    }
+}
+
+/// A line break in a client's word would forge a second reply.
+fn escaped(word: &[u8]) -> String {
+    word[..word.len().min(64)].escape_ascii().to_string()
 }

@@ -64,6 +64,14 @@ pub trait Server {
     /// Counts a login that was refused.
     fn on_wrong_password(&mut self) {}
 
+    /// Counts a command that has been taken, whatever becomes of it.
+    fn on_command(&mut self) {}
+
+    /// Whether it knows that no read of `shard` can be answered. This is only ever reported.
+    fn is_down(&self, _shard: ShardId) -> bool {
+        false
+    }
+
     fn isolation(&self) -> Isolation {
         Isolation::None
     }
@@ -72,14 +80,14 @@ pub trait Server {
 
     fn identity(&self) -> Identity<'_>;
 
-    /// Names and values for the `pawl` section of `INFO`.
+    /// Names and values for `INFO`, which puts each in the section that Redis has it in, or else in `pawl`.
     fn facts(&self) -> Vec<(&'static str, String)>;
 }
 
 /// What a server is, which decides the slot map that it hands out.
 pub enum Identity<'a> {
     Node(&'a dyn Topology),
-    /// A proxy names only itself, at the address that this client reached it by.
+    /// A proxy names only itself, at the address that this client reaches it by.
     Proxy {
         host: &'a str,
         port: u16,
@@ -100,6 +108,11 @@ pub trait Topology: Server {
     /// Whether `node` is busy recovering or is cut off, and should be sent clients only for want of another.
     fn is_last_resort(&self, _node: NodeId) -> bool {
         false
+    }
+
+    /// How many registers hold a value in this node's copy of `shard`, if it has one.
+    fn keys_in(&self, _shard: ShardId) -> u64 {
+        0
     }
 
     /// The host and the port at which clients reach `node`.

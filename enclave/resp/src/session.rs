@@ -6,6 +6,7 @@
 //! a command that is put off with `TRYAGAIN` does not wait, since an overloaded node must get through
 //! its input.
 
+use std::net::SocketAddr;
 use std::{iter, mem};
 
 use pawl_core::{CallReply, Failure, LONGEST_UNREAD, Micros, Operation, Outcome, Peeked, Write};
@@ -106,6 +107,12 @@ impl Session {
             place: 0,
             rights: None,
         }
+    }
+
+    /// Where its client is, for `CLIENT INFO`.
+    pub fn at(mut self, address: Option<SocketAddr>) -> Session {
+        self.connection.labels.address = address;
+        self
     }
 
     /// The earliest that the connection can have been made, on the clock of [`Server::binding`].
@@ -400,6 +407,7 @@ impl Session {
             }
             Err(_) => return Ok(Err(Awaiting::Pipeline)),
         }
+        server.on_command();
         Ok(Ok(length))
     }
 
@@ -587,7 +595,7 @@ impl Session {
         if ends_multi && mem::take(&mut self.connection.inside_multi) {
             return Refusal::AfterMulti;
         }
-        Refusal::unknown(&[name])
+        Refusal::unknown(name)
     }
 
     /// Libraries send a whole transaction before they read that `MULTI` was refused, and others go on

@@ -33,5 +33,5 @@ pub use manifest::{Amendment, Manifest, Member};
 pub use roster::Roster;
 pub use saved_access::SealedAccess;
 pub use signed::{Authority, BadSignature, Signable, Signed, Verified};
-pub use tcp::{connection_age, is_delivering};
+pub use tcp::{connection_age, is_delivering, prepare_connection};
 pub use tls::{Identity, PeerTls};

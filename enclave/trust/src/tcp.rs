@@ -1,8 +1,19 @@
-//! What only the kernel knows of a TCP connection.
+//! What the kernel is asked to do for a TCP connection, and what only it knows of one.
 
+use std::io;
 use std::os::fd::{AsFd, AsRawFd};
+use std::time::Duration;
 
 use pawl_core::{BRIEF_WAIT, Micros};
+use socket2::{SockRef, TcpKeepalive};
+
+/// For each connection of a node or a proxy. Replies leave at once, and the connection is freed if the
+/// machine at its other end has lost power.
+pub fn prepare_connection(socket: &impl AsFd) -> io::Result<()> {
+    let socket = SockRef::from(socket);
+    socket.set_tcp_nodelay(true)?;
+    socket.set_tcp_keepalive(&TcpKeepalive::new().with_time(Duration::from_secs(300)))
+}
 
 /// The time since the client's SYN was answered, for a socket on which nothing has been sent. It is as long as can
 /// be if the kernel has answered twice, since it does not say when it first did, and 0 if it says nothing.

@@ -12,7 +12,7 @@ use std::time::{Duration, Instant};
 
 use pawl_client::{Client, Pending};
 use pawl_core::{BEAT, LONGEST_UNREAD, Micros, Operation, Outcome, ShardId};
-use pawl_resp::{Binding, Identity, Lag, Server, Session, Transport, Unread};
+use pawl_resp::{Activity, Binding, Identity, Lag, Server, Session, Transport, Unread};
 use pawl_trust::{Address, is_delivering};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use tokio::io::ReadBuf;
@@ -20,7 +20,7 @@ use tokio::time::sleep;
 
 use crate::laggards::Laggard;
 use crate::listener::{Socket, Stream};
-use crate::worker::{self, Worker};
+use crate::worker::{Proxy, Worker};
 
 const READ_BYTES: usize = 16 << 10;
 /// What a connection keeps between requests: enough for ordinary ones to allocate nothing here.
@@ -42,8 +42,7 @@ pub(crate) struct Connection {
     is_finished: bool,
     /// That has been seen ahead of its last commands.
     has_hung_up: bool,
-    /// Since when it has been owed a reply without a break.
-    busy_since: Option<Micros>,
+    activity: Activity,
     /// The earliest that it can have been made, until its first input has been read or found not to be there.
     unread_since: Option<Micros>,
     /// When it last looked for a stall.
@@ -53,8 +52,8 @@ pub(crate) struct Connection {
 /// The proxy as one session sees it. The session bounds how many operations it begins.
 struct Operations {
     worker: Arc<Worker>,
-    all_workers: Arc<[Arc<Worker>]>,
-    /// Where the client reached the proxy.
+    proxy: Arc<Proxy>,
+    /// Where the client reaches the proxy.
     address: Address,
     /// Oldest first, each with the session's ticket and when it began. All are waited for, since a
     /// value that has been read is counted only once the session has it.
@@ -65,22 +64,23 @@ impl Connection {
     /// It counts among the worker's connections until it is dropped.
     pub fn new(
         worker: Arc<Worker>,
-        all_workers: Arc<[Arc<Worker>]>,
+        proxy: Arc<Proxy>,
         id: u64,
+        socket: &Socket,
         address: Address,
     ) -> Connection {
         worker.connections.fetch_add(1, Relaxed);
         Connection {
             id: id as usize,
-            session: Session::new(id),
-            operations: Operations { worker, all_workers, address, running: VecDeque::new() },
+            session: Session::new(id).at(socket.peer_address()),
+            operations: Operations { worker, proxy, address, running: VecDeque::new() },
             output: Vec::new(),
             withheld_until: None,
             lag: None,
             wait: None,
             is_finished: false,
             has_hung_up: false,
-            busy_since: None,
+            activity: Activity::default(),
             unread_since: None,
             looked_at: 0,
         }
@@ -92,6 +92,7 @@ impl Connection {
         let connected_at = now().saturating_sub(socket.age()).min(absent_at);
         self.session.on_connected(connected_at);
         self.unread_since = Some(connected_at);
+        self.activity.on_read(connected_at);
         worker.bindings.lock().on_connection(now());
         worker.await_first_attempt().await;
         let (mut prompt, mut timer) = (Some(Box::new(self)), pin!(sleep(Duration::ZERO)));
@@ -108,8 +109,7 @@ impl Connection {
                     Some(lag.settles_at()).filter(|&at| now() < at).unwrap_or(lag.deadline())
                 });
                 // No event says that a reply has left.
-                let look_at =
-                    (is_stopping && connection.busy_since.is_some()).then(|| now() + BEAT);
+                let look_at = (is_stopping && connection.activity.is_busy()).then(|| now() + BEAT);
                 if let Some(due) = connection.withheld_until.or(look_at).or(review_at) {
                     timer.as_mut().reset((*STARTED + Duration::from_micros(due)).into());
                     if timer.as_mut().poll(context).is_ready() {
@@ -134,7 +134,9 @@ impl Connection {
     /// Takes all the outcomes and input that have come, and then writes once.
     fn take_turn(&mut self, stream: &mut Stream, context: &mut Context) -> Poll<io::Result<()>> {
         self.look_for_stall();
-        self.look_for_hang_up(stream);
+        if self.activity.has_long_been_busy(self.looked_at) {
+            self.look_for_hang_up(stream);
+        }
         if self.can_resume() {
             self.session.resume(&mut self.operations, &mut self.output);
         }
@@ -157,7 +159,7 @@ impl Connection {
         }
         let holds_up_exit = self.operations.worker.is_stopping() && is_delivering(&stream.as_fd());
         self.set_busy(holds_up_exit || !(self.session.is_idle() && self.output.is_empty()));
-        if self.busy_since.is_some() {
+        if self.activity.is_busy() {
             return Poll::Pending;
         }
         self.output.shrink_to(IDLE_OUTPUT_BYTES);
@@ -170,17 +172,16 @@ impl Connection {
         let now = now();
         let behind_at = self.operations.worker.pulse.last_behind(now);
         // One that waits for an outcome has no turn until then, and its next commands have waited too.
-        let has_waited = behind_at > replace(&mut self.looked_at, now) && self.busy_since.is_some();
+        let has_waited = behind_at > replace(&mut self.looked_at, now) && self.activity.is_busy();
         let is_old = self.unread_since.is_some_and(|since| now > since + LONGEST_UNREAD);
         if behind_at == now || has_waited || is_old {
             self.session.on_held_up();
         }
     }
 
-    /// A client that hangs up at once may be waiting for its replies. One that does so later may have given up,
-    /// and its pipeline must not go on to replace what it writes next. A read would show that only at the end.
+    /// For when a hang-up would mean that the client has given up. A read would show it only at the end.
     fn look_for_hang_up(&mut self, stream: &Stream) {
-        if self.has_hung_up || self.busy_since.is_none_or(|since| now() <= since + LONGEST_UNREAD) {
+        if self.has_hung_up {
             return;
         }
         let socket = &mut [PollFd::from_borrowed_fd(stream.as_fd(), PollFlags::RDHUP)];
@@ -207,6 +208,10 @@ impl Connection {
         }
         self.is_finished = input.filled().is_empty();
         self.look_for_stall();
+        if self.activity.has_long_been_quiet(self.looked_at) && !self.is_finished {
+            self.look_for_hang_up(stream);
+        }
+        self.activity.on_read(self.looked_at);
         self.unread_since = None;
         self.session.receive(input.filled(), &mut self.operations, &mut self.output);
         Ok(true)
@@ -248,12 +253,12 @@ impl Connection {
 
     fn set_busy(&mut self, is_busy: bool) {
         let busy = &self.operations.worker.busy;
-        let since = is_busy.then(|| self.busy_since.unwrap_or_else(now));
-        match (replace(&mut self.busy_since, since).is_some(), is_busy) {
+        match (self.activity.is_busy(), is_busy) {
             (false, true) => _ = busy.fetch_add(1, Relaxed),
             (true, false) => _ = busy.fetch_sub(1, Relaxed),
             _ => {}
         }
+        self.activity.set_busy(is_busy, now);
     }
 }
 
@@ -318,6 +323,14 @@ impl Server for Operations {
         self.worker.is_out_of_time.load(Relaxed)
     }
 
+    fn on_command(&mut self) {
+        self.worker.meter.commands.add(1);
+    }
+
+    fn is_down(&self, _: ShardId) -> bool {
+        self.worker.stats().connected == 0
+    }
+
     fn shard_count(&self) -> usize {
         self.worker.client().map_or(0, Client::shard_count)
     }
@@ -332,7 +345,7 @@ impl Server for Operations {
             ("proxy_nodes", stats.nodes.to_string()),
             ("proxy_nodes_connected", stats.connected.to_string()),
         ];
-        facts.extend(worker::totals(&self.all_workers));
+        facts.extend(self.proxy.facts());
         facts
     }
 }

@@ -2,25 +2,24 @@
 
 use std::net::TcpListener;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
 use std::{fmt, io};
 
 use pawl_client::Stats;
 use pawl_metrics::{Count, Exposition, Metrics, Page};
 
 use crate::meter::Meter;
-use crate::worker::Worker;
+use crate::worker::{Proxy, Worker};
 
-pub(crate) fn serve(listener: TcpListener, workers: Arc<[Arc<Worker>]>) -> io::Result<()> {
-    let source = Arc::clone(&workers);
+pub(crate) fn serve(listener: TcpListener, proxy: Arc<Proxy>) -> io::Result<()> {
+    let source = Arc::clone(&proxy);
     let metrics = Metrics::new(move |out| {
-        let stats = Vec::from_iter(source.iter().map(|worker| worker.stats()));
+        let stats = Vec::from_iter(source.workers.iter().map(|worker| worker.stats()));
         requests(&source, out).and_then(|()| library(&stats, out))
     });
     pawl_metrics::serve(listener, move |path| match path {
         "/metrics" => metrics.to_page(),
         "/healthz" => Page::alive(),
-        "/readyz" => Page::readiness(workers.iter().find_map(|worker| why_not_ready(worker))),
+        "/readyz" => Page::readiness(proxy.workers.iter().find_map(|worker| why_not_ready(worker))),
         _ => Page::not_found("try /metrics, /healthz or /readyz\n"),
     })
 }
@@ -36,13 +35,12 @@ fn why_not_ready(worker: &Worker) -> Option<String> {
     (!worker.readiness.can_serve()).then(|| "no shard answers\n".into())
 }
 
-fn requests(workers: &[Arc<Worker>], out: &mut Exposition) -> fmt::Result {
-    let meters = workers.iter().map(|worker| &worker.meter);
+fn requests(proxy: &Proxy, out: &mut Exposition) -> fmt::Result {
+    let meters = proxy.workers.iter().map(|worker| &worker.meter);
     let sum = |count: fn(&Meter) -> &Count| meters.clone().map(|it| count(it).get()).sum::<u64>();
-    out.gauge("pawl_proxy_clients", "Open local connections.")?
-        .is(workers.iter().map(|worker| worker.connections.load(Relaxed)).sum::<usize>())?;
+    out.gauge("pawl_proxy_clients", "Open local connections.")?.is(proxy.clients())?;
     out.counter("pawl_proxy_refused_clients_total", "Connections refused for being too many.")?
-        .is(sum(|it| &it.refused_clients))?;
+        .is(proxy.client_limit.refused())?;
     out.counter("pawl_proxy_requests_total", "Requests begun, one for each register.")?.by(
         "kind",
         [

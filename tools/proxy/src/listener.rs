@@ -11,7 +11,8 @@ use std::{fs, net};
 
 use anyhow::{Context, ensure};
 use pawl_core::Micros;
-use pawl_trust::{Address, connection_age};
+use pawl_resp::TOO_MANY_CLIENTS;
+use pawl_trust::{Address, connection_age, prepare_connection};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpSocket, UnixListener};
@@ -66,7 +67,7 @@ impl Listener {
         match self {
             Listener::Tcp(listener) => {
                 let (socket, _) = listener.accept().await?;
-                socket.set_nodelay(true)?;
+                prepare_connection(&socket)?;
                 let local = socket.local_addr()?;
                 let host = local.ip().to_canonical().to_string();
                 Ok((Socket::Tcp(socket.into_std()?), Address { host, port: local.port() }))
@@ -97,6 +98,13 @@ impl Socket {
         }
     }
 
+    pub fn peer_address(&self) -> Option<SocketAddr> {
+        match self {
+            Socket::Tcp(socket) => socket.peer_addr().ok(),
+            Socket::Unix(_) => None,
+        }
+    }
+
     /// Binds it to this thread's event loop.
     pub fn register(self) -> io::Result<Stream> {
         Ok(match self {
@@ -106,10 +114,9 @@ impl Socket {
     }
 
     pub fn refuse(self) {
-        const REPLY: &[u8] = b"-ERR max number of clients reached\r\n";
         match self {
-            Socket::Tcp(mut socket) => socket.write_all(REPLY).ok(),
-            Socket::Unix(mut socket) => socket.write_all(REPLY).ok(),
+            Socket::Tcp(mut socket) => socket.write_all(TOO_MANY_CLIENTS).ok(),
+            Socket::Unix(mut socket) => socket.write_all(TOO_MANY_CLIENTS).ok(),
         };
     }
 }

@@ -22,8 +22,8 @@ pub(crate) struct Meter {
     pub forbidden: Count,
     pub uncertain: Count,
     pub stale: Count,
-    /// Connections that came when the proxy had its most already.
-    pub refused_clients: Count,
+    /// Of every kind, however many registers each names.
+    pub commands: Count,
 }
 
 impl Meter {

@@ -11,7 +11,8 @@ use std::{future, io, thread};
 use anyhow::Context;
 use pawl_client::Config;
 use pawl_core::{BRIEF_WAIT, INTERVAL};
-use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use pawl_metrics::ClientLimit;
+use pawl_trust::Address;
 use tokio::runtime::{self, Handle, Runtime};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::time::{sleep, timeout};
@@ -20,7 +21,7 @@ use crate::connection::{self, Connection};
 use crate::http;
 use crate::listener::Listener;
 use crate::pulse::EVENTS_AT_ONCE;
-use crate::worker::Worker;
+use crate::worker::{Proxy, Worker};
 
 /// Longer than the client library lets any operation take.
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(3);
@@ -36,6 +37,10 @@ pub struct Args {
     /// HOST:PORT, or the path of a Unix socket, which must have a slash in it
     #[arg(long, default_value = "127.0.0.1:6379", value_name = "ADDRESS")]
     listen: String,
+    /// The address that cluster clients are told to use, if they reach the proxy through a mapped port.
+    /// The default is the one at which each client's connection arrived
+    #[arg(long, value_name = "HOST:PORT")]
+    announce: Option<Address>,
     /// Listen beyond loopback, although the port has no password and no TLS
     #[arg(long)]
     allow_remote: bool,
@@ -65,7 +70,9 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
         connection::now();
         let listener = Listener::bind(&args.listen, args.allow_remote)?;
         let threads = start_threads(args.threads.get())?;
-        let workers: Arc<[Arc<Worker>]> = threads.iter().map(|_| Arc::default()).collect();
+        let workers = threads.iter().map(|_| Arc::default()).collect();
+        let proxy = Arc::new(Proxy { workers, client_limit: ClientLimit::default() });
+        let workers = &proxy.workers;
         for (thread, worker) in threads.iter().zip(workers.iter()) {
             thread.spawn(Arc::clone(worker).connect(config.clone()));
             thread.spawn(Arc::clone(worker).keep_pulse());
@@ -76,18 +83,19 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
         if let Some(address) = &args.metrics {
             let bound = TcpListener::bind(address);
             let listener = bound.with_context(|| format!("cannot serve metrics on {address}"))?;
-            let workers = Arc::clone(&workers);
-            thread::Builder::new().name("http".into()).spawn(|| http::serve(listener, workers))?;
+            let proxy = Arc::clone(&proxy);
+            thread::Builder::new().name("http".into()).spawn(|| http::serve(listener, proxy))?;
         }
         let room = room_for_clients(config.addresses.len() * workers.len());
         let max_clients = args.max_clients.get().min(room);
+        proxy.client_limit.set(max_clients);
         tracing::info!(address = args.listen, max_clients, "listening");
         tokio::select! {
-            () = accept(listener, &threads, &workers, max_clients) => {}
+            () = accept(listener, &threads, &proxy, args.announce.as_ref()) => {}
             _ = terminate.recv() => {}
             _ = interrupt.recv() => {}
         }
-        drain(&workers).await;
+        drain(workers).await;
         Ok(())
     })
 }
@@ -114,9 +122,7 @@ fn start_threads(count: u16) -> io::Result<Vec<Handle>> {
 /// Keeps back the files that the connections to the nodes need, so that local clients cannot cut
 /// the proxy off.
 fn room_for_clients(links: usize) -> usize {
-    let maximum = getrlimit(Resource::Nofile).maximum;
-    setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }).ok();
-    let limit = getrlimit(Resource::Nofile).current.map_or(usize::MAX, |limit| limit as usize);
+    let limit = pawl_metrics::process::raise_file_limit();
     limit.saturating_sub(128 + 2 * links).max(limit / 2)
 }
 
@@ -124,8 +130,8 @@ fn room_for_clients(links: usize) -> usize {
 async fn accept(
     listener: Listener,
     threads: &[Handle],
-    workers: &Arc<[Arc<Worker>]>,
-    limit: usize,
+    proxy: &Arc<Proxy>,
+    announced: Option<&Address>,
 ) {
     let load = |worker: &Arc<Worker>| worker.connections.load(Relaxed);
     // The kernel goes on taking connections while this thread does not, and gives a Unix socket no age.
@@ -140,17 +146,16 @@ async fn accept(
         };
         id += 1;
         match accepted {
-            Ok((socket, _)) if workers.iter().map(load).sum::<usize>() >= limit => {
-                // This is the first worker's thread.
-                workers[0].meter.refused_clients.add(1);
+            Ok((socket, _)) if !proxy.client_limit.admit(proxy.clients(), now) => {
                 socket.refuse();
             }
             Ok((socket, address)) => {
                 let idlest =
-                    threads.iter().zip(workers.iter()).min_by_key(|(_, worker)| load(worker));
+                    threads.iter().zip(&proxy.workers).min_by_key(|(_, worker)| load(worker));
                 let (thread, worker) = idlest.expect("there is at least one worker");
+                let address = announced.cloned().unwrap_or(address);
                 let connection =
-                    Connection::new(Arc::clone(worker), Arc::clone(workers), id, address);
+                    Connection::new(Arc::clone(worker), Arc::clone(proxy), id, &socket, address);
                 thread.spawn(connection.serve(socket, empty_at));
             }
             Err(error) => {

@@ -8,7 +8,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use pawl_client::{Client, Config, ConnectError, Stats};
 use pawl_core::DirectCounts;
-use rustix::time::{ClockId, clock_gettime};
+use pawl_metrics::ClientLimit;
 use tokio::sync::SetOnce;
 use tokio::time::{sleep, timeout};
 
@@ -22,6 +22,12 @@ use crate::readiness::Readiness;
 const RETRY_INTERVAL: Duration = Duration::from_millis(250);
 /// How long a connection that comes as the proxy starts may wait for the cluster.
 const FIRST_ATTEMPT_WAIT: Duration = Duration::from_millis(1_500);
+
+/// What all the threads share.
+pub(crate) struct Proxy {
+    pub workers: Vec<Arc<Worker>>,
+    pub client_limit: ClientLimit,
+}
 
 #[derive(Default)]
 pub(crate) struct Worker {
@@ -129,19 +135,26 @@ fn kind_of(error: &ConnectError) -> String {
     }
 }
 
-/// What `INFO` says of the whole process.
-pub(crate) fn totals(workers: &[Arc<Worker>]) -> Vec<(&'static str, String)> {
-    let mut counts = DirectCounts::default().named();
-    for client in workers.iter().filter_map(|worker| worker.client()) {
-        let more = client.stats().counts.named();
-        counts.iter_mut().zip(more).for_each(|((_, count), (_, more))| *count += more);
+impl Proxy {
+    pub fn clients(&self) -> usize {
+        self.workers.iter().map(|worker| worker.connections.load(Relaxed)).sum()
     }
-    let clients: usize = workers.iter().map(|worker| worker.connections.load(Relaxed)).sum();
-    let cpu = clock_gettime(ClockId::ProcessCPUTime);
-    let mut facts = vec![
-        ("connected_clients", clients.to_string()),
-        ("used_cpu", format!("{}.{:09}", cpu.tv_sec, cpu.tv_nsec)),
-    ];
-    facts.extend(counts.map(|(name, count)| (name, count.to_string())));
-    facts
+
+    /// What `INFO` says of the whole process.
+    pub fn facts(&self) -> Vec<(&'static str, String)> {
+        let mut counts = DirectCounts::default().named();
+        for client in self.workers.iter().filter_map(|worker| worker.client()) {
+            let more = client.stats().counts.named();
+            counts.iter_mut().zip(more).for_each(|((_, count), (_, more))| *count += more);
+        }
+        let commands: u64 = self.workers.iter().map(|worker| worker.meter.commands.get()).sum();
+        let mut facts = vec![
+            ("connected_clients", self.clients().to_string()),
+            ("total_commands_processed", commands.to_string()),
+        ];
+        facts.extend(self.client_limit.facts());
+        facts.extend(pawl_metrics::process::facts(connection::now()));
+        facts.extend(counts.map(|(name, count)| (name, count.to_string())));
+        facts
+    }
 }

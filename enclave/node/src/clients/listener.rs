@@ -9,13 +9,13 @@ use std::time::Duration;
 use mio::net::{TcpListener, TcpStream};
 use mio::{Events, Interest, Poll, Token};
 use pawl_core::Micros;
-use pawl_resp::{Lag, SlowClients};
+use pawl_resp::{Lag, SlowClients, TOO_MANY_CLIENTS};
 use pawl_trust::connection_age;
 use rustls::{Connection, ServerConnection};
 use slab::Slab;
 use socket2::SockRef;
 
-use crate::capacity::Files;
+use crate::capacity::{Files, REFUSALS_AT_ONCE};
 use crate::connection::{Client, Records, Stream, TLS_BYTES};
 use crate::state::Node;
 
@@ -33,6 +33,8 @@ pub(crate) struct Listener {
     max_clients: usize,
     files: Files,
     admitted: usize,
+    /// How many of the handshakes are with clients that will be refused.
+    refusing: usize,
 }
 
 struct Handshake {
@@ -42,6 +44,7 @@ struct Handshake {
     lag: Option<Lag>,
     /// The client can send no command until it has been answered, so none is older than this.
     accepted_at: Micros,
+    has_room: bool,
 }
 
 /// TLS keeps whatever it has read of an unfinished message, and does not say how much that is.
@@ -73,6 +76,7 @@ impl Listener {
             max_clients,
             files,
             admitted: 0,
+            refusing: 0,
         })
     }
 
@@ -103,10 +107,14 @@ impl Listener {
     fn greet(&mut self, mut socket: TcpStream) -> anyhow::Result<()> {
         let room =
             self.files.clients_among(self.node.layout().manifest().active_node_ids().count());
-        if self.node.clients.load(Relaxed) + self.handshakes.len() >= self.max_clients.min(room) {
-            return Ok(socket.write_all(b"-ERR max number of clients reached\r\n")?);
+        self.node.client_limit.set(self.max_clients.min(room));
+        let open = self.node.clients.load(Relaxed) + self.handshakes.len() - self.refusing;
+        let has_room = self.node.client_limit.admit(open, self.node.now());
+        let is_plain = self.node.folder.client_tls.is_none();
+        if !has_room && (is_plain || self.refusing == REFUSALS_AT_ONCE) {
+            return Ok(socket.write_all(TOO_MANY_CLIENTS)?);
         }
-        if self.node.folder.client_tls.is_none() {
+        if is_plain {
             let connected_at = self.node.now().saturating_sub(connection_age(&socket));
             self.admit(Stream::new(socket, None)?, connected_at);
             return Ok(());
@@ -117,7 +125,8 @@ impl Listener {
         self.poll.registry().register(&mut socket, Token(slot), interest)?;
         let socket = Metered { socket, read_bytes: 0, records: Records::default() };
         let accepted_at = self.node.now();
-        let handshake = Handshake { socket, tls: None, lag: None, accepted_at };
+        let handshake = Handshake { socket, tls: None, lag: None, accepted_at, has_room };
+        self.refusing += usize::from(!has_room);
         let handshake = self.handshakes.vacant_entry().insert(handshake);
         let lag = Lag { since: accepted_at, held_bytes: 0 };
         self.slow_clients.update(slot, &mut handshake.lag, Some(lag));
@@ -151,14 +160,22 @@ impl Listener {
             return self.slow_clients.update(slot, lag, grown);
         }
         let Some(Handshake {
-            socket: Metered { mut socket, records, .. }, tls, accepted_at, ..
+            socket: Metered { mut socket, records, .. },
+            tls,
+            accepted_at,
+            has_room,
+            ..
         }) = self.remove(slot)
         else {
             return;
         };
         let admitted = result.and_then(|()| self.poll.registry().deregister(&mut socket));
         match admitted.and_then(|()| Stream::new(socket, tls)) {
-            Ok(stream) => self.admit(stream.after(records), accepted_at),
+            Ok(stream) if has_room => self.admit(stream.after(records), accepted_at),
+            Ok(mut stream) => {
+                stream.write(&mut TOO_MANY_CLIENTS.to_vec()).ok();
+                stream.close();
+            }
             Err(error) => tracing::debug!(%error, "a client's TLS handshake failed"),
         }
     }
@@ -175,6 +192,7 @@ impl Listener {
 
     fn remove(&mut self, slot: usize) -> Option<Handshake> {
         let mut handshake = self.handshakes.try_remove(slot)?;
+        self.refusing -= usize::from(!handshake.has_room);
         self.slow_clients.update(slot, &mut handshake.lag, None);
         Some(handshake)
     }

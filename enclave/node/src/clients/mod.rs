@@ -14,7 +14,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use mio::Registry;
 use mio::event::Event;
-use pawl_core::{INTERVAL, LONGEST_UNREAD, Micros, Outcome, Ticket};
+use pawl_core::{INTERVAL, Micros, Outcome, Ticket};
 use pawl_resp::SlowClients;
 use slab::Slab;
 
@@ -138,6 +138,11 @@ impl Clients {
             && !clients.any(|client| client.stream.as_ref().is_some_and(|it| it.is_delivering()))
     }
 
+    /// For a node that is stopping, once they [are answered](Self::are_answered).
+    pub fn close_all(&mut self) {
+        self.all.iter_mut().for_each(|(_, client)| client.close());
+    }
+
     /// Reads once each of the clients that have waited longest, and starts their requests.
     pub fn receive(&mut self, exchange: &mut Exchange) {
         self.requests.refresh_access();
@@ -160,19 +165,20 @@ impl Clients {
                 client.session.resume(server, &mut client.output);
             } else if client.can_read()
                 && !self.node.is_stopping.load(Relaxed)
-                && let Client { stream: Some(stream), session, output, backlog, read_at, .. } =
+                && let Client { stream: Some(stream), session, output, backlog, activity, .. } =
                     client
             {
-                // Its client has hung up, and the network may have held its last words for any time.
-                let quiet = since.saturating_sub(read_at.replace(since).unwrap_or(since));
-                if stream.is_closing() && quiet > LONGEST_UNREAD {
-                    session.on_held_up();
-                }
+                let was_quiet = activity.has_long_been_quiet(since);
+                activity.on_read(since);
                 backlog.on_read(session.unanswered(), since);
                 let server = &mut self.requests.serve(slot, backlog, exchange);
                 let read = loop {
-                    let read =
-                        stream.read(&mut self.scratch, |it| session.receive(it, server, output));
+                    let read = stream.read(&mut self.scratch, |input, has_hung_up| {
+                        if has_hung_up && was_quiet {
+                            session.on_held_up();
+                        }
+                        session.receive(input, server, output)
+                    });
                     // In turns, many long requests would all be half read at once, and pass the budget.
                     let is_unfinished = session.is_in_a_long_request() && output.is_empty();
                     if !(read.is_ok() && is_unfinished && stream.is_readable()) {
@@ -182,7 +188,11 @@ impl Clients {
                 match read {
                     Ok(()) => {}
                     Err(error) if error.kind() == ErrorKind::UnexpectedEof => {
-                        client.is_finished = true
+                        // No event tells of the end of TLS, and its client may keep the socket open.
+                        if stream.tls().is_some() {
+                            client.on_hang_up(since);
+                        }
+                        client.is_finished = true;
                     }
                     Err(_) => client.on_failed(),
                 }
@@ -299,7 +309,7 @@ impl Clients {
                 self.requests.shedder.forget(&mut client.backlog);
             }
             if is_gone {
-                self.all.remove(slot);
+                self.all.remove(slot).close();
                 self.node.clients.fetch_sub(1, Relaxed);
             } else if let Some(worker) = destination {
                 let mut client = self.all.remove(slot);

@@ -5,11 +5,11 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use pawl_core::{
     Advice, BRIEF_WAIT, Failure, Key, Membership, Micros, NodeId, Operation, Outcome, Peeked,
-    Period, ShardId, ShardState, Tag, Ticket, WriteName,
+    Period, ShardId, ShardState, Tag, Ticket, Usage, View, WriteName,
 };
 use pawl_resp::{Binding, Isolation, check_of_logins};
 use pawl_trust::{Access, Verified};
-use rustix::time::{ClockId, clock_gettime};
+use pawl_wire::Status;
 use slab::Slab;
 
 use super::follow_ups::{Caller, FollowUps};
@@ -128,6 +128,12 @@ impl Serving<'_> {
         self.requests.begin(Some((self.slot, ticket)), shard, now)
     }
 
+    fn is_readable(&self, shard: ShardId, view: &View) -> bool {
+        let settings = &self.exchange.layout.settings;
+        let state = ShardState::of(settings.membership(shard), &view.reports(shard, settings));
+        matches!(state, ShardState::Serving | ShardState::ReadOnly)
+    }
+
     fn has_users(&self) -> bool {
         !self.requests.node.folder.manifest.insecure_clients
     }
@@ -160,11 +166,7 @@ impl pawl_resp::Replicas for Serving<'_> {
     fn readable_shard(&self) -> ShardId {
         let (node, view) = (&self.requests.node, self.requests.node.view.read());
         let settings = &self.exchange.layout.settings;
-        let is_readable = |&shard: &ShardId| {
-            let reports = view.reports(shard, settings);
-            let state = ShardState::of(settings.membership(shard), &reports);
-            matches!(state, ShardState::Serving | ShardState::ReadOnly)
-        };
+        let is_readable = |&shard: &ShardId| self.is_readable(shard, &view);
         let (held, all) =
             (node.shards.held().into_iter(), 0..settings.memberships.len() as ShardId);
         held.clone().chain(all).find(is_readable).or(held.min()).unwrap_or(0)
@@ -270,6 +272,16 @@ impl pawl_resp::Server for Serving<'_> {
         self.requests.meter().wrong_passwords.add(1);
     }
 
+    fn on_command(&mut self) {
+        self.requests.meter().commands.add(1);
+    }
+
+    fn is_down(&self, shard: ShardId) -> bool {
+        let view = self.requests.node.view.read();
+        let members = self.exchange.layout.settings.membership(shard).members();
+        members.iter().all(|&member| view.has_asked(member)) && !self.is_readable(shard, &view)
+    }
+
     fn isolation(&self) -> Isolation {
         self.requests.node.reach.isolation()
     }
@@ -288,16 +300,24 @@ impl pawl_resp::Server for Serving<'_> {
             node.shards.held().iter().partition(|&&shard| node.shards.is_on_disk(shard));
         let serving =
             |held: &[ShardId]| held.iter().filter(|&&shard| node.shards.is_serving(shard)).count();
-        let cpu = clock_gettime(ClockId::ProcessCPUTime);
-        vec![
+        let usage = |status: &Status| status.reports.iter().map(|it| it.usage).sum::<Usage>();
+        let usage = node.view.read().status(node.id).map(usage).unwrap_or_default();
+        let commands: u64 = node.meters.iter().map(|meter| meter.commands.get()).sum();
+        let mut facts = vec![
             ("node", node.id.to_string()),
             ("replicas_held", replicas.len().to_string()),
             ("replicas_serving", serving(&replicas).to_string()),
             ("notaries_held", notaries.len().to_string()),
             ("notaries_serving", serving(&notaries).to_string()),
             ("connected_clients", node.clients.load(Relaxed).to_string()),
-            ("used_cpu", format!("{}.{:09}", cpu.tv_sec, cpu.tv_nsec)),
-        ]
+            ("run_id", format!("{:040x}", node.incarnation)),
+            ("used_memory", usage.memory_bytes().to_string()),
+            ("maxmemory", node.quota_bytes.unwrap_or(0).to_string()),
+            ("total_commands_processed", commands.to_string()),
+        ];
+        facts.extend(node.client_limit.facts());
+        facts.extend(pawl_metrics::process::facts(node.now() - node.started_unix));
+        facts
     }
 }
 
@@ -327,6 +347,10 @@ impl pawl_resp::Topology for Serving<'_> {
     fn is_last_resort(&self, node: NodeId) -> bool {
         self.exchange.links.advice.of(node).is_away
             || self.requests.node.view.read().is_rebuilding(node, &self.exchange.layout.settings)
+    }
+
+    fn keys_in(&self, shard: ShardId) -> u64 {
+        self.requests.node.shards.with(shard, |replica| replica.size().live).unwrap_or(0)
     }
 
     fn client_address(&self, node: NodeId) -> (String, u16) {

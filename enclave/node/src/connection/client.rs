@@ -3,7 +3,7 @@
 use mio::Registry;
 use mio::event::Event;
 use pawl_core::{LONGEST_UNREAD, Micros};
-use pawl_resp::{Lag, Session, Transport};
+use pawl_resp::{Activity, Lag, Session, Transport};
 
 use super::shedder::Backlog;
 use super::{Stream, TLS_BYTES};
@@ -20,12 +20,9 @@ pub(crate) struct Client {
     pub is_finished: bool,
     /// The earliest that it can have sent a command, as far as the listener can tell.
     pub connected_at: Micros,
-    /// When it was last read, or else the earliest that it can have connected.
-    pub read_at: Option<Micros>,
+    pub activity: Activity,
     /// The earliest that its input can have come, until this worker has first read it.
     unread_since: Option<Micros>,
-    /// Since when it has had commands waiting or under way without a break.
-    busy_since: Option<Micros>,
     /// How many workers took clients when this one was last placed.
     pub placed_among: usize,
     /// The worker that it goes to, once its requests under way have been answered.
@@ -37,16 +34,15 @@ pub(crate) struct Client {
 impl Client {
     pub fn new(stream: Stream, id: u64, connected_at: Micros, placed_among: usize) -> Client {
         Client {
+            session: Session::new(id).at(stream.peer_address()),
             stream: Some(stream),
-            session: Session::new(id),
             output: Vec::new(),
             lag: None,
             backlog: Backlog::default(),
             is_finished: false,
             connected_at,
-            read_at: None,
+            activity: Activity::default(),
             unread_since: None,
-            busy_since: None,
             placed_among,
             moving_to: None,
             is_ready: false,
@@ -59,9 +55,9 @@ impl Client {
     pub fn join(&mut self, registry: &Registry, slot: usize, mut earliest: Micros) {
         self.stream.take_if(|stream| stream.register(registry, slot).is_err());
         (self.is_ready, self.moving_to) = (false, None);
-        if self.read_at.is_none() {
+        if self.activity.read_at().is_none() {
             earliest = earliest.min(self.connected_at);
-            self.read_at = Some(earliest);
+            self.activity.on_read(earliest);
             self.session.on_connected(earliest);
         }
         let since = self.unread_since.map_or(earliest, |left_at| left_at.min(earliest));
@@ -74,13 +70,18 @@ impl Client {
         self.unread_since.get_or_insert(now);
     }
 
-    /// A client that hangs up at once may be waiting for its replies. One that does so later may have given up,
-    /// and its pipeline must not go on to replace what it writes next.
     pub fn on_event(&mut self, event: &Event, now: Micros) {
         let Some(stream) = &mut self.stream else { return };
         stream.on_event(event);
-        let has_waited = self.busy_since.is_some_and(|since| now > since + LONGEST_UNREAD);
-        if event.is_error() || (event.is_read_closed() && has_waited) {
+        if event.is_error() {
+            self.session.on_held_up();
+        } else if event.is_read_closed() {
+            self.on_hang_up(now);
+        }
+    }
+
+    pub fn on_hang_up(&mut self, now: Micros) {
+        if self.activity.has_long_been_busy(now) {
             self.session.on_held_up();
         }
     }
@@ -89,6 +90,13 @@ impl Client {
     pub fn on_turn(&mut self, queued_at: Micros, now: Micros) {
         if now > self.unread_since.take().unwrap_or(queued_at) + LONGEST_UNREAD {
             self.session.on_held_up();
+        }
+    }
+
+    /// Once all its replies have been sent.
+    pub fn close(&mut self) {
+        if let Some(stream) = self.stream.take() {
+            stream.close();
         }
     }
 
@@ -101,7 +109,7 @@ impl Client {
 
     pub fn review_busy(&mut self, now: Micros) {
         let is_busy = !self.session.is_idle() || self.can_read();
-        self.busy_since = is_busy.then(|| self.busy_since.unwrap_or(now));
+        self.activity.set_busy(is_busy, || now);
     }
 
     pub fn can_resume(&self) -> bool {
@@ -156,7 +164,7 @@ impl Client {
         let will_be_read =
             self.session.wants_input() && !self.is_finished && self.moving_to.is_none();
         will_be_read
-            && (is_recent || self.read_at <= Some(lag.since))
+            && (is_recent || self.activity.read_at() <= Some(lag.since))
             && stream.unread().in_socket > 0
     }
 

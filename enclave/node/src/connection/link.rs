@@ -109,7 +109,7 @@ impl Link {
         now: Micros,
         mut deliver: impl FnMut(Frame),
     ) -> io::Result<()> {
-        self.stream.read(scratch, |plain| {
+        self.stream.read(scratch, |plain, _| {
             self.partial.extend_from_slice(plain);
             (self.heard_at, self.owed_since) = (now, None);
         })?;

@@ -1,6 +1,7 @@
 //! A socket that never blocks, with or without TLS, under edge-triggered polling.
 
 use std::io::{self, BufRead, ErrorKind, Read, Write};
+use std::net::SocketAddr;
 use std::time::Duration;
 
 use mio::event::Event;
@@ -32,10 +33,7 @@ pub(crate) struct Stream {
 
 impl Stream {
     pub fn new(socket: TcpStream, mut tls: Option<Box<Connection>>) -> io::Result<Stream> {
-        socket.set_nodelay(true)?;
-        // Frees the connections of machines that lost power.
-        SockRef::from(&socket)
-            .set_tcp_keepalive(&TcpKeepalive::new().with_time(Duration::from_secs(300)))?;
+        pawl_trust::prepare_connection(&socket)?;
         if let Some(tls) = &mut tls {
             tls.set_buffer_limit(None);
         }
@@ -108,13 +106,25 @@ impl Stream {
         self.readable
     }
 
-    pub fn is_closing(&self) -> bool {
-        self.closing
+    pub fn peer_address(&self) -> Option<SocketAddr> {
+        self.socket.peer_addr().ok()
     }
 
-    /// Reads once, at most `scratch.len()` bytes, and passes on the plaintext in pieces. The end of
-    /// the stream is an error.
-    pub fn read(&mut self, scratch: &mut [u8], mut consume: impl FnMut(&[u8])) -> io::Result<()> {
+    /// Closes it in a way that tells the other end that nothing is missing. So all must have been sent.
+    pub fn close(mut self) {
+        if let Some(tls) = &mut self.tls {
+            tls.send_close_notify();
+            self.write(&mut Vec::new()).ok();
+        }
+    }
+
+    /// Reads once, at most `scratch.len()` bytes, and passes on the plaintext in pieces, each with
+    /// whether the other end is known to have closed. The end of the stream, or of TLS, is an error.
+    pub fn read(
+        &mut self,
+        scratch: &mut [u8],
+        mut consume: impl FnMut(&[u8], bool),
+    ) -> io::Result<()> {
         let length = match self.socket.read(scratch) {
             Ok(0) => return Err(ErrorKind::UnexpectedEof.into()),
             Ok(length) => length,
@@ -125,16 +135,19 @@ impl Stream {
         self.readable = length == scratch.len() || (self.closing && length > 0);
         let mut received = &scratch[..length];
         let Some(tls) = &mut self.tls else {
-            consume(received);
+            consume(received, self.closing);
             return Ok(());
         };
         self.records.follow(received);
         loop {
             // Plaintext may be left from the handshake, so this comes first.
             let mut reader = tls.reader();
-            while let Ok(plain @ [_, ..]) = reader.fill_buf() {
+            while let Ok(plain) = reader.fill_buf() {
                 let length = plain.len();
-                consume(plain);
+                if length == 0 {
+                    return Err(ErrorKind::UnexpectedEof.into());
+                }
+                consume(plain, self.closing);
                 reader.consume(length);
                 self.undecrypted_bytes = 0;
             }
@@ -145,7 +158,7 @@ impl Stream {
                 0 => return Err(ErrorKind::UnexpectedEof.into()),
                 length => self.undecrypted_bytes += length,
             }
-            tls.process_new_packets().map_err(io::Error::other)?;
+            self.closing |= tls.process_new_packets().map_err(io::Error::other)?.peer_has_closed();
         }
     }
 

@@ -29,6 +29,10 @@ fn process(node: &Node, out: &mut Exposition) -> fmt::Result {
     out.gauge("pawl_ready", "1 if /readyz succeeds.")?
         .is(u32::from(why_not_ready(node).is_none()))?;
     out.gauge("pawl_clients", "Open client connections.")?.is(node.clients.load(Relaxed))?;
+    out.gauge("pawl_max_clients", "The most client connections that this node takes.")?
+        .is(node.client_limit.most())?;
+    out.counter("pawl_refused_clients_total", "Connections refused for being too many.")?
+        .is(node.client_limit.refused())?;
     out.gauge("pawl_access_serial", "The serial number of the access list in force.")?
         .is(node.access_serial())
 }

@@ -12,6 +12,7 @@ pub(crate) struct Meter {
     pub reads: Durations,
     pub writes: Durations,
     pub peeks: Count,
+    pub commands: Count,
     pub one_round: Count,
     pub repeated: Count,
     pub finishing: Count,

@@ -5,7 +5,6 @@ mod meter;
 mod peer_restarts;
 mod reach;
 mod shards;
-mod throttle;
 mod worker_count;
 
 use std::collections::HashMap;
@@ -20,7 +19,8 @@ use pawl_core::{
     Clearable, Incarnation, Logins, Membership, Micros, NodeId, Prospect, Replica, RoundId,
     ShardId, View,
 };
-use pawl_metrics::Durations;
+pub(crate) use pawl_metrics::Throttle;
+use pawl_metrics::{ClientLimit, Durations};
 use pawl_trust::{Access, Amendment, Manifest, NodeFolder, Signed, Verified};
 use pawl_wire::{Hello, Lane};
 
@@ -29,7 +29,6 @@ pub(crate) use self::meter::Meter;
 use self::peer_restarts::PeerRestarts;
 use self::reach::Reach;
 pub(crate) use self::shards::Shards;
-pub(crate) use self::throttle::Throttle;
 pub(crate) use self::worker_count::{WorkerCount, WorkerLoad};
 use crate::connection::Client;
 use crate::layout::Layout;
@@ -58,6 +57,9 @@ pub(crate) struct Node {
     /// Written by the log's thread.
     pub flushes: Durations,
     pub clients: AtomicUsize,
+    pub client_limit: ClientLimit,
+    /// What `--max-memory` allows its registers.
+    pub quota_bytes: Option<u64>,
     pub logins: Logins,
     /// How many clearings the operator has asked this process to begin.
     clearings: AtomicU64,
@@ -127,6 +129,8 @@ impl Node {
             peer_restarts: Mutex::default(),
             refusals: Mutex::default(),
             clients: AtomicUsize::new(0),
+            client_limit: ClientLimit::default(),
+            quota_bytes: None,
             logins: Logins::default(),
             clearings: AtomicU64::new(0),
             has_met_operator: AtomicBool::new(false),

@@ -98,6 +98,7 @@ impl Worker {
             );
         }
         if self.draining.is_some() && self.clients.are_answered() {
+            self.clients.close_all();
             self.draining = None;
         }
         now

@@ -1,11 +1,11 @@
 //! Tells the log of what others can cause at will, seldom enough that they cannot fill it.
 
-use pawl_core::Micros;
+type Micros = u64;
 
 const LOG_INTERVAL: Micros = 60_000_000;
 
 #[derive(Default)]
-pub(crate) struct Throttle {
+pub struct Throttle {
     counted: u64,
     logged: u64,
     quiet_until: Micros,

@@ -27,6 +27,7 @@ mod era;
 mod exposure;
 mod forwarder;
 mod lease;
+mod listing;
 mod log;
 mod logins;
 mod membership;
@@ -62,6 +63,7 @@ pub use lease::{
     Agreement, Electorate, Gate, LEASE, LEASE_WAIT, Lease, LeaseEcho, LeaseProbe, LeaseReport,
     LeaseState, ProcessId, Processes, Screened, Term, Voter,
 };
+pub use listing::{Listing, NO_BUCKET, Presence, Size};
 pub use log::{Entry, Log, Position};
 pub use logins::{LOGIN_LEASE, Logins};
 pub use membership::{

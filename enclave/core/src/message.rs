@@ -114,9 +114,9 @@ pub enum Answer {
         at_quota: bool,
     },
     Confirmed,
-    /// In order; if `more`, the rest follow the last.
+    /// As this member has them. If `more`, the rest follow the last.
     Keys {
-        keys: Vec<Key>,
+        page: crate::Listing,
         more: bool,
     },
     /// In place of `Read`, to the replica's own node, if no write of the register is under way. The

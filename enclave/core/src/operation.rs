@@ -54,8 +54,8 @@ pub enum Outcome {
     Stale {
         version: u64,
     },
-    /// In order. It includes every key written before the listing began, even if deleted since.
-    Listed(Vec<Key>),
+    /// It includes every key written before the listing began, even if deleted since.
+    Listed(crate::Listing),
     Failed(Failure),
     /// The write was a wrong guess, and this copy stored nothing. These are the shard's epoch, and a tag that
     /// is at least that of every record which was complete when the copy arrived.

@@ -96,6 +96,8 @@ pub(crate) struct Totals {
     /// Of the newest records.
     bytes: u64,
     registers: u32,
+    /// Those whose newest record is no tombstone.
+    live: u32,
     pub unsettled: u32,
     /// Those whose newest record is a bare tag.
     pub bare: u32,
@@ -187,6 +189,10 @@ impl Table {
 
     pub fn usage(&self) -> Usage {
         Usage { registers: self.totals.registers.into(), bytes: self.totals.bytes }
+    }
+
+    pub fn size(&self) -> crate::Size {
+        crate::Size { registers: self.totals.registers.into(), live: self.totals.live.into() }
     }
 
     pub fn totals(&self) -> &Totals {
@@ -354,6 +360,7 @@ impl Totals {
             hidden_digest,
             bytes: newest.size_bytes() as u64,
             registers: 1,
+            live: (newest.content() != crate::Content::Tombstone).into(),
             unsettled: (!register.is_settled()).into(),
             bare: newest.is_bare().into(),
             settled_values: (settled.map(Record::content) == Some(Content::Value)).into(),
@@ -366,6 +373,7 @@ impl Totals {
         self.hidden_digest ^= old.hidden_digest ^ new.hidden_digest;
         self.bytes = self.bytes + new.bytes - old.bytes;
         self.registers = self.registers + new.registers - old.registers;
+        self.live = self.live + new.live - old.live;
         self.unsettled = self.unsettled + new.unsettled - old.unsettled;
         self.bare = self.bare + new.bare - old.bare;
         self.settled_values = self.settled_values + new.settled_values - old.settled_values;

@@ -15,7 +15,7 @@ pub struct Command {
 pub enum Verb {
     /// Needs a quorum.
     Keyed(Keyed),
-    Scan,
+    Scan(Listed),
     /// Leaves RESP for the protocol of Pawl's own client.
     Direct,
     /// Answered by this node alone.
@@ -35,6 +35,13 @@ pub enum Keyed {
     Del,
     VersionedSet,
     VersionedDel,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Listed {
+    Scan,
+    PawlScan,
+    Dbsize,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -153,7 +160,7 @@ fn put_entry(command: &Command, replies: &mut Replies) {
             let flag = if keyed.writes() { "write" } else { "readonly" };
             (flag, 1, if keyed.takes_many_keys() { -1 } else { 1 })
         }
-        Verb::Scan | Verb::Direct => ("readonly", 0, 0),
+        Verb::Scan(_) | Verb::Direct => ("readonly", 0, 0),
         Verb::Local(_) => ("fast", 0, 0),
     };
     let step = first_key;
@@ -199,7 +206,9 @@ static COMMANDS: &[Command] = &{
         keyed("strlen", Strlen, 2, "Gives the length of a register's value."),
         keyed("ttl", Ttl, 2, "Gives -1 for a value, since none expires, and -2 for no value."),
         keyed("pttl", Ttl, 2, "The same as TTL."),
-        Command { name: "pawl.scan", verb: Verb::Scan, arity: -2, summary: "cursor [MATCH prefix*] [COUNT buckets]: lists keys, deleted ones too." },
+        Command { name: "scan", verb: Verb::Scan(Listed::Scan), arity: -2, summary: "cursor [MATCH pattern] [COUNT keys] [TYPE type]: lists the whole cluster's keys." },
+        Command { name: "dbsize", verb: Verb::Scan(Listed::Dbsize), arity: 1, summary: "Counts the whole cluster's keys." },
+        Command { name: "pawl.scan", verb: Verb::Scan(Listed::PawlScan), arity: -2, summary: "cursor [MATCH prefix*] [COUNT buckets]: lists keys, deleted ones too." },
         Command { name: "pawl.direct", verb: Verb::Direct, arity: -2, summary: "format [digest]: for Pawl's own client library." },
         local("ping", Local::Ping, -1, "Checks the connection."),
         local("echo", Local::Echo, 2, "Returns its argument."),

@@ -305,9 +305,9 @@ impl Direct {
             Some(_) if is_revoked && pending != Pending::Write => {
                 CallReply::Ran(Outcome::Failed(Failure::Withdrawn))
             }
-            Some(CallReply::Ran(Outcome::Listed(mut keys))) => {
-                keys.retain(|key| login.covers(key));
-                CallReply::Ran(Outcome::Listed(keys))
+            Some(CallReply::Ran(Outcome::Listed(mut listing))) => {
+                listing.keys.retain(|(key, _)| login.covers(key));
+                CallReply::Ran(Outcome::Listed(listing))
             }
             Some(reply) => reply,
         };
@@ -370,7 +370,9 @@ fn is_well_formed(Call { shard, ask, .. }: &Call, shards: usize) -> bool {
         | Ask::Announce(Operation::Write(Write { key, version, value, .. })) => {
             is_home(key) && *version <= MAX_VERSION && fits(value)
         }
-        Ask::Run(Operation::List { bucket }) => *bucket < BUCKETS,
+        Ask::Run(Operation::List { bucket }) => {
+            *bucket < BUCKETS || *bucket == pawl_core::NO_BUCKET
+        }
         Ask::Announce(_) => false,
         Ask::Epochs => true,
     }

@@ -149,7 +149,7 @@ impl Session {
         let outcome = self.pipeline.check_for_halt(ticket, outcome, self.connected_at, server);
         let Some(outcome) = outcome else { return };
         let (replies, login) = (&mut self.connection.replies(out), &self.connection.login);
-        let mut answered = false;
+        let (mut answered, mut unfinished) = (false, None);
         self.pipeline.finish(ticket, outcome, |running, steps| {
             answered = true;
             let is_keyed = matches!(running, Running::Keyed(_));
@@ -168,9 +168,11 @@ impl Session {
                 Running::Keyed(command) => {
                     login.require().and_then(|()| keyed::answer(command, steps, replies))
                 }
-                Running::Scan(scan) => login
-                    .require()
-                    .and_then(|()| scan::answer(&scan, steps, login, &mut self.stride, replies)),
+                Running::Scan(scan) => login.require().and_then(|()| {
+                    unfinished =
+                        scan.advance(steps, login, &mut self.stride, server.now(), replies)?;
+                    Ok(())
+                }),
                 Running::Welcome => login.require().and_then(|()| {
                     if *steps[0].outcome() != Outcome::Failed(Failure::Lost) {
                         keyed::check(steps)?;
@@ -193,7 +195,9 @@ impl Session {
             result.unwrap_or_else(|refusal| replies.error(refusal));
             is_keyed && is_open
         });
-        if answered && self.awaiting == Awaiting::Pipeline {
+        if let Some(scan) = unfinished {
+            self.start_batch(scan, server);
+        } else if answered && self.awaiting == Awaiting::Pipeline {
             self.resume(server, out);
         }
         self.close_if_turned_away();
@@ -375,7 +379,10 @@ impl Session {
             }
             return Ok(taken.unwrap_or(Some(input.len())).ok_or(Awaiting::Input));
         }
-        if matches!(self.pipeline.last(), Some(Running::Welcome | Running::Rights { .. })) {
+        if matches!(
+            self.pipeline.last(),
+            Some(Running::Welcome | Running::Rights { .. } | Running::Scan(_))
+        ) {
             return Ok(Err(Awaiting::Pipeline));
         }
         let limit = match self.connection.login.require() {
@@ -435,17 +442,21 @@ impl Session {
         command.check_arity(arguments)?;
         let shards = server.shard_count();
         match command.verb {
-            Verb::Scan if let Some(cause) = server.refuse_as_unconnected() => {
+            Verb::Scan(_) if let Some(cause) = server.refuse_as_unconnected() => {
                 return Err(Refusal::of_unconnected(cause).into());
             }
-            Verb::Scan if server.is_out_of_time() => return Err(Refusal::Stopping.into()),
+            Verb::Scan(_) if server.is_out_of_time() => return Err(Refusal::Stopping.into()),
             Verb::Keyed(_) if arguments.len() > MAX_KEYS => return Err(Refusal::TooManyKeys.into()),
             Verb::Keyed(_) if self.pipeline.is_full() => return Err(NotRun::Yet),
             Verb::Keyed(verb) => self.start_keyed(verb, arguments, rights, server)?,
-            Verb::Scan => {
+            Verb::Scan(verb) => {
                 self.await_empty_pipeline()?;
-                let (scan, operations) = scan::operations(arguments, shards, self.stride)?;
-                self.pipeline.start(Running::Scan(Box::new(scan)), operations, server);
+                let replies = &mut self.connection.replies(out);
+                if let Some(scan) =
+                    scan::Scan::begin(verb, arguments, shards, server.now(), replies)?
+                {
+                    self.start_batch(scan, server);
+                }
             }
             Verb::Direct => {
                 self.await_empty_pipeline()?;
@@ -477,6 +488,12 @@ impl Session {
             }
         }
         Ok(())
+    }
+
+    /// Nothing else is in the pipeline until a scan has been answered.
+    fn start_batch(&mut self, scan: scan::Scan, server: &mut impl Server) {
+        let operations = scan.operations(self.stride);
+        self.pipeline.start(Running::Scan(Box::new(scan)), operations.into_iter(), server);
     }
 
     fn start_keyed(
@@ -568,7 +585,7 @@ impl Session {
                 Refusal::CutOffAtGreeting
             }
             Verb::Local(_) => return Ok(()),
-            Verb::Keyed(_) | Verb::Scan | Verb::Direct => Refusal::CutOff,
+            Verb::Keyed(_) | Verb::Scan(_) | Verb::Direct => Refusal::CutOff,
         };
         self.await_empty_pipeline()?;
         self.turned_away.get_or_insert(TurnedAway::CutOff);

@@ -167,7 +167,7 @@ fn answers() -> [Answer; 6] {
         },
         Answer::Stored { incarnation: 5, at_quota: true },
         Answer::Confirmed,
-        Answer::Keys { keys: vec![key()], more: true },
+        Answer::Keys { page: [key()].into_iter().collect(), more: true },
         Answer::AtRest(reading, 6),
     ]
 }

@@ -71,7 +71,7 @@ pub fn replies() -> [CallReply; 8] {
         CallReply::FollowUp(peeked(false)),
         CallReply::Ran(Outcome::Read(Some(record()))),
         CallReply::Ran(Outcome::Written { existed: true }),
-        CallReply::Ran(Outcome::Listed(vec![Key::new(b"a")])),
+        CallReply::Ran(Outcome::Listed([Key::new(b"a")].into_iter().collect())),
         CallReply::Moved(0, Box::new(moving())),
         CallReply::Addresses(vec![(String::new(), 0); 12]),
     ]

@@ -169,7 +169,7 @@ impl Server for Node {
             Operation::Read { .. } => Outcome::Read(None),
             Operation::Write(write) if write.only_seeks_floor() => Outcome::Floor(1.into(), pawl_core::Tag::NONE),
             Operation::Write(_) => Outcome::Written { existed: true },
-            Operation::List { .. } => Outcome::Listed(KEYS.map(Key::new).into()),
+            Operation::List { .. } => Outcome::Listed(KEYS.map(Key::new).into_iter().collect()),
         };
         self.tickets.push((ticket, outcome));
     }

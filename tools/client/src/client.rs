@@ -255,7 +255,7 @@ fn register(outcome: Outcome) -> Result<Register, Error> {
 
 fn listed(outcome: Outcome) -> Result<Vec<Key>, Error> {
     match outcome {
-        Outcome::Listed(keys) => Ok(keys),
+        Outcome::Listed(listing) => Ok(listing.into_keys()),
         other => Err(refusal(&other)),
     }
 }

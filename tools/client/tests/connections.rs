@@ -306,7 +306,7 @@ async fn a_listing_of_keys_goes_on_for_as_long_as_some_buckets_are_answered() {
             let outcome = if is_late {
                 Outcome::Failed(Failure::Overloaded)
             } else {
-                Outcome::Listed(vec![Key::new(&bucket.to_be_bytes())])
+                Outcome::Listed([Key::new(&bucket.to_be_bytes())].into_iter().collect())
             };
             let mut frame = Vec::new();
             encode_frame(&mut frame, &(call.id, CallReply::Ran(outcome)));

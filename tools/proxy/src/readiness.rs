@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use pawl_client::Client;
-use pawl_core::{Failure, Operation, Outcome, ShardId};
+use pawl_core::{Failure, NO_BUCKET, Operation, Outcome, ShardId};
 use tokio::time::sleep;
 
 const PROBE_INTERVAL: Duration = Duration::from_secs(1);
@@ -56,14 +56,15 @@ impl Readiness {
 
     /// The first of these shards that answers, or is too busy to be asked, which changes no verdict.
     ///
-    /// It lists one bucket, which takes a read quorum. Any user may do that, whereas the proxy knows
+    /// It asks for a shard's size, which takes a read quorum. Any user may do that, whereas the proxy knows
     /// no key that its user may read.
     async fn probe(
         &self,
         client: &Client,
         shards: impl IntoIterator<Item = usize>,
     ) -> Option<usize> {
-        let begin = |shard| (shard, client.begin(shard as ShardId, Operation::List { bucket: 0 }));
+        let begin =
+            |shard| (shard, client.begin(shard as ShardId, Operation::List { bucket: NO_BUCKET }));
         for (shard, pending) in Vec::from_iter(shards.into_iter().map(begin)) {
             match pending.await {
                 Outcome::Failed(Failure::Overloaded) => {}

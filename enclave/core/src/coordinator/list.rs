@@ -1,22 +1,29 @@
 //! Listing a bucket. Every complete write is on some member of any read quorum, so the union of a
 //! read quorum's keys misses none.
 //!
+//! If a register is at rest on all of a read quorum, a read would return one of their records. So it holds a
+//! value if they all have one, and does not if none has.
+//!
 //! A page that is late is seldom lost, and asking for it again would choke a narrow link. So its member is
 //! *sounded* with a request that has a short answer. A link keeps its order, so the page is lost if that comes first.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use super::round::{Context, EpochCheck, Reply};
 use crate::timing::INTERVAL;
 use crate::voters::Voters;
-use crate::{Answer, Epoch, Key, NodeId, Outcome, Request, RoundId};
+use crate::{
+    Answer, Epoch, Key, Listing, Membership, NodeId, Outcome, Presence, Request, RoundId, Size,
+};
 
 #[derive(Clone, Hash)]
 pub(super) struct List {
     bucket: u16,
     round: RoundId,
     epoch: Epoch,
-    keys: BTreeSet<Key>,
+    keys: BTreeMap<Key, Holders>,
+    /// That of the member which has most registers, and so has missed fewest.
+    size: Size,
     /// The members whose last page has come. Each page is asked for only after the one before.
     finished: Voters,
     /// The last key that each of the others has given.
@@ -29,12 +36,29 @@ pub(super) struct List {
     soundings: BTreeMap<NodeId, RoundId>,
 }
 
+/// The members that have listed a key as live, and as unsure.
+#[derive(Clone, Default, Hash)]
+struct Holders {
+    live: Voters,
+    unsure: Voters,
+}
+
 impl List {
     pub fn begin(bucket: u16, context: &mut Context) -> List {
         let round = context.new_round();
-        let (keys, finished, reached, refused, asked, soundings) = Default::default();
-        let mut list =
-            List { bucket, round, epoch: 0, keys, finished, reached, refused, asked, soundings };
+        let (keys, size, finished, reached, refused, asked, soundings) = Default::default();
+        let mut list = List {
+            bucket,
+            round,
+            epoch: 0,
+            keys,
+            size,
+            finished,
+            reached,
+            refused,
+            asked,
+            soundings,
+        };
         // Notaries know every key too, but are needed only when the replicas are too few.
         let (membership, mut spared) = (context.membership, Voters::default());
         if membership.is_read_quorum(|node| membership.is_replica(node) && !context.is_absent(node))
@@ -57,13 +81,13 @@ impl List {
 
     /// Whether this is a new page of a member's that has several.
     pub fn is_further(&self, reply: &Reply) -> bool {
-        let Some((epoch, Answer::Keys { keys, more })) = &reply.answer else { return false };
+        let Some((epoch, Answer::Keys { page, more })) = &reply.answer else { return false };
         let reached = self.reached.get(&reply.from);
         reply.round == self.round
             && *epoch >= self.epoch
             && !self.finished.contains(reply.from)
             && (*more || reached.is_some())
-            && keys.last() > reached
+            && page.keys.last().map(|(key, _)| key) > reached
     }
 
     pub fn on_reply(&mut self, reply: Reply, context: &mut Context) -> Option<Outcome> {
@@ -73,7 +97,7 @@ impl List {
             }
             return None;
         }
-        let Some((epoch, Answer::Keys { keys, more })) = reply.answer else {
+        let Some((epoch, Answer::Keys { page, more })) = reply.answer else {
             self.refused.insert(reply.from);
             return None;
         };
@@ -91,16 +115,24 @@ impl List {
         if !more {
             self.finished.insert(reply.from);
             self.soundings.remove(&reply.from);
-        } else if let Some(last) =
-            keys.last().filter(|&it| Some(it) > self.reached.get(&reply.from))
+        } else if let Some((last, _)) =
+            page.keys.last().filter(|(it, _)| Some(it) > self.reached.get(&reply.from))
         {
             // A page that came twice must not start a second chain of requests.
             self.reached.insert(reply.from, last.clone());
             self.ask(reply.from, context);
         }
-        self.keys.extend(keys);
+        self.size = std::cmp::max_by_key(page.size, self.size, |size| size.registers);
+        for (key, presence) in page.keys {
+            let holders = self.keys.entry(key).or_default();
+            match presence {
+                Presence::Live => holders.live.insert(reply.from),
+                Presence::Unsure => holders.unsure.insert(reply.from),
+                Presence::Deleted => {}
+            }
+        }
         let is_done = context.membership.is_read_quorum(|node| self.finished.contains(node));
-        is_done.then(|| Outcome::Listed(std::mem::take(&mut self.keys).into_iter().collect()))
+        is_done.then(|| Outcome::Listed(self.conclude(context.membership)))
     }
 
     pub fn retry(&mut self, context: &mut Context) {
@@ -122,6 +154,25 @@ impl List {
                     context.ask(node, round, Request::List { bucket: self.bucket, after });
                 }
             }
+        }
+    }
+
+    fn conclude(&mut self, membership: &Membership) -> Listing {
+        let judge = |(key, Holders { live, unsure })| {
+            let has_none = |node| {
+                self.finished.contains(node) && !live.contains(node) && !unsure.contains(node)
+            };
+            if membership.is_read_quorum(|node| live.contains(node)) {
+                (key, Presence::Live)
+            } else if membership.is_read_quorum(has_none) {
+                (key, Presence::Deleted)
+            } else {
+                (key, Presence::Unsure)
+            }
+        };
+        Listing {
+            keys: std::mem::take(&mut self.keys).into_iter().map(judge).collect(),
+            size: self.size,
         }
     }
 

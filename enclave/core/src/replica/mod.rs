@@ -718,6 +718,10 @@ impl Replica {
         candidates.max_by_key(|record| record.rank())
     }
 
+    pub fn size(&self) -> crate::Size {
+        self.tables().0.size()
+    }
+
     /// The main table, and the one that is being built to replace it.
     fn tables(&self) -> (&Table, Option<&Table>) {
         match &self.state {

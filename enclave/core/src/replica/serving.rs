@@ -12,7 +12,7 @@ use crate::register::Register;
 use crate::table::Table;
 use crate::timing::is_due;
 use crate::{
-    Answer, Content, Entry, Epoch, Era, Exposure, Incarnation, Key, Log, MembershipNumber, Micros,
+    Answer, Content, Entry, Epoch, Era, Exposure, Incarnation, Log, MembershipNumber, Micros,
     NodeId, Peeked, Period, Position, Reading, Record, Refusal, Report, Request, RoundId, ShardId,
     Standing, Tag,
 };
@@ -23,8 +23,6 @@ const CATCH_UP_INTERVAL: Micros = 5_000_000;
 /// A record this small costs little to send unasked, and saves a round trip if the replica that was
 /// asked for it is behind.
 const SMALL_RECORD_BYTES: usize = 320;
-/// A page of keys that is long on its way would be taken for lost and asked for again, and reads wait behind it.
-const LISTED_BYTES: usize = 32 << 10;
 
 #[derive(Clone, Hash)]
 pub(super) struct Serving {
@@ -175,16 +173,8 @@ impl Serving {
                 Answer::Confirmed
             }
             Request::List { bucket, after } => {
-                let (page, more) =
-                    self.table.page(bucket, after.as_deref(), self.table.settings().page_keys);
-                let mut bytes = 0;
-                let fits = |key: &&[u8]| {
-                    bytes += key.len();
-                    bytes <= LISTED_BYTES
-                };
-                let keys =
-                    Vec::from_iter(page.iter().map(|it| it.key()).take_while(fits).map(Key::new));
-                Answer::Keys { more: more || keys.len() < page.len(), keys }
+                let (page, more) = crate::Listing::page(&self.table, bucket, after.as_deref());
+                Answer::Keys { page, more }
             }
         };
         Ok((self.epoch, answer, after))

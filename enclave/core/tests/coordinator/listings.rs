@@ -33,7 +33,7 @@ fn scans_of_a_slow_shard_each_get_their_first_buckets_and_all_end_in_time() {
         let first = rig.asked[0].1;
         let asked = Vec::from_iter(rig.asked.extract_if(.., |(_, round, _)| *round == first));
         for (node, round, _) in asked {
-            let page = Answer::Keys { keys: Vec::new(), more: false };
+            let page = Answer::Keys { page: Default::default(), more: false };
             rig.coordinator.on_reply(node, round, Ok((1, page)), rig.now, &mut rig.out);
         }
         rig.collect();
@@ -42,7 +42,7 @@ fn scans_of_a_slow_shard_each_get_their_first_buckets_and_all_end_in_time() {
     let outcomes = outcomes(&mut rig);
     assert_eq!(outcomes.len() as u64, 3 * SCAN);
     for first in [0, SCAN, 2 * SCAN] {
-        assert_eq!(outcomes[&first], Outcome::Listed(Vec::new()));
+        assert_eq!(outcomes[&first], Outcome::Listed(Default::default()));
         assert_eq!(outcomes[&(first + SCAN - 1)], Outcome::Failed(Failure::Overloaded));
     }
 }
@@ -52,7 +52,7 @@ fn a_shard_that_has_stopped_answering_is_not_called_busy() {
     let mut rig = scanning(1);
     let first = rig.asked[0].1;
     for (node, round, _) in Vec::from_iter(rig.asked.extract_if(.., |it| it.1 == first)) {
-        let page = Answer::Keys { keys: Vec::new(), more: false };
+        let page = Answer::Keys { page: Default::default(), more: false };
         rig.coordinator.on_reply(node, round, Ok((1, page)), rig.now, &mut rig.out);
     }
     rig.coordinator.tick(rig.now + 2 * DEADLINE, &mut rig.out);
@@ -96,10 +96,13 @@ fn the_answers_to_soundings_end_no_listing() {
     let mut rig = Rig::new(OUTSIDER);
     rig.submit(Operation::List { bucket: 0 });
     rig.wake();
-    rig.answer(&[0, 1, 2, 3, 4], &Answer::Keys { keys: Vec::new(), more: false });
+    rig.answer(&[0, 1, 2, 3, 4], &Answer::Keys { page: Default::default(), more: false });
     assert_eq!(rig.outcome(), None);
-    rig.answer(&[0, 1], &Answer::Keys { keys: vec![Key::new(b"a")], more: false });
-    assert_eq!(rig.outcome(), Some(Outcome::Listed(vec![Key::new(b"a")])));
+    rig.answer(
+        &[0, 1],
+        &Answer::Keys { page: [Key::new(b"a")].into_iter().collect(), more: false },
+    );
+    assert_eq!(rig.outcome(), Some(Outcome::Listed([Key::new(b"a")].into_iter().collect())));
 }
 
 #[test]
@@ -111,7 +114,7 @@ fn a_scans_first_bucket_goes_on_while_pages_come_and_no_longer() {
             rig.now += DEADLINE / 2;
             rig.coordinator.tick(rig.now, &mut rig.out);
             for (node, round) in [0, 1].into_iter().flat_map(|node| rounds.map(|it| (node, it))) {
-                let page = Answer::Keys { keys: vec![Key::new(&[number])], more };
+                let page = Answer::Keys { page: [Key::new(&[number])].into_iter().collect(), more };
                 rig.coordinator.on_reply(node, round, Ok((1, page)), rig.now, &mut rig.out);
             }
         };
@@ -119,7 +122,9 @@ fn a_scans_first_bucket_goes_on_while_pages_come_and_no_longer() {
         // A page that comes again is no progress.
         (0..3).for_each(|_| if is_finished { give(9, false) } else { give(8, true) });
         let (outcomes, refusal) = (outcomes(&mut rig), Outcome::Failed(Failure::NoQuorum));
-        let listed = Outcome::Listed((0..10).map(|number| Key::new(&[number])).collect());
+        let keys = (0..10).map(|number| Key::new(&[number])).collect();
+        let size = pawl_core::Size { registers: 1, live: 1 };
+        let listed = Outcome::Listed(pawl_core::Listing { size, ..keys });
         assert_eq!(outcomes[&0], if is_finished { listed } else { refusal.clone() });
         assert_eq!(outcomes[&7], refusal);
     }

@@ -50,7 +50,8 @@ fn a_read_goes_on_finishing_its_record_under_a_new_membership() {
 
 #[test]
 fn keys_from_before_a_new_membership_do_not_end_a_listing() {
-    let (mut rig, none) = (Rig::new(OUTSIDER), Answer::Keys { keys: Vec::new(), more: false });
+    let (mut rig, none) =
+        (Rig::new(OUTSIDER), Answer::Keys { page: Default::default(), more: false });
     rig.submit(Operation::List { bucket: 0 });
     rig.answer(&[0], &none);
     let late = rig.asked.clone();

@@ -175,7 +175,8 @@ fn a_replica_that_was_left_in_an_old_epoch_does_not_stop_a_read_from_finishing()
 
 #[test]
 fn a_listing_starts_again_in_a_newer_epoch() {
-    let keys = |key: &[u8]| Answer::Keys { keys: vec![Key::new(key)], more: false };
+    let keys =
+        |key: &[u8]| Answer::Keys { page: [Key::new(key)].into_iter().collect(), more: false };
     let mut rig = Rig::new(OUTSIDER);
     rig.submit(Operation::List { bucket: 0 });
     rig.reply(0, Ok((1, keys(b"old"))));
@@ -186,7 +187,7 @@ fn a_listing_starts_again_in_a_newer_epoch() {
     rig.reply(1, Ok((2, keys(b"new"))));
     assert_eq!(rig.outcome(), None);
     rig.reply(2, Ok((2, keys(b"new"))));
-    assert_eq!(rig.outcome(), Some(Outcome::Listed(vec![Key::new(b"new")])));
+    assert_eq!(rig.outcome(), Some(Outcome::Listed([Key::new(b"new")].into_iter().collect())));
 }
 
 /// A coordinator that has timed each replica often. `round_trips` are by node.
@@ -199,7 +200,7 @@ fn warmed_up(node: NodeId, round_trips: [Micros; 5]) -> Rig {
         rig.submit(Operation::List { bucket: 0 });
         for peer in by_speed {
             rig.now = began + round_trips[usize::from(peer)];
-            rig.answer(&[peer], &Answer::Keys { keys: Vec::new(), more: false });
+            rig.answer(&[peer], &Answer::Keys { page: Default::default(), more: false });
         }
     }
     rig.outcome();
@@ -222,14 +223,14 @@ fn waiting_for_node_0() -> (Rig, RoundId) {
 fn a_listing_that_is_late_goes_on_from_where_it_was_and_only_once() {
     let mut rig = Rig::new(OUTSIDER);
     rig.submit(Operation::List { bucket: 0 });
-    let page = Answer::Keys { keys: vec![Key::new(b"a")], more: true };
+    let page = Answer::Keys { page: [Key::new(b"a")].into_iter().collect(), more: true };
     let (_, round, _) = rig.asked[0];
     rig.answer(&[0], &page);
     rig.asked.clear();
     rig.wake();
     // The page may be on its way, so it is asked for again only once a later request has been answered.
     assert!(rig.asked.iter().all(|(_, other, _)| *other != round));
-    rig.answer(&[0], &Answer::Keys { keys: Vec::new(), more: false });
+    rig.answer(&[0], &Answer::Keys { page: Default::default(), more: false });
     rig.coordinator.on_reply(0, round, Ok((1, page)), rig.now, &mut rig.out);
     rig.collect();
     rig.asked.retain(|(node, ..)| *node == 0);

@@ -6,7 +6,10 @@ use super::*;
 
 const DEAD: NodeId = 0;
 const WRITTEN: Outcome = Outcome::Written { existed: true };
-const LISTED: Outcome = Outcome::Listed(Vec::new());
+const LISTED: Outcome = Outcome::Listed(pawl_core::Listing {
+    keys: Vec::new(),
+    size: pawl_core::Size { registers: 0, live: 0 },
+});
 
 fn rotation(number: usize) -> Operation {
     let key = Key::new(number.to_string().as_bytes());

@@ -203,7 +203,7 @@ mod tests {
         let mut client = Client::new(stream, 1, START, 1);
         client.join(poll.registry(), 0, START);
         client.on_turn(START, START);
-        client.stream.as_mut().unwrap().read(&mut [0; 64], |_| {}).unwrap();
+        client.stream.as_mut().unwrap().read(&mut [0; 64], |_, _| {}).unwrap();
         assert!(!client.can_read() && !client.session.is_held_up());
         (client, far)
     }

@@ -12,6 +12,8 @@ fn plain_registers() {
         ("SET empty ", "+OK\r\n"),
         ("MGET a b empty a", "*4\r\n$1\r\n1\r\n$-1\r\n$0\r\n\r\n$1\r\n1\r\n"),
         ("EXISTS a a b", ":2\r\n"),
+        ("TYPE a;TYPE b;STRLEN a;STRLEN b", "+string\r\n+none\r\n:1\r\n:0\r\n"),
+        ("TTL a;PTTL b", ":-1\r\n:-2\r\n"),
         ("DEL a a b", ":1\r\n"),
         ("EXISTS a", ":0\r\n"),
         ("UNLINK a empty;GET empty", ":1\r\n$-1\r\n"),
@@ -77,8 +79,8 @@ fn the_connection_commands() {
         ("CLIENT GETNAME", "$3\r\napp\r\n"),
         ("CLIENT ID", ":7\r\n"),
         ("CLIENT SETINFO LIB-NAME x", "+OK"),
-        ("CLIENT MAINT_NOTIFICATIONS ON", "-ERR unknown command"),
-        ("INFO persistence", "=32\r\ntxt:# Persistence\r\nloading:0\r\n\r\n\r\n"),
+        ("CLIENT MAINT_NOTIFICATIONS ON", "-ERR unknown subcommand"),
+        ("INFO persistence", "=30\r\ntxt:# Persistence\r\nloading:0\r\n\r\n"),
         ("CONFIG GET save", "%1\r\n$4\r\nsave\r\n$0\r\n\r\n"),
         ("RESET", "+RESET"),
         ("CLIENT GETNAME", "$-1\r\n"),
@@ -183,80 +185,5 @@ fn a_lost_register_is_never_answered_as_missing() {
         client.end(0, Outcome::Failed(Failure::Lost));
         let reply = client.settle();
         assert!(reply.starts_with("-LOST ") && reply.lines().count() == 1, "{command}: {reply}");
-    }
-}
-
-/// The keys that a whole scan lists, in order, and how many calls it took.
-fn scan(client: &mut Client, options: &str) -> (Vec<String>, usize) {
-    let (mut cursor, mut listed, mut calls) = ("0".to_owned(), Vec::new(), 0);
-    while calls == 0 || cursor != "0" {
-        let reply = client.ask(&format!("PAWL.SCAN {cursor} {options}"));
-        listed.extend(reply.lines().skip(5).step_by(2).map(String::from));
-        cursor = reply.lines().nth(2).expect(&reply).to_owned();
-        calls += 1;
-    }
-    listed.sort();
-    (listed, calls)
-}
-
-fn store(client: &mut Client, prefix: &str) -> Vec<String> {
-    let keys: Vec<_> = (100..400).map(|number| format!("{prefix}{number}")).collect();
-    keys.iter().for_each(|key| _ = client.ask(&format!("SET {key} v")));
-    keys
-}
-
-#[test]
-fn a_scan_lists_every_key_once() {
-    let mut client = Client::new();
-    let keys = store(&mut client, "key");
-    assert_eq!(scan(&mut client, "COUNT 7").0, keys);
-    assert_eq!(scan(&mut client, "MATCH *").0, keys);
-    assert_eq!(scan(&mut client, "COUNT 7 MATCH key2*").0, keys[100..200]);
-    client.expect(&[("PAWL.SCAN 99999999", "-ERR"), ("PAWL.SCAN 0 COUNT 0", "-ERR")]);
-}
-
-#[test]
-fn a_scan_for_one_hash_tag_lists_one_shard_in_four_calls() {
-    let mut client = Client::new();
-    let merchants = ["a", "b", "c", "acme", "acme2"].map(|name| format!("m:{{{name}}}:"));
-    let stored = merchants.each_ref().map(|prefix| store(&mut client, prefix));
-    for (prefix, keys) in merchants.iter().zip(&stored) {
-        assert_eq!(scan(&mut client, &format!("MATCH {prefix}*")), (keys.clone(), 4));
-    }
-    assert_eq!(scan(&mut client, "MATCH m:{acme*").0.len(), 600);
-    // The slot of this tag is in the first shard, and the cursor in the second.
-    client.expect(&[("PAWL.SCAN 256 MATCH {3560}*", "-ERR")]);
-}
-
-#[test]
-fn a_scan_gives_the_buckets_before_one_that_failed_and_then_asks_for_no_more_than_it_got() {
-    let (mut client, late) = (Client::new(), Outcome::Failed(Failure::Overloaded));
-    client.send(encode("PAWL.SCAN 10 MATCH k*"));
-    client.end(3, late.clone());
-    assert_eq!(client.settle(), "*2\r\n$2\r\n13\r\n*0\r\n");
-    client.send(encode("PAWL.SCAN 13 MATCH k*"));
-    assert_eq!(client.node.running.len(), 3);
-    client.end(0, late);
-    assert!(client.settle().starts_with("-TRYAGAIN"));
-    assert!(scan(&mut client, "MATCH k*").1 < 30, "its calls stayed short");
-}
-
-#[test]
-fn a_scan_ends_its_reply_early_rather_than_outgrow_the_budget_for_slow_clients() {
-    let mut client = Client::new();
-    client.send(encode("PAWL.SCAN 0 MATCH k*"));
-    let bucket = Outcome::Listed(vec![pawl_core::Key::new(&[b'k'; 512]); 2048]);
-    (0..64).for_each(|_| client.end(0, bucket.clone()));
-    assert!(client.settle().starts_with("*2\r\n$1\r\n4\r\n*8192\r\n"));
-}
-
-#[test]
-fn a_scan_takes_escapes_and_refuses_a_pattern_that_is_no_prefix() {
-    let mut client = Client::new();
-    let keys = store(&mut client, r"a*?[\");
-    store(&mut client, "ab");
-    assert_eq!(scan(&mut client, r"MATCH \a\*\?\[\\*").0, keys);
-    for pattern in ["", "ab100", "*100", "a*1*", "a?*", "[ab]*", r"a\*", "a\\"] {
-        client.expect(&[(&format!("PAWL.SCAN 0 MATCH {pattern}"), "-ERR")]);
     }
 }

@@ -238,8 +238,9 @@ fn nothing_outside_the_users_prefixes_is_shown_or_written() {
     client.send(frames(&[peek("other"), read("other"), write("other", 1, 1), list(0, 0)]));
     assert_eq!(replies(&mut client), [CallReply::Peeked(None), FORBIDDEN, FORBIDDEN]);
 
-    client.end(0, Outcome::Listed(vec![Key::new(b"m:1"), Key::new(b"other")]));
-    assert_eq!(replies(&mut client), [CallReply::Ran(Outcome::Listed(vec![Key::new(b"m:1")]))]);
+    client.end(0, Outcome::Listed([Key::new(b"m:1"), Key::new(b"other")].into_iter().collect()));
+    let [CallReply::Ran(Outcome::Listed(listing))] = &replies(&mut client)[..] else { panic!() };
+    assert_eq!(listing.clone().into_keys(), [Key::new(b"m:1")]);
 }
 
 #[test]

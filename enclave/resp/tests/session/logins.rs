@@ -56,11 +56,16 @@ fn a_scan_shows_only_the_users_prefixes() {
     client.expect(&[(&format!("AUTH {password}"), "+OK")]);
     client.send("PAWL.SCAN 0 COUNT 1\n");
     let keys = [&b"m:1"[..], b"other"].map(pawl_core::Key::new);
-    client.end(0, pawl_core::Outcome::Listed(keys.into()));
+    client.end(0, pawl_core::Outcome::Listed(keys.into_iter().collect()));
     assert_eq!(client.settle(), "*2\r\n$1\r\n1\r\n*1\r\n$3\r\nm:1\r\n");
     client.send("PAWL.SCAN 0 MATCH other* COUNT 1\n");
-    client.end(0, pawl_core::Outcome::Listed([pawl_core::Key::new(b"other")].into()));
+    client
+        .end(0, pawl_core::Outcome::Listed([pawl_core::Key::new(b"other")].into_iter().collect()));
     assert_eq!(client.settle(), "*2\r\n$1\r\n1\r\n*0\r\n");
+    client.send("SCAN 0\n");
+    let keys = [&b"m:1"[..], b"other"].map(pawl_core::Key::new);
+    client.end(0, pawl_core::Outcome::Listed(keys.into_iter().collect()));
+    assert_eq!(client.settle(), "*2\r\n$3\r\n256\r\n*1\r\n$3\r\nm:1\r\n");
 }
 
 #[test]

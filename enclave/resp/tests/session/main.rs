@@ -6,4 +6,5 @@ mod hostile;
 mod logins;
 mod node;
 mod ordering;
+mod scans;
 mod topology;

@@ -4,8 +4,8 @@ use std::collections::HashMap;
 use std::sync::Arc;
 
 use pawl_core::{
-    Advice, Key, Membership, Micros, NodeId, Operation, Outcome, Peeked, Period, Record, ShardId,
-    Tag, Write, WriteName,
+    Advice, Key, Membership, Micros, NodeId, Operation, Outcome, Peeked, Period, Presence, Record,
+    ShardId, Tag, Write, WriteName,
 };
 use pawl_resp::client::encode_command;
 use pawl_resp::{
@@ -149,10 +149,19 @@ impl Node {
                 Outcome::Written { existed }
             }
             Operation::List { bucket } => {
-                let is_here = |key: &&Key| {
-                    shard_of(slot(key), self.shard_count()) == shard && slot(key) % 100 == bucket
-                };
-                Outcome::Listed(self.registers.keys().filter(is_here).cloned().collect())
+                let mut listing = pawl_core::Listing::default();
+                for (key, record) in &self.registers {
+                    if shard_of(slot(key), self.shard_count()) == shard {
+                        let is_live = record.value().is_some();
+                        listing.size.registers += 1;
+                        listing.size.live += u64::from(is_live);
+                        let presence = if is_live { Presence::Live } else { Presence::Deleted };
+                        listing
+                            .keys
+                            .extend((slot(key) % 100 == bucket).then(|| (key.clone(), presence)));
+                    }
+                }
+                Outcome::Listed(listing)
             }
         }
     }

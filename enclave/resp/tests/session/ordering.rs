@@ -33,7 +33,7 @@ fn a_client_that_does_not_read_gets_about_a_megabyte() {
     let value = "v".repeat(4096);
     (0..1000).for_each(|key| _ = client.ask(&format!("SET {key} {value}")));
     let reads: String = (0..1000).map(|key| format!("GET {key}\n")).collect();
-    for (flood, replies) in [(reads, 1000 * 2), ("CLUSTER INFO\n".repeat(20_000), 20_000 * 9)] {
+    for (flood, replies) in [(reads, 1000 * 2), ("CLUSTER INFO\n".repeat(20_000), 20_000 * 11)] {
         client.send(flood);
         while !client.node.running.is_empty() {
             client.apply(0);

@@ -15,6 +15,7 @@ mod kept_values;
 mod laggards;
 mod last_copies;
 mod late_orders;
+mod listings;
 mod lost_registers;
 mod mistaken_salvages;
 mod move_steps;

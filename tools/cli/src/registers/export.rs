@@ -154,7 +154,10 @@ fn each_key(
     let shards = shards_of_prefix(prefix, client.shard_count());
     let progress = ProgressBar::new(shards.len() as u64 * u64::from(BUCKETS)).with_style(style);
     let mut listings = Window::new(client, LISTINGS_AT_ONCE, |(), result| {
-        let Outcome::Listed(keys) = result? else { unreachable!("a listing ends as one or fails") };
+        let Outcome::Listed(listing) = result? else {
+            unreachable!("a listing ends as one or fails")
+        };
+        let keys = listing.into_keys();
         progress.inc(1);
         keys.iter().filter(|key| key.starts_with(prefix)).try_for_each(&mut each)
     });

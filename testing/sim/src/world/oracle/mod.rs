@@ -189,7 +189,8 @@ impl Oracle {
                 op.version = tag.version;
                 pawl_check::Outcome::Ok
             }
-            Outcome::Listed(keys) => {
+            Outcome::Listed(listing) => {
+                let keys = listing.clone().into_keys();
                 assert!(keys.is_sorted_by(|a, b| a < b), "listing {ticket} is out of order");
                 for (other, floor) in self.registers.iter().zip(&request.floors) {
                     let belongs = (other.shard, other.bucket) == (register.shard, register.bucket);

@@ -68,7 +68,7 @@ groups:
           runbook: docs/runbook.md#a-shard-waits-for-readmission
 
       # A node that sees no serving replica reports none, so the best view would hide them. The
-      # wait lets replicas that have just recovered search each other's disks.
+      # wait lets replicas that have just recovered catch up with each other.
       - alert: PawlRegistersLost
         expr: max by (shard) (pawl_shard_lost_registers) > 0
         for: 15s

@@ -13,3 +13,5 @@
 **The cost** is that readiness may follow the reports by one poll, which is half a second.
 
 **The test** is `a_value_that_is_lost_for_good_is_not_sought_again_when_a_member_goes_away` in `testing/sim/tests/scripted/upgrades.rs`.
+
+The search for bare tags and its tests [have since been deleted](inert-bare-tags.md).

@@ -11,3 +11,5 @@
 **The cost.** Each departure wastes the page that was on its way.
 
 **The tests** are in `enclave/core/tests/replica/narrow_links.rs`.
+
+The search for bare tags and its tests [have since been deleted](inert-bare-tags.md).

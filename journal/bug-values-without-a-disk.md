@@ -31,4 +31,6 @@ A read still needs one replica that serves, though two notaries now have the val
 `undeclared-rack` with every value at 4 KB. A notary that restarts fetches its shards whole, and a `resume` or a `salvage` waits for that. One at its quota refuses writes that need more room whether or not a rack is off.
 
 **The tests** are `kept_values.rs` and `upgrades.rs` in `testing/sim/tests/scripted`, `pawl chaos all-five-old all-five-empty`, and the audit's `lost-registers`, `all-lost` and `last-disk-away`.
-The simulator now accepts no bare tag at all, unless a run begins with notaries of 0.2. It [imitates those](../testing/sim/src/old_notary.rs) and upgrades them, and accepts no loss once every member has had every value.
+The simulator now accepts no bare tag at all, unless a run begins with notaries of 0.2. It imitates those and upgrades them, and accepts no loss once every member has had every value.
+
+The search for bare tags and its tests [have since been deleted](inert-bare-tags.md).

@@ -53,3 +53,5 @@ Lifting records in `resume` would turn an interrupted resume into a salvage. So 
 
 A node that started first had its dials refused, and `init` then slowed its next try from 100 ms to 500. For that long its map could name only itself. It now dials back a peer that it hears from.
 Some node's map was incomplete after 23 of 160 starts before, and after 1 of 160 since. That one named four nodes of five.
+
+The search for bare tags and its tests [have since been deleted](inert-bare-tags.md).

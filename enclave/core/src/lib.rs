@@ -74,9 +74,7 @@ pub use message::{
     Answer, Content, Message, Outbox, Page, Pull, Refusal, Request, Source, Summary,
 };
 pub use operation::{Failure, Operation, Outcome, Stamp, Write};
-pub use operator::{
-    Action, Goal, Holdings, Ledger, MoveStep, Mover, Obstacle, Order, Procedure, Step,
-};
+pub use operator::{Action, Goal, Ledger, MoveStep, Mover, Obstacle, Order, Procedure, Step};
 pub use read_rule::{Reading, Readings, Verdict};
 pub use record::{Epoch, Key, MAX_KEY_BYTES, MAX_VALUE_BYTES, MAX_VERSION, Record, Tag};
 pub use replica::{Cache, Replica, Response};

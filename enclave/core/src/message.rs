@@ -45,9 +45,8 @@ pub enum Message {
     Request { round: RoundId, shard: ShardId, membership: MembershipNumber, request: Request },
     /// The reply to a `Request`, with the epoch that the replica serves in.
     Reply { round: RoundId, reply: Result<(Epoch, Answer), Refusal> },
-    /// The record with this tag is complete. There is no reply. Only release 0.2 sets or heeds
-    /// `on_enough_disks`, which lets its notaries forget the value.
-    Settle { shard: ShardId, epoch: Epoch, key: Key, tag: Tag, on_enough_disks: bool },
+    /// The record with this tag is complete. There is no reply.
+    Settle { shard: ShardId, epoch: Epoch, key: Key, tag: Tag },
     /// This attempt to finish a record has failed, and will never succeed. There is no reply.
     Retract { shard: ShardId, key: Key, attempt: RoundId },
     /// From a replica that copies state to the one that it copies from.
@@ -166,10 +165,6 @@ pub enum Pull {
     Fetch {
         keys: Vec<Key>,
     },
-    /// The records with these tags, or failing that higher ones.
-    Search(Vec<(Key, Tag)>),
-    /// Whether these records, or higher ones, are on the disk. Only a notary of release 0.2 asks.
-    Flushed(Vec<(Key, Tag)>),
     /// Asks for the roll, and that the sender's life be put on it.
     Enrol(Option<Life>),
     /// Asks for the roll, if that has every life which the shard's earlier sides admitted.
@@ -184,10 +179,6 @@ pub enum Page {
     Index { summaries: Vec<Summary>, finished: u16, after: Option<Key> },
     /// Each record with whether it is settled.
     Records(Vec<(Record, bool)>),
-    /// What there is of the first `covered` records that were searched for.
-    Found { covered: u16, records: Vec<Record> },
-    /// One for each record that was asked about.
-    Flushed(Vec<bool>),
     /// The reply to an `Enrol` or a `Sponsor`, which says nothing but for its roll.
     Enrolled,
     /// Any other, from a shard that is safe against clones.

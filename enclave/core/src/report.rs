@@ -24,7 +24,7 @@ pub struct Report {
     pub usage: Usage,
     /// The highest epoch in which any of its records was written.
     pub highest_epoch: Epoch,
-    /// How many registers it has only the bare tag of. A notary of release 0.2 reports none.
+    /// How many registers it has only the bare tag of.
     pub lost: u64,
     /// How many values a notary holds, settled or not. A replica reports none.
     pub kept_values: u64,
@@ -139,11 +139,6 @@ impl Report {
         }
     }
 
-    /// A notary of release 0.2 does not count the values that it lacks, and is known by its fingerprint.
-    pub fn has_every_value(&self) -> bool {
-        self.lost == 0 && self.fingerprint != 0
-    }
-
     pub(crate) fn has_tags_of(&self, other: &Report) -> bool {
         (self.digest, self.fingerprint) == (other.digest, other.fingerprint)
     }
@@ -185,7 +180,7 @@ pub fn serving_peers(reports: &[(NodeId, Report)]) -> (Epoch, Vec<NodeId>) {
 }
 
 /// At most this many of a shard's registers have a value that no serving replica of either side
-/// holds. The figure is exact once the replicas have searched each other, which takes them moments.
+/// holds. The figure is exact once the replicas have caught up with each other.
 pub fn lost_registers(membership: &Membership, reports: &[(NodeId, Report)]) -> u64 {
     let (_, serving) = serving_peers(reports);
     let counts = |node: &NodeId| serving.contains(node) && membership.is_replica(*node);

@@ -215,14 +215,11 @@ fn is_rebuilding(report: &Report) -> bool {
     )
 }
 
-/// Whether a read quorum serves, and has every value. A notary of release 0.2 has only tags.
+/// Whether a read quorum serves, and has every value.
 fn is_in_memory(membership: &Membership, reports: &[(NodeId, Report)]) -> bool {
     let (_, serving) = serving_peers(reports);
-    let has_values = |&(node, report): &(NodeId, Report)| {
-        report.has_every_value() || (membership.is_replica(node) && report.lost == 0)
-    };
     membership.is_read_quorum(|node| {
-        serving.contains(&node) && reports.iter().any(|it| it.0 == node && has_values(it))
+        serving.contains(&node) && reports.iter().any(|it| it.0 == node && it.1.lost == 0)
     })
 }
 
@@ -287,9 +284,8 @@ mod tests {
         let rule = QuorumRule::Counted { write: 4 };
         let membership = Membership::new(&[0, 1, 2, 3, 4], &[5, 6, 7], rule, |it| it).unwrap();
         let judge = |nodes: [NodeId; 2], it| is_in_memory(&membership, &nodes.map(|id| (id, it)));
-        let (whole, of_release_0_2, lacking) = (serving(0, 1), serving(0, 0), serving(1, 1));
-        assert!(judge([5, 6], whole) && judge([0, 1], whole) && judge([0, 1], of_release_0_2));
-        assert!(!judge([5, 6], of_release_0_2) && !judge([0, 5], whole));
+        let (whole, lacking) = (serving(0, 1), serving(1, 1));
+        assert!(judge([5, 6], whole) && judge([0, 1], whole) && !judge([0, 5], whole));
         assert!(!judge([5, 6], lacking) && !judge([0, 1], lacking));
     }
 }

@@ -125,11 +125,9 @@ fn messages() -> impl Iterator<Item = Message> {
         ),
         (Source::Any, Pull::Sponsor),
         (Source::Any, Pull::Fetch { keys: vec![key()] }),
-        (Source::Any, Pull::Search(vec![(key(), TAG)])),
-        (Source::Any, Pull::Flushed(vec![(key(), TAG)])),
     ];
     let notices = [
-        Message::Settle { shard, epoch: 5, key: key(), tag: TAG, on_enough_disks: true },
+        Message::Settle { shard, epoch: 5, key: key(), tag: TAG },
         Message::Retract { shard, key: key(), attempt: 5 },
     ];
     (requests().map(request).into_iter())
@@ -172,15 +170,13 @@ fn answers() -> [Answer; 6] {
     ]
 }
 
-fn pages() -> [Page; 5] {
+fn pages() -> [Page; 3] {
     let summary = |content| Summary { key: key(), newest: Tag::MAX, settled: TAG, content };
     let summaries = [Content::Value, Content::Tombstone, Content::Bare].map(summary).into();
     [
         Page::Fingerprints(vec![5]),
         Page::Index { summaries, finished: 5, after: Some(key()) },
         Page::Records(vec![(record(), true)]),
-        Page::Found { covered: 5, records: vec![record()] },
-        Page::Flushed(vec![true, false]),
     ]
 }
 

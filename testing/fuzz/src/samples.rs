@@ -85,9 +85,7 @@ pub fn frames() -> Vec<Frame> {
     let messages = [
         Message::Request { round, shard, membership: 0, request: store },
         Message::Reply { round, reply: Ok((1, Answer::Read(reading()))) },
-        Message::Pull { round, shard, source: Source::Any, pull: Pull::Search(vec![(key(), TAG)]) },
         page(Page::Index { summaries: vec![summary], finished: 1, after: Some(key()) }),
-        page(Page::Found { covered: 1, records: vec![record()] }),
     ];
     let report = Report {
         shard,

@@ -44,7 +44,6 @@ marks! {
     RefusedNoQuorum,
     RefusedHalted,
     RefusedOutOfMemory,
-    RefusedLost,
     Backlogged,
     /// A replica stored, restarted and recovered before its confirm came.
     ConfirmAfterRecovery,
@@ -57,16 +56,6 @@ marks! {
     IndexPaged,
     /// A replica began to serve while the others that served were no read quorum.
     RecoveredFromNotaries,
-    /// A search was answered with a record.
-    RecordFound,
-    /// A search was answered with a record above the one that it was for.
-    HigherRecordFound,
-    /// A shard that began with notaries of release 0.2 came to have every value on every member.
-    Upgraded,
-    /// A stop, resume or salvage gathered a bare tag.
-    LostRegisterGathered,
-    /// A member was not allowed to stop or to drop its copy, and did have the last one of a value.
-    LastCopyKept,
     /// Recovery or gathering took a record off a disk.
     RecordDropped,
     /// A replica gave up an old epoch or a forgotten fence.

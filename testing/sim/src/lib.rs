@@ -15,7 +15,6 @@ mod dice;
 mod disk;
 mod model;
 mod node;
-mod old_notary;
 pub mod script;
 mod sweep;
 mod world;

@@ -1,17 +1,15 @@
 //! One life of one node: the protocol's parts, wired together as the server wires them.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use pawl_core::{
     Answer, Cache, Coordinator, Entry, Epoch, Key, Log, MembershipNumber, Message, Micros, NodeId,
-    Order, Outbox, Page, Position, Pull, Record, Replica, Report, Request, Response, Roll, RoundId,
-    Settings, ShardId, Source, Tag,
+    Order, Outbox, Position, Replica, Report, Request, Response, Roll, RoundId, Settings, ShardId,
+    Source, Tag,
 };
 
 use crate::Image;
 use crate::disk::Disk;
-use crate::old_notary::OldNotary;
 
 /// Messages that a node has sent, each with its destination.
 pub type Sent = Vec<(NodeId, Message)>;
@@ -37,8 +35,6 @@ pub struct Node {
     /// How many old entries to drop, once their rewritten records are durable.
     compaction: Option<(usize, Position)>,
     is_loading: bool,
-    /// By shard, if its notaries are those of release 0.2.
-    old_notaries: Option<BTreeMap<ShardId, OldNotary>>,
 }
 
 impl Node {
@@ -59,18 +55,7 @@ impl Node {
             held: Vec::new(),
             compaction: None,
             is_loading: true,
-            old_notaries: None,
         }
-    }
-
-    /// For the rest of this life, its notaries behave as those of release 0.2 do.
-    pub fn run_old_release(&mut self) {
-        self.old_notaries = Some(BTreeMap::new());
-        (0..self.replicas.len()).for_each(|shard| self.note_change(shard as ShardId));
-    }
-
-    pub fn runs_old_release(&self) -> bool {
-        self.old_notaries.is_some()
     }
 
     pub fn load(&mut self, settings: &Arc<Settings>) {
@@ -104,7 +89,6 @@ impl Node {
                 }
             }
         }
-        self.old_notaries.iter_mut().for_each(|old| old.retain(|it, _| !dropped.contains(it)));
         self.coordinator.adopt(settings, now, out);
         dropped
     }
@@ -113,13 +97,11 @@ impl Node {
         if let Some(replica) = &mut self.replicas[usize::from(order.shard)] {
             replica.obey(order, now, &self.disk);
         }
-        self.note_change(order.shard);
     }
 
     /// `None` if the node has no part in the shard.
     pub fn report(&self, shard: ShardId) -> Option<Report> {
-        let report = self.replicas[usize::from(shard)].as_ref()?.report(&self.disk);
-        Some(self.old_notary(shard).map_or(report, |old| old.report(report)))
+        Some(self.replicas[usize::from(shard)].as_ref()?.report(&self.disk))
     }
 
     /// `None` unless it serves.
@@ -139,28 +121,6 @@ impl Node {
         Some(View { epoch, membership, exposed: reading.exposed.highest(), roll })
     }
 
-    /// The lowest record at or above `tag` whose value this node has, in memory or else on its disk.
-    pub fn value_from(&mut self, shard: ShardId, key: &Key, tag: Tag) -> Option<Tag> {
-        let pull = Pull::Search(vec![(key.clone(), tag)]);
-        let search = Message::Pull { round: RoundId::default(), shard, source: Source::Any, pull };
-        match self.respond(shard, self.id, search)?.message {
-            Message::Page { page: Some(Page::Found { records, .. }), .. } => {
-                records.first().map(Record::tag).filter(|&found| found >= tag)
-            }
-            _ => self.value_on_disk_from(shard, key, tag),
-        }
-    }
-
-    pub fn value_on_disk_from(&self, shard: ShardId, key: &Key, tag: Tag) -> Option<Tag> {
-        let record = self.disk.record(shard, key).filter(|record| !record.is_bare());
-        record.map(Record::tag).filter(|&found| found >= tag)
-    }
-
-    /// `None` unless it serves.
-    pub fn lost_keys(&self, shard: ShardId) -> Option<Vec<Key>> {
-        self.replicas[usize::from(shard)].as_ref()?.lost_keys(None, usize::MAX)
-    }
-
     pub fn is_serving(&self, shard: ShardId) -> bool {
         self.replicas[usize::from(shard)].as_ref().is_some_and(Replica::is_serving)
     }
@@ -171,7 +131,8 @@ impl Node {
         }
         let shard = message.shard().expect("only a reply has no shard");
         let wants_witness = matches!(message, Message::Pull { source: Source::Serving { .. }, .. });
-        let Some(response) = self.respond(shard, from, message) else { return };
+        let Some(replica) = &mut self.replicas[usize::from(shard)] else { return };
+        let Some(response) = replica.receive(from, message, &self.disk) else { return };
         let has_answered = match &response.message {
             Message::Reply { reply, .. } => reply.is_ok(),
             Message::Page { page, .. } => wants_witness && page.is_some(),
@@ -192,7 +153,6 @@ impl Node {
         if let Some(replica) = &mut self.replicas[usize::from(shard)] {
             replica.poll(now, peers, false, &self.disk, out);
         }
-        self.note_change(shard);
     }
 
     /// Hands the writes that seem abandoned to this node's coordinator, and counts them.
@@ -229,29 +189,6 @@ impl Node {
             }
         }
         self.compaction = Some((self.disk.flushed.len(), self.disk.appended()));
-    }
-
-    fn respond(&mut self, shard: ShardId, from: NodeId, message: Message) -> Option<Response> {
-        let asked = self.old_notary(shard).map(|_| message.clone());
-        let replica = self.replicas[usize::from(shard)].as_mut()?;
-        let response = replica.receive(from, message, &self.disk);
-        self.note_change(shard);
-        let mut response = response?;
-        if let Some((old, asked)) = self.old_notary(shard).zip(asked) {
-            old.censor(&asked, &mut response.message);
-        }
-        Some(response)
-    }
-
-    fn old_notary(&self, shard: ShardId) -> Option<&OldNotary> {
-        self.old_notaries.as_ref()?.get(&shard)
-    }
-
-    fn note_change(&mut self, shard: ShardId) {
-        let notary = self.replicas[usize::from(shard)].as_mut().filter(|it| it.is_notary());
-        if let Some((old, notary)) = self.old_notaries.as_mut().zip(notary) {
-            old.entry(shard).or_default().look_at(notary, &self.disk);
-        }
     }
 
     fn release(&mut self, out: &mut dyn Outbox) {

@@ -300,9 +300,8 @@ fn refuse_if_blocked(
 
 /// `again` names the command that is to be run once the obstacle is gone.
 pub(crate) fn advice(survey: &Survey, obstacle: Obstacle, again: &str) -> String {
-    let [status, salvage, lost, resume, readmit] =
-        ["status", "salvage", "lost", "resume", "readmit"]
-            .map(|name| words::command(name, &survey.roster.dir));
+    let [status, salvage, resume, readmit] = ["status", "salvage", "resume", "readmit"]
+        .map(|name| words::command(name, &survey.roster.dir));
     match obstacle {
         Obstacle::NoWriteQuorum => {
             let loading = survey.loading(&Vec::from_iter(survey.roster.manifest.shard_ids()));
@@ -331,10 +330,6 @@ pub(crate) fn advice(survey: &Survey, obstacle: Obstacle, again: &str) -> String
             format!("Run `{resume}`, and then run {again}.")
         }
         Obstacle::NotRemembered => format!("`{salvage}` shows what the disks hold."),
-        Obstacle::LostRegisters => format!(
-            "Bring all of its replicas and notaries back, or write anew the registers that `{lost}` lists. \
-             Then run {again}."
-        ),
         Obstacle::NoMatchingDisk => format!(
             "Start a node with the disk that it stopped with, and run {again}. \
              If there is none, `{salvage}` shows what the disks hold."

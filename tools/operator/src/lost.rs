@@ -1,14 +1,15 @@
 //! `pawl lost`.
 
+use std::collections::BTreeSet;
 use std::io::{self, BufWriter, Write};
 use std::path::PathBuf;
 
 use anyhow::ensure;
-use pawl_core::{Holdings, ShardId};
+use pawl_core::{Key, ShardId};
 
 use crate::caller::Caller;
 use crate::fleet::Fleet;
-use crate::output::{eprintln, println};
+use crate::output::println;
 use crate::survey::{Contact, Survey};
 use crate::words;
 
@@ -23,46 +24,19 @@ pub struct Args {
     dir: PathBuf,
 }
 
-/// Asks members which values they lack. Only one that reports a loss is dialled.
-pub(crate) struct Inquiry {
-    survey: Survey,
-    callers: Vec<Caller>,
-}
-
 pub fn run(args: &Args) -> anyhow::Result<()> {
     let fleet = Fleet::look(&args.dir)?;
-    let mut inquiry = Inquiry::new(&fleet);
-    let mut output = BufWriter::new(io::stdout().lock());
-    let (mut unjudged, mut incomplete, mut changing) = (Vec::new(), Vec::new(), Vec::new());
+    let mut survey = fleet.survey.clone();
+    let nodes = survey.roster.manifest.node_ids();
+    let mut callers = Vec::from_iter(nodes.map(|node| Caller::new(fleet.credential(), node)));
+    let (mut output, mut unjudged) = (BufWriter::new(io::stdout().lock()), Vec::new());
     for shard in fleet.survey.roster.manifest.shard_ids() {
-        let holdings = inquiry.holdings(shard);
-        if holdings.is_empty() || !inquiry.survey.has_witnesses(shard) {
-            unjudged.push(shard);
-            continue;
+        match lost_keys(&mut survey, &mut callers, shard) {
+            Some(keys) => keys.iter().try_for_each(|key| writeln!(output, "{}", escape(key)))?,
+            None => unjudged.push(shard),
         }
-        let lost = holdings.lacked_by_all();
-        for key in &lost {
-            writeln!(output, "{}", escape(key))?;
-        }
-        incomplete.extend((!lost.is_empty() && !holdings.is_complete()).then_some(shard));
-        changing.extend((lost != holdings.lacked_by_some()).then_some(shard));
     }
     output.flush()?;
-
-    if !incomplete.is_empty() {
-        eprintln!(
-            "A member of {} is away, is recovering or keeps values in memory, and may yet hold the \
-             values.",
-            words::list("shard", incomplete)
-        );
-    }
-    if !changing.is_empty() {
-        eprintln!(
-            "The members of {} are still comparing what they lack, so the list may change in a \
-             few seconds.",
-            words::list("shard", changing)
-        );
-    }
     ensure!(
         unjudged.is_empty(),
         "could not judge {}, for want of a read quorum that serves. See `{}`",
@@ -84,24 +58,20 @@ pub(crate) fn mention(survey: &Survey) {
     }
 }
 
-impl Inquiry {
-    pub fn new(fleet: &Fleet) -> Inquiry {
-        let caller = |node| Caller::new(fleet.credential(), node);
-        let callers = fleet.survey.roster.manifest.node_ids().map(caller).collect();
-        Inquiry { survey: fleet.survey.clone(), callers }
-    }
-
-    pub fn holdings(&mut self, shard: ShardId) -> Holdings {
-        let (membership, reports) =
-            (self.survey.membership(shard).clone(), self.survey.reports(shard));
-        Holdings::of(&membership, &reports, |node| {
-            self.callers[usize::from(node)].lost_keys(shard).unwrap_or_else(|error| {
-                // Its other shards need not wait for it again.
-                self.survey.record(node, Contact::Failed(error.to_string()));
-                None
-            })
+/// The registers of which every serving replica has only the bare tag. `None` if too few members answer.
+fn lost_keys(survey: &mut Survey, callers: &mut [Caller], shard: ShardId) -> Option<BTreeSet<Key>> {
+    let lists = survey.serving_replicas(shard).into_iter().filter_map(|node| {
+        if survey.report(node, shard)?.lost == 0 {
+            return Some(Vec::new());
+        }
+        callers[usize::from(node)].lost_keys(shard).unwrap_or_else(|error| {
+            // Its other shards need not wait for it again.
+            survey.record(node, Contact::Failed(error.to_string()));
+            None
         })
-    }
+    });
+    let common = lists.map(BTreeSet::from_iter).reduce(|one, other| &one & &other);
+    common.filter(|_| survey.has_witnesses(shard))
 }
 
 /// One line of text, and a different one for each key.

@@ -26,17 +26,13 @@ pub struct Args {
     /// calls off a retirement that is under way
     #[arg(long, conflicts_with_all = ["notaries", "racks"])]
     abandon: bool,
-    /// With --abandon: go ahead even if a new member may have the last copy of a value, which is
-    /// then lost for good
-    #[arg(long, requires = "abandon")]
-    accept_loss: bool,
 }
 
 pub fn run(args: &Args) -> anyhow::Result<()> {
     ensure!(matches!(args.notaries, None | Some(0 | NOTARIES)), "--notaries must be 0 or 3");
     let mut operation = Operation::open(&args.moves)?;
     if args.abandon {
-        return operation.abandon(args.accept_loss);
+        return operation.abandon();
     }
     if !args.racks.is_empty() {
         operation.name_racks(&args.racks)?;

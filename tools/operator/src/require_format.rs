@@ -74,8 +74,7 @@ pub fn run(&Args { format, ref dir }: &Args) -> anyhow::Result<()> {
 /// without the members that are out of sight, as `status --can-stop` would demand.
 fn shards_in_need(survey: &Survey) -> Vec<ShardId> {
     let is_in_need = |&shard: &ShardId| {
-        !survey.out_of_sight(shard).is_empty()
-            && (survey.state(shard) != ShardState::Serving || survey.lost_registers(shard) > 0)
+        !survey.out_of_sight(shard).is_empty() && survey.state(shard) != ShardState::Serving
     };
     survey.roster.manifest.shard_ids().filter(is_in_need).collect()
 }

@@ -242,8 +242,7 @@ fn show_assumptions(survey: &Survey, ledgers: &Ledgers, shards: &[ShardId]) {
     if !guarded.is_empty() {
         println!(
             "A notary still remembers {}. A write that it took part in is kept, even if it is\n\
-             on no disk (a notary of release 0.2 has only the tag, so that register is LOST).\n\
-             One notary may have missed some writes.",
+             on no disk. One notary may have missed some writes.",
             words::list("shard", guarded)
         );
     }

@@ -237,13 +237,7 @@ impl Finish {
         let is_healthy =
             !self.has_retried && membership.has_enough_disks(|node| self.has_stored(node));
         let (key, tag) = (Key::new(self.record.key()), self.record.tag());
-        let settle = Message::Settle {
-            shard: context.shard,
-            epoch: self.epoch,
-            key,
-            tag,
-            on_enough_disks: false,
-        };
+        let settle = Message::Settle { shard: context.shard, epoch: self.epoch, key, tag };
         for &node in membership.members() {
             // While the shard is healthy, readers wait only at the replicas that have confirmed.
             let has_confirmed = self.confirm.as_ref().is_some_and(|confirm| confirm.has(node));

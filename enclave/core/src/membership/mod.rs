@@ -142,11 +142,6 @@ impl Membership {
         is_early.then(|| self.next(self.side.clone(), None))
     }
 
-    /// The members that drop their copies when they are given `next`.
-    pub fn leavers_for(&self, next: &Membership) -> Vec<NodeId> {
-        self.members.iter().copied().filter(|&node| !next.contains(node)).collect()
-    }
-
     /// Whether this is Joint, and `later` reads from another side because of this very move. If that
     /// were abandoned, the next could hand over no sooner than four steps from here.
     pub(crate) fn is_handed_over_by(&self, later: &Membership) -> bool {

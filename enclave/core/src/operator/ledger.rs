@@ -35,7 +35,7 @@ pub enum Action {
     Vouch { digest: Digest, lives: Option<Vec<(NodeId, Incarnation)>>, era: Era },
     /// Report that you serve, and have this membership. From now on, refuse any fence up to this ballot.
     Confirm { membership: MembershipNumber },
-    /// Under this membership, copy a read quorum afresh, find every value, flush, expose and report.
+    /// Under this membership, copy a read quorum afresh, flush, expose and report.
     Copy { membership: MembershipNumber },
     /// No other life of yours is running, so recover in this epoch though too few serve to admit you.
     /// `reported` is the digest in the report that this answers.

@@ -13,14 +13,12 @@
 //! still be in use, and the move carries on in the new epoch.
 
 mod equals;
-mod holdings;
 mod laggards;
 mod ledger;
 mod links;
 mod mover;
 mod readmission;
 
-pub use self::holdings::Holdings;
 pub use self::ledger::{Action, Ledger, Order};
 use self::ledger::{Reset, Vouch};
 pub use self::mover::{MoveStep, Mover};
@@ -73,8 +71,6 @@ pub enum Obstacle {
     AlreadyInitialised,
     #[error("too few of its members remember its state, and no planned stop is on record")]
     NotRemembered,
-    #[error("some of its registers are lost, and a member that is away may have their values")]
-    LostRegisters,
     #[error("no disk matches the digest recorded at the planned stop")]
     NoMatchingDisk,
     #[error(
@@ -187,7 +183,7 @@ impl Procedure {
     /// `reports` has one entry for each of the shard's members that can be reached. A salvage
     /// keeps what the members of its first step hold, so show those to the operator.
     ///
-    /// Of the obstacles, `NoWriteQuorum`, `LostRegisters` and `NoMatchingDisk` may pass
+    /// Of the obstacles, `NoWriteQuorum` and `NoMatchingDisk` may pass
     /// as more nodes come up.
     pub fn step(&mut self, ledger: &mut Ledger, reports: Reports) -> Step {
         if reports.iter().any(|(_, report)| ledger.is_behind(report)) {
@@ -234,7 +230,7 @@ impl Procedure {
         let may_help = |obstacle| match obstacle {
             Obstacle::NoWriteQuorum | Obstacle::FailingDisks => true,
             Obstacle::NoMatchingDisk => true,
-            Obstacle::NotRemembered | Obstacle::LostRegisters | Obstacle::NotAdmitted => {
+            Obstacle::NotRemembered | Obstacle::NotAdmitted => {
                 self.membership.is_read_quorum(|node| serving.contains(&node))
             }
             _ => false,
@@ -541,12 +537,10 @@ impl Procedure {
                 let mut intact = among(replicas, &is_intact);
                 if !self.membership.is_read_quorum(|node| intact.contains(&node)) {
                     // They would have brought the replicas back, but for the fence.
-                    let is_whole = |it: &Report| is_intact(it) && it.has_every_value();
-                    intact = among(self.membership.notaries(), &is_whole);
+                    intact = among(self.membership.notaries(), &is_intact);
                 }
                 let mut admitted = among(members, &|report| report.roll == roll);
                 admitted.extend(among(&self.alone, &|_| true));
-                let has_lost = !among(&intact, &|report| report.lost > 0).is_empty();
                 if !self.membership.is_read_quorum(|node| intact.contains(&node)) {
                     Err(Obstacle::NotRemembered)
                 } else if roll != 0
@@ -554,23 +548,8 @@ impl Procedure {
                 {
                     // A fence around a life that was never admitted does not stop the one before it.
                     Err(Obstacle::NotAdmitted)
-                } else if !has_lost {
-                    Ok(intact)
                 } else {
-                    // Any member may have the value. One that is left out would lose it when it stops,
-                    // or may hold a higher record in its place, which is of no use in the next epoch.
-                    let mut all = among(members, &is_intact);
-                    all.sort_by_key(|&node| self.membership.is_notary(node));
-                    let empty = among(members, &|report| report.kept_values == 0);
-                    let is_covered = |node: &NodeId| {
-                        all.contains(node)
-                            || (self.membership.is_notary(*node) && empty.contains(node))
-                    };
-                    if members.iter().all(is_covered) {
-                        Ok(all)
-                    } else {
-                        Err(Obstacle::LostRegisters)
-                    }
+                    Ok(intact)
                 }
             }
             (Goal::Salvage, _) => {

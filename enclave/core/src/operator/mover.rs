@@ -9,8 +9,6 @@
 //!    copies an old read quorum, and so has all those that did.
 //! 3. Once *Handover* is complete, nobody reads or recovers from the old side, so it can go.
 //!
-//! A move waits while a register is lost, since a leaver may have its value.
-//!
 //! Nothing but the membership itself is remembered, so a new run simply repeats the current step.
 
 use super::{Action, Ledger, Order, Reports};
@@ -102,7 +100,7 @@ impl Mover {
                 } else if *steps > MOST_STEPS {
                     self.round = None;
                 }
-                is_complete && stage == MoveStage::Handover && has_every_value(membership, &current)
+                is_complete && stage == MoveStage::Handover
             }
             // One that restarts after this recovers from the old side, which is as good as a copy.
             (Some(_), Some(Round::Copying { ballot })) => {
@@ -162,11 +160,4 @@ fn is_new_side_ready(
     new.is_write_quorum(has)
         && new.has_enough_disks(|node| has(node) || written_off.contains(&node))
         && !reports.iter().any(is_on_its_way)
-}
-
-/// The leavers are about to drop their copies, which may be the only ones. A count of lost registers
-/// cannot show that they lack the same values, so the new side must lack none.
-fn has_every_value(membership: &Membership, current: Reports) -> bool {
-    let new = membership.destination().members();
-    current.iter().all(|(node, report)| report.lost == 0 || !new.contains(node))
 }

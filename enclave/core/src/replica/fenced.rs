@@ -318,7 +318,7 @@ fn next_source(
 
 /// Changes with all that a gathering learns. A digest says nothing of values, and they may be all that
 /// there is to copy.
-fn stock(rebuild: &Rebuild, rivals: Option<&Rivals>) -> Vec<(Digest, u32, u32)> {
+fn stock(rebuild: &Rebuild, rivals: Option<&Rivals>) -> Vec<(Digest, u32)> {
     let tables = rivals.into_iter().flat_map(Rivals::tables).chain([rebuild.proven()]);
-    tables.map(|it| (it.digest(), it.totals().bare, it.totals().settled_values)).collect()
+    tables.map(|it| (it.digest(), it.totals().bare)).collect()
 }

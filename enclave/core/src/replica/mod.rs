@@ -22,7 +22,6 @@ mod quota;
 mod rebuild;
 mod recovering;
 mod rivals;
-mod search;
 mod serving;
 mod successors;
 mod transfer;
@@ -244,20 +243,11 @@ impl Replica {
                 let is_willing = pull != Pull::Sponsor || self.can_sponsor();
                 let mut page = self.offer(source).map(|table| serve(table, pull));
                 page.take_if(|_| !is_willing);
-                if let Some(Page::Flushed(answers)) = &mut page
-                    && log.may_lack_records()
-                {
-                    answers.fill(false);
-                }
-                let after = match (&page, &self.state) {
-                    (Some(Page::Flushed(_)), State::Serving(serving)) => serving.logged(),
-                    _ => 0,
-                };
                 let page = page.map(|page| match self.roll().filter(|_| is_witnessed) {
                     Some(roll) => Page::WithRoll(roll, Box::new(page)),
                     None => page,
                 });
-                Some(Response { message: Message::Page { round, shard, page }, after })
+                Some(Response { message: Message::Page { round, shard, page }, after: 0 })
             }
             Message::Page { round, page, shard } => {
                 if let (Some(successors), Some(_)) = (&mut self.successors, &page) {
@@ -480,14 +470,6 @@ impl Replica {
     /// Whether it serves, and is copying for a move. It then needs polling as if it were recovering.
     pub fn is_copying(&self) -> bool {
         matches!(&self.state, State::Serving(serving) if serving.is_copying())
-    }
-
-    /// Whether it serves without values that another member may have. One that it has not seen serve
-    /// has not shown that it lacks them too.
-    pub fn is_seeking_values(&self) -> bool {
-        let State::Serving(serving) = &self.state else { return false };
-        let mut peers = self.membership.members().iter().filter(|&&node| node != self.me.node);
-        peers.any(|&peer| serving.may_find_a_value_at(peer))
     }
 
     pub fn is_serving(&self) -> bool {
@@ -758,16 +740,6 @@ fn serve(table: &Table, pull: Pull) -> Page {
         Pull::Fingerprints => Page::Fingerprints(table.fingerprints().collect()),
         Pull::Index { buckets, after, pages } => transfer::index(table, &buckets, after, pages),
         Pull::Fetch { keys } => transfer::fetch(table, &keys),
-        Pull::Search(wanted) => search::serve(table, &wanted),
-        Pull::Flushed(records) => flushed(table, &records),
         Pull::Enrol(_) | Pull::Sponsor => Page::Enrolled,
     }
-}
-
-/// The page must be held back until all that the replica has logged is flushed.
-fn flushed(table: &Table, records: &[(Key, Tag)]) -> Page {
-    let has = |(key, tag): &(Key, Tag)| {
-        table.newest(key).is_some_and(|newest| newest.rank() >= (*tag, true))
-    };
-    Page::Flushed(records.iter().map(has).collect())
 }

@@ -1,6 +1,5 @@
 //! Building a table from what peers say, with the disk as no more than a cache.
 
-use super::search::mend;
 use super::transfer::Target;
 use crate::table::Table;
 use crate::{Entry, Epoch, Fingerprint, Key, Log, Position, Record, ShardId, Tag, Usage};
@@ -54,14 +53,6 @@ impl Rebuild {
     /// Accepts the whole disk, on the operator's word.
     pub fn trust_cache(&mut self) {
         self.proven.adopt(&self.cached);
-    }
-
-    /// Puts records from the disk in place of the bare tags that they will do for.
-    pub fn mend_from_cache(&mut self, epoch: Epoch, shard: ShardId, log: &dyn Log) {
-        let cached = self.proven.bare_tags().filter_map(|bare| self.cached.newest(bare.key()));
-        for record in &cached.cloned().collect::<Vec<_>>() {
-            mend(self, record, epoch, shard, log);
-        }
     }
 
     /// Moves the proven versioned records of epochs before `below` up into `ballot`.

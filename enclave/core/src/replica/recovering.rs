@@ -6,9 +6,8 @@
 
 use super::Context;
 use super::lives::Lives;
-use super::pull::{Arrival, Progress};
+use super::pull::Arrival;
 use super::rebuild::Rebuild;
-use super::search::Search;
 use super::serving::Serving;
 use super::witnesses::Witnesses;
 use crate::timing::is_due;
@@ -27,15 +26,9 @@ pub(super) struct Recovering {
 }
 
 #[derive(Clone, Hash)]
+#[expect(clippy::large_enum_variant, reason = "a node has one for each shard, at most")]
 enum Stage {
     Copying(Witnesses),
-    /// The witnesses have named every record, but some only by a bare tag.
-    Searching {
-        unsearched: Vec<NodeId>,
-        search: Option<Search>,
-        /// How often it has put off a slow peer.
-        departures: u32,
-    },
     Flushing,
 }
 
@@ -89,19 +82,14 @@ impl Recovering {
         }
         let percent = match &self.stage {
             Stage::Copying(it) => (it.percent(self.rebuild.cached().settings()) * 9 / 10) as u8,
-            Stage::Searching { .. } => 95,
             Stage::Flushing => 99,
         };
         Standing::Recovering { percent, lacks_witnesses: self.lacks_witnesses() }
     }
 
     pub fn on_page(&mut self, arrival: &mut Arrival) {
-        match &mut self.stage {
-            Stage::Copying(witnesses) => witnesses.on_page(arrival, &mut self.rebuild),
-            Stage::Searching { search: Some(search), .. } => {
-                search.on_page(arrival, &mut self.rebuild)
-            }
-            _ => {}
+        if let Stage::Copying(witnesses) = &mut self.stage {
+            witnesses.on_page(arrival, &mut self.rebuild);
         }
     }
 
@@ -112,7 +100,6 @@ impl Recovering {
             return None;
         }
         self.copy(peers, context);
-        self.search(context);
         // The static bound counts on a serving replica's disk to hold what its memory does.
         if !(matches!(self.stage, Stage::Flushing) && self.rebuild.is_flushed(context.log)) {
             return None;
@@ -148,32 +135,6 @@ impl Recovering {
         }
         if !witnesses.poll(self.epoch, peers, self.rebuild.cached().settings(), context) {
             return;
-        }
-        self.rebuild.mend_from_cache(self.epoch, context.me.shard, context.log);
-        let mut unsearched = Vec::from_iter(peers.iter().map(|&(peer, _)| peer));
-        context.prefer(&mut unsearched, 0, |peer| context.membership.is_replica(peer));
-        unsearched.reverse();
-        self.stage = Stage::Searching { unsearched, search: None, departures: 0 };
-    }
-
-    /// Tries each peer once. What is still missing then is looked for while the member serves.
-    fn search(&mut self, context: &mut Context) {
-        let Stage::Searching { unsearched, search, departures } = &mut self.stage else { return };
-        let others = unsearched.iter().rev().copied();
-        let quicker =
-            search.as_ref().and_then(|it| it.puller().quicker(others, *departures, context));
-        // A slow peer may be the only one that has the values, so its turn comes again.
-        if let Some(place) = unsearched.iter().position(|&peer| Some(peer) == quicker) {
-            unsearched.rotate_left(place + 1);
-            (*search, *departures) = (None, *departures + 1);
-        }
-        let proven = self.rebuild.proven();
-        while let Some(&peer) = unsearched.last().filter(|_| proven.totals().bare > 0) {
-            let current = search.get_or_insert_with(|| Search::new(peer, self.epoch, proven));
-            if current.poll(context) == Progress::Running {
-                return;
-            }
-            (_, *search) = (unsearched.pop(), None);
         }
         self.rebuild.conclude(context.me.shard, context.log);
         self.stage = Stage::Flushing;

@@ -4,7 +4,6 @@ use super::lives::Lives;
 use super::pull::{Arrival, Progress, Puller};
 use super::quota::Quota;
 use super::rebuild::Rebuild;
-use super::search::{Lacks, Search};
 use super::transfer::{Target, Transfer};
 use super::witnesses::Witnesses;
 use super::{Context, Me};
@@ -12,9 +11,8 @@ use crate::register::Register;
 use crate::table::Table;
 use crate::timing::is_due;
 use crate::{
-    Answer, Content, Entry, Epoch, Era, Exposure, Incarnation, Log, MembershipNumber, Micros,
-    NodeId, Peeked, Period, Position, Reading, Record, Refusal, Report, Request, RoundId, ShardId,
-    Standing, Tag,
+    Answer, Content, Entry, Epoch, Era, Exposure, Log, MembershipNumber, Micros, NodeId, Peeked,
+    Period, Position, Reading, Record, Refusal, Report, Request, RoundId, ShardId, Tag,
 };
 
 /// How often a replica compares itself with one of the others, to pick up writes that it missed.
@@ -38,21 +36,11 @@ pub(super) struct Serving {
     catch_ups: usize,
     /// How often this catch-up has left a slow peer.
     catch_up_departures: u32,
-    /// With the member that it is of, as that was when it began.
-    search: Option<(Search, NodeId, Stock)>,
-    /// The other members that have been searched for this one's lost registers.
-    searched: Vec<Stock>,
-    /// How often a slow one has been put off since there was last nobody to search.
-    search_departures: u32,
-    lacks: Lacks,
     /// The ballot of the last order of a move that has been carried out.
     pub obeyed: Epoch,
     copy: Option<Box<Copying>>,
     pub lives: Option<Lives>,
 }
-
-/// One life of a member, and how many values it lacked. It is worth searching again if that changes.
-type Stock = (Incarnation, u64);
 
 /// The step of a move in which the new side takes over what the old side alone completed.
 #[derive(Clone, Hash)]
@@ -76,10 +64,6 @@ impl Serving {
             catch_up_at: None,
             catch_ups: 0,
             catch_up_departures: 0,
-            search: None,
-            searched: Vec::new(),
-            search_departures: 0,
-            lacks: Lacks::default(),
             obeyed: 0,
             copy: None,
 
@@ -102,11 +86,6 @@ impl Serving {
 
     pub fn table(&self) -> &Table {
         &self.table
-    }
-
-    /// Once the log is durable up to here, all of the table is on disk.
-    pub fn logged(&self) -> Position {
-        self.logged
     }
 
     /// The answer may leave once the log is durable up to the position returned with it.
@@ -230,27 +209,17 @@ impl Serving {
         }
     }
 
-    pub fn may_find_a_value_at(&self, peer: NodeId) -> bool {
-        let lacked = self.table.totals().bare.into();
-        lacked > 0 && !self.lacks.is_shown(peer, lacked)
-    }
-
     /// Does the background work.
     pub fn poll(&mut self, peers: &[(NodeId, Report)], context: &mut Context) {
         self.carry_on_copying(peers, context);
         self.lives.iter_mut().for_each(|lives| lives.compare(peers, context));
         self.catch_up(peers, context);
-        self.search(peers, context);
     }
 
     pub fn on_page(&mut self, arrival: &mut Arrival) {
         if let Some(mut transfer) = self.catch_up.take() {
             transfer.on_page(arrival, self);
             self.catch_up = Some(transfer);
-        }
-        if let Some(mut search) = self.search.take() {
-            search.0.on_page(arrival, self);
-            self.search = Some(search);
         }
         if let Some(mut copy) = self.copy.take() {
             copy.witnesses.on_page(arrival, self);
@@ -296,10 +265,8 @@ impl Serving {
     fn carry_on_copying(&mut self, peers: &[(NodeId, Report)], context: &mut Context) {
         let Some(copy) = &mut self.copy else { return };
         self.lives.iter_mut().for_each(|lives| lives.seek_proof(peers, context));
-        // The leavers may have the only values of its bare tags, so it waits for its search.
         if copy.logged.is_none()
             && copy.witnesses.poll(self.epoch, peers, self.table.settings(), context)
-            && self.table.totals().bare == 0
         {
             // This member will stand for the old side's holders, which exposed these records.
             self.table.expose_unsettled();
@@ -326,8 +293,6 @@ impl Serving {
             (self.catch_ups, self.catch_up_departures) = (self.catch_ups + 1, 0);
             let turn = self.catch_ups.checked_rem(differing.len());
             self.catch_up = turn.map(|turn| self.transfer_from(differing[turn], context));
-            // That member may have refused, or may have come by a record since.
-            self.searched.drain(..self.searched.len().min(1));
         }
         if let Some(slow) = self.catch_up.as_ref().map(Transfer::puller) {
             let others = in_turn(self.differing(peers, context), Some(slow.peer));
@@ -340,58 +305,12 @@ impl Serving {
         self.catch_up.take_if(|transfer| is_full || transfer.poll(context) != Progress::Running);
     }
 
-    /// Looks for lost registers wherever it has not looked yet, as on a disk that has come back.
-    fn search(&mut self, peers: &[(NodeId, Report)], context: &mut Context) {
-        if self.table.totals().bare == 0 {
-            (self.search, self.searched, self.search_departures, self.lacks) = Default::default();
-            return;
-        }
-        self.lacks.note(peers, context.membership);
-        let stock = |report: &Report| (report.incarnation, report.lost);
-        self.searched.retain(|&seen| peers.iter().any(|(_, report)| stock(report) == seen));
-        loop {
-            let is_new = |report: &Report| {
-                report.standing != Standing::Loading && !self.searched.contains(&stock(report))
-            };
-            let last = self.search.as_ref().map(|&(_, peer, _)| peer);
-            let new = peers.iter().filter(|(_, report)| is_new(report)).map(|&(peer, _)| peer);
-            let mut others = in_turn(new.collect(), last);
-            let next = match &mut self.search {
-                None => others.next(),
-                Some((search, _, seen)) => match search.poll(context) {
-                    Progress::Done | Progress::Refused => others.next(),
-                    Progress::TimedOut => {
-                        self.searched.retain(|searched| searched != seen);
-                        others.next().or(last)
-                    }
-                    Progress::Running => {
-                        let quicker =
-                            search.puller().quicker(others, self.search_departures, context);
-                        let Some(quicker) = quicker else { return };
-                        // It may be the only one that has the values, so its turn comes again.
-                        self.searched.retain(|searched| searched != seen);
-                        self.search_departures += 1;
-                        Some(quicker)
-                    }
-                },
-            };
-            let is_next =
-                |it: &&(NodeId, Report)| Some(it.0) == next && it.1.standing != Standing::Loading;
-            let Some(&(peer, report)) = peers.iter().find(is_next) else {
-                (self.search, self.search_departures) = (None, 0);
-                return;
-            };
-            self.searched.push(stock(&report));
-            let search = Search::new(peer, self.epoch, &self.table);
-            self.search = Some((search, peer, stock(&report)));
-        }
-    }
-
-    /// Only replicas are copied, since a notary of release 0.2 would give tags without their values.
+    /// The replicas that have other tags, or more values: one may have come back with the value of a bare tag.
     fn differing(&self, peers: &[(NodeId, Report)], context: &Context) -> Vec<NodeId> {
         let differs = |(peer, report): &&(NodeId, Report)| {
             report.standing.serving_epoch() == Some(self.epoch)
-                && report.digest != self.table.digest()
+                && (report.digest != self.table.digest()
+                    || report.lost < self.table.totals().bare.into())
                 && context.membership.is_replica(*peer)
         };
         peers.iter().filter(differs).map(|&(peer, _)| peer).collect()

@@ -3,7 +3,7 @@
 //!
 //! There is no snapshot. When a transfer is done, then for each register there was a moment after
 //! it began at which the peer was the `Source` asked for and held no tag that the target lacks,
-//! nor the value of a tag that the target has bare. If the peer's was bare too, a search looks for it.
+//! nor the value of a tag that the target has bare.
 //!
 //! One page is in flight at a time, so the further off the peer is, the more registers a page names. Its
 //! size in bytes stays about that of a short page of the largest values, and its pull's that of the longest keys.
@@ -116,9 +116,7 @@ impl Transfer {
     pub fn on_page(&mut self, arrival: &mut Arrival, target: &mut impl Target) {
         let (shard, log) = (arrival.shard, arrival.log);
         match self.puller.accept(arrival) {
-            None
-            | Some(Page::Found { .. } | Page::Flushed(_) | Page::Enrolled | Page::WithRoll(..)) => {
-            }
+            None | Some(Page::Enrolled | Page::WithRoll(..)) => {}
             Some(Page::Fingerprints(theirs)) => self.compare(theirs, target),
             Some(Page::Index { mut summaries, finished, after }) => {
                 summaries.retain(|summary| target.wants(summary));

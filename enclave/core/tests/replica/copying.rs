@@ -35,7 +35,7 @@ fn only_a_higher_ballot_begins_a_copy_again() {
 }
 
 #[test]
-fn a_log_that_may_lack_records_counts_neither_for_a_copy_nor_for_an_old_notary() {
+fn a_log_that_may_lack_records_does_not_count_for_a_copy() {
     let mut peers = [(1, Rig::serving(1, &[record(1)]))];
     let mut rig = Rig::serving(ME, &[record(1)]);
     rig.obey(3, COPY);
@@ -43,11 +43,6 @@ fn a_log_that_may_lack_records_counts_neither_for_a_copy_nor_for_an_old_notary()
         rig.disk.may_lack_records = may_lack_records;
         (0..10).for_each(|_| rig.exchange(&mut peers));
         assert_eq!(rig.replica.is_copying(), may_lack_records);
-
-        let (source, pull) = (Source::Any, Pull::Flushed(vec![(Key::new(KEY), tag(1))]));
-        let page = Some(pawl_core::Page::Flushed(vec![!may_lack_records]));
-        let answer = rig.receive(5, Message::Pull { round: 1, shard: 0, source, pull });
-        assert_eq!(answer, Some(Message::Page { round: 1, shard: 0, page }));
     }
 }
 

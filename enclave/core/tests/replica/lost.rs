@@ -1,16 +1,6 @@
-use pawl_core::{Page, Response, lost_registers};
+use pawl_core::lost_registers;
 
 use super::*;
-
-#[test]
-fn an_older_write_does_not_mend_a_bare_tag() {
-    for epoch in [EPOCH - 1, EPOCH] {
-        // Lifted into the bare tag's epoch, the first would outrank it.
-        let older = Tag { epoch, ..tag(if epoch < EPOCH { 9 } else { 1 }) };
-        let rig = recovered(&[Record::new(KEY, older, Some(b"older"))], &[bare(KEY, 5)]);
-        assert_eq!(rig.report().lost, 1);
-    }
-}
 
 #[test]
 fn a_higher_bare_tag_on_the_disk_does_not_stand_in_for_the_witnesses() {
@@ -37,15 +27,7 @@ fn a_gathering_that_copies_only_values_shows_progress() {
 }
 
 #[test]
-fn a_replica_searches_for_lost_values_before_it_serves() {
-    // A notary of release 0.2 answers as a replica that has only the bare tag does.
-    let mut peers = Vec::from([5, 6].map(|it| (it, Rig::serving(1, &[bare(KEY, 1)]))));
-    peers.push((1, Rig::recovering(1, &[record(1)])));
-    assert_eq!(recovered_among(&[], &mut peers).report().lost, 0);
-}
-
-#[test]
-fn a_witness_supplies_the_value_of_a_bare_tag_though_no_search_is_answered() {
+fn a_witness_supplies_the_value_of_a_bare_tag() {
     for (holder, is_settled) in [(1, true), (2, true), (1, false), (2, false)] {
         let mut peers = [1, 2].map(|node| match (node == holder, is_settled) {
             (false, _) => (node, Rig::serving(node, &[bare(KEY, 1)])),
@@ -58,7 +40,6 @@ fn a_witness_supplies_the_value_of_a_bare_tag_though_no_search_is_answered() {
         });
         let mut rig = Rig::recovering(ME, &[bare(KEY, 1)]);
         for _ in 0..20 {
-            rig.asked.retain(|(_, it)| !matches!(it, Message::Pull { source: Source::Any, .. }));
             rig.exchange(&mut peers);
             rig.now += 100_000;
         }
@@ -68,38 +49,11 @@ fn a_witness_supplies_the_value_of_a_bare_tag_though_no_search_is_answered() {
 }
 
 #[test]
-fn an_old_notary_is_told_only_of_values_that_are_flushed() {
-    let mut rig = Rig::serving(ME, &[bare(b"bare", 1)]);
-    rig.store(&record(2));
-    let asked = [(KEY, 1), (KEY, 2), (KEY, 3), (b"bare", 1)];
-    let pull = Pull::Flushed(asked.map(|(key, counter)| (Key::new(key), tag(counter))).into());
-    let source = Source::Serving { epoch: EPOCH, membership: 0 };
-    let response =
-        rig.replica.receive(5, Message::Pull { round: 1, shard: 0, source, pull }, &rig.disk);
-
-    let page = Some(Page::Flushed(vec![true, true, false, false]));
-    let (message, after) = (Message::Page { round: 1, shard: 0, page }, rig.disk.appended.get());
-    assert_eq!(response, Some(Response { message, after }));
-}
-
-#[test]
-fn a_search_that_times_out_is_made_again_as_soon_as_the_others_have_had_their_turn() {
+fn a_store_of_the_very_record_mends_a_bare_tag_and_is_logged() {
     let mut rig = Rig::serving(ME, &[bare(KEY, 1)]);
-    // Neither serves, so nothing comes of catching up.
-    let mut peers = [(1, Rig::recovering(1, &[])), (2, Rig::recovering(2, &[record(1)]))];
-    rig.poll(&peers);
-    // The replica that has the value hears nothing, until well after its search has timed out.
-    for _ in 0..40 {
-        rig.asked.retain(|&(to, _)| to != 2);
-        rig.now += 100_000;
-        rig.exchange(&mut peers);
-    }
-    assert_eq!(rig.report().lost, 1);
-    for _ in 0..9 {
-        rig.now += 100_000;
-        rig.exchange(&mut peers);
-    }
-    assert_eq!(rig.report().lost, 0);
+    let before = rig.disk.appended.get();
+    rig.store(&record(1));
+    assert_eq!((rig.report().lost, rig.disk.appended.get()), (0, before + 1));
 }
 
 #[test]
@@ -125,11 +79,7 @@ fn a_shard_has_lost_no_more_than_its_best_serving_replica() {
 
 /// Starts from `disk`, and both other replicas hold `witnessed`.
 fn recovered(disk: &[Record], witnessed: &[Record]) -> Rig {
-    recovered_among(disk, &mut [1, 2].map(|it| (it, Rig::serving(it, witnessed))))
-}
-
-/// As it is at the moment when it begins to serve.
-fn recovered_among(disk: &[Record], peers: &mut [(NodeId, Rig)]) -> Rig {
+    let peers = &mut [1, 2].map(|it| (it, Rig::serving(it, witnessed)));
     let mut rig = Rig::recovering(ME, disk);
     let has_recovered = (0..20).any(|_| {
         rig.exchange(peers);

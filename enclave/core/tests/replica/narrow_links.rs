@@ -67,10 +67,6 @@ impl Links {
     }
 }
 
-fn has_the_value(rig: &Rig) -> bool {
-    rig.replica.peek(KEY, true).is_some_and(|it| it.reading.settled.is_some())
-}
-
 #[test]
 fn a_replica_leaves_every_slow_witness_for_a_read_quorum_of_quick_ones() {
     let delay = |node| if node < 6 { 60 * SECOND } else { 0 };
@@ -199,35 +195,6 @@ fn a_gathering_ends_though_each_source_takes_many_turns_to_list() {
     assert_eq!(rig.report().digest, Rig::serving(1, &new).report().digest);
 }
 
-/// The notaries are quick witnesses that have only the tag. The replicas are no witnesses, and are searched first.
-fn peers_to_search(holders: &[NodeId]) -> Vec<(NodeId, Rig)> {
-    let disk = |node| Vec::from_iter(holders.contains(&node).then(|| record(1)));
-    let mut peers = Vec::from([1, 2].map(|it| (it, Rig::recovering(it, &disk(it)))));
-    peers.extend([5, 6].map(|it| (it, Rig::serving(1, &[bare(KEY, 1)]))));
-    peers
-}
-
-#[test]
-fn a_search_leaves_a_slow_peer_for_a_quick_one() {
-    let searchers = [Rig::recovering(ME, &[]), Rig::serving(ME, &[bare(KEY, 1)])];
-    let has_found = searchers.map(|mut rig| {
-        let mut links = Links::new(|node| if node == 1 { 60 * SECOND } else { 0 }, &[]);
-        links.run(&mut rig, &mut peers_to_search(&[1, 2]), 2 * SECOND, has_the_value)
-    });
-    assert_eq!(has_found, [true, true]);
-}
-
-#[test]
-fn a_search_comes_back_to_a_slow_peer_that_alone_has_the_value() {
-    let mut links = Links::new(|node| if node < 5 { 20 * SECOND } else { 0 }, &[]);
-    let (mut rig, mut peers) = (Rig::serving(ME, &[bare(KEY, 1)]), peers_to_search(&[1]));
-    assert!(links.run(&mut rig, &mut peers, 120 * SECOND, has_the_value), "{:?}", links.asked);
-}
-
-#[test]
-fn a_recovery_does_not_end_before_it_has_searched_a_slow_peer() {
-    let mut links = Links::new(|node| if node < 5 { 20 * SECOND } else { 0 }, &[]);
-    let (mut rig, mut peers) = (Rig::recovering(ME, &[]), peers_to_search(&[1]));
-    assert!(links.run(&mut rig, &mut peers, 120 * SECOND, |rig| rig.replica.is_serving()));
-    assert!(has_the_value(&rig));
+fn has_the_value(rig: &Rig) -> bool {
+    rig.replica.peek(KEY, true).is_some_and(|it| it.reading.settled.is_some())
 }

@@ -95,8 +95,7 @@ fn a_peek_carries_a_large_value_only_if_it_is_wanted() {
 #[test]
 fn a_follow_up_is_promised_while_a_write_is_exposed_and_made_once_it_has_ended() {
     let key = || Key::new(KEY);
-    let settle =
-        Message::Settle { shard: 0, epoch: EPOCH, key: key(), tag: tag(2), on_enough_disks: true };
+    let settle = Message::Settle { shard: 0, epoch: EPOCH, key: key(), tag: tag(2) };
     for end in [settle, Message::Retract { shard: 0, key: key(), attempt: 2 }] {
         let mut rig = Rig::serving(ME, &[record(1)]);
         let is_settling = |rig: &Rig| rig.replica.peek(KEY, true).unwrap().is_settling;
@@ -129,7 +128,7 @@ fn only_reads_and_settles_are_urgent_and_only_requests_are_owed_a_reply() {
     assert_eq!(kind(request(Request::Store { epoch: EPOCH, record: record(1) })), (false, true));
     assert_eq!(kind(Message::Retract { shard: 0, key: Key::new(KEY), attempt: 1 }), (false, false));
     let (key, tag) = (Key::new(KEY), tag(1));
-    let settle = Message::Settle { shard: 0, epoch: EPOCH, key, tag, on_enough_disks: true };
+    let settle = Message::Settle { shard: 0, epoch: EPOCH, key, tag };
     assert_eq!(kind(settle), (true, false));
 }
 

@@ -43,8 +43,7 @@ pub(crate) fn serve(node: Arc<Node>, listener: std::net::TcpListener) -> anyhow:
 }
 
 /// A ready node has recovered all of its replicas and notaries, but for those that it is only
-/// filling for a move, and lacks no value that another member may have. It is not cut off, but it says no
-/// more of the others.
+/// filling for a move. It is not cut off, but it says no more of the others.
 fn why_not_ready(node: &Node) -> Option<String> {
     let layout = node.layout();
     let has_seat = |&shard: &ShardId| {
@@ -53,8 +52,6 @@ fn why_not_ready(node: &Node) -> Option<String> {
     };
     let held = Vec::from_iter(layout.manifest().shard_ids().filter(has_seat));
     let waiting = held.iter().filter(|&&shard| !node.shards.is_serving(shard)).count();
-    let is_seeking =
-        |&&shard: &&ShardId| node.shards.with(shard, |it| it.is_seeking_values()) == Some(true);
     if node.is_stopping.load(Relaxed) {
         Some("stopping\n".into())
     } else if held.is_empty() && !node.view.read().confirms_manifest(layout.serial()) {
@@ -65,8 +62,6 @@ fn why_not_ready(node: &Node) -> Option<String> {
     } else if node.reach.isolation() != Isolation::None {
         Some("cut off from its peers\n".into())
     } else {
-        let seeking = held.iter().filter(is_seeking).count();
-        (seeking > 0)
-            .then(|| format!("{seeking} of {} replicas and notaries lack values\n", held.len()))
+        None
     }
 }

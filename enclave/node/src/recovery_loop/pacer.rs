@@ -19,8 +19,8 @@ const OVERDUE: Micros = 100_000;
 pub(super) struct Pacer {
     /// Each with its witness.
     asked_at: HashMap<ShardId, (Micros, NodeId)>,
-    /// Serving members that were polled while too many pages were in flight. One may be searching
-    /// for lost registers, which should not wait for the next round.
+    /// Serving members that were polled while too many pages were in flight. One may be catching up,
+    /// which should not wait for the next round.
     deferred: VecDeque<ShardId>,
     awaited: Awaited,
 }

@@ -15,7 +15,6 @@ use super::network::{End, Lane, Payload, Way};
 use super::{Crowd, Event, MILLISECOND, NODES, ZONES};
 use crate::Image;
 use crate::node::{Node, Sent};
-use crate::old_notary::assert_frees_no_value;
 
 const BEATS_PER_SURVEY: u64 = 500 * MILLISECOND / BEAT;
 const FLUSH_TIME: Micros = MILLISECOND;
@@ -196,7 +195,6 @@ impl Crowd {
         if let (Lane::Reads, Some(shard)) = (lane(&message), message.shard()) {
             *self.machine(id).reads.entry(shard).or_default() += 1;
         }
-        assert_frees_no_value(&message);
         let ended = match &message {
             Message::Settle { shard, key, .. } | Message::Retract { shard, key, .. } => {
                 Some((*shard, key.clone()))

@@ -13,8 +13,8 @@ use std::hash::{Hash, Hasher};
 use std::sync::Arc;
 
 use pawl_core::{
-    Holdings, Ledger, Membership, MembershipNumber, Message, Micros, NodeId, Pull, Report, Request,
-    Settings, ShardState, Standing,
+    Ledger, Membership, MembershipNumber, Message, Micros, NodeId, Pull, Report, Request, Settings,
+    ShardState, Standing,
 };
 
 use self::clients::Client;
@@ -22,7 +22,6 @@ pub use self::clients::{Job, KEY};
 pub use self::clones::Hidden;
 use crate::Image;
 use crate::node::{Node, Sent};
-use crate::old_notary::assert_frees_no_value;
 
 pub const A: NodeId = 0;
 pub const B: NodeId = 1;
@@ -147,26 +146,7 @@ impl Script {
         self.nodes.iter().map(|node| node.disk.flushed.clone()).collect()
     }
 
-    /// Until they are upgraded, these notaries keep only the tags of settled records.
-    pub fn with_old_release(mut self, notaries: &[NodeId]) -> Script {
-        notaries.iter().for_each(|&node| self.node(node).run_old_release());
-        self
-    }
-
-    /// Restarts the node with this release.
-    pub fn upgrade(&mut self, node: NodeId) {
-        self.start(node, self.disk(node));
-    }
-
     pub fn restart(&mut self, node: NodeId, disk: Image) {
-        let is_old = self.nodes[usize::from(node)].runs_old_release();
-        self.start(node, disk);
-        if is_old {
-            self.node(node).run_old_release();
-        }
-    }
-
-    fn start(&mut self, node: NodeId, disk: Image) {
         let settings = self.settings_with(self.saved[usize::from(node)]);
         let life = &mut self.lives[usize::from(node)];
         *life += 1;
@@ -255,21 +235,11 @@ impl Script {
         self.nodes[usize::from(node)].is_serving(0)
     }
 
-    pub fn is_seeking_values(&self, node: NodeId) -> bool {
-        self.nodes[usize::from(node)].replicas.iter().flatten().any(|it| it.is_seeking_values())
-    }
-
     pub fn reports(&self, nodes: &[NodeId]) -> Vec<(NodeId, Report)> {
         nodes
             .iter()
             .filter_map(|&node| Some((node, self.nodes[usize::from(node)].report(0)?)))
             .collect()
-    }
-
-    /// As an operator would find them who can reach only `nodes`.
-    pub fn holdings(&self, nodes: &[NodeId]) -> Holdings {
-        let lost_keys = |node: NodeId| self.nodes[usize::from(node)].lost_keys(0);
-        Holdings::of(self.membership(), &self.reports(nodes), lost_keys)
     }
 
     pub fn state(&self) -> ShardState {
@@ -348,7 +318,6 @@ impl Script {
     }
 
     fn post(&mut self, from: NodeId, out: Sent) {
-        out.iter().for_each(|(_, message)| assert_frees_no_value(message));
         self.in_flight.extend(out.into_iter().map(|(to, message)| Envelope { from, to, message }));
     }
 

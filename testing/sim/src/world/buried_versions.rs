@@ -27,8 +27,7 @@ impl Lifts {
 impl World {
     /// Takes a salvage's first orders to gather. A disk counts only if it shows what its member offers.
     pub fn note_salvaged_disks(&mut self, orders: &[(NodeId, Order)]) {
-        // A bare tag does not show that it was lifted.
-        for (id, order) in orders.iter().filter(|_| !self.plan.begins_old) {
+        for (id, order) in orders {
             let (machine, shard) = (&self.machines[usize::from(*id)], order.shard);
             let (disk, report) = (&machine.node.disk, machine.node.report(shard));
             if report.is_some_and(|it| it.incarnation == order.incarnation)

@@ -2,7 +2,7 @@
 
 use pawl_core::{
     BRIEF_WAIT, DEADLINE, Failure, MoveStage, NodeId, Operation, Outcome, QuorumRule, ShardId,
-    ShardState, Ticket, Write,
+    ShardState, Ticket,
 };
 
 use super::direct::Client;
@@ -72,10 +72,7 @@ impl World {
         intent: Intent,
     ) -> (Ticket, ShardId, Operation) {
         let (ticket, shard, operation) = self.oracle.on_request(node, key, intent);
-        if let Operation::Read { key } | Operation::Write(Write { key, .. }) = &operation {
-            let holders = self.holders(key, shard);
-            self.holders_at_request.insert(ticket, (key.clone(), holders));
-        } else if let Operation::List { .. } = operation {
+        if let Operation::List { .. } = operation {
             self.listings.insert(ticket, self.agenda.now());
         }
         (ticket, shard, operation)
@@ -102,11 +99,6 @@ impl World {
     pub fn judge(&mut self, ticket: Ticket, outcome: &Outcome) {
         self.trace(format_args!("OUTCOME {ticket}: {outcome:x?}"));
         let shard = self.oracle.on_outcome(ticket, outcome);
-        if let Some((key, holders)) = self.holders_at_request.remove(&ticket)
-            && *outcome == Outcome::Failed(Failure::Lost)
-        {
-            self.assert_is_lost(&key, shard, &holders);
-        }
         let has_queued = self
             .listings
             .remove(&ticket)
@@ -141,7 +133,7 @@ impl World {
             Outcome::Failed(Failure::NoQuorum) => Mark::RefusedNoQuorum,
             Outcome::Failed(Failure::Halted) => Mark::RefusedHalted,
             Outcome::Failed(Failure::OutOfMemory) => Mark::RefusedOutOfMemory,
-            Outcome::Failed(Failure::Lost) => Mark::RefusedLost,
+            Outcome::Failed(Failure::Lost) => panic!("no disk here has a bare tag"),
             // A node runs only a few of a shard's listings at once, and refuses one that has waited out its time.
             Outcome::Failed(Failure::Overloaded) if has_queued => Mark::RefusedNoQuorum,
             Outcome::Failed(Failure::Overloaded) => {

@@ -6,8 +6,8 @@
 use std::collections::BTreeSet;
 
 use pawl_core::{
-    Advice, Ask, Call, CallId, CallReply, Condition, DirectClient, Failure, Key, MembershipNumber,
-    Micros, NodeId, Outcome, Settings, ShardId, Tag, Ticket,
+    Advice, Ask, Call, CallId, CallReply, Condition, DirectClient, Key, MembershipNumber, Micros,
+    NodeId, Outcome, Settings, ShardId, Tag, Ticket,
 };
 
 use super::events::{Event, Stimulus};
@@ -38,8 +38,6 @@ pub struct Caller {
     id: CallId,
     shard: ShardId,
     membership: MembershipNumber,
-    /// By the oracle's count.
-    began: u64,
 }
 
 #[derive(Debug)]
@@ -179,9 +177,6 @@ impl World {
     ) -> Option<Outcome> {
         let Some(index) = ticket.checked_sub(FIRST_CALL_TICKET) else { return Some(outcome) };
         let caller = self.callers[index as usize];
-        if outcome == Outcome::Failed(Failure::Lost) {
-            self.oracle.assert_loss_is_excused(caller.shard, caller.began);
-        }
         self.reply_to(caller, id, CallReply::Ran(outcome));
         None
     }
@@ -261,8 +256,7 @@ impl World {
                     || self.clients[client].running.insert((connection, id)),
                 "node {to} has two requests under call {id:x}, so their outcomes could be confused"
             );
-            let began = self.oracle.moment();
-            let caller = Caller { client, connection, id, shard, membership, began };
+            let caller = Caller { client, connection, id, shard, membership };
             if let Some(delay) = self.delay_on(caller, to) {
                 self.agenda.add(delay, Event::At(to, Stimulus::Call(life, caller, ask)));
             }

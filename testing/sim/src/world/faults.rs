@@ -46,8 +46,6 @@ pub enum Fault {
     CloneRack,
     /// The same, while some other member hears nothing. Those two would serve what they last knew.
     CloneBehindACut,
-    /// A node of release 0.2 restarts with this one, and the next to restart do so too.
-    Upgrade,
 }
 
 impl Fault {
@@ -140,14 +138,6 @@ impl World {
                     |id| matches!(fault, Fault::CloneRack) && membership.share_a_rack(one, id);
                 let chosen = membership.members().iter().filter(|&&id| id == one || is_in_rack(id));
                 chosen.for_each(|&id| self.clone_node(id));
-            }
-            Fault::Upgrade => {
-                some.iter().for_each(|&id| self.machine(id).starts_old = false);
-                let old = self.machines.iter().position(|it| it.node.runs_old_release());
-                if let Some(id) = old.map(|id| id as NodeId) {
-                    self.machine(id).starts_old = false;
-                    self.restart(id, self.plan.downtime);
-                }
             }
             Fault::Move => self.command_move(shard),
             Fault::Reset => self.command_reset(),

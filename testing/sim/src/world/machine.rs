@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use pawl_core::{Action, Entry, Message, Micros, NodeId, Report, Settings, Standing};
+use pawl_core::{Action, Entry, Message, Micros, NodeId, Report, Settings};
 
 use super::direct::Watch;
 use super::events::{Event, Stimulus, Timer};
@@ -21,8 +21,6 @@ pub struct Machine {
     /// While the power is off, only its disk means anything.
     pub node: Node,
     pub is_on: bool,
-    /// It has release 0.2 installed.
-    pub starts_old: bool,
     /// What the host will hand back in place of the true disk.
     pub next_disk: Option<Image>,
     /// For each shard, whether the disk has been swapped since the replica last served.
@@ -56,7 +54,6 @@ impl Machine {
         Machine {
             node: Node::start(settings, id, 0, Image::new()),
             is_on: false,
-            starts_old: plan.begins_old,
             next_disk: None,
             is_false: vec![false; plan.shards],
             has_been_cloned: false,
@@ -100,15 +97,10 @@ impl World {
             self.coverage.hit(Mark::OldManifest);
         }
         machine.is_false.iter_mut().for_each(|was_false| *was_false |= is_false);
-        if is_false {
-            self.oracle.on_false_disk(id, &self.settings);
-        }
+
         let image = false_disk.unwrap_or(true_disk);
         machine.node =
             Node::start(&self.manifests[machine.manifest], id, self.dice.entropy(), image);
-        if machine.starts_old {
-            machine.node.run_old_release();
-        }
         self.starts += 1;
         machine.life = self.starts;
         machine.watches.clear();
@@ -275,21 +267,14 @@ impl World {
             if before.incarnation != after.incarnation {
                 self.coverage.hit(Mark::LeftBehind);
             }
-            assert!(after.lost == 0 || self.plan.begins_old, "node {id} has a bare tag");
+            assert!(after.lost == 0, "node {id} has a bare tag");
             if before.standing != after.standing {
-                self.note_upgrade(shard);
                 self.coverage.add(Mark::Admitted, (before.roll == 0 && after.roll != 0).into());
-                match after.standing {
-                    Standing::Serving { .. } if !self.do_replicas_suffice(shard, Some(id)) => {
-                        self.coverage.add(
-                            Mark::RecoveredFromNotaries,
-                            settings.membership(shard).is_replica(id).into(),
-                        );
-                    }
-                    Standing::Fenced { gathered: true, .. } => {
-                        self.coverage.add(Mark::LostRegisterGathered, after.lost)
-                    }
-                    _ => {}
+                if after.standing.serving_epoch().is_some()
+                    && !self.do_replicas_suffice(shard, Some(id))
+                {
+                    let is_replica = settings.membership(shard).is_replica(id);
+                    self.coverage.add(Mark::RecoveredFromNotaries, is_replica.into());
                 }
                 self.old_reports[usize::from(shard)].push((id, before));
                 self.assert_no_quorum_is_stale(shard);

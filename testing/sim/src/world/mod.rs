@@ -9,7 +9,6 @@ mod direct;
 mod events;
 mod faults;
 mod held_orders;
-mod last_copies;
 mod machine;
 mod moves;
 mod network;
@@ -22,14 +21,13 @@ use std::fmt;
 use std::sync::Arc;
 
 use pawl_core::{
-    Key, Membership, Micros, NodeId, Report, Settings, ShardId, ShardState, Ticket, serving_peers,
+    Membership, Micros, NodeId, Report, Settings, ShardId, ShardState, Ticket, serving_peers,
 };
 
 use self::buried_versions::Lifts;
 use self::clones::Ghost;
 use self::direct::{Caller, Client, ClientEvent};
 use self::events::Event;
-use self::last_copies::Holder;
 use self::machine::Machine;
 use self::operator::Operator;
 use self::oracle::Oracle;
@@ -73,8 +71,6 @@ struct World {
     clients: Vec<Client>,
     /// Those who have asked a coordinator to run an operation.
     callers: Vec<Caller>,
-    /// For each open request, its register and the members that had the value when it began.
-    holders_at_request: BTreeMap<Ticket, (Key, Vec<Holder>)>,
     /// When each open listing began.
     listings: BTreeMap<Ticket, Micros>,
     /// Copies of every disk, each set taken at one moment.
@@ -104,7 +100,6 @@ impl World {
                 .map(|_| Client::new(&settings, plan.nodes, dice.entropy() as u64))
                 .collect(),
             callers: Vec::new(),
-            holders_at_request: BTreeMap::new(),
             listings: BTreeMap::new(),
             snapshots: vec![vec![Image::new(); plan.nodes]],
             old_reports: vec![Vec::new(); plan.shards],
@@ -141,10 +136,7 @@ impl World {
                 Event::Request | Event::ExtraRequest | Event::Fault if self.is_calm => {}
                 Event::Request => self.make_requests(),
                 Event::ExtraRequest => self.make_request(),
-                Event::Fault => {
-                    self.ask_who_can_stop();
-                    self.inject_fault();
-                }
+                Event::Fault => self.inject_fault(),
             }
         }
     }

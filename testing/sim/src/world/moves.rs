@@ -37,9 +37,7 @@ impl World {
                 return;
             };
             self.issue(shard, membership.preparing_for(&side).expect("no node changes its kind"));
-        } else if let Some(abandoned) = membership.abandoned().filter(|_| self.dice.chance(0.3))
-            && self.may_drop(shard, &membership.leavers_for(&abandoned))
-        {
+        } else if let Some(abandoned) = membership.abandoned().filter(|_| self.dice.chance(0.3)) {
             self.coverage.hit(Mark::MoveAbandoned);
             self.issue(shard, abandoned);
         }

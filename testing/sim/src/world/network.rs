@@ -2,13 +2,12 @@
 
 use std::sync::Arc;
 
-use pawl_core::{Answer, Message, Micros, NodeId, Page, Record, Refusal, Report, Request, ShardId};
+use pawl_core::{Answer, Message, Micros, NodeId, Page, Refusal, Report, Request, ShardId};
 
 use super::events::{Event, Stimulus};
 use super::{MILLISECOND, SECOND, World};
 use crate::Mark;
 use crate::node::Sent;
-use crate::old_notary::assert_frees_no_value;
 
 /// Longer than most restarts, so that messages outlive their senders and their receivers.
 pub const LONGEST_DELAY: Micros = SECOND;
@@ -77,7 +76,6 @@ impl World {
     }
 
     fn observe(&mut self, from: NodeId, to: NodeId, message: &Message) {
-        assert_frees_no_value(message);
         match message {
             Message::Settle { shard, epoch, key, tag, .. }
                 if to == self.known_to(from).membership(*shard).replicas()[0] =>
@@ -121,13 +119,6 @@ impl World {
                 self.lifts.on_store(record)
             }
             Message::Retract { .. } => self.coverage.hit(Mark::Retracted),
-            Message::Page { page: Some(Page::Found { records, .. }), .. } => {
-                let is_higher =
-                    |record: &&Record| record.tag() > self.oracle.complete(record.key());
-                self.coverage.add(Mark::RecordFound, records.len() as u64);
-                self.coverage
-                    .add(Mark::HigherRecordFound, records.iter().filter(is_higher).count() as u64);
-            }
             Message::Reply { reply: Err(Refusal::Backlogged), .. } => {
                 self.coverage.hit(Mark::Backlogged);
             }

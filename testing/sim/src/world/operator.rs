@@ -227,8 +227,7 @@ impl World {
             Step::Blocked(
                 obstacle @ (Obstacle::NoMatchingDisk
                 | Obstacle::WrittenSinceStop
-                | Obstacle::NotRemembered
-                | Obstacle::LostRegisters),
+                | Obstacle::NotRemembered),
             ) => {
                 self.coverage
                     .add(Mark::NoMatchingDisk, (obstacle == Obstacle::NoMatchingDisk).into());
@@ -270,16 +269,9 @@ impl World {
             _ if action.is_vouch() => backups.unvouched.retain(|&other| other != ballot),
             _ => {}
         }
-        // An old disk may bring back a bare tag.
-        if goal == Goal::Salvage && self.plan.begins_old {
-            self.oracle.set_may_lack_values(shard, true);
-        }
         let Desk { gathering, vouched, .. } = *self.desk(shard);
         match action {
-            Action::Gather { sources, .. } if gathering.is_none_or(|(last, _)| last < ballot) => {
-                if !matches!(goal, Goal::Init | Goal::Salvage) && !was_stopped {
-                    self.assert_gathering_drops_no_value(shard, ballot, sources);
-                }
+            Action::Gather { .. } if gathering.is_none_or(|(last, _)| last < ballot) => {
                 if goal == Goal::Salvage {
                     self.note_salvaged_disks(orders);
                 }

@@ -65,8 +65,6 @@ pub struct Plan {
     /// The chance that the operator gives up on a command at any one step.
     pub operator_crash: f64,
     pub is_clone_safe: bool,
-    /// The notaries begin as those of release 0.2, which forget values.
-    pub begins_old: bool,
     /// The chance that something for a node goes to one of its ghosts, if it has any.
     pub haunting: f64,
     /// The chance that a ghost goes on talking to its peers.
@@ -126,10 +124,6 @@ impl Plan {
         let weight =
             if is_clone_safe { dice.pick(&[0, 1, 1, 3]) * (1 + faults.len() / 4) } else { 0 };
         faults.extend((0..weight).map(|_| dice.pick(&clones)));
-        let begins_old = !is_clone_safe && layout.notaries > 0 && dice.chance(0.6);
-        if begins_old {
-            faults.extend(vec![Fault::Upgrade; dice.pick(&[0, 1, 1 + faults.len() / 2])]);
-        }
         let spare_nodes = dice.pick(if has_moves { &[1, 3, 5, 8] } else { &[0, 0, 1, 2] });
         Plan {
             layout,
@@ -161,7 +155,6 @@ impl Plan {
             bursts: dice.pick(&[0.0, 0.0, 0.1]),
             advice: dice.pick(&[0.0, 0.0, 0.2]),
             is_clone_safe,
-            begins_old,
             haunting: dice.pick(&[0.02, 0.2, 0.5]),
             waking_ghosts: dice.pick(&[0.0, 0.1, 0.5]),
         }

@@ -1,102 +1,16 @@
-//! Replicas that recover from notaries of release 0.2, and so learn tags whose records they have yet to find.
+//! Bare tags, which the disks of an earlier release may hold.
 //! A, B and C share a rack.
 
 use pawl_core::Goal::{Resume, Salvage, Stop};
-use pawl_core::{Failure, Key, NodeId, Obstacle, Operation, Outcome, Pull, Step};
+use pawl_core::{Entry, Failure, Key, NodeId, Obstacle, Operation, Outcome, Record, Step};
 use pawl_sim::Image;
-use pawl_sim::script::Round::{Confirm, Store};
 use pawl_sim::script::*;
 
-use crate::{WRITTEN, abandon_salvage, value, with_old_notaries};
+use crate::{ONE_BIG_RACK, WRITTEN, abandon_salvage, value};
 
 const LOST: Outcome = Outcome::Failed(Failure::Lost);
 const TRY_AGAIN: Outcome = Outcome::Failed(Failure::NoQuorum);
 const ALL_BUT_E: [NodeId; 7] = [A, B, C, D, N1, N2, N3];
-
-#[test]
-fn a_replica_finds_the_record_or_a_higher_one_on_its_own_disk() {
-    let mut shard = with_old_notaries();
-    shard.begin_write(0, "abandoned", &EVERYONE);
-    shard.deliver(Store, &[D]);
-    shard.lose_messages();
-    shard.roll_back(&ALL, &shard.disks());
-    shard.recover(A, &[N1, N2]);
-    shard.recover(D, &[N1, N2]);
-
-    assert_eq!(shard.read(&[A, N1, N2]), value("old"));
-    assert!(shard.is_serving(D));
-    assert_eq!(shard.reports(&[D])[0].1.lost, 0);
-}
-
-#[test]
-fn a_replica_finds_the_record_on_the_disk_of_one_that_is_still_recovering() {
-    let mut shard = with_old_notaries();
-    shard.restart(A, EMPTY);
-    shard.restart(B, shard.disk(B));
-    shard.recover(A, &[B, N1, N2]);
-
-    assert!(!shard.is_serving(B));
-    assert_eq!(shard.read(&[A, N1, N2]), value("old"));
-}
-
-#[test]
-fn a_higher_record_stands_in_for_a_bare_tag_but_only_as_unsettled() {
-    let mut shard = with_old_notaries();
-    shard.begin_write(0, "abandoned", &EVERYONE);
-    shard.deliver(Store, &[D]);
-    shard.lose_messages();
-    shard.restart(D, shard.disk(D));
-    shard.recover(D, &[N1, N2]);
-
-    // Had the first read returned it, the second would have gone back.
-    assert_eq!(shard.read(&[A, D]), None);
-    assert_eq!(shard.read(&[A, E]), value("old"));
-}
-
-#[test]
-fn honest_disks_that_have_kept_only_a_higher_record_lose_nothing() {
-    let mut shard = with_old_notaries();
-    shard.begin_write(0, "abandoned", &EVERYONE);
-    shard.deliver(Store, &ALL);
-    shard.lose_messages();
-    shard.roll_back(&ALL, &shard.disks());
-    shard.connect(&EVERYONE);
-
-    assert_eq!(shard.read(&EVERYONE), value("abandoned"));
-}
-
-#[test]
-fn a_higher_record_of_another_epoch_does_not_stand_in_for_a_bare_tag() {
-    let mut shard = with_old_notaries();
-    shard.write(2, "two", &EVERYONE);
-    let old = shard.disks();
-    stop_and_resume(&mut shard);
-    shard.write(3, "three", &EVERYONE);
-    let current = shard.disks();
-
-    // An abandoned salvage lifts version 2 above version 3.
-    shard.roll_back(&EVERYONE, &old);
-    abandon_salvage(&mut shard);
-    let spoilt = shard.disks();
-    salvage_from(&mut shard, &current);
-
-    shard.roll_back(&ALL, &spoilt);
-    shard.connect(&EVERYONE);
-    assert_eq!(read(&mut shard, &EVERYONE), LOST);
-}
-
-#[test]
-fn a_deleted_key_is_never_lost() {
-    let mut shard = with_old_notaries();
-    let before = shard.disks();
-    let delete = shard.submit(Operation::write(KEY, 0, None));
-    assert_eq!(shard.finish(delete, &EVERYONE), WRITTEN);
-    shard.roll_back(&ALL, &before);
-    shard.connect(&EVERYONE);
-
-    assert_eq!(shard.read(&[A, D]), value("nil"));
-    assert!(!shard.pulls.iter().any(|pull| matches!(pull, Pull::Search(_))));
-}
 
 #[test]
 fn a_read_is_told_lost_only_once_every_replica_has_been_heard() {
@@ -134,26 +48,29 @@ fn a_true_disk_that_returns_mends_the_other_replicas() {
     let (mut shard, history) = lose(0);
     shard.roll_back(&[E], &history.written);
     shard.connect(&EVERYONE);
+    shard.wait(10_000_000);
+    shard.connect(&EVERYONE);
 
     assert_eq!(shard.read(&[A, D]), value("new"));
 }
 
 #[test]
-fn a_store_of_the_very_record_mends_a_bare_tag_and_is_flushed_before_its_reply() {
-    let mut shard = with_old_notaries();
-    let before = shard.disks();
-    let slow = shard.begin_write(1, "new", &EVERYONE);
-    shard.deliver(Store, &[A]);
-    // A second copy of the write finishes the record of the first, and then every disk forgets it.
-    assert_eq!(shard.write(1, "new", &EVERYONE), WRITTEN);
-    shard.roll_back(&ALL, &before);
-    shard.connect(&EVERYONE);
+fn a_resume_takes_a_value_from_any_disk_that_matches() {
+    let (mut shard, history) = lose(1);
+    assert_eq!(shard.operate(Stop, &EVERYONE), Step::Done);
+    shard.roll_back(&EVERYONE, &history.lost);
+    shard.roll_back(&[E], &history.written);
+    assert_eq!(shard.operate(Resume, &EVERYONE), Step::Done);
+    assert_eq!(shard.read(&[A, D]), value("new"));
+}
 
-    shard.stall_disk(E);
-    shard.deliver(Store, &[D, E, N1, N2]);
-    shard.deliver(Confirm, &[D, E, N1, N2]);
-    assert!(!shard.is_acknowledged(slow));
-    assert_eq!(shard.read(&[D, E]), value("new"));
+#[test]
+fn a_disk_with_the_tags_of_a_stop_and_not_its_values_does_not_resume_it() {
+    let (mut shard, history) = lose(1);
+    salvage_from(&mut shard, &history.written);
+    assert_eq!(shard.operate(Stop, &EVERYONE), Step::Done);
+    shard.roll_back(&EVERYONE, &history.lost);
+    assert_eq!(shard.operate(Resume, &EVERYONE), Step::Blocked(Obstacle::NoMatchingDisk));
 }
 
 #[test]
@@ -180,7 +97,10 @@ fn a_bare_tag_is_kept_by_a_stop() {
 #[test]
 fn a_bare_tag_is_logged() {
     let (mut shard, history) = lose(0);
-    salvage_from(&mut shard, &history.lost);
+    shard.roll_back(&ALL, &history.before);
+    shard.connect(&EVERYONE);
+    let recovered = shard.disks();
+    salvage_from(&mut shard, &recovered);
     assert_eq!(read(&mut shard, &EVERYONE), LOST);
 }
 
@@ -211,19 +131,6 @@ fn a_salvage_lifts_a_bare_tag() {
 }
 
 #[test]
-fn a_true_disk_mends_a_bare_tag_that_a_salvage_lifted() {
-    let (mut shard, history) = lose(5);
-    stop_and_resume(&mut shard);
-    let disks = shard.disks();
-    salvage_from(&mut shard, &disks);
-    assert_eq!(read(&mut shard, &EVERYONE), LOST);
-
-    shard.roll_back(&[E], &history.written);
-    shard.connect(&EVERYONE);
-    assert_eq!(shard.read(&[A, D]), value("new"));
-}
-
-#[test]
 fn a_bare_tag_that_an_abandoned_salvage_lifted_is_lowered() {
     let (mut shard, history) = lose(2);
     stop_and_resume(&mut shard);
@@ -238,23 +145,6 @@ fn a_bare_tag_that_an_abandoned_salvage_lifted_is_lowered() {
     assert_eq!(shard.read(&EVERYONE), value("reset"));
 }
 
-#[test]
-fn a_stop_refuses_to_leave_out_a_replica_while_a_register_is_lost() {
-    let (mut shard, _) = lose(0);
-    assert_eq!(shard.operate(Stop, &ALL_BUT_E), Step::Blocked(Obstacle::LostRegisters));
-    assert!(shard.is_serving(A));
-}
-
-#[test]
-fn a_stop_waits_for_a_recovering_replica_while_a_register_is_lost() {
-    let (mut shard, history) = lose(0);
-    shard.roll_back(&[E], &history.written);
-    assert_eq!(shard.next_orders(&mut shard.procedure(Stop), &EVERYONE), []);
-
-    stop_and_resume(&mut shard);
-    assert_eq!(shard.read(&[A, D]), value("new"));
-}
-
 /// The disks at each point on the way to a lost register.
 struct History {
     before: Vec<Image>,
@@ -262,15 +152,18 @@ struct History {
     lost: Vec<Image>,
 }
 
-/// Writes "new", and rolls all five replicas back to "old". The notaries remember its tag.
+/// Writes "new", and salvages from disks that have only its tag.
 fn lose(version: u64) -> (Script, History) {
-    let mut shard = with_old_notaries();
+    let mut shard = Script::with_notaries(ONE_BIG_RACK);
     let before = shard.disks();
     assert_eq!(shard.write(version, "new", &EVERYONE), WRITTEN);
-    let written = shard.disks();
-    shard.roll_back(&ALL, &before);
-    shard.connect(&EVERYONE);
-    let lost = shard.disks();
+    let (written, mut lost) = (shard.disks(), shard.disks());
+    for (_, entry) in lost.iter_mut().flatten() {
+        if let Entry::Keep(record) = entry {
+            *record = Record::without_value(record.key(), record.tag(), record.content());
+        }
+    }
+    salvage_from(&mut shard, &lost);
     (shard, History { before, written, lost })
 }
 

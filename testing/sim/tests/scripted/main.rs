@@ -13,13 +13,11 @@ mod fenced_notaries;
 mod fingerprints;
 mod kept_values;
 mod laggards;
-mod last_copies;
 mod late_orders;
 mod listings;
 mod lost_registers;
 mod mistaken_salvages;
 mod move_steps;
-mod moved_values;
 mod moves;
 mod notary_quorums;
 mod old_ledgers;
@@ -31,19 +29,13 @@ mod removed_rules;
 mod resets;
 mod stragglers;
 mod transfers;
-mod upgrades;
 
 use pawl_core::{Goal, NodeId, Outcome, Procedure, RackId, Record, Step, Tag};
-use pawl_sim::script::{Job, KEY, NOTARIES, Script};
+use pawl_sim::script::{Job, KEY, Script};
 
 const WRITTEN: Outcome = Outcome::Written { existed: true };
 /// A, B and C share a rack, so D and E are a write quorum of the replicas.
 const ONE_BIG_RACK: [RackId; 5] = [0, 0, 0, 1, 2];
-
-/// Its notaries are of release 0.2, and keep only the tags of settled records.
-fn with_old_notaries() -> Script {
-    Script::with_notaries(ONE_BIG_RACK).with_old_release(&NOTARIES)
-}
 
 fn value(text: &str) -> Option<String> {
     Some(text.into())

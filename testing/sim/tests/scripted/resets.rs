@@ -161,17 +161,14 @@ fn a_finished_reset_shuts_out_one_that_was_cut_short() {
 }
 
 #[test]
-fn the_value_of_an_earlier_reset_does_not_mend_a_later_one() {
-    let mut shard = frozen().with_old_release(&NOTARIES);
-    assert_eq!(shard.carry_on(&mut reset(&shard), &EVERYONE), Step::Done);
-    let earlier = shard.disks();
-    assert_eq!(shard.carry_on(&mut reset_to(&shard, "other"), &EVERYONE), Step::Done);
-    shard.wait(10_000_000);
-    shard.connect(&EVERYONE);
-
-    shard.roll_back(&ALL, &earlier);
-    shard.connect(&EVERYONE);
-    assert_eq!(shard.read(&EVERYONE), None);
+fn the_record_of_a_reset_that_was_cut_short_is_no_sign_that_its_ballot_served() {
+    let mut shard = frozen();
+    let mut procedure = reset(&shard);
+    let orders = withhold_record(&mut shard, &mut procedure);
+    shard.obey(&orders, &EVERYONE);
+    shard.restart(A, shard.disk(A));
+    let (_, report) = shard.reports(&[A])[0];
+    assert!(report.written_epoch < report.highest_epoch);
 }
 
 #[test]

@@ -93,12 +93,11 @@ fn the_observer_lists_them() {
 }
 
 #[test]
-fn they_hold_up_a_move() {
+fn they_move_with_their_shard() {
     let (cluster, _) = lose_some();
     start(&cluster, &[cluster.add(&["--rack=a"]).unwrap()]);
-    let before = cluster.operators_manifest().unwrap();
-    assert_says(&fails(&cluster, "retire --node 0 --yes"), "first mend the registers");
-    assert!(cluster.operators_manifest().unwrap() == before, "the move has begun");
+    succeeds(&cluster, "retire --node 0 --yes");
+    assert_lost_as_they_were(&cluster);
 }
 
 #[test]
@@ -108,8 +107,6 @@ fn a_true_disk_that_returns_mends_them() {
     cluster.kill(&RACK[1..]);
     assert_eq!(ask(client, "GET plain"), "TRYAGAIN");
     assert_eq!(listed(&cluster), LOST);
-    assert_says(&succeeds(&cluster, "lost"), "may yet hold the values");
-    assert_says(&fails(&cluster, "stop"), "that is away may have their values");
 
     // Each write reached one of these two, since they are in different racks.
     for node in [3, 4] {

@@ -14,7 +14,6 @@ mod exhaustion;
 #[cfg(target_os = "linux")]
 mod full_disks;
 mod intruders;
-mod last_copies;
 mod late_orders;
 mod late_writes;
 mod library;

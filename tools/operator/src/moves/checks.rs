@@ -1,15 +1,14 @@
 //! What only the running nodes can say about whether a plan will work.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use anyhow::{bail, ensure};
-use pawl_core::{Membership, NodeId, ShardId, ShardState, Side, Usage};
+use pawl_core::{NodeId, ShardState, Side, Usage};
 
 use super::newcomers;
 use super::waiting::{Leaving, Unfit, lack_of_members};
 use crate::fleet::Fleet;
-use crate::lost::Inquiry;
 use crate::survey::Survey;
 use crate::words;
 
@@ -33,13 +32,6 @@ fn has_members(survey: &Survey, routes: &[Vec<Side>], leaving: &Leaving) -> anyh
         "a shard can move only while it takes writes, and that rules out {}. See `{}`",
         words::list("shard", ailing),
         words::command("status", &survey.roster.dir)
-    );
-    let lacking = Vec::from_iter(shards().filter(|&shard| survey.lost_registers(shard) > 0));
-    ensure!(
-        lacking.is_empty(),
-        "a member that would leave may have the values that {} lost: first mend the registers that `{}` lists",
-        words::list("shard", lacking),
-        words::command("lost", &survey.roster.dir)
     );
 
     let unfit = moving().flat_map(|(shard, route)| {
@@ -97,25 +89,4 @@ pub fn overflows(survey: &Survey, routes: &[Vec<Side>]) -> impl Iterator<Item = 
         let (needed_bytes, quota_bytes) = (held.memory_bytes() + arriving, status.quota_bytes);
         (needed_bytes >= quota_bytes).then_some(Overflow { node, needed_bytes, quota_bytes })
     })
-}
-
-/// The newcomers drop their copies when these memberships call their moves off.
-pub fn can_abandon(fleet: &Fleet, abandoned: &[(ShardId, Membership)]) -> anyhow::Result<()> {
-    let (mut inquiry, mut shards, mut nodes) = (Inquiry::new(fleet), Vec::new(), BTreeSet::new());
-    for (shard, next) in abandoned {
-        let newcomers = fleet.survey.membership(*shard).leavers_for(next);
-        let needed = inquiry.holdings(*shard).needed_among(&newcomers);
-        shards.extend((!needed.is_empty()).then_some(*shard));
-        nodes.extend(needed);
-    }
-    ensure!(
-        shards.is_empty(),
-        "{} may have the last copy of values that the old members of {} cannot show, and would drop \
-         it.\n  Let them all run and reach each other, and run this again. `{}` says what is wrong.\n  \
-         If that cannot be done, --accept-loss gives those values up.\nNothing was changed.",
-        words::list("node", nodes),
-        words::list("shard", shards),
-        words::command("status", &fleet.folder().dir)
-    );
-    Ok(())
 }

@@ -152,7 +152,7 @@ impl Operation<'_> {
         Ok(true)
     }
 
-    pub fn abandon(mut self, accepts_loss: bool) -> anyhow::Result<()> {
+    pub fn abandon(mut self) -> anyhow::Result<()> {
         let memberships = || (0..).zip(self.manifest.memberships());
         let early: Vec<_> =
             memberships().filter_map(|(shard, it)| Some((shard, it.abandoned()?))).collect();
@@ -169,9 +169,6 @@ impl Operation<'_> {
         }
 
         self.fleet.poll_afresh();
-        if !accepts_loss {
-            checks::can_abandon(&self.fleet, &early)?;
-        }
 
         self.intent.call_off(&self.manifest);
         self.save_intent()?;

@@ -9,7 +9,6 @@ use crate::survey::Survey;
 use crate::words;
 
 const NO_WRITES: &str = "it must take writes again, and `pawl status` says what it needs";
-const LOST: &str = "the registers that `pawl lost` lists must be written anew, or found on a disk";
 
 /// The nodes that are being retired. They may be dead, so no move waits for them.
 pub type Leaving = BTreeSet<NodeId>;
@@ -95,10 +94,7 @@ pub fn lack_of_members(
 }
 
 fn ailment(survey: &Survey, shard: ShardId) -> Option<String> {
-    if survey.state(shard) != ShardState::Serving {
-        return Some(NO_WRITES.to_owned());
-    }
-    (survey.lost_registers(shard) > 0).then(|| LOST.to_owned())
+    (survey.state(shard) != ShardState::Serving).then(|| NO_WRITES.to_owned())
 }
 
 fn unfit_newcomers(

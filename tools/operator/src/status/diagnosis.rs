@@ -25,12 +25,7 @@ pub(super) fn of(survey: &Survey, shard: ShardId, ledger: Option<&Ledger>) -> Op
     // A member that has missed the fence remembers as much as one that is frozen, if it is the same epoch.
     let remembered = |node| survey.report(node, shard).and_then(Report::remembered_epoch);
     let latest = membership.members().iter().filter_map(|&node| remembered(node)).max();
-    let is_source = |node| {
-        let is_whole = |it: &Report| membership.is_replica(node) || it.has_every_value();
-        latest.is_some()
-            && remembered(node) == latest
-            && survey.report(node, shard).is_some_and(is_whole)
-    };
+    let is_source = |node| latest.is_some() && remembered(node) == latest;
     let is_frozen = membership.is_read_quorum(is_source)
         && membership.members().iter().any(|node| is_source(*node) && !serving.contains(node));
 

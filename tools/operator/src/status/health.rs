@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use pawl_core::{Ledger, MoveStage, NodeId, Report, ShardId, ShardState, Side, Standing, Usage};
+use pawl_core::{Ledger, MoveStage, NodeId, Report, ShardId, ShardState, Side, Standing};
 use pawl_wire::Alarm;
 use serde::Serialize;
 
@@ -11,8 +11,6 @@ use crate::fleet::Fleet;
 use crate::ledgers::Ledgers;
 use crate::survey::Survey;
 use crate::{reach, words};
-
-const FIRST_FORMAT_TO_KEEP_VALUES: u32 = 9;
 
 #[derive(Serialize)]
 pub struct Health {
@@ -42,8 +40,6 @@ pub(super) struct Shard {
     pub lost: u64,
     /// The most values that any notary holds.
     pub kept_values: u64,
-    /// The serving members that lack some value, which notaries of release 0.2 are taken to.
-    pub short_of_values: Vec<NodeId>,
     /// The most that any serving replica holds, deleted ones included.
     pub registers: u64,
     /// By what its members say.
@@ -94,19 +90,9 @@ pub(super) struct Node {
     pub rack: String,
     #[serde(flatten)]
     pub build: Option<Build>,
-    /// If its notaries are of release 0.2, what an upgrade will do to its memory.
-    #[serde(skip_serializing_if = "Option::is_none")]
-    pub upgrade: Option<Growth>,
     /// Why it cannot be reached.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub error: Option<String>,
-}
-
-#[derive(Serialize)]
-pub(super) struct Growth {
-    /// What will count toward its `--max-memory`, once its notaries hold every value.
-    pub memory_bytes: u64,
-    pub quota_bytes: u64,
 }
 
 #[derive(PartialEq, Serialize)]
@@ -138,7 +124,6 @@ impl Health {
                 release: status.release.clone(),
                 peer_format: status.format,
             }),
-            upgrade: Growth::of(survey, node),
             error: survey.status(node).err().map(str::to_owned),
         };
         let ledgers = fleet.credential().folder.as_deref().map(Ledgers::read).transpose()?;
@@ -210,10 +195,6 @@ impl Shard {
             .serving_replicas(shard)
             .into_iter()
             .filter_map(|node| survey.report(node, shard));
-        let is_short = |&node: &NodeId| {
-            survey.report(node, shard).is_some_and(|report| report.lost > 0)
-                || (membership.is_notary(node) && forgets_values(survey, node))
-        };
         let state = survey.state(shard);
         Shard {
             shard,
@@ -224,7 +205,6 @@ impl Shard {
             notaries: membership.notaries().iter().map(member).collect(),
             lost: survey.lost_registers(shard),
             kept_values: survey.reports(shard).iter().map(|it| it.1.kept_values).max().unwrap_or(0),
-            short_of_values: serving.iter().copied().filter(is_short).collect(),
             registers: current.map(|report| report.usage.registers).max().unwrap_or(0),
             clone_safe: survey.is_clone_safe(shard),
             unadmitted: survey.unadmitted(shard),
@@ -232,20 +212,6 @@ impl Shard {
             diagnosis: diagnosis::of(survey, shard, ledger),
         }
     }
-}
-
-impl Growth {
-    fn of(survey: &Survey, node: NodeId) -> Option<Growth> {
-        let status = survey.status(node).ok().filter(|_| forgets_values(survey, node))?;
-        let shards = || status.reports.iter().map(|report| report.shard);
-        let usage: Usage = shards().map(|shard| survey.shard_size(shard)).sum();
-        let growth = Growth { memory_bytes: usage.memory_bytes(), quota_bytes: status.quota_bytes };
-        shards().any(|shard| survey.membership(shard).is_notary(node)).then_some(growth)
-    }
-}
-
-fn forgets_values(survey: &Survey, node: NodeId) -> bool {
-    survey.status(node).is_ok_and(|status| status.format < FIRST_FORMAT_TO_KEEP_VALUES)
 }
 
 impl Raised {

@@ -15,7 +15,6 @@ use pawl_core::{NodeId, ShardState};
 
 pub use self::health::Health;
 use crate::fleet::Fleet;
-use crate::lost::Inquiry;
 use crate::output::println;
 use crate::words;
 
@@ -92,18 +91,17 @@ fn show(fleet: &mut Fleet, args: &Args) -> anyhow::Result<bool> {
 }
 
 fn can_stop(fleet: &Fleet, node: NodeId) -> anyhow::Result<bool> {
-    let (survey, mut inquiry) = (&fleet.survey, Inquiry::new(fleet));
+    let survey = &fleet.survey;
     let manifest = &survey.roster.manifest;
     let nodes = manifest.nodes.len();
     ensure!(usize::from(node) < nodes, "there is no node {node}: they run from 0 to {}", nodes - 1);
 
     let stays = |other| survey.status(other).is_ok_and(|it| !it.is_stopping);
-    let (mut without_quorum, mut without_values) = (Vec::new(), Vec::new());
+    let mut without_quorum = Vec::new();
     let (full, mut without_room) = (survey.at_quota(), Vec::new());
     for shard in manifest.shard_ids() {
         let mut reports = survey.reports(shard);
         reports.retain(|&(other, _)| other != node && stays(other));
-        let membership = manifest.membership(shard);
         if survey.state_among(shard, &reports) != ShardState::Serving {
             without_quorum.push(shard);
         } else if survey.has_room(shard, &survey.reports(shard))
@@ -111,11 +109,6 @@ fn can_stop(fleet: &Fleet, node: NodeId) -> anyhow::Result<bool> {
         {
             // A shard that has no room as it is loses nothing, and restarts are how it gets some.
             without_room.push(shard);
-        } else if membership.contains(node) {
-            let is_stopping = |&other: &NodeId| survey.status(other).is_ok() && !stays(other);
-            let leavers = membership.members().iter().copied().filter(is_stopping).chain([node]);
-            let needed = inquiry.holdings(shard).needed_among(&Vec::from_iter(leavers));
-            without_values.extend(needed.contains(&node).then_some(shard));
         }
     }
     if !without_quorum.is_empty() {
@@ -140,13 +133,6 @@ fn can_stop(fleet: &Fleet, node: NodeId) -> anyhow::Result<bool> {
              --max-memory on {}.",
             words::list("shard", without_room),
             words::list("node", full)
-        );
-    } else if !without_values.is_empty() {
-        println!(
-            "No: node {node} may have the last copy of values that are missing from {}. Once it \
-             runs and reaches its peers, they fetch those within seconds. See `{}`.",
-            words::list("shard", without_values),
-            words::command("lost", &survey.roster.dir)
         );
     } else {
         println!("Yes: every shard keeps its reads and writes without node {node}.");

@@ -1,11 +1,10 @@
 //! A cluster's health for a person: one line, its racks, and then only what is wrong or under way.
 
-use std::collections::BTreeSet;
 use std::fmt::{self, Display, Formatter};
 
 use pawl_core::{MoveStage, ShardState};
 
-use super::health::{Build, Growth, Health, Member, MemberState, Move, Raised, Shard};
+use super::health::{Build, Health, Member, MemberState, Move, Raised, Shard};
 use crate::words::{group, list, registers};
 
 impl Display for Health {
@@ -29,7 +28,6 @@ impl Display for Health {
         }
         self.write_shards(f)?;
         self.write_lost(f)?;
-        self.write_shortages(f)?;
         self.write_moves(f)?;
         self.write_nodes(f)
     }
@@ -76,34 +74,6 @@ impl Health {
                 self.lost_command
             ),
         }
-    }
-
-    fn write_shortages(&self, f: &mut Formatter) -> fmt::Result {
-        let short = self.shards.iter().filter(|it| !it.short_of_values.is_empty());
-        let nodes = BTreeSet::from_iter(short.clone().flat_map(|it| &it.short_of_values).copied());
-        if !nodes.is_empty() {
-            write!(
-                f,
-                "\nShort of values, {}: rolling back the disks of {} could still lose some.\n  \
-                 A notary of release 0.2 has none until it is upgraded. Other members fetch them by themselves.",
-                list("node", nodes),
-                list("shard", short.map(|shard| shard.shard))
-            )?;
-        }
-        for node in &self.nodes {
-            if let Some(Growth { memory_bytes, quota_bytes }) = node.upgrade
-                && memory_bytes >= quota_bytes
-            {
-                write!(
-                    f,
-                    "\nOnce upgraded, node {} will hold {} MiB, and its --max-memory is {}. Raise that first.",
-                    node.node,
-                    memory_bytes.div_ceil(1 << 20),
-                    quota_bytes >> 20
-                )?;
-            }
-        }
-        Ok(())
     }
 
     fn write_moves(&self, f: &mut Formatter) -> fmt::Result {

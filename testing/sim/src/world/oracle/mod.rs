@@ -3,9 +3,6 @@
 //! The main judge is the history checker. A salvage beyond the static bound is allowed to lose
 //! writes, so it ends the shard's history and begins another, in which every earlier write counts
 //! as uncertain. Nothing else excuses a loss, apart from the operator's [`resets`].
-//!
-//! A register that is refused as lost gives no wrong answer, but it needs an excuse too: a false disk,
-//! and notaries of release 0.2.
 
 mod resets;
 
@@ -42,12 +39,6 @@ pub struct Oracle {
     moment: u64,
     /// For each shard, the epoch in which its current history began.
     first_epochs: Vec<Epoch>,
-    /// For each shard, whether a node that may have held its values has started on a false disk.
-    has_seen_a_false_disk: Vec<bool>,
-    /// For each shard, whether it has yet to be seen with every value on every member.
-    may_lack_values: Vec<bool>,
-    /// When that was last so.
-    lacked_until: Vec<u64>,
     resets: Vec<Resets>,
 }
 
@@ -76,7 +67,7 @@ struct Request {
 impl Oracle {
     /// Key `i` is `i` bytes long, since a key's length is all that a trace shows of it.
     pub fn new(settings: &Arc<Settings>, plan: &Plan) -> Oracle {
-        let &Plan { keys, value_bytes, begins_old, .. } = plan;
+        let &Plan { keys, value_bytes, .. } = plan;
         let shards = settings.memberships.len();
         let register = |index: usize| {
             let key = Key::new(&vec![b'k'; index]);
@@ -89,9 +80,6 @@ impl Oracle {
             requests: Vec::new(),
             moment: 0,
             first_epochs: vec![0; shards],
-            has_seen_a_false_disk: vec![false; shards],
-            may_lack_values: vec![begins_old; shards],
-            lacked_until: vec![0; shards],
             resets: vec![Resets::default(); shards],
         }
     }
@@ -161,19 +149,12 @@ impl Oracle {
     /// Returns the shard that the request was for.
     pub fn on_outcome(&mut self, ticket: Ticket, outcome: &Outcome) -> ShardId {
         self.moment += 1;
-        let is_lost = *outcome == Outcome::Failed(Failure::Lost);
-        if is_lost {
-            let op = &self.requests[ticket as usize].op;
-            self.assert_loss_is_excused(self.registers[op.key as usize].shard, op.invoked_ns);
-        }
         let request = &mut self.requests[ticket as usize];
         let (register, op) = (&self.registers[request.op.key as usize], &mut request.op);
         if !std::mem::take(&mut request.is_open) {
             return register.shard;
         }
-        // A lost register must still take the write that mends it.
-        request.has_succeeded =
-            !matches!(outcome, Outcome::Failed(_)) || (is_lost && op.kind != Kind::Write);
+        request.has_succeeded = !matches!(outcome, Outcome::Failed(_));
         op.completed_ns = self.moment;
         op.outcome = match outcome {
             Outcome::Read(record) => {
@@ -213,45 +194,9 @@ impl Oracle {
         register.shard
     }
 
-    /// The highest tag of a complete record.
-    pub fn complete(&self, key: &[u8]) -> Tag {
-        self.registers[key.len()].complete
-    }
-
     pub fn complete_tags(&self, shard: ShardId) -> Vec<(Key, Tag)> {
         let registers = self.registers.iter().filter(|register| register.shard == shard);
         registers.map(|register| (register.key.clone(), register.complete)).collect()
-    }
-
-    /// Once a shard has moved, any node may have been one of its replicas.
-    pub fn on_false_disk(&mut self, node: NodeId, settings: &Settings) {
-        for (has_seen, shard) in self.has_seen_a_false_disk.iter_mut().zip(&settings.memberships) {
-            *has_seen |= shard.is_replica(node) || shard.number() > 0;
-        }
-    }
-
-    /// Returns what it was before.
-    pub fn set_may_lack_values(&mut self, shard: ShardId, may: bool) -> bool {
-        let before = std::mem::replace(&mut self.may_lack_values[usize::from(shard)], may);
-        if before {
-            self.lacked_until[usize::from(shard)] = self.moment;
-        }
-        before
-    }
-
-    pub fn moment(&self) -> u64 {
-        self.moment
-    }
-
-    /// An answer may rest on replies from any moment since its request `began`.
-    pub fn assert_loss_is_excused(&self, shard: ShardId, began: u64) {
-        let shard = usize::from(shard);
-        let may_have_lacked = self.may_lack_values[shard] || began <= self.lacked_until[shard];
-        assert!(may_have_lacked, "shard {shard} has lost a register");
-        assert!(
-            self.has_seen_a_false_disk[shard],
-            "shard {shard} has lost a register on honest disks"
-        );
     }
 
     /// The clients of a node that has lost power never hear back.

@@ -46,7 +46,7 @@ impl Period {
 
     /// What its era is called in later epochs. If it was vouched for without one, that is its own number.
     pub fn lasting_era(self) -> Era {
-        if self.era == 0 { self.epoch.into() } else { self.era }
+        if self.era == 0 { self.epoch } else { self.era }
     }
 
     pub fn without_era(self) -> Period {

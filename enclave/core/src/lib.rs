@@ -27,6 +27,7 @@ mod era;
 mod exposure;
 mod forwarder;
 mod lease;
+pub mod legacy;
 mod listing;
 mod log;
 mod logins;
@@ -44,6 +45,7 @@ mod roll;
 mod rounds;
 mod settings;
 mod status;
+mod stored;
 mod table;
 mod timing;
 mod unique;
@@ -76,7 +78,10 @@ pub use message::{
 pub use operation::{Failure, Operation, Outcome, Stamp, Write};
 pub use operator::{Action, Goal, Ledger, MoveStep, Mover, Obstacle, Order, Procedure, Step};
 pub use read_rule::{Reading, Readings, Verdict};
-pub use record::{Epoch, Key, MAX_KEY_BYTES, MAX_VALUE_BYTES, MAX_VERSION, Record, Tag};
+pub use record::{
+    Authorship, Epoch, Key, Kind, MAX_HASH_BYTES, MAX_KEY_BYTES, MAX_VALUE_BYTES, MAX_VERSION,
+    PasswordId, Record, Tag,
+};
 pub use replica::{Cache, Replica, Response};
 pub use report::{
     Report, ShardState, Standing, awaiting_readmission, is_partly_frozen, is_remembered,
@@ -85,6 +90,7 @@ pub use report::{
 pub use roll::{Life, Roll};
 pub use settings::{BUCKETS, Settings};
 pub use status::{Alarm, Status};
+pub use stored::{RecordReader, RecordWriter, StoredRecord};
 pub use table::{Digest, Fingerprint, Usage};
 pub use timing::{
     Advice, BEAT, BRIEF_WAIT, Beat, Condition, DEAD_CONNECTION, DEADLINE, Heartbeat, INTERVAL,

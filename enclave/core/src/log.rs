@@ -1,7 +1,5 @@
 //! What a replica asks of its node's disk.
 
-use borsh::{BorshDeserialize, BorshSerialize};
-
 use crate::{Key, Record, ShardId};
 
 /// Counts the entries that this run of the node has appended. Position 0 is always durable.
@@ -9,7 +7,7 @@ pub type Position = u64;
 
 /// One change to a shard's state on disk. Replayed in order, a shard's entries give the highest
 /// record of each register, and nothing about whether any of them is current.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub enum Entry {
     /// Keep this record, unless a higher one is there. A whole record replaces its own bare tag.
     Keep(Record),

@@ -1,6 +1,7 @@
 //! What a register holds: a key, a value or a tombstone, and the tag that orders it.
 
 use std::fmt;
+use std::hash::{Hash, Hasher};
 use std::io::{self, Read, Write};
 use std::iter::repeat_n;
 use std::ops::Deref;
@@ -9,10 +10,11 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use smallvec::SmallVec;
 
-use crate::Content;
+use crate::{Content, Micros};
 
 pub const MAX_KEY_BYTES: usize = 512;
 pub const MAX_VALUE_BYTES: usize = 4096;
+pub const MAX_HASH_BYTES: usize = 16 << 10;
 pub const MAX_VERSION: u64 = i64::MAX as u64;
 
 /// However far the host moves a clock, it leaves most of the counter's range unused.
@@ -20,8 +22,27 @@ pub(crate) const HIGHEST_CLOCK: u64 = 1 << 62;
 /// Past this a counter rises only by one, so that no client can use up a register's counters.
 pub(crate) const HIGHEST_LEAP: u64 = 1 << 63;
 
-/// Counts the operator's vouches for one shard. No replica ever serves in epoch 0.
-pub type Epoch = u32;
+/// The ballot of one of the operator's vouches for a shard. No replica ever serves in epoch 0.
+pub type Epoch = u64;
+
+/// Names one password of one user. 0 is the operator, or a password that is not known.
+pub type PasswordId = u64;
+
+/// Who wrote a record, and when. It has no part in the order of writes, and two copies of one write
+/// may differ in it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub struct Authorship {
+    pub password: PasswordId,
+    /// Since the Unix epoch, by a clock that the host controls. 0 if it is not known.
+    pub time: Micros,
+}
+
+/// How a value is to be read. A tombstone counts as a string.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Kind {
+    String,
+    Hash,
+}
 
 /// Orders the writes of one register. The fields compare in the order written.
 ///
@@ -59,12 +80,6 @@ impl Tag {
     pub fn of(record: Option<&Record>) -> Tag {
         record.map_or(Tag::NONE, Record::tag)
     }
-
-    pub(crate) fn to_bytes(self) -> [u8; TAG_BYTES] {
-        let mut bytes = [0; TAG_BYTES];
-        self.serialize(&mut &mut bytes[..]).expect("a tag fills TAG_BYTES exactly");
-        bytes
-    }
 }
 
 /// A register's name. One of the usual length needs no allocation.
@@ -90,23 +105,43 @@ impl Deref for Key {
 
 /// One write of one register, immutable and cheap to clone.
 ///
-/// It is a single allocation, laid out as it travels and as it is stored: the tag, flags, the key's
+/// It is a single allocation, laid out as it travels: the authorship, the tag, flags, the key's
 /// length, the key, the value and, if a salvage has lifted it, the epoch that it came from. If it was
-/// lifted before that too, the epoch in which it was written comes last.
+/// lifted before that too, the epoch in which it was written comes last. [`RecordWriter`](crate::RecordWriter)
+/// gives its stored form.
+///
+/// Records that differ only in their authorship are equal.
 ///
 /// A *bare tag* is a record without its value: only the notaries of release 0.2 make them, but
 /// they live on in memories and on disks. Only a complete record was ever made bare, so each is settled.
-#[derive(Clone, PartialEq, Eq, Hash)]
+#[derive(Clone)]
 pub struct Record(Arc<[u8]>);
 
-const TAG_BYTES: usize = 36;
-const HEADER_BYTES: usize = TAG_BYTES + 3;
+/// A record taken apart, for the codecs.
+#[derive(Clone)]
+pub(crate) struct Parts<'a> {
+    pub key: &'a [u8],
+    pub tag: Tag,
+    pub authorship: Authorship,
+    pub content: Content,
+    pub kind: Kind,
+    /// Empty unless the content is a value.
+    pub body: &'a [u8],
+    /// The epoch before its last lift, and then the one before its first.
+    pub origins: SmallVec<[Epoch; 2]>,
+}
+
+const AUTHORSHIP_BYTES: usize = 16;
+const TAG_BYTES: usize = 40;
+const FLAGS_AT: usize = AUTHORSHIP_BYTES + TAG_BYTES;
+const HEADER_BYTES: usize = FLAGS_AT + 3;
 const ORIGIN_BYTES: usize = size_of::<Epoch>();
 
 const TOMBSTONE: u8 = 1;
 const LIFTED: u8 = 2;
 const BARE: u8 = 4;
 const LIFTED_AGAIN: u8 = 8;
+const HASH: u8 = 16;
 
 impl Record {
     /// A `value` of `None` makes a tombstone.
@@ -114,14 +149,28 @@ impl Record {
     /// # Panics
     /// If the key or the value is over its limit.
     pub fn new(key: &[u8], tag: Tag, value: Option<&[u8]>) -> Record {
-        let content = value.map_or(Content::Tombstone, |_| Content::Value);
-        Record::assemble(key, tag, content, value.unwrap_or_default(), &[])
+        Record::written(key, tag, value, Authorship::default())
+    }
+
+    /// As [`Record::new`], with its authorship.
+    pub fn written(key: &[u8], tag: Tag, value: Option<&[u8]>, authorship: Authorship) -> Record {
+        Parts { authorship, ..Parts::of(key, tag, value) }.assemble()
+    }
+
+    /// # Panics
+    /// If the key is over its limit, or the encoded fields are over [`MAX_HASH_BYTES`].
+    pub fn hash(key: &[u8], tag: Tag, fields: &[u8], authorship: Authorship) -> Record {
+        Parts { authorship, kind: Kind::Hash, ..Parts::of(key, tag, Some(fields)) }.assemble()
+    }
+
+    pub fn with_authorship(&self, authorship: Authorship) -> Record {
+        Parts { authorship, ..self.parts() }.assemble()
     }
 
     /// What is left of a record with this content when its value is gone. A tombstone has nothing to lose.
     pub fn without_value(key: &[u8], tag: Tag, content: Content) -> Record {
         let content = if content == Content::Value { Content::Bare } else { content };
-        Record::assemble(key, tag, content, &[], &[])
+        Parts { content, ..Parts::of(key, tag, None) }.assemble()
     }
 
     /// The same write, ranked as if it had been made in `epoch`.
@@ -159,7 +208,16 @@ impl Record {
     }
 
     pub fn tag(&self) -> Tag {
-        Tag::deserialize(&mut &self.0[..TAG_BYTES]).expect("any TAG_BYTES bytes are a tag")
+        let mut bytes = &self.0[AUTHORSHIP_BYTES..FLAGS_AT];
+        Tag::deserialize(&mut bytes).expect("any TAG_BYTES bytes are a tag")
+    }
+
+    pub fn authorship(&self) -> Authorship {
+        Authorship::deserialize(&mut &self.0[..AUTHORSHIP_BYTES]).expect("two numbers")
+    }
+
+    pub fn kind(&self) -> Kind {
+        if self.has(HASH) { Kind::Hash } else { Kind::String }
     }
 
     pub fn key(&self) -> &[u8] {
@@ -212,21 +270,19 @@ impl Record {
 
     fn in_epoch(&self, epoch: Epoch, origins: &[Epoch]) -> Record {
         let tag = Tag { epoch, ..self.tag() };
-        Record::assemble(self.key(), tag, self.content(), self.body(), origins)
+        Parts { tag, origins: origins.into(), ..self.parts() }.assemble()
     }
 
-    fn assemble(key: &[u8], tag: Tag, content: Content, body: &[u8], origins: &[Epoch]) -> Record {
-        assert!(key.len() <= MAX_KEY_BYTES && body.len() <= MAX_VALUE_BYTES);
-        let key_length = (key.len() as u16).to_le_bytes();
-        let content = match content {
-            Content::Value => 0,
-            Content::Tombstone => TOMBSTONE,
-            Content::Bare => BARE,
-        };
-        let flags = [content | [0, LIFTED, LIFTED | LIFTED_AGAIN][origins.len()]];
-        let origins =
-            SmallVec::<[u8; 8]>::from_iter(origins.iter().copied().flat_map(Epoch::to_le_bytes));
-        Record([&tag.to_bytes()[..], &flags, &key_length, key, body, &origins].concat().into())
+    pub(crate) fn parts(&self) -> Parts<'_> {
+        Parts {
+            key: self.key(),
+            tag: self.tag(),
+            authorship: self.authorship(),
+            content: self.content(),
+            kind: self.kind(),
+            body: self.body(),
+            origins: self.origins().collect(),
+        }
     }
 
     fn body(&self) -> &[u8] {
@@ -234,7 +290,7 @@ impl Record {
     }
 
     fn has(&self, flag: u8) -> bool {
-        self.0[TAG_BYTES] & flag != 0
+        self.0[FLAGS_AT] & flag != 0
     }
 
     fn value_end(&self) -> usize {
@@ -243,15 +299,82 @@ impl Record {
     }
 
     fn key_end(&self) -> usize {
-        HEADER_BYTES
-            + usize::from(u16::from_le_bytes([self.0[TAG_BYTES + 1], self.0[TAG_BYTES + 2]]))
+        HEADER_BYTES + usize::from(u16::from_le_bytes([self.0[FLAGS_AT + 1], self.0[FLAGS_AT + 2]]))
     }
 
     fn is_well_formed(&self) -> bool {
         self.0.len() >= HEADER_BYTES
             && (self.has(LIFTED) || !self.has(LIFTED_AGAIN))
             && self.key_end() <= self.value_end().min(HEADER_BYTES + MAX_KEY_BYTES)
-            && self.value_end() - self.key_end() <= MAX_VALUE_BYTES
+            && self.value_end() - self.key_end() <= self.kind().max_bytes()
+            && (self.content() == Content::Value || self.body().is_empty())
+    }
+}
+
+impl Kind {
+    /// The size of the largest value.
+    pub const fn max_bytes(self) -> usize {
+        match self {
+            Kind::String => MAX_VALUE_BYTES,
+            Kind::Hash => MAX_HASH_BYTES,
+        }
+    }
+}
+
+impl<'a> Parts<'a> {
+    pub fn of(key: &'a [u8], tag: Tag, value: Option<&'a [u8]>) -> Parts<'a> {
+        Parts {
+            key,
+            tag,
+            authorship: Authorship::default(),
+            content: value.map_or(Content::Tombstone, |_| Content::Value),
+            kind: Kind::String,
+            body: value.unwrap_or_default(),
+            origins: SmallVec::new(),
+        }
+    }
+
+    /// `None` if they are no record's parts.
+    pub fn try_assemble(&self) -> Option<Record> {
+        let Parts { key, tag, authorship, content, kind, body, ref origins } = *self;
+        let (content, limit) = match content {
+            Content::Value => (0, kind.max_bytes()),
+            Content::Tombstone => (TOMBSTONE, 0),
+            Content::Bare => (BARE, 0),
+        };
+        if key.len() > MAX_KEY_BYTES || body.len() > limit {
+            return None;
+        }
+        let lifts = *[0, LIFTED, LIFTED | LIFTED_AGAIN].get(origins.len())?;
+        let flags = content | lifts | if kind == Kind::Hash { HASH } else { 0 };
+        let size = HEADER_BYTES + key.len() + body.len() + origins.len() * ORIGIN_BYTES;
+        let mut bytes: Arc<[u8]> = repeat_n(0, size).collect();
+        let fill = |mut rest: &mut [u8]| {
+            (authorship, tag, flags, key.len() as u16).serialize(&mut rest)?;
+            rest.write_all(key)?;
+            rest.write_all(body)?;
+            origins.iter().try_for_each(|origin| origin.serialize(&mut rest))
+        };
+        fill(Arc::get_mut(&mut bytes).expect("not shared yet")).expect("the size is exact");
+        Some(Record(bytes))
+    }
+
+    fn assemble(&self) -> Record {
+        self.try_assemble().expect("a key or a value is over its limit")
+    }
+}
+
+impl PartialEq for Record {
+    fn eq(&self, other: &Record) -> bool {
+        self.0[AUTHORSHIP_BYTES..] == other.0[AUTHORSHIP_BYTES..]
+    }
+}
+
+impl Eq for Record {}
+
+impl Hash for Record {
+    fn hash<H: Hasher>(&self, state: &mut H) {
+        self.0[AUTHORSHIP_BYTES..].hash(state);
     }
 }
 
@@ -290,7 +413,7 @@ impl BorshSerialize for Record {
 
 impl BorshDeserialize for Record {
     fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Record> {
-        let limit = HEADER_BYTES + MAX_KEY_BYTES + MAX_VALUE_BYTES + 2 * ORIGIN_BYTES;
+        let limit = HEADER_BYTES + MAX_KEY_BYTES + MAX_HASH_BYTES + 2 * ORIGIN_BYTES;
         let mut bytes: Arc<[u8]> = repeat_n(0, read_length(reader, limit)?).collect();
         reader.read_exact(Arc::get_mut(&mut bytes).expect("not shared yet"))?;
         let record = Record(bytes);
@@ -344,7 +467,7 @@ mod tests {
     fn a_lifted_record_with_no_room_for_its_origin_is_refused() {
         let mut bytes = borsh::to_vec(&Record::new(b"key", Tag::NONE, Some(b"abc"))).unwrap();
         for flags in [LIFTED, LIFTED_AGAIN, LIFTED | LIFTED_AGAIN] {
-            bytes[2 + TAG_BYTES] = flags;
+            bytes[2 + FLAGS_AT] = flags;
             assert!(borsh::from_slice::<Record>(&bytes).is_err());
         }
     }

@@ -347,9 +347,7 @@ impl Hash for Table {
 impl Totals {
     fn of(register: &Register, settings: &Settings) -> Totals {
         let (newest, settled) = (register.newest(), register.settled());
-        let mut input = SmallVec::<[u8; 128]>::from_slice(&newest.tag().to_bytes());
-        input.extend_from_slice(&Tag::of(settled).to_bytes());
-        input.extend_from_slice(newest.key());
+        let input = digest_input(newest.key(), newest.tag(), Tag::of(settled));
         let mut hash = [[0; 16]; 3];
         let mut hasher = blake3::Hasher::new_keyed(&settings.digest_key);
         hasher.update(&input).finalize_xof().fill(hash.as_flattened_mut());
@@ -378,6 +376,27 @@ impl Totals {
         self.bare = self.bare + new.bare - old.bare;
         self.settled_values = self.settled_values + new.settled_values - old.settled_values;
     }
+}
+
+/// What is hashed for one register. It is a stored format, since `resume` recomputes a stop's digest.
+///
+/// Epochs that fit in 32 bits are given in their tags. Wider ones follow the tags, which then have a
+/// settled epoch above the newest. No register has that, so no two registers give the same bytes.
+fn digest_input(key: &[u8], newest: Tag, settled: Tag) -> SmallVec<[u8; 128]> {
+    let narrow = u32::try_from(newest.epoch).ok().zip(u32::try_from(settled.epoch).ok());
+    let epochs = narrow.unwrap_or((0, u32::MAX));
+    let mut input = SmallVec::new();
+    for (epoch, tag) in [(epochs.0, newest), (epochs.1, settled)] {
+        input.extend_from_slice(&epoch.to_le_bytes());
+        input.extend_from_slice(&tag.version.to_le_bytes());
+        input.extend_from_slice(&tag.counter.to_le_bytes());
+        input.extend_from_slice(&tag.writer.to_le_bytes());
+    }
+    if narrow.is_none() {
+        input.extend_from_slice([newest.epoch, settled.epoch].map(u64::to_le_bytes).as_flattened());
+    }
+    input.extend_from_slice(key);
+    input
 }
 
 #[cfg(test)]
@@ -422,9 +441,17 @@ pub(crate) mod tests {
 
     #[test]
     fn the_digest_is_the_one_that_release_0_2_recorded() {
-        let input = [&Tag::MAX.to_bytes()[..], &Tag::MAX.to_bytes(), &[0; 4]].concat();
-        let hash = blake3::keyed_hash(&[1; 32], &input);
-        assert_eq!(filled(1).digest().to_le_bytes(), hash.as_bytes()[..16]);
+        let mut table = filled(0);
+        table.insert(&Record::new(&[0; 4], Tag { epoch: u32::MAX.into(), ..Tag::MAX }, None), true);
+        let hash = blake3::keyed_hash(&[1; 32], &[&[0xff; 72][..], &[0; 4]].concat());
+        assert_eq!(table.digest().to_le_bytes(), hash.as_bytes()[..16]);
+    }
+
+    #[test]
+    fn every_bit_of_a_wide_epoch_counts_in_the_digest() {
+        let of = |epoch| digest_input(b"k", Tag { epoch, ..Tag::NONE }, Tag::NONE).to_vec();
+        let wide = [&[0; 36][..], &[0xff; 4], &[0; 32], &[1, 0, 0, 0, 2, 0, 0, 0], &[0; 8], b"k"];
+        assert_eq!(of(2 << 32 | 1), wide.concat());
     }
 
     #[test]

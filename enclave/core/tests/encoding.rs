@@ -3,7 +3,7 @@
 use pawl_core::{Key, MAX_KEY_BYTES, MAX_VALUE_BYTES, Record, Tag};
 
 const TAG: Tag = Tag { epoch: 1, version: 2, counter: 3, writer: 4 };
-const HEADER_BYTES: usize = 39;
+const HEADER_BYTES: usize = 59;
 
 #[test]
 fn the_smallest_and_the_largest_come_back_unchanged() {

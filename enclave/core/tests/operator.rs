@@ -86,7 +86,7 @@ fn at_rest() -> Membership {
     Membership::counted(&ALL, 2).unwrap()
 }
 
-fn fenced(ballot: u32, gathered: bool) -> Standing {
+fn fenced(ballot: u64, gathered: bool) -> Standing {
     Standing::Fenced { ballot, intact: Some(1), gathered }
 }
 

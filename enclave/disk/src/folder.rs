@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 use rustix::fs::{Mode, OFlags};
 use rustix::io::Errno;
 
-use crate::format::{BadHeader, unsealed};
+use crate::format::{BadHeader, Number, count_of, unsealed};
 use crate::reader::Reader;
 use crate::{Error, LoadWatch, Salt, SealingKey};
 
@@ -105,7 +105,8 @@ impl Folder {
 
     /// Order comes from the sealed header, and from the name only if that cannot be read. The salt
     /// keeps the name from clashing with a file of another node or of another past.
-    pub(crate) fn segment_path(&self, number: u64, salt: &[u8]) -> PathBuf {
+    pub(crate) fn segment_path(&self, number: Number, salt: &[u8]) -> PathBuf {
+        let number = count_of(number);
         self.path.join(format!("{number:010}-{}.{SEGMENT_EXTENSION}", hex::encode(&salt[..6])))
     }
 
@@ -124,7 +125,7 @@ impl Folder {
     }
 
     /// A segment's number, or `None` for something that is no segment.
-    pub(crate) fn read_header(&self, path: &Path) -> Option<Result<u64, BadHeader>> {
+    pub(crate) fn read_header(&self, path: &Path) -> Option<Result<Number, BadHeader>> {
         let file = open_segment(path).map_err(|_| BadHeader::Unreadable).transpose()?;
         Some(file.and_then(|file| Reader::new(&self.key, file)).map(|reader| reader.number))
     }
@@ -150,7 +151,7 @@ impl FileId {
 
 /// For a segment that cannot be read, so that later ones are numbered after it. A name has no say
 /// in the manifest's serial, which a node waits for.
-pub(crate) fn number_in_name(path: &Path) -> u64 {
+pub(crate) fn number_in_name(path: &Path) -> Number {
     let claimed = || path.file_name()?.to_str()?.split_once('-')?.0.parse().ok();
     claimed().map_or(0, unsealed)
 }
@@ -236,9 +237,9 @@ mod tests {
             advance(next, number_in_name(Path::new(&format!("{named}-00.seg"))) + 1)
         };
         let next = first_number_under(7) + 3;
-        assert_eq!(after(next, first_number_under(9) + 50), first_number_under(7) + 51);
+        assert_eq!(after(next, (9 << 40) + 50), first_number_under(7) + 51);
         assert_eq!(after(next, u64::MAX), next);
-        let later = advance(after(0, first_number_under(7) + 50), first_number_under(7));
+        let later = advance(after(0, (7 << 40) + 50), first_number_under(7));
         assert!(later > first_number_under(7) + 50 && manifest_serial(later) == 7);
     }
 }

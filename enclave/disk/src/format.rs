@@ -2,7 +2,7 @@
 //!
 //! ```text
 //! segment = header frame* zero*
-//! header  = salt[32] sealed(version: u32, number: u64)
+//! header  = salt[32] sealed(version: u32, count: u64) sealed(manifest_serial: u64)
 //! frame   = marker[4] length: u32 sealed((shard: u16, entry)*)
 //! ```
 //!
@@ -17,21 +17,22 @@
 
 use std::io;
 
-use borsh::BorshSerialize;
-use pawl_core::{Entry, ShardId};
+use borsh::{BorshDeserialize, BorshSerialize};
+use pawl_core::{Entry, Key, RecordReader, RecordWriter, ShardId};
 use ring::aead::{AES_256_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
 
-/// Earlier formats are read too. They differ only in what a record can be: never lifted again before
-/// format 4, never a bare tag before format 3, and never lifted before format 2.
-pub const FORMAT_VERSION: u32 = 4;
-/// The newest format that release 0.2 reads.
-const PREVIOUS_FORMAT_VERSION: u32 = 3;
+/// Earlier formats are read too.
+pub const FORMAT_VERSION: u32 = 5;
 
 /// The secret of one node in one cluster.
 pub type SealingKey = [u8; 32];
 
 /// Makes each segment's key its own. A salt that repeats would make nonces repeat.
 pub type Salt = [u8; SALT_BYTES];
+
+pub(crate) type Number = u128;
+
+pub(crate) const SERIAL_BYTES: usize = 8 + TAG_BYTES;
 
 pub(crate) type Item = (ShardId, Entry);
 
@@ -47,7 +48,7 @@ pub(crate) const MAX_SEGMENT_BYTES: u64 = 32 << 20;
 /// A frame ends once it has this much, which is also the most that one bad byte can cost.
 const FULL_FRAME_BYTES: usize = 64 << 10;
 /// The part of a segment's number that counts the segments.
-const COUNT_BITS: u32 = 40;
+const COUNT_BITS: u32 = 64;
 const SALT_BYTES: usize = 32;
 const TAG_BYTES: usize = 16;
 
@@ -77,12 +78,14 @@ impl Cipher {
         key: &SealingKey,
         salt: Salt,
         version: u32,
-        number: u64,
+        number: Number,
     ) -> io::Result<(Cipher, Vec<u8>)> {
         let mut header = salt.to_vec();
         let cipher = Cipher::derive(key, &header);
-        (version, number).serialize(&mut header)?;
+        (version, count_of(number)).serialize(&mut header)?;
         cipher.seal(0, &mut header, SALT_BYTES);
+        manifest_serial(number).serialize(&mut header)?;
+        cipher.seal(HEADER_BYTES as u64, &mut header, HEADER_BYTES);
         Ok((cipher, header))
     }
 
@@ -90,11 +93,11 @@ impl Cipher {
     pub fn from_header(
         key: &SealingKey,
         mut header: [u8; HEADER_BYTES],
-    ) -> Result<(Cipher, u64), BadHeader> {
+    ) -> Result<(Cipher, u32, u64), BadHeader> {
         let (salt, sealed) = header.split_at_mut(SALT_BYTES);
         let cipher = Cipher::derive(key, salt);
         match cipher.open(0, sealed).and_then(|plain| borsh::from_slice(plain).ok()) {
-            Some((1..=FORMAT_VERSION, number)) => Ok((cipher, number)),
+            Some((version @ 1..=FORMAT_VERSION, number)) => Ok((cipher, version, number)),
             Some((version, _)) => Err(BadHeader::Version(version)),
             None => Err(BadHeader::Foreign),
         }
@@ -108,8 +111,9 @@ impl Cipher {
             let body = frame + FRAME_PREFIX_BYTES;
             out.extend(self.marker);
             out.resize(body, 0);
+            let mut records = RecordWriter::default();
             while let Some(item) = items.next_if(|_| out.len() - body < FULL_FRAME_BYTES) {
-                item.serialize(out).expect("a vector takes every write");
+                write_item(item, &mut records, out).expect("a vector takes every write");
             }
             self.seal(offset + frame as u64, out, body);
             let length = (out.len() - body) as u32;
@@ -141,37 +145,57 @@ impl Cipher {
     }
 }
 
-/// The format of a segment for these items. It is the previous one if that will do, so that a node
-/// can go back to the release before this one with its disk.
-pub(crate) fn version_for(items: &[Item]) -> u32 {
-    let is_new = |(_, entry): &Item| match entry {
-        Entry::Keep(record) | Entry::Replace(_, Some(record)) => record.is_lifted_again(),
-        Entry::Replace(_, None) | Entry::Clear => false,
+fn write_item(
+    (shard, entry): &Item,
+    records: &mut RecordWriter,
+    out: &mut Vec<u8>,
+) -> io::Result<()> {
+    match entry {
+        Entry::Keep(record) => (shard, 0u8).serialize(out).map(|()| records.write(record, out)),
+        Entry::Replace(_, Some(record)) => {
+            (shard, 1u8).serialize(out).map(|()| records.write(record, out))
+        }
+        Entry::Replace(key, None) => (shard, 2u8, key).serialize(out),
+        Entry::Clear => (shard, 3u8).serialize(out),
+    }
+}
+
+pub(crate) fn read_item(records: &mut RecordReader, bytes: &mut &[u8]) -> Option<Item> {
+    let (shard, kind) = <(ShardId, u8)>::deserialize(bytes).ok()?;
+    let entry = match kind {
+        0 => Entry::Keep(records.read(bytes)?),
+        1 => records.read(bytes).map(|it| Entry::Replace(Key::new(it.key()), Some(it)))?,
+        2 => Entry::Replace(Key::deserialize(bytes).ok()?, None),
+        3 => Entry::Clear,
+        _ => return None,
     };
-    if items.iter().any(is_new) { FORMAT_VERSION } else { PREVIOUS_FORMAT_VERSION }
+    Some((shard, entry))
 }
 
 /// The lowest number from `next` on that has at least the serial and the count of `other`.
-pub(crate) fn advance(next: u64, other: u64) -> u64 {
+pub(crate) fn advance(next: Number, other: Number) -> Number {
     let count = count_of(next).max(count_of(other));
-    manifest_serial(next).max(manifest_serial(other)) << COUNT_BITS | count
+    first_number_under(manifest_serial(next).max(manifest_serial(other))) | Number::from(count)
 }
 
-pub(crate) fn first_number_under(manifest_serial: u64) -> u64 {
-    manifest_serial.min(u64::MAX >> COUNT_BITS) << COUNT_BITS
+pub(crate) fn first_number_under(manifest_serial: u64) -> Number {
+    Number::from(manifest_serial) << COUNT_BITS
 }
 
-/// What to believe of a number that is not sealed: its count, unless that could run into the serial.
-pub(crate) fn unsealed(number: u64) -> u64 {
-    Some(count_of(number)).filter(|&count| count < 1 << (COUNT_BITS - 1)).unwrap_or(0)
+/// What to believe of a number that is not sealed: its count, unless that could use up the counts.
+pub(crate) fn unsealed(number: u64) -> Number {
+    Some(count_of(crate::legacy::number(number)))
+        .filter(|&count| count < 1 << 39)
+        .unwrap_or(0)
+        .into()
 }
 
-pub(crate) fn count_of(number: u64) -> u64 {
-    number & ((1 << COUNT_BITS) - 1)
+pub(crate) fn count_of(number: Number) -> u64 {
+    number as u64
 }
 
-pub(crate) fn manifest_serial(number: u64) -> u64 {
-    number >> COUNT_BITS
+pub(crate) fn manifest_serial(number: Number) -> u64 {
+    (number >> COUNT_BITS) as u64
 }
 
 /// What an entry takes on disk, or a few bytes more.

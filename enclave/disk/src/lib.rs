@@ -27,6 +27,7 @@ mod folder;
 mod format;
 mod health;
 mod inspect;
+mod legacy;
 mod load;
 mod log;
 mod queue;

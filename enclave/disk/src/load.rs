@@ -12,7 +12,7 @@ use rayon::prelude::*;
 
 use crate::catalog::{Catalog, Closed, Origin};
 use crate::folder::{FileId, number_in_name, open_segment, remove};
-use crate::format::{BadHeader, MAX_SEGMENT_BYTES, advance, count_of, manifest_serial};
+use crate::format::{BadHeader, MAX_SEGMENT_BYTES, Number, advance, count_of, manifest_serial};
 use crate::reader::Reader;
 use crate::{Error, Folder};
 
@@ -26,7 +26,7 @@ pub struct Loaded {
     pub summary: Summary,
     pub(crate) folder: Folder,
     pub(crate) catalog: Catalog,
-    pub(crate) next_number: u64,
+    pub(crate) next_number: Number,
 }
 
 /// What a folder held. None of it says whether the folder was current.
@@ -260,7 +260,7 @@ mod tests {
     use pawl_core::{Log, Record, Tag, Usage};
 
     use super::*;
-    use crate::format::{Cipher, HEADER_BYTES};
+    use crate::format::Cipher;
     use crate::{Compactor, DiskLog, FORMAT_VERSION, Live};
 
     /// A node for which every record is live.
@@ -340,57 +340,6 @@ mod tests {
         let was_timed = is_timed();
         HANG.wait();
         assert!(loader.join().unwrap() && was_timed && !is_timed());
-    }
-
-    #[test]
-    fn every_earlier_format_is_loaded() {
-        for version in 1..FORMAT_VERSION {
-            let state = tempfile::tempdir().unwrap();
-            let entry = Entry::Keep(Record::new(b"key", Tag::MAX, Some(b"value")));
-            let (cipher, mut bytes) = Cipher::create(&[1; 32], rand::random(), version, 0).unwrap();
-            cipher.seal_frames(&[(0, entry.clone())], 0, &mut bytes);
-            fs::write(state.path().join("old.seg"), bytes).unwrap();
-
-            let found = parking_lot::Mutex::new(Vec::new());
-            let folder = Folder::lock(state.path(), [1; 32], rand::random).unwrap();
-            folder.load(|_, entries| found.lock().extend(entries)).unwrap();
-            assert_eq!(found.into_inner(), [entry]);
-        }
-    }
-
-    #[test]
-    fn only_a_segment_with_a_record_that_is_lifted_again_has_the_new_format() {
-        let again = [&[49, 0][..], &[9; 36], &[10, 1, 0], b"kv", &[7, 0, 0, 0], &[3, 0, 0, 0]];
-        let again: Record = borsh::from_slice(&again.concat()).unwrap();
-        let plain = Record::new(b"key", Tag::MAX, Some(b"value"));
-        let state = tempfile::tempdir().unwrap();
-        let start = || {
-            let found = parking_lot::Mutex::new(Vec::new());
-            let folder = Folder::lock(state.path(), [1; 32], rand::random).unwrap();
-            let loaded = folder.load(|_, entries| found.lock().extend(entries)).unwrap();
-            (Hoarder(loaded.start(|_, _| ()).unwrap()), found.into_inner())
-        };
-        let versions = |Hoarder(log): &Hoarder| {
-            let version = |segment: &Closed| {
-                let mut bytes = fs::read(&segment.path).unwrap();
-                let salt = *bytes.first_chunk().unwrap();
-                let (cipher, _) = Cipher::create(&[1; 32], salt, 0, 0).unwrap();
-                cipher.open(0, &mut bytes[salt.len()..HEADER_BYTES]).unwrap()[0]
-            };
-            Vec::from_iter(log.shared.catalog.lock().closed.iter().map(version))
-        };
-
-        let (node, _) = start();
-        for record in [&plain, &again] {
-            node.0.append(0, Entry::Keep(record.clone()));
-            assert!(node.0.flush(Duration::from_secs(60)));
-        }
-        drop(node);
-        let (node, found) = start();
-        assert_eq!(found, [plain, again].map(Entry::Keep));
-        assert_eq!(versions(&node), [3, 4]);
-        assert!(crate::squeeze::squeeze(&node.0.shared, &node) > 0);
-        assert_eq!(versions(&node), [3, 4]);
     }
 
     #[test]

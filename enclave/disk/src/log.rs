@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 use pawl_core::{Entry, Log, Position, ShardId};
 
 use crate::catalog::Catalog;
-use crate::format::{advance, first_number_under};
+use crate::format::{Number, advance, first_number_under};
 use crate::health::Health;
 use crate::queue::Queue;
 use crate::reserve::Reserve;
@@ -37,7 +37,7 @@ pub(crate) struct Shared {
     /// Never held while the disk is asked for anything.
     pub catalog: Mutex<Catalog>,
     pub reserve: Mutex<Reserve>,
-    pub next_number: AtomicU64,
+    pub next_number: Mutex<Number>,
     /// The open segment is to take no more entries.
     pub must_begin_segment: AtomicBool,
     /// Each time that the folder is found not to hold the log is a loss, which a rebuild makes good.
@@ -65,8 +65,9 @@ impl Shared {
     }
 
     /// What is appended from now on goes into a new segment, which has at least this number.
-    pub fn begin_segment_from(&self, number: u64) {
-        self.next_number.fetch_update(SeqCst, SeqCst, |next| Some(advance(next, number))).ok();
+    pub fn begin_segment_from(&self, number: Number) {
+        let mut next = self.next_number.lock();
+        *next = advance(*next, number);
         self.must_begin_segment.store(true, SeqCst);
     }
 
@@ -122,7 +123,7 @@ impl DiskLog {
     /// finds the serial with [`Folder::manifest_serial`].
     pub fn write_under(&self, manifest_serial: u64) {
         let number = first_number_under(manifest_serial);
-        if number > self.shared.next_number.load(SeqCst) {
+        if number > *self.shared.next_number.lock() {
             self.shared.begin_segment_from(number);
             // An idle log from release 0.2 gets its serial too.
             if self.disk_bytes() > 0 {

@@ -3,13 +3,13 @@
 use std::io::{ErrorKind, Read, Take};
 
 use borsh::BorshDeserialize;
-use pawl_core::{Entry, ShardId};
+use pawl_core::{Entry, RecordReader, ShardId};
 
-use crate::SealingKey;
 use crate::format::{
     BadHeader, Cipher, FRAME_PREFIX_BYTES, HEADER_BYTES, Item, MARKER_BYTES, MAX_FRAME_BYTES,
-    MAX_SEGMENT_BYTES,
+    MAX_SEGMENT_BYTES, Number, SERIAL_BYTES, first_number_under, read_item,
 };
+use crate::{FORMAT_VERSION, SealingKey, legacy};
 
 const READ_BYTES: usize = 256 << 10;
 /// Markers are visible, so a host could fill a file with them and have each one decrypted.
@@ -22,7 +22,8 @@ pub fn decode_segment(key: &SealingKey, bytes: &[u8]) -> Vec<(ShardId, Entry)> {
 
 /// Yields the entries of each intact frame.
 pub(crate) struct Reader<R> {
-    pub number: u64,
+    pub number: Number,
+    version: u32,
     /// Bad bytes came before an intact frame.
     pub is_damaged: bool,
     /// The disk refused a read, so the file may hold more than was found.
@@ -43,13 +44,25 @@ pub(crate) struct Reader<R> {
 impl<R: Read> Reader<R> {
     pub fn new(key: &SealingKey, mut source: R) -> Result<Reader<R>, BadHeader> {
         let mut header = [0; HEADER_BYTES];
-        source.read_exact(&mut header).map_err(|error| match error.kind() {
-            ErrorKind::UnexpectedEof => BadHeader::Short,
-            _ => BadHeader::Unreadable,
-        })?;
-        let (cipher, number) = Cipher::from_header(key, header)?;
+        let mut read = |into: &mut [u8]| {
+            source.read_exact(into).map_err(|error| match error.kind() {
+                ErrorKind::UnexpectedEof => BadHeader::Short,
+                _ => BadHeader::Unreadable,
+            })
+        };
+        read(&mut header)?;
+        let (cipher, version, count) = Cipher::from_header(key, header)?;
+        let (mut number, mut offset) = (legacy::number(count), HEADER_BYTES as u64);
+        if version == FORMAT_VERSION {
+            let mut sealed = [0; SERIAL_BYTES];
+            read(&mut sealed)?;
+            let serial = cipher.open(offset, &mut sealed).and_then(|it| borsh::from_slice(it).ok());
+            number = first_number_under(serial.ok_or(BadHeader::Foreign)?) | Number::from(count);
+            offset += SERIAL_BYTES as u64;
+        }
         Ok(Reader {
             number,
+            version,
             is_damaged: false,
             has_failed: false,
             is_torn: false,
@@ -57,7 +70,7 @@ impl<R: Read> Reader<R> {
             source: source.take(MAX_SEGMENT_BYTES),
             window: Vec::new(),
             used: 0,
-            offset: HEADER_BYTES as u64,
+            offset,
             scratch: Vec::new(),
             bad_frames: 0,
         })
@@ -120,9 +133,12 @@ impl<R: Read> Reader<R> {
         self.scratch.clear();
         self.scratch.extend(&self.window[self.used + FRAME_PREFIX_BYTES..][..length]);
         let mut plain = self.cipher.open(self.offset, &mut self.scratch)?;
-        let mut items = Vec::new();
+        let (mut items, mut records) = (Vec::new(), RecordReader::default());
         while !plain.is_empty() {
-            items.push(Item::deserialize(&mut plain).ok()?);
+            items.push(match self.version {
+                FORMAT_VERSION => read_item(&mut records, &mut plain)?,
+                _ => legacy::read_item(&mut plain)?,
+            });
         }
         self.advance(FRAME_PREFIX_BYTES + length);
         Some(items)
@@ -157,7 +173,6 @@ mod tests {
     use pawl_core::{Record, Tag};
 
     use super::*;
-    use crate::FORMAT_VERSION;
 
     /// Gives a few bytes at a time, and fails where they end.
     struct Trickle<'a>(&'a [u8]);

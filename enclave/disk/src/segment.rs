@@ -11,7 +11,7 @@ use std::path::PathBuf;
 
 use crate::catalog::{Closed, Origin};
 use crate::folder::{FileId, remove};
-use crate::format::{Cipher, Item};
+use crate::format::{Cipher, FORMAT_VERSION, Item, Number};
 use crate::{Folder, Salt};
 
 /// Direct writes must be aligned to this, in the file and in memory.
@@ -24,7 +24,6 @@ pub(crate) struct OpenSegment {
     file: File,
     path: PathBuf,
     pub id: FileId,
-    pub version: u32,
     cipher: Cipher,
     /// The last, partly filled block, and its offset. The next write begins with it again.
     tail: Vec<u8>,
@@ -42,27 +41,16 @@ impl OpenSegment {
     pub fn create(
         folder: &Folder,
         path: PathBuf,
-        version: u32,
-        number: u64,
+        number: Number,
         salt: Salt,
     ) -> io::Result<OpenSegment> {
-        let (cipher, header) = Cipher::create(&folder.key, salt, version, number)?;
+        let (cipher, header) = Cipher::create(&folder.key, salt, FORMAT_VERSION, number)?;
         let file = File::options().write(true).create_new(true).mode(0o600).open(&path)?;
         // A file system that refuses is written through the page cache, just as safely.
         #[cfg(target_os = "linux")]
         let _ = rustix::fs::fcntl_setfl(&file, rustix::fs::OFlags::DIRECT);
         let (id, tail_offset, file_bytes, entries) = (FileId::of(&file.metadata()?), 0, 0, 0);
-        Ok(OpenSegment {
-            file,
-            path,
-            id,
-            version,
-            cipher,
-            tail: header,
-            tail_offset,
-            file_bytes,
-            entries,
-        })
+        Ok(OpenSegment { file, path, id, cipher, tail: header, tail_offset, file_bytes, entries })
     }
 
     /// Seals, writes and flushes. After an error the segment must be closed, not written again:

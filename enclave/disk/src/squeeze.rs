@@ -14,7 +14,7 @@ use pawl_core::{Entry, ShardId, Tag};
 
 use crate::catalog::{Closed, Origin};
 use crate::folder::{FileId, open_segment, remove};
-use crate::format::{Cipher, Item, size_bytes, version_for};
+use crate::format::{Cipher, FORMAT_VERSION, Item, Number, size_bytes};
 use crate::log::Shared;
 use crate::reader::Reader;
 use crate::{Folder, Live, SealingKey};
@@ -114,7 +114,7 @@ fn is_durable(segment: &Closed) -> bool {
 }
 
 /// Leaves only these items in the segment, if that is worth it. Returns how many bytes it has freed.
-fn shrink(shared: &Shared, segment: &Closed, number: u64, kept: &[Item]) -> u64 {
+fn shrink(shared: &Shared, segment: &Closed, number: Number, kept: &[Item]) -> u64 {
     let kept_bytes: u64 = kept.iter().map(|(_, entry)| size_bytes(entry) as u64).sum();
     if kept_bytes + segment.bytes / WORTHWHILE_PART > segment.bytes {
         return 0;
@@ -122,7 +122,7 @@ fn shrink(shared: &Shared, segment: &Closed, number: u64, kept: &[Item]) -> u64 
     rewrite(shared, segment, number, kept)
 }
 
-fn rewrite(shared: &Shared, segment: &Closed, number: u64, kept: &[Item]) -> u64 {
+fn rewrite(shared: &Shared, segment: &Closed, number: Number, kept: &[Item]) -> u64 {
     // If this one has no room, another may need less.
     let Ok(smaller) = replace(&shared.folder, segment, number, kept) else {
         remove(&shared.folder.draft_path()).ok();
@@ -141,7 +141,7 @@ fn rewrite(shared: &Shared, segment: &Closed, number: u64, kept: &[Item]) -> u64
 }
 
 /// The segment's number and its durable entries, unless it is no longer as the catalog has it.
-fn read(folder: &Folder, segment: &Closed) -> Option<(u64, Vec<Item>)> {
+fn read(folder: &Folder, segment: &Closed) -> Option<(Number, Vec<Item>)> {
     let mut reader = Reader::new(&folder.key, open_segment(&segment.path).ok()??).ok()?;
     let mut items = Vec::from_iter(reader.by_ref().flatten());
     let found = items.len() as u64;
@@ -156,14 +156,14 @@ fn read(folder: &Folder, segment: &Closed) -> Option<(u64, Vec<Item>)> {
 fn replace(
     folder: &Folder,
     segment: &Closed,
-    number: u64,
+    number: Number,
     items: &[Item],
 ) -> io::Result<Option<Closed>> {
     if items.is_empty() {
         return remove(&segment.path).map(|()| None);
     }
     let salt = (folder.draw_salt)();
-    let (cipher, mut sealed) = Cipher::create(&folder.key, salt, version_for(items), number)?;
+    let (cipher, mut sealed) = Cipher::create(&folder.key, salt, FORMAT_VERSION, number)?;
     cipher.seal_frames(items, 0, &mut sealed);
     let draft = folder.draft_path();
     let mut file = File::options().write(true).create_new(true).mode(0o600).open(&draft)?;

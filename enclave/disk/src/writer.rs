@@ -9,7 +9,7 @@ use std::{io, thread};
 use pawl_core::{Entry, Position};
 
 use crate::folder::FileId;
-use crate::format::{Item, version_for};
+use crate::format::Item;
 use crate::log::Shared;
 use crate::queue::Batch;
 use crate::segment::{Buffer, OpenSegment};
@@ -94,14 +94,12 @@ impl Writer {
     }
 
     fn write(&mut self, batch: &mut Batch) -> io::Result<()> {
-        let version = version_for(&batch.items);
-        let is_too_old = self.segment.as_ref().is_some_and(|open| open.version < version);
-        if self.shared.must_begin_segment.swap(false, SeqCst) || is_too_old {
+        if self.shared.must_begin_segment.swap(false, SeqCst) {
             self.close_segment();
         }
         let segment = match &mut self.segment {
             Some(segment) => segment,
-            None => self.segment.insert(begin_segment(&self.shared, version)?),
+            None => self.segment.insert(begin_segment(&self.shared)?),
         };
         // A shard that seems new may have its records in a segment that was not loaded. Without the
         // `Clear`, the next start finds more than this one knew, which a cache may always hold.
@@ -135,7 +133,7 @@ impl Writer {
     }
 }
 
-fn begin_segment(shared: &Shared, version: u32) -> io::Result<OpenSegment> {
+fn begin_segment(shared: &Shared) -> io::Result<OpenSegment> {
     let folder = &shared.folder;
     if folder.restore()? {
         shared.demand_rebuild();
@@ -144,12 +142,14 @@ fn begin_segment(shared: &Shared, version: u32) -> io::Result<OpenSegment> {
     if !shared.is_whole() {
         shared.look_for_strays()?;
     }
-    let next = |number: u64| Some(number.saturating_add(1));
-    let (Ok(number) | Err(number)) = shared.next_number.fetch_update(SeqCst, SeqCst, next);
+    let mut next = shared.next_number.lock();
+    let number = *next;
+    *next += 1;
+    drop(next);
     let salt = (folder.draw_salt)();
     let path = folder.segment_path(number, &salt);
     shared.catalog.lock().open = Some((path.clone(), None));
-    let segment = OpenSegment::create(folder, path.clone(), version, number, salt)?;
+    let segment = OpenSegment::create(folder, path.clone(), number, salt)?;
     shared.catalog.lock().open = Some((path, Some(segment.id)));
     Ok(segment)
 }

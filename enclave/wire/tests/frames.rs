@@ -13,13 +13,13 @@ fn a_frame_that_is_too_long_is_refused_before_its_body_comes() {
 
 #[test]
 fn lifted_records_are_those_of_this_format() {
-    let lifted = [&[45, 0][..], &[0; 36], &[2, 1, 0], b"kv", &[7, 0, 0, 0]].concat();
+    let lifted = [&[69, 0][..], &[0; 56], &[2, 1, 0], b"kv", &7u64.to_le_bytes()].concat();
     assert_eq!(borsh::from_slice::<Record>(&lifted).unwrap().value(), Some(&b"v"[..]));
 }
 
 #[test]
 fn bare_tags_are_those_of_this_format() {
-    let bare = [&[40, 0][..], &[0; 36], &[4, 1, 0], b"k"].concat();
+    let bare = [&[60, 0][..], &[0; 56], &[4, 1, 0], b"k"].concat();
     assert!(borsh::from_slice::<Record>(&bare).unwrap().is_bare());
 }
 

@@ -2,9 +2,8 @@
 
 #![no_main]
 
-use borsh::BorshDeserialize;
 use libfuzzer_sys::fuzz_target;
-use pawl_core::Entry;
+use pawl_core::{RecordReader, legacy};
 use pawl_fuzz::Edit;
 use pawl_fuzz::segment::{KEY, assert_genuine, edited_segment};
 
@@ -14,9 +13,6 @@ fuzz_target!(|input: (Vec<Edit>, &[u8])| {
         assert_genuine(&entry);
     }
     // What lies inside the seal, which only a bug of ours could damage.
-    if let Ok(Entry::Keep(record) | Entry::Replace(_, Some(record))) =
-        Entry::deserialize(&mut &raw[..])
-    {
-        pawl_fuzz::take_apart(&record);
-    }
+    let stored = RecordReader::default().read(&mut &raw[..]);
+    stored.iter().chain(&legacy::read_record(&mut &raw[..])).for_each(pawl_fuzz::take_apart);
 });

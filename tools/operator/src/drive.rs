@@ -206,7 +206,7 @@ fn obstacles(steps: &[(ShardId, Step)]) -> Vec<(ShardId, Obstacle)> {
 /// What the members that are not serving have got through, by their own counts.
 fn work_done(reports: &[(NodeId, Report)]) -> u64 {
     let fenced = reports.iter().filter(|(_, report)| report.standing.serving_epoch().is_none());
-    fenced.map(|(_, report)| u64::from(report.obeyed)).sum()
+    fenced.map(|(_, report)| report.obeyed).sum()
 }
 
 fn stall_advice(survey: &Survey, shards: &[ShardId]) -> String {

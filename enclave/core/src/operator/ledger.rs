@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use super::{Goal, Reports};
 use crate::{
     Digest, Epoch, Era, FIRST_ERA, Fingerprint, Incarnation, MembershipNumber, NodeId, Period,
-    Record, Report, Roll, ShardId, Standing,
+    Record, Report, Roll, ShardId, Standing, StoredRecord,
 };
 
 /// A ledger that is lost may have used ballots that no member in sight shows. The one that takes
@@ -72,12 +72,8 @@ pub struct Ledger {
     pub(super) readmitted: Roll,
     /// A reset whose record may be on some disk. Every gathering adds it, until one is vouched for.
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub(super) reset: Option<Reset>,
+    pub(super) reset: Option<StoredRecord>,
 }
-
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-#[serde(try_from = "Vec<u8>", into = "Vec<u8>")]
-pub(super) struct Reset(pub Record);
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(super) struct Vouch {
@@ -252,19 +248,5 @@ impl Ledger {
     /// The digest recorded by a planned stop that has not been resumed.
     pub fn stopped(&self) -> Option<Digest> {
         self.stopped
-    }
-}
-
-impl From<Reset> for Vec<u8> {
-    fn from(Reset(record): Reset) -> Vec<u8> {
-        borsh::to_vec(&record).expect("a vector takes every write")
-    }
-}
-
-impl TryFrom<Vec<u8>> for Reset {
-    type Error = std::io::Error;
-
-    fn try_from(bytes: Vec<u8>) -> std::io::Result<Reset> {
-        borsh::from_slice(&bytes).map(Reset)
     }
 }

@@ -19,9 +19,10 @@ mod links;
 mod mover;
 mod readmission;
 
+use self::ledger::Vouch;
 pub use self::ledger::{Action, Ledger, Order};
-use self::ledger::{Reset, Vouch};
 pub use self::mover::{MoveStep, Mover};
+use crate::StoredRecord;
 use crate::report::commonest_roll;
 use crate::{
     Digest, Epoch, Incarnation, Membership, NodeId, Record, Report, Roll, ShardId, Standing, Tag,
@@ -262,7 +263,7 @@ impl Procedure {
         if self.goal == Goal::Stop && ledger.stopped.is_some() {
             return self.confirm_stop(reports);
         }
-        if ledger.reset.as_ref().is_some_and(|Reset(decided)| !self.can_follow(decided)) {
+        if ledger.reset.as_ref().is_some_and(|StoredRecord(decided)| !self.can_follow(decided)) {
             return Err(Obstacle::Resetting);
         }
         // A reset that was cut short would leave no disk that matches the stop's digest.
@@ -394,7 +395,7 @@ impl Procedure {
             ledger.unvouched.extend((self.goal == Goal::Salvage).then_some(attempt.ballot));
         }
         let lift_below = (self.goal == Goal::Salvage).then_some(ledger.highest_possible_epoch());
-        let reset = ledger.reset.as_ref().map(|Reset(record)| {
+        let reset = ledger.reset.as_ref().map(|StoredRecord(record)| {
             // A lift changes the epoch, so the rest of a tag must name the record by itself.
             let (epoch, version) = (attempt.ballot, record.tag().version);
             let tag = Tag { epoch, version, counter: 0, writer: epoch.into() };
@@ -436,7 +437,7 @@ impl Procedure {
             return Ok(Step::Done);
         }
         if self.goal == Goal::Reset && !std::mem::replace(&mut self.has_ended_epoch, true) {
-            ledger.reset = self.reset.clone().map(Reset);
+            ledger.reset = self.reset.clone().map(StoredRecord);
             return Ok(Step::Send(Vec::new()));
         }
         let era = ledger.next_era(self.goal, attempt.ballot, &attempt.members);

@@ -29,7 +29,7 @@ pub(super) struct Fenced {
     pub may_be_brief: bool,
     stage: Stage,
     /// Counts the pages that have brought something or have got further through a source, and the turns at lifting and lowering.
-    pub progress: u32,
+    pub progress: u64,
     /// What a notary held before it began to gather. Until the vouch nobody knows that the sources'
     /// records will stand, and they may be on no disk. So it passes none of them on.
     before_gathering: Option<Table>,

@@ -78,6 +78,7 @@ pub struct Response {
 }
 
 #[derive(Clone, Hash)]
+#[allow(clippy::large_enum_variant, reason = "a node has one for each shard, at most")]
 enum State {
     Loading(Table),
     Recovering(Recovering),

@@ -12,9 +12,9 @@ use tempfile::{TempDir, tempdir};
 
 use crate::store::{KEY, Store, edit, files};
 
-const HEADER_BYTES: usize = 60;
+const HEADER_BYTES: usize = 84;
 /// Of a frame that holds one of the records 0 to 9.
-const FRAME_BYTES: usize = 4078;
+const FRAME_BYTES: usize = 4077;
 
 /// A folder with one segment of ten frames.
 fn ten_frames() -> (TempDir, PathBuf) {

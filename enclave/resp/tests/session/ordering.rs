@@ -365,8 +365,8 @@ fn writes_that_may_have_waited_long_are_refused() {
 }
 
 /// As a reset does.
-fn open_epoch(client: &mut Client, epoch: u32) {
-    let period = Period { epoch, era: epoch.into() };
+fn open_epoch(client: &mut Client, epoch: u64) {
+    let period = Period { epoch, era: epoch };
     (0..4).for_each(|shard| client.node.epochs.on_report(0, shard, period, client.node.clock));
 }
 
@@ -421,7 +421,7 @@ fn in_a_halt_an_outdated_connection_is_told_of_the_halt_and_stays_outdated() {
         let mut client = Client::new();
         open_epoch(&mut client, 1);
         client.node.clock = 2 * LONGEST_UNREAD;
-        open_epoch(&mut client, 1 + u32::from(is_known_in_time));
+        open_epoch(&mut client, 1 + u64::from(is_known_in_time));
         client.send(encode("SET a 1"));
         if !is_known_in_time {
             open_epoch(&mut client, 2);

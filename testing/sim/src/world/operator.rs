@@ -29,8 +29,8 @@ pub struct Desk {
     /// What to try next, if the last remedy was not enough.
     stronger_remedy: Option<Goal>,
     /// The last gathering that was ordered, and whether enough true disks took part in it.
-    gathering: Option<(u32, bool)>,
-    pub vouched: u32,
+    gathering: Option<(pawl_core::Epoch, bool)>,
+    pub vouched: pawl_core::Epoch,
     pub backups: Backups,
 }
 

@@ -56,7 +56,7 @@ fn a_lost_ledger_may_have_made_a_reset() {
         let reports = shard.reports(&ALL);
         shard.ledger.replace_lost(&reports, false);
         goals.iter().for_each(|&goal| assert_eq!(shard.operate(goal, &ALL), Step::Done));
-        assert!(![FIRST_ERA, last.epoch.into()].contains(&period(&shard, A).era));
+        assert!(![FIRST_ERA, last.epoch].contains(&period(&shard, A).era));
     }
 }
 

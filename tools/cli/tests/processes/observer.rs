@@ -152,7 +152,7 @@ fn log(cluster: &Cluster) -> (std::path::PathBuf, Vec<u8>) {
 
 /// Where the frames of a segment are. Their markers and lengths are not sealed.
 fn frames(segment: &[u8]) -> Vec<std::ops::Range<usize>> {
-    const HEADER_BYTES: usize = 60;
+    const HEADER_BYTES: usize = 84;
     let frame_at = |start: usize| {
         let length = u32::from_le_bytes(*segment.get(start + 4..)?.first_chunk()?) as usize;
         (length > 0).then_some(start..start + 8 + length)

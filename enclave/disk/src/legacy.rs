@@ -1,0 +1,28 @@
+//! Reads disk formats 1 to 4. `docs/formats.md` describes them.
+
+use borsh::BorshDeserialize;
+use pawl_core::legacy::read_record;
+use pawl_core::{Entry, Key, ShardId};
+
+use crate::format::{Item, Number, first_number_under};
+
+/// The low bits of a segment's number count the segments. The rest are the manifest's serial.
+const COUNT_BITS: u32 = 40;
+
+pub(crate) fn number(stored: u64) -> Number {
+    first_number_under(stored >> COUNT_BITS) | Number::from(stored & ((1 << COUNT_BITS) - 1))
+}
+
+pub(crate) fn read_item(bytes: &mut &[u8]) -> Option<Item> {
+    let (shard, kind) = <(ShardId, u8)>::deserialize(bytes).ok()?;
+    let entry = match kind {
+        0 => Entry::Keep(read_record(bytes)?),
+        1 => match <(Key, bool)>::deserialize(bytes).ok()? {
+            (key, true) => Entry::Replace(key, Some(read_record(bytes)?)),
+            (key, false) => Entry::Replace(key, None),
+        },
+        2 => Entry::Clear,
+        _ => return None,
+    };
+    Some((shard, entry))
+}

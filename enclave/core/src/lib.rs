@@ -20,11 +20,13 @@
 #![forbid(unsafe_code)]
 
 mod clearing;
+mod command;
 mod coordinator;
 mod direct;
 mod epochs;
 mod era;
 mod exposure;
+mod fields;
 mod forwarder;
 mod lease;
 pub mod legacy;
@@ -53,6 +55,7 @@ mod view;
 mod voters;
 
 pub use clearing::{Clearable, Clearing, LoopClearing, Marks};
+pub use command::{Applied, Command, Contents, Test, Value};
 pub use coordinator::{Coordinator, ReadCounts, Ticket, WriteName};
 pub use direct::{
     Ask, Call, CallId, CallReply, Calls, DirectClient, DirectCounts, MAX_LISTINGS, Peeked,
@@ -60,6 +63,7 @@ pub use direct::{
 pub use epochs::{Binding, Epochs};
 pub use era::{Era, FIRST_ERA, Period};
 pub use exposure::{Confirmation, Exposure};
+pub use fields::{FIELD_OVERHEAD_BYTES, Fields};
 pub use forwarder::{Forward, Forwarder};
 pub use lease::{
     Agreement, Electorate, Gate, LEASE, LEASE_WAIT, Lease, LeaseEcho, LeaseProbe, LeaseReport,

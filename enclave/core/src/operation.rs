@@ -2,7 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::{Key, Period, Record, Tag};
+use crate::{Authorship, Command, Key, Period, Record, Tag, Value};
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub enum Operation {
@@ -21,8 +21,9 @@ pub struct Write {
     pub key: Key,
     /// 0 makes a plain write.
     pub version: u64,
-    /// `None` makes a delete.
-    pub value: Option<Box<[u8]>>,
+    pub command: Command,
+    /// Set by the first node that it comes to, whatever a client has put here.
+    pub authorship: Authorship,
     /// The write is stored in no other epoch or era, so a copy that is held up cannot undo a reset or a salvage.
     pub last_epoch: Option<Period>,
     /// `None` while the write is still where it entered Pawl. A coordinator there ranks it by its own query.
@@ -60,6 +61,12 @@ pub enum Outcome {
     /// The write was a wrong guess, and this copy stored nothing. These are the shard's epoch, and a tag that
     /// is at least that of every record which was complete when the copy arrived.
     Floor(Period, Tag),
+    /// A [`Command`] other than `Put` was carried out. Each says what it counts.
+    Changed {
+        count: u32,
+        /// The string that was there, if the command asked for it.
+        old: Option<Box<[u8]>>,
+    },
 }
 
 /// After any of these but `Uncertain`, nothing was written and nothing will be.
@@ -81,6 +88,10 @@ pub enum Failure {
     Forbidden,
     /// The write left this node, and may or may not take effect.
     Uncertain,
+    /// The command is for a hash and found a string, or the reverse.
+    WrongType,
+    /// The hash would be over [`MAX_HASH_BYTES`](crate::MAX_HASH_BYTES).
+    HashTooLarge,
 }
 
 impl Operation {
@@ -116,8 +127,14 @@ impl Write {
     /// # Panics
     /// If the key is longer than [`MAX_KEY_BYTES`](crate::MAX_KEY_BYTES).
     pub fn new(key: &[u8], version: u64, value: Option<&[u8]>) -> Write {
-        let (key, value) = (Key::new(key), value.map(Box::from));
-        Write { key, version, value, last_epoch: None, stamp: None }
+        Write::of(key, version, Command::Put(value.map(|value| Value::String(value.into()))))
+    }
+
+    /// # Panics
+    /// As [`Write::new`].
+    pub fn of(key: &[u8], version: u64, command: Command) -> Write {
+        let (key, authorship) = (Key::new(key), Authorship::default());
+        Write { key, version, command, authorship, last_epoch: None, stamp: None }
     }
 
     /// A copy that names no epoch is stored in none. Its sender learns the floor, and risks no doubt.
@@ -135,19 +152,6 @@ impl Write {
 }
 
 impl Outcome {
-    /// The answer to a write when `blocker`, whose version is at least the write's, is in force.
-    pub(crate) fn of_blocked_write(
-        version: u64,
-        value: Option<&[u8]>,
-        blocker: &Record,
-    ) -> Outcome {
-        if version == blocker.tag().version && value == blocker.value() {
-            Outcome::Written { existed: value.is_some() }
-        } else {
-            Outcome::Stale { version: blocker.tag().version }
-        }
-    }
-
     pub fn is_success(&self) -> bool {
         !matches!(self, Outcome::Stale { .. } | Outcome::Failed(_))
     }

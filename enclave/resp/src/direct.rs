@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use pawl_core::{
-    Advice, Ask, BUCKETS, Call, CallId, CallReply, Failure, Key, MAX_LISTINGS, MAX_VALUE_BYTES,
+    Advice, Ask, BUCKETS, Call, CallId, CallReply, Failure, Key, MAX_HASH_BYTES, MAX_LISTINGS,
     MAX_VERSION, Membership, NodeId, Operation, Outcome, Peeked, Period, ShardId, Tag, Write,
     WriteName,
 };
@@ -23,7 +23,7 @@ use crate::{Server, Topology, shard_of, slot};
 pub const DIRECT_FORMAT: &str = "4";
 
 /// Room for the largest write.
-const MAX_CALL_BYTES: usize = 5 << 10;
+const MAX_CALL_BYTES: usize = MAX_HASH_BYTES + (1 << 10);
 /// With values of 4 KB, this holds a connection to about 16 MB under way.
 const MAX_CALLS: usize = 4_096;
 
@@ -361,14 +361,12 @@ fn addresses(server: &dyn Topology) -> Vec<(String, u16)> {
 /// A key in the wrong shard would be a second register of the same name.
 fn is_well_formed(Call { shard, ask, .. }: &Call, shards: usize) -> bool {
     let is_home = |key: &Key| shard_of(slot(key), shards) == *shard;
-    let fits =
-        |value: &Option<Box<[u8]>>| value.as_ref().is_none_or(|it| it.len() <= MAX_VALUE_BYTES);
     match ask {
         _ if usize::from(*shard) >= shards => false,
         Ask::Peek { key, .. } | Ask::Run(Operation::Read { key }) => is_home(key),
-        Ask::Run(Operation::Write(Write { key, version, value, .. }))
-        | Ask::Announce(Operation::Write(Write { key, version, value, .. })) => {
-            is_home(key) && *version <= MAX_VERSION && fits(value)
+        Ask::Run(Operation::Write(Write { key, version, command, .. }))
+        | Ask::Announce(Operation::Write(Write { key, version, command, .. })) => {
+            is_home(key) && *version <= MAX_VERSION && command.is_well_formed(*version)
         }
         Ask::Run(Operation::List { bucket }) => {
             *bucket < BUCKETS || *bucket == pawl_core::NO_BUCKET

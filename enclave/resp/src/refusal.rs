@@ -1,7 +1,9 @@
 //! Every error that a well-formed request can get. Clients act on the first word, so each one
 //! but `UNCERTAIN` is a promise that nothing was written and nothing will be.
 
-use pawl_core::{Failure, MAX_KEY_BYTES, MAX_VALUE_BYTES, MAX_VERSION, Outcome, ShardId};
+use pawl_core::{
+    Failure, MAX_HASH_BYTES, MAX_KEY_BYTES, MAX_VALUE_BYTES, MAX_VERSION, Outcome, ShardId,
+};
 
 use crate::{DIRECT_FORMAT, MAX_KEYS};
 
@@ -73,6 +75,10 @@ pub enum Refusal {
     Uncertain(ShardId),
     #[error("UNCERTAIN only some of these keys were deleted; for another, the answer was: {0}")]
     PartlyDeleted(Box<Refusal>),
+    #[error("WRONGTYPE Operation against a key holding the wrong kind of value")]
+    WrongType,
+    #[error("ERR hash too large: the limit is {MAX_HASH_BYTES} bytes; nothing was written")]
+    HashTooLarge,
 
     #[error("NOAUTH Authentication required.")]
     NotAuthenticated,
@@ -150,6 +156,7 @@ impl Refusal {
             Outcome::Stale { version } => Some(Refusal::Stale(version)),
             Outcome::Read(_)
             | Outcome::Written { .. }
+            | Outcome::Changed { .. }
             | Outcome::Listed(_)
             | Outcome::Floor(..) => None,
         }
@@ -183,6 +190,8 @@ impl Refusal {
             Failure::Withdrawn => Refusal::Withdrawn,
             Failure::Forbidden => Refusal::Forbidden,
             Failure::Uncertain => Refusal::Uncertain(shard),
+            Failure::WrongType => Refusal::WrongType,
+            Failure::HashTooLarge => Refusal::HashTooLarge,
         }
     }
 

@@ -83,13 +83,10 @@ fn frames() -> Vec<Frame> {
     let [mut before, after] = [7, 8].map(manifest);
     before.nodes[6].retired = false;
     let amendment = Amendment::between(&before, &signed(after.clone())).unwrap();
-    let value = Some([6].into());
     let write = pawl_core::Write {
-        key: key(),
-        version: 0,
-        value,
         last_epoch: Some(4.into()),
         stamp: Some(pawl_core::Stamp { nonce: 6, counter: 5, is_guess: true }),
+        ..pawl_core::Write::new(&key(), 0, Some(&[6]))
     };
     vec![
         Frame::Survey,

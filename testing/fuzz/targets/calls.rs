@@ -8,7 +8,7 @@ use pawl_fuzz::session::{self, Kind};
 use pawl_fuzz::{bytes, seed};
 
 fn seeds() -> impl Iterator<Item = Vec<u8>> {
-    let (key, value) = (Key::new(b"a"), Some([1].into()));
+    let key = Key::new(b"a");
     let stamp = Some(Stamp { nonce: 1, counter: 1, is_guess: true });
     let last_epoch = Some(pawl_core::Period::FIRST);
     let asks = [
@@ -18,7 +18,7 @@ fn seeds() -> impl Iterator<Item = Vec<u8>> {
         Ask::Epochs,
         Ask::Run(Write { stamp, ..Write::new(&key, 0, None) }.into()),
         Ask::Run(Write { stamp, last_epoch, ..Write::new(&key, 0, None) }.into()),
-        Ask::Run(Write { stamp, last_epoch, value, ..Write::new(&key, 1, None) }.into()),
+        Ask::Run(Write { stamp, last_epoch, ..Write::new(&key, 1, Some(&[1])) }.into()),
         Ask::Run(Operation::List { bucket: 0 }),
     ];
     let shard = pawl_resp::shard_of(pawl_resp::slot(b"a"), 3);

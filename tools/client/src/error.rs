@@ -1,6 +1,6 @@
 //! What can go wrong.
 
-use pawl_core::{Failure, MAX_KEY_BYTES, MAX_VALUE_BYTES, MAX_VERSION};
+use pawl_core::{Failure, MAX_HASH_BYTES, MAX_KEY_BYTES, MAX_VALUE_BYTES, MAX_VERSION};
 use pawl_trust::Address;
 
 /// Why a request has no result. After any of these but `Uncertain`, nothing was written.
@@ -30,6 +30,10 @@ pub enum Error {
     TooLarge,
     #[error("a version must be from 1 to {MAX_VERSION}")]
     BadVersion,
+    #[error("the register holds a hash where a string was expected, or the reverse")]
+    WrongType,
+    #[error("a hash has at most {MAX_HASH_BYTES} bytes")]
+    HashTooLarge,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -56,6 +60,8 @@ impl From<Failure> for Error {
             Failure::OutOfMemory => Error::OutOfMemory,
             Failure::Forbidden => Error::Forbidden,
             Failure::Uncertain => Error::Uncertain,
+            Failure::WrongType => Error::WrongType,
+            Failure::HashTooLarge => Error::HashTooLarge,
         }
     }
 }

@@ -39,7 +39,7 @@ impl Meter {
     pub fn count_outcome(&self, outcome: &Outcome, took: Duration) {
         let refusals = match outcome {
             Outcome::Read(_) => return self.read_durations.observe(took.as_micros() as u64),
-            Outcome::Written { .. } => {
+            Outcome::Written { .. } | Outcome::Changed { .. } => {
                 return self.write_durations.observe(took.as_micros() as u64);
             }
             Outcome::Listed(_) | Outcome::Floor(..) => return,
@@ -52,6 +52,7 @@ impl Meter {
                 Failure::OutOfMemory => &self.out_of_memory,
                 Failure::Forbidden => &self.forbidden,
                 Failure::Uncertain => &self.uncertain,
+                Failure::WrongType | Failure::HashTooLarge => return,
             },
         };
         refusals.add(1);

@@ -6,8 +6,8 @@ use crate::record::{HIGHEST_CLOCK, HIGHEST_LEAP};
 use crate::timing::SLOW_ROUND;
 use crate::voters::Voters;
 use crate::{
-    Answer, Epoch, Era, Failure, Membership, Micros, NodeId, Outcome, Period, Record, Request,
-    RoundId, Settings, Stamp, Tag, Write,
+    Answer, Command, Contents, Epoch, Era, Failure, Membership, Micros, NodeId, Outcome, Period,
+    Record, Request, RoundId, Settings, Stamp, Tag, Value, Write,
 };
 
 #[derive(Clone, Hash)]
@@ -206,12 +206,13 @@ impl Query {
     /// False unless this is the write that was announced. Its client's password may have been revoked since
     /// the query, which vouches only for what was sent before it.
     pub fn take_up(&mut self, write: &Write) -> bool {
-        let Write { key, version, value, .. } = std::mem::replace(&mut self.write, write.clone());
-        (&key, version, &value) == (&write.key, write.version, &write.value)
+        let Write { key, version, command, .. } = std::mem::replace(&mut self.write, write.clone());
+        (&key, version, &command) == (&write.key, write.version, &write.command)
     }
 
     fn send(&mut self, is_chosen: impl Fn(&Query, NodeId) -> bool, context: &mut Context) {
-        let size_bytes = Record::size_for(&self.write.key, self.write.value.as_deref()) as u32;
+        let value = self.value().flatten().map(Value::as_bytes);
+        let size_bytes = Record::size_for(&self.write.key, value) as u32;
         for &node in context.membership.members() {
             if is_chosen(self, node) {
                 self.awaited.insert(node);
@@ -238,7 +239,9 @@ impl Query {
         match &seen.blocker {
             _ if !membership.is_read_quorum(has_told) => Step::Wait,
             _ if self.is_wrong_guess() => Step::Answer(Outcome::Floor(self.period(), seen.newest)),
-            _ if !self.is_in_its_epoch() => Step::Answer(Outcome::Failed(Failure::NoQuorum)),
+            _ if self.value().is_none() || !self.is_in_its_epoch() => {
+                Step::Answer(Outcome::Failed(Failure::NoQuorum))
+            }
             // Without the value there is no telling whether this write is the one in force.
             Some(blocker) if blocker.is_bare() => {
                 let lacks_it = |&node: &NodeId| seen.bare.contains(&(node, seen.newest));
@@ -319,11 +322,16 @@ impl Query {
     }
 
     fn verdict(&self, blocker: &Record) -> Outcome {
-        Outcome::of_blocked_write(self.write.version, self.write.value.as_deref(), blocker)
+        Contents::of(Some(blocker)).apply(self.write.version, &self.write.command).outcome
+    }
+
+    /// `None` for a command that needs the register's value, which no query fetches.
+    fn value(&self) -> Option<Option<&Value>> {
+        if let Command::Put(value) = &self.write.command { Some(value.as_ref()) } else { None }
     }
 
     fn record(&self, context: &mut Context) -> Record {
-        let Write { ref key, version, ref value, stamp, .. } = self.write;
+        let Write { ref key, version, authorship, stamp, .. } = self.write;
         let (counter, writer) = match (version, stamp) {
             // A record that outranks this one was not complete when the write began.
             (0, Some(Stamp { counter, .. })) => (counter, context.shared.unique.draw()),
@@ -333,11 +341,11 @@ impl Query {
             }
             // Every copy of a versioned write makes the same record, so one that comes late can
             // change nothing, not even the outcome of a contest between two values of one version.
-            _ => (0, fingerprint(value.as_deref(), context.settings)),
+            _ => (0, fingerprint(self.value().flatten().map(Value::as_bytes), context.settings)),
         };
         let tag = Tag { epoch: self.epoch, version, counter, writer };
         assert!(tag > self.seen.newest || (version == 0 && stamp.is_some_and(|it| !it.is_guess)));
-        Record::new(key, tag, value.as_deref())
+        Contents { version, value: self.value().flatten().cloned() }.to_record(key, tag, authorship)
     }
 }
 

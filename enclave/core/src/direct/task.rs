@@ -16,7 +16,8 @@ use crate::rank::Ranks;
 use crate::timing::{DEAD_CONNECTION, DEADLINE, INTERVAL};
 use crate::voters::Voters;
 use crate::{
-    Failure, Key, Micros, NodeId, Operation, Outcome, Period, ShardId, Ticket, Verdict, Write,
+    Contents, Failure, Key, Micros, NodeId, Operation, Outcome, Period, ShardId, Ticket, Verdict,
+    Write,
 };
 
 /// A plain write has only its one node, which also gives up at the deadline. Waiting for that turns
@@ -212,14 +213,14 @@ impl Task {
                     return Some(Outcome::Read(record.cloned()));
                 }
             }
-            (&Operation::Write(Write { version, ref value, .. }), Some(peek)) => {
+            (&Operation::Write(Write { version, ref command, .. }), Some(peek)) => {
                 // No copy is sent of a write that cannot take effect now. One that was held up
                 // could do so later, once a reset or a salvage had put the version back.
                 if let Verdict::Current(Some(record)) = peek.readings.verdict(context.membership)
                     && (1..=record.tag().version).contains(&version)
                     && !self.is_read_only
                 {
-                    return Some(Outcome::of_blocked_write(version, value.as_deref(), record));
+                    return Some(Contents::of(Some(record)).apply(version, command).outcome);
                 }
                 start = start_of(version, peek, context)
             }

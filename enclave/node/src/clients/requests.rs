@@ -143,8 +143,11 @@ impl Serving<'_> {
         ticket: Option<u32>,
         name: Option<WriteName>,
         shard: ShardId,
-        operation: Operation,
+        mut operation: Operation,
     ) {
+        if let Operation::Write(write) = &mut operation {
+            write.authorship.time = self.exchange.links.now;
+        }
         let (worker, access_serial) = (self.requests.worker, self.requests.access.serial);
         if operation.is_write() && self.requests.node.worker_count.has_spare_core() {
             self.requests.writes.push(Write {

@@ -34,10 +34,11 @@ impl Meter {
     pub fn count_outcome(&self, outcome: &Outcome, took: Micros) {
         match outcome {
             Outcome::Read(_) => self.reads.observe(took),
-            Outcome::Written { .. } => self.writes.observe(took),
+            Outcome::Written { .. } | Outcome::Changed { .. } => self.writes.observe(took),
             Outcome::Listed(_)
             | Outcome::Floor(..)
-            | Outcome::Failed(Failure::Withdrawn | Failure::Forbidden) => {}
+            | Outcome::Failed(Failure::Withdrawn | Failure::Forbidden)
+            | Outcome::Failed(Failure::WrongType | Failure::HashTooLarge) => {}
             Outcome::Stale { .. } => self.stale.add(1),
             Outcome::Failed(Failure::NoQuorum) => self.no_quorum.add(1),
             Outcome::Failed(Failure::Overloaded) => self.overloaded.add(1),

@@ -256,7 +256,7 @@ fn a_call_that_no_client_should_make_closes_the_connection() {
         Call { ask: Ask::Epochs, ..list(4, 0) },
         list(0, BUCKETS),
     ];
-    let (oversized, garbled) = (6_000u32.to_le_bytes().to_vec(), vec![1, 0, 0, 0, 0]);
+    let (oversized, garbled) = (18_000u32.to_le_bytes().to_vec(), vec![1, 0, 0, 0, 0]);
     for bytes in calls.iter().map(|call| frames([call])).chain([oversized, garbled]) {
         let mut client = entered(Client::new());
         client.send([bytes, frames(&[write("k", 1, 1)])].concat());

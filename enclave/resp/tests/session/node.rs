@@ -4,8 +4,8 @@ use std::collections::HashMap;
 use std::sync::Arc;
 
 use pawl_core::{
-    Advice, Key, Membership, Micros, NodeId, Operation, Outcome, Peeked, Period, Presence, Record,
-    ShardId, Tag, Write, WriteName,
+    Advice, Contents, Key, Membership, Micros, NodeId, Operation, Outcome, Peeked, Period,
+    Presence, Record, ShardId, Tag, Write, WriteName,
 };
 use pawl_resp::client::encode_command;
 use pawl_resp::{
@@ -137,16 +137,14 @@ impl Node {
     fn apply(&mut self, shard: ShardId, operation: Operation) -> Outcome {
         match operation {
             Operation::Read { key } => Outcome::Read(self.registers.get(&key).cloned()),
-            Operation::Write(Write { key, version, value, .. }) => {
-                let old = self.registers.get(&key);
-                let in_force = Tag::of(old).version;
-                if version < in_force {
-                    return Outcome::Stale { version: in_force };
+            Operation::Write(Write { key, version, command, authorship, .. }) => {
+                let mut contents = Contents::of(self.registers.get(&key));
+                let applied = contents.apply(version, &command);
+                if applied.has_written {
+                    self.registers
+                        .insert(key.clone(), contents.to_record(&key, Tag::NONE, authorship));
                 }
-                let existed = old.and_then(Record::value).is_some();
-                let record = Record::new(&key, Tag { version, ..Tag::NONE }, value.as_deref());
-                self.registers.insert(key, record);
-                Outcome::Written { existed }
+                applied.outcome
             }
             Operation::List { bucket } => {
                 let mut listing = pawl_core::Listing::default();

@@ -104,9 +104,10 @@ impl Crowd {
                 op.version = record.map_or(0, |record| record.tag().version);
                 pawl_check::Outcome::Ok
             }
-            Outcome::Written { .. } | Outcome::Listed(_) | Outcome::Floor(..) => {
-                pawl_check::Outcome::Ok
-            }
+            Outcome::Written { .. }
+            | Outcome::Changed { .. }
+            | Outcome::Listed(_)
+            | Outcome::Floor(..) => pawl_check::Outcome::Ok,
             Outcome::Stale { .. } => pawl_check::Outcome::Stale,
             Outcome::Failed(failure) => match *open.failure.insert(failure) {
                 Failure::Uncertain => pawl_check::Outcome::Uncertain,

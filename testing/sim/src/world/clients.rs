@@ -141,6 +141,10 @@ impl World {
                 assert!(self.coverage.count(Mark::Shed) < shed, "a few requests were too many");
                 Mark::Shed
             }
+            Outcome::Changed { .. }
+            | Outcome::Failed(Failure::WrongType | Failure::HashTooLarge) => {
+                panic!("every write is of a whole string")
+            }
             Outcome::Failed(Failure::Withdrawn) => panic!("nobody withdrew a write"),
             Outcome::Failed(Failure::Forbidden) => panic!("there are no users here"),
         });

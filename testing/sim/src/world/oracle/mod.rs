@@ -182,7 +182,7 @@ impl Oracle {
                 }
                 pawl_check::Outcome::Refused
             }
-            Outcome::Written { .. } => pawl_check::Outcome::Ok,
+            Outcome::Written { .. } | Outcome::Changed { .. } => pawl_check::Outcome::Ok,
             Outcome::Stale { version } => {
                 assert!(*version >= op.version.max(1), "write {ticket} yielded to a lower version");
                 pawl_check::Outcome::Stale

@@ -8,7 +8,7 @@
 //! short may too, but not once the register has answered a request that was made after it.
 
 use pawl_check::{Kind, Outcome};
-use pawl_core::{Epoch, Key, Operation, Record, ShardId, Tag, Write};
+use pawl_core::{Command, Contents, Epoch, Key, Operation, Record, ShardId, Tag, Write};
 
 use super::{Intent, Oracle, Request};
 
@@ -32,12 +32,15 @@ impl Oracle {
     /// Returns the record for the operator to put in force.
     pub fn on_reset(&mut self, key: usize, intent: Intent) -> Record {
         let (ticket, shard, operation) = self.on_request(None, key, intent);
-        let Operation::Write(Write { key, version, value, .. }) = operation else {
+        let Operation::Write(Write {
+            key, version, command: Command::Put(value), authorship, ..
+        }) = operation
+        else {
             panic!("not a write")
         };
         let request = &mut self.requests[ticket as usize];
         (request.is_open, request.op.outcome) = (false, Outcome::Refused);
-        let record = Record::new(&key, Tag { version, ..Tag::NONE }, value.as_deref());
+        let record = Contents { version, value }.to_record(&key, Tag::NONE, authorship);
         self.resets[usize::from(shard)].requests.push((ticket as usize, record.clone()));
         record
     }

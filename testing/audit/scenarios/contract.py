@@ -72,7 +72,8 @@ def check_listings(trial, host, link):
         trial.expect(fails(link, "PAWL.SCAN", 0, "MATCH", pattern), f"{pattern} is refused")
     cold = [key for key in scan(link, f"{trial.target['prefix']}:{{cold*") if key.endswith(b"kept")]
     trial.expect(len(cold) == trial.target["registers"] // 4, "a prefix with no whole tag lists every shard")
-    trial.expect(len(host.ask("export", "--prefix=list:{b").stdout.splitlines()) == 1, "an export takes a prefix")
+    lines = host.ask("export", "--prefix=list:{b").stdout.splitlines()
+    trial.expect(len(lines) == 1 and '"list:{b' in lines[0], "an export takes a prefix")
 
 
 def check_commands(trial, one, other, versioned):

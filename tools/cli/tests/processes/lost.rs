@@ -133,7 +133,7 @@ fn an_export_and_an_import_do_not_pass_over_them_in_silence() {
     assert_says(&fails(&cluster, &format!("import {file}")), "1 were refused");
     assert_says(&succeeds(&cluster, &format!("export {file} --skip-lost")), "Left out 4");
     assert_eq!(
-        sorted_lines(&read()),
+        sorted_lines(&registers_of(&read())),
         [r#"{"key":"plain","value":"restored"}"#, r#"{"key":"untouched","value":"old"}"#]
     );
 }
@@ -162,7 +162,8 @@ fn an_export_names_the_registers_that_it_cannot_read_while_a_member_is_away() {
     let path = cluster.dir().join("registers.jsonl");
     let said = succeeds(&cluster, &format!("export {} --skip-lost", path.display()));
     assert_says(&said, "Left out versioned, which cannot be read though its shard can.");
-    assert_says(&fs::read_to_string(path).unwrap(), r#"{"key":"untouched","value":"old"}"#);
+    let export = registers_of(&fs::read_to_string(path).unwrap());
+    assert_says(&export, r#"{"key":"untouched","value":"old"}"#);
 }
 
 #[test]
@@ -177,6 +178,16 @@ fn a_list_of_several_pages_is_whole() {
     lose_values(&cluster, &EVERYONE, |_| true);
     cluster.wait_until_whole().unwrap();
     assert!(listed(&cluster) == keys);
+}
+
+/// An export's lines, without its format and its checksum.
+fn registers_of(export: &str) -> String {
+    let register = |line| {
+        let mut members: serde_json::Map<_, _> = serde_json::from_str(line).unwrap();
+        members.retain(|name, _| name != "export" && name != "end");
+        serde_json::to_string(&members).unwrap() + "\n"
+    };
+    export.lines().map(register).collect()
 }
 
 /// Loses the registers in [`LOST`], and returns the disks that had them.

@@ -30,7 +30,7 @@ pub struct Forward {
     pub number: u64,
     pub shard: ShardId,
     /// Of the access list that allowed the write.
-    pub access_serial: u64,
+    pub access_version: u64,
     pub write: Write,
 }
 
@@ -65,7 +65,7 @@ impl Forwarder {
         peer: NodeId,
         shard: ShardId,
         mut write: Write,
-        access_serial: u64,
+        access_version: u64,
         now: Micros,
     ) -> Option<Forward> {
         if self.pending.len() >= MAX_FORWARDED {
@@ -81,7 +81,7 @@ impl Forwarder {
             Origin::Here(bound)
         };
         self.count += 1;
-        let sent = Forward { number: self.count, shard, access_serial, write };
+        let sent = Forward { number: self.count, shard, access_version, write };
         let pending = Pending { ticket, peer, began: now, origin, sent: sent.clone() };
         self.pending.insert(self.count, pending);
         Some(sent)

@@ -52,11 +52,11 @@ pub(crate) fn finish_each(node: &Node, adopted: &Receiver<Vec<Replica>>) -> anyh
 
 /// Has a thread of its own, which waits for nothing but the disk.
 pub(crate) fn save_access_lists(node: &Node) -> ! {
-    let (mut saved, mut is_failing) = ((node.folder.saved_access_serial(), 0), false);
+    let (mut saved, mut is_failing) = ((node.folder.saved_access_version(), 0), false);
     loop {
         thread::sleep(if is_failing { SAVE_RETRY } else { CHECK_INTERVAL });
         let access = node.access();
-        let due = (access.serial, node.shards.log.losses());
+        let due = (access.version, node.shards.log.losses());
         if saved != due {
             match node.folder.remember_access(&access) {
                 Ok(()) => saved = due,

@@ -105,7 +105,13 @@ impl Loop {
             let refusal = |ticket| (ticket, Outcome::Failed(Failure::NoQuorum));
             return self.outcomes.extend(ticket.map(refusal));
         }
-        self.exchange.submit(ticket, write.name, write.shard, write.operation, write.access_serial);
+        self.exchange.submit(
+            ticket,
+            write.name,
+            write.shard,
+            write.operation,
+            write.access_version,
+        );
     }
 
     fn until_next_beat(&mut self) -> Micros {

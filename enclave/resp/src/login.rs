@@ -10,8 +10,8 @@ pub enum Login {
     Anonymous,
     /// The cluster has no access list.
     Unrestricted,
-    /// `serial` names the list under which the grant was last found good.
-    User { grant: Box<Grant>, serial: u64 },
+    /// `version` names the list under which the grant was last found good.
+    User { grant: Box<Grant>, version: u64 },
 }
 
 impl Login {
@@ -32,7 +32,7 @@ impl Login {
     pub fn refresh(&mut self, access: Option<&Access>) {
         match (&*self, access) {
             (_, None) => *self = Login::Unrestricted,
-            (Login::User { serial, .. }, Some(access)) if *serial == access.serial => {}
+            (Login::User { version, .. }, Some(access)) if *version == access.version => {}
             (Login::User { grant, .. }, Some(access)) => {
                 let grant = access.revalidate(grant);
                 *self = grant.map_or(Login::Anonymous, |grant| Login::under(access, grant));
@@ -60,7 +60,7 @@ impl Login {
     }
 
     fn under(access: &Access, grant: Grant) -> Login {
-        Login::User { grant: Box::new(grant), serial: access.serial }
+        Login::User { grant: Box::new(grant), version: access.version }
     }
 
     fn allows(&self, test: impl FnOnce(&Grant) -> bool) -> bool {

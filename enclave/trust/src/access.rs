@@ -3,21 +3,26 @@
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use pawl_core::PasswordId;
 use serde::{Deserialize, Serialize};
 use subtle::ConstantTimeEq;
 
-use crate::{Authority, Signable, Signed, Verified};
+use crate::Revocations;
 
 /// The name that Redis clients send when they were given only a password.
 pub const NAMELESS_USER: &str = "default";
 /// The whole list travels in one frame, at the start of every link.
 pub const MAX_ACCESS_BYTES: usize = (4 << 20) - (1 << 10);
 
-/// The list of users. Unlike the manifest it changes, and the highest serial wins.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+/// What is in force: the list of users with the highest serial, less every revoked password.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Access {
     pub serial: u64,
+    /// The serial plus the number of revoked passwords, so it rises with whatever is learnt. If one node knows
+    /// all that another does, this tells whether it knows more.
+    pub version: u64,
     pub users: Vec<User>,
+    pub revoked: Revocations,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
@@ -50,15 +55,17 @@ pub struct Grant {
     proof: PasswordHash,
 }
 
-impl Signable for Access {
-    const PURPOSE: &'static str = "access";
-}
-
 impl Access {
-    /// How long it is on the wire once every user has two passwords.
+    /// Whose password this is, or was until it was revoked.
+    pub fn user_of(&self, password: PasswordId) -> Option<&str> {
+        let user = self.users.iter().find(|user| user.passwords().any(|it| it.id() == password));
+        user.map(|user| user.name.as_str()).or_else(|| self.revoked.user_of(password))
+    }
+
+    /// How long the list is on the wire once every user has two passwords.
     pub fn longest_bytes(&self) -> usize {
         let to_rotate = self.users.iter().filter(|user| !user.is_rotating()).count();
-        borsh::object_length(self).expect("it is plain data")
+        borsh::object_length(&(self.serial, &self.users)).expect("it is plain data")
             + to_rotate * size_of::<PasswordHash>()
     }
 
@@ -82,28 +89,35 @@ impl Access {
     }
 }
 
-impl Verified<Access> {
-    /// The offered list, if it is genuine and newer than this one.
-    pub fn successor(&self, offered: Signed<Access>, authority: &Authority) -> Option<Self> {
-        offered.verify(authority).ok().filter(|offered| offered.serial > self.serial)
-    }
-}
-
 impl User {
     /// Whether two passwords are in force.
     pub fn is_rotating(&self) -> bool {
         self.previous_password.is_some()
     }
 
+    /// The newer first.
+    pub fn passwords(&self) -> impl Iterator<Item = PasswordHash> + use<> {
+        std::iter::once(self.password).chain(self.previous_password)
+    }
+
+    /// `None` if it has no password left.
+    pub(crate) fn without(&self, revoked: &Revocations) -> Option<User> {
+        let mut left = self.passwords().filter(|it| !revoked.contains(&self.name, it.id()));
+        Some(User { password: left.next()?, previous_password: left.next(), ..self.clone() })
+    }
+
     fn accepts(&self, proof: &PasswordHash) -> bool {
-        let mut known = std::iter::once(&self.password).chain(&self.previous_password);
-        known.any(|hash| hash.0.ct_eq(&proof.0).into())
+        self.passwords().any(|hash| hash.0.ct_eq(&proof.0).into())
     }
 }
 
 impl Grant {
     pub fn user(&self) -> &str {
         &self.user.name
+    }
+
+    pub fn password_id(&self) -> PasswordId {
+        self.proof.id()
     }
 
     pub fn role(&self) -> Role {
@@ -130,5 +144,10 @@ pub struct PasswordHash(#[serde(with = "hex")] [u8; 32]);
 impl PasswordHash {
     pub fn of(password: &[u8]) -> PasswordHash {
         PasswordHash(blake3::derive_key("pawl client password 1", password))
+    }
+
+    /// What records and revocations name the password by. It is never 0.
+    pub fn id(&self) -> PasswordId {
+        u64::from_le_bytes(*self.0.first_chunk().expect("a hash is longer")).max(1)
     }
 }

@@ -13,9 +13,9 @@ use rustls::ServerConfig;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Access, Addresses, Enclave, Error, FileEnclave, Listen, Manifest, Roster, Verified,
+    Addresses, Enclave, Error, FileEnclave, Listen, Manifest, Roster, Verified, VerifiedAccess,
     files::{self, Visibility},
-    tls,
+    legacy, tls,
 };
 
 pub const MANIFEST: &str = "manifest.json";
@@ -37,8 +37,8 @@ pub struct NodeFolder {
     pub enclave: Arc<dyn Enclave>,
     /// From the newest genuine manifest in the folder. Peers may know a newer one.
     pub roster: Arc<Roster>,
-    /// The newest genuine list in the folder. Peers may know a newer one.
-    pub access: Verified<Access>,
+    /// Merged from the genuine files in the folder. Peers may know more.
+    pub access: VerifiedAccess,
     /// Those that the node knew when it last ran, if the host is honest.
     pub eras: Vec<(ShardId, Era)>,
     pub listen: Listen,
@@ -85,11 +85,12 @@ impl NodeFolder {
             return Err(Error::malformed(dir.join(ENCLAVE), reason));
         }
 
-        let load =
-            |path: PathBuf| Verified::load_saved(&path, &authority, || Ok(enclave.digest_key()));
+        let load = |path: PathBuf| {
+            VerifiedAccess::load_saved(&path, &authority, || Ok(enclave.digest_key()))
+        };
         let planned = load(dir.join(ACCESS))?;
         let saved = saved_file(&state_dir, ACCESS).and_then(|it| load(it).ok());
-        let access = saved.filter(|saved| saved.serial > planned.serial);
+        let access = saved.and_then(|saved| planned.successor(saved.into_signed(), &authority));
 
         let saved = saved_file(&state_dir, ERAS).and_then(|it| files::read_json(&it).ok());
         let mut eras = saved.map_or(Vec::new(), |SavedEras { eras }| eras);
@@ -139,28 +140,26 @@ impl NodeFolder {
 
     /// Saves an adopted list for the next start, should the host be honest. Waits for the disk.
     /// A node that is a notary only learns the list from its peers again instead.
-    pub fn remember_access(&self, access: &Verified<Access>) -> Result<(), Error> {
+    pub fn remember_access(&self, access: &VerifiedAccess) -> Result<(), Error> {
         let (path, key) = (saved_file(&self.state_dir, ACCESS), || Ok(self.enclave.digest_key()));
-        // A volume that was mounted late may have a newer one than the node has heard of.
-        if path
-            .and_then(|path| Verified::load_saved(&path, &self.authority, key).ok())
-            .is_some_and(|it| it.serial > access.serial)
-        {
+        // A volume that was mounted late may have more than the node has heard of.
+        let saved = path.and_then(|it| VerifiedAccess::load_saved(&it, &self.authority, key).ok());
+        let merged =
+            saved.as_ref().and_then(|it| access.successor(it.signed().clone(), &self.authority));
+        if merged.is_some() && merged.as_deref() == saved.as_deref() {
             return Ok(());
         }
-        let sealed = access.seal(&self.enclave.digest_key(), self.enclave.random());
-        self.remember(ACCESS, &files::to_json(&sealed))
+        let (key, salt) = (self.enclave.digest_key(), self.enclave.random());
+        self.remember(ACCESS, &merged.as_ref().unwrap_or(access).to_sealed_json(&key, salt))
     }
 
-    /// The serial of the list that need not be saved. Release 0.2 saved its lists in the clear, and
-    /// such a one is to be replaced at once.
-    pub fn saved_access_serial(&self) -> u64 {
-        let is_in_the_clear =
-            |path: PathBuf| Verified::<Access>::load(&path, &self.authority).is_ok();
-        if saved_file(&self.state_dir, ACCESS).is_some_and(is_in_the_clear) {
+    /// The version that need not be saved. A list in the clear is to be replaced at once.
+    pub fn saved_access_version(&self) -> u64 {
+        let saved = saved_file(&self.state_dir, ACCESS);
+        if saved.is_some_and(|it| legacy::access::is_in_the_clear(&it)) {
             0
         } else {
-            self.access.serial
+            self.access.version
         }
     }
 

@@ -1,18 +1,25 @@
-//! The list of users as a host may see it. Its prefixes are parts of keys, so it is sealed.
+//! The file of users and revocations. Prefixes are parts of keys, so one that a host may see is sealed.
 //!
 //! The key comes from the digest key, and not from the node's own, so that an operator who has lost
 //! the newest list can still take it from a node's disk.
 
 use std::path::Path;
 
+use borsh::BorshDeserialize;
 use ring::aead::{Aad, CHACHA20_POLY1305, LessSafeKey, Nonce, UnboundKey};
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
-use crate::{Access, Authority, Error, Signed, Verified, files};
+use crate::files::{self, Header};
+use crate::{Authority, Error, SignedAccess, VerifiedAccess, legacy};
 
-/// [`Verified::load_saved`] reads a file that has these fields, whatever others it has.
+/// Format 1 has no revocations. A release that reads only that must refuse the file, or it would drop them.
+const FORMAT: u32 = 2;
+/// As JSON, the longest list and the most revocations take a few times their bytes on the wire.
+const MAX_FILE_BYTES: u64 = 64 << 20;
+
+/// A file that has these fields is sealed, whatever others it has.
 #[derive(Serialize, Deserialize)]
-pub struct SealedAccess {
+struct SealedAccess {
     /// Drawn anew each time, so no key is used twice and the nonce may be constant.
     #[serde(with = "hex")]
     salt: [u8; 32],
@@ -20,32 +27,48 @@ pub struct SealedAccess {
     sealed: Vec<u8>,
 }
 
-impl Verified<Access> {
-    /// Reads a list that is sealed, or one in the clear. Only a sealed one needs the digest key.
+impl VerifiedAccess {
+    /// Reads a file that is sealed, or one in the clear. Only a sealed one needs the digest key.
     pub fn load_saved(
         path: &Path,
         authority: &Authority,
         digest_key: impl FnOnce() -> Result<[u8; 32], Error>,
-    ) -> Result<Verified<Access>, Error> {
-        let Ok(SealedAccess { salt, mut sealed }) = files::read_json(path) else {
-            return Verified::load(path, authority);
-        };
-        let opened = key(&digest_key()?, &salt).open_in_place(nonce(), Aad::empty(), &mut sealed);
-        let opened =
-            opened.map_err(|_| Error::malformed(path, "it is damaged, or another cluster's"))?;
-        let signed: Signed<Access> =
-            borsh::from_slice(opened).map_err(|cause| Error::malformed(path, cause))?;
+    ) -> Result<VerifiedAccess, Error> {
+        let text = files::read_within(path, MAX_FILE_BYTES)?;
+        let signed: SignedAccess =
+            match files::parse_json::<Header>(path, &text)?.check_up_to(FORMAT, path)? {
+                FORMAT => decode(path, &text, digest_key)?,
+                _ => legacy::access::from_format_1(decode(path, &text, digest_key)?),
+            };
         signed.verify(authority).map_err(|cause| Error::Untrusted { path: path.into(), cause })
     }
 
+    pub fn to_json(&self) -> String {
+        files::to_json_in(FORMAT, self.signed())
+    }
+
     /// `salt` must be freshly drawn at random.
-    pub fn seal(&self, digest_key: &[u8; 32], salt: [u8; 32]) -> SealedAccess {
+    pub fn to_sealed_json(&self, digest_key: &[u8; 32], salt: [u8; 32]) -> String {
         let mut sealed = borsh::to_vec(self.signed()).expect("plain data serialises");
         key(digest_key, &salt)
             .seal_in_place_append_tag(nonce(), Aad::empty(), &mut sealed)
             .expect("a list is far shorter than the cipher's limit");
-        SealedAccess { salt, sealed }
+        files::to_json_in(FORMAT, &SealedAccess { salt, sealed })
     }
+}
+
+fn decode<T: DeserializeOwned + BorshDeserialize>(
+    path: &Path,
+    text: &str,
+    digest_key: impl FnOnce() -> Result<[u8; 32], Error>,
+) -> Result<T, Error> {
+    let Ok(SealedAccess { salt, mut sealed }) = files::parse_json(path, text) else {
+        return files::parse_json(path, text);
+    };
+    let opened = key(&digest_key()?, &salt).open_in_place(nonce(), Aad::empty(), &mut sealed);
+    let opened =
+        opened.map_err(|_| Error::malformed(path, "it is damaged, or another cluster's"))?;
+    borsh::from_slice(opened).map_err(|cause| Error::malformed(path, cause))
 }
 
 fn key(digest_key: &[u8; 32], salt: &[u8; 32]) -> LessSafeKey {

@@ -4,11 +4,14 @@ use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use pawl_core::{Epoch, Incarnation, Key, Message, Order, Outcome, Probe, Report, ShardId, Status};
-use pawl_trust::{Access, Amendment, Manifest, Signable, Signed};
+use pawl_trust::{
+    Amendment, MAX_ACCESS_BYTES, MAX_REVOCATION_BYTES, Manifest, Signable, Signed, SignedAccess,
+};
 
 /// Above the largest page, and above the status of a node with the most shards there can be.
-pub const MAX_FRAME_BYTES: usize = 4 << 20;
-const _: () = assert!(pawl_trust::MAX_ACCESS_BYTES + SHORT_FRAME_BYTES <= MAX_FRAME_BYTES);
+pub const MAX_FRAME_BYTES: usize = 8 << 20;
+const _: () =
+    assert!(MAX_ACCESS_BYTES + 2 * MAX_REVOCATION_BYTES + SHORT_FRAME_BYTES <= MAX_FRAME_BYTES);
 /// Room for a hello apart from its list of users, and for whatever the observer may ask.
 pub const SHORT_FRAME_BYTES: usize = 1 << 10;
 /// That many of the longest keys fill half a frame.
@@ -21,8 +24,8 @@ pub enum Frame {
     Survey,
     Status(Box<Status>),
     Orders(Box<Signed<Orders>>),
-    /// The sender's access list, which has changed since its hello.
-    Access(Box<Signed<Access>>),
+    /// The sender's users and revocations, which have changed since its hello.
+    Access(Box<SignedAccess>),
     /// Asks for `LostKeys`. Only the operator and the observer may, since it shows keys.
     ListLost {
         shard: ShardId,
@@ -53,11 +56,11 @@ pub enum Frame {
     Marked,
     Dismissal(Box<Signed<Dismissal>>),
     /// Asks for `Delegated`. The sender cannot reach a write quorum, so the receiver is to coordinate this
-    /// write, whose rank is fixed, and which the access list of this serial allowed.
+    /// write, whose rank is fixed, and which the access list of this version allowed.
     Delegate {
         number: u64,
         shard: ShardId,
-        access_serial: u64,
+        access_version: u64,
         write: Box<pawl_core::Write>,
     },
     Delegated {

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use pawl_core::{Incarnation, NodeId};
-use pawl_trust::{Access, Identity, Roster, Signed};
+use pawl_trust::{Identity, Roster, SignedAccess};
 use rustls::Connection;
 
 use crate::frame::{MAX_FRAME_BYTES, SHORT_FRAME_BYTES, body_length, encode};
@@ -28,7 +28,7 @@ pub struct Hello {
     pub lane: Lane,
     /// Sent first, so that a node cannot be served by a peer without learning what that peer knows
     /// of revoked credentials. The observer neither has one nor is sent one.
-    pub access: Option<Signed<Access>>,
+    pub access: Option<SignedAccess>,
 }
 
 /// Which thread a connection is for. Reads have their own, so that none ever queues behind a

@@ -11,7 +11,7 @@ use pawl_core::{
     Action, Answer, Condition, Confirmation, Content, Exposure, Key, Message, Order, Outcome, Page,
     Probe, Pull, Reading, Record, Refusal, Report, Request, Source, Standing, Summary, Tag, Usage,
 };
-use pawl_trust::{Access, Amendment, Manifest, Signed};
+use pawl_trust::{Amendment, Manifest, Signed, SignedAccess};
 use pawl_wire::{
     Alarm, Dismissal, FORMAT_VERSION, Frame, Hello, Lane, Orders, Status, decode, encode,
 };
@@ -104,7 +104,7 @@ fn frames() -> Vec<Frame> {
         Frame::Mark,
         Frame::Marked,
         Frame::Dismissal(Box::new(signed(Dismissal { process: 1, ballots: vec![2, 3] }))),
-        Frame::Delegate { number: 1, shard: 2, access_serial: 3, write: Box::new(write) },
+        Frame::Delegate { number: 1, shard: 2, access_version: 3, write: Box::new(write) },
         Frame::Delegated { number: 1, outcome: Box::new(Outcome::Stale { version: 2 }) },
     ]
 }
@@ -240,12 +240,14 @@ fn orders() -> Orders {
     Orders { replicas: actions.map(order).into() }
 }
 
-fn access() -> Signed<Access> {
+fn access() -> SignedAccess {
     let user = json!({
         "name": "n", "role": "writer", "prefixes": ["p"],
         "password": "01".repeat(32), "previous_password": "02".repeat(32),
     });
-    signed(serde_json::from_value(json!({"serial": 3, "users": [user]})).unwrap())
+    let list = signed(serde_json::from_value(json!({"serial": 3, "users": [user]})).unwrap());
+    let revocations = vec![signed(serde_json::from_value(json!({"n": [4]})).unwrap())];
+    SignedAccess { list, revocations }
 }
 
 /// Its one shard is in the middle of a move, under a membership with the same number.

@@ -35,8 +35,8 @@ pub fn serve<'a>(pieces: impl Iterator<Item = &'a [u8]>, kind: Kind) -> Vec<u8> 
         previous_password: None,
     };
     let (access, login): (_, &[u8]) = match kind {
-        Kind::Locked => (Some(Access { serial: 1, users: Vec::new() }), b""),
-        Kind::Restricted => (Some(Access { serial: 1, users: vec![reader] }), b"AUTH secret\r\n"),
+        Kind::Locked => (Some(Access::default()), b""),
+        Kind::Restricted => (Some(Access { users: vec![reader], ..Access::default() }), b"AUTH secret\r\n"),
         _ => (None, b""),
     };
     let membership = Membership::counted(&[0, 1, 2], 2).unwrap();

@@ -1,6 +1,9 @@
 //! New keys, and signing with the operator's.
 
-use pawl_trust::{Authority, ClusterId, PrivateKey, PublicKey, Signable, Signed, Verified};
+use pawl_trust::{
+    Access, Authority, ClusterId, PrivateKey, PublicKey, Signable, Signed, UserList, Verified,
+    VerifiedAccess,
+};
 use ring::error::KeyRejected;
 use ring::rand::{SecureRandom, SystemRandom};
 use ring::signature::{Ed25519KeyPair, KeyPair};
@@ -28,6 +31,11 @@ impl Signer {
 
     pub fn sign_and_verify<T: Signable>(&self, body: T) -> Verified<T> {
         self.sign(body).verify(&self.authority).expect("a key verifies its own signature")
+    }
+
+    pub fn sign_access(&self, Access { serial, users, revoked, .. }: Access) -> VerifiedAccess {
+        let revocations = (revoked.count() > 0).then(|| self.sign_and_verify(revoked));
+        VerifiedAccess::new(self.sign_and_verify(UserList { serial, users }), revocations)
     }
 }
 

@@ -13,7 +13,7 @@ use pawl_trust::files::{self, Visibility};
 use pawl_trust::tls::PROVIDER;
 use pawl_trust::{
     Access, Addresses, ClusterId, EnclaveFile, Error, Manifest, PasswordHash, PrivateKey, Role,
-    Roster, Signable, Signed, Verified,
+    Roster, Signable, Signed, SignedAccess, VerifiedAccess,
 };
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
@@ -29,8 +29,6 @@ use crate::planner::check_host;
 use crate::{succession, users};
 
 const ADDED_NODES: &str = "added-nodes.json";
-/// Tells a removal that is run again from one whose name is misspelt.
-const REMOVED_USERS: &str = "removed-users.json";
 /// Tells the end of a rotation that is run again from one that no rotation came before.
 const UNCONFIRMED_ROTATIONS: &str = "unconfirmed-rotations.json";
 /// A new password waits here until the nodes have been sent the list that has it.
@@ -44,7 +42,7 @@ pub const CLONE_SAFE_FORMAT: u32 = 9;
 pub struct OperatorFolder {
     /// Dials peer ports as [`Identity::Operator`](pawl_trust::Identity::Operator).
     pub roster: Arc<Roster>,
-    pub access: Verified<Access>,
+    pub access: VerifiedAccess,
     keys: OperatorKeys,
     signer: Signer,
 }
@@ -126,7 +124,7 @@ impl OperatorFolder {
         let authority = signer.authority;
         let manifest = Manifest::load(&dir.join(MANIFEST), &authority)?;
         let (listed, key) = (Addresses::load(dir)?.nodes, keys.signing_key.for_tls()?);
-        let access = Verified::load_saved(&dir.join(ACCESS), &authority, || {
+        let access = VerifiedAccess::load_saved(&dir.join(ACCESS), &authority, || {
             keys.digest_key(dir, &manifest)
         })?;
         Ok(OperatorFolder {
@@ -170,8 +168,26 @@ impl OperatorFolder {
     }
 
     /// The list of users as it is now. Another command may have changed it since `open`.
-    pub fn read_access(&self) -> Result<Verified<Access>, Error> {
-        Verified::load_saved(&self.dir.join(ACCESS), &self.authority, || self.digest_key())
+    pub fn read_access(&self) -> Result<VerifiedAccess, Error> {
+        VerifiedAccess::load_saved(&self.dir.join(ACCESS), &self.authority, || self.digest_key())
+    }
+
+    /// Merges what nodes know into the folder, and returns whether it lacked any of it. Even a list with a
+    /// lower serial may come with a revocation that is new.
+    pub fn take_up_access(
+        &mut self,
+        offered: impl IntoIterator<Item = SignedAccess>,
+    ) -> Result<bool, Error> {
+        let _turn = self.take_turn()?;
+        let before = self.read_access()?;
+        let merge =
+            |known: VerifiedAccess, it| known.successor(it, &self.authority).unwrap_or(known);
+        let merged = offered.into_iter().fold(before.clone(), merge);
+        let was_behind = merged.version > before.version;
+        if was_behind {
+            self.save_access(merged)?;
+        }
+        Ok(was_behind)
     }
 
     /// Changes the latest manifest on disk, signs it under the next serial and saves it. Returns
@@ -280,13 +296,7 @@ impl OperatorFolder {
 
     /// May be repeated, since the nodes may not have confirmed it the first time.
     pub fn remove_user(&mut self, name: &str) -> Result<(), Error> {
-        self.change_access(|folder, access| {
-            let mut removed = folder.read_names(REMOVED_USERS)?;
-            let is_repeated = !removed.names.insert(name.to_owned());
-            users::remove(access, name)
-                .or_else(|unknown| if is_repeated { Ok(()) } else { Err(unknown) })?;
-            folder.write_record(REMOVED_USERS, &removed)
-        })?;
+        self.change_access(|_, access| users::remove(access, name))?;
         let path = self.password_file(name);
         if path.exists() {
             fs::remove_file(&path).map_err(files::failure_at(&path))?;
@@ -407,23 +417,25 @@ impl OperatorFolder {
         let mut access = self.read_access()?.into_body();
         let outcome = change(self, &mut access)?;
         access.serial += 1;
-        let access = self.signer.sign_and_verify(access);
-        let text = files::to_json(access.signed());
-        files::write(&self.dir.join(ACCESS), &text, Visibility::Public)?;
-        self.access = access;
-        self.copy_to_local_folders(ACCESS, &self.access_for_hosts(&self.access))?;
+        self.save_access(self.signer.sign_access(access))?;
         Ok(outcome)
     }
 
+    fn save_access(&mut self, access: VerifiedAccess) -> Result<(), Error> {
+        files::write(&self.dir.join(ACCESS), &access.to_json(), Visibility::Public)?;
+        self.access = access;
+        self.copy_to_local_folders(ACCESS, &self.access_for_hosts(&self.access))
+    }
+
     /// The `access.json` of a node's folder. Prefixes are parts of keys, so a list that has any is sealed.
-    pub(crate) fn access_for_hosts(&self, access: &Verified<Access>) -> String {
+    pub(crate) fn access_for_hosts(&self, access: &VerifiedAccess) -> String {
         if access.users.iter().all(|user| user.prefixes.is_empty()) {
-            return files::to_json(access.signed());
+            return access.to_json();
         }
         match self.digest_key() {
-            Ok(key) => files::to_json(&access.seal(&key, keys::random())),
+            Ok(key) => access.to_sealed_json(&key, keys::random()),
             // A folder of release 0.1 may lack the key. The node then learns the list from its peers.
-            Err(_) => files::to_json(&self.sign(Access { serial: 0, users: Vec::new() })),
+            Err(_) => self.signer.sign_access(Access::default()).to_json(),
         }
     }
 

@@ -1,6 +1,8 @@
 //! Changes to the list of users.
 
-use pawl_trust::{Access, Error, MAX_ACCESS_BYTES, NAMELESS_USER, PasswordHash, Role, User};
+use pawl_trust::{
+    Access, Error, MAX_ACCESS_BYTES, MAX_REVOCATION_BYTES, NAMELESS_USER, PasswordHash, Role, User,
+};
 
 use crate::keys;
 
@@ -17,7 +19,7 @@ pub fn add(
     if index_of(access, name).is_ok() {
         return Err(Error::Request(format!("user {name} exists: rotate or remove it instead")));
     }
-    let (text, password) = generate_password();
+    let (text, password) = generate_password(access)?;
     let (name, prefixes) = (name.to_owned(), prefixes.into());
     access.users.push(User { name, role, prefixes, password, previous_password: None });
     let bytes = access.longest_bytes();
@@ -33,24 +35,35 @@ pub fn add(
 /// Returns a new password. The current one stays valid, so this takes no right away.
 pub fn rotate(access: &mut Access, name: &str) -> Result<String, Error> {
     let index = index_of(access, name)?;
-    let user = &mut access.users[index];
-    if user.is_rotating() {
+    if access.users[index].is_rotating() {
         return Err(Error::Request(format!(
             "{name} has two passwords already: retire the older one first, with --finish"
         )));
     }
-    let (text, password) = generate_password();
+    let (text, password) = generate_password(access)?;
+    let user = &mut access.users[index];
     user.previous_password = Some(std::mem::replace(&mut user.password, password));
     Ok(text)
 }
 
 /// Returns whether there was an older password to end.
 pub fn finish_rotation(access: &mut Access, name: &str) -> Result<bool, Error> {
-    index_of(access, name).map(|index| access.users[index].previous_password.take().is_some())
+    let index = index_of(access, name)?;
+    let ended = access.users[index].previous_password.take();
+    Ok(ended.inspect(|password| access.revoked.insert(name, password.id())).is_some())
 }
 
+/// May be repeated, but a name that no user has ever had is refused.
 pub fn remove(access: &mut Access, name: &str) -> Result<(), Error> {
-    index_of(access, name).map(|index| drop(access.users.remove(index)))
+    match index_of(access, name) {
+        Ok(index) => {
+            let passwords = access.users.remove(index).passwords();
+            passwords.for_each(|password| access.revoked.insert(name, password.id()));
+            Ok(())
+        }
+        Err(_) if access.revoked.iter().any(|(user, _)| user == name) => Ok(()),
+        Err(unknown) => Err(unknown),
+    }
 }
 
 fn index_of(access: &Access, name: &str) -> Result<usize, Error> {
@@ -58,10 +71,17 @@ fn index_of(access: &Access, name: &str) -> Result<usize, Error> {
     index.ok_or_else(|| Error::Request(format!("there is no user {name}: see `pawl user list`")))
 }
 
-fn generate_password() -> (String, PasswordHash) {
+fn generate_password(access: &Access) -> Result<(String, PasswordHash), Error> {
+    if borsh::object_length(&access.revoked).expect("it is plain data") > MAX_REVOCATION_BYTES {
+        return Err(Error::Request(format!(
+            "this cluster has revoked {} passwords, which fill the {MAX_REVOCATION_BYTES} bytes that \
+             nodes keep for them: to make more, export its registers to a new cluster",
+            access.revoked.count()
+        )));
+    }
     let password = hex::encode(keys::random::<24>());
     let hash = PasswordHash::of(password.as_bytes());
-    (password, hash)
+    Ok((password, hash))
 }
 
 /// A name becomes part of a file's name.

@@ -8,7 +8,7 @@ use pawl_core::{
     Period, ShardId, ShardState, Tag, Ticket, Usage, View, WriteName,
 };
 use pawl_resp::{Binding, Isolation, check_of_logins};
-use pawl_trust::{Access, Verified};
+use pawl_trust::{Access, VerifiedAccess};
 use pawl_wire::Status;
 use slab::Slab;
 
@@ -28,7 +28,7 @@ pub(super) struct Requests {
     pub shedder: Shedder,
     pub follow_ups: FollowUps,
     /// This worker's copy, so that checking a request takes no lock.
-    access: Arc<Verified<Access>>,
+    access: Arc<VerifiedAccess>,
 }
 
 /// What one client's session is given, while it has the worker's attention.
@@ -64,7 +64,7 @@ impl Requests {
     }
 
     pub fn refresh_access(&mut self) {
-        if self.node.access_serial() != self.access.serial {
+        if self.node.access_version() != self.access.version {
             self.access = self.node.access();
         }
     }
@@ -148,19 +148,19 @@ impl Serving<'_> {
         if let Operation::Write(write) = &mut operation {
             write.authorship.time = self.exchange.links.now;
         }
-        let (worker, access_serial) = (self.requests.worker, self.requests.access.serial);
+        let (worker, access_version) = (self.requests.worker, self.requests.access.version);
         if operation.is_write() && self.requests.node.worker_count.has_spare_core() {
             self.requests.writes.push(Write {
                 worker,
                 ticket,
                 name,
-                access_serial,
+                access_version,
                 read_at: self.exchange.links.now,
                 shard,
                 operation,
             });
         } else {
-            self.exchange.submit(ticket.map(Ticket::from), name, shard, operation, access_serial);
+            self.exchange.submit(ticket.map(Ticket::from), name, shard, operation, access_version);
         }
     }
 }
@@ -192,7 +192,9 @@ impl pawl_resp::Replicas for Serving<'_> {
         let Requests { node, access, .. } = &*self.requests;
         // The login was checked before the peek. Since then another thread may have learnt of its
         // revocation, and stored a later write.
-        node.shards.peek(shard, key, wants_value).filter(|_| node.access_serial() == access.serial)
+        node.shards
+            .peek(shard, key, wants_value)
+            .filter(|_| node.access_version() == access.version)
     }
 
     fn advice(&self) -> &Arc<Advice> {
@@ -268,7 +270,7 @@ impl pawl_resp::Server for Serving<'_> {
     fn may_lack_users(&self) -> bool {
         let Requests { node, access, .. } = &*self.requests;
         // The peers that put it in touch may have brought a list since this worker took its copy.
-        !node.reach.is_in_touch() || node.access_serial() != access.serial
+        !node.reach.is_in_touch() || node.access_version() != access.version
     }
 
     fn on_wrong_password(&mut self) {

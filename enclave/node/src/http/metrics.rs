@@ -34,7 +34,7 @@ fn process(node: &Node, out: &mut Exposition) -> fmt::Result {
     out.counter("pawl_refused_clients_total", "Connections refused for being too many.")?
         .is(node.client_limit.refused())?;
     out.gauge("pawl_access_serial", "The serial number of the access list in force.")?
-        .is(node.access_serial())
+        .is(node.access().serial)
 }
 
 fn requests(meters: &[Meter], out: &mut Exposition) -> fmt::Result {

@@ -48,7 +48,7 @@ pub(crate) struct Exchange {
     refused: Vec<(Ticket, Outcome)>,
     forwarder: Forwarder,
     errands: Errands,
-    announced_serial: u64,
+    announced_version: u64,
     advice_serial: u64,
     clearing: LoopClearing,
 }
@@ -75,7 +75,7 @@ impl Exchange {
             refused: Vec::new(),
             forwarder: Forwarder::new(node.folder.enclave.random_u128()),
             errands: Errands::default(),
-            announced_serial: node.access_serial(),
+            announced_version: node.access_version(),
             advice_serial: 0,
             clearing: LoopClearing::default(),
         })
@@ -128,7 +128,7 @@ impl Exchange {
         self.awaited = self.awaited.min(self.node.shards.log.durable() + 1);
     }
 
-    /// Begins a client's operation, which the access list of this serial allowed. A write that only a peer
+    /// Begins a client's operation, which the access list of this version allowed. A write that only a peer
     /// can make is forwarded. One that has a name and no ticket is only announced.
     pub fn submit(
         &mut self,
@@ -136,9 +136,9 @@ impl Exchange {
         name: Option<WriteName>,
         shard: ShardId,
         operation: Operation,
-        access_serial: u64,
+        access_version: u64,
     ) {
-        if let Some(failure) = self.refusal(shard, operation.is_write(), access_serial) {
+        if let Some(failure) = self.refusal(shard, operation.is_write(), access_version) {
             return self.refused.extend(ticket.map(|ticket| (ticket, Outcome::Failed(failure))));
         }
         if let Some(ticket) = ticket.filter(|_| operation.is_write())
@@ -146,7 +146,7 @@ impl Exchange {
             && let Operation::Write(write) = operation
         {
             let now = self.links.now;
-            let forward = self.forwarder.submit(ticket, peer, shard, write, access_serial, now);
+            let forward = self.forwarder.submit(ticket, peer, shard, write, access_version, now);
             return self.forward(peer, forward);
         }
         let (coordinator, now, out) = (&mut self.coordinator, self.links.now, &mut self.links);
@@ -162,8 +162,8 @@ impl Exchange {
 
     /// An operation is refused at once if this node is cut off from its shard, or if it is a write and
     /// the list that allowed it has been replaced.
-    fn refusal(&self, shard: ShardId, is_write: bool, access_serial: u64) -> Option<Failure> {
-        if is_write && access_serial < self.node.access_serial() {
+    fn refusal(&self, shard: ShardId, is_write: bool, access_version: u64) -> Option<Failure> {
+        if is_write && access_version < self.node.access_version() {
             Some(Failure::Withdrawn)
         } else {
             self.node.reach.is_cut_off_from(shard).then_some(Failure::NoQuorum)
@@ -180,18 +180,20 @@ impl Exchange {
     }
 
     fn forward(&mut self, peer: NodeId, forward: Option<Forward>) {
-        if let Some(Forward { number, shard, access_serial, write }) = forward {
+        if let Some(Forward { number, shard, access_version, write }) = forward {
+            // The peer can compare versions only once it knows all that this node does.
+            self.follow_access();
             let write = Box::new(write);
-            self.links.send_frame(peer, Frame::Delegate { number, shard, access_serial, write });
+            self.links.send_frame(peer, Frame::Delegate { number, shard, access_version, write });
         }
     }
 
     /// A peer's write is treated as a client's would be, but is not forwarded again.
-    fn deputise(&mut self, ticket: Ticket, shard: ShardId, write: Write, access_serial: u64) {
+    fn deputise(&mut self, ticket: Ticket, shard: ShardId, write: Write, access_version: u64) {
         let is_sound =
             usize::from(shard) < self.layout.settings.memberships.len() && write.stamp.is_some();
         let refusal = if is_sound && !self.node.is_stopping.load(SeqCst) {
-            self.refusal(shard, true, access_serial)
+            self.refusal(shard, true, access_version)
         } else {
             Some(Failure::NoQuorum)
         };
@@ -273,11 +275,11 @@ impl Exchange {
                 }
                 (Identity::Node(_), Frame::Mark) => self.links.reply(route, Frame::Marked),
                 (Identity::Node(_), Frame::Marked) => self.links.on_marked(route),
-                (Identity::Node(_), Frame::Delegate { number, shard, access_serial, write })
+                (Identity::Node(_), Frame::Delegate { number, shard, access_version, write })
                     if matches!(self.links.lane(), Lane::Worker(_) | Lane::Writes) =>
                 {
                     let ticket = self.errands.take_on(route, number, &self.node);
-                    self.deputise(ticket, shard, *write, access_serial);
+                    self.deputise(ticket, shard, *write, access_version);
                 }
                 (Identity::Node(from), Frame::Delegated { number, outcome }) => {
                     let again = self.forwarder.on_answer(from, number, *outcome, self.links.now);
@@ -291,8 +293,8 @@ impl Exchange {
     /// Comes before each frame, so that no reply overtakes a newer access list, and none lets a
     /// write go on that was admitted under an older one.
     fn follow_access(&mut self) {
-        let serial = self.node.access_serial();
-        if std::mem::replace(&mut self.announced_serial, serial) != serial {
+        let serial = self.node.access_version();
+        if std::mem::replace(&mut self.announced_version, serial) != serial {
             self.links.announce_access();
             self.coordinator.withdraw_writes();
         }

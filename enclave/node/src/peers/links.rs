@@ -449,7 +449,7 @@ impl Links {
         self.apply_manifest(slot);
         self.open.get_mut(slot)?.link.announce();
         self.mark_unflushed(slot);
-        if self.node.access_serial() > self.node.folder.access.serial {
+        if self.node.access_version() > self.node.folder.access.version {
             self.send_access(slot);
         }
         Some(slot)

@@ -49,7 +49,7 @@ pub(crate) struct Write {
     pub ticket: Option<u32>,
     pub name: Option<WriteName>,
     /// Of the access list that allowed it.
-    pub access_serial: u64,
+    pub access_version: u64,
     pub read_at: Micros,
     pub shard: ShardId,
     pub operation: Operation,

@@ -14,14 +14,14 @@ use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::SeqCst};
 use std::sync::mpsc::{self, Receiver, Sender, SyncSender};
 use std::time::{Instant, SystemTime};
 
-use parking_lot::{Mutex, RwLock};
+use parking_lot::{Mutex, RwLock, RwLockUpgradableReadGuard};
 use pawl_core::{
     Clearable, Incarnation, Logins, Membership, Micros, NodeId, Prospect, Replica, RoundId,
     ShardId, View,
 };
 pub(crate) use pawl_metrics::Throttle;
 use pawl_metrics::{ClientLimit, Durations};
-use pawl_trust::{Access, Amendment, Manifest, NodeFolder, Signed, Verified};
+use pawl_trust::{Amendment, Manifest, NodeFolder, Signed, SignedAccess, VerifiedAccess};
 use pawl_wire::{Hello, Lane};
 
 pub(crate) use self::mailbox::{MAIL, Mail, Mailbox, WorkQueue, WorkerMail, Write};
@@ -74,8 +74,8 @@ pub(crate) struct Node {
     /// Tells the main thread to stop the node.
     pub stop: SyncSender<anyhow::Result<()>>,
     pub started_unix: Micros,
-    access: RwLock<Arc<Verified<Access>>>,
-    access_serial: AtomicU64,
+    access: RwLock<Arc<VerifiedAccess>>,
+    access_version: AtomicU64,
     layout: RwLock<Arc<Layout>>,
     manifest_serial: AtomicU64,
     /// Held while a manifest is adopted. It leads to the thread that does the slow part.
@@ -140,7 +140,7 @@ impl Node {
             has_deputised: AtomicBool::new(false),
             stop,
             access: RwLock::new(Arc::new(folder.access.clone())),
-            access_serial: AtomicU64::new(folder.access.serial),
+            access_version: AtomicU64::new(folder.access.version),
             started: Instant::now(),
             started_unix: SystemTime::UNIX_EPOCH
                 .elapsed()
@@ -257,24 +257,24 @@ impl Node {
         membership.members().iter().copied().filter(is_at_hand).filter_map(judge).collect()
     }
 
-    pub fn access(&self) -> Arc<Verified<Access>> {
+    pub fn access(&self) -> Arc<VerifiedAccess> {
         Arc::clone(&self.access.read())
     }
 
-    pub fn access_serial(&self) -> u64 {
-        self.access_serial.load(SeqCst)
+    pub fn access_version(&self) -> u64 {
+        self.access_version.load(SeqCst)
     }
 
-    /// Adopts the list if it is genuine and newer. Every event loop then passes it on.
-    pub fn offer_access(&self, offered: Signed<Access>) {
-        let Some(newer) = self.access().successor(offered, &self.folder.enclave.authority()) else {
-            return;
-        };
-        let mut access = self.access.write();
-        if newer.serial > access.serial {
-            tracing::info!(serial = newer.serial, "adopted a newer access list");
-            self.access_serial.store(newer.serial, SeqCst);
-            *access = Arc::new(newer);
+    /// Takes in whatever is genuine and new: a newer list, or revocations. Every event loop then passes it on.
+    pub fn offer_access(&self, offered: SignedAccess) {
+        // Readers go on meanwhile, but no other offer does, so none is lost.
+        let access = self.access.upgradable_read();
+        if let Some(merged) = access.successor(offered, &self.folder.enclave.authority()) {
+            let revoked = merged.revoked.count();
+            tracing::info!(serial = merged.serial, revoked, "adopted a newer access list");
+            let mut access = RwLockUpgradableReadGuard::upgrade(access);
+            self.access_version.store(merged.version, SeqCst);
+            *access = Arc::new(merged);
             self.mailboxes().for_each(Mailbox::wake);
         }
     }

@@ -423,7 +423,7 @@ impl StatusLoop {
             incarnation: node.incarnation,
             reports,
             alarms,
-            access_serial: node.access_serial(),
+            access_serial: node.access().serial,
             manifest_serial: self.exchange.layout.serial(),
             release: env!("CARGO_PKG_VERSION").into(),
             format: FORMAT_VERSION,

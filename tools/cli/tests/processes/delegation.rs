@@ -57,15 +57,15 @@ fn a_client_that_stays_with_a_node_that_cannot_write_has_its_writes_made() {
 fn a_peers_write_is_made_only_if_it_is_ranked_and_its_list_of_users_is_in_force() {
     let cluster = Plan { shards: 1, insecure_clients: false, ..plan(&[]) };
     let cluster = Cluster::launch(&cluster).unwrap();
-    let peer = NodeFolder::open(&cluster.node_dir(1)).unwrap();
     succeeds(&cluster, "user remove writer");
-    let serial = cluster.metric(0, "pawl_access_serial").unwrap();
+    let peer = NodeFolder::open(&cluster.node_dir(1)).unwrap();
+    let serial = peer.access.version;
     let hello = Hello { manifest_serial: 0, incarnation: 1, lane: Lane::Worker(99), access: None };
     let mut link = Channel::dial(&peer, 0, &hello).unwrap().0;
     link.socket.set_read_timeout(Some(PATIENCE)).unwrap();
-    let mut delegate = |shard: ShardId, access_serial, write: Write| {
+    let mut delegate = |shard: ShardId, access_version, write: Write| {
         let write = Box::new(write);
-        link.send(&Frame::Delegate { number: 7, shard, access_serial, write }).unwrap();
+        link.send(&Frame::Delegate { number: 7, shard, access_version, write }).unwrap();
         loop {
             if let Frame::Delegated { number: 7, outcome } = link.receive().unwrap() {
                 return *outcome;
@@ -89,13 +89,13 @@ fn a_peers_write_is_made_only_if_it_is_ranked_and_its_list_of_users_is_in_force(
 fn a_deputy_that_is_told_to_stop_answers_first_and_gives_its_peers_time_to_hear_of_it() {
     let cluster = Cluster::launch(&Plan { shards: 1, ..plan(&[]) }).unwrap();
     let peer = NodeFolder::open(&cluster.node_dir(1)).unwrap();
-    let access_serial = cluster.metric(0, "pawl_access_serial").unwrap();
+    let access_version = peer.access.version;
     let hello = Hello { manifest_serial: 0, incarnation: 1, lane: Lane::Worker(99), access: None };
     let mut link = Channel::dial(&peer, 0, &hello).unwrap().0;
     link.socket.set_read_timeout(Some(PATIENCE)).unwrap();
     cluster.pause_all(&[3, 4]);
     let write = Box::new(ranked());
-    link.send(&Frame::Delegate { number: 7, shard: 0, access_serial, write }).unwrap();
+    link.send(&Frame::Delegate { number: 7, shard: 0, access_version, write }).unwrap();
     link.send(&Frame::Mark).unwrap();
     let mut frames = std::iter::from_fn(|| link.receive().ok());
     let mut heard = Vec::from_iter(frames.by_ref().take_while(|it| !matches!(it, Frame::Marked)));

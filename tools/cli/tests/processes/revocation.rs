@@ -5,6 +5,8 @@ use std::thread::sleep;
 use std::time::Duration;
 
 use pawl_chaos::cluster::{Cluster, End, Link, Plan};
+use pawl_plan::OperatorFolder;
+use pawl_trust::Role;
 
 use crate::direct::Direct;
 use crate::logins::{password, tls_client};
@@ -82,6 +84,33 @@ fn a_resume_that_began_before_a_removal_does_not_undo_it() {
     let thief = &mut open(&tls_client(cluster, 0));
     ask(thief, &host.old_login);
     assert_eq!(ask(thief, "GET key"), "NOAUTH");
+}
+
+/// Node 4 brings the list of another copy of the folder: a second operator's, or one from a history that a restore
+/// has abandoned. That list has the password, and the highest serial.
+#[test]
+fn no_list_from_another_copy_of_the_folder_undoes_a_revocation() {
+    let mut host = Host::of(plan(&[]));
+    succeeds(&host.cluster, "user remove writer");
+
+    let copy = tempfile::tempdir().unwrap();
+    fs::create_dir(copy.path().join("operator")).unwrap();
+    fs::create_dir(copy.path().join("clients")).unwrap();
+    for file in ["operator/keys.json", "manifest.json", "addresses.toml"] {
+        fs::copy(host.cluster.dir().join(file), copy.path().join(file)).unwrap();
+    }
+    fs::write(copy.path().join("access.json"), &host.old_list).unwrap();
+    let mut second = OperatorFolder::open(copy.path()).unwrap();
+    let [_, joiner] = ["ann", "bob"].map(|it| second.add_user(it, Role::Reader, vec![]).unwrap());
+    host.old_list = second.access.to_json().into();
+    host.roll_back(&[4]);
+    host.await_recovery(&[4]);
+
+    for node in ALL {
+        let log_in = || ask(&mut open(&tls_client(&host.cluster, node)), &format!("AUTH {joiner}"));
+        eventually("the other list to spread", || log_in() == "OK");
+        assert!(!host.can_log_in(node), "node {node} lets the revoked password in");
+    }
 }
 
 #[test]

@@ -56,10 +56,9 @@ pub(super) fn write(dir: &Path, layout: Layout) -> Result<Manifest, Error> {
 
     let (client_ca_key, _) = certificates::generate_key()?;
     let issuer = CertificateAuthority::new(cluster, &client_ca_key)?;
-    let access = signer.sign(write_clients(dir, &issuer)?);
+    let access = signer.sign_access(write_clients(dir, &issuer)?);
 
-    let (manifest_text, access_text) =
-        (Manifest::to_json(manifest.signed()), files::to_json(&access));
+    let (manifest_text, access_text) = (Manifest::to_json(manifest.signed()), access.to_json());
     let addresses: Vec<_> = sites.iter().map(|site| site.addresses()).collect();
     let clients = addresses.iter().map(|node| node.client.clone()).collect();
     folder::ClusterFile {
@@ -127,7 +126,7 @@ fn write_clients(dir: &Path, issuer: &CertificateAuthority) -> Result<Access, Er
     files::create_dir(&dir.join(folder::CLIENTS), Public)?;
     files::write(&dir.join(folder::CLIENT_CA), &issuer.root(&[])?, Public)?;
 
-    let mut access = Access { serial: 1, users: Vec::new() };
+    let mut access = Access { serial: 1, ..Access::default() };
     for (name, role) in [("reader", Role::Reader), ("writer", Role::Writer)] {
         let password = users::add(&mut access, name, role, Vec::new())?;
         files::write(&folder::password_file(dir, name), &password, Secret)?;

@@ -1,5 +1,5 @@
 use pawl_client::folder::ClientSettings;
-use pawl_trust::{MAX_ACCESS_BYTES, Role};
+use pawl_trust::{MAX_ACCESS_BYTES, Role, VerifiedAccess};
 
 use crate::Cluster;
 
@@ -30,7 +30,7 @@ fn a_fifo_in_place_of_a_saved_list_or_manifest_holds_nothing_up() {
         assert!(std::process::Command::new("mkfifo").args(&fifos).status().unwrap().success());
         pawl_trust::NodeFolder::flush(&dir);
         let node = cluster.node(0);
-        node.saved_access_serial();
+        node.saved_access_version();
         node.remember_access(&node.access).unwrap();
         node.remember_manifest(&node.manifest).unwrap();
         done.send(fifos.iter().all(|path| path.is_file())).unwrap();
@@ -132,6 +132,66 @@ fn only_a_newer_genuine_list_is_adopted() {
     }
 }
 
+/// Two copies of one folder. The first removes `writer`. The second removes `reader`, and has the higher serial.
+fn diverged(cluster: &Cluster) -> [VerifiedAccess; 2] {
+    let files = ["access.json", "node-0/access.json"].map(|it| (it, cluster.read(it)));
+    [("writer", 1), ("reader", 3)].map(|(name, times)| {
+        let mut operator = cluster.operator();
+        (0..times).for_each(|_| operator.remove_user(name).unwrap());
+        files.iter().for_each(|(file, text)| cluster.write(file, text));
+        operator.access
+    })
+}
+
+#[test]
+fn revocations_accumulate_in_either_order_and_each_raises_the_version() {
+    let cluster = Cluster::new();
+    let ([lower, higher], authority) = (diverged(&cluster), cluster.operator().authority);
+    for (known, offered) in [(&lower, &higher), (&higher, &lower)] {
+        let merged = known.successor(offered.signed().clone(), &authority).unwrap();
+        assert_eq!((merged.serial, &merged.users[..]), (higher.serial, &[][..]));
+        assert!(merged.version > known.version);
+        assert!(merged.successor(offered.signed().clone(), &authority).is_none());
+    }
+}
+
+#[test]
+fn a_node_keeps_the_revocations_of_both_its_files_and_of_one_that_it_replaces() {
+    let cluster = Cluster::new();
+    let ([lower, higher], node) = (diverged(&cluster), cluster.node(0));
+    let planned = cluster.read("node-0/access.json");
+    node.remember_access(&lower).unwrap();
+    cluster.write("node-0/access.json", &higher.to_json());
+    assert_eq!(cluster.node(0).access.users, []);
+
+    cluster.write("node-0/access.json", &planned);
+    node.remember_access(&higher).unwrap();
+    assert_eq!(cluster.node(0).access.users, []);
+}
+
+#[test]
+fn the_next_change_puts_diverged_revocations_under_one_signature() {
+    let cluster = Cluster::new();
+    let (both, mut operator) = (diverged(&cluster), cluster.operator());
+    let password = operator.access.users[1].password.id();
+    assert!(operator.take_up_access(both.map(VerifiedAccess::into_signed)).unwrap());
+    let merged = operator.access.clone();
+    operator.add_user("writer", Role::Writer, Vec::new()).unwrap();
+    let next = merged.successor(operator.access.signed().clone(), &operator.authority).unwrap();
+    assert_eq!([&merged, &next].map(|it| it.signed().revocations.len()), [2, 1]);
+    assert_eq!((next.users.len(), next.user_of(password)), (1, Some("writer")));
+}
+
+#[test]
+fn a_revocation_that_the_operator_did_not_sign_is_not_taken() {
+    let (ours, theirs) = (Cluster::new(), Cluster::new());
+    let ([foreign, _], node) = (diverged(&theirs), ours.node(0));
+    let mut offered = node.access.signed().clone();
+    offered.revocations = foreign.into_signed().revocations;
+    assert!(node.access.successor(offered.clone(), &node.authority).is_none());
+    assert!(offered.verify(&node.authority).is_err());
+}
+
 #[test]
 fn two_operators_never_reuse_a_serial() {
     let cluster = Cluster::new();
@@ -183,7 +243,8 @@ fn a_list_that_nodes_could_not_take_is_never_signed() {
     for name in ["reader", "writer", "one", "two", "six"] {
         operator.rotate_user(name).unwrap();
     }
-    assert_eq!(borsh::object_length(&*operator.access).unwrap(), MAX_ACCESS_BYTES);
+    let list = operator.access.signed().list.clone().verify(&operator.authority).unwrap();
+    assert_eq!(borsh::object_length(&*list).unwrap(), MAX_ACCESS_BYTES);
 }
 
 #[test]

@@ -1,0 +1,3 @@
+//! Readers of what earlier releases stored.
+
+pub(crate) mod access;

@@ -1,0 +1,109 @@
+//! What the operator signs about users, and how two holders' knowledge of it is merged.
+//!
+//! Of two lists of users the one with the higher serial wins, but revocations only accumulate. They are
+//! signed apart from the list, so that a node can keep and pass on those of a list that has lost.
+
+use std::ops::Deref;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+
+use crate::{Access, Authority, BadSignature, Revocations, Signable, Signed, User, Verified};
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct UserList {
+    pub serial: u64,
+    pub users: Vec<User>,
+}
+
+/// As it travels or rests.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct SignedAccess {
+    #[serde(flatten)]
+    pub list: Signed<UserList>,
+    /// Each has all that its signer knew. So there is more than one only if copies of the operator's folder have
+    /// diverged, and only until the next change.
+    pub revocations: Vec<Signed<Revocations>>,
+}
+
+/// Statements whose signatures have been checked, with what they put in force.
+#[derive(Clone, Debug)]
+pub struct VerifiedAccess {
+    signed: SignedAccess,
+    in_force: Access,
+}
+
+impl Signable for UserList {
+    const PURPOSE: &'static str = "access";
+}
+
+impl SignedAccess {
+    pub fn verify(self, authority: &Authority) -> Result<VerifiedAccess, BadSignature> {
+        let list = self.list.verify(authority)?;
+        let revocations = self.revocations.into_iter().map(|it| it.verify(authority));
+        Ok(VerifiedAccess::new(list, revocations.collect::<Result<Vec<_>, _>>()?))
+    }
+}
+
+impl VerifiedAccess {
+    pub fn new(
+        list: Verified<UserList>,
+        revocations: impl IntoIterator<Item = Verified<Revocations>>,
+    ) -> VerifiedAccess {
+        let revocations = revocations.into_iter().map(Verified::into_signed).collect();
+        VerifiedAccess::of_genuine(SignedAccess { list: list.into_signed(), revocations })
+    }
+
+    /// This, merged with what is offered. `None` if the offer adds nothing, or if what it adds is not genuine.
+    pub fn successor(&self, offered: SignedAccess, authority: &Authority) -> Option<Self> {
+        let SignedAccess { list, mut revocations } = offered;
+        let is_newer = list.claimed().serial > self.serial;
+        let held = &self.signed.revocations;
+        revocations.retain(|new| !held.iter().any(|it| it.claimed().includes(new.claimed())));
+        if !is_newer && revocations.is_empty() {
+            return None;
+        }
+        let mut merged = self.signed.clone();
+        if is_newer {
+            merged.list = list.verify(authority).ok()?.into_signed();
+        }
+        for new in revocations {
+            let new = new.verify(authority).ok()?;
+            merged.revocations.retain(|it| !new.includes(it.claimed()));
+            merged.revocations.push(new.into_signed());
+        }
+        Some(VerifiedAccess::of_genuine(merged))
+    }
+
+    /// The form to pass on to others.
+    pub fn signed(&self) -> &SignedAccess {
+        &self.signed
+    }
+
+    pub fn into_signed(self) -> SignedAccess {
+        self.signed
+    }
+
+    pub fn into_body(self) -> Access {
+        self.in_force
+    }
+
+    fn of_genuine(signed: SignedAccess) -> VerifiedAccess {
+        let mut revoked = Revocations::default();
+        for (user, password) in signed.revocations.iter().flat_map(|it| it.claimed().iter()) {
+            revoked.insert(user, password);
+        }
+        let &UserList { serial, ref users } = signed.list.claimed();
+        let users = users.iter().filter_map(|user| user.without(&revoked)).collect();
+        let version = serial + revoked.count() as u64;
+        VerifiedAccess { in_force: Access { serial, version, users, revoked }, signed }
+    }
+}
+
+impl Deref for VerifiedAccess {
+    type Target = Access;
+
+    fn deref(&self) -> &Access {
+        &self.in_force
+    }
+}

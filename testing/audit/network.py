@@ -7,6 +7,7 @@ Instead a relay asks the kernel which process has called it.
 import itertools
 import multiprocessing
 import os
+import select
 import socket
 import struct
 import threading
@@ -61,31 +62,39 @@ class Network:
         threading.Event().wait()
 
     def _accept(self, node, port):
+        """A search for a caller is slow, and a restart brings dozens of calls at once, so those that wait share one."""
         listener = socket.create_server((LOOPBACK, port))
         while True:
-            near, (_, from_port) = listener.accept()
-            try:
-                caller = self._owner(socket_inode(from_port, port))
-            except OSError:  # It has hung up, but its bytes are due. They take the worst link, so that they pass no cut.
-                caller = min(PARTIES, key=lambda party: self.states[link(party, node)])
-            # A clone that has replaced the node takes the call if the node is off, or is cut from the caller.
-            for place in [node] * (self.states[link(caller, node)] != DROPPED) + [self.places[node]]:
-                with suppress(OSError):
-                    far = socket.create_connection((LOOPBACK, port + HIDDEN + 3 * (place - node)))
-                    spawn(self._carry, near, far, link(caller, place))
-                    spawn(self._carry, far, near, link(place, caller))
-                    break
-            else:
-                near.close()
+            calls = []
+            while not calls or select.select([listener], [], [], 0)[0]:
+                near, (_, from_port) = listener.accept()
+                calls.append((near, socket_inode(from_port, port)))
+            owners = self._owners({inode for _, inode in calls if inode})
+            for near, inode in calls:
+                # If it has hung up, its bytes are still due. They take the worst link, so that they pass no cut.
+                caller = owners[inode] if inode else min(PARTIES, key=lambda party: self.states[link(party, node)])
+                spawn(self._put_through, near, caller, node, port)
 
-    def _owner(self, inode):
-        """A caller that is cut off keeps dialling on the same few files, so those that matched before are tried first."""
-        for index, file in itertools.chain(list(self.matched), self._files()):
+    def _put_through(self, near, caller, node, port):
+        # A clone that has replaced the node takes the call if the node is off, or is cut from the caller.
+        for place in [node] * (self.states[link(caller, node)] != DROPPED) + [self.places[node]]:
             with suppress(OSError):
-                if os.readlink(f"/proc/{self.pids[index]}/fd/{file}") == f"socket:[{inode}]":
+                far = socket.create_connection((LOOPBACK, port + HIDDEN + 3 * (place - node)))
+                spawn(self._carry, far, near, link(place, caller))
+                return self._carry(near, far, link(caller, place))
+        near.close()
+
+    def _owners(self, inodes):
+        """A caller that is cut off keeps dialling on the same few files, so those that matched before are tried first."""
+        owners, sought = dict.fromkeys(inodes, PARTIES[-1]), {f"socket:[{inode}]": inode for inode in inodes}
+        for index, file in itertools.chain(list(self.matched), self._files()):
+            if not sought:
+                break
+            with suppress(OSError):
+                if inode := sought.pop(os.readlink(f"/proc/{self.pids[index]}/fd/{file}"), None):
                     self.matched.add((index, file))
-                    return PARTIES[index]
-        return PARTIES[-1]
+                    owners[inode] = PARTIES[index]
+        return owners
 
     def _files(self):
         for index, pid in enumerate(self.pids):
@@ -117,7 +126,7 @@ def link(sender, receiver):
 
 
 def socket_inode(from_port, to_port):
-    """Looks up one loopback connection as `ss` does. The layouts are in sock_diag(7)."""
+    """Looks up one loopback connection as `ss` does, and gives 0 if the caller has gone. The layouts are in sock_diag(7)."""
     sock_diag, by_family, request, any_state, any_cookie = 4, 20, 1, 2**32 - 1, b"\xff" * 8
     address = socket.inet_aton(LOOPBACK)
     query = struct.pack("=BBxxI", socket.AF_INET, socket.IPPROTO_TCP, any_state)
@@ -125,9 +134,7 @@ def socket_inode(from_port, to_port):
     with socket.socket(socket.AF_NETLINK, socket.SOCK_RAW, sock_diag) as kernel:
         kernel.send(struct.pack("=IHHII", 16 + len(query), by_family, request, 0, 0) + query)
         reply = kernel.recv(1024)
-    if struct.unpack_from("=H", reply, 4) != (by_family,) or not (inode := struct.unpack_from("=I", reply, 84)[0]):
-        raise OSError("the caller has gone")
-    return inode
+    return struct.unpack_from("=I", reply, 84)[0] if struct.unpack_from("=H", reply, 4) == (by_family,) else 0
 
 
 def spawn(function, *arguments):

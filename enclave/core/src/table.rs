@@ -78,10 +78,18 @@ pub(crate) struct Table {
 }
 
 /// Also the unit of growth: no insert ever has to move more than one bucket's registers.
+///
+/// Copies share their registers until one is changed, so to copy a table takes no time or memory to speak of.
 #[derive(Clone, Default)]
 struct Bucket {
-    registers: HashTable<Register>,
+    registers: Arc<HashTable<Register>>,
     totals: Totals,
+}
+
+impl Bucket {
+    fn registers_mut(&mut self) -> &mut HashTable<Register> {
+        Arc::make_mut(&mut self.registers)
+    }
 }
 
 /// What some registers add up to.
@@ -144,12 +152,31 @@ impl Table {
 
     /// Empty for a bucket that does not exist.
     pub fn bucket(&self, bucket: u16) -> impl Iterator<Item = &Register> {
-        self.buckets.get(usize::from(bucket)).into_iter().flat_map(|bucket| &bucket.registers)
+        self.buckets.get(usize::from(bucket)).into_iter().flat_map(|bucket| bucket.registers.iter())
     }
 
-    /// The newest record of each register.
-    pub fn records(&self) -> impl Iterator<Item = &Record> {
-        self.buckets.iter().flat_map(|bucket| &bucket.registers).map(Register::newest)
+    /// The newest record of each register in a bucket.
+    pub fn records(&self, bucket: u16) -> impl Iterator<Item = &Record> {
+        self.bucket(bucket).map(Register::newest)
+    }
+
+    pub fn bucket_len(&self, bucket: u16) -> usize {
+        self.buckets[usize::from(bucket)].registers.len()
+    }
+
+    pub fn shares_bucket(&self, other: &Table, bucket: u16) -> bool {
+        let bucket = usize::from(bucket);
+        Arc::ptr_eq(&self.buckets[bucket].registers, &other.buckets[bucket].registers)
+    }
+
+    /// Puts one of `other`'s buckets in place of this table's.
+    pub fn copy_bucket(&mut self, other: &Table, bucket: u16) {
+        let (ours, theirs) =
+            (&mut self.buckets[usize::from(bucket)], &other.buckets[usize::from(bucket)]);
+        self.totals.replace(ours.totals, theirs.totals);
+        ours.clone_from(theirs);
+        self.highest_epoch = self.highest_epoch.max(other.highest_epoch);
+        self.written_epoch = self.written_epoch.max(other.written_epoch);
     }
 
     /// The lowest `limit` registers above `after`, in order, and whether there are more.
@@ -202,7 +229,7 @@ impl Table {
     /// The newest records that are bare.
     pub fn bare_tags(&self) -> impl Iterator<Item = &Record> {
         let buckets = self.buckets.iter().filter(|bucket| bucket.totals.bare > 0);
-        let newest = buckets.flat_map(|bucket| &bucket.registers).map(Register::newest);
+        let newest = buckets.flat_map(|bucket| bucket.registers.iter()).map(Register::newest);
         newest.filter(|record| record.is_bare())
     }
 
@@ -238,7 +265,7 @@ impl Table {
                 (self.locate(key), Register::new(record.clone(), is_settled));
             self.account(bucket, Totals::default(), Totals::of(&register, &self.settings));
             let rehash = |register: &Register| xxh3_64_with_seed(register.key(), seed);
-            self.buckets[bucket].registers.insert_unique(hash, register, rehash);
+            self.buckets[bucket].registers_mut().insert_unique(hash, register, rehash);
             true
         })
     }
@@ -250,7 +277,10 @@ impl Table {
     /// `None` unless a write is under way.
     pub fn confirmations(&mut self, key: &[u8]) -> Option<&mut Confirmations> {
         let (hash, bucket) = self.locate(key);
-        self.buckets[bucket].registers.find_mut(hash, |held| held.key() == key)?.confirmations()
+        self.buckets[bucket]
+            .registers_mut()
+            .find_mut(hash, |held| held.key() == key)?
+            .confirmations()
     }
 
     /// Makes readers wait for the newest record of every register that has a write under way.
@@ -262,7 +292,7 @@ impl Table {
 
     pub fn remove(&mut self, key: &[u8]) {
         let (hash, bucket) = self.locate(key);
-        let registers = &mut self.buckets[bucket].registers;
+        let registers = self.buckets[bucket].registers_mut();
         if let Ok(entry) = registers.find_entry(hash, |register| register.key() == key) {
             let (register, _) = entry.remove();
             self.account(bucket, Totals::of(&register, &self.settings), Totals::default());
@@ -272,12 +302,9 @@ impl Table {
     /// Adds the newest record of each register in one of `other`'s buckets, as settled.
     pub fn adopt_bucket(&mut self, other: &Table, bucket: u16) {
         let (ours, theirs) =
-            (&mut self.buckets[usize::from(bucket)], &other.buckets[usize::from(bucket)]);
+            (&self.buckets[usize::from(bucket)], &other.buckets[usize::from(bucket)]);
         if ours.registers.is_empty() && theirs.totals.unsettled == 0 {
-            ours.clone_from(theirs);
-            self.totals.replace(Totals::default(), theirs.totals);
-            self.highest_epoch = self.highest_epoch.max(other.highest_epoch);
-            self.written_epoch = self.written_epoch.max(other.written_epoch);
+            self.copy_bucket(other, bucket);
         } else if ours.totals.hidden_digest != theirs.totals.hidden_digest
             || theirs.totals.unsettled > 0
             || ours.totals.bare > 0
@@ -302,7 +329,7 @@ impl Table {
             return Vec::new();
         }
         let busy = self.buckets.iter_mut().filter(|bucket| bucket.totals.unsettled > 0);
-        busy.flat_map(|bucket| bucket.registers.iter_mut())
+        busy.flat_map(|bucket| bucket.registers_mut().iter_mut())
             .filter(|register| !register.is_settled())
             .filter_map(|register| select(register).then(|| register.newest().clone()))
             .collect()
@@ -316,7 +343,8 @@ impl Table {
     /// Changes a register, if there is one, and keeps the totals true.
     fn update<T>(&mut self, key: &[u8], change: impl FnOnce(&mut Register) -> T) -> Option<T> {
         let (hash, bucket) = self.locate(key);
-        let register = self.buckets[bucket].registers.find_mut(hash, |held| held.key() == key)?;
+        let register =
+            self.buckets[bucket].registers_mut().find_mut(hash, |held| held.key() == key)?;
         let before = Totals::of(register, &self.settings);
         let result = change(register);
         let after = Totals::of(register, &self.settings);
@@ -426,6 +454,15 @@ pub(crate) mod tests {
         assert!(table.digest() != before.0 && table.usage() != before.1);
         table.remove(b"one more");
         assert_eq!((table.digest(), table.usage()), before);
+    }
+
+    #[test]
+    fn a_copy_shares_every_bucket_that_has_not_changed() {
+        let (table, mut copy) = (filled(10_000), filled(0));
+        copy.adopt(&table);
+        copy.insert(&record(1), true);
+        assert_eq!((0..crate::BUCKETS).filter(|&it| !copy.shares_bucket(&table, it)).count(), 1);
+        assert_eq!((table.newest(b"key"), copy.newest(b"key")), (None, Some(&record(1))));
     }
 
     #[test]

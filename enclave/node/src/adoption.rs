@@ -4,8 +4,6 @@ use std::sync::mpsc::{Receiver, RecvTimeoutError};
 use std::thread;
 use std::time::Duration;
 
-use pawl_core::Replica;
-
 use crate::layout::check_format;
 use crate::state::Node;
 
@@ -13,9 +11,9 @@ use crate::state::Node;
 const SAVE_RETRY: Duration = Duration::from_secs(1);
 const CHECK_INTERVAL: Duration = Duration::from_millis(250);
 
-/// Each message on `adopted` stands for a manifest, and has the replicas and notaries that it took
+/// Each message on `adopted` is something to free, such as the replicas and notaries that a new manifest took
 /// away. The disk must have been read. Returns when a manifest shuts this node out.
-pub(crate) fn finish_each(node: &Node, adopted: &Receiver<Vec<Replica>>) -> anyhow::Result<()> {
+pub(crate) fn finish_each(node: &Node, adopted: &Receiver<Box<dyn Send>>) -> anyhow::Result<()> {
     let (mut saved, mut is_failing) = ((node.folder.manifest.serial, 0), false);
     loop {
         let layout = node.adopted_layout();

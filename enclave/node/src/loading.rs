@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::ensure;
 use parking_lot::Mutex;
-use pawl_core::{BEAT, Cache, Micros, Replica, ShardId};
+use pawl_core::{BEAT, Cache, Micros, ShardId};
 use pawl_disk::{Compactor, Folder};
 
 use crate::state::Node;
@@ -22,7 +22,7 @@ const LOADING_NICENESS: i32 = 10;
 pub(crate) fn load(
     node: &Arc<Node>,
     state: Folder,
-    adopted: &Receiver<Vec<Replica>>,
+    adopted: &Receiver<Box<dyn Send>>,
 ) -> anyhow::Result<Compactor> {
     node.shards.load_watch.get_or_init(|| state.watch());
     let serial = state.manifest_serial()?;
@@ -78,7 +78,7 @@ pub(crate) fn load(
 fn await_manifest(
     node: &Node,
     serial: u64,
-    adopted: &Receiver<Vec<Replica>>,
+    adopted: &Receiver<Box<dyn Send>>,
 ) -> anyhow::Result<()> {
     if node.manifest_serial() < serial {
         tracing::warn!(

@@ -1,4 +1,4 @@
-//! Has the shards of a salvage take turns, where a node lacks the memory for all of them at once.
+//! Has the shards of a salvage take turns, so that a node needs little more memory than it has in use.
 //!
 //! From its lift until the vouch, a member holds each versioned record twice. So a shard's order to
 //! gather is held back until all its members have room for that. Fences are never held back, so every
@@ -12,6 +12,8 @@ use crate::survey::Survey;
 
 /// A node at its quota may grow by this part for writes, and so has as much for a salvage.
 const MARGIN_PART: u64 = 16;
+/// Beyond that part, a salvage takes no more than this. A node may have no quota, or one that its machine cannot meet.
+const MOST_SPARE_BYTES: u64 = 64 << 20;
 /// As long as one procedure waits for a late member.
 const MOST_LATE_STEPS: usize = 50;
 
@@ -102,7 +104,8 @@ impl Headroom {
         }
         let room = |(node, quota_bytes): (NodeId, u64)| {
             let held = held.get(&node).copied().unwrap_or_default();
-            let spare_bytes = quota_bytes.saturating_sub(held).max(held / MARGIN_PART);
+            let spare_bytes =
+                quota_bytes.saturating_sub(held).min(MOST_SPARE_BYTES).max(held / MARGIN_PART);
             (node, Room { spare_bytes, taken_bytes: 0 })
         };
         let nodes = quotas.into_iter().map(room).collect();
@@ -132,6 +135,12 @@ mod tests {
             let mut headroom = Headroom::of(vec![(10, vec![0, 1]); 32], [(0, 999), (1, quota)]);
             assert_eq!(admitted(&mut headroom, 0..32).len(), count, "{quota}");
         }
+    }
+
+    #[test]
+    fn a_large_node_grows_by_a_sixteenth_though_it_has_no_quota() {
+        let mut headroom = Headroom::of(vec![(1 << 30, vec![0]); 32], [(0, u64::MAX)]);
+        assert_eq!(admitted(&mut headroom, 0..32).len(), 2);
     }
 
     #[test]

@@ -4,7 +4,7 @@
 use super::lives::Lives;
 use super::pull::{Arrival, Progress, Puller};
 use super::rebuild::Rebuild;
-use super::rivals::{Look, Rivals};
+use super::rivals::{Ending, Look, Rivals};
 use super::serving::Serving;
 use super::transfer::{Target, Transfer};
 use super::{Context, Me};
@@ -28,7 +28,7 @@ pub(super) struct Fenced {
     /// Its command seems to be running still, and a reset would soon have it serve again.
     pub may_be_brief: bool,
     stage: Stage,
-    /// Counts the pages that have brought something or have got further through a source, and the turns at lifting and lowering.
+    /// Counts the pages that have brought something or have got further through a source, and the turns at its own tables.
     pub progress: u64,
     /// What a notary held before it began to gather. Until the vouch nobody knows that the sources'
     /// records will stand, and they may be on no disk. So it passes none of them on.
@@ -110,6 +110,14 @@ impl Fenced {
             || (self.ballot == epoch && matches!(self.stage, Stage::Gathered))
     }
 
+    pub fn wants_another_turn(&self) -> bool {
+        match &self.stage {
+            Stage::Lowering(..) | Stage::Lifting(..) => true,
+            Stage::Gathering { sources, .. } => sources.is_empty(),
+            Stage::Idle | Stage::Flushing | Stage::Gathered => false,
+        }
+    }
+
     pub fn is_forgotten(&self, now: Micros) -> bool {
         now.saturating_sub(self.since) >= FORGOTTEN_AFTER
     }
@@ -122,11 +130,11 @@ impl Fenced {
     pub fn dismantle(&mut self) -> Rebuild {
         match self.before_gathering.take() {
             Some(table) => Rebuild::new(table, 0),
-            None => self.rebuild.restart(),
+            None => self.rebuild.take(),
         }
     }
 
-    /// Takes one turn at it. The rest follows as it is polled.
+    /// Takes one turn at it, once what was proven before the fence is back in the cache. The rest follows as it is polled.
     pub fn lower_versions(
         &mut self,
         abandoned: Vec<Epoch>,
@@ -134,7 +142,11 @@ impl Fenced {
         shard: ShardId,
         log: &dyn Log,
     ) {
-        let rest = self.rebuild.lower_versions(&abandoned, from, shard, log);
+        let rest = if from > 0 || self.rebuild.restart_in_turns() {
+            self.rebuild.lower_versions(&abandoned, from, shard, log)
+        } else {
+            Some(0)
+        };
         self.stage = rest.map_or(Stage::Idle, |next| Stage::Lowering(abandoned, next));
         self.progress = self.progress.saturating_add(1);
     }
@@ -261,16 +273,18 @@ impl Fenced {
                 }
                 *transfer = None;
             }
-            if let Some(rivals) = rivals
-                && let Some(again) = (Look { rebuild: &mut self.rebuild, rivals }).end(shard, log)
-            {
+            let look = rivals.as_mut().map(|rivals| Look { rebuild: &mut self.rebuild, rivals });
+            let ending = look.map_or(Ending::Proven, |mut look| look.end(shard, log));
+            if let Ending::LookAgain(again) = ending {
                 *sources = again;
                 return self.poll(context);
             }
-            self.rebuild.conclude(context.me.shard, context.log);
             // The union stays on offer as it is, and a copy is lifted. Members that are still
             // copying would otherwise fetch every record that they are about to lift themselves.
-            self.rebuild.trust_cache();
+            if !(matches!(ending, Ending::Proven) && self.rebuild.conclude(shard, log)) {
+                self.progress = self.progress.saturating_add(1);
+                return;
+            }
             // Before the lift, which would bring the version that it replaces into the same epoch.
             if let Some(record) = reset {
                 self.rebuild.learn(record, true, context.me.shard, context.log);

@@ -364,9 +364,11 @@ impl Replica {
 
     /// Carries out an order, whose signature the caller has checked. An order names the one
     /// incarnation that it is for, so replaying it after a restart does nothing.
-    pub fn obey(&mut self, order: &Order, now: Micros, log: &dyn Log) {
+    ///
+    /// It takes no longer for a large shard. It returns the state that it has left, which may take long to free.
+    pub fn obey(&mut self, order: &Order, now: Micros, log: &dyn Log) -> Option<Box<dyn Send>> {
         if order.shard != self.me.shard || order.incarnation != self.me.incarnation {
-            return;
+            return None;
         }
         if let State::Fenced(fenced) = &mut self.state {
             fenced.on_order(order.ballot, now);
@@ -377,18 +379,18 @@ impl Replica {
                 let intact = match state {
                     State::Recovering(_) | State::Crossing(_) => None,
                     // A resume has called it off, and said that the shard serves.
-                    State::Serving(serving) if order.ballot <= serving.obeyed => return,
+                    State::Serving(serving) if order.ballot <= serving.obeyed => return None,
                     State::Serving(serving) if serving.epoch() < order.ballot => {
                         Some(Period { epoch: serving.epoch(), era: serving.era })
                     }
                     State::Fenced(fenced) if fenced.ballot() < order.ballot => fenced.intact(),
-                    _ => return,
+                    _ => return None,
                 };
                 self.successors = None;
                 let lives = self.roll().and_then(|_| self.lives().cloned());
                 let mut fenced = Fenced::new(self.dismantle(), order.ballot, intact, lives, now);
                 fenced.lower_versions(abandoned.clone(), 0, self.me.shard, log);
-                self.state = State::Fenced(fenced);
+                return Some(Box::new(std::mem::replace(&mut self.state, State::Fenced(fenced))));
             }
             (Action::Gather { sources, lift_below, reset }, State::Fenced(fenced))
                 if fenced.ballot() == order.ballot =>
@@ -403,7 +405,8 @@ impl Replica {
                 });
                 if let Some(mut serving) = fenced.vouch(*digest, lives) {
                     serving.era = *era;
-                    self.state = State::Serving(serving);
+                    let left = std::mem::replace(&mut self.state, State::Serving(serving));
+                    return Some(Box::new(left));
                 }
             }
             (Action::Readmit { readmitted, reported }, State::Recovering(recovering))
@@ -423,6 +426,17 @@ impl Replica {
             }
             _ => {}
         }
+        None
+    }
+
+    /// Whether it is part of the way through its own tables, and so is best polled again at once.
+    pub fn wants_another_turn(&self, log: &dyn Log) -> bool {
+        !self.own(log).is_backlogged()
+            && match &self.state {
+                State::Recovering(recovering) => recovering.is_concluding(),
+                State::Fenced(fenced) => fenced.wants_another_turn(),
+                State::Loading(_) | State::Serving(_) | State::Crossing(_) => false,
+            }
     }
 
     pub fn report(&self, log: &dyn Log) -> Report {
@@ -551,7 +565,7 @@ impl Replica {
     fn begin_again(&mut self) {
         self.me.incarnation = self.unique.draw();
         self.may_have_missed_moves = false;
-        self.state = State::Recovering(Recovering::new(self.dismantle()));
+        self.state = State::Recovering(Recovering::new(self.dismantle().restart()));
     }
 
     /// For a life that may not cross to a new side as it is. One that serves keeps its memory.
@@ -686,7 +700,7 @@ impl Replica {
     fn dismantle(&mut self) -> Rebuild {
         match &mut self.state {
             State::Loading(table) => Rebuild::new(table.take(), 0),
-            State::Recovering(recovering) => recovering.rebuild.restart(),
+            State::Recovering(recovering) => recovering.rebuild.take(),
             State::Serving(serving) | State::Crossing(Crossing { serving, .. }) => {
                 serving.dismantle()
             }

@@ -1,11 +1,13 @@
 //! Building a table from what peers say, with the disk as no more than a cache.
 
+use std::sync::Arc;
+
 use super::transfer::Target;
 use crate::table::Table;
-use crate::{Entry, Epoch, Fingerprint, Key, Log, Position, Record, ShardId, Tag, Usage};
+use crate::{Entry, Epoch, Fingerprint, Key, Log, Position, Record, Settings, ShardId, Tag, Usage};
 
-/// A turn at lifting or lowering ends with the bucket in which it has changed this many pages' worth of
-/// records. It holds the shard's lock, and a node answers no survey until it has had that.
+/// A turn ends with the bucket in which it has been through this many pages' worth of registers. It
+/// holds the shard's lock, and a node answers no survey until it has had that.
 const PAGES_IN_A_TURN: usize = 16;
 
 /// The disk holds, for each register, the higher of its `cached` and `proven` records.
@@ -15,9 +17,8 @@ pub(super) struct Rebuild {
     /// digest; it reaches `proven` as settled only if a peer says so.
     cached: Table,
     proven: Table,
-    /// The proven records that are the higher, and the cached ones that those have superseded.
-    gained: Usage,
-    superseded: Usage,
+    /// `None` while that is the usage of `cached`.
+    on_disk: Option<Usage>,
     logged: Position,
 }
 
@@ -27,8 +28,7 @@ impl Rebuild {
         for record in table.select_unsettled(|_| true) {
             table.insert(&record, true);
         }
-        let (gained, superseded) = Default::default();
-        Rebuild { proven: Table::new(table.settings()), cached: table, gained, superseded, logged }
+        Rebuild { proven: Table::new(table.settings()), cached: table, on_disk: None, logged }
     }
 
     pub fn cached(&self) -> &Table {
@@ -41,13 +41,36 @@ impl Rebuild {
 
     /// Counts each register once, by its higher record.
     pub fn usage_on_disk(&self) -> Usage {
-        self.cached.usage() + self.gained - self.superseded
+        self.on_disk.unwrap_or_else(|| self.cached.usage())
     }
 
     /// Moves everything into a new rebuild in which nothing is proven.
     pub fn restart(&mut self) -> Rebuild {
         self.cached.adopt(&self.proven);
         Rebuild::new(self.cached.take(), self.logged)
+    }
+
+    /// Moves everything out as it is.
+    pub fn take(&mut self) -> Rebuild {
+        std::mem::replace(self, Rebuild::new(Table::new(self.cached.settings()), 0))
+    }
+
+    /// Takes one turn at [`Rebuild::restart`], in place, and says whether that is done.
+    pub fn restart_in_turns(&mut self) -> bool {
+        let empty = Table::new(self.cached.settings());
+        let is_done = self.update_cache(|rebuild, bucket| {
+            if rebuild.proven.bucket_len(bucket) == 0 {
+                return 0;
+            }
+            let work = rebuild.work_to_merge(bucket);
+            rebuild.cached.adopt_bucket(&rebuild.proven, bucket);
+            rebuild.proven.copy_bucket(&empty, bucket);
+            work
+        });
+        if is_done {
+            *self = self.restart();
+        }
+        is_done
     }
 
     /// Accepts the whole disk, on the operator's word.
@@ -70,20 +93,14 @@ impl Rebuild {
         shard: ShardId,
         log: &dyn Log,
     ) -> Option<u16> {
-        let mut changed = 0;
-        for bucket in from..self.proven.settings().buckets {
-            if self.is_a_turn(changed) {
-                return Some(bucket);
-            }
-            let records = self.proven.bucket(bucket).map(|register| register.newest());
-            let lifted: Vec<Record> = records
+        take_turn(self.settings(), from, |bucket| {
+            let lifted: Vec<Record> = (self.proven.records(bucket))
                 .filter(|record| record.tag().version > 0 && record.tag().epoch < below)
                 .map(|record| record.lifted(ballot))
                 .collect();
             lifted.iter().for_each(|record| self.learn(record, true, shard, log));
-            changed += lifted.len();
-        }
-        None
+            self.proven.bucket_len(bucket)
+        })
     }
 
     /// Undoes the lifts of salvages that were never vouched for. Nobody has read those records,
@@ -98,45 +115,64 @@ impl Rebuild {
         if abandoned.is_empty() {
             return None;
         }
-        let mut changed = 0;
-        for bucket in from..self.cached.settings().buckets {
-            if self.is_a_turn(changed) {
-                return Some(bucket);
-            }
+        take_turn(self.settings(), from, |bucket| {
+            let work = self.cached.bucket_len(bucket);
             let records = self.cached.bucket(bucket).map(|register| register.newest());
             let lowered: Vec<Record> = records
                 .filter(|record| abandoned.contains(&record.tag().epoch))
                 .filter_map(Record::lowered)
                 .collect();
-            changed += lowered.len();
             for record in lowered {
                 self.cached.remove(record.key());
                 self.cached.insert(&record, true);
                 self.logged =
                     log.append(shard, Entry::Replace(Key::new(record.key()), Some(record)));
             }
+            work
+        })
+    }
+
+    /// Takes one turn at making what is proven the whole state, in memory and on disk, and says whether it is.
+    #[must_use]
+    pub fn conclude(&mut self, shard: ShardId, log: &dyn Log) -> bool {
+        let is_done = self.update_cache(|rebuild, bucket| {
+            let work = rebuild.work_to_merge(bucket);
+            if !rebuild.cached.has_same_tags(&rebuild.proven, bucket) {
+                rebuild.take_unproven_off_disk(bucket, shard, log);
+            }
+            rebuild.cached.copy_bucket(&rebuild.proven, bucket);
+            work
+        });
+        if is_done {
+            (self.cached, self.on_disk) = (self.proven.clone(), None);
         }
-        None
+        is_done
     }
 
-    fn is_a_turn(&self, records: usize) -> bool {
-        records >= PAGES_IN_A_TURN * self.cached.settings().page_keys
-    }
-
-    /// Makes what is proven the whole state, in memory and on disk.
-    pub fn conclude(&mut self, shard: ShardId, log: &dyn Log) {
-        let buckets = 0..self.cached.settings().buckets;
-        for bucket in buckets.filter(|&it| !self.cached.has_same_tags(&self.proven, it)) {
-            for register in self.cached.bucket(bucket) {
-                let proven = self.proven.newest(register.key());
-                if register.newest().tag() > Tag::of(proven) {
-                    let entry = Entry::Replace(Key::new(register.key()), proven.cloned());
-                    self.logged = log.append(shard, entry);
-                }
+    fn take_unproven_off_disk(&mut self, bucket: u16, shard: ShardId, log: &dyn Log) {
+        for register in self.cached.bucket(bucket) {
+            let proven = self.proven.newest(register.key());
+            if register.newest().tag() > Tag::of(proven) {
+                let entry = Entry::Replace(Key::new(register.key()), proven.cloned());
+                self.logged = log.append(shard, entry);
             }
         }
-        self.cached = self.proven.take();
-        (self.gained, self.superseded) = Default::default();
+    }
+
+    /// Takes a turn from the first bucket, and says whether it reached the last. So a bucket that is done must be no work.
+    fn update_cache(&mut self, mut work: impl FnMut(&mut Rebuild, u16) -> usize) -> bool {
+        self.on_disk = Some(self.usage_on_disk());
+        take_turn(self.settings(), 0, |bucket| work(self, bucket)).is_none()
+    }
+
+    fn work_to_merge(&self, bucket: u16) -> usize {
+        let cached = self.cached.bucket_len(bucket);
+        let is_free = cached == 0 || self.cached.shares_bucket(&self.proven, bucket);
+        if is_free { 0 } else { cached + self.proven.bucket_len(bucket) }
+    }
+
+    pub fn settings(&self) -> Arc<Settings> {
+        Arc::clone(self.cached.settings())
     }
 
     pub fn is_flushed(&self, log: &dyn Log) -> bool {
@@ -144,13 +180,26 @@ impl Rebuild {
     }
 
     /// The state, after [`Rebuild::conclude`].
-    pub fn take_concluded(&mut self) -> Table {
-        self.cached.take()
-    }
-
     pub fn take_proven(&mut self) -> Table {
         self.proven.take()
     }
+}
+
+/// Works on the buckets in order, and returns the one at which the next turn must begin. `work` says
+/// how many registers it has been through.
+pub(super) fn take_turn(
+    settings: Arc<Settings>,
+    from: u16,
+    mut work: impl FnMut(u16) -> usize,
+) -> Option<u16> {
+    let mut registers = 0;
+    for bucket in from..settings.buckets {
+        if registers >= PAGES_IN_A_TURN * settings.page_keys {
+            return Some(bucket);
+        }
+        registers += work(bucket);
+    }
+    None
 }
 
 impl Target for Rebuild {
@@ -160,11 +209,10 @@ impl Target for Rebuild {
 
     fn learn(&mut self, record: &Record, is_settled: bool, shard: ShardId, log: &dyn Log) {
         let (cached, proven) = (self.cached.newest(record.key()), self.proven.newest(record.key()));
-        let gained_before = proven.filter(|proven| proven.outranks(cached)).map(Usage::of);
+        let superseded = proven.filter(|proven| proven.outranks(cached)).or(cached).map(Usage::of);
         if self.proven.insert(record, is_settled) && record.outranks(cached) {
-            self.gained = self.gained + Usage::of(record) - gained_before.unwrap_or_default();
-            let superseded = cached.filter(|_| gained_before.is_none()).map(Usage::of);
-            self.superseded = self.superseded + superseded.unwrap_or_default();
+            let before = self.usage_on_disk();
+            self.on_disk = Some(before + Usage::of(record) - superseded.unwrap_or_default());
             self.logged = log.append(shard, Entry::Keep(record.clone()));
         }
     }

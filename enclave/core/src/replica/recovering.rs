@@ -29,6 +29,7 @@ pub(super) struct Recovering {
 #[expect(clippy::large_enum_variant, reason = "a node has one for each shard, at most")]
 enum Stage {
     Copying(Witnesses),
+    Concluding,
     Flushing,
 }
 
@@ -49,6 +50,10 @@ impl Recovering {
 
     pub fn epoch(&self) -> Epoch {
         self.epoch
+    }
+
+    pub fn is_concluding(&self) -> bool {
+        matches!(self.stage, Stage::Concluding)
     }
 
     pub fn lacks_witnesses(&self) -> bool {
@@ -82,7 +87,7 @@ impl Recovering {
         }
         let percent = match &self.stage {
             Stage::Copying(it) => (it.percent(self.rebuild.cached().settings()) * 9 / 10) as u8,
-            Stage::Flushing => 99,
+            Stage::Concluding | Stage::Flushing => 99,
         };
         Standing::Recovering { percent, lacks_witnesses: self.lacks_witnesses() }
     }
@@ -100,11 +105,14 @@ impl Recovering {
             return None;
         }
         self.copy(peers, context);
+        if self.is_concluding() && self.rebuild.conclude(context.me.shard, context.log) {
+            self.stage = Stage::Flushing;
+        }
         // The static bound counts on a serving replica's disk to hold what its memory does.
         if !(matches!(self.stage, Stage::Flushing) && self.rebuild.is_flushed(context.log)) {
             return None;
         }
-        let mut table = self.rebuild.take_concluded();
+        let mut table = self.rebuild.take_proven();
         // An earlier incarnation may have confirmed any record that is not settled yet.
         table.expose_unsettled();
         Some(Serving::new(self.epoch, table, self.lives.take()))
@@ -136,7 +144,6 @@ impl Recovering {
         if !witnesses.poll(self.epoch, peers, self.rebuild.cached().settings(), context) {
             return;
         }
-        self.rebuild.conclude(context.me.shard, context.log);
-        self.stage = Stage::Flushing;
+        self.stage = Stage::Concluding;
     }
 }

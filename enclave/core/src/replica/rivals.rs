@@ -10,7 +10,7 @@
 //! may have lifted that one, so the looks go on until one finds nothing. What is left has no rival, so
 //! a source that has finished leads to the same state as one that has not.
 
-use super::rebuild::Rebuild;
+use super::rebuild::{Rebuild, take_turn};
 use super::transfer::Target;
 use crate::table::Table;
 use crate::{Fingerprint, Log, NodeId, Record, ShardId, Summary, Tag};
@@ -23,6 +23,18 @@ pub(super) struct Rivals {
     held_back: Table,
     /// By the present look, unless that is the first, which makes the union.
     found: Option<Table>,
+    /// The next bucket to be judged at the end of the present look, and what those before it have shown.
+    judging: Option<u16>,
+    may_have_rivals: bool,
+    /// The next bucket of `held_back` to be put on the disk, after the last look.
+    releasing: Option<u16>,
+}
+
+pub(super) enum Ending {
+    Unfinished,
+    LookAgain(Vec<NodeId>),
+    /// The rebuild has now proven the outcome.
+    Proven,
 }
 
 /// Where a salvage's transfers put what they learn.
@@ -33,7 +45,14 @@ pub(super) struct Look<'a> {
 
 impl Rivals {
     pub fn new(sources: Vec<NodeId>, rebuild: &Rebuild) -> Rivals {
-        Rivals { sources, held_back: Table::new(rebuild.proven().settings()), found: None }
+        Rivals {
+            sources,
+            held_back: Table::new(rebuild.proven().settings()),
+            found: None,
+            judging: Some(0),
+            may_have_rivals: false,
+            releasing: Some(0),
+        }
     }
 
     pub fn tables(&self) -> impl Iterator<Item = &Table> {
@@ -42,38 +61,58 @@ impl Rivals {
 }
 
 impl Look<'_> {
-    /// Returns the sources if they need another look. Otherwise the rebuild has now proven the outcome.
-    pub fn end(&mut self, shard: ShardId, log: &dyn Log) -> Option<Vec<NodeId>> {
-        let may_have_rivals = match self.rivals.found.take() {
-            Some(found) => self.put_in_place(found),
+    /// Takes one turn at ending a look.
+    pub fn end(&mut self, shard: ShardId, log: &dyn Log) -> Ending {
+        if let Some(from) = self.rivals.judging {
+            self.rivals.judging = take_turn(self.rebuild.settings(), from, |it| self.judge(it));
+        }
+        if self.rivals.judging.is_some() {
+            return Ending::Unfinished;
+        }
+        if std::mem::take(&mut self.rivals.may_have_rivals) {
+            self.rivals.found = Some(Table::new(self.rebuild.proven().settings()));
+            self.rivals.judging = Some(0);
+            return Ending::LookAgain(self.rivals.sources.clone());
+        }
+        if let Some(from) = self.rivals.releasing {
+            self.rivals.releasing = take_turn(self.rebuild.settings(), from, |bucket| {
+                for record in self.rivals.held_back.records(bucket) {
+                    self.rebuild.learn(record, true, shard, log);
+                }
+                self.rivals.held_back.bucket_len(bucket)
+            });
+        }
+        self.rivals.releasing.map_or(Ending::Proven, |_| Ending::Unfinished)
+    }
+
+    /// Finds whether this bucket calls for another look, and returns its size.
+    fn judge(&mut self, bucket: u16) -> usize {
+        let mut found = self.rivals.found.take();
+        self.rivals.may_have_rivals |= match &mut found {
+            Some(found) => self.put_in_place(found, bucket),
             None => {
                 let union = [self.rebuild.proven(), &self.rivals.held_back];
-                union.into_iter().flat_map(Table::records).any(Record::is_lifted)
+                union.into_iter().flat_map(|table| table.records(bucket)).any(Record::is_lifted)
             }
         };
-        if may_have_rivals {
-            self.rivals.found = Some(Table::new(self.rebuild.proven().settings()));
-            return Some(self.rivals.sources.clone());
-        }
-        for record in self.rivals.held_back.records() {
-            self.rebuild.learn(record, true, shard, log);
-        }
-        None
+        self.rivals.found = found;
+        self.rebuild.proven().bucket_len(bucket)
     }
 
     /// Adds the rivals that this member has, and has each record yield. Says whether any did.
-    fn put_in_place(&mut self, mut found: Table) -> bool {
-        let own = self.rebuild.cached().records().chain(self.rebuild.proven().records());
+    fn put_in_place(&mut self, found: &mut Table, bucket: u16) -> bool {
+        let own =
+            self.rebuild.cached().records(bucket).chain(self.rebuild.proven().records(bucket));
         for record in own.filter(|it| self.is_rival(it.key(), it.tag())) {
             found.insert(record, true);
         }
-        for rival in found.records() {
+        for rival in found.records(bucket) {
             let epoch = Tag::of(self.best(rival.key())).epoch;
             let is_lifted = rival.tag().epoch >= epoch;
             let lifted = if is_lifted { rival.clone() } else { rival.lifted(epoch) };
             self.rivals.held_back.insert(&lifted, true);
         }
-        found.usage().registers > 0
+        found.bucket_len(bucket) > 0
     }
 
     fn best(&self, key: &[u8]) -> Option<&Record> {

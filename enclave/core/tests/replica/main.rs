@@ -6,6 +6,7 @@ mod distance;
 mod lost;
 mod narrow_links;
 mod requests;
+mod turns;
 
 use std::cell::Cell;
 use std::sync::Arc;

@@ -61,6 +61,7 @@ impl RecoveryLoop {
     pub fn run(mut self) -> anyhow::Result<()> {
         loop {
             let due_at = self.move_at.map_or(self.rounds_at, |at| at.min(self.rounds_at));
+            let due_at = if std::mem::take(&mut self.pacer.unfinished) > 0 { 0 } else { due_at };
             self.exchange.begin_turn(Some(due_at.saturating_sub(self.node.now())), |_, _| {})?;
             for (route, frame) in self.exchange.receive() {
                 self.handle(route.from, frame);
@@ -138,7 +139,8 @@ impl RecoveryLoop {
             if node.shards.is_serving(shard) {
                 node.status_loop.wake();
             }
-            if self.pacer.is_full(&self.exchange.links) {
+            // Peers wait for this loop's pages while a member works on its tables.
+            if self.pacer.is_full(&self.exchange.links) || self.pacer.unfinished > 0 {
                 break;
             }
         }

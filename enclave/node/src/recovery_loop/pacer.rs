@@ -23,6 +23,8 @@ pub(super) struct Pacer {
     /// which should not wait for the next round.
     deferred: VecDeque<ShardId>,
     awaited: Awaited,
+    /// The polls since the loop last waited that have left a member wanting another turn.
+    pub unfinished: usize,
 }
 
 struct CountingOutbox<'a> {
@@ -76,7 +78,11 @@ impl Pacer {
             is_held || is_full || is_disk_behind,
             &mut CountingOutbox { node, links, pacer: self },
         );
-        shards.with(shard, |replica| replica.poll(now, &peers, must_wait, &shards.log, out));
+        let wants_more = shards.with(shard, |replica| {
+            replica.poll(now, &peers, must_wait, &shards.log, out);
+            replica.wants_another_turn(&shards.log)
+        });
+        self.unfinished += usize::from(wants_more == Some(true) && !must_wait);
     }
 
     pub fn poll_deferred(&mut self, node: &Node, links: &mut Links) {

@@ -79,7 +79,7 @@ pub(crate) struct Node {
     layout: RwLock<Arc<Layout>>,
     manifest_serial: AtomicU64,
     /// Held while a manifest is adopted. It leads to the thread that does the slow part.
-    adopting: Mutex<Sender<Vec<Replica>>>,
+    adopting: Mutex<Sender<Box<dyn Send>>>,
     started: Instant,
 }
 
@@ -105,7 +105,7 @@ impl Node {
         status_loop: Mailbox,
         recovery_loops: Vec<Mailbox>,
         stop: SyncSender<anyhow::Result<()>>,
-    ) -> (Node, Receiver<Vec<Replica>>) {
+    ) -> (Node, Receiver<Box<dyn Send>>) {
         let layout = Layout::new(Arc::clone(&folder.roster), folder.enclave.digest_key());
         let (adopted, adoptions) = mpsc::channel();
         let node = Node {
@@ -225,10 +225,15 @@ impl Node {
         let layout = Arc::new(before.followed_by(roster));
         *self.layout.write() = Arc::clone(&layout);
         self.manifest_serial.store(layout.serial(), SeqCst);
-        adopted.send(self.shards.adopt(&before.settings, &layout)).ok();
+        adopted.send(Box::new(self.shards.adopt(&before.settings, &layout))).ok();
         drop(adopted);
         tracing::info!(serial = layout.serial(), "adopted a newer manifest");
         self.mailboxes().for_each(Mailbox::wake);
+    }
+
+    /// For what would take an event loop too long to free.
+    pub fn free_later(&self, garbage: Box<dyn Send>) {
+        self.adopting.lock().send(garbage).ok();
     }
 
     /// Whether a peer has a better prospect of writing the shard. Both are judged by the same reports, so

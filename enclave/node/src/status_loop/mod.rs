@@ -217,7 +217,10 @@ impl StatusLoop {
         };
         for order in &orders.replicas {
             let (shards, now) = (&self.node.shards, self.exchange.links.now);
-            shards.with(order.shard, |replica| replica.obey(order, now, &shards.log));
+            let left = shards.with(order.shard, |replica| replica.obey(order, now, &shards.log));
+            if let Some(left) = left.flatten() {
+                self.node.free_later(left);
+            }
         }
         self.review();
     }

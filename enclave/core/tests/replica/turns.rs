@@ -1,0 +1,48 @@
+//! No order and no poll goes through the whole of a large shard.
+
+use pawl_core::{Action, Record, Standing, Tag};
+
+use crate::{EPOCH, ME, Rig};
+
+const REGISTERS: u32 = 50_000;
+const MOST_IN_A_TURN: u64 = 10_000;
+
+#[test]
+fn what_no_source_has_is_taken_off_the_disk_in_turns() {
+    let mut rig = fenced();
+    rig.obey(EPOCH, Action::Gather { sources: Vec::new(), lift_below: None, reset: None });
+    take_turns(&mut rig);
+    assert_eq!(rig.disk.appended.get(), REGISTERS.into());
+    assert_eq!(rig.replica.live_usage().registers, 0);
+}
+
+#[test]
+fn a_fence_takes_back_what_was_gathered_in_turns() {
+    let mut rig = fenced();
+    rig.obey(EPOCH, Action::Gather { sources: vec![ME], lift_below: Some(1), reset: None });
+    take_turns(&mut rig);
+    let on_disk = rig.replica.live_usage();
+
+    rig.obey(EPOCH + 1, Action::Fence { abandoned: Vec::new() });
+    assert!(take_turns(&mut rig) >= u64::from(REGISTERS) / MOST_IN_A_TURN);
+    assert_eq!((rig.report().usage, rig.report().highest_epoch), (on_disk, EPOCH));
+}
+
+fn fenced() -> Rig {
+    let record = |key: u32| Record::new(&key.to_le_bytes(), Tag { version: 1, ..Tag::NONE }, None);
+    let mut rig = Rig::recovering(ME, &Vec::from_iter((0..REGISTERS).map(record)));
+    rig.obey(EPOCH, Action::Fence { abandoned: Vec::new() });
+    rig
+}
+
+fn take_turns(rig: &mut Rig) -> u64 {
+    let mut turns = 0;
+    while rig.replica.wants_another_turn(&rig.disk) {
+        let before = rig.disk.appended.get();
+        rig.poll(&[]);
+        assert!(rig.disk.appended.get() - before <= MOST_IN_A_TURN);
+        turns += 1;
+    }
+    assert!(matches!(rig.report().standing, Standing::Fenced { .. }));
+    turns
+}

@@ -21,7 +21,8 @@ fn nothing_serves_before_init_and_a_second_init_is_refused() {
     waiting.finish().unwrap().success().unwrap();
     assert_eq!(ask(&mut connect(&cluster, 0), "SET key value"), "OK");
     cluster.wait_until_whole().unwrap();
-    assert_eq!(succeeds(&cluster, "status").lines().count(), 1);
+    let status = succeeds(&cluster, "status");
+    assert_eq!(Vec::from_iter(status.lines().skip(1)), ["1 rack: 127.0.0.1 (nodes 0-4)."]);
     assert_says(&fails(&cluster, "init"), "initialised already");
     assert_eq!(ask(&mut connect(&cluster, 1), "GET key"), "value");
 

@@ -21,5 +21,5 @@ A write that has been sent to a node which then says nothing is uncertain. Take 
 The client and the other nodes see the same in both, and `TRYAGAIN` would be untrue in the second. So that is the outcome of a plain `SET` whose node dies under it, or has died in the half second that the others need to notice.
 A versioned write has the same outcome only if no other copy can succeed, as on a shard that only reads. In that half second a node that is alive may also store a write, since it takes the silent members to be ready.
 
-Another copy of a plain write would turn many of these into successes. But it could not give a clean refusal, and we have not shown that a second copy is safe when its rank is a guess, so we left that.
-[`silent_node_leaves_set_in_doubt`](../testing/bugs/silent_node_leaves_set_in_doubt.py) is expected to show it. In its control the write has a version, and succeeds.
+A plain write is [now sent again too](plain-write-copies.md), which turns most of these into successes.
+[`silent_node_leaves_set_in_doubt`](../testing/bugs/mended/silent_node_leaves_set_in_doubt.py) checks that. In its control the write has a version, and succeeds.

@@ -58,8 +58,8 @@ pub enum Outcome {
     /// It includes every key written before the listing began, even if deleted since.
     Listed(crate::Listing),
     Failed(Failure),
-    /// The write was a wrong guess, and this copy stored nothing. These are the shard's epoch, and a tag that
-    /// is at least that of every record which was complete when the copy arrived.
+    /// This copy stored nothing, since it is a wrong guess, or a delete that met its own tombstone. These are
+    /// the shard's epoch, and a tag that is at least that of every record which was complete when the copy arrived.
     Floor(Period, Tag),
     /// A [`Command`] other than `Put` was carried out. Each says what it counts.
     Changed {

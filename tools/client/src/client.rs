@@ -98,7 +98,7 @@ impl Client {
     }
 
     /// Writes a register that has no version, as `SET` does, or deletes it if `value` is `None`.
-    /// It is sent only once, so a node that fails at that moment makes it [`Error::Uncertain`].
+    /// If its node fails, it goes to another. It may then be [`Error::Uncertain`] if others write the register too.
     pub async fn set(&self, key: impl AsRef<[u8]>, value: Option<&[u8]>) -> Result<(), Error> {
         self.write(key.as_ref(), None, value).await
     }

@@ -90,7 +90,8 @@ impl Coordinator {
 impl Task {
     /// Two values of one version each need an answer of their own, and so does a plain write among
     /// versioned ones. A rider must not outlive its epoch on a write that may. And a guess must be
-    /// held against the query, so it cannot ride on a write that is not.
+    /// held against the query, so it cannot ride on a write that is not. Another copy of a rider may be stored
+    /// later, so its counter must be the lower.
     ///
     /// A round has one deadline, so those that share it must have come at about the same time.
     fn can_take(&self, shard: ShardId, new: &Operation, came_at: Micros) -> bool {
@@ -101,9 +102,10 @@ impl Task {
                 (Operation::Write(held), Operation::Write(new)) => {
                     let (one, other) = (held.version, new.version);
                     let is_new = other != one && self.riders.iter().all(|rider| rider.1 != other);
+                    let is_tied = held.stamp.is_some() && held.counter() == new.counter();
                     held.last_epoch == new.last_epoch
                         && held.stamp.map(|it| it.is_guess) == new.stamp.map(|it| it.is_guess)
-                        && if one == 0 { other == 0 } else { other != 0 && is_new }
+                        && if one == 0 { other == 0 && !is_tied } else { other != 0 && is_new }
                 }
                 _ => !new.is_write(),
             }

@@ -20,6 +20,8 @@ pub(super) enum Writing {
         then: Outcome,
         /// The version of the newest record that the query found.
         found: u64,
+        /// That record is this write's own.
+        is_repeat: bool,
     },
 }
 
@@ -94,6 +96,12 @@ impl Writing {
             Outcome::Failed(Failure::Uncertain | Failure::OutOfMemory) => {
                 Outcome::Failed(Failure::NoQuorum)
             }
+            // The record may have been complete before the rider began.
+            Outcome::Written { .. }
+                if matches!(self, Writing::Finishing { is_repeat: true, .. }) =>
+            {
+                Outcome::Failed(Failure::NoQuorum)
+            }
             Outcome::Written { .. } if (1..=found).contains(&version) => {
                 Outcome::Stale { version: in_force }
             }
@@ -149,7 +157,8 @@ impl Writing {
             Step::Finish(record, then) => (record, then),
         };
         let finish = Finish::begin(query.epoch, record, context);
-        *self = Writing::Finishing { finish, then, found: query.seen.newest.version };
+        let (found, is_repeat) = (query.seen.newest.version, query.is_repeat(context.settings));
+        *self = Writing::Finishing { finish, then, found, is_repeat };
         None
     }
 
@@ -238,7 +247,9 @@ impl Query {
         let has_room = |node| !seen.without_room.contains(node);
         match &seen.blocker {
             _ if !membership.is_read_quorum(has_told) => Step::Wait,
-            _ if self.is_wrong_guess() => Step::Answer(Outcome::Floor(self.period(), seen.newest)),
+            _ if self.is_turned_down(context.settings) => {
+                Step::Answer(Outcome::Floor(self.period(), seen.newest))
+            }
             _ if self.value().is_none() || !self.is_in_its_epoch() => {
                 Step::Answer(Outcome::Failed(Failure::NoQuorum))
             }
@@ -310,11 +321,25 @@ impl Query {
     }
 
     /// Such a write is answered with the floor, by which its sender may rank it again.
-    fn is_wrong_guess(&self) -> bool {
+    fn is_turned_down(&self, settings: &Settings) -> bool {
+        if self.is_repeat(settings) && self.is_in_its_epoch() {
+            // The copy that stored it has checked the guess. Only that one knows what a delete found.
+            return self.value() == Some(None);
+        }
         let is_outranked = self.write.version == 0
             && self.seen.blocker.is_none()
             && Some(self.seen.newest.counter) >= self.write.counter();
         self.write.is_guess() && (!self.is_in_its_epoch() || is_outranked)
+    }
+
+    /// Whether the newest record is that of another copy of this plain write.
+    fn is_repeat(&self, settings: &Settings) -> bool {
+        let Write { version: 0, stamp: Some(stamp), .. } = self.write else {
+            return false;
+        };
+        self.seen.newest.counter == stamp.counter
+            && self.seen.newest.writer
+                == fingerprint(Some(stamp.nonce), self.value().flatten(), settings)
     }
 
     fn leaps_too_far(&self) -> bool {
@@ -334,17 +359,20 @@ impl Query {
         let Write { ref key, version, authorship, stamp, .. } = self.write;
         let (counter, writer) = match (version, stamp) {
             // A record that outranks this one was not complete when the write began.
-            (0, Some(Stamp { counter, .. })) => (counter, context.shared.unique.draw()),
+            (0, Some(Stamp { nonce, counter, .. })) => {
+                (counter, fingerprint(Some(nonce), self.value().flatten(), context.settings))
+            }
             (0, None) => {
                 let counter = (self.seen.newest.counter + 1).max(self.began.min(HIGHEST_CLOCK));
                 (counter, context.shared.unique.draw())
             }
             // Every copy of a versioned write makes the same record, so one that comes late can
             // change nothing, not even the outcome of a contest between two values of one version.
-            _ => (0, fingerprint(self.value().flatten().map(Value::as_bytes), context.settings)),
+            _ => (0, fingerprint(None, self.value().flatten(), context.settings)),
         };
         let tag = Tag { epoch: self.epoch, version, counter, writer };
-        assert!(tag > self.seen.newest || (version == 0 && stamp.is_some_and(|it| !it.is_guess)));
+        let has_floor = version == 0 && stamp.is_some_and(|it| !it.is_guess);
+        assert!(tag > self.seen.newest || has_floor || self.is_repeat(context.settings));
         Contents { version, value: self.value().flatten().cloned() }.to_record(key, tag, authorship)
     }
 }
@@ -362,8 +390,15 @@ fn presume(context: &Context) -> Voters {
 }
 
 /// Keyed, so that nobody can find two values with one tag.
-fn fingerprint(value: Option<&[u8]>, settings: &Settings) -> u128 {
+fn fingerprint(nonce: Option<u128>, value: Option<&Value>, settings: &Settings) -> u128 {
     let mut hasher = blake3::Hasher::new_keyed(&settings.digest_key);
+    if let Some(nonce) = nonce {
+        hasher.update(b"nonce").update(&nonce.to_le_bytes());
+    }
+    if let Some(Value::Hash(_)) = value {
+        hasher.update(b"hash");
+    }
+    let value = value.map(Value::as_bytes);
     hasher.update(if value.is_some() { b"value" } else { b"tombstone" });
     hasher.update(value.unwrap_or_default());
     u128::from_le_bytes(*hasher.finalize().as_bytes().first_chunk().expect("32 bytes"))

@@ -43,7 +43,7 @@ struct Node {
     advice: Advice,
     /// What it has lately done wrong, and until when that is held against it.
     fault: Option<(Fault, Micros)>,
-    /// It has been blamed or called away since its last reply, so its connection may be dead.
+    /// Since its last reply it has been blamed or called away, or advice has lapsed. So its connection may be dead.
     is_in_question: bool,
     /// It has replied since any node last began to call it away. So it is alive, and the fault may be its accuser's.
     has_answered_accusers: bool,
@@ -191,6 +191,8 @@ impl Nodes {
     pub fn forget_old_advice(&mut self, now: Micros) {
         if self.advised_at.take_if(|at| now.abs_diff(*at) >= DEADLINE).is_some() {
             self.peers.advice = Advice::default();
+            // Any of them may go and return unheard of, and leave a dead connection.
+            self.all.iter_mut().for_each(|node| node.is_in_question = true);
         }
     }
 

@@ -1,14 +1,14 @@
 //! An operation that a node coordinates for the client, and when it may be sent to another.
 //!
-//! A read or a listing may be sent any number of times. So may a versioned write, but it is refused
-//! cleanly only if every copy was. A plain write is sent again only if a node has turned down a guess at its
-//! [rank](crate::rank). If a write's peek found no quorum, its first copies only seek the floor.
+//! A read, a listing or a put may be sent any number of times, but a put is refused cleanly only if every copy
+//! was. The copies of a plain write are one record, so its [rank](crate::rank) changes only when all have been refused.
+//! If a write's peek found no quorum, its first copies only seek the floor.
 
 use super::nodes::Fault;
 use super::{Ask, Context, Hedged};
-use crate::timing::{BRIEF_WAIT, INTERVAL, TARGET};
+use crate::timing::{BRIEF_WAIT, DEADLINE, INTERVAL, TARGET};
 use crate::voters::Voters;
-use crate::{Failure, Micros, NodeId, Operation, Outcome, Record, Write};
+use crate::{Command, Failure, Micros, NodeId, Operation, Outcome, Record, Write};
 
 /// A node waits briefly for the replicas that are gone, and only then refuses.
 const TIME_TO_REFUSE: Micros = BRIEF_WAIT + 2 * INTERVAL;
@@ -82,9 +82,16 @@ impl Relay {
         let was_finding = self.finding.contains(from);
         self.finding.remove(from);
         match outcome.filter(|outcome| self.may_end_in(outcome, was_finding)) {
+            // Another copy may have been read and replaced. With a new rank it would take effect twice.
+            Some(Outcome::Floor(..)) if self.may_have_written() => {
+                self.verdict.get_or_insert(Outcome::Failed(Failure::NoQuorum));
+                self.due_at = None;
+                return;
+            }
             Some(Outcome::Floor(epoch, floor)) => {
+                self.verdict = None;
                 let Operation::Write(write) = &mut self.operation else {
-                    unreachable!("it is a guess")
+                    unreachable!("it is a write")
                 };
                 if !context.rank(write, epoch, floor) {
                     (self.verdict, self.due_at) = (Some(Outcome::Failed(Failure::NoQuorum)), None);
@@ -138,8 +145,9 @@ impl Relay {
         {
             self.send_copy(None, context);
         } else {
-            if self.may_repeat() {
-                // A hedge is free if those that are late are dead, which shows once another has answered.
+            // A hedge is free if those that are late are dead, which shows once another has answered.
+            // Plain writes wait for that as a peek does, or they would add to a crowd's stall.
+            if !self.is_a_plain_write_out() || time_left <= DEADLINE / 2 + 2 * INTERVAL {
                 let other = choose_coordinator(&self.awaited, context);
                 self.awaited.iter().chain(other).for_each(|node| context.sound(node));
             }
@@ -171,7 +179,7 @@ impl Relay {
                 return Some(Outcome::Written { existed: true });
             }
             Some(_) => self.awaited.is_empty(),
-            None => self.awaited.is_empty() && self.copies > 0 && !self.may_repeat(),
+            None => self.awaited.is_empty() && (self.due_at.is_none() || !self.may_repeat()),
         };
         is_known.then(|| self.give_up())
     }
@@ -192,24 +200,33 @@ impl Relay {
             (Operation::Read { .. }, Outcome::Read(record)) => {
                 !record.as_ref().is_some_and(Record::is_bare)
             }
-            (Operation::Write(write), Outcome::Floor(..)) => write.is_guess(),
+            (Operation::Write(write), Outcome::Floor(..)) => write.is_guess() || write.version == 0,
             (write, Outcome::Written { .. } | Outcome::Stale { .. }) => write.is_write(),
             (Operation::List { .. }, Outcome::Listed(_)) | (_, Outcome::Failed(_)) => true,
             _ => false,
         }
     }
 
-    fn may_repeat(&self) -> bool {
-        !self.has_left || !matches!(self.operation, Operation::Write(Write { version: 0, .. }))
-    }
-
     /// A dead node would never answer its copy, which would make a clean refusal by the others uncertain.
+    /// And a second copy of a plain write keeps the first from being ranked anew, so it only replaces dead ones.
     fn would_hedge_in_vain(&self, context: &Context) -> bool {
         let seems_dead = |node| context.nodes.seems_dead(node, context.now);
+        let would_raise_doubt = || {
+            !self.is_in_doubt && choose_coordinator(&self.taken(), context).is_some_and(seems_dead)
+        };
         self.has_left
-            && !self.is_in_doubt
             && !self.awaited.iter().all(seems_dead)
-            && choose_coordinator(&self.taken(), context).is_some_and(seems_dead)
+            && (self.is_a_plain_write_out() || would_raise_doubt())
+    }
+
+    /// A second copy of any other command would be applied to what the first had made.
+    fn may_repeat(&self) -> bool {
+        !self.has_left
+            || matches!(self.operation, Operation::Write(Write { command: Command::Put(_), .. }))
+    }
+
+    fn is_a_plain_write_out(&self) -> bool {
+        self.has_left && matches!(self.operation, Operation::Write(Write { version: 0, .. }))
     }
 
     fn taken(&self) -> Voters {
@@ -269,7 +286,13 @@ pub(super) fn choose_coordinator(awaited: &Voters, context: &Context) -> Option<
     let is_free = |node: &NodeId| !awaited.contains(*node);
     let best = replicas.clone().filter(is_free).min_by_key(standing);
     let spread = |node: &NodeId| (standing(node), nodes.luck((*node).into()));
-    best.or_else(|| nodes.connected().filter(is_free).min_by_key(spread))
+    if best.is_some() && replicas.clone().any(|node| nodes.is_promising(node, *now)) {
+        return best;
+    }
+    // The replicas in reach may be the ones that are cut off from the rest.
+    let free = || nodes.connected().filter(is_free);
+    let promising = free().filter(|&it| nodes.is_promising(it, *now) && nodes.is_in_use(it));
+    promising.min_by_key(spread).or(best).or_else(|| free().min_by_key(spread))
 }
 
 /// A node that fails the client may be the one that is cut off, so the replicas that it calls away are

@@ -20,7 +20,7 @@ use crate::{
     Write,
 };
 
-/// A plain write has only its one node, which also gives up at the deadline. Waiting for that turns
+/// A plain write stays with a node that is alive, which also gives up at the deadline. Waiting for that turns
 /// what would be an uncertain outcome into a clean refusal.
 const LONGEST_PLAIN_WRITE_WAIT: Micros = DEADLINE + 2 * INTERVAL;
 

@@ -147,6 +147,32 @@ fn of_ranked_writes_that_wait_together_only_the_highest_is_stored() {
     assert_eq!(values(&stored), ["a", "guess", "high"]);
 }
 
+/// A late copy of the rider could win the tie, after the other had been read.
+#[test]
+fn a_ranked_write_does_not_ride_on_one_with_the_same_counter() {
+    let (_, stored) = play(0, [set(0, "a"), ranked("b", 1, 9, false), ranked("c", 1, 9, false)]);
+    assert_eq!(values(&stored), ["a", "b", "c"]);
+}
+
+#[test]
+fn a_guess_is_not_acknowledged_on_a_copy_of_a_write_that_was_stored_before() {
+    let mut rig = Rig::new(OUTSIDER);
+    rig.add(0, ranked("old", 1, 9, true));
+    let stored = rig.serve_writes(0)[0].tag();
+    let writes = [set(0, "ahead"), ranked("old", 1, 9, true), ranked("new", 1, 3, true)];
+    (1..).zip(writes).for_each(|(ticket, write)| rig.add(ticket, write));
+    while !rig.asked.is_empty() {
+        rig.answer_each(|request| {
+            let mut answer = healthy(request, 0);
+            if let Answer::Newest { tag, .. } = &mut answer {
+                *tag = stored;
+            }
+            answer
+        });
+    }
+    assert_eq!(rig.sorted_outcomes()[2..], [WRITTEN, Outcome::Failed(Failure::NoQuorum)]);
+}
+
 #[test]
 fn a_rider_that_the_query_finds_outdated_is_stale() {
     let (outcomes, _) = play(5, [set(1, "1"), set(4, "4"), set(5, "5"), set(6, "6"), set(7, "7")]);

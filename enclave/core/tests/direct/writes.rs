@@ -27,27 +27,116 @@ fn hedged(floor: u64) -> (Rig, NodeId, NodeId) {
     (rig, first, second)
 }
 
-#[test]
-fn a_plain_write_is_never_sent_twice() {
-    let endings: [(fn(&mut Rig), _); 4] = [
-        (|_| {}, UNCERTAIN),
-        (|rig| rig.disconnect(0), UNCERTAIN),
-        (|rig| rig.end(0, UNCERTAIN), UNCERTAIN),
-        (|rig| rig.end(0, NO_QUORUM), NO_QUORUM),
-    ];
-    for (ending, outcome) in endings {
-        let mut rig = Rig::new();
-        rig.submit(write(0));
-        rig.show_all(&settled(0));
-        ending(&mut rig);
-        rig.asked.clear();
-        rig.pass(2 * SECOND);
-        assert_eq!((rig.outcomes(), rig.coordinators()), (vec![outcome], vec![]));
+/// Lets `node` fall silent under its copy, while the others answer their peeks.
+fn fall_silent(rig: &mut Rig, node: NodeId) {
+    while rig.coordinators() == [node] {
+        rig.wake();
+        let others = rig.peeked_at().into_iter().filter(|&it| it != node);
+        others.for_each(|other| _ = rig.show(other, settled(0)));
     }
 }
 
 #[test]
-fn a_coordinator_that_dies_after_the_peek_costs_only_one_plain_write() {
+fn a_plain_write_is_sent_again_unchanged_if_its_node_fails_it() {
+    let endings: [Ending; 4] = [
+        fall_silent,
+        |rig, node| rig.disconnect(node),
+        |rig, node| rig.end(node, UNCERTAIN),
+        |rig, node| rig.end(node, NO_QUORUM),
+    ];
+    for ending in endings {
+        for mut rig in [Rig::new(), advised()] {
+            rig.submit(write(0));
+            rig.show_all(&settled(0));
+            let first = copies(&rig).next().cloned().unwrap();
+            ending(&mut rig, 0);
+            rig.pass(MILLISECOND);
+            assert_eq!(copies(&rig).last(), Some(&first));
+            let second = rig.coordinators().pop().filter(|&it| it != 0).unwrap();
+            rig.end(second, WRITTEN);
+            assert_eq!(rig.outcomes(), [WRITTEN]);
+        }
+    }
+}
+
+#[test]
+fn a_conditional_write_that_is_in_doubt_is_not_sent_again() {
+    let (mut rig, test) = (advised(), pawl_core::Test::Present);
+    let command = pawl_core::Command::PutIf { test, value: None, returns_old: false };
+    rig.submit(Write::of(b"key", 0, command).into());
+    rig.show_all(&settled(0));
+    rig.disconnect(0);
+    rig.pass(2 * SECOND);
+    assert_eq!((rig.outcomes(), rig.coordinators()), (vec![UNCERTAIN], vec![]));
+}
+
+#[test]
+fn a_plain_write_stays_with_a_slow_node_that_is_alive() {
+    let mut rig = advised();
+    rig.submit(write(0));
+    answer_peeks(&mut rig, 1_800);
+    assert_eq!(rig.coordinators(), [0]);
+    rig.end(0, NO_QUORUM);
+    rig.pass(MILLISECOND);
+    assert_eq!((rig.outcomes(), rig.coordinators()), (vec![NO_QUORUM], vec![]));
+}
+
+#[test]
+fn a_guess_is_not_ranked_anew_while_a_copy_may_have_been_stored() {
+    let endings: [(Ending, _); 5] = [
+        (|rig, node| rig.end(node, WRITTEN), Some(WRITTEN)),
+        (|rig, node| rig.end(node, NO_QUORUM), Some(NO_QUORUM)),
+        (|rig, node| rig.disconnect(node), Some(UNCERTAIN)),
+        (|rig, node| rig.end(node, UNCERTAIN), Some(UNCERTAIN)),
+        (|rig, node| rig.end(node, floor(1, 40)), None),
+    ];
+    for (ending, outcome) in endings {
+        let mut rig = advised();
+        rig.submit(write(0));
+        fall_silent(&mut rig, 0);
+        rig.end(rig.coordinators()[1], floor(1, 40));
+        assert_eq!((counters(&rig), rig.outcomes()), (vec![(1, true)], vec![]));
+        ending(&mut rig, 0);
+        assert_eq!(counters(&rig), Vec::from_iter(outcome.is_none().then_some((41, false))));
+        assert_eq!(rig.outcomes().pop(), outcome);
+    }
+
+    let mut rig = advised();
+    rig.submit(write(0));
+    rig.disconnect(0);
+    rig.wake();
+    rig.end(rig.coordinators()[0], floor(1, 40));
+    assert_eq!((rig.outcomes(), rig.coordinators()), (vec![UNCERTAIN], vec![]));
+}
+
+/// Its machine may have lost power and returned meanwhile, which closes no connection.
+#[test]
+fn a_plain_write_peeks_first_at_a_coordinator_not_heard_since_the_client_was_idle() {
+    let mut rig = advised();
+    rig.pass(20 * SECOND);
+    rig.submit(Operation::List { bucket: 0 });
+    rig.asked.clear();
+    rig.client.on_welcome(4, Advice::default(), rig.now);
+    rig.submit(write(0));
+    assert_eq!((rig.peeked_at().first(), rig.coordinators()), (Some(&0), vec![]));
+}
+
+#[test]
+fn a_client_whose_only_replica_refuses_turns_to_a_node_that_has_none() {
+    for (operation, outcome) in [(write(0), WRITTEN), (read(), found(1))] {
+        let mut rig = Rig::connected_to(&[0, 5]);
+        rig.client.on_welcome(5, Advice::default(), rig.now);
+        rig.submit(operation);
+        rig.show_all(&settled(0));
+        rig.end(0, NO_QUORUM);
+        rig.wake();
+        rig.end(5, outcome.clone());
+        assert_eq!(rig.outcomes(), [outcome]);
+    }
+}
+
+#[test]
+fn a_coordinator_that_dies_after_the_peek_costs_no_plain_write() {
     let mut rig = Rig::new();
     rig.submit(write(0));
     rig.show_all(&settled(0));
@@ -61,13 +150,13 @@ fn a_coordinator_that_dies_after_the_peek_costs_only_one_plain_write() {
         }
     };
     pass_a_minute(&mut rig);
-    assert_eq!(rig.outcomes(), [UNCERTAIN]);
+    assert_eq!(rig.outcomes(), [WRITTEN]);
 
     rig.submit(write(0));
     pass_a_minute(&mut rig);
     assert_eq!(rig.outcomes(), [WRITTEN]);
     // This is what makes the library replace the connection.
-    assert_eq!(rig.client.silence(0, rig.now), 60 * SECOND);
+    assert!(rig.client.silence(0, rig.now) > 119 * SECOND);
 }
 
 #[test]
@@ -513,7 +602,10 @@ fn a_plain_write_is_ranked_above_its_floor_the_clock_and_the_clients_earlier_wri
         rig.submit(write(0));
         rig.show_all(&peeked);
         assert_eq!((counters(&rig), last_epochs(&rig)), (vec![ranked], vec![Some(1)]));
-        rig.end(rig.coordinators()[0], UNCERTAIN);
+        while rig.outcomes().is_empty() {
+            rig.coordinators().into_iter().for_each(|node| rig.end(node, UNCERTAIN));
+            rig.wake();
+        }
         rig.pass(2 * SECOND);
     }
 }

@@ -5,6 +5,7 @@
 
 mod clones;
 mod comparisons;
+mod copies;
 mod deciders;
 mod epochs;
 mod eras;

@@ -223,7 +223,7 @@ fn one_node_at_two_addresses_is_not_a_quorum() {
 }
 
 #[test]
-fn a_plain_write_is_never_sent_twice() {
+fn a_write_whose_reply_is_lost_is_sent_again() {
     let cluster = Cluster::plan(&plan(&[])).unwrap();
     let heard = Arc::new(Mutex::new(Vec::new()));
     launch_at(&cluster, ALL.map(|node| lose_replies(cluster.client_address(node), &heard)));
@@ -231,11 +231,12 @@ fn a_plain_write_is_never_sent_twice() {
     for fault in FAULTS {
         let Clients { library, local, .. } = &mut Clients::new(&cluster, "writer");
         let [first, second, versioned] = [1, 2, 3].map(|number| format!("{fault}{number}"));
-        assert_eq!(library.wait(library.set("key", Some(first.as_bytes()))), Err(Error::Uncertain));
-        assert_eq!(ask(local, &format!("SET key {second}")), "UNCERTAIN");
+        assert_eq!(library.wait(library.set("key", Some(first.as_bytes()))), Ok(()));
+        assert_eq!(ask(local, "GET key"), first);
+        assert_eq!(ask(local, &format!("SET key {second}")), "OK");
         assert_eq!(library.wait(library.rotate(fault, 1, &versioned)), Ok(()));
-        assert_eq!([copies(&first), copies(&second)], [1, 1]);
-        assert!(copies(&versioned) > 1);
+        assert_eq!(ask(local, "GET key"), second);
+        assert!([first, second, versioned].iter().all(|value| copies(value) > 1));
     }
 }
 

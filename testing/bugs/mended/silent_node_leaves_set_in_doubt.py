@@ -1,4 +1,4 @@
-"""A plain SET through the proxy is UNCERTAIN if its node has just gone silent, though it stored nothing and the shard takes writes.
+"""A plain SET through the proxy must not be UNCERTAIN because its node has just gone silent, while the shard takes writes.
 
 In the control it is a PAWL.SET, which goes to a second node.
 """

@@ -38,7 +38,7 @@ A second running copy of a node can answer for the first. If the first holds the
 To the operator and to every other node, those two runs are the same until the first copy returns. So the command cannot fail in one alone. The members would have to refuse the record when it comes, and cannot tell it from one that is complete.
 What is left is a new epoch in every shard, which we tried and undid.
 
-A salvage can revive such a write too, from one old disk among four true ones. [`salvage_revives_revoked_write`](../testing/bugs/salvage_revives_revoked_write.py) is expected to show it. It does not come back from true disks, nor in a resume.
+A salvage can revive such a write too, from one old disk among four true ones. [`salvage_revives_revoked_write`](../testing/bugs/mended/salvage_revives_revoked_write.py) showed it. A salvage now [lists such a write and asks](lasting-revocations.md). It does not come back from true disks, nor in a resume.
 
 **No rule in the salvage can mend that.** Take two runs in which a user is removed.
 

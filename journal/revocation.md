@@ -31,7 +31,7 @@ that the second round alone was not enough:
   reading, and no test reaches it, since one thread must stall between two statements.
 - **A second `rotate` retired the first password,** silently. Running it again after a failure would have retired the
   next one as well. It is now refused until `--finish`, so only two commands take a right away.
-- **A removal must be repeatable, and a misspelt name must not succeed.** So `operator/removed-users.json` keeps the names.
+- **A removal must be repeatable, and a misspelt name must not succeed.** So `operator/removed-users.json` kept the names, until [the revocations](lasting-revocations.md) did.
 
 The tests are in `tools/cli/tests/processes/revocation.rs`. With the second round taken out, the two that stage the attack fail.
 

@@ -43,6 +43,7 @@ mod record;
 mod register;
 mod replica;
 mod report;
+mod revival;
 mod roll;
 mod rounds;
 mod settings;
@@ -91,6 +92,7 @@ pub use report::{
     Report, ShardState, Standing, awaiting_readmission, is_partly_frozen, is_remembered,
     latest_lives, lost_registers, serving_peers,
 };
+pub use revival::{Finding, Inquiry, RecordHeader, Revival, find_revivals};
 pub use roll::{Life, Roll};
 pub use settings::{BUCKETS, Settings};
 pub use status::{Alarm, Status};

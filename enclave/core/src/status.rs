@@ -12,6 +12,8 @@ pub struct Status {
     pub reports: Vec<Report>,
     pub alarms: Vec<Alarm>,
     pub access_serial: u64,
+    /// How many the node knows of.
+    pub revoked_passwords: u64,
     pub manifest_serial: u64,
     /// The version of the node's program, such as 0.2.0.
     pub release: String,

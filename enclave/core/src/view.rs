@@ -257,6 +257,7 @@ mod tests {
                 reports: vec![Report { standing, ..serving(0, 1) }],
                 alarms,
                 access_serial: 0,
+                revoked_passwords: 0,
                 manifest_serial: 0,
                 release: String::new(),
                 format: 9,

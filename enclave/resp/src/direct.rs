@@ -229,7 +229,8 @@ impl Direct {
                 server.submit(ticket as u32, shard, check_of_logins());
                 return Ok(Some(length));
             }
-            Ask::Announce(write) => {
+            Ask::Announce(mut write) => {
+                login.stamp(&mut write);
                 if is_permitted(&write, login) && has_room {
                     replicas(server).prepare((self.number, id), shard, write);
                 }
@@ -242,7 +243,8 @@ impl Direct {
                 refusal(Failure::NoQuorum)
             }
             Ask::Run(_) if !has_room || server.shed() => refusal(Failure::Overloaded),
-            Ask::Run(operation) => {
+            Ask::Run(mut operation) => {
+                login.stamp(&mut operation);
                 let pending = match operation {
                     Operation::Read { .. } => Pending::Read,
                     Operation::List { .. } => Pending::Listing,

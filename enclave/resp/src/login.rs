@@ -1,5 +1,6 @@
 //! Who a connection has proved to be, kept in step with the operator's access list.
 
+use pawl_core::Operation;
 use pawl_trust::{Access, Grant, Role};
 
 use crate::refusal::Refusal;
@@ -57,6 +58,16 @@ impl Login {
     /// Whether `key` is within the user's prefixes.
     pub fn covers(&self, key: &[u8]) -> bool {
         self.allows(|grant| grant.may_read(key))
+    }
+
+    /// Names this login's password as the author of a write, whatever its client has put there.
+    pub fn stamp(&self, operation: &mut Operation) {
+        if let Operation::Write(write) = operation {
+            write.authorship.password = match self {
+                Login::User { grant, .. } => grant.password_id(),
+                Login::Anonymous | Login::Unrestricted => 0,
+            };
+        }
     }
 
     fn under(access: &Access, grant: Grant) -> Login {

@@ -528,6 +528,7 @@ impl Session {
         let mut operations: SmallVec<[_; 1]> =
             keyed::operations(verb, arguments, login, shards)?.collect();
         for (index, (shard, operation)) in operations.iter_mut().enumerate() {
+            login.stamp(operation);
             let Operation::Write(Write { last_epoch, .. }) = operation else { break };
             match server.binding(*shard, self.connected_at) {
                 Binding::Free => {}

@@ -3,7 +3,10 @@
 use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use pawl_core::{Epoch, Incarnation, Key, Message, Order, Outcome, Probe, Report, ShardId, Status};
+use pawl_core::{
+    Epoch, Finding, Incarnation, Inquiry, Key, Message, Order, Outcome, Probe, Report, ShardId,
+    Status,
+};
 use pawl_trust::{
     Amendment, MAX_ACCESS_BYTES, MAX_REVOCATION_BYTES, Manifest, Signable, Signed, SignedAccess,
 };
@@ -67,6 +70,13 @@ pub enum Frame {
         number: u64,
         outcome: Box<Outcome>,
     },
+    /// The operator asks for a `Finding`, before a salvage.
+    Inquiry {
+        shard: ShardId,
+        inquiry: Box<Inquiry>,
+    },
+    /// With the member's incarnation. `None` if the node has no member of that shard.
+    Finding(Option<Box<(Incarnation, Finding)>>),
 }
 
 /// Each part names the incarnation that it is for, which is what makes a replay harmless.

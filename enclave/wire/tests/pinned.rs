@@ -8,8 +8,9 @@ use std::{env, fs};
 
 use borsh::BorshSerialize;
 use pawl_core::{
-    Action, Answer, Condition, Confirmation, Content, Exposure, Key, Message, Order, Outcome, Page,
-    Probe, Pull, Reading, Record, Refusal, Report, Request, Source, Standing, Summary, Tag, Usage,
+    Action, Answer, Condition, Confirmation, Content, Exposure, Finding, Inquiry, Key, Message,
+    Order, Outcome, Page, Probe, Pull, Reading, Record, RecordHeader, Refusal, Report, Request,
+    Source, Standing, Summary, Tag, Usage,
 };
 use pawl_trust::{Amendment, Manifest, Signed, SignedAccess};
 use pawl_wire::{
@@ -67,6 +68,8 @@ fn name(frame: &Frame) -> &'static str {
         Frame::Dismissal(_) => "dismissal",
         Frame::Delegate { .. } => "delegate",
         Frame::Delegated { .. } => "delegated",
+        Frame::Inquiry { .. } => "inquiry",
+        Frame::Finding(_) => "finding",
     }
 }
 
@@ -88,6 +91,8 @@ fn frames() -> Vec<Frame> {
         stamp: Some(pawl_core::Stamp { nonce: 6, counter: 5, is_guess: true }),
         ..pawl_core::Write::new(&key(), 0, Some(&[6]))
     };
+    let header = RecordHeader { key: key(), tag: TAG, first_tag: Tag::NONE, password: 5 };
+    let rest = Inquiry::Revoked { buckets: vec![6], after: Some(key()) };
     vec![
         Frame::Survey,
         Frame::Status(Box::new(status())),
@@ -101,6 +106,10 @@ fn frames() -> Vec<Frame> {
         Frame::Amendment(Box::new(amendment)),
         Frame::Clear { begins: true },
         Frame::Cleared { begun: 2, ended: 1 },
+        Frame::Inquiry { shard: 1, inquiry: Box::new(Inquiry::Fingerprints) },
+        Frame::Inquiry { shard: 1, inquiry: Box::new(Inquiry::Records(vec![key()])) },
+        Frame::Finding(Some(Box::new((1, Finding::Fingerprints(vec![2]))))),
+        Frame::Finding(Some(Box::new((1, Finding::Records(vec![header], Some(rest)))))),
         Frame::Mark,
         Frame::Marked,
         Frame::Dismissal(Box::new(signed(Dismissal { process: 1, ballots: vec![2, 3] }))),
@@ -219,6 +228,7 @@ fn status() -> Status {
             Alarm::DiskUnread(5),
         ],
         access_serial: 14,
+        revoked_passwords: 19,
         manifest_serial: 15,
         release: "1.2.3".into(),
         format: 16,

@@ -108,6 +108,7 @@ pub fn frames() -> Vec<Frame> {
         reports: vec![report],
         alarms: vec![Alarm::Cloned(1)],
         access_serial: 1,
+revoked_passwords: 2,
         manifest_serial: 1,
         release: "0.2.0".into(),
         format: pawl_wire::FORMAT_VERSION,

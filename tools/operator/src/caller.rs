@@ -4,7 +4,7 @@ use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
-use pawl_core::{Key, NodeId, ShardId};
+use pawl_core::{Finding, Incarnation, Inquiry, Key, NodeId, ShardId};
 use pawl_plan::OperatorFolder;
 use pawl_trust::{Manifest, Roster, Signed};
 use pawl_wire::{
@@ -90,6 +90,20 @@ impl Caller {
         };
         self.channel = Some(channel);
         Ok(keys)
+    }
+
+    pub fn inquire(
+        &mut self,
+        shard: ShardId,
+        inquiry: Inquiry,
+    ) -> Result<(Incarnation, Finding), Error> {
+        let mut channel = self.take_channel()?;
+        channel.send(&Frame::Inquiry { shard, inquiry: Box::new(inquiry) })?;
+        let Frame::Finding(Some(found)) = self.receive(&mut channel)? else {
+            return Err(wrong_frame());
+        };
+        self.channel = Some(channel);
+        Ok(*found)
     }
 
     /// Gives the numbers of the last clearings that the node has begun and ended.

@@ -27,6 +27,7 @@ pub mod require_format;
 pub mod reset;
 pub mod resume;
 pub mod retire;
+mod revivals;
 mod revocation;
 pub mod salvage;
 mod start;

@@ -75,7 +75,7 @@ fn lost_keys(survey: &mut Survey, callers: &mut [Caller], shard: ShardId) -> Opt
 }
 
 /// One line of text, and a different one for each key.
-fn escape(key: &[u8]) -> String {
+pub(crate) fn escape(key: &[u8]) -> String {
     let hex = |bytes: &[u8]| String::from_iter(bytes.iter().map(|byte| format!("\\x{byte:02x}")));
     let character = |character: char| match character {
         '\\' => "\\\\".to_owned(),

@@ -10,6 +10,7 @@ use crate::drive::{LINK_PATIENCE, await_disks, drive};
 use crate::fleet::Fleet;
 use crate::ledgers::{Ledgers, refuse_if_old};
 use crate::output::println;
+use crate::revivals::Revivals;
 use crate::survey::Survey;
 use crate::{Consent, lost, words};
 
@@ -42,6 +43,9 @@ pub struct Args {
     /// Go on though some disks match a planned stop, and add to them what the others hold
     #[arg(long)]
     pub despite_stop: bool,
+    /// With --yes, also salvage the shards in which that could bring back a revoked password's write
+    #[arg(long)]
+    pub revive_revoked: bool,
     #[command(flatten)]
     pub consent: Consent,
 }
@@ -62,6 +66,7 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
         return Ok(());
     }
     let (mut left, mut has_tried_again) = (shards.clone(), false);
+    let mut withheld = Vec::new();
     loop {
         let are_linked = fleet.wait_until(LINK_PATIENCE, |it| can_gather(it, &ledgers, &left));
         show_copies(&fleet.survey, &left);
@@ -77,7 +82,18 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
             refuse_to_spoil_stop(&fleet.survey, &ledgers, &left)?;
         }
         show_assumptions(&fleet.survey, &ledgers, &left);
-        if !args.consent.ask("salvage on that assumption")? {
+        let revivals = Revivals::find(&fleet, &left)?;
+        revivals.show(&fleet);
+        // That yes was given before anybody had seen these.
+        if args.consent.is_given_already() && !args.revive_revoked {
+            withheld.extend(revivals.shards());
+            left.retain(|shard| !withheld.contains(shard));
+            if left.is_empty() {
+                break;
+            }
+        }
+        let also = revivals.shards().next().map_or("", |_| ", and revive those writes");
+        if !args.consent.ask(&format!("salvage on that assumption{also}"))? {
             return Ok(());
         }
         fleet.redial();
@@ -95,8 +111,17 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
             words::list("shard", left.clone())
         );
     }
-    println!("Salvaged, and serving: {}.", words::list("shard", shards));
-    lost::mention(&fleet.survey);
+    let salvaged = Vec::from_iter(shards.into_iter().filter(|shard| !withheld.contains(shard)));
+    if !salvaged.is_empty() {
+        println!("Salvaged, and serving: {}.", words::list("shard", salvaged));
+        lost::mention(&fleet.survey);
+    }
+    ensure!(
+        withheld.is_empty(),
+        "nothing was salvaged in {}, since that could revive the writes of revoked passwords that are listed above.\n  \
+         Leave them out as it says there, or accept them with --revive-revoked, and run this again.",
+        words::list("shard", withheld)
+    );
     Ok(())
 }
 

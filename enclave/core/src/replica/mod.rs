@@ -43,9 +43,9 @@ use crate::table::Table;
 use crate::timing::MEMORY;
 use crate::unique::Unique;
 use crate::{
-    Action, Answer, Entry, Epoch, Incarnation, Key, Log, Membership, Message, Micros, NodeId,
-    Order, Outbox, Page, Peeked, Period, Position, Pull, Record, Refusal, Report, Roll, RoundId,
-    Settings, ShardId, Source, Standing, Tag, Usage, serving_peers,
+    Action, Answer, Entry, Epoch, Finding, Incarnation, Inquiry, Key, Log, Membership, Message,
+    Micros, NodeId, Order, Outbox, Page, PasswordId, Peeked, Period, Position, Pull, Record,
+    Refusal, Report, Roll, RoundId, Settings, ShardId, Source, Standing, Tag, Usage, serving_peers,
 };
 
 #[derive(Clone, Hash)]
@@ -480,6 +480,15 @@ impl Replica {
                 State::Loading(_) | State::Recovering(_) | State::Crossing(_) => 0,
             },
         }
+    }
+
+    /// Answers from the copy that its report describes.
+    pub fn inquire(
+        &self,
+        inquiry: Inquiry,
+        is_revoked: impl Fn(PasswordId) -> bool,
+    ) -> (Incarnation, Finding) {
+        (self.me.incarnation, inquiry.answer(self.tables().0, is_revoked))
     }
 
     /// Whether it serves, and is copying for a move. It then needs polling as if it were recovering.

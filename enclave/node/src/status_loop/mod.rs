@@ -7,6 +7,7 @@ mod recovery_order;
 
 use std::cell::Cell;
 use std::collections::BTreeSet;
+use std::collections::HashSet;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
@@ -185,6 +186,15 @@ impl StatusLoop {
             (Identity::Operator, Frame::Orders(_) | Frame::Dismissal(_)) if self.is_dismissed => {}
             (Identity::Operator, Frame::Orders(orders)) => self.obey(*orders),
             (Identity::Operator, Frame::Dismissal(dismissal)) => self.consider(*dismissal),
+            (Identity::Operator, Frame::Inquiry { shard, inquiry }) => {
+                let revoked =
+                    HashSet::<_>::from_iter(self.node.access().revoked.iter().map(|it| it.1));
+                let found = self
+                    .node
+                    .shards
+                    .with(shard, |it| it.inquire(*inquiry, |id| revoked.contains(&id)));
+                self.exchange.links.reply(route, Frame::Finding(found.map(Box::new)));
+            }
             (Identity::Operator, Frame::Clear { begins }) => {
                 let (begun, ended) = self.clearing.answer(&*self.node, begins);
                 self.exchange.links.reply(route, Frame::Cleared { begun, ended })
@@ -427,6 +437,7 @@ impl StatusLoop {
             reports,
             alarms,
             access_serial: node.access().serial,
+            revoked_passwords: node.access().revoked.count() as u64,
             manifest_serial: self.exchange.layout.serial(),
             release: env!("CARGO_PKG_VERSION").into(),
             format: FORMAT_VERSION,

@@ -1,6 +1,9 @@
 //! A script's operator.
 
-use pawl_core::{Goal, Membership, NodeId, Order, Procedure, QuorumRule, RackId, Step};
+use pawl_core::{
+    Goal, Membership, NodeId, Order, PasswordId, Procedure, QuorumRule, RackId, Revival, Step,
+    find_revivals,
+};
 
 use super::{ALL, NOTARIES, Script};
 
@@ -35,6 +38,15 @@ impl Script {
         assert_eq!(self.operate(Goal::Init, &all), Step::Done);
         self.write(0, "old", &all);
         self
+    }
+
+    /// What a salvage of these members would list, if this password were revoked.
+    pub fn revivals(&self, revoked: PasswordId, nodes: &[NodeId]) -> Vec<Revival> {
+        let found = find_revivals(self.membership(), &self.reports(nodes), |node, inquiry| {
+            let replica = self.nodes[usize::from(node)].replicas[0].as_ref()?;
+            Some(replica.inquire(inquiry, |password| password == revoked).1)
+        });
+        found.expect("every member answers")
     }
 
     pub fn procedure(&self, goal: Goal) -> Procedure {

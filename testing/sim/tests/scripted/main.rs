@@ -28,6 +28,7 @@ mod outages;
 mod reads_and_writes;
 mod removed_rules;
 mod resets;
+mod revivals;
 mod stragglers;
 mod transfers;
 

@@ -387,7 +387,7 @@ impl Clients {
     }
 }
 
-fn config(cluster: &Cluster, user: &str) -> Config {
+pub fn config(cluster: &Cluster, user: &str) -> Config {
     Config::from_folder(cluster.dir(), user).unwrap()
 }
 

@@ -5,11 +5,13 @@ use std::thread::sleep;
 use std::time::Duration;
 
 use pawl_chaos::cluster::{Cluster, End, Link, Plan};
+use pawl_client::Blocking;
 use pawl_plan::OperatorFolder;
 use pawl_trust::Role;
 
 use crate::direct::Direct;
-use crate::logins::{password, tls_client};
+use crate::library::config;
+use crate::logins::{log_in, password, tls_client};
 use crate::support::*;
 
 const FEW: [usize; 2] = [0, 1];
@@ -111,6 +113,37 @@ fn no_list_from_another_copy_of_the_folder_undoes_a_revocation() {
         eventually("the other list to spread", || log_in() == "OK");
         assert!(!host.can_log_in(node), "node {node} lets the revoked password in");
     }
+}
+
+/// Key `a` is in shard 3, and `b` in shard 0. Only the disk of node 4 has their writes.
+#[test]
+fn a_salvage_revives_a_revoked_passwords_write_only_if_it_is_told_to() {
+    let cluster = &Host::of(plan(&[])).cluster;
+    let writer = &mut log_in(cluster, 4, "writer");
+    let before = snapshots(cluster);
+    heals(writer, "PAWL.SET a 2 late", "OK");
+    let library = Blocking::connect(config(cluster, "writer")).unwrap();
+    assert_eq!(library.wait(library.rotate("b", 2, "late")), Ok(()));
+    succeeds(cluster, "user remove writer");
+    cluster.kill(&ALL);
+    (0..4).for_each(|node| cluster.restart(node, &before[node]).unwrap());
+    start(cluster, &[4]);
+
+    let said = cluster.operate(&["salvage", "--yes"]).unwrap();
+    assert_eq!(said.status.code(), Some(1));
+    assert_says(&said.stderr, "nothing was salvaged in shards 0, 3");
+    assert_says(&said.stdout, "Salvaged, and serving: shards 1");
+    for key in ["a", "b"] {
+        assert_says(&said.stdout, &format!("version 2, by writer, only on node 4: {key}\n"));
+    }
+
+    succeeds(cluster, "salvage --yes --revive-revoked --shard 3");
+    cluster.kill(&[4]);
+    succeeds(cluster, "salvage --yes");
+    start(cluster, &[4]);
+    let reader = &mut log_in(cluster, 4, "reader");
+    heals(reader, "GET a", "late");
+    heals(reader, "GET b", "nil");
 }
 
 #[test]

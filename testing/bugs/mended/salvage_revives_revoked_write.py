@@ -41,7 +41,15 @@ def scenario(rig):
     rig.start(*rig.nodes)
     rig.await_listening(*rig.nodes)
     assert until(lambda: "Halted" in rig.pawl("status")[1], 30)
-    rig.must("salvage", "--yes")
+    code, said = rig.pawl("salvage", "--yes")
+    if code:
+        assert not CONTROL and "version 2, by leaver, only on node 4: key" in said, said
+        # As the refusal advises.
+        rig.kill(4)
+        rig.must("salvage", "--yes")
+        rig.start(4)
+        assert rig.await_ready(4)
+        assert rig.ask(4, "PAWL.GET", "key", seconds=20) == before
     say(f"after the command: {short(before)}; after the salvage: {short(read())}")
     return read() == [2, LATE]
 

@@ -1,0 +1,183 @@
+//! Finds the writes of revoked passwords that a salvage could bring back.
+//!
+//! A write that reached one disk, and that the shard then dropped, looks like any other record on that disk.
+//! But no true disk has it. A salvage assumes that a read quorum of the disks is true, so a record can be such a
+//! write only if the replicas that lack it are a read quorum. It may as well be an acknowledged write that those
+//! disks have lost, so the operator is asked.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::table::Table;
+use crate::{Fingerprint, Key, Membership, NodeId, PasswordId, Record, Report, Tag};
+
+/// How many registers a member looks at for one reply. That many of the longest keys fit in a frame.
+const PAGE: usize = 4096;
+
+/// The operator's question about what a member would bring to a salvage. It changes nothing.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub enum Inquiry {
+    /// Of each bucket.
+    Fingerprints,
+    /// The records that revoked passwords wrote in these buckets, from after this key of the first.
+    Revoked {
+        buckets: Vec<u16>,
+        after: Option<Key>,
+    },
+    Records(Vec<Key>),
+}
+
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub enum Finding {
+    Fingerprints(Vec<Fingerprint>),
+    /// With the question that gives the rest, if there is more.
+    Records(Vec<RecordHeader>, Option<Inquiry>),
+}
+
+/// A record without its value.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct RecordHeader {
+    pub key: Key,
+    pub tag: Tag,
+    /// Its tag before any salvage lifted it.
+    pub first_tag: Tag,
+    pub password: PasswordId,
+}
+
+/// A revoked password's write, which the shard may have dropped and a salvage may put in force.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Revival {
+    pub record: RecordHeader,
+    pub holders: Vec<NodeId>,
+}
+
+/// `reports` are of the members whose copies the salvage will use. The error names one that did not answer.
+/// Only the buckets in which the copies differ are listed.
+pub fn find_revivals(
+    membership: &Membership,
+    reports: &[(NodeId, Report)],
+    mut ask: impl FnMut(NodeId, Inquiry) -> Option<Finding>,
+) -> Result<Vec<Revival>, NodeId> {
+    let remembers = |report: &Report| report.remembered_epoch().is_some();
+    let copies = reports.iter().filter(|it| membership.is_replica(it.0) || remembers(&it.1));
+    let copies = BTreeMap::from_iter(copies.map(|(node, report)| (*node, report)));
+    let may_be_dropped = |holders: &[NodeId]| {
+        let lacks = |node| membership.is_replica(node) && !holders.contains(&node);
+        holders.len() < copies.len()
+            && membership.is_read_quorum(lacks)
+            && !holders.iter().any(|node| remembers(copies[node]))
+    };
+    let whole = copies.iter().map(|(&node, report)| (node, report.fingerprint));
+    if !alike(whole).any(|nodes| may_be_dropped(&nodes)) {
+        return Ok(Vec::new());
+    }
+
+    let mut by_bucket = BTreeMap::<u16, Vec<_>>::new();
+    for &node in copies.keys() {
+        let Some(Finding::Fingerprints(all)) = ask(node, Inquiry::Fingerprints) else {
+            return Err(node);
+        };
+        for (bucket, fingerprint) in (0..=u16::MAX).zip(all) {
+            by_bucket.entry(bucket).or_default().push((node, fingerprint));
+        }
+    }
+    // Of the members that have the same bucket, one lists it for all.
+    let mut to_list = BTreeMap::<Vec<NodeId>, Vec<u16>>::new();
+    for (bucket, fingerprints) in by_bucket {
+        for nodes in alike(fingerprints).filter(|nodes| may_be_dropped(nodes)) {
+            to_list.entry(nodes).or_default().push(bucket);
+        }
+    }
+    let mut found = BTreeMap::new();
+    for (nodes, buckets) in to_list {
+        for record in records(nodes[0], Inquiry::Revoked { buckets, after: None }, &mut ask)? {
+            let entry = found.entry((record.key.clone(), record.first_tag, record.tag));
+            entry.or_insert(Revival { record, holders: Vec::new() }).holders.extend(&nodes);
+        }
+    }
+    let mut found = Vec::from_iter(found.into_values());
+
+    // Another member may have the same write, lifted or under another author, or one that beats it.
+    for &node in copies.keys() {
+        found.retain(|it| may_be_dropped(&it.holders));
+        let unknown = found.iter().filter(|it| !it.holders.contains(&node));
+        let keys = Vec::from_iter(BTreeSet::from_iter(unknown.map(|it| it.record.key.clone())));
+        let mut theirs = BTreeMap::new();
+        for keys in keys.chunks(PAGE) {
+            let page = records(node, Inquiry::Records(keys.into()), &mut ask)?;
+            theirs.extend(page.into_iter().map(|it| (it.key.clone(), it)));
+        }
+        found.retain_mut(|Revival { record, holders }| {
+            let Some(other) = theirs.get(&record.key) else { return true };
+            if other.first_tag == record.first_tag && !holders.contains(&node) {
+                holders.push(node);
+            }
+            // A record that is higher only by a lift may yield to this one.
+            !(other.tag > record.tag && other.first_tag > record.first_tag)
+        });
+    }
+    found.retain(|it| may_be_dropped(&it.holders));
+    found.dedup_by(|a, b| {
+        (&a.record.key, a.record.first_tag) == (&b.record.key, b.record.first_tag)
+    });
+    Ok(found)
+}
+
+/// Groups the members that have the same fingerprint.
+fn alike(
+    all: impl IntoIterator<Item = (NodeId, Fingerprint)>,
+) -> impl Iterator<Item = Vec<NodeId>> {
+    let mut groups = BTreeMap::<_, Vec<_>>::new();
+    all.into_iter().for_each(|(node, it)| groups.entry(it).or_default().push(node));
+    groups.into_values()
+}
+
+fn records(
+    node: NodeId,
+    first: Inquiry,
+    ask: &mut impl FnMut(NodeId, Inquiry) -> Option<Finding>,
+) -> Result<Vec<RecordHeader>, NodeId> {
+    let (mut all, mut next) = (Vec::new(), Some(first));
+    while let Some(inquiry) = next {
+        let Some(Finding::Records(page, rest)) = ask(node, inquiry) else { return Err(node) };
+        all.extend(page);
+        next = rest;
+    }
+    Ok(all)
+}
+
+impl Inquiry {
+    pub(crate) fn answer(self, table: &Table, is_revoked: impl Fn(PasswordId) -> bool) -> Finding {
+        match self {
+            Inquiry::Fingerprints => Finding::Fingerprints(table.fingerprints().collect()),
+            Inquiry::Records(keys) => {
+                let held = keys.iter().take(PAGE).filter_map(|key| table.newest(key));
+                Finding::Records(held.map(header).collect(), None)
+            }
+            Inquiry::Revoked { mut buckets, mut after } => {
+                buckets.retain(|&bucket| bucket < table.settings().buckets);
+                let (mut found, mut room) = (Vec::new(), PAGE);
+                while room > 0 && !buckets.is_empty() {
+                    let (page, has_more) = table.page(buckets[0], after.as_deref(), room);
+                    room -= page.len();
+                    after = page.last().filter(|_| has_more).map(|it| Key::new(it.key()));
+                    if !has_more {
+                        buckets.remove(0);
+                    }
+                    let newest = page.into_iter().map(|register| register.newest());
+                    found.extend(
+                        newest.filter(|it| is_revoked(it.authorship().password)).map(header),
+                    );
+                }
+                let rest = (!buckets.is_empty()).then_some(Inquiry::Revoked { buckets, after });
+                Finding::Records(found, rest)
+            }
+        }
+    }
+}
+
+fn header(record: &Record) -> RecordHeader {
+    let (key, password) = (Key::new(record.key()), record.authorship().password);
+    RecordHeader { key, tag: record.tag(), first_tag: record.first_tag(), password }
+}

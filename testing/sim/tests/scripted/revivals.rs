@@ -1,0 +1,107 @@
+//! What a salvage lists of a revoked password's writes.
+
+use pawl_core::Goal::Salvage;
+use pawl_core::{Authorship, Entry, NodeId, PasswordId, Record, Step, Tag, Write};
+use pawl_sim::Image;
+use pawl_sim::script::*;
+
+use crate::{WRITTEN, value};
+
+const REVOKED: PasswordId = 7;
+const AUTHORSHIP: Authorship = Authorship { password: REVOKED, time: 1 };
+
+#[test]
+fn a_write_that_the_shard_dropped_is_listed_if_its_old_disk_is_used() {
+    let (mut shard, old) = with_a_dropped_write();
+    shard.roll_back(&ALL, &shard.disks());
+    assert_eq!(listed(&shard, &ALL), []);
+
+    shard.restart(E, old);
+    assert_eq!(listed(&shard, &ALL), [(2, vec![E])]);
+    assert_eq!(listed(&shard, &[A, B, C, D]), []);
+    assert_eq!(shard.revivals(REVOKED + 1, &ALL), []);
+    assert_eq!(shard.operate(Salvage, &ALL), Step::Done);
+    assert_eq!(shard.read(&ALL), value("two"));
+}
+
+#[test]
+fn it_is_not_listed_if_one_disk_has_a_later_write() {
+    let (mut shard, old) = with_a_dropped_write();
+    let before = shard.disks();
+    assert_eq!(shard.write(3, "three", &ALL), WRITTEN);
+    shard.restart(A, shard.disk(A));
+    shard.roll_back(&[B, C, D], &before);
+    shard.restart(E, old);
+    assert_eq!(listed(&shard, &ALL), []);
+}
+
+#[test]
+fn it_is_listed_though_an_earlier_salvage_has_lifted_the_version_before_it() {
+    let (mut shard, old) = with_a_dropped_write();
+    shard.roll_back(&ALL, &shard.disks());
+    assert_eq!(shard.operate(Salvage, &ALL), Step::Done);
+    shard.roll_back(&ALL, &shard.disks());
+    shard.restart(E, old);
+    assert_eq!(listed(&shard, &ALL), [(2, vec![E])]);
+    assert_eq!(shard.operate(Salvage, &ALL), Step::Done);
+    assert_eq!(shard.read(&ALL), value("two"));
+}
+
+#[test]
+fn an_acknowledged_write_is_listed_only_if_a_read_quorum_lacks_it_and_nobody_remembers_it() {
+    let mut shard = Script::serving(5, 4);
+    let job = begin_revoked_write(&mut shard);
+    assert!(shard.finish(job, &[A, B, C, D]).is_success());
+    let disks = shard.disks();
+    shard.roll_back(&[B, C, E], &disks);
+    shard.restart(D, EMPTY);
+    assert_eq!(listed(&shard, &ALL), []);
+    shard.roll_back(&[A], &disks);
+    assert_eq!(listed(&shard, &ALL), [(2, vec![A, B, C])]);
+    shard.roll_back(&[D], &disks);
+    assert_eq!(listed(&shard, &ALL), []);
+}
+
+#[test]
+fn a_list_of_several_pages_is_whole() {
+    for buckets in [1, 4] {
+        let (mut shard, count) = (Script::serving_with_buckets(buckets), 9000_u32);
+        let tag = Tag { epoch: 1, version: 1, ..Tag::NONE };
+        let record = |it: u32| Record::written(&it.to_be_bytes(), tag, Some(b"v"), AUTHORSHIP);
+        shard.roll_back(&ALL, &shard.disks());
+        shard.restart(E, (0..count).map(|it| (0, Entry::Keep(record(it)))).collect());
+        let keys = shard.revivals(REVOKED, &ALL).into_iter().map(|it| it.record.key.to_vec());
+        assert!(keys.eq((0..count).map(u32::to_be_bytes)));
+    }
+}
+
+/// Version 2 reaches only E, which drops it in a recovery. Also gives the disk that E had before.
+fn with_a_dropped_write() -> (Script, Image) {
+    let mut shard = Script::serving(5, 4);
+    assert!(shard.write(1, "one", &ALL).is_success());
+    let job = begin_revoked_write(&mut shard);
+    shard.deliver(Round::Store, &[E]);
+    shard.give_up(job);
+    shard.lose_messages();
+    let old = shard.disk(E);
+    shard.restart(E, old.clone());
+    shard.recover(E, &[A, B, C, D]);
+    assert_eq!(shard.read(&[D, E]), value("one"));
+    (shard, old)
+}
+
+fn begin_revoked_write(shard: &mut Script) -> Job {
+    let job =
+        shard.submit(Write { authorship: AUTHORSHIP, ..Write::new(KEY, 2, Some(b"two")) }.into());
+    shard.deliver(Round::Query, &ALL);
+    job
+}
+
+/// Versions, and the members that have them.
+fn listed(shard: &Script, nodes: &[NodeId]) -> Vec<(u64, Vec<NodeId>)> {
+    shard
+        .revivals(REVOKED, nodes)
+        .into_iter()
+        .map(|it| (it.record.tag.version, it.holders))
+        .collect()
+}

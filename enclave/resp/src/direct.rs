@@ -238,7 +238,7 @@ impl Direct {
             }
             Ask::Epochs => CallReply::Epochs(replicas(server).epochs()),
             Ask::Run(operation) if !is_permitted(&operation, login) => refusal(Failure::Forbidden),
-            // A library of the previous format does not rank its writes.
+            // It would be ranked only now, above whatever was written while it waited.
             Ask::Run(Operation::Write(Write { stamp: None, .. })) if is_held_up => {
                 refusal(Failure::NoQuorum)
             }

@@ -1,3 +1,4 @@
 //! Readers of what earlier releases stored.
 
 pub(crate) mod access;
+pub(crate) mod manifest;

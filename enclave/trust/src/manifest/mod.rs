@@ -2,8 +2,7 @@
 //! highest serial wins.
 
 mod amendment;
-mod legacy;
-mod written;
+pub(crate) mod written;
 
 use std::{collections::HashMap, path::Path};
 
@@ -11,6 +10,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use pawl_core::{Electorate, Membership, NodeId, QuorumRule, RackId, ShardId, Side};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
+use crate::legacy::manifest::{Format1, Format2};
 use crate::{
     Authority, ClusterId, Error, NodeAddresses, PublicKey, Signable, Signed, Verified,
     files::{self, Header},
@@ -170,8 +170,8 @@ impl Manifest {
     pub fn load(path: &Path, authority: &Authority) -> Result<Verified<Manifest>, Error> {
         let text = files::read_within(path, MAX_FILE_BYTES)?;
         match files::parse_json::<Header>(path, &text)?.check_up_to(FORMAT, path)? {
-            1 => verify::<legacy::Format1>(path, &text, authority)?.convert(|it| it.upgrade(path)),
-            2 => verify::<legacy::Format2>(path, &text, authority)?.convert(|it| it.upgrade(path)),
+            1 => verify::<Format1>(path, &text, authority)?.convert(|it| it.upgrade(path)),
+            2 => verify::<Format2>(path, &text, authority)?.convert(|it| it.upgrade(path)),
             _ => verify(path, &text, authority),
         }
     }

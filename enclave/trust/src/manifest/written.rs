@@ -6,8 +6,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use pawl_core::{Electorate, Membership, MembershipNumber, MoveStage, RackId, Side};
 use serde::{Deserialize, Serialize};
 
-use super::legacy::Format2;
 use super::{Manifest, Member, Position, ShardEntry, for_each_shard, positions_of};
+use crate::legacy::manifest::Format2;
 use crate::{ClusterId, PublicKey};
 
 /// Comes first in the signed bytes, where format 2 has the cluster's random name.
@@ -15,19 +15,19 @@ const MARK: [u8; 16] = *b"pawl manifest 3\n";
 
 #[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 pub struct Written {
-    pub(super) cluster: ClusterId,
-    pub(super) serial: u64,
-    pub(super) history: u64,
-    pub(super) insecure_clients: bool,
-    pub(super) lowest_peer_format: u32,
-    pub(super) observer: Option<PublicKey>,
-    pub(super) electorate: Option<Electorate>,
-    pub(super) nodes: Vec<Member>,
-    pub(super) shards: Vec<Shard>,
+    pub(crate) cluster: ClusterId,
+    pub(crate) serial: u64,
+    pub(crate) history: u64,
+    pub(crate) insecure_clients: bool,
+    pub(crate) lowest_peer_format: u32,
+    pub(crate) observer: Option<PublicKey>,
+    pub(crate) electorate: Option<Electorate>,
+    pub(crate) nodes: Vec<Member>,
+    pub(crate) shards: Vec<Shard>,
 }
 
 #[derive(Clone, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
-pub(super) struct Shard {
+pub(crate) struct Shard {
     pub number: MembershipNumber,
     pub step: u32,
     #[serde(flatten)]
@@ -35,7 +35,7 @@ pub(super) struct Shard {
 }
 
 #[derive(Clone, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
-pub(super) struct Sides {
+pub(crate) struct Sides {
     /// The side that reads use.
     #[serde(flatten)]
     side: RackedSide,

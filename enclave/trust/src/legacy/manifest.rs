@@ -8,8 +8,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use pawl_core::{NodeId, QuorumRule};
 use serde::Deserialize;
 
-use super::ShardEntry;
-use super::written::{Shard, Sides, Written};
+use crate::manifest::ShardEntry;
+use crate::manifest::written::{Shard, Sides, Written};
 use crate::{ClusterId, Error, PublicKey, Signable};
 
 #[derive(BorshSerialize, Deserialize)]
@@ -39,13 +39,13 @@ impl Signable for Format1 {
 
 impl Format1 {
     /// The same cluster with the same quorums: counted, and with no notaries.
-    pub fn upgrade(self, path: &Path) -> Result<super::Manifest, Error> {
+    pub fn upgrade(self, path: &Path) -> Result<crate::Manifest, Error> {
         let rule = QuorumRule::Counted { write: self.quorums.write };
-        let member = |Member { key, rack }| super::Member::planned(key, rack, false);
+        let member = |Member { key, rack }| crate::Member::planned(key, rack, false);
         let entry = |replicas| ShardEntry { replicas, notaries: Vec::new(), rule };
         let nodes = self.nodes.into_iter().map(member).collect();
         let shards: Vec<_> = self.placement.into_iter().map(entry).collect();
-        super::Manifest::new(self.cluster, self.insecure_clients, nodes, &shards)
+        crate::Manifest::new(self.cluster, self.insecure_clients, nodes, &shards)
             .map_err(|reason| Error::malformed(path, reason))
     }
 }
@@ -57,7 +57,7 @@ pub struct Format2 {
     insecure_clients: bool,
     lowest_peer_format: u32,
     observer: Option<PublicKey>,
-    nodes: Vec<super::Member>,
+    nodes: Vec<crate::Member>,
     shards: Vec<CountedShard>,
 }
 
@@ -69,7 +69,7 @@ struct CountedShard {
 }
 
 impl Signable for Format2 {
-    const PURPOSE: &'static str = super::Manifest::PURPOSE;
+    const PURPOSE: &'static str = crate::Manifest::PURPOSE;
 }
 
 impl Format2 {
@@ -93,7 +93,7 @@ impl Format2 {
         })
     }
 
-    pub fn upgrade(self, path: &Path) -> Result<super::Manifest, Error> {
+    pub fn upgrade(self, path: &Path) -> Result<crate::Manifest, Error> {
         Written::from(self).try_into().map_err(|reason: String| Error::malformed(path, reason))
     }
 }

@@ -81,7 +81,9 @@ pub use message::{
     Answer, Content, Message, Outbox, Page, Pull, Refusal, Request, Source, Summary,
 };
 pub use operation::{Failure, Operation, Outcome, Stamp, Write};
-pub use operator::{Action, Goal, Ledger, MoveStep, Mover, Obstacle, Order, Procedure, Step};
+pub use operator::{
+    Action, Goal, LATE_MEMBER_WAIT, Ledger, MoveStep, Mover, Obstacle, Order, Procedure, Step,
+};
 pub use read_rule::{Reading, Readings, Verdict};
 pub use record::{
     Authorship, Epoch, Key, Kind, MAX_HASH_BYTES, MAX_KEY_BYTES, MAX_VALUE_BYTES, MAX_VERSION,

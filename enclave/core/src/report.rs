@@ -19,6 +19,8 @@ pub struct Report {
     /// If it serves, the ballot of the last order to confirm or to copy that it has carried out, or 0.
     /// If it has been fenced, a count that rises for as long as it gets on with its orders.
     pub obeyed: Epoch,
+    /// If it is gathering, a source whose last page did not arrive.
+    pub lost_page_from: Option<NodeId>,
     /// Of what the replica holds. Unless it is serving, that is unverified.
     pub digest: Digest,
     pub usage: Usage,

@@ -236,6 +236,7 @@ mod tests {
             standing: Standing::Serving { epoch: 1, writable: true },
             membership: 0,
             obeyed: 0,
+            lost_page_from: None,
             digest: 0,
             usage: Usage::default(),
             highest_epoch: 1,

@@ -97,6 +97,7 @@ fn reports(nodes: &[NodeId], standing: Standing) -> Vec<(NodeId, Report)> {
         standing,
         membership: 0,
         obeyed: 0,
+        lost_page_from: None,
         digest: 0,
         usage: Default::default(),
         highest_epoch: 0,

@@ -201,6 +201,7 @@ fn status() -> Status {
         standing,
         membership: 3,
         obeyed: 4,
+        lost_page_from: Some(7),
         digest: 5,
         usage: Usage { registers: 6, bytes: 7 },
         highest_epoch: 8,

@@ -93,6 +93,7 @@ pub fn frames() -> Vec<Frame> {
         standing: Standing::Fenced { ballot: 2, intact: Some(1), gathered: true },
         membership: 0,
         obeyed: 0,
+        lost_page_from: None,
         digest: 1,
         usage: Default::default(),
         highest_epoch: 1,

@@ -5,7 +5,9 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{bail, ensure};
-use pawl_core::{Action, Goal, NodeId, Obstacle, Procedure, Report, ShardId, Standing, Step};
+use pawl_core::{
+    Action, Goal, Micros, NodeId, Obstacle, Procedure, Report, ShardId, Standing, Step,
+};
 use pawl_wire::Orders;
 
 use crate::fleet::{Fleet, PACE};
@@ -47,9 +49,10 @@ pub(crate) fn drive_procedures(
     }
     let (mut blocked, mut progressed_at) = (Vec::new(), Instant::now());
     let mut most_done = vec![0; ledgers.shards().len()];
-    let (mut headroom, mut steps) = (Headroom::new(&shown), 0);
+    let (mut headroom, began) = (Headroom::new(&shown), Instant::now());
     loop {
-        steps += 1;
+        let now = began.elapsed().as_micros() as Micros;
+        headroom.set_time(now);
         // A vouch needs no witness, so nobody else would tell a restarted node of a manifest that was
         // confirmed after this command began. The ledgers' lock keeps the memberships as they are.
         fleet.reread_folder()?;
@@ -58,6 +61,7 @@ pub(crate) fn drive_procedures(
         let mut orders = BTreeMap::<NodeId, Orders>::new();
         let failing = fleet.survey.failing_disks();
         running.retain(|&shard, procedure| {
+            procedure.set_time(now);
             procedure.set_broken_links(fleet.survey.broken_links_of(shard));
             let mut reports = fleet.survey.reports(shard);
             let (done, most_done) = (work_done(&reports), &mut most_done[usize::from(shard)]);
@@ -67,7 +71,7 @@ pub(crate) fn drive_procedures(
             if goal == Goal::Salvage {
                 reports.retain(|(node, report)| was_agreed_to(&shown, *node, report));
             }
-            let excused = headroom.excused(shard, fleet.survey.membership(shard), &reports, steps);
+            let excused = headroom.excused(shard, fleet.survey.membership(shard), &reports);
             procedure.set_failing_disks(failing.iter().copied().chain(excused));
             let step = procedure.step(&mut next[usize::from(shard)], &reports);
             let Step::Send(sends) = step else {
@@ -218,6 +222,7 @@ fn stall_advice(survey: &Survey, shards: &[ShardId]) -> String {
         )
     });
     links_advice(survey, shards)
+        .or_else(|| lost_pages_advice(survey, shards))
         .or_else(|| gathering_advice(survey, shards))
         .or(loading)
         .unwrap_or_else(|| {
@@ -230,6 +235,20 @@ fn links_advice(survey: &Survey, shards: &[ShardId]) -> Option<String> {
     survey.describe_cuts(shards).map(|cuts| {
         format!(
             "Mend the network, or stop the nodes on the smaller side, and run this again: {cuts}."
+        )
+    })
+}
+
+fn lost_pages_advice(survey: &Survey, shards: &[ShardId]) -> Option<String> {
+    let reports = shards.iter().flat_map(|&shard| survey.reports(shard));
+    let (sources, members): (BTreeSet<_>, BTreeSet<_>) =
+        reports.filter_map(|(node, report)| Some((report.lost_page_from?, node))).unzip();
+    (!sources.is_empty()).then(|| {
+        format!(
+            "Records from {} do not reach {}, as when a link loses large packets. Mend the network, \
+             and run this again.",
+            words::list("node", sources),
+            words::list("node", members)
         )
     })
 }
@@ -318,10 +337,20 @@ pub(crate) fn advice(survey: &Survey, obstacle: Obstacle, again: &str) -> String
                 }
             }
         }
-        Obstacle::FailingDisks => format!(
-            "Mend what the logs of {} say of their disks, such as a lack of room, and run {again}.",
-            words::list("node", survey.failing_disks())
-        ),
+        Obstacle::FailingDisks => {
+            let mend = format!(
+                "Mend what the logs of {} say of their disks, such as a lack of room, and run {again}.",
+                words::list("node", survey.failing_disks())
+            );
+            if survey.unread_disks().is_empty() || survey.accepts_unread_disks {
+                return mend;
+            }
+            format!(
+                "{mend} If the files that {} cannot read are lost, and this is the newest copy of the \
+                 operator's folder, `resume`, `salvage` and `readmit` go on with --despite-unread-files.",
+                words::list("node", survey.unread_disks())
+            )
+        }
         Obstacle::AlreadyInitialised => {
             format!("A second init would erase it. `{status}` says what it needs.")
         }

@@ -6,7 +6,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use pawl_core::{Membership, NodeId, Report, ShardId, Standing};
+use pawl_core::{LATE_MEMBER_WAIT, Membership, Micros, NodeId, Report, ShardId, Standing};
 
 use crate::survey::Survey;
 
@@ -14,8 +14,6 @@ use crate::survey::Survey;
 const MARGIN_PART: u64 = 16;
 /// Beyond that part, a salvage takes no more than this. A node may have no quota, or one that its machine cannot meet.
 const MOST_SPARE_BYTES: u64 = 64 << 20;
-/// As long as one procedure waits for a late member.
-const MOST_LATE_STEPS: usize = 50;
 
 pub(crate) struct Headroom {
     /// Indexed by shard: the memory of one copy, and the members that answered.
@@ -23,8 +21,11 @@ pub(crate) struct Headroom {
     nodes: BTreeMap<NodeId, Room>,
     gathering: BTreeSet<ShardId>,
     held_back: BTreeSet<ShardId>,
-    /// The steps in which some shard that was held back has waited only for late members.
-    late_steps: BTreeMap<NodeId, BTreeSet<u32>>,
+    /// For how long some shard that was held back has waited only for late members, this one among them.
+    waited: BTreeMap<NodeId, Micros>,
+    /// Those of the last step, and its time.
+    late: BTreeSet<NodeId>,
+    now: Micros,
 }
 
 struct Room {
@@ -40,6 +41,14 @@ impl Headroom {
         };
         let quotas = survey.present().map(|(node, status)| (node, status.quota_bytes));
         Headroom::of(survey.roster.manifest.shard_ids().map(shard).collect(), quotas)
+    }
+
+    /// Begins a step.
+    pub fn set_time(&mut self, now: Micros) {
+        for node in std::mem::take(&mut self.late) {
+            *self.waited.entry(node).or_default() += now - self.now;
+        }
+        self.now = now;
     }
 
     /// Whether the shard has its turn. One that is too large for a node has that node to itself.
@@ -61,7 +70,6 @@ impl Headroom {
         shard: ShardId,
         membership: &Membership,
         reports: &[(NodeId, Report)],
-        step: u32,
     ) -> Vec<NodeId> {
         let fence = |report: &Report| match report.standing {
             Standing::Fenced { ballot, gathered, .. } => Some((ballot, gathered)),
@@ -79,11 +87,8 @@ impl Headroom {
         {
             return Vec::new();
         }
-        late.retain(|&node| {
-            let steps = self.late_steps.entry(node).or_default();
-            steps.insert(step);
-            steps.len() > MOST_LATE_STEPS
-        });
+        self.late.extend(&late);
+        late.retain(|node| self.waited.get(node) > Some(&LATE_MEMBER_WAIT));
         late
     }
 
@@ -109,8 +114,8 @@ impl Headroom {
             (node, Room { spare_bytes, taken_bytes: 0 })
         };
         let nodes = quotas.into_iter().map(room).collect();
-        let (gathering, held_back, late_steps) = Default::default();
-        Headroom { shards, nodes, gathering, held_back, late_steps }
+        let (gathering, held_back, waited, late, now) = Default::default();
+        Headroom { shards, nodes, gathering, held_back, waited, late, now }
     }
 
     fn for_members(&mut self, shard: ShardId, change: impl Fn(&mut Room, u64)) {

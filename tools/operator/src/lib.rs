@@ -34,10 +34,12 @@ mod start;
 pub mod status;
 pub mod stop;
 mod survey;
+mod unread;
 pub mod user;
 mod words;
 
 pub use consent::{Consent, NoConsent};
 pub use ledgers::{Busy, is_initialised};
 pub use start::Start;
+pub use unread::Unread;
 pub use words::{command as command_line, racks};

@@ -12,7 +12,7 @@ use crate::fleet::Fleet;
 use crate::ledgers::{Ledgers, refuse_if_old};
 use crate::output::println;
 use crate::survey::Survey;
-use crate::{Consent, lost, words};
+use crate::{Consent, Unread, lost, words};
 
 /// Short, since a shard is to write within ten seconds of the command.
 const PATIENCE: Duration = Duration::from_secs(3);
@@ -40,6 +40,8 @@ pub struct Args {
     nodes: Vec<NodeId>,
     #[command(flatten)]
     consent: Consent,
+    #[command(flatten)]
+    unread: Unread,
 }
 
 pub fn run(args: &Args) -> anyhow::Result<()> {
@@ -59,6 +61,7 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
         words::command("status", &args.dir)
     );
     fleet.muster(PATIENCE, GRACE);
+    args.unread.apply(&mut fleet);
     fleet.wait_until(SETTLING, |survey| {
         let waiting = waiting_shards(survey, &ledgers);
         let is_undecided = |shard| {

@@ -14,7 +14,7 @@ use crate::fleet::Fleet;
 use crate::ledgers::{Ledgers, nodes_ahead_of, refuse_if_old};
 use crate::output::println;
 use crate::survey::Survey;
-use crate::{Start, distrust, lost, moves, words};
+use crate::{Start, Unread, distrust, lost, moves, words};
 
 const GRACE: Duration = Duration::from_secs(3);
 
@@ -26,6 +26,8 @@ const GRACE: Duration = Duration::from_secs(3);
 pub struct Args {
     #[command(flatten)]
     pub start: Start,
+    #[command(flatten)]
+    pub unread: Unread,
     /// From now on, let no second copy of a node cause a wrong answer, as `pawl plan --clone-safe` does.
     /// None may be running now, and every node must answer
     #[arg(long, conflicts_with = "no_clone_safe")]
@@ -40,7 +42,7 @@ pub struct Args {
 }
 
 pub fn run(args: &Args) -> anyhow::Result<()> {
-    let &Args { ref start, clone_safe, no_clone_safe, accept_old_folder } = args;
+    let &Args { ref start, ref unread, clone_safe, no_clone_safe, accept_old_folder } = args;
     if accept_old_folder {
         find_moved_nodes(&start.dir)?;
         let folder = OperatorFolder::open(&start.dir)?;
@@ -57,6 +59,7 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
     );
     fleet.muster(start.patience(), GRACE);
     await_disks(&mut fleet, &ledgers, Goal::Resume);
+    unread.apply(&mut fleet);
     refuse_if_old(ledgers.shards(), &fleet.survey)?;
     refuse_if_reopened(&mut fleet, &ledgers)?;
     if clone_safe || no_clone_safe {

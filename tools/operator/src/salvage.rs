@@ -12,7 +12,7 @@ use crate::ledgers::{Ledgers, refuse_if_old};
 use crate::output::println;
 use crate::revivals::Revivals;
 use crate::survey::Survey;
-use crate::{Consent, lost, words};
+use crate::{Consent, Unread, lost, words};
 
 /// Short, since a shard is to serve within ten seconds of the command.
 const PATIENCE: Duration = Duration::from_secs(3);
@@ -48,6 +48,8 @@ pub struct Args {
     pub revive_revoked: bool,
     #[command(flatten)]
     pub consent: Consent,
+    #[command(flatten)]
+    pub unread: Unread,
 }
 
 pub fn run(args: &Args) -> anyhow::Result<()> {
@@ -55,6 +57,7 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
     let mut ledgers = Ledgers::lock(fleet.folder())?;
     fleet.muster(PATIENCE, GRACE);
     await_disks(&mut fleet, &ledgers, Goal::Salvage);
+    args.unread.apply(&mut fleet);
     fleet.wait_until(SETTLING, |survey| {
         !doubtful(survey).into_iter().any(|shard| survey.has_write_quorum(shard))
     });

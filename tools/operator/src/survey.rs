@@ -13,6 +13,8 @@ use pawl_wire::{Alarm, Status};
 #[derive(Clone)]
 pub(crate) struct Survey {
     pub roster: Arc<Roster>,
+    /// On the operator's word, a disk that was not all read counts like one that has lost those files.
+    pub accepts_unread_disks: bool,
     /// Indexed by node.
     contacts: Vec<Contact>,
 }
@@ -29,7 +31,7 @@ pub(crate) enum Contact {
 impl Survey {
     pub fn new(roster: &Arc<Roster>) -> Survey {
         let contacts = vec![Contact::Awaited; roster.addresses.len()];
-        Survey { roster: Arc::clone(roster), contacts }
+        Survey { roster: Arc::clone(roster), accepts_unread_disks: false, contacts }
     }
 
     /// Goes by a newer manifest from now on.
@@ -157,7 +159,15 @@ impl Survey {
     }
 
     pub fn has_disk_alarm(&self, node: NodeId) -> bool {
-        self.is_unwritable(node) || self.raises(node, Alarm::DiskUnread(node))
+        self.is_unwritable(node) || (self.is_unread(node) && !self.accepts_unread_disks)
+    }
+
+    pub fn unread_disks(&self) -> Vec<NodeId> {
+        self.present().map(|(node, _)| node).filter(|&node| self.is_unread(node)).collect()
+    }
+
+    fn is_unread(&self, node: NodeId) -> bool {
+        self.raises(node, Alarm::DiskUnread(node))
     }
 
     pub fn is_unwritable(&self, node: NodeId) -> bool {

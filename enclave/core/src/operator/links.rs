@@ -3,6 +3,8 @@
 //! Each member copies from every source, so one source that is cut off would hold up all the rest. To
 //! leave it out is safe, since the operator might as well have failed to reach it. That does not hold for a
 //! salvage, whose assumption is about the disks. It does without a member only if the union is the same.
+//!
+//! A link may pass heartbeats and lose large packets. So one also counts as broken if a member's pages do not arrive by it.
 
 use super::{Attempt, Goal, Ledger, Procedure, Reports};
 use crate::{NodeId, Report, Standing};
@@ -17,10 +19,46 @@ impl Procedure {
         self.broken_links = links.into_iter().filter(is_ours).collect();
     }
 
+    /// A salvage makes no second attempt, so it does best to keep asking.
+    pub(super) fn note_lost_pages(&mut self, attempt: &Attempt, members: Reports) {
+        self.lossy_links.truncate(attempt.earlier_losses);
+        if self.goal != Goal::Salvage && attempt.sources.is_some() {
+            let lost = members.iter().filter_map(|(node, it)| Some((*node, it.lost_page_from?)));
+            self.lossy_links.extend(lost);
+        }
+    }
+
+    /// If too few would be left without the ends of the lossy links, they all stay, and those links are tried again.
+    pub(super) fn pass_over_a_lossy_source(&mut self, ledger: &Ledger, reports: Reports) {
+        if self.cut_off(ledger, reports).is_none() {
+            self.passed_over = self.source_to_pass_over(ledger, reports).or(self.passed_over);
+            self.lossy_links.clear();
+        }
+    }
+
+    /// Any read quorum of those that remember holds every complete write.
+    pub(super) fn without_passed_over(&self, intact: Vec<NodeId>) -> Vec<NodeId> {
+        let rest =
+            Vec::from_iter(intact.iter().copied().filter(|&it| Some(it) != self.passed_over));
+        if self.membership.is_read_quorum(|node| rest.contains(&node)) { rest } else { intact }
+    }
+
+    /// A replica that gathers and is no source forgets its epoch, as in a restart. So a command does this to only one.
+    fn source_to_pass_over(&self, ledger: &Ledger, reports: Reports) -> Option<NodeId> {
+        let ends = self.lossy_links.iter().map(|it| it.1).filter(|_| self.passed_over.is_none());
+        let worst = ends.clone().max_by_key(|&end| ends.clone().filter(|&it| it == end).count())?;
+        let trial = Procedure { passed_over: Some(worst), ..self.clone() };
+        (!trial.sources(ledger, reports).ok()?.contains(&worst)).then_some(worst)
+    }
+
+    fn cuts(&self) -> impl Iterator<Item = &(NodeId, NodeId)> {
+        self.broken_links.iter().chain(&self.lossy_links)
+    }
+
     /// Those who must be left out for a write quorum to gather, the worst connected first. `None` if
     /// the rest would then be too few, or would lack the sources.
     pub fn cut_off(&self, ledger: &Ledger, reports: Reports) -> Option<Vec<NodeId>> {
-        if self.broken_links.is_empty() {
+        if self.cuts().next().is_none() {
             return Some(Vec::new());
         }
         let (mut rest, mut left_out) = (reports.to_vec(), Vec::new());
@@ -34,8 +72,7 @@ impl Procedure {
             let without = |node| Vec::from_iter(rest.iter().copied().filter(|it| it.0 != node));
             let is_here = |node| rest.iter().any(|it| it.0 == node);
             let breaks = |&node: &NodeId| {
-                let among_rest =
-                    self.broken_links.iter().filter(|it| is_here(it.0) && is_here(it.1));
+                let among_rest = self.cuts().filter(|it| is_here(it.0) && is_here(it.1));
                 among_rest.filter(|&&(from, to)| from == node || to == node).count()
             };
             let is_spare = |node: &NodeId| {
@@ -62,7 +99,8 @@ impl Procedure {
     /// second attempt, so it need not ask whether one would do better.
     pub(super) fn is_held_up(&self, ledger: &Ledger, attempt: &Attempt, members: Reports) -> bool {
         let Some(left_out) = self.cut_off(ledger, members) else {
-            return self.goal == Goal::Salvage;
+            return self.goal == Goal::Salvage
+                || self.source_to_pass_over(ledger, members).is_some();
         };
         // A resume may need nobody left out, but only other sources than it has named.
         let can_copy = |&(node, _): &(NodeId, Report)| {
@@ -74,7 +112,7 @@ impl Procedure {
     }
 
     pub(super) fn reaches(&self, node: NodeId, sources: &[NodeId]) -> bool {
-        sources.iter().all(|&source| !self.broken_links.contains(&(node, source)))
+        sources.iter().all(|&source| !self.cuts().any(|&it| it == (node, source)))
     }
 
     /// Whether this member holds nothing, or just what a replica among the others holds. A digest does

@@ -18,22 +18,19 @@ mod ledger;
 mod links;
 mod mover;
 mod readmission;
+mod wait;
 
 use self::ledger::Vouch;
 pub use self::ledger::{Action, Ledger, Order};
 pub use self::mover::{MoveStep, Mover};
+pub use self::wait::LATE_MEMBER_WAIT;
+use self::wait::{SILENT_MEMBER_WAIT, Stopwatch};
 use crate::StoredRecord;
 use crate::report::commonest_roll;
 use crate::{
-    Digest, Epoch, Incarnation, Membership, NodeId, Record, Report, Roll, ShardId, Standing, Tag,
-    is_partly_frozen, latest_lives, serving_peers,
+    Digest, Epoch, Incarnation, Membership, Micros, NodeId, Record, Report, Roll, ShardId,
+    Standing, Tag, is_partly_frozen, latest_lives, serving_peers,
 };
-
-/// An attempt is given up once one of its members has been missing for this many steps.
-const MOST_SILENT_STEPS: u32 = 10;
-/// Once a write quorum has gathered, the rest have this many steps. They can recover afterwards.
-/// A broken link that holds up the gathering has as long to mend, and a laggard as long to be copied.
-const MOST_LATE_STEPS: u32 = 50;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Goal {
@@ -111,6 +108,11 @@ pub struct Procedure {
     /// The replicas that are not expected to flush anything.
     failing: Vec<NodeId>,
     broken_links: Vec<(NodeId, NodeId)>,
+    /// The members whose pages do not arrive, each with its source, in this attempt and at the end of earlier ones.
+    lossy_links: Vec<(NodeId, NodeId)>,
+    /// A member whose pages do not arrive, and that a write quorum needs. It is a source only if it must be.
+    passed_over: Option<NodeId>,
+    now: Micros,
     /// Set once it has begun again for the sake of a laggard. It does so only once, however slow the rest are.
     skips_laggards: bool,
     /// Set once this run may begin no further attempt. After a vouch, clients may have written and
@@ -125,10 +127,12 @@ struct Attempt {
     sources: Option<Vec<NodeId>>,
     /// The members that gather from a replica that is equal to the source, each with that replica.
     stand_ins: Vec<(NodeId, NodeId)>,
-    silent_steps: u32,
-    late_steps: u32,
-    cut_steps: u32,
-    slow_steps: u32,
+    /// How many of the lossy links were known when it began.
+    earlier_losses: usize,
+    silent: Stopwatch,
+    late: Stopwatch,
+    cut: Stopwatch,
+    slow: Stopwatch,
     has_left_out_laggards: bool,
 }
 
@@ -154,6 +158,9 @@ impl Procedure {
             attempt: None,
             failing: Vec::new(),
             broken_links: Vec::new(),
+            lossy_links: Vec::new(),
+            passed_over: None,
+            now: 0,
             skips_laggards: false,
             spent: false,
         }
@@ -173,6 +180,11 @@ impl Procedure {
     /// It does not matter what the epoch before was. That is ended by its own rules.
     pub fn set_clone_safe(&mut self, is_clone_safe: bool) {
         self.is_clone_safe = is_clone_safe;
+    }
+
+    /// For the steps from now on. Time only decides how long to wait for a member, so a wrong one is safe.
+    pub fn set_time(&mut self, now: Micros) {
+        self.now = now;
     }
 
     /// Names the nodes whose disks take no writes, for the steps from now on. This only decides whom
@@ -309,6 +321,7 @@ impl Procedure {
             sources => drop(sources?),
         }
 
+        self.pass_over_a_lossy_source(ledger, reports);
         // A fence around members that could not then gather would halt the shard.
         let Some(connected) = self.connected(ledger, reports) else {
             return Ok(Step::Send(Vec::new()));
@@ -319,10 +332,11 @@ impl Procedure {
             members,
             sources: None,
             stand_ins: Vec::new(),
-            silent_steps: 0,
-            late_steps: 0,
-            cut_steps: 0,
-            slow_steps: 0,
+            earlier_losses: self.lossy_links.len(),
+            silent: Stopwatch::default(),
+            late: Stopwatch::default(),
+            cut: Stopwatch::default(),
+            slow: Stopwatch::default(),
             has_left_out_laggards: false,
         });
         self.spent = self.goal == Goal::Salvage;
@@ -336,7 +350,6 @@ impl Procedure {
         };
         let mut present: Vec<_> = reports.iter().filter(is_member).copied().collect();
         let is_whole = present.len() == attempt.members.len();
-        attempt.silent_steps = if is_whole { 0 } else { attempt.silent_steps + 1 };
         let has_restarted = |(node, report): &(NodeId, Report)| {
             !attempt.members.contains(&(*node, report.incarnation))
         };
@@ -350,10 +363,9 @@ impl Procedure {
             present.iter().partition(|(_, report)| has_gathered(report));
         let has_quorum = present.iter().all(is_fenced)
             && self.membership.is_write_quorum(|node| gathered.iter().any(|it| it.0 == node));
-        attempt.late_steps += u32::from(has_quorum);
-        let is_too_silent = attempt.silent_steps > MOST_SILENT_STEPS;
-        let is_time = gathering.iter().all(|(node, _)| self.failing.contains(node))
-            || (has_quorum && attempt.late_steps > MOST_LATE_STEPS);
+        let is_late = attempt.late.measure(has_quorum, self.now) > LATE_MEMBER_WAIT;
+        let is_too_silent = attempt.silent.measure(!is_whole, self.now) > SILENT_MEMBER_WAIT;
+        let is_time = gathering.iter().all(|(node, _)| self.failing.contains(node)) || is_late;
         // A salvage makes no second attempt, and by now it has copied the member that it has lost.
         let goes_on = self.goal == Goal::Salvage && is_too_silent && has_quorum;
         if (all_are_fenced && is_time) || goes_on {
@@ -368,14 +380,14 @@ impl Procedure {
             }
             return self.conclude(attempt, ledger, &gathered);
         }
+        self.note_lost_pages(&attempt, &present);
         let is_cut = !has_quorum && self.is_held_up(ledger, &attempt, &present);
-        attempt.cut_steps = if is_cut { attempt.cut_steps + 1 } else { 0 };
-        if is_too_silent || attempt.cut_steps > MOST_LATE_STEPS {
+        if is_too_silent || attempt.cut.measure(is_cut, self.now) > LATE_MEMBER_WAIT {
             return Ok(Step::Send(Vec::new()));
         }
         let sources = attempt.sources.as_deref().unwrap_or_default();
-        attempt.slow_steps += u32::from(!has_quorum && self.may_have_laggards(sources, &present));
-        if attempt.slow_steps > MOST_LATE_STEPS && !self.skips_laggards {
+        let is_slow = !has_quorum && self.may_have_laggards(sources, &present);
+        if attempt.slow.measure(is_slow, self.now) > LATE_MEMBER_WAIT && !self.skips_laggards {
             self.skips_laggards = true;
             return Ok(Step::Send(Vec::new()));
         }
@@ -520,7 +532,8 @@ impl Procedure {
                 let mut matching = among(members, &|report| ledger.matches_stop(report));
                 matching.retain(|&node| self.membership.is_replica(node));
                 // If each lacks some values, they may not be the same ones.
-                let whole = among(&matching, &|report| report.lost == 0);
+                let mut whole = among(&matching, &|report| report.lost == 0);
+                whole.sort_by_key(|&node| Some(node) == self.passed_over);
                 let sources = whole.first().map_or(matching, |&node| vec![node]);
                 if sources.is_empty() { Err(Obstacle::NoMatchingDisk) } else { Ok(sources) }
             }
@@ -550,7 +563,7 @@ impl Procedure {
                     // A fence around a life that was never admitted does not stop the one before it.
                     Err(Obstacle::NotAdmitted)
                 } else {
-                    Ok(intact)
+                    Ok(self.without_passed_over(intact))
                 }
             }
             (Goal::Salvage, _) => {

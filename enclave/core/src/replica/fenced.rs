@@ -30,6 +30,7 @@ pub(super) struct Fenced {
     stage: Stage,
     /// Counts the pages that have brought something or have got further through a source, and the turns at its own tables.
     pub progress: u64,
+    pub lost_page_from: Option<NodeId>,
     /// What a notary held before it began to gather. Until the vouch nobody knows that the sources'
     /// records will stand, and they may be on no disk. So it passes none of them on.
     before_gathering: Option<Table>,
@@ -80,6 +81,7 @@ impl Fenced {
             may_be_brief: intact.is_some(),
             stage: Stage::Idle,
             progress: 0,
+            lost_page_from: None,
             before_gathering: None,
         }
     }
@@ -208,6 +210,7 @@ impl Fenced {
         else {
             return;
         };
+        self.lost_page_from.take_if(|source| *source == arrival.from);
         let (before, rebuild) = (stock(&self.rebuild, rivals.as_deref()), &mut self.rebuild);
         match rivals {
             Some(rivals) => transfer.on_page(arrival, &mut Look { rebuild, rivals }),
@@ -265,7 +268,10 @@ impl Fenced {
                         self.stage = Stage::Idle;
                         return;
                     }
-                    Progress::TimedOut => *failures = failures.saturating_add(1),
+                    Progress::TimedOut => {
+                        *failures = failures.saturating_add(1);
+                        self.lost_page_from = Some(peer);
+                    }
                     Progress::Done => {
                         sources.pop();
                         (*turned_at, *fewest_left) = (None, usize::MAX);

@@ -465,6 +465,10 @@ impl Replica {
                 State::Fenced(fenced) => fenced.progress,
                 State::Loading(_) | State::Recovering(_) | State::Crossing(_) => 0,
             },
+            lost_page_from: match &self.state {
+                State::Fenced(fenced) => fenced.lost_page_from,
+                _ => None,
+            },
             lost: totals.bare.into(),
             kept_values: kept_values.into(),
             standing,

@@ -135,6 +135,7 @@ mod tests {
             let report = Report {
                 membership: 0,
                 obeyed: 0,
+                lost_page_from: None,
                 shard,
                 standing,
                 incarnation: 0,

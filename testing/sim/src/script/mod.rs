@@ -67,6 +67,7 @@ pub struct Script {
     clients: Vec<Arc<Client>>,
     pub(crate) in_flight: Vec<Envelope>,
     now: Micros,
+    operators_clock: Micros,
 }
 
 #[derive(Clone, Debug, PartialEq, Hash)]
@@ -118,6 +119,7 @@ impl Script {
             clients: Vec::new(),
             in_flight: Vec::new(),
             now: 0,
+            operators_clock: 0,
             settings,
         }
     }

@@ -1,11 +1,14 @@
 //! A script's operator.
 
 use pawl_core::{
-    Goal, Membership, NodeId, Order, PasswordId, Procedure, QuorumRule, RackId, Revival, Step,
-    find_revivals,
+    Goal, Membership, Micros, NodeId, Order, PasswordId, Procedure, QuorumRule, RackId, Revival,
+    Step, find_revivals,
 };
 
 use super::{ALL, NOTARIES, Script};
+
+/// As between the polls of a real command.
+const STEP: Micros = 30_000;
 
 impl Script {
     /// A shard with counted quorums and no notaries, as [`Script::initialised`] leaves it.
@@ -124,7 +127,14 @@ impl Script {
         }
     }
 
+    /// Moves the operator's clock on by one step. The nodes' clocks stay as they are.
+    pub fn tick(&mut self, procedure: &mut Procedure) {
+        self.operators_clock += STEP;
+        procedure.set_time(self.operators_clock);
+    }
+
     fn step(&mut self, procedure: &mut Procedure, nodes: &[NodeId]) -> Step {
+        self.tick(procedure);
         let reports = self.reports(nodes);
         procedure.set_broken_links(self.cuts.iter().copied());
         procedure.step(&mut self.ledger, &reports)

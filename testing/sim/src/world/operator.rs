@@ -190,6 +190,7 @@ impl World {
             );
         }
         procedure.set_broken_links(broken);
+        procedure.set_time(self.agenda.now());
         let ledger = &mut self.desk(shard).ledger;
         let was_stopped = ledger.stopped().is_some();
         let step = procedure.step(ledger, reports);

@@ -117,6 +117,7 @@ fn crawl_among(
 ) -> usize {
     for steps in 0..2_000 {
         let reports = shard.reports(nodes);
+        shard.tick(procedure);
         match procedure.step(&mut shard.ledger, &reports) {
             Step::Send(orders) => shard.hand_over(&orders),
             Step::Done => return steps,

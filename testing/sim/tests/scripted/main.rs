@@ -16,6 +16,7 @@ mod kept_values;
 mod laggards;
 mod late_orders;
 mod listings;
+mod lost_pages;
 mod lost_registers;
 mod mistaken_salvages;
 mod move_steps;

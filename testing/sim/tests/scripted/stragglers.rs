@@ -16,6 +16,24 @@ fn a_reset_finishes_without_a_disk_that_hangs() {
 }
 
 #[test]
+fn slow_steps_do_not_lengthen_the_wait_for_a_late_member() {
+    let mut shard = stopped();
+    shard.restart(E, EMPTY);
+    shard.stall_disk(E);
+    let mut resume = shard.procedure(Resume);
+    for seconds in 0..5 {
+        resume.set_time(seconds * 1_000_000);
+        let reports = shard.reports(&ALL);
+        let Step::Send(orders) = resume.step(&mut shard.ledger, &reports) else {
+            panic!("it ended")
+        };
+        assert_eq!(orders.iter().any(|(_, it)| it.action.is_vouch()), seconds == 4);
+        shard.obey(&orders, &ALL);
+    }
+    assert_eq!(shard.read(&[A, B]), value("old"));
+}
+
+#[test]
 fn a_command_leaves_out_a_member_that_is_cut_off() {
     for odd in [A, E] {
         let mut shard = Script::serving(5, 4);
@@ -95,6 +113,7 @@ fn resume_without_pages_from(shard: &mut Script, mute: NodeId, members: &[NodeId
     shard.cuts = members.iter().filter(|&&node| node != mute).map(|&node| (node, mute)).collect();
     for _ in 0..100 {
         let reports = shard.reports(members);
+        shard.tick(&mut resume);
         match resume.step(&mut shard.ledger, &reports) {
             Step::Send(orders) => shard.obey(&orders, members),
             end => return assert_eq!(end, Step::Done),

@@ -46,6 +46,7 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
     if !pawl_operator::is_initialised(&folder)? {
         init::run(&init::Args { start }).with_context(|| nodes.where_to_look())?;
     } else if let Err(refusal) = resume::run(&resume::Args {
+        unread: Default::default(),
         start,
         clone_safe: false,
         no_clone_safe: false,

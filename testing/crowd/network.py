@@ -28,14 +28,17 @@ class Network:
             raise OSError(f"cannot make a network namespace: {os.strerror(ctypes.get_errno())}")
         run("ip", "link", "set", "lo", "up")
         sizes = f"stab mpu {PACKET_BYTES} mtu 70000 tsize 512 linklayer ethernet"
-        _tc([f"qdisc add dev lo root handle 1: {sizes} htb"])
+        # A device has one lock for all its queues, so each node needs a device of its own.
+        for device in map(_device, NODES):
+            run("ip", "link", "add", device, "up", "mtu", "65536", "type", "ifb")
+            _tc([f"qdisc add dev {device} root handle 1: {sizes} htb default 1"])
         self.limit(None)
-        _tc(f"qdisc add dev lo parent {_class(node)} pfifo limit 5000" for node in NODES)
-        classes = ", ".join(f'{gid(node)} : "{_class(node)}"' for node in NODES)
+        _tc(f"qdisc add dev {_device(node)} parent 1:1 pfifo limit 5000" for node in NODES)
+        devices = ", ".join(f'{gid(node)} : "{_device(node)}"' for node in NODES)
         _nft(
-            "add table ip narrow",
-            "add chain ip narrow out { type filter hook output priority 0; }",
-            f"add rule ip narrow out meta priority set meta skgid map {{ {classes} }}",
+            "add table netdev narrow",
+            "add chain netdev narrow out { type filter hook egress device lo priority 0; }",
+            f"add rule netdev narrow out fwd to meta skgid map {{ {devices} }}",
         )
 
     def limit(self, packets_per_s, nodes=NODES):
@@ -43,7 +46,7 @@ class Network:
         bits = (packets_per_s or UNLIMITED) * PACKET_BYTES * 8
         burst = f"{BURST_PACKETS * PACKET_BYTES // 1000}k" if packets_per_s else "1000m"
         shape = f"htb rate {bits}bit burst {burst} cburst {burst} quantum 60000"
-        _tc(f"class replace dev lo parent 1: classid {_class(node)} {shape}" for node in nodes)
+        _tc(f"class replace dev {_device(node)} parent 1: classid 1:1 {shape}" for node in nodes)
 
     def silence(self, nodes, ports):
         """Loses all that the nodes send, and all that is sent to them. They listen on `ports`."""
@@ -60,9 +63,9 @@ class Network:
 
     def queues(self):
         """For each node: the `packets` that it has sent, its `drops`, and `qlen` now waiting."""
-        queues = json.loads(run("tc", "-s", "-j", "qdisc", "show", "dev", "lo"))
-        by_class = {queue.get("parent"): queue for queue in queues}
-        return [by_class[_class(node)] for node in NODES]
+        queues = json.loads(run("tc", "-s", "-j", "qdisc", "show"))
+        by_device = {queue["dev"]: queue for queue in queues if queue["kind"] == "pfifo"}
+        return [by_device[_device(node)] for node in NODES]
 
 
 def _lose(*matches):
@@ -85,8 +88,8 @@ def _set(items):
     return f"{{ {joined(items)} }}"
 
 
-def _class(node):
-    return f"1:{node + 1:x}"
+def _device(node):
+    return f"narrow{node}"
 
 
 def _tc(commands):

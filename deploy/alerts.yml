@@ -46,6 +46,14 @@ groups:
           summary: Shard {{ $labels.shard }} refuses writes.
           runbook: docs/runbook.md#a-rack-loses-power
 
+      - alert: PawlLeaseLapsed
+        expr: sum by (instance) (pawl_lease_state{state=~"lapsed|unadmitted|duplicate"}) == 1
+        for: 10s
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} has no lease, and serves nothing."
+          runbook: docs/runbook.md#a-lease-has-lapsed
+
       # Only a clone-safe cluster raises these two. A rolling restart is one restart from the bound each time.
       - alert: PawlReadmitNeeded
         expr: |
@@ -83,7 +91,7 @@ groups:
         expr: max by (node) (pawl_alarm{alarm="cloned"})
         labels: {severity: critical}
         annotations:
-          summary: Two copies of node {{ $labels.node }} are running, which can give stale reads unless the cluster is clone-safe.
+          summary: Two copies of node {{ $labels.node }} are running, which can give stale reads unless the cluster has leases or is clone-safe.
           runbook: docs/runbook.md#alarms
 
       - alert: PawlNodeAlarm

@@ -1,6 +1,6 @@
 # In a default cluster, a second running copy of a node gives a stale read
 
-**Found by** a reading of the code, and shown on real nodes by independent testing. It is fixed in a cluster that is planned with `--clone-safe`. It is open in a default one, and this page shows why it must be.
+**Found by** a reading of the code, and shown on real nodes by independent testing. It is fixed by [leases](leases.md), which give up the second promise below. The rest of this page is what we thought before that.
 
 **How it shows.** Two nodes are cut off, and one of them is started again elsewhere while its first life runs on. The new life and the other three take a rotation. The two that are cut off still answer with the retired version.
 
@@ -14,4 +14,4 @@ To the new copies and to C, D and E, the third run is the first, message for mes
 
 **What was done.** `pawl plan --clone-safe` gives up the first of those promises for as many restarts as could hide a read quorum: such a shard waits for `pawl readmit`. [A second copy of a node](clones.md) has the design and its cost. `pawl plan` says which kind of cluster it has made.
 
-**The test.** `testing/bugs/clone_reads_stale.py` is expected to show the stale read, and its control shows that a clone-safe cluster does not.
+**The test.** `clone_reads_stale.py` and `replaced_node_reads_stale.py` in `testing/bugs/mended`.

@@ -32,7 +32,7 @@ A salvage can still revive any record from an old disk. The simulator has no lin
 
 ## What is still open
 
-A second running copy of a node can answer for the first. If the first holds the write, and the host resets its links, the command succeeds, and the write lands when that copy is let back.
+Without [leases](leases.md), a second running copy of a node can answer for the first. If the first holds the write, and the host resets its links, the command succeeds, and the write lands when that copy is let back.
 [`clone_keeps_revoked_write`](../testing/bugs/clone_keeps_revoked_write.py) is expected to show it. In its control the first copy is killed.
 
 To the operator and to every other node, those two runs are the same until the first copy returns. So the command cannot fail in one alone. The members would have to refuse the record when it comes, and cannot tell it from one that is complete.

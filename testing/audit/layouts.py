@@ -16,6 +16,7 @@ class Layout(NamedTuple):
     notaries_only: bool = False
     placed_by_pawl: bool = False
     clone_safe: bool = False
+    leases: bool = False
 
     def plan_flags(self, folder, random):
         hosts, placement = folder / "hosts.txt", folder / "placement.json"
@@ -26,6 +27,8 @@ class Layout(NamedTuple):
             flags.append(f"--write-quorum={self.write_quorum}")
         if self.clone_safe:
             flags.append("--clone-safe")
+        elif not self.leases:
+            flags.append("--trust-single-copies")
         if not self.placed_by_pawl:
             shards = [random.sample(REPLICAS, len(REPLICAS)) for _ in range(SHARDS)]
             if self.notaries:
@@ -44,6 +47,7 @@ LAYOUTS = {
 }
 DEFAULT_LAYOUTS = " ".join(LAYOUTS)
 LAYOUTS |= {f"safe-{name}": layout._replace(clone_safe=True) for name, layout in LAYOUTS.items()}
+LAYOUTS |= {f"leased-{name}": LAYOUTS[name]._replace(leases=True) for name in ("notaries", "racks", "zones")}
 
 
 class Shard:

@@ -78,6 +78,11 @@ impl Life {
         Life::after(last, epoch, self.number, self.tiebreak.into())
     }
 
+    /// Of the life of a whole process.
+    pub fn generation(self) -> Epoch {
+        self.epoch
+    }
+
     pub(crate) fn is_vouched(self) -> bool {
         self.number == 0
     }

@@ -2,7 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::{Incarnation, NodeId, Report, ShardId};
+use crate::{Incarnation, LeaseReport, LeaseState, NodeId, Report, ShardId};
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub struct Status {
@@ -25,12 +25,14 @@ pub struct Status {
     pub is_stopping: bool,
     /// The peers that do not answer this node.
     pub absent_peers: Vec<NodeId>,
+    /// `None` in a cluster without leases.
+    pub lease: Option<LeaseReport>,
 }
 
 /// Something that a node has noticed and the operator should hear of.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub enum Alarm {
-    /// Two copies of this node are running. That can give stale reads, unless the cluster is clone-safe.
+    /// Two copies of this node are running. That can give stale reads, unless the cluster has leases or is clone-safe.
     Cloned(NodeId),
     /// This node keeps restarting.
     Flapping(NodeId),
@@ -41,6 +43,17 @@ pub enum Alarm {
 }
 
 impl Status {
+    /// Whether its members answer nobody for lack of a lease, whatever their reports say.
+    pub fn is_shut_out(&self) -> bool {
+        let state = self.lease.as_ref().map(|lease| lease.state);
+        matches!(state, Some(LeaseState::Lapsed | LeaseState::Duplicate))
+    }
+
+    /// Whether no other process of its node is acting, or the cluster has no leases.
+    pub fn is_open(&self) -> bool {
+        self.lease.as_ref().is_none_or(|lease| lease.state == LeaseState::Held)
+    }
+
     pub fn report(&self, shard: ShardId) -> Option<&Report> {
         let index = self.reports.binary_search_by_key(&shard, |report| report.shard).ok()?;
         Some(&self.reports[index])

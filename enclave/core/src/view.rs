@@ -52,10 +52,11 @@ impl View {
         !matches!(self.heard(node), Heard::Nothing)
     }
 
-    /// One for each of the shard's members that can be reached.
+    /// One for each of the shard's members that can be reached, and is not shut out by its lease.
     pub fn reports(&self, shard: ShardId, settings: &Settings) -> Vec<(NodeId, Report)> {
         let members = settings.membership(shard).members().iter();
-        members.filter_map(|&node| Some((node, *self.status(node)?.report(shard)?))).collect()
+        let status = |node| self.status(node).filter(|status| !status.is_shut_out());
+        members.filter_map(|&node| Some((node, *status(node)?.report(shard)?))).collect()
     }
 
     /// Whether no shard has a use for any disk.
@@ -137,7 +138,7 @@ impl View {
     pub fn takes_clients(&self, node: NodeId) -> bool {
         match self.heard(node) {
             Heard::Nothing => !self.shunned.contains(&node),
-            Heard::Status { status, .. } => !status.is_stopping,
+            Heard::Status { status, .. } => !(status.is_stopping || status.is_shut_out()),
             Heard::Unreachable => false,
         }
     }
@@ -265,6 +266,7 @@ mod tests {
                 quota_bytes: 0,
                 is_stopping: false,
                 absent_peers: Vec::new(),
+                lease: None,
             };
             let mut view = View::knowing(&[]);
             view.record(4, Box::new(status), 0);

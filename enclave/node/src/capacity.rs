@@ -80,7 +80,7 @@ impl Files {
 
     /// The peer port gives way before the clients get less than half.
     fn divide(limit: usize, workers: usize, nodes: usize) -> anyhow::Result<Files> {
-        let mut files = Files { limit, loops: workers + MOST_RECOVERY_LOOPS + 2, places: 0 };
+        let mut files = Files { limit, loops: workers + MOST_RECOVERY_LOOPS + 3, places: 0 };
         let least = files.needed(nodes) + FEWEST_PLACES * FILES_PER_PLACE + FEWEST_CLIENTS;
         ensure!(
             limit >= least,

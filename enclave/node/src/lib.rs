@@ -1,12 +1,13 @@
 //! The server: one process that holds replicas and notaries of many shards.
 //!
-//! It has four kinds of event loop, each with its own link to each peer. Replicas are shared among
+//! It has five kinds of event loop, each with its own link to each peer. Replicas are shared among
 //! them, each behind its own lock.
 //!
 //! - Each *worker* has its own clients and coordinates their reads, so no read changes thread.
 //! - The *write loop* coordinates the writes that workers hand to it.
 //! - The *recovery loops* copy state: for recovery, catch-up and moves.
 //! - The *status loop* watches the cluster, and takes the operator's orders.
+//! - The *lease loop* renews this process's lease, and votes on those of others.
 //!
 //! Other threads accept connections and do their handshakes, serve HTTP, and read the disk.
 //!

@@ -2,11 +2,12 @@
 
 use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr, TcpListener};
 use std::num::NonZero;
+use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Arc, LazyLock, mpsc};
 use std::time::{Duration, Instant};
-use std::{io, process, thread};
+use std::{env, io, process, thread};
 
 use anyhow::{Context, ensure};
 use mio::Poll;
@@ -22,6 +23,7 @@ use socket2::{Domain, Socket, Type};
 
 use crate::capacity::{Cores, Files};
 use crate::layout::check_format;
+use crate::peers::{LeaseLoop, Replaced};
 use crate::recovery_loop::RecoveryLoop;
 use crate::state::{Mailbox, Node, WorkQueue, WorkerCount, WorkerMail};
 use crate::status_loop::{CALM_TICK, StatusLoop};
@@ -77,7 +79,18 @@ pub fn forbid_core_dumps() {
 
 /// Returns after SIGTERM, SIGINT, the operator's order to exit, or the news that it is retired.
 pub fn run(args: &Args) -> anyhow::Result<()> {
-    logging::run(&args.logging, || serve(args))
+    match logging::run(&args.logging, || serve(args)) {
+        Err(error) if error.is::<Replaced>() => Err(start_afresh()).context(Replaced),
+        outcome => outcome,
+    }
+}
+
+/// Runs this program again in this process, with none of its memory or sockets. It returns only if that fails.
+fn start_afresh() -> io::Error {
+    match env::current_exe() {
+        Ok(program) => process::Command::new(program).args(env::args_os().skip(1)).exec(),
+        Err(error) => error,
+    }
 }
 
 fn serve(args: &Args) -> anyhow::Result<()> {
@@ -114,13 +127,14 @@ fn serve(args: &Args) -> anyhow::Result<()> {
 
     let polls = new_polls(workers)?;
     let queues = polls.iter().map(WorkQueue::new).collect::<io::Result<_>>()?;
-    let (write_poll, status_poll) = (Poll::new()?, Poll::new()?);
-    let (write_loop, status_loop) = (WorkQueue::new(&write_poll)?, Mailbox::new(&status_poll)?);
+    let (write_poll, status_poll, lease_poll) = (Poll::new()?, Poll::new()?, Poll::new()?);
+    let write_loop = WorkQueue::new(&write_poll)?;
+    let mailboxes = [Mailbox::new(&status_poll)?, Mailbox::new(&lease_poll)?];
     let recovery_polls = new_polls(cores.recovery_loops())?;
     let recovery_loops = recovery_polls.iter().map(Mailbox::new).collect::<io::Result<_>>()?;
     let (stop, stopped) = mpsc::sync_channel(1);
     let (mut node, adopted) =
-        Node::new(folder, queues, worker_count, write_loop, status_loop, recovery_loops, stop);
+        Node::new(folder, queues, worker_count, write_loop, mailboxes, recovery_loops, stop);
     node.quota_bytes = args.max_memory.map(|mib| mib.saturating_mul(1 << 20));
     node.client_limit.set(max_clients);
     let node = Arc::new(node);
@@ -139,6 +153,7 @@ fn serve(args: &Args) -> anyhow::Result<()> {
     spawn(&node, "writes", move |_| write_loop.run())?;
     let quota_bytes = node.quota_bytes.unwrap_or(u64::MAX);
     spawn(&node, "status", move |node| StatusLoop::new(node, status_poll, quota_bytes)?.run())?;
+    spawn(&node, "lease", move |node| LeaseLoop::new(node, lease_poll)?.run())?;
     spawn(&node, "peer-listener", move |node| peers::accept(&node, peer_listener, files.places))?;
     spawn(&node, "client-listener", move |node| {
         clients::Listener::new(node, client_listener, most_asked, files)?.run()

@@ -4,8 +4,8 @@ use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use pawl_core::{
-    Epoch, Finding, Incarnation, Inquiry, Key, Message, Order, Outcome, Probe, Report, ShardId,
-    Status,
+    Epoch, Finding, Incarnation, Inquiry, Key, LeaseEcho, LeaseProbe, Message, Order, Outcome,
+    Probe, Report, ShardId, Status,
 };
 use pawl_trust::{
     Amendment, MAX_ACCESS_BYTES, MAX_REVOCATION_BYTES, Manifest, Signable, Signed, SignedAccess,
@@ -77,6 +77,9 @@ pub enum Frame {
     },
     /// With the member's incarnation. `None` if the node has no member of that shard.
     Finding(Option<Box<(Incarnation, Finding)>>),
+    /// Asks a voter for a `LeaseEcho`.
+    LeaseProbe(Box<LeaseProbe>),
+    LeaseEcho(Box<LeaseEcho>),
 }
 
 /// Each part names the incarnation that it is for, which is what makes a replay harmless.

@@ -43,6 +43,8 @@ pub enum Lane {
     Status,
     /// Recovery and catch-up.
     Recovery(u16),
+    /// The votes on leases, which must wait behind nothing.
+    Lease,
 }
 
 #[derive(Debug, thiserror::Error)]

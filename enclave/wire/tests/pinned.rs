@@ -70,16 +70,23 @@ fn name(frame: &Frame) -> &'static str {
         Frame::Delegated { .. } => "delegated",
         Frame::Inquiry { .. } => "inquiry",
         Frame::Finding(_) => "finding",
+        Frame::LeaseProbe(_) => "lease-probe",
+        Frame::LeaseEcho(_) => "lease-echo",
     }
 }
 
 // Neighbouring fields of one type have different values throughout, so that a swap shows.
 
-fn hellos() -> [Hello; 4] {
-    [Lane::Worker(3), Lane::Writes, Lane::Status, Lane::Recovery(4)].map(|lane| {
+fn hellos() -> [Hello; 5] {
+    [Lane::Worker(3), Lane::Writes, Lane::Status, Lane::Recovery(4), Lane::Lease].map(|lane| {
         let access = (lane == Lane::Status).then(access);
         Hello { manifest_serial: 1, incarnation: 2, lane, access }
     })
+}
+
+fn lease(node: u16) -> pawl_core::Lease {
+    let electorate = pawl_core::Electorate::new(vec![pawl_core::Voter { node: 2, votes: 1 }]);
+    pawl_core::Lease::new(node, u128::from(node) + 5, &electorate, 9)
 }
 
 fn frames() -> Vec<Frame> {
@@ -93,7 +100,11 @@ fn frames() -> Vec<Frame> {
     };
     let header = RecordHeader { key: key(), tag: TAG, first_tag: Tag::NONE, password: 5 };
     let rest = Inquiry::Revoked { buckets: vec![6], after: Some(key()) };
+    let probe = lease(1).poll(3).remove(0).1;
+    let echo = lease(2).on_probe(1, probe.clone(), 4).unwrap();
     vec![
+        Frame::LeaseProbe(Box::new(probe)),
+        Frame::LeaseEcho(Box::new(echo)),
         Frame::Survey,
         Frame::Status(Box::new(status())),
         Frame::Orders(Box::new(signed(orders()))),
@@ -236,6 +247,7 @@ fn status() -> Status {
         quota_bytes: 17,
         is_stopping: true,
         absent_peers: vec![3],
+        lease: Some(lease(1).report(0)),
     }
 }
 

@@ -1,4 +1,4 @@
-"""The host runs a node twice. No answer may be wrong in a clone-safe cluster, though the same play fools a default one."""
+"""The host runs a node twice. No answer may be wrong in a clone-safe cluster, though the same play fools one that trusts single copies."""
 
 import itertools
 import re
@@ -220,6 +220,32 @@ def change_of_mind(trial, host):
     resume("--no-clone-safe")
     restart_two()
     trial.heal()
+
+
+@scenario("With leases, a node or a rack can be replaced while it runs", "leased-notaries leased-racks leased-zones", spare=3, logins=False)
+def replaced_while_running(trial, host):
+    """Once the clones serve, a second rack is shut in with the old copies, which would make them a read quorum."""
+    cloned, lagging = ([node for node in host.nodes if host.racks[node] == rack] for rack in "ab")
+    hide(host, cloned)
+    clones = host.replace(cloned)
+    trial.require(wait_until(lambda: all(map(host.ready, clones)), 10), "the clones serve within 10 s")
+    hide(host, cloned + lagging)
+    ask_old_side(trial, host, cloned + lagging)
+    turn_off_old_copies(trial, host)
+
+
+@scenario("With leases, half of the votes wait for `readmit`, which loses nothing", "leased-zones")
+def lapsed_leases(trial, host):
+    """As many restart on old disks as leave every shard a read quorum. Without leases they would heal alone."""
+    victims = trial.most(Shard.reads)
+    trial.require(2 * len(victims) > len(host.nodes), "most of the nodes restart")
+    trial.restart(victims, victims, "old")
+    time.sleep(2.2)  # For the leases to run out.
+    with trial.span("silent"):
+        status = host.ask("status")
+        trial.expect(status.returncode and "pawl readmit" in status.stdout, "status fails, and says to run `pawl readmit`")
+        time.sleep(3)
+    trial.heal("readmit", "--yes")
 
 
 def await_readmission(trial, host, victims, shards):

@@ -40,6 +40,9 @@ pub struct Args {
     /// Plan clone-safe clusters. Only the scenarios that leave a write quorum running can then pass
     #[arg(long)]
     pub(crate) clone_safe: bool,
+    /// Plan clusters without leases, which heal alone even if half of the nodes restart together
+    #[arg(long, conflicts_with = "clone_safe")]
+    pub(crate) trust_single_copies: bool,
     /// Fixes the faults and the load, though not how the processes interleave
     #[arg(long, default_value_t = 1)]
     pub(crate) seed: u64,

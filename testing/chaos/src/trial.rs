@@ -98,6 +98,7 @@ fn plan(scenario: Scenario, args: &Args, layout: &Layout) -> anyhow::Result<Plan
         placement: Some(layout.placement.clone()).filter(|placement| !placement.is_empty()),
         base_port: args.base_port,
         clone_safe: args.clone_safe,
+        trust_single_copies: args.trust_single_copies,
         proxied: scenario.proxied(layout),
         ..Plan::new(binary, layout.nodes, args.size.shards())
     })

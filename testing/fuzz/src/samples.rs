@@ -116,6 +116,7 @@ revoked_passwords: 2,
         quota_bytes: u64::MAX,
         is_stopping: false,
         absent_peers: vec![3],
+lease: None,
     };
     let others = [
         Frame::Status(Box::new(status)),

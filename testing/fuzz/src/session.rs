@@ -74,6 +74,7 @@ pub fn peeked(is_settling: bool) -> Peeked {
         reading: Default::default(),
         is_settling,
         is_read_only: false,
+        processes: Default::default(),
         roll: None,
     }
 }

@@ -85,6 +85,15 @@ marks! {
     /// A node started with an older manifest than it had had.
     OldManifest,
     Cloned,
+    /// A process got its lease while another of its node was running.
+    TookOverFromGhost,
+    /// It did not ask to be admitted, since the voters heard another.
+    DuplicateWaited,
+    /// It learnt that it had been replaced.
+    LifeEnded,
+    LeaseLapsed,
+    VotersChanged,
+    VotersReadmitted,
 /// A member that served found that a later life had taken its place.
 Outlived,
 /// Some lives were a read quorum that had missed a write, and only their rolls gave that away.

@@ -13,6 +13,7 @@ mod coverage;
 pub mod crowd;
 mod dice;
 mod disk;
+mod leasing;
 mod model;
 mod node;
 pub mod script;

@@ -4,12 +4,13 @@ use std::sync::Arc;
 
 use pawl_core::{
     Answer, Cache, Coordinator, Entry, Epoch, Key, Log, MembershipNumber, Message, Micros, NodeId,
-    Order, Outbox, Position, Replica, Report, Request, Response, Roll, RoundId, Settings, ShardId,
-    Source, Tag,
+    Order, Outbox, Peeked, Position, ProcessId, Processes, Replica, Report, Request, Response,
+    Roll, RoundId, Screened, Settings, ShardId, Source, Tag,
 };
 
 use crate::Image;
 use crate::disk::Disk;
+use crate::leasing::Leasing;
 
 /// Messages that a node has sent, each with its destination.
 pub type Sent = Vec<(NodeId, Message)>;
@@ -30,6 +31,7 @@ pub struct Node {
     /// By shard.
     pub replicas: Vec<Option<Replica>>,
     pub disk: Disk,
+    pub leasing: Leasing,
     /// Replies that wait for a flush.
     held: Vec<(NodeId, Response)>,
     /// How many old entries to drop, once their rewritten records are durable.
@@ -52,6 +54,7 @@ impl Node {
             coordinator: Coordinator::new(settings, id, entropy),
             replicas: (0..settings.memberships.len() as ShardId).map(replica).collect(),
             disk: Disk::new(image),
+            leasing: Leasing::new(((entropy >> 64) as u64).wrapping_add(1)),
             held: Vec::new(),
             compaction: None,
             is_loading: true,
@@ -94,7 +97,9 @@ impl Node {
     }
 
     pub fn obey(&mut self, order: &Order, now: Micros) {
-        if let Some(replica) = &mut self.replicas[usize::from(order.shard)] {
+        if let Some(replica) = &mut self.replicas[usize::from(order.shard)]
+            && self.leasing.gate().is_open()
+        {
             replica.obey(order, now, &self.disk);
         }
     }
@@ -125,6 +130,38 @@ impl Node {
         self.replicas[usize::from(shard)].as_ref().is_some_and(Replica::is_serving)
     }
 
+    /// Gives the message back if the lease allows it to be handled. A sender that is no node has no process.
+    pub fn screen(
+        &self,
+        from: NodeId,
+        process: Option<ProcessId>,
+        message: Message,
+        out: &mut Sent,
+    ) -> Option<Message> {
+        let is_latest = process.is_none_or(|it| self.leasing.is_latest(from, it));
+        match self.leasing.gate().screen(message, is_latest) {
+            Screened::Handle(message) => return Some(message),
+            Screened::Refuse(refusal) => out.push((from, refusal)),
+            Screened::Drop => {}
+        }
+        None
+    }
+
+    /// What it tells a direct client.
+    pub fn show(
+        &self,
+        shard: ShardId,
+        peek: impl Fn(&Replica) -> Option<Peeked>,
+    ) -> Option<Peeked> {
+        let replica = self.replicas[usize::from(shard)].as_ref()?;
+        let processes = Processes::of(replica.membership(), |node| self.leasing.latest(node));
+        Some(Peeked { processes, ..peek(replica)? })
+    }
+
+    pub fn peek(&self, shard: ShardId, key: &[u8], wants_value: bool) -> Option<Peeked> {
+        self.show(shard, |it| it.peek(key, wants_value)).filter(|_| self.leasing.gate().is_open())
+    }
+
     pub fn receive(&mut self, from: NodeId, message: Message, now: Micros, out: &mut dyn Outbox) {
         if let Message::Reply { round, reply } = message {
             return self.coordinator.on_reply(from, round, reply, now, out);
@@ -151,7 +188,9 @@ impl Node {
         out: &mut Sent,
     ) {
         if let Some(replica) = &mut self.replicas[usize::from(shard)] {
-            replica.poll(now, peers, false, &self.disk, out);
+            let gate = self.leasing.gate();
+            replica.set_early(!gate.has_opened);
+            replica.poll(now, peers, !gate.is_leased, &self.disk, out);
         }
     }
 

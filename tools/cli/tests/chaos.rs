@@ -28,7 +28,8 @@ trials! {
     a_write_on_three_survives_two_rollbacks: "stale-majority --write-quorum=3", SILENCE;
     a_restart_loop_heals_while_witnesses_remain: "restart-loop", &[];
     a_restart_loop_halts_when_they_do_not: "restart-storm", HALT;
-    five_old_or_empty_disks_halt_the_shard: "total-rollback", HALT;
+    five_old_or_empty_disks_halt_the_shard: "total-rollback --trust-single-copies", HALT;
+    a_salvage_readmits_half_of_the_voters: "total-rollback", HALT;
     a_disturbed_stop_and_resume_lose_nothing: "planned-stop", HALT;
     a_dropped_reply_cannot_win_a_second_resume: "dropped-reply", SILENCE;
     salvage_from_honest_disks_loses_nothing: "power-cut", HALT;
@@ -44,7 +45,8 @@ trials! {
     a_zone_can_go_and_nothing_is_refused: "zone-outage", &[];
     a_zone_can_go_under_the_library: "zone-outage --instances=8", &[];
     the_library_rides_out_unreachable_machines: "unreachable", &[];
-    a_write_on_two_disks_survives_the_rollback_of_both: "write-in-outage", &[];
+    a_write_on_two_disks_survives_the_rollback_of_both: "write-in-outage --trust-single-copies", &[];
+    that_write_survives_a_readmission_of_half_of_the_voters: "write-in-outage", &[];
     five_honest_disks_heal_with_no_operator: "all-five-honest", &[];
     five_disks_heal_with_three_rolled_back: "all-five-three-old", &[];
     a_restart_loop_through_all_five_heals: "all-five-loop", &[];

@@ -44,7 +44,9 @@ pub(crate) fn conclude(
             let nodes = survey.roster.manifest.active_node_ids();
             none_of(cause, nodes.filter(|&node| !survey.status(node).is_ok_and(holds)))
         };
-        require(Cause::Silent, &|status| status.access_serial >= folder.access.serial)?;
+        require(Cause::Silent, &|status| {
+            status.access_serial >= folder.access.serial && status.is_open()
+        })?;
         if may_have_written {
             require(Cause::NotServing, &|status| lives(status).is_some())?;
         }
@@ -89,7 +91,11 @@ fn clear(caller: &mut Caller) -> Option<()> {
 
 /// Of the node's members, if they all serve.
 fn lives(status: &Status) -> Option<Vec<(Incarnation, Epoch)>> {
-    status.reports.iter().map(|it| Some((it.incarnation, it.standing.serving_epoch()?))).collect()
+    status
+        .reports
+        .iter()
+        .map(|it| Some((it.incarnation, it.standing.serving_epoch().filter(|_| status.is_open())?)))
+        .collect()
 }
 
 fn with_each<T: Send>(

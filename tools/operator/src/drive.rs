@@ -15,7 +15,7 @@ use crate::headroom::Headroom;
 use crate::ledgers::{Ledgers, old_folder_advice, refuse_if_old};
 use crate::output::println;
 use crate::survey::Survey;
-use crate::words;
+use crate::{leases, words};
 
 const MOST_TIME_WITHOUT_PROGRESS: Duration = Duration::from_secs(60);
 
@@ -42,6 +42,12 @@ pub(crate) fn drive_procedures(
     mut running: Procedures,
 ) -> anyhow::Result<()> {
     let (shown, is_clone_safe) = (fleet.survey.clone(), fleet.folder().is_clone_safe()?);
+    if goal == Goal::Salvage {
+        leases::readmit(fleet, ledgers, &shown, &[])?;
+        fleet.survey = shown.clone();
+    } else {
+        leases::establish(fleet, ledgers)?;
+    }
     for (&shard, procedure) in &mut running {
         // Only a planned stop may turn it off, even if the record of the choice is lost.
         procedure
@@ -127,6 +133,7 @@ pub(crate) fn await_start(
     goal: Goal,
     procedures: &Procedures,
 ) -> anyhow::Result<()> {
+    leases::establish(fleet, ledgers)?;
     let shards = Vec::from_iter(procedures.keys().copied());
     fleet.wait_until(LINK_PATIENCE, |survey| survey.broken_links(&shards).is_empty());
     fleet.wait_until(MOST_TIME_WITHOUT_PROGRESS, |survey| {
@@ -221,8 +228,16 @@ fn stall_advice(survey: &Survey, shards: &[ShardId]) -> String {
             words::list("node", loading)
         )
     });
+    let without_lease = survey.with_lease(|state| !state.is_granted());
+    let leases = (!without_lease.is_empty()).then(|| {
+        format!(
+            "It was waiting for {} to get a lease. Mend the links to the voters, or stop any second copy, and run this again.",
+            words::list("node", without_lease)
+        )
+    });
     links_advice(survey, shards)
         .or_else(|| lost_pages_advice(survey, shards))
+        .or(leases)
         .or_else(|| gathering_advice(survey, shards))
         .or(loading)
         .unwrap_or_else(|| {

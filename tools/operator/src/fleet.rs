@@ -297,7 +297,8 @@ impl Fleet {
         if !self.wait_until(QUIET.min(patience), Survey::is_complete) {
             eprintln!("Waiting for {} ...", words::list("node", self.survey.absent()));
         }
-        let has_quorums = self.wait_until(patience, Survey::has_write_quorums);
+        let has_quorums =
+            self.wait_until(patience, |it| it.has_write_quorums() && it.has_majority_in_sight());
         while has_quorums
             && let missing @ 1.. = self.survey.absent().count()
             && self.wait_until(grace, |survey| survey.absent().count() < missing)

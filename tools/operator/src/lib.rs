@@ -15,6 +15,7 @@ mod drive;
 mod fleet;
 mod headroom;
 pub mod init;
+mod leases;
 mod ledgers;
 pub mod lost;
 mod moves;

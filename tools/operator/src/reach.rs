@@ -29,7 +29,10 @@ impl Survey {
         let only = |keeps: &dyn Fn(NodeId) -> bool| {
             Vec::from_iter(reports.iter().copied().filter(|&(node, _)| keeps(node)))
         };
-        let seen_by = |node| state(&only(&|peer| self.reaches(node, peer)));
+        let counts = |node, peer| {
+            self.reaches(node, peer) && !self.is_shut_out(node) && !self.is_shut_out(peer)
+        };
+        let seen_by = |node| state(&only(&|peer| counts(node, peer)));
         // Clients may come to any member, so one that reaches a write quorum is not enough.
         if state(&only(&|node| seen_by(node) == ShardState::Serving)) == ShardState::Serving {
             return ShardState::Serving;

@@ -12,20 +12,21 @@ use crate::fleet::Fleet;
 use crate::ledgers::{Ledgers, refuse_if_old};
 use crate::output::println;
 use crate::survey::Survey;
-use crate::{Consent, Unread, lost, words};
+use crate::{Consent, Unread, leases, lost, words};
 
 /// Short, since a shard is to write within ten seconds of the command.
 const PATIENCE: Duration = Duration::from_secs(3);
 const GRACE: Duration = Duration::from_secs(1);
 /// A member that has just read its disk takes a moment to find that too few can admit it.
 const SETTLING: Duration = Duration::from_secs(2);
+const RECOVERY: Duration = Duration::from_secs(60);
 
-/// Let restarted nodes back into a clone-safe cluster, when too few stayed up to admit them
+/// Let restarted nodes back in, when too few stayed up to admit them
 ///
-/// In a cluster that was planned with --clone-safe, a node that restarts must be admitted by a write
-/// quorum of each of its shards. If too many restart together, the shards go on reading and stop
-/// writing, since the earlier copies of those nodes might still be answering somebody. A node
-/// also waits if cut links keep it from a write quorum.
+/// A node that restarts must be admitted by a majority of the voters. If half of the votes restart
+/// together, nothing is served, since the earlier copies of those nodes might still be answering
+/// somebody. In a clone-safe cluster it takes a write quorum of each of the node's shards instead,
+/// and without one those shards go on reading and stop writing.
 ///
 /// This command gives your word that no other copy of them is running, and that none will start
 /// before it ends. They then recover from the members that stayed up, so nothing is lost. If your word
@@ -54,6 +55,9 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
             "there is no node {node}: they run from 0 to {}",
             count - 1
         );
+    }
+    if fleet.survey.electorate().is_some() {
+        return readmit_voters(&mut fleet, &ledgers, args);
     }
     ensure!(
         ledgers.shards().iter().any(|ledger| ledger.is_clone_safe()),
@@ -119,6 +123,44 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
     })?;
     println!("Readmitted, and writing again: {shards}.");
     lost::mention(&fleet.survey);
+    Ok(())
+}
+
+fn readmit_voters(fleet: &mut Fleet, ledgers: &Ledgers, args: &Args) -> anyhow::Result<()> {
+    fleet.muster(PATIENCE, GRACE);
+    let (shown, status) = (fleet.survey.clone(), words::command("status", &args.dir));
+    refuse_if_old(ledgers.shards(), &shown)?;
+    let ailing = |survey: &Survey| {
+        let shards = survey.roster.manifest.shard_ids();
+        Vec::from_iter(shards.filter(|&it| survey.state(it) != ShardState::Serving))
+    };
+    if shown.is_quorate() {
+        println!("No node waits to be readmitted.");
+    } else if !shown.has_majority_in_sight() {
+        return leases::refuse(&shown);
+    } else {
+        let nodes = words::list("node", shown.without_admission());
+        println!(
+            "Waiting to be admitted: {nodes}.\nReadmission ASSUMES {}.\n\
+             That cannot be checked. If it is false, retired values may be served again.",
+            leases::ASSUMPTION
+        );
+        if !args.consent.ask("readmit on that assumption")? {
+            return Ok(());
+        }
+        fleet.poll_afresh();
+        leases::readmit(fleet, ledgers, &shown, &args.nodes)?;
+        println!("Readmitted: {nodes}.");
+    }
+    fleet.wait_until(RECOVERY, |survey| {
+        !ailing(survey).iter().any(|&it| survey.has_witnesses(it) && survey.has_write_quorum(it))
+    });
+    let ailing = ailing(&fleet.survey);
+    ensure!(
+        ailing.is_empty(),
+        "readmission cannot help {}. See `{status}`",
+        words::list("shard", ailing)
+    );
     Ok(())
 }
 

@@ -6,8 +6,9 @@ use std::time::Duration;
 
 use anyhow::{Context, anyhow, ensure};
 use pawl_core::{Goal, Ledger, Report, ShardId, serving_peers};
-use pawl_plan::{CLONE_SAFE_FORMAT, OperatorFolder};
+use pawl_plan::{CLONE_SAFE_FORMAT, CloneGuard, OperatorFolder};
 use pawl_trust::Roster;
+use pawl_wire::Status;
 
 use crate::drive::{await_disks, drive, preflight};
 use crate::fleet::Fleet;
@@ -32,9 +33,12 @@ pub struct Args {
     /// None may be running now, and every node must answer
     #[arg(long, conflicts_with = "no_clone_safe")]
     pub clone_safe: bool,
-    /// From now on, heal from more restarts without the operator, and do not defend against clones
+    /// From now on, have leases if there are 7 nodes or more. With fewer, this is --trust-single-copies
     #[arg(long)]
     pub no_clone_safe: bool,
+    /// From now on, take your word that no node ever runs twice, as `pawl plan --trust-single-copies` does
+    #[arg(long, conflicts_with = "clone_safe")]
+    pub trust_single_copies: bool,
     /// If this may be an old copy of the operator's folder and the newest is lost, bring it up to what the
     /// nodes show. If they show it to be old, it forgets its planned stop. No other copy may be used afterwards
     #[arg(long)]
@@ -42,13 +46,14 @@ pub struct Args {
 }
 
 pub fn run(args: &Args) -> anyhow::Result<()> {
-    let &Args { ref start, ref unread, clone_safe, no_clone_safe, accept_old_folder } = args;
+    let &Args { ref start, ref unread, clone_safe, accept_old_folder, .. } = args;
+    let has_chosen = clone_safe || args.no_clone_safe || args.trust_single_copies;
     if accept_old_folder {
         find_moved_nodes(&start.dir)?;
         let folder = OperatorFolder::open(&start.dir)?;
         folder.publish_addresses()?;
         distrust::renew(&folder)?;
-        replace_lost_ledgers(start, (clone_safe || no_clone_safe).then_some(clone_safe))?;
+        replace_lost_ledgers(start, has_chosen.then_some(clone_safe))?;
     }
     let mut fleet = Fleet::connect(&start.dir)?;
     let mut ledgers = Ledgers::lock(fleet.folder())?;
@@ -62,14 +67,12 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
     unread.apply(&mut fleet);
     refuse_if_old(ledgers.shards(), &fleet.survey)?;
     refuse_if_reopened(&mut fleet, &ledgers)?;
-    if clone_safe || no_clone_safe {
-        choose_safety(&mut fleet, &ledgers, clone_safe)?;
-    }
+    choose_guard(&mut fleet, &ledgers, args)?;
     let shards = fleet.folder().manifest.shard_ids();
     drive(&mut fleet, &mut ledgers, Goal::Resume, shards).map_err(|failure| {
         // Some shards may have opened under it.
         let choice = "\nThe choice about clones is on record, and holds for the next resume.";
-        anyhow!("{failure:#}{}", if clone_safe || no_clone_safe { choice } else { "" })
+        anyhow!("{failure:#}{}", if has_chosen { choice } else { "" })
     })?;
     let safety = if fleet.folder().is_clone_safe()? { ", and is safe against clones" } else { "" };
     println!("Resumed: every shard serves{safety}.");
@@ -173,27 +176,55 @@ fn replace_lost_ledgers(start: &Start, clone_safe: Option<bool>) -> anyhow::Resu
 }
 
 /// An epoch keeps the rules that it was opened with, so the choice can change only between two of them.
-fn choose_safety(fleet: &mut Fleet, ledgers: &Ledgers, clone_safe: bool) -> anyhow::Result<()> {
-    if fleet.folder().is_clone_safe()? == clone_safe {
-        return Ok(());
-    }
-    ensure!(
-        ledgers.shards().iter().all(|ledger| ledger.stopped().is_some()),
-        "that can change only across a planned stop: run `{}` first. Nothing was changed",
-        words::command("stop", &fleet.folder().dir)
-    );
-    if clone_safe {
-        require_no_earlier_life(fleet, ledgers)?;
-    }
-    let format = if clone_safe { CLONE_SAFE_FORMAT } else { 0 };
-    preflight(&fleet.survey, ledgers, Goal::Resume)
-        .map_err(|refusal| anyhow!("{refusal}\nNothing was changed."))?;
+fn choose_guard(fleet: &mut Fleet, ledgers: &Ledgers, args: &Args) -> anyhow::Result<()> {
+    let folder = fleet.folder();
+    let default = CloneGuard::default_for(&folder.manifest, &folder.addresses);
+    let is_stopped = ledgers.shards().iter().all(|ledger| ledger.stopped().is_some());
+    let asked = if args.clone_safe {
+        Some(CloneGuard::CloneSafe)
+    } else if args.trust_single_copies || (args.no_clone_safe && default != CloneGuard::Leases) {
+        Some(CloneGuard::SingleCopies)
+    } else {
+        args.no_clone_safe.then_some(CloneGuard::Leases)
+    };
+    let guard = match (folder.clone_guard()?, asked) {
+        (CloneGuard::Undecided, None) if is_stopped && default != CloneGuard::Undecided => default,
+        (CloneGuard::Undecided, Some(guard @ CloneGuard::SingleCopies)) => {
+            return Ok(folder.set_clone_guard(guard)?);
+        }
+        (current, Some(guard)) if guard != current => {
+            ensure!(
+                is_stopped,
+                "that can change only across a planned stop: run `{}` first. Nothing was changed",
+                words::command("stop", &folder.dir)
+            );
+            if guard == CloneGuard::CloneSafe {
+                require_no_earlier_life(fleet, ledgers)?;
+            }
+            preflight(&fleet.survey, ledgers, Goal::Resume)
+                .map_err(|refusal| anyhow!("{refusal}\nNothing was changed."))?;
+            guard
+        }
+        _ => return Ok(()),
+    };
+    let present = Vec::from_iter(fleet.survey.present().map(|it| it.0));
+    let format = if guard == CloneGuard::CloneSafe { CLONE_SAFE_FORMAT } else { 0 };
     // Even if nothing in it changes, its serial shows up a copy of the folder with the other choice.
     fleet.change_manifest(|manifest| {
         manifest.lowest_peer_format = manifest.lowest_peer_format.max(format);
+        guard.apply_to(manifest);
         Ok(())
     })?;
-    Ok(fleet.folder().set_clone_safe(clone_safe)?)
+    fleet.folder().set_clone_guard(guard)?;
+    println!("{}", pawl_plan::second_copies(&fleet.folder().manifest, guard));
+
+    // A process that has held a lease starts afresh when leases end.
+    fleet.wait_until(GRACE, |survey| {
+        let follows = |it: &Status| it.lease.is_some() == (guard == CloneGuard::Leases);
+        present.iter().all(|&node| survey.status(node).is_ok_and(follows))
+    });
+    await_disks(fleet, ledgers, Goal::Resume);
+    Ok(())
 }
 
 /// A member that missed the stop goes on serving its epoch, which has no rolls. Nothing would keep it from

@@ -93,18 +93,22 @@ fn round(
     Ok(fleet.survey)
 }
 
-/// In a shard that is safe against clones, a process may be a decoy beside the life that answers clients.
+/// A process may be a decoy beside the life that answers clients, unless its lease or the rolls say otherwise.
 fn unconfirmed_shards(
     survey: &Survey,
     ledgers: &[Ledger],
     counts: impl Fn(NodeId) -> bool,
 ) -> Vec<ShardId> {
+    let is_at_rest = ledgers.iter().all(Ledger::is_at_rest);
+    let is_alone = |node| is_at_rest || survey.status(node).is_ok_and(Status::is_open);
     let is_confirmed = |shard: ShardId| {
         let mut reports = survey.reports(shard);
         reports.retain(|(_, report)| report.membership == survey.membership(shard).number());
         let latest = latest_lives(&reports);
         let is_true = |node| !ledgers[usize::from(shard)].is_clone_safe() || latest.contains(&node);
-        survey.membership(shard).is_write_quorum(|node| counts(node) && is_true(node))
+        survey
+            .membership(shard)
+            .is_write_quorum(|node| counts(node) && is_true(node) && is_alone(node))
     };
     survey.roster.manifest.shard_ids().filter(|&shard| !is_confirmed(shard)).collect()
 }

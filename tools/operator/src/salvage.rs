@@ -12,7 +12,7 @@ use crate::ledgers::{Ledgers, refuse_if_old};
 use crate::output::println;
 use crate::revivals::Revivals;
 use crate::survey::Survey;
-use crate::{Consent, Unread, lost, words};
+use crate::{Consent, Unread, leases, lost, words};
 
 /// Short, since a shard is to serve within ten seconds of the command.
 const PATIENCE: Duration = Duration::from_secs(3);
@@ -66,6 +66,10 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
     let shards = choose(&fleet.survey, &args.shards)?;
     if shards.is_empty() {
         println!("There is nothing to salvage.");
+        if !fleet.survey.is_quorate() {
+            let (reason, remedy) = fleet.survey.lack_of_majority();
+            println!("But {reason}. {remedy}");
+        }
         return Ok(());
     }
     let (mut left, mut has_tried_again) = (shards.clone(), false);
@@ -261,6 +265,9 @@ fn show_assumptions(survey: &Survey, ledgers: &Ledgers, shards: &[ShardId]) {
     );
     if shards.iter().any(|&shard| ledgers.shards()[usize::from(shard)].is_clone_safe()) {
         println!("It also ASSUMES that no other copy of any of these nodes is running.");
+    }
+    if !survey.is_quorate() {
+        println!("Too few voters stayed up, so it also ASSUMES {}.", leases::ASSUMPTION);
     }
     let has_notary_that_remembers = |&shard: &ShardId| {
         let mut notaries = survey.membership(shard).notaries().iter();

@@ -4,6 +4,7 @@
 //! operator's machine. A node only checks the results, with `pawl-trust`.
 
 mod certificates;
+mod clone_guard;
 mod folder;
 mod keys;
 mod observer;
@@ -12,8 +13,9 @@ mod planner;
 mod succession;
 mod users;
 
+pub use clone_guard::{CloneGuard, choose_voters};
 pub use folder::{OBSERVER, node_dir};
 pub use observer::{open_observer, update_observer};
 pub use operator::{CLONE_SAFE_FORMAT, OperatorFolder};
 pub use pawl_client::folder::DEFAULT_DIR;
-pub use planner::{NewNode, Placed, PlanArgs, Planned, check_racks, plan};
+pub use planner::{NewNode, Placed, PlanArgs, Planned, check_racks, plan, second_copies};

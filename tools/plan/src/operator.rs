@@ -26,7 +26,7 @@ use crate::folder::{
 use crate::keys::{self, Signer};
 use crate::observer::ObserverKey;
 use crate::planner::check_host;
-use crate::{succession, users};
+use crate::{CloneGuard, succession, users};
 
 const ADDED_NODES: &str = "added-nodes.json";
 /// Tells the end of a rotation that is run again from one that no rotation came before.
@@ -71,6 +71,8 @@ struct AddedNodes {
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct Options {
     pub clone_safe: bool,
+    #[serde(default)]
+    pub trust_single_copies: bool,
     /// Release 0.2 did not plan this cluster, so each certificate names its node.
     #[serde(default, rename = "began_with_leases")]
     pub has_named_certificates: bool,
@@ -160,6 +162,25 @@ impl OperatorFolder {
     /// Whether the epochs that the operator opens are to be safe against clones.
     pub fn is_clone_safe(&self) -> Result<bool, Error> {
         Ok(self.read_record::<Options>(OPTIONS)?.unwrap_or_default().clone_safe)
+    }
+
+    pub fn clone_guard(&self) -> Result<CloneGuard, Error> {
+        Ok(match self.read_record::<Options>(OPTIONS)?.unwrap_or_default() {
+            Options { clone_safe: true, .. } => CloneGuard::CloneSafe,
+            _ if self.manifest.electorate.is_some() => CloneGuard::Leases,
+            Options { trust_single_copies: true, .. } => CloneGuard::SingleCopies,
+            _ => CloneGuard::Undecided,
+        })
+    }
+
+    /// Records the part of this choice that is not in the manifest.
+    pub fn set_clone_guard(&self, guard: CloneGuard) -> Result<(), Error> {
+        let options = Options {
+            clone_safe: guard == CloneGuard::CloneSafe,
+            trust_single_copies: guard == CloneGuard::SingleCopies,
+            ..self.read_record(OPTIONS)?.unwrap_or_default()
+        };
+        self.write_record(OPTIONS, &options)
     }
 
     pub fn set_clone_safe(&self, clone_safe: bool) -> Result<(), Error> {

@@ -25,7 +25,7 @@ pub use self::preparing::WriteName;
 use self::round::{Context, Reply, Retry};
 use self::work::Work;
 use crate::rounds::Rounds;
-use crate::timing::{Admission, BRIEF_WAIT, DEADLINE, GRANULE, INTERVAL, is_due};
+use crate::timing::{Admission, BRIEF_WAIT, DEADLINE, GRANULE, INTERVAL, SLOW_ROUND, is_due};
 use crate::unique::Unique;
 use crate::voters::Voters;
 use crate::{
@@ -53,6 +53,8 @@ pub struct Coordinator {
     /// These two count the writes that wait to begin as well.
     operations: usize,
     operations_per_shard: Vec<u32>,
+    /// For each shard, when a task last ended for want of members.
+    refused_at: Vec<Option<Micros>>,
     admission: Admission<(Ticket, Operation)>,
     /// Those that wait are not counted as operations, so that they leave room for reads and writes.
     listings: Listings,
@@ -118,6 +120,7 @@ impl Coordinator {
             tasks: Slab::new(),
             operations: 0,
             operations_per_shard: vec![0; settings.memberships.len()],
+            refused_at: vec![None; settings.memberships.len()],
             admission: Admission::new(settings.memberships.len(), BRIEF_WAIT),
             listings: Listings::default(),
             rounds: [Rounds::of_reads(), Rounds::of_writes()],
@@ -351,7 +354,14 @@ impl Coordinator {
             // If this process was itself held up, the time has gone and the replicas are not to
             // blame. A write that was moving gets a few more tries before it is called uncertain.
             let is_moving = task.work.may_take_effect() && !context.retry.is_at_slowest();
-            let is_hopeless = waited >= BRIEF_WAIT && !task.work.could_succeed(context);
+            // A restart takes seconds. If every request waited through that, one shard's would take up
+            // all of a client's pooled connections.
+            let refused_at = &mut self.refused_at[usize::from(shard)];
+            let is_down = refused_at.is_some_and(|at| now.abs_diff(at) < BRIEF_WAIT);
+            let timeout =
+                if is_down && !task.work.may_take_effect() { SLOW_ROUND } else { BRIEF_WAIT };
+            let is_hopeless = waited >= timeout && !task.work.could_succeed(context);
+            *refused_at = is_hopeless.then_some(now).or(*refused_at);
             if is_hopeless || (waited >= DEADLINE && !is_moving) {
                 if is_hopeless && matches!(task.work, Work::List(_)) {
                     self.refuse_listings(|of, came_at| {

@@ -3,8 +3,8 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
-    Advice, Key, Membership, MembershipNumber, NodeId, Operation, Outcome, Period, Reading, Roll,
-    ShardId,
+    Advice, Key, Membership, MembershipNumber, NodeId, Operation, Outcome, Period, Processes,
+    Reading, Roll, ShardId,
 };
 
 /// Never used for two operations by one client. Replies repeat it, and may come in any order.
@@ -78,6 +78,7 @@ pub struct Peeked {
     pub is_settling: bool,
     /// The client's user may not write, so its writes must go to a node to be refused.
     pub is_read_only: bool,
+    pub processes: Processes,
     /// If the shard is safe against clones.
     pub roll: Option<Roll>,
 }

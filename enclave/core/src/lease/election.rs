@@ -23,7 +23,9 @@ impl Electorate {
         let generation = fresh.max(seen + 1);
         let unspent = reports.iter().filter(|(_, report)| !report.state.is_admitted());
         let first = Vec::from_iter(unspent.map(|(node, it)| (*node, it.life.process().into())));
-        let admitted = Roll::vouched(generation, &first);
+        // A minority could not serve, and the next generation would have to do without it.
+        let will_do = self.is_majority(|node| first.iter().any(|it| it.0 == node));
+        let admitted = Roll::vouched(generation, if will_do { &first } else { &[] });
         Electorate { generation, admitted, roll: Roll::default(), ..self.successor() }
     }
 

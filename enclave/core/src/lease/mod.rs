@@ -74,13 +74,14 @@ struct Contact {
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct LeaseReport {
     pub state: LeaseState,
-    life: Life,
+    pub life: Life,
     electorate: u64,
     /// Only while the voters change, and only to the operator.
     roll: Option<Roll>,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, serde::Serialize)]
+#[serde(rename_all = "lowercase")]
 pub enum LeaseState {
     /// No majority has admitted it.
     Unadmitted,
@@ -118,6 +119,10 @@ impl LeaseState {
 }
 
 impl LeaseReport {
+    pub fn process(&self) -> ProcessId {
+        self.life.process()
+    }
+
     pub fn without_roll(self) -> LeaseReport {
         LeaseReport { roll: None, ..self }
     }
@@ -158,6 +163,10 @@ impl Lease {
     /// It has been replaced, and will never act again. The process must start afresh.
     pub fn has_ended(&self) -> bool {
         self.stage == Stage::Ended
+    }
+
+    pub fn end(&mut self) {
+        (self.stage, self.term) = (Stage::Ended, Term::OVER);
     }
 
     /// The latest process of a node that this one has heard of, or 0.
@@ -280,8 +289,8 @@ impl Lease {
     }
 
     /// The connection of a process has closed, so its successor need not wait for it to fall silent.
-    pub fn on_hang_up(&mut self, node: NodeId, process: Incarnation) {
-        if self.askers.get(&node).is_some_and(|asker| asker.0 == process as ProcessId) {
+    pub fn on_hang_up(&mut self, node: NodeId, process: ProcessId) {
+        if self.askers.get(&node).is_some_and(|asker| asker.0 == process) {
             self.askers.remove(&node);
         }
     }
@@ -344,7 +353,7 @@ impl Lease {
     /// A life that was never admitted has done nothing, so its process can go on as a later one.
     fn give_way(&mut self, generation: Epoch) {
         if self.has_begun() {
-            (self.stage, self.term) = (Stage::Ended, Term::OVER);
+            self.end();
         } else {
             self.own = self.own.above(self.roll.of(self.me), generation);
             self.stage = Stage::Asking;

@@ -106,6 +106,11 @@ impl Vouch {
 }
 
 impl Ledger {
+    /// Whether the shard has no open epoch, so that no replaced process can have anything of it to serve.
+    pub fn is_at_rest(&self) -> bool {
+        !self.is_initialised() || self.stopped().is_some()
+    }
+
     pub fn is_initialised(&self) -> bool {
         self.vouch.is_some()
     }

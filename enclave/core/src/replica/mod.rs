@@ -59,6 +59,8 @@ pub struct Replica {
     successors: Option<Successors>,
     /// It has skipped so many memberships that its roll may lack what another side admitted.
     may_have_missed_moves: bool,
+    /// See [`Replica::set_early`].
+    is_early: bool,
     state: State,
 }
 
@@ -119,6 +121,7 @@ impl Replica {
             must_pause: false,
             successors: None,
             may_have_missed_moves: false,
+            is_early: false,
             state,
         }
     }
@@ -346,7 +349,7 @@ impl Replica {
         match &mut self.state {
             State::Loading(_) => {}
             State::Recovering(recovering) => {
-                if let Some(serving) = recovering.poll(peers, context) {
+                if let Some(serving) = recovering.poll(peers, self.is_early, context) {
                     self.state = State::Serving(serving);
                 }
             }
@@ -360,6 +363,18 @@ impl Replica {
         if let State::Serving(serving) = &mut self.state {
             serving.learn_era(peers);
         }
+    }
+
+    /// Says whether an earlier process of this node may still hold its lease, and so may still be helping to
+    /// complete writes. A recovery then only fetches ahead. Its witnesses are asked again once that is over.
+    pub fn set_early(&mut self, is_early: bool) {
+        if std::mem::replace(&mut self.is_early, is_early) && !is_early {
+            self.forget_witnesses();
+        }
+    }
+
+    pub fn membership(&self) -> &Membership {
+        &self.membership
     }
 
     /// Carries out an order, whose signature the caller has checked. An order names the one

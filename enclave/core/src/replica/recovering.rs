@@ -99,12 +99,17 @@ impl Recovering {
     }
 
     /// Returns the member's next state once recovery is complete.
-    pub fn poll(&mut self, peers: &[(NodeId, Report)], context: &mut Context) -> Option<Serving> {
+    pub fn poll(
+        &mut self,
+        peers: &[(NodeId, Report)],
+        is_early: bool,
+        context: &mut Context,
+    ) -> Option<Serving> {
         self.pause.take_if(|&mut (until, time)| is_due(until, time, context.now));
         if self.pause.is_some() {
             return None;
         }
-        self.copy(peers, context);
+        self.copy(peers, is_early, context);
         if self.is_concluding() && self.rebuild.conclude(context.me.shard, context.log) {
             self.stage = Stage::Flushing;
         }
@@ -118,7 +123,7 @@ impl Recovering {
         Some(Serving::new(self.epoch, table, self.lives.take()))
     }
 
-    fn copy(&mut self, peers: &[(NodeId, Report)], context: &mut Context) {
+    fn copy(&mut self, peers: &[(NodeId, Report)], is_early: bool, context: &mut Context) {
         let Stage::Copying(witnesses) = &mut self.stage else { return };
         let (epoch, serving) = serving_peers(peers);
         if epoch > self.epoch && witnesses.is_between_passes() {
@@ -141,7 +146,8 @@ impl Recovering {
                 return;
             }
         }
-        if !witnesses.poll(self.epoch, peers, self.rebuild.cached().settings(), context) {
+        if !witnesses.poll(self.epoch, peers, self.rebuild.cached().settings(), context) || is_early
+        {
             return;
         }
         self.stage = Stage::Concluding;

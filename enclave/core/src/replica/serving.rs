@@ -243,6 +243,7 @@ impl Serving {
             reading,
             is_settling,
             is_read_only: false,
+            processes: Default::default(),
             roll: None,
         }
     }

@@ -104,3 +104,21 @@ fn time_to_refusal(operation: Operation, alive: NodeId, are_others_cut_off: bool
     }
     rig.now - START
 }
+
+#[test]
+fn once_a_shard_is_known_to_be_down_its_requests_are_refused_promptly() {
+    let mut rig = Rig::new(OUTSIDER);
+    let mut time_to_refusal = |after| {
+        rig.now += after;
+        let began = rig.now;
+        rig.submit(write());
+        while rig.outcome() != Some(Outcome::Failed(Failure::NoQuorum)) {
+            rig.waiting().into_iter().for_each(|node| rig.reply(node, Err(Refusal::Recovering)));
+            rig.wake();
+        }
+        rig.now - began
+    };
+    assert_eq!(time_to_refusal(0), 400 * MILLISECOND);
+    assert!(time_to_refusal(0) <= 150 * MILLISECOND);
+    assert_eq!(time_to_refusal(400 * MILLISECOND), 400 * MILLISECOND);
+}

@@ -137,6 +137,7 @@ fn settled(version: u64) -> Peeked {
         reading,
         is_settling: false,
         is_read_only: false,
+        processes: Default::default(),
         roll: None,
     }
 }

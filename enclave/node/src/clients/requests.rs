@@ -288,7 +288,7 @@ impl pawl_resp::Server for Serving<'_> {
     }
 
     fn isolation(&self) -> Isolation {
-        self.requests.node.reach.isolation()
+        self.requests.node.isolation()
     }
 
     fn shard_count(&self) -> usize {

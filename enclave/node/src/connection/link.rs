@@ -4,7 +4,7 @@ use std::io;
 use std::sync::Arc;
 
 use mio::net::TcpStream;
-use pawl_core::Micros;
+use pawl_core::{Micros, ProcessId};
 use pawl_trust::Identity;
 use pawl_wire::{Channel, Formats, Frame, Lane, MAX_FRAME_BYTES, SHORT_FRAME_BYTES};
 
@@ -22,6 +22,7 @@ pub(crate) struct Link {
     pub peer: Identity,
     /// As the peer's hello gave it.
     pub lane: Lane,
+    pub process: ProcessId,
     pub stream: Stream,
     pub output: Vec<u8>,
     /// Since when the peer has owed a reply and sent nothing.
@@ -43,6 +44,7 @@ impl Link {
     pub fn new(
         channel: Channel,
         lane: Lane,
+        process: ProcessId,
         known_serial: u64,
         clearings: u64,
     ) -> io::Result<Link> {
@@ -54,6 +56,7 @@ impl Link {
         Ok(Link {
             peer: channel.peer,
             lane,
+            process,
             stream,
             output: Vec::new(),
             owed_since: None,

@@ -3,7 +3,7 @@
 use std::fmt;
 use std::sync::atomic::Ordering::Relaxed;
 
-use pawl_core::{Report, ShardState, Usage, View};
+use pawl_core::{LeaseState, Report, ShardState, Usage, View};
 use pawl_disk::DiskLog;
 use pawl_metrics::{Count, Exposition, seconds};
 
@@ -16,6 +16,7 @@ pub(super) fn gather(node: &Node, out: &mut Exposition) -> fmt::Result {
     process(node, out)?;
     requests(&node.meters, out)?;
     pressure(node, out)?;
+    lease(node, out)?;
     shards(node, &view, out)?;
     storage(node, own_reports(node, &view), out)?;
     peers(node, &view, out)
@@ -93,6 +94,18 @@ fn pressure(node: &Node, out: &mut Exposition) -> fmt::Result {
             "shard",
             hot.into_iter().filter(|&shard| node.shards.is_on_disk(shard)).map(|shard| (shard, 1)),
         )
+}
+
+fn lease(node: &Node, out: &mut Exposition) -> fmt::Result {
+    let own = node.leasing.state();
+    let states = own.map(|own| LeaseState::ALL.map(|it| (it.name(), u32::from(it == own))));
+    out.gauge(
+        "pawl_lease_state",
+        "1 for the state of this process's lease, if the cluster has leases.",
+    )?
+    .by("state", states.into_iter().flatten())?;
+    out.counter("pawl_lease_lapses_total", "How often this process's lease has run out.")?
+        .is(node.leasing.lapses.load(Relaxed))
 }
 
 /// Only the shards that this node holds, so that each has as many reporters as members.

@@ -9,8 +9,9 @@ use std::time::Duration;
 use mio::event::Event;
 use mio::{Events, Poll, Token};
 use pawl_core::{
-    Clearable, Coordinator, Failure, Forward, Forwarder, Log, LoopClearing, Message, Micros,
-    NodeId, Operation, Outcome, Position, Prospect, Response, ShardId, Ticket, Write, WriteName,
+    Clearable, Coordinator, Failure, Forward, Forwarder, Gate, Log, LoopClearing, Message, Micros,
+    NodeId, Operation, Outcome, Position, Prospect, Response, Screened, ShardId, Ticket, Write,
+    WriteName,
 };
 use pawl_trust::Identity;
 use pawl_wire::{Frame, Lane};
@@ -239,10 +240,13 @@ impl Exchange {
 
     /// Empties the inbox, which each message that this node sends to itself fills again.
     pub fn deliver(&mut self) {
+        // Nothing is read from a socket meanwhile, so one look at the clock does for every frame.
+        let mut gate = None;
         while let Some((route, frame)) = self.links.inbox.pop_front() {
             self.follow_access();
             self.follow_manifest();
             self.handled += 1;
+            let Some(frame) = self.screen(&mut gate, route, frame) else { continue };
             match (route.from, frame) {
                 (Identity::Node(from), Frame::Message(Message::Reply { round, reply })) => {
                     self.coordinator.on_reply(from, round, reply, self.links.now, &mut self.links);
@@ -288,6 +292,24 @@ impl Exchange {
                 (_, frame) => self.others.push((route, frame)),
             }
         }
+    }
+
+    /// Gives the frame back if the lease allows it to be handled.
+    fn screen(&mut self, gate: &mut Option<Gate>, route: Route, frame: Frame) -> Option<Frame> {
+        let Identity::Node(from) = route.from else { return Some(frame) };
+        let Frame::Message(message) = frame else {
+            // It may be a manifest that closes the gate.
+            *gate = None;
+            return Some(frame);
+        };
+        let leasing = &self.node.leasing;
+        let gate = gate.get_or_insert_with(|| leasing.gate());
+        match gate.screen(message, leasing.is_latest(from, route.process)) {
+            Screened::Handle(message) => return Some(Frame::Message(message)),
+            Screened::Refuse(refusal) => self.links.reply(route, Frame::Message(refusal)),
+            Screened::Drop => {}
+        }
+        None
     }
 
     /// Comes before each frame, so that no reply overtakes a newer access list, and none lets a

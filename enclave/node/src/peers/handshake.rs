@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::thread;
 
 use parking_lot::Mutex;
-use pawl_core::{Clearable, NodeId};
+use pawl_core::{Clearable, NodeId, ProcessId};
 use pawl_trust::Identity;
 use pawl_wire::{Channel, Error, Hello, Lane, introduction};
 
@@ -98,7 +98,13 @@ fn admit(node: &Node, channel: Channel, hello: Hello, clearings: u64) -> Result<
         node.peer_restarts.lock().record(peer, hello.incarnation, node.now());
         lane = hello.lane;
     }
-    Ok(Box::new(Link::new(channel, lane, hello.manifest_serial, clearings)?))
+    Ok(Box::new(Link::new(
+        channel,
+        lane,
+        hello.incarnation as ProcessId,
+        hello.manifest_serial,
+        clearings,
+    )?))
 }
 
 fn spawn(body: impl FnOnce() + Send + 'static) -> bool {

@@ -8,7 +8,7 @@ use mio::Registry;
 use mio::event::Event;
 use pawl_core::{
     Advice, Clearable, DEAD_CONNECTION, INTERVAL, Marks, Message, Micros, NodeId, Outbox,
-    SLOW_ROUND,
+    ProcessId, SLOW_ROUND,
 };
 use pawl_trust::Identity;
 use pawl_wire::{Frame, Lane};
@@ -54,12 +54,15 @@ pub(crate) struct Links {
     pub(super) inbox: VecDeque<(Route, Frame)>,
     /// Peers to which a link has just failed.
     pub(super) lost: Vec<NodeId>,
+    /// The processes whose calls to the lease loop have just ended.
+    pub(super) hung_up: Vec<(NodeId, ProcessId)>,
 }
 
 /// Where a frame came from, and so where its reply goes.
 #[derive(Clone, Copy)]
 pub(crate) struct Route {
     pub from: Identity,
+    pub process: ProcessId,
     /// The slot and the serial of the link, since slots are reused. `None` for this node itself.
     link: Option<(usize, u64)>,
 }
@@ -113,6 +116,7 @@ impl Links {
             now: node.now(),
             inbox: VecDeque::new(),
             lost: Vec::new(),
+            hung_up: Vec::new(),
         }
     }
 
@@ -126,7 +130,11 @@ impl Links {
 
     /// Whichever end has dialled it.
     pub(super) fn has_link(&self, peer: NodeId) -> bool {
-        usize::from(peer) < self.outgoing.len() && self.slot_to(peer).is_some()
+        self.knows(peer) && self.slot_to(peer).is_some()
+    }
+
+    pub(super) fn knows(&self, peer: NodeId) -> bool {
+        usize::from(peer) < self.outgoing.len()
     }
 
     /// Of the link that this loop's requests to a peer go by.
@@ -150,7 +158,8 @@ impl Links {
 
     pub fn send_frame(&mut self, to: NodeId, frame: Frame) {
         if to == self.node.id {
-            return self.inbox.push_back((Route { from: Identity::Node(to), link: None }, frame));
+            let (from, process) = (Identity::Node(to), self.node.incarnation as ProcessId);
+            return self.inbox.push_back((Route { from, process, link: None }, frame));
         }
         self.follow_manifest();
         let Some(slot) = self.slot_to(to) else { return self.send_when_dialled(to, &frame) };
@@ -228,17 +237,19 @@ impl Links {
         }
     }
 
-    /// A peer dials again only when it has given up on its old link, which may never close.
+    /// A peer dials again only when it has given up on its old link, which may never close. But a second
+    /// copy of it does not take the link of the process that holds its lease.
     pub(super) fn on_accepted(&mut self, link: Link) {
-        let is_replaced = |open: &Open| {
-            !open.is_dialled && (open.link.peer, open.link.lane) == (link.peer, link.lane)
-        };
-        if matches!(link.peer, Identity::Node(_))
-            && let Some((slot, _)) = self.open.iter().find(|(_, open)| is_replaced(open))
-        {
-            self.close(slot, &"it was replaced");
-        }
         if let Identity::Node(peer) = link.peer {
+            let latest = self.node.leasing.latest(peer);
+            let replaced = self.open.iter().filter(|(_, Open { link: old, is_dialled, .. })| {
+                !is_dialled
+                    && (old.peer, old.lane) == (link.peer, link.lane)
+                    && (old.process == link.process || old.process != latest)
+            });
+            for slot in Vec::from_iter(replaced.map(|(slot, _)| slot)) {
+                self.close(slot, &"it was replaced");
+            }
             self.node.reach.on_call(peer, self.now);
         }
         if link.peer == Identity::Observer {
@@ -362,7 +373,8 @@ impl Links {
         let mut readable = std::mem::take(&mut self.readable);
         readable.retain(|&slot| {
             let Some(Open { link, serial, .. }) = self.open.get_mut(slot) else { return false };
-            let route = Route { from: link.peer, link: Some((slot, *serial)) };
+            let route =
+                Route { from: link.peer, process: link.process, link: Some((slot, *serial)) };
             let deliver = |frame| self.inbox.push_back((route, frame));
             match link.receive(&mut self.scratch, self.now, deliver) {
                 Ok(()) => link.stream.is_readable(),
@@ -399,7 +411,9 @@ impl Links {
     /// A peer that the manifest shuts out is sent it too, so that it learns why its link ends.
     fn apply_manifest(&mut self, slot: usize) {
         let link = &mut self.open[slot].link;
-        link.follow(&self.layout);
+        if self.lane != Lane::Lease {
+            link.follow(&self.layout);
+        }
         if !link.is_allowed_by(&self.layout) {
             link.announce();
             link.flush().ok();
@@ -449,7 +463,9 @@ impl Links {
         self.apply_manifest(slot);
         self.open.get_mut(slot)?.link.announce();
         self.mark_unflushed(slot);
-        if self.node.access_version() > self.node.folder.access.version {
+        if self.lane == Lane::Lease {
+            self.open[slot].link.stream.hurry();
+        } else if self.node.access_version() > self.node.folder.access.version {
             self.send_access(slot);
         }
         Some(slot)
@@ -474,6 +490,8 @@ impl Links {
         let Open { link, is_dialled, .. } = self.open.remove(slot);
         tracing::debug!(peer = ?link.peer, %why, "closed a link");
         let Identity::Node(peer) = link.peer else { return };
+        self.hung_up
+            .extend((self.lane == Lane::Lease && !is_dialled).then_some((peer, link.process)));
         let Some(shared) = self.shared.get_mut(usize::from(peer)) else { return };
         let was_in_use = shared.map_or(is_dialled, |shared| shared == slot);
         shared.take_if(|shared| *shared == slot);

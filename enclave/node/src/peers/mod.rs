@@ -3,10 +3,12 @@
 mod errands;
 mod exchange;
 mod handshake;
+mod lease_loop;
 mod links;
 mod pending_handshakes;
 mod porch;
 
 pub(crate) use exchange::Exchange;
 pub(crate) use handshake::{FILES_PER_PLACE, accept};
+pub(crate) use lease_loop::{LeaseLoop, Replaced};
 pub(crate) use links::{Hearing, Links, Route};

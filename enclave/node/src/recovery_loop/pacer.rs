@@ -75,10 +75,12 @@ impl Pacer {
         let mut peers = node.view.read().reports(shard, &layout.settings);
         peers.retain(|&(peer, _)| peer != node.id);
         let (must_wait, out) = (
-            is_held || is_full || is_disk_behind,
+            is_held || is_full || is_disk_behind || !node.leasing.gate().is_leased,
             &mut CountingOutbox { node, links, pacer: self },
         );
         let wants_more = shards.with(shard, |replica| {
+            // Under the lock, so that no other loop's older look at the clock can come after this one.
+            replica.set_early(!node.leasing.gate().has_opened);
             replica.poll(now, &peers, must_wait, &shards.log, out);
             replica.wants_another_turn(&shards.log)
         });

@@ -1,5 +1,6 @@
 //! What all of a node's threads share. It knows nothing of the event loops that use it.
 
+mod leasing;
 mod mailbox;
 mod meter;
 mod peer_restarts;
@@ -21,9 +22,11 @@ use pawl_core::{
 };
 pub(crate) use pawl_metrics::Throttle;
 use pawl_metrics::{ClientLimit, Durations};
+use pawl_resp::Isolation;
 use pawl_trust::{Amendment, Manifest, NodeFolder, Signed, SignedAccess, VerifiedAccess};
 use pawl_wire::{Hello, Lane};
 
+use self::leasing::Leasing;
 pub(crate) use self::mailbox::{MAIL, Mail, Mailbox, WorkQueue, WorkerMail, Write};
 pub(crate) use self::meter::Meter;
 use self::peer_restarts::PeerRestarts;
@@ -44,6 +47,8 @@ pub(crate) struct Node {
     pub write_loop: WorkQueue<Write>,
     pub status_loop: Mailbox,
     pub recovery_loops: Vec<Mailbox>,
+    pub lease_loop: Mailbox,
+    pub leasing: Arc<Leasing>,
     pub view: RwLock<View>,
     pub reach: Reach,
     pub recovery_plan: RwLock<RecoveryPlan>,
@@ -102,16 +107,22 @@ impl Node {
         workers: Vec<WorkQueue<WorkerMail>>,
         worker_count: WorkerCount,
         write_loop: WorkQueue<Write>,
-        status_loop: Mailbox,
+        [status_loop, lease_loop]: [Mailbox; 2],
         recovery_loops: Vec<Mailbox>,
         stop: SyncSender<anyhow::Result<()>>,
     ) -> (Node, Receiver<Box<dyn Send>>) {
         let layout = Layout::new(Arc::clone(&folder.roster), folder.enclave.digest_key());
         let (adopted, adoptions) = mpsc::channel();
+        let incarnation = folder.enclave.random_u128();
+        let leasing = Arc::new(Leasing::new(folder.node, incarnation));
+        let shards =
+            Shards::new(&layout.settings, Arc::clone(&folder.enclave), Arc::clone(&leasing));
         let node = Node {
             id: folder.node,
-            incarnation: folder.enclave.random_u128(),
-            shards: Arc::new(Shards::new(&layout.settings, Arc::clone(&folder.enclave))),
+            incarnation,
+            shards: Arc::new(shards),
+            leasing,
+            lease_loop,
             reach: Reach::new(layout.settings.memberships.len()),
             manifest_serial: AtomicU64::new(layout.serial()),
             layout: RwLock::new(Arc::new(layout)),
@@ -147,6 +158,7 @@ impl Node {
                 .map_or(0, |since| since.as_micros() as Micros),
             folder,
         };
+        node.leasing.adopt(node.folder.manifest.electorate.as_ref(), node.now());
         (node, adoptions)
     }
 
@@ -160,6 +172,7 @@ impl Node {
             Lane::Worker(index) => &self.workers[usize::from(index) % self.workers.len()].mailbox,
             Lane::Writes => &self.write_loop.mailbox,
             Lane::Status => &self.status_loop,
+            Lane::Lease => &self.lease_loop,
             Lane::Recovery(index) => {
                 &self.recovery_loops[usize::from(index) % self.recovery_loops.len()]
             }
@@ -170,6 +183,12 @@ impl Node {
         self.workers[worker].post([WorkerMail::Serve(Box::new(client))]);
     }
 
+    pub fn isolation(&self) -> Isolation {
+        let has_no_lease = self.leasing.turns_clients_away.load(SeqCst);
+        if has_no_lease { Isolation::Total } else { self.reach.isolation() }
+    }
+
+    /// Of the loops that carry the shards' messages.
     pub fn mailboxes(&self) -> impl Iterator<Item = &Mailbox> {
         [&self.write_loop.mailbox, &self.status_loop]
             .into_iter()
@@ -223,8 +242,10 @@ impl Node {
         let offered = (serial > before.serial()).then(|| offered(before.manifest())).flatten();
         let Some(roster) = offered.and_then(|it| before.roster.successor(it)) else { return };
         let layout = Arc::new(before.followed_by(roster));
+        self.leasing.adopt(layout.manifest().electorate.as_ref(), self.now());
         *self.layout.write() = Arc::clone(&layout);
         self.manifest_serial.store(layout.serial(), SeqCst);
+        self.lease_loop.wake();
         adopted.send(Box::new(self.shards.adopt(&before.settings, &layout))).ok();
         drop(adopted);
         tracing::info!(serial = layout.serial(), "adopted a newer manifest");

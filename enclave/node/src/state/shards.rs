@@ -6,13 +6,14 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use pawl_core::{
-    Cache, Entry, Log, Membership, Message, NodeId, Peeked, Position, Record, Refusal, Replica,
-    Report, Response, Settings, ShardId, Tag, Usage, hot_shard,
+    Cache, Entry, Log, Membership, Message, NodeId, Peeked, Position, Processes, Record, Refusal,
+    Replica, Report, Response, Settings, ShardId, Tag, Usage, hot_shard,
 };
 use pawl_disk::{DiskLog, Live, LoadWatch};
 use pawl_trust::Enclave;
 use pawl_wire::Alarm;
 
+use super::Leasing;
 use crate::layout::Layout;
 
 pub(crate) struct Shards {
@@ -20,6 +21,7 @@ pub(crate) struct Shards {
     slots: Vec<Slot>,
     node: NodeId,
     enclave: Arc<dyn Enclave>,
+    leasing: Arc<Leasing>,
     buckets: u16,
     pub log: LateLog,
     pub load_watch: OnceLock<Arc<LoadWatch>>,
@@ -57,7 +59,11 @@ impl Slot {
 }
 
 impl Shards {
-    pub fn new(settings: &Arc<Settings>, enclave: Arc<dyn Enclave>) -> Shards {
+    pub fn new(
+        settings: &Arc<Settings>,
+        enclave: Arc<dyn Enclave>,
+        leasing: Arc<Leasing>,
+    ) -> Shards {
         let node = enclave.node();
         let slot = |(shard, membership): (ShardId, &Membership)| {
             let (slot, create) =
@@ -71,6 +77,7 @@ impl Shards {
             slots,
             node,
             enclave,
+            leasing,
             buckets: settings.buckets,
             log: LateLog::default(),
             load_watch: OnceLock::new(),
@@ -214,9 +221,14 @@ impl Shards {
     }
 
     pub fn peek(&self, shard: ShardId, key: &[u8], wants_value: bool) -> Option<Peeked> {
-        let slot = self.serving(shard)?;
+        let slot = self.serving(shard).filter(|_| self.leasing.gate().is_open())?;
         slot.reads.fetch_add(1, Relaxed);
-        slot.replica.lock().as_ref()?.peek(key, wants_value)
+        self.show(slot.replica.lock().as_ref()?, |replica| replica.peek(key, wants_value))
+    }
+
+    fn show(&self, replica: &Replica, peek: impl Fn(&Replica) -> Option<Peeked>) -> Option<Peeked> {
+        let processes = Processes::of(replica.membership(), |node| self.leasing.latest(node));
+        Some(Peeked { processes, ..peek(replica)? })
     }
 
     /// By the reads since the last call.
@@ -229,7 +241,7 @@ impl Shards {
     pub fn follow_up(&self, shard: ShardId, key: &[u8], tag: Tag, worker: usize) -> Option<Peeked> {
         let slot = self.serving(shard)?;
         let replica = slot.replica.lock();
-        let peeked = replica.as_ref()?.follow_up(key, tag);
+        let peeked = self.show(replica.as_ref()?, |replica| replica.follow_up(key, tag));
         if peeked.is_none() {
             slot.watchers.fetch_or(1 << (worker % 64), Relaxed);
         }

@@ -47,6 +47,6 @@ impl Glances {
         self.asked_at.remove(&from);
         let mut view = node.view.write();
         view.record_epochs(from, status, now);
-        view.record_glance(from, !status.is_stopping);
+        view.record_glance(from, !(status.is_stopping || status.is_shut_out()));
     }
 }

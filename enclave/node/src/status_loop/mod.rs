@@ -14,7 +14,8 @@ use std::time::Duration;
 
 use mio::Poll;
 use pawl_core::{
-    BEAT, Clearing, Heartbeat, INTERVAL, Load, Micros, NodeId, Replica, ShardId, ShardState, Usage,
+    BEAT, Clearing, Heartbeat, INTERVAL, LeaseReport, Load, Micros, NodeId, Replica, ShardId,
+    ShardState, Usage,
 };
 use pawl_resp::Isolation;
 use pawl_trust::{Identity, Manifest, Signed};
@@ -178,12 +179,17 @@ impl StatusLoop {
                 if from == Identity::Observer {
                     status.reports.iter_mut().for_each(|report| report.digest = 0);
                 }
+                if from == Identity::Operator {
+                    status.lease = self.node.leasing.report();
+                }
                 self.exchange.links.reply(route, Frame::Status(Box::new(status)));
                 if let Identity::Node(peer) = from {
                     self.dial_back(peer);
                 }
             }
             (Identity::Operator, Frame::Orders(_) | Frame::Dismissal(_)) if self.is_dismissed => {}
+            // Another process may be acting for this node. The operator repeats an order until it is obeyed.
+            (Identity::Operator, Frame::Orders(_)) if !self.node.leasing.gate().is_open() => {}
             (Identity::Operator, Frame::Orders(orders)) => self.obey(*orders),
             (Identity::Operator, Frame::Dismissal(dismissal)) => self.consider(*dismissal),
             (Identity::Operator, Frame::Inquiry { shard, inquiry }) => {
@@ -269,6 +275,7 @@ impl StatusLoop {
         self.beat_at = node.now() + BEAT;
         links.dialling().for_each(|peer| self.heartbeat.on_dialling(peer));
         let is_unready = node.is_stopping.load(Relaxed)
+            || node.leasing.turns_clients_away.load(Relaxed)
             || (!self.rebuilding.is_empty()
                 && node.view.read().is_rebuilding(node.id, &self.exchange.layout.settings));
         let mut load = Load {
@@ -444,6 +451,7 @@ impl StatusLoop {
             quota_bytes: self.quota_bytes,
             is_stopping: node.is_stopping.load(Relaxed),
             absent_peers: self.heartbeat.unreached().collect(),
+            lease: node.leasing.report().map(LeaseReport::without_roll),
         }
     }
 

@@ -30,6 +30,7 @@ pub struct Plan {
     /// [`super::Client`] speaks no TLS, and so needs this.
     pub insecure_clients: bool,
     pub clone_safe: bool,
+    pub trust_single_copies: bool,
     /// Added to each `pawl node` command.
     pub node_args: Vec<String>,
     /// Links to and from these go through a proxy, so that [`Network`] can cut or slow them.
@@ -60,6 +61,7 @@ impl Plan {
             base_port: None,
             insecure_clients: true,
             clone_safe: false,
+            trust_single_copies: false,
             node_args: Vec::new(),
             proxied: Vec::new(),
         }
@@ -95,6 +97,7 @@ impl Cluster {
         args.extend((!plan.racks.is_empty()).then(|| format!("--racks={}", plan.racks.join(","))));
         args.extend(plan.insecure_clients.then(|| "--insecure-clients".to_owned()));
         args.extend(plan.clone_safe.then(|| "--clone-safe".to_owned()));
+        args.extend(plan.trust_single_copies.then(|| "--trust-single-copies".to_owned()));
         if let Some(placement) = &plan.placement {
             let path = cluster.folder.path().join("placement.json");
             let entry = |shard: &Members| match shard.notaries[..] {

@@ -21,6 +21,7 @@ pub struct Setting {
     /// The rule in words.
     quorums: String,
     clone_safe: bool,
+    trust_single_copies: bool,
     nodes: usize,
     shards: usize,
     workload: Workload,
@@ -47,6 +48,7 @@ impl Setting {
             write_quorum,
             quorums: if layout.has_notaries() { rule + " with notaries" } else { rule },
             clone_safe: args.clone_safe,
+            trust_single_copies: args.trust_single_copies,
             nodes: layout.nodes,
             shards: args.size.shards(),
             workload: workload.clone(),
@@ -62,7 +64,13 @@ impl Setting {
             Way::Library { .. } => "-library",
             Way::Proxy(_) => "-proxies",
         };
-        let safety = if self.clone_safe { "-clone-safe" } else { "" };
+        let safety = if self.clone_safe {
+            "-clone-safe"
+        } else if self.trust_single_copies {
+            "-single-copies"
+        } else {
+            ""
+        };
         format!("{scenario}-{size:?}-{rule}{safety}{way}-seed{seed}").to_lowercase()
     }
 }
@@ -79,6 +87,8 @@ impl fmt::Display for Setting {
         )?;
         if self.clone_safe {
             write!(f, ", clone-safe")?;
+        } else if self.trust_single_copies {
+            write!(f, ", without leases")?;
         }
         match &self.way {
             Way::Library { instances } => write!(f, ", {instances} instances of the library"),

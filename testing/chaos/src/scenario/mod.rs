@@ -101,7 +101,7 @@ impl Scenario {
             Self::RackEventEmpty => rack::with_empty_disks(stage),
             Self::DeclaredRack | Self::ZoneOutage => rack::declared(stage),
             Self::Unreachable => unreachable::play(stage),
-            Self::WriteInOutage => rack::write_in_outage(stage),
+            Self::WriteInOutage => rack::write_in_outage(stage, args),
             Self::AllFiveHonest => all_five::with_honest_disks(stage),
             Self::AllFiveThreeOld => all_five::with_three_old_disks(stage),
             Self::AllFiveLoop => all_five::in_a_restart_loop(stage),
@@ -111,7 +111,7 @@ impl Scenario {
             Self::StaleMajority => stale_majority::play(stage),
             Self::RestartLoop => restart_loop::within_the_bound(stage),
             Self::RestartStorm => restart_loop::past_the_bound(stage),
-            Self::TotalRollback => power_cut::total_rollback(stage),
+            Self::TotalRollback => power_cut::total_rollback(stage, args),
             Self::PlannedStop => planned_stop::with_faults(stage),
             Self::DroppedReply => planned_stop::with_a_dropped_reply(stage),
             Self::PowerCut => power_cut::with_honest_disks(stage),
@@ -205,6 +205,11 @@ impl Scenario {
         let value = self.to_possible_value().expect("none is skipped");
         value.get_help().expect("each has a comment").to_string()
     }
+}
+
+/// Five nodes are half of the small cluster, and each has one vote.
+fn ends_every_lease(stage: &Stage, args: &Args, restarts: usize) -> bool {
+    !(args.trust_single_copies || args.clone_safe) && 2 * restarts >= stage.layout.nodes
 }
 
 /// The same kind of disk for each of the nodes.

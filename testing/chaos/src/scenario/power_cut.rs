@@ -5,6 +5,7 @@ use std::time::Duration;
 use rand::RngExt;
 
 use super::all;
+use crate::Args;
 use crate::cluster::{Disk, End, Link, ShardState};
 use crate::stage::{Stage, Wanted};
 
@@ -50,7 +51,7 @@ pub fn with_an_interrupted_salvage(stage: &mut Stage) -> anyhow::Result<()> {
 
 /// Nothing inside the shard can tell that five matching disks are old, or that five empty ones
 /// were ever full. Afterwards the host relents, and salvage finds the true disks.
-pub fn total_rollback(stage: &mut Stage) -> anyhow::Result<()> {
+pub fn total_rollback(stage: &mut Stage, args: &Args) -> anyhow::Result<()> {
     let nodes = stage.layout.target();
     stage.notes.hit = stage.layout.losing(stage.layout.write_quorum, &nodes);
     let old = stage.old_disks(&nodes)?;
@@ -62,7 +63,9 @@ pub fn total_rollback(stage: &mut Stage) -> anyhow::Result<()> {
     stage.restart(&nodes, &all(Disk::Empty, &nodes))?;
     stage.expect_halt(&nodes, "on empty disks")?;
     let service = Wanted::Service { except_at: nodes.clone() };
-    stage.demand(service, &stage.layout.spared_by(&nodes), off, "beside the halted shards");
+    if !super::ends_every_lease(stage, args, nodes.len()) {
+        stage.demand(service, &stage.layout.spared_by(&nodes), off, "beside the halted shards");
+    }
 
     stage.restart(&nodes, &true_disks)?;
     stage.expect_halt(&nodes, "on their true disks")?;

@@ -3,6 +3,7 @@
 use pawl_load::clock::now_ns;
 
 use super::all;
+use crate::Args;
 use crate::cluster::Disk;
 use crate::layout::REPLICAS;
 use crate::stage::{Stage, Wanted, named};
@@ -36,9 +37,11 @@ pub fn declared(stage: &mut Stage) -> anyhow::Result<()> {
 
 /// Writes that are made while the rack is off reach two disks, and then both forget them. The first
 /// time those two must recover with the rack still off, and the second time they start with it.
-pub fn write_in_outage(stage: &mut Stage) -> anyhow::Result<()> {
+pub fn write_in_outage(stage: &mut Stage, args: &Args) -> anyhow::Result<()> {
     let (rack, pair) = (&stage.layout.rack, &stage.layout.target()[3..]);
     stage.notes.hit = stage.layout.losing(3, rack);
+    let needs_readmit = super::ends_every_lease(stage, args, rack.len() + pair.len());
+    let readmit = |stage: &mut Stage| stage.command(&["readmit", "--yes"]);
     for rack_returns_late in [true, false] {
         stage.power_off(rack);
         let old = stage.old_disks(pair)?;
@@ -46,10 +49,12 @@ pub fn write_in_outage(stage: &mut Stage) -> anyhow::Result<()> {
             .mark(format!("writes acknowledged that are on no disks but those of {}", named(pair)));
         let on = stage.restart(pair, &old)?;
         if rack_returns_late {
+            let on = if needs_readmit { readmit(stage)? } else { on };
             stage.expect_service(on)?;
             stage.read_canaries()?;
         }
         let on = stage.power_on(rack, &all(Disk::Honest, rack))?;
+        let on = if needs_readmit && !rack_returns_late { readmit(stage)? } else { on };
         stage.expect_healing(on)?;
     }
     Ok(())

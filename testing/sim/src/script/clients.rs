@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use pawl_core::{Coordinator, Key, Message, NodeId, Operation, Outcome, Peeked, Record};
+use pawl_core::{Coordinator, Key, Message, NodeId, Operation, Outcome, Peeked, ProcessId, Record};
 
 use super::{Round, Script, entropy};
 use crate::node::Sent;
@@ -17,6 +17,8 @@ pub struct Job(pub(crate) NodeId);
 #[derive(Clone, Hash)]
 pub(super) struct Client {
     pub home: NodeId,
+    /// That of its home, when it began.
+    pub process: Option<ProcessId>,
     coordinator: Coordinator,
     outcome: Option<Outcome>,
 }
@@ -31,7 +33,10 @@ impl Script {
             Some(earlier) => self.client(earlier).coordinator.clone(),
             None => Coordinator::new(&self.settings_with(number), home, entropy(job.0, 0)),
         };
-        self.clients.push(Arc::new(Client { home, coordinator, outcome: None }));
+        let home_with_lease =
+            self.nodes.get(usize::from(home)).filter(|_| self.electorate.is_some());
+        let process = home_with_lease.map(|node| node.leasing.process);
+        self.clients.push(Arc::new(Client { home, process, coordinator, outcome: None }));
         self.drive(job, |coordinator, out| coordinator.submit(0, 0, operation, 0, out));
         job
     }
@@ -78,7 +83,7 @@ impl Script {
 
     /// What `node` would tell a direct client.
     pub fn peek(&self, node: NodeId) -> Option<Peeked> {
-        self.nodes[usize::from(node)].replicas[0].as_ref()?.peek(KEY, true)
+        self.clone().node(node).peek(0, KEY, true)
     }
 
     /// Runs a request to its end, retries and all. What it sends to other nodes is lost.

@@ -6,6 +6,7 @@
 
 mod clients;
 mod clones;
+mod leases;
 mod moves;
 mod operator;
 
@@ -13,8 +14,8 @@ use std::hash::{Hash, Hasher};
 use std::sync::Arc;
 
 use pawl_core::{
-    Ledger, Membership, MembershipNumber, Message, Micros, NodeId, Pull, Report, Request, Settings,
-    ShardState, Standing,
+    Electorate, Ledger, Membership, MembershipNumber, Message, Micros, NodeId, Pull, Report,
+    Request, Settings, ShardState, Standing,
 };
 
 use self::clients::Client;
@@ -55,6 +56,7 @@ pub struct Script {
     pub is_clone_safe: bool,
     /// In each pair, the first node cannot call the second.
     pub cuts: Vec<(NodeId, NodeId)>,
+    electorate: Option<Electorate>,
     /// The operator's latest.
     settings: Arc<Settings>,
     /// The settings that the operator has replaced.
@@ -112,6 +114,7 @@ impl Script {
             after: None,
             is_clone_safe: false,
             cuts: Vec::new(),
+            electorate: None,
             replaced: Vec::new(),
             saved: vec![0; count],
             nodes: ids.map(|id| boot(&settings, id, 0, EMPTY)).collect(),
@@ -153,6 +156,9 @@ impl Script {
         let life = &mut self.lives[usize::from(node)];
         *life += 1;
         self.nodes[usize::from(node)] = boot(&settings, node, *life, disk);
+        if let Some(electorate) = self.electorate.clone() {
+            self.node(node).leasing.adopt(node, &electorate, 0);
+        }
         self.in_flight.retain(|envelope| envelope.from != node);
     }
 
@@ -282,12 +288,24 @@ impl Script {
         let is_read = matches!(message, Message::Request { request: Request::Read { .. }, .. });
         let sender =
             if is_read { self.clients[usize::from(from) - self.nodes.len()].home } else { from };
+        let (home, process) = match usize::from(from).checked_sub(self.nodes.len()) {
+            Some(client) => (self.clients[client].home, self.clients[client].process),
+            None => (from, Some(self.nodes[usize::from(from)].leasing.process)),
+        };
         let node = self.node(to);
-        node.receive(sender, message, now, &mut replies);
+        if let Some(message) = node.screen(home, process, message, &mut replies) {
+            node.receive(sender, message, now, &mut replies);
+        }
+        let replier = Some(node.leasing.process);
         replies.iter_mut().for_each(|(asker, _)| *asker = from);
 
         flush(node, &mut replies);
         for (asker, reply) in replies {
+            let screened = match process.filter(|_| self.electorate.is_some()) {
+                Some(_) => self.node(home).screen(to, replier, reply, &mut Sent::new()),
+                None => Some(reply),
+            };
+            let Some(reply) = screened else { continue };
             if usize::from(asker) < self.nodes.len() {
                 let mut out = Sent::new();
                 self.node(asker).receive(to, reply, now, &mut out);
@@ -324,7 +342,9 @@ impl Script {
     }
 
     fn node(&mut self, id: NodeId) -> &mut Node {
-        Arc::make_mut(&mut self.nodes[usize::from(id)])
+        let node = Arc::make_mut(&mut self.nodes[usize::from(id)]);
+        node.leasing.set_time(self.now);
+        node
     }
 }
 

@@ -27,20 +27,22 @@ impl World {
             machine.deaf_until.fill(0);
             (machine.lags_until, machine.unflushed_until) = (0, 0);
             self.start(id);
+            self.skew_lease_clock(id);
         }
         // As any of the operator's commands does, even one that only looks.
         self.send_manifest();
         self.wait(LONGEST_DELAY + 3 * GLANCE);
+        let since = self.demand_leases();
         let bounded: Vec<_> =
             self.shards().filter(|&shard| self.is_within_the_bound(shard)).collect();
-        self.wait_for("every shard to serve or halt", self.plan.calm_at + PROMISE, |world| {
+        self.wait_for("every shard to serve or halt", since + PROMISE, |world| {
             world.shards().all(|shard| world.is_whole(shard) || world.needs_operator(shard))
         });
 
         let halted: Vec<_> = self.shards().filter(|&shard| self.needs_operator(shard)).collect();
         assert!(!halted.iter().any(|it| bounded.contains(it)), "a shard halted within the bound");
         let healing: Vec<_> = self.shards().filter(|shard| !halted.contains(shard)).collect();
-        self.demand_service(&healing, self.plan.calm_at);
+        self.demand_service(&healing, since);
         self.coverage.add(Mark::HealedAlone, healing.len() as u64);
 
         if !halted.is_empty() {

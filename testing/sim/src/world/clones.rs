@@ -1,7 +1,7 @@
 //! A host that starts a node again and leaves its earlier life running, as a *ghost*.
 //!
 //! A ghost takes its machine's place for the length of one event, so the rest of the world need not know
-//! of it. Only a world whose shards are safe against clones has any.
+//! of it. Only a world that has leases, or is clone-safe, has any.
 
 use pawl_core::{Goal, Key, Membership, Message, NodeId, Report, ShardId};
 
@@ -22,7 +22,8 @@ pub struct Ghost {
 impl World {
     /// The new life starts from a copy of the old one's folder, or from whatever else the host likes.
     pub fn clone_node(&mut self, id: NodeId) {
-        let is_promised_alone = self.operator.is_running(&[Goal::Readmit, Goal::Salvage]);
+        let is_promised_alone =
+            self.plan.is_clone_safe && self.operator.is_running(&[Goal::Readmit, Goal::Salvage]);
         if is_promised_alone || !self.machine(id).is_on {
             return;
         }
@@ -31,6 +32,11 @@ impl World {
         self.machine(id).has_been_cloned = true;
         let mut ghost = self.machine(id).clone();
         ghost.paused_until = 0;
+        let cuts = self.dice.below(self.plan.nodes + 1);
+        ghost.unheard_by = self.dice.nodes(cuts, self.plan.nodes);
+        if self.dice.chance(0.5) {
+            self.hang_up(id);
+        }
         let is_awake = self.dice.chance(self.plan.waking_ghosts);
         let ghosts = &mut self.ghosts[usize::from(id)];
         ghosts.truncate(MOST_GHOSTS_OF_A_NODE - 1);
@@ -69,7 +75,9 @@ impl World {
             {
                 return self.agenda.add(POLL_INTERVAL, Event::At(id, stimulus));
             }
-            &Stimulus::Timer(life, _) | &Stimulus::Call(life, ..) => with_life(life),
+            &Stimulus::Timer(life, _) | &Stimulus::Call(life, ..) | &Stimulus::Echo(life, ..) => {
+                with_life(life)
+            }
             // Only the life that asked will heed it.
             Stimulus::Message(_, _, message @ (Message::Reply { .. } | Message::Page { .. })) => {
                 let is_reply = matches!(message, Message::Reply { .. });
@@ -130,7 +138,10 @@ impl World {
                 ghosts.chain([&mut self.machines[usize::from(id)]]).filter(|it| it.is_on)
             {
                 let replica = node.replicas[usize::from(shard)].as_ref();
-                if replica.is_some_and(|replica| replica.can_carry_on_under(membership)) {
+                node.leasing.set_time(self.agenda.now());
+                if node.leasing.gate().is_open()
+                    && replica.is_some_and(|replica| replica.can_carry_on_under(membership))
+                {
                     views.extend(node.view(shard, key).map(|view| (id, view)));
                 }
             }

@@ -145,8 +145,7 @@ impl World {
             }
             Ask::Peek { key, wants_value } => {
                 let machine = self.machine(id);
-                let replica = machine.node.replicas[usize::from(caller.shard)].as_ref();
-                let peeked = replica.and_then(|replica| replica.peek(&key, wants_value));
+                let peeked = machine.node.peek(caller.shard, &key, wants_value);
                 if let Some(peeked) = peeked.as_ref().filter(|peeked| peeked.is_settling) {
                     machine.watches.push(Watch(caller, key, peeked.reading.exposed.highest()));
                 }
@@ -184,8 +183,7 @@ impl World {
     pub fn send_follow_ups(&mut self, id: NodeId) {
         for watch in std::mem::take(&mut self.machine(id).watches) {
             let Watch(caller, ref key, tag) = watch;
-            let replica = self.machine(id).node.replicas[usize::from(caller.shard)].as_ref();
-            match replica.and_then(|replica| replica.follow_up(key, tag)) {
+            match self.machine(id).node.show(caller.shard, |replica| replica.follow_up(key, tag)) {
                 Some(peeked) => self.reply_to(caller, id, CallReply::FollowUp(peeked)),
                 None => self.machine(id).watches.push(watch),
             }

@@ -1,6 +1,6 @@
 //! What can happen in a seeded run.
 
-use pawl_core::{Ask, Message, NodeId, Order};
+use pawl_core::{Ask, LeaseEcho, LeaseProbe, Message, NodeId, Order, ProcessId};
 
 use super::direct::{Caller, ClientEvent};
 
@@ -21,7 +21,11 @@ pub enum Event {
 #[derive(Clone, Debug)]
 pub enum Stimulus {
     /// With the number of the sender's manifest, which a link would have delivered first.
-    Message(NodeId, usize, Message),
+    Message((NodeId, ProcessId), usize, Message),
+    /// From the life with this number.
+    Probe(NodeId, u32, LeaseProbe),
+    /// To the life with this number.
+    Echo(u32, NodeId, LeaseEcho),
     Manifest(usize),
     Order(Order),
     /// From a direct client, on a connection to the life with this number.

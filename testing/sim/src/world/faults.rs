@@ -46,6 +46,7 @@ pub enum Fault {
     CloneRack,
     /// The same, while some other member hears nothing. Those two would serve what they last knew.
     CloneBehindACut,
+    ChangeVoters,
 }
 
 impl Fault {
@@ -79,7 +80,8 @@ impl World {
         self.stir_ghosts();
 
         let (fault, id) = (self.dice.pick(&self.plan.faults), self.any_node());
-        let until = self.agenda.now() + self.dice.span(3 * SECOND);
+        let until =
+            self.agenda.now() + self.dice.span(if self.plan.has_leases { 9 } else { 3 } * SECOND);
         let count = 1 + self.dice.below(self.plan.nodes);
         let some = self.dice.nodes(count, self.plan.nodes);
         let shard = self.dice.below(self.plan.shards) as ShardId;
@@ -117,6 +119,7 @@ impl World {
                 let readings =
                     [0, SANE_CLOCK, SANE_CLOCK - jump, SANE_CLOCK + jump, Micros::MAX - SECOND];
                 self.machine(id).clock_offset = self.dice.pick(&readings).wrapping_sub(now);
+                self.skew_lease_clock(id);
             }
             Fault::DiskStall => self.machine(id).stalled_until = until,
             Fault::MemoryFull => some.iter().for_each(|&id| self.machine(id).full_until = until),
@@ -139,6 +142,7 @@ impl World {
                 let chosen = membership.members().iter().filter(|&&id| id == one || is_in_rack(id));
                 chosen.for_each(|&id| self.clone_node(id));
             }
+            Fault::ChangeVoters => self.change_voters(),
             Fault::Move => self.command_move(shard),
             Fault::Reset => self.command_reset(),
             Fault::OldLedger => self.mislay_ledger(shard),

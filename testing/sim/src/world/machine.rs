@@ -36,6 +36,8 @@ pub struct Machine {
     pub full_until: Micros,
     /// For each sender, until when nothing from it arrives.
     pub deaf_until: Vec<Micros>,
+    /// The voters that a ghost's probes do not reach.
+    pub unheard_by: Vec<NodeId>,
     /// For each shard, the reports of the others as this node has them.
     peers: Vec<Vec<(NodeId, Report)>>,
     /// Its place among those that the operator has signed.
@@ -64,6 +66,7 @@ impl Machine {
             full_until: 0,
             deaf_until: vec![0; plan.nodes],
             peers: vec![Vec::new(); plan.shards],
+            unheard_by: Vec::new(),
             manifest: 0,
             lags_until: 0,
             watches: Vec::new(),
@@ -106,6 +109,8 @@ impl World {
         machine.watches.clear();
         (machine.is_on, machine.tick_at, machine.is_flushing) = (true, None, false);
         machine.peers.iter_mut().for_each(Vec::clear);
+        self.follow_electorate(id);
+        self.skew_lease_clock(id);
         self.trace(format_args!("node {id} starts; false disk: {is_false}"));
         let loading = self.dice.span(10 * MILLISECOND);
         self.set_timer(id, loading, Timer::Loaded);
@@ -141,7 +146,7 @@ impl World {
     pub fn stimulate(&mut self, id: NodeId, stimulus: Stimulus) {
         let (now, clock, machine) = (self.agenda.now(), self.clock(id), self.machine(id));
         if !machine.is_on
-            || matches!(stimulus, Stimulus::Timer(life, _) | Stimulus::Call(life, ..) if life != machine.life)
+            || matches!(stimulus, Stimulus::Timer(life, _) | Stimulus::Call(life, ..) | Stimulus::Echo(life, ..) if life != machine.life)
         {
             return;
         }
@@ -150,10 +155,15 @@ impl World {
             return self.agenda.add(delay, Event::At(id, stimulus));
         }
         machine.node.disk.is_backlogged = now < machine.stalled_until;
-        let mut out = Sent::new();
+        machine.node.leasing.set_time(now);
+        let (manifest, mut out) = (machine.manifest, Sent::new());
         match stimulus {
+            Stimulus::Probe(from, life, probe) => self.on_probe(id, from, life, probe),
+            Stimulus::Echo(_, from, echo) => self.on_echo(id, from, echo),
+            // The operator's link would have brought the manifest first.
+            Stimulus::Order(_) if manifest < self.leases.generation_began => {}
             Stimulus::Manifest(manifest) => self.adopt(id, manifest, &mut out),
-            Stimulus::Message(from, manifest, message) => {
+            Stimulus::Message((from, process), manifest, message) => {
                 self.adopt(id, manifest, &mut out);
                 self.trace(format_args!("{from} -> {id} {message:x?}"));
                 let is_page = matches!(message, Message::Page { .. });
@@ -161,7 +171,10 @@ impl World {
                     world.shards().filter(|&it| world.machine(id).node.is_serving(it)).count()
                 };
                 let served = serving(self);
-                self.machine(id).node.receive(from, message, clock, &mut out);
+                let node = &mut self.machine(id).node;
+                if let Some(message) = node.screen(from, Some(process), message, &mut out) {
+                    node.receive(from, message, clock, &mut out);
+                }
                 if serving(self) < served {
                     self.coverage.hit(Mark::Outlived);
                 }
@@ -187,6 +200,7 @@ impl World {
             Stimulus::Timer(_, timer) => self.on_timer(id, timer, &mut out),
         }
         self.follow_up(id, out);
+        self.check_lease(id);
     }
 
     /// Carries off what a node has produced, and sets the timers that it needs.
@@ -234,6 +248,7 @@ impl World {
                     }
                 }
                 self.poll(id, out);
+                self.send_probes(id);
                 self.set_timer(id, POLL_INTERVAL, Timer::Poll);
             }
             Timer::Tick => {

@@ -9,6 +9,7 @@ mod direct;
 mod events;
 mod faults;
 mod held_orders;
+mod leases;
 mod machine;
 mod moves;
 mod network;
@@ -28,6 +29,7 @@ use self::buried_versions::Lifts;
 use self::clones::Ghost;
 use self::direct::{Caller, Client, ClientEvent};
 use self::events::Event;
+use self::leases::Leases;
 use self::machine::Machine;
 use self::operator::Operator;
 use self::oracle::Oracle;
@@ -61,6 +63,7 @@ struct World {
     settings: Arc<Settings>,
     /// All that the operator has signed, oldest first.
     manifests: Vec<Arc<Settings>>,
+    leases: Leases,
     dice: Dice,
     agenda: Agenda<Event>,
     machines: Vec<Machine>,
@@ -95,6 +98,11 @@ impl World {
                 .map(|id| Machine::new(&settings, id, &plan))
                 .collect(),
             ghosts: (0..plan.nodes).map(|_| Vec::new()).collect(),
+            leases: if plan.has_leases {
+                Leases::new(plan.nodes, &mut dice)
+            } else {
+                Leases::default()
+            },
             starts: 0,
             clients: (0..plan.direct_clients)
                 .map(|_| Client::new(&settings, plan.nodes, dice.entropy() as u64))

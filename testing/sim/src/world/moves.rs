@@ -96,6 +96,7 @@ impl World {
         for shard in machine.node.adopt(&settings, entropy, clock, out) {
             machine.is_false[usize::from(shard)] = true;
         }
+        self.follow_electorate(id);
         // A move's rules matter only for the requests and restarts that fall between its steps.
         self.shards().for_each(|shard| self.keep_report(id, shard));
         if self.misfortune(0.3) {
@@ -120,7 +121,9 @@ impl World {
 
     /// Finds a stale read without waiting for a client to be so unlucky.
     pub fn assert_no_quorum_is_stale(&mut self, shard: ShardId) {
-        if self.membership(shard).number() == 0 && !self.plan.is_clone_safe {
+        if self.membership(shard).number() == 0
+            && !(self.plan.is_clone_safe || self.plan.has_leases)
+        {
             return;
         }
         let last_complete = self.desk(shard).complete;
@@ -168,13 +171,18 @@ impl World {
         ));
         Arc::make_mut(&mut self.settings).memberships[usize::from(shard)] = membership;
         self.manifests.push(Arc::clone(&self.settings));
+        self.leases.electorates.extend(self.leases.electorates.last().cloned());
+        self.delay_manifest();
+        self.assert_no_quorum_is_stale(shard);
+        self.oracle.assert_on_disks(shard, self.settings.membership(shard).side(), &self.machines);
+    }
+
+    pub fn delay_manifest(&mut self) {
         for id in 0..self.plan.nodes as NodeId {
             if self.misfortune(self.plan.lag) {
                 self.machine(id).lags_until = self.agenda.now() + self.dice.span(2 * SECOND);
             }
         }
-        self.assert_no_quorum_is_stale(shard);
-        self.oracle.assert_on_disks(shard, self.settings.membership(shard).side(), &self.machines);
     }
 
     /// For the host to pass off later as current.

@@ -15,6 +15,7 @@ pub const LONGEST_DELAY: Micros = SECOND;
 impl World {
     pub fn send_all(&mut self, from: NodeId, out: Sent) {
         let manifest = if self.plan.gossips { self.machine(from).manifest } else { 0 };
+        let sender = (from, self.machine(from).node.leasing.process);
         for (to, message) in out {
             self.observe(from, to, &message);
             if self.agenda.now() < self.machine(to).deaf_until[usize::from(from)]
@@ -27,10 +28,12 @@ impl World {
             }
             if self.misfortune(self.plan.duplication) {
                 let delay = self.dice.span(LONGEST_DELAY);
-                self.agenda
-                    .add(delay, Event::At(to, Stimulus::Message(from, manifest, message.clone())));
+                self.agenda.add(
+                    delay,
+                    Event::At(to, Stimulus::Message(sender, manifest, message.clone())),
+                );
             }
-            self.transmit(to, Stimulus::Message(from, manifest, message));
+            self.transmit(to, Stimulus::Message(sender, manifest, message));
         }
     }
 

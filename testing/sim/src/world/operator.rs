@@ -69,7 +69,7 @@ impl World {
         let serving = self.serving(shard);
         alone.retain(|id| match goal {
             Goal::Readmit => !(serving.contains(id) || self.misfortune(0.3)),
-            _ => goal == Goal::Salvage,
+            _ => goal == Goal::Salvage && !self.plan.has_leases,
         });
         self.end_ghosts(alone.iter().copied());
         let procedure = match goal {
@@ -125,6 +125,7 @@ impl World {
     }
 
     pub fn step_operator(&mut self) {
+        self.step_leases();
         for shard in self.shards() {
             let now = self.agenda.now();
             let mut reports = self.reports(shard, None);

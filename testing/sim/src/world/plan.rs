@@ -65,6 +65,8 @@ pub struct Plan {
     /// The chance that the operator gives up on a command at any one step.
     pub operator_crash: f64,
     pub is_clone_safe: bool,
+    pub has_leases: bool,
+    pub has_clones: bool,
     /// The chance that something for a node goes to one of its ghosts, if it has any.
     pub haunting: f64,
     /// The chance that a ghost goes on talking to its peers.
@@ -110,7 +112,11 @@ impl Layout {
 impl Plan {
     pub fn draw(dice: &mut Dice) -> Plan {
         let layout = Layout::draw(dice);
-        let calm_at = dice.pick(&[1, 2, 4, 12]) * SECOND;
+        let is_clone_safe = dice.chance(0.3);
+        let has_leases = !is_clone_safe && dice.chance(0.4);
+        // With leases every restart takes seconds.
+        let calm_at =
+            dice.pick(if has_leases { &[4, 12, 24, 24] } else { &[1, 2, 4, 12] }) * SECOND;
         let mut faults = vec![Fault::Restart];
         let has_moves = dice.chance(0.4);
         // A move takes many steps, and makes none of them while its shard is halted.
@@ -119,10 +125,13 @@ impl Plan {
         faults.extend(vec![Fault::Move; if has_moves { 1 + faults.len() / 2 } else { 0 }]);
         let has_resets = dice.chance(0.3);
         faults.extend(vec![Fault::Reset; if has_resets { 1 + faults.len() / 4 } else { 0 }]);
-        let is_clone_safe = dice.chance(0.3);
+        faults.extend((has_leases && dice.chance(0.5)).then_some(Fault::ChangeVoters));
         let clones = [Fault::Clone, Fault::CloneRack, Fault::CloneBehindACut];
-        let weight =
-            if is_clone_safe { dice.pick(&[0, 1, 1, 3]) * (1 + faults.len() / 4) } else { 0 };
+        let weight = if is_clone_safe || has_leases {
+            dice.pick(&[0, 1, 1, 3]) * (1 + faults.len() / 4)
+        } else {
+            0
+        };
         faults.extend((0..weight).map(|_| dice.pick(&clones)));
         let spare_nodes = dice.pick(if has_moves { &[1, 3, 5, 8] } else { &[0, 0, 1, 2] });
         Plan {
@@ -155,6 +164,8 @@ impl Plan {
             bursts: dice.pick(&[0.0, 0.0, 0.1]),
             advice: dice.pick(&[0.0, 0.0, 0.2]),
             is_clone_safe,
+            has_leases,
+            has_clones: weight > 0,
             haunting: dice.pick(&[0.02, 0.2, 0.5]),
             waking_ghosts: dice.pick(&[0.0, 0.1, 0.5]),
         }

@@ -50,6 +50,7 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
         start,
         clone_safe: false,
         no_clone_safe: false,
+        trust_single_copies: false,
         accept_old_folder: false,
     }) {
         ensure!(nodes.reap()? == folder.manifest.active_node_ids().count(), nodes.where_to_look());

@@ -114,6 +114,7 @@ fn the_nodes_that_are_left_stay_ready_and_hand_out_maps_while_they_can_read_any_
         notaries: false,
         write_quorum: Some(4),
         placement: Some(vec![members(ALL), members([0, 4, 5, 6, 7])]),
+        trust_single_copies: true,
         ..plan_with_notaries(&[])
     })
     .unwrap();

@@ -16,6 +16,7 @@ mod full_disks;
 mod intruders;
 mod late_orders;
 mod late_writes;
+mod leases;
 mod library;
 mod logins;
 mod lost;

@@ -158,7 +158,7 @@ fn a_removal_needs_a_write_quorum_and_a_name_that_was_in_the_list() {
 
 #[test]
 fn a_removal_needs_two_notaries_and_then_outlives_all_five_replicas() {
-    let host = Host::of(plan_with_notaries(&[]));
+    let host = Host::of(Plan { trust_single_copies: true, ..plan_with_notaries(&[]) });
     let cluster = &host.cluster;
     cluster.kill(&NOTARIES[..2]);
     assert_says(&fails(cluster, "user remove writer"), "may still work");

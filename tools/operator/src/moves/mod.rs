@@ -26,7 +26,7 @@ use crate::fleet::Fleet;
 use crate::ledgers::Ledgers;
 use crate::output::println;
 use crate::revocation::confirm_manifest;
-use crate::{Consent, words};
+use crate::{Consent, leases, words};
 
 const INTENT: &str = "moves.json";
 /// An emptied node goes on coordinating for this long, while clients reload their slot maps.
@@ -126,7 +126,12 @@ impl Operation<'_> {
             println!("The racks will take the names that were given.");
             println!("{}", words::racks(&self.manifest));
         }
-        let has_work = has_moves || is_renaming || !self.intent.leaving.is_empty();
+        let has_new_voters = leases::due_voters(&self.fleet.survey, &self.intent.leaving).is_some();
+        if has_new_voters {
+            println!("The nodes that vote on leases will be chosen anew.");
+        }
+        let has_work =
+            has_moves || is_renaming || has_new_voters || !self.intent.leaving.is_empty();
         let consent = &self.args.consent;
         let goes_ahead = if has_work { consent.ask("go ahead")? } else { consent.without_asking() };
         if !goes_ahead {
@@ -143,6 +148,7 @@ impl Operation<'_> {
             })?;
         }
         self.make_moves(plan.routes)?;
+        leases::change_voters(&mut self.fleet, &self.intent.leaving)?;
         if !self.intent.leaving.is_empty() {
             self.shut_out_leavers()?;
         }

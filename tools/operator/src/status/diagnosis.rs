@@ -31,7 +31,7 @@ pub(super) fn of(survey: &Survey, shard: ShardId, ledger: Option<&Ledger>) -> Op
 
     let run = |name, goal| {
         let command = words::command(name, &survey.roster.dir);
-        if !survey.has_write_quorum(shard) {
+        if !(survey.has_write_quorum(shard) && survey.has_majority_in_sight()) {
             format!("Start the unreachable nodes, then run `{command}`.")
         } else if ledger.is_some_and(|it| is_held_up_by_cuts(survey, shard, it, goal)) {
             format!("Mend the links that are cut, then run `{command}`.")
@@ -74,8 +74,13 @@ pub(super) fn of(survey: &Survey, shard: ShardId, ledger: Option<&Ledger>) -> Op
     let is_old = ledger
         .is_some_and(|it| survey.reports(shard).iter().any(|(_, report)| it.is_behind(report)));
     let waiting = survey.unadmitted(shard);
+    // A salvage, or the resume of a stopped cluster, admits the processes by itself.
+    let lacks_majority = !survey.is_quorate()
+        && !ledger.is_some_and(Ledger::is_at_rest)
+        && (survey.has_witnesses(shard) || is_frozen);
     let (reason, remedy) = match state {
         ShardState::Serving => return None,
+        _ if lacks_majority => survey.lack_of_majority(),
         _ if survey.is_split(shard, &survey.reports(shard)) => (
             "its members are cut off from one another".to_owned(),
             "Mend the network, and restart nothing: they still remember the shard.".to_owned(),

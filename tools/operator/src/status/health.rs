@@ -2,7 +2,10 @@
 
 use std::collections::BTreeMap;
 
-use pawl_core::{Ledger, MoveStage, NodeId, Report, ShardId, ShardState, Side, Standing};
+use pawl_core::{
+    LeaseState, Ledger, MoveStage, NodeId, Report, ShardId, ShardState, Side, Standing,
+};
+use pawl_plan::CloneGuard;
 use pawl_wire::Alarm;
 use serde::Serialize;
 
@@ -17,6 +20,11 @@ pub struct Health {
     pub(super) shards: Vec<Shard>,
     pub(super) nodes: Vec<Node>,
     pub(super) alarms: Vec<Raised>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub(super) votes: Option<Votes>,
+    /// An earlier release planned it, and it has not been resumed since.
+    #[serde(skip)]
+    pub(super) awaits_guard: bool,
     #[serde(skip)]
     pub(super) lost_command: String,
     #[serde(skip)]
@@ -26,6 +34,15 @@ pub struct Health {
     /// The nodes that answer can make a planned stop, or confirm the one that is on record.
     #[serde(skip)]
     can_stop: bool,
+}
+
+/// In a cluster with leases.
+#[derive(Serialize)]
+pub(super) struct Votes {
+    pub total: u32,
+    pub needed: u32,
+    /// Those of the voters that answer, and have been admitted.
+    pub admitted: u32,
 }
 
 #[derive(Serialize)]
@@ -88,6 +105,9 @@ pub(super) struct Node {
     pub cannot_reach: Vec<NodeId>,
     pub flapping: bool,
     pub rack: String,
+    pub votes: u32,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub lease: Option<LeaseState>,
     #[serde(flatten)]
     pub build: Option<Build>,
     /// Why it cannot be reached.
@@ -113,7 +133,13 @@ impl Health {
         let survey = &fleet.survey;
         let (folder, alarms) = (&survey.roster, survey.alarms());
         let broken_links = BTreeMap::from_iter(survey.all_broken_links());
+        let votes = |counts: &dyn Fn(NodeId) -> bool| {
+            let voters = survey.electorate().into_iter().flat_map(|it| it.voters());
+            voters.filter(|it| counts(it.node)).map(|it| u32::from(it.votes)).sum::<u32>()
+        };
         let node = |node: NodeId| Node {
+            votes: votes(&|voter| voter == node),
+            lease: survey.lease(node),
             node,
             address: folder.addresses[usize::from(node)].peer.to_string(),
             reachable: survey.status(node).is_ok(),
@@ -133,7 +159,15 @@ impl Health {
             let is_stopped = ledger(shard).is_some_and(|it| it.stopped().is_some());
             survey.is_remembered(shard) || (is_stopped && survey.has_write_quorum(shard))
         };
+        let guard = fleet.credential().folder.as_ref().map(|it| it.clone_guard()).transpose()?;
         Ok(Health {
+            votes: survey.electorate().map(|_| Votes {
+                total: votes(&|_| true),
+                needed: votes(&|_| true) / 2 + 1,
+                admitted: votes(&|node| survey.lease(node).is_some_and(LeaseState::is_admitted)),
+            }),
+            awaits_guard: guard == Some(CloneGuard::Undecided)
+                && guard != Some(CloneGuard::default_for(&folder.manifest, &folder.addresses)),
             shards: folder.manifest.shard_ids().map(shard).collect(),
             nodes: folder.manifest.active_node_ids().map(node).collect(),
             alarms: alarms.iter().map(Raised::of).collect(),
@@ -220,7 +254,7 @@ impl Raised {
             Alarm::Cloned(node) => (
                 "cloned",
                 node,
-                "two copies are running, which can give stale reads unless the cluster is clone-safe: stop one now",
+                "two copies are running, which can give stale reads unless the cluster has leases or is clone-safe: stop one now",
             ),
             Alarm::Flapping(node) => (
                 "flapping",

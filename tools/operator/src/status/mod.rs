@@ -127,6 +127,13 @@ fn can_stop(fleet: &Fleet, node: NodeId) -> anyhow::Result<bool> {
         if let Some(cuts) = cuts {
             println!("Links are cut: {cuts}.");
         }
+    } else if !survey
+        .is_quorate_with(|other| other != node && stays(other) && !survey.is_shut_out(other))
+    {
+        println!(
+            "No: without node {node} the voters have no majority, so every lease would lapse. See `{}`.",
+            words::command("status", &survey.roster.dir)
+        );
     } else if !without_room.is_empty() {
         println!(
             "No: without node {node} there is no write quorum with room for {}. First raise \

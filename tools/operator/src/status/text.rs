@@ -2,9 +2,9 @@
 
 use std::fmt::{self, Display, Formatter};
 
-use pawl_core::{MoveStage, ShardState};
+use pawl_core::{LeaseState, MoveStage, ShardState};
 
-use super::health::{Build, Health, Member, MemberState, Move, Raised, Shard};
+use super::health::{Build, Health, Member, MemberState, Move, Raised, Shard, Votes};
 use crate::words::{group, list, registers};
 
 impl Display for Health {
@@ -23,6 +23,7 @@ impl Display for Health {
         if self.shards.iter().any(|shard| shard.clone_safe) {
             write!(f, "\nThe cluster is clone-safe.")?;
         }
+        self.write_leases(f)?;
         for Raised { node, message, .. } in &self.alarms {
             write!(f, "\nALARM, node {node}: {message}.")?;
         }
@@ -34,6 +35,33 @@ impl Display for Health {
 }
 
 impl Health {
+    fn write_leases(&self, f: &mut Formatter) -> fmt::Result {
+        if self.awaits_guard {
+            write!(
+                f,
+                "\nA node that is replaced while it runs could serve stale values. \
+                 `pawl stop` and `pawl resume` mend that."
+            )?;
+        }
+        if let Some(Votes { total, needed, admitted }) = self.votes
+            && admitted < total
+        {
+            write!(f, "\nLeases need {needed} of the {total} votes, and {admitted} are in.")?;
+        }
+        let remark = |state| match state {
+            LeaseState::Unadmitted | LeaseState::Waiting | LeaseState::Held => None,
+            LeaseState::Duplicate => Some("the voters hear another copy, so stop one of the two"),
+            LeaseState::Lapsed => {
+                Some("no majority of the voters renews it, so nothing is served there")
+            }
+        };
+        let remarks = self.nodes.iter().filter_map(|it| Some((it.node, remark(it.lease?)?)));
+        for (remark, nodes) in group(remarks) {
+            write!(f, "\nNo lease, {}: {remark}.", list("node", nodes))?;
+        }
+        Ok(())
+    }
+
     fn write_shards(&self, f: &mut Formatter) -> fmt::Result {
         let ailing = self
             .shards

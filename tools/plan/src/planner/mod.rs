@@ -21,10 +21,12 @@ use pawl_trust::{
     manifest::{self, MAX_SHARDS, Position, ShardEntry},
 };
 
+use crate::CloneGuard;
 pub use addition::NewNode;
 use hosts::Site;
 pub(crate) use hosts::check_host;
 pub use racks::{Placed, check_racks};
+pub use summary::second_copies;
 
 const DEFAULT_SHARDS: usize = 20;
 /// Quorums go by rack only if the operator has named this many for a shard's replicas.
@@ -69,13 +71,21 @@ pub struct PlanArgs {
     /// Let clients in with no TLS or password. Peers and disks stay protected
     #[arg(long)]
     pub insecure_clients: bool,
-    /// Let no second copy of a node cause a wrong answer. A shard then heals by itself only while a
-    /// write quorum of it stays up, and otherwise needs `pawl readmit`
-    // It gains safety against a host that runs a node twice, for about 3% more CPU. It is off because a
-    // shard then needs a person after restarts that it would have healed from. Turn it on unless you can
-    // be sure that no node runs twice. See journal/clones.md.
+    /// Let no second copy of a node cause a wrong answer, even if its host also cheats with its clock. A
+    /// shard then heals by itself only while a write quorum of it stays up, and otherwise needs
+    /// `pawl readmit` [default: on for fewer than 7 nodes on separate hosts; larger clusters have leases]
+    // Over leases, it gains safety against a host that both runs a node twice and slows its clock, for about
+    // 3% more CPU. It is off where leases are possible, because a shard then needs a person after restarts
+    // that it would have healed from. Turn it on if hosts may do both. See journal/clones.md.
     #[arg(long)]
     pub clone_safe: bool,
+    /// Give your word that no node ever runs twice. The cluster then has no leases and never needs
+    /// `pawl readmit`. If a running node is replaced, it may serve stale values
+    // It gains 2.25 s on each restart, and healing without the operator when half of the nodes restart. It is
+    // off because an orchestrator breaks that word unasked. Turn it on only if nothing can start a node while
+    // its last process may be running. See journal/leases.md.
+    #[arg(long, conflicts_with = "clone_safe")]
+    pub trust_single_copies: bool,
 }
 
 #[derive(Debug)]
@@ -101,6 +111,7 @@ impl PlanArgs {
             write_quorum: None,
             insecure_clients: false,
             clone_safe: false,
+            trust_single_copies: false,
         }
     }
 }
@@ -121,10 +132,11 @@ pub fn plan(args: &PlanArgs) -> Result<Planned, Error> {
         sites,
         shards,
         insecure_clients: args.insecure_clients,
-        clone_safe: args.clone_safe,
+        guard: (args.clone_safe.then_some(CloneGuard::CloneSafe))
+            .or(args.trust_single_copies.then_some(CloneGuard::SingleCopies)),
     };
-    let manifest = provision::write(&args.dir, layout)?;
-    let mut summary = summary::describe(&manifest, args.clone_safe);
+    let (manifest, guard) = provision::write(&args.dir, layout)?;
+    let mut summary = summary::describe(&manifest, guard);
     summary.extend(may_hide_a_rack.then(|| summary::UNNAMED_RACKS.into()));
     Ok(Planned { summary, manifest })
 }
@@ -134,7 +146,8 @@ struct Layout {
     sites: Vec<Site>,
     shards: Vec<ShardEntry>,
     insecure_clients: bool,
-    clone_safe: bool,
+    /// `None` for the default.
+    guard: Option<CloneGuard>,
 }
 
 fn sites(args: &PlanArgs) -> Result<Vec<Site>, Error> {

@@ -17,10 +17,10 @@ use crate::folder::{self, node_dir};
 use crate::keys::{self, Signer};
 use crate::observer::ObserverKey;
 use crate::operator::{CLONE_SAFE_FORMAT, DigestKey, OPTIONS, OperatorKeys, Options};
-use crate::users;
+use crate::{CloneGuard, users};
 
-pub(super) fn write(dir: &Path, layout: Layout) -> Result<Manifest, Error> {
-    let Layout { sites, shards, insecure_clients, clone_safe } = layout;
+pub(super) fn write(dir: &Path, layout: Layout) -> Result<(Manifest, CloneGuard), Error> {
+    let Layout { sites, shards, insecure_clients, guard } = layout;
     claim(dir)?;
     let (signing_key, _) = keys::generate_ed25519();
     let (cluster, digest_key) = (ClusterId(keys::random()), keys::random());
@@ -47,10 +47,16 @@ pub(super) fn write(dir: &Path, layout: Layout) -> Result<Manifest, Error> {
         Manifest::new(cluster, insecure_clients, nodes, &shards).map_err(Error::Request)?;
     let (observer_key, observer) = keys::generate_ed25519();
     manifest.observer = Some(observer);
+    let addresses: Vec<_> = sites.iter().map(|site| site.addresses()).collect();
+    let guard = guard.unwrap_or_else(|| CloneGuard::default_for(&manifest, &addresses));
+    guard.apply_to(&mut manifest);
+    let (clone_safe, trust_single_copies) =
+        (guard == CloneGuard::CloneSafe, guard == CloneGuard::SingleCopies);
     if clone_safe {
         manifest.lowest_peer_format = CLONE_SAFE_FORMAT;
     }
-    let options = files::to_json(&Options { clone_safe, has_named_certificates: true });
+    let options =
+        files::to_json(&Options { clone_safe, trust_single_copies, has_named_certificates: true });
     files::write(&dir.join(folder::OPERATOR).join(OPTIONS), &options, Secret)?;
     let manifest = signer.sign_and_verify(manifest);
 
@@ -59,7 +65,6 @@ pub(super) fn write(dir: &Path, layout: Layout) -> Result<Manifest, Error> {
     let access = signer.sign_access(write_clients(dir, &issuer)?);
 
     let (manifest_text, access_text) = (Manifest::to_json(manifest.signed()), access.to_json());
-    let addresses: Vec<_> = sites.iter().map(|site| site.addresses()).collect();
     let clients = addresses.iter().map(|node| node.client.clone()).collect();
     folder::ClusterFile {
         insecure_clients: manifest.insecure_clients,
@@ -88,7 +93,7 @@ pub(super) fn write(dir: &Path, layout: Layout) -> Result<Manifest, Error> {
     let keys = OperatorKeys { cluster, signing_key, client_ca_key, certified_keys, digest_key };
     files::write(&dir.join(folder::OPERATOR_KEYS), &files::to_json(&keys), Secret)?;
     write_shared(dir, None)?;
-    Ok(manifest.into_body())
+    Ok((manifest.into_body(), guard))
 }
 
 /// Makes a node's folder in the plan in `dir`, with its secrets and its empty state.

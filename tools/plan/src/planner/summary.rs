@@ -8,36 +8,40 @@ use std::collections::{BTreeMap, BTreeSet};
 use pawl_core::{Membership, NodeId, QuorumRule};
 use pawl_trust::Manifest;
 
+use crate::clone_guard::{CloneGuard, FEWEST_NODES_FOR_LEASES};
+
 /// What becomes of a shard when some of its members lose power, from the best to the worst.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Outcome {
     Serves,
     OnlyReads,
     Waits,
+    LeasesLapse,
     Halts,
 }
 
 /// One sentence or two on each line.
-pub fn describe(manifest: &Manifest, is_clone_safe: bool) -> Vec<String> {
+pub fn describe(manifest: &Manifest, guard: CloneGuard) -> Vec<String> {
     let rack = |node: NodeId| manifest.nodes[usize::from(node)].rack.as_str();
-    let node_loss = |most| worst(manifest, |shard| worst_loss(shard, most, |node| node));
-    let rack_loss = |most| worst(manifest, |shard| worst_loss(shard, most, rack));
-    let replica_loss = worst(manifest, |shard| Outcome::of(shard, |node| shard.is_replica(node)));
+    let node_loss = |most| worst_loss(manifest, most, |node| node);
+    let rack_loss = |most| worst_loss(manifest, most, rack);
+    let replica_loss = worst(manifest, |shard| {
+        let is_off = |node| shard.is_replica(node);
+        Outcome::of(shard, is_off).max(Outcome::for_leases(manifest, is_off))
+    });
 
     let mut lines = shapes(manifest);
-    lines.extend(is_clone_safe.then(|| CLONE_SAFE.into()));
-    lines.push(node_loss(1).sentence("one node loses power", is_clone_safe));
-    lines.push(node_loss(2).sentence("two nodes lose power", is_clone_safe));
+    lines.push(second_copies(manifest, guard));
+    lines.push(node_loss(1).sentence("one node loses power", guard));
+    lines.push(node_loss(2).sentence("two nodes lose power", guard));
     let has_racks = manifest.node_ids().any(|node| rack(node) != rack(0));
     if has_racks {
-        lines.push(rack_loss(1).sentence("one rack loses power", is_clone_safe));
-        lines.push(rack_loss(2).sentence("two racks lose power", is_clone_safe));
+        lines.push(rack_loss(1).sentence("one rack loses power", guard));
+        lines.push(rack_loss(2).sentence("two racks lose power", guard));
     } else {
-        lines.push(
-            rack_loss(1).sentence("the one rack that has all the nodes loses power", is_clone_safe),
-        );
+        lines.push(rack_loss(1).sentence("the one rack that has all the nodes loses power", guard));
     }
-    lines.push(replica_loss.sentence("all of a shard's replicas restart together", is_clone_safe));
+    lines.push(replica_loss.sentence("all of a shard's replicas restart together", guard));
     lines.extend(halting(manifest));
     if has_racks && rack_loss(1).outcome != Outcome::Serves {
         lines.push(RACK_ADVICE.into());
@@ -46,8 +50,37 @@ pub fn describe(manifest: &Manifest, is_clone_safe: bool) -> Vec<String> {
     lines
 }
 
+/// What a second copy of a node can do, and what that costs.
+pub fn second_copies(manifest: &Manifest, guard: CloneGuard) -> String {
+    let voters = manifest.electorate.iter().flat_map(|electorate| electorate.voters());
+    let votes: u32 = voters.clone().map(|voter| u32::from(voter.votes)).sum();
+    match guard {
+        CloneGuard::Leases => format!(
+            "A node may safely be replaced while it runs, since each process needs a lease from a majority \
+             of the voters. {} nodes have {votes} votes. While {} of those are out nothing serves, and if \
+             that many restart together you must run `pawl readmit`, which loses nothing.",
+            voters.count(),
+            votes.div_ceil(2)
+        ),
+        CloneGuard::CloneSafe if manifest.active_node_ids().count() < FEWEST_NODES_FOR_LEASES => {
+            format!(
+                "{CLONE_SAFE} With {FEWEST_NODES_FOR_LEASES} nodes it could have leases instead, and heal from three restarts at once."
+            )
+        }
+        CloneGuard::CloneSafe => CLONE_SAFE.into(),
+        CloneGuard::SingleCopies => SINGLE_COPIES.into(),
+        CloneGuard::Undecided => ON_LOOPBACK.into(),
+    }
+}
+
 const CLONE_SAFE: &str = "No second copy of a node can cause a wrong answer. In return, a shard heals by \
     itself only while a write quorum of it stays up. Past that it waits for `pawl readmit`, which loses nothing.";
+
+const SINGLE_COPIES: &str = "This cluster trusts you that no node ever runs twice. If a node is replaced \
+    while it still runs, stale values may be served.";
+
+const ON_LOOPBACK: &str = "This small cluster on loopback trusts that no node runs twice, since a second \
+    start fails on the first one's ports.";
 
 const RACK_ADVICE: &str = "To keep writing without a rack, name three or more racks of similar size, \
     have three nodes to spare for notaries, and leave out --placement, --notaries and --write-quorum.";
@@ -69,15 +102,29 @@ impl Outcome {
             Outcome::Serves
         }
     }
+
+    fn for_leases(manifest: &Manifest, is_off: impl Fn(NodeId) -> bool) -> Outcome {
+        let has_majority =
+            manifest.electorate.iter().all(|it| it.is_majority(|node| !is_off(node)));
+        if has_majority { Outcome::Serves } else { Outcome::LeasesLapse }
+    }
 }
 
-/// The worst that the loss of one group of members, or of two if `most` is 2, does to this shard.
-fn worst_loss<G: Ord>(shard: &Membership, most: usize, group: impl Fn(NodeId) -> G) -> Outcome {
-    let groups: BTreeSet<G> = shard.members().iter().map(|&node| group(node)).collect();
-    let pairs = groups.iter().flat_map(|a| groups.range(a..).map(move |b| [a, b]));
-    let losses = pairs.filter(|[a, b]| most > 1 || a == b);
-    let outcome = |lost: [&G; 2]| Outcome::of(shard, |node| lost.contains(&&group(node)));
-    losses.map(outcome).max().unwrap_or(Outcome::Serves)
+/// The worst that the loss of one group of nodes, or of two if `most` is 2, does.
+fn worst_loss<G: Ord>(manifest: &Manifest, most: usize, group: impl Fn(NodeId) -> G) -> Worst {
+    type IsOff<'a> = &'a dyn Fn(NodeId) -> bool;
+    let among = |nodes: &[NodeId], outcome: &dyn Fn(IsOff) -> Outcome| {
+        let groups: BTreeSet<G> = nodes.iter().map(|&node| group(node)).collect();
+        let pairs = groups.iter().flat_map(|a| groups.range(a..).map(move |b| [a, b]));
+        let losses = pairs.filter(|[a, b]| most > 1 || a == b);
+        let outcome = |lost: [&G; 2]| outcome(&|node| lost.contains(&&group(node)));
+        losses.map(outcome).max().unwrap_or(Outcome::Serves)
+    };
+    let voters = Vec::from_iter(manifest.electorate.iter().flat_map(|it| it.nodes()));
+    let for_all = among(&voters, &|is_off| Outcome::for_leases(manifest, is_off));
+    worst(manifest, |shard| {
+        among(shard.members(), &|is_off| Outcome::of(shard, is_off)).max(for_all)
+    })
 }
 
 /// The worst outcome for any shard, and how many of them risk it.
@@ -95,7 +142,8 @@ fn worst(manifest: &Manifest, outcome: impl Fn(&Membership) -> Outcome) -> Worst
 }
 
 impl Worst {
-    fn sentence(&self, event: &str, is_clone_safe: bool) -> String {
+    fn sentence(&self, event: &str, guard: CloneGuard) -> String {
+        let is_clone_safe = guard == CloneGuard::CloneSafe;
         let consequence = match self.outcome {
             Outcome::Serves => "reads and writes carry on",
             Outcome::OnlyReads if is_clone_safe => {
@@ -106,6 +154,7 @@ impl Worst {
             }
             Outcome::OnlyReads => "reads carry on, but writes may be refused until power returns",
             Outcome::Waits => "a shard may serve nothing for that time, but it heals by itself",
+            Outcome::LeasesLapse => "nothing may be served until you run `pawl readmit`",
             Outcome::Halts => "a shard may halt, and need `pawl salvage`",
         };
         let Worst { at_risk, shards, .. } = self;

@@ -3,7 +3,7 @@
 use pawl_plan::{PlanArgs, plan};
 use tempfile::TempDir;
 
-use crate::{use_placement, use_racks};
+use crate::{use_hosts, use_placement, use_racks};
 
 fn summary(adjust: impl FnOnce(&mut PlanArgs)) -> String {
     let dir = TempDir::new().unwrap();
@@ -20,8 +20,12 @@ fn assert_says(summary: &str, phrases: &[&str]) {
 #[test]
 fn three_zones_outlast_one_zone_but_not_two() {
     assert_eq!(
-        summary(|args| use_racks(args, "aaabbbccc")),
+        summary(|args| {
+            use_racks(args, "aaabbbccc");
+            args.trust_single_copies = true;
+        }),
         "Each shard has 5 replicas, 3 notaries and quorums by rack.\n\
+         This cluster trusts you that no node ever runs twice. If a node is replaced while it still runs, stale values may be served.\n\
          If one node loses power, reads and writes carry on.\n\
          If two nodes lose power, reads carry on, but writes may be refused until power returns.\n\
          If one rack loses power, reads and writes carry on.\n\
@@ -90,4 +94,40 @@ fn a_clone_safe_plan_says_when_it_needs_the_operator() {
         "replicas restart together, a shard may serve nothing until you run `pawl readmit`",
     ];
     assert_says(&summary, &phrases);
+}
+
+#[test]
+fn nine_nodes_have_leases_and_need_the_operator_once_five_restart() {
+    let phrases = [
+        "9 nodes have 9 votes. While 5 of those are out nothing serves",
+        "one rack loses power, reads and writes carry on",
+        "replicas restart together, nothing may be served until you run `pawl readmit`",
+    ];
+    assert_says(&summary(|args| use_racks(args, "aaabbbccc")), &phrases);
+}
+
+#[test]
+fn five_replicas_heal_alone_among_eleven_nodes_or_beside_three_that_are_only_notaries() {
+    let heals =
+        ["replicas restart together, a shard may serve nothing for that time, but it heals"];
+    assert_says(&summary(|args| args.nodes = Some(11)), &heals);
+    let hosts = "h0 a\nh1 a\nh2 b\nh3 b\nh4 c\nh5 a notary\nh6 b notary\nh7 c notary\n";
+    assert_says(&summary(|args| use_hosts(args, hosts)), &heals);
+}
+
+#[test]
+fn fewer_than_seven_nodes_are_clone_safe_unless_they_are_on_loopback() {
+    let apart = summary(|args| use_hosts(args, "h0\nh1\nh2\nh3\nh4\nh5\n"));
+    assert_says(&apart, &["No second copy", "With 7 nodes it could have leases"]);
+    assert_says(&summary(|args| args.nodes = Some(6)), &["on loopback trusts"]);
+    assert_says(&summary(|args| args.nodes = Some(7)), &["7 nodes have 7 votes"]);
+}
+
+#[test]
+fn there_are_at_most_21_voters_and_no_rack_has_half_of_the_votes() {
+    assert_says(&summary(|args| args.nodes = Some(40)), &["21 nodes have 21 votes"]);
+    for racks in ["aaaaaaabbcc", &("a".repeat(30) + "bbbccc")] {
+        let summary = summary(|args| use_racks(args, racks));
+        assert_says(&summary, &["one rack loses power, reads and writes carry on"]);
+    }
 }

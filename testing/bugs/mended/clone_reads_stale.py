@@ -1,6 +1,6 @@
 """In a default cluster, two nodes that were cut off answer with a retired value once one has been started again.
 
-The control plans the cluster with --clone-safe.
+Five nodes on separate hosts are now clone-safe by default. The control asks for that with --clone-safe.
 """
 
 from rig import CONTROL, main, say
@@ -9,7 +9,7 @@ OLD = [0, 1]
 
 
 def scenario(rig):
-    rig.form(flags=["--clone-safe"] if CONTROL else [])
+    rig.form(flags=["--clone-safe"] if CONTROL else [], by_default=True)
     rig.put(2, "key", 1, "retired")
     rig.cut(OLD, [2, 3, 4, 100])
     rig.clone(0, callers=[2, 3, 4])

@@ -1,0 +1,115 @@
+//! This process's lease, and what every request needs to know of it without taking a lock.
+
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
+
+use parking_lot::Mutex;
+use pawl_core::{
+    Electorate, Gate, Incarnation, Lease, LeaseReport, LeaseState, Micros, NodeId, ProcessId, Term,
+};
+use rustix::time::{ClockId, clock_gettime};
+
+pub(crate) struct Leasing {
+    me: NodeId,
+    process: Incarnation,
+    held: Mutex<Held>,
+    opens_at: AtomicU64,
+    ends_at: AtomicU64,
+    /// For each node, see [`Lease::latest`].
+    latest: Vec<AtomicU64>,
+    /// It has been without a lease for longer than its clients should wait.
+    pub turns_clients_away: AtomicBool,
+    /// How often a lease that was held has run out.
+    pub lapses: AtomicU64,
+}
+
+#[derive(Default)]
+struct Held {
+    /// `None` in a cluster without leases.
+    lease: Option<Lease>,
+    /// Of the roll that has been published.
+    version: u32,
+}
+
+impl Leasing {
+    pub fn new(me: NodeId, process: Incarnation) -> Leasing {
+        Leasing {
+            me,
+            process,
+            held: Mutex::default(),
+            opens_at: AtomicU64::new(0),
+            ends_at: AtomicU64::new(0),
+            latest: (0..=NodeId::MAX).map(|_| AtomicU64::new(0)).collect(),
+            turns_clients_away: AtomicBool::new(false),
+            lapses: AtomicU64::new(0),
+        }
+    }
+
+    /// Call it after the input has been read.
+    pub fn gate(&self) -> Gate {
+        let term =
+            Term { opens_at: self.opens_at.load(SeqCst), ends_at: self.ends_at.load(SeqCst) };
+        term.gate(if term == Term::ENDLESS { 0 } else { now() })
+    }
+
+    pub fn latest(&self, node: NodeId) -> ProcessId {
+        self.latest[usize::from(node)].load(SeqCst)
+    }
+
+    /// Every process is, in a cluster without leases.
+    pub fn is_latest(&self, node: NodeId, process: ProcessId) -> bool {
+        self.latest(node) == process || self.ends_at.load(SeqCst) == Term::ENDLESS.ends_at
+    }
+
+    pub fn report(&self) -> Option<LeaseReport> {
+        Some(self.held.lock().lease.as_ref()?.report(now()))
+    }
+
+    pub fn state(&self) -> Option<LeaseState> {
+        self.report().map(|report| report.state)
+    }
+
+    /// It must come before anything is done under the manifest that has this electorate.
+    pub fn adopt(&self, electorate: Option<&Electorate>, unix_time: Micros) {
+        let held = &mut *self.held.lock();
+        match (&mut held.lease, electorate) {
+            (Some(lease), Some(electorate)) => lease.adopt(electorate),
+            // It may have been replaced, and without a lease nothing would tell it so.
+            (Some(lease), None) if lease.has_begun() => lease.end(),
+            (lease, _) => {
+                *lease = electorate.map(|it| Lease::new(self.me, self.process, it, unix_time));
+                if std::mem::take(&mut held.version) > 0 {
+                    self.latest.iter().for_each(|process| process.store(0, SeqCst));
+                }
+            }
+        }
+        self.publish(held);
+    }
+
+    /// Gives the lease and the time to `step`. `None` in a cluster without leases.
+    pub fn with<T>(&self, step: impl FnOnce(&mut Lease, Micros) -> T) -> Option<T> {
+        let held = &mut *self.held.lock();
+        let outcome = step(held.lease.as_mut()?, now());
+        self.publish(held);
+        Some(outcome)
+    }
+
+    /// The roll comes first, so that whoever sees a renewal also sees what the voters said with it.
+    fn publish(&self, Held { lease, version }: &mut Held) {
+        for (node, process) in lease.iter().flat_map(|lease| lease.latest_since(version)) {
+            self.latest[usize::from(node)].store(process, SeqCst);
+        }
+        let term = lease.as_ref().map_or(Term::ENDLESS, Lease::term);
+        for (published, time) in [(&self.opens_at, term.opens_at), (&self.ends_at, term.ends_at)] {
+            // Every request reads these, so a store that changed nothing would cost each worker a cache miss.
+            if published.load(SeqCst) != time {
+                published.store(time, SeqCst);
+            }
+        }
+    }
+}
+
+/// Unlike the node's other clock, this one goes on while the machine is suspended.
+fn now() -> Micros {
+    let time = clock_gettime(ClockId::Boottime);
+    time.tv_sec as Micros * 1_000_000 + time.tv_nsec as Micros / 1_000
+}

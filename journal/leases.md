@@ -1,0 +1,33 @@
+# Leases: one life of a node at a time
+
+**The problem.** A cluster that was planned with no options gave a stale read when an orchestrator replaced a machine that it could not reach. Independent testing showed it in two seconds.
+We had [argued](bug-clone-reads-stale.md) that no fix was possible. That holds only if any two replicas must go on reading alone for ever.
+
+## The options
+
+| Option | Result |
+|---|---|
+| Make `--clone-safe` the default | Safe with no clock. But three of five replicas restarting would wait for the operator, and the rack event must heal alone. Kept for fewer than seven nodes |
+| A lease for each shard, with weights | On a real plan of 20 nodes, 1,800 of the 4,845 possible racks of four left some shard waiting for the operator |
+| A weaker rule for five or six nodes | Stale in the model: restarting three nodes beside two replaced ones looks just like the rack event |
+| **A lease for each process, from a majority of the cluster** | No such rack strands a shard, and a read is still one round trip. The model gave no stale read in 623,200 runs |
+
+[The protocol](../docs/protocol.md#leases) has the rules. Each has a scripted run and a mutation.
+
+## What changed between the design and the code
+
+- **Rolls travel as differences,** not digests. A probe at rest has the same size in any cluster, and no second exchange is needed before an echo counts.
+- **A process probes only a majority,** in turns. That is at most 11 probes each 0.5 s, with 21 nodes or with 200.
+- **A stop records no roll.** No shard has an open epoch after it, so `resume` begins a new generation instead, whose first lives need not wait.
+- **Replies between nodes carry no roll.** The link says which process sent them, and the receiver has its own roll. The same check refuses a replaced process's stores, which keeps a revoked password's write from landing.
+- **Probes have a thread and links of their own,** so that they queue behind no request, page, manifest or flush.
+
+## What failed
+
+- **New generations could chase one another for ever.** The simulator found it. If only a minority of the processes were new, a generation admitted those and restarted the rest, and the next did the reverse. A generation now admits a majority or nobody.
+- **The wait made a restart loop starve other shards.** A node that lives for 2 s never opens, so its shards stay read-only for the whole loop. Each refused write held its connection for 400 ms, and the client's pool ran dry: `pawl chaos restart-loop` left 1,862 requests of healthy shards unsent. A coordinator that has just refused a request for want of members now refuses the next after 25 ms. The same run then failed none.
+
+## What it costs
+
+- A restarted node serves 2.25 s after its admission at the earliest. It reads its disk and fetches meanwhile.
+- With half of the votes out, nothing serves, even a shard whose members are all up. If that many restart together, the cluster waits for `pawl readmit`.

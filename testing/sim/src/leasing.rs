@@ -1,0 +1,76 @@
+//! One process's lease, and the clock that it goes by.
+
+use pawl_core::{
+    Electorate, Gate, Lease, LeaseEcho, LeaseProbe, LeaseReport, Micros, NodeId, ProcessId, Term,
+};
+
+#[derive(Clone, Hash)]
+pub struct Leasing {
+    pub process: ProcessId,
+    /// `None` in a cluster without leases.
+    lease: Option<Box<Lease>>,
+    /// Of its clock, in percent.
+    pub rate: Micros,
+    /// In hundredths of a microsecond, and the true time at which it read so.
+    clock: (u64, Micros),
+}
+
+impl Leasing {
+    pub fn new(process: ProcessId) -> Leasing {
+        Leasing { process, lease: None, rate: 100, clock: (0, 0) }
+    }
+
+    pub fn adopt(&mut self, node: NodeId, electorate: &Electorate, unix_time: Micros) {
+        let new = || Box::new(Lease::new(node, self.process.into(), electorate, unix_time));
+        self.lease.get_or_insert_with(new).adopt(electorate);
+    }
+
+    pub fn set_time(&mut self, now: Micros) {
+        if self.lease.is_some() {
+            self.clock = (self.clock.0 + (now - self.clock.1) * self.rate, now);
+        }
+    }
+
+    pub fn gate(&self) -> Gate {
+        self.lease.as_deref().map_or(Term::ENDLESS, Lease::term).gate(self.now())
+    }
+
+    pub fn latest(&self, node: NodeId) -> ProcessId {
+        self.lease.as_ref().map_or(0, |lease| lease.latest(node))
+    }
+
+    pub fn is_latest(&self, node: NodeId, process: ProcessId) -> bool {
+        self.lease.is_none() || self.latest(node) == process
+    }
+
+    pub fn has_ended(&self) -> bool {
+        self.lease.as_deref().is_some_and(Lease::has_ended)
+    }
+
+    pub fn report(&self) -> Option<LeaseReport> {
+        Some(self.lease.as_ref()?.report(self.now()))
+    }
+
+    pub fn poll(&mut self) -> Vec<(NodeId, LeaseProbe)> {
+        let now = self.now();
+        self.lease.as_mut().map_or(Vec::new(), |lease| lease.poll(now))
+    }
+
+    pub fn on_probe(&mut self, from: NodeId, probe: LeaseProbe) -> Option<LeaseEcho> {
+        let now = self.now();
+        self.lease.as_mut()?.on_probe(from, probe, now)
+    }
+
+    pub fn on_echo(&mut self, from: NodeId, echo: LeaseEcho) {
+        let now = self.now();
+        self.lease.as_mut().expect("it has sent a probe").on_echo(from, echo, now);
+    }
+
+    pub fn on_hang_up(&mut self, node: NodeId, process: ProcessId) {
+        self.lease.iter_mut().for_each(|lease| lease.on_hang_up(node, process));
+    }
+
+    fn now(&self) -> Micros {
+        self.clock.0 / 100
+    }
+}

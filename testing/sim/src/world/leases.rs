@@ -1,0 +1,217 @@
+//! Leases: the probes, the operator's part, and the promise that a node has one life at a time.
+
+use std::sync::Arc;
+
+use pawl_core::{
+    Electorate, LeaseEcho, LeaseProbe, LeaseReport, LeaseState, Life, Micros, NodeId, Voter,
+};
+
+use super::calm::PROMISE;
+use super::events::{Event, Stimulus};
+use super::{SECOND, World};
+use crate::Mark;
+use crate::dice::Dice;
+
+#[derive(Default)]
+pub struct Leases {
+    /// One for each manifest, in a cluster that has leases.
+    pub electorates: Vec<Electorate>,
+    /// For each node, the highest life that has been admitted, and the last that has acted.
+    highest: Vec<Option<Life>>,
+    acting: Vec<Option<Life>>,
+    /// The operator gives its last admission until then to work.
+    patient_until: Micros,
+    /// The first manifest of the latest generation.
+    pub generation_began: usize,
+}
+
+impl Leases {
+    pub fn new(nodes: usize, dice: &mut Dice) -> Leases {
+        let electorates = vec![Electorate::new(any_voters(nodes, dice))];
+        Leases {
+            electorates,
+            highest: vec![None; nodes],
+            acting: vec![None; nodes],
+            ..Leases::default()
+        }
+    }
+}
+
+fn any_voters(nodes: usize, dice: &mut Dice) -> Vec<Voter> {
+    let count = dice.pick(&[3, nodes.min(5), nodes, nodes]);
+    let chosen = dice.nodes(count, nodes).into_iter();
+    chosen.map(|node| Voter { node, votes: dice.pick(&[1, 1, 1, 2]) }).collect()
+}
+
+impl World {
+    /// Gives a process the electorate of its manifest.
+    pub fn follow_electorate(&mut self, id: NodeId) {
+        let (clock, machine) = (self.clock(id), &mut self.machines[usize::from(id)]);
+        if let Some(electorate) = self.leases.electorates.get(machine.manifest) {
+            machine.node.leasing.adopt(id, electorate, clock);
+        }
+    }
+
+    /// Every clock is as wrong as it may be. Without clones nothing rests on it, so it may be far worse.
+    pub fn skew_lease_clock(&mut self, id: NodeId) {
+        let is_wild = !self.plan.has_clones && self.misfortune(0.3);
+        let rate = self.dice.pick(if is_wild { &[0, 30, 400] } else { &[95, 100, 105] });
+        let (now, leasing) = (self.agenda.now(), &mut self.machine(id).node.leasing);
+        leasing.set_time(now);
+        leasing.rate = rate;
+    }
+
+    pub fn send_probes(&mut self, id: NodeId) {
+        let life = self.machine(id).life;
+        for (voter, probe) in self.machine(id).node.leasing.poll() {
+            if !self.machine(id).unheard_by.contains(&voter) {
+                self.transmit(voter, Stimulus::Probe(id, life, probe));
+            }
+        }
+    }
+
+    pub fn on_probe(&mut self, id: NodeId, from: NodeId, life: u32, probe: LeaseProbe) {
+        if self.hears(id, from)
+            && let Some(echo) = self.machine(id).node.leasing.on_probe(from, probe)
+        {
+            self.transmit(from, Stimulus::Echo(life, id, echo));
+            self.ambush(id, 0.01);
+        }
+    }
+
+    pub fn on_echo(&mut self, id: NodeId, from: NodeId, echo: LeaseEcho) {
+        if self.hears(id, from) {
+            self.machine(id).node.leasing.on_echo(from, echo);
+            self.send_probes(id);
+        }
+    }
+
+    /// The host can reset a process's connections whether or not it has ended.
+    pub fn hang_up(&mut self, id: NodeId) {
+        let process = self.machine(id).node.leasing.process;
+        self.machines.iter_mut().for_each(|it| it.node.leasing.on_hang_up(id, process));
+    }
+
+    /// Follows everything that a process does.
+    pub fn check_lease(&mut self, id: NodeId) {
+        let (index, machine) = (usize::from(id), self.machine(id));
+        let Some(LeaseReport { state, life, .. }) = machine.node.leasing.report() else { return };
+        if machine.node.leasing.has_ended() && std::mem::take(&mut machine.is_on) {
+            self.trace(format_args!("node {id} has been replaced, and starts afresh"));
+            self.coverage.hit(Mark::LifeEnded);
+            self.oracle.abandon_requests(id);
+            self.agenda.add(1, Event::Start(id));
+        }
+        let Leases { highest, acting, .. } = &mut self.leases;
+        highest[index] = highest[index].max(state.is_admitted().then_some(life));
+        match state {
+            LeaseState::Held if acting[index] != Some(life) => {
+                let last = acting[index].replace(life);
+                // An earlier generation has no epoch left to serve.
+                let is_harmless = last.is_some_and(|it| life.generation() < it.generation());
+                assert!(
+                    last < Some(life) || is_harmless,
+                    "node {id} acts as {life:x?} after {last:x?}"
+                );
+                acting[index] = acting[index].max(last);
+                self.coverage.add(Mark::TookOverFromGhost, (!self.ghosts[index].is_empty()).into());
+            }
+            LeaseState::Lapsed => self.coverage.hit(Mark::LeaseLapsed),
+            LeaseState::Duplicate => self.coverage.hit(Mark::DuplicateWaited),
+            _ => {}
+        }
+    }
+
+    pub fn change_voters(&mut self) {
+        let next = any_voters(self.plan.nodes, &mut self.dice);
+        if let Some(electorate) = self.leases.electorates.last().filter(|it| !it.is_changing()) {
+            self.issue_electorate(electorate.changing_to(next));
+        }
+    }
+
+    /// Once the faults have stopped, the operator admits nobody unless [`World::demand_leases`] finds it due.
+    pub fn step_leases(&mut self) {
+        let Some(electorate) = self.leases.electorates.last().cloned() else { return };
+        self.send_manifest();
+        let reports = self.lease_reports();
+        if !electorate.is_quorate(&reports) {
+            if self.misfortune(0.7) {
+                self.admit(&electorate);
+            }
+        } else if electorate.is_changing()
+            && let Some(changed) = electorate.changed(&reports)
+        {
+            self.coverage.hit(Mark::VotersChanged);
+            self.issue_electorate(changed);
+        }
+    }
+
+    /// Gives the time from which the promise runs: now, if no majority has stayed up.
+    pub fn demand_leases(&mut self) -> Micros {
+        let (now, mut since) = (self.agenda.now(), self.plan.calm_at);
+        self.wait_for("a majority to be admitted", now + PROMISE, |world| {
+            let Some(electorate) = world.leases.electorates.last().cloned() else { return true };
+            let reports = world.lease_reports();
+            if !electorate.is_quorate(&reports) {
+                since = now;
+                world.admit(&electorate);
+            }
+            reports.len() == world.plan.nodes && reports.iter().all(|it| it.1.state.is_granted())
+        });
+        since
+    }
+
+    fn admit(&mut self, electorate: &Electorate) {
+        if self.agenda.now() < self.leases.patient_until {
+            return;
+        }
+        self.leases.patient_until = self.agenda.now() + SECOND;
+        if self.shards().all(|shard| self.desk(shard).ledger.is_at_rest()) {
+            let next = electorate.with_new_generation(&self.lease_reports(), 0);
+            self.leases.generation_began = self.manifests.len();
+            return self.issue_electorate(next);
+        }
+        // The operator's word: no node runs twice, and what runs has not been replaced.
+        self.end_ghosts(0..self.plan.nodes as NodeId);
+        for (id, machine) in (0..).zip(&mut self.machines) {
+            let is_replaced = |it: LeaseReport| {
+                it.state.is_admitted() && Some(it.life) < self.leases.highest[usize::from(id)]
+            };
+            if machine.node.leasing.report().is_some_and(is_replaced)
+                && std::mem::take(&mut machine.is_on)
+            {
+                self.oracle.abandon_requests(id);
+                self.agenda.add(1, Event::Start(id));
+            }
+        }
+        if let Some(next) = electorate.readmitting(&self.lease_reports()) {
+            self.coverage.hit(Mark::VotersReadmitted);
+            self.issue_electorate(next);
+        }
+    }
+
+    fn issue_electorate(&mut self, electorate: Electorate) {
+        self.trace(format_args!("MANIFEST {}: {electorate:x?}", self.manifests.len()));
+        self.manifests.push(Arc::clone(&self.settings));
+        self.leases.electorates.push(electorate);
+        self.delay_manifest();
+        self.send_manifest();
+    }
+
+    /// The host chooses which life of each node answers the operator.
+    fn lease_reports(&mut self) -> Vec<(NodeId, LeaseReport)> {
+        let (now, mut reports) = (self.agenda.now(), Vec::new());
+        for id in 0..self.plan.nodes as NodeId {
+            let (index, ghost) = (usize::from(id), self.any_ghost(id));
+            let machine = ghost.map_or(&self.machines[index], |it| &self.ghosts[index][it].machine);
+            if machine.is_on && now >= machine.paused_until.max(self.operator.blind_until[index]) {
+                reports.extend(machine.node.leasing.report().map(|report| (id, report)));
+            }
+        }
+        reports
+    }
+
+    fn hears(&mut self, id: NodeId, from: NodeId) -> bool {
+        self.agenda.now() >= self.machine(id).deaf_until[usize::from(from)]
+    }
+}

@@ -1,0 +1,122 @@
+//! What a shard's members may do with and without their leases. The rules of leases are in `leases.rs`.
+
+use pawl_core::{CallReply, DirectClient, Key, LEASE_WAIT, Micros, NodeId, Operation};
+use pawl_sim::script::*;
+
+use crate::{WRITTEN, value};
+
+/// For the voters to miss a life, and to admit the next.
+const ADMISSION: Micros = 1_500_000;
+const OTHERS: [NodeId; 4] = [A, C, D, E];
+
+fn leased() -> Script {
+    Script::serving(5, 4).with_leases()
+}
+
+/// A is replaced, and its new life helps to write "new", which B misses. The old life is then put back.
+fn write_behind_the_back_of_a(shard: &mut Script, renewing: &[NodeId]) {
+    let mut old = shard.clone_node(A);
+    shard.renew_leases(renewing, ADMISSION + LEASE_WAIT);
+    shard.recover(A, &[C, D, E]);
+    assert_eq!(shard.write(0, "new", &OTHERS), WRITTEN);
+    shard.swap(&mut old);
+}
+
+fn is_read_directly(shard: &Script, order: [NodeId; 2]) -> bool {
+    let (mut client, mut calls) = (DirectClient::new(vec![shard.membership().clone()], 1), vec![]);
+    order.into_iter().for_each(|node| client.on_connected(node));
+    client.submit(0, 0, Operation::Read { key: Key::new(KEY) }, 0, &mut calls);
+    let (id, mut outcomes) = (calls[0].1.id, Vec::new());
+    for node in order.into_iter().chain(order) {
+        client.on_reply(node, id, CallReply::Peeked(shard.peek(node)), 0, &mut calls);
+    }
+    client.take_outcomes(&mut outcomes);
+    !outcomes.is_empty()
+}
+
+#[test]
+fn a_replaced_life_and_a_replica_that_was_cut_off_with_it_answer_nothing() {
+    let mut shard = leased();
+    write_behind_the_back_of_a(&mut shard, &OTHERS);
+    assert_eq!(shard.read(&[A, B]), None);
+    assert!(!is_read_directly(&shard, [A, B]));
+    assert!(is_read_directly(&shard, [C, D]));
+}
+
+#[test]
+fn a_replaced_life_does_not_help_to_complete_a_write() {
+    let mut shard = leased();
+    let write = shard.begin_write(0, "new", &OTHERS);
+    let mut old = shard.clone_node(A);
+    shard.renew_leases(&ALL, ADMISSION + LEASE_WAIT);
+    shard.recover(A, &[B, C]);
+    shard.swap(&mut old);
+    assert_ne!(shard.finish(write, &OTHERS), WRITTEN);
+}
+
+#[test]
+fn a_member_without_a_lease_is_no_witness() {
+    let mut shard = leased();
+    shard.restart(E, EMPTY);
+    shard.renew_leases(&[B, C, D, E], ADMISSION + LEASE_WAIT);
+    shard.recover(E, &[A, B]);
+    assert!(!shard.is_serving(E));
+}
+
+#[test]
+fn a_recovery_counts_no_witness_that_it_asked_while_the_last_life_could_act() {
+    let mut shard = leased();
+    let mut other = shard.clone_node(A);
+    shard.renew_leases(&ALL, ADMISSION);
+    shard.recover(A, &[B, C]);
+    assert!(!shard.is_serving(A));
+    shard.swap(&mut other);
+    assert_eq!(shard.write(0, "new", &OTHERS), WRITTEN);
+    shard.swap(&mut other);
+    shard.renew_leases(&ALL, LEASE_WAIT);
+    shard.recover(A, &[B, C]);
+    assert_eq!(shard.read(&[A, B]), value("new"));
+}
+
+fn with_a_thawed() -> Script {
+    let mut shard = leased();
+    shard.stop_lease_clock(A);
+    write_behind_the_back_of_a(&mut shard, &ALL);
+    shard
+}
+
+#[test]
+fn a_coordinator_does_not_count_a_replaced_life_whose_clock_stood_still() {
+    let mut shard = with_a_thawed();
+    shard.home = Some(B);
+    assert_eq!(shard.read(&[A, B]), None);
+}
+
+#[test]
+fn a_client_does_not_count_a_replaced_life_whose_clock_stood_still() {
+    let shard = with_a_thawed();
+    assert!(shard.peek(A).is_some());
+    assert!(!is_read_directly(&shard, [A, B]) && !is_read_directly(&shard, [B, A]));
+}
+
+#[test]
+fn a_recovery_does_not_count_a_replaced_life_whose_clock_stood_still() {
+    let mut shard = with_a_thawed();
+    shard.restart(E, EMPTY);
+    shard.renew_leases(&[B, C, D, E], ADMISSION + LEASE_WAIT);
+    shard.recover(E, &[A, B]);
+    assert_ne!(shard.read(&[B, E]), value("old"));
+}
+
+/// So a revocation that has cleared the node's latest life need not fear the writes of an earlier one.
+#[test]
+fn a_store_that_a_replaced_life_sent_never_lands() {
+    let mut shard = leased();
+    shard.home = Some(A);
+    let write = shard.begin_write(0, "revoked", &ALL);
+    shard.clone_node(A);
+    shard.renew_leases(&ALL, ADMISSION + LEASE_WAIT);
+    let before = shard.disks();
+    assert_ne!(shard.finish(write, &[B, C, D, E]), WRITTEN);
+    assert_eq!(shard.disks(), before);
+}

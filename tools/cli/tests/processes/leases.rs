@@ -1,0 +1,139 @@
+//! What a cluster with leases asks of its operator. `testing/bugs/mended` runs the clones themselves.
+
+use std::fs;
+use std::thread::sleep;
+use std::time::Duration;
+
+use pawl_chaos::cluster::{Cluster, Disk, End, Members, Plan};
+use pawl_core::LEASE;
+
+use crate::support::*;
+
+/// Eight nodes with eleven votes, of which each notary has two.
+fn leased() -> Plan {
+    Plan { trust_single_copies: false, ..plan_with_notaries(&[]) }
+}
+
+/// They have six votes, and leave the shards a read quorum.
+const HALF: [usize; 4] = [0, 1, 5, 6];
+
+fn restart(cluster: &Cluster, nodes: &[usize]) {
+    cluster.kill(nodes);
+    nodes.iter().for_each(|&node| cluster.restart(node, &Disk::Empty).unwrap());
+}
+
+fn await_status(cluster: &Cluster, phrase: &str) {
+    eventually(phrase, || cluster.operate(&["status"]).unwrap().stdout.contains(phrase));
+}
+
+fn await_lease(cluster: &Cluster, node: usize, state: &str) {
+    let gauge = format!("pawl_lease_state{{state=\"{state}\"}} 1");
+    eventually(&gauge, || http_get(cluster, node, "/metrics").contains(&gauge));
+}
+
+fn votes(cluster: &Cluster) -> Vec<u64> {
+    let status = cluster.status().unwrap();
+    status.more["nodes"]
+        .as_array()
+        .unwrap()
+        .iter()
+        .map(|it| it["votes"].as_u64().unwrap())
+        .collect()
+}
+
+#[test]
+fn when_half_of_the_votes_restart_nothing_serves_until_a_readmission_and_nothing_is_lost() {
+    let cluster = Cluster::launch(&leased()).unwrap();
+    assert_says(&succeeds(&cluster, "readmit"), "No node waits");
+    heals(&mut connect(&cluster, 4), "SET key new", "OK");
+    restart(&cluster, &HALF);
+
+    await_lease(&cluster, 4, "lapsed");
+    eventually("a count", || cluster.metric(4, "pawl_lease_lapses_total").unwrap() == 1);
+    await_status(
+        &cluster,
+        "Unavailable, shards 0-1: too few voters stayed up to admit nodes 0-1, 5-6",
+    );
+    await_status(&cluster, "Leases need 6 of the 11 votes, and 5 are in.");
+    assert_ne!(ask(&mut connect(&cluster, 4), "GET key"), "new");
+    assert_says(&fails(&cluster, "stop"), "pawl readmit");
+    assert_says(&succeeds(&cluster, "salvage --yes"), "pawl readmit");
+    assert_says(&fails(&cluster, "user remove writer"), "may still work");
+
+    assert_says(&lacks_consent(&cluster, "readmit"), "ASSUMES that no node is running twice");
+    assert_says(&succeeds(&cluster, "readmit --yes"), "Readmitted: nodes 0-1, 5-6");
+    heals(&mut connect(&cluster, 0), "GET key", "new");
+    heals(&mut connect(&cluster, 4), "SET key newer", "OK");
+    succeeds(&cluster, "user remove writer");
+}
+
+#[test]
+fn a_node_that_is_cut_off_loses_its_lease_and_keeps_its_memory() {
+    let cluster = Cluster::launch(&Plan { proxied: vec![End::Node(3)], ..leased() }).unwrap();
+    cluster.network().isolate(End::Node(3));
+    await_lease(&cluster, 3, "lapsed");
+    cluster.network().heal();
+    await_lease(&cluster, 3, "held");
+    heals(&mut connect(&cluster, 3), "SET key value", "OK");
+    assert!(!cluster.log(3).contains("start afresh"));
+}
+
+#[test]
+fn a_node_cannot_be_spared_if_the_voters_need_it() {
+    let members = Members { replicas: ALL.into(), notaries: Vec::new() };
+    let cluster =
+        Cluster::launch(&Plan { nodes: 9, placement: Some(vec![members; 4]), ..plan(&[]) })
+            .unwrap();
+    cluster.kill(&[5, 6, 7]);
+    succeeds(&cluster, "status --can-stop 0");
+    cluster.kill(&[8]);
+    assert_says(&fails(&cluster, "status --can-stop 0"), "the voters have no majority");
+}
+
+#[test]
+fn an_added_node_becomes_a_voter_and_a_retired_one_ceases_to_be() {
+    let cluster = Cluster::launch(&Plan { nodes: 7, ..plan(&[]) }).unwrap();
+    let added = cluster.add(&[]).unwrap();
+    cluster.start(added).unwrap();
+    cluster.kill(&[0]);
+    succeeds(&cluster, "retire --node 0 --yes");
+    assert_eq!(votes(&cluster), [1; 7]);
+
+    // Those that are left are no majority of the first voters.
+    cluster.kill(&[1, 2, 3]);
+    sleep(Duration::from_micros(LEASE + LEASE / 4));
+    assert_eq!(cluster.metric(4, "pawl_lease_lapses_total").unwrap(), 0);
+}
+
+#[test]
+fn leases_end_and_begin_across_a_planned_stop_and_an_old_manifest_does_not_undo_them() {
+    let cluster = Cluster::launch(&leased()).unwrap();
+    assert_says(&fails(&cluster, "resume --trust-single-copies"), "only across a planned stop");
+    stop_and_start(&cluster);
+    assert_says(&succeeds(&cluster, "resume --trust-single-copies"), "trusts you");
+    stop_and_start(&cluster);
+    succeeds(&cluster, "resume");
+    cluster.wait_until_whole().unwrap();
+    restart(&cluster, &HALF);
+    cluster.wait_until_whole().unwrap();
+
+    let without_leases = cluster.operators_manifest().unwrap();
+    stop_and_start(&cluster);
+    assert_says(&succeeds(&cluster, "resume --no-clone-safe"), "8 nodes have 11 votes");
+    cluster.wait_until_whole().unwrap();
+    cluster.kill(&HALF);
+    HALF.iter().for_each(|&node| cluster.give_manifest(node, &without_leases).unwrap());
+    restart(&cluster, &HALF);
+    await_status(&cluster, "too few voters stayed up to admit nodes 0-1, 5-6");
+}
+
+/// Without the record of its options, the folder is as an earlier release planned it by default.
+#[test]
+fn a_cluster_from_before_leases_gets_them_when_it_is_resumed() {
+    let cluster = Cluster::launch(&Plan { trust_single_copies: true, ..leased() }).unwrap();
+    fs::remove_file(cluster.dir().join("operator/options.json")).unwrap();
+    assert_says(&succeeds(&cluster, "status"), "could serve stale values");
+    stop_and_start(&cluster);
+    assert_says(&succeeds(&cluster, "resume"), "each process needs a lease");
+    assert_eq!(votes(&cluster), [1, 1, 1, 1, 1, 2, 2, 2]);
+}

@@ -1,0 +1,205 @@
+//! The operator's part in leases: it admits processes when no majority can, and changes the voters.
+
+use std::collections::BTreeSet;
+use std::time::{Duration, SystemTime};
+
+use anyhow::{Context, bail, ensure};
+use pawl_core::{Electorate, Epoch, LEASE_WAIT, LeaseReport, LeaseState, Ledger, NodeId, Voter};
+
+use crate::fleet::Fleet;
+use crate::ledgers::{Ledgers, refuse_if_old};
+use crate::survey::Survey;
+use crate::words;
+
+/// For a process to be admitted and to open, or to start afresh.
+const PATIENCE: Duration = Duration::from_micros(2 * LEASE_WAIT);
+/// Each is spoilt only if processes restart while it is made.
+const MOST_ATTEMPTS: usize = 3;
+
+pub(crate) const ASSUMPTION: &str =
+    "that no node is running twice, and that no running process has ever been replaced";
+
+impl Survey {
+    pub fn electorate(&self) -> Option<&Electorate> {
+        self.roster.manifest.electorate.as_ref()
+    }
+
+    /// `None` if the node does not answer, or has no leases.
+    pub fn lease(&self, node: NodeId) -> Option<LeaseState> {
+        Some(self.status(node).ok()?.lease.as_ref()?.state)
+    }
+
+    /// Whether it answers the operator, and nobody else for lack of a lease.
+    pub fn is_shut_out(&self, node: NodeId) -> bool {
+        self.status(node).is_ok_and(|status| status.is_shut_out())
+    }
+
+    /// Any nodes are, in a cluster without leases.
+    pub fn is_majority(&self, has: impl Fn(NodeId) -> bool) -> bool {
+        self.electorate().is_none_or(|electorate| electorate.is_majority(has))
+    }
+
+    pub fn has_majority_in_sight(&self) -> bool {
+        self.is_majority(|node| self.status(node).is_ok())
+    }
+
+    /// Whether the voters in sight can renew leases and admit processes by themselves.
+    pub fn is_quorate(&self) -> bool {
+        self.is_quorate_with(|_| true)
+    }
+
+    pub fn is_quorate_with(&self, stays: impl Fn(NodeId) -> bool) -> bool {
+        let mut reports = self.lease_reports();
+        reports.retain(|&(node, _)| stays(node));
+        self.electorate().is_none_or(|electorate| electorate.is_quorate(&reports))
+    }
+
+    /// The processes that no majority has admitted.
+    pub fn without_admission(&self) -> Vec<NodeId> {
+        self.with_lease(|state| !state.is_admitted())
+    }
+
+    pub fn with_lease(&self, test: impl Fn(LeaseState) -> bool) -> Vec<NodeId> {
+        self.present().map(|it| it.0).filter(|&node| self.lease(node).is_some_and(&test)).collect()
+    }
+
+    /// Why it is not quorate, and what to do.
+    pub fn lack_of_majority(&self) -> (String, String) {
+        let readmit = words::command("readmit", &self.roster.dir);
+        let absent = words::list("node", self.absent());
+        let restarted = words::list("node", self.without_admission());
+        if !self.has_majority_in_sight() {
+            return (
+                "too few voters answer to renew the nodes' leases".to_owned(),
+                format!(
+                    "Start or reconnect {absent}, and restart nothing that runs. If too many have restarted, then run `{readmit}`."
+                ),
+            );
+        }
+        let first = match self.is_complete() {
+            true => "Make".to_owned(),
+            false => format!("Bring back {absent}, if only cut off. Or make"),
+        };
+        (
+            format!("too few voters stayed up to admit {restarted} after a restart"),
+            format!("{first} sure that no node is running twice, and run `{readmit}`."),
+        )
+    }
+
+    fn lease_reports(&self) -> Vec<(NodeId, LeaseReport)> {
+        self.present().filter_map(|(node, status)| Some((node, status.lease.clone()?))).collect()
+    }
+}
+
+/// A node obeys no order without its lease, so this comes before any. It assumes nothing.
+pub(crate) fn establish(fleet: &mut Fleet, ledgers: &Ledgers) -> anyhow::Result<()> {
+    if !ledgers.shards().iter().all(Ledger::is_at_rest) {
+        return if fleet.survey.is_quorate() { Ok(()) } else { refuse(&fleet.survey) };
+    }
+    admit(fleet, ledgers, |electorate, reports| {
+        let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+        Some(electorate.with_new_generation(&reports, now.as_secs() as Epoch))
+    })
+}
+
+/// On the operator's word that no node runs twice, admits those processes that `shown` had. Their nodes
+/// must be among the `named`, if there are any.
+pub(crate) fn readmit(
+    fleet: &mut Fleet,
+    ledgers: &Ledgers,
+    shown: &Survey,
+    named: &[NodeId],
+) -> anyhow::Result<()> {
+    let twice = fleet.survey.with_lease(|state| state == LeaseState::Duplicate);
+    ensure!(
+        twice.is_empty() || fleet.survey.is_quorate(),
+        "voters hear a second copy of {}. Stop it, and run this again",
+        words::list("node", twice)
+    );
+    let shown = shown.lease_reports();
+    admit(fleet, ledgers, |electorate, mut reports| {
+        reports.retain(|(node, report)| {
+            shown.iter().any(|it| it.0 == *node && it.1.process() == report.process())
+                && (report.state.is_admitted() || named.is_empty() || named.contains(node))
+        });
+        electorate.readmitting(&reports)
+    })
+}
+
+fn admit(
+    fleet: &mut Fleet,
+    ledgers: &Ledgers,
+    next: impl Fn(&Electorate, Vec<(NodeId, LeaseReport)>) -> Option<Electorate>,
+) -> anyhow::Result<()> {
+    for _ in 0..MOST_ATTEMPTS {
+        let survey = &fleet.survey;
+        let Some(electorate) = survey.electorate().filter(|_| !survey.is_quorate()) else {
+            return Ok(());
+        };
+        refuse_if_old(ledgers.shards(), survey)?;
+        match next(electorate, survey.lease_reports()) {
+            Some(next) if survey.has_majority_in_sight() => issue(fleet, next)?,
+            _ => break,
+        }
+        let present = Vec::from_iter(fleet.survey.present().map(|it| it.0));
+        fleet.poll();
+        // A new generation makes the processes of the last one start afresh, and may need them for a majority.
+        let will_do = fleet.survey.electorate().is_some_and(Electorate::admits_a_majority);
+        let awaited = if will_do { LeaseState::Held } else { LeaseState::Unadmitted };
+        fleet
+            .wait_until(PATIENCE, |it| present.iter().all(|&node| it.lease(node) == Some(awaited)));
+    }
+    if fleet.survey.is_quorate() { Ok(()) } else { refuse(&fleet.survey) }
+}
+
+pub(crate) fn refuse(survey: &Survey) -> anyhow::Result<()> {
+    let (reason, remedy) = survey.lack_of_majority();
+    bail!("{reason}.\n  {remedy}")
+}
+
+/// The voters that the cluster is to have, unless it has them. A node that holds nothing may never have
+/// been started, so it must answer to be one.
+pub(crate) fn due_voters(survey: &Survey, leaving: &BTreeSet<NodeId>) -> Option<Vec<Voter>> {
+    let (manifest, electorate) = (&survey.roster.manifest, survey.electorate()?);
+    let is_member = |node| manifest.memberships().iter().any(|it| it.contains(node));
+    let due = pawl_plan::choose_voters(manifest, |node| {
+        !leaving.contains(&node) && (survey.status(node).is_ok() || is_member(node))
+    });
+    (electorate.is_changing() || due != electorate.voters()).then_some(due)
+}
+
+/// It first finishes any change that was cut short. The ledgers must be locked.
+pub(crate) fn change_voters(fleet: &mut Fleet, leaving: &BTreeSet<NodeId>) -> anyhow::Result<()> {
+    let step = |survey: &Survey| {
+        let (electorate, reports) = (survey.electorate()?, survey.lease_reports());
+        if electorate.is_changing() {
+            return electorate.changed(&reports);
+        }
+        // Otherwise every lease would lapse.
+        let is_held = |node| survey.lease(node).is_some_and(LeaseState::is_granted);
+        Some(electorate.changing_to(due_voters(survey, leaving)?))
+            .filter(|it| it.is_majority(is_held))
+    };
+    while due_voters(&fleet.survey, leaving).is_some() {
+        fleet.wait_until(2 * PATIENCE, |survey| step(survey).is_some());
+        let next = step(&fleet.survey).with_context(|| {
+            format!(
+                "too few nodes hold leases for the voters to change. See `{}`, and run this again",
+                words::command("status", &fleet.folder().dir)
+            )
+        })?;
+        issue(fleet, next)?;
+        fleet.poll();
+    }
+    Ok(())
+}
+
+fn issue(fleet: &mut Fleet, next: Electorate) -> anyhow::Result<()> {
+    let before = fleet.survey.electorate().cloned();
+    fleet.change_manifest(|manifest| {
+        if manifest.electorate.replace(next) == before {
+            return Ok(());
+        }
+        Err(pawl_trust::Error::Request("another command has just run: run this again".into()))
+    })
+}

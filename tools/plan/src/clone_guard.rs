@@ -1,0 +1,87 @@
+//! What keeps a second copy of a node from causing a wrong answer, and who votes on leases.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::IpAddr;
+
+use pawl_core::{Electorate, Membership, NodeId, RackId, Voter};
+use pawl_trust::{Manifest, NodeAddresses};
+
+/// With fewer, three restarts at once would leave no majority.
+pub const FEWEST_NODES_FOR_LEASES: usize = 7;
+/// Every process asks the voters, so this keeps the probes in proportion to the nodes.
+const MOST_VOTERS: usize = 21;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum CloneGuard {
+    Leases,
+    CloneSafe,
+    /// The operator's word that no node runs twice.
+    SingleCopies,
+    /// Nothing, until a resume finds a better default. That is so of a small cluster on loopback, where a
+    /// second start fails on the first one's ports, and of any that an earlier release planned by default.
+    Undecided,
+}
+
+impl CloneGuard {
+    pub fn default_for(manifest: &Manifest, addresses: &[NodeAddresses]) -> CloneGuard {
+        let is_on_loopback = |node| {
+            let host = &addresses[usize::from(node)].peer.host;
+            host == "localhost" || host.parse::<IpAddr>().is_ok_and(|it| it.is_loopback())
+        };
+        if manifest.active_node_ids().count() >= FEWEST_NODES_FOR_LEASES {
+            CloneGuard::Leases
+        } else if manifest.active_node_ids().all(is_on_loopback) {
+            CloneGuard::Undecided
+        } else {
+            CloneGuard::CloneSafe
+        }
+    }
+
+    /// Writes the part of this choice that the nodes read.
+    pub fn apply_to(self, manifest: &mut Manifest) {
+        let kept = manifest.electorate.take();
+        manifest.electorate = (self == CloneGuard::Leases)
+            .then(|| kept.unwrap_or_else(|| Electorate::new(choose_voters(manifest, |_| true))));
+    }
+}
+
+/// Takes them from each rack in turn. A node that is only a notary has two votes, so that three such nodes
+/// outvote five replicas that restart together.
+pub fn choose_voters(manifest: &Manifest, may_vote: impl Fn(NodeId) -> bool) -> Vec<Voter> {
+    let racks = manifest.rack_ids();
+    let mut nodes = Vec::from_iter(manifest.active_node_ids().filter(|&node| may_vote(node)));
+    // By the golden ratio, which also spreads them over racks that were not named, however those are listed.
+    nodes.sort_by_key(|node| node.wrapping_mul(40_503));
+    let mut taken = vec![0; racks.len()];
+    let mut turns = Vec::from_iter(nodes.into_iter().map(|node| {
+        let turn = &mut taken[usize::from(racks[usize::from(node)])];
+        *turn += 1;
+        (*turn, node)
+    }));
+    turns.sort_by_key(|&(turn, _)| turn);
+
+    let all = |part: fn(&Membership) -> &[NodeId]| {
+        BTreeSet::from_iter(manifest.memberships().iter().flat_map(part).copied())
+    };
+    let only_notaries = &all(Membership::notaries) - &all(Membership::replicas);
+    let voter = |(_, node)| Voter { node, votes: 1 + u8::from(only_notaries.contains(&node)) };
+    let mut voters = Vec::from_iter(turns.into_iter().take(MOST_VOTERS).map(voter));
+    voters.sort_by_key(|voter| voter.node);
+    outvote_largest_rack(&mut voters, &racks);
+    voters
+}
+
+/// Of three or more racks, none is to have half of the votes.
+fn outvote_largest_rack(voters: &mut [Voter], racks: &[RackId]) {
+    let rack = |voter: &Voter| racks[usize::from(voter.node)];
+    loop {
+        let mut votes = BTreeMap::<RackId, u32>::new();
+        voters.iter().for_each(|it| *votes.entry(rack(it)).or_default() += u32::from(it.votes));
+        let total: u32 = votes.values().sum();
+        if votes.len() < 3 || votes.values().all(|&of_rack| 2 * of_rack < total) {
+            return;
+        }
+        let weakest = voters.iter_mut().min_by_key(|it| (votes[&rack(it)], it.votes));
+        weakest.expect("there are three racks").votes += 1;
+    }
+}

@@ -70,7 +70,7 @@ impl Fields {
     }
 
     /// Equal but for their order, which a client's map may change each time that it is sent.
-    pub(crate) fn is_same_as(&self, other: &Fields) -> bool {
+    pub fn is_same_as(&self, other: &Fields) -> bool {
         self.iter().collect::<HashMap<_, _>>() == other.iter().collect()
     }
 }

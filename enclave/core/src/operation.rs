@@ -14,6 +14,10 @@ pub enum Operation {
     List {
         bucket: u16,
     },
+    /// A read that ends as [`Outcome::Inspected`]. Only nodes know the users, so a direct client relays it.
+    Inspect {
+        key: Key,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
@@ -67,6 +71,11 @@ pub enum Outcome {
         /// The string that was there, if the command asked for it.
         old: Option<Box<[u8]>>,
     },
+    /// What a node's session makes of the read for an [`Operation::Inspect`].
+    Inspected {
+        record: Option<Record>,
+        user: Option<String>,
+    },
 }
 
 /// After any of these but `Uncertain`, nothing was written and nothing will be.
@@ -102,7 +111,9 @@ impl Operation {
 
     pub fn key(&self) -> Option<&Key> {
         match self {
-            Operation::Read { key } | Operation::Write(Write { key, .. }) => Some(key),
+            Operation::Read { key }
+            | Operation::Inspect { key }
+            | Operation::Write(Write { key, .. }) => Some(key),
             Operation::List { .. } => None,
         }
     }

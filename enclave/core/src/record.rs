@@ -37,6 +37,13 @@ pub struct Authorship {
     pub time: Micros,
 }
 
+impl Authorship {
+    /// The time as users are shown it. `None` if it is not known.
+    pub fn unix_millis(self) -> Option<u64> {
+        (self.time > 0).then_some(self.time / 1_000)
+    }
+}
+
 /// How a value is to be read. A tombstone counts as a string.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Kind {

@@ -142,8 +142,8 @@ impl Bars {
         until
     }
 
-    /// A client sends refused commands again in their order. That does not help a read behind a write that is
-    /// in doubt, so it is refused in words that no client takes as a reason to try again.
+    /// A client sends refused commands again in their order. That does not help a read or a condition behind a
+    /// write that is in doubt, so it is refused in words that no client takes as a reason to try again.
     pub fn refusal(&self, key_hashes: impl Iterator<Item = u64>, is_read: bool) -> Option<Refusal> {
         let bars = key_hashes.filter_map(|hash| self.of_keys.get(&hash)).chain(&self.of_all);
         Some(

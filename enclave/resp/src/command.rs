@@ -31,10 +31,27 @@ pub enum Keyed {
     Type,
     Strlen,
     Ttl,
+    Info,
+    Hget,
+    Hmget,
+    Hexists,
+    Hlen,
+    Hkeys,
+    Hvals,
+    Hgetall,
+    VersionedHgetall,
     Set,
     Del,
     VersionedSet,
     VersionedDel,
+    Setnx,
+    Delifeq,
+    Delex,
+    Hset,
+    Hmset,
+    Hsetnx,
+    Hdel,
+    VersionedHset,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -72,11 +89,21 @@ impl Command {
     pub fn check_arity(&self, arguments: &[&[u8]]) -> Result<(), Refusal> {
         let words = 1 + arguments.len() as isize;
         let fits = if self.arity < 0 { words >= -self.arity } else { words == self.arity };
+        let takes_pairs =
+            matches!(self.verb, Verb::Keyed(Keyed::Hset | Keyed::Hmset | Keyed::VersionedHset));
+        let fits = fits && !(takes_pairs && (words + self.arity) % 2 == 1);
         if fits { Ok(()) } else { Err(Refusal::Arity(self.name)) }
     }
 
     pub fn writes(&self) -> bool {
         matches!(self.verb, Verb::Keyed(keyed) if keyed.writes())
+    }
+
+    pub fn is_for_hashes(&self) -> bool {
+        use Keyed::*;
+        let Verb::Keyed(verb) = self.verb else { return false };
+        matches!(verb, Hget | Hmget | Hexists | Hlen | Hkeys | Hvals | Hgetall | VersionedHgetall)
+            || matches!(verb, Hset | Hmset | Hsetnx | Hdel | VersionedHset)
     }
 
     pub fn needs_authentication(&self) -> bool {
@@ -86,7 +113,18 @@ impl Command {
 
 impl Keyed {
     pub fn writes(self) -> bool {
-        matches!(self, Keyed::Set | Keyed::Del | Keyed::VersionedSet | Keyed::VersionedDel)
+        use Keyed::*;
+        matches!(self, Set | Del | VersionedSet | VersionedDel | Setnx | Delifeq | Delex)
+            || matches!(self, Hset | Hmset | Hsetnx | Hdel | VersionedHset)
+    }
+
+    /// Whether what it does depends on the value that it finds.
+    pub fn reads(self, arguments: &[&[u8]]) -> bool {
+        match self {
+            Keyed::Set => arguments.get(2).is_some_and(|option| !is(option, "VERSION")),
+            Keyed::Del | Keyed::VersionedSet | Keyed::VersionedDel | Keyed::VersionedHset => false,
+            _ => true,
+        }
     }
 
     pub fn keys<'a, 'b>(self, arguments: &'a [&'b [u8]]) -> &'a [&'b [u8]] {
@@ -130,7 +168,11 @@ pub fn describe(arguments: &[&[u8]], replies: &mut Replies) -> Result<(), Refusa
         b"DOCS" => {
             replies.map(commands.iter().flatten().count());
             for command in commands.into_iter().flatten() {
-                let group = if let Verb::Local(_) = command.verb { "server" } else { "string" };
+                let group = match command.verb {
+                    Verb::Local(_) => "server",
+                    _ if command.is_for_hashes() => "hash",
+                    _ => "string",
+                };
                 replies.bulk(command.name).map(3).bulk("summary").bulk(command.summary);
                 replies.bulk("since").bulk("0.1.0").bulk("group").bulk(group);
             }
@@ -196,9 +238,26 @@ static COMMANDS: &[Command] = &{
         keyed("get", Get, 2, "Reads a register."),
         keyed("mget", Mget, -2, "Reads registers, each by itself: this is no snapshot."),
         keyed("pawl.set", VersionedSet, 4, "key version value: writes, only ever forward."),
-        keyed("set", Set, -3, "key value [VERSION n]: writes a register. With a version, only ever forward."),
+        keyed("set", Set, -3, "key value [NX | XX | IFEQ old] [GET], or key value VERSION n: writes a register. With a version, only ever forward."),
         keyed("pawl.get", VersionedGet, 2, "key: reads the version and the value."),
         keyed("pawl.del", VersionedDel, 3, "key version: deletes, only ever forward."),
+        keyed("hgetall", Hgetall, 2, "Reads all the fields of a hash, as a snapshot."),
+        keyed("pawl.hgetall", VersionedHgetall, 2, "key: reads the version and the fields."),
+        keyed("hget", Hget, 3, "Reads one field."),
+        keyed("hmget", Hmget, -3, "Reads some fields, as a snapshot."),
+        keyed("pawl.hset", VersionedHset, -5, "key version field value...: replaces a whole hash, only ever forward."),
+        keyed("hset", Hset, -4, "Sets fields, all at once."),
+        keyed("hmset", Hmset, -4, "The same as HSET, but answers OK."),
+        keyed("hsetnx", Hsetnx, 4, "Sets a field unless it is there."),
+        keyed("hdel", Hdel, -3, "Deletes fields, all at once. The hash goes with its last."),
+        keyed("hexists", Hexists, 3, "Says whether a field is there."),
+        keyed("hkeys", Hkeys, 2, "Reads the names of the fields."),
+        keyed("hvals", Hvals, 2, "Reads the values of the fields."),
+        keyed("hlen", Hlen, 2, "Counts the fields."),
+        keyed("setnx", Setnx, 3, "Writes a register unless it holds a value."),
+        keyed("delifeq", Delifeq, 3, "key old: deletes a register if it holds that value."),
+        keyed("delex", Delex, -2, "key [IFEQ old]: deletes a register, atomically."),
+        keyed("pawl.info", Info, 2, "key: gives the type, version, user and time of the write in force."),
         keyed("del", Del, -2, "Deletes registers that have no version."),
         keyed("unlink", Del, -2, "The same as DEL."),
         keyed("exists", Exists, -2, "Counts the registers that hold a value."),

@@ -16,6 +16,7 @@ use pawl_core::{
 use slab::Slab;
 use xxhash_rust::xxh3::xxh3_128;
 
+use crate::answer::author;
 use crate::login::Login;
 use crate::{Server, Topology, shard_of, slot};
 
@@ -24,7 +25,7 @@ pub const DIRECT_FORMAT: &str = "4";
 
 /// Room for the largest write.
 const MAX_CALL_BYTES: usize = MAX_HASH_BYTES + (1 << 10);
-/// With values of 4 KB, this holds a connection to about 16 MB under way.
+/// With the largest hashes, this holds a connection to about 64 MB under way.
 const MAX_CALLS: usize = 4_096;
 
 /// What a node tells a client that has entered this protocol. Its [`Advice`] follows in the same reply.
@@ -94,6 +95,8 @@ enum Pending {
     },
     FollowUp,
     Read,
+    /// A read whose reply is to name the user who wrote.
+    Inspection,
     Listing,
     Write,
 }
@@ -245,7 +248,11 @@ impl Direct {
             Ask::Run(_) if !has_room || server.shed() => refusal(Failure::Overloaded),
             Ask::Run(mut operation) => {
                 login.stamp(&mut operation);
-                let pending = match operation {
+                let pending = match &operation {
+                    Operation::Inspect { key } => {
+                        operation = Operation::Read { key: key.clone() };
+                        Pending::Inspection
+                    }
                     Operation::Read { .. } => Pending::Read,
                     Operation::List { .. } => Pending::Listing,
                     _ => Pending::Write,
@@ -276,6 +283,13 @@ impl Direct {
         out: &mut Vec<u8>,
     ) {
         self.advise(login, server, out);
+        let outcome = match outcome {
+            Outcome::Read(record) if self.calls[ticket as usize].1 == Pending::Inspection => {
+                let user = author(record.as_ref(), server.access()).map(String::from);
+                Outcome::Inspected { record, user }
+            }
+            outcome => outcome,
+        };
         let (id, Pending::Peek { shard, key, wants_value }) = self.calls[ticket as usize].clone()
         else {
             return self.complete(ticket, Some(CallReply::Ran(outcome)), login, out);
@@ -365,7 +379,9 @@ fn is_well_formed(Call { shard, ask, .. }: &Call, shards: usize) -> bool {
     let is_home = |key: &Key| shard_of(slot(key), shards) == *shard;
     match ask {
         _ if usize::from(*shard) >= shards => false,
-        Ask::Peek { key, .. } | Ask::Run(Operation::Read { key }) => is_home(key),
+        Ask::Peek { key, .. } | Ask::Run(Operation::Read { key } | Operation::Inspect { key }) => {
+            is_home(key)
+        }
         Ask::Run(Operation::Write(Write { key, version, command, .. }))
         | Ask::Announce(Operation::Write(Write { key, version, command, .. })) => {
             is_home(key) && *version <= MAX_VERSION && command.is_well_formed(*version)

@@ -1,37 +1,44 @@
-//! The commands on registers: from arguments to operations, and from outcomes to a reply.
+//! The commands on registers: from arguments to operations, and from outcomes to a refusal.
 
-use pawl_core::{
-    Failure, Key, MAX_KEY_BYTES, MAX_VALUE_BYTES, MAX_VERSION, Operation, Outcome, Record, ShardId,
-    Tag,
-};
+use pawl_core::{Command, Failure, Key, MAX_KEY_BYTES, Operation, Outcome, ShardId, Write};
 use smallvec::SmallVec;
 
-use crate::command::{Keyed, is};
+use crate::command::Keyed;
 use crate::login::Login;
 use crate::pipeline::Step;
 use crate::refusal::Refusal;
-use crate::reply::Replies;
-use crate::{shard_of, slot, wire};
+use crate::{Server, shard_of, slot, writes};
+
+/// What a reply depends on, beside the outcomes.
+pub struct Asked {
+    pub verb: Keyed,
+    /// It is a `SET` with `GET`.
+    pub returns_old: bool,
+    /// The fields that a read names. They are encoded, so that many short ones take little memory.
+    names: Box<[u8]>,
+}
+
+impl Asked {
+    pub fn names(&self) -> Vec<Vec<u8>> {
+        borsh::from_slice(&self.names).expect("the command names fields")
+    }
+}
+
+pub type Operations = SmallVec<[(ShardId, Operation); 1]>;
 
 /// Checks the whole command first, so that a refusal means none of it ran.
-pub fn operations<'a>(
+pub fn parse(
     command: Keyed,
-    arguments: &[&'a [u8]],
+    arguments: &[&[u8]],
     login: &Login,
-    shards: usize,
-) -> Result<impl Iterator<Item = (ShardId, Operation)> + use<'a>, Refusal> {
-    let (version, value) = match (command, arguments) {
-        (Keyed::Set, [_, value]) => (0, Some(*value)),
-        (Keyed::Set, [_, value, option, version]) if is(option, "VERSION") => {
-            (parse_version(version)?, Some(*value))
-        }
-        (Keyed::Set, _) => return Err(Refusal::SetOptions),
-        (Keyed::VersionedSet, [_, version, value]) => (parse_version(version)?, Some(*value)),
-        (Keyed::VersionedDel, [_, version]) => (parse_version(version)?, None),
-        _ => (0, None),
-    };
-    if let Some(value) = value.filter(|value| value.len() > MAX_VALUE_BYTES) {
-        return Err(Refusal::ArgumentTooLarge(value.len()));
+    server: &impl Server,
+) -> Result<(Asked, Operations), Refusal> {
+    let mut write = writes::parse(command, &arguments[1..])?;
+    let returns_old = matches!(write, Some((_, Command::PutIf { returns_old: true, .. })));
+    let mut asked = Asked { verb: command, returns_old, names: Box::default() };
+    if matches!(command, Keyed::Hget | Keyed::Hmget | Keyed::Hexists) {
+        writes::check_names(&arguments[1..])?;
+        asked.names = borsh::to_vec(&arguments[1..]).expect("it is plain data").into();
     }
     if command.writes() && !login.may_write() {
         return Err(Refusal::MayNotWrite);
@@ -49,38 +56,18 @@ pub fn operations<'a>(
         keys.sort_unstable();
         keys.dedup();
     }
-    Ok(keys.into_iter().map(move |key| {
-        let shard = shard_of(slot(key), shards);
-        match command.writes() {
-            true => (shard, Operation::write(key, version, value)),
-            false => (shard, Operation::Read { key: Key::new(key) }),
-        }
-    }))
-}
-
-pub fn answer(command: Keyed, steps: &[Step], replies: &mut Replies) -> Result<(), Refusal> {
-    check(steps)?;
-    match command {
-        Keyed::Get => replies.bulk_or_nil(value(&steps[0])),
-        Keyed::Mget => {
-            replies.array(steps.len());
-            steps.iter().for_each(|step| replies.bulk_or_nil(value(step)));
-        }
-        Keyed::VersionedGet => {
-            let version = Tag::of(record(&steps[0])).version;
-            replies.array(2).version(version).bulk_or_nil(value(&steps[0]));
-        }
-        Keyed::Type => replies.status(if value(&steps[0]).is_some() { "string" } else { "none" }),
-        Keyed::Strlen => _ = replies.integer(value(&steps[0]).map_or(0, <[u8]>::len)),
-        Keyed::Ttl => _ = replies.integer(if value(&steps[0]).is_some() { -1 } else { -2 }),
-        Keyed::Exists => _ = replies.integer(steps.iter().filter_map(value).count()),
-        Keyed::Del => {
-            let existed = |step: &&Step| *step.outcome() == Outcome::Written { existed: true };
-            replies.integer(steps.iter().filter(existed).count());
-        }
-        Keyed::Set | Keyed::VersionedSet | Keyed::VersionedDel => replies.ok(),
-    }
-    Ok(())
+    let operations = keys.iter().map(|&key| {
+        let write = if keys.len() == 1 { write.take() } else { write.clone() };
+        let operation = match write {
+            Some((version, command)) => Write::of(key, version, command).into(),
+            None if command == Keyed::Info && server.is_proxy() => {
+                Operation::Inspect { key: Key::new(key) }
+            }
+            None => Operation::Read { key: Key::new(key) },
+        };
+        (shard_of(slot(key), server.shard_count()), operation)
+    });
+    Ok((asked, operations.collect()))
 }
 
 /// A command fails if any step does. It may say that nothing was written only if no step wrote.
@@ -104,17 +91,4 @@ pub fn check_rights(reads: &[Step]) -> Result<(), Refusal> {
 
 fn refusal(step: &Step) -> Option<Refusal> {
     Refusal::of(step.outcome(), step.shard)
-}
-
-fn record(step: &Step) -> Option<&Record> {
-    let Outcome::Read(record) = step.outcome() else { unreachable!("a read ends as one or fails") };
-    record.as_ref()
-}
-
-fn value(step: &Step) -> Option<&[u8]> {
-    record(step)?.value()
-}
-
-fn parse_version(digits: &[u8]) -> Result<u64, Refusal> {
-    wire::number(digits).filter(|v| (1..=MAX_VERSION).contains(v)).ok_or(Refusal::BadVersion)
 }

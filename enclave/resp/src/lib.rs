@@ -3,6 +3,7 @@
 //! A node or a proxy keeps a [`Session`] for each client and lends it a [`Server`]. The [`client`] module is
 //! the other end, for Pawl's own tools.
 
+mod answer;
 mod bars;
 pub mod client;
 mod cluster;
@@ -26,6 +27,7 @@ mod session;
 mod slot;
 mod slow_clients;
 mod wire;
+mod writes;
 
 pub use direct::{DIRECT_FORMAT, Replicas, Welcome, check_of_logins, decode_frame, encode_frame};
 pub use hang_up::Activity;
@@ -35,6 +37,7 @@ pub use server::{Identity, Isolation, Server, Topology};
 pub use session::{Session, Unread};
 pub use slot::{SLOTS, shard_of, shards_of_prefix, slot};
 pub use slow_clients::{Lag, SlowClients, Transport};
+pub use writes::check_names;
 
 /// The most keys that one command may name.
 pub const MAX_KEYS: usize = 1024;

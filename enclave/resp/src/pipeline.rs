@@ -42,7 +42,7 @@ enum HaltCheck {
     Running,
 }
 
-/// With values of 4 KB, this holds a connection to about 1 MB under way.
+/// With the largest hashes, this holds a connection to about 4 MB under way.
 const MAX_STEPS: usize = 256;
 /// Commands that were shed have no steps, and only keep their place among the replies.
 const MAX_COMMANDS: usize = 1024;

@@ -2,7 +2,8 @@
 //! but `UNCERTAIN` is a promise that nothing was written and nothing will be.
 
 use pawl_core::{
-    Failure, MAX_HASH_BYTES, MAX_KEY_BYTES, MAX_VALUE_BYTES, MAX_VERSION, Outcome, ShardId,
+    FIELD_OVERHEAD_BYTES, Failure, MAX_HASH_BYTES, MAX_KEY_BYTES, MAX_VALUE_BYTES, MAX_VERSION,
+    Outcome, ShardId,
 };
 
 use crate::{DIRECT_FORMAT, MAX_KEYS};
@@ -67,9 +68,7 @@ pub enum Refusal {
         "OOM too many of the nodes that answer for shard {0} are at their memory quota; nothing was written"
     )]
     OutOfMemory(ShardId),
-    #[error(
-        "STALE version {0} is in force; only PAWL.SET or PAWL.DEL with a higher one replaces it"
-    )]
+    #[error("STALE version {0} is in force; only a write with a higher version replaces it")]
     Stale(u64),
     #[error("UNCERTAIN the write may or may not take effect: shard {0} did not confirm it")]
     Uncertain(ShardId),
@@ -77,7 +76,10 @@ pub enum Refusal {
     PartlyDeleted(Box<Refusal>),
     #[error("WRONGTYPE Operation against a key holding the wrong kind of value")]
     WrongType,
-    #[error("ERR hash too large: the limit is {MAX_HASH_BYTES} bytes; nothing was written")]
+    #[error(
+        "ERR hash too large: the limit is {MAX_HASH_BYTES} bytes, counting the names, the values and \
+         {FIELD_OVERHEAD_BYTES} bytes for each field; nothing was written"
+    )]
     HashTooLarge,
 
     #[error("NOAUTH Authentication required.")]
@@ -104,7 +106,11 @@ pub enum Refusal {
     ArgumentTooLarge(usize),
     #[error("ERR request too large: the limit is {0} bytes")]
     RequestTooLarge(usize),
-    #[error("ERR too many arguments: a command takes up to {MAX_KEYS} keys")]
+    #[error("ERR request too large: the limit is {0} bytes until this connection has logged in")]
+    TooLargeBeforeLogin(usize),
+    #[error(
+        "ERR too many arguments: a command takes up to {MAX_KEYS} keys, or the fields of one hash"
+    )]
     TooManyKeys,
     #[error("ERR the version must be a whole number from 1 to {MAX_VERSION}")]
     BadVersion,
@@ -127,16 +133,13 @@ pub enum Refusal {
     Database,
 
     #[error(
-        "ERR unknown command '{0}'. Pawl keeps plain registers: GET, SET, DEL, EXISTS, MGET, SCAN, \
-         PAWL.GET, PAWL.SET, PAWL.DEL and PAWL.SCAN"
+        "ERR unknown command '{0}'. Pawl keeps strings and hashes, with no expiry, counters or \
+         scripts. COMMAND LIST names its commands"
     )]
     Unknown(String),
     #[error("ERR unknown subcommand or wrong number of arguments for '{0}'")]
     UnknownSubcommand(String),
-    #[error(
-        "ERR SET takes no options but VERSION n, which makes a write that only goes forward. \
-         A register has no conditions or expiry"
-    )]
+    #[error("ERR SET takes no options but NX, XX, IFEQ value, GET and VERSION n. Nothing expires")]
     SetOptions,
     #[error("ERR unknown command 'MULTI'. Pawl has no transactions: send a plain pipeline")]
     Multi,
@@ -157,6 +160,7 @@ impl Refusal {
             Outcome::Read(_)
             | Outcome::Written { .. }
             | Outcome::Changed { .. }
+            | Outcome::Inspected { .. }
             | Outcome::Listed(_)
             | Outcome::Floor(..) => None,
         }

@@ -1,8 +1,9 @@
 //! Finds where a client's next request ends, without copying it and without trusting its lengths.
 
-use pawl_core::MAX_VALUE_BYTES;
+use pawl_core::{FIELD_OVERHEAD_BYTES, MAX_HASH_BYTES, MAX_VALUE_BYTES};
 use smallvec::SmallVec;
 
+use crate::command::Command;
 use crate::refusal::Refusal;
 use crate::{MAX_KEYS, inline, wire};
 
@@ -61,11 +62,13 @@ impl Remainder {
 /// Redis's own limit. A greater length is taken for garbage, not for a request worth skipping.
 const MAX_LENGTH: u64 = 512 << 20;
 const MAX_HEADER_BYTES: usize = 16;
+/// A name, a key, a version, and as many fields as a hash could hold.
+const MAX_HASH_WORDS: usize = 3 + 2 * MAX_HASH_BYTES / FIELD_OVERHEAD_BYTES;
 
 fn parse_array(input: &[u8], limit: usize) -> Result<Option<(Request<'_>, usize)>, Malformed> {
     let mut at = 0;
     let Some(count) = header(input, &mut at, b'*')? else { return Ok(None) };
-    if count > 1 + MAX_KEYS {
+    if count > MAX_HASH_WORDS {
         let remainder = Remainder { bytes: 0, arguments: count };
         return Ok(Some((Request::Oversized(Refusal::TooManyKeys, remainder), at)));
     }
@@ -73,11 +76,9 @@ fn parse_array(input: &[u8], limit: usize) -> Result<Option<(Request<'_>, usize)
     for left in (0..count).rev() {
         let Some(length) = header(input, &mut at, b'$')? else { return Ok(None) };
         let end = at + length + 2;
-        if length > MAX_VALUE_BYTES || end > limit {
-            let refusal = match length > MAX_VALUE_BYTES {
-                true => Refusal::ArgumentTooLarge(length),
-                false => Refusal::RequestTooLarge(limit),
-            };
+        let refusal = excess(arguments.first().copied(), arguments.len() + 1, length);
+        if let Some(refusal) = refusal.or((end > limit).then_some(Refusal::RequestTooLarge(limit)))
+        {
             let remainder = Remainder { bytes: length + 2, arguments: left };
             return Ok(Some((Request::Oversized(refusal, remainder), at)));
         }
@@ -99,11 +100,24 @@ fn parse_inline(input: &[u8], limit: usize) -> Result<Option<(Request<'_>, usize
     if words.first().is_some_and(is_http) {
         return Err(Malformed("this port speaks the Redis protocol, not HTTP"));
     }
-    if words.len() > 1 + MAX_KEYS {
-        let request = Request::Oversized(Refusal::TooManyKeys, Remainder::default());
+    if let Some(refusal) = excess(words.first().map(Vec::as_slice), words.len(), 0) {
+        let request = Request::Oversized(refusal, Remainder::default());
         return Ok(Some((request, newline + 1)));
     }
     Ok(Some((Request::Inline(words), newline + 1)))
+}
+
+/// Why the command of this name may not have so many words, or one of this length.
+fn excess(name: Option<&[u8]>, words: usize, length: usize) -> Option<Refusal> {
+    if words <= 1 + MAX_KEYS && length <= MAX_VALUE_BYTES {
+        None
+    } else if name.and_then(Command::named).is_some_and(Command::is_for_hashes) {
+        (words > MAX_HASH_WORDS || length > MAX_HASH_BYTES).then_some(Refusal::HashTooLarge)
+    } else if length > MAX_VALUE_BYTES {
+        Some(Refusal::ArgumentTooLarge(length))
+    } else {
+        Some(Refusal::TooManyKeys)
+    }
 }
 
 /// Reads a line such as `$5`, and moves `at` past it if it is whole.

@@ -11,6 +11,7 @@ use pawl_core::{
     ShardId,
 };
 
+use crate::answer::type_name;
 use crate::command::{Listed, is};
 use crate::glob::Glob;
 use crate::login::Login;
@@ -61,6 +62,8 @@ pub struct Call {
     registers: Option<u64>,
     shows_deleted: bool,
     pattern: Glob,
+    /// The argument of `TYPE`. Listings do not tell strings from hashes, so each key is then read.
+    kind: Option<Box<[u8]>>,
     keys: Vec<Key>,
     unsure: Vec<(ShardId, Key)>,
     bytes: usize,
@@ -89,16 +92,14 @@ impl Scan {
             return Ok(Some(Scan::Counting { next: 0, shards: shards as u64, total: 0 }));
         }
         let shows_deleted = command == Listed::PawlScan;
-        let (mut pattern, mut count, mut wants_strings) = (&b"*"[..], None, true);
+        let (mut pattern, mut count, mut kind) = (&b"*"[..], None, None);
         for option in arguments[1..].chunks(2) {
             match option {
                 [name, given] if is(name, "MATCH") => pattern = given,
                 [name, number] if is(name, "COUNT") => {
                     count = Some(wire::number(number).filter(|&count| count > 0).ok_or(USAGE)?);
                 }
-                [name, kind] if is(name, "TYPE") && !shows_deleted => {
-                    wants_strings = is(kind, "string")
-                }
+                [name, given] if is(name, "TYPE") && !shows_deleted => kind = Some(*given),
                 _ => return Err(USAGE),
             }
         }
@@ -112,7 +113,7 @@ impl Scan {
             [wanted.start, wanted.end].map(|shard| u64::from(shard) * SHARD_BUCKETS);
         let cursor = wire::number(arguments[0]).filter(|&cursor| cursor < limit);
         let next = cursor.ok_or(Refusal::Invalid("invalid cursor"))?.max(start);
-        if !wants_strings {
+        if kind.is_some_and(|kind| !is(kind, "string") && !is(kind, "hash")) {
             replies.array(2).bulk("0").array(0);
             return Ok(None);
         }
@@ -133,6 +134,7 @@ impl Scan {
             registers,
             shows_deleted,
             pattern,
+            kind: kind.map(Box::from),
             keys,
             unsure,
             bytes,
@@ -232,10 +234,9 @@ impl Call {
                 }
                 match presence {
                     Presence::Deleted if !self.shows_deleted => continue,
-                    Presence::Unsure if !self.shows_deleted => {
-                        self.unsure.push((step.shard, key.clone()))
-                    }
-                    _ => self.keys.push(key.clone()),
+                    _ if self.shows_deleted => self.keys.push(key.clone()),
+                    Presence::Live if self.kind.is_none() => self.keys.push(key.clone()),
+                    _ => self.unsure.push((step.shard, key.clone())),
                 }
                 self.bytes += key.len();
             }
@@ -252,6 +253,9 @@ impl Call {
         for (step, (_, key)) in steps.iter().zip(self.unsure.drain(..steps.len())) {
             match step.outcome() {
                 Outcome::Read(record) if record.as_ref().and_then(Record::value).is_none() => {}
+                Outcome::Read(record)
+                    if self.kind.as_ref().is_some_and(|it| !is(it, type_name(record.as_ref()))) => {
+                }
                 Outcome::Read(_) | Outcome::Failed(Failure::Lost) => self.keys.push(key),
                 _ => keyed::check(std::slice::from_ref(step))?,
             }

@@ -80,6 +80,10 @@ pub trait Server {
 
     fn identity(&self) -> Identity<'_>;
 
+    fn is_proxy(&self) -> bool {
+        matches!(self.identity(), Identity::Proxy { .. })
+    }
+
     /// Names and values for `INFO`, which puts each in the section that Redis has it in, or else in `pawl`.
     fn facts(&self) -> Vec<(&'static str, String)>;
 }

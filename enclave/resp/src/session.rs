@@ -10,8 +10,8 @@ use std::net::SocketAddr;
 use std::{iter, mem};
 
 use pawl_core::{CallReply, Failure, LONGEST_UNREAD, Micros, Operation, Outcome, Peeked, Write};
-use smallvec::SmallVec;
 
+use crate::answer::answer;
 use crate::bars::Arrival;
 use crate::command::{Command, Keyed, Local, Verb, is};
 use crate::connection::Connection;
@@ -19,7 +19,7 @@ use crate::direct::{Direct, check_of_logins};
 use crate::pipeline::Pipeline;
 use crate::refusal::Refusal;
 use crate::request::{self, Malformed, Remainder, Request};
-use crate::{Binding, DIRECT_FORMAT, Identity, Isolation, MAX_KEYS, Server, keyed, scan};
+use crate::{Binding, DIRECT_FORMAT, Isolation, Server, keyed, scan};
 
 /// In every call, `out` is the connection's unsent output, and replies are appended to it.
 pub struct Session {
@@ -51,7 +51,7 @@ pub struct Unread {
 }
 
 const MAX_REQUEST_BYTES: usize = 256 << 10;
-/// Room for any one write, so that a client that forgot to log in is told just that.
+/// Room for any plain `SET`, so that a client that forgot to log in is told just that.
 const MAX_ANONYMOUS_REQUEST_BYTES: usize = 5 << 10;
 /// A client that waits for its pipeline is not at fault and must not be dropped. So it is not read
 /// beyond this much of a request, and holds little whatever it sends.
@@ -60,7 +60,7 @@ pub(crate) const LONG_BYTES: usize = 32 << 10;
 const MAX_UNSENT_BYTES: usize = 64 << 10;
 
 enum Running {
-    Keyed(Keyed),
+    Keyed(keyed::Asked),
     Scan(Box<scan::Scan>),
     Welcome,
     /// Reads that show whether the next command's keys are all the user's. They have no reply.
@@ -154,8 +154,8 @@ impl Session {
             answered = true;
             let is_keyed = matches!(running, Running::Keyed(_));
             let result = match running {
-                Running::Keyed(command) if command.writes() => {
-                    keyed::answer(command, steps, replies).map_err(|refusal| match refusal {
+                Running::Keyed(asked) if asked.verb.writes() => {
+                    answer(&asked, steps, None, replies).map_err(|refusal| match refusal {
                         Refusal::NoQuorum(shard)
                             if server.binding(shard, self.connected_at) == Binding::Outdated =>
                         {
@@ -165,8 +165,8 @@ impl Session {
                         refusal => refusal,
                     })
                 }
-                Running::Keyed(command) => {
-                    login.require().and_then(|()| keyed::answer(command, steps, replies))
+                Running::Keyed(asked) => {
+                    login.require().and_then(|()| answer(&asked, steps, server.access(), replies))
                 }
                 Running::Scan(scan) => login.require().and_then(|()| {
                     unfinished =
@@ -404,6 +404,9 @@ impl Session {
                 let words: Vec<&[u8]> = words.iter().map(Vec::as_slice).collect();
                 (self.start(&words, is_alone, server, out), None)
             }
+            Request::Oversized(Refusal::RequestTooLarge(limit), rest) if self.is_anonymous() => {
+                (Err(Refusal::TooLargeBeforeLogin(limit).into()), Some(rest))
+            }
             Request::Oversized(refusal, remainder) => (Err(refusal.into()), Some(remainder)),
         };
         match result {
@@ -446,7 +449,6 @@ impl Session {
                 return Err(Refusal::of_unconnected(cause).into());
             }
             Verb::Scan(_) if server.is_out_of_time() => return Err(Refusal::Stopping.into()),
-            Verb::Keyed(_) if arguments.len() > MAX_KEYS => return Err(Refusal::TooManyKeys.into()),
             Verb::Keyed(_) if self.pipeline.is_full() => return Err(NotRun::Yet),
             Verb::Keyed(verb) => self.start_keyed(verb, arguments, rights, server)?,
             Verb::Scan(verb) => {
@@ -507,7 +509,7 @@ impl Session {
         let refusal = match rights {
             Some(Err(refusal)) if !refusal.is_open() => return Err((*refusal).into()),
             Some(Err(refusal)) => Some(*refusal),
-            _ => self.reason_to_put_off(verb, keys, server),
+            _ => self.reason_to_put_off(verb, arguments, server),
         };
         if let Some(refusal) = refusal {
             let was_barred = matches!(
@@ -524,9 +526,8 @@ impl Session {
         } else if !self.pipeline.admits(keys) {
             return Err(NotRun::Yet);
         }
-        let (login, shards) = (&self.connection.login, server.shard_count());
-        let mut operations: SmallVec<[_; 1]> =
-            keyed::operations(verb, arguments, login, shards)?.collect();
+        let login = &self.connection.login;
+        let (asked, mut operations) = keyed::parse(verb, arguments, login, server)?;
         for (index, (shard, operation)) in operations.iter_mut().enumerate() {
             login.stamp(operation);
             let Operation::Write(Write { last_epoch, .. }) = operation else { break };
@@ -536,30 +537,29 @@ impl Session {
                 Binding::Outdated => {
                     // A command gets the refusal of its first step.
                     operations.swap(0, index);
-                    self.pipeline.start_halt_checks(Running::Keyed(verb), &operations, server);
+                    self.pipeline.start_halt_checks(Running::Keyed(asked), &operations, server);
                     return Ok(());
                 }
             }
         }
         // A proxy does not know its user's prefixes, and must not find out halfway through a `DEL`.
-        let is_proxy = || matches!(server.identity(), Identity::Proxy { .. });
-        if verb.writes() && keys.len() > 1 && !is_checked && is_proxy() {
+        if verb.writes() && keys.len() > 1 && !is_checked && server.is_proxy() {
             self.await_empty_pipeline()?;
-            let reads = keyed::operations(Keyed::Exists, arguments, login, shards)?;
+            let reads = keyed::parse(Keyed::Exists, arguments, login, server)?.1.into_iter();
             self.pipeline.start(Running::Rights { began: server.now() }, reads, server);
             return Err(NotRun::Yet);
         }
-        self.pipeline.start(Running::Keyed(verb), operations.into_iter(), server);
+        self.pipeline.start(Running::Keyed(asked), operations.into_iter(), server);
         Ok(())
     }
 
     fn reason_to_put_off(
         &self,
         verb: Keyed,
-        keys: &[&[u8]],
+        arguments: &[&[u8]],
         server: &mut impl Server,
     ) -> Option<Refusal> {
-        let bar = self.pipeline.bar_to(keys, !verb.writes());
+        let bar = self.pipeline.bar_to(verb.keys(arguments), verb.reads(arguments));
         if matches!(bar, Some(Refusal::OutOfOrder)) {
             bar
         } else if let Some(cause) = server.refuse_as_unconnected() {
@@ -591,7 +591,7 @@ impl Session {
         self.await_empty_pipeline()?;
         self.turned_away.get_or_insert(TurnedAway::CutOff);
         if let (Verb::Keyed(verb), Ok(())) = (command.verb, command.check_arity(arguments)) {
-            let bar = self.pipeline.bar_to(verb.keys(arguments), !verb.writes());
+            let bar = self.pipeline.bar_to(verb.keys(arguments), verb.reads(arguments));
             self.pipeline.bar(verb.keys(arguments), false);
             if let Some(refusal @ Refusal::OutOfOrder) = bar {
                 return Err(refusal.into());

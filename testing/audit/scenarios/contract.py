@@ -9,10 +9,10 @@ SECRET = b"a value that no disk may show"
 REFUSED = [
     ["SET", "limits", b"x" * 4097],
     ["SET", b"k" * 513, "x"],
-    ["SET", "limits", "x", "NX"],
-    ["SET", "limits", "x", "XX"],
+    ["SET", "limits", "x", "NX", "XX"],
+    ["SET", "limits", "x", "XX", "PX", 100],
     ["SET", "limits", "x", "EX", 100],
-    ["SETNX", "limits", "x"],
+    ["HSET", "limits", "field", "x"],
     ["GETSET", "limits", "x"],
     ["APPEND", "limits", "x"],
     ["EXPIRE", "limits", 0],

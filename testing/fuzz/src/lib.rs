@@ -52,6 +52,6 @@ pub fn edited(genuine: &[u8], edits: Vec<Edit>) -> Vec<u8> {
 pub fn take_apart(record: &Record) {
     let key = Key::new(record.key());
     if !record.is_bare() {
-        Record::new(&key, record.tag(), record.value());
+        pawl_core::Contents::of(Some(record)).to_record(&key, record.tag(), record.authorship());
     }
 }

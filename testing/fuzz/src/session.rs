@@ -169,7 +169,9 @@ impl Server for Node {
             Operation::Read { .. } if shard == 1 => Outcome::Failed(Failure::Lost),
             Operation::Read { .. } => Outcome::Read(None),
             Operation::Write(write) if write.only_seeks_floor() => Outcome::Floor(1.into(), pawl_core::Tag::NONE),
-            Operation::Write(_) => Outcome::Written { existed: true },
+            Operation::Write(write) if matches!(write.command, pawl_core::Command::Put(_)) => Outcome::Written { existed: true },
+            Operation::Write(_) => Outcome::Changed { count: 1, old: None },
+            Operation::Inspect { .. } => Outcome::Inspected { record: None, user: None },
             Operation::List { .. } => Outcome::Listed(KEYS.map(Key::new).into_iter().collect()),
         };
         self.tickets.push((ticket, outcome));

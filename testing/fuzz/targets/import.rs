@@ -4,6 +4,8 @@
 #![allow(dead_code)]
 
 // `pawl` is a program and no library, so the parser is compiled in, with the modules that it uses.
+#[path = "../../../tools/cli/src/registers/fields.rs"]
+mod fields;
 #[path = "../../../tools/cli/src/registers/line.rs"]
 mod line;
 #[path = "../../../tools/cli/src/registers/tally.rs"]

@@ -7,8 +7,8 @@ use std::time::Instant;
 
 use parking_lot::Mutex;
 use pawl_core::{
-    BUCKETS, DirectCounts, Failure, Key, MAX_KEY_BYTES, MAX_VALUE_BYTES, MAX_VERSION, Operation,
-    Outcome, Period, Record, ShardId, Tag,
+    BUCKETS, Command, DirectCounts, Failure, Key, Kind, MAX_KEY_BYTES, MAX_VALUE_BYTES,
+    MAX_VERSION, Operation, Outcome, Period, Record, ShardId, Tag, Value, Write,
 };
 use pawl_resp::{shard_of, shards_of_prefix, slot};
 use tokio::sync::{mpsc, oneshot};
@@ -61,7 +61,7 @@ impl Client {
         Ok(Client { requests, shards, stats, epochs, asks_for_epochs })
     }
 
-    /// Reads one register.
+    /// Reads one register. For a hash it gives [`Error::WrongType`].
     pub async fn get(&self, key: impl AsRef<[u8]>) -> Result<Register, Error> {
         register(self.read(key.as_ref())?.await)
     }
@@ -82,25 +82,27 @@ impl Client {
     }
 
     /// Puts a new version in force, as `PAWL.SET` does. Once this has succeeded, nobody is served an
-    /// older one. It is safe to repeat, even after [`Error::Uncertain`]. Give each version one value.
+    /// older one. Of two values for one version, at most one succeeds, and the other is never read. It is
+    /// safe to repeat, even after [`Error::Uncertain`].
     pub async fn rotate(
         &self,
         key: impl AsRef<[u8]>,
         version: u64,
         value: impl AsRef<[u8]>,
     ) -> Result<(), Error> {
-        self.write(key.as_ref(), Some(version), Some(value.as_ref())).await
+        let (version, value) = (check_version(version)?, string(value.as_ref())?);
+        self.put(key.as_ref(), version, Some(Value::String(value))).await
     }
 
     /// Deletes a versioned register, as `PAWL.DEL` does. It is safe to repeat.
     pub async fn delete(&self, key: impl AsRef<[u8]>, version: u64) -> Result<(), Error> {
-        self.write(key.as_ref(), Some(version), None).await
+        self.put(key.as_ref(), check_version(version)?, None).await
     }
 
     /// Writes a register that has no version, as `SET` does, or deletes it if `value` is `None`.
     /// If its node fails, it goes to another. It may then be [`Error::Uncertain`] if others write the register too.
     pub async fn set(&self, key: impl AsRef<[u8]>, value: Option<&[u8]>) -> Result<(), Error> {
-        self.write(key.as_ref(), None, value).await
+        self.put(key.as_ref(), 0, value.map(string).transpose()?.map(Value::String)).await
     }
 
     /// The keys that begin with `prefix` and that this user may read, in order, deleted ones
@@ -190,32 +192,41 @@ impl Client {
         *self.stats.lock()
     }
 
-    fn read(&self, key: &[u8]) -> Result<Pending, Error> {
+    pub(crate) fn read(&self, key: &[u8]) -> Result<Pending, Error> {
         let (shard, key) = self.locate(key)?;
         Ok(self.begin(shard, Operation::Read { key }))
     }
 
-    async fn write(
+    pub(crate) async fn put(
         &self,
         key: &[u8],
-        version: Option<u64>,
-        value: Option<&[u8]>,
+        version: u64,
+        value: Option<Value>,
     ) -> Result<(), Error> {
-        if version.is_some_and(|version| !(1..=MAX_VERSION).contains(&version)) {
-            return Err(Error::BadVersion);
-        }
-        if value.is_some_and(|value| value.len() > MAX_VALUE_BYTES) {
-            return Err(Error::TooLarge);
-        }
-        let ((shard, key), version) = (self.locate(key)?, version.unwrap_or(0));
-        let write = Operation::write(&key, version, value);
-        match self.begin(shard, write).await {
+        match self.write(key, version, Command::Put(value))?.await {
             Outcome::Written { .. } => Ok(()),
             other => Err(refusal(&other)),
         }
     }
 
-    fn locate(&self, key: &[u8]) -> Result<(ShardId, Key), Error> {
+    /// Gives what the command counts, and the old value if it asks for that.
+    pub(crate) async fn change(
+        &self,
+        key: &[u8],
+        command: Command,
+    ) -> Result<(usize, Option<Box<[u8]>>), Error> {
+        match self.write(key, 0, command)?.await {
+            Outcome::Changed { count, old } => Ok((count as usize, old)),
+            other => Err(refusal(&other)),
+        }
+    }
+
+    fn write(&self, key: &[u8], version: u64, command: Command) -> Result<Pending, Error> {
+        let (shard, key) = self.locate(key)?;
+        Ok(self.begin(shard, Write::of(&key, version, command).into()))
+    }
+
+    pub(crate) fn locate(&self, key: &[u8]) -> Result<(ShardId, Key), Error> {
         let located = || (shard_of(slot(key), self.shards), Key::new(key));
         (key.len() <= MAX_KEY_BYTES).then(located).ok_or(Error::TooLarge)
     }
@@ -246,9 +257,24 @@ impl Future for Pending {
     }
 }
 
+pub(crate) fn check_version(version: u64) -> Result<u64, Error> {
+    (1..=MAX_VERSION).contains(&version).then_some(version).ok_or(Error::BadVersion)
+}
+
+pub(crate) fn string(value: &[u8]) -> Result<Box<[u8]>, Error> {
+    (value.len() <= MAX_VALUE_BYTES).then(|| value.into()).ok_or(Error::TooLarge)
+}
+
 fn register(outcome: Outcome) -> Result<Register, Error> {
+    match record(outcome)? {
+        Some(record) if record.kind() == Kind::Hash => Err(Error::WrongType),
+        record => Ok(Register(record)),
+    }
+}
+
+pub(crate) fn record(outcome: Outcome) -> Result<Option<Record>, Error> {
     match outcome {
-        Outcome::Read(record) => Ok(Register(record)),
+        Outcome::Read(record) => Ok(record),
         other => Err(refusal(&other)),
     }
 }
@@ -260,7 +286,7 @@ fn listed(outcome: Outcome) -> Result<Vec<Key>, Error> {
     }
 }
 
-fn refusal(outcome: &Outcome) -> Error {
+pub(crate) fn refusal(outcome: &Outcome) -> Error {
     match *outcome {
         Outcome::Stale { version } => Error::Stale { version },
         Outcome::Failed(failure) => failure.into(),

@@ -34,6 +34,8 @@ pub enum Error {
     WrongType,
     #[error("a hash has at most {MAX_HASH_BYTES} bytes")]
     HashTooLarge,
+    #[error("no field was given")]
+    NoFields,
 }
 
 #[derive(Debug, thiserror::Error)]

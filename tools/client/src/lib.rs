@@ -20,16 +20,22 @@
 
 mod blocking;
 mod client;
+mod conditions;
 mod config;
 mod dial;
 mod driver;
 mod error;
 pub mod folder;
+mod hashes;
+mod info;
 mod link;
 mod refresh;
 mod retired;
 
 pub use blocking::Blocking;
 pub use client::{Client, Pending, Register, Stats};
+pub use conditions::Condition;
 pub use config::Config;
 pub use error::{ConnectError, Error};
+pub use hashes::Hash;
+pub use info::Info;

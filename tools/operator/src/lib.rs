@@ -19,6 +19,7 @@ mod leases;
 mod ledgers;
 pub mod lost;
 mod moves;
+mod new_value;
 pub mod observer;
 pub mod output;
 mod reach;
@@ -41,6 +42,7 @@ mod words;
 
 pub use consent::{Consent, NoConsent};
 pub use ledgers::{Busy, is_initialised};
+pub use new_value::NewValue;
 pub use start::Start;
 pub use unread::Unread;
 pub use words::{command as command_line, racks};

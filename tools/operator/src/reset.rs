@@ -2,15 +2,16 @@
 
 use std::ffi::OsString;
 use std::path::PathBuf;
+use std::time::UNIX_EPOCH;
 
 use anyhow::{anyhow, bail, ensure};
-use pawl_core::{Goal, MAX_KEY_BYTES, MAX_VALUE_BYTES, MAX_VERSION, Procedure, Record, Tag};
+use pawl_core::{Authorship, Contents, Goal, MAX_KEY_BYTES, MAX_VERSION, Procedure, Tag, Value};
 
 use crate::drive::{await_start, drive_procedures, reopen};
 use crate::fleet::Fleet;
 use crate::ledgers::Ledgers;
 use crate::output::println;
-use crate::{Consent, words};
+use crate::{Consent, NewValue, words};
 
 /// Put a register back to a lower version, after a mistake has raised it too far
 ///
@@ -20,15 +21,11 @@ use crate::{Consent, words};
 pub struct Args {
     /// The register's name
     key: OsString,
-    /// The value to put in force
-    #[arg(required_unless_present = "delete")]
-    value: Option<OsString>,
+    #[command(flatten)]
+    new: NewValue,
     /// The version to put in force. With 0 the register is a plain one again
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u64).range(..=MAX_VERSION))]
     version: u64,
-    /// Leave the register with no value
-    #[arg(long, conflicts_with = "value")]
-    delete: bool,
     /// The operator's folder, from `pawl plan` or `pawl dev`
     #[arg(long, default_value = pawl_plan::DEFAULT_DIR, value_name = "D")]
     dir: PathBuf,
@@ -38,10 +35,8 @@ pub struct Args {
 
 pub fn run(args: &Args) -> anyhow::Result<()> {
     let (key, version) = (args.key.as_encoded_bytes(), args.version);
-    let value = args.value.as_ref().map(|value| value.as_encoded_bytes());
+    let value = args.new.parse()?;
     ensure!(key.len() <= MAX_KEY_BYTES, "a key has at most {MAX_KEY_BYTES} bytes");
-    let length = value.map(<[u8]>::len);
-    ensure!(length <= Some(MAX_VALUE_BYTES), "a value has at most {MAX_VALUE_BYTES} bytes");
 
     let mut fleet = Fleet::connect(&args.dir)?;
     let mut ledgers = Ledgers::lock(fleet.folder())?;
@@ -57,7 +52,11 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
          All of shard {shard} will refuse requests for a moment.",
         args.key,
         if version == 0 { "no version".to_owned() } else { format!("version {version}") },
-        length.map_or("no value".to_owned(), |length| format!("a {length}-byte value")),
+        match &value {
+            None => "no value".to_owned(),
+            Some(Value::String(bytes)) => format!("a {}-byte value", bytes.len()),
+            Some(Value::Hash(fields)) => format!("a {}-field hash", fields.len()),
+        },
     );
     if !args.consent.ask("reset it")? {
         return Ok(());
@@ -65,7 +64,8 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
 
     // The answer may have taken a while, and the first step acts on the survey as it stands.
     fleet.poll_afresh();
-    let record = Record::new(key, Tag { version, ..Tag::NONE }, value);
+    let authorship = Authorship { password: 0, time: UNIX_EPOCH.elapsed()?.as_micros() as u64 };
+    let record = Contents { version, value }.to_record(key, Tag::NONE, authorship);
     let procedures =
         [(shard, Procedure::reset(fleet.survey.membership(shard), shard, record))].into();
     await_start(&mut fleet, &ledgers, Goal::Reset, &procedures)

@@ -29,7 +29,7 @@ pub(crate) struct Meter {
 impl Meter {
     pub fn count_operation(&self, operation: &Operation) {
         let count = match operation {
-            Operation::Read { .. } => &self.reads,
+            Operation::Read { .. } | Operation::Inspect { .. } => &self.reads,
             Operation::List { .. } => &self.listings,
             _ => &self.writes,
         };
@@ -38,7 +38,9 @@ impl Meter {
 
     pub fn count_outcome(&self, outcome: &Outcome, took: Duration) {
         let refusals = match outcome {
-            Outcome::Read(_) => return self.read_durations.observe(took.as_micros() as u64),
+            Outcome::Read(_) | Outcome::Inspected { .. } => {
+                return self.read_durations.observe(took.as_micros() as u64);
+            }
             Outcome::Written { .. } | Outcome::Changed { .. } => {
                 return self.write_durations.observe(took.as_micros() as u64);
             }

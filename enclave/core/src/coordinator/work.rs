@@ -24,7 +24,9 @@ pub(super) enum Work {
 impl Work {
     pub fn begin(operation: Operation, context: &mut Context) -> Work {
         match operation {
-            Operation::Read { key } => Work::Read(Read::begin(key, context)),
+            Operation::Read { key } | Operation::Inspect { key } => {
+                Work::Read(Read::begin(key, context))
+            }
             Operation::List { bucket } => Work::List(Box::new(List::begin(bucket, context))),
             Operation::Write(write) => Work::Write(Box::new(Writing::begin(write, context))),
         }

@@ -197,7 +197,8 @@ impl Relay {
     fn may_end_in(&self, outcome: &Outcome, was_finding: bool) -> bool {
         match (&self.operation, outcome) {
             _ if was_finding => matches!(outcome, Outcome::Floor(..) | Outcome::Failed(_)),
-            (Operation::Read { .. }, Outcome::Read(record)) => {
+            (Operation::Read { .. }, Outcome::Read(record))
+            | (Operation::Inspect { .. }, Outcome::Inspected { record, .. }) => {
                 !record.as_ref().is_some_and(Record::is_bare)
             }
             (Operation::Write(write), Outcome::Floor(..)) => write.is_guess() || write.version == 0,

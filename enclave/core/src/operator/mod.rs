@@ -28,8 +28,8 @@ use self::wait::{SILENT_MEMBER_WAIT, Stopwatch};
 use crate::StoredRecord;
 use crate::report::commonest_roll;
 use crate::{
-    Digest, Epoch, Incarnation, Membership, Micros, NodeId, Record, Report, Roll, ShardId,
-    Standing, Tag, is_partly_frozen, latest_lives, serving_peers,
+    Contents, Digest, Epoch, Incarnation, Membership, Micros, NodeId, Record, Report, Roll,
+    ShardId, Standing, Tag, is_partly_frozen, latest_lives, serving_peers,
 };
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -411,7 +411,7 @@ impl Procedure {
             // A lift changes the epoch, so the rest of a tag must name the record by itself.
             let (epoch, version) = (attempt.ballot, record.tag().version);
             let tag = Tag { epoch, version, counter: 0, writer: epoch.into() };
-            Record::new(record.key(), tag, record.value())
+            Contents::of(Some(record)).to_record(record.key(), tag, record.authorship())
         });
         let gather = |sources| Action::Gather { sources, lift_below, reset: reset.clone() };
         let fence = || Action::Fence { abandoned: ledger.unvouched.clone() };

@@ -33,7 +33,7 @@ pub(crate) struct Meter {
 impl Meter {
     pub fn count_outcome(&self, outcome: &Outcome, took: Micros) {
         match outcome {
-            Outcome::Read(_) => self.reads.observe(took),
+            Outcome::Read(_) | Outcome::Inspected { .. } => self.reads.observe(took),
             Outcome::Written { .. } | Outcome::Changed { .. } => self.writes.observe(took),
             Outcome::Listed(_)
             | Outcome::Floor(..)

@@ -43,7 +43,7 @@ fn set_with_a_version_is_a_versioned_write() {
         ("SET k old version 7", "-STALE version 8 "),
         ("SET k plain VERSION 0", "-ERR the version"),
         ("SET k plain VERSION", "-ERR SET takes no options"),
-        ("SET k brief VERSION 9 EX 5", "-ERR SET takes no options"),
+        ("SET k brief VERSION 9 EX 5", "-ERR syntax error: VERSION goes with no other"),
         ("PAWL.GET k", "*2\r\n:8\r\n$3\r\nnew\r\n"),
     ]);
 }
@@ -104,7 +104,7 @@ fn inline_commands() {
 fn what_a_register_cannot_do_is_refused() {
     let mut client = Client::new();
     client.expect(&[
-        ("SET k v NX", "-ERR SET takes no options"),
+        ("SET k v NX PX 5", "-ERR SET takes no options"),
         ("SET k v EX 5", "-ERR SET takes no options"),
         ("INCR k", "-ERR unknown command 'INCR'"),
         ("x\r\n+OK", "-ERR unknown command 'x\\r\\n+OK'"),
@@ -179,7 +179,18 @@ fn an_error_says_that_nothing_was_written_only_if_that_is_so() {
 
 #[test]
 fn a_lost_register_is_never_answered_as_missing() {
-    for command in ["GET a", "MGET a b", "EXISTS a b", "PAWL.GET a", "PAWL.SET a 1 v", "SET a v"] {
+    for command in [
+        "GET a",
+        "MGET a b",
+        "EXISTS a b",
+        "PAWL.GET a",
+        "PAWL.SET a 1 v",
+        "SET a v",
+        "HGETALL a",
+        "HGET a f",
+        "PAWL.INFO a",
+        "SET a v NX",
+    ] {
         let mut client = Client::new();
         client.send(encode(command));
         client.end(0, Outcome::Failed(Failure::Lost));

@@ -97,8 +97,9 @@ proptest! {
 
     #[test]
     fn no_input_panics_or_hangs(chunks in prop::collection::vec(
-        "(GET|SET|DEL|PAWL\\.(SET|DEL|SCAN)|HELLO|AUTH|CLIENT|CLUSTER|COMMAND|CONFIG|INFO)\
-         ( (GETKEYS|INFO|DOCS|GET|SET|COUNT|AUTH|SETNAME|KEYSLOT|[0-9]{1,20}|\"\")){0,4}\n|\
+        "(H?(GET|SET|DEL)|HM[GS]ET|H?SETNX|DEL(EX|IFEQ)|PAWL\\.(H?SET|DEL|SCAN|INFO|HGETALL)|\
+         HELLO|AUTH|CLIENT|CLUSTER|COMMAND|CONFIG|INFO)\
+         ( (GETKEYS|INFO|DOCS|GET|SET|COUNT|AUTH|SETNAME|KEYSLOT|NX|IFEQ|[0-9]{1,20}|\"\")){0,4}\n|\
          [*$]-?[0-9]{1,5}\r\n|[\"'\\\\\r\n a\u{e9}]{1,6}",
         1..20,
     )) {

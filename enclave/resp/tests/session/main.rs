@@ -1,5 +1,6 @@
 //! Sessions driven through their public interface, against registers in a map.
 
+mod changes;
 mod commands;
 mod direct;
 mod hostile;

@@ -137,6 +137,10 @@ impl Node {
     fn apply(&mut self, shard: ShardId, operation: Operation) -> Outcome {
         match operation {
             Operation::Read { key } => Outcome::Read(self.registers.get(&key).cloned()),
+            Operation::Inspect { key } => {
+                let record = self.registers.get(&key).cloned();
+                Outcome::Inspected { record, user: Some("remote".into()) }
+            }
             Operation::Write(Write { key, version, command, authorship, .. }) => {
                 let mut contents = Contents::of(self.registers.get(&key));
                 let applied = contents.apply(version, &command);

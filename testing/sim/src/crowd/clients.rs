@@ -107,6 +107,7 @@ impl Crowd {
             Outcome::Written { .. }
             | Outcome::Changed { .. }
             | Outcome::Listed(_)
+            | Outcome::Inspected { .. }
             | Outcome::Floor(..) => pawl_check::Outcome::Ok,
             Outcome::Stale { .. } => pawl_check::Outcome::Stale,
             Outcome::Failed(failure) => match *open.failure.insert(failure) {

@@ -146,7 +146,9 @@ impl World {
                 panic!("every write is of a whole string")
             }
             Outcome::Failed(Failure::Withdrawn) => panic!("nobody withdrew a write"),
-            Outcome::Failed(Failure::Forbidden) => panic!("there are no users here"),
+            Outcome::Failed(Failure::Forbidden) | Outcome::Inspected { .. } => {
+                panic!("there are no users here")
+            }
         });
     }
 }

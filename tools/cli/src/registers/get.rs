@@ -3,9 +3,11 @@
 use std::ffi::OsString;
 use std::io::{Write, stdout};
 
-use anyhow::{Context, Result};
-use pawl_core::Operation;
+use anyhow::{Context, Result, bail};
+use pawl_core::{Operation, Outcome, Value};
+use pawl_resp::Refusal;
 
+use super::fields;
 use super::line::{Line, Register};
 use super::target::{Target, locate, run_once};
 
@@ -13,7 +15,11 @@ use super::target::{Target, locate, run_once};
 pub struct Args {
     /// The register's name
     key: OsString,
-    /// Print the line that `pawl export` would, which shows the version and is safe for any bytes
+    /// Print only this field of a hash. A whole hash is printed as a JSON object
+    #[arg(long, value_name = "NAME", conflicts_with = "json")]
+    field: Option<OsString>,
+    /// Print a line for `pawl import`, which is safe for any bytes. It also shows the version, the
+    /// user who wrote it, and when, in milliseconds since 1970
     #[arg(long)]
     json: bool,
     #[command(flatten)]
@@ -22,13 +28,34 @@ pub struct Args {
 
 pub fn run(args: Args) -> Result<()> {
     let client = args.target.connect()?;
-    let (shard, key) = locate(&client, args.key.as_encoded_bytes())?;
-    let outcome = run_once(&client, shard, Operation::Read { key: key.clone() })?;
-    let register = Register::from_read(&key, outcome);
-    let output = if args.json {
-        Line { register: Some(register), ..Line::default() }.to_json().into_bytes()
-    } else {
-        [register.value.context("that register holds no value")?, b"\n".into()].concat()
+    let name = args.key.as_encoded_bytes();
+    let (shard, key) = locate(&client, name)?;
+    let read = if args.json { Operation::Inspect { key } } else { Operation::Read { key } };
+    let output = match run_once(&client, shard, read)? {
+        Outcome::Inspected { record, user } => {
+            let register = Some(Register::of(name, record.as_ref()));
+            let time = record.and_then(|record| record.authorship().unix_millis());
+            Line { register, user, time, ..Line::default() }.to_json().into_bytes()
+        }
+        read => {
+            let value = Register::from_read(name, read).value;
+            [show(value.context("that register holds no value")?, args.field)?, b"\n".into()]
+                .concat()
+        }
     };
     Ok(stdout().write_all(&output)?)
+}
+
+fn show(value: Value, field: Option<OsString>) -> Result<Vec<u8>> {
+    Ok(match (value, field) {
+        (Value::String(bytes), None) => bytes.into(),
+        (Value::String(_), Some(_)) => bail!(Refusal::WrongType),
+        (Value::Hash(hash), Some(name)) => {
+            hash.get(name.as_encoded_bytes()).context("that hash has no such field")?.into()
+        }
+        (Value::Hash(hash), None) => {
+            let text = fields::encode(&hash).0;
+            serde_json::to_vec(&text.context("that hash is not all text: use --json or --field")?)?
+        }
+    })
 }

@@ -6,14 +6,15 @@ use anyhow::{Context, Result, anyhow, bail, ensure};
 use base64::prelude::{BASE64_STANDARD, Engine};
 use pawl_client::Client;
 use pawl_core::{
-    MAX_KEY_BYTES, MAX_VALUE_BYTES, MAX_VERSION, Operation, Outcome, Record, ShardId, Tag,
+    Command, Contents, MAX_KEY_BYTES, MAX_VALUE_BYTES, MAX_VERSION, Operation, Outcome, Record,
+    ShardId, Value, Write,
 };
-use pawl_resp::Refusal;
 use serde::de::IgnoredAny;
 use serde::{Deserialize, Deserializer, Serialize};
-use serde_json::Value;
+use serde_json::Value as Json;
 use serde_json::error::Category;
 
+use super::fields::{self, Object, as_text};
 use super::tally::{End, FORMAT, Start};
 use super::target::locate;
 
@@ -22,13 +23,16 @@ pub struct Register {
     pub key: Vec<u8>,
     /// 0 if it has none.
     pub version: u64,
-    pub value: Option<Vec<u8>>,
+    pub value: Option<Value>,
 }
 
 /// It has no register if it is blank, or is the whole of an empty export.
 #[derive(Debug, Default, PartialEq)]
 pub struct Line {
     pub register: Option<Register>,
+    /// Who wrote it and when, for `pawl get --json`. An import ignores both.
+    pub user: Option<String>,
+    pub time: Option<u64>,
     pub start: Option<Start>,
     pub end: Option<End>,
 }
@@ -38,17 +42,25 @@ pub struct Line {
 #[derive(Default, PartialEq, Serialize, Deserialize)]
 struct Members {
     #[serde(skip_serializing_if = "Option::is_none")]
-    key: Option<Value>,
+    key: Option<Json>,
     #[serde(skip_serializing_if = "Option::is_none")]
-    key_base64: Option<Value>,
+    key_base64: Option<Json>,
     #[serde(skip_serializing_if = "Option::is_none", default, deserialize_with = "even_null")]
-    version: Option<Value>,
+    version: Option<Json>,
     #[serde(skip_serializing_if = "Option::is_none")]
-    value: Option<Value>,
+    value: Option<Json>,
     #[serde(skip_serializing_if = "Option::is_none")]
-    value_base64: Option<Value>,
+    value_base64: Option<Json>,
     #[serde(skip_serializing_if = "Option::is_none")]
-    deleted: Option<Value>,
+    fields: Option<Object>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    fields_base64: Option<Object>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    deleted: Option<Json>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    user: Option<String>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    time: Option<u64>,
     #[serde(skip_serializing_if = "Option::is_none")]
     export: Option<Start>,
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -81,17 +93,22 @@ impl Line {
         }
         let is_only_marks = (start.is_some() || end.is_some()) && members == Members::default();
         let register = (!is_only_marks).then(|| members.into_register()).transpose()?;
-        Ok(Line { register, start, end })
+        Ok(Line { register, start, end, ..Line::default() })
     }
 
     pub fn to_json(&self) -> String {
         let mut members = Members { export: self.start, end: self.end, ..Members::default() };
+        (members.user, members.time) = (self.user.clone(), self.time);
         if let Some(Register { key, version, value }) = &self.register {
             (members.key, members.key_base64) = encode(key);
-            (members.value, members.value_base64) =
-                value.as_deref().map(encode).unwrap_or_default();
+            match value {
+                Some(Value::String(bytes)) => (members.value, members.value_base64) = encode(bytes),
+                Some(Value::Hash(hash)) => {
+                    (members.fields, members.fields_base64) = fields::encode(hash)
+                }
+                None => members.deleted = Some(true.into()),
+            }
             members.version = (*version > 0).then(|| (*version).into());
-            members.deleted = value.is_none().then_some(true.into());
         }
         serde_json::to_string(&members).expect("strings and numbers serialise") + "\n"
     }
@@ -100,16 +117,21 @@ impl Line {
 impl Members {
     fn into_register(self) -> Result<Register> {
         if let Some(name) = self.unknown.keys().next() {
-            bail!("{name:?} is none of key, version, value, deleted, key_base64 and value_base64");
+            bail!(
+                "{name:?} is none of key, version, value, fields, deleted, key_base64, value_base64 and fields_base64"
+            );
         }
         let key = decode("key", self.key, self.key_base64, MAX_KEY_BYTES)?;
         let key = key.context(r#"it has no "key""#)?;
         let value = decode("value", self.value, self.value_base64, MAX_VALUE_BYTES)?;
+        let hash = fields::decode(self.fields, self.fields_base64)?;
+        ensure!(value.is_none() || hash.is_none(), "it has both a value and fields");
+        let value = value.map(|bytes| Value::String(bytes.into())).or(hash.map(Value::Hash));
         let is_deleted = self.deleted.map_or(Some(false), |it| it.as_bool());
         ensure!(
             value.is_some()
                 != is_deleted.context(r#""deleted" must be true or false, with no quotes"#)?,
-            r#"it needs either a "value" or "deleted": true"#
+            r#"it needs either a "value", or "fields", or "deleted": true"#
         );
         Ok(Register { key, version: self.version.map_or(Ok(0), parse_version)?, value })
     }
@@ -119,20 +141,29 @@ impl Register {
     /// What a read of `key` that succeeded has found.
     pub fn from_read(key: &[u8], outcome: Outcome) -> Register {
         let Outcome::Read(record) = outcome else { unreachable!("a read ends as one or fails") };
-        let value = record.as_ref().and_then(Record::value).map(Vec::from);
-        Register { key: key.into(), version: Tag::of(record.as_ref()).version, value }
+        Register::of(key, record.as_ref())
+    }
+
+    pub fn of(key: &[u8], record: Option<&Record>) -> Register {
+        let Contents { version, value } = Contents::of(record);
+        Register { key: key.into(), version, value }
+    }
+
+    pub fn has_the_value_of(&self, other: &Register) -> bool {
+        match (&self.value, &other.value) {
+            (Some(Value::Hash(own)), Some(Value::Hash(other))) => own.is_same_as(other),
+            (own, other) => own == other,
+        }
     }
 
     pub fn into_write(self, client: &Client) -> Result<(ShardId, Operation)> {
         let (shard, key) = locate(client, &self.key)?;
-        let size = self.value.as_ref().map_or(0, Vec::len);
-        ensure!(size <= MAX_VALUE_BYTES, Refusal::ArgumentTooLarge(size));
-        Ok((shard, Operation::write(&key, self.version, self.value.as_deref())))
+        Ok((shard, Write::of(&key, self.version, Command::Put(self.value)).into()))
     }
 }
 
-fn even_null<'de, D: Deserializer<'de>>(json: D) -> Result<Option<Value>, D::Error> {
-    Value::deserialize(json).map(Some)
+fn even_null<'de, D: Deserializer<'de>>(json: D) -> Result<Option<Json>, D::Error> {
+    Json::deserialize(json).map(Some)
 }
 
 fn explain(error: serde_json::Error) -> anyhow::Error {
@@ -151,7 +182,7 @@ fn explain(error: serde_json::Error) -> anyhow::Error {
 }
 
 /// Digits in quotes will do, since that is how JavaScript keeps a large number whole.
-fn parse_version(json: Value) -> Result<u64> {
+fn parse_version(json: Json) -> Result<u64> {
     let version = json.as_u64().or_else(|| json.as_str()?.parse().ok());
     version.filter(|it| (1..=MAX_VERSION).contains(it)).with_context(|| {
         format!(
@@ -162,24 +193,23 @@ fn parse_version(json: Value) -> Result<u64> {
 }
 
 /// As text if a person could read it, and otherwise as Base64.
-fn encode(bytes: &[u8]) -> (Option<Value>, Option<Value>) {
-    let is_binary = |byte: &u8| byte.is_ascii_control() && !byte.is_ascii_whitespace();
-    match str::from_utf8(bytes) {
-        Ok(text) if !bytes.iter().any(is_binary) => (Some(text.into()), None),
-        _ => (None, Some(BASE64_STANDARD.encode(bytes).into())),
+fn encode(bytes: &[u8]) -> (Option<Json>, Option<Json>) {
+    match as_text(bytes) {
+        Some(text) => (Some(text.into()), None),
+        None => (None, Some(BASE64_STANDARD.encode(bytes).into())),
     }
 }
 
 fn decode(
     name: &str,
-    text: Option<Value>,
-    base64: Option<Value>,
+    text: Option<Json>,
+    base64: Option<Json>,
     limit: usize,
 ) -> Result<Option<Vec<u8>>> {
     let bytes = match (text, base64) {
         (None, None) => return Ok(None),
-        (Some(Value::String(text)), None) => text.into_bytes(),
-        (None, Some(Value::String(base64))) => BASE64_STANDARD
+        (Some(Json::String(text)), None) => text.into_bytes(),
+        (None, Some(Json::String(base64))) => BASE64_STANDARD
             .decode(base64)
             .with_context(|| format!("{name}_base64 is not standard, padded Base64"))?,
         (Some(_), Some(_)) => bail!("it has both {name} and {name}_base64"),
@@ -197,7 +227,11 @@ mod tests {
     fn a_register_survives_its_line() {
         let samples = [&b""[..], b"two\nlines", b"\0", b"\xff\xfe", "\u{e9}\"".as_bytes()];
         for (key, version) in samples.into_iter().zip([0, 1, 7, 0, MAX_VERSION]) {
-            for value in samples.map(|value| Some(value.to_vec())).into_iter().chain([None]) {
+            let strings = samples.map(|value| Some(Value::String(value.into())));
+            let hash = |bytes| {
+                pawl_core::Fields::new([(&b"z"[..], bytes), (bytes, b"v")]).map(Value::Hash)
+            };
+            for value in strings.into_iter().chain(samples.map(hash)).chain([None]) {
                 let register = Some(Register { key: key.into(), version, value });
                 let line = Line { register, ..Line::default() };
                 assert_eq!(line.to_json().lines().count(), 1);
@@ -212,6 +246,7 @@ mod tests {
         for line in [
             r#"{"key": "k", "version": "7", "value": "v"}"#,
             r#" {"value": "v", "value_base64": null, "deleted": false, "version": 7, "key": "\u006b"}"#,
+            r#"{"key": "k", "version": 7, "value": "v", "user": "app", "time": 1800000000000}"#,
             &format!("\u{feff}{EXAMPLE}\r\n"),
         ] {
             assert_eq!(parse(line), parse(EXAMPLE));
@@ -228,6 +263,13 @@ mod tests {
             (r#"{"key": "k", "value_base64": "-"}"#, "padded Base64"),
             (r#"{"key": 3, "value": "v"}"#, "the key must be a string"),
             (r#"{"value": "v"}"#, r#"no "key""#),
+            (&with(r#""fields": {"a": "b"}"#), "both a value and fields"),
+            (r#"{"key": "k", "fields": {}}"#, "needs a field"),
+            (r#"{"key": "k", "fields": {"a": 1}}"#, r#""a" must be a string"#),
+            (r#"{"key": "k", "fields": {"a": "1", "a": "2"}}"#, "a field twice"),
+            (r#"{"key": "k", "fields": ["a", "1"]}"#, "expected fields like"),
+            (r#"{"key": "k", "fields_base64": {"a": "1"}}"#, "padded Base64"),
+            (&format!(r#"{{"key": "k", "fields": {{"a": {:?}}}}}"#, "v".repeat(16_380)), "16384"),
             ("{}", r#"no "key""#),
             (&with(r#""deleted": true"#), "needs either"),
             (&with(r#""deleted": "false""#), "true or false"),

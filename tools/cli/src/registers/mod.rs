@@ -3,6 +3,7 @@
 mod del;
 mod draft;
 mod export;
+mod fields;
 mod get;
 mod import;
 mod line;
@@ -17,17 +18,17 @@ mod window;
 pub enum Command {
     /// Print a register's value
     Get(get::Args),
-    /// Write a register
+    /// Write a register, or fields of a hash
     #[command(disable_version_flag = true)]
     Set(set::Args),
-    /// Delete a register
+    /// Delete a register, or fields of a hash
     #[command(disable_version_flag = true)]
     Del(del::Args),
     /// Write registers from JSON lines
     ///
     /// Each line is like {"key": "m:{42}:fence", "version": 7, "value": "on"}. Without "version"
     /// it is a plain write. For bytes that are not text, use "key_base64" or "value_base64"; for
-    /// a delete, "deleted": true.
+    /// a delete, "deleted": true; for a hash, "fields": {"name": "value"}.
     ///
     /// Importing an old export IS A ROLLBACK of every register that has no version. A versioned
     /// register is left alone if it has moved on, even to a version that is now lost. To undo

@@ -21,7 +21,7 @@ impl Restore {
         match self {
             Restore::Deleted if now.value.is_some() => None,
             _ if saved.version > now.version => Some(saved.version),
-            _ if saved.value == now.value => None,
+            _ if saved.has_the_value_of(now) => None,
             _ if now.version == 0 => Some(0),
             _ => Some(now.version + 1),
         }

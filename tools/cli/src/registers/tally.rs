@@ -6,6 +6,7 @@
 //! spaced or joined with other exports. It guards against accidents, and not against forgery.
 
 use anyhow::{Result, ensure};
+use pawl_core::Value;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -47,7 +48,14 @@ pub struct Proof {
 impl Tally {
     pub fn count(&mut self, Register { key, version, value }: &Register) {
         let of_key = xxh3_64_with_seed(key, *version);
-        self.add(1, value.as_ref().map_or(of_key, |value| xxh3_64_with_seed(value, of_key)));
+        let of_field = |(name, value)| xxh3_64_with_seed(value, xxh3_64_with_seed(name, of_key));
+        let checksum = match value {
+            None => of_key,
+            Some(Value::String(bytes)) => xxh3_64_with_seed(bytes, of_key),
+            // Many programs sort an object's members.
+            Some(Value::Hash(fields)) => fields.iter().map(of_field).fold(0, u64::wrapping_add),
+        };
+        self.add(1, checksum);
     }
 
     pub fn end(&self) -> End {

@@ -189,6 +189,7 @@ impl Oracle {
             }
             Outcome::Failed(Failure::Uncertain) => pawl_check::Outcome::Uncertain,
             Outcome::Failed(_) => pawl_check::Outcome::Refused,
+            Outcome::Inspected { .. } => unreachable!("only a session names users"),
             Outcome::Floor(..) => panic!("request {ticket} was answered with a floor"),
         };
         register.shard

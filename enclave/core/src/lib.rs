@@ -71,7 +71,7 @@ pub use lease::{
     LeaseState, ProcessId, Processes, Screened, Term, Voter,
 };
 pub use listing::{Listing, NO_BUCKET, Presence, Size};
-pub use log::{Entry, Log, Position};
+pub use log::{DiskStamp, Entry, Log, Position};
 pub use logins::{LOGIN_LEASE, Logins};
 pub use membership::{
     Membership, MembershipNumber, MoveStage, NOTARIES, NodeId, QuorumRule, RackId, ShardId, Side,
@@ -89,7 +89,7 @@ pub use record::{
     Authorship, Epoch, Key, Kind, MAX_HASH_BYTES, MAX_KEY_BYTES, MAX_VALUE_BYTES, MAX_VERSION,
     PasswordId, Record, Tag,
 };
-pub use replica::{Cache, Replica, Response};
+pub use replica::{Cache, Replica, Response, ScanPosition};
 pub use report::{
     Report, ShardState, Standing, awaiting_readmission, is_partly_frozen, is_remembered,
     latest_lives, lost_registers, serving_peers,

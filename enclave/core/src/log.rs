@@ -1,6 +1,6 @@
 //! What a replica asks of its node's disk.
 
-use crate::{Key, Record, ShardId};
+use crate::{Epoch, Key, Record, ShardId, Tag};
 
 /// Counts the entries that this run of the node has appended. Position 0 is always durable.
 pub type Position = u64;
@@ -16,12 +16,43 @@ pub enum Entry {
     Replace(Key, Option<Record>),
     /// Drop every record. The shard has come to this node, which may have held it once before.
     Clear,
+    /// Changes no record. Only a shard's last stamp counts.
+    Stamp(DiskStamp),
+}
+
+/// What a replica held after some entry. If the records that are loaded match the last stamp, the host
+/// has dropped nothing before it. It may still have dropped all that came after.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub struct DiskStamp {
+    /// The last epoch in which the replica served. 0 if it has not since its disk was found not to be whole.
+    pub epoch: Epoch,
+    /// Tombstones up to this tag may have been forgotten.
+    pub horizon: Tag,
+    /// The XOR of a keyed hash of each register's key and highest tag. It is never sent or shown.
+    pub digest: u64,
 }
 
 /// The log that all of a node's replicas share.
 pub trait Log {
     /// Queues an entry without blocking, and returns its position.
     fn append(&self, shard: ShardId, entry: Entry) -> Position;
+
+    /// The entry and its stamp should reach the disk together.
+    fn append_stamped(&self, shard: ShardId, entry: Entry, stamp: DiskStamp) -> Position {
+        self.append(shard, entry);
+        self.append(shard, Entry::Stamp(stamp))
+    }
+
+    /// A recovery asks this before it appends. If the disk cannot keep up, the answer is yes: the records
+    /// stay in memory alone, and the shard [is behind](Log::is_behind) until a checkpoint has them.
+    fn defer(&self, _shard: ShardId) -> bool {
+        false
+    }
+
+    /// The disk lacks records of this shard that were [deferred](Log::defer).
+    fn is_behind(&self, _shard: ShardId) -> bool {
+        false
+    }
 
     /// Every entry up to this position has been flushed.
     fn durable(&self) -> Position;

@@ -38,6 +38,11 @@ pub struct Report {
     pub fingerprint: Fingerprint,
     /// Of the epoch that it serves in or remembers, or 0.
     pub era: Era,
+    /// The last epoch that it served in, by its memory or by its disk's last stamp. 0 if its disk did not
+    /// prove itself whole, until it serves again.
+    pub disk_epoch: Epoch,
+    /// Its memory has recovered records that its disk still lacks, so the disk is not yet true.
+    pub is_disk_behind: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]

@@ -150,6 +150,10 @@ impl Table {
         self.get(key)?.find(tag).filter(|record| !record.is_bare())
     }
 
+    pub fn bucket_of(&self, key: &[u8]) -> u16 {
+        self.locate(key).1 as u16
+    }
+
     /// Empty for a bucket that does not exist.
     pub fn bucket(&self, bucket: u16) -> impl Iterator<Item = &Register> {
         self.buckets.get(usize::from(bucket)).into_iter().flat_map(|bucket| bucket.registers.iter())

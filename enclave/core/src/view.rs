@@ -245,6 +245,8 @@ mod tests {
             kept_values: 0,
             roll: 0,
             written_epoch: 0,
+            disk_epoch: 0,
+            is_disk_behind: false,
             era: 0,
             fingerprint,
         }

@@ -104,6 +104,8 @@ fn reports(nodes: &[NodeId], standing: Standing) -> Vec<(NodeId, Report)> {
         lost: 0,
         kept_values: 0,
         written_epoch: 0,
+        disk_epoch: 0,
+        is_disk_behind: false,
         era: 0,
         fingerprint: 0,
         roll: 0,

@@ -1,6 +1,6 @@
-//! Measures logs that share a disk: a bulk fill, steady Zipf writes with compaction, and a load.
+//! Measures logs that share a disk: a bulk fill, steady Zipf writes with checkpoints, and a load into tables.
 //!
-//! `cargo run --release -p pawl-disk --example measure -- FOLDER LOGS REGISTERS BYTES RATE SECONDS`
+//! `cargo run --release -p pawl-disk --example measure -- FOLDER LOGS SHARDS REGISTERS BYTES RATE SECONDS`
 
 use std::error::Error;
 use std::path::Path;
@@ -9,38 +9,41 @@ use std::time::{Duration, Instant};
 use std::{env, fs, thread};
 
 use parking_lot::Mutex;
-use pawl_core::{Entry, Log, Record, ShardId, Tag, Usage};
-use pawl_disk::{Compactor, DiskLog, Folder, Live};
+use pawl_core::{
+    Cache, DiskStamp, Entry, Log, Record, ScanPosition, Settings, ShardId, Tag, Usage,
+};
+use pawl_disk::{Checkpointer, DiskLog, Folder, Live};
 use rand_distr::{Distribution, Zipf};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
-const SHARDS: usize = 200;
-
 fn main() -> Result<(), Box<dyn Error>> {
     let arguments: Vec<String> = env::args().skip(1).collect();
-    let usage = "expected FOLDER LOGS REGISTERS BYTES RATE SECONDS";
+    let usage = "expected FOLDER LOGS SHARDS REGISTERS BYTES RATE SECONDS";
     let (folder, numbers) = arguments.split_first().ok_or(usage)?;
     let numbers = numbers.iter().map(|number| number.parse()).collect::<Result<Vec<usize>, _>>()?;
-    let [logs, registers, bytes, rate, seconds] = numbers.try_into().or(Err(usage))?;
+    let [logs, shards, registers, bytes, rate, seconds] = numbers.try_into().or(Err(usage))?;
     fs::create_dir(folder)?;
     thread::scope(|scope| {
         for log in 0..logs {
             let path = Path::new(folder).join(log.to_string());
             scope.spawn(move || {
                 let (report, flushes) = std::sync::mpsc::channel();
-                let loaded = lock(&path).load(|_, _| ()).unwrap();
-                let log = loaded.start(move |upto, _| report.send((upto, Instant::now())).unwrap());
+                let log =
+                    lock(&path).open(move |upto, _| report.send((upto, Instant::now())).unwrap());
                 let counters = (0..registers).map(|_| Mutex::new(0)).collect();
-                let store = Arc::new(Store { log: log.unwrap(), counters, value: vec![7; bytes] });
+                let store = Arc::new(Store {
+                    log: log.unwrap().0,
+                    shards,
+                    counters,
+                    value: vec![7; bytes],
+                });
                 store.fill();
                 let sent = store.write_steadily(rate, seconds);
                 drop(store);
                 print_latency(&sent, &flushes.iter().collect::<Vec<_>>());
-                let started = Instant::now();
-                let summary = lock(&path).load(|_, _| ()).unwrap().summary;
-                println!("load: {summary} in {:.2?}", started.elapsed());
+                [false, true].into_iter().for_each(|fills| load(&path, shards, fills));
             });
         }
     });
@@ -49,6 +52,26 @@ fn main() -> Result<(), Box<dyn Error>> {
 
 fn lock(path: &Path) -> Folder {
     Folder::lock(path, [1; 32], rand::random).unwrap()
+}
+
+/// Unless it `fills_tables`, each record is dropped once it is decoded.
+fn load(path: &Path, shards: usize, fills_tables: bool) {
+    let (started, first) = (Instant::now(), std::sync::OnceLock::new());
+    let settings = Arc::new(Settings::new(Vec::new(), [1; 32]));
+    let caches = Vec::from_iter((0..shards).map(|_| Mutex::new(None)));
+    let deliver = |shard, entries: &mut dyn Iterator<Item = Entry>| match fills_tables {
+        true => caches[usize::from(shard)]
+            .lock()
+            .get_or_insert_with(|| Cache::new(&settings))
+            .load(entries),
+        false => entries.for_each(drop),
+    };
+    let (_log, loader) = lock(path).open(|_, _| ()).unwrap();
+    let summary = loader.load(deliver, |_| _ = first.set(started.elapsed()));
+    let (took, first) = (started.elapsed(), first.get().unwrap());
+    println!(
+        "load (tables: {fills_tables}): {took:.2?}, the first shard after {first:.2?}; {summary}"
+    );
 }
 
 fn print_latency(sent: &[(u64, Instant)], flushes: &[(u64, Instant)]) {
@@ -64,6 +87,7 @@ fn print_latency(sent: &[(u64, Instant)], flushes: &[(u64, Instant)]) {
 /// Holds only each register's counter, and makes up its record when that is needed.
 struct Store {
     log: DiskLog,
+    shards: usize,
     counters: Vec<Mutex<u64>>,
     value: Vec<u8>,
 }
@@ -78,12 +102,12 @@ impl Store {
             }
         }
         assert!(self.log.flush(Duration::from_secs(60)));
-        println!("fill: {} MB in {:.2?}", self.usage().bytes / 1_000_000, started.elapsed());
+        println!("fill: {} MB in {:.2?}", self.live_bytes() / 1_000_000, started.elapsed());
     }
 
     /// Returns the position of each write, and when it was appended.
     fn write_steadily(self: &Arc<Self>, rate: usize, seconds: usize) -> Vec<(u64, Instant)> {
-        let _compactor = Compactor::start(&self.log, self.clone()).unwrap();
+        let _checkpointer = Checkpointer::start(&self.log, self.clone()).unwrap();
         let zipf = Zipf::new(self.counters.len() as f64, 0.99).unwrap();
         let (started, mut sent, mut peak_bytes) = (Instant::now(), Vec::new(), 0);
         for write in 0..rate * seconds {
@@ -98,37 +122,51 @@ impl Store {
         assert!(self.log.flush(Duration::from_secs(60)));
         println!(
             "peak size: {:.2} times the live data",
-            peak_bytes as f64 / self.usage().bytes as f64
+            peak_bytes as f64 / self.live_bytes() as f64
         );
         sent
     }
 
     fn append(&self, register: usize, counter: u64) -> u64 {
-        self.log.append((register % SHARDS) as ShardId, Entry::Keep(self.record(register, counter)))
+        self.log.append(
+            (register % self.shards) as ShardId,
+            Entry::Keep(self.record(register, counter)),
+        )
     }
 
     fn record(&self, register: usize, counter: u64) -> Record {
-        Record::new(&register.to_le_bytes(), Tag { counter, ..Tag::NONE }, Some(&self.value))
+        Record::new(
+            [register.to_le_bytes(); 3].as_flattened(),
+            Tag { counter: counter + (1 << 50), ..Tag::NONE },
+            Some(&self.value),
+        )
+    }
+
+    fn live_bytes(&self) -> u64 {
+        (self.counters.len() * self.record(0, 0).size_bytes()) as u64
     }
 }
 
 impl Live for Store {
-    fn usage(&self) -> Usage {
-        let registers = self.counters.len() as u64;
-        Usage { registers, bytes: registers * self.record(0, 0).size_bytes() as u64 }
+    fn usage(&self) -> Vec<Option<Usage>> {
+        let registers = (self.counters.len() / self.shards) as u64;
+        vec![Some(Usage { registers, bytes: self.live_bytes() / self.shards as u64 }); self.shards]
     }
 
-    fn holds(&self, _: ShardId) -> bool {
-        true
+    fn scan(
+        &self,
+        shard: ShardId,
+        next: &mut ScanPosition,
+        out: &mut Vec<Record>,
+    ) -> Option<DiskStamp> {
+        let register = next.0 as usize * self.shards + usize::from(shard);
+        let Some(counter) = self.counters.get(register) else { return Some(DiskStamp::default()) };
+        out.push(self.record(register, *counter.lock()));
+        next.0 += 1;
+        None
     }
 
-    fn rewrite(&self, _: ShardId, logged: &Record) -> bool {
-        let register = usize::from_le_bytes(logged.key().try_into().unwrap());
-        let counter = self.counters[register].lock();
-        (*counter == logged.tag().counter).then(|| self.append(register, *counter)).is_some()
-    }
-
-    fn rewrite_all(&self, _: &dyn Fn(ShardId, &Record) -> bool, _: &mut dyn FnMut()) {
-        panic!("the folder was damaged during the measurement");
+    fn position_of(&self, _: ShardId, _: &[u8]) -> Option<ScanPosition> {
+        panic!("the disk filled during the measurement");
     }
 }

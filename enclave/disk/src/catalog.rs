@@ -1,11 +1,16 @@
-//! Which segments make up the log. The writer adds to one end and compaction takes from the other.
+//! Which segments the folder should hold, and what is in each.
 
-use std::collections::{HashMap, HashSet, VecDeque};
-use std::path::{Path, PathBuf};
+use std::collections::{BTreeMap, HashMap, HashSet};
+use std::path::PathBuf;
+use std::sync::Arc;
 use std::thread::Thread;
 use std::time::{Duration, Instant};
 
+use pawl_core::ShardId;
+
 use crate::folder::FileId;
+use crate::format::Header;
+use crate::section::sections;
 
 /// Foreign segments may be another node's only copy, in the wrong folder by mistake. They stay
 /// where they are for this long, so that the mistake can be undone, unless the node cannot write without their room.
@@ -18,28 +23,29 @@ pub(crate) struct Closed {
     /// `None` if the file could not be opened.
     pub id: Option<FileId>,
     pub bytes: u64,
-    /// How many entries it held when it was written or loaded. Fewer later means damage.
-    pub entries: u64,
-    pub origin: Origin,
-    /// If not, what was loaded from it counts as durable only once it has been logged again.
+    pub header: Header,
+    /// As it was written or loaded.
+    pub contents: Arc<Contents>,
+    /// It was loaded, and nobody has looked again for frames that were missed.
+    pub may_hold_more: bool,
+    /// If not, what it holds counts as durable only once it has been written again.
     pub is_flushed: bool,
+    /// The host has removed, replaced or damaged it, and a rebuild has been demanded.
+    pub is_lost: bool,
 }
 
-/// Says whether a file may hold entries that this run of the node has never seen.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Origin {
-    /// By this run. Any further entries are of a write that failed, and was made again.
-    Written,
-    /// Any further entries were missed.
-    Loaded,
-    /// The disk refused a read.
-    PartlyLoaded,
+#[derive(Default)]
+pub(crate) struct Contents {
+    pub frames: u64,
+    pub shard_bytes: BTreeMap<ShardId, u64>,
 }
 
 #[derive(Default)]
 pub(crate) struct Catalog {
-    /// Oldest first.
-    pub closed: VecDeque<Closed>,
+    /// Those of the log are oldest first.
+    pub closed: Vec<Closed>,
+    /// The last name that was given to a whole segment, which may not be among those yet.
+    pub coming: Option<PathBuf>,
     /// The segment that is being written. It is named here before its file is made.
     pub open: Option<(PathBuf, Option<FileId>)>,
     pub open_bytes: u64,
@@ -47,19 +53,40 @@ pub(crate) struct Catalog {
     pub foreign: HashMap<PathBuf, Instant>,
     /// Files that may hold records which are not in memory. They stay for the next start to load.
     pub aside: HashSet<PathBuf>,
-    /// Writes are held back while the closed segments and the backlog add up to more than this.
+    /// Writes are held back while the log's closed segments and the backlog add up to more than this.
     pub limit_bytes: Option<u64>,
     /// Woken whenever a segment is closed.
-    pub compactor: Option<Thread>,
+    pub checkpointer: Option<Thread>,
 }
 
 impl Closed {
-    /// Whether a file in which `found` entries can be read holds nothing that is news.
-    pub fn is_accounted_for(&self, found: u64) -> bool {
-        match self.origin {
-            Origin::Written => true,
-            Origin::Loaded => found <= self.entries,
-            Origin::PartlyLoaded => false,
+    pub fn new(path: PathBuf, header: Header, bytes: u64) -> Closed {
+        Closed {
+            path,
+            id: None,
+            bytes,
+            header,
+            contents: Arc::default(),
+            may_hold_more: false,
+            is_flushed: true,
+            is_lost: false,
+        }
+    }
+
+    pub fn is_log(&self) -> bool {
+        self.header.checkpoint.is_none()
+    }
+
+    pub fn only_shard(&self) -> Option<ShardId> {
+        self.header.checkpoint.as_ref()?.only_shard
+    }
+}
+
+impl Contents {
+    pub fn add(&mut self, frame: &[u8]) {
+        self.frames += 1;
+        for (shard, section) in sections(frame) {
+            *self.shard_bytes.entry(shard).or_default() += section.len() as u64;
         }
     }
 }
@@ -73,24 +100,36 @@ impl Catalog {
         self.closed.iter().map(|segment| segment.bytes).sum()
     }
 
+    /// Of the log's closed segments.
+    pub fn log_bytes(&self) -> u64 {
+        self.closed.iter().filter(|it| it.is_log()).map(|it| it.bytes).sum()
+    }
+
+    /// In the place of the segment that had its path, if there is one.
+    pub fn put(&mut self, segment: Closed) {
+        match self.closed.iter_mut().find(|it| it.path.as_os_str() == segment.path.as_os_str()) {
+            Some(place) => *place = segment,
+            None => self.closed.push(segment),
+        }
+    }
+
     pub fn largest_bytes(&self) -> u64 {
         self.closed.iter().map(|segment| segment.bytes).max().unwrap_or(0)
     }
 
     pub fn unloaded(&self) -> u64 {
-        let partly = self.closed.iter().filter(|segment| segment.origin == Origin::PartlyLoaded);
-        (self.aside.len() + partly.count()) as u64
+        self.aside.len() as u64
     }
 
-    /// As one of this node's own.
-    pub fn knows(&self, path: &Path) -> bool {
+    /// The paths of this node's own segments.
+    pub fn known(&self) -> HashSet<PathBuf> {
         let closed = self.closed.iter().map(|segment| &segment.path);
         let open = self.open.iter().map(|(path, _)| path);
-        self.aside.contains(path) || closed.chain(open).any(|it| it == path)
+        closed.chain(open).chain(&self.coming).chain(&self.aside).cloned().collect()
     }
 
-    pub fn wake_compactor(&self) {
-        self.compactor.iter().for_each(Thread::unpark);
+    pub fn wake_checkpointer(&self) {
+        self.checkpointer.iter().for_each(Thread::unpark);
     }
 
     /// The foreign segments that may now be deleted.

@@ -11,12 +11,13 @@ use parking_lot::Mutex;
 use rustix::fs::{Mode, OFlags};
 use rustix::io::Errno;
 
-use crate::format::{BadHeader, Number, count_of, unsealed};
+use crate::catalog::Closed;
+use crate::format::{BadHeader, Header, Number, count_of, unsealed};
 use crate::reader::Reader;
 use crate::{Error, LoadWatch, Salt, SealingKey};
 
 const SEGMENT_EXTENSION: &str = "seg";
-/// A smaller copy of a segment has this name until it is whole.
+/// A segment that is written in one go has this name until it is whole.
 const DRAFT: &str = "segment.draft";
 
 /// A file's device and inode, which tell it from a copy that has taken its name.
@@ -105,9 +106,10 @@ impl Folder {
 
     /// Order comes from the sealed header, and from the name only if that cannot be read. The salt
     /// keeps the name from clashing with a file of another node or of another past.
-    pub(crate) fn segment_path(&self, number: Number, salt: &[u8]) -> PathBuf {
-        let number = count_of(number);
-        self.path.join(format!("{number:010}-{}.{SEGMENT_EXTENSION}", hex::encode(&salt[..6])))
+    pub(crate) fn segment_path(&self, header: &Header) -> PathBuf {
+        let (count, name) = (count_of(header.number), hex::encode(&header.name[..6]));
+        let kind = if header.checkpoint.is_some() { ".checkpoint" } else { "" };
+        self.path.join(format!("{count:010}-{name}{kind}.{SEGMENT_EXTENSION}"))
     }
 
     /// `None` also where the file system does not say how large it is.
@@ -124,10 +126,16 @@ impl Folder {
         fs::read_dir(&self.path)?.map(|found| Ok(found?.path())).collect()
     }
 
-    /// A segment's number, or `None` for something that is no segment.
-    pub(crate) fn read_header(&self, path: &Path) -> Option<Result<Number, BadHeader>> {
+    /// `None` for something that is no segment.
+    pub(crate) fn read_header(&self, path: &Path) -> Option<Result<Header, BadHeader>> {
         let file = open_segment(path).map_err(|_| BadHeader::Unreadable).transpose()?;
-        Some(file.and_then(|file| Reader::new(&self.key, file)).map(|reader| reader.number))
+        Some(file.and_then(|file| Reader::new(&self.key, file)).map(|reader| reader.header))
+    }
+
+    /// `None` if the file cannot be opened, or is another segment now.
+    pub(crate) fn read(&self, segment: &Closed) -> Option<Reader<File>> {
+        let reader = Reader::new(&self.key, open_segment(&segment.path).ok()??).ok()?;
+        (reader.header.name == segment.header.name).then_some(reader)
     }
 }
 
@@ -211,7 +219,7 @@ fn open_directory(path: &Path) -> io::Result<File> {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::format::{Cipher, advance, first_number_under, manifest_serial};
+    use crate::format::{advance, first_number_under, manifest_serial};
 
     #[test]
     fn the_lock_ends_with_the_folder_though_a_child_process_has_its_file() {
@@ -224,11 +232,11 @@ mod tests {
     #[test]
     fn one_failed_flush_of_the_folders_name_leaves_its_segments_unflushed() {
         let state = tempfile::tempdir().unwrap();
-        let (_, header) = Cipher::create(&[1; 32], [0; 32], crate::FORMAT_VERSION, 0).unwrap();
+        let header = crate::format::tests::segment_of(crate::FORMAT_VERSION, &[]);
         fs::write(state.path().join("first.seg"), header).unwrap();
         let folder = Folder::lock(state.path(), [1; 32], rand::random).unwrap();
         folder.is_name_unflushed.store(true, SeqCst);
-        assert_eq!(folder.load(|_, _| ()).unwrap().summary.unflushed, 1);
+        assert_eq!(folder.open(|_, _| ()).unwrap().1.load(|_, _| (), drop).unflushed, 1);
     }
 
     #[test]

@@ -2,13 +2,13 @@
 //!
 //! ```text
 //! segment = header frame* zero*
-//! header  = salt[32] sealed(version: u32, count: u64) sealed(manifest_serial: u64)
-//! frame   = marker[4] length: u32 sealed((shard: u16, entry)*)
+//! header  = salt[32] sealed(version: u32, count: u64) sealed(manifest_serial: u64, length: u32) sealed(checkpoint)?
+//! frame   = marker[4] length: u32 sealed(section*)
 //! ```
 //!
 //! Each segment has its own AES-256-GCM key, derived from a random salt, and a nonce is an offset
 //! in the file. No segment is continued after a restart or an error, so no rollback can make a
-//! nonce repeat. The header must stay the same in every version of the format.
+//! nonce repeat. The salt and the first seal must stay the same in every version of the format.
 //!
 //! The low bits of a number count the segments, and give the order in which they are replayed. The
 //! high bits are the serial of a manifest that names every shard which has records in the log so far.
@@ -16,10 +16,13 @@
 //! earlier segments may write under an older manifest than theirs.
 
 use std::io;
+use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use pawl_core::{Entry, Key, RecordReader, RecordWriter, ShardId};
+use pawl_core::ShardId;
 use ring::aead::{AES_256_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
+
+use crate::section::{FULL_FRAME_BYTES, Item, write_frame};
 
 /// Earlier formats are read too.
 pub const FORMAT_VERSION: u32 = 5;
@@ -32,25 +35,45 @@ pub type Salt = [u8; SALT_BYTES];
 
 pub(crate) type Number = u128;
 
-pub(crate) const SERIAL_BYTES: usize = 8 + TAG_BYTES;
+/// The start of a segment's salt, by which a checkpoint names it.
+pub(crate) type Name = [u8; 8];
 
-pub(crate) type Item = (ShardId, Entry);
-
-pub(crate) const HEADER_BYTES: usize = SALT_BYTES + 4 + 8 + TAG_BYTES;
+/// Each of the header's first two seals has two numbers.
+const NUMBERS_BYTES: usize = 4 + 8 + TAG_BYTES;
 pub(crate) const MARKER_BYTES: usize = 4;
 pub(crate) const FRAME_PREFIX_BYTES: usize = MARKER_BYTES + 4;
-/// What a `Keep` takes on disk beyond its record: the shard, the kind and the length.
-pub(crate) const ITEM_OVERHEAD_BYTES: usize = 5;
-/// A reader believes no longer frame, and looks no further into a file.
+/// A reader believes no longer frame.
 pub(crate) const MAX_FRAME_BYTES: usize = 2 * FULL_FRAME_BYTES;
-pub(crate) const MAX_SEGMENT_BYTES: u64 = 32 << 20;
 
-/// A frame ends once it has this much, which is also the most that one bad byte can cost.
-const FULL_FRAME_BYTES: usize = 64 << 10;
 /// The part of a segment's number that counts the segments.
 const COUNT_BITS: u32 = 64;
 const SALT_BYTES: usize = 32;
 const TAG_BYTES: usize = 16;
+
+#[derive(Clone)]
+pub(crate) struct Header {
+    pub name: Name,
+    pub number: Number,
+    /// `None` for a segment of the log.
+    pub checkpoint: Option<Arc<Checkpoint>>,
+}
+
+/// What a segment of a checkpoint says of itself.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(crate) struct Checkpoint {
+    pub only_shard: Option<ShardId>,
+    /// In order, the shards whose checkpoints end in this segment.
+    pub completes: Vec<ShardId>,
+    /// The segments whose entries of those shards no longer count. It names them one by one, since an
+    /// earlier segment that this node had not loaded may have records that no checkpoint has.
+    pub supersedes: Vec<Name>,
+}
+
+impl Header {
+    pub fn new(salt: &Salt, number: Number, checkpoint: Option<Arc<Checkpoint>>) -> Header {
+        Header { name: *salt.first_chunk().expect("a salt is longer"), number, checkpoint }
+    }
+}
 
 /// Why a header does not open.
 #[derive(Debug, PartialEq, Eq)]
@@ -73,52 +96,93 @@ pub(crate) struct Cipher {
 }
 
 impl Cipher {
-    /// Starts a new segment: its cipher, and its header.
+    /// Starts a new segment: its cipher, and the bytes of its header.
     pub fn create(
         key: &SealingKey,
         salt: Salt,
         version: u32,
-        number: Number,
+        header: &Header,
     ) -> io::Result<(Cipher, Vec<u8>)> {
-        let mut header = salt.to_vec();
-        let cipher = Cipher::derive(key, &header);
-        (version, count_of(number)).serialize(&mut header)?;
-        cipher.seal(0, &mut header, SALT_BYTES);
-        manifest_serial(number).serialize(&mut header)?;
-        cipher.seal(HEADER_BYTES as u64, &mut header, HEADER_BYTES);
-        Ok((cipher, header))
+        let (cipher, mut out) = (Cipher::derive(key, &salt), salt.to_vec());
+        (version, count_of(header.number)).serialize(&mut out)?;
+        cipher.seal(0, &mut out, SALT_BYTES);
+        let checkpoint = header.checkpoint.as_deref().map(borsh::to_vec).transpose()?;
+        let length = checkpoint.as_ref().map_or(0, |it| (it.len() + TAG_BYTES) as u32);
+        for plain in
+            [borsh::to_vec(&(manifest_serial(header.number), length))?].iter().chain(&checkpoint)
+        {
+            let from = out.len();
+            out.extend(plain);
+            cipher.seal(from as u64, &mut out, from);
+        }
+        Ok((cipher, out))
     }
 
-    /// Opens an existing segment: its cipher, and its number.
+    /// Opens an existing segment: its cipher, its version, its header, and where that ends.
     pub fn from_header(
         key: &SealingKey,
-        mut header: [u8; HEADER_BYTES],
-    ) -> Result<(Cipher, u32, u64), BadHeader> {
-        let (salt, sealed) = header.split_at_mut(SALT_BYTES);
+        source: &mut impl io::Read,
+    ) -> Result<(Cipher, u32, Header, u64), BadHeader> {
+        let mut read = |length| {
+            let mut bytes = vec![0; length];
+            source.read_exact(&mut bytes).map(|()| bytes).map_err(|error| match error.kind() {
+                io::ErrorKind::UnexpectedEof => BadHeader::Short,
+                _ => BadHeader::Unreadable,
+            })
+        };
+        let mut first = read(SALT_BYTES + NUMBERS_BYTES)?;
+        let mut end = first.len() as u64;
+        let (salt, sealed) = first.split_first_chunk_mut().expect("it begins with the salt");
         let cipher = Cipher::derive(key, salt);
-        match cipher.open(0, sealed).and_then(|plain| borsh::from_slice(plain).ok()) {
-            Some((version @ 1..=FORMAT_VERSION, number)) => Ok((cipher, version, number)),
-            Some((version, _)) => Err(BadHeader::Version(version)),
-            None => Err(BadHeader::Foreign),
-        }
+        let (version, count): (u32, u64) = cipher.open_as(0, sealed)?;
+        let header = match version {
+            1..FORMAT_VERSION => Header::new(salt, crate::legacy::number(count), None),
+            FORMAT_VERSION => {
+                let (serial, length): (u64, u32) =
+                    cipher.open_as(end, &mut read(NUMBERS_BYTES)?)?;
+                end += NUMBERS_BYTES as u64;
+                let checkpoint = match length as usize {
+                    0 => None,
+                    length => Some(Arc::new(cipher.open_as(end, &mut read(length)?)?)),
+                };
+                end += u64::from(length);
+                Header::new(salt, first_number_under(serial) | Number::from(count), checkpoint)
+            }
+            _ => return Err(BadHeader::Version(version)),
+        };
+        Ok((cipher, version, header, end))
     }
 
     /// Adds frames that hold `items` to `out`, whose first byte belongs at `offset` in the file.
-    pub fn seal_frames(&self, items: &[Item], offset: u64, out: &mut Vec<u8>) {
-        let mut items = items.iter().peekable();
+    /// `inspect` sees each before it is sealed.
+    pub fn seal_frames(
+        &self,
+        items: &[Item],
+        offset: u64,
+        out: &mut Vec<u8>,
+        mut inspect: impl FnMut(&[u8]),
+    ) {
+        // Entries of different shards may be replayed in any order.
+        let mut by_shard = Vec::from_iter(items.iter().map(|item| (item.0, item)));
+        by_shard.sort_by_key(|&(shard, _)| shard);
+        let mut items = by_shard.into_iter().map(|(_, item)| item).peekable();
         while items.peek().is_some() {
             let frame = out.len();
             let body = frame + FRAME_PREFIX_BYTES;
             out.extend(self.marker);
             out.resize(body, 0);
-            let mut records = RecordWriter::default();
-            while let Some(item) = items.next_if(|_| out.len() - body < FULL_FRAME_BYTES) {
-                write_item(item, &mut records, out).expect("a vector takes every write");
-            }
+            write_frame(&mut items, out);
+            inspect(&out[body..]);
             self.seal(offset + frame as u64, out, body);
             let length = (out.len() - body) as u32;
             out[frame + MARKER_BYTES..body].copy_from_slice(&length.to_le_bytes());
         }
+    }
+
+    fn open_as<T: BorshDeserialize>(&self, offset: u64, sealed: &mut [u8]) -> Result<T, BadHeader> {
+        self.open(offset, sealed)
+            .and_then(|it| borsh::from_slice(it).ok())
+            .ok_or(BadHeader::Foreign)
     }
 
     /// Decrypts, in place, the body of the frame that begins at `offset`.
@@ -132,7 +196,7 @@ impl Cipher {
         out.extend(tag.expect("a frame is far below the cipher's limit").as_ref());
     }
 
-    fn derive(key: &SealingKey, salt: &[u8]) -> Cipher {
+    fn derive(key: &SealingKey, salt: &Salt) -> Cipher {
         let mut stream =
             blake3::Hasher::new_keyed(key).update(b"pawl segment").update(salt).finalize_xof();
         let (mut secret, mut marker) = ([0; 32], [0; MARKER_BYTES]);
@@ -143,33 +207,6 @@ impl Cipher {
         let key = UnboundKey::new(&AES_256_GCM, &secret).expect("AES-256 takes 32 bytes");
         Cipher { key: LessSafeKey::new(key), marker }
     }
-}
-
-fn write_item(
-    (shard, entry): &Item,
-    records: &mut RecordWriter,
-    out: &mut Vec<u8>,
-) -> io::Result<()> {
-    match entry {
-        Entry::Keep(record) => (shard, 0u8).serialize(out).map(|()| records.write(record, out)),
-        Entry::Replace(_, Some(record)) => {
-            (shard, 1u8).serialize(out).map(|()| records.write(record, out))
-        }
-        Entry::Replace(key, None) => (shard, 2u8, key).serialize(out),
-        Entry::Clear => (shard, 3u8).serialize(out),
-    }
-}
-
-pub(crate) fn read_item(records: &mut RecordReader, bytes: &mut &[u8]) -> Option<Item> {
-    let (shard, kind) = <(ShardId, u8)>::deserialize(bytes).ok()?;
-    let entry = match kind {
-        0 => Entry::Keep(records.read(bytes)?),
-        1 => records.read(bytes).map(|it| Entry::Replace(Key::new(it.key()), Some(it)))?,
-        2 => Entry::Replace(Key::deserialize(bytes).ok()?, None),
-        3 => Entry::Clear,
-        _ => return None,
-    };
-    Some((shard, entry))
 }
 
 /// The lowest number from `next` on that has at least the serial and the count of `other`.
@@ -198,19 +235,21 @@ pub(crate) fn manifest_serial(number: Number) -> u64 {
     (number >> COUNT_BITS) as u64
 }
 
-/// What an entry takes on disk, or a few bytes more.
-pub(crate) fn size_bytes(entry: &Entry) -> usize {
-    match entry {
-        Entry::Clear => ITEM_OVERHEAD_BYTES,
-        Entry::Keep(record) => ITEM_OVERHEAD_BYTES + record.size_bytes(),
-        Entry::Replace(key, record) => {
-            2 * ITEM_OVERHEAD_BYTES + key.len() + record.as_ref().map_or(0, |r| r.size_bytes())
-        }
-    }
-}
-
 fn nonce(offset: u64) -> Nonce {
     let mut bytes = [0; 12];
     bytes[..8].copy_from_slice(&offset.to_le_bytes());
     Nonce::assume_unique_for_key(bytes)
+}
+
+#[cfg(test)]
+pub(crate) mod tests {
+    use super::*;
+
+    /// Sealed with a key of ones.
+    pub fn segment_of(version: u32, items: &[Item]) -> Vec<u8> {
+        let header = Header::new(&[0; 32], 0, None);
+        let (cipher, mut bytes) = Cipher::create(&[1; 32], [0; 32], version, &header).unwrap();
+        cipher.seal_frames(items, 0, &mut bytes, |_| ());
+        bytes
+    }
 }

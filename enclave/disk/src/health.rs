@@ -24,8 +24,8 @@ pub(crate) struct Health {
     /// The disk has been full since the last write, and has no garbage that can be dropped.
     pub has_nothing_to_free: AtomicBool,
     attempt: Stopwatch,
-    /// Runs from each step that compaction completes, and stands while it chooses to wait.
-    pub compaction: Stopwatch,
+    /// Runs from each step that the checkpointer completes, and stands while it chooses to wait.
+    pub checkpoint: Stopwatch,
 }
 
 /// Times the step that is under way, if there is one.
@@ -51,11 +51,11 @@ impl Health {
     pub fn observe(&self, folder: &Path, write: impl FnOnce() -> io::Result<()>) -> bool {
         self.attempt.start();
         let outcome = write();
-        let kind = outcome.as_ref().err().map(io::Error::kind);
-        let is_full = matches!(kind, Some(StorageFull | QuotaExceeded | FileTooLarge));
+        let is_full = outcome.as_ref().is_err_and(means_full);
         self.is_full.store(is_full, Relaxed);
         self.has_nothing_to_free.fetch_and(is_full, Relaxed);
-        let (had_failed, had_hung) = (self.has_failed.swap(kind.is_some(), Relaxed), self.hangs());
+        let (had_failed, had_hung) =
+            (self.has_failed.swap(outcome.is_err(), Relaxed), self.hangs());
         self.attempt.stop();
         match &outcome {
             Err(error) if !had_failed => {
@@ -73,9 +73,10 @@ impl Health {
         self.has_failed.load(Relaxed) || self.hangs()
     }
 
-    pub fn needs_help(&self, is_over_limit: bool) -> bool {
+    pub fn needs_help(&self, is_checkpoint_awaited: impl FnOnce() -> bool) -> bool {
         let is_freeing = self.is_full() && !self.has_nothing_to_free.load(Relaxed);
-        let is_stuck = (is_freeing || is_over_limit) && self.compaction.is_past(HUNG_AFTER);
+        let is_stuck =
+            self.checkpoint.is_past(HUNG_AFTER) && (is_freeing || is_checkpoint_awaited());
         is_stuck || self.hangs() || (self.has_failed.load(Relaxed) && !is_freeing)
     }
 
@@ -85,12 +86,16 @@ impl Health {
 
     pub fn excuse(&self, held_up: Duration) {
         self.attempt.excuse(held_up);
-        self.compaction.excuse(held_up);
+        self.checkpoint.excuse(held_up);
     }
 
     fn hangs(&self) -> bool {
         self.attempt.is_past(HUNG_AFTER)
     }
+}
+
+pub(crate) fn means_full(error: &io::Error) -> bool {
+    matches!(error.kind(), StorageFull | QuotaExceeded | FileTooLarge)
 }
 
 impl Stopwatch {

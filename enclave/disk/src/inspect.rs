@@ -1,5 +1,6 @@
 //! Compares the folder with the catalog, since the host may change it under a running node.
 
+use std::collections::HashSet;
 use std::io;
 use std::path::PathBuf;
 use std::sync::atomic::Ordering::SeqCst;
@@ -11,12 +12,16 @@ use crate::log::Shared;
 
 impl Shared {
     /// Demands a rebuild if a segment is gone or replaced, or if others have appeared. Only the
-    /// compactor may call this, since it is the one that deletes and replaces segments.
+    /// checkpointer may call this, since it is the one that deletes and replaces segments.
     pub fn inspect(&self) {
-        let files = self.files();
-        let changed = files.iter().find(|(path, id)| FileId::at(path).ok() != Some(*id));
-        if let Some((path, _)) = changed {
+        let changed =
+            self.files().into_iter().filter(|(path, id)| FileId::at(path).ok() != Some(*id));
+        let changed: HashSet<_> = changed.map(|(path, _)| path).collect();
+        if let Some(path) = changed.iter().next() {
             tracing::warn!(?path, "a segment is missing, or has been replaced");
+            self.edit_catalog(|catalog| {
+                catalog.closed.iter_mut().for_each(|it| it.is_lost |= changed.contains(&it.path))
+            });
             self.demand_rebuild();
         }
         // A folder that cannot be listed is tried again at the next inspection.
@@ -29,17 +34,16 @@ impl Shared {
     ///
     /// Another node's segments are noted too, as they would have been at the start.
     pub fn look_for_strays(&self) -> io::Result<()> {
-        for path in self.folder.list()? {
-            if self.catalog.lock().knows(&path) {
-                continue;
-            }
+        let paths = self.folder.list()?;
+        let known = self.catalog.lock().known();
+        for path in paths.into_iter().filter(|path| !known.contains(path)) {
             let number = match self.folder.read_header(&path) {
                 Some(Err(BadHeader::Unreadable)) if path.exists() => Some(number_in_name(&path)),
                 Some(Err(BadHeader::Foreign)) => {
                     self.catalog.lock().foreign.entry(path).or_insert_with(Instant::now);
                     continue;
                 }
-                header => header.and_then(Result::ok),
+                header => header.and_then(Result::ok).map(|it| it.number),
             };
             if let Some(number) = number {
                 tracing::warn!(
@@ -83,7 +87,11 @@ impl Shared {
     /// Those that have had something flushed to them.
     fn files(&self) -> Vec<(PathBuf, FileId)> {
         let catalog = self.catalog.lock();
-        let closed = catalog.closed.iter().map(|segment| (segment.path.clone(), segment.id));
+        let closed = catalog
+            .closed
+            .iter()
+            .filter(|it| !it.is_lost)
+            .map(|segment| (segment.path.clone(), segment.id));
         let open = catalog.open.clone().filter(|_| catalog.open_bytes > 0);
         closed.chain(open).filter_map(|(path, id)| Some((path, id?))).collect()
     }

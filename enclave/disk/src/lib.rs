@@ -1,4 +1,5 @@
-//! A node's one log: sealed, append-only segment files, shared by all of its replicas.
+//! A node's disk: a checkpoint of each shard, and a short log that all its replicas share. Both are
+//! made of sealed files, the segments.
 //!
 //! The host owns the folder. Sealing keeps it from reading or inventing entries, but it can still
 //! drop, repeat and reorder whole files and frames. So what is loaded is a cache, and never proof
@@ -11,8 +12,8 @@
 //!
 //! # let state = tempfile::tempdir()?;
 //! let folder = Folder::lock(state.path(), [7; 32], rand::random)?;
-//! let loaded = folder.load(|shard, entries| println!("{shard}: {entries:?}"))?;
-//! let log = loaded.start(|position, took| println!("flushed {position} in {took:?}"))?;
+//! let (log, loader) = folder.open(|position, took| println!("flushed {position} in {took:?}"))?;
+//! loader.load(|_, entries| entries.for_each(drop), |shard| println!("loaded {shard}"));
 //!
 //! let position = log.append(3, Entry::Keep(Record::new(b"key", Tag::MAX, Some(b"value"))));
 //! assert!(log.flush(Duration::from_secs(10)));
@@ -20,8 +21,10 @@
 //! # Ok::<(), Box<dyn std::error::Error>>(())
 //! ```
 
+mod behind;
 mod catalog;
-mod compact;
+mod census;
+mod checkpointer;
 mod error;
 mod folder;
 mod format;
@@ -32,17 +35,22 @@ mod load;
 mod log;
 mod queue;
 mod reader;
-mod remains;
 mod reserve;
+mod round;
+mod section;
 mod segment;
-mod squeeze;
+mod sizes;
+mod summary;
+mod upkeep;
 mod writer;
 
-pub use compact::{Compactor, Live};
+pub use checkpointer::{Checkpointer, Live};
 pub use error::Error;
 pub use folder::Folder;
 pub use format::{FORMAT_VERSION, Salt, SealingKey};
 pub use health::LoadWatch;
-pub use load::{Loaded, Summary};
+pub use load::Loader;
 pub use log::DiskLog;
 pub use reader::decode_segment;
+pub use section::decode_frame;
+pub use summary::Summary;

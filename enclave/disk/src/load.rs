@@ -1,78 +1,53 @@
 //! Reads a whole folder at start-up, on many cores, whatever state the host left it in.
+//!
+//! Segments that hold many shards are opened first and their sections sorted by shard. Each thread
+//! then takes a shard, replays its sections and its own segments in order, and hands it over.
 
 use std::collections::BTreeMap;
 use std::fs::File;
 use std::num::NonZero;
-use std::path::{Path, PathBuf};
-use std::time::Instant;
-use std::{fmt, io, thread};
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+use std::{io, thread};
 
-use pawl_core::{Entry, ShardId};
-use rayon::prelude::*;
+use parking_lot::Mutex;
+use pawl_core::{Entry, Position, ShardId};
 
-use crate::catalog::{Catalog, Closed, Origin};
+use crate::catalog::{Catalog, Closed, Contents};
+use crate::census::Superseded;
 use crate::folder::{FileId, number_in_name, open_segment, remove};
-use crate::format::{BadHeader, MAX_SEGMENT_BYTES, Number, advance, count_of, manifest_serial};
-use crate::reader::Reader;
-use crate::{Error, Folder};
+use crate::format::{BadHeader, Number, advance, count_of, manifest_serial};
+use crate::log::Shared;
+use crate::section::{entries, sections};
+use crate::{DiskLog, Error, Folder, Summary};
 
-/// Each thread decodes one segment at a time, so this also bounds the memory that loading takes.
-const MAX_THREADS: usize = 16;
+/// Shared segments are sorted in memory, in waves. A wave is this large, or half as large as the other
+/// segments together. So there is usually one, and a log of an older format does not double the memory.
+const SMALLEST_WAVE_BYTES: u64 = 64 << 20;
 
 type Flush = fn(&File) -> io::Result<()>;
 
-/// A folder that has been read, and can now be written.
-pub struct Loaded {
-    pub summary: Summary,
-    pub(crate) folder: Folder,
-    pub(crate) catalog: Catalog,
-    pub(crate) next_number: Number,
+/// The segments that a log began with, which have yet to be read.
+pub struct Loader {
+    shared: Arc<Shared>,
+    segments: Vec<Closed>,
+    superseded: Superseded,
+    summary: Mutex<Summary>,
 }
 
-/// What a folder held. None of it says whether the folder was current.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Summary {
-    /// Segments sealed by this node, whole or not, and the entries and bytes in them.
-    pub segments: u64,
-    pub entries: u64,
-    pub bytes: u64,
-    /// Segments that end in part of a frame or of the header, as after a power cut.
-    pub torn: u64,
-    /// Segments with bad bytes before intact frames.
-    pub damaged: u64,
-    /// Segments that the disk refused to read, in whole or in part. They are kept for the next start.
-    pub unread: u64,
-    /// Segments that the disk refused to flush, or whose names it did. They are loaded, and their records are logged again.
-    pub unflushed: u64,
-    /// Segments that do not open: another node's, or damaged in the header.
-    pub foreign: u64,
-    /// Things that are no segment at all, such as the node's saved manifest. They are left alone.
-    pub ignored: u64,
+/// Where some of a shard's entries are.
+enum Source<'a> {
+    Sorted(Vec<u8>),
+    Own(&'a Closed),
 }
 
-impl Summary {
-    pub fn is_clean(&self) -> bool {
-        self.torn + self.damaged + self.unread + self.unflushed + self.foreign == 0
-    }
-}
-
-impl fmt::Display for Summary {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Summary {
-            segments,
-            entries,
-            bytes,
-            torn,
-            damaged,
-            unread,
-            unflushed,
-            foreign,
-            ignored,
-        } = self;
-        write!(f, "{entries} entries in {segments} segments of {bytes} bytes ")?;
-        write!(f, "({torn} torn, {damaged} damaged, {unread} unread, {unflushed} unflushed, ")?;
-        write!(f, "{foreign} foreign, {ignored} ignored)")
-    }
+/// What the headers say.
+#[derive(Default)]
+struct Survey {
+    summary: Summary,
+    catalog: Catalog,
+    next_number: Number,
 }
 
 impl Folder {
@@ -81,13 +56,91 @@ impl Folder {
     pub fn manifest_serial(&self) -> Result<u64, Error> {
         let number = |path: &PathBuf| {
             self.note_progress();
-            self.read_header(path)?.ok()
+            Some(self.read_header(path)?.ok()?.number)
         };
         self.note_progress();
         let paths = self.list().map_err(|cause| self.unusable(cause))?;
         let highest = paths.iter().filter_map(number).max();
         self.watch.0.stop();
         Ok(highest.map_or(0, manifest_serial))
+    }
+
+    /// Starts the writer. After each flush, it calls `on_flush` with the new durable position and
+    /// the time that sealing, writing and flushing took. A shard may be appended to once it is loaded.
+    pub fn open(
+        self,
+        on_flush: impl FnMut(Position, Duration) + Send + 'static,
+    ) -> Result<(DiskLog, Loader), Error> {
+        self.open_and_flush(on_flush, File::sync_data)
+    }
+
+    fn open_and_flush(
+        self,
+        on_flush: impl FnMut(Position, Duration) + Send + 'static,
+        flush: Flush,
+    ) -> Result<(DiskLog, Loader), Error> {
+        let Survey { mut summary, mut catalog, next_number } = self.survey()?;
+        // What is loaded is taken as durable, so make it so: the last run may have been killed
+        // before a flush, or the folder may be a fresh copy.
+        in_parallel(catalog.closed.iter_mut(), |segment| {
+            let Ok(Some(file)) = open_segment(&segment.path) else { return };
+            segment.id = file.metadata().ok().map(|it| FileId::of(&it));
+            segment.is_flushed = flush(&file)
+                .inspect_err(|error| tracing::warn!(%error, "cannot flush a segment"))
+                .is_ok();
+            self.note_progress();
+        });
+        // The segments' names must outlast a power cut, as their contents will. A second flush may
+        // claim success for names that were lost, so the segments are then written again.
+        if let Err(error) = self.first_sync() {
+            tracing::error!(%error, "cannot flush the state folder; nothing in it counts as durable yet");
+            catalog.closed.iter_mut().for_each(|segment| segment.is_flushed = false);
+        }
+        let segments = catalog.closed.clone();
+        summary.unflushed = segments.iter().filter(|it| !it.is_flushed).count() as u64;
+        let log = DiskLog::start(self, catalog, next_number, on_flush)?;
+        let (shared, superseded) = (Arc::clone(&log.shared), Superseded::by(&segments));
+        Ok((log, Loader { shared, segments, superseded, summary: summary.into() }))
+    }
+
+    /// Lists this node's segments in the order of their replay.
+    fn survey(&self) -> Result<Survey, Error> {
+        self.note_progress();
+        remove(&self.draft_path()).ok();
+        let Survey { mut summary, mut catalog, mut next_number } = Survey::default();
+        for path in self.list().map_err(|cause| self.unusable(cause))? {
+            self.note_progress();
+            match self.read_header(&path) {
+                None => summary.ignored += 1,
+                Some(Ok(header)) => {
+                    next_number = advance(next_number, header.number.saturating_add(1));
+                    let bytes = path.metadata().map_or(0, |it| it.len());
+                    let segment = Closed::new(path, header, bytes);
+                    catalog.closed.push(Closed {
+                        is_flushed: false,
+                        may_hold_more: true,
+                        ..segment
+                    });
+                }
+                Some(Err(BadHeader::Unreadable)) => {
+                    next_number = advance(next_number, number_in_name(&path) + 1);
+                    summary.unread += 1;
+                    catalog.aside.insert(path);
+                }
+                Some(Err(BadHeader::Version(found))) => return Err(Error::Version { path, found }),
+                // Too short to hold anything for anyone.
+                Some(Err(BadHeader::Short)) if remove(&path).is_ok() => summary.torn += 1,
+                Some(Err(_)) => {
+                    // The disk may have given bad bytes for a good header.
+                    next_number = advance(next_number, number_in_name(&path) + 1);
+                    summary.foreign += 1;
+                    catalog.foreign.insert(path, Instant::now());
+                }
+            }
+        }
+        let order = |it: &Closed| (count_of(it.header.number), it.header.number, it.path.clone());
+        catalog.closed.sort_by_cached_key(order);
+        Ok(Survey { summary, catalog, next_number })
     }
 
     fn note_progress(&self) {
@@ -97,221 +150,155 @@ impl Folder {
     fn unusable(&self, cause: io::Error) -> Error {
         Error::Folder { path: self.path().to_owned(), cause }
     }
-
-    /// Hands each shard's entries to `deliver` in log order, a part at a time. Different shards
-    /// are delivered concurrently.
-    pub fn load(self, deliver: impl Fn(ShardId, Vec<Entry>) + Sync) -> Result<Loaded, Error> {
-        self.load_and_flush(deliver, File::sync_data)
-    }
-
-    fn load_and_flush(
-        self,
-        deliver: impl Fn(ShardId, Vec<Entry>) + Sync,
-        flush: Flush,
-    ) -> Result<Loaded, Error> {
-        let (summary, catalog) = (Summary::default(), Catalog::default());
-        let mut loaded = Loaded { summary, folder: self, catalog, next_number: 0 };
-        let paths = loaded.survey()?;
-
-        let threads = thread::available_parallelism().map_or(1, NonZero::get).min(MAX_THREADS);
-        let mut helpers = Vec::new();
-        let pool = rayon::ThreadPoolBuilder::new().num_threads(threads).spawn_handler(|helper| {
-            thread::Builder::new().spawn(|| helper.run()).map(|handle| helpers.push(handle))
-        });
-        let pool = pool.build().map_err(|error| Error::Thread(io::Error::other(error)))?;
-        for wave in paths.chunks(threads) {
-            pool.install(|| loaded.load_wave(wave, &deliver, flush));
-        }
-        // Dropping a pool only asks its threads to end.
-        drop(pool);
-        helpers.into_iter().for_each(|helper| helper.join().expect("rayon passes panics on"));
-
-        // The segments' names must outlast a power cut, as their contents will. A second flush may
-        // claim success for names that were lost, so their records are then logged again under new ones.
-        if let Err(error) = loaded.folder.first_sync() {
-            tracing::error!(%error, "cannot flush the state folder; nothing in it counts as durable yet");
-            loaded.catalog.closed.iter_mut().for_each(|segment| segment.is_flushed = false);
-            loaded.summary.unflushed = loaded.catalog.closed.len() as u64;
-        }
-        loaded.folder.watch.0.stop();
-        Ok(loaded)
-    }
 }
 
-impl Loaded {
-    /// As [`Folder::manifest_serial`], of the segments that were there to be loaded.
+impl Loader {
+    /// As [`Folder::manifest_serial`], of the segments that are to be loaded.
     pub fn manifest_serial(&self) -> u64 {
-        manifest_serial(self.next_number)
+        self.segments.iter().map(|it| manifest_serial(it.header.number)).max().unwrap_or(0)
     }
 
-    /// Looks at every header, and returns this node's segments in log order.
-    fn survey(&mut self) -> Result<Vec<PathBuf>, Error> {
-        self.folder.note_progress();
-        remove(&self.folder.draft_path()).ok();
-        let mut ours = Vec::new();
-        for path in self.folder.list().map_err(|cause| self.folder.unusable(cause))? {
-            self.folder.note_progress();
-            match self.folder.read_header(&path) {
-                None => self.summary.ignored += 1,
-                Some(Ok(number)) => {
-                    self.next_number = advance(self.next_number, number.saturating_add(1));
-                    ours.push((number, path));
-                }
-                Some(Err(BadHeader::Unreadable)) => {
-                    self.next_number = advance(self.next_number, number_in_name(&path) + 1);
-                    self.summary.unread += 1;
-                    self.catalog.aside.insert(path);
-                }
-                Some(Err(BadHeader::Version(found))) => return Err(Error::Version { path, found }),
-                // Too short to hold anything for anyone.
-                Some(Err(BadHeader::Short)) if remove(&path).is_ok() => self.summary.torn += 1,
-                Some(Err(_)) => {
-                    // The disk may have given bad bytes for a good header.
-                    self.next_number = advance(self.next_number, number_in_name(&path) + 1);
-                    self.summary.foreign += 1;
-                    self.catalog.foreign.insert(path, Instant::now());
-                }
+    /// Hands each shard's entries to `deliver` in order, a part at a time, and then calls `finish`.
+    /// Different shards are delivered concurrently, the lowest first. One without entries may be left out.
+    pub fn load(
+        self,
+        deliver: impl Fn(ShardId, &mut dyn Iterator<Item = Entry>) + Sync,
+        finish: impl Fn(ShardId) + Sync,
+    ) -> Summary {
+        let replay = |shard, section: &[u8]| deliver(shard, &mut entries(section));
+        let (mut waves, mut shards) = (self.waves().peekable(), BTreeMap::<_, Vec<_>>::new());
+        while let Some(wave) = waves.next() {
+            let mut sorted = vec![BTreeMap::<_, Vec<u8>>::new(); wave.len()];
+            let shared = wave.iter().zip(&mut sorted).filter(|it| it.0.only_shard().is_none());
+            in_parallel(shared, |(segment, sorted)| {
+                self.read(segment, |shard, section| {
+                    sorted.entry(shard).or_default().extend(section)
+                })
+            });
+            for (segment, sorted) in wave.iter().zip(sorted) {
+                let sorted = sorted.into_iter().map(|(shard, it)| (shard, Source::Sorted(it)));
+                let own = segment.only_shard().map(|shard| (shard, Source::Own(segment)));
+                sorted.chain(own).for_each(|(shard, it)| shards.entry(shard).or_default().push(it));
             }
+            let is_last = waves.peek().is_none();
+            in_parallel(shards.iter_mut(), |(&shard, sources)| {
+                for source in sources.drain(..) {
+                    match source {
+                        Source::Sorted(bytes) => sections(&bytes).for_each(|it| replay(it.0, it.1)),
+                        Source::Own(segment) => self.read(segment, replay),
+                    }
+                    self.shared.folder.note_progress();
+                }
+                if is_last {
+                    finish(shard);
+                }
+            });
         }
-        ours.sort_by_cached_key(|(number, path)| (count_of(*number), *number, path.clone()));
-        Ok(ours.into_iter().map(|(_, path)| path).collect())
+        self.shared.folder.watch.0.stop();
+        *self.summary.lock()
     }
 
-    /// Decodes neighbouring segments side by side, then delivers their shards side by side.
-    fn load_wave(
-        &mut self,
-        wave: &[PathBuf],
-        deliver: &(impl Fn(ShardId, Vec<Entry>) + Sync),
-        flush: Flush,
-    ) {
-        let decode = |path: &PathBuf| Decoded::read(&self.folder, path, flush);
-        let segments: Vec<_> = wave.par_iter().map(decode).collect();
-
-        let mut shards: BTreeMap<ShardId, Vec<Vec<Entry>>> = BTreeMap::new();
-        for (path, segment) in wave.iter().zip(segments) {
-            let segment = segment.unwrap_or(Decoded { has_failed: true, ..Decoded::default() });
-            let Decoded { id, bytes, entries, has_failed, is_unflushed, .. } = segment;
-            self.summary.segments += 1;
-            self.summary.entries += entries;
-            self.summary.bytes += bytes;
-            self.summary.torn += u64::from(segment.is_torn);
-            self.summary.damaged += u64::from(segment.is_damaged);
-            self.summary.unread += u64::from(has_failed);
-            self.summary.unflushed += u64::from(is_unflushed);
-            let origin = if has_failed { Origin::PartlyLoaded } else { Origin::Loaded };
-            let (path, is_flushed) = (path.clone(), !is_unflushed);
-            self.catalog.closed.push_back(Closed { path, id, bytes, entries, origin, is_flushed });
-            for (shard, part) in segment.shards {
-                shards.entry(shard).or_default().push(part);
-            }
-        }
-        shards.into_par_iter().for_each(|(shard, parts)| {
-            parts.into_iter().for_each(|part| deliver(shard, part));
-            self.folder.note_progress();
-        });
+    fn waves(&self) -> impl Iterator<Item = &[Closed]> {
+        let own = self.segments.iter().filter(|it| it.only_shard().is_some());
+        let own_bytes = own.fold(0, |sum, it| it.bytes.saturating_add(sum));
+        let (full_bytes, mut bytes) = (SMALLEST_WAVE_BYTES.max(own_bytes / 2), 0u64);
+        self.segments.split_inclusive(move |segment| {
+            bytes = bytes.saturating_add(segment.only_shard().map_or(segment.bytes, |_| 0));
+            bytes >= full_bytes && std::mem::take(&mut bytes) > 0
+        })
     }
-}
 
-#[derive(Default)]
-struct Decoded {
-    shards: BTreeMap<ShardId, Vec<Entry>>,
-    id: Option<FileId>,
-    entries: u64,
-    bytes: u64,
-    is_torn: bool,
-    is_damaged: bool,
-    has_failed: bool,
-    is_unflushed: bool,
-}
-
-impl Decoded {
-    fn read(folder: &Folder, path: &Path, flush: Flush) -> Option<Decoded> {
-        let file = open_segment(path).ok()??;
-        // What is loaded is taken as durable, so make it so: the last run may have been killed
-        // before a flush, or the folder may be a fresh copy.
-        let flushed =
-            flush(&file).inspect_err(|error| tracing::warn!(%error, "cannot flush a segment"));
-        let metadata = file.metadata().ok()?;
-        let (id, bytes) = (Some(FileId::of(&metadata)), metadata.len());
-        let mut reader = Reader::new(&folder.key, file).ok()?;
-        let mut decoded = Decoded {
-            id,
-            bytes: bytes.min(MAX_SEGMENT_BYTES),
-            is_unflushed: flushed.is_err(),
-            ..Decoded::default()
+    /// Gives `take` each section that no checkpoint has superseded, and tells the catalog what was found.
+    fn read(&self, segment: &Closed, mut take: impl FnMut(ShardId, &[u8])) {
+        let (folder, mut contents) = (&self.shared.folder, Contents::default());
+        let mut reader = folder.read(segment);
+        while let Some(frame) = reader.as_mut().and_then(|it| it.next_frame()) {
+            contents.add(frame);
+            let live = sections(frame).filter(|it| !self.superseded.has(segment, it.0));
+            live.for_each(|(shard, section)| take(shard, section));
+            folder.note_progress();
+        }
+        let mut summary = self.summary.lock();
+        summary.segments += 1;
+        let Some(reader) = reader.filter(|it| !it.has_failed) else {
+            summary.unread += 1;
+            return self.shared.set_aside(segment);
         };
-        for (shard, entry) in reader.by_ref().inspect(|_| folder.note_progress()).flatten() {
-            decoded.shards.entry(shard).or_default().push(entry);
-            decoded.entries += 1;
-        }
-        decoded.has_failed = reader.has_failed;
-        decoded.is_torn = reader.is_torn;
-        decoded.is_damaged = reader.is_damaged || bytes > MAX_SEGMENT_BYTES;
-        Some(decoded)
+        let bytes = segment.bytes.min(reader.offset());
+        summary.bytes += bytes;
+        summary.frames += contents.frames;
+        summary.torn += u64::from(reader.is_torn);
+        summary.damaged += u64::from(reader.is_damaged);
+        let loaded = Closed { bytes, contents: contents.into(), ..segment.clone() };
+        self.shared.edit_catalog(|catalog| catalog.put(loaded));
     }
+}
+
+/// The caller works too, so the work is done even if no thread can be started.
+fn in_parallel<T>(tasks: impl Iterator<Item = T> + Send, work: impl Fn(T) + Sync) {
+    let cores = thread::available_parallelism().map_or(1, NonZero::get);
+    let threads = tasks.size_hint().1.map_or(cores, |tasks| tasks.min(cores));
+    let tasks = Mutex::new(tasks);
+    let run = || std::iter::from_fn(|| tasks.lock().next()).for_each(&work);
+    thread::scope(|scope| {
+        (1..threads).for_each(|_| drop(thread::Builder::new().spawn_scoped(scope, run)));
+        run();
+    });
 }
 
 #[cfg(test)]
 mod tests {
     use std::fs;
-    use std::sync::Arc;
-    use std::time::Duration;
 
-    use pawl_core::{Log, Record, Tag, Usage};
+    use pawl_core::{DiskStamp, Log, Record, ScanPosition, Tag, Usage};
 
     use super::*;
-    use crate::format::Cipher;
-    use crate::{Compactor, DiskLog, FORMAT_VERSION, Live};
+    use crate::format::tests::segment_of;
+    use crate::{Checkpointer, FORMAT_VERSION, Live};
 
-    /// A node for which every record is live.
-    struct Hoarder(DiskLog);
+    /// Holds shard 0.
+    struct Node;
 
-    impl Live for Hoarder {
-        fn usage(&self) -> Usage {
-            Usage::default()
+    impl Live for Node {
+        fn usage(&self) -> Vec<Option<Usage>> {
+            vec![Some(Usage::default())]
         }
 
-        fn holds(&self, _: ShardId) -> bool {
-            true
-        }
-
-        fn rewrite(&self, shard: ShardId, logged: &Record) -> bool {
-            self.0.append(shard, Entry::Keep(logged.clone())) > 0
-        }
-
-        fn rewrite_all(&self, _: &dyn Fn(ShardId, &Record) -> bool, _: &mut dyn FnMut()) {
+        fn scan(&self, _: ShardId, _: &mut ScanPosition, _: &mut Vec<Record>) -> Option<DiskStamp> {
             panic!("nothing is damaged");
+        }
+
+        fn position_of(&self, _: ShardId, _: &[u8]) -> Option<ScanPosition> {
+            panic!("nothing is scanned");
         }
     }
 
     #[test]
-    fn a_segment_that_cannot_be_flushed_is_loaded_and_is_durable_only_once_it_is_logged_again() {
+    fn a_segment_that_cannot_be_flushed_is_loaded_and_is_durable_only_once_it_is_written_again() {
         let (state, patience) = (tempfile::tempdir().unwrap(), Duration::from_secs(60));
         let entry = Entry::Keep(Record::new(b"key", Tag::MAX, Some(b"value")));
-        let (cipher, mut bytes) = Cipher::create(&[1; 32], [0; 32], FORMAT_VERSION, 0).unwrap();
-        cipher.seal_frames(&[(0, entry.clone())], 0, &mut bytes);
+        let bytes = segment_of(FORMAT_VERSION, &[(0, entry.clone())]);
         let segment = state.path().join("first.seg");
-        fs::write(&segment, bytes).unwrap();
+        fs::write(&segment, &bytes).unwrap();
         let load = |flush| {
-            let found = parking_lot::Mutex::new(Vec::new());
+            let found = Mutex::new(Vec::new());
             let folder = Folder::lock(state.path(), [1; 32], rand::random).unwrap();
-            let loaded = folder.load_and_flush(|_, entries| found.lock().extend(entries), flush);
+            let (log, loader) = folder.open_and_flush(|_, _| (), flush).unwrap();
+            loader.load(|_, entries| found.lock().extend(entries), drop);
             assert_eq!(found.into_inner(), std::slice::from_ref(&entry));
-            loaded.unwrap()
+            log
         };
 
-        let loaded = load(|_| Err(io::Error::other("a passing fault")));
-        let node = Arc::new(Hoarder(loaded.start(|_, _| ()).unwrap()));
-        let is_durable = || node.0.durable() >= node.0.loaded_position();
-        assert!(node.0.flush(patience) && !is_durable());
-        let (compactor, began) = (Compactor::start(&node.0, node.clone()).unwrap(), Instant::now());
+        let log = load(|_| Err(io::Error::other("a passing fault")));
+        let is_durable = || log.durable() >= log.loaded_position();
+        assert!(log.flush(patience) && !is_durable());
+        let (checkpointer, began) = (Checkpointer::start(&log, Arc::new(Node)), Instant::now());
         while !is_durable() {
             assert!(began.elapsed() < patience);
             thread::sleep(Duration::from_millis(5));
         }
-        assert!(!segment.exists());
-        drop(compactor);
-        drop(node);
+        assert_ne!(fs::read(segment).unwrap(), bytes);
+        drop((checkpointer, log));
         load(File::sync_data);
     }
 
@@ -319,8 +306,7 @@ mod tests {
     fn a_load_is_timed_while_it_waits_for_the_disk_and_not_after_it_has_ended() {
         static HANG: std::sync::Barrier = std::sync::Barrier::new(2);
         let state = tempfile::tempdir().unwrap();
-        let (_, header) = Cipher::create(&[1; 32], [0; 32], FORMAT_VERSION, 0).unwrap();
-        fs::write(state.path().join("first.seg"), header).unwrap();
+        fs::write(state.path().join("first.seg"), segment_of(FORMAT_VERSION, &[])).unwrap();
         let folder = Folder::lock(state.path(), [1; 32], rand::random).unwrap();
         let watch = folder.watch();
         let is_timed = || {
@@ -335,7 +321,9 @@ mod tests {
             HANG.wait();
             Ok(())
         };
-        let loader = thread::spawn(move || folder.load_and_flush(|_, _| (), flush).is_ok());
+        let loader = thread::spawn(move || {
+            folder.open_and_flush(|_, _| (), flush).unwrap().1.load(|_, _| (), drop).is_clean()
+        });
         HANG.wait();
         let was_timed = is_timed();
         HANG.wait();
@@ -345,12 +333,11 @@ mod tests {
     #[test]
     fn another_version_is_an_error_only_when_it_is_authentic() {
         let state = tempfile::tempdir().unwrap();
-        let (_, header) = Cipher::create(&[1; 32], rand::random(), FORMAT_VERSION + 1, 0).unwrap();
-        fs::write(state.path().join("future.seg"), header).unwrap();
-        let load = |key| Folder::lock(state.path(), key, rand::random).unwrap().load(|_, _| ());
+        fs::write(state.path().join("future.seg"), segment_of(FORMAT_VERSION + 1, &[])).unwrap();
+        let open = |key| Folder::lock(state.path(), key, rand::random).unwrap().open(|_, _| ());
 
-        let error = load([1; 32]).err().unwrap();
+        let error = open([1; 32]).err().unwrap();
         assert!(matches!(error, Error::Version { found, .. } if found == FORMAT_VERSION + 1));
-        assert_eq!(load([2; 32]).unwrap().summary.foreign, 1);
+        assert_eq!(open([2; 32]).unwrap().1.load(|_, _| (), drop).foreign, 1);
     }
 }

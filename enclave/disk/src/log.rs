@@ -8,17 +8,20 @@ use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
-use pawl_core::{Entry, Log, Position, ShardId};
+use pawl_core::{DiskStamp, Entry, Log, Position, ShardId};
 
-use crate::catalog::Catalog;
+use crate::behind::Behind;
+use crate::catalog::{Catalog, Closed};
 use crate::format::{Number, advance, first_number_under};
 use crate::health::Health;
 use crate::queue::Queue;
-use crate::reserve::Reserve;
+
 use crate::writer::Writer;
-use crate::{Error, Folder, Loaded};
+use crate::{Error, Folder};
 
 const MAX_BACKLOG_BYTES: i64 = 64 << 20;
+/// Beyond this backlog a recovery leaves its records to a checkpoint, and so does not wait for the disk.
+const DEFERRING_BACKLOG_BYTES: u64 = 8 << 20;
 
 /// Dropping it abandons what is not yet flushed, as a crash would, and unlocks the folder.
 pub struct DiskLog {
@@ -29,14 +32,15 @@ pub struct DiskLog {
     writer: Option<JoinHandle<()>>,
 }
 
-/// What the node's threads, the writer and compaction have in common.
+/// What the node's threads, the writer and the checkpointer have in common.
 pub(crate) struct Shared {
     pub folder: Folder,
     pub queue: Queue,
     pub health: Health,
     /// Never held while the disk is asked for anything.
     pub catalog: Mutex<Catalog>,
-    pub reserve: Mutex<Reserve>,
+    pub reserve_in_use: Mutex<()>,
+    pub behind: Behind,
     pub next_number: Mutex<Number>,
     /// The open segment is to take no more entries.
     pub must_begin_segment: AtomicBool,
@@ -55,7 +59,7 @@ impl Shared {
     pub fn edit_catalog(&self, edit: impl FnOnce(&mut Catalog)) {
         let mut catalog = self.catalog.lock();
         edit(&mut catalog);
-        let room = catalog.limit_bytes.map(|limit| limit as i64 - catalog.closed_bytes() as i64);
+        let room = catalog.limit_bytes.map(|limit| limit as i64 - catalog.log_bytes() as i64);
         self.room_bytes.store(room.unwrap_or(i64::MAX).min(MAX_BACKLOG_BYTES), Relaxed);
     }
 
@@ -71,9 +75,44 @@ impl Shared {
         self.must_begin_segment.store(true, SeqCst);
     }
 
+    pub fn take_number(&self) -> Number {
+        let mut next = self.next_number.lock();
+        *next += 1;
+        *next - 1
+    }
+
+    /// Ends the open segment. All that is appended from now on is replayed after the number returned.
+    pub fn cut(&self) -> Number {
+        let number = self.take_number();
+        self.begin_segment_from(0);
+        self.queue.push_nothing();
+        number
+    }
+
+    /// Keeps a segment that was not all loaded for the next start.
+    pub fn set_aside(&self, segment: &Closed) {
+        tracing::warn!(path = ?segment.path, "keeping a segment that was not all loaded, for the next start");
+        self.edit_catalog(|catalog| {
+            catalog.closed.retain(|it| it.path != segment.path);
+            catalog.aside.insert(segment.path.clone());
+        });
+        if !segment.is_flushed {
+            self.demand_rebuild();
+        }
+    }
+
+    /// Every segment is flushed, and so many losses have been made good.
+    pub fn note_whole(&self, losses: u64) {
+        self.losses_made_good.store(losses, SeqCst);
+        if self.is_whole() && self.has_unflushed.swap(false, SeqCst) {
+            // Those who wait for the log hear of it only through a flush.
+            self.queue.push_nothing();
+        }
+    }
+
     pub fn demand_rebuild(&self) {
         self.losses.fetch_add(1, SeqCst);
-        self.catalog.lock().wake_compactor();
+        self.catalog.lock().wake_checkpointer();
     }
 
     pub fn is_whole(&self) -> bool {
@@ -81,40 +120,39 @@ impl Shared {
     }
 }
 
-impl Loaded {
-    /// Starts the writer. After each flush, it calls `on_flush` with the new durable position and
-    /// the time that sealing, writing and flushing took.
-    pub fn start(
-        self,
+impl DiskLog {
+    pub(crate) fn start(
+        folder: Folder,
+        catalog: Catalog,
+        next_number: Number,
         on_flush: impl FnMut(Position, Duration) + Send + 'static,
     ) -> Result<DiskLog, Error> {
-        let Loaded { summary, folder, catalog, next_number } = self;
+        let has_unflushed = catalog.closed.iter().any(|it| !it.is_flushed);
         let shared = Arc::new(Shared {
             folder,
             queue: Queue::default(),
             health: Health::default(),
             catalog: catalog.into(),
-            reserve: Mutex::default(),
+            reserve_in_use: Mutex::default(),
+            behind: Behind::default(),
             next_number: next_number.into(),
             must_begin_segment: false.into(),
             losses: 0.into(),
             losses_made_good: 0.into(),
-            has_unflushed: (summary.unflushed > 0).into(),
+            has_unflushed: has_unflushed.into(),
             may_drop_foreign: false.into(),
             room_bytes: MAX_BACKLOG_BYTES.into(),
         });
-        let loaded_position = if summary.unflushed > 0 { shared.queue.push_nothing() } else { 0 };
+        let loaded_position = if has_unflushed { shared.queue.push_nothing() } else { 0 };
         let writer = Writer::new(Arc::clone(&shared));
         let writer =
             thread::Builder::new().name("log-writer".into()).spawn(|| writer.run(on_flush));
         let writer = Some(writer.map_err(Error::Thread)?);
         Ok(DiskLog { shared, loaded_position, unloaded_made_good: 0.into(), writer })
     }
-}
 
-impl DiskLog {
     /// What was loaded is on the disk once the log is durable up to here. That takes a
-    /// [`Compactor`](crate::Compactor), if a segment could not be flushed.
+    /// [`Checkpointer`](crate::Checkpointer), if a segment could not be flushed.
     pub fn loaded_position(&self) -> Position {
         self.loaded_position
     }
@@ -132,10 +170,10 @@ impl DiskLog {
         }
     }
 
-    /// Appends an entry that may not be flushed until [`DiskLog::begin_flush`], so that all those
-    /// of a burst share one flush.
-    pub fn append_quietly(&self, shard: ShardId, entry: Entry) -> Position {
-        self.shared.queue.push((shard, entry))
+    /// Appends entries that reach the disk together. They may not be flushed until [`DiskLog::begin_flush`],
+    /// so that all those of a burst share one flush.
+    pub fn append_quietly<const N: usize>(&self, shard: ShardId, entries: [Entry; N]) -> Position {
+        self.shared.queue.push(entries.map(|entry| (shard, entry)))
     }
 
     pub fn begin_flush(&self) {
@@ -157,9 +195,10 @@ impl DiskLog {
     }
 
     /// Like [`DiskLog::is_failing`], but not for a full disk that is freeing itself. And also when
-    /// writes are held back for a compactor that is stuck.
+    /// a checkpoint is stuck, while writes are held back for it or a shard is behind.
     pub fn needs_help(&self) -> bool {
-        self.shared.health.needs_help(self.shared.room_bytes.load(Relaxed) < 0)
+        let Shared { health, room_bytes, behind, .. } = &*self.shared;
+        health.needs_help(|| room_bytes.load(Relaxed) < 0 || behind.shards().next().is_some())
     }
 
     /// The whole process has just been held up for this long, so that time does not count toward a hang.
@@ -219,9 +258,23 @@ impl DiskLog {
 
 impl Log for DiskLog {
     fn append(&self, shard: ShardId, entry: Entry) -> Position {
-        let position = self.append_quietly(shard, entry);
+        let position = self.append_quietly(shard, [entry]);
         self.begin_flush();
         position
+    }
+
+    fn append_stamped(&self, shard: ShardId, entry: Entry, stamp: DiskStamp) -> Position {
+        let position = self.append_quietly(shard, [entry, Entry::Stamp(stamp)]);
+        self.begin_flush();
+        position
+    }
+
+    fn defer(&self, shard: ShardId) -> bool {
+        self.shared.behind.defer(shard, self.backlog_bytes() > DEFERRING_BACKLOG_BYTES)
+    }
+
+    fn is_behind(&self, shard: ShardId) -> bool {
+        self.shared.behind.has(shard)
     }
 
     fn durable(&self) -> Position {

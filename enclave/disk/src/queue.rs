@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use parking_lot::{Condvar, Mutex};
 use pawl_core::Position;
 
-use crate::format::{Item, size_bytes};
+use crate::section::{Item, size_bytes};
 
 /// One flush takes about this much at most, so that `durable` keeps moving under a backlog.
 const FULL_BATCH_BYTES: u64 = 4 << 20;
@@ -41,19 +41,20 @@ struct Waiting {
 
 impl Queue {
     /// An idle writer sleeps on until [`Queue::wake_writer`].
-    pub fn push(&self, item: Item) -> Position {
-        self.take_position(Some(item))
+    pub fn push<const N: usize>(&self, items: [Item; N]) -> Position {
+        self.take_position(items)
     }
 
     /// Has the writer make a flush, though it may have no entry to write.
     pub fn push_nothing(&self) -> Position {
-        let position = self.take_position(None);
+        let position = self.take_position([]);
         self.filled.notify_one();
         position
     }
 
-    fn take_position(&self, item: Option<Item>) -> Position {
-        let bytes = item.as_ref().map_or(0, |(_, entry)| size_bytes(entry) as u64);
+    /// The items share the position, and a flush.
+    fn take_position<const N: usize>(&self, items: [Item; N]) -> Position {
+        let bytes = items.iter().map(|(_, entry)| size_bytes(entry) as u64).sum();
         let mut waiting = self.waiting.lock();
 
         waiting.appended += 1;
@@ -62,7 +63,7 @@ impl Queue {
             waiting.batches.push_back(Batch::default());
         }
         let batch = waiting.batches.back_mut().expect("there is a batch with room");
-        batch.items.extend(item);
+        batch.items.extend(items);
         batch.bytes += bytes;
         batch.last = position;
         self.backlog_bytes.fetch_add(bytes, Relaxed);

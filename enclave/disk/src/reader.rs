@@ -1,28 +1,31 @@
 //! Reads a segment frame by frame, in bounded time and memory, stepping over damage.
 
-use std::io::{ErrorKind, Read, Take};
+use std::io::{ErrorKind, Read};
 
 use borsh::BorshDeserialize;
-use pawl_core::{Entry, RecordReader, ShardId};
+use pawl_core::{Entry, ShardId};
 
-use crate::format::{
-    BadHeader, Cipher, FRAME_PREFIX_BYTES, HEADER_BYTES, Item, MARKER_BYTES, MAX_FRAME_BYTES,
-    MAX_SEGMENT_BYTES, Number, SERIAL_BYTES, first_number_under, read_item,
-};
+use crate::format::{BadHeader, Cipher, FRAME_PREFIX_BYTES, Header, MARKER_BYTES, MAX_FRAME_BYTES};
+use crate::section::decode_frame;
 use crate::{FORMAT_VERSION, SealingKey, legacy};
 
 const READ_BYTES: usize = 256 << 10;
+/// A reader looks no further than this for the next frame, since a file may be endless.
+const MAX_GAP_BYTES: u64 = 32 << 20;
 /// Markers are visible, so a host could fill a file with them and have each one decrypted.
 const MAX_BAD_FRAMES: u32 = 1024;
 
 /// Every entry that can be salvaged from the bytes of one segment file.
 pub fn decode_segment(key: &SealingKey, bytes: &[u8]) -> Vec<(ShardId, Entry)> {
-    Reader::new(key, bytes).into_iter().flatten().flatten().collect()
+    let (mut reader, mut items) = (Reader::new(key, bytes).ok(), Vec::new());
+    while let Some(frame) = reader.as_mut().and_then(Reader::next_frame) {
+        items.extend(decode_frame(frame));
+    }
+    items
 }
 
-/// Yields the entries of each intact frame.
 pub(crate) struct Reader<R> {
-    pub number: Number,
+    pub header: Header,
     version: u32,
     /// Bad bytes came before an intact frame.
     pub is_damaged: bool,
@@ -31,7 +34,7 @@ pub(crate) struct Reader<R> {
     /// Bad bytes came after the last intact frame so far.
     pub is_torn: bool,
     cipher: Cipher,
-    source: Take<R>,
+    source: R,
     window: Vec<u8>,
     /// How much of the window is behind us, and where in the file that is.
     used: usize,
@@ -43,37 +46,44 @@ pub(crate) struct Reader<R> {
 
 impl<R: Read> Reader<R> {
     pub fn new(key: &SealingKey, mut source: R) -> Result<Reader<R>, BadHeader> {
-        let mut header = [0; HEADER_BYTES];
-        let mut read = |into: &mut [u8]| {
-            source.read_exact(into).map_err(|error| match error.kind() {
-                ErrorKind::UnexpectedEof => BadHeader::Short,
-                _ => BadHeader::Unreadable,
-            })
-        };
-        read(&mut header)?;
-        let (cipher, version, count) = Cipher::from_header(key, header)?;
-        let (mut number, mut offset) = (legacy::number(count), HEADER_BYTES as u64);
-        if version == FORMAT_VERSION {
-            let mut sealed = [0; SERIAL_BYTES];
-            read(&mut sealed)?;
-            let serial = cipher.open(offset, &mut sealed).and_then(|it| borsh::from_slice(it).ok());
-            number = first_number_under(serial.ok_or(BadHeader::Foreign)?) | Number::from(count);
-            offset += SERIAL_BYTES as u64;
-        }
+        let (cipher, version, header, offset) = Cipher::from_header(key, &mut source)?;
         Ok(Reader {
-            number,
+            header,
             version,
             is_damaged: false,
             has_failed: false,
             is_torn: false,
             cipher,
-            source: source.take(MAX_SEGMENT_BYTES),
+            source,
             window: Vec::new(),
             used: 0,
             offset,
             scratch: Vec::new(),
             bad_frames: 0,
         })
+    }
+
+    /// The sections of the next intact frame.
+    pub fn next_frame(&mut self) -> Option<&[u8]> {
+        let expected = self.offset;
+        while self.bad_frames < MAX_BAD_FRAMES {
+            self.seek_marker(expected + MAX_GAP_BYTES)?;
+            let found = self.offset;
+            if self.open_frame().is_some() {
+                self.is_damaged |= found != expected;
+                self.is_torn = false;
+                return Some(&self.scratch);
+            }
+            self.bad_frames += 1;
+            self.is_torn = true;
+            self.advance(1);
+        }
+        None
+    }
+
+    /// How far into the file it has come.
+    pub fn offset(&self) -> u64 {
+        self.offset
     }
 
     /// Makes at least `wanted` unused bytes available, unless the file ends first.
@@ -106,8 +116,8 @@ impl<R: Read> Reader<R> {
         self.offset += bytes as u64;
     }
 
-    fn seek_marker(&mut self) -> Option<()> {
-        loop {
+    fn seek_marker(&mut self, until: u64) -> Option<()> {
+        while self.offset < until {
             let has_more = self.fill(MARKER_BYTES).is_some();
             let rest = &self.window[self.used..];
             let found = memchr::memmem::find(rest, &self.cipher.marker);
@@ -120,10 +130,12 @@ impl<R: Read> Reader<R> {
                 return found.map(drop);
             }
         }
+        self.is_damaged = true;
+        None
     }
 
     /// Opens the frame whose marker comes next, and moves past it if it is intact.
-    fn open_frame(&mut self) -> Option<Vec<Item>> {
+    fn open_frame(&mut self) -> Option<()> {
         self.fill(FRAME_PREFIX_BYTES)?;
         let length = u32::deserialize(&mut &self.window[self.used + MARKER_BYTES..]).ok()? as usize;
         if length > MAX_FRAME_BYTES {
@@ -132,37 +144,13 @@ impl<R: Read> Reader<R> {
         self.fill(FRAME_PREFIX_BYTES + length)?;
         self.scratch.clear();
         self.scratch.extend(&self.window[self.used + FRAME_PREFIX_BYTES..][..length]);
-        let mut plain = self.cipher.open(self.offset, &mut self.scratch)?;
-        let (mut items, mut records) = (Vec::new(), RecordReader::default());
-        while !plain.is_empty() {
-            items.push(match self.version {
-                FORMAT_VERSION => read_item(&mut records, &mut plain)?,
-                _ => legacy::read_item(&mut plain)?,
-            });
+        let plain = self.cipher.open(self.offset, &mut self.scratch)?.len();
+        self.scratch.truncate(plain);
+        if self.version != FORMAT_VERSION {
+            self.scratch = legacy::convert_frame(&self.scratch)?;
         }
         self.advance(FRAME_PREFIX_BYTES + length);
-        Some(items)
-    }
-}
-
-impl<R: Read> Iterator for Reader<R> {
-    type Item = Vec<Item>;
-
-    fn next(&mut self) -> Option<Vec<Item>> {
-        let expected = self.offset;
-        while self.bad_frames < MAX_BAD_FRAMES {
-            self.seek_marker()?;
-            let found = self.offset;
-            if let Some(items) = self.open_frame() {
-                self.is_damaged |= found != expected;
-                self.is_torn = false;
-                return Some(items);
-            }
-            self.bad_frames += 1;
-            self.is_torn = true;
-            self.advance(1);
-        }
-        None
+        Some(())
     }
 }
 
@@ -190,10 +178,9 @@ mod tests {
     #[test]
     fn a_short_read_costs_nothing_and_a_failed_one_is_not_taken_for_the_end() {
         let item = (0, Entry::Keep(Record::new(b"key", Tag::MAX, Some(b"value"))));
-        let (cipher, mut bytes) = Cipher::create(&[1; 32], [0; 32], FORMAT_VERSION, 0).unwrap();
-        cipher.seal_frames(std::slice::from_ref(&item), 0, &mut bytes);
+        let bytes = crate::format::tests::segment_of(FORMAT_VERSION, std::slice::from_ref(&item));
         let mut reader = Reader::new(&[1; 32], Trickle(&bytes)).unwrap();
-        assert_eq!(Vec::from_iter(reader.by_ref().flatten()), [item]);
-        assert!(reader.has_failed);
+        assert_eq!(Vec::from_iter(decode_frame(reader.next_frame().unwrap())), [item]);
+        assert!(reader.next_frame().is_none() && reader.has_failed);
     }
 }

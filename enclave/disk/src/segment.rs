@@ -9,14 +9,15 @@ use std::io;
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::PathBuf;
 
-use crate::catalog::{Closed, Origin};
+use crate::catalog::{Closed, Contents};
 use crate::folder::{FileId, remove};
-use crate::format::{Cipher, FORMAT_VERSION, Item, Number};
+use crate::format::{Cipher, FORMAT_VERSION, Header};
+use crate::section::Item;
 use crate::{Folder, Salt};
 
 /// Direct writes must be aligned to this, in the file and in memory.
 const BLOCK_BYTES: usize = 4096;
-const ZEROS_AHEAD_BYTES: usize = 256 << 10;
+pub(crate) const ZEROS_AHEAD_BYTES: usize = 256 << 10;
 /// Zeros double what the disk is given, which pays only if they spare it many updates of metadata.
 const SMALL_WRITE_BYTES: usize = ZEROS_AHEAD_BYTES / 8;
 
@@ -24,13 +25,16 @@ pub(crate) struct OpenSegment {
     file: File,
     path: PathBuf,
     pub id: FileId,
+    header: Header,
     cipher: Cipher,
     /// The last, partly filled block, and its offset. The next write begins with it again.
     tail: Vec<u8>,
     tail_offset: u64,
-    /// The length of the file, and the entries in it, as of the last flush.
+    /// The length of the file, and the frames in it, as of the last flush.
     file_bytes: u64,
-    entries: u64,
+    flushed_frames: u64,
+    /// With those of a write that failed, which the file may hold all the same.
+    contents: Contents,
 }
 
 /// Memory for a write, kept from one to the next.
@@ -41,16 +45,28 @@ impl OpenSegment {
     pub fn create(
         folder: &Folder,
         path: PathBuf,
-        number: Number,
+        header: Header,
         salt: Salt,
     ) -> io::Result<OpenSegment> {
-        let (cipher, header) = Cipher::create(&folder.key, salt, FORMAT_VERSION, number)?;
+        let (cipher, tail) = Cipher::create(&folder.key, salt, FORMAT_VERSION, &header)?;
         let file = File::options().write(true).create_new(true).mode(0o600).open(&path)?;
         // A file system that refuses is written through the page cache, just as safely.
         #[cfg(target_os = "linux")]
         let _ = rustix::fs::fcntl_setfl(&file, rustix::fs::OFlags::DIRECT);
-        let (id, tail_offset, file_bytes, entries) = (FileId::of(&file.metadata()?), 0, 0, 0);
-        Ok(OpenSegment { file, path, id, cipher, tail: header, tail_offset, file_bytes, entries })
+        let id = FileId::of(&file.metadata()?);
+        let (tail_offset, file_bytes, flushed_frames, contents) = Default::default();
+        Ok(OpenSegment {
+            file,
+            path,
+            id,
+            header,
+            cipher,
+            tail,
+            tail_offset,
+            file_bytes,
+            flushed_frames,
+            contents,
+        })
     }
 
     /// Seals, writes and flushes. After an error the segment must be closed, not written again:
@@ -64,7 +80,7 @@ impl OpenSegment {
         let buffer = &mut buffer.0;
         buffer.clear();
         buffer.extend(&self.tail);
-        self.cipher.seal_frames(items, self.tail_offset, buffer);
+        self.cipher.seal_frames(items, self.tail_offset, buffer, |frame| self.contents.add(frame));
 
         let whole_blocks = buffer.len() - buffer.len() % BLOCK_BYTES;
         let tail = buffer[whole_blocks..].to_vec();
@@ -83,7 +99,7 @@ impl OpenSegment {
         }
 
         self.file_bytes = self.file_bytes.max(self.tail_offset + length as u64);
-        self.entries += items.len() as u64;
+        self.flushed_frames = self.contents.frames;
         self.tail_offset += whole_blocks as u64;
         self.tail = tail;
         Ok(())
@@ -105,15 +121,8 @@ impl OpenSegment {
         }
         // A write that failed may have made the file longer.
         let bytes = self.file.metadata().map_or(self.file_bytes, |metadata| metadata.len());
-        let OpenSegment { path, id, entries, .. } = self;
-        Some(Closed {
-            path,
-            id: Some(id),
-            bytes,
-            entries,
-            origin: Origin::Written,
-            is_flushed: true,
-        })
+        let contents = Contents { frames: self.flushed_frames, ..self.contents }.into();
+        Some(Closed { id: Some(self.id), contents, ..Closed::new(self.path, self.header, bytes) })
     }
 }
 

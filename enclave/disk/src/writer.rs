@@ -9,9 +9,10 @@ use std::{io, thread};
 use pawl_core::{Entry, Position};
 
 use crate::folder::FileId;
-use crate::format::Item;
+use crate::format::Header;
 use crate::log::Shared;
 use crate::queue::Batch;
+use crate::section::Item;
 use crate::segment::{Buffer, OpenSegment};
 
 /// A flush costs about the same however little it carries, so small ones start at least this far
@@ -19,7 +20,7 @@ use crate::segment::{Buffer, OpenSegment};
 const FLUSH_SPACING: Duration = Duration::from_millis(1);
 const WORTH_A_FLUSH_BYTES: u64 = 256 << 10;
 
-/// A segment is a small part of the log, since compaction frees whole segments only.
+/// A segment is a small part of the log, since room is freed a segment at a time.
 const SEGMENTS_IN_LOG: u64 = 16;
 const SMALLEST_SEGMENT_BYTES: u64 = 240 << 10;
 /// With one more batch this must stay below `MAX_SEGMENT_BYTES`.
@@ -78,8 +79,8 @@ impl Writer {
     fn write_until_durable(&mut self, batch: &mut Batch) -> bool {
         let (shared, mut pause) = (Arc::clone(&self.shared), FIRST_RETRY);
         loop {
-            // The room that compaction has taken from the reserve is not for this batch.
-            let turn = shared.health.is_full().then(|| shared.reserve.lock());
+            // The room that the checkpointer has taken from the reserve is not for this batch.
+            let turn = shared.health.is_full().then(|| shared.reserve_in_use.lock());
             if shared.attempt(|| self.write(batch)) {
                 return true;
             }
@@ -120,12 +121,13 @@ impl Writer {
     }
 
     fn close_segment(&mut self) {
-        let closed = self.segment.take().and_then(OpenSegment::close);
+        let mut closed = self.segment.take().and_then(OpenSegment::close);
         let is_lost = closed.as_ref().is_some_and(|it| FileId::at(&it.path).ok() != it.id);
+        closed.iter_mut().for_each(|it| it.is_lost = is_lost);
         self.shared.edit_catalog(|catalog| {
             catalog.closed.extend(closed);
             (catalog.open, catalog.open_bytes) = (None, 0);
-            catalog.wake_compactor();
+            catalog.wake_checkpointer();
         });
         if is_lost {
             self.shared.demand_rebuild();
@@ -142,14 +144,12 @@ fn begin_segment(shared: &Shared) -> io::Result<OpenSegment> {
     if !shared.is_whole() {
         shared.look_for_strays()?;
     }
-    let mut next = shared.next_number.lock();
-    let number = *next;
-    *next += 1;
-    drop(next);
+    let number = shared.take_number();
     let salt = (folder.draw_salt)();
-    let path = folder.segment_path(number, &salt);
+    let header = Header::new(&salt, number, None);
+    let path = folder.segment_path(&header);
     shared.catalog.lock().open = Some((path.clone(), None));
-    let segment = OpenSegment::create(folder, path.clone(), number, salt)?;
+    let segment = OpenSegment::create(folder, path.clone(), header, salt)?;
     shared.catalog.lock().open = Some((path, Some(segment.id)));
     Ok(segment)
 }

@@ -15,7 +15,7 @@ fn a_full_disk_acknowledges_nothing_and_loses_nothing() {
     let state = tempfile::tempdir().unwrap();
     let lock = || Folder::lock(state.path(), [1; 32], rand::random).unwrap();
     let entry = |key: u8| Entry::Keep(Record::new(&[key], Tag::MAX, Some(&[0; 4096])));
-    let log = lock().load(|_, _| ()).unwrap().start(|_, _| ()).unwrap();
+    let (log, _) = lock().open(|_, _| ()).unwrap();
     log.append(0, entry(0));
     assert!(log.flush(Duration::from_secs(60)));
 
@@ -37,6 +37,6 @@ fn a_full_disk_acknowledges_nothing_and_loses_nothing() {
     assert!(log.flush(Duration::from_secs(60)) && !log.is_failing());
     drop(log);
     let found = Mutex::new(Vec::new());
-    lock().load(|_, entries| found.lock().extend(entries)).unwrap();
+    lock().open(|_, _| ()).unwrap().1.load(|_, entries| found.lock().extend(entries), drop);
     assert_eq!(found.into_inner(), (0..10).map(entry).collect::<Vec<_>>());
 }

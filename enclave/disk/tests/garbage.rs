@@ -30,12 +30,12 @@ fn a_full_disk_drops_its_garbage_and_keeps_the_records_whose_successors_it_canno
     (0..50).for_each(|register| store.append(register % 4, Entry::Keep(record(register, 41))));
     wait_until(|| store.log.is_failing());
     wait_until(|| !store.log.needs_help());
-    let compactor = store.compact();
+    let checkpointer = store.checkpoint();
     wait_until(|| folder_bytes(state.path()) < 2 << 20);
     wait_until(|| store.log.needs_help());
     store.log.review_foreign(|| true);
     wait_until(|| !foreign.exists());
-    drop(compactor);
+    drop(checkpointer);
 
     let waiting = store.records();
     drop(store);

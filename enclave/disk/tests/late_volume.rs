@@ -26,7 +26,7 @@ fn a_full_volume_that_is_swapped_in_gives_up_its_foreign_segments_once_they_can_
     setrlimit(Resource::Fsize, Rlimit { current: Some(0), ..usual }).unwrap();
     fs::rename(&state, old).unwrap();
     fs::rename(theirs, &state).unwrap();
-    let compactor = store.compact();
+    let checkpointer = store.checkpoint();
     wait_until(|| store.log.needs_help());
     assert!(foreign.exists());
     wait_until(|| {
@@ -36,6 +36,6 @@ fn a_full_volume_that_is_swapped_in_gives_up_its_foreign_segments_once_they_can_
 
     setrlimit(Resource::Fsize, usual).unwrap();
     wait_until(|| store.log.is_whole());
-    drop((compactor, store));
+    drop((checkpointer, store));
     assert_eq!(Store::open(&state).records().len(), 10);
 }

@@ -2,14 +2,14 @@
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::mpsc::Receiver;
+use std::sync::mpsc::{self, Receiver};
 use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::ensure;
 use parking_lot::Mutex;
-use pawl_core::{BEAT, Cache, Micros, ShardId};
-use pawl_disk::{Compactor, Folder};
+use pawl_core::{BEAT, Cache, Entry, Micros, ShardId};
+use pawl_disk::{Checkpointer, Folder};
 
 use crate::state::Node;
 
@@ -17,35 +17,59 @@ use crate::state::Node;
 /// that another thread needs.
 const LOADING_NICENESS: i32 = 10;
 
-/// Reads the disk, starts the log and lets the replicas' recovery begin. `adopted` hears of each
-/// manifest.
+/// Starts the log, reads the disk, and lets each replica's recovery begin as soon as its shard is read.
+/// `adopted` hears of each manifest.
 pub(crate) fn load(
     node: &Arc<Node>,
     state: Folder,
     adopted: &Receiver<Box<dyn Send>>,
-) -> anyhow::Result<Compactor> {
+) -> anyhow::Result<Checkpointer> {
     node.shards.load_watch.get_or_init(|| state.watch());
     let serial = state.manifest_serial()?;
     await_manifest(node, serial, adopted)?;
     let (began, (mut shards, mut layout)) = (Instant::now(), node.begin_loading());
-    let caches = Vec::from_iter(layout.settings.memberships.iter().map(|_| Mutex::new(None)));
-    let empty = || Cache::new(&layout.settings);
-    let read = || {
-        rustix::process::nice(LOADING_NICENESS).ok();
-        state.load(|shard, entries| {
-            let may_be_needed = serial == 0 || shards.binary_search(&shard).is_ok();
-            if let Some(cache) = caches.get(usize::from(shard)).filter(|_| may_be_needed) {
-                cache.lock().get_or_insert_with(empty).load(entries);
-            }
-        })
-    };
-    // On a thread of its own, since niceness is inherited and cannot be taken back.
-    let loaded = thread::scope(|scope| scope.spawn(read).join()).expect("a panic aborts")?;
+    let flushed = Arc::clone(node);
+    let (log, loader) = state.open(move |durable, took| {
+        flushed.mailboxes().for_each(|mailbox| mailbox.on_flush(durable));
+        flushed.flushes.observe(took.as_micros() as Micros);
+    })?;
     ensure!(
-        loaded.manifest_serial() <= layout.serial(),
+        loader.manifest_serial() <= layout.serial(),
         "the state folder changed while it was being read; start the node again"
     );
-    let (found, took_ms) = (loaded.summary, began.elapsed().as_millis());
+    // A log that names no manifest must go on naming none, until its shards are known to be this node's.
+    if serial > 0 {
+        log.write_under(layout.serial());
+    }
+    let log = node.shards.log.0.get_or_init(|| log);
+
+    let settings = Arc::clone(&layout.settings);
+    let caches = Vec::from_iter(settings.memberships.iter().map(|_| Mutex::new(None)));
+    let empty = || Cache::new(&settings);
+    let hand_over = |shard: ShardId| {
+        node.shards.finish_loading(shard, || {
+            caches[usize::from(shard)].lock().take().unwrap_or_else(empty)
+        });
+        node.status_loop.wake();
+    };
+    let is_claimed = |shard: &ShardId| shards.binary_search(shard).is_ok();
+    let deliver = |shard, entries: &mut dyn Iterator<Item = Entry>| {
+        let may_be_needed = serial == 0 || is_claimed(&shard);
+        if let Some(cache) = caches.get(usize::from(shard)).filter(|_| may_be_needed) {
+            cache.lock().get_or_insert_with(empty).load(entries);
+        }
+    };
+    // On threads of their own, since niceness is inherited and cannot be taken back.
+    let found = thread::scope(|scope| {
+        let (finish, finished) = mpsc::channel();
+        let reader = scope.spawn(move || {
+            rustix::process::nice(LOADING_NICENESS).ok();
+            loader.load(deliver, |shard| _ = finish.send(shard))
+        });
+        finished.iter().filter(is_claimed).for_each(hand_over);
+        reader.join().expect("a panic aborts")
+    });
+    let took_ms = began.elapsed().as_millis();
     if found.is_clean() {
         tracing::info!(%found, took_ms, "read the disk; recovering from peers");
     } else {
@@ -58,19 +82,9 @@ pub(crate) fn load(
         await_current_manifest(node);
         (shards, layout) = node.begin_loading();
     }
-    let flushed = Arc::clone(node);
-    let log = loaded.start(move |durable, took| {
-        flushed.mailboxes().for_each(|mailbox| mailbox.on_flush(durable));
-        flushed.flushes.observe(took.as_micros() as Micros);
-    })?;
     log.write_under(layout.serial());
-    let log = node.shards.log.0.get_or_init(|| log);
-    for shard in shards {
-        let cache = caches[usize::from(shard)].lock().take();
-        node.shards.finish_loading(shard, cache.unwrap_or_else(|| Cache::new(&layout.settings)));
-    }
-    node.status_loop.wake();
-    Ok(Compactor::start(log, node.shards.clone())?)
+    shards.into_iter().for_each(hand_over);
+    Ok(Checkpointer::start(log, node.shards.clone())?)
 }
 
 /// Under an older manifest than the log's, the records of shards that have since moved here would

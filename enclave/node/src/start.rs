@@ -160,10 +160,10 @@ fn serve(args: &Args) -> anyhow::Result<()> {
     })?;
     spawn(&node, "http", move |node| http::serve(node, http_listener))?;
     spawn(&node, "loader", move |node| {
-        let compactor = state.map(|state| loading::load(&node, state, &adopted)).transpose()?;
+        let checkpointer = state.map(|state| loading::load(&node, state, &adopted)).transpose()?;
         let outcome = adoption::finish_each(&node, &adopted);
-        // The compactor may be waiting for the disk, and the exit must not wait for that.
-        std::mem::forget(compactor);
+        // The checkpointer may be waiting for the disk, and the exit must not wait for that.
+        std::mem::forget(checkpointer);
         outcome
     })?;
     spawn(&node, "access-saver", move |node| adoption::save_access_lists(&node))?;

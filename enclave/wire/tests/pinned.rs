@@ -219,6 +219,8 @@ fn status() -> Status {
         lost: 9,
         kept_values: 10,
         written_epoch: 18,
+        disk_epoch: 21,
+        is_disk_behind: true,
         era: 19,
         fingerprint: 20,
         roll: 21,

@@ -1,6 +1,6 @@
 """A move waited for a replica that was to stay, and whose log could not be written afresh, though the other four had copied.
 
-Node 0's compactor hangs, and then its segments are removed. It still takes writes. In the control they are left alone.
+Node 0's checkpointer hangs, and then its segments are removed. It still takes writes. In the control they are left alone.
 """
 
 from pathlib import Path
@@ -8,9 +8,9 @@ from pathlib import Path
 from rig import CONTROL, ip, main, until
 
 
-def hang_compactor(rig, node):
+def hang_checkpointer(rig, node):
     threads = Path(f"/proc/{rig.running[node].pid}/task").iterdir()
-    (thread,) = [it.name for it in threads if (it / "comm").read_text() == "log-compactor\n"]
+    (thread,) = [it.name for it in threads if (it / "comm").read_text() == "checkpointer\n"]
     calls = "futex"
     words = ["strace", "-p", thread, "-e", f"trace={calls}", "-e", f"inject={calls}:delay_exit=600s"]
     rig.others.append(rig.spawn("strace", words))
@@ -20,7 +20,7 @@ def hang_compactor(rig, node):
 def scenario(rig):
     rig.form()
     rig.put(0, "key", 1, "one")
-    hang_compactor(rig, 0)
+    hang_checkpointer(rig, 0)
     if not CONTROL:
         for path in rig.state(0).glob("*.seg"):
             path.unlink()

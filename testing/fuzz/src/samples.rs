@@ -100,6 +100,8 @@ pub fn frames() -> Vec<Frame> {
         lost: 1,
         kept_values: 0,
         written_epoch: 0,
+        disk_epoch: 0,
+        is_disk_behind: false,
         era: 0,
         fingerprint: 0,
         roll: 1,

@@ -3,7 +3,7 @@
 #![no_main]
 
 use borsh::BorshDeserialize;
-use pawl_core::{Stamp, Write, Ask, Call, Key, Operation};
+use pawl_core::{Ask, Call, Key, Operation, Stamp, Write};
 use pawl_fuzz::session::{self, Kind};
 use pawl_fuzz::{bytes, seed};
 

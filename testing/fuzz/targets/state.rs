@@ -7,13 +7,15 @@ use std::fs;
 use libfuzzer_sys::fuzz_target;
 use pawl_disk::Folder;
 use pawl_fuzz::Edit;
-use pawl_fuzz::segment::{KEY, assert_genuine, edited_segment};
+use pawl_fuzz::segment::{KEY, assert_genuine, edited_checkpoint, edited_segment};
 
 fuzz_target!(|files: [Vec<Edit>; 3]| {
     let state = tempfile::tempdir().unwrap();
     for (number, edits) in files.into_iter().enumerate() {
-        fs::write(state.path().join(format!("{number}.seg")), edited_segment(edits)).unwrap();
+        let edited = if number == 1 { edited_checkpoint } else { edited_segment };
+        fs::write(state.path().join(format!("{number}.seg")), edited(edits)).unwrap();
     }
     let folder = Folder::lock(state.path(), KEY, || [0; 32]).unwrap();
-    folder.load(|_, entries| entries.iter().for_each(assert_genuine)).expect("damage is no error");
+    let (_log, loader) = folder.open(|_, _| ()).expect("damage is no error");
+    loader.load(|_, entries| entries.for_each(|entry| assert_genuine(&entry)), drop);
 });

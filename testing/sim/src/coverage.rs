@@ -51,6 +51,8 @@ marks! {
     Retracted,
     UnflushedLost,
     Compacted,
+ /// A checkpoint was written for records that a recovery had left out of the log.
+ CheckpointBehind,
     RestartInRecovery,
     RecoveredFromFalseDisk,
     IndexPaged,

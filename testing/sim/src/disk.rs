@@ -1,9 +1,11 @@
 //! A node's log, with the gap between appending and flushing in which a power cut loses entries.
 
+use std::collections::BTreeSet;
 use std::hash::{Hash, Hasher};
+use std::sync::Arc;
 
 use parking_lot::Mutex;
-use pawl_core::{Entry, Log, Position, Record, ShardId};
+use pawl_core::{Cache, Entry, Log, Position, Record, Settings, ShardId};
 
 /// What a state folder holds, and what the host may hand back at a start.
 pub type Image = Vec<(ShardId, Entry)>;
@@ -16,6 +18,9 @@ pub struct Disk {
     pub is_backlogged: bool,
     /// Whoever drives this disk is not to flush it.
     pub is_stalled: bool,
+    /// Recoveries are told to leave their records to a checkpoint.
+    pub defers: bool,
+    pub behind: Mutex<BTreeSet<ShardId>>,
 }
 
 impl Disk {
@@ -31,9 +36,20 @@ impl Disk {
         self.durable + self.unflushed() as Position
     }
 
+    /// An entry takes its stamp along.
     pub fn flush(&mut self, entries: usize) {
+        let next = self.unflushed.get_mut().get(entries);
+        let entries =
+            entries + usize::from(entries > 0 && matches!(next, Some((_, Entry::Stamp(_)))));
         self.flushed.extend(self.unflushed.get_mut().drain(..entries));
         self.durable += entries as Position;
+    }
+
+    pub fn load(&self, shard: ShardId, settings: &Arc<Settings>) -> Cache {
+        let entries = self.flushed.iter().filter(|(of, _)| *of == shard);
+        let mut cache = Cache::new(settings);
+        cache.load(entries.map(|(_, entry)| entry.clone()));
+        cache
     }
 
     /// What a start from the flushed entries would find. This reads the log independently of the
@@ -59,6 +75,15 @@ impl Log for Disk {
         self.appended()
     }
 
+    fn defer(&self, shard: ShardId) -> bool {
+        self.behind.lock().extend(self.defers.then_some(shard));
+        self.defers
+    }
+
+    fn is_behind(&self, shard: ShardId) -> bool {
+        self.behind.lock().contains(&shard)
+    }
+
     fn durable(&self) -> Position {
         self.durable
     }
@@ -71,12 +96,13 @@ impl Log for Disk {
 impl Clone for Disk {
     fn clone(&self) -> Disk {
         let unflushed = Mutex::new(self.unflushed.lock().clone());
-        Disk { flushed: self.flushed.clone(), unflushed, ..*self }
+        let behind = Mutex::new(self.behind.lock().clone());
+        Disk { flushed: self.flushed.clone(), unflushed, behind, ..*self }
     }
 }
 
 impl Hash for Disk {
     fn hash<H: Hasher>(&self, state: &mut H) {
-        (&self.flushed, &*self.unflushed.lock(), self.durable).hash(state);
+        (&self.flushed, &*self.unflushed.lock(), self.durable, &*self.behind.lock()).hash(state);
     }
 }

@@ -3,9 +3,9 @@
 use std::sync::Arc;
 
 use pawl_core::{
-    Answer, Cache, Coordinator, Entry, Epoch, Key, Log, MembershipNumber, Message, Micros, NodeId,
-    Order, Outbox, Peeked, Position, ProcessId, Processes, Replica, Report, Request, Response,
-    Roll, RoundId, Screened, Settings, ShardId, Source, Tag,
+    Answer, Coordinator, Entry, Epoch, Key, Log, MembershipNumber, Message, Micros, NodeId, Order,
+    Outbox, Peeked, ProcessId, Processes, Replica, Report, Request, Response, Roll, RoundId,
+    Screened, Settings, ShardId, Source, Tag,
 };
 
 use crate::Image;
@@ -34,8 +34,6 @@ pub struct Node {
     pub leasing: Leasing,
     /// Replies that wait for a flush.
     held: Vec<(NodeId, Response)>,
-    /// How many old entries to drop, once their rewritten records are durable.
-    compaction: Option<(usize, Position)>,
     is_loading: bool,
 }
 
@@ -56,7 +54,6 @@ impl Node {
             disk: Disk::new(image),
             leasing: Leasing::new(((entropy >> 64) as u64).wrapping_add(1)),
             held: Vec::new(),
-            compaction: None,
             is_loading: true,
         }
     }
@@ -65,10 +62,7 @@ impl Node {
         self.is_loading = false;
         for (shard, replica) in (0..).zip(&mut self.replicas) {
             let Some(replica) = replica.as_mut().filter(|it| !it.is_notary()) else { continue };
-            let entries = self.disk.flushed.iter().filter(|(of, _)| *of == shard);
-            let mut cache = Cache::new(settings);
-            cache.load(entries.map(|(_, entry)| entry.clone()));
-            replica.finish_loading(cache, 0);
+            replica.finish_loading(self.disk.load(shard, settings), 0);
         }
     }
 
@@ -208,26 +202,43 @@ impl Node {
 
     pub fn flush(&mut self, entries: usize, out: &mut dyn Outbox) {
         self.disk.flush(entries);
-        let durable = self.disk.durable();
-        if let Some((old, _)) = self.compaction.take_if(|(_, after)| *after <= durable) {
-            self.disk.flushed.drain(..old);
-        }
+
         self.release(out);
     }
 
-    /// Logs again what is still needed of all that has been flushed. A later flush drops the rest.
+    /// An honest disk must match its stamp, once it has all that a serving replica has appended.
+    pub fn assert_disk_is_whole(&self, settings: &Arc<Settings>) {
+        let is_due = |&shard: &ShardId| {
+            self.is_serving(shard) && !self.disk.is_behind(shard) && self.disk.unflushed() == 0
+        };
+        for shard in (0..self.replicas.len() as ShardId).filter(is_due) {
+            let is_notary =
+                self.replicas[usize::from(shard)].as_ref().is_some_and(Replica::is_notary);
+            assert!(
+                is_notary || self.disk.load(shard, settings).is_whole(),
+                "shard {shard} has a wrong stamp"
+            );
+        }
+    }
+
+    /// Puts a checkpoint of each shard in the place of all that has been flushed. What is still to be
+    /// flushed is replayed after it, and could undo what a recovery has deferred.
     pub fn compact(&mut self) {
-        if self.is_loading || self.compaction.is_some() {
+        if self.is_loading {
             return;
         }
-        for (shard, entry) in &self.disk.flushed {
-            if let (Entry::Keep(record) | Entry::Replace(_, Some(record)), Some(replica)) =
-                (entry, &self.replicas[usize::from(*shard)])
-            {
-                replica.rewrite(record, &self.disk);
-            }
+        self.disk.flushed.clear();
+        for (shard, replica) in (0..).zip(&self.replicas) {
+            let Some(replica) = replica.as_ref().filter(|it| !it.is_notary()) else { continue };
+            let (mut next, mut records) = Default::default();
+            let stamp =
+                std::iter::repeat_with(|| replica.scan(&mut next, &mut records)).flatten().next();
+            let entries = records.into_iter().map(Entry::Keep).chain(stamp.map(Entry::Stamp));
+            self.disk.flushed.extend(entries.map(|entry| (shard, entry)));
         }
-        self.compaction = Some((self.disk.flushed.len(), self.disk.appended()));
+        if self.disk.unflushed() == 0 {
+            self.disk.behind.get_mut().clear();
+        }
     }
 
     fn release(&mut self, out: &mut dyn Outbox) {

@@ -172,8 +172,8 @@ fn no_register_is_lost_with_all_five_disks() -> Result<()> {
     }
     for notary in 5..8 {
         await_metric(&cluster, notary, "pawl_notary_registers", 3)?;
-        // Three records, each a key, a value and a header of 39 bytes.
-        await_metric(&cluster, notary, "pawl_notary_bytes", 19 + 9 + 3 * 39)?;
+        // Three records, each a key, a value and a header of 59 bytes.
+        await_metric(&cluster, notary, "pawl_notary_bytes", 19 + 9 + 3 * 59)?;
     }
     cluster.kill(&[0, 1, 2, 3, 4]);
     (0..5).try_for_each(|node| cluster.restart(node, &Disk::Empty))?;

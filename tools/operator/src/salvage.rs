@@ -292,13 +292,18 @@ fn show_assumptions(survey: &Survey, ledgers: &Ledgers, shards: &[ShardId]) {
 }
 
 fn replica_holdings(report: Option<&Report>) -> String {
-    let Some(Report { usage, highest_epoch, digest, standing, lost, .. }) = report else {
+    let Some(Report { usage, highest_epoch, digest, standing, lost, disk_epoch, .. }) = report
+    else {
         return LEFT_OUT.to_owned();
     };
     if *standing == Standing::Loading {
         return "has not read its disk, LEFT OUT".to_owned();
     }
-    let source = if standing.serving_epoch().is_some() { ", never restarted" } else { "" };
+    let source = match (standing.serving_epoch(), disk_epoch) {
+        (Some(_), _) => ", never restarted",
+        (None, 0) if usage.registers > 0 => ", MAY BE INCOMPLETE",
+        (None, _) => "",
+    };
     let lost = if *lost > 0 { format!(" ({lost} lost)") } else { String::new() };
     let (registers, digest) = (words::registers(usage.registers), *digest as u32);
     format!("{registers}{lost}, epoch {highest_epoch}, digest {digest:08x}{source}")

@@ -158,6 +158,11 @@ impl Survey {
         self.present().map(|(node, _)| node).filter(|&node| self.has_disk_alarm(node)).collect()
     }
 
+    /// The replicas that have recovered records which are not yet on their disks.
+    pub fn disks_behind(&self, shard: ShardId) -> Vec<NodeId> {
+        self.reports(shard).iter().filter(|it| it.1.is_disk_behind).map(|it| it.0).collect()
+    }
+
     pub fn has_disk_alarm(&self, node: NodeId) -> bool {
         self.is_unwritable(node) || (self.is_unread(node) && !self.accepts_unread_disks)
     }

@@ -131,7 +131,7 @@ impl Fenced {
 
     pub fn dismantle(&mut self) -> Rebuild {
         match self.before_gathering.take() {
-            Some(table) => Rebuild::new(table, 0),
+            Some(table) => Rebuild::new(table, self.rebuild.logged),
             None => self.rebuild.take(),
         }
     }
@@ -302,7 +302,9 @@ impl Fenced {
             self.stage = rest.map_or(Stage::Flushing, |next| Stage::Lifting(*below, next));
             self.progress = self.progress.saturating_add(1);
         }
-        if matches!(self.stage, Stage::Flushing) && self.rebuild.is_flushed(context.log) {
+        // The operator takes this for proof that the disk holds the whole shard.
+        let is_on_disk = self.rebuild.is_flushed(context.log) && !log.is_behind(shard);
+        if matches!(self.stage, Stage::Flushing) && is_on_disk {
             self.stage = Stage::Gathered;
         }
     }
@@ -313,7 +315,9 @@ impl Fenced {
     pub fn vouch(&mut self, digest: Digest, lives: Option<Lives>) -> Option<Serving> {
         let holds_it =
             matches!(self.stage, Stage::Gathered) && self.rebuild.cached().digest() == digest;
-        holds_it.then(|| Serving::new(self.ballot, self.rebuild.take_proven(), lives))
+        holds_it.then(|| {
+            Serving::new(self.ballot, self.rebuild.take_proven(), self.rebuild.logged, lives)
+        })
     }
 }
 

@@ -14,9 +14,11 @@
 //! nothing, so it holds every record in memory alone.
 
 mod cache;
+mod checkpoint;
 mod crossing;
 mod fenced;
 mod lives;
+mod logged;
 mod pull;
 mod quota;
 mod rebuild;
@@ -30,22 +32,24 @@ mod witnesses;
 use std::sync::Arc;
 
 pub use self::cache::Cache;
+pub use self::checkpoint::ScanPosition;
 use self::crossing::Crossing;
 use self::fenced::Fenced;
 use self::lives::Lives;
+use self::logged::Logged;
 use self::rebuild::Rebuild;
 use self::recovering::Recovering;
 use self::serving::Serving;
 use self::successors::Successors;
 use crate::log::NoDisk;
-use crate::register::Register;
+
 use crate::table::Table;
 use crate::timing::MEMORY;
 use crate::unique::Unique;
 use crate::{
     Action, Answer, Entry, Epoch, Finding, Incarnation, Inquiry, Key, Log, Membership, Message,
     Micros, NodeId, Order, Outbox, Page, PasswordId, Peeked, Period, Position, Pull, Record,
-    Refusal, Report, Roll, RoundId, Settings, ShardId, Source, Standing, Tag, Usage, serving_peers,
+    Refusal, Report, Roll, RoundId, Settings, ShardId, Source, Standing, Tag, serving_peers,
 };
 
 #[derive(Clone, Hash)]
@@ -110,7 +114,7 @@ impl Replica {
             Me { node, shard, incarnation: unique.draw(), is_notary: membership.is_notary(node) };
         let table = Table::new(settings);
         let state = if me.is_notary {
-            State::Recovering(Recovering::new(Rebuild::new(table, 0)))
+            State::Recovering(Recovering::new(Rebuild::new(table, Logged::new(settings))))
         } else {
             State::Loading(table)
         };
@@ -132,8 +136,9 @@ impl Replica {
     }
 
     /// Ends loading and begins recovery. There is no other way on, whatever the disk held. That is
-    /// sure to be on the disk once the log is durable up to `logged`.
-    pub fn finish_loading(&mut self, Cache(table): Cache, logged: Position) {
+    /// sure to be on the disk once the log is durable up to `position`.
+    pub fn finish_loading(&mut self, cache: Cache, position: Position) {
+        let (table, logged) = cache.finish(position);
         assert!(matches!(self.state, State::Loading(_)), "loading is over");
         self.state = State::Recovering(Recovering::new(Rebuild::new(table, logged)));
     }
@@ -142,8 +147,8 @@ impl Replica {
     /// first be told of the manifest: after a restart the node keeps only the shards that it knows of.
     pub fn start_empty(&mut self, log: &dyn Log) {
         let State::Loading(table) = &mut self.state else { panic!("loading is over") };
-        let (empty, cleared) =
-            (Table::new(table.settings()), log.append(self.me.shard, Entry::Clear));
+        let (empty, mut cleared) = (Table::new(table.settings()), Logged::new(table.settings()));
+        cleared.append(Entry::Clear, self.me.shard, log);
         self.state = State::Recovering(Recovering::new(Rebuild::new(empty, cleared)));
     }
 
@@ -420,6 +425,7 @@ impl Replica {
                 });
                 if let Some(mut serving) = fenced.vouch(*digest, lives) {
                     serving.era = *era;
+                    serving.logged.serve_in(order.ballot, self.me.shard, log);
                     let left = std::mem::replace(&mut self.state, State::Serving(serving));
                     return Some(Box::new(left));
                 }
@@ -493,6 +499,8 @@ impl Replica {
             written_epoch: if self.is_serving() { 0 } else { table.written_epoch() },
             roll: self.roll().map_or(0, |roll| roll.digest()),
             fingerprint: table.fingerprint(),
+            disk_epoch: self.logged().map_or(0, |logged| logged.stamp.epoch),
+            is_disk_behind: self.own(log).is_behind(self.me.shard),
             era: match &self.state {
                 State::Serving(serving) => serving.era,
                 State::Fenced(fenced) => fenced.intact().map_or(0, |it| it.era),
@@ -513,6 +521,10 @@ impl Replica {
     /// Whether it serves, and is copying for a move. It then needs polling as if it were recovering.
     pub fn is_copying(&self) -> bool {
         matches!(&self.state, State::Serving(serving) if serving.is_copying())
+    }
+
+    pub fn is_loading(&self) -> bool {
+        matches!(self.state, State::Loading(_))
     }
 
     pub fn is_serving(&self) -> bool {
@@ -555,38 +567,6 @@ impl Replica {
     /// Whether this member serves, and knows that this record or a higher one is complete.
     pub fn has_settled(&self, record: &Record) -> bool {
         matches!(&self.state, State::Serving(serving) if serving.has_settled(record))
-    }
-
-    /// For compaction: what the disk needs to hold. During a rebuild that includes what has been
-    /// copied so far, which a report leaves out.
-    pub fn live_usage(&self) -> Usage {
-        match &self.state {
-            _ if self.me.is_notary => Usage::default(),
-            State::Recovering(Recovering { rebuild, .. })
-            | State::Fenced(Fenced { rebuild, .. }) => rebuild.usage_on_disk(),
-            State::Loading(_) | State::Serving(_) | State::Crossing(_) => self.tables().0.usage(),
-        }
-    }
-
-    /// For compaction: logs a record again if the disk still needs it. Until the shard serves,
-    /// that includes records that no witness has named, since a salvage may yet want them.
-    pub fn rewrite(&self, logged: &Record, log: &dyn Log) -> bool {
-        let is_needed = |record: &&Record| record.rank() == logged.rank() && !self.me.is_notary;
-        let record = self.highest(logged.key()).filter(is_needed);
-        record.map(|record| log.append(self.me.shard, Entry::Keep(record.clone()))).is_some()
-    }
-
-    /// For compaction, after damage: logs what is wanted of all that the disk should hold of one bucket.
-    pub fn rewrite_bucket(&self, bucket: u16, is_wanted: impl Fn(&Record) -> bool, log: &dyn Log) {
-        let (table, proven) = self.tables();
-        let proven = proven.into_iter().flat_map(|table| table.bucket(bucket));
-        let is_above_table = |record: &&Record| record.outranks(table.newest(record.key()));
-        let proven = proven.map(Register::newest).filter(is_above_table);
-        for record in table.bucket(bucket).map(Register::newest).chain(proven) {
-            if is_wanted(record) {
-                self.rewrite(record, log);
-            }
-        }
     }
 
     /// As safe as a crash, which is all that this is. The memory now counts as a disk.
@@ -727,20 +707,13 @@ impl Replica {
     /// Empties the current state, for the caller to replace, into what the disk holds or will.
     fn dismantle(&mut self) -> Rebuild {
         match &mut self.state {
-            State::Loading(table) => Rebuild::new(table.take(), 0),
+            State::Loading(table) => Rebuild::new(table.take(), Logged::new(table.settings())),
             State::Recovering(recovering) => recovering.rebuild.take(),
             State::Serving(serving) | State::Crossing(Crossing { serving, .. }) => {
                 serving.dismantle()
             }
             State::Fenced(fenced) => fenced.dismantle(),
         }
-    }
-
-    fn highest(&self, key: &[u8]) -> Option<&Record> {
-        let (table, proven) = self.tables();
-        let candidates =
-            table.newest(key).into_iter().chain(proven.and_then(|table| table.newest(key)));
-        candidates.max_by_key(|record| record.rank())
     }
 
     pub fn size(&self) -> crate::Size {

@@ -2,9 +2,10 @@
 
 use std::sync::Arc;
 
+use super::logged::Logged;
 use super::transfer::Target;
 use crate::table::Table;
-use crate::{Entry, Epoch, Fingerprint, Key, Log, Position, Record, Settings, ShardId, Tag, Usage};
+use crate::{Epoch, Fingerprint, Log, Record, Settings, ShardId, Tag, Usage};
 
 /// A turn ends with the bucket in which it has been through this many pages' worth of registers. It
 /// holds the shard's lock, and a node answers no survey until it has had that.
@@ -19,16 +20,24 @@ pub(super) struct Rebuild {
     proven: Table,
     /// `None` while that is the usage of `cached`.
     on_disk: Option<Usage>,
-    logged: Position,
+    pub logged: Logged,
+    /// Only a recovery leaves records to a checkpoint.
+    pub may_defer: bool,
 }
 
 impl Rebuild {
-    /// `table` is on disk once the log is durable up to `logged`.
-    pub fn new(mut table: Table, logged: Position) -> Rebuild {
+    /// `logged` is of `table`.
+    pub fn new(mut table: Table, logged: Logged) -> Rebuild {
         for record in table.select_unsettled(|_| true) {
             table.insert(&record, true);
         }
-        Rebuild { proven: Table::new(table.settings()), cached: table, on_disk: None, logged }
+        Rebuild {
+            proven: Table::new(table.settings()),
+            cached: table,
+            on_disk: None,
+            logged,
+            may_defer: false,
+        }
     }
 
     pub fn cached(&self) -> &Table {
@@ -47,12 +56,13 @@ impl Rebuild {
     /// Moves everything into a new rebuild in which nothing is proven.
     pub fn restart(&mut self) -> Rebuild {
         self.cached.adopt(&self.proven);
-        Rebuild::new(self.cached.take(), self.logged)
+        Rebuild { may_defer: self.may_defer, ..Rebuild::new(self.cached.take(), self.logged) }
     }
 
     /// Moves everything out as it is.
     pub fn take(&mut self) -> Rebuild {
-        std::mem::replace(self, Rebuild::new(Table::new(self.cached.settings()), 0))
+        let empty = Rebuild::new(Table::new(self.cached.settings()), self.logged);
+        Rebuild { may_defer: false, ..std::mem::replace(self, empty) }
     }
 
     /// Takes one turn at [`Rebuild::restart`], in place, and says whether that is done.
@@ -123,10 +133,10 @@ impl Rebuild {
                 .filter_map(Record::lowered)
                 .collect();
             for record in lowered {
+                let lifted = self.cached.newest(record.key()).expect("it was just found");
+                self.logged.replace(lifted, Some(record.clone()), shard, log);
                 self.cached.remove(record.key());
                 self.cached.insert(&record, true);
-                self.logged =
-                    log.append(shard, Entry::Replace(Key::new(record.key()), Some(record)));
             }
             work
         })
@@ -153,8 +163,7 @@ impl Rebuild {
         for register in self.cached.bucket(bucket) {
             let proven = self.proven.newest(register.key());
             if register.newest().tag() > Tag::of(proven) {
-                let entry = Entry::Replace(Key::new(register.key()), proven.cloned());
-                self.logged = log.append(shard, entry);
+                self.logged.replace(register.newest(), proven.cloned(), shard, log);
             }
         }
     }
@@ -176,7 +185,7 @@ impl Rebuild {
     }
 
     pub fn is_flushed(&self, log: &dyn Log) -> bool {
-        log.durable() >= self.logged
+        log.durable() >= self.logged.position
     }
 
     /// The state, after [`Rebuild::conclude`].
@@ -209,11 +218,16 @@ impl Target for Rebuild {
 
     fn learn(&mut self, record: &Record, is_settled: bool, shard: ShardId, log: &dyn Log) {
         let (cached, proven) = (self.cached.newest(record.key()), self.proven.newest(record.key()));
+        let held = Tag::of(cached).max(Tag::of(proven));
         let superseded = proven.filter(|proven| proven.outranks(cached)).or(cached).map(Usage::of);
         if self.proven.insert(record, is_settled) && record.outranks(cached) {
             let before = self.usage_on_disk();
             self.on_disk = Some(before + Usage::of(record) - superseded.unwrap_or_default());
-            self.logged = log.append(shard, Entry::Keep(record.clone()));
+            if self.may_defer && log.defer(shard) {
+                self.logged.note(record.key(), held, record.tag());
+            } else {
+                self.logged.keep(record, held, shard, log);
+            }
         }
     }
 

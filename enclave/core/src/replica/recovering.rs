@@ -34,7 +34,8 @@ enum Stage {
 }
 
 impl Recovering {
-    pub fn new(rebuild: Rebuild) -> Recovering {
+    pub fn new(mut rebuild: Rebuild) -> Recovering {
+        rebuild.may_defer = true;
         Recovering {
             rebuild,
             epoch: 0,
@@ -113,14 +114,15 @@ impl Recovering {
         if self.is_concluding() && self.rebuild.conclude(context.me.shard, context.log) {
             self.stage = Stage::Flushing;
         }
-        // The static bound counts on a serving replica's disk to hold what its memory does.
+        // The static bound counts on a serving replica's disk to hold what its memory does, unless it is behind.
         if !(matches!(self.stage, Stage::Flushing) && self.rebuild.is_flushed(context.log)) {
             return None;
         }
         let mut table = self.rebuild.take_proven();
         // An earlier incarnation may have confirmed any record that is not settled yet.
         table.expose_unsettled();
-        Some(Serving::new(self.epoch, table, self.lives.take()))
+        self.rebuild.logged.serve_in(self.epoch, context.me.shard, context.log);
+        Some(Serving::new(self.epoch, table, self.rebuild.logged, self.lives.take()))
     }
 
     fn copy(&mut self, peers: &[(NodeId, Report)], is_early: bool, context: &mut Context) {

@@ -1,6 +1,7 @@
 //! A member that is known to hold everything it has ever helped to complete.
 
 use super::lives::Lives;
+use super::logged::Logged;
 use super::pull::{Arrival, Progress, Puller};
 use super::quota::Quota;
 use super::rebuild::Rebuild;
@@ -28,8 +29,7 @@ pub(super) struct Serving {
     /// As the vouch gave it, or the members that this one recovered among.
     pub era: Era,
     table: Table,
-    /// The last position that this replica appended at.
-    logged: Position,
+    pub logged: Logged,
     pub quota: Quota,
     catch_up: Option<Transfer>,
     catch_up_at: Option<Micros>,
@@ -52,13 +52,13 @@ struct Copying {
 }
 
 impl Serving {
-    /// All of `table` must be on disk.
-    pub fn new(epoch: Epoch, table: Table, lives: Option<Lives>) -> Serving {
+    /// `logged` is of `table`.
+    pub fn new(epoch: Epoch, table: Table, logged: Logged, lives: Option<Lives>) -> Serving {
         Serving {
             epoch,
             era: 0,
             table,
-            logged: 0,
+            logged,
             quota: Quota::default(),
             catch_up: None,
             catch_up_at: None,
@@ -134,12 +134,12 @@ impl Serving {
                 // The reply says that this record or a higher one is on the disk.
                 if let Some(held) = self.table.newest(record.key())
                     && !record.outranks(Some(held))
-                    && log.may_lack_records()
+                    && (log.may_lack_records() || log.is_behind(me.shard))
                 {
-                    self.logged = log.append(me.shard, Entry::Keep(held.clone()));
+                    self.logged.append(Entry::Keep(held.clone()), me.shard, log);
                 }
                 self.learn(&record, false, me.shard, log);
-                after = self.logged;
+                after = self.logged.position;
                 Answer::Stored { incarnation: me.incarnation, at_quota: self.quota.is_reached() }
             }
             Request::Confirm { key, confirmation, .. } => {
@@ -271,10 +271,11 @@ impl Serving {
         {
             // This member will stand for the old side's holders, which exposed these records.
             self.table.expose_unsettled();
-            copy.logged = Some(self.logged);
+            copy.logged = Some(self.logged.position);
         }
         if copy.logged.is_some_and(|logged| logged <= context.log.durable())
             && !context.log.may_lack_records()
+            && !context.log.is_behind(context.me.shard)
         {
             self.obeyed = self.obeyed.max(copy.ballot);
             self.copy = None;
@@ -335,8 +336,9 @@ impl Target for Serving {
     }
 
     fn learn(&mut self, record: &Record, is_settled: bool, shard: ShardId, log: &dyn Log) {
+        let held = Tag::of(self.table.newest(record.key()));
         if self.table.insert(record, is_settled) {
-            self.logged = log.append(shard, Entry::Keep(record.clone()));
+            self.logged.keep(record, held, shard, log);
         }
     }
 }

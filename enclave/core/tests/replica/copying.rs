@@ -39,10 +39,10 @@ fn a_log_that_may_lack_records_does_not_count_for_a_copy() {
     let mut peers = [(1, Rig::serving(1, &[record(1)]))];
     let mut rig = Rig::serving(ME, &[record(1)]);
     rig.obey(3, COPY);
-    for may_lack_records in [true, false] {
-        rig.disk.may_lack_records = may_lack_records;
+    for (may_lack_records, is_behind) in [(true, false), (false, true), (false, false)] {
+        (rig.disk.may_lack_records, rig.disk.is_behind) = (may_lack_records, is_behind);
         (0..10).for_each(|_| rig.exchange(&mut peers));
-        assert_eq!(rig.replica.is_copying(), may_lack_records);
+        assert_eq!(rig.replica.is_copying(), may_lack_records || is_behind);
     }
 }
 

@@ -35,11 +35,12 @@ struct Disk {
     appended: Cell<Position>,
     is_backlogged: bool,
     may_lack_records: bool,
+    is_behind: bool,
 }
 
 impl Log for Disk {
-    fn append(&self, _: ShardId, _: Entry) -> Position {
-        self.appended.update(|position| position + 1);
+    fn append(&self, _: ShardId, entry: Entry) -> Position {
+        self.appended.update(|position| position + u64::from(!matches!(entry, Entry::Stamp(_))));
         self.appended.get()
     }
 
@@ -49,6 +50,10 @@ impl Log for Disk {
 
     fn is_backlogged(&self) -> bool {
         self.is_backlogged
+    }
+
+    fn is_behind(&self, _: ShardId) -> bool {
+        self.is_behind
     }
 
     fn may_lack_records(&self) -> bool {

@@ -3,11 +3,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use pawl_core::{Entry, Log, Record, ShardId, Usage};
-use pawl_disk::{Compactor, Folder, Live};
+use pawl_core::{Entry, Log};
+use pawl_disk::Folder;
 use tempfile::tempdir;
 
-use crate::store::{KEY, PATIENCE, Store, copy_files, edit, files, record, wait_until};
+use crate::store::{KEY, PATIENCE, Store, Watched, copy_files, edit, files, record, wait_until};
 
 #[test]
 fn a_lost_folder_stops_acknowledgements_and_is_then_rebuilt() {
@@ -24,28 +24,29 @@ fn a_lost_folder_stops_acknowledgements_and_is_then_rebuilt() {
     assert!(store.log.is_backlogged() && !store.log.flush(Duration::from_millis(100)));
     assert_eq!(store.log.durable(), 10);
 
-    let compactor = store.compact();
+    let checkpointer = store.checkpoint();
     fs::remove_file(&path).unwrap();
     assert!(store.log.flush(PATIENCE) && !store.log.is_backlogged());
     assert!(Folder::lock(&path, KEY, rand::random).is_err(), "the new folder is not locked");
     wait_until(|| store.log.is_whole());
-    drop(compactor);
+    drop(checkpointer);
     store.assert_survives_restart(&path);
 }
 
+#[cfg(target_os = "linux")]
 #[test]
 fn a_folder_that_cannot_be_flushed_is_loaded_and_is_not_yet_durable() {
     let parent = tempdir().unwrap();
-    let (path, away) = (parent.path().join("state"), parent.path().join("away"));
+    let path = parent.path().join("state");
     Store::open(&path).write(0..10, 1);
 
-    // It is out of reach from when it has been read until the load has ended.
-    let folder = Folder::lock(&path, KEY, rand::random).unwrap();
-    let loaded = folder.load(|_, _| drop(fs::rename(&path, &away))).unwrap();
-    fs::rename(&away, &path).unwrap();
-    assert_eq!((loaded.summary.entries, loaded.summary.unflushed), (10, 1));
+    // Its name cannot be flushed while its parent cannot be opened.
+    let folder =
+        crate::unread::without_reading(parent.path(), || Folder::lock(&path, KEY, rand::random));
+    let store = Store::open_with(folder.unwrap(), || ());
+    assert_eq!((store.entries, store.summary.unflushed), (10, 1));
 
-    let log = loaded.start(|_, _| ()).unwrap();
+    let log = &store.log;
     assert!(log.flush(PATIENCE) && log.durable() < log.loaded_position());
 }
 
@@ -76,9 +77,9 @@ fn an_idle_log_makes_good_an_older_copy_of_its_open_segment() {
     copy_files(state.path(), copy.path());
     store.write(0..10, 2);
     fs::rename(&files(copy.path())[0], &files(state.path())[0]).unwrap();
-    let compactor = store.compact();
+    let checkpointer = store.checkpoint();
     wait_until(|| store.log.losses() > 0 && store.log.is_whole());
-    drop(compactor);
+    drop(checkpointer);
     store.assert_survives_restart(state.path());
 }
 
@@ -97,14 +98,14 @@ fn a_volume_that_is_mounted_late_keeps_its_records_and_clears_no_newer_ones() {
     store.write([0], 1);
     fs::rename(&path, parent.path().join("hidden")).unwrap();
     fs::rename(&volume, &path).unwrap();
-    let compactor = store.compact();
+    let checkpointer = store.checkpoint();
     // This node has not seen the volume's record of shard 1, and takes that shard for a newcomer.
     store.append(1, Entry::Clear);
     store.write([4], 1);
     wait_until(|| store.log.losses() > 0 && store.log.is_whole());
     assert_eq!(store.log.unloaded_segments(), 5);
     expected.extend(store.records());
-    drop((compactor, store));
+    drop((checkpointer, store));
     assert_eq!(expected.len(), 3);
     assert!(Store::open(&path).records() == expected);
 }
@@ -120,9 +121,9 @@ fn a_segment_that_was_misread_at_the_start_outlasts_compaction() {
     assert!(store.records().is_empty());
 
     (1..=40).for_each(|counter| store.write(0..50, counter));
-    let (next, compactor) = (files(state.path()).remove(1), store.compact());
+    let (next, checkpointer) = (files(state.path()).remove(1), store.checkpoint());
     wait_until(|| !next.exists());
-    drop((compactor, store));
+    drop((checkpointer, store));
     assert_eq!(Store::open(state.path()).records().len(), 51);
 }
 
@@ -158,37 +159,14 @@ fn an_idle_disk_is_found_to_fail_and_to_work_again() {
 }
 
 #[test]
-fn a_log_needs_help_once_it_holds_writes_back_for_a_compactor_that_is_stuck() {
-    /// Its compactor hangs at the first record that it reads.
-    struct Stuck(Arc<Store>, Mutex<()>);
-
-    impl Live for Stuck {
-        fn usage(&self) -> Usage {
-            self.0.usage()
-        }
-
-        fn holds(&self, _: ShardId) -> bool {
-            true
-        }
-
-        fn rewrite(&self, shard: ShardId, logged: &Record) -> bool {
-            drop(self.1.lock());
-            self.0.rewrite(shard, logged)
-        }
-
-        fn rewrite_all(
-            &self,
-            is_wanted: &dyn Fn(ShardId, &Record) -> bool,
-            pace: &mut dyn FnMut(),
-        ) {
-            self.0.rewrite_all(is_wanted, pace)
-        }
-    }
-
-    let state = tempdir().unwrap();
-    let stuck = Arc::new(Stuck(Store::open(state.path()), Mutex::default()));
-    let (store, _compactor) = (&stuck.0, Compactor::start(&stuck.0.log, stuck.clone()).unwrap());
-    let (hang, mut counter) = (stuck.1.lock(), 0);
+fn a_log_needs_help_once_it_holds_writes_back_for_a_checkpointer_that_is_stuck() {
+    let (state, gate) = (tempdir().unwrap(), Arc::new(Mutex::new(())));
+    let (store, passed) = (Store::open(state.path()), Arc::clone(&gate));
+    // It hangs at the first record that it reads.
+    let _checkpointer =
+        Watched(store.clone(), move |is_scan: bool| drop(is_scan.then(|| passed.lock())))
+            .checkpoint();
+    let (hang, mut counter) = (gate.lock(), 0);
     wait_until(|| {
         counter += 1;
         store.write(0..200, counter);

@@ -12,9 +12,9 @@ use tempfile::{TempDir, tempdir};
 
 use crate::store::{KEY, Store, edit, files};
 
-const HEADER_BYTES: usize = 84;
+const HEADER_BYTES: usize = 88;
 /// Of a frame that holds one of the records 0 to 9.
-const FRAME_BYTES: usize = 4077;
+const FRAME_BYTES: usize = 4081;
 
 /// A folder with one segment of ten frames.
 fn ten_frames() -> (TempDir, PathBuf) {
@@ -30,7 +30,7 @@ fn load_after(change: impl FnOnce(&mut Vec<u8>)) -> (u64, [u64; 3]) {
     let (state, segment) = ten_frames();
     edit(&segment, change);
     let store = Store::open(state.path());
-    let Summary { entries, torn, damaged, foreign, .. } = store.summary;
+    let (Summary { torn, damaged, foreign, .. }, entries) = (store.summary, store.entries);
     store.write([10], 1);
     store.assert_survives_restart(state.path());
     (entries, [torn, damaged, foreign])
@@ -82,11 +82,11 @@ fn a_flood_of_markers_ends_the_search() {
 fn a_folder_lent_to_the_wrong_node_is_whole_when_it_comes_back() {
     let (state, _) = ten_frames();
     let stranger = Store::open_with_key(state.path(), [2; 32]);
-    assert_eq!((stranger.summary.foreign, stranger.summary.entries), (1, 0));
-    let compactor = stranger.compact();
+    assert_eq!((stranger.summary.foreign, stranger.entries), (1, 0));
+    let checkpointer = stranger.checkpoint();
     (1..20).for_each(|counter| stranger.write(0..50, counter));
-    drop((compactor, stranger));
-    assert_eq!(Store::open(state.path()).summary.entries, 10);
+    drop((checkpointer, stranger));
+    assert_eq!(Store::open(state.path()).entries, 10);
 }
 
 #[test]
@@ -116,8 +116,8 @@ fn odd_and_huge_files_are_passed_over() {
     File::options().write(true).open(segment).unwrap().set_len(1 << 40).unwrap();
 
     let store = Store::open(state.path());
-    let Summary { entries, damaged, foreign, ignored, .. } = store.summary;
-    assert_eq!((entries, damaged, foreign, ignored), (10, 1, 2, 5));
+    let Summary { damaged, foreign, ignored, .. } = store.summary;
+    assert_eq!((store.entries, damaged, foreign, ignored), (10, 1, 2, 5));
     store.write([10], 1);
     store.assert_survives_restart(state.path());
 }

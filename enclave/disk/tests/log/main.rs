@@ -1,6 +1,6 @@
 //! The log through its public interface, on real files.
 
-mod compaction;
+mod checkpoints;
 mod failing_disk;
 mod hostile_folder;
 mod replacement;

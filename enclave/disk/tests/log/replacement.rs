@@ -1,12 +1,10 @@
-//! Only its place in the log lets a `Replace` beat a higher record, so the order of deletion matters.
+//! Only its place in the log lets a `Replace` beat a higher record, and a power cut may undo any deletion.
 
 use std::fs;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
 
-use parking_lot::Mutex;
-use pawl_core::{Entry, Key, Record, ShardId, Usage};
-use pawl_disk::{Compactor, Live};
+use pawl_core::{Entry, Key, Record};
+
 use tempfile::{TempDir, tempdir};
 
 use crate::store::{Store, files, record, wait_until};
@@ -15,7 +13,7 @@ const LOWERED: u16 = 1000;
 const ERASED: u16 = 1004;
 
 #[test]
-fn a_replaced_record_never_returns_as_its_segments_are_compacted() {
+fn a_replaced_record_never_returns_as_its_segments_are_deleted() {
     let state = tempdir().unwrap();
     let store = Store::open(state.path());
     store.write([LOWERED, ERASED], 9);
@@ -32,51 +30,19 @@ fn a_replaced_record_never_returns_as_its_segments_are_compacted() {
     );
 
     (1..=40).for_each(|counter| store.write(0..50, counter));
-    let (path, stills) = (state.path().to_owned(), Mutex::default());
-    let camera = Arc::new(Camera { store, path, segments: segments.clone(), stills });
-    let compactor = Compactor::start(&camera.store.log, camera.clone()).unwrap();
-    wait_until(|| camera.stills.lock().last().is_some_and(|(left, _)| left.is_empty()));
-    drop(compactor);
+    let before = copy(&files(state.path()));
+    let checkpointer = store.checkpoint();
+    wait_until(|| segments.iter().all(|segment| !segment.exists()));
+    drop(checkpointer);
 
-    let stills = camera.stills.lock();
-    assert_eq!(stills.len(), segments.len() + 1, "a deletion went unseen");
-    for (deleted, (left, folder)) in stills.iter().enumerate() {
-        let held = after_restart(folder.path());
-        assert!(held == [Some(lower.clone()), None], "a record is back after {deleted} deletions");
-        assert_eq!(left, &segments[deleted..], "segments must go oldest first");
-    }
-}
-
-/// Copies the folder whenever one of `segments` has gone. It does so on the compactor's own thread,
-/// which measures the live data between any two deletions.
-struct Camera {
-    store: Arc<Store>,
-    path: PathBuf,
-    segments: Vec<PathBuf>,
-    /// Those of `segments` that were left, and the copy.
-    stills: Mutex<Vec<(Vec<PathBuf>, TempDir)>>,
-}
-
-impl Live for Camera {
-    fn usage(&self) -> Usage {
-        let left = Vec::from_iter(self.segments.iter().filter(|file| file.exists()).cloned());
-        let mut stills = self.stills.lock();
-        if stills.last().is_none_or(|(before, _)| *before != left) {
-            stills.push((left, copy(&files(&self.path))));
-        }
-        self.store.usage()
-    }
-
-    fn holds(&self, shard: ShardId) -> bool {
-        self.store.holds(shard)
-    }
-
-    fn rewrite(&self, shard: ShardId, logged: &Record) -> bool {
-        self.store.rewrite(shard, logged)
-    }
-
-    fn rewrite_all(&self, is_wanted: &dyn Fn(ShardId, &Record) -> bool, pace: &mut dyn FnMut()) {
-        self.store.rewrite_all(is_wanted, pace)
+    for undeleted in 0..1 << segments.len() {
+        let back = segments.iter().enumerate().filter(|(place, _)| undeleted >> place & 1 == 1);
+        let back = back.map(|(_, segment)| before.path().join(segment.file_name().unwrap()));
+        let held = after_restart(copy(&Vec::from_iter(back.chain(files(state.path())))).path());
+        assert!(
+            held == [Some(lower.clone()), None],
+            "a record is back with segments {undeleted:b}"
+        );
     }
 }
 

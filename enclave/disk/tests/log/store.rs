@@ -4,11 +4,12 @@ use std::collections::BTreeMap;
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
-use pawl_core::{Entry, Log, Record, ShardId, Tag, Usage};
-use pawl_disk::{Compactor, DiskLog, Folder, Live, SealingKey, Summary};
+use pawl_core::{DiskStamp, Entry, Log, Record, ScanPosition, ShardId, Tag, Usage};
+use pawl_disk::{Checkpointer, DiskLog, Folder, Live, SealingKey, Summary};
 
 pub const KEY: SealingKey = [1; 32];
 pub const PATIENCE: Duration = Duration::from_secs(60);
@@ -18,6 +19,9 @@ pub type Records = BTreeMap<(ShardId, Vec<u8>), Record>;
 pub struct Store {
     pub log: DiskLog,
     pub summary: Summary,
+    /// How many were loaded, without the stamps.
+    pub entries: u64,
+    pub is_recovering: AtomicBool,
     records: Mutex<Records>,
 }
 
@@ -32,23 +36,43 @@ impl Store {
 
     /// The writer calls `after_flush`, which can make the disk slow.
     pub fn open_with(folder: Folder, after_flush: impl Fn() + Send + 'static) -> Arc<Store> {
-        let records = Mutex::default();
-        let replay = |shard, entries: Vec<Entry>| {
-            entries.into_iter().for_each(|entry| apply(&mut records.lock(), shard, entry));
+        let (records, count) = (Mutex::default(), AtomicU64::new(0));
+        let replay = |shard, entries: &mut dyn Iterator<Item = Entry>| {
+            for entry in entries {
+                count.fetch_add((!matches!(entry, Entry::Stamp(_))).into(), SeqCst);
+                apply(&mut records.lock(), shard, entry);
+            }
         };
-        let loaded = folder.load(replay).unwrap();
-        let summary = loaded.summary;
-        Arc::new(Store { log: loaded.start(move |_, _| after_flush()).unwrap(), summary, records })
+        let (log, loader) = folder.open(move |_, _| after_flush()).unwrap();
+        let summary = loader.load(replay, drop);
+        Arc::new(Store {
+            log,
+            summary,
+            entries: count.into_inner(),
+            is_recovering: false.into(),
+            records,
+        })
     }
 
-    pub fn compact(self: &Arc<Store>) -> Compactor {
-        Compactor::start(&self.log, self.clone()).unwrap()
+    pub fn checkpoint(self: &Arc<Store>) -> Checkpointer {
+        Checkpointer::start(&self.log, self.clone()).unwrap()
     }
 
     pub fn append(&self, shard: ShardId, entry: Entry) {
         let mut records = self.records.lock();
         apply(&mut records, shard, entry.clone());
         self.log.append(shard, entry);
+    }
+
+    /// As a recovery does. Says whether the record was deferred.
+    pub fn recover(&self, shard: ShardId, record: Record) -> bool {
+        let mut records = self.records.lock();
+        apply(&mut records, shard, Entry::Keep(record.clone()));
+        self.log.defer(shard) || self.log.append(shard, Entry::Keep(record)) == 0
+    }
+
+    pub fn live_bytes(&self) -> u64 {
+        self.usage().into_iter().flatten().map(|usage| usage.bytes).sum()
     }
 
     /// Writes the registers, and waits for the disk.
@@ -73,30 +97,76 @@ impl Store {
 }
 
 impl Live for Store {
-    fn usage(&self) -> Usage {
-        let usage = |record: &Record| Usage { registers: 1, bytes: record.size_bytes() as u64 };
-        self.records.lock().values().map(usage).sum()
-    }
-
-    fn holds(&self, _: ShardId) -> bool {
-        true
-    }
-
-    fn rewrite(&self, shard: ShardId, logged: &Record) -> bool {
+    fn usage(&self) -> Vec<Option<Usage>> {
         let records = self.records.lock();
-        let held = records
-            .get(&(shard, logged.key().to_vec()))
-            .filter(|held| held.rank() == logged.rank());
-        held.map(|held| self.log.append(shard, Entry::Keep(held.clone()))).is_some()
+        let shards = records.keys().next_back().map_or(0, |it| usize::from(it.0) + 1);
+        let mut usage = vec![Usage::default(); shards.max(4)];
+        for ((shard, _), record) in records.iter() {
+            usage[usize::from(*shard)].bytes += record.size_bytes() as u64;
+        }
+        usage.into_iter().map(Some).collect()
     }
 
-    fn rewrite_all(&self, is_wanted: &dyn Fn(ShardId, &Record) -> bool, pace: &mut dyn FnMut()) {
-        for ((shard, _), record) in Store::records(self) {
-            if is_wanted(shard, &record) {
-                self.rewrite(shard, &record);
-            }
-            pace();
-        }
+    fn scan(
+        &self,
+        shard: ShardId,
+        next: &mut ScanPosition,
+        out: &mut Vec<Record>,
+    ) -> Option<DiskStamp> {
+        let records = self.records.lock();
+        let from =
+            [b"register-", next.0.to_be_bytes().split(|&byte| byte == 0).next().unwrap()].concat();
+        let mut rest = records.range((shard, from)..(shard + 1, Vec::new())).map(|it| it.1);
+        let Some(record) = rest.find(|it| position(it.key()) >= *next) else {
+            return Some(DiskStamp::default());
+        };
+        next.0 = position(record.key()).0 + 1;
+        out.push(record.clone());
+        None
+    }
+
+    fn is_recovering(&self, _: ShardId) -> bool {
+        self.is_recovering.load(SeqCst)
+    }
+
+    fn position_of(&self, _: ShardId, key: &[u8]) -> Option<ScanPosition> {
+        Some(position(key))
+    }
+}
+
+/// In the order of the keys.
+fn position(key: &[u8]) -> ScanPosition {
+    let digits = [&key[b"register-".len()..], &[0; 8]].concat();
+    ScanPosition(u64::from_be_bytes(*digits.first_chunk().unwrap()))
+}
+
+/// A store whose checkpointer calls the hook whenever it measures memory, and with `true` when it scans.
+pub struct Watched<F>(pub Arc<Store>, pub F);
+
+impl<F: Fn(bool) + Send + Sync + 'static> Watched<F> {
+    pub fn checkpoint(self) -> Checkpointer {
+        Checkpointer::start(&self.0.clone().log, Arc::new(self)).unwrap()
+    }
+}
+
+impl<F: Fn(bool) + Send + Sync> Live for Watched<F> {
+    fn usage(&self) -> Vec<Option<Usage>> {
+        self.1(false);
+        self.0.usage()
+    }
+
+    fn scan(
+        &self,
+        shard: ShardId,
+        next: &mut ScanPosition,
+        out: &mut Vec<Record>,
+    ) -> Option<DiskStamp> {
+        self.1(true);
+        self.0.scan(shard, next, out)
+    }
+
+    fn position_of(&self, shard: ShardId, key: &[u8]) -> Option<ScanPosition> {
+        self.0.position_of(shard, key)
     }
 }
 
@@ -149,6 +219,7 @@ fn apply(records: &mut Records, shard: ShardId, entry: Entry) {
             }
         }
         Entry::Replace(key, Some(record)) => drop(records.insert((shard, key.to_vec()), record)),
+        Entry::Stamp(_) => {}
         Entry::Clear => records.retain(|(of, _), _| *of != shard),
         Entry::Replace(key, None) => drop(records.remove(&(shard, key.to_vec()))),
     }

@@ -6,16 +6,14 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
 use std::thread;
 
-use pawl_disk::{Folder, Live};
+use pawl_disk::Folder;
 use tempfile::tempdir;
 
 use crate::store::{KEY, Store, copy_files, files, wait_until};
 
-/// Only a shrinking makes files on the compactor's own thread.
 #[test]
-fn a_swap_while_segments_are_shrunk_is_made_good() {
-    // The copies of live records are dropped where they are, and the records between them stay.
-    assert_every_swap_is_made_good("log-compactor", |store, _| {
+fn a_swap_while_checkpoints_are_written_is_made_good() {
+    assert_every_swap_is_made_good("checkpointer", |store, _| {
         (0..5).for_each(|round| store.write((0..300).map(|it| it + it % 10 / 9 * 1000 * round), 2))
     });
 }
@@ -68,17 +66,17 @@ fn run(thread: &'static str, prepare: fn(&Store, &Path), (step, is_empty): (usiz
     prepare(&store, &state);
 
     steps_left.store(step, SeqCst);
-    let compactor = store.compact();
+    let checkpointer = store.checkpoint();
     let holds_all = || {
         let copy = tempdir().unwrap();
         let found = fs::read_dir(&state).into_iter().flatten().flatten();
         found.for_each(|file| drop(fs::copy(file.path(), copy.path().join(file.file_name()))));
         Store::open(copy.path()).records() == store.records()
     };
-    let is_small = || store.log.disk_bytes() < 2 * store.usage().bytes + (1 << 20);
+    let is_small = || store.log.disk_bytes() < 2 * store.live_bytes() + (1 << 20);
     wait_until(|| is_small() && store.log.is_whole() && holds_all());
     steps_left.store(usize::MAX, SeqCst);
     wait_until(|| store.log.is_whole() && holds_all());
-    drop(compactor);
+    drop(checkpointer);
     gone.exists()
 }

@@ -36,10 +36,10 @@ fn a_segment_that_was_unread_drops_older_records_unless_they_have_served_since()
         Store::open(state.path()).write([0], 1);
         log_alone(state.path(), 0, Entry::Clear);
         let store = open_without(state.path(), &files(state.path())[1]);
-        let compactor = store.compact();
+        let checkpointer = store.checkpoint();
         assert_eq!(store.log.lacks_records(|| has_served), !has_served);
         wait_until(|| store.log.is_whole());
-        drop((compactor, store));
+        drop((checkpointer, store));
         assert_eq!(Store::open(state.path()).records().len(), usize::from(has_served));
     }
 }
@@ -70,9 +70,9 @@ fn writing_the_log_afresh_takes_no_room_for_a_second_copy() {
         } else {
             fs::rename(&stray, &segments[3]).unwrap();
         }
-        let compactor = store.compact();
+        let checkpointer = store.checkpoint();
         wait_until(|| store.log.losses() > 0 && store.log.is_whole());
-        drop(compactor);
+        drop(checkpointer);
         assert!(peak.load(SeqCst) < before / 2 * 3, "{before} bytes grew to {peak:?}");
         if !is_damaged {
             fs::remove_file(&segments[3]).unwrap();
@@ -90,7 +90,7 @@ fn the_log_says_that_it_may_lack_records_until_it_has_been_written_afresh() {
     let store = open_without(state.path(), &files(state.path())[1]);
     assert!(store.log.may_lack_records());
     assert!(!store.log.lacks_records(|| true) && store.log.may_lack_records());
-    let _compactor = store.compact();
+    let _checkpointer = store.checkpoint();
     wait_until(|| !store.log.may_lack_records());
 }
 
@@ -102,7 +102,7 @@ fn a_segment_that_cannot_be_read_names_no_manifest_to_wait_for() {
     let serial =
         || Folder::lock(state.path(), KEY, rand::random).unwrap().manifest_serial().unwrap();
     assert_eq!(serial(), 7);
-    assert_eq!(without(files(state.path()).last().unwrap(), serial), 3);
+    assert_eq!(without_reading(files(state.path()).last().unwrap(), serial), 3);
 }
 
 fn assert_undoes_no_later_write(open_without: impl Fn(&Path, &Path) -> Arc<Store>) {
@@ -127,19 +127,20 @@ fn log_alone(state: &Path, manifest_serial: u64, entry: Entry) {
 }
 
 fn open_without(state: &Path, segment: &Path) -> Arc<Store> {
-    let store = without(segment, || Store::open(state));
+    let store = without_reading(segment, || Store::open(state));
     assert_eq!(store.summary.unread, 1);
     store
 }
 
-fn without<T>(segment: &Path, action: impl FnOnce() -> T) -> T {
+pub fn without_reading<T>(path: &Path, action: impl FnOnce() -> T) -> T {
     // Root would read the file whatever its mode. This binds only the test's own threads.
     let mut rights = capabilities(None).unwrap();
     rights.effective = CapabilitySet::empty();
     set_capabilities(None, rights).unwrap();
 
-    fs::set_permissions(segment, Permissions::from_mode(0o000)).unwrap();
+    let before = fs::metadata(path).unwrap().permissions();
+    fs::set_permissions(path, Permissions::from_mode(0o100)).unwrap();
     let result = action();
-    fs::set_permissions(segment, Permissions::from_mode(0o600)).unwrap();
+    fs::set_permissions(path, before).unwrap();
     result
 }

@@ -28,10 +28,15 @@ fn each_shard_is_loaded_in_the_order_appended_whatever_the_files_are_called() {
     }
 
     let shards = Mutex::new(vec![Vec::new(); 3]);
-    let deliver = |shard, entries| shards.lock()[usize::from(shard)].extend(entries);
-    let summary =
-        Folder::lock(state.path(), KEY, rand::random).unwrap().load(deliver).unwrap().summary;
-    assert!(summary.is_clean() && summary.entries == 1200, "{summary}");
+    let deliver = |shard, entries: &mut dyn Iterator<Item = Entry>| {
+        shards.lock()[usize::from(shard)].extend(entries)
+    };
+    let finished = Mutex::new(Vec::new());
+    let finish = |shard| finished.lock().push(shards.lock()[usize::from(shard)].len());
+    let (_log, loader) =
+        Folder::lock(state.path(), KEY, rand::random).unwrap().open(|_, _| ()).unwrap();
+    let summary = loader.load(deliver, finish);
+    assert!(summary.is_clean() && finished.into_inner() == [400; 3], "{summary}");
     assert_eq!(shards.into_inner(), vec![(0..400).map(entry).collect::<Vec<_>>(); 3]);
 }
 
@@ -40,12 +45,12 @@ fn an_entry_is_in_its_file_by_the_time_it_is_reported() {
     let state = tempdir().unwrap();
     let path = state.path().to_owned();
     let (report, reports) = mpsc::channel();
-    let loaded = Folder::lock(&path, KEY, rand::random).unwrap().load(|_, _| ()).unwrap();
+    let folder = Folder::lock(&path, KEY, rand::random).unwrap();
     let on_flush = move |position, _| {
         let bytes = fs::read(&files(&path)[0]).unwrap();
         report.send((position, pawl_disk::decode_segment(&KEY, &bytes).len())).unwrap();
     };
-    let log = loaded.start(on_flush).unwrap();
+    let (log, _) = folder.open(on_flush).unwrap();
 
     assert_eq!(log.durable(), 0);
     for position in 1..=5 {
@@ -59,8 +64,8 @@ fn an_entry_is_in_its_file_by_the_time_it_is_reported() {
 fn a_slow_disk_backlogs_the_log_until_it_catches_up() {
     let state = tempdir().unwrap();
     let (release, held) = mpsc::channel::<()>();
-    let loaded = Folder::lock(state.path(), KEY, rand::random).unwrap().load(|_, _| ()).unwrap();
-    let log = loaded.start(move |_, _| held.recv().unwrap_or_default()).unwrap();
+    let folder = Folder::lock(state.path(), KEY, rand::random).unwrap();
+    let (log, _) = folder.open(move |_, _| held.recv().unwrap_or_default()).unwrap();
 
     let entry = Entry::Keep(record(0, 1));
     let is_bounded = (0..20_000).any(|_| {
@@ -72,7 +77,7 @@ fn a_slow_disk_backlogs_the_log_until_it_catches_up() {
 
     let appended = log.durable();
     drop(log);
-    assert_eq!(Store::open(state.path()).summary.entries, appended);
+    assert_eq!(Store::open(state.path()).entries, appended);
 }
 
 #[test]
@@ -102,8 +107,7 @@ fn a_folder_is_created_and_has_one_user_at_a_time() {
 #[test]
 fn a_segments_salt_comes_from_the_source_that_the_folder_was_given() {
     let state = tempdir().unwrap();
-    let loaded = Folder::lock(state.path(), KEY, || [0xA5; 32]).unwrap().load(|_, _| ()).unwrap();
-    let log = loaded.start(|_, _| ()).unwrap();
+    let (log, _) = Folder::lock(state.path(), KEY, || [0xA5; 32]).unwrap().open(|_, _| ()).unwrap();
     log.append(0, Entry::Clear);
     assert!(log.flush(PATIENCE));
 

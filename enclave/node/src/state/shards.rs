@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use pawl_core::{
-    Cache, Entry, Log, Membership, Message, NodeId, Peeked, Position, Processes, Record, Refusal,
-    Replica, Report, Response, Settings, ShardId, Tag, Usage, hot_shard,
+    Cache, DiskStamp, Entry, Log, Membership, Message, NodeId, Peeked, Position, Processes, Record,
+    Refusal, Replica, Report, Response, ScanPosition, Settings, ShardId, Tag, Usage, hot_shard,
 };
 use pawl_disk::{DiskLog, Live, LoadWatch};
 use pawl_trust::Enclave;
@@ -22,7 +22,6 @@ pub(crate) struct Shards {
     node: NodeId,
     enclave: Arc<dyn Enclave>,
     leasing: Arc<Leasing>,
-    buckets: u16,
     pub log: LateLog,
     pub load_watch: OnceLock<Arc<LoadWatch>>,
 }
@@ -78,7 +77,6 @@ impl Shards {
             node,
             enclave,
             leasing,
-            buckets: settings.buckets,
             log: LateLog::default(),
             load_watch: OnceLock::new(),
         }
@@ -114,11 +112,11 @@ impl Shards {
 
     /// A replica that has come since [`Shards::begin_loading`] begins empty instead: the log is of a
     /// time before the shard came, or came back.
-    pub fn finish_loading(&self, shard: ShardId, cache: Cache) {
+    pub fn finish_loading(&self, shard: ShardId, cache: impl FnOnce() -> Cache) {
         self.with(shard, |replica| {
             let awaited_serial = self.slots[usize::from(shard)].awaited_serial.load(Relaxed);
-            if !replica.is_notary() && awaited_serial == 0 {
-                replica.finish_loading(cache, self.log.started().loaded_position());
+            if replica.is_loading() && awaited_serial == 0 {
+                replica.finish_loading(cache(), self.log.started().loaded_position());
             }
         });
     }
@@ -146,9 +144,10 @@ impl Shards {
     /// been written afresh from what they hold.
     pub fn disk_alarm(&self) -> Option<Alarm> {
         let failing = Alarm::DiskFailing(self.node);
-        let Some(log) = self.log.0.get() else {
-            return self.load_watch.get().is_some_and(|watch| watch.hangs()).then_some(failing);
-        };
+        if self.load_watch.get().is_some_and(|watch| watch.hangs()) {
+            return Some(failing);
+        }
+        let log = self.log.0.get()?;
         if log.needs_help() {
             return Some(failing);
         }
@@ -276,28 +275,29 @@ impl Shards {
 }
 
 impl Live for Shards {
-    fn usage(&self) -> Usage {
-        let usage = |shard| self.with(shard, |replica| replica.live_usage());
-        self.on_disk().into_iter().filter_map(usage).sum()
+    fn usage(&self) -> Vec<Option<Usage>> {
+        let usage = |slot: &Slot| {
+            slot.replica.lock().as_ref().filter(|it| !it.is_notary()).map(Replica::live_usage)
+        };
+        self.slots.iter().map(usage).collect()
     }
 
-    fn holds(&self, shard: ShardId) -> bool {
-        self.is_on_disk(shard)
+    fn scan(
+        &self,
+        shard: ShardId,
+        next: &mut ScanPosition,
+        out: &mut Vec<Record>,
+    ) -> Option<DiskStamp> {
+        let scan = |replica: &mut Replica| (!replica.is_notary()).then(|| replica.scan(next, out));
+        self.with(shard, scan).flatten().unwrap_or(Some(DiskStamp::default()))
     }
 
-    fn rewrite(&self, shard: ShardId, logged: &Record) -> bool {
-        self.with(shard, |replica| replica.rewrite(logged, self.log.started())).unwrap_or(false)
+    fn is_recovering(&self, shard: ShardId) -> bool {
+        self.with(shard, |replica| replica.is_recovering()) == Some(true)
     }
 
-    fn rewrite_all(&self, is_wanted: &dyn Fn(ShardId, &Record) -> bool, pace: &mut dyn FnMut()) {
-        for shard in self.on_disk() {
-            for bucket in 0..self.buckets {
-                self.with(shard, |replica| {
-                    replica.rewrite_bucket(bucket, |it| is_wanted(shard, it), self.log.started())
-                });
-                pace();
-            }
-        }
+    fn position_of(&self, shard: ShardId, key: &[u8]) -> Option<ScanPosition> {
+        self.with(shard, |replica| replica.scan_position_of(key))
     }
 }
 
@@ -325,7 +325,19 @@ impl LateLog {
 
 impl Log for LateLog {
     fn append(&self, shard: ShardId, entry: Entry) -> Position {
-        self.started().append_quietly(shard, entry)
+        self.started().append_quietly(shard, [entry])
+    }
+
+    fn append_stamped(&self, shard: ShardId, entry: Entry, stamp: DiskStamp) -> Position {
+        self.started().append_quietly(shard, [entry, Entry::Stamp(stamp)])
+    }
+
+    fn defer(&self, shard: ShardId) -> bool {
+        self.started().defer(shard)
+    }
+
+    fn is_behind(&self, shard: ShardId) -> bool {
+        self.0.get().is_some_and(|log| log.is_behind(shard))
     }
 
     fn durable(&self) -> Position {

@@ -227,6 +227,10 @@ impl Script {
         self.node(node).disk.is_backlogged = true;
     }
 
+    pub fn defer_recovered_records(&mut self, node: NodeId) {
+        self.node(node).disk.defers = true;
+    }
+
     /// Drops from the node's disk all that its replica does not ask to keep.
     pub fn compact(&mut self, node: NodeId) {
         let node = self.node(node);

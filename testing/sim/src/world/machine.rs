@@ -14,6 +14,7 @@ use crate::{Image, Mark};
 
 pub const POLL_INTERVAL: Micros = 100 * MILLISECOND;
 const POLLS_PER_SWEEP: u32 = 5;
+const POLLS_PER_CHECKPOINT: u32 = 4;
 pub const SANE_CLOCK: Micros = 1_000_000 * SECOND;
 
 #[derive(Clone)]
@@ -88,6 +89,7 @@ impl World {
         if machine.is_on {
             return;
         }
+        machine.node.assert_disk_is_whole(&self.manifests[machine.manifest]);
         let true_disk = std::mem::take(&mut machine.node.disk.flushed);
         let false_disk = machine.next_disk.take().filter(|image| *image != true_disk);
         let mut is_false = false_disk.is_some();
@@ -106,6 +108,7 @@ impl World {
             Node::start(&self.manifests[machine.manifest], id, self.dice.entropy(), image);
         self.starts += 1;
         machine.life = self.starts;
+        machine.node.disk.defers = self.starts.is_multiple_of(3);
         machine.watches.clear();
         (machine.is_on, machine.tick_at, machine.is_flushing) = (true, None, false);
         machine.peers.iter_mut().for_each(Vec::clear);
@@ -239,6 +242,12 @@ impl World {
                     let abandoned = machine.node.finish_abandoned(clock, out);
                     self.coverage.add(Mark::AbandonedWrite, abandoned as u64);
                 }
+                if machine.polls.is_multiple_of(POLLS_PER_CHECKPOINT)
+                    && !machine.node.disk.behind.get_mut().is_empty()
+                {
+                    machine.node.compact();
+                    self.coverage.hit(Mark::CheckpointBehind);
+                }
                 for replica in machine.node.replicas.iter_mut().flatten() {
                     replica.set_at_quota(now < machine.full_until);
                 }
@@ -275,7 +284,10 @@ impl World {
             let Machine { node, peers, is_false, .. } = &mut self.machines[usize::from(id)];
             let before = node.report(shard).expect("it is a member");
             node.poll(shard, clock, &peers[usize::from(shard)], out);
-            if node.is_serving(shard) && std::mem::take(&mut is_false[usize::from(shard)]) {
+            if node.is_serving(shard)
+                && !node.disk.behind.get_mut().contains(&shard)
+                && std::mem::take(&mut is_false[usize::from(shard)])
+            {
                 self.coverage.hit(Mark::RecoveredFromFalseDisk);
             }
             let after = node.report(shard).expect("it is a member");

@@ -215,7 +215,8 @@ fn a_resume_rewrites_nothing() {
         shard.roll_back(&ALL, &shard.disks());
         assert_eq!(shard.operate(Resume, &ALL), Step::Done);
     }
-    assert_eq!(shard.disks(), disks);
+    let changes = |disks: Vec<_>| Vec::from_iter(disks.into_iter().map(crate::without_stamps));
+    assert_eq!(changes(shard.disks()), changes(disks));
 }
 
 #[test]
@@ -230,7 +231,8 @@ fn a_salvage_rewrites_only_versioned_records_of_earlier_epochs() {
         let disks = shard.disks();
         shard.roll_back(&ALL, &disks);
         assert_eq!(shard.operate(Salvage, &ALL), Step::Done);
-        assert_eq!(shard.disk(A).len() - disks[0].len(), rewritten);
+        let added = crate::without_stamps(shard.disk(A).split_off(disks[0].len()));
+        assert_eq!(added.len(), rewritten);
     }
 }
 

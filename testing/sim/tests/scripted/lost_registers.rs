@@ -112,7 +112,7 @@ fn a_bare_tag_survives_compaction() {
 
     salvage_from(&mut shard, &compacted);
     assert_eq!(read(&mut shard, &EVERYONE), LOST);
-    assert_eq!(compacted[usize::from(A)].len(), 1);
+    assert_eq!(crate::without_stamps(compacted[usize::from(A)].clone()).len(), 1);
 }
 
 #[test]

@@ -3,6 +3,7 @@
 //! Unless it says otherwise, each begins with five serving replicas that hold "old".
 //! `testing/mutations/run` takes rules out of the protocol and sees these tests fail.
 
+mod checkpoints;
 mod clones;
 mod comparisons;
 mod copies;
@@ -41,6 +42,11 @@ use pawl_sim::script::{Job, KEY, Script};
 const WRITTEN: Outcome = Outcome::Written { existed: true };
 /// A, B and C share a rack, so D and E are a write quorum of the replicas.
 const ONE_BIG_RACK: [RackId; 5] = [0, 0, 0, 1, 2];
+
+fn without_stamps(mut disk: pawl_sim::Image) -> pawl_sim::Image {
+    disk.retain(|(_, entry)| !matches!(entry, pawl_core::Entry::Stamp(_)));
+    disk
+}
 
 fn value(text: &str) -> Option<String> {
     Some(text.into())

@@ -264,7 +264,7 @@ fn a_large_shard_is_lifted_and_lowered_in_turns_which_show_as_progress() {
     assert!(lifting > 0 && lowering > 0, "it took {lifting} and {lowering} more turns");
     // The last turn may have yet to be flushed.
     shard.connect(&[A]);
-    assert_eq!(shard.disk(A).len(), 3 * 250);
+    assert_eq!(crate::without_stamps(shard.disk(A)).len(), 3 * 250);
     assert_eq!(finish(&mut shard, &mut salvage, &ALL), Step::Done);
 }
 

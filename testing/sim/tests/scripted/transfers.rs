@@ -29,7 +29,7 @@ fn an_old_disk_fetches_and_logs_only_what_has_changed() {
     shard.recover(A, &[B, C]);
 
     assert_eq!(fetched(&shard), [vec![Key::new(KEY)]]);
-    assert_eq!(shard.disk(A).len(), old.len() + 1);
+    assert_eq!(crate::without_stamps(shard.disk(A).split_off(old.len())).len(), 1);
 }
 
 #[test]

@@ -247,9 +247,13 @@ fn so_is_a_log_of_release_0_2_which_names_no_manifest() {
         let (key, enclave) = (enclave.sealing_key(), enclave.clone());
         Folder::lock(&state, key, move || enclave.random()).unwrap()
     };
-    lock().load(|shard, part| entries.lock().unwrap().push((shard, part))).unwrap();
+    lock()
+        .open(|_, _| ())
+        .unwrap()
+        .1
+        .load(|shard, part| entries.lock().unwrap().push((shard, Vec::from_iter(part))), drop);
     cluster.restore(SPARE, &Disk::Empty).unwrap();
-    let log = lock().load(|_, _| ()).unwrap().start(|_, _| ()).unwrap();
+    let (log, _) = lock().open(|_, _| ()).unwrap();
     for (shard, part) in entries.into_inner().unwrap() {
         part.into_iter().for_each(|entry| _ = log.append(shard, entry));
     }

@@ -150,12 +150,13 @@ fn log(cluster: &Cluster) -> (std::path::PathBuf, Vec<u8>) {
     path.map(|path| (path.clone(), fs::read(path).unwrap())).unwrap_or_default()
 }
 
-/// Where the frames of a segment are. Their markers and lengths are not sealed.
+/// Where the frames of a segment are, but for the first, which only stamps the epoch.
+/// Their markers and lengths are not sealed.
 fn frames(segment: &[u8]) -> Vec<std::ops::Range<usize>> {
-    const HEADER_BYTES: usize = 84;
+    const HEADER_BYTES: usize = 88;
     let frame_at = |start: usize| {
         let length = u32::from_le_bytes(*segment.get(start + 4..)?.first_chunk()?) as usize;
         (length > 0).then_some(start..start + 8 + length)
     };
-    std::iter::successors(frame_at(HEADER_BYTES), |frame| frame_at(frame.end)).collect()
+    std::iter::successors(frame_at(HEADER_BYTES), |frame| frame_at(frame.end)).skip(1).collect()
 }

@@ -25,15 +25,18 @@ fn strip_disk(cluster: &Cluster, node: usize, is_chosen: impl Fn(&[u8]) -> bool)
     let folder = NodeFolder::open(&cluster.node_dir(node)).unwrap();
     let (enclave, newest) = (folder.enclave.clone(), Mutex::new(BTreeMap::new()));
     let state = Folder::lock(&folder.state_dir, enclave.sealing_key(), move || enclave.random());
-    let loaded = state.unwrap().load(|shard, entries| {
-        for entry in entries {
-            let Entry::Keep(record) = entry else { continue };
-            let mut newest = newest.lock().unwrap();
-            let held = newest.entry((shard, Key::new(record.key()))).or_insert(record.clone());
-            *held = std::cmp::max_by_key(held.clone(), record, Record::rank);
-        }
-    });
-    let log = loaded.unwrap().start(|_, _| {}).unwrap();
+    let (log, loader) = state.unwrap().open(|_, _| ()).unwrap();
+    loader.load(
+        |shard, entries| {
+            for entry in entries {
+                let Entry::Keep(record) = entry else { continue };
+                let mut newest = newest.lock().unwrap();
+                let held = newest.entry((shard, Key::new(record.key()))).or_insert(record.clone());
+                *held = std::cmp::max_by_key(held.clone(), record, Record::rank);
+            }
+        },
+        drop,
+    );
     for ((shard, key), record) in newest.into_inner().unwrap() {
         if is_chosen(&key) {
             let bare = Record::without_value(&key, record.tag(), record.content());

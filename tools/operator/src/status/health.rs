@@ -64,6 +64,9 @@ pub(super) struct Shard {
     /// The nodes that wait for `pawl readmit`.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub unadmitted: Vec<NodeId>,
+    /// The replicas whose disks do not yet hold all that they have recovered.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub disks_behind: Vec<NodeId>,
     #[serde(rename = "move", skip_serializing_if = "Option::is_none")]
     pub moving: Option<Move>,
     #[serde(flatten)]
@@ -242,6 +245,7 @@ impl Shard {
             registers: current.map(|report| report.usage.registers).max().unwrap_or(0),
             clone_safe: survey.is_clone_safe(shard),
             unadmitted: survey.unadmitted(shard),
+            disks_behind: survey.disks_behind(shard),
             moving,
             diagnosis: diagnosis::of(survey, shard, ledger),
         }

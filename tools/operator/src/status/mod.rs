@@ -97,7 +97,7 @@ fn can_stop(fleet: &Fleet, node: NodeId) -> anyhow::Result<bool> {
     ensure!(usize::from(node) < nodes, "there is no node {node}: they run from 0 to {}", nodes - 1);
 
     let stays = |other| survey.status(other).is_ok_and(|it| !it.is_stopping);
-    let mut without_quorum = Vec::new();
+    let (mut without_quorum, mut behind) = (Vec::new(), std::collections::BTreeSet::new());
     let (full, mut without_room) = (survey.at_quota(), Vec::new());
     for shard in manifest.shard_ids() {
         let mut reports = survey.reports(shard);
@@ -109,6 +109,15 @@ fn can_stop(fleet: &Fleet, node: NodeId) -> anyhow::Result<bool> {
         {
             // A shard that has no room as it is loses nothing, and restarts are how it gets some.
             without_room.push(shard);
+        } else if manifest.membership(shard).contains(node) {
+            // A disk that has failed may never catch up, and its node must be stopped to mend it.
+            let lagging = survey.disks_behind(shard);
+            reports.retain(|(other, _)| !lagging.contains(other));
+            if (lagging.contains(&node) && !survey.has_disk_alarm(node))
+                || survey.state_among(shard, &reports) != ShardState::Serving
+            {
+                behind.extend(lagging);
+            }
         }
     }
     if !without_quorum.is_empty() {
@@ -140,6 +149,11 @@ fn can_stop(fleet: &Fleet, node: NodeId) -> anyhow::Result<bool> {
              --max-memory on {}.",
             words::list("shard", without_room),
             words::list("node", full)
+        );
+    } else if !behind.is_empty() {
+        println!(
+            "No: what has been recovered is still being written to the disks of {}. Ask again in a few seconds.",
+            words::list("node", behind)
         );
     } else {
         println!("Yes: every shard keeps its reads and writes without node {node}.");

@@ -77,6 +77,15 @@ impl Health {
             let shards = list("shard", shards);
             write!(f, "\n{state}, {shards}: {}.\n  {}", diagnosis.reason, diagnosis.remedy)?;
         }
+        let behind: std::collections::BTreeSet<_> =
+            self.shards.iter().flat_map(|shard| shard.disks_behind.iter().copied()).collect();
+        if !behind.is_empty() {
+            write!(
+                f,
+                "\nWhat has been recovered is still being written to the disks of {}.",
+                list("node", behind)
+            )?;
+        }
         if !self.has_room() {
             let full = self.shards.iter().filter(|shard| shard.out_of_room);
             write!(

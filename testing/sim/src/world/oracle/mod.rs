@@ -10,14 +10,13 @@ use std::sync::Arc;
 
 use pawl_check::{History, Initial, Kind, NIL, Op};
 use pawl_core::{
-    Cache, Entry, Epoch, Failure, Key, Membership, NodeId, Operation, Outcome, Record, Replica,
-    Settings, ShardId, Side, Tag, Ticket,
+    Epoch, Failure, Key, Membership, NodeId, Operation, Outcome, Record, Replica, Settings,
+    ShardId, Side, Tag, Ticket,
 };
 
 use self::resets::Resets;
 use super::machine::Machine;
 use super::plan::Plan;
-use crate::disk::Disk;
 
 #[derive(Clone, Copy, Debug)]
 pub enum Intent {
@@ -272,16 +271,8 @@ impl Register {
     }
 }
 
-/// The protocol keeps its hash to itself, but a replica will say which bucket it has filled.
+/// The protocol keeps its hash to itself, but a replica will say where a scan finds a key.
 fn bucket_of(settings: &Arc<Settings>, key: &Key) -> u16 {
     let node = settings.membership(0).replicas()[0];
-    let (mut replica, disk) = (Replica::new(settings, node, 0, 0), Disk::default());
-    let mut cache = Cache::new(settings);
-    cache.load([Entry::Keep(Record::new(key, Tag::MAX, None))]);
-    replica.finish_loading(cache, 0);
-    let holds_it = |&bucket: &u16| {
-        replica.rewrite_bucket(bucket, |_| true, &disk);
-        disk.unflushed() > 0
-    };
-    (0..settings.buckets).find(holds_it).expect("every key is in a bucket")
+    Replica::new(settings, node, 0, 0).scan_position_of(key).0 as u16
 }

@@ -1,0 +1,79 @@
+//! What a replica has given its disk. Every change goes through here, so that each bears a stamp.
+
+use std::hash::{Hash, Hasher};
+
+use siphasher::sip::SipHasher13;
+
+use crate::{DiskStamp, Entry, Epoch, Key, Log, Position, Record, Settings, ShardId, Tag};
+
+#[derive(Clone, Copy, Hash)]
+pub(super) struct Logged {
+    /// All that has been appended is on the disk once the log is durable up to here.
+    pub position: Position,
+    pub stamp: DiskStamp,
+    secret: [u8; 16],
+}
+
+impl Logged {
+    /// For a shard without records.
+    pub fn new(settings: &Settings) -> Logged {
+        let secret = blake3::derive_key("pawl stamp", &settings.digest_key);
+        let secret = *secret.first_chunk().expect("32 bytes");
+        Logged { position: 0, stamp: DiskStamp::default(), secret }
+    }
+
+    /// `held` is the highest tag that the register had until now, or [`Tag::NONE`].
+    pub fn keep(&mut self, record: &Record, held: Tag, shard: ShardId, log: &dyn Log) {
+        self.note(record.key(), held, record.tag());
+        self.append(Entry::Keep(record.clone()), shard, log);
+    }
+
+    pub fn replace(&mut self, held: &Record, by: Option<Record>, shard: ShardId, log: &dyn Log) {
+        self.note(held.key(), held.tag(), Tag::of(by.as_ref()));
+        self.append(Entry::Replace(Key::new(held.key()), by), shard, log);
+    }
+
+    /// Nothing waits for this stamp, so that a replica with a full disk can still serve reads.
+    pub fn serve_in(&mut self, epoch: Epoch, shard: ShardId, log: &dyn Log) {
+        if std::mem::replace(&mut self.stamp.epoch, epoch) != epoch || log.is_behind(shard) {
+            log.append(shard, Entry::Stamp(self.stamp));
+        }
+    }
+
+    pub fn append(&mut self, entry: Entry, shard: ShardId, log: &dyn Log) {
+        self.position = log.append_stamped(shard, entry, self.stamp);
+    }
+
+    /// Counts a change of a register's highest tag in the stamp, and appends nothing.
+    pub fn note(&mut self, key: &[u8], from: Tag, to: Tag) {
+        self.stamp.digest ^= self.hash_of(key, from) ^ self.hash_of(key, to);
+    }
+
+    /// A stored format.
+    fn hash_of(&self, key: &[u8], tag: Tag) -> u64 {
+        if tag == Tag::NONE {
+            return 0;
+        }
+        let mut hasher = SipHasher13::new_with_key(&self.secret);
+        let Tag { epoch, version, counter, writer } = tag;
+        let words = [epoch, version, counter, writer as u64, (writer >> 64) as u64];
+        hasher.write(words.map(u64::to_le_bytes).as_flattened());
+        hasher.write(key);
+        hasher.finish()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_digest_is_that_of_format_5() {
+        let mut logged = Logged::new(&Settings::new(Vec::new(), [1; 32]));
+        logged.note(b"key", Tag::NONE, Tag { epoch: 1, version: 2, counter: 3, writer: 4 });
+        let input = [[1, 2, 3, 4, 0].map(u64::to_le_bytes).as_flattened(), b"key"].concat();
+        let secret = blake3::derive_key("pawl stamp", &[1; 32]);
+        let expected = SipHasher13::new_with_key(secret.first_chunk().unwrap()).hash(&input);
+        assert_eq!(logged.stamp.digest, expected);
+    }
+}

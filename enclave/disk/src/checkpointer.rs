@@ -1,0 +1,306 @@
+//! The thread that keeps the log short and the folder within twice the live data. It writes shards out
+//! from memory, and deletes the segments that those checkpoints supersede.
+//!
+//! The same work makes good a folder that the host has changed, and stores what a recovery has deferred.
+
+use std::collections::BTreeSet;
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
+use std::thread::{self, JoinHandle};
+use std::time::{Duration, Instant};
+
+use pawl_core::{DiskStamp, Record, ScanPosition, ShardId, Usage};
+
+use crate::census::{Census, FLOOR_BYTES};
+use crate::health::means_full;
+use crate::log::Shared;
+use crate::round::Round;
+use crate::sizes::Sizes;
+use crate::{DiskLog, Error};
+
+const CHECK_INTERVAL: Duration = Duration::from_secs(1);
+/// How soon it sees that a recovery has ended, or that a flush will not come.
+const SHORT_INTERVAL: Duration = Duration::from_millis(50);
+const SMALLEST_PART_BYTES: u64 = 8 << 10;
+/// A rebuild shrinks segments once it has made garbage of one part in so many of the data.
+const REBUILD_GARBAGE_PART: u64 = 8;
+
+/// The records in the node's memory, which are what the disk must hold.
+pub trait Live: Send + Sync {
+    /// Indexed by shard. Where it is `None`, all of the shard's entries are garbage.
+    fn usage(&self) -> Vec<Option<Usage>>;
+
+    /// See [`Replica::scan`](pawl_core::Replica::scan). The scan of a shard that has left is at its end.
+    fn scan(
+        &self,
+        shard: ShardId,
+        next: &mut ScanPosition,
+        out: &mut Vec<Record>,
+    ) -> Option<DiskStamp>;
+
+    /// See [`Replica::is_recovering`](pawl_core::Replica::is_recovering).
+    fn is_recovering(&self, _shard: ShardId) -> bool {
+        false
+    }
+
+    /// `None` if the shard has left.
+    fn position_of(&self, shard: ShardId, key: &[u8]) -> Option<ScanPosition>;
+}
+
+/// Writes checkpoints on a thread of its own, until it is dropped.
+pub struct Checkpointer {
+    must_stop: Arc<AtomicBool>,
+    thread: Option<JoinHandle<()>>,
+}
+
+impl Checkpointer {
+    /// `live` must already hold all that was loaded: the rest is taken for garbage.
+    pub fn start(log: &DiskLog, live: Arc<dyn Live>) -> Result<Checkpointer, Error> {
+        let must_stop = Arc::default();
+        let task = Task {
+            shared: Arc::clone(&log.shared),
+            live,
+            must_stop: Arc::clone(&must_stop),
+            round: None,
+            makes_good: false,
+            has_failed: false,
+            losses: 0,
+            to_rebuild: BTreeSet::new(),
+            largest_part_bytes: u64::MAX,
+            last_part: (Instant::now(), 0),
+        };
+        let thread = thread::Builder::new().name("checkpointer".into()).spawn(|| task.run());
+        let thread = thread.map_err(Error::Thread)?;
+        log.shared.catalog.lock().checkpointer = Some(thread.thread().clone());
+        Ok(Checkpointer { must_stop, thread: Some(thread) })
+    }
+}
+
+impl Drop for Checkpointer {
+    fn drop(&mut self) {
+        self.must_stop.store(true, Relaxed);
+        if let Some(thread) = self.thread.take() {
+            thread.thread().unpark();
+            // A panic there has been printed already.
+            let _ = thread.join();
+        }
+    }
+}
+
+struct Task {
+    shared: Arc<Shared>,
+    live: Arc<dyn Live>,
+    must_stop: Arc<AtomicBool>,
+    round: Option<Round>,
+    /// The round is of shards whose records the disk lacks, and no earlier entry is replayed after it.
+    makes_good: bool,
+    has_failed: bool,
+    /// These losses are made good once those shards have been written.
+    losses: u64,
+    to_rebuild: BTreeSet<ShardId>,
+    /// Falls while the disk refuses segments, since it may have less room than it says.
+    largest_part_bytes: u64,
+    /// When the last segment was begun, and its size.
+    last_part: (Instant, u64),
+}
+
+impl Task {
+    fn run(mut self) {
+        let (shared, mut check_at) = (Arc::clone(&self.shared), Instant::now());
+        let stopwatch = &shared.health.checkpoint;
+        while !self.must_stop.load(Relaxed) {
+            if !self.has_failed {
+                stopwatch.start();
+            }
+            let began = Instant::now();
+            if began >= check_at {
+                check_at = began + CHECK_INTERVAL;
+                shared.inspect();
+                shared.remove_foreign(false);
+            }
+            let outcome = self.step();
+            match &outcome {
+                Ok(pause) => {
+                    stopwatch.stop();
+                    thread::park_timeout(*pause);
+                }
+                Err(error) => {
+                    if !self.has_failed {
+                        tracing::warn!(%error, "cannot write a checkpoint or delete a segment; trying again");
+                    }
+                    // Reading the whole folder in vain may take a tenth of the time.
+                    self.pause(if means_full(error) {
+                        10 * began.elapsed()
+                    } else {
+                        Duration::ZERO
+                    });
+                }
+            }
+            self.has_failed = outcome.is_err();
+        }
+    }
+
+    /// Does a bounded piece of work, and says how long to wait before the next.
+    fn step(&mut self) -> io::Result<Duration> {
+        let shared = Arc::clone(&self.shared);
+        let losses = shared.losses.load(SeqCst);
+        let census = self.census();
+        let sizes = Sizes::measure(&shared, &census);
+        shared.edit_catalog(|catalog| catalog.limit_bytes = Some(sizes.limit(catalog.limit_bytes)));
+        if std::mem::replace(&mut self.losses, losses) != losses {
+            tracing::warn!("writing the log afresh from memory");
+            (self.to_rebuild, self.round) = (census.held().collect(), None);
+            // The writer makes the folder again, and finds the segments that these must follow.
+            shared.cut();
+        }
+        // Until these are durable, they must not be the reason to drop anything.
+        if let Some(segment) = census.segments.iter().find(|it| !it.is_flushed && !it.is_lost) {
+            return shared.with_reserve(|| shared.renew(segment)).map(|()| Duration::ZERO);
+        }
+        if shared.delete_dead(&census)? {
+            return Ok(Duration::ZERO);
+        }
+        if self.to_rebuild.is_empty() {
+            shared.note_whole(losses);
+        }
+        let reserve_bytes = shared.grow_reserve(sizes.reserve_bytes());
+
+        let is_full = shared.health.is_full();
+        if self.round.is_none() {
+            self.begin_round(&census, &sizes, is_full);
+        }
+        let is_behind = shared.behind.shards().next().is_some();
+        let lacks_records = is_behind || !self.to_rebuild.is_empty();
+        if self.round.is_none() && !is_full {
+            return Ok(if lacks_records { SHORT_INTERVAL } else { CHECK_INTERVAL });
+        }
+        let due_in = sizes.time_for(self.last_part.1).saturating_sub(self.last_part.0.elapsed());
+        if !(due_in.is_zero() || is_full || lacks_records) {
+            return Ok(due_in);
+        }
+
+        let kept_bytes = sizes.reserve_bytes().saturating_sub(reserve_bytes)
+            + shared.queue.backlog_bytes()
+            + FLOOR_BYTES;
+        if is_full || sizes.free_bytes.saturating_sub(kept_bytes) < sizes.part_bytes() {
+            return self.work_in_little_room(&census, &sizes).map(|()| Duration::ZERO);
+        }
+        let dead_bytes = || census.segments.iter().map(|it| census.dead_bytes_in(it)).sum::<u64>();
+        if !self.to_rebuild.is_empty() && dead_bytes() > census.needed_bytes / REBUILD_GARBAGE_PART
+        {
+            shared.shrink(&census, None, &*self.live);
+        }
+        self.write_part(&census, sizes.part_bytes()).map(|()| Duration::ZERO)
+    }
+
+    fn begin_round(&mut self, census: &Census, sizes: &Sizes, is_full: bool) {
+        let mut shards = if is_full || self.has_failed { census.wasteful() } else { Vec::new() };
+        let lacking = self.lacking();
+        self.makes_good = shards.is_empty() && !lacking.is_empty();
+        if self.makes_good {
+            lacking.iter().for_each(|&shard| self.shared.behind.begin(shard));
+            // An entry from before a deferred record could drop it, if it were replayed after the checkpoint.
+            shards = if self.wait_for_flush() { lacking } else { Vec::new() };
+        } else if !is_full && lacking.is_empty() {
+            shards = if sizes.is_checkpoint_due() { census.outdated() } else { Vec::new() };
+        }
+        let mut bytes = 0;
+        shards.retain(|&shard| {
+            let has_room = bytes < sizes.round_bytes();
+            bytes += census.bytes_of(shard).unwrap_or(0);
+            has_room
+        });
+        self.round = (!shards.is_empty()).then(|| Round::begin(&self.shared, shards));
+        self.largest_part_bytes = u64::MAX;
+    }
+
+    /// The shards whose records the disk lacks. A recovery that is still deferring is left to finish.
+    fn lacking(&self) -> Vec<ShardId> {
+        let behind = self.shared.behind.shards().filter(|&it| !self.live.is_recovering(it));
+        Vec::from_iter(BTreeSet::from_iter(behind.chain(self.to_rebuild.iter().copied())))
+    }
+
+    /// Takes a step with the reserve's room, and gives that back by shrinking segments. If nothing comes of
+    /// it, and records are waiting in the queue or in memory, foreign segments must go.
+    fn work_in_little_room(&mut self, census: &Census, sizes: &Sizes) -> io::Result<()> {
+        let shared = Arc::clone(&self.shared);
+        let has_gained = shared.with_reserve(|| {
+            let before_bytes = shared.catalog.lock().closed_bytes();
+            // Records that the disk lacks supersede nothing, so they would keep the reserve's room.
+            let kept_bytes =
+                if self.makes_good { sizes.reserve_bytes() } else { sizes.largest_bytes };
+            let free_bytes = shared.folder.free_bytes().unwrap_or(u64::MAX);
+            let room_bytes = free_bytes.saturating_sub(kept_bytes).min(sizes.part_bytes());
+            let has_written = self.round.is_some()
+                && room_bytes >= SMALLEST_PART_BYTES
+                && self.write_part(census, room_bytes).is_ok();
+            let census = self.census();
+            if census.segments.iter().all(|it| it.is_flushed || it.is_lost) {
+                shared.delete_dead(&census)?;
+                shared.shrink(&self.census(), self.round.as_ref(), &*self.live);
+            }
+            io::Result::Ok(has_written || shared.catalog.lock().closed_bytes() < before_bytes)
+        })?;
+        let is_waiting = shared.queue.backlog_bytes() > 0 || !self.lacking().is_empty();
+        if has_gained || (is_waiting && shared.remove_foreign(true)) {
+            return Ok(());
+        }
+        self.round = None;
+        shared.health.has_nothing_to_free.store(shared.health.is_full(), Relaxed);
+        Err(io::ErrorKind::StorageFull.into())
+    }
+
+    fn write_part(&mut self, census: &Census, full_bytes: u64) -> io::Result<()> {
+        let (began, full_bytes) = (Instant::now(), full_bytes.min(self.largest_part_bytes));
+        let Some(mut round) = self.round.take() else { return Ok(()) };
+        let part = round.scan(&*self.live, census, full_bytes);
+        // Or a crash could leave records in the checkpoint that no stamp in the log accounts for.
+        self.wait_for_flush();
+        let written = round.write(&self.shared, &part);
+        self.round = round.shard().and(Some(round));
+        self.last_part = (began, part.bytes);
+        let half_bytes = full_bytes.min(part.bytes) / 2;
+        if written.as_ref().is_err_and(means_full) && half_bytes >= SMALLEST_PART_BYTES {
+            self.largest_part_bytes = half_bytes;
+            return self.write_part(census, half_bytes);
+        }
+        written?;
+        if self.makes_good && !part.completes.is_empty() {
+            for shard in part.completes {
+                self.to_rebuild.remove(&shard);
+                self.shared.behind.end(shard);
+            }
+            // Those who wait for the disk hear of it only through a flush.
+            self.shared.queue.push_nothing();
+        }
+        Ok(())
+    }
+
+    fn census(&self) -> Census {
+        Census::take(&self.shared, &*self.live)
+    }
+
+    /// For all that has been appended so far. It gives up on a full disk, which only this thread can free.
+    fn wait_for_flush(&self) -> bool {
+        let queue = &self.shared.queue;
+        let position = queue.appended();
+        queue.wake_writer();
+        while !(self.shared.health.is_full() || self.must_stop.load(Relaxed)) {
+            if queue.wait_durable(position, Instant::now() + SHORT_INTERVAL) {
+                break;
+            }
+            self.shared.health.checkpoint.start();
+        }
+        queue.durable() >= position
+    }
+
+    /// A failing writer wakes this thread at each attempt, which is no reason to try again.
+    fn pause(&self, time: Duration) {
+        let until = Instant::now() + time.max(CHECK_INTERVAL);
+        while Instant::now() < until && !self.must_stop.load(Relaxed) {
+            thread::park_timeout(until.saturating_duration_since(Instant::now()));
+        }
+    }
+}

@@ -1,0 +1,144 @@
+//! The bytes inside a frame's seal. `docs/formats.md` describes them.
+//!
+//! A frame holds sections, and a section holds entries of one shard. So a loader can sort a shared
+//! segment by shard without decoding a record.
+
+use std::io;
+use std::iter::{Peekable, from_fn};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use pawl_core::{DiskStamp, Entry, Key, RecordReader, RecordWriter, ShardId, Tag};
+
+pub(crate) type Item = (ShardId, Entry);
+
+/// A frame ends once it has this much, which is also the most that one bad byte can cost.
+pub(crate) const FULL_FRAME_BYTES: usize = 64 << 10;
+/// The shard and the length.
+const PREFIX_BYTES: usize = 6;
+/// What a section takes beyond its records, if its stamp has no horizon.
+pub(crate) const SECTION_BYTES: usize = PREFIX_BYTES + 18;
+
+const KEEP: u8 = 0;
+const REPLACE: u8 = 1;
+const REMOVE: u8 = 2;
+const CLEAR: u8 = 3;
+const STAMP: u8 = 4;
+
+/// Adds one frame's worth of the items to `out`. Neighbours of one shard share a section, and of
+/// their stamps only the last is kept. No entry is parted from the stamp that follows it.
+pub(crate) fn write_frame<'a>(
+    items: &mut Peekable<impl Iterator<Item = &'a Item>>,
+    out: &mut Vec<u8>,
+) {
+    let full = out.len() + FULL_FRAME_BYTES;
+    while let Some(&&(shard, _)) = items.peek().filter(|_| out.len() < full) {
+        let (body, mut records, mut stamp) =
+            (out.len() + PREFIX_BYTES, RecordWriter::default(), None);
+        out.extend(shard.to_le_bytes());
+        out.resize(body, 0);
+        let is_stamp = |entry: &Entry| matches!(entry, Entry::Stamp(_));
+        let mut write = |entry, out: &mut Vec<u8>| {
+            write_entry(entry, &mut records, out).expect("a vector takes every write")
+        };
+        while let Some((_, entry)) =
+            items.next_if(|(of, entry)| *of == shard && (out.len() < full || is_stamp(entry)))
+        {
+            if is_stamp(entry) { stamp = Some(entry) } else { write(entry, out) }
+        }
+        stamp.into_iter().for_each(|stamp| write(stamp, out));
+        let length = (out.len() - body) as u32;
+        out[body - size_of::<u32>()..body].copy_from_slice(&length.to_le_bytes());
+    }
+}
+
+/// Each section's shard, and all its bytes.
+pub(crate) fn sections(mut bytes: &[u8]) -> impl Iterator<Item = (ShardId, &[u8])> {
+    from_fn(move || {
+        let (shard, length) = <(ShardId, u32)>::deserialize(&mut &bytes[..]).ok()?;
+        Some((shard, bytes.split_off(..PREFIX_BYTES.checked_add(length as usize)?)?))
+    })
+}
+
+/// Of one of the [`sections`].
+pub(crate) fn entries(section: &[u8]) -> impl Iterator<Item = Entry> {
+    let (mut records, mut bytes) = (RecordReader::default(), &section[PREFIX_BYTES..]);
+    from_fn(move || read_entry(&mut records, &mut bytes))
+}
+
+/// Every entry in the bytes of an opened frame.
+pub fn decode_frame(bytes: &[u8]) -> impl Iterator<Item = (ShardId, Entry)> {
+    sections(bytes).flat_map(|(shard, section)| entries(section).map(move |entry| (shard, entry)))
+}
+
+/// About what an entry takes on disk.
+pub(crate) fn size_bytes(entry: &Entry) -> usize {
+    match entry {
+        Entry::Keep(record) | Entry::Replace(_, Some(record)) => record.size_bytes(),
+        Entry::Replace(key, None) => PREFIX_BYTES + key.len(),
+        Entry::Clear | Entry::Stamp(_) => PREFIX_BYTES,
+    }
+}
+
+fn write_entry(entry: &Entry, records: &mut RecordWriter, out: &mut Vec<u8>) -> io::Result<()> {
+    match entry {
+        Entry::Keep(record) => KEEP.serialize(out).map(|()| records.write(record, out)),
+        Entry::Replace(_, Some(it)) => REPLACE.serialize(out).map(|()| records.write(it, out)),
+        Entry::Replace(key, None) => (REMOVE, key).serialize(out),
+        Entry::Clear => CLEAR.serialize(out),
+        &Entry::Stamp(DiskStamp { epoch, horizon, digest }) => {
+            (STAMP, epoch, digest, Some(horizon).filter(|&it| it != Tag::NONE)).serialize(out)
+        }
+    }
+}
+
+fn read_entry(records: &mut RecordReader, bytes: &mut &[u8]) -> Option<Entry> {
+    Some(match *bytes.split_off_first()? {
+        KEEP => Entry::Keep(records.read(bytes)?),
+        REPLACE => records.read(bytes).map(|it| Entry::Replace(Key::new(it.key()), Some(it)))?,
+        REMOVE => Entry::Replace(Key::deserialize(bytes).ok()?, None),
+        CLEAR => Entry::Clear,
+        STAMP => {
+            let (epoch, digest, horizon) = <(_, _, Option<Tag>)>::deserialize(bytes).ok()?;
+            Entry::Stamp(DiskStamp { epoch, digest, horizon: horizon.unwrap_or(Tag::NONE) })
+        }
+        _ => return None,
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use pawl_core::Record;
+
+    use super::*;
+
+    fn stamp(digest: u64, horizon: Tag) -> Entry {
+        Entry::Stamp(DiskStamp { epoch: 2, horizon, digest })
+    }
+
+    #[test]
+    fn the_bytes_are_those_of_format_5() {
+        let removal = Entry::Replace(Key::new(b"k"), None);
+        let items = [Entry::Clear, stamp(1, Tag::MAX), removal, stamp(3, Tag::NONE)];
+        let mut bytes = Vec::new();
+        write_frame(&mut items.map(|it| (7, it)).iter().peekable(), &mut bytes);
+        let start = [7, 0, 23, 0, 0, 0, 3, 2, 1, 0, b'k', 4];
+        assert_eq!(bytes, [&start[..], &2u64.to_le_bytes(), &3u64.to_le_bytes(), &[0]].concat());
+    }
+
+    #[test]
+    fn every_frame_ends_with_the_stamp_of_its_last_record() {
+        let tag = |counter| Tag { counter, ..Tag::NONE };
+        let keep = |counter| Entry::Keep(Record::new(b"k", tag(counter), Some(&[0; 4000])));
+        let items = (1..100).flat_map(|counter| [keep(counter), stamp(counter, tag(counter))]);
+        let items = Vec::from_iter(items.map(|entry| (0, entry)));
+        let (mut rest, mut records) = (items.iter().peekable(), 0);
+        while rest.peek().is_some() {
+            let mut bytes = Vec::new();
+            write_frame(&mut rest, &mut bytes);
+            let found = Vec::from_iter(decode_frame(&bytes).map(|(_, entry)| entry));
+            records += found.len() as u64 - 1;
+            assert!(found.ends_with(&[keep(records), stamp(records, tag(records))]));
+            assert!(bytes.len() < FULL_FRAME_BYTES + 5000);
+        }
+    }
+}

@@ -307,7 +307,7 @@ fn begin_to_gather(shard: &mut Script) {
     shard.hand_over(&gatherings);
 }
 
-fn open_an_epoch(shard: &mut Script) {
+pub fn open_an_epoch(shard: &mut Script) {
     assert_eq!(shard.operate(Stop, &ALL), Step::Done);
     assert_eq!(shard.operate(Resume, &ALL), Step::Done);
 }

@@ -5,6 +5,7 @@ use pawl_core::{Authorship, Entry, NodeId, PasswordId, Record, Step, Tag, Write}
 use pawl_sim::Image;
 use pawl_sim::script::*;
 
+use crate::mistaken_salvages::open_an_epoch;
 use crate::{WRITTEN, value};
 
 const REVOKED: PasswordId = 7;
@@ -79,6 +80,8 @@ fn a_list_of_several_pages_is_whole() {
 fn with_a_dropped_write() -> (Script, Image) {
     let mut shard = Script::serving(5, 4);
     assert!(shard.write(1, "one", &ALL).is_success());
+    // A salvage lifts only the records of an epoch before the last.
+    open_an_epoch(&mut shard);
     let job = begin_revoked_write(&mut shard);
     shard.deliver(Round::Store, &[E]);
     shard.give_up(job);

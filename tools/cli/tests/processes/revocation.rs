@@ -103,7 +103,8 @@ fn no_list_from_another_copy_of_the_folder_undoes_a_revocation() {
     }
     fs::write(copy.path().join("access.json"), &host.old_list).unwrap();
     let mut second = OperatorFolder::open(copy.path()).unwrap();
-    let [_, joiner] = ["ann", "bob"].map(|it| second.add_user(it, Role::Reader, vec![]).unwrap());
+    let [.., joiner] =
+        ["ann", "bob", "cy"].map(|it| second.add_user(it, Role::Reader, vec![]).unwrap());
     host.old_list = second.access.to_json().into();
     host.roll_back(&[4]);
     host.await_recovery(&[4]);

@@ -21,6 +21,7 @@ AUDIT_SAMPLE = [
     "admitted-clone:safe-w4",
     "admitted-clone:w4",
     "readmission:safe-w4",
+    "replaced-while-running:leased-racks",
 ]
 
 

@@ -34,7 +34,7 @@ We did not try hedging to a second live node, as a versioned write does, since t
 ## What is left
 
 A guess whose first copy is lost, and whose second finds a higher record, is uncertain. That record may be from before the write began or from after it took effect, and nothing tells which. A peek before every plain write would remove the case, for one more round trip on each.
-On a shard that only reads, a plain write is now refused after about 1.5 s of tries, and not after one. A node that forwards a write still sends one copy.
+On a shard that only reads, a plain write is now tried for 1.4 s before it is refused, and not just once. A node that forwards a write still sends one copy.
 
 ## A proxy that stayed with a cut-off replica
 

@@ -3,11 +3,11 @@
 In the control node 4 is turned off first. See journal/bug-black-hole-freezes-a-stop.md.
 """
 
-from rig import CONTROL, ip, main, option, say, until
+from rig import CONTROL, ip, main, say, until
 
 
 def scenario(rig):
-    rig.form("abcababc", option("shards", 1), notaries=True)
+    rig.form("abcababc", 1, notaries=True)
     rig.load(2000, 800)
     rig.rule(f"ip saddr {ip(4)} ip daddr & 0.0.0.255 == 0.0.0.2 meta length > 1400 drop")
     if CONTROL:

@@ -29,6 +29,7 @@ fn a_write_is_told_lost_only_once_every_replica_has_been_heard() {
 #[test]
 fn a_write_ranks_above_a_bare_tag_and_mends_the_register() {
     let (mut shard, _) = lose(0);
+    shard.turn_clocks_back();
     assert!(matches!(shard.write(0, "newer", &EVERYONE), Outcome::Written { .. }));
     assert_eq!(shard.read(&[A, D]), value("newer"));
 }
@@ -66,7 +67,7 @@ fn a_resume_takes_a_value_from_any_disk_that_matches() {
 
 #[test]
 fn a_disk_with_the_tags_of_a_stop_and_not_its_values_does_not_resume_it() {
-    let (mut shard, history) = lose(1);
+    let (mut shard, history) = lose(0);
     salvage_from(&mut shard, &history.written);
     assert_eq!(shard.operate(Stop, &EVERYONE), Step::Done);
     shard.roll_back(&EVERYONE, &history.lost);
@@ -155,6 +156,10 @@ struct History {
 /// Writes "new", and salvages from disks that have only its tag.
 fn lose(version: u64) -> (Script, History) {
     let mut shard = Script::with_notaries(ONE_BIG_RACK);
+    // So that a write which saw no tag would rank lower.
+    for _ in 0..3 {
+        assert_eq!(shard.write(0, "old", &EVERYONE), WRITTEN);
+    }
     let before = shard.disks();
     assert_eq!(shard.write(version, "new", &EVERYONE), WRITTEN);
     let (written, mut lost) = (shard.disks(), shard.disks());

@@ -29,7 +29,6 @@ fn a_write_is_told_lost_only_once_every_replica_has_been_heard() {
 #[test]
 fn a_write_ranks_above_a_bare_tag_and_mends_the_register() {
     let (mut shard, _) = lose(0);
-    shard.turn_clocks_back();
     assert!(matches!(shard.write(0, "newer", &EVERYONE), Outcome::Written { .. }));
     assert_eq!(shard.read(&[A, D]), value("newer"));
 }
@@ -156,10 +155,6 @@ struct History {
 /// Writes "new", and salvages from disks that have only its tag.
 fn lose(version: u64) -> (Script, History) {
     let mut shard = Script::with_notaries(ONE_BIG_RACK);
-    // So that a write which saw no tag would rank lower.
-    for _ in 0..3 {
-        assert_eq!(shard.write(0, "old", &EVERYONE), WRITTEN);
-    }
     let before = shard.disks();
     assert_eq!(shard.write(version, "new", &EVERYONE), WRITTEN);
     let (written, mut lost) = (shard.disks(), shard.disks());

@@ -21,5 +21,5 @@ the disks as they were at that moment. No member remembers anything, the disks a
 Only something that takes part in every write and cannot be rolled back could tell them apart. A notary that stays up is such a thing. A trusted counter would be another, and the design has none.
 [`salvage_of_old_disks`](../testing/bugs/salvage_of_old_disks.py) is expected to show the lost write.
 
-**A version that was reset still comes back.** Let a mistaken salvage lift version 9 from before a reset, and let the right disks have version 4 from after it. By their tags that is also a version 9 which a sound salvage has revived and clients
-have read, beside a stray version 4 of a later epoch. There version 9 must win. `nor_does_one_disk_of_a_salvage_that_was_finished`, in [mistaken_salvages.rs](../testing/sim/tests/scripted/mistaken_salvages.rs), is expected to fail.
+**A version that was reset came back.** Let a mistaken salvage lift version 9 from before a reset, and let the right disks have version 4 from after it. By their tags that is also a version 9 which a sound salvage has revived and clients
+have read, beside a stray version 4 of a later epoch. There version 9 must win. The disks cannot tell these apart, but [the ledger now can](one-history.md), since it keeps each key's last reset.

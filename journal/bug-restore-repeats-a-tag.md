@@ -14,14 +14,6 @@ Our second kept only a flag for that, so a backup that was made while it was set
 
 **The cost.** The epochs after it have five digits or more.
 
-**The test.** The script [`accepted_folder_repeats_a_tag`](../testing/bugs/mended/accepted_folder_repeats_a_tag.py), and `a_ledger_that_may_be_old_keeps_its_stop_and_opens_an_epoch_above_any_that_is_lost` in [old_ledgers.rs](../testing/sim/tests/scripted/old_ledgers.rs), which has a mutation.
-[`early_accept_repeats_a_reset`](../testing/bugs/mended/early_accept_repeats_a_reset.py) is for the first fix, and `so_does_a_backup_that_was_made_while_ballots_were_still_to_be_left_out` for the second.
+**What replaced it.** Nothing could make an operator give that command, and it mended one counter of four. Ballots now [come from the operator's clock](one-history.md), and none is left out.
 
-## What is still open
-
-Nothing can make an operator give that command, since the restored folder and disks are byte for byte those of a first history. Without it the lost history's records can also outrank later writes, in a salvage that is given one of its disks.
-[`restore_repeats_a_tag`](../testing/bugs/restore_repeats_a_tag.py) is expected to show the lost value.
-A backup that is older than the folder's latest `--accept-old-folder` leaves out the same ballots again, and can repeat a tag too. So back the folder up anew after each.
-And if the backup was made during a salvage and no node shows it to be old, the next salvage may undo that one's lifts, and put a version back.
-
-Ballots that were drawn from a clock would keep two histories apart without being asked. We have not tried that. It would make the order of epochs rest on the operator's clock, and one reading far ahead could never be taken back.
+**The test.** The scripts [`restore_repeats_a_tag`](../testing/bugs/mended/restore_repeats_a_tag.py) and [`early_accept_repeats_a_reset`](../testing/bugs/mended/early_accept_repeats_a_reset.py).

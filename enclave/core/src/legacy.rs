@@ -3,7 +3,7 @@
 use borsh::BorshDeserialize;
 
 use crate::record::Parts;
-use crate::{Content, Record, Tag};
+use crate::{Content, Ledger, Record, Tag};
 
 const TOMBSTONE: u8 = 1;
 const LIFTED: u8 = 2;
@@ -27,6 +27,14 @@ pub fn read_record(bytes: &mut &[u8]) -> Option<Record> {
     };
     let tag = Tag { epoch: epoch.into(), version, counter, writer };
     Parts { content, body, origins, ..Parts::of(key, tag, None) }.try_assemble()
+}
+
+/// Completes a ledger that was read from format 1. Release 0.2 vouched with no era, and servers know
+/// such an epoch's era by the epoch's own number.
+pub fn upgrade_ledger(ledger: &mut Ledger) {
+    if let Some(vouch) = ledger.vouch.as_mut().filter(|it| it.era == 0 && !it.members.is_empty()) {
+        vouch.era = vouch.epoch;
+    }
 }
 
 #[cfg(test)]

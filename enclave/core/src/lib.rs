@@ -51,6 +51,7 @@ mod status;
 mod stored;
 mod table;
 mod timing;
+mod turn;
 mod unique;
 mod view;
 mod voters;
@@ -82,7 +83,8 @@ pub use message::{
 };
 pub use operation::{Failure, Operation, Outcome, Stamp, Write};
 pub use operator::{
-    Action, Goal, LATE_MEMBER_WAIT, Ledger, MoveStep, Mover, Obstacle, Order, Procedure, Step,
+    Action, Goal, Issuer, LATE_MEMBER_WAIT, Ledger, MoveStep, Mover, Obstacle, Order, Procedure,
+    Step, issued_at,
 };
 pub use read_rule::{Reading, Readings, Verdict};
 pub use record::{
@@ -104,5 +106,6 @@ pub use timing::{
     Advice, BEAT, BRIEF_WAIT, Beat, Condition, DEAD_CONNECTION, DEADLINE, Heartbeat, INTERVAL,
     LONGEST_UNREAD, Load, MEMORY, Micros, Probe, SLOW_ROUND, TARGET, hot_shard,
 };
+pub use turn::{Claim, Subject, TURN_LEASE, Turns};
 pub use unique::{Incarnation, RoundId};
 pub use view::{Prospect, View};

@@ -36,7 +36,7 @@ pub struct Report {
     pub written_epoch: Epoch,
     /// Of what `digest` covers.
     pub fingerprint: Fingerprint,
-    /// Of the epoch that it serves in or remembers, or 0.
+    /// Of the epoch that it serves in, or 0.
     pub era: Era,
     /// The last epoch that it served in, by its memory or by its disk's last stamp. 0 if its disk did not
     /// prove itself whole, until it serves again.
@@ -118,10 +118,6 @@ impl Report {
             Standing::Fenced { intact, .. } => intact,
             standing => standing.serving_epoch(),
         }
-    }
-
-    pub(crate) fn remembered_period(&self) -> Option<Period> {
-        Some(Period { epoch: self.remembered_epoch()?, era: self.era })
     }
 
     /// The highest ballot that it shows the operator to have used, or 0.

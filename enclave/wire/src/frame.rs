@@ -58,6 +58,15 @@ pub enum Frame {
     Mark,
     Marked,
     Dismissal(Box<Signed<Dismissal>>),
+    /// The operator asks for `Turn`. The node's list of users comes ahead of that, if it is newer.
+    Claim {
+        claim: pawl_core::Claim,
+        access_version: u64,
+    },
+    Turn {
+        is_granted: bool,
+        unix_time: pawl_core::Micros,
+    },
     /// Asks for `Delegated`. The sender cannot reach a write quorum, so the receiver is to coordinate this
     /// write, whose rank is fixed, and which the access list of this version allowed.
     Delegate {

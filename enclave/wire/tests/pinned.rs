@@ -63,6 +63,8 @@ fn name(frame: &Frame) -> &'static str {
         Frame::Amendment(_) => "amendment",
         Frame::Clear { .. } => "clear",
         Frame::Cleared { .. } => "cleared",
+        Frame::Claim { .. } => "claim",
+        Frame::Turn { .. } => "turn",
         Frame::Mark => "mark",
         Frame::Marked => "marked",
         Frame::Dismissal(_) => "dismissal",
@@ -124,6 +126,11 @@ fn frames() -> Vec<Frame> {
         Frame::Mark,
         Frame::Marked,
         Frame::Dismissal(Box::new(signed(Dismissal { process: 1, ballots: vec![2, 3] }))),
+        Frame::Claim {
+            claim: pawl_core::Claim { subject: pawl_core::Subject::Users, folder: 1 },
+            access_version: 2,
+        },
+        Frame::Turn { is_granted: true, unix_time: 1 },
         Frame::Delegate { number: 1, shard: 2, access_version: 3, write: Box::new(write) },
         Frame::Delegated { number: 1, outcome: Box::new(Outcome::Stale { version: 2 }) },
     ]
@@ -255,8 +262,8 @@ fn status() -> Status {
 
 fn orders() -> Orders {
     let actions = [
-        Action::Fence { abandoned: vec![4] },
-        Action::Gather { sources: vec![5], lift_below: Some(6), reset: Some(record()) },
+        Action::Fence { abandoned: vec![4..6, 7..8] },
+        Action::Gather { sources: vec![5], lift_below: Some(6), resets: vec![record()] },
         Action::Vouch { digest: 7, lives: Some(vec![(10, 11)]), era: 12 },
         Action::Confirm { membership: 8 },
         Action::Copy { membership: 9 },

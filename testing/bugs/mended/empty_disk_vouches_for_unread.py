@@ -26,6 +26,7 @@ def scenario(rig):
         if not CONTROL:
             rig.restore(disk, 1)
         for node in (2, 3, 4):
+            (rig.state(node) / "manifest.json").unlink(missing_ok=True)  # It too would show the resume.
             for path in rig.state(node).glob("*.seg"):
                 path.chmod(0)
         rig.start(*rig.nodes, under=UNPRIVILEGED)

@@ -13,6 +13,7 @@ mod coverage;
 pub mod crowd;
 mod dice;
 mod disk;
+pub mod folders;
 mod leasing;
 mod model;
 mod node;

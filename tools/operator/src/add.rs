@@ -2,7 +2,7 @@
 
 use std::path::PathBuf;
 
-use pawl_core::NodeId;
+use pawl_core::{NodeId, Subject};
 use pawl_plan::{NewNode, node_dir};
 
 use crate::fleet::Fleet;
@@ -24,7 +24,8 @@ pub struct Args {
 }
 
 pub fn run(args: &Args) -> anyhow::Result<()> {
-    let folder = Fleet::connect_to_sign(&args.dir)?.folder().add_node(&args.node)?;
+    let folder =
+        Fleet::connect_to_sign(&args.dir, Subject::Cluster)?.sign(|it| it.add_node(&args.node))?;
     let node = folder.manifest.nodes.len() - 1;
     let dir = node_dir(&args.dir, node as NodeId);
     println!(
@@ -34,8 +35,6 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
         dir.display()
     );
     println!("{}", words::racks(&folder.manifest));
-    // The running nodes admit the new one as soon as they have the manifest.
-    Fleet::connect(&args.dir)?;
     println!("\nNext:\n  {}", words::command("node", &dir));
     println!("  {}", words::command("rebalance", &args.dir));
     Ok(())

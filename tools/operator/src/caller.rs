@@ -4,14 +4,15 @@ use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
-use pawl_core::{Finding, Incarnation, Inquiry, Key, NodeId, ShardId};
+use pawl_core::{Claim, Finding, Incarnation, Inquiry, Key, NodeId, ShardId};
 use pawl_plan::OperatorFolder;
-use pawl_trust::{Manifest, Roster, Signed};
+use pawl_trust::{Manifest, Roster, Signed, SignedAccess};
 use pawl_wire::{
     Channel, Dismissal, Error, Frame, Hello, LOST_KEYS_PER_PAGE, Lane, Orders, Status,
 };
 
 use crate::survey::Contact;
+use crate::turn::{Vote, unix_time};
 
 /// Who is calling, and the newest manifest that they know.
 #[derive(Clone)]
@@ -19,6 +20,15 @@ pub(crate) struct Credential {
     pub roster: Arc<Roster>,
     /// The observer has none.
     pub folder: Option<Arc<OperatorFolder>>,
+}
+
+/// What a node has said beside its status.
+#[derive(Default)]
+pub(crate) struct News {
+    /// The node took it to be newer than the caller's.
+    pub manifest: Option<Signed<Manifest>>,
+    pub access: Option<SignedAccess>,
+    pub vote: Option<Vote>,
 }
 
 /// What a poll may bring a node, once it has been signed.
@@ -29,8 +39,9 @@ pub(crate) enum Errand {
 
 pub(crate) struct Caller {
     pub credential: Credential,
-    /// A manifest that the node has sent, because it took it to be newer than the caller's.
-    pub offered: Option<Signed<Manifest>>,
+    /// Made with every survey.
+    pub claim: Option<Claim>,
+    pub news: News,
     /// Set once the node has shown that it runs, which is well before its first answer.
     pub has_spoken: Arc<AtomicBool>,
     node: NodeId,
@@ -50,7 +61,8 @@ impl Caller {
         let credential = credential.clone();
         Caller {
             credential,
-            offered: None,
+            claim: None,
+            news: News::default(),
             has_spoken: Arc::default(),
             node,
             channel: None,
@@ -134,6 +146,9 @@ impl Caller {
                 }
             }
         }
+        if let (Some(claim), Some(folder)) = (self.claim, &self.credential.folder) {
+            channel.send(&Frame::Claim { claim, access_version: folder.access.version })?;
+        }
         channel.send(&Frame::Survey)?;
         let Frame::Status(status) = self.receive(&mut channel)? else { return Err(wrong_frame()) };
         self.channel = Some(channel);
@@ -143,7 +158,12 @@ impl Caller {
     fn receive(&mut self, channel: &mut Channel) -> io::Result<Frame> {
         loop {
             match channel.receive()? {
-                Frame::Manifest(manifest) => self.offered = Some(*manifest),
+                Frame::Manifest(manifest) => self.news.manifest = Some(*manifest),
+                Frame::Access(access) => self.news.access = Some(*access),
+                Frame::Turn { is_granted, unix_time: theirs } => {
+                    let clock_lead = i128::from(unix_time()) - i128::from(theirs);
+                    self.news.vote = Some(Vote { is_granted, clock_lead });
+                }
                 frame => return Ok(frame),
             }
         }
@@ -166,7 +186,7 @@ impl Caller {
                     self.has_spoken.store(true, Relaxed);
                     hello
                 })?;
-                self.known_serial = theirs.manifest_serial;
+                (self.known_serial, self.news.access) = (theirs.manifest_serial, theirs.access);
                 channel
             }
         };

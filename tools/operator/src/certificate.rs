@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use anyhow::Context;
-use pawl_core::NodeId;
+use pawl_core::{NodeId, Subject};
 use pawl_plan::OperatorFolder;
 
 use crate::fleet::Fleet;
@@ -38,16 +38,14 @@ pub fn run(&Args { ref dir, node, ref hosts }: &Args) -> anyhow::Result<()> {
     if hosts.contains(&old.as_str()) || folder.manifest.is_retired(node) {
         return Ok(());
     }
-    let fleet = Fleet::connect_to_sign(dir).context(
+    let mut fleet = Fleet::connect_to_sign(dir, Subject::Cluster).context(
         "the node's new address cannot be signed now, so correct addresses.toml here and on every node",
     )?;
     if fleet.survey.status(node).is_ok() {
         println!("Node {node} still answers at {old}, so its address was not changed.");
         return Ok(());
     }
-    fleet.folder().relocate(node, hosts[0])?;
-    // This hands the running nodes the manifest.
-    Fleet::connect(dir)?;
+    fleet.sign(|folder| folder.relocate(node, hosts[0]))?;
     println!(
         "Node {node} has moved from {old} to {}. The other nodes need no edit and no restart.\n\
          Back up the operator's folder, and give the proxies the new clients/cluster.json.",

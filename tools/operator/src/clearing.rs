@@ -38,7 +38,7 @@ pub(crate) fn conclude(
     folder: &OperatorFolder,
     may_have_written: bool,
 ) -> anyhow::Result<Result<(), Holdup>> {
-    let mut fleet = Fleet::connect(&folder.dir)?;
+    let mut fleet = Fleet::connect_to_confirm(&folder.dir)?;
     let check = |survey: &Survey| {
         let require = |cause, holds: &dyn Fn(&Status) -> bool| {
             let nodes = survey.roster.manifest.active_node_ids();

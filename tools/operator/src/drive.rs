@@ -12,7 +12,7 @@ use pawl_wire::Orders;
 
 use crate::fleet::{Fleet, PACE};
 use crate::headroom::Headroom;
-use crate::ledgers::{Ledgers, old_folder_advice, refuse_if_old};
+use crate::ledgers::{Ledgers, old_folder_advice};
 use crate::output::println;
 use crate::survey::Survey;
 use crate::{leases, words};
@@ -62,12 +62,13 @@ pub(crate) fn drive_procedures(
         // A vouch needs no witness, so nobody else would tell a restarted node of a manifest that was
         // confirmed after this command began. The ledgers' lock keeps the memberships as they are.
         fleet.reread_folder()?;
-        refuse_if_old(ledgers.shards(), &fleet.survey)?;
+        ledgers.saved().refuse_if_old(&fleet.survey)?;
         let (mut next, before) = (ledgers.shards().to_vec(), running.len());
         let mut orders = BTreeMap::<NodeId, Orders>::new();
         let failing = fleet.survey.failing_disks();
         running.retain(|&shard, procedure| {
             procedure.set_time(now);
+            procedure.set_issuer(crate::turn::issuer());
             procedure.set_broken_links(fleet.survey.broken_links_of(shard));
             let mut reports = fleet.survey.reports(shard);
             let (done, most_done) = (work_done(&reports), &mut most_done[usize::from(shard)]);
@@ -121,7 +122,7 @@ pub(crate) fn rehearse(survey: &Survey, ledgers: &Ledgers, goal: Goal) -> Vec<(S
 
 /// Fails if any shard could not even begin.
 pub(crate) fn preflight(survey: &Survey, ledgers: &Ledgers, goal: Goal) -> anyhow::Result<()> {
-    refuse_if_old(ledgers.shards(), survey)?;
+    ledgers.saved().refuse_if_old(survey)?;
     refuse_if_blocked(survey, goal, obstacles(&rehearse(survey, ledgers, goal)))
 }
 
@@ -145,7 +146,7 @@ pub(crate) fn await_start(
     });
 
     let survey = &fleet.survey;
-    refuse_if_old(ledgers.shards(), survey)?;
+    ledgers.saved().refuse_if_old(survey)?;
     let steps = first_steps(survey, ledgers, procedures);
     refuse_if_blocked(survey, goal, obstacles(&steps))?;
     let waiting = waiting(&steps);
@@ -295,7 +296,7 @@ fn mention_failing_disks(failing: &[NodeId]) {
 
 /// A yes covers the disks that were shown. A replica that has restarted since may hold another,
 /// and counts again only once it has recovered.
-fn was_agreed_to(shown: &Survey, node: NodeId, report: &Report) -> bool {
+pub(crate) fn was_agreed_to(shown: &Survey, node: NodeId, report: &Report) -> bool {
     report.standing.serving_epoch().is_some()
         || shown.report(node, report.shard).is_some_and(|was| {
             was.incarnation == report.incarnation && was.standing != Standing::Loading
@@ -377,10 +378,6 @@ pub(crate) fn advice(survey: &Survey, obstacle: Obstacle, again: &str) -> String
         Obstacle::NoMatchingDisk => format!(
             "Start a node with the disk that it stopped with, and run {again}. \
              If there is none, `{salvage}` shows what the disks hold."
-        ),
-        Obstacle::WrittenSinceStop => format!(
-            "Another copy of the operator's folder may have resumed it, so look for that one. \
-             `{salvage} --despite-stop` keeps what all the disks hold."
         ),
         Obstacle::NotAdmitted => format!(
             "Bring back any node that is only cut off. `{readmit}` names those that have restarted, and lets them in."

@@ -7,7 +7,7 @@ use anyhow::{Context, bail, ensure};
 use pawl_core::{Electorate, Epoch, LEASE_WAIT, LeaseReport, LeaseState, Ledger, NodeId, Voter};
 
 use crate::fleet::Fleet;
-use crate::ledgers::{Ledgers, refuse_if_old};
+use crate::ledgers::Ledgers;
 use crate::survey::Survey;
 use crate::words;
 
@@ -136,7 +136,7 @@ fn admit(
         let Some(electorate) = survey.electorate().filter(|_| !survey.is_quorate()) else {
             return Ok(());
         };
-        refuse_if_old(ledgers.shards(), survey)?;
+        ledgers.saved().refuse_if_old(survey)?;
         match next(electorate, survey.lease_reports()) {
             Some(next) if survey.has_majority_in_sight() => issue(fleet, next)?,
             _ => break,

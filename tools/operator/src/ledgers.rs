@@ -1,18 +1,20 @@
 //! The operator's record of each shard's ballots, planned stop and last vouch.
 
-use std::fs::{File, TryLockError};
+use std::fs::{self, File, TryLockError};
+use std::io::ErrorKind::NotFound;
 use std::sync::Arc;
 
 use anyhow::{Context, bail, ensure};
-use pawl_core::{Ledger, NodeId, Report};
+use pawl_core::{Ledger, Report};
 use pawl_plan::OperatorFolder;
-use pawl_trust::files;
+use pawl_trust::files::{self, Header, Visibility};
 use serde::{Deserialize, Serialize};
 
 use crate::survey::Survey;
 use crate::words;
 
 const FILE: &str = "ledgers.json";
+const FORMAT: u32 = 2;
 const LOCK: &str = "ledgers.lock";
 
 /// Whether `init` has vouched for every shard.
@@ -20,34 +22,12 @@ pub fn is_initialised(folder: &OperatorFolder) -> anyhow::Result<bool> {
     Ok(Ledgers::read(folder)?.iter().all(Ledger::is_initialised))
 }
 
-/// One shard that shows the folder to be old speaks for all of them, since the others may have had
-/// no write to show it by. The ledgers must have been read after the survey, or under their lock.
-pub(crate) fn refuse_if_old(ledgers: &[Ledger], survey: &Survey) -> anyhow::Result<()> {
-    let ahead = nodes_ahead_of(ledgers, survey);
-    ensure!(
-        ahead.is_empty(),
-        "{} is an old copy of the operator's folder: it lacks a stop, resume, salvage or reset that \
-         has reached {}.\n  {}",
-        survey.roster.dir.display(),
-        words::list("node", ahead),
-        old_folder_advice(survey)
-    );
-    Ok(())
-}
-
 pub(crate) fn old_folder_advice(survey: &Survey) -> String {
     let accept = words::command("resume --accept-old-folder", &survey.roster.dir);
     format!("Use the newest copy. Only if that is lost, run `{accept}`.")
 }
 
-pub(crate) fn nodes_ahead_of(ledgers: &[Ledger], survey: &Survey) -> Vec<NodeId> {
-    let is_ahead = |report: &Report| {
-        ledgers.get(usize::from(report.shard)).is_some_and(|ledger| ledger.is_behind(report))
-    };
-    survey.present().filter(|(_, it)| it.reports.iter().any(is_ahead)).map(|it| it.0).collect()
-}
-
-/// The ledgers, held for one command. Two commands at once could use one ballot twice.
+/// The ledgers, held for one command.
 pub(crate) struct Ledgers {
     folder: Arc<OperatorFolder>,
     saved: Stored,
@@ -61,9 +41,57 @@ pub(crate) struct Ledgers {
 )]
 pub struct Busy;
 
-#[derive(Serialize, Deserialize)]
-struct Stored {
+#[derive(PartialEq, Serialize, Deserialize)]
+pub(crate) struct Stored {
+    /// As in the manifest. It is saved here first, so only an old copy has a lower one.
+    #[serde(default)]
+    pub history: u64,
     shards: Vec<Ledger>,
+}
+
+impl Stored {
+    pub fn read(folder: &OperatorFolder) -> anyhow::Result<Stored> {
+        let (path, count) = (folder.private_dir().join(FILE), folder.manifest.memberships().len());
+        let text = match fs::read_to_string(&path) {
+            Err(cause) if cause.kind() == NotFound => {
+                return Ok(Stored { history: 0, shards: vec![Ledger::default(); count] });
+            }
+            other => other.map_err(files::failure_at(&path))?,
+        };
+        let format = files::parse_json::<Header>(&path, &text)?.check_up_to(FORMAT, &path)?;
+        let mut stored: Stored = files::parse_json(&path, &text)?;
+        if format == 1 {
+            stored.shards.iter_mut().for_each(pawl_core::legacy::upgrade_ledger);
+        }
+        ensure!(
+            stored.shards.len() == count,
+            "{FILE} is from another plan: restore the operator's folder"
+        );
+        Ok(stored)
+    }
+
+    /// One shard that shows the folder to be old speaks for all of them, since the others may have had
+    /// no write to show it by. The ledgers must have been read after the survey, or under their lock.
+    pub fn is_behind(&self, survey: &Survey) -> bool {
+        let is_ahead = |report: &Report| {
+            self.shards
+                .get(usize::from(report.shard))
+                .is_some_and(|ledger| ledger.is_behind(report))
+        };
+        survey.roster.manifest.history > self.history
+            || survey.present().any(|(_, status)| status.reports.iter().any(is_ahead))
+    }
+
+    pub fn refuse_if_old(&self, survey: &Survey) -> anyhow::Result<()> {
+        ensure!(
+            !self.is_behind(survey),
+            "{} is an old copy of the operator's folder: it lacks a stop, resume, salvage or reset that \
+             another copy has begun.\n  {}",
+            survey.roster.dir.display(),
+            old_folder_advice(survey)
+        );
+        Ok(())
+    }
 }
 
 impl Ledgers {
@@ -80,7 +108,7 @@ impl Ledgers {
                 == folder.manifest.memberships(),
             "another command has just moved a shard: run this again"
         );
-        let saved = Stored { shards: Ledgers::read(folder)? };
+        let saved = Stored::read(folder)?;
         // The command that saved them may have died before it flushed their name.
         files::flush(&folder.private_dir())?;
         Ok(Ledgers { folder: Arc::clone(folder), saved, _lock: lock })
@@ -88,14 +116,11 @@ impl Ledgers {
 
     /// For display only, since it takes no lock. Indexed by shard.
     pub fn read(folder: &OperatorFolder) -> anyhow::Result<Vec<Ledger>> {
-        let count = folder.manifest.memberships().len();
-        let stored = folder.read_record::<Stored>(FILE)?;
-        let shards = stored.map_or_else(|| vec![Ledger::default(); count], |stored| stored.shards);
-        ensure!(
-            shards.len() == count,
-            "{FILE} is from another plan: restore the operator's folder"
-        );
-        Ok(shards)
+        Ok(Stored::read(folder)?.shards)
+    }
+
+    pub fn saved(&self) -> &Stored {
+        &self.saved
     }
 
     /// Indexed by shard.
@@ -105,9 +130,14 @@ impl Ledgers {
 
     /// Returns once these are on disk.
     pub fn save(&mut self, shards: Vec<Ledger>) -> anyhow::Result<()> {
-        if shards != self.saved.shards {
-            let stored = Stored { shards };
-            self.folder.write_record(FILE, &stored)?;
+        self.save_in(self.saved.history, shards)
+    }
+
+    pub fn save_in(&mut self, history: u64, shards: Vec<Ledger>) -> anyhow::Result<()> {
+        let stored = Stored { history: history.max(self.saved.history), shards };
+        if stored != self.saved {
+            let text = files::to_json_in(FORMAT, &stored);
+            files::write(&self.folder.private_dir().join(FILE), &text, Visibility::Secret)?;
             self.saved = stored;
         }
         Ok(())

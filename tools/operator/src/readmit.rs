@@ -9,7 +9,7 @@ use pawl_core::{Goal, NodeId, Obstacle, Procedure, Report, ShardId, ShardState, 
 
 use crate::drive::{drive_procedures, rehearse};
 use crate::fleet::Fleet;
-use crate::ledgers::{Ledgers, refuse_if_old};
+use crate::ledgers::Ledgers;
 use crate::output::println;
 use crate::survey::Survey;
 use crate::{Consent, Unread, leases, lost, words};
@@ -77,7 +77,7 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
     });
 
     let survey = &fleet.survey;
-    refuse_if_old(ledgers.shards(), survey)?;
+    ledgers.saved().refuse_if_old(survey)?;
     let is_named = |node: &NodeId| args.nodes.is_empty() || args.nodes.contains(node);
     let mut chosen = BTreeMap::new();
     for shard in waiting_shards(survey, &ledgers) {
@@ -129,7 +129,7 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
 fn readmit_voters(fleet: &mut Fleet, ledgers: &Ledgers, args: &Args) -> anyhow::Result<()> {
     fleet.muster(PATIENCE, GRACE);
     let (shown, status) = (fleet.survey.clone(), words::command("status", &args.dir));
-    refuse_if_old(ledgers.shards(), &shown)?;
+    ledgers.saved().refuse_if_old(&shown)?;
     let ailing = |survey: &Survey| {
         let shards = survey.roster.manifest.shard_ids();
         Vec::from_iter(shards.filter(|&it| survey.state(it) != ShardState::Serving))

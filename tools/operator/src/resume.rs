@@ -5,17 +5,17 @@ use std::path::Path;
 use std::time::Duration;
 
 use anyhow::{Context, anyhow, ensure};
-use pawl_core::{Goal, Ledger, Report, ShardId, serving_peers};
+use pawl_core::{Goal, Ledger, Report, Step};
 use pawl_plan::{CLONE_SAFE_FORMAT, CloneGuard, OperatorFolder};
 use pawl_trust::Roster;
 use pawl_wire::Status;
 
-use crate::drive::{await_disks, drive, preflight};
+use crate::drive::{await_disks, drive, preflight, rehearse};
 use crate::fleet::Fleet;
-use crate::ledgers::{Ledgers, nodes_ahead_of, refuse_if_old};
-use crate::output::println;
+use crate::ledgers::Ledgers;
+use crate::output::{eprintln, println};
 use crate::survey::Survey;
-use crate::{Start, Unread, distrust, lost, moves, words};
+use crate::{Start, Unread, distrust, history, lost, moves, words};
 
 const GRACE: Duration = Duration::from_secs(3);
 
@@ -39,8 +39,8 @@ pub struct Args {
     /// From now on, take your word that no node ever runs twice, as `pawl plan --trust-single-copies` does
     #[arg(long, conflicts_with = "clone_safe")]
     pub trust_single_copies: bool,
-    /// If this may be an old copy of the operator's folder and the newest is lost, bring it up to what the
-    /// nodes show. If they show it to be old, it forgets its planned stop. No other copy may be used afterwards
+    /// If this is refused as an old copy of the operator's folder and the newest is lost, bring it up to what
+    /// the nodes show. It forgets its planned stop, so a shard that is halted then needs a salvage
     #[arg(long)]
     pub accept_old_folder: bool,
 }
@@ -63,42 +63,28 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
         words::command("init", &fleet.folder().dir)
     );
     fleet.muster(start.patience(), GRACE);
+    history::catch_up(&mut fleet, &mut ledgers)?;
     await_disks(&mut fleet, &ledgers, Goal::Resume);
     unread.apply(&mut fleet);
-    refuse_if_old(ledgers.shards(), &fleet.survey)?;
-    refuse_if_reopened(&mut fleet, &ledgers)?;
+    history::catch_up(&mut fleet, &mut ledgers)?;
     choose_guard(&mut fleet, &ledgers, args)?;
+    let mut steps = rehearse(&fleet.survey, &ledgers, Goal::Resume);
+    steps.retain(|(_, step)| matches!(step, Step::Send(_)));
+    let resumed = steps.iter().map(|&(shard, _)| &ledgers.shards()[usize::from(shard)]);
+    if let Some(time) = resumed.filter(|it| it.stopped().is_some()).map(Ledger::stopped_at).min() {
+        eprintln!("Resuming from {}.", words::planned_stop(time));
+        history::begin(&mut fleet, &mut ledgers)?;
+    }
     let shards = fleet.folder().manifest.shard_ids();
     drive(&mut fleet, &mut ledgers, Goal::Resume, shards).map_err(|failure| {
         // Some shards may have opened under it.
         let choice = "\nThe choice about clones is on record, and holds for the next resume.";
         anyhow!("{failure:#}{}", if has_chosen { choice } else { "" })
     })?;
+    history::conclude(&mut fleet, &ledgers);
     let safety = if fleet.folder().is_clone_safe()? { ", and is safe against clones" } else { "" };
     println!("Resumed: every shard serves{safety}.");
     lost::mention(&fleet.survey);
-    Ok(())
-}
-
-/// Another copy of the folder may have opened an epoch under a number that this one has used too. The
-/// procedure would take its members' reports for late ones, and wait for them to change.
-fn refuse_if_reopened(fleet: &mut Fleet, ledgers: &Ledgers) -> anyhow::Result<()> {
-    let reopened = |survey: &Survey| {
-        let serves_ended_epoch = |&shard: &ShardId| {
-            let (epoch, _) = serving_peers(&survey.reports(shard));
-            survey.has_witnesses(shard) && ledgers.shards()[usize::from(shard)].has_ended(epoch)
-        };
-        Vec::from_iter(survey.roster.manifest.shard_ids().filter(serves_ended_epoch))
-    };
-    // Answers from before the lock could show a shard serving that another command has since stopped.
-    ensure!(
-        fleet.wait_until(GRACE, |survey| reopened(survey).is_empty()),
-        "an epoch that this folder has ended is in service, in {}. So another copy of the operator's \
-         folder has been used, or second copies of the nodes are running. Nothing was changed.\n  \
-         Use that copy of the folder. If it is lost, restart all the nodes together, and run `{}`.",
-        words::list("shard", reopened(&fleet.survey)),
-        words::command("salvage --despite-stop", &fleet.folder().dir)
-    );
     Ok(())
 }
 
@@ -132,16 +118,13 @@ fn replace_lost_ledgers(start: &Start, clone_safe: Option<bool>) -> anyhow::Resu
     let mut fleet = Fleet::connect_despite_ledgers(&start.dir)?;
     let mut ledgers = Ledgers::lock(fleet.folder())?;
     fleet.muster(start.patience(), GRACE);
+    fleet.learn_from_nodes()?;
     let survey = &fleet.survey;
-    if nodes_ahead_of(ledgers.shards(), survey).is_empty() {
-        // A move leaves no sign but in the manifest, which has been replaced by now.
+    if !ledgers.saved().is_behind(survey) {
+        // A move that was called off before it began has left no sign.
         moves::forget_intent(fleet.folder())?;
-        let mut kept = ledgers.shards().to_vec();
-        kept.iter_mut().for_each(Ledger::leave_out_lost_ballots);
-        ledgers.save(kept)?;
         println!(
-            "No node shows that this folder is an old copy, so it keeps its planned stop if it has one. \
-             Back it up, and destroy every other copy."
+            "No node shows that this folder is an old copy, so it keeps its planned stop if it has one."
         );
         return Ok(());
     }
@@ -168,10 +151,11 @@ fn replace_lost_ledgers(start: &Start, clone_safe: Option<bool>) -> anyhow::Resu
     fleet.folder().set_clone_safe(clone_safe)?;
     let mut replaced = ledgers.shards().to_vec();
     for (shard, ledger) in (0..).zip(&mut replaced) {
-        ledger.replace_lost(&survey.reports(shard), clone_safe);
+        ledger.catch_up(&survey.reports(shard), clone_safe);
+        ledger.learn_skipped(&survey.roster.manifest.skipped_epochs);
     }
-    ledgers.save(replaced)?;
-    println!("This folder is now the newest. Back it up, and destroy every other copy.");
+    ledgers.save_in(survey.roster.manifest.history, replaced)?;
+    println!("This folder is now the newest. Back it up.");
     Ok(())
 }
 

@@ -84,12 +84,16 @@ fn round(
     folder: &OperatorFolder,
     counts: impl Fn(&Survey, NodeId) -> bool,
 ) -> anyhow::Result<Survey> {
-    let (mut fleet, ledgers) = (Fleet::connect(&folder.dir)?, Ledgers::read(folder)?);
+    let (mut fleet, ledgers) = (Fleet::connect_to_confirm(&folder.dir)?, Ledgers::read(folder)?);
     fleet.wait_until(PATIENCE, |survey| {
         unconfirmed_shards(survey, &ledgers, |node| counts(survey, node)).is_empty()
     });
     // A node that is ahead of the folder would seem to have its change.
-    fleet.refuse_old_folder()?;
+    fleet.catch_up()?;
+    ensure!(
+        fleet.folder().keeps_out_all_that(folder),
+        "another copy of the operator's folder has made a change without this one: run this again"
+    );
     Ok(fleet.survey)
 }
 

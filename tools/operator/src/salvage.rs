@@ -4,15 +4,15 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{bail, ensure};
-use pawl_core::{Goal, NodeId, Procedure, Report, ShardId, ShardState, Standing};
+use pawl_core::{Goal, Ledger, NodeId, Procedure, Report, ShardId, ShardState, Standing};
 
-use crate::drive::{LINK_PATIENCE, await_disks, drive};
+use crate::drive::{LINK_PATIENCE, await_disks, drive, was_agreed_to};
 use crate::fleet::Fleet;
-use crate::ledgers::{Ledgers, refuse_if_old};
+use crate::ledgers::Ledgers;
 use crate::output::println;
 use crate::revivals::Revivals;
 use crate::survey::Survey;
-use crate::{Consent, Unread, leases, lost, words};
+use crate::{Consent, Unread, history, leases, lost, words};
 
 /// Short, since a shard is to serve within ten seconds of the command.
 const PATIENCE: Duration = Duration::from_secs(3);
@@ -46,23 +46,36 @@ pub struct Args {
     /// With --yes, also salvage the shards in which that could bring back a revoked password's write
     #[arg(long)]
     pub revive_revoked: bool,
+    /// What to do with writes from a history that a restore left behind [default: drop them, unless the
+    /// disks that have them are a read quorum]
+    #[arg(long, value_name = "CHOICE")]
+    pub other_history: Option<OtherHistory>,
     #[command(flatten)]
     pub consent: Consent,
     #[command(flatten)]
     pub unread: Unread,
 }
 
+#[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
+pub enum OtherHistory {
+    /// Erase them from these disks
+    Drop,
+    /// The restore was a mistake, so take them like any others
+    Keep,
+}
+
 pub fn run(args: &Args) -> anyhow::Result<()> {
     let mut fleet = Fleet::connect(&args.dir)?;
     let mut ledgers = Ledgers::lock(fleet.folder())?;
     fleet.muster(PATIENCE, GRACE);
+    history::catch_up(&mut fleet, &mut ledgers)?;
     await_disks(&mut fleet, &ledgers, Goal::Salvage);
     args.unread.apply(&mut fleet);
     fleet.wait_until(SETTLING, |survey| {
         !doubtful(survey).into_iter().any(|shard| survey.has_write_quorum(shard))
     });
 
-    refuse_if_old(ledgers.shards(), &fleet.survey)?;
+    history::catch_up(&mut fleet, &mut ledgers)?;
     let shards = choose(&fleet.survey, &args.shards)?;
     if shards.is_empty() {
         println!("There is nothing to salvage.");
@@ -88,6 +101,7 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
         if !args.despite_stop {
             refuse_to_spoil_stop(&fleet.survey, &ledgers, &left)?;
         }
+        show_other_history(&fleet.survey, &ledgers, &left, args.other_history)?;
         show_assumptions(&fleet.survey, &ledgers, &left);
         let revivals = Revivals::find(&fleet, &left)?;
         revivals.show(&fleet);
@@ -103,7 +117,13 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
         if !args.consent.ask(&format!("salvage on that assumption{also}"))? {
             return Ok(());
         }
-        fleet.redial();
+        let shown = fleet.survey.clone();
+        fleet.poll_afresh();
+        if args.other_history == Some(OtherHistory::Keep) {
+            history::merge(&mut fleet, &mut ledgers, &left)?;
+        }
+        history::begin(&mut fleet, &mut ledgers)?;
+        fleet.survey.retain_reports(|node, report| was_agreed_to(&shown, node, report));
         let Err(failure) = drive(&mut fleet, &mut ledgers, Goal::Salvage, left.clone()) else {
             break;
         };
@@ -120,6 +140,7 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
     }
     let salvaged = Vec::from_iter(shards.into_iter().filter(|shard| !withheld.contains(shard)));
     if !salvaged.is_empty() {
+        history::conclude(&mut fleet, &ledgers);
         println!("Salvaged, and serving: {}.", words::list("shard", salvaged));
         lost::mention(&fleet.survey);
     }
@@ -225,6 +246,61 @@ fn refuse_to_spoil_stop(
     Ok(())
 }
 
+/// One such disk is a node that was away for the restore. A read quorum may be the true disks, found after
+/// a restore that was a mistake, and only the operator knows which.
+fn show_other_history(
+    survey: &Survey,
+    ledgers: &Ledgers,
+    shards: &[ShardId],
+    choice: Option<OtherHistory>,
+) -> anyhow::Result<()> {
+    let holders = |shard: ShardId| {
+        let mut reports = survey.reports(shard);
+        reports.retain(|(_, it)| ledgers.shards()[usize::from(shard)].is_of_another_history(it));
+        Vec::from_iter(reports.into_iter().map(|(node, _)| node))
+    };
+    let found = shards.iter().map(|&shard| (shard, holders(shard))).filter(|it| !it.1.is_empty());
+    let groups = words::group(found.clone());
+    for (nodes, shards) in groups.iter().cloned() {
+        let (nodes, shards) = (words::list("node", nodes), words::list("shard", shards));
+        println!("  Of ANOTHER HISTORY, which a restore left behind: {shards} on {nodes}.");
+    }
+    let doubtful = found.filter(|(shard, nodes)| {
+        survey.membership(*shard).is_read_quorum(|it| nodes.contains(&it))
+    });
+    let doubtful = Vec::from_iter(doubtful.map(|(shard, _)| shard));
+    ensure!(
+        choice.is_some() || doubtful.is_empty(),
+        "enough copies of {} are of another history to be the true ones.\n  Run this again with \
+         --other-history=drop to stay with the restore, or with --other-history=keep if that was a \
+         mistake.\nNothing was changed.",
+        words::list("shard", doubtful)
+    );
+    if !groups.is_empty() {
+        let fate = if choice == Some(OtherHistory::Keep) { "kept" } else { "erased" };
+        println!("  What was written in that history will be {fate}.");
+    }
+    Ok(())
+}
+
+/// A stop leaves its state on a write quorum of disks, so a read quorum of true ones has one that matches.
+fn show_proven_losses(survey: &Survey, ledgers: &Ledgers, shards: &[ShardId]) -> usize {
+    let ledger = |shard: ShardId| -> &Ledger { &ledgers.shards()[usize::from(shard)] };
+    let proven = shards.iter().filter(|&&it| ledger(it).lacks_stopped_state(&survey.reports(it)));
+    let stops =
+        Vec::from_iter(proven.map(|&it| (it, words::planned_stop(ledger(it).stopped_at()))));
+    for (stop, shards) in words::group(stops.iter().cloned()) {
+        println!(
+            "That is KNOWN TO BE FALSE for {}: no copy matches {stop}.\n\
+             Expect to lose acknowledged writes. One disk from that stop would let `{}` lose nothing,\n\
+             but after a salvage such a disk is overwritten when its node starts.",
+            words::list("shard", shards),
+            words::command("resume", &survey.roster.dir)
+        );
+    }
+    stops.len()
+}
+
 fn show_copies(survey: &Survey, shards: &[ShardId]) {
     println!("Found:");
     for &shard in shards {
@@ -259,10 +335,12 @@ fn show_assumptions(survey: &Survey, ledgers: &Ledgers, shards: &[ShardId]) {
             words::list("shard", shards)
         );
     }
-    println!(
-        "That cannot be checked, even where the copies agree. If it is false, acknowledged writes\n\
+    if show_proven_losses(survey, ledgers, shards) < shards.len() {
+        println!(
+            "That cannot be checked, even where the copies agree. If it is false, acknowledged writes\n\
          are lost for good, and retired values are served again."
-    );
+        );
+    }
     if shards.iter().any(|&shard| ledgers.shards()[usize::from(shard)].is_clone_safe()) {
         println!("It also ASSUMES that no other copy of any of these nodes is running.");
     }

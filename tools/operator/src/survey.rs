@@ -44,6 +44,14 @@ impl Survey {
         self.contacts[usize::from(node)] = contact;
     }
 
+    pub fn retain_reports(&mut self, is_kept: impl Fn(NodeId, &Report) -> bool) {
+        for (node, contact) in (0..).zip(&mut self.contacts) {
+            if let Contact::Answered(status) = contact {
+                status.reports.retain(|report| is_kept(node, report));
+            }
+        }
+    }
+
     pub fn has_failed(&self, node: NodeId) -> bool {
         matches!(self.contacts[usize::from(node)], Contact::Failed(_) | Contact::Closed(_))
     }
@@ -112,6 +120,11 @@ impl Survey {
     pub fn has_witnesses(&self, shard: ShardId) -> bool {
         let serving = self.serving(shard);
         self.membership(shard).is_read_quorum(|node| serving.contains(&node))
+    }
+
+    /// If so, the nodes in sight have every manifest that a move has relied on. None was rolled back past that.
+    pub fn has_all_witnesses(&self) -> bool {
+        self.roster.manifest.shard_ids().all(|shard| self.has_witnesses(shard))
     }
 
     pub fn is_remembered(&self, shard: ShardId) -> bool {

@@ -5,7 +5,7 @@ use std::thread;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
-use pawl_core::{LOGIN_LEASE, NodeId, ShardId};
+use pawl_core::{LOGIN_LEASE, NodeId, ShardId, Subject};
 use pawl_plan::OperatorFolder;
 use pawl_trust::Role;
 
@@ -128,14 +128,14 @@ pub fn run(command: Command) -> anyhow::Result<()> {
     }
 }
 
-/// Changes the list in the operator's folder. The nodes have yet to be told.
+/// Changes the list in the operator's folder. The nodes have yet to confirm it.
 fn change(
     user: &Named,
     edit: impl FnOnce(&mut OperatorFolder, &str) -> Result<String, pawl_trust::Error>,
 ) -> anyhow::Result<OperatorFolder> {
-    Fleet::connect_to_sign(&user.dir)?;
-    let mut folder = OperatorFolder::open(&user.dir)?;
-    println!("{}.", edit(&mut folder, &user.name)?);
+    let mut fleet = Fleet::connect_to_sign(&user.dir, Subject::Users)?;
+    println!("{}.", fleet.sign(|folder| edit(folder, &user.name))?);
+    let folder = OperatorFolder::open(&user.dir)?;
     if folder.manifest.insecure_clients {
         println!("This cluster was planned with --insecure-clients, so it asks nobody to log in.");
     }
@@ -153,7 +153,7 @@ fn grant(folder: &OperatorFolder) -> anyhow::Result<Vec<ShardId>> {
         let is_aware = |shard| survey.membership(shard).is_read_quorum(|it| has_it(survey, it));
         Vec::from_iter(survey.roster.manifest.shard_ids().filter(|&it| is_running && !is_aware(it)))
     };
-    let mut fleet = Fleet::connect(&folder.dir)?;
+    let mut fleet = Fleet::connect_to_confirm(&folder.dir)?;
     fleet.wait_until(QUIET, |survey| unaware(survey).is_empty());
     let behind =
         Vec::from_iter(folder.manifest.active_node_ids().filter(|&it| !has_it(&fleet.survey, it)));

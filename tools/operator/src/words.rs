@@ -2,8 +2,9 @@
 
 use std::env;
 use std::path::Path;
+use std::time::Duration;
 
-use pawl_core::{Membership, QuorumRule};
+use pawl_core::{Membership, Micros, QuorumRule};
 use pawl_trust::Manifest;
 
 /// A command line that the reader can paste. It names the program as the reader did, since it may
@@ -34,6 +35,14 @@ pub fn racks(manifest: &Manifest) -> String {
     );
     let plural = if racks.len() == 1 { "" } else { "s" };
     format!("{} rack{plural}: {}.", racks.len(), racks.join(", "))
+}
+
+/// "the planned stop of 2027-01-08 09:30 UTC", given its Unix time.
+pub(crate) fn planned_stop(unix_time: Option<Micros>) -> String {
+    unix_time.map_or("the planned stop".to_owned(), |micros| {
+        let at = time::OffsetDateTime::UNIX_EPOCH + Duration::from_micros(micros);
+        format!("the planned stop of {} {:02}:{:02} UTC", at.date(), at.hour(), at.minute())
+    })
 }
 
 /// "1 register", or "12 registers".

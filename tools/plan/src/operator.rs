@@ -8,7 +8,7 @@ use std::{
     sync::Arc,
 };
 
-use pawl_core::NodeId;
+use pawl_core::{Issuer, Micros, NodeId};
 use pawl_trust::files::{self, Visibility};
 use pawl_trust::tls::PROVIDER;
 use pawl_trust::{
@@ -45,6 +45,8 @@ pub struct OperatorFolder {
     pub access: VerifiedAccess,
     keys: OperatorKeys,
     signer: Signer,
+    /// See [`Self::dated`].
+    date: Micros,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -134,7 +136,18 @@ impl OperatorFolder {
             roster: Arc::new(Roster::new(dir, authority, manifest, listed, key, PROVIDER.clone())?),
             keys,
             signer,
+            date: 0,
         })
+    }
+
+    /// From now on, what it signs outranks all that any copy of the folder has signed before this Unix time.
+    /// Otherwise it outranks only what this copy knows of, so that an old copy undoes nothing.
+    pub fn dated(self, date: Micros) -> OperatorFolder {
+        OperatorFolder { date, ..self }
+    }
+
+    fn serial_after(&self, last: u64) -> u64 {
+        Issuer::new(self.date, u64::from_le_bytes(keys::random())).after(last)
     }
 
     pub fn sign<T: Signable>(&self, body: T) -> Signed<T> {
@@ -211,7 +224,7 @@ impl OperatorFolder {
         Ok(was_behind)
     }
 
-    /// Changes the latest manifest on disk, signs it under the next serial and saves it. Returns
+    /// Changes the latest manifest on disk, signs it under a new serial and saves it. Returns
     /// the folder as it then is. Nothing is written if the change fails or is unsound. Running
     /// nodes have yet to be told.
     pub fn change_manifest(
@@ -222,11 +235,43 @@ impl OperatorFolder {
         let before = Manifest::load(&path, &self.authority)?.into_body();
         let mut manifest = before.clone();
         change(&mut manifest)?;
-        manifest.serial = before.serial + 1;
+        manifest.serial = self.serial_after(before.serial);
+        for shard in before.shard_ids() {
+            let membership = manifest.membership(shard);
+            // Clients go by these numbers, and may know higher ones from the history before.
+            if membership != before.membership(shard) || manifest.history != before.history {
+                manifest.set_membership(shard, membership.clone().numbered(manifest.serial));
+            }
+        }
         succession::check(&before, &manifest)
             .map_err(|reason| Error::Request(format!("the change is refused: {reason}")))?;
-        let text = Manifest::to_json(&self.sign(manifest));
-        files::write(&path, &text, Visibility::Public)?;
+        self.save_manifest(&self.sign(manifest))
+    }
+
+    /// Saves the newest genuine one of these manifests, unless this copy of the folder has it already.
+    pub fn adopt_manifest(
+        &self,
+        offered: impl IntoIterator<Item = Signed<Manifest>>,
+    ) -> Result<Option<OperatorFolder>, Error> {
+        let mut offered = Vec::from_iter(offered);
+        offered.sort_by_key(Signed::claimed_serial);
+        let Some(newest) = offered.into_iter().rev().find_map(|it| self.successor(it)) else {
+            return Ok(None);
+        };
+        let _turn = self.take_turn()?;
+        let newer = OperatorFolder::open(&self.dir)?.successor(newest.manifest.signed().clone());
+        let Some(newer) = newer else { return Ok(None) };
+        // It may give a node a new address, which this file would otherwise hide.
+        let listed = Addresses::load(&self.dir)?;
+        if listed.nodes != newer.addresses {
+            Addresses { nodes: newer.addresses, ..listed }.save(&self.dir)?;
+        }
+        self.save_manifest(newer.manifest.signed()).map(Some)
+    }
+
+    fn save_manifest(&self, manifest: &Signed<Manifest>) -> Result<OperatorFolder, Error> {
+        let text = Manifest::to_json(manifest);
+        files::write(&self.dir.join(MANIFEST), &text, Visibility::Public)?;
         let changed = OperatorFolder::open(&self.dir)?;
         changed.copy_to_local_folders(MANIFEST, &text)?;
         Ok(changed)
@@ -246,6 +291,18 @@ impl OperatorFolder {
 
     pub fn password_file(&self, user: &str) -> PathBuf {
         password_file(&self.dir, user)
+    }
+
+    /// Whether the nodes and the observer that `earlier` has shut out are shut out here too.
+    pub fn keeps_out_all_that(&self, earlier: &OperatorFolder) -> bool {
+        let (now, then) = (&self.manifest, &earlier.manifest);
+        now.observer == then.observer
+            && then.node_ids().all(|it| now.is_retired(it) || !then.is_retired(it))
+    }
+
+    /// Signs the list of users as it is, under a new serial.
+    pub fn sign_access_again(&mut self) -> Result<(), Error> {
+        self.change_access(|_, _| Ok(()))
     }
 
     /// Returns the password. As with each change of users, running nodes have yet to be told.
@@ -437,7 +494,7 @@ impl OperatorFolder {
         let _turn = self.take_turn()?;
         let mut access = self.read_access()?.into_body();
         let outcome = change(self, &mut access)?;
-        access.serial += 1;
+        access.serial = self.serial_after(access.serial);
         self.save_access(self.signer.sign_access(access))?;
         Ok(outcome)
     }
@@ -460,7 +517,7 @@ impl OperatorFolder {
         }
     }
 
-    /// Nodes could never agree between two statements of one serial, so changes take turns.
+    /// Two changes at once would each lack the other.
     fn take_turn(&self) -> Result<File, Error> {
         let keys = self.dir.join(OPERATOR_KEYS);
         let turn = File::open(&keys).map_err(files::failure_at(&keys))?;

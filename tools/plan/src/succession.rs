@@ -30,7 +30,7 @@ pub fn check(before: &Manifest, after: &Manifest) -> Result<(), String> {
         return Err(format!("node {node} votes on leases, and cannot be retired"));
     }
     for (shard, (new, old)) in after.memberships().iter().zip(before.memberships()).enumerate() {
-        if new != old && new.step() <= old.step() {
+        if !old.may_lead_to(new) {
             return Err(format!("shard {shard}: a new membership needs a higher number"));
         }
         if let Some(node) = new.members().iter().find(|&&node| after.is_retired(node)) {

@@ -150,6 +150,12 @@ impl Membership {
             && (self.step + 1..self.step + 4).contains(&later.step)
     }
 
+    /// False if `other` takes back a step of a move.
+    pub fn may_lead_to(&self, other: &Membership) -> bool {
+        self.number <= other.number
+            && (self.step < other.step || self.clone().numbered(other.number) == *other)
+    }
+
     /// Whether the shard may have left this side and come back by `later`. Handovers are four steps apart.
     pub(crate) fn may_move_twice_by(&self, later: &Membership) -> bool {
         later.step > self.step + 4

@@ -1,17 +1,18 @@
 //! The operator's orders, and the record of them that makes a retry safe.
 
+use std::ops::Range;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-use super::{Goal, Reports};
+use super::{Goal, Issuer, Reports};
 use crate::{
-    Digest, Epoch, Era, FIRST_ERA, Fingerprint, Incarnation, MembershipNumber, NodeId, Period,
-    Record, Report, Roll, ShardId, Standing, StoredRecord,
+    Contents, Digest, Epoch, Era, FIRST_ERA, Fingerprint, Incarnation, MembershipNumber, Micros,
+    NodeId, Record, Report, Roll, ShardId, Standing, StoredRecord, Tag, issued_at,
 };
 
-/// A ledger that is lost may have used ballots that no member in sight shows. The one that takes
-/// its place leaves this many out, so that none is used twice.
-const BALLOTS_OF_A_LOST_LEDGER: Epoch = 1 << 16;
+/// A salvage's order carries every reset that is kept, and must fit in a frame. Past this, the oldest go.
+const MOST_RESET_BYTES: usize = 2 << 20;
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub struct Order {
@@ -24,12 +25,12 @@ pub struct Order {
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub enum Action {
-    /// Stop serving and recovering, and undo what the salvages with these ballots have lifted.
-    Fence { abandoned: Vec<Epoch> },
+    /// Stop serving and recovering. Undo the lifts into these epochs, and drop their other records.
+    Fence { abandoned: Vec<Range<Epoch>> },
     /// Hold and flush the union of what these replicas hold, and nothing else. A salvage also names
     /// the last epoch that was vouched for, and older versioned records are lifted into this ballot.
-    /// A reset adds a record of this ballot, which outranks any version of an earlier epoch.
-    Gather { sources: Vec<NodeId>, lift_below: Option<Epoch>, reset: Option<Record> },
+    /// The records of resets are added before that. One of this ballot outranks any version of an earlier epoch.
+    Gather { sources: Vec<NodeId>, lift_below: Option<Epoch>, resets: Vec<Record> },
     /// Serve in this era, if what you have gathered has this digest. With `lives`, the epoch is safe against
     /// clones, and they are its roll.
     Vouch { digest: Digest, lives: Option<Vec<(NodeId, Incarnation)>>, era: Era },
@@ -48,22 +49,18 @@ pub enum Action {
 pub struct Ledger {
     /// The last ballot used.
     pub(super) ballot: Epoch,
-    /// Before its next. Until then, `ballot` must go on showing what it has not ordered. They add up,
-    /// since a backup may have been made while some were still to be left out.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    ballots_to_leave_out: Option<Epoch>,
     /// The state at a planned stop, until a vouch spends it.
     pub(super) stopped: Option<Digest>,
     /// How many values that state lacked, which its digest does not show. Release 0.2 did not say.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub(super) lost_at_stop: Option<u64>,
-    /// The highest epoch of any record in that state. Release 0.2 did not say.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub(super) epoch_at_stop: Option<Epoch>,
+    /// The ballot of that stop, which tells when it was made. 0 if that is not known.
+    #[serde(default)]
+    pub(super) stop_ballot: Epoch,
     /// Of that state, since a host can forge a match for the digest. Release 0.2 did not say.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub(super) fingerprint_at_stop: Option<Fingerprint>,
-    pub(super) vouch: Option<Vouch>,
+    pub(crate) vouch: Option<Vouch>,
     /// The ballots of salvages that ordered a gathering, and have not been vouched for.
     #[serde(default)]
     pub(super) unvouched: Vec<Epoch>,
@@ -73,17 +70,24 @@ pub struct Ledger {
     /// A reset whose record may be on some disk. Every gathering adds it, until one is vouched for.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub(super) reset: Option<StoredRecord>,
+    /// The last reset of each key that has been put in force, oldest first. Every salvage adds them.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    past_resets: Vec<StoredRecord>,
+    /// The gaps between the epochs that it has vouched for. A record in one is of a command that was cut
+    /// short, or of a history that a restore has left behind.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    skipped: Vec<Range<Epoch>>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub(super) struct Vouch {
+pub(crate) struct Vouch {
     pub epoch: Epoch,
-    /// Empty if a lost ledger made it. Its epoch is then only the highest that was seen.
+    /// Empty if another copy of the ledger made it. Its epoch is then only the highest that was seen.
     pub members: Vec<(NodeId, Incarnation)>,
     pub digest: Digest,
     #[serde(default)]
     pub is_clone_safe: bool,
-    /// 0 if release 0.2 or a lost ledger made it.
+    /// 0 if another copy made it, and no member said.
     #[serde(default)]
     pub era: Era,
 }
@@ -95,10 +99,6 @@ impl Action {
 }
 
 impl Vouch {
-    fn period(&self) -> Period {
-        Period { epoch: self.epoch, era: self.era }
-    }
-
     pub fn action(&self) -> Action {
         let lives = self.is_clone_safe.then(|| self.members.clone());
         Action::Vouch { digest: self.digest, lives, era: self.era }
@@ -128,21 +128,24 @@ impl Ledger {
                 || self.unvouched.contains(&epoch)
                 || (self.reset.is_some() && epoch <= self.ballot)
         };
-        // Another copy has given the same number to an epoch of its own, and one of the two has made a reset.
-        let is_forked = |(vouch, served): (&Vouch, Period)| {
-            vouch.epoch == served.epoch && !vouch.period().matches(served)
-        };
         report.opened_epoch() > self.last_epoch()
-            || self.vouch.as_ref().zip(report.remembered_period()).is_some_and(is_forked)
             || report.written_epoch > self.last_epoch()
             || report.obeyed_ballot() > self.ballot
             || !may_have_written(report.highest_epoch)
     }
 
-    /// Makes an old copy the ledger, on the operator's word that the newest is lost. It forgets the
-    /// stop, the vouch and the reset that it has, since each may have been carried out long ago.
-    /// So may a change of whether the shard is safe against clones, which the caller must find out.
-    pub fn replace_lost(&mut self, reports: Reports, is_clone_safe: bool) {
+    /// Takes up what another copy has ordered of a shard in which a read quorum serves.
+    pub fn follow(&mut self, reports: Reports, is_clone_safe: bool) {
+        if reports.iter().any(|it| it.1.opened_epoch() > self.last_epoch()) {
+            self.catch_up(reports, is_clone_safe);
+        }
+        self.ballot = reports.iter().map(|it| it.1.obeyed_ballot()).fold(self.ballot, Epoch::max);
+    }
+
+    /// Brings an old copy up to what the members show, and never back. It forgets the stop, the vouch
+    /// and the resets that it has, since each may have been carried out long ago or undone by a restore.
+    /// Whether the shard is safe against clones may have changed too, and the caller must find that out.
+    pub fn catch_up(&mut self, reports: Reports, is_clone_safe: bool) {
         let highest =
             |of: fn(&Report) -> Epoch| reports.iter().map(|it| of(&it.1)).fold(0, Epoch::max);
         // No record is made under a ballot until the epochs before it have ended.
@@ -150,22 +153,53 @@ impl Ledger {
             .last_epoch()
             .max(highest(Report::opened_epoch))
             .max(highest(|it| it.highest_epoch));
-        let vouch = Vouch { epoch, members: Vec::new(), digest: 0, is_clone_safe, era: 0 };
-        let left_out = self.ballots_to_leave_out.unwrap_or(0);
+        let serving = reports.iter().filter(|it| it.1.standing.serving_epoch() == Some(epoch));
+        let era = serving.map(|it| it.1.era).max().unwrap_or(0);
+        // Otherwise the other copy may have restored, or merged histories.
+        let is_same_era = self.vouch.as_ref().is_some_and(|it| it.era == era);
+        let vouch = Vouch { epoch, members: Vec::new(), digest: 0, is_clone_safe, era };
         *self = Ledger {
-            ballot: epoch.max(self.ballot + left_out).max(highest(Report::obeyed_ballot))
-                + BALLOTS_OF_A_LOST_LEDGER,
+            ballot: epoch.max(self.ballot).max(highest(Report::obeyed_ballot)),
             vouch: (epoch > 0).then_some(vouch),
             // The last may have been under way when the copy was made.
             unvouched: self.unvouched.iter().copied().filter(|&it| it < self.ballot).collect(),
+            past_resets: if is_same_era { self.past_resets.clone() } else { Vec::new() },
+            skipped: if is_same_era { self.skipped.clone() } else { Vec::new() },
             ..Ledger::default()
         };
     }
 
-    /// For a ledger that may be an old copy, though no member in sight shows it. Another may yet return
-    /// with records of the lost one's epochs, which must not be taken for those of this one's next.
-    pub fn leave_out_lost_ballots(&mut self) {
-        *self.ballots_to_leave_out.get_or_insert(0) += BALLOTS_OF_A_LOST_LEDGER;
+    /// Whether a member's newest records are of an epoch that another copy of the ledger opened, and that
+    /// this one went on without. A salvage drops those.
+    pub fn is_of_another_history(&self, report: &Report) -> bool {
+        let epoch = &report.highest_epoch;
+        self.skipped.iter().any(|it| it.contains(epoch)) && !self.unvouched.contains(epoch)
+    }
+
+    /// The epochs that all of these shards have gone on without.
+    pub fn skipped_by_all(ledgers: &[Ledger]) -> Vec<Range<Epoch>> {
+        let intersect = |ours: Vec<Range<Epoch>>, theirs: Vec<Range<Epoch>>| {
+            let pairs = ours.iter().flat_map(|one| theirs.iter().map(move |other| (one, other)));
+            pairs
+                .map(|(a, b)| a.start.max(b.start)..a.end.min(b.end))
+                .filter(|it| !it.is_empty())
+                .collect()
+        };
+        ledgers.iter().map(|it| it.skipped.clone()).reduce(intersect).unwrap_or_default()
+    }
+
+    /// For a ledger that has caught up, and is given what [`Self::skipped_by_all`] gave another copy.
+    pub fn learn_skipped(&mut self, skipped: &[Range<Epoch>]) {
+        for gap in skipped {
+            if !self.skipped.iter().any(|it| it.start <= gap.start && gap.end <= it.end) {
+                self.skipped.push(gap.clone());
+            }
+        }
+    }
+
+    /// On the operator's word, salvages take the records of all earlier histories from now on.
+    pub fn merge_histories(&mut self) {
+        self.skipped.clear();
     }
 
     /// Whether this member serves in an epoch that has been vouched for, or could come to with no further
@@ -208,34 +242,64 @@ impl Ledger {
         self.vouch.as_ref().map_or(0, |vouch| vouch.epoch)
     }
 
-    /// The era of the epoch that these members are to open. It is new if that puts a reset in force, or if a
-    /// lost ledger may have, or in a salvage, which may take another copy's reset for a record of its own.
-    /// No incarnation opens one ballot twice, and each is random, so no era is repeated.
-    pub(super) fn next_era(
-        &self,
-        goal: Goal,
-        ballot: Epoch,
-        members: &[(NodeId, Incarnation)],
-    ) -> Era {
+    /// The epochs of which a fence is to leave no record. Only a salvage could take any but lifts for true.
+    pub(super) fn abandoned(&self, goal: Goal) -> Vec<Range<Epoch>> {
+        let skipped = self.skipped.iter().filter(|_| goal == Goal::Salvage).cloned();
+        self.unvouched.iter().map(|&ballot| ballot..ballot + 1).chain(skipped).collect()
+    }
+
+    /// The records that a gathering adds. A past reset keeps its tag, so it replaces no later write.
+    pub(super) fn resets(&self, goal: Goal, ballot: Epoch) -> Vec<Record> {
+        let past = self.past_resets.iter().filter(|_| goal == Goal::Salvage);
+        past.map(|it| it.0.clone()).chain(self.pending_reset(ballot)).collect()
+    }
+
+    fn pending_reset(&self, epoch: Epoch) -> Option<Record> {
+        let StoredRecord(record) = self.reset.as_ref()?;
+        // A lift changes the epoch, so the rest of a tag must name the record by itself.
+        let tag = Tag { epoch, version: record.tag().version, counter: 0, writer: epoch.into() };
+        Some(Contents::of(Some(record)).to_record(record.key(), tag, record.authorship()))
+    }
+
+    /// The era of the epoch that this ballot opens. A salvage begins one too, since its disks may have a
+    /// reset that this ledger does not know of.
+    pub(super) fn next_era(&self, goal: Goal, ballot: Epoch) -> Era {
         match &self.vouch {
             None => FIRST_ERA,
-            Some(last)
-                if self.reset.is_none() && !last.members.is_empty() && goal != Goal::Salvage =>
-            {
-                last.period().lasting_era()
+            Some(last) if self.reset.is_none() && last.era != 0 && goal != Goal::Salvage => {
+                last.era
             }
-            Some(_) => {
-                let hash =
-                    blake3::hash(&borsh::to_vec(&(ballot, members)).expect("it is plain data"));
-                // Above any epoch's number.
-                Era::from_le_bytes(*hash.as_bytes().first_chunk().expect("32 bytes")) | (1 << 63)
-            }
+            Some(_) => ballot,
         }
     }
 
-    pub(super) fn next_ballot(&mut self) -> Epoch {
-        self.ballot += self.ballots_to_leave_out.take().unwrap_or(0) + 1;
+    pub(super) fn record_vouch(&mut self, vouch: Vouch) {
+        // The shard is about to move on, so from here an old digest would be a way to roll it back.
+        (self.stopped, self.readmitted) = (None, Roll::default());
+        if let Some(reset) = self.pending_reset(vouch.epoch) {
+            self.reset = None;
+            self.past_resets.retain(|it| it.0.key() != reset.key());
+            self.past_resets.push(StoredRecord(reset));
+            while self.past_resets.iter().map(|it| it.0.size_bytes()).sum::<usize>()
+                > MOST_RESET_BYTES
+            {
+                self.past_resets.remove(0);
+            }
+        }
+        self.unvouched.retain(|&ballot| ballot != vouch.epoch);
+        let gap = self.last_epoch() + 1..vouch.epoch;
+        self.skipped.extend((!gap.is_empty()).then_some(gap));
+        self.vouch = Some(vouch);
+    }
+
+    pub(super) fn next_ballot(&mut self, issuer: Issuer) -> Epoch {
+        self.ballot = issuer.after(self.ballot);
         self.ballot
+    }
+
+    /// The Unix time of the planned stop that is on record, if that is known.
+    pub fn stopped_at(&self) -> Option<Micros> {
+        self.stopped.and(issued_at(self.stop_ballot))
     }
 
     /// Whether a replica holds all that a planned stop recorded.
@@ -243,6 +307,14 @@ impl Ledger {
         self.stopped == Some(report.digest)
             && self.fingerprint_at_stop.is_none_or(|it| it == report.fingerprint)
             && self.lost_at_stop.is_none_or(|it| report.lost <= it)
+    }
+
+    /// Whether a stop is on record and none of these members has its state. A salvage that was cut short
+    /// may have changed their disks, and then nothing is known.
+    pub fn lacks_stopped_state(&self, reports: Reports) -> bool {
+        self.stopped.is_some()
+            && self.unvouched.iter().all(|&ballot| ballot < self.stop_ballot)
+            && !reports.iter().any(|(_, report)| self.matches_stop(report))
     }
 
     /// Whether a write quorum has been seen to leave this epoch, so that no read quorum can serve in it.

@@ -13,6 +13,7 @@
 //! still be in use, and the move carries on in the new epoch.
 
 mod equals;
+mod issuer;
 mod laggards;
 mod ledger;
 mod links;
@@ -20,6 +21,7 @@ mod mover;
 mod readmission;
 mod wait;
 
+pub use self::issuer::{Issuer, issued_at};
 use self::ledger::Vouch;
 pub use self::ledger::{Action, Ledger, Order};
 pub use self::mover::{MoveStep, Mover};
@@ -28,8 +30,8 @@ use self::wait::{SILENT_MEMBER_WAIT, Stopwatch};
 use crate::StoredRecord;
 use crate::report::commonest_roll;
 use crate::{
-    Contents, Digest, Epoch, Incarnation, Membership, Micros, NodeId, Record, Report, Roll,
-    ShardId, Standing, Tag, is_partly_frozen, latest_lives, serving_peers,
+    Digest, Epoch, Incarnation, Membership, Micros, NodeId, Record, Report, ShardId, Standing,
+    is_partly_frozen, latest_lives, serving_peers,
 };
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -85,8 +87,6 @@ pub enum Obstacle {
     OldLedger,
     #[error("a reset was cut short, and has yet to be put in force")]
     Resetting,
-    #[error("its disks have writes of a later epoch than any that the stop recorded")]
-    WrittenSinceStop,
 }
 
 #[derive(Clone, Debug, Hash)]
@@ -94,6 +94,7 @@ pub struct Procedure {
     membership: Membership,
     shard: ShardId,
     goal: Goal,
+    issuer: Issuer,
     /// What a reset is to put in force.
     reset: Option<Record>,
     /// A reset first gathers without its record, which shows that the old epoch has ended. If that
@@ -151,6 +152,7 @@ impl Procedure {
             membership: membership.clone(),
             shard,
             goal,
+            issuer: Issuer::default(),
             reset: None,
             has_ended_epoch: false,
             is_clone_safe: false,
@@ -175,6 +177,13 @@ impl Procedure {
     /// On the operator's word that, from now until it ends, each of `alone` is running only once.
     pub fn readmit(membership: &Membership, shard: ShardId, alone: Vec<NodeId>) -> Procedure {
         Procedure { alone, ..Procedure::new(membership, shard, Goal::Readmit) }
+    }
+
+    /// An init only counts, so that it opens the epoch that clients name before they have seen any.
+    pub fn set_issuer(&mut self, issuer: Issuer) {
+        if self.goal != Goal::Init {
+            self.issuer = issuer;
+        }
     }
 
     /// It does not matter what the epoch before was. That is ended by its own rules.
@@ -273,7 +282,10 @@ impl Procedure {
             return Ok(if orders.is_empty() { Step::Done } else { Step::Send(orders) });
         }
         if self.goal == Goal::Stop && ledger.stopped.is_some() {
-            return self.confirm_stop(reports);
+            // Any write quorum has a member of an epoch that another copy of the ledger has opened since.
+            let is_present = |node| reports.iter().any(|it| it.0 == node);
+            let is_sure = self.membership.is_write_quorum(is_present);
+            return is_sure.then_some(Step::Done).ok_or(Obstacle::NoWriteQuorum);
         }
         if ledger.reset.as_ref().is_some_and(|StoredRecord(decided)| !self.can_follow(decided)) {
             return Err(Obstacle::Resetting);
@@ -328,7 +340,7 @@ impl Procedure {
         };
         let members = connected.iter().map(|(node, report)| (*node, report.incarnation)).collect();
         self.attempt = Some(Attempt {
-            ballot: ledger.next_ballot(),
+            ballot: ledger.next_ballot(self.issuer),
             members,
             sources: None,
             stand_ins: Vec::new(),
@@ -407,14 +419,9 @@ impl Procedure {
             ledger.unvouched.extend((self.goal == Goal::Salvage).then_some(attempt.ballot));
         }
         let lift_below = (self.goal == Goal::Salvage).then_some(ledger.highest_possible_epoch());
-        let reset = ledger.reset.as_ref().map(|StoredRecord(record)| {
-            // A lift changes the epoch, so the rest of a tag must name the record by itself.
-            let (epoch, version) = (attempt.ballot, record.tag().version);
-            let tag = Tag { epoch, version, counter: 0, writer: epoch.into() };
-            Contents::of(Some(record)).to_record(record.key(), tag, record.authorship())
-        });
-        let gather = |sources| Action::Gather { sources, lift_below, reset: reset.clone() };
-        let fence = || Action::Fence { abandoned: ledger.unvouched.clone() };
+        let resets = ledger.resets(self.goal, attempt.ballot);
+        let gather = |sources| Action::Gather { sources, lift_below, resets: resets.clone() };
+        let fence = || Action::Fence { abandoned: ledger.abandoned(self.goal) };
         let order = |&member: &(NodeId, Incarnation)| {
             let action = attempt.sources_of(member.0).map_or_else(fence, gather);
             self.orders(&[member], attempt.ballot, &action)
@@ -443,7 +450,7 @@ impl Procedure {
         if self.goal == Goal::Stop {
             let replicas = members.iter().filter(|(node, _)| self.membership.is_replica(*node));
             ledger.lost_at_stop = replicas.map(|(_, report)| report.lost).min();
-            ledger.epoch_at_stop = members.iter().map(|(_, report)| report.highest_epoch).max();
+            ledger.stop_ballot = attempt.ballot;
             ledger.stopped = Some(digest);
             ledger.fingerprint_at_stop = Some(fingerprint);
             return Ok(Step::Done);
@@ -452,13 +459,9 @@ impl Procedure {
             ledger.reset = self.reset.clone().map(StoredRecord);
             return Ok(Step::Send(Vec::new()));
         }
-        let era = ledger.next_era(self.goal, attempt.ballot, &attempt.members);
-        // The shard is about to move on, so from here an old digest would be a way to roll it back.
-        (ledger.stopped, ledger.readmitted) = (None, Roll::default());
-        ledger.reset = None;
-        ledger.unvouched.retain(|&ballot| ballot != attempt.ballot);
+        let era = ledger.next_era(self.goal, attempt.ballot);
         let (epoch, is_clone_safe) = (attempt.ballot, self.is_clone_safe);
-        ledger.vouch = Some(Vouch { epoch, members: attempt.members, digest, is_clone_safe, era });
+        ledger.record_vouch(Vouch { epoch, members: attempt.members, digest, is_clone_safe, era });
         self.spent = true;
         Ok(Step::Send(self.undelivered(ledger, members)))
     }
@@ -480,21 +483,6 @@ impl Procedure {
         let exposed = Vec::from_iter(exposed.iter().map(|(node, it)| (*node, it.incarnation)));
         let confirm = Action::Confirm { membership: self.membership.number() };
         self.orders(&exposed, ledger.ballot, &confirm)
-    }
-
-    /// A stop is on record, so a write quorum has left service, and the rest are no read quorum. If one
-    /// serves, another copy of the ledger has opened an epoch, under a number that this one has used too.
-    fn confirm_stop(&self, reports: Reports) -> Result<Step, Obstacle> {
-        let serves = |node| {
-            reports.iter().find(|it| it.0 == node).map(|it| it.1.standing.serving_epoch().is_some())
-        };
-        if self.membership.is_write_quorum(|node| serves(node) == Some(false)) {
-            Ok(Step::Done)
-        } else if self.membership.is_read_quorum(|node| serves(node) == Some(true)) {
-            Err(Obstacle::OldLedger)
-        } else {
-            Err(Obstacle::NoWriteQuorum)
-        }
     }
 
     /// Whether this command ends by putting in force a reset that has been decided, or one that
@@ -521,14 +509,6 @@ impl Procedure {
             (Goal::Init, _) if ledger.is_initialised() => Err(Obstacle::AlreadyInitialised),
             (Goal::Init, _) => Ok(Vec::new()),
             (Goal::Resume, Some(_)) => {
-                // A member that missed the stop may have a stray record, but those are no read quorum.
-                let at_stop = ledger.epoch_at_stop.unwrap_or(Epoch::MAX);
-                // A log also shows the epoch of a record that it has dropped, so one that matches is not later.
-                let is_later = |it: &Report| it.written_epoch > at_stop && !ledger.matches_stop(it);
-                let later = among(replicas, &is_later);
-                if self.membership.is_read_quorum(|node| later.contains(&node)) {
-                    return Err(Obstacle::WrittenSinceStop);
-                }
                 let mut matching = among(members, &|report| ledger.matches_stop(report));
                 matching.retain(|&node| self.membership.is_replica(node));
                 // If each lacks some values, they may not be the same ones.

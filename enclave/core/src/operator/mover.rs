@@ -11,7 +11,7 @@
 //!
 //! Nothing but the membership itself is remembered, so a new run simply repeats the current step.
 
-use super::{Action, Ledger, Order, Reports};
+use super::{Action, Issuer, Ledger, Order, Reports};
 use crate::{
     Epoch, Incarnation, Membership, MoveStage, NodeId, Report, ShardId, Standing, latest_lives,
 };
@@ -22,6 +22,7 @@ const MOST_STEPS: u32 = 20;
 #[derive(Clone, Debug, Hash)]
 pub struct Mover {
     shard: ShardId,
+    issuer: Issuer,
     round: Option<Round>,
     written_off: Vec<NodeId>,
     failing: Vec<NodeId>,
@@ -46,7 +47,13 @@ enum Round {
 impl Mover {
     /// Carries on with whatever move the membership shows. [`Membership::preparing_for`] begins one.
     pub fn new(shard: ShardId) -> Mover {
-        Mover { shard, round: None, written_off: Vec::new(), failing: Vec::new() }
+        Mover {
+            shard,
+            issuer: Issuer::default(),
+            round: None,
+            written_off: Vec::new(),
+            failing: Vec::new(),
+        }
     }
 
     /// These nodes are being retired, and may be dead. One may keep its seat for a step, while a notary
@@ -54,6 +61,10 @@ impl Mover {
     /// the step does not wait for its disk. It still counts toward no quorum unless it serves.
     pub fn writing_off(self, nodes: impl IntoIterator<Item = NodeId>) -> Mover {
         Mover { written_off: Vec::from_iter(nodes), ..self }
+    }
+
+    pub fn set_issuer(&mut self, issuer: Issuer) {
+        self.issuer = issuer;
     }
 
     /// Names the nodes whose disks may never have a whole copy, though they may take writes. This only
@@ -84,8 +95,11 @@ impl Mover {
             (Some((MoveStage::Preparing, _)), _) => is_ready(&is_up),
             (Some(_), None) if membership.is_write_quorum(is_up) => {
                 let members = current.iter().map(|(node, it)| (*node, it.incarnation)).collect();
-                self.round =
-                    Some(Round::Confirming { ballot: ledger.next_ballot(), members, steps: 0 });
+                self.round = Some(Round::Confirming {
+                    ballot: ledger.next_ballot(self.issuer),
+                    members,
+                    steps: 0,
+                });
                 false
             }
             (Some(_), None) => false,
@@ -96,7 +110,7 @@ impl Mover {
                 let is_complete = membership.is_write_quorum(has_confirmed);
                 *steps += 1;
                 if is_complete && stage == MoveStage::Joint {
-                    self.round = Some(Round::Copying { ballot: ledger.next_ballot() });
+                    self.round = Some(Round::Copying { ballot: ledger.next_ballot(self.issuer) });
                 } else if *steps > MOST_STEPS {
                     self.round = None;
                 }

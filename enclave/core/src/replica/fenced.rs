@@ -1,6 +1,8 @@
 //! A member that the operator holds still. It does not store, confirm or witness, so once a
 //! write quorum is fenced at one instant, the old epoch can never read, write or recover again.
 
+use std::ops::Range;
+
 use super::lives::Lives;
 use super::pull::{Arrival, Progress, Puller};
 use super::rebuild::Rebuild;
@@ -10,7 +12,7 @@ use super::transfer::{Target, Transfer};
 use super::{Context, Me};
 use crate::table::Table;
 use crate::timing::{BRIEF_WAIT, DEADLINE};
-use crate::{Digest, Epoch, Log, Micros, NodeId, Period, Record, ShardId, Source, Standing};
+use crate::{Digest, Epoch, Log, Micros, NodeId, Record, ShardId, Source, Standing};
 
 /// After this long, a fence around too few replicas to stop the shard is taken as abandoned.
 const FORGOTTEN_AFTER: Micros = 5_000_000;
@@ -19,7 +21,7 @@ const FORGOTTEN_AFTER: Micros = 5_000_000;
 pub(super) struct Fenced {
     pub rebuild: Rebuild,
     ballot: Epoch,
-    intact: Option<Period>,
+    intact: Option<Epoch>,
     /// Of the epoch that it served in, unless it has been outlived.
     pub lives: Option<Lives>,
     since: Micros,
@@ -39,13 +41,13 @@ pub(super) struct Fenced {
 #[derive(Clone, Hash)]
 #[expect(clippy::large_enum_variant, reason = "a node has one for each shard, at most")]
 enum Stage {
-    /// Undoing the lifts of these ballots, from this bucket on.
-    Lowering(Vec<Epoch>, u16),
+    /// Undoing what these epochs have left, from this bucket on.
+    Lowering(Vec<Range<Epoch>>, u16),
     Idle,
     Gathering {
         sources: Vec<NodeId>,
         lift_below: Option<Epoch>,
-        reset: Option<Record>,
+        resets: Vec<Record>,
         transfer: Option<Transfer>,
         failures: u32,
         /// How often it has put off a slow source for another.
@@ -67,7 +69,7 @@ impl Fenced {
     pub fn new(
         rebuild: Rebuild,
         ballot: Epoch,
-        intact: Option<Period>,
+        intact: Option<Epoch>,
         lives: Option<Lives>,
         now: Micros,
     ) -> Fenced {
@@ -90,7 +92,7 @@ impl Fenced {
         self.ballot
     }
 
-    pub fn intact(&self) -> Option<Period> {
+    pub fn intact(&self) -> Option<Epoch> {
         self.intact
     }
 
@@ -139,7 +141,7 @@ impl Fenced {
     /// Takes one turn at it, once what was proven before the fence is back in the cache. The rest follows as it is polled.
     pub fn lower_versions(
         &mut self,
-        abandoned: Vec<Epoch>,
+        abandoned: Vec<Range<Epoch>>,
         from: u16,
         shard: ShardId,
         log: &dyn Log,
@@ -159,7 +161,7 @@ impl Fenced {
             return Standing::Recovering { percent: 0, lacks_witnesses: true };
         }
         let gathered = matches!(self.stage, Stage::Gathered);
-        Standing::Fenced { ballot: self.ballot, intact: self.intact.map(|it| it.epoch), gathered }
+        Standing::Fenced { ballot: self.ballot, intact: self.intact, gathered }
     }
 
     /// Begins to replace this replica's state with the union of the sources'.
@@ -171,7 +173,7 @@ impl Fenced {
         me: Me,
         sources: &[NodeId],
         lift_below: Option<Epoch>,
-        reset: Option<Record>,
+        resets: Vec<Record>,
     ) {
         if !matches!(self.stage, Stage::Idle) {
             return;
@@ -194,7 +196,7 @@ impl Fenced {
         self.stage = Stage::Gathering {
             sources,
             lift_below,
-            reset,
+            resets,
             transfer,
             failures,
             departures,
@@ -235,7 +237,7 @@ impl Fenced {
         if let Stage::Gathering {
             sources,
             lift_below,
-            reset,
+            resets,
             transfer,
             failures,
             departures,
@@ -292,7 +294,7 @@ impl Fenced {
                 return;
             }
             // Before the lift, which would bring the version that it replaces into the same epoch.
-            if let Some(record) = reset {
+            for record in resets {
                 self.rebuild.learn(record, true, context.me.shard, context.log);
             }
             self.stage = lift_below.map_or(Stage::Flushing, |below| Stage::Lifting(below, 0));

@@ -48,8 +48,8 @@ use crate::timing::MEMORY;
 use crate::unique::Unique;
 use crate::{
     Action, Answer, Entry, Epoch, Finding, Incarnation, Inquiry, Key, Log, Membership, Message,
-    Micros, NodeId, Order, Outbox, Page, PasswordId, Peeked, Period, Position, Pull, Record,
-    Refusal, Report, Roll, RoundId, Settings, ShardId, Source, Standing, Tag, serving_peers,
+    Micros, NodeId, Order, Outbox, Page, PasswordId, Peeked, Position, Pull, Record, Refusal,
+    Report, Roll, RoundId, Settings, ShardId, Source, Standing, Tag, serving_peers,
 };
 
 #[derive(Clone, Hash)]
@@ -152,14 +152,19 @@ impl Replica {
         self.state = State::Recovering(Recovering::new(Rebuild::new(empty, cleared)));
     }
 
-    /// Takes up a membership that the operator has signed, unless it is older. False if this node has
+    /// Takes up the membership in a newer manifest. False if this node has
     /// no part in it, or another part: the caller must then drop this, which is as safe as a crash.
     #[must_use]
     pub fn adopt(&mut self, membership: &Membership) -> bool {
-        if membership.number() <= self.membership.number() {
+        if membership.number() == self.membership.number() {
             return true;
         }
-        if !self.can_carry_on_under(membership) {
+        if !self.membership.may_lead_to(membership) {
+            // Its own is of a history that has been abandoned.
+            if !matches!(self.state, State::Loading(_)) {
+                self.begin_again();
+            }
+        } else if !self.can_carry_on_under(membership) {
             self.stop_serving();
         } else if self.membership.may_move_twice_by(membership) {
             match self.state {
@@ -401,7 +406,7 @@ impl Replica {
                     // A resume has called it off, and said that the shard serves.
                     State::Serving(serving) if order.ballot <= serving.obeyed => return None,
                     State::Serving(serving) if serving.epoch() < order.ballot => {
-                        Some(Period { epoch: serving.epoch(), era: serving.era })
+                        Some(serving.epoch())
                     }
                     State::Fenced(fenced) if fenced.ballot() < order.ballot => fenced.intact(),
                     _ => return None,
@@ -412,10 +417,10 @@ impl Replica {
                 fenced.lower_versions(abandoned.clone(), 0, self.me.shard, log);
                 return Some(Box::new(std::mem::replace(&mut self.state, State::Fenced(fenced))));
             }
-            (Action::Gather { sources, lift_below, reset }, State::Fenced(fenced))
+            (Action::Gather { sources, lift_below, resets }, State::Fenced(fenced))
                 if fenced.ballot() == order.ballot =>
             {
-                fenced.gather(self.me, sources, *lift_below, reset.clone());
+                fenced.gather(self.me, sources, *lift_below, resets.clone());
             }
             (Action::Vouch { digest, lives, era }, State::Fenced(fenced))
                 if fenced.ballot() == order.ballot =>
@@ -503,8 +508,10 @@ impl Replica {
             is_disk_behind: self.own(log).is_behind(self.me.shard),
             era: match &self.state {
                 State::Serving(serving) => serving.era,
-                State::Fenced(fenced) => fenced.intact().map_or(0, |it| it.era),
-                State::Loading(_) | State::Recovering(_) | State::Crossing(_) => 0,
+                State::Fenced(_)
+                | State::Loading(_)
+                | State::Recovering(_)
+                | State::Crossing(_) => 0,
             },
         }
     }

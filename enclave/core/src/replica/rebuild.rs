@@ -1,5 +1,7 @@
 //! Building a table from what peers say, with the disk as no more than a cache.
 
+use std::iter::successors;
+use std::ops::Range;
 use std::sync::Arc;
 
 use super::logged::Logged;
@@ -114,10 +116,11 @@ impl Rebuild {
     }
 
     /// Undoes the lifts of salvages that were never vouched for. Nobody has read those records,
-    /// and one may stand above a complete record that its salvage did not see. It takes turns as a lift does.
+    /// and one may stand above a complete record that its salvage did not see. So may a write of another
+    /// history, which is dropped. It takes turns as a lift does.
     pub fn lower_versions(
         &mut self,
-        abandoned: &[Epoch],
+        abandoned: &[Range<Epoch>],
         from: u16,
         shard: ShardId,
         log: &dyn Log,
@@ -125,18 +128,19 @@ impl Rebuild {
         if abandoned.is_empty() {
             return None;
         }
+        let is_abandoned =
+            |record: &Record| abandoned.iter().any(|it| it.contains(&record.tag().epoch));
         take_turn(self.settings(), from, |bucket| {
             let work = self.cached.bucket_len(bucket);
             let records = self.cached.bucket(bucket).map(|register| register.newest());
-            let lowered: Vec<Record> = records
-                .filter(|record| abandoned.contains(&record.tag().epoch))
-                .filter_map(Record::lowered)
-                .collect();
-            for record in lowered {
-                let lifted = self.cached.newest(record.key()).expect("it was just found");
-                self.logged.replace(lifted, Some(record.clone()), shard, log);
+            for record in Vec::from_iter(records.filter(|it| is_abandoned(it)).cloned()) {
+                let lowered =
+                    successors(record.lowered(), Record::lowered).find(|it| !is_abandoned(it));
                 self.cached.remove(record.key());
-                self.cached.insert(&record, true);
+                if let Some(lowered) = &lowered {
+                    self.cached.insert(lowered, true);
+                }
+                self.logged.replace(&record, lowered, shard, log);
             }
             work
         })

@@ -15,7 +15,10 @@ fn a_gathering_that_copies_only_values_shows_progress() {
     for member in [&mut rig, &mut peers[0].1] {
         member.obey(EPOCH + 1, Action::Fence { abandoned: Vec::new() });
     }
-    rig.obey(EPOCH + 1, Action::Gather { sources: vec![ME, 1], lift_below: None, reset: None });
+    rig.obey(
+        EPOCH + 1,
+        Action::Gather { sources: vec![ME, 1], lift_below: None, resets: Vec::new() },
+    );
     let reports = [(); 10].map(|()| {
         rig.exchange(&mut peers);
         rig.report()

@@ -89,7 +89,10 @@ impl Rig {
     fn serving(node: NodeId, disk: &[Record]) -> Rig {
         let mut rig = Rig::recovering(node, disk);
         rig.obey(EPOCH, Action::Fence { abandoned: Vec::new() });
-        rig.obey(EPOCH, Action::Gather { sources: vec![node], lift_below: None, reset: None });
+        rig.obey(
+            EPOCH,
+            Action::Gather { sources: vec![node], lift_below: None, resets: Vec::new() },
+        );
         rig.poll(&[]);
         rig.obey(
             EPOCH,

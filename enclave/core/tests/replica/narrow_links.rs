@@ -148,7 +148,10 @@ fn gathering(held: [&[Record]; 2]) -> (Rig, [(NodeId, Rig); 2]) {
     for member in peers.iter_mut().map(|it| &mut it.1).chain([&mut rig]) {
         member.obey(EPOCH + 1, Action::Fence { abandoned: Vec::new() });
     }
-    rig.obey(EPOCH + 1, Action::Gather { sources: vec![1, 2], lift_below: None, reset: None });
+    rig.obey(
+        EPOCH + 1,
+        Action::Gather { sources: vec![1, 2], lift_below: None, resets: Vec::new() },
+    );
     (rig, peers)
 }
 

@@ -73,7 +73,10 @@ pub(super) fn dial(node: &Arc<Node>, peer: NodeId, lane: Lane) -> bool {
     let node = Arc::clone(node);
     spawn(move || {
         let (layout, clearings) = (node.layout(), node.clearings());
-        let address = &layout.roster.addresses[usize::from(peer)].peer;
+        let Some(address) = layout.roster.addresses.get(usize::from(peer)).map(|it| &it.peer)
+        else {
+            return node.mailbox(lane).post(Mail::Dialled(peer, None));
+        };
         let opened = Channel::dial(&layout.roster, peer, &node.hello(lane, &layout));
         // The status loop dials every peer that matters, and goes on until it is let in. A plan's
         // manifest is news to nobody.

@@ -59,7 +59,7 @@ pub(crate) struct Links {
 }
 
 /// Where a frame came from, and so where its reply goes.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq)]
 pub(crate) struct Route {
     pub from: Identity,
     pub process: ProcessId,
@@ -211,15 +211,17 @@ impl Links {
         }
     }
 
+    pub fn is_open(&self, route: Route) -> bool {
+        route.link.is_none_or(|(slot, serial)| {
+            self.open.get(slot).is_some_and(|open| open.serial == serial)
+        })
+    }
+
     pub fn reply(&mut self, route: Route, frame: Frame) {
         self.follow_manifest();
         match route.link {
             None => self.inbox.push_back((route, frame)),
-            Some((slot, serial))
-                if self.open.get(slot).is_some_and(|open| open.serial == serial) =>
-            {
-                self.queue(slot, &frame)
-            }
+            Some((slot, _)) if self.is_open(route) => self.queue(slot, &frame),
             Some(_) => {}
         }
     }
@@ -400,7 +402,8 @@ impl Links {
     pub(super) fn follow_manifest(&mut self) {
         if self.node.manifest_serial() > self.layout.serial() {
             self.layout = self.node.layout();
-            let nodes = self.layout.roster.addresses.len();
+            // A restore may have taken nodes away, and there may still be mail for them.
+            let nodes = self.layout.roster.addresses.len().max(self.outgoing.len());
             self.outgoing.resize(nodes, Outgoing::Closed { redial_at: 0 });
             self.shared.resize(nodes, None);
             let slots: Vec<usize> = self.open.iter().map(|(slot, _)| slot).collect();

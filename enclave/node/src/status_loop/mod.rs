@@ -10,12 +10,12 @@ use std::collections::BTreeSet;
 use std::collections::HashSet;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
 use mio::Poll;
 use pawl_core::{
-    BEAT, Clearing, Heartbeat, INTERVAL, LeaseReport, Load, Micros, NodeId, Replica, ShardId,
-    ShardState, Usage,
+    BEAT, Claim, Clearing, Heartbeat, INTERVAL, LeaseReport, Load, Micros, NodeId, Replica,
+    ShardId, ShardState, Turns, Usage,
 };
 use pawl_resp::Isolation;
 use pawl_trust::{Identity, Manifest, Signed};
@@ -55,6 +55,7 @@ pub(crate) struct StatusLoop {
     copying: Vec<ShardId>,
     recovery_order: RecoveryOrder,
     clearing: Clearing,
+    turns: Turns<Route>,
     danger_log: DangerLog,
     wrong_passwords: Throttle,
     ignored_frames: Throttle,
@@ -83,6 +84,7 @@ impl StatusLoop {
             copying: Vec::new(),
             recovery_order: RecoveryOrder::default(),
             clearing: Clearing::default(),
+            turns: Turns::default(),
             danger_log: DangerLog::default(),
             wrong_passwords: Throttle::default(),
             ignored_frames: Throttle::default(),
@@ -201,6 +203,9 @@ impl StatusLoop {
                     .with(shard, |it| it.inquire(*inquiry, |id| revoked.contains(&id)));
                 self.exchange.links.reply(route, Frame::Finding(found.map(Box::new)));
             }
+            (Identity::Operator, Frame::Claim { claim, access_version }) => {
+                self.answer_claim(route, claim, access_version)
+            }
             (Identity::Operator, Frame::Clear { begins }) => {
                 let (begun, ended) = self.clearing.answer(&*self.node, begins);
                 self.exchange.links.reply(route, Frame::Cleared { begun, ended })
@@ -225,6 +230,17 @@ impl StatusLoop {
         if self.watched.binary_search(&peer).is_ok() && self.exchange.links.hasten_dial(peer) {
             self.exchange.links.send_frame(peer, Frame::Survey);
         }
+    }
+
+    fn answer_claim(&mut self, route: Route, claim: Claim, access_version: u64) {
+        let links = &mut self.exchange.links;
+        if self.node.access_version() > access_version {
+            links.reply(route, Frame::Access(Box::new(self.node.access().signed().clone())));
+        }
+        let is_granted = self.turns.claim(claim, route, links.now, |&it| links.is_open(it));
+        // The node's own time would stay wrong after its host's clock had been set.
+        let unix_time = UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as Micros;
+        links.reply(route, Frame::Turn { is_granted, unix_time });
     }
 
     fn obey(&mut self, orders: Signed<Orders>) {
@@ -503,7 +519,7 @@ fn peers_to_watch(node: &Node, manifest: &Manifest) -> (Vec<NodeId>, Heartbeat) 
 /// The nodes that may be silenced together with this one: its rack. But with fewer than three racks,
 /// the loss of one other rack would look the same, so then it is this node alone.
 fn near_nodes(node: &Node, manifest: &Manifest) -> BTreeSet<NodeId> {
-    let rack = |id: NodeId| &manifest.nodes[usize::from(id)].rack;
+    let rack = |id: NodeId| manifest.nodes.get(usize::from(id)).map(|it| &it.rack);
     let has_three_racks = BTreeSet::from_iter(manifest.active_node_ids().map(rack)).len() >= 3;
     let is_near = |&id: &NodeId| id == node.id || (has_three_racks && rack(id) == rack(node.id));
     manifest.node_ids().filter(is_near).collect()

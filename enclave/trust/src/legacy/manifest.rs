@@ -79,7 +79,7 @@ impl Format2 {
             (*number == u64::from(*step))
                 .then(|| CountedShard { number: *step, sides: sides.clone() })
         };
-        if it.history != 0 || it.electorate.is_some() {
+        if it.history != 0 || !it.skipped_epochs.is_empty() || it.electorate.is_some() {
             return None;
         }
         Some(Format2 {
@@ -106,6 +106,7 @@ impl From<Format2> for Written {
             cluster: old.cluster,
             serial: old.serial,
             history: 0,
+            skipped_epochs: Vec::new(),
             insecure_clients: old.insecure_clients,
             lowest_peer_format: old.lowest_peer_format,
             observer: old.observer,

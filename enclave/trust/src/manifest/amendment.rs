@@ -31,6 +31,7 @@ impl Amendment {
         let settings = |it: &Manifest| (it.insecure_clients, it.lowest_peer_format, it.observer);
         let fits = after.serial > before.serial
             && after.nodes.len() >= before.nodes.len()
+            && after.skipped_epochs == before.skipped_epochs
             && settings(after) == settings(before);
         fits.then(|| Amendment {
             serial: after.serial,

@@ -4,10 +4,10 @@
 mod amendment;
 pub(crate) mod written;
 
-use std::{collections::HashMap, path::Path};
+use std::{collections::HashMap, ops::Range, path::Path};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use pawl_core::{Electorate, Membership, NodeId, QuorumRule, RackId, ShardId, Side};
+use pawl_core::{Electorate, Epoch, Membership, NodeId, QuorumRule, RackId, ShardId, Side};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use crate::legacy::manifest::{Format1, Format2};
@@ -33,6 +33,8 @@ pub struct Manifest {
     pub serial: u64,
     /// Issued anew whenever the operator puts shards into service from their disks, which may be a restore.
     pub history: u64,
+    /// The epochs that every shard has gone on without, for copies of the operator's folder that missed it.
+    pub skipped_epochs: Vec<Range<Epoch>>,
     /// Whether clients may connect with neither TLS nor a password.
     pub insecure_clients: bool,
     /// A build that speaks no peer format this high is shut out.
@@ -105,6 +107,7 @@ impl Manifest {
             cluster,
             serial: 0,
             history: 0,
+            skipped_epochs: Vec::new(),
             insecure_clients,
             lowest_peer_format: 0,
             observer: None,
@@ -123,8 +126,9 @@ impl Manifest {
         self.node_ids().filter(|&node| !self.is_retired(node))
     }
 
+    /// Also true of a node that it lacks, which only an abandoned history can have added.
     pub fn is_retired(&self, node: NodeId) -> bool {
-        self.nodes.get(usize::from(node)).is_some_and(|member| member.retired)
+        self.nodes.get(usize::from(node)).is_none_or(|member| member.retired)
     }
 
     /// Indexed by node, and equal for the nodes of one rack.

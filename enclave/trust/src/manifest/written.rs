@@ -1,9 +1,10 @@
 //! A manifest as it is signed, stored and sent. Reading one back repeats every check.
 
 use std::io::{self, Read};
+use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use pawl_core::{Electorate, Membership, MembershipNumber, MoveStage, RackId, Side};
+use pawl_core::{Electorate, Epoch, Membership, MembershipNumber, MoveStage, RackId, Side};
 use serde::{Deserialize, Serialize};
 
 use super::{Manifest, Member, Position, ShardEntry, for_each_shard, positions_of};
@@ -18,6 +19,8 @@ pub struct Written {
     pub(crate) cluster: ClusterId,
     pub(crate) serial: u64,
     pub(crate) history: u64,
+    #[serde(default)]
+    pub(crate) skipped_epochs: Vec<Range<Epoch>>,
     pub(crate) insecure_clients: bool,
     pub(crate) lowest_peer_format: u32,
     pub(crate) observer: Option<PublicKey>,
@@ -107,6 +110,7 @@ impl From<Manifest> for Written {
             cluster: manifest.cluster,
             serial: manifest.serial,
             history: manifest.history,
+            skipped_epochs: manifest.skipped_epochs,
             insecure_clients: manifest.insecure_clients,
             lowest_peer_format: manifest.lowest_peer_format,
             observer: manifest.observer,
@@ -126,6 +130,7 @@ impl TryFrom<Written> for Manifest {
             cluster: written.cluster,
             serial: written.serial,
             history: written.history,
+            skipped_epochs: written.skipped_epochs,
             insecure_clients: written.insecure_clients,
             lowest_peer_format: written.lowest_peer_format,
             observer: written.observer,

@@ -138,6 +138,14 @@ impl Relay {
                 Frame::Survey | Frame::ListLost { .. } => {
                     operator.send(&node.receive::<Frame>()?)?
                 }
+                // A newer list of users comes ahead of the reply.
+                Frame::Claim { .. } => loop {
+                    let reply: Frame = node.receive()?;
+                    operator.send(&reply)?;
+                    if matches!(reply, Frame::Turn { .. }) {
+                        break;
+                    }
+                },
                 _ => {}
             }
         }

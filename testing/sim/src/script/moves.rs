@@ -42,6 +42,7 @@ impl Script {
         mover: &mut Mover,
         reports: &[(NodeId, Report)],
     ) -> Vec<(NodeId, Order)> {
+        mover.set_issuer(self.issuer());
         match mover.step(&mut self.ledger, self.settings.membership(0), reports) {
             MoveStep::Send(orders) => return orders,
             MoveStep::Issue(next) => self.issue(next),

@@ -1,8 +1,8 @@
 //! A script's operator.
 
 use pawl_core::{
-    Goal, Membership, Micros, NodeId, Order, PasswordId, Procedure, QuorumRule, RackId, Revival,
-    Step, find_revivals,
+    Goal, Issuer, Membership, Micros, NodeId, Order, PasswordId, Procedure, QuorumRule, RackId,
+    Revival, Step, find_revivals,
 };
 
 use super::{ALL, NOTARIES, Script};
@@ -133,8 +133,14 @@ impl Script {
         procedure.set_time(self.operators_clock);
     }
 
+    pub fn issuer(&mut self) -> Issuer {
+        self.operators_clock += STEP;
+        Issuer::new(self.operators_clock, 0)
+    }
+
     fn step(&mut self, procedure: &mut Procedure, nodes: &[NodeId]) -> Step {
         self.tick(procedure);
+        procedure.set_issuer(Issuer::new(self.operators_clock, 0));
         let reports = self.reports(nodes);
         procedure.set_broken_links(self.cuts.iter().copied());
         procedure.step(&mut self.ledger, &reports)

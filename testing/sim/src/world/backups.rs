@@ -59,7 +59,7 @@ impl World {
             || !desk.backups.unvouched.is_empty();
         if !has_loose_ends && self.dice.chance(0.5) {
             self.trace(format_args!("the newest ledger of shard {shard} is lost"));
-            ledger.replace_lost(&reports, self.plan.is_clone_safe);
+            ledger.catch_up(&reports, self.plan.is_clone_safe);
             let desk = self.desk(shard);
             (desk.ledger, desk.backups) = (ledger, Backups::default());
             self.coverage.hit(Mark::LedgerLost);

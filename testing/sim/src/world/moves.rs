@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use pawl_core::{
-    Action, Membership, Message, MoveStage, MoveStep, Mover, NodeId, Report, Request, Settings,
-    ShardId,
+    Action, Issuer, Membership, Message, MoveStage, MoveStep, Mover, NodeId, Report, Request,
+    Settings, ShardId,
 };
 
 use super::calm::PROMISE;
@@ -46,6 +46,7 @@ impl World {
 
     pub fn step_mover(&mut self, shard: ShardId, mut mover: Mover, reports: &[(NodeId, Report)]) {
         let membership = self.membership(shard).clone();
+        mover.set_issuer(Issuer::new(self.agenda.now(), self.agenda.now()));
         let step = mover.step(&mut self.desk(shard).ledger, &membership, reports);
         self.trace(format_args!("move of shard {shard}: {step:x?}"));
         let is_complete = match &step {

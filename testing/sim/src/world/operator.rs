@@ -1,8 +1,9 @@
 //! The operator, who may give any command and walk away from it.
 
 use pawl_core::{
-    Action, Goal, Key, Ledger, Membership, MembershipNumber, Micros, Mover, NodeId, Obstacle,
-    Order, Procedure, Report, ShardId, ShardState, Step, awaiting_readmission, is_partly_frozen,
+    Action, Goal, Issuer, Key, Ledger, Membership, MembershipNumber, Micros, Mover, NodeId,
+    Obstacle, Order, Procedure, Report, ShardId, ShardState, Step, awaiting_readmission,
+    is_partly_frozen,
 };
 
 use super::backups::Backups;
@@ -192,6 +193,7 @@ impl World {
         }
         procedure.set_broken_links(broken);
         procedure.set_time(self.agenda.now());
+        procedure.set_issuer(Issuer::new(now, now));
         let ledger = &mut self.desk(shard).ledger;
         let was_stopped = ledger.stopped().is_some();
         let step = procedure.step(ledger, reports);
@@ -213,12 +215,9 @@ impl World {
             Step::Done if goal == Goal::Reset => self.oracle.assert_reset_took_effect(shard),
             Step::Done | Step::Blocked(Obstacle::NoWriteQuorum | Obstacle::Stopped) => {}
             Step::Blocked(Obstacle::FailingDisks | Obstacle::Resetting) => {}
-            Step::Blocked(Obstacle::OldLedger) => assert!(
-                goal == Goal::Stop
-                    && was_stopped
-                    && self.is_misled_by_late_reports(shard, procedure, reports),
-                "the newest ledger was taken for an old one"
-            ),
+            Step::Blocked(Obstacle::OldLedger) => {
+                panic!("the newest ledger was taken for an old one")
+            }
             Step::Blocked(Obstacle::NotAdmitted) => {
                 self.desk(shard).stronger_remedy = Some(Goal::Readmit)
             }
@@ -226,11 +225,7 @@ impl World {
                 self.coverage.hit(Mark::SecondInitRefused)
             }
             Step::Blocked(Obstacle::Interrupted) => self.coverage.hit(Mark::ProcedureInterrupted),
-            Step::Blocked(
-                obstacle @ (Obstacle::NoMatchingDisk
-                | Obstacle::WrittenSinceStop
-                | Obstacle::NotRemembered),
-            ) => {
+            Step::Blocked(obstacle @ (Obstacle::NoMatchingDisk | Obstacle::NotRemembered)) => {
                 self.coverage
                     .add(Mark::NoMatchingDisk, (obstacle == Obstacle::NoMatchingDisk).into());
                 self.desk(shard).stronger_remedy =
@@ -239,29 +234,12 @@ impl World {
         }
     }
 
-    /// A real command is never shown a report from before it began. Here it may be, and members that seem to
-    /// serve after a stop are just what a forked ledger would be shown. Without those it must not be refused so.
-    fn is_misled_by_late_reports(
-        &mut self,
-        shard: ShardId,
-        mut procedure: Box<Procedure>,
-        reports: &[(NodeId, Report)],
-    ) -> bool {
-        let is_late = |&(id, report): &(NodeId, Report)| {
-            let ghosts = self.ghosts[usize::from(id)].iter().map(|it| &it.machine);
-            let mut copies = ghosts.chain([&self.machines[usize::from(id)]]);
-            !copies.any(|it| it.is_on && it.node.report(shard) == Some(report))
-        };
-        let timely = Vec::from_iter(reports.iter().filter(|it| !is_late(it)).copied());
-        let mut ledger = self.desk(shard).ledger.clone();
-        !reports.iter().any(|(_, report)| ledger.is_behind(report))
-            && !matches!(procedure.step(&mut ledger, &timely), Step::Blocked(Obstacle::OldLedger))
-    }
-
     /// Works out what the operator cannot: whether a salvage is within the static bound.
     fn note_orders(&mut self, goal: Goal, was_stopped: bool, orders: &[(NodeId, Order)]) {
         let Some(&(_, Order { shard, ballot, ref action, .. })) = orders.first() else { return };
-        if let Action::Gather { reset: Some(record), .. } = action {
+        if let Action::Gather { resets, .. } = action
+            && let Some(record) = resets.iter().find(|it| it.tag().epoch == ballot)
+        {
             self.oracle.on_reset_sent(shard, ballot, record);
         }
         let backups = &mut self.desk(shard).backups;

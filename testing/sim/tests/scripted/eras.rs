@@ -54,14 +54,14 @@ fn a_lost_ledger_may_have_made_a_reset() {
         }
         shard.ledger = backup;
         let reports = shard.reports(&ALL);
-        shard.ledger.replace_lost(&reports, false);
+        shard.ledger.catch_up(&reports, false);
         goals.iter().for_each(|&goal| assert_eq!(shard.operate(goal, &ALL), Step::Done));
-        assert!(![FIRST_ERA, last.epoch].contains(&period(&shard, A).era));
+        assert!(period(&shard, A).era >= last.era && last.era > FIRST_ERA);
     }
 }
 
 #[test]
-fn a_write_from_before_a_restore_does_not_undo_a_reset_that_repeats_its_epoch() {
+fn a_write_from_before_a_restore_does_not_undo_a_reset_after_it() {
     let mut shard = Script::serving(5, 4);
     let (disks, backup) = (shard.disks(), shard.ledger.clone());
     let [lost, current] = [(); 2].map(|()| {
@@ -71,7 +71,7 @@ fn a_write_from_before_a_restore_does_not_undo_a_reset_that_repeats_its_epoch() 
         reset_to_version_1(&mut shard);
         period(&shard, A)
     });
-    assert_eq!(lost.epoch, current.epoch);
+    assert!(lost.epoch < current.epoch && lost.era < current.era);
 
     let mut run = |write| {
         let job = shard.submit(write);
@@ -97,14 +97,10 @@ fn a_ledger_does_not_take_another_copys_reset_for_its_own_epoch() {
 }
 
 #[test]
-fn nor_does_it_once_both_copies_have_begun_a_stop() {
+fn nor_does_it_once_that_copy_has_begun_a_stop() {
     let (mut shard, own) = reset_by_another_copy();
     let fences = shard.next_orders(&mut shard.procedure(Stop), &ALL);
     shard.ledger = own;
-    // These stand for the reports of its own epoch, in which it began a stop and so took the same ballot.
-    let mut reports = shard.reports(&ALL);
-    reports.iter_mut().for_each(|(_, report)| report.era = 0);
-    shard.procedure(Stop).step(&mut shard.ledger, &reports);
     shard.obey(&fences, &ALL);
     assert_eq!(shard.operate(Resume, &ALL), Step::Blocked(Obstacle::OldLedger));
 }
@@ -115,6 +111,8 @@ fn a_salvage_from_a_forked_ledger_ends_the_era_before_the_other_copys_reset() {
     let (mut shard, own) = reset_by_another_copy();
     shard.ledger = own;
     shard.roll_back(&ALL, &shard.disks());
+    assert_eq!(shard.operate(Salvage, &ALL), Step::Blocked(Obstacle::OldLedger));
+    shard.ledger.catch_up(&shard.reports(&ALL), false);
     assert_eq!(shard.operate(Salvage, &ALL), Step::Done);
     assert_eq!(shard.read(&ALL), value("reset"));
     assert_ne!(period(&shard, A).era, FIRST_ERA, "the era from before the reset is back");
@@ -136,12 +134,10 @@ fn members_that_remember_different_epochs_are_not_counted_together() {
     assert_eq!(shard.operate(Stop, &[A, B, D, E]), Step::Blocked(Obstacle::NotRemembered));
 }
 
-/// An old copy has gone unnoticed, and its reset has the number of the last epoch of the ledger that is returned.
+/// An old copy has gone unnoticed, and has made a reset. Returns the other ledger too.
 fn reset_by_another_copy() -> (Script, Ledger) {
     let mut shard = Script::serving(5, 4);
     let (disks, backup) = (shard.disks(), shard.ledger.clone());
-    // The orders of this stop are lost, so it only takes a ballot.
-    shard.next_orders(&mut shard.procedure(Stop), &ALL);
     for goal in [Stop, Resume] {
         assert_eq!(shard.operate(goal, &ALL), Step::Done);
     }
@@ -150,7 +146,7 @@ fn reset_by_another_copy() -> (Script, Ledger) {
     shard.roll_back(&ALL, &disks);
     assert_eq!(shard.operate(Salvage, &ALL), Step::Done);
     reset_to_version_1(&mut shard);
-    assert_eq!(period(&shard, A).epoch, epoch);
+    assert!(period(&shard, A).epoch > epoch);
     (shard, own)
 }
 

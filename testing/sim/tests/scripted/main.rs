@@ -14,6 +14,7 @@ mod failing_disks;
 mod fenced_notaries;
 mod fingerprints;
 mod gates;
+mod histories;
 mod kept_values;
 mod laggards;
 mod late_orders;

@@ -210,9 +210,7 @@ fn a_salvage_that_was_abandoned_does_not_bring_back_a_version_that_was_reset() {
     assert_eq!(shard.read(&[A, E]), value("reset"));
 }
 
-/// A known issue, which journal/bug-mistaken-salvage-outranks.md describes.
 #[test]
-#[should_panic(expected = "the version that was reset is back")]
 fn nor_does_one_disk_of_a_salvage_that_was_finished() {
     let mut shard = Script::serving(5, 4);
     assert_eq!(shard.write(2, "two", &ALL), WRITTEN);

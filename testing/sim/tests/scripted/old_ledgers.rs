@@ -72,7 +72,7 @@ fn a_backup_from_the_middle_of_a_salvage_is_found_out_by_the_writes_after_it() {
 }
 
 #[test]
-fn a_ledger_that_shares_an_epoch_with_another_copy_neither_stops_nor_overwrites_its_writes() {
+fn a_ledger_that_an_old_copy_has_overtaken_neither_stops_nor_overwrites_its_writes() {
     let mut shard = Script::serving(5, 4);
     assert_eq!(shard.operate(Stop, &ALL), Step::Done);
     let backup = shard.ledger.clone();
@@ -85,15 +85,16 @@ fn a_ledger_that_shares_an_epoch_with_another_copy_neither_stops_nor_overwrites_
 
     shard.ledger = main;
     assert_eq!(shard.operate(Stop, &[A, B, C, D]), OLD);
-    assert_eq!(shard.operate(Stop, &[A, E]), Step::Blocked(Obstacle::NoWriteQuorum));
+    assert_eq!(shard.operate(Stop, &[A, E]), OLD);
     shard.roll_back(&ALL, &shard.disks());
-    assert_eq!(shard.operate(Resume, &ALL), Step::Blocked(Obstacle::WrittenSinceStop));
+    assert_eq!(shard.operate(Resume, &ALL), OLD);
+    shard.ledger.catch_up(&shard.reports(&ALL), false);
     assert_eq!(shard.operate(Salvage, &ALL), Step::Done);
     assert_eq!(shard.read(&[A, E]), value("new"));
 }
 
 #[test]
-fn a_ledger_with_no_stop_on_record_loses_no_write_of_an_epoch_that_it_takes_for_its_own() {
+fn a_ledger_with_no_stop_on_record_loses_no_write_of_another_copys_epoch() {
     for goals in [&[Resume, Stop, Resume][..], &[Salvage]] {
         let mut shard = Script::serving(5, 4);
         assert_eq!(shard.operate(Stop, &ALL), Step::Done);
@@ -104,9 +105,11 @@ fn a_ledger_with_no_stop_on_record_loses_no_write_of_an_epoch_that_it_takes_for_
         let main = std::mem::replace(&mut shard.ledger, backup);
         assert_eq!(shard.operate(Resume, &[A, B, C, D]), Step::Done);
         assert_eq!(shard.write(0, "new", &[A, B, C, D]), WRITTEN);
-        assert_eq!(shard.read(&[E, A]), value("new"));
+        assert_eq!(shard.read(&[E, A]), None);
 
         let other = std::mem::replace(&mut shard.ledger, main);
+        assert_eq!(shard.operate(goals[0], &ALL), OLD);
+        shard.ledger.follow(&shard.reports(&ALL), false);
         if goals == [Salvage] {
             shard.roll_back(&ALL, &shard.disks());
         }
@@ -115,21 +118,6 @@ fn a_ledger_with_no_stop_on_record_loses_no_write_of_an_epoch_that_it_takes_for_
         shard.ledger = other;
         assert_eq!(shard.operate(Stop, &ALL), OLD);
     }
-}
-
-#[test]
-fn a_record_that_recovery_has_dropped_is_no_write_since_the_stop() {
-    let mut shard = Script::serving(5, 4);
-    shard.operate(Stop, &ALL);
-    shard.operate(Resume, &ALL);
-    let epoch = shard.reports(&[A])[0].1.standing.serving_epoch().unwrap();
-    assert_eq!(shard.operate(Stop, &ALL), Step::Done);
-    shard.roll_back(&ALL, &shard.disks());
-    // A real log is replayed entry by entry, so its report counts such a record. A simulated disk's does not.
-    let mut reports = shard.reports(&ALL);
-    reports[3..].iter_mut().for_each(|(_, report)| report.written_epoch = epoch);
-    let step = shard.procedure(Resume).step(&mut shard.ledger, &reports);
-    assert!(matches!(step, Step::Send(_)), "{step:?}");
 }
 
 #[test]
@@ -212,29 +200,8 @@ fn a_ledger_that_may_be_old_keeps_its_stop_and_opens_an_epoch_above_any_that_is_
     shard.roll_back(&ALL, &disks);
     shard.ledger = backup;
 
-    shard.ledger.leave_out_lost_ballots();
     assert_eq!(shard.operate(Resume, &ALL), Step::Done);
     assert!(pawl_core::serving_peers(&shard.reports(&ALL)).0 > lost);
-}
-
-#[test]
-fn so_does_a_backup_that_was_made_while_ballots_were_still_to_be_left_out() {
-    for is_shown_old in [false, true] {
-        let mut shard = Script::serving(5, 4);
-        shard.ledger.leave_out_lost_ballots();
-        let (disks, backup) = (shard.disks(), shard.ledger.clone());
-        reset_to_version_1(&mut shard);
-        let lost = pawl_core::serving_peers(&shard.reports(&ALL)).0;
-        shard.roll_back(&ALL, &disks);
-        if is_shown_old {
-            replace_ledger(&mut shard, backup);
-        } else {
-            shard.ledger = backup;
-            shard.ledger.leave_out_lost_ballots();
-        }
-        assert_eq!(shard.operate(Salvage, &ALL), Step::Done);
-        assert!(pawl_core::serving_peers(&shard.reports(&ALL)).0 > lost);
-    }
 }
 
 #[test]
@@ -300,6 +267,6 @@ fn assert_found_out_by_a_write(mut shard: Script, backup: Ledger) {
 }
 
 fn replace_ledger(shard: &mut Script, mut backup: Ledger) {
-    backup.replace_lost(&shard.reports(&ALL), false);
+    backup.catch_up(&shard.reports(&ALL), false);
     shard.ledger = backup;
 }

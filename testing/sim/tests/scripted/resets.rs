@@ -248,7 +248,9 @@ fn reset_to(shard: &Script, value: &str) -> Procedure {
 fn withhold_record(shard: &mut Script, procedure: &mut Procedure) -> Vec<(NodeId, Order)> {
     loop {
         let orders = shard.next_orders(procedure, &EVERYONE);
-        if orders.iter().any(|it| matches!(it.1.action, Action::Gather { reset: Some(_), .. })) {
+        if orders.iter().any(
+            |it| matches!(it.1.action, Action::Gather { ref resets, .. } if !resets.is_empty()),
+        ) {
             return orders;
         }
         shard.obey(&orders, &EVERYONE);

@@ -253,6 +253,7 @@ fn a_large_shard_is_lifted_and_lowered_in_turns_which_show_as_progress() {
     for _fence_and_gather in 0..2 {
         let orders = shard.next_orders(&mut salvage, &ALL);
         shard.obey(&orders, &ALL);
+        take_turns(&mut shard, |it| matches!(it, Standing::Fenced { .. }));
     }
     let lifting =
         take_turns(&mut shard, |it| matches!(it, Standing::Fenced { gathered: true, .. }));

@@ -1,7 +1,7 @@
 //! What `pawl status` advises must be able to help.
 
 use pawl_chaos::cluster::{Cluster, Disk, End, Link, Plan, ShardState};
-use pawl_core::{Action, Goal, Ledger, Procedure, Step};
+use pawl_core::{Action, Goal, Procedure, Step};
 use pawl_plan::OperatorFolder;
 use pawl_wire::{Frame, Orders};
 
@@ -95,12 +95,8 @@ pub fn await_advice(cluster: &Cluster, phrase: &str) {
 
 /// Plays a command on shard 0 that dies with its ledger saved, just before it would send such an order.
 fn cut_short(cluster: &Cluster, goal: Goal, is_too_late: fn(&Action) -> bool) {
-    #[derive(serde::Serialize, serde::Deserialize)]
-    struct Stored {
-        shards: Vec<Ledger>,
-    }
     let folder = OperatorFolder::open(&cluster.dir()).unwrap();
-    let mut stored: Stored = folder.read_record("ledgers.json").unwrap().unwrap();
+    let mut stored = Ledgers::read(&folder);
     let mut procedure = Procedure::new(folder.manifest.membership(0), 0, goal);
     let mut links = ALL.map(|node| link_to(&folder, node as u16).unwrap());
     eventually("the command to get that far", || {
@@ -117,5 +113,5 @@ fn cut_short(cluster: &Cluster, goal: Goal, is_too_late: fn(&Action) -> bool) {
         }
         false
     });
-    folder.write_record("ledgers.json", &stored).unwrap();
+    stored.write(&folder);
 }

@@ -39,4 +39,5 @@ mod signals;
 mod stalls;
 mod stored;
 mod support;
+mod two_folders;
 mod upgrade;

@@ -6,7 +6,7 @@ use std::{fs, thread};
 
 use pawl_chaos::cluster::{Cluster, Disk, Members, PATIENCE, Plan};
 use pawl_client::{Client, Config};
-use pawl_core::{Ledger, Log, MoveStep, Mover, NodeId, ShardId, Standing};
+use pawl_core::{Log, MoveStep, Mover, NodeId, ShardId, Standing};
 use pawl_disk::Folder;
 use pawl_plan::{OBSERVER, OperatorFolder};
 use pawl_trust::{Manifest, NodeFolder, Roster};
@@ -26,18 +26,12 @@ struct Operator {
     ledgers: Ledgers,
 }
 
-/// They are saved in the folder, since a command refuses one that lacks a ballot which a node shows.
-#[derive(serde::Serialize, serde::Deserialize)]
-struct Ledgers {
-    shards: [Ledger; 2],
-}
-
 /// Both shards are on [`ALL`], and any other nodes hold nothing.
 fn launch_nodes(nodes: usize) -> (Cluster, Operator) {
     let placement = Some(vec![Members { replicas: ALL.into(), notaries: Vec::new() }; 2]);
     let cluster = Cluster::launch(&Plan { nodes, shards: 2, placement, ..plan(&[]) }).unwrap();
     let folder = OperatorFolder::open(&cluster.dir()).unwrap();
-    let ledgers = folder.read_record("ledgers.json").unwrap().unwrap();
+    let ledgers = Ledgers::read(&folder);
     (cluster, Operator { folder, ledgers })
 }
 
@@ -96,7 +90,7 @@ impl Operator {
         let reports: Vec<_> = membership.members().iter().filter_map(report).collect();
         let ledger = &mut self.ledgers.shards[usize::from(shard)];
         let step = mover.step(ledger, &membership, &reports);
-        self.folder.write_record("ledgers.json", &self.ledgers).unwrap();
+        self.ledgers.write(&self.folder);
         match step {
             MoveStep::Done => return true,
             MoveStep::Issue(next) => self.change(|manifest| manifest.set_membership(shard, next)),
@@ -341,7 +335,7 @@ fn an_old_or_a_foreign_manifest_is_ignored() {
     let mut channel = link_to(&operator.folder, 1).unwrap();
     for manifest in [old, forged] {
         channel.send(&Frame::Manifest(Box::new(manifest))).unwrap();
-        assert_eq!(survey(&mut channel).manifest_serial, 2);
+        assert_eq!(survey(&mut channel).manifest_serial, operator.folder.manifest.serial);
     }
 }
 

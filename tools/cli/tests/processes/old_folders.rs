@@ -12,7 +12,7 @@ use crate::support::*;
 const OLD: &str = "is an old copy";
 
 #[test]
-fn a_backup_from_the_last_stop_neither_stops_nor_resumes_until_the_newest_is_given_up() {
+fn a_backup_from_the_last_stop_opens_no_halted_shard_until_the_newest_is_given_up() {
     let cluster = launch();
     assert_eq!(ask(&mut connect(&cluster, 0), "SET key retired"), "OK");
     succeeds(&cluster, "stop");
@@ -23,8 +23,6 @@ fn a_backup_from_the_last_stop_neither_stops_nor_resumes_until_the_newest_is_giv
     heals(&mut connect(&cluster, 0), "SET key current", "OK");
 
     fs::write(ledgers(&cluster), &backup).unwrap();
-    assert_says(&fails(&cluster, "stop"), OLD);
-    heals(&mut connect(&cluster, 0), "GET key", "current");
 
     // Node 4's disk still matches the backup's digest. Only one of the four shards has had a write.
     cluster.kill(&ALL[..4]);
@@ -45,7 +43,7 @@ fn a_backup_from_the_last_stop_neither_stops_nor_resumes_until_the_newest_is_giv
 }
 
 #[test]
-fn a_resume_says_that_another_copy_has_reopened_what_it_stopped() {
+fn a_stop_is_not_resumed_twice_though_no_disk_shows_a_write() {
     let cluster = launch();
     assert_eq!(ask(&mut connect(&cluster, 0), "SET key retired"), "OK");
     stop_and_start(&cluster);
@@ -54,15 +52,14 @@ fn a_resume_says_that_another_copy_has_reopened_what_it_stopped() {
     stop_and_start(&cluster);
     let main = fs::read(ledgers(&cluster)).unwrap();
     fs::write(ledgers(&cluster), backup).unwrap();
+    assert_says(&fails(&cluster, "resume"), OLD);
+    fs::write(ledgers(&cluster), &main).unwrap();
     succeeds(&cluster, "resume");
     heals(&mut connect(&cluster, 0), "SET key current", "OK");
 
     fs::write(ledgers(&cluster), main).unwrap();
-    assert_says(&fails(&cluster, "resume"), "another copy of the operator's folder has been used");
-    cluster.kill(&ALL);
-    start(&cluster, &ALL);
-    eventually("a halt", || cluster.status().unwrap().shards_in(ShardState::Halted).len() == 4);
-    succeeds(&cluster, "salvage --despite-stop --yes");
+    stop_and_start(&cluster);
+    succeeds(&cluster, "resume");
     heals(&mut connect(&cluster, 4), "GET key", "current");
 }
 
@@ -193,7 +190,7 @@ fn accepting_a_backup_or_ending_an_upgrade_withdraws_the_clients_trust_in_retire
 }
 
 #[test]
-fn an_old_folder_signs_nothing_from_far_away_or_out_of_sight() {
+fn an_old_folder_signs_nothing_out_of_sight_and_catches_up_from_far_away() {
     let cluster = Cluster::launch(&Plan { proxied: vec![End::Operator], ..plan(&[]) }).unwrap();
     let files = ["access.json", "manifest.json"].map(|file| cluster.dir().join(file));
     let read = || files.each_ref().map(|file| fs::read(file).unwrap());
@@ -202,14 +199,15 @@ fn an_old_folder_signs_nothing_from_far_away_or_out_of_sight() {
     fs::write(&files[0], old_list).unwrap();
     let before = read();
 
-    let slow = Link::Slow(Duration::from_millis(400));
-    for (link, refusal) in [(slow, OLD), (Link::Cut, "too few members")] {
-        cluster.network().set_incoming(End::Operator, link);
-        for command in ["user remove writer", "observer", "add"] {
-            assert_says(&fails(&cluster, command), refusal);
-        }
+    cluster.network().set_incoming(End::Operator, Link::Cut);
+    for command in ["user remove writer", "observer", "add"] {
+        assert_says(&fails(&cluster, command), "too few members");
     }
     assert_eq!(read(), before);
+
+    cluster.network().set_incoming(End::Operator, Link::Slow(Duration::from_millis(400)));
+    succeeds(&cluster, "user remove writer");
+    assert_eq!(pawl_plan::OperatorFolder::open(&cluster.dir()).unwrap().access.users, []);
 }
 
 #[test]

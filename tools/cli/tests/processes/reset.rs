@@ -3,7 +3,7 @@
 use std::path::Path;
 
 use pawl_chaos::cluster::{Cluster, End, Link, Plan, ReplicaState, ShardState};
-use pawl_core::{Action, Ledger, Order, Procedure, Record, Step, Tag};
+use pawl_core::{Action, Order, Procedure, Record, Step, Tag};
 use pawl_plan::OperatorFolder;
 use pawl_wire::{Frame, Orders};
 
@@ -126,10 +126,10 @@ fn a_replayed_reset_does_nothing() {
         let report = survey(&mut link_to(&folder, node as u16).unwrap()).reports[0];
         let ballot = report.standing.serving_epoch().unwrap();
         let tag = Tag { epoch: ballot, version: 7, counter: 0, writer: ballot.into() };
-        let reset = Some(Record::new(b"key", tag, Some(b"right")));
+        let resets = vec![Record::new(b"key", tag, Some(b"right"))];
         let actions = [
             Action::Fence { abandoned: Vec::new() },
-            Action::Gather { sources: vec![0, 1, 2, 3, 4], lift_below: None, reset },
+            Action::Gather { sources: vec![0, 1, 2, 3, 4], lift_below: None, resets },
             Action::Vouch { digest: report.digest, lives: None, era: report.era },
         ];
         actions.map(|action| Order { shard: 0, incarnation: report.incarnation, ballot, action })
@@ -152,12 +152,8 @@ fn a_replayed_reset_does_nothing() {
 
 /// Does what `pawl reset` does, up to the step that puts its record in the ledger.
 pub fn decide_reset(dir: &Path, record: Record) {
-    #[derive(serde::Serialize, serde::Deserialize)]
-    struct Stored {
-        shards: Vec<Ledger>,
-    }
     let folder = OperatorFolder::open(dir).unwrap();
-    let mut stored: Stored = folder.read_record("ledgers.json").unwrap().unwrap();
+    let mut stored = Ledgers::read(&folder);
     let ledgers = &mut stored.shards;
     let shard = pawl_resp::shard_of(pawl_resp::slot(record.key()), ledgers.len());
     let ledger = &mut ledgers[usize::from(shard)];
@@ -174,5 +170,5 @@ pub fn decide_reset(dir: &Path, record: Record) {
         }
         ledger.is_resetting()
     });
-    folder.write_record("ledgers.json", &stored).unwrap();
+    stored.write(&folder);
 }

@@ -102,9 +102,9 @@ fn no_list_from_another_copy_of_the_folder_undoes_a_revocation() {
         fs::copy(host.cluster.dir().join(file), copy.path().join(file)).unwrap();
     }
     fs::write(copy.path().join("access.json"), &host.old_list).unwrap();
-    let mut second = OperatorFolder::open(copy.path()).unwrap();
-    let [.., joiner] =
-        ["ann", "bob", "cy"].map(|it| second.add_user(it, Role::Reader, vec![]).unwrap());
+    let now = std::time::UNIX_EPOCH.elapsed().unwrap().as_micros() as u64;
+    let mut second = OperatorFolder::open(copy.path()).unwrap().dated(now);
+    let [_, joiner] = ["ann", "bob"].map(|it| second.add_user(it, Role::Reader, vec![]).unwrap());
     host.old_list = second.access.to_json().into();
     host.roll_back(&[4]);
     host.await_recovery(&[4]);
@@ -220,29 +220,24 @@ fn a_password_is_not_called_revoked_if_no_rotation_has_replaced_it() {
     assert_says(&fails(&cluster, "user rotate writer --finish"), "still works");
 }
 
-/// Its next list would have the serial of another, and so the nodes would seem to have it already.
 #[test]
-fn an_old_copy_of_the_operators_folder_signs_nothing() {
+fn an_old_copy_of_the_operators_folder_builds_on_what_it_has_missed() {
     let host = Host::new();
     let cluster = &host.cluster;
-    let changes = [("access.json", "user rotate reader"), ("manifest.json", "observer")];
-    for (file, change) in changes {
-        let path = cluster.dir().join(file);
-        let old = fs::read(&path).unwrap();
-        succeeds(cluster, change);
-        let newest = fs::read(&path).unwrap();
-        fs::write(&path, &old).unwrap();
-        let said = cluster.operate(&["user", "remove", "writer"]).unwrap();
-        assert!(!said.status.success() || !host.can_log_in(0), "it is false that {}", said.stdout);
-        for command in ["user remove writer", "observer", "add", "stop"] {
-            assert_says(&fails(cluster, command), "is an old copy");
-        }
-        assert_eq!(fs::read(&path).unwrap(), old);
-        succeeds(cluster, "status");
-        fs::write(&path, newest).unwrap();
-    }
+    let open = || OperatorFolder::open(&cluster.dir()).unwrap();
+    let files = ["access.json", "manifest.json"].map(|file| cluster.dir().join(file));
+    let old = files.each_ref().map(|file| fs::read(file).unwrap());
+    succeeds(cluster, "user rotate reader");
+    succeeds(cluster, "observer");
+    let newest = open();
+    files.iter().zip(old).for_each(|(file, bytes)| fs::write(file, bytes).unwrap());
+
     succeeds(cluster, "user remove writer");
     assert!(!host.can_log_in(0));
+    assert_eq!(*open().manifest, *newest.manifest);
+    assert!(
+        open().access.users.iter().eq(newest.access.users.iter().filter(|it| it.name != "writer"))
+    );
 }
 
 /// It has the password of `writer`, and a list in which that password works.

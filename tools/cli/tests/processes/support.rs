@@ -244,3 +244,26 @@ pub fn within<T>(limit: Duration, what: &str, mut attempt: impl FnMut() -> Optio
         sleep(Duration::from_millis(20));
     }
 }
+
+/// The operator's `ledgers.json`, for a test that gives orders itself.
+#[derive(serde::Serialize, serde::Deserialize)]
+pub struct Ledgers {
+    format: u32,
+    history: u64,
+    pub shards: Vec<pawl_core::Ledger>,
+}
+
+impl Ledgers {
+    pub fn read(folder: &pawl_plan::OperatorFolder) -> Ledgers {
+        serde_json::from_slice(&std::fs::read(folder.private_dir().join("ledgers.json")).unwrap())
+            .unwrap()
+    }
+
+    pub fn write(&self, folder: &pawl_plan::OperatorFolder) {
+        std::fs::write(
+            folder.private_dir().join("ledgers.json"),
+            serde_json::to_vec(self).unwrap(),
+        )
+        .unwrap();
+    }
+}

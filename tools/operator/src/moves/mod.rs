@@ -14,7 +14,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{anyhow, ensure};
-use pawl_core::{Ledger, Membership, NodeId, Side};
+use pawl_core::{Ledger, Membership, NodeId, Side, Subject};
 use pawl_plan::OperatorFolder;
 use pawl_trust::Manifest;
 use serde::{Deserialize, Serialize};
@@ -63,8 +63,7 @@ impl Intent {
     }
 }
 
-/// For an old copy of the folder, whose intent may have been called off or replaced since. The ledgers
-/// must be locked.
+/// For an old copy of the folder, whose intent may have been called off or replaced since.
 pub(crate) fn forget_intent(folder: &OperatorFolder) -> anyhow::Result<()> {
     let before: Intent = folder.read_record(INTENT)?.unwrap_or_default();
     let mut intent = before.clone();
@@ -89,7 +88,7 @@ pub(crate) struct Operation<'a> {
 
 impl Operation<'_> {
     pub fn open(args: &MoveArgs) -> anyhow::Result<Operation<'_>> {
-        let fleet = Fleet::connect_to_sign(&args.dir)?;
+        let fleet = Fleet::connect_to_sign(&args.dir, Subject::Cluster)?;
         let ledgers = Ledgers::lock(fleet.folder())?;
         ensure!(
             ledgers.shards().iter().all(Ledger::is_initialised),

@@ -11,7 +11,7 @@ use pawl_wire::Orders;
 
 use super::waiting::{self, Leaving};
 use crate::fleet::{Fleet, PACE};
-use crate::ledgers::{Ledgers, refuse_if_old};
+use crate::ledgers::Ledgers;
 use crate::output::eprintln;
 use crate::words;
 
@@ -56,7 +56,7 @@ pub fn run(
         if !fleet.survey.is_complete() {
             fleet.look_for_new_addresses()?;
         }
-        refuse_if_old(ledgers.shards(), &fleet.survey)?;
+        ledgers.saved().refuse_if_old(&fleet.survey)?;
         let orders = moves.step(fleet, ledgers)?;
         let mut next = moves.take_ready(fleet);
         let room = pace.at_once.saturating_sub(moves.still_moving(fleet, &next));
@@ -90,8 +90,7 @@ pub fn run(
     Ok(())
 }
 
-/// Returns once the memberships are on disk. No node hears of one before that, so a number is never
-/// given to two of them.
+/// Returns once the memberships are on disk. No node hears of one before that.
 pub fn issue(fleet: &mut Fleet, next: Vec<(ShardId, Membership)>) -> anyhow::Result<()> {
     if next.is_empty() {
         return Ok(());
@@ -135,6 +134,7 @@ impl<'a> Moves<'a> {
             let mut reports = survey.reports(shard);
             reports.retain(|&(node, _)| survey.is_linked(node, shard));
             let ledger = &mut changed[usize::from(shard)];
+            mover.set_issuer(crate::turn::issuer());
             mover.set_failing_disks(survey.failing_disks());
             match mover.step(ledger, survey.membership(shard), &reports) {
                 MoveStep::Send(sends) => {

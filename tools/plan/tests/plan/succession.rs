@@ -45,7 +45,8 @@ fn an_added_node_and_a_move_reach_the_folders_and_survive_the_wire() {
     change(&operator, |manifest| manifest.nodes.push(added(&operator))).unwrap();
     // The stale folder builds on the first change, and does not undo it.
     let changed = change(&operator, |it| it.set_membership(0, preparing(it))).unwrap();
-    assert_eq!(changed.manifest.serial, 2);
+    assert_eq!(changed.manifest.nodes.len(), operator.manifest.nodes.len() + 1);
+    assert_eq!(changed.manifest.membership(0).number(), changed.manifest.serial);
     assert!(changed.manifest.membership(0).moving().is_some());
     assert_eq!(*cluster.node(1).manifest, *changed.manifest);
 

@@ -125,7 +125,7 @@ fn only_a_newer_genuine_list_is_adopted() {
 
     ours.write("node-0/access.json", &first_file);
     node.remember_access(&adopted).unwrap();
-    assert_eq!(ours.node(0).access.serial, 2);
+    assert_eq!(ours.node(0).access.serial, adopted.serial);
     for unusable in ["torn", &theirs.read("access.json")] {
         ours.write("node-0/state/access.json", unusable);
         assert_eq!(ours.node(0).access.serial, 1);
@@ -135,9 +135,9 @@ fn only_a_newer_genuine_list_is_adopted() {
 /// Two copies of one folder. The first removes `writer`. The second removes `reader`, and has the higher serial.
 fn diverged(cluster: &Cluster) -> [VerifiedAccess; 2] {
     let files = ["access.json", "node-0/access.json"].map(|it| (it, cluster.read(it)));
-    [("writer", 1), ("reader", 3)].map(|(name, times)| {
-        let mut operator = cluster.operator();
-        (0..times).for_each(|_| operator.remove_user(name).unwrap());
+    [("writer", 1_000_000), ("reader", 2_000_000)].map(|(name, date)| {
+        let mut operator = cluster.operator().dated(date);
+        operator.remove_user(name).unwrap();
         files.iter().for_each(|(file, text)| cluster.write(file, text));
         operator.access
     })
@@ -198,7 +198,7 @@ fn two_operators_never_reuse_a_serial() {
     let (mut first, mut second) = (cluster.operator(), cluster.operator());
     first.remove_user("reader").unwrap();
     second.remove_user("writer").unwrap();
-    assert_eq!((second.access.serial, second.access.users.len()), (3, 0));
+    assert!(second.access.serial > first.access.serial && second.access.users.is_empty());
 }
 
 #[test]
@@ -260,7 +260,7 @@ fn a_saved_list_shows_no_prefix_and_still_serves_a_node_or_the_operator() {
     assert_eq!(*cluster.node(0).access, *operator.access);
     cluster.write("access.json", &saved);
     cluster.operator().remove_user("shop").unwrap();
-    assert_eq!(cluster.operator().access.serial, operator.access.serial + 1);
+    assert!(cluster.operator().access.serial > operator.access.serial);
 }
 
 #[test]

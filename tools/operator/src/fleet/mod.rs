@@ -1,5 +1,7 @@
 //! The operator's connections. Each node has a thread, so a dead or frozen one holds up no other.
 
+mod folder;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -7,17 +9,16 @@ use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 use std::{io, thread};
 
-use anyhow::ensure;
-use pawl_core::{NodeId, ShardId, Standing};
+use pawl_core::{Claim, Micros, NodeId, ShardId, Standing};
 use pawl_plan::OperatorFolder;
-use pawl_trust::{Address, Manifest, Roster, Signed, files};
+use pawl_trust::{Address, Manifest, Roster, Signed, SignedAccess, files};
 use pawl_wire::Orders;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
-use crate::caller::{Caller, Credential, Errand};
-use crate::ledgers::{Ledgers, is_initialised, refuse_if_old};
+use crate::caller::{Caller, Credential, Errand, News};
 use crate::output::eprintln;
 use crate::survey::{Contact, Survey};
+use crate::turn::{self, Votes};
 use crate::words;
 
 /// The pause between polls, while a command waits for something.
@@ -30,9 +31,15 @@ pub(crate) struct Fleet {
     /// The last word from each node. It stands until that node answers again or its link fails.
     pub survey: Survey,
     credential: Credential,
-    /// Whether to adopt the newer manifests that nodes offer. A command that gives orders goes by
-    /// the operator's folder alone.
+    /// A command that only looks follows the nodes' manifest, and saves nothing in the operator's folder.
     is_looking: bool,
+    claim: Option<Claim>,
+    votes: Votes,
+    /// The Unix time at which the last poll began.
+    polled_at: Micros,
+    /// What each node has offered since the folder last learnt from them. Unverified.
+    manifests: BTreeMap<NodeId, Signed<Manifest>>,
+    access_lists: BTreeMap<NodeId, SignedAccess>,
     /// Indexed by node.
     lines: Vec<Line>,
     answer: mpsc::Sender<Answer>,
@@ -47,55 +54,23 @@ struct Line {
     has_spoken: Arc<AtomicBool>,
 }
 
-type Answer = (NodeId, Address, Contact, Option<Signed<Manifest>>);
+type Answer = (NodeId, Address, Contact, News);
 
 impl Fleet {
-    /// Dials every node and takes a first survey. Every node that answers has adopted the
-    /// operator's access list and manifest, or has newer ones that another command has just saved.
-    /// A command connects before it signs anything, since this is what finds an old folder out.
-    pub fn connect(dir: &Path) -> anyhow::Result<Fleet> {
-        let fleet = Fleet::connect_despite_ledgers(dir)?;
-        fleet.refuse_old_folder()?;
-        Ok(fleet)
-    }
-
-    /// For a command that is about to sign a list of users or a manifest. Whatever has been confirmed
-    /// is known to a write quorum, so it takes a read quorum to show that the folder lacks none of it.
-    pub fn connect_to_sign(dir: &Path) -> anyhow::Result<Fleet> {
-        let mut fleet = Fleet::connect(dir)?;
-        if is_initialised(fleet.folder())? {
-            fleet.wait_until(QUIET, |survey| survey.shards_out_of_sight().is_empty());
-            let unseen = fleet.survey.shards_out_of_sight();
-            ensure!(
-                unseen.is_empty(),
-                "too few members of {} answer to show that {} is the newest copy of the operator's \
-                 folder. Nothing was changed.\n  Start or reconnect {}, and run this again.",
-                words::list("shard", unseen),
-                dir.display(),
-                words::list("node", fleet.survey.absent())
-            );
-        }
-        fleet.refuse_old_folder()?;
-        Ok(fleet)
-    }
-
-    /// For the one command that brings old ledgers up to date.
-    pub fn connect_despite_ledgers(dir: &Path) -> anyhow::Result<Fleet> {
-        let fleet = Fleet::open(Credential::operator(OperatorFolder::open(dir)?), false)?;
-        fleet.current_folder()?;
-        Ok(fleet)
-    }
-
-    /// The same for a command that only looks, so `dir` may also be the observer's folder.
+    /// Dials every node and takes a first survey, for a command that only looks. So `dir` may also be the observer's folder.
     pub fn look(dir: &Path) -> anyhow::Result<Fleet> {
         let credential = match pawl_plan::open_observer(dir)? {
             Some(roster) => Credential { roster: Arc::new(roster), folder: None },
             None => Credential::operator(OperatorFolder::open(dir)?),
         };
-        Fleet::open(credential, true)
+        Fleet::open(credential, true, None)
     }
 
-    fn open(credential: Credential, is_looking: bool) -> anyhow::Result<Fleet> {
+    fn open(
+        credential: Credential,
+        is_looking: bool,
+        claim: Option<Claim>,
+    ) -> anyhow::Result<Fleet> {
         // A thousand sockets are too many for the usual soft limit. If this fails, the nodes that
         // do not fit are shown as unreachable, with the cause.
         let maximum = getrlimit(Resource::Nofile).maximum;
@@ -108,8 +83,19 @@ impl Fleet {
         }
 
         let (survey, (answer, answers)) = (Survey::new(&credential.roster), mpsc::channel());
-        let mut fleet =
-            Fleet { survey, credential, is_looking, lines: Vec::new(), answer, answers };
+        let mut fleet = Fleet {
+            survey,
+            credential,
+            is_looking,
+            claim,
+            votes: Votes::default(),
+            polled_at: 0,
+            manifests: BTreeMap::new(),
+            access_lists: BTreeMap::new(),
+            lines: Vec::new(),
+            answer,
+            answers,
+        };
         fleet.open_lines()?;
         fleet.poll();
         // A slow resolver holds up every dial past that poll. The rest are then given as long as in a poll.
@@ -132,7 +118,7 @@ impl Fleet {
     /// A first survey of its own, at the addresses of another roster.
     pub fn survey_through(&self, roster: Roster) -> anyhow::Result<Survey> {
         let credential = Credential { roster: Arc::new(roster), ..self.credential.clone() };
-        Ok(Fleet::open(credential, false)?.survey)
+        Ok(Fleet::open(credential, false, None)?.survey)
     }
 
     pub fn credential(&self) -> &Credential {
@@ -142,53 +128,6 @@ impl Fleet {
     /// Panics if the observer has opened this fleet with [`Self::look`].
     pub fn folder(&self) -> &Arc<OperatorFolder> {
         self.credential.folder.as_ref().expect("only the operator gives orders")
-    }
-
-    /// Signs and saves a changed manifest. Each node is sent it ahead of its next poll or orders.
-    pub fn change_manifest(
-        &mut self,
-        change: impl FnOnce(&mut Manifest) -> Result<(), pawl_trust::Error>,
-    ) -> anyhow::Result<()> {
-        self.current_folder()?;
-        self.credential = Credential::operator(self.folder().change_manifest(change)?);
-        Ok(self.open_lines()?)
-    }
-
-    /// Takes up what other commands have saved since. Each node is sent it ahead of its next orders.
-    pub fn reread_folder(&mut self) -> anyhow::Result<()> {
-        self.credential = Credential::operator(self.current_folder()?);
-        Ok(self.open_lines()?)
-    }
-
-    /// The same, but a folder that does not open is left for the next time: its addresses are edited by hand.
-    pub fn look_for_new_addresses(&mut self) -> io::Result<()> {
-        let Ok(folder) = self.current_folder() else { return Ok(()) };
-        self.credential = Credential::operator(folder);
-        self.open_lines()
-    }
-
-    /// By all the answers so far, so it is worth asking again after a wait.
-    pub fn refuse_old_folder(&self) -> anyhow::Result<()> {
-        refuse_if_old(&Ledgers::read(&self.current_folder()?)?, &self.survey)
-    }
-
-    /// A statement is saved before it is sent, so only an old copy of the folder can be behind a
-    /// node. It would give one serial to two statements, and the nodes would seem to have both.
-    fn current_folder(&self) -> anyhow::Result<OperatorFolder> {
-        let folder = OperatorFolder::open(&self.folder().dir)?;
-        let ahead = self.survey.present().filter(|(_, status)| {
-            status.access_serial > folder.access.serial
-                || status.manifest_serial > folder.manifest.serial
-        });
-        let ahead = Vec::from_iter(ahead.map(|(node, _)| node));
-        ensure!(
-            ahead.is_empty(),
-            "{} is an old copy of the operator's folder: it lacks a change of users or of the \
-             manifest that has reached {}. Use the newest copy",
-            folder.dir.display(),
-            words::list("node", ahead)
-        );
-        Ok(folder)
     }
 
     /// A first answer takes five round trips, so it may come long after [`QUIET`]. Only a node that has
@@ -209,13 +148,16 @@ impl Fleet {
             }
             let (errands, inbox) = mpsc::sync_channel(1);
             let (mut caller, answer) = (Caller::new(&self.credential, node), self.answer.clone());
+            caller.claim = self.claim;
             let has_spoken = Arc::clone(&caller.has_spoken);
             let line = Line { address: address.clone(), errands, is_busy: false, has_spoken };
             thread::Builder::new().spawn(move || {
                 inbox.iter().try_for_each(|(credential, orders)| {
                     caller.credential = credential;
                     let contact = caller.survey(orders);
-                    answer.send((node, address.clone(), contact, caller.offered.take())).ok()
+                    answer
+                        .send((node, address.clone(), contact, std::mem::take(&mut caller.news)))
+                        .ok()
                 })
             })?;
             match old {
@@ -256,6 +198,7 @@ impl Fleet {
     /// Delivers the orders and surveys every node that is not retired. A node that has yet to answer an earlier poll
     /// is skipped, so callers repeat an order until they see its effect.
     pub fn deliver(&mut self, mut orders: BTreeMap<NodeId, Errand>) {
+        self.polled_at = turn::unix_time();
         while self.take_answer(Duration::ZERO).is_some() {}
         let (mut awaited, roster) = (Vec::new(), Arc::clone(&self.credential.roster));
         for (node, line) in (0..).zip(&mut self.lines) {
@@ -333,14 +276,19 @@ impl Fleet {
     }
 
     fn take_answer(&mut self, timeout: Duration) -> Option<NodeId> {
-        let (node, address, contact, offered) = self.answers.recv_timeout(timeout).ok()?;
+        let (node, address, contact, news) = self.answers.recv_timeout(timeout).ok()?;
         let line = &mut self.lines[usize::from(node)];
         if line.address == address {
             line.is_busy = false;
             self.survey.record(node, contact);
+            self.votes.record(node, news.vote);
         }
-        let offered = offered.filter(|_| self.is_looking);
-        if let Some(newer) = offered.and_then(|it| self.credential.roster.successor(it)) {
+        if !self.is_looking {
+            self.manifests.extend(news.manifest.map(|it| (node, it)));
+            self.access_lists.extend(news.access.map(|it| (node, it)));
+        } else if let Some(newer) =
+            news.manifest.and_then(|it| self.credential.roster.successor(it))
+        {
             if self.credential.folder.is_none() {
                 // The folder may be read-only, and looking must still work.
                 pawl_plan::update_observer(&newer).ok();

@@ -1,6 +1,6 @@
-"""After a restore of the folder and four disks from backups, a reset gets the tag of a lost one.
+"""After a restore of the folder and four disks from backups, a reset got the tag of a lost one.
 
-The fifth node then returns with its own disk, and serves the lost value. The control tells the folder that it is an old copy.
+The fifth node then returned with its own disk, and served the lost value. The control tells the folder that it is an old copy.
 """
 
 import shutil

@@ -1,0 +1,138 @@
+//! Restores, and what a salvage makes of the disks and the resets of other times.
+
+use pawl_core::Goal::{Resume, Salvage, Stop};
+use pawl_core::{Membership, Step};
+use pawl_sim::script::*;
+use pawl_sim::{Image, folders};
+
+use crate::{WRITTEN, abandon_salvage, reset_to_version_1, value};
+
+#[test]
+fn two_folders_and_their_backups_keep_to_one_history() {
+    let mut it = folders::Tally::default();
+    let seeds = std::env::var("FOLDER_SEEDS").map_or(100, |count| count.parse().unwrap());
+    (0..seeds).for_each(|seed| folders::run(seed, &mut it));
+    let counts =
+        [it.catch_ups, it.refusals, it.lost_moves, it.lost_lists, it.salvages_with_a_lost_disk];
+    println!("{it:?}");
+    assert!(counts.iter().all(|&count| count >= 20));
+}
+
+#[test]
+fn a_salvage_drops_a_lost_historys_write_even_from_a_disk_that_has_later_ones() {
+    let (mut shard, lost) = restored();
+    let other = shard.submit(pawl_core::Operation::write(b"other", 0, Some(b"value")));
+    assert!(shard.finish(other, &ALL).is_success());
+    let mut disks = shard.disks();
+    disks[usize::from(E)].extend(lost[usize::from(E)].clone());
+    shard.roll_back(&ALL, &disks);
+    assert_eq!(shard.operate(Salvage, &ALL), Step::Done);
+    assert_eq!(shard.read(&[E, A]), value("nine"));
+}
+
+#[test]
+fn a_salvage_takes_the_lost_history_if_the_operator_says_so() {
+    let (mut shard, lost) = restored();
+    shard.roll_back(&[A, B], &shard.disks());
+    shard.roll_back(&[C, D, E], &lost);
+    let is_other = ALL.map(|node| shard.ledger.is_of_another_history(&shard.reports(&[node])[0].1));
+    assert_eq!(is_other, [false, false, true, true, true]);
+    shard.ledger.merge_histories();
+    assert_eq!(shard.operate(Salvage, &ALL), Step::Done);
+    assert_eq!(shard.read(&[A, B]), value("reset"));
+}
+
+#[test]
+fn a_copy_that_missed_a_merger_of_histories_drops_nothing_of_it() {
+    let mut shard = Script::serving(5, 4);
+    let (disks, backup) = (shard.disks(), shard.ledger.clone());
+    for goal in [Stop, Resume] {
+        assert_eq!(shard.operate(goal, &ALL), Step::Done);
+    }
+    assert_eq!(shard.write(0, "new", &ALL), WRITTEN);
+    let right = shard.disks();
+    shard.ledger = backup;
+    salvage(&mut shard, &disks);
+    let copy = shard.ledger.clone();
+    shard.ledger.merge_histories();
+    salvage(&mut shard, &right);
+
+    shard.ledger = copy;
+    shard.ledger.follow(&shard.reports(&ALL), false);
+    let disks = shard.disks();
+    salvage(&mut shard, &disks);
+    assert_eq!(shard.read(&[A, B]), value("new"));
+}
+
+#[test]
+fn disks_of_a_lost_history_do_not_block_a_resume() {
+    let (mut shard, lost) = restored();
+    assert_eq!(shard.operate(Stop, &ALL), Step::Done);
+    shard.roll_back(&[A], &shard.disks());
+    shard.roll_back(&[B, C, D, E], &lost);
+    assert_eq!(shard.operate(Resume, &ALL), Step::Done);
+    assert_eq!(shard.read(&[D, E]), value("nine"));
+}
+
+#[test]
+fn a_reset_outlives_a_salvage_of_disks_from_before_it_and_replaces_no_later_write() {
+    let mut shard = Script::serving(5, 4);
+    assert_eq!(shard.write(900, "mistake", &ALL), WRITTEN);
+    let before = shard.disks();
+    reset_to_version_1(&mut shard);
+    salvage(&mut shard, &before);
+    assert_eq!(shard.read(&[A, B]), value("reset"));
+
+    assert_eq!(shard.write(2, "two", &ALL), WRITTEN);
+    let disks = shard.disks();
+    salvage(&mut shard, &disks);
+    assert_eq!(shard.read(&[A, B]), value("two"));
+}
+
+#[test]
+fn a_stop_that_no_disk_matches_proves_a_loss_until_a_salvage_has_touched_the_disks() {
+    let mut shard = Script::serving(5, 4);
+    let old = shard.disks();
+    assert_eq!(shard.write(0, "new", &ALL), WRITTEN);
+    assert_eq!(shard.operate(Stop, &ALL), Step::Done);
+    shard.roll_back(&[A, B, C, D], &old);
+    assert!(!shard.ledger.lacks_stopped_state(&shard.reports(&ALL)));
+    shard.roll_back(&[E], &old);
+    assert!(shard.ledger.lacks_stopped_state(&shard.reports(&ALL)));
+    abandon_salvage(&mut shard);
+    assert!(!shard.ledger.lacks_stopped_state(&shard.reports(&ALL)));
+}
+
+#[test]
+fn a_member_stops_serving_if_a_manifest_takes_its_move_back() {
+    let planned = Membership::counted(&ALL, 4).unwrap();
+    let mut shard = Script::among(6, planned.clone()).initialise();
+    let target = Membership::counted(&[B, C, D, E, 5], 4).unwrap();
+    shard.issue(planned.preparing_for(target.side()).unwrap());
+    shard.finish_move(&[A, B, C, D, E, 5]);
+    assert!(shard.is_serving(E));
+    let number = shard.issuer().after(0);
+    shard.issue(planned.numbered(number));
+    shard.announce(&[E]);
+    assert!(!shard.is_serving(E));
+}
+
+/// The shard is back at version 9, from a backup of a stop. Also returns the disks of a lost reset.
+fn restored() -> (Script, Vec<Image>) {
+    let mut shard = Script::serving(5, 4);
+    assert_eq!(shard.write(9, "nine", &ALL), WRITTEN);
+    assert_eq!(shard.operate(Stop, &ALL), Step::Done);
+    let (disks, backup) = (shard.disks(), shard.ledger.clone());
+    assert_eq!(shard.operate(Resume, &ALL), Step::Done);
+    reset_to_version_1(&mut shard);
+    let lost = shard.disks();
+    shard.roll_back(&ALL, &disks);
+    shard.ledger = backup;
+    assert_eq!(shard.operate(Resume, &ALL), Step::Done);
+    (shard, lost)
+}
+
+fn salvage(shard: &mut Script, disks: &[Image]) {
+    shard.roll_back(&ALL, disks);
+    assert_eq!(shard.operate(Salvage, &ALL), Step::Done);
+}

@@ -1,0 +1,213 @@
+//! How a command takes its turn, brings the operator's folder up to date from the nodes, and signs.
+
+use std::path::Path;
+use std::time::{Duration, Instant};
+use std::{io, mem, thread};
+
+use anyhow::ensure;
+use pawl_core::{Micros, Subject, TURN_LEASE};
+use pawl_plan::OperatorFolder;
+use pawl_trust::Manifest;
+
+use super::{Fleet, PACE, QUIET};
+use crate::caller::{Credential, Errand};
+use crate::ledgers::{Ledgers, Stored, is_initialised};
+use crate::output::eprintln;
+use crate::{history, moves, turn, words};
+
+/// Outlasts the claim of a command that has been cut off.
+const TURN_TIMEOUT: Duration = Duration::from_micros(3 * TURN_LEASE / 2);
+
+impl Fleet {
+    /// Dials every node, takes the turn to give orders, and takes a first survey. The folder and the nodes
+    /// that answer then have the same manifest and list of users, and none of them is ahead of the ledgers.
+    pub fn connect(dir: &Path) -> anyhow::Result<Fleet> {
+        Fleet::connect_for(dir, Some(Subject::Cluster))
+    }
+
+    /// The same with no turn, for a command that only sees a change through.
+    pub fn connect_to_confirm(dir: &Path) -> anyhow::Result<Fleet> {
+        Fleet::connect_for(dir, None)
+    }
+
+    /// For a command that is about to sign a list of users or a manifest. Whatever has been confirmed
+    /// is known to a write quorum, so it takes a read quorum to show that the folder lacks none of it.
+    pub fn connect_to_sign(dir: &Path, subject: Subject) -> anyhow::Result<Fleet> {
+        let mut fleet = Fleet::connect_for(dir, Some(subject))?;
+        if is_initialised(fleet.folder())? {
+            fleet.wait_until(QUIET, |survey| survey.shards_out_of_sight().is_empty());
+            let unseen = fleet.survey.shards_out_of_sight();
+            ensure!(
+                unseen.is_empty(),
+                "too few members of {} answer to show that {} is the newest copy of the operator's \
+                 folder. Nothing was changed.\n  Start or reconnect {}, and run this again.",
+                words::list("shard", unseen),
+                dir.display(),
+                words::list("node", fleet.survey.absent())
+            );
+        }
+        fleet.catch_up()?;
+        Ok(fleet)
+    }
+
+    /// For the command that brings old ledgers up to date on the operator's word.
+    pub fn connect_despite_ledgers(dir: &Path) -> anyhow::Result<Fleet> {
+        Fleet::take_turn(dir, Some(Subject::Cluster))
+    }
+
+    /// Makes a change in the folder, and hands it to the nodes while the turn lasts.
+    pub fn sign<T>(
+        &mut self,
+        change: impl FnOnce(&mut OperatorFolder) -> Result<T, pawl_trust::Error>,
+    ) -> anyhow::Result<T> {
+        let outcome = change(&mut self.folder_to_sign()?)?;
+        self.hand_out()?;
+        Ok(outcome)
+    }
+
+    /// Signs and saves a changed manifest. Each node is sent it ahead of its next poll or orders.
+    pub fn change_manifest(
+        &mut self,
+        change: impl FnOnce(&mut Manifest) -> Result<(), pawl_trust::Error>,
+    ) -> anyhow::Result<()> {
+        let changed = self.folder_to_sign()?.change_manifest(change)?;
+        Ok(self.follow(changed)?)
+    }
+
+    /// Sends the nodes what has just been signed.
+    pub fn hand_out(&mut self) -> anyhow::Result<()> {
+        self.follow(OperatorFolder::open(&self.folder().dir)?)?;
+        // The list of users goes ahead of any orders.
+        let nodes = self.folder().manifest.node_ids();
+        self.deliver(nodes.map(|node| (node, Errand::Orders(Default::default()))).collect());
+        Ok(())
+    }
+
+    /// Takes up what other commands have saved since. Each node is sent it ahead of its next orders.
+    pub fn reread_folder(&mut self) -> anyhow::Result<()> {
+        let folder = self.current_folder()?;
+        Ok(self.follow(folder)?)
+    }
+
+    /// The same, but a folder that does not open is left for the next time: its addresses are edited by hand.
+    pub fn look_for_new_addresses(&mut self) -> io::Result<()> {
+        self.current_folder().map_or(Ok(()), |folder| self.follow(folder))
+    }
+
+    /// By all the answers so far, so it is worth doing again after a wait. The ledgers must not be locked.
+    pub fn catch_up(&mut self) -> anyhow::Result<()> {
+        self.learn_from_nodes()?;
+        if Stored::read(self.folder())?.is_behind(&self.survey) {
+            history::catch_up(self, &mut Ledgers::lock(self.folder())?)?;
+        }
+        Ok(())
+    }
+
+    /// Saves the newest manifest and list of users that any node has offered.
+    pub fn learn_from_nodes(&mut self) -> anyhow::Result<()> {
+        self.check_turn()?;
+        loop {
+            let offered = mem::take(&mut self.manifests).into_values();
+            let Some(newer) = self.folder().adopt_manifest(offered)? else { break };
+            eprintln!(
+                "This folder's manifest was behind, and has been brought up to date from the nodes."
+            );
+            moves::forget_intent(&newer)?;
+            let has_same_nodes = newer.manifest.nodes == self.folder().manifest.nodes;
+            if !has_same_nodes {
+                newer.publish_addresses()?;
+            }
+            self.follow(newer)?;
+            if has_same_nodes {
+                break;
+            }
+            self.poll_afresh();
+        }
+        let folder = self.open_with_latest_users()?;
+        Ok(self.follow(folder)?)
+    }
+
+    /// Returns a recent Unix time at which the turn was this command's. What it signs under that date
+    /// ranks below what any later holder signs, however long it is held up in between.
+    pub fn renew_turn(&mut self) -> anyhow::Result<Micros> {
+        if turn::unix_time().abs_diff(self.polled_at) > TURN_LEASE / 2 {
+            self.poll_afresh();
+        }
+        self.current_folder()?;
+        Ok(self.polled_at)
+    }
+
+    fn connect_for(dir: &Path, subject: Option<Subject>) -> anyhow::Result<Fleet> {
+        let mut fleet = Fleet::take_turn(dir, subject)?;
+        fleet.catch_up()?;
+        Ok(fleet)
+    }
+
+    /// Two commands that each get some of the nodes both hang up, and try again at different times.
+    fn take_turn(dir: &Path, subject: Option<Subject>) -> anyhow::Result<Fleet> {
+        let mut refused_at = None;
+        loop {
+            let folder = OperatorFolder::open(dir)?;
+            let claim = subject.map(|subject| turn::claim(&folder, subject)).transpose()?;
+            let mut fleet = Fleet::open(Credential::operator(folder), false, claim)?;
+            if fleet.votes.may_begin() {
+                fleet.learn_from_nodes()?;
+                return Ok(fleet);
+            }
+            drop(fleet);
+            let since = refused_at.get_or_insert_with(|| {
+                eprintln!("Waiting for a command from another copy of the operator's folder ...");
+                Instant::now()
+            });
+            ensure!(since.elapsed() < TURN_TIMEOUT, turn::TAKEN);
+            thread::sleep(rand::random_range(PACE..QUIET));
+        }
+    }
+
+    /// Nodes that do not serve may have been rolled back. On their word alone, an old copy of the
+    /// folder must not outrank what it has missed.
+    fn folder_to_sign(&mut self) -> anyhow::Result<OperatorFolder> {
+        let date = self.renew_turn()?;
+        let is_sure = self.survey.has_all_witnesses() && self.check_clock().is_ok();
+        Ok(OperatorFolder::open(&self.folder().dir)?.dated(if is_sure { date } else { 0 }))
+    }
+
+    /// A manifest is saved before it is sent, so a node is ahead only if another copy has had a turn.
+    fn current_folder(&mut self) -> anyhow::Result<OperatorFolder> {
+        self.check_turn()?;
+        let folder = self.open_with_latest_users()?;
+        let is_overtaken =
+            self.survey.present().any(|(_, it)| it.manifest_serial > folder.manifest.serial);
+        ensure!(
+            !(self.gives_orders() && is_overtaken),
+            "another copy of the operator's folder has changed the manifest since this command began: run it again"
+        );
+        Ok(folder)
+    }
+
+    fn open_with_latest_users(&mut self) -> anyhow::Result<OperatorFolder> {
+        let mut folder = OperatorFolder::open(&self.folder().dir)?;
+        if !self.access_lists.is_empty() {
+            folder.take_up_access(mem::take(&mut self.access_lists).into_values())?;
+        }
+        Ok(folder)
+    }
+
+    fn check_turn(&self) -> anyhow::Result<()> {
+        ensure!(self.votes.may_go_on(), turn::TAKEN);
+        if self.gives_orders() { self.check_clock() } else { Ok(()) }
+    }
+
+    fn check_clock(&self) -> anyhow::Result<()> {
+        self.votes.check_clock(self.folder().manifest.active_node_ids().count())
+    }
+
+    fn gives_orders(&self) -> bool {
+        self.claim.is_some_and(|claim| claim.subject == Subject::Cluster)
+    }
+
+    fn follow(&mut self, folder: OperatorFolder) -> io::Result<()> {
+        self.credential = Credential::operator(folder);
+        self.open_lines()
+    }
+}

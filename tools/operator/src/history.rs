@@ -1,0 +1,107 @@
+//! Keeps the copies of the operator's folder to one history.
+//!
+//! A copy that is behind learns from a cluster that serves. A copy that puts a whole cluster back into
+//! service from its disks may have been restored, so it begins a history that outranks every other.
+
+use std::time::Duration;
+
+use pawl_core::{Ledger, ShardId};
+use pawl_plan::OperatorFolder;
+
+use crate::fleet::Fleet;
+use crate::ledgers::Ledgers;
+use crate::output::{eprintln, println};
+use crate::survey::Survey;
+use crate::{turn, words};
+
+const ADOPTION_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// Brings the ledgers up to what the nodes serve. If some shard is down, the newest copy may have
+/// a stop or a reset on record that no node can tell of, so this one is refused.
+pub(crate) fn catch_up(fleet: &mut Fleet, ledgers: &mut Ledgers) -> anyhow::Result<()> {
+    fleet.learn_from_nodes()?;
+    let (survey, manifest) = (&fleet.survey, &fleet.folder().manifest);
+    if ledgers.saved().is_behind(survey) && survey.has_all_witnesses() {
+        let mut shards = ledgers.shards().to_vec();
+        for (shard, ledger) in (0..).zip(&mut shards) {
+            ledger.follow(&survey.reports(shard), survey.is_clone_safe(shard));
+            ledger.learn_skipped(&manifest.skipped_epochs);
+        }
+        fleet.folder().set_clone_safe(shards.iter().any(Ledger::is_clone_safe))?;
+        ledgers.save_in(manifest.history, shards)?;
+        eprintln!(
+            "This folder's ledger was behind, and has been brought up to date from the nodes."
+        );
+    }
+    ledgers.saved().refuse_if_old(survey)
+}
+
+/// For a command that is about to open shards from their disks. If none serves, it signs the list of users
+/// and the manifest again, so that a node which returns from a lost history can spread neither of its own.
+pub(crate) fn begin(fleet: &mut Fleet, ledgers: &mut Ledgers) -> anyhow::Result<()> {
+    let (survey, last) = (&fleet.survey, fleet.folder().manifest.history);
+    ledgers.saved().refuse_if_old(survey)?;
+    if !survey.roster.manifest.shard_ids().any(|shard| survey.has_witnesses(shard)) {
+        ledgers.save_in(turn::issuer().after(last), ledgers.shards().to_vec())?;
+    }
+    let history = ledgers.saved().history;
+    if history == last {
+        return Ok(());
+    }
+    // Those may have moved, and be serving elsewhere under a manifest that this one would replace.
+    let unseen = survey.shards_out_of_sight();
+    if !unseen.is_empty() {
+        println!(
+            "Too few members of {} answer. If you are restoring from backups, start no node that has \
+             a later disk until every shard serves.",
+            words::list("shard", unseen)
+        );
+        return Ok(());
+    }
+    let mut folder = OperatorFolder::open(&fleet.folder().dir)?.dated(fleet.renew_turn()?);
+    folder.sign_access_again()?;
+    let folder = folder.change_manifest(|manifest| {
+        manifest.history = history;
+        Ok(())
+    })?;
+    fleet.hand_out()?;
+    let has_it = |survey: &Survey| {
+        survey.present().all(|(_, it)| it.manifest_serial >= folder.manifest.serial)
+    };
+    fleet.wait_until(ADOPTION_TIMEOUT, has_it);
+    Ok(())
+}
+
+/// For a command that has opened shards. Once all serve, the manifest tells the other copies of the
+/// folder which epochs are no part of this history. A failure leaves that to the next such command.
+pub(crate) fn conclude(fleet: &mut Fleet, ledgers: &Ledgers) {
+    if fleet.survey.has_all_witnesses()
+        && let Err(error) = publish_skipped(fleet, ledgers)
+    {
+        eprintln!("Warning: cannot record this in the manifest: {error:#}");
+    }
+}
+
+/// Has salvages of these shards take the records of other histories. No copy may go on dropping them.
+pub(crate) fn merge(
+    fleet: &mut Fleet,
+    ledgers: &mut Ledgers,
+    shards: &[ShardId],
+) -> anyhow::Result<()> {
+    let mut merged = ledgers.shards().to_vec();
+    shards.iter().for_each(|&shard| merged[usize::from(shard)].merge_histories());
+    ledgers.save(merged)?;
+    publish_skipped(fleet, ledgers)
+}
+
+fn publish_skipped(fleet: &mut Fleet, ledgers: &Ledgers) -> anyhow::Result<()> {
+    let skipped = Ledger::skipped_by_all(ledgers.shards());
+    if skipped != fleet.folder().manifest.skipped_epochs {
+        fleet.change_manifest(|manifest| {
+            manifest.skipped_epochs = skipped;
+            Ok(())
+        })?;
+        fleet.poll();
+    }
+    Ok(())
+}

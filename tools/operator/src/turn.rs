@@ -1,0 +1,93 @@
+//! The operator's side of [`pawl_core::Turns`], and the clock from which its numbers are issued.
+
+use std::collections::BTreeMap;
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
+use std::os::unix::fs::MetadataExt;
+use std::time::UNIX_EPOCH;
+use std::{fs, io};
+
+use anyhow::ensure;
+use pawl_core::{Claim, Issuer, Micros, NodeId, Subject};
+use pawl_plan::OperatorFolder;
+
+const MINUTE: Micros = 60_000_000;
+const MOST_CLOCK_ERROR: Micros = 30 * MINUTE;
+
+pub(crate) const TAKEN: &str =
+    "a command from another copy of the operator's folder is running: wait for it, or end it";
+
+/// A node's answer to a claim.
+#[derive(Clone, Copy)]
+pub(crate) struct Vote {
+    pub is_granted: bool,
+    /// How far this machine's clock is ahead of the node's, in microseconds.
+    pub clock_lead: i128,
+}
+
+/// The last vote of each node that answers.
+#[derive(Default)]
+pub(crate) struct Votes(BTreeMap<NodeId, Vote>);
+
+pub(crate) fn claim(folder: &OperatorFolder, subject: Subject) -> io::Result<Claim> {
+    let machine = fs::read("/proc/sys/kernel/random/boot_id").ok();
+    let place = fs::metadata(folder.private_dir())?;
+    let hasher = BuildHasherDefault::<DefaultHasher>::default();
+    Ok(Claim { subject, folder: hasher.hash_one((machine, place.dev(), place.ino())) })
+}
+
+pub(crate) fn unix_time() -> Micros {
+    UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as Micros
+}
+
+pub(crate) fn issuer() -> Issuer {
+    Issuer::new(unix_time(), rand::random())
+}
+
+impl Votes {
+    pub fn record(&mut self, node: NodeId, vote: Option<Vote>) {
+        self.0.remove(&node);
+        self.0.extend(vote.map(|vote| (node, vote)));
+    }
+
+    /// A command begins only if no node refuses it.
+    pub fn may_begin(&self) -> bool {
+        self.0.values().all(|vote| vote.is_granted)
+    }
+
+    /// It goes on unless half do, since one that has restarted may have granted a waiting command's claim.
+    pub fn may_go_on(&self) -> bool {
+        self.may_begin()
+            || 2 * self.0.values().filter(|vote| vote.is_granted).count() > self.0.len()
+    }
+
+    /// A restore outranks the history before it only if neither had a clock that was far out. The hosts
+    /// set the nodes' clocks, so it takes most of the `nodes`, and all that answer, to call this one wrong.
+    pub fn check_clock(&self, nodes: usize) -> anyhow::Result<()> {
+        for (sign, side) in [(1, "ahead of"), (-1, "behind")] {
+            let error = self.0.values().map(|vote| sign * vote.clock_lead).min().unwrap_or(0);
+            ensure!(
+                error <= MOST_CLOCK_ERROR.into() || 2 * self.0.len() <= nodes,
+                "this machine's clock is {} minutes {side} every node's. Set whichever is wrong, \
+                 and run this again",
+                error / i128::from(MINUTE)
+            );
+        }
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_clock_is_wrong_only_if_most_nodes_answer_and_all_of_those_say_so() {
+        let is_refused = |leads: &[i128]| {
+            let vote =
+                |minutes| Vote { is_granted: true, clock_lead: minutes * i128::from(MINUTE) };
+            Votes((0..).zip(leads.iter().map(vote)).collect()).check_clock(5).is_err()
+        };
+        assert!(is_refused(&[59, 60, 61]) && is_refused(&[-59, -60, -61]));
+        assert!(!is_refused(&[60, 60]) && !is_refused(&[60, 60, 1]) && !is_refused(&[60, 60, -60]));
+    }
+}

@@ -26,7 +26,7 @@ pub(crate) struct Closed {
     pub header: Header,
     /// As it was written or loaded.
     pub contents: Arc<Contents>,
-    /// It was loaded, and nobody has looked again for frames that were missed.
+    /// It was loaded or replaced, and nobody has looked again for frames that were missed.
     pub may_hold_more: bool,
     /// If not, what it holds counts as durable only once it has been written again.
     pub is_flushed: bool,

@@ -146,6 +146,7 @@ impl Task {
     fn step(&mut self) -> io::Result<Duration> {
         let shared = Arc::clone(&self.shared);
         let losses = shared.losses.load(SeqCst);
+        shared.keep_reserve();
         let census = self.census();
         let sizes = Sizes::measure(&shared, &census);
         shared.edit_catalog(|catalog| catalog.limit_bytes = Some(sizes.limit(catalog.limit_bytes)));
@@ -165,7 +166,6 @@ impl Task {
         if self.to_rebuild.is_empty() {
             shared.note_whole(losses);
         }
-        let reserve_bytes = shared.grow_reserve(sizes.reserve_bytes());
 
         let is_full = shared.health.is_full();
         if self.round.is_none() {
@@ -181,9 +181,8 @@ impl Task {
             return Ok(due_in);
         }
 
-        let kept_bytes = sizes.reserve_bytes().saturating_sub(reserve_bytes)
-            + shared.queue.backlog_bytes()
-            + FLOOR_BYTES;
+        let kept_bytes =
+            shared.reserve_lacks_bytes.load(SeqCst) + shared.queue.backlog_bytes() + FLOOR_BYTES;
         if is_full || sizes.free_bytes.saturating_sub(kept_bytes) < sizes.part_bytes() {
             return self.work_in_little_room(&census, &sizes).map(|()| Duration::ZERO);
         }
@@ -226,13 +225,14 @@ impl Task {
     /// it, and records are waiting in the queue or in memory, foreign segments must go.
     fn work_in_little_room(&mut self, census: &Census, sizes: &Sizes) -> io::Result<()> {
         let shared = Arc::clone(&self.shared);
+        let spare_bytes = sizes.free_bytes.saturating_sub(shared.reserve_lacks_bytes.load(SeqCst));
         let has_gained = shared.with_reserve(|| {
             let before_bytes = shared.catalog.lock().closed_bytes();
-            // Records that the disk lacks supersede nothing, so they would keep the reserve's room.
-            let kept_bytes =
-                if self.makes_good { sizes.reserve_bytes() } else { sizes.largest_bytes };
             let free_bytes = shared.folder.free_bytes().unwrap_or(u64::MAX);
-            let room_bytes = free_bytes.saturating_sub(kept_bytes).min(sizes.part_bytes());
+            let lent_bytes = free_bytes.saturating_sub(sizes.largest_bytes).max(free_bytes / 9);
+            // Records that the disk lacks supersede nothing, so they would keep the reserve's room.
+            let room_bytes =
+                sizes.part_bytes().min(if self.makes_good { spare_bytes } else { lent_bytes });
             let has_written = self.round.is_some()
                 && room_bytes >= SMALLEST_PART_BYTES
                 && self.write_part(census, room_bytes).is_ok();

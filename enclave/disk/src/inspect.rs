@@ -20,7 +20,9 @@ impl Shared {
         if let Some(path) = changed.iter().next() {
             tracing::warn!(?path, "a segment is missing, or has been replaced");
             self.edit_catalog(|catalog| {
-                catalog.closed.iter_mut().for_each(|it| it.is_lost |= changed.contains(&it.path))
+                for segment in catalog.closed.iter_mut().filter(|it| changed.contains(&it.path)) {
+                    (segment.is_lost, segment.may_hold_more) = (true, true);
+                }
             });
             self.demand_rebuild();
         }

@@ -39,7 +39,10 @@ pub(crate) struct Shared {
     pub health: Health,
     /// Never held while the disk is asked for anything.
     pub catalog: Mutex<Catalog>,
+    /// Held during each attempt to write.
+    pub writing: Mutex<()>,
     pub reserve_in_use: Mutex<()>,
+    pub reserve_lacks_bytes: AtomicU64,
     pub behind: Behind,
     pub next_number: Mutex<Number>,
     /// The open segment is to take no more entries.
@@ -65,6 +68,7 @@ impl Shared {
 
     /// Says whether the write succeeded, and lets it count toward the disk's health.
     pub fn attempt(&self, write: impl FnOnce() -> io::Result<()>) -> bool {
+        let _writing = self.writing.lock();
         self.health.observe(self.folder.path(), write)
     }
 
@@ -133,7 +137,9 @@ impl DiskLog {
             queue: Queue::default(),
             health: Health::default(),
             catalog: catalog.into(),
+            writing: Mutex::default(),
             reserve_in_use: Mutex::default(),
+            reserve_lacks_bytes: 0.into(),
             behind: Behind::default(),
             next_number: next_number.into(),
             must_begin_segment: false.into(),
@@ -143,6 +149,8 @@ impl DiskLog {
             may_drop_foreign: false.into(),
             room_bytes: MAX_BACKLOG_BYTES.into(),
         });
+        // The last run may have ended while it had spent the reserve.
+        shared.keep_reserve();
         let loaded_position = if has_unflushed { shared.queue.push_nothing() } else { 0 };
         let writer = Writer::new(Arc::clone(&shared));
         let writer =

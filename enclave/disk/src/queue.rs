@@ -11,7 +11,8 @@ use pawl_core::Position;
 use crate::section::{Item, size_bytes};
 
 /// One flush takes about this much at most, so that `durable` keeps moving under a backlog.
-const FULL_BATCH_BYTES: u64 = 4 << 20;
+const LARGEST_BATCH_BYTES: u64 = 4 << 20;
+const SMALLEST_BATCH_BYTES: u64 = 1 << 20;
 
 #[derive(Default)]
 pub(crate) struct Queue {
@@ -22,6 +23,7 @@ pub(crate) struct Queue {
     flushed: Condvar,
     durable: AtomicU64,
     backlog_bytes: AtomicU64,
+    batch_bytes: AtomicU64,
 }
 
 /// Consecutive entries that are flushed together.
@@ -59,7 +61,9 @@ impl Queue {
 
         waiting.appended += 1;
         let position = waiting.appended;
-        if waiting.batches.back().is_none_or(|batch| batch.bytes >= FULL_BATCH_BYTES) {
+        let full_bytes =
+            self.batch_bytes.load(Relaxed).clamp(SMALLEST_BATCH_BYTES, LARGEST_BATCH_BYTES);
+        if waiting.batches.back().is_none_or(|batch| batch.bytes >= full_bytes) {
             waiting.batches.push_back(Batch::default());
         }
         let batch = waiting.batches.back_mut().expect("there is a batch with room");
@@ -68,6 +72,11 @@ impl Queue {
         batch.last = position;
         self.backlog_bytes.fetch_add(bytes, Relaxed);
         position
+    }
+
+    /// A batch goes into one segment, and a small disk has no room to shrink a large segment.
+    pub fn limit_batches(&self, bytes: u64) {
+        self.batch_bytes.store(bytes, Relaxed);
     }
 
     pub fn wake_writer(&self) {

@@ -3,6 +3,7 @@
 use std::fs::File;
 use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
+use std::sync::atomic::Ordering::SeqCst;
 
 use rustix::fs::{FallocateFlags, Mode, OFlags, fallocate};
 
@@ -11,10 +12,25 @@ use crate::log::Shared;
 
 /// The file outlasts the process, since the disk may fill while the node is off.
 const NAME: &str = "reserve";
+/// No segment is larger, unless the host has made it so.
+const LARGEST_SEGMENT_BYTES: u64 = 24 << 20;
 
 impl Shared {
+    /// Sets aside enough to write a little of a checkpoint, and then to shrink any segment.
+    pub fn keep_reserve(&self) {
+        let wanted = self.catalog.lock().largest_bytes().min(LARGEST_SEGMENT_BYTES) / 8 * 9;
+        self.reserve_lacks_bytes.store(wanted.saturating_sub(self.grow_reserve(wanted)), SeqCst);
+    }
+
+    /// Whether so many more bytes would take room that the reserve lacks. The disk then counts as full,
+    /// since without that room it could not free itself.
+    pub fn would_take_reserve(&self, bytes: u64) -> bool {
+        let lacking = self.reserve_lacks_bytes.load(SeqCst);
+        lacking > 0 && self.folder.free_bytes().is_some_and(|free| free < lacking + bytes)
+    }
+
     /// Does without if the disk has no room, or cannot set any aside. Returns how much is set aside.
-    pub fn grow_reserve(&self, bytes: u64) -> u64 {
+    fn grow_reserve(&self, bytes: u64) -> u64 {
         let before = self.reserve_bytes();
         if bytes <= before {
             return before;
@@ -34,9 +50,13 @@ impl Shared {
     /// Lends the room to `work`, while the writer of a full disk waits, and takes back what is left of it.
     pub fn with_reserve<T>(&self, work: impl FnOnce() -> T) -> T {
         let (_turn, bytes) = (self.reserve_in_use.lock(), self.reserve_bytes());
+        self.reserve_lacks_bytes.fetch_add(bytes, SeqCst);
+        // A write that began before the reserve lacked anything would take its room.
+        drop(self.writing.lock());
         remove(&self.reserve_path()).ok();
         let outcome = work();
         self.grow_reserve(bytes.min(self.folder.free_bytes().unwrap_or(bytes)));
+        self.keep_reserve();
         outcome
     }
 

@@ -86,11 +86,6 @@ impl Sizes {
         (self.needed_bytes / ROUND_PART).clamp(SMALLEST_PART_BYTES, LARGEST_PART_BYTES)
     }
 
-    /// Enough to write a little of a checkpoint, and then to shrink any segment.
-    pub fn reserve_bytes(&self) -> u64 {
-        self.largest_bytes / 8 * 9
-    }
-
     fn is_near_limit(&self) -> bool {
         self.log_bytes > self.needed_bytes + self.slack_bytes() / 4
     }

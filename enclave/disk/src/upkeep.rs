@@ -64,7 +64,7 @@ impl Shared {
     }
 
     /// Says whether memory has seen all that the segment holds. The disk may have given bad bytes at
-    /// the start and good ones since, and the segment is then set aside for the next start.
+    /// the start and good ones since, or the host may have replaced the file. It is then set aside.
     pub fn account_for(&self, segment: &Closed) -> bool {
         if !segment.may_hold_more {
             return true;
@@ -74,7 +74,9 @@ impl Shared {
             frames += 1;
         }
         self.health.checkpoint.start();
-        if frames > segment.contents.frames {
+        let is_another =
+            reader.is_none() && matches!(self.folder.read_header(&segment.path), Some(Ok(_)));
+        if is_another || frames > segment.contents.frames {
             self.set_aside(segment);
             return false;
         }

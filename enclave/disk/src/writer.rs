@@ -13,7 +13,7 @@ use crate::format::Header;
 use crate::log::Shared;
 use crate::queue::Batch;
 use crate::section::Item;
-use crate::segment::{Buffer, OpenSegment};
+use crate::segment::{Buffer, OpenSegment, ZEROS_AHEAD_BYTES};
 
 /// A flush costs about the same however little it carries, so small ones start at least this far
 /// apart. The first write after a quiet spell does not wait.
@@ -23,7 +23,6 @@ const WORTH_A_FLUSH_BYTES: u64 = 256 << 10;
 /// A segment is a small part of the log, since room is freed a segment at a time.
 const SEGMENTS_IN_LOG: u64 = 16;
 const SMALLEST_SEGMENT_BYTES: u64 = 240 << 10;
-/// With one more batch this must stay below `MAX_SEGMENT_BYTES`.
 const LARGEST_SEGMENT_BYTES: u64 = 16 << 20;
 
 /// An idle disk is tried this often, so that a fault is known before a write depends on it.
@@ -95,6 +94,9 @@ impl Writer {
     }
 
     fn write(&mut self, batch: &mut Batch) -> io::Result<()> {
+        if self.shared.would_take_reserve(batch.bytes + ZEROS_AHEAD_BYTES as u64) {
+            return Err(io::ErrorKind::StorageFull.into());
+        }
         if self.shared.must_begin_segment.swap(false, SeqCst) {
             self.close_segment();
         }
@@ -114,6 +116,7 @@ impl Writer {
         catalog.open_bytes = segment.file_bytes();
         let share = catalog.bytes() / SEGMENTS_IN_LOG;
         drop(catalog);
+        self.shared.queue.limit_batches(share);
         if segment.used_bytes() >= share.clamp(SMALLEST_SEGMENT_BYTES, LARGEST_SEGMENT_BYTES) {
             self.close_segment();
         }

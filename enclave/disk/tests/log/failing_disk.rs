@@ -111,6 +111,23 @@ fn a_volume_that_is_mounted_late_keeps_its_records_and_clears_no_newer_ones() {
 }
 
 #[test]
+fn a_longer_copy_that_takes_a_loaded_segments_place_is_kept_for_the_next_start() {
+    let (state, volume) = (tempdir().unwrap(), tempdir().unwrap());
+    let earlier = Store::open(volume.path());
+    earlier.write([0], 1);
+    copy_files(volume.path(), state.path());
+    earlier.write([4], 1);
+    drop(earlier);
+
+    let store = Store::open(state.path());
+    fs::rename(&files(volume.path())[0], &files(state.path())[0]).unwrap();
+    let checkpointer = store.checkpoint();
+    wait_until(|| store.log.losses() > 0 && store.log.is_whole());
+    drop((checkpointer, store));
+    assert_eq!(Store::open(state.path()).records().len(), 2);
+}
+
+#[test]
 fn a_segment_that_was_misread_at_the_start_outlasts_compaction() {
     let state = tempdir().unwrap();
     Store::open(state.path()).write([1000], 1);

@@ -1,4 +1,4 @@
-//! Measures logs that share a disk: a bulk fill, steady Zipf writes with checkpoints, and a load into tables.
+//! Measures logs that share a disk: a bulk fill, its checkpoint, steady Zipf writes with checkpoints, and a load into tables.
 //!
 //! `cargo run --release -p pawl-disk --example measure -- FOLDER LOGS SHARDS REGISTERS BYTES RATE SECONDS`
 
@@ -40,6 +40,7 @@ fn main() -> Result<(), Box<dyn Error>> {
                     value: vec![7; bytes],
                 });
                 store.fill();
+                store.checkpoint();
                 let sent = store.write_steadily(rate, seconds);
                 drop(store);
                 print_latency(&sent, &flushes.iter().collect::<Vec<_>>());
@@ -97,12 +98,23 @@ impl Store {
         let started = Instant::now();
         for register in 0..self.counters.len() {
             self.append(register, 0);
-            while self.log.backlog_bytes() > 8 << 20 {
+            self.log.defer((register % self.shards) as ShardId);
+            while self.log.backlog_bytes() > 16 << 20 {
                 thread::sleep(Duration::from_micros(200));
             }
         }
         assert!(self.log.flush(Duration::from_secs(60)));
         println!("fill: {} MB in {:.2?}", self.live_bytes() / 1_000_000, started.elapsed());
+    }
+
+    /// Of the shards that the fill has marked as behind, which is all of them if it outran the disk.
+    fn checkpoint(self: &Arc<Self>) {
+        let (started, _checkpointer) =
+            (Instant::now(), Checkpointer::start(&self.log, self.clone()).unwrap());
+        while (0..self.shards).any(|shard| self.log.is_behind(shard as ShardId)) {
+            thread::sleep(Duration::from_millis(10));
+        }
+        println!("checkpoint: {:.2?}", started.elapsed());
     }
 
     /// Returns the position of each write, and when it was appended.

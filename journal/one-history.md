@@ -32,6 +32,8 @@ The new seeded runs failed at seed 382, where such a copy salvaged with one old 
 
 Seed 24 found what remains. A backup of running nodes is from the middle of an epoch, and the lost writes of that same epoch look like uncertain ones. The runs allow those, provided that no version goes back.
 
+Leases were built at the same time, and have a generation that only rises. In our first trial of both, a node returned from a lost history with a later generation, and five of six shards halted. A salvage of nodes that have all restarted now begins a generation, as a resume does.
+
 ## Turns
 
 The design asked for a majority of the nodes. We ask instead that no node in sight refuses. A majority would have needed an exception for every command that mends an outage, and the quorums that commands need already meet.

@@ -96,6 +96,24 @@ pub(crate) fn establish(fleet: &mut Fleet, ledgers: &Ledgers) -> anyhow::Result<
     if !ledgers.shards().iter().all(Ledger::is_at_rest) {
         return if fleet.survey.is_quorate() { Ok(()) } else { refuse(&fleet.survey) };
     }
+    begin_generation(fleet, ledgers)
+}
+
+/// If every process has restarted, this may be a restore. A node that returned from a later generation
+/// would then end every life, so a new one begins. Those that this ends are no read quorum of any shard.
+pub(crate) fn establish_for_salvage(
+    fleet: &mut Fleet,
+    ledgers: &Ledgers,
+    shown: &Survey,
+) -> anyhow::Result<()> {
+    if shown.has_write_quorums() && shown.with_lease(LeaseState::is_admitted).is_empty() {
+        begin_generation(fleet, ledgers)
+    } else {
+        readmit(fleet, ledgers, shown, &[])
+    }
+}
+
+fn begin_generation(fleet: &mut Fleet, ledgers: &Ledgers) -> anyhow::Result<()> {
     admit(fleet, ledgers, |electorate, reports| {
         let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
         Some(electorate.with_new_generation(&reports, now.as_secs() as Epoch))

@@ -6,7 +6,7 @@ use crate::Record;
 use crate::table::Table;
 
 /// Writes that were promised room may still be on their way, and should not be left in doubt. So a
-/// member may grow by one part in so many, and by some dozens of the largest records.
+/// member may grow by one part in so many, and by some 15 of the largest hashes.
 const MARGIN_PART: u64 = 16;
 const MARGIN_BYTES: u64 = 256 << 10;
 

@@ -14,8 +14,8 @@ use crate::register::Register;
 use crate::table::Table;
 use crate::timing::GRANULE;
 use crate::{
-    Content, Fingerprint, Key, Log, MAX_KEY_BYTES, MAX_VALUE_BYTES, Micros, NodeId, Page, Pull,
-    Record, Settings, ShardId, Summary, Tag,
+    Content, Fingerprint, Key, Log, MAX_HASH_BYTES, MAX_KEY_BYTES, MAX_VALUE_BYTES, Micros, NodeId,
+    Page, Pull, Record, Settings, ShardId, Summary, Tag,
 };
 
 /// A page stands for one short page for each time that its round trip takes this long.
@@ -103,7 +103,7 @@ impl Transfer {
                 };
                 let count = self.missing.iter().rev().take(most).take_while(fits).count();
                 let keys = self.missing.split_off(self.missing.len() - count.max(1));
-                self.unpromised = keys.iter().skip(self.page_values).cloned().collect();
+                self.unpromised = keys.iter().skip(promised(self.page_values)).cloned().collect();
                 Some(Pull::Fetch { keys })
             }
             Some(buckets) if buckets.is_empty() => None,
@@ -136,8 +136,7 @@ impl Transfer {
                 let covered = self.unpromised.iter().position(is_last).map_or(0, |last| last + 1);
                 self.missing.extend(std::mem::take(&mut self.unpromised).into_iter().skip(covered));
                 let bytes = records.iter().map(|it| it.0.size_bytes()).sum::<usize>().max(1);
-                self.page_holds = self
-                    .page_values
+                self.page_holds = promised(self.page_values)
                     .max(self.page_values * MAX_VALUE_BYTES * records.len() / bytes);
                 for (record, is_settled) in records {
                     target.learn(&record, is_settled, shard, log);
@@ -187,11 +186,16 @@ fn learn_locally(
     true
 }
 
+/// A page covers at least so many of a fetch's keys. It has room for them even if all are the largest hashes.
+fn promised(page_values: usize) -> usize {
+    (page_values * MAX_VALUE_BYTES).div_ceil(MAX_HASH_BYTES)
+}
+
 /// The peer's side of a fetch.
 pub(super) fn fetch(table: &Table, keys: &[Key]) -> Page {
-    let (promised, mut records, mut bytes) = (table.settings().page_values, Vec::new(), 0);
+    let (page_values, mut records, mut bytes) = (table.settings().page_values, Vec::new(), 0);
     for (place, key) in keys.iter().enumerate() {
-        if place >= promised && bytes >= promised * MAX_VALUE_BYTES {
+        if place >= promised(page_values) && bytes >= page_values * MAX_VALUE_BYTES {
             break;
         }
         let Some(register) = table.get(key) else { continue };

@@ -1,6 +1,6 @@
 //! Pages from a witness that is far away, each of which costs a long round trip.
 
-use pawl_core::{MAX_KEY_BYTES, MAX_VALUE_BYTES, Outbox};
+use pawl_core::{MAX_HASH_BYTES, MAX_KEY_BYTES, MAX_VALUE_BYTES, Outbox};
 
 use super::*;
 
@@ -29,7 +29,11 @@ fn refill(distance: Micros, count: usize, size_of: fn(usize) -> (usize, usize)) 
     let record = |number| {
         let (key_bytes, value_bytes) = size_of(number);
         let key = format!("{number:0key_bytes$}");
-        Record::new(key.as_bytes(), tag(1), Some(&vec![7; value_bytes]))
+        let value = vec![7; value_bytes];
+        match value_bytes {
+            ..=MAX_VALUE_BYTES => Record::new(key.as_bytes(), tag(1), Some(&value)),
+            _ => Record::hash(key.as_bytes(), tag(1), &value, Default::default()),
+        }
     };
     let records = Vec::from_iter((0..count).map(record));
     // Only the first witness has anything, so the second cannot make up for what the first one's pass missed.
@@ -59,7 +63,8 @@ fn small_registers_take_few_round_trips_from_far_away_and_short_pages_from_near_
 
 #[test]
 fn a_page_that_is_cut_short_for_its_size_loses_no_register() {
-    let sizes: [fn(usize) -> (usize, usize); 3] = [
+    let sizes: [fn(usize) -> (usize, usize); 4] = [
+        |_| (MAX_KEY_BYTES, MAX_HASH_BYTES),
         |_| (MAX_KEY_BYTES, MAX_VALUE_BYTES),
         |_| (MAX_KEY_BYTES, 0),
         |number| (8, if number % 5 == 0 { MAX_VALUE_BYTES } else { 1 }),

@@ -68,7 +68,9 @@ pub enum Refusal {
         "OOM too many of the nodes that answer for shard {0} are at their memory quota; nothing was written"
     )]
     OutOfMemory(ShardId),
-    #[error("STALE version {0} is in force; only a write with a higher version replaces it")]
+    #[error(
+        "STALE version {0} is in force; only PAWL.SET or PAWL.DEL with a higher one replaces it"
+    )]
     Stale(u64),
     #[error("UNCERTAIN the write may or may not take effect: shard {0} did not confirm it")]
     Uncertain(ShardId),

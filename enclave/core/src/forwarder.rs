@@ -106,20 +106,22 @@ impl Forwarder {
                 }
                 Outcome::Failed(Failure::NoQuorum)
             }
-            (written @ Outcome::Written { .. }, Origin::Here(_)) => {
+            (written @ (Outcome::Written { .. } | Outcome::Changed { .. }), Origin::Here(_)) => {
                 self.ranks.on_written(sent.shard, &sent.write);
                 written
             }
             (Outcome::Read(_) | Outcome::Listed(_), _) => Outcome::Failed(Failure::Uncertain),
             (outcome, _) => outcome,
         };
-        self.outcomes.extend(self.pending.remove(&number).map(|it| (it.ticket, outcome)));
+        let pending = self.pending.remove(&number)?;
+        self.end(pending, outcome);
         None
     }
 
     pub fn on_link_failed(&mut self, peer: NodeId) {
-        let lost = self.pending.extract_if(.., |_, it| it.peer == peer);
-        self.outcomes.extend(lost.map(|(_, it)| (it.ticket, Outcome::Failed(Failure::Uncertain))));
+        for (_, lost) in Vec::from_iter(self.pending.extract_if(.., |_, it| it.peer == peer)) {
+            self.end(lost, Outcome::Failed(Failure::Uncertain));
+        }
     }
 
     /// When [`Forwarder::tick`] next has something to do.
@@ -131,12 +133,20 @@ impl Forwarder {
         while let Some(due) =
             self.pending.first_entry().filter(|it| now.abs_diff(it.get().began) >= DEADLINE)
         {
-            self.outcomes.push((due.remove().ticket, Outcome::Failed(Failure::Uncertain)));
+            let due = due.remove();
+            self.end(due, Outcome::Failed(Failure::Uncertain));
         }
     }
 
     /// Moves the outcomes so far to the end of `into`.
     pub fn take_outcomes(&mut self, into: &mut Vec<(Ticket, Outcome)>) {
         into.append(&mut self.outcomes);
+    }
+
+    fn end(&mut self, pending: Pending, outcome: Outcome) {
+        if let (Outcome::Failed(Failure::Uncertain), Origin::Here(_)) = (&outcome, pending.origin) {
+            self.ranks.on_uncertain(&pending.sent.write);
+        }
+        self.outcomes.push((pending.ticket, outcome));
     }
 }

@@ -37,6 +37,7 @@ mod membership;
 mod message;
 mod operation;
 mod operator;
+mod proposal;
 mod rank;
 mod read_rule;
 mod record;
@@ -79,13 +80,14 @@ pub use membership::{
     UnsoundMembership,
 };
 pub use message::{
-    Answer, Content, Message, Outbox, Page, Pull, Refusal, Request, Source, Summary,
+    Answer, Content, Message, Newest, Outbox, Page, Pull, Refusal, Request, Source, Summary,
 };
 pub use operation::{Failure, Operation, Outcome, Stamp, Write};
 pub use operator::{
     Action, Goal, Issuer, LATE_MEMBER_WAIT, Ledger, MoveStep, Mover, Obstacle, Order, Procedure,
     Step, issued_at,
 };
+pub use proposal::{Descent, Limits, Parent, Prepare, Promise, Promised, Proposal};
 pub use read_rule::{Reading, Readings, Verdict};
 pub use record::{
     Authorship, Epoch, Key, Kind, MAX_HASH_BYTES, MAX_KEY_BYTES, MAX_VALUE_BYTES, MAX_VERSION,

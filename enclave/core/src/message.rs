@@ -3,8 +3,9 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
-    Confirmation, Digest, Epoch, Era, Fingerprint, Incarnation, Key, Life, MembershipNumber,
-    NodeId, Reading, Record, Roll, RoundId, ShardId, Tag,
+    Confirmation, Digest, Epoch, Era, Fingerprint, Incarnation, Key, Life, Limits,
+    MembershipNumber, NodeId, Parent, Prepare, Promise, Promised, Reading, Record, Roll, RoundId,
+    ShardId, Tag,
 };
 
 /// Where messages go. A node sends to itself as it does to any other.
@@ -45,8 +46,8 @@ pub enum Message {
     Request { round: RoundId, shard: ShardId, membership: MembershipNumber, request: Request },
     /// The reply to a `Request`, with the epoch that the replica serves in.
     Reply { round: RoundId, reply: Result<(Epoch, Answer), Refusal> },
-    /// The record with this tag is complete. There is no reply.
-    Settle { shard: ShardId, epoch: Epoch, key: Key, tag: Tag },
+    /// The record with this tag is complete, and so are the limits that were stored with it. There is no reply.
+    Settle { shard: ShardId, epoch: Epoch, key: Key, tag: Tag, limits: Limits },
     /// This attempt to finish a record has failed, and will never succeed. There is no reply.
     Retract { shard: ShardId, key: Key, attempt: RoundId },
     /// From a replica that copies state to the one that it copies from.
@@ -67,10 +68,14 @@ pub enum Request {
         key: Key,
         version: u64,
         size_bytes: u32,
+        /// `None` for a blind write.
+        prepare: Option<Box<Prepare>>,
     },
     Store {
         epoch: Epoch,
         record: Record,
+        parent: Parent,
+        limits: Limits,
     },
     /// "Are you still the incarnation that stored this?"
     Confirm {
@@ -91,22 +96,17 @@ pub enum Request {
         have: Tag,
         digest: Digest,
     },
+    /// A `Store` without a record, for the first change after a quiet spell. It waits for no disk.
+    RaiseLimits {
+        epoch: Epoch,
+        limits: Limits,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub enum Answer {
     Read(Reading),
-    Newest {
-        tag: Tag,
-        is_settled: bool,
-        has_value: bool,
-        /// The write would grow a node that is at its memory quota.
-        no_room: bool,
-        /// The record itself or its bare tag, if its version stands in the write's way.
-        blocker: Option<Record>,
-        /// 0 if the member does not know it.
-        era: Era,
-    },
+    Newest(Newest),
     Stored {
         incarnation: Incarnation,
         /// The node is at its memory quota, so the next write should ask before it stores.
@@ -123,6 +123,24 @@ pub enum Answer {
     AtRest(Reading, Digest),
     /// Any of the above, from a shard that is safe against clones.
     WithRoll(Roll, Box<Answer>),
+    /// In place of `Stored`, for a record below a promise.
+    Outbid(Promised),
+}
+
+/// The answer to a query.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub struct Newest {
+    pub tag: Tag,
+    pub is_settled: bool,
+    pub has_value: bool,
+    /// The write would grow a node that is at its memory quota.
+    pub no_room: bool,
+    /// The record itself or its bare tag, if it stands in the write's way or a change may build on it.
+    pub record: Option<Record>,
+    /// 0 if the member does not know it.
+    pub era: Era,
+    pub promise: Promise,
+    pub promised: Promised,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
@@ -173,8 +191,8 @@ pub enum Pull {
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub enum Page {
-    /// One for each bucket.
-    Fingerprints(Vec<Fingerprint>),
+    /// One for each bucket, and the limits of a member that serves.
+    Fingerprints(Vec<Fingerprint>, Limits),
     /// The first `finished` buckets are covered, and the next as far as `after`.
     Index { summaries: Vec<Summary>, finished: u16, after: Option<Key> },
     /// Each record with whether it is settled.

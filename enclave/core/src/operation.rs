@@ -32,6 +32,8 @@ pub struct Write {
     pub last_epoch: Option<Period>,
     /// `None` while the write is still where it entered Pawl. A coordinator there ranks it by its own query.
     pub stamp: Option<Stamp>,
+    /// It has been outbid under its stamp, so it goes on as a change.
+    pub was_outbid: bool,
 }
 
 /// What a write is given where it enters, in the library or at a node, before any copy of it is sent on.
@@ -40,7 +42,7 @@ pub struct Write {
 pub struct Stamp {
     /// The same in every copy of this write, and in no other write.
     pub nonce: u128,
-    /// For the tag. It is 0 in a versioned write.
+    /// A blind write's tag has it, and a change's is above it. It is 0 in a versioned write.
     pub counter: u64,
     /// The epoch and the counter rest on no floor. Unless the coordinator's query bears them out, nothing is
     /// stored, and the outcome is the floor.
@@ -145,12 +147,35 @@ impl Write {
     /// As [`Write::new`].
     pub fn of(key: &[u8], version: u64, command: Command) -> Write {
         let (key, authorship) = (Key::new(key), Authorship::default());
-        Write { key, version, command, authorship, last_epoch: None, stamp: None }
+        Write {
+            key,
+            version,
+            command,
+            authorship,
+            last_epoch: None,
+            stamp: None,
+            was_outbid: false,
+        }
     }
 
     /// A copy that names no epoch is stored in none. Its sender learns the floor, and risks no doubt.
     pub fn only_seeks_floor(&self) -> bool {
         self.stamp.is_some() && self.last_epoch.is_none()
+    }
+
+    /// Whether it needs no promise. Any other write is a change.
+    pub(crate) fn is_blind(&self) -> bool {
+        self.version == 0 && matches!(self.command, Command::Put(_)) && !self.was_outbid
+    }
+
+    /// Whether every copy of it makes the same record.
+    pub(crate) fn has_fixed_tag(&self) -> bool {
+        self.is_blind() && self.stamp.is_some()
+    }
+
+    /// Whether it takes effect at most once, however many copies of it are sent.
+    pub(crate) fn is_repeatable(&self) -> bool {
+        self.version > 0 || self.has_fixed_tag()
     }
 
     pub(crate) fn is_guess(&self) -> bool {

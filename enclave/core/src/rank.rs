@@ -8,9 +8,12 @@ use hashbrown::HashMap;
 
 use crate::record::{HIGHEST_CLOCK, HIGHEST_LEAP};
 use crate::unique::Unique;
-use crate::{Key, Micros, Period, ShardId, Stamp, Tag, Write};
+use crate::{Key, LONGEST_UNREAD, Micros, Period, ShardId, Stamp, Tag, Write};
 
 const MAX_AHEAD: usize = 4096;
+/// A change takes its counter from its coordinator, since it must follow those that it has waited for. But it
+/// is built on no record whose counter is this far above its stamp.
+pub(crate) const LEEWAY: u64 = LONGEST_UNREAD;
 
 #[derive(Clone)]
 pub(crate) struct Ranks {
@@ -109,6 +112,7 @@ impl Ranks {
             .is_none_or(|last| last.matches(epoch) || last.shares_era_with(epoch))
             && !self.is_past(shard, bound);
         if is_allowed {
+            write.was_outbid |= !write.is_guess();
             self.give(write, named, is_telling.then_some(floor.counter));
         }
         is_allowed
@@ -120,6 +124,13 @@ impl Ranks {
         }
         // Even a guess is stored only in the epoch that it names.
         write.last_epoch.into_iter().for_each(|epoch| self.on_epoch(shard, epoch));
+    }
+
+    /// Keeps a change that was held up from being built on this client's later writes.
+    pub fn on_uncertain(&mut self, write: &Write) {
+        if let Some(counter) = write.counter().filter(|_| !write.is_repeatable()) {
+            self.above(&write.key, counter.saturating_add(LEEWAY));
+        }
     }
 
     fn give(&mut self, write: &mut Write, epoch: Period, floor: Option<u64>) {

@@ -8,9 +8,9 @@ use std::{env, fs};
 
 use borsh::BorshSerialize;
 use pawl_core::{
-    Action, Answer, Condition, Confirmation, Content, Exposure, Finding, Inquiry, Key, Message,
-    Order, Outcome, Page, Probe, Pull, Reading, Record, RecordHeader, Refusal, Report, Request,
-    Source, Standing, Summary, Tag, Usage,
+    Action, Answer, Condition, Confirmation, Content, Descent, Exposure, Finding, Inquiry, Key,
+    Limits, Message, Newest, Order, Outcome, Page, Parent, Probe, Promise, Pull, Reading, Record,
+    RecordHeader, Refusal, Report, Request, Source, Standing, Summary, Tag, Usage,
 };
 use pawl_trust::{Amendment, Manifest, Signed, SignedAccess};
 use pawl_wire::{
@@ -151,7 +151,7 @@ fn messages() -> impl Iterator<Item = Message> {
         (Source::Any, Pull::Fetch { keys: vec![key()] }),
     ];
     let notices = [
-        Message::Settle { shard, epoch: 5, key: key(), tag: TAG },
+        Message::Settle { shard, epoch: 5, key: key(), tag: TAG, limits: Limits::default() },
         Message::Retract { shard, key: key(), attempt: 5 },
     ];
     (requests().map(request).into_iter())
@@ -165,8 +165,13 @@ fn requests() -> [Request; 6] {
     let confirmation = Confirmation { tag: TAG, attempt: 7, decider: Some(8) };
     [
         Request::Read { key: key(), have: TAG },
-        Request::Query { key: key(), version: 5, size_bytes: 6 },
-        Request::Store { epoch: 5, record: record() },
+        Request::Query { key: key(), version: 5, size_bytes: 6, prepare: None },
+        Request::Store {
+            epoch: 5,
+            record: record(),
+            parent: Parent::None,
+            limits: Limits::default(),
+        },
         Request::Confirm { epoch: 5, key: key(), incarnation: Some(6), confirmation },
         Request::List { bucket: 5, after: Some(key()) },
         Request::Compare { key: key(), have: TAG, digest: 5 },
@@ -179,14 +184,16 @@ fn answers() -> [Answer; 6] {
     let blocker = Some(record());
     [
         Answer::Read(reading.clone()),
-        Answer::Newest {
+        Answer::Newest(Newest {
             tag: TAG,
             is_settled: true,
             has_value: false,
             no_room: true,
-            blocker,
+            record: blocker,
             era: 5,
-        },
+            promise: Promise::Given(Descent::Apart),
+            ..Newest::default()
+        }),
         Answer::Stored { incarnation: 5, at_quota: true },
         Answer::Confirmed,
         Answer::Keys { page: [key()].into_iter().collect(), more: true },
@@ -198,7 +205,7 @@ fn pages() -> [Page; 3] {
     let summary = |content| Summary { key: key(), newest: Tag::MAX, settled: TAG, content };
     let summaries = [Content::Value, Content::Tombstone, Content::Bare].map(summary).into();
     [
-        Page::Fingerprints(vec![5]),
+        Page::Fingerprints(vec![5], Limits::default()),
         Page::Index { summaries, finished: 5, after: Some(key()) },
         Page::Records(vec![(record(), true)]),
     ]

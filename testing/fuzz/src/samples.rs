@@ -2,7 +2,7 @@
 
 use std::sync::LazyLock;
 
-use pawl_core::{
+use pawl_core::{Parent, Limits, 
     Action, Answer, CallReply, Content, Exposure, Key, Membership, Message, Order, Outcome, Page,
     Peeked, Pull, QuorumRule, Reading, Record, Report, Request, Side, Source, Standing, Summary,
     Tag,
@@ -81,7 +81,7 @@ pub fn frames() -> Vec<Frame> {
     let (round, shard, key) = (1, 0, || Key::new(b"a"));
     let summary = Summary { key: key(), newest: TAG, settled: TAG, content: Content::Bare };
     let page = |page| Message::Page { round, shard, page: Some(page) };
-    let store = Request::Store { epoch: 1, record: record() };
+    let store = Request::Store { epoch: 1, record: record(), parent: Parent::None, limits: Limits::default() };
     let messages = [
         Message::Request { round, shard, membership: 0, request: store },
         Message::Reply { round, reply: Ok((1, Answer::Read(reading()))) },

@@ -17,8 +17,8 @@ use super::round::{Context, Reply};
 use crate::timing::SLOW_ROUND;
 use crate::voters::Voters;
 use crate::{
-    Answer, Confirmation, Epoch, Incarnation, Key, Membership, Message, NodeId, Record, Request,
-    RoundId,
+    Answer, Confirmation, Epoch, Incarnation, Key, Limits, Membership, Message, NodeId, Parent,
+    Record, Request, RoundId, Tag,
 };
 
 type Stores = SmallVec<[(NodeId, Incarnation); 8]>;
@@ -26,9 +26,15 @@ type Stores = SmallVec<[(NodeId, Incarnation); 8]>;
 #[derive(Clone, Hash)]
 pub(super) struct Finish {
     epoch: Epoch,
+    /// It has no tag if only the limits are to be made complete.
     record: Record,
-    /// Also names the whole attempt, however many confirm rounds it takes.
+    parent: Parent,
+    limits: Limits,
+    /// Names the whole attempt, however many rounds it takes.
+    attempt: RoundId,
     store_round: RoundId,
+    /// The members that have promised above the record, and the highest counter that they named.
+    outbid: (Voters, u64),
     /// The store replies in hand, in order of node, one for each.
     stored: Stores,
     /// The members that owe a reply to the store.
@@ -53,12 +59,29 @@ struct Confirm {
     confirmed: Voters,
 }
 
+pub(super) enum Finished {
+    Complete(Record, (Epoch, Limits)),
+    /// Too many members have promised above it.
+    Outbid,
+}
+
 impl Finish {
-    pub fn begin(epoch: Epoch, record: Record, context: &mut Context) -> Finish {
+    pub fn begin(
+        epoch: Epoch,
+        record: Record,
+        parent: Parent,
+        limits: Limits,
+        context: &mut Context,
+    ) -> Finish {
+        let attempt = context.new_round();
         let mut finish = Finish {
             epoch,
             record,
-            store_round: context.new_round(),
+            parent,
+            limits,
+            attempt,
+            store_round: attempt,
+            outbid: Default::default(),
             stored: Stores::new(),
             awaited: Voters::default(),
             spare: choose_spare(context),
@@ -72,8 +95,21 @@ impl Finish {
         finish
     }
 
-    pub fn record(&self) -> &Record {
-        &self.record
+    pub fn of_limits(epoch: Epoch, limits: Limits, context: &mut Context) -> Finish {
+        Finish::begin(epoch, Record::new(b"", Tag::NONE, None), Parent::None, limits, context)
+    }
+
+    pub fn outbid_by(&self) -> u64 {
+        self.outbid.1
+    }
+
+    /// At a timeout: whether the members that still seem to answer are too few without those that have outbid it.
+    pub fn needs_an_outbidder(&self, context: &Context) -> bool {
+        let has_answered = |node| match &self.confirm {
+            Some(confirm) if confirm.has(node) => confirm.counts_on(node),
+            _ => self.has_stored(node),
+        };
+        self.is_outbid(context.membership, |node| has_answered(node) || context.is_queued_at(node))
     }
 
     pub fn awaits(&self, round: RoundId) -> bool {
@@ -81,8 +117,7 @@ impl Finish {
             || self.confirm.as_ref().is_some_and(|confirm| confirm.round == round)
     }
 
-    /// Returns the record once it is complete.
-    pub fn on_reply(&mut self, reply: Reply, context: &mut Context) -> Option<Record> {
+    pub fn on_reply(&mut self, reply: Reply, context: &mut Context) -> Option<Finished> {
         let Reply { from, round, answer } = reply;
         let membership = context.membership;
         if round == self.store_round {
@@ -99,11 +134,22 @@ impl Finish {
                 confirm.confirmed.insert(from);
                 if confirm.has_succeeded(membership) {
                     self.send_settles(context);
-                    return Some(self.record.clone());
+                    return Some(Finished::Complete(
+                        self.record.clone(),
+                        (self.epoch, self.limits),
+                    ));
                 }
                 self.ask_decider(context);
             }
-            _ => {
+            refusal => {
+                if let Some((epoch, Answer::Outbid(promised))) = refusal {
+                    context.note_minimum(epoch, self.record.tag().version, promised.minimum);
+                    self.outbid.0.insert(from);
+                    self.outbid.1 = self.outbid.1.max(promised.counter);
+                }
+                if self.is_outbid(membership, |node| !context.is_absent(node)) {
+                    return Some(Finished::Outbid);
+                }
                 self.decider.take_if(|decider| *decider == from);
                 self.hurry_spare(context);
                 // It has restarted since it stored, so its store reply is worth nothing.
@@ -134,9 +180,10 @@ impl Finish {
     }
 
     /// A confirm round is of one membership. The attempt keeps its name, so that a retraction covers
-    /// all of it, and a store reply from before is tested by the new round like any other.
+    /// all of it. A store reply from before does not count, since its member may have taken on promises since.
     pub fn begin_again(&mut self, context: &mut Context) {
         (self.stored, self.awaited, self.spare, self.confirm) = Default::default();
+        self.store_round = context.new_round();
         self.decider.take_if(|&mut me| !context.membership.is_replica(me));
         self.send_stores(context);
         context.retry_in(SLOW_ROUND);
@@ -146,7 +193,7 @@ impl Finish {
     pub fn retract(self, context: &mut Context) {
         if self.has_sought_confirmation {
             let (shard, key) = (context.shard, Key::new(self.record.key()));
-            context.tell_all(&Message::Retract { shard, key, attempt: self.store_round });
+            context.tell_all(&Message::Retract { shard, key, attempt: self.attempt });
         }
     }
 
@@ -159,6 +206,20 @@ impl Finish {
         };
         let has = |node| self.stored.iter().filter(is_likely).any(|store| store.0 == node);
         confirm.members != self.stored && context.membership.is_write_quorum(has)
+    }
+
+    fn is_outbid(&self, membership: &Membership, is_likely: impl Fn(NodeId) -> bool) -> bool {
+        let (outbid, _) = &self.outbid;
+        !outbid.is_empty()
+            && !membership.is_write_quorum(|it| !outbid.contains(it) && is_likely(it))
+    }
+
+    fn store(&self) -> Request {
+        let Finish { epoch, parent, limits, .. } = *self;
+        match self.record.tag() {
+            Tag::NONE => Request::RaiseLimits { epoch, limits },
+            _ => Request::Store { epoch, record: self.record.clone(), parent, limits },
+        }
     }
 
     fn has_stored(&self, node: NodeId) -> bool {
@@ -177,7 +238,7 @@ impl Finish {
     }
 
     fn send_stores(&mut self, context: &mut Context) {
-        let request = Request::Store { epoch: self.epoch, record: self.record.clone() };
+        let request = self.store();
         for &node in context.membership.members() {
             let is_queued = self.awaited.contains(node) && context.is_queued_at(node);
             if !(self.has_stored(node) || is_queued) {
@@ -193,7 +254,7 @@ impl Finish {
 
     fn hurry_spare(&mut self, context: &mut Context) {
         if let Some(node) = self.spare.take().filter(|&it| self.awaited.contains(it)) {
-            let request = Request::Store { epoch: self.epoch, record: self.record.clone() };
+            let request = self.store();
             context.ask(node, self.store_round, request);
         }
     }
@@ -225,7 +286,7 @@ impl Finish {
             incarnation: store.map(|&(_, incarnation)| incarnation),
             confirmation: Confirmation {
                 tag: self.record.tag(),
-                attempt: self.store_round,
+                attempt: self.attempt,
                 decider: confirm.decider.filter(|&decider| decider != node),
             },
         };
@@ -237,7 +298,13 @@ impl Finish {
         let is_healthy =
             !self.has_retried && membership.has_enough_disks(|node| self.has_stored(node));
         let (key, tag) = (Key::new(self.record.key()), self.record.tag());
-        let settle = Message::Settle { shard: context.shard, epoch: self.epoch, key, tag };
+        let settle = Message::Settle {
+            shard: context.shard,
+            epoch: self.epoch,
+            key,
+            tag,
+            limits: self.limits,
+        };
         for &node in membership.members() {
             // While the shard is healthy, readers wait only at the replicas that have confirmed.
             let has_confirmed = self.confirm.as_ref().is_some_and(|confirm| confirm.has(node));

@@ -1,11 +1,13 @@
 //! Runs clients' operations against the replicas. Any node may coordinate any operation, even
 //! while its own replicas recover, and a node may run several coordinators at once.
 
+mod batch;
 mod choice;
 mod finish;
 mod list;
 mod listings;
 mod preparing;
+mod query;
 mod read;
 mod round;
 mod sharing;
@@ -19,18 +21,18 @@ use hashbrown::HashMap;
 use slab::Slab;
 
 use self::choice::Choice;
-use self::finish::Finish;
 use self::listings::{Listings, Turn};
 pub use self::preparing::WriteName;
 use self::round::{Context, Reply, Retry};
 use self::work::Work;
+use self::write::Writing;
 use crate::rounds::Rounds;
 use crate::timing::{Admission, BRIEF_WAIT, DEADLINE, GRANULE, INTERVAL, SLOW_ROUND, is_due};
 use crate::unique::Unique;
 use crate::voters::Voters;
 use crate::{
-    Advice, Answer, Epoch, Failure, Membership, Micros, NodeId, Operation, Outbox, Outcome, Record,
-    Refusal, Roll, RoundId, Settings, ShardId,
+    Advice, Answer, Epoch, Failure, Limits, Membership, Micros, NodeId, Operation, Outbox, Outcome,
+    Record, Refusal, Roll, RoundId, Settings, ShardId,
 };
 
 /// The caller's name for an operation.
@@ -72,6 +74,8 @@ struct Shared {
     node: NodeId,
     unique: Unique,
     choice: Choice,
+    /// For each shard, what counters must pass in an epoch. It only saves writes from being outbid.
+    minimums: Vec<(Epoch, Limits)>,
     read_counts: ReadCounts,
 }
 
@@ -91,8 +95,8 @@ pub struct ReadCounts {
 struct Task {
     /// `None` if nobody waits for it, as for an abandoned write or an announced one.
     ticket: Option<Ticket>,
-    /// The requests that share its round, each with its version if it is a versioned write.
-    riders: Vec<(Ticket, u64)>,
+    /// The requests that share its round, in the order in which they came.
+    riders: Vec<Ticket>,
     shard: ShardId,
     /// Its deadline counts from then.
     started: Micros,
@@ -115,6 +119,7 @@ impl Coordinator {
                 node,
                 unique: Unique::new(entropy),
                 choice: Choice::new(settings),
+                minimums: vec![Default::default(); settings.memberships.len()],
                 read_counts: ReadCounts::default(),
             },
             tasks: Slab::new(),
@@ -167,7 +172,7 @@ impl Coordinator {
     ) {
         if self.tasks.len() < MAX_ABANDONED && self.make_room(shard) {
             self.begin(None, shard, now, now, out, |context| {
-                Work::Abandoned(Box::new(Finish::begin(epoch, record, context)))
+                Work::Abandoned(Box::new(Writing::of_unsettled(epoch, record, context)))
             });
         }
     }
@@ -222,7 +227,7 @@ impl Coordinator {
         } else if task.work.is_querying() && now.abs_diff(task.started) >= DEADLINE {
             // After a pause, replies come ahead of the tick. They may show writes that were made
             // since this one's client gave up, and it must not be ranked above those.
-            Some(Outcome::Failed(Failure::NoQuorum))
+            Some(task.work.failure(Failure::NoQuorum))
         } else {
             let context =
                 &mut self.shared.context(&self.settings, slot, shard, &mut task.retry, now, out);
@@ -339,7 +344,7 @@ impl Coordinator {
             .collect();
         for slot in due {
             // The rounds ahead of a held one may be stuck where a new one would not be.
-            if matches!(self.tasks[slot].work, Work::Held(_)) {
+            if matches!(self.tasks[slot].work, Work::Held(..)) {
                 self.release(slot, now, out);
                 continue;
             }
@@ -432,7 +437,7 @@ impl Coordinator {
             let failure = match turn {
                 Turn::Begin { bucket, came_at, is_first } if self.make_room(shard) => {
                     let slot = self.begin(Some(ticket), shard, came_at, now, out, |context| {
-                        Work::begin(Operation::List { bucket }, context)
+                        Work::begin(Operation::List { bucket }, Vec::new(), context)
                     });
                     self.tasks[slot].is_patient = is_first;
                     continue;
@@ -527,7 +532,7 @@ impl Coordinator {
         } else if matches!(task.work, Work::List(_)) {
             self.listings.on_ended(task.shard);
         }
-        self.conclude(task.ticket, task.shard, outcome);
+        self.conclude(task.ticket, task.shard, task.work.outcome_of(0, outcome));
         if self.tasks.is_empty() {
             self.wake_at = None;
             if self.tasks.capacity() > RESTING_TASKS {

@@ -1,13 +1,13 @@
 //! A write's query, made while its client is still peeking.
 //!
-//! A direct client sends a versioned write only once a peek has shown that it is not behind. Otherwise it
-//! could not say what became of a copy whose coordinator died. But it announces the write first, so that the
-//! query need not cost a round trip of its own. Nothing is stored until the write itself comes.
+//! A direct client sends a versioned write only once a peek has shown that it is not behind. But it
+//! announces the write first, so that the query need not cost a round trip of its own. Nothing is stored
+//! until the write itself comes.
 //!
 //! The query began after that very write did, so it is as good as a slow one that the write had made itself.
 
 use super::work::Work;
-use super::write::{Query, Writing};
+use super::write::Writing;
 use super::{Coordinator, Ticket};
 use crate::rounds::Place;
 use crate::timing::INTERVAL;
@@ -33,7 +33,7 @@ impl Coordinator {
         let Operation::Write(write) = write else { return };
         if is_wanted && !self.prepared.contains_key(&name) && self.make_room(shard) {
             let slot = self.begin(None, shard, now, now, out, |context| {
-                let query = Query::begin(write, context);
+                let query = Writing::prepare(write, context);
                 context.retry_in(INTERVAL);
                 Work::Prepared(name, Box::new(query))
             });
@@ -65,14 +65,12 @@ impl Coordinator {
             self.forget(slot);
             return self.submit(ticket, shard, write, now, out);
         }
-        let query = Query::clone(query);
+        let mut begun = query.clone();
         (task.ticket, task.started) = (Some(ticket), now);
         let context =
             &mut self.shared.context(&self.settings, slot, shard, &mut task.retry, now, out);
-        query.set_retry(context);
-        let mut begun = Writing::Querying(query);
-        let outcome = begun.advance(context);
-        task.work = Work::Write(Box::new(begun));
+        let outcome = begun.go_on(context);
+        task.work = Work::Write(begun);
         self.prepared.remove(&name);
         self.on_begun(usize::from(true), write.key().cloned(), slot);
         self.after_step(slot, outcome, now, out);

@@ -8,6 +8,7 @@ use smallvec::SmallVec;
 use super::choice::Route;
 use super::finish::Finish;
 use super::round::{Context, Reply};
+use super::write::Writing;
 use crate::voters::Voters;
 use crate::{
     Answer, Digest, Failure, Key, NodeId, Outcome, Readings, Record, Request, RoundId, Tag, Verdict,
@@ -36,7 +37,9 @@ pub(super) struct Read {
     repeats: u8,
     timeouts: u8,
     hedged: bool,
-    finish: Option<Box<Finish>>,
+    finish: Option<Box<Writing>>,
+    /// It has asked again since it was last outbid in finishing.
+    has_looked_again: bool,
 }
 
 impl Read {
@@ -54,6 +57,7 @@ impl Read {
             timeouts: 0,
             hedged: false,
             finish: None,
+            has_looked_again: false,
         };
         match context.shared.choice.usual_route(context.shard, context.now) {
             Some(route) => read.planned = route,
@@ -81,14 +85,18 @@ impl Read {
     }
 
     pub fn into_finish(self) -> Option<Finish> {
-        self.finish.map(|finish| *finish)
+        self.finish?.into_finish()
     }
 
     pub fn on_reply(&mut self, reply: Reply, context: &mut Context) -> Option<Outcome> {
         if reply.round != self.round {
-            let record = self.finish.as_mut()?.on_reply(reply, context)?;
+            let end = self.finish.as_mut()?.on_reply(reply, context)?;
+            if !end.is_success() {
+                self.finish = None;
+                return None;
+            }
             context.shared.read_counts.finishing += 1;
-            return Some(Outcome::Read(Some(record)));
+            return Some(end);
         }
         self.hear(reply, context);
         let is_time_to_act = self.finish.is_none() && (self.outstanding == 0 || self.hedged);
@@ -125,7 +133,10 @@ impl Read {
         for &node in if wants_notaries { membership.members() } else { membership.replicas() } {
             self.ask(node, self.readings.settled_tag(), context);
         }
-        if let Some(finish) = &mut self.finish {
+        let Some(finish) = &mut self.finish else { return };
+        // Whoever outbid it has probably settled the register, and a proposal would disturb the next writer.
+        self.has_looked_again = finish.is_pausing() && !self.has_looked_again;
+        if !self.has_looked_again {
             finish.retry(context);
         }
     }
@@ -225,7 +236,8 @@ impl Read {
     /// `record` reaches the floor, but is not known to be complete.
     fn reach(&mut self, record: Record, context: &mut Context) {
         if self.repeats >= REPEATS_BEFORE_FINISHING || self.hedged {
-            self.finish = Some(Box::new(Finish::begin(self.readings.epoch(), record, context)));
+            self.finish =
+                Some(Box::new(Writing::of_unsettled(self.readings.epoch(), record, context)));
         } else {
             self.repeat(context);
         }

@@ -3,7 +3,8 @@
 use super::Shared;
 use crate::timing::INTERVAL;
 use crate::{
-    Answer, Epoch, Membership, Message, Micros, NodeId, Outbox, Request, RoundId, Settings, ShardId,
+    Answer, Epoch, Limits, Membership, Message, Micros, NodeId, Outbox, Request, RoundId, Settings,
+    ShardId,
 };
 
 /// A reply from one of the shard's members, to a round that the task awaits.
@@ -53,6 +54,21 @@ pub(super) struct Context<'a> {
 impl Context<'_> {
     pub fn new_round(&mut self) -> RoundId {
         self.shared.unique.draw_labelled(self.slot as u32)
+    }
+
+    /// The highest minimum that the shard's members have lately named for records like those of `version`.
+    pub fn minimum(&self, version: u64) -> u64 {
+        self.shared.minimums[usize::from(self.shard)].1.of(version)
+    }
+
+    /// Returns the new [`Context::minimum`].
+    pub fn note_minimum(&mut self, epoch: Epoch, version: u64, minimum: u64) -> u64 {
+        let (of, minimums) = &mut self.shared.minimums[usize::from(self.shard)];
+        if std::mem::replace(of, epoch) != epoch {
+            *minimums = Limits::default();
+        }
+        minimums.raise_to(Limits::new(version, minimum));
+        minimums.of(version)
     }
 
     /// How long to wait for `node` before asking others.

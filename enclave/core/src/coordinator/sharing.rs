@@ -1,16 +1,14 @@
 //! Requests of one register that share a round, by the rule of [`crate::rounds`].
 //!
 //! A coordinator cannot tell when its own replica is asked, so requests join only a round that is held
-//! back, and has sent nothing. Reads all get that round's answer. Of writes only one is stored, and
-//! the others *ride* on it.
-
-use std::mem::replace;
+//! back, and has sent nothing. Reads all get that round's answer. Writes are applied in turn, and
+//! stored as one record.
 
 use super::work::Work;
 use super::{Coordinator, Task, Ticket};
 use crate::rounds::Place;
 use crate::timing::{BRIEF_WAIT, SLOW_ROUND};
-use crate::{Key, Micros, Operation, Outbox, Outcome, ShardId};
+use crate::{Key, Micros, Operation, Outbox, Outcome, ShardId, Write};
 
 impl Coordinator {
     pub(super) fn share_or_begin(
@@ -35,13 +33,13 @@ impl Coordinator {
             Place::Hold => {
                 let slot = self.begin(Some(ticket), shard, came_at, now, out, |context| {
                     context.retry_in(SLOW_ROUND);
-                    Work::Held(operation)
+                    Work::Held(operation, Vec::new())
                 });
                 key.iter().for_each(|key| self.rounds[kind].on_held(key, slot as u64));
             }
             Place::Join(_) | Place::Begin => {
                 let slot = self.begin(Some(ticket), shard, came_at, now, out, |context| {
-                    Work::begin(operation, context)
+                    Work::begin(operation, Vec::new(), context)
                 });
                 self.on_begun(kind, key, slot);
             }
@@ -51,11 +49,11 @@ impl Coordinator {
     /// Begins a round that has been held.
     pub(super) fn release(&mut self, slot: usize, now: Micros, out: &mut dyn Outbox) {
         let task = &mut self.tasks[slot];
-        let Work::Held(operation) = &task.work else { unreachable!("it is held") };
+        let Work::Held(operation, riders) = &mut task.work else { unreachable!("it is held") };
         let (key, kind) = (operation.key().cloned(), usize::from(operation.is_write()));
         let context =
             &mut self.shared.context(&self.settings, slot, task.shard, &mut task.retry, now, out);
-        task.work = Work::begin(operation.clone(), context);
+        task.work = Work::begin(operation.clone(), std::mem::take(riders), context);
         self.on_begun(kind, key, slot);
         self.wake_for(slot);
     }
@@ -67,16 +65,12 @@ impl Coordinator {
         task: &Task,
         outcome: &Outcome,
     ) -> Option<usize> {
-        for &(ticket, version) in &task.riders {
-            let outcome = match &task.work {
-                Work::Write(write) => write.outcome_for_rider(version, outcome),
-                _ => outcome.clone(),
-            };
-            self.conclude(Some(ticket), task.shard, outcome);
+        for (&ticket, place) in task.riders.iter().zip(1..) {
+            self.conclude(Some(ticket), task.shard, task.work.outcome_of(place, outcome.clone()));
         }
         let (rounds, had_begun) = (
             &mut self.rounds[usize::from(task.work.is_write())],
-            !matches!(task.work, Work::Held(_)),
+            !matches!(task.work, Work::Held(..)),
         );
         Some(rounds.on_ended(&task.work.key()?, slot as u64, had_begun)? as usize)
     }
@@ -88,47 +82,34 @@ impl Coordinator {
 }
 
 impl Task {
-    /// Two values of one version each need an answer of their own, and so does a plain write among
-    /// versioned ones. A rider must not outlive its epoch on a write that may. And a guess must be
-    /// held against the query, so it cannot ride on a write that is not. Another copy of a rider may be stored
-    /// later, so its counter must be the lower.
-    ///
     /// A round has one deadline, so those that share it must have come at about the same time.
     fn can_take(&self, shard: ShardId, new: &Operation, came_at: Micros) -> bool {
-        let Work::Held(held) = &self.work else { return false };
+        let Work::Held(held, riders) = &self.work else { return false };
         self.shard == shard
             && came_at.abs_diff(self.started) <= BRIEF_WAIT / 2
             && match (held, new) {
                 (Operation::Write(held), Operation::Write(new)) => {
-                    let (one, other) = (held.version, new.version);
-                    let is_new = other != one && self.riders.iter().all(|rider| rider.1 != other);
-                    let is_tied = held.stamp.is_some() && held.counter() == new.counter();
-                    held.last_epoch == new.last_epoch
-                        && held.stamp.map(|it| it.is_guess) == new.stamp.map(|it| it.is_guess)
-                        && if one == 0 { other == 0 && !is_tied } else { other != 0 && is_new }
+                    // Another copy of a blind rider may be stored later, so its counter must be the lower.
+                    let mut all = [held].into_iter().chain(riders);
+                    let is_tied =
+                        new.has_fixed_tag() && all.any(|it| it.counter() == new.counter());
+                    kind_of(held) == kind_of(new) && held.last_epoch == new.last_epoch && !is_tied
                 }
                 _ => !new.is_write(),
             }
     }
 
-    /// The highest version or counter is the one that is stored, and of other plain writes the latest.
     fn take(&mut self, ticket: Ticket, new: Operation, came_at: Micros) {
         self.started = self.started.min(came_at);
-        let Work::Held(held) = &mut self.work else { unreachable!("it is held") };
-        let rider = match &mut self.ticket {
-            Some(own) if rank(&new) >= rank(held) => {
-                (replace(own, ticket), replace(held, new).version())
-            }
-            _ => (ticket, new.version()),
-        };
-        self.riders.push(rider);
+        self.riders.push(ticket);
+        if let (Work::Held(_, riders), Operation::Write(write)) = (&mut self.work, new) {
+            riders.push(write);
+        }
     }
 }
 
-fn rank(operation: &Operation) -> Option<(u64, Option<u64>)> {
-    if let Operation::Write(write) = operation {
-        Some((write.version, write.counter()))
-    } else {
-        None
-    }
+/// Only writes of one kind share a round. A guess must be held against the query, so it cannot ride on a
+/// write that is not.
+fn kind_of(write: &Write) -> impl Eq {
+    (write.version > 0, write.only_seeks_floor(), write.has_fixed_tag().then(|| write.is_guess()))
 }

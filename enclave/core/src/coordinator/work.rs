@@ -5,8 +5,8 @@ use super::list::List;
 use super::preparing::WriteName;
 use super::read::Read;
 use super::round::{Context, Reply};
-use super::write::{Query, Writing};
-use crate::{Failure, Key, Membership, Operation, Outcome, RoundId};
+use super::write::Writing;
+use crate::{Failure, Key, Membership, Operation, Outcome, RoundId, Write};
 
 #[derive(Clone, Hash)]
 #[expect(clippy::large_enum_variant, reason = "nearly all are reads, which then allocate nothing")]
@@ -14,78 +14,76 @@ pub(super) enum Work {
     Read(Read),
     Write(Box<Writing>),
     List(Box<List>),
-    Abandoned(Box<Finish>),
-    /// A read or a write of a key that has enough rounds under way. It has asked nobody anything.
-    Held(Operation),
+    Abandoned(Box<Writing>),
+    /// A read or a write of a key that has enough rounds under way, and the writes that have joined it. It
+    /// has asked nobody anything.
+    Held(Operation, Vec<Write>),
     /// The query of a write that has only been announced.
-    Prepared(WriteName, Box<Query>),
+    Prepared(WriteName, Box<Writing>),
 }
 
 impl Work {
-    pub fn begin(operation: Operation, context: &mut Context) -> Work {
+    pub fn begin(operation: Operation, riders: Vec<Write>, context: &mut Context) -> Work {
         match operation {
             Operation::Read { key } | Operation::Inspect { key } => {
                 Work::Read(Read::begin(key, context))
             }
             Operation::List { bucket } => Work::List(Box::new(List::begin(bucket, context))),
-            Operation::Write(write) => Work::Write(Box::new(Writing::begin(write, context))),
+            Operation::Write(write) => {
+                Work::Write(Box::new(Writing::begin(write, riders, context)))
+            }
         }
     }
 
     pub fn awaits(&self, round: RoundId) -> bool {
         match self {
             Work::Read(read) => read.awaits(round),
-            Work::Write(write) => write.awaits(round),
+            Work::Write(write) | Work::Abandoned(write) | Work::Prepared(_, write) => {
+                write.awaits(round)
+            }
             Work::List(list) => list.awaits(round),
-            Work::Abandoned(finish) => finish.awaits(round),
-            Work::Prepared(_, query) => query.awaits(round),
-            Work::Held(_) => false,
+            Work::Held(..) => false,
         }
     }
 
     pub fn on_reply(&mut self, reply: Reply, context: &mut Context) -> Option<Outcome> {
         match self {
             Work::Read(read) => read.on_reply(reply, context),
-            Work::Write(write) => write.on_reply(reply, context),
+            Work::Write(write) | Work::Abandoned(write) => write.on_reply(reply, context),
             Work::List(list) => list.on_reply(reply, context),
-            Work::Abandoned(finish) => {
-                finish.on_reply(reply, context).map(|_| Outcome::Written { existed: false })
-            }
-            Work::Prepared(_, query) => {
-                query.hear(reply, context.membership);
+            Work::Prepared(_, write) => {
+                write.hear(reply, context);
                 None
             }
-            Work::Held(_) => None,
+            Work::Held(..) => None,
         }
     }
 
     pub fn retry(&mut self, context: &mut Context) {
         match self {
             Work::Read(read) => read.retry(context),
-            Work::Write(write) => write.retry(context),
+            Work::Write(write) | Work::Abandoned(write) => write.retry(context),
             Work::List(list) => list.retry(context),
-            Work::Abandoned(finish) => finish.retry(context),
-            Work::Held(_) | Work::Prepared(..) => {}
+            Work::Held(..) | Work::Prepared(..) => {}
         }
     }
 
     pub fn begin_again(&mut self, context: &mut Context) {
         match self {
             Work::Read(read) => read.begin_again(context),
-            Work::Write(write) => write.begin_again(context),
+            Work::Write(write) | Work::Abandoned(write) | Work::Prepared(_, write) => {
+                write.begin_again(context)
+            }
             Work::List(list) => list.begin_again(context),
-            Work::Abandoned(finish) => finish.begin_again(context),
-            Work::Prepared(_, query) => query.begin_again(context),
-            Work::Held(_) => {}
+            Work::Held(..) => {}
         }
     }
 
     pub fn into_finish(self) -> Option<Finish> {
         match self {
             Work::Read(read) => read.into_finish(),
-            Work::Write(write) => write.into_finish(),
-            Work::List(_) | Work::Held(_) | Work::Prepared(..) => None,
-            Work::Abandoned(finish) => Some(*finish),
+            Work::Write(write) | Work::Abandoned(write) => write.into_finish(),
+            Work::List(_) | Work::Held(..) | Work::Prepared(..) => None,
         }
     }
 
@@ -97,7 +95,7 @@ impl Work {
             Work::List(_) => context.membership.is_read_quorum(may_answer),
             // A refusal is clean only if it reaches the client in time. Once the write has stored
             // something, it is better to wait for the disks.
-            Work::Write(write) if self.is_querying() => {
+            Work::Write(write) if self.is_querying() && !write.may_take_effect() => {
                 context.membership.is_write_quorum(|node| {
                     context.shared.choice.may_store(context.shard, node, context.now)
                         && !write.lacks_room_at(node)
@@ -108,12 +106,12 @@ impl Work {
     }
 
     pub fn is_write(&self) -> bool {
-        matches!(self, Work::Write(_)) || matches!(self, Work::Held(held) if held.is_write())
+        matches!(self, Work::Write(_)) || matches!(self, Work::Held(held, _) if held.is_write())
     }
 
     /// Whether it is a write that has yet to be given its tag.
     pub fn is_querying(&self) -> bool {
-        matches!(self, Work::Write(write) if matches!(**write, Writing::Querying(_)))
+        matches!(self, Work::Write(write) if !write.is_finishing())
     }
 
     /// Whether it is a write that would have gone ahead, but for the quotas of some that answered.
@@ -125,14 +123,19 @@ impl Work {
     pub fn key(&self) -> Option<Key> {
         match self {
             Work::Read(read) => Some(read.key().clone()),
-            Work::Write(write) => Some(Key::new(write.key())),
-            Work::Held(operation) => operation.key().cloned(),
+            Work::Write(write) => Some(write.key().clone()),
+            Work::Held(operation, _) => operation.key().cloned(),
             Work::List(_) | Work::Abandoned(_) | Work::Prepared(..) => None,
         }
     }
 
     pub fn may_take_effect(&self) -> bool {
         matches!(self, Work::Write(write) if write.may_take_effect())
+    }
+
+    /// The outcome of the request that came at this place, now that the work has had this `end`.
+    pub fn outcome_of(&self, place: usize, end: Outcome) -> Outcome {
+        if let Work::Write(write) = self { write.outcome_of(place, &end) } else { end }
     }
 
     pub fn failure(&self, cause: Failure) -> Outcome {

@@ -1,405 +1,467 @@
-//! A write: learn the newest tag, choose a higher one, and finish the record.
+//! A write: find the newest record, make a higher one, and finish that.
+//!
+//! A blind write needs only the newest tag. A [change](crate::proposal) needs the record, and promises with it.
+//! Whoever is outbid pauses and goes on as a change, even a reader that was only finishing another's record.
 
-use super::finish::Finish;
-use super::round::{Context, EpochCheck, Reply};
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::batch::{Batch, Each, Effect};
+use super::finish::{Finish, Finished};
+use super::query::{Query, Seen};
+use super::round::{Context, Reply};
 use crate::record::{HIGHEST_CLOCK, HIGHEST_LEAP};
-use crate::timing::SLOW_ROUND;
-use crate::voters::Voters;
+use crate::timing::{DEADLINE, GRANULE, INTERVAL};
 use crate::{
-    Answer, Command, Contents, Epoch, Era, Failure, Membership, Micros, NodeId, Outcome, Period,
-    Record, Request, RoundId, Settings, Stamp, Tag, Value, Write,
+    Contents, Descent, Epoch, Failure, Key, Limits, Membership, Micros, NodeId, Outcome, Parent,
+    Prepare, Proposal, Record, Request, RoundId, Value, Write,
 };
 
-#[derive(Clone, Hash)]
-#[expect(clippy::large_enum_variant, reason = "every write that succeeds becomes the larger")]
-pub(super) enum Writing {
-    Querying(Query),
-    /// The record is the client's own, or the one that stands in its way.
-    Finishing {
-        finish: Finish,
-        then: Outcome,
-        /// The version of the newest record that the query found.
-        found: u64,
-        /// That record is this write's own.
-        is_repeat: bool,
-    },
-}
+/// How far ahead of the clock each change puts the limit. A restart pushes counters up to that, and the clock
+/// must have caught up before a client gives up on a write and makes another.
+const LEAD: Micros = DEADLINE;
 
 #[derive(Clone, Hash)]
-pub(super) struct Query {
-    write: Write,
+pub(super) struct Writing {
+    key: Key,
+    batch: Batch,
     /// The clock ranks a write that has no stamp above an earlier one that was abandoned. It is read as the
     /// write begins, so that a pause of this node cannot raise it.
     began: Micros,
-    round: RoundId,
-    epoch: Epoch,
-    seen: Seen,
-    /// Members that are not asked, since they are ready for a store and the tag is known without them.
-    presumed: Voters,
-    /// Those that have been asked and have not replied.
-    awaited: Voters,
+    /// Of the record that it means to store.
+    version: u64,
+    /// `None` while it is blind, or only finishes another's record.
+    proposal: Option<Proposal>,
+    proposed_at: Micros,
+    /// A counter that its next proposal must pass.
+    above: u64,
+    losses: u32,
+    limits: (Epoch, Limits),
+    /// Once it has sent a record, it goes on in no other.
+    epoch: Option<Epoch>,
+    /// Another's record that it has tried to finish. What it completes is at least this.
+    helped: Option<Record>,
+    /// Its records that have left this node, lowest first, and what each would mean.
+    attempts: Each<(Proposal, Effect)>,
+    stage: Stage,
 }
 
-#[derive(Clone, Default, Hash)]
-struct Seen {
-    era: Era,
-    heard: Voters,
-    without_room: Voters,
-    /// The members whose newest record is a bare tag, with that tag.
-    bare: Vec<(NodeId, Tag)>,
-    newest: Tag,
-    is_settled: bool,
-    has_value: bool,
-    blocker: Option<Record>,
+#[derive(Clone, Hash)]
+enum Stage {
+    Querying(Query),
+    RaisingLimit(Finish),
+    /// With the outcomes to give once the record is complete.
+    Finishing(Finish, Each<Outcome>),
+    Pausing,
+    Ended(Each<Outcome>),
 }
 
 /// What the replies to a query call for.
 enum Step {
     Wait,
-    Answer(Outcome),
-    /// Give this outcome once the record is complete.
-    Finish(Record, Outcome),
+    Answer(Each<Outcome>),
+    Fail(Failure),
+    RaiseLimit,
+    /// Query again with a higher proposal, for this version.
+    Propose(u64),
+    Pause,
+    /// Finish the newest record as it is.
+    Help(Record, Each<Outcome>),
+    Store(Record, Parent, Effect),
 }
 
 impl Writing {
-    pub fn begin(write: Write, context: &mut Context) -> Writing {
-        Writing::Querying(Query::begin(write, context))
+    pub fn begin(first: Write, others: Vec<Write>, context: &mut Context) -> Writing {
+        let key = first.key.clone();
+        let mut writing = Writing::new(key, Batch::new([first].into_iter().chain(others)), context);
+        if writing.batch.writes().all(|it| it.is_blind() || it.only_seeks_floor()) {
+            writing.query(context);
+        } else {
+            writing.propose(context);
+        }
+        writing
+    }
+
+    /// For a write that has only been announced. See [`Writing::hear`] and [`Writing::take_up`].
+    pub fn prepare(write: Write, context: &mut Context) -> Writing {
+        let mut writing = Writing::new(write.key.clone(), Batch::new([write]), context);
+        writing.propose(context);
+        writing
+    }
+
+    /// Ends as a read of a complete record, which is this one or a higher one.
+    pub fn of_unsettled(epoch: Epoch, record: Record, context: &mut Context) -> Writing {
+        let mut writing = Writing::new(Key::new(record.key()), Batch::default(), context);
+        writing.help(epoch, record, Each::new(), context);
+        writing
+    }
+
+    fn new(key: Key, batch: Batch, context: &Context) -> Writing {
+        Writing {
+            key,
+            version: batch.version(),
+            batch,
+            began: context.now,
+            proposal: None,
+            proposed_at: context.now,
+            above: 0,
+            losses: 0,
+            limits: Default::default(),
+            epoch: None,
+            helped: None,
+            attempts: Each::new(),
+            stage: Stage::Pausing,
+        }
+    }
+
+    /// False unless this is the write that was announced. Its client's password may have been revoked since
+    /// the query, which vouches only for what was sent before it.
+    pub fn take_up(&mut self, write: &Write) -> bool {
+        let announced = std::mem::replace(&mut self.batch, Batch::new([write.clone()]));
+        announced.writes().all(|&Write { ref key, version, ref command, .. }| {
+            (key, version, command) == (&write.key, write.version, &write.command)
+        })
+    }
+
+    /// Follows [`Writing::take_up`].
+    pub fn go_on(&mut self, context: &mut Context) -> Option<Outcome> {
+        self.querying()?.set_retry(context);
+        self.advance(context)
     }
 
     pub fn awaits(&self, round: RoundId) -> bool {
-        match self {
-            Writing::Querying(query) => query.awaits(round),
-            Writing::Finishing { finish, .. } => finish.awaits(round),
+        match &self.stage {
+            Stage::Querying(query) => query.awaits(round),
+            Stage::RaisingLimit(finish) | Stage::Finishing(finish, _) => finish.awaits(round),
+            Stage::Pausing | Stage::Ended(_) => false,
         }
     }
 
-    pub fn key(&self) -> &[u8] {
-        match self {
-            Writing::Querying(query) => &query.write.key,
-            Writing::Finishing { finish, .. } => finish.record().key(),
-        }
+    pub fn key(&self) -> &Key {
+        &self.key
     }
 
-    /// What becomes of a write of this `version` that was waiting when this one began, and was left to
-    /// ride on it. Both are plain, or the rider's version is the lower.
-    ///
-    /// The query began after the rider did. If it found nothing in the rider's way, the rider is
-    /// ordered just before the first record that outranks it, which is this one at the latest. Nothing of
-    /// it was ever stored, so if this write fails, however it does, the rider is refused cleanly.
-    pub fn outcome_for_rider(&self, version: u64, own: &Outcome) -> Outcome {
-        let (found, in_force) = match self {
-            Writing::Querying(query) => (query.seen.newest.version, query.seen.newest.version),
-            Writing::Finishing { finish, found, .. } => (*found, finish.record().tag().version),
-        };
-        match own {
-            // The rider may be small enough to fit, so it is worth trying again.
-            Outcome::Failed(Failure::Uncertain | Failure::OutOfMemory) => {
-                Outcome::Failed(Failure::NoQuorum)
-            }
-            // The record may have been complete before the rider began.
-            Outcome::Written { .. }
-                if matches!(self, Writing::Finishing { is_repeat: true, .. }) =>
-            {
-                Outcome::Failed(Failure::NoQuorum)
-            }
-            Outcome::Written { .. } if (1..=found).contains(&version) => {
-                Outcome::Stale { version: in_force }
-            }
-            own => own.clone(),
-        }
+    pub fn is_finishing(&self) -> bool {
+        matches!(self.stage, Stage::Finishing(..))
     }
 
-    /// Whether the client's value has left this node.
+    pub fn is_pausing(&self) -> bool {
+        matches!(self.stage, Stage::Pausing)
+    }
+
+    /// Whether a client's value has left this node.
     pub fn may_take_effect(&self) -> bool {
-        matches!(self, Writing::Finishing { then: Outcome::Written { .. }, .. })
+        !self.attempts.is_empty()
     }
 
-    /// A write that has met a record in its way needs no room of its own.
+    /// What becomes of the write that came at this place, now that the round has had this `end`.
+    pub fn outcome_of(&self, place: usize, end: &Outcome) -> Outcome {
+        let has_left = self.attempts.iter().any(|(_, effect)| effect.shown.contains(&place));
+        match (&self.stage, end) {
+            (Stage::Ended(outcomes), _) => outcomes[place].clone(),
+            (_, &Outcome::Failed(failure)) if !has_left => {
+                Outcome::Failed(self.batch.clean_failure(place, failure))
+            }
+            _ => Outcome::Failed(Failure::Uncertain),
+        }
+    }
+
+    /// A write that has been sent the newest record may need no room of its own.
     pub fn lacks_room_at(&self, node: NodeId) -> bool {
-        let Writing::Querying(Query { seen, .. }) = self else { return false };
-        seen.blocker.is_none() && seen.without_room.contains(node)
+        let Some(Query { seen, .. }) = self.querying() else { return false };
+        seen.record.is_none() && seen.without_room.contains(node)
     }
 
     pub fn lacks_only_room(&self, membership: &Membership) -> bool {
-        let Writing::Querying(Query { seen, .. }) = self else { return false };
+        let Some(Query { seen, .. }) = self.querying() else { return false };
         let has_room = |node| seen.heard.contains(node) && !seen.without_room.contains(node);
         membership.is_write_quorum(|node| seen.heard.contains(node))
             && !membership.is_write_quorum(has_room)
     }
 
     pub fn into_finish(self) -> Option<Finish> {
-        match self {
-            Writing::Querying(_) => None,
-            Writing::Finishing { finish, .. } => Some(finish),
+        if let Stage::Finishing(finish, _) = self.stage { Some(finish) } else { None }
+    }
+
+    /// Takes in a reply to its query, and does nothing about it.
+    pub fn hear(&mut self, reply: Reply, context: &mut Context) {
+        if let Stage::Querying(query) = &mut self.stage {
+            query.hear(reply, context.membership);
+            let promised = &mut query.seen.promised;
+            let known = context.note_minimum(query.seen.epoch, self.version, promised.minimum);
+            (promised.counter, promised.minimum) = (promised.counter.max(known), known);
         }
     }
 
     pub fn on_reply(&mut self, reply: Reply, context: &mut Context) -> Option<Outcome> {
-        match self {
-            Writing::Querying(query) => query.hear(reply, context.membership),
-            Writing::Finishing { finish, then, .. } => {
-                return finish.on_reply(reply, context).map(|_| then.clone());
+        let (Stage::RaisingLimit(finish) | Stage::Finishing(finish, _)) = &mut self.stage else {
+            self.hear(reply, context);
+            return self.advance(context);
+        };
+        match (finish.on_reply(reply, context)?, &mut self.stage) {
+            (Finished::Outbid, _) => self.pause(context),
+            (Finished::Complete(record, _), Stage::Finishing(_, outcomes)) => {
+                let outcomes = std::mem::take(outcomes);
+                return Some(self.end(outcomes, Some(record)));
+            }
+            (Finished::Complete(_, limits), _) => {
+                self.limits = limits;
+                self.propose(context);
             }
         }
-        self.advance(context)
-    }
-
-    /// Does what the replies to its query so far call for.
-    pub fn advance(&mut self, context: &mut Context) -> Option<Outcome> {
-        let Writing::Querying(query) = self else { return None };
-        let (record, then) = match query.decide(context) {
-            Step::Wait if query.awaited.is_empty() && !query.presumed.is_empty() => {
-                query.ask_presumed(context);
-                return None;
-            }
-            Step::Wait => return None,
-            Step::Answer(outcome) => return Some(outcome),
-            Step::Finish(record, then) => (record, then),
-        };
-        let finish = Finish::begin(query.epoch, record, context);
-        let (found, is_repeat) = (query.seen.newest.version, query.is_repeat(context.settings));
-        *self = Writing::Finishing { finish, then, found, is_repeat };
         None
     }
 
     pub fn begin_again(&mut self, context: &mut Context) {
-        match self {
-            Writing::Querying(query) => query.begin_again(context),
-            Writing::Finishing { finish, .. } => finish.begin_again(context),
+        match &mut self.stage {
+            Stage::Querying(_) => self.query(context),
+            Stage::RaisingLimit(finish) | Stage::Finishing(finish, _) => {
+                finish.begin_again(context)
+            }
+            Stage::Pausing | Stage::Ended(_) => {}
         }
     }
 
     pub fn retry(&mut self, context: &mut Context) {
-        match self {
-            Writing::Querying(query) if query.presumed.is_empty() => {
-                let queued: Voters =
-                    query.awaited.iter().filter(|&it| context.is_queued_at(it)).collect();
-                query.send(
-                    |query, it| !(query.seen.heard.contains(it) || queued.contains(it)),
-                    context,
-                )
+        match &mut self.stage {
+            Stage::Querying(query) => query.retry(context),
+            Stage::Finishing(finish, _) if finish.needs_an_outbidder(context) => {
+                self.pause(context)
             }
-            Writing::Querying(query) if query.awaited.iter().all(|it| context.is_queued_at(it)) => {
-            }
-            Writing::Querying(query) => query.ask_presumed(context),
-            Writing::Finishing { finish, .. } => finish.retry(context),
+            Stage::RaisingLimit(finish) | Stage::Finishing(finish, _) => finish.retry(context),
+            Stage::Pausing => self.propose(context),
+            Stage::Ended(_) => {}
         }
+    }
+
+    fn querying(&self) -> Option<&Query> {
+        if let Stage::Querying(query) = &self.stage { Some(query) } else { None }
+    }
+
+    /// Does what the replies to its query so far call for.
+    fn advance(&mut self, context: &mut Context) -> Option<Outcome> {
+        let step = self.decide(self.querying()?, context);
+        let Stage::Querying(query) = &mut self.stage else { unreachable!("it has just decided") };
+        let Seen { epoch, newest, promised, .. } = query.seen;
+        let rival = if newest.version == self.version { newest.counter } else { 0 };
+        self.above = self.above.max(promised.counter).max(rival);
+        match step {
+            Step::Wait => query.ask_more(context),
+            Step::Answer(outcomes) => {
+                let record = query.seen.record.take();
+                return Some(self.end(outcomes, record));
+            }
+            Step::Fail(failure) => return Some(Outcome::Failed(failure)),
+            Step::RaiseLimit => {
+                let finish = Finish::of_limits(epoch, self.next_limits(context.now), context);
+                self.stage = Stage::RaisingLimit(finish);
+            }
+            Step::Propose(version) => {
+                self.version = version;
+                self.propose(context);
+            }
+            Step::Pause => self.pause(context),
+            Step::Help(record, outcomes) => self.help(epoch, record, outcomes, context),
+            Step::Store(record, parent, effect) => {
+                let limits = self.proposal.map(|_| self.next_limits(context.now));
+                let outcomes = effect.outcomes.clone();
+                if !effect.shown.is_empty() {
+                    self.attempts.push((Proposal::of(record.tag(), epoch), effect));
+                }
+                let finish =
+                    Finish::begin(epoch, record, parent, limits.unwrap_or_default(), context);
+                (self.epoch, self.stage) = (Some(epoch), Stage::Finishing(finish, outcomes));
+            }
+        }
+        None
+    }
+
+    fn decide(&self, query: &Query, context: &mut Context) -> Step {
+        let (membership, seen) = (context.membership, &query.seen);
+        let if_in_doubt = match self.may_take_effect() && query.has_heard_all(membership) {
+            true => Step::Fail(Failure::Uncertain),
+            false => Step::Wait,
+        };
+        if self.epoch.is_some_and(|epoch| epoch != seen.epoch) {
+            return Step::Fail(Failure::NoQuorum);
+        } else if !membership.is_read_quorum(|node| seen.told.contains(node)) {
+            // This node's own replica answers at once, so a quiet spell costs only the limit's two rounds.
+            let is_ahead = seen.is_over_limit && seen.newest.version < self.version;
+            return if is_ahead { Step::RaiseLimit } else { if_in_doubt };
+        }
+        let fixed = self.batch.fixed_proposal(context.settings).filter(|_| self.proposal.is_none());
+        let refusals = self.batch.refusals(seen, fixed);
+        if self.epoch.is_none() && refusals.iter().all(Option::is_some) {
+            return Step::Answer(refusals.into_iter().flatten().collect());
+        }
+        let mut contents = match &seen.record {
+            Some(record) if !record.is_bare() => Contents::of(Some(record)),
+            Some(_) if self.batch.needs_value(seen) || refusals.iter().any(Option::is_some) => {
+                return if seen.is_lost(membership) {
+                    Step::Fail(Failure::Lost)
+                } else {
+                    Step::Wait
+                };
+            }
+            None if self.batch.needs_value(seen) && seen.has_value => return Step::Wait,
+            // It is about to be replaced, so all that matters is whether there is a value.
+            _ => Contents {
+                version: seen.newest.version,
+                value: seen.has_value.then(|| Value::String([].into())),
+            },
+        };
+        let (effect, authorship) = match self.attempt_in(seen) {
+            Ok(Some(outcomes)) => (Effect { outcomes, shown: Each::new() }, None),
+            Ok(None) => self.batch.apply(&mut contents, refusals),
+            Err(()) => return self.lack_of_promises(seen).unwrap_or(if_in_doubt),
+        };
+
+        // An attempt above the newest record could still take effect, so it must be buried under another.
+        let is_outranked =
+            |(attempt, _): &(Proposal, _)| attempt.tag(seen.epoch, self.version) <= seen.newest;
+        let needs_no_record = authorship.is_none() && self.attempts.iter().all(is_outranked);
+        if needs_no_record && seen.is_settled {
+            return Step::Answer(effect.outcomes);
+        }
+        let authorship = authorship.or(seen.record.as_ref().map(Record::authorship));
+        let step =
+            match (self.choose_proposal(contents.version, fixed, seen, context), &seen.record) {
+                (Ok((proposal, parent)), _) if !(needs_no_record && parent == Parent::None) => {
+                    let tag = proposal.tag(seen.epoch, contents.version);
+                    let record = contents.to_record(&self.key, tag, authorship.unwrap_or_default());
+                    Step::Store(record, parent, effect)
+                }
+                // The client may act on the answer, so the record that it rests on must be complete.
+                (_, Some(record)) if needs_no_record && self.epoch.is_none() => {
+                    Step::Help(record.clone(), effect.outcomes)
+                }
+                (choice, _) => return choice.err().unwrap_or(Step::Wait),
+            };
+        once_members_are_ready(step, query, membership)
+    }
+
+    /// The outcomes of the earlier attempt that the newest record shows, if it shows one. An error if there is
+    /// no telling. A versioned write knows itself by its value.
+    fn attempt_in(&self, seen: &Seen) -> Result<Option<Each<Outcome>>, ()> {
+        let attempt = match seen.descent {
+            _ if self.version > 0 || self.attempts.is_empty() => None,
+            Descent::Apart => None,
+            Descent::From(proposal) => self.attempts.iter().find(|it| it.0 == proposal),
+            // If nobody saw it, it can be ordered just before that blind write.
+            Descent::Overwritten if self.batch.is_unconditional() => self.attempts.first(),
+            Descent::Overwritten | Descent::Unknown => return Err(()),
+        };
+        Ok(attempt.map(|(_, effect)| effect.outcomes.clone()))
+    }
+
+    /// What a record of this version may be stored under now, or else what must come first.
+    #[expect(clippy::result_large_err, reason = "its caller returns a step either way")]
+    fn choose_proposal(
+        &self,
+        version: u64,
+        fixed: Option<Proposal>,
+        seen: &Seen,
+        context: &mut Context,
+    ) -> Result<(Proposal, Parent), Step> {
+        let Some(proposal) = self.proposal else {
+            // A blind write among changes would hide from them what had become of their attempts.
+            if fixed.is_none() && seen.promised.counter > seen.promised.minimum {
+                return Err(Step::Propose(version));
+            }
+            // A record that outranks a stamp was not complete when its write began.
+            let counter = (seen.floor().counter + 1).max(self.began.min(HIGHEST_CLOCK));
+            let drawn = || Proposal { counter, writer: context.shared.unique.draw() };
+            return Ok((fixed.unwrap_or_else(drawn), Parent::None));
+        };
+        if version != self.version {
+            Err(if self.may_take_effect() { Step::Wait } else { Step::Propose(version) })
+        } else if let Some(step) = self.lack_of_promises(seen) {
+            Err(step)
+        } else if proposal.tag(seen.epoch, version) <= seen.newest {
+            Err(Step::Propose(version))
+        } else if context.membership.is_read_quorum(|node| seen.promisers.contains(node)) {
+            Ok((proposal, Parent::Record(Proposal::of(seen.newest, seen.epoch))))
+        } else {
+            Err(Step::Wait)
+        }
+    }
+
+    /// A promise above every record belongs to a change that is under way, and that is left to finish.
+    fn lack_of_promises(&self, seen: &Seen) -> Option<Step> {
+        let is_under_way = seen.promised.counter > seen.promised.minimum.max(seen.newest.counter);
+        match (seen.is_outbid, is_under_way) {
+            (true, true) => Some(Step::Pause),
+            (true, false) => Some(Step::Propose(self.version)),
+            (false, _) => seen.is_over_limit.then_some(Step::RaiseLimit),
+        }
+    }
+
+    /// A change that has lost bids ahead of the clock by more than its age, so that newer ones give way to it.
+    fn propose(&mut self, context: &mut Context) {
+        let age = if self.losses > 0 { context.now.abs_diff(self.began) } else { 0 };
+        let clock = context.now.min(HIGHEST_CLOCK) + age.min(LEAD / 4) * 2;
+        let stamp = self.batch.writes().filter_map(Write::counter).max().unwrap_or(0);
+        self.above = self.above.max(context.minimum(self.version)).max(stamp.min(HIGHEST_LEAP));
+        self.above = clock.max(self.above + 1 + u64::from(self.losses));
+        self.proposal =
+            Some(Proposal { counter: self.above, writer: context.shared.unique.draw() });
+        self.proposed_at = context.now;
+        self.query(context);
+    }
+
+    fn query(&mut self, context: &mut Context) {
+        let prepare = self.proposal.map(|proposal| {
+            let attempts = self.attempts.iter().map(|attempt| attempt.0).collect();
+            Box::new(Prepare { proposal, limits: self.limits, attempts })
+        });
+        let (key, size_bytes) = (self.key.clone(), self.batch.size_bytes());
+        let request = Request::Query { key, version: self.version, size_bytes, prepare };
+        // A higher version does not show whether an attempt took effect before it.
+        let highest_version = if self.may_take_effect() { self.version } else { u64::MAX };
+        let seen = Seen::new(self.epoch.unwrap_or(0), self.helped.clone());
+        self.stage = Stage::Querying(Query::begin(request, highest_version, seen, context));
+    }
+
+    fn help(&mut self, epoch: Epoch, record: Record, then: Each<Outcome>, context: &mut Context) {
+        (self.version, self.above) = (record.tag().version, record.tag().counter);
+        (self.epoch, self.helped) = (Some(epoch), Some(record.clone()));
+        let finish = Finish::begin(epoch, record, Parent::Unknown, Limits::default(), context);
+        self.stage = Stage::Finishing(finish, then);
+    }
+
+    /// For a random time, which grows with its losses and with how long the last try took.
+    fn pause(&mut self, context: &mut Context) {
+        if let Stage::Finishing(finish, _) = std::mem::replace(&mut self.stage, Stage::Pausing) {
+            self.above = self.above.max(finish.outbid_by());
+            finish.retract(context);
+        }
+        let took = context.now.abs_diff(self.proposed_at).clamp(GRANULE, INTERVAL);
+        let longest = (took << self.losses.min(3)).min(INTERVAL);
+        let luck = xxh3_64(&context.shared.unique.draw().to_le_bytes());
+        self.losses += 1;
+        context.retry_in(1 + luck % longest);
+    }
+
+    fn next_limits(&self, now: Micros) -> Limits {
+        Limits::new(self.version, (now.min(HIGHEST_CLOCK) + LEAD).max(self.above + INTERVAL))
+    }
+
+    fn end(&mut self, outcomes: Each<Outcome>, record: Option<Record>) -> Outcome {
+        self.stage = Stage::Ended(outcomes);
+        Outcome::Read(record)
     }
 }
 
-impl Query {
-    pub fn begin(write: Write, context: &mut Context) -> Query {
-        let (round, epoch, seen, presumed, awaited) = Default::default();
-        let mut query = Query { write, began: context.now, round, epoch, seen, presumed, awaited };
-        query.begin_again(context);
-        query
+/// Nothing is stored until a write quorum seems to be up, so that an outage gives a clean refusal and not an
+/// uncertain write.
+fn once_members_are_ready(step: Step, query: &Query, membership: &Membership) -> Step {
+    let held_bytes = query.seen.record.as_ref().map(Record::size_bytes);
+    let grows = matches!(&step, Step::Store(record, ..) if Some(record.size_bytes()) > held_bytes);
+    let has_room = |node| !(grows && query.seen.without_room.contains(node));
+    if !membership.is_write_quorum(has_room) {
+        Step::Fail(Failure::OutOfMemory)
+    } else if membership.is_write_quorum(|node| query.is_up(node) && has_room(node)) {
+        step
+    } else {
+        Step::Wait
     }
-
-    pub fn begin_again(&mut self, context: &mut Context) {
-        (self.epoch, self.seen, self.awaited) = Default::default();
-        (self.round, self.presumed) = (context.new_round(), presume(context));
-        self.send(|query, node| !query.presumed.contains(node), context);
-        self.set_retry(context);
-    }
-
-    pub fn awaits(&self, round: RoundId) -> bool {
-        self.round == round
-    }
-
-    pub fn set_retry(&self, context: &mut Context) {
-        let patience = self.awaited.iter().map(|node| context.patience(node)).max();
-        let has_spare_replicas = self.presumed.iter().any(|it| context.membership.is_replica(it));
-        context.retry_in(patience.filter(|_| has_spare_replicas).unwrap_or(SLOW_ROUND));
-    }
-
-    /// False unless this is the write that was announced. Its client's password may have been revoked since
-    /// the query, which vouches only for what was sent before it.
-    pub fn take_up(&mut self, write: &Write) -> bool {
-        let Write { key, version, command, .. } = std::mem::replace(&mut self.write, write.clone());
-        (&key, version, &command) == (&write.key, write.version, &write.command)
-    }
-
-    fn send(&mut self, is_chosen: impl Fn(&Query, NodeId) -> bool, context: &mut Context) {
-        let value = self.value().flatten().map(Value::as_bytes);
-        let size_bytes = Record::size_for(&self.write.key, value) as u32;
-        for &node in context.membership.members() {
-            if is_chosen(self, node) {
-                self.awaited.insert(node);
-                let (key, version) = (self.write.key.clone(), self.write.version);
-                context.ask(node, self.round, Request::Query { key, version, size_bytes });
-            }
-        }
-    }
-
-    /// Those that were asked first are late or have refused, so asking them again can wait a retry.
-    fn ask_presumed(&mut self, context: &mut Context) {
-        let presumed = std::mem::take(&mut self.presumed);
-        self.send(|_, node| presumed.contains(node), context);
-        context.retry_in(SLOW_ROUND);
-    }
-
-    /// A read quorum of replicas is enough to know the newest tag. But nothing is stored until a
-    /// write quorum seems to be up, so that an outage gives a clean refusal and not an uncertain write.
-    fn decide(&self, context: &mut Context) -> Step {
-        let (membership, seen) = (context.membership, &self.seen);
-        let has_told = |node| seen.heard.contains(node) && membership.is_replica(node);
-        let is_up = |node| seen.heard.contains(node) || self.presumed.contains(node);
-        let has_room = |node| !seen.without_room.contains(node);
-        match &seen.blocker {
-            _ if !membership.is_read_quorum(has_told) => Step::Wait,
-            _ if self.is_turned_down(context.settings) => {
-                Step::Answer(Outcome::Floor(self.period(), seen.newest))
-            }
-            _ if self.value().is_none() || !self.is_in_its_epoch() => {
-                Step::Answer(Outcome::Failed(Failure::NoQuorum))
-            }
-            // Without the value there is no telling whether this write is the one in force.
-            Some(blocker) if blocker.is_bare() => {
-                let lacks_it = |&node: &NodeId| seen.bare.contains(&(node, seen.newest));
-                let is_lost = membership.members().iter().all(lacks_it);
-                if is_lost { Step::Answer(Outcome::Failed(Failure::Lost)) } else { Step::Wait }
-            }
-            Some(blocker) if seen.is_settled => Step::Answer(self.verdict(blocker)),
-            // The client may act on the answer, so the record that it rests on must be complete.
-            Some(blocker) if membership.is_write_quorum(is_up) => {
-                Step::Finish(blocker.clone(), self.verdict(blocker))
-            }
-            None if self.leaps_too_far() => Step::Answer(Outcome::Failed(Failure::NoQuorum)),
-            None if !membership.is_write_quorum(has_room) => {
-                Step::Answer(Outcome::Failed(Failure::OutOfMemory))
-            }
-            None if membership.is_write_quorum(|node| is_up(node) && has_room(node)) => {
-                Step::Finish(self.record(context), Outcome::Written { existed: seen.has_value })
-            }
-            _ => Step::Wait,
-        }
-    }
-
-    pub fn hear(&mut self, reply: Reply, membership: &Membership) {
-        self.awaited.remove(reply.from);
-        let Some((epoch, Answer::Newest { tag, is_settled, has_value, no_room, blocker, era })) =
-            reply.answer
-        else {
-            return;
-        };
-        match EpochCheck::advance(&mut self.epoch, epoch) {
-            EpochCheck::Older => return,
-            EpochCheck::Same => {}
-            EpochCheck::Newer => self.seen = Seen::default(),
-        }
-        let seen = &mut self.seen;
-        seen.heard.insert(reply.from);
-        if era != 0 {
-            seen.era = era;
-        }
-        if no_room {
-            seen.without_room.insert(reply.from);
-        }
-        let is_bare = |blocker: &Option<Record>| blocker.as_ref().is_some_and(Record::is_bare);
-        seen.bare.retain(|&(node, _)| node != reply.from);
-        seen.bare.extend(is_bare(&blocker).then_some((reply.from, tag)));
-        if membership.is_notary(reply.from) || tag < seen.newest {
-            return;
-        }
-        if (tag, !is_bare(&blocker), is_settled)
-            > (seen.newest, !is_bare(&seen.blocker), seen.is_settled)
-        {
-            (seen.newest, seen.is_settled, seen.has_value, seen.blocker) =
-                (tag, is_settled, has_value, blocker);
-        }
-    }
-
-    fn period(&self) -> Period {
-        Period { epoch: self.epoch, era: self.seen.era }
-    }
-
-    /// A reset may have opened a later epoch. An announced query can be older than the peek, and what it found may
-    /// since have been reset. And a shard that is restored from backups goes back to a lower epoch.
-    fn is_in_its_epoch(&self) -> bool {
-        !self.write.only_seeks_floor()
-            && self.write.last_epoch.is_none_or(|last| last.matches(self.period()))
-    }
-
-    /// Such a write is answered with the floor, by which its sender may rank it again.
-    fn is_turned_down(&self, settings: &Settings) -> bool {
-        if self.is_repeat(settings) && self.is_in_its_epoch() {
-            // The copy that stored it has checked the guess. Only that one knows what a delete found.
-            return self.value() == Some(None);
-        }
-        let is_outranked = self.write.version == 0
-            && self.seen.blocker.is_none()
-            && Some(self.seen.newest.counter) >= self.write.counter();
-        self.write.is_guess() && (!self.is_in_its_epoch() || is_outranked)
-    }
-
-    /// Whether the newest record is that of another copy of this plain write.
-    fn is_repeat(&self, settings: &Settings) -> bool {
-        let Write { version: 0, stamp: Some(stamp), .. } = self.write else {
-            return false;
-        };
-        self.seen.newest.counter == stamp.counter
-            && self.seen.newest.writer
-                == fingerprint(Some(stamp.nonce), self.value().flatten(), settings)
-    }
-
-    fn leaps_too_far(&self) -> bool {
-        self.write.counter() > Some(HIGHEST_LEAP.max(self.seen.newest.counter + 1))
-    }
-
-    fn verdict(&self, blocker: &Record) -> Outcome {
-        Contents::of(Some(blocker)).apply(self.write.version, &self.write.command).outcome
-    }
-
-    /// `None` for a command that needs the register's value, which no query fetches.
-    fn value(&self) -> Option<Option<&Value>> {
-        if let Command::Put(value) = &self.write.command { Some(value.as_ref()) } else { None }
-    }
-
-    fn record(&self, context: &mut Context) -> Record {
-        let Write { ref key, version, authorship, stamp, .. } = self.write;
-        let (counter, writer) = match (version, stamp) {
-            // A record that outranks this one was not complete when the write began.
-            (0, Some(Stamp { nonce, counter, .. })) => {
-                (counter, fingerprint(Some(nonce), self.value().flatten(), context.settings))
-            }
-            (0, None) => {
-                let counter = (self.seen.newest.counter + 1).max(self.began.min(HIGHEST_CLOCK));
-                (counter, context.shared.unique.draw())
-            }
-            // Every copy of a versioned write makes the same record, so one that comes late can
-            // change nothing, not even the outcome of a contest between two values of one version.
-            _ => (0, fingerprint(None, self.value().flatten(), context.settings)),
-        };
-        let tag = Tag { epoch: self.epoch, version, counter, writer };
-        let has_floor = version == 0 && stamp.is_some_and(|it| !it.is_guess);
-        assert!(tag > self.seen.newest || has_floor || self.is_repeat(context.settings));
-        Contents { version, value: self.value().flatten().cloned() }.to_record(key, tag, authorship)
-    }
-}
-
-/// The members that a write need not ask: those that are ready, but for a read quorum of replicas.
-/// That is the one which this node's reads use, so that the query shares their packets.
-fn presume(context: &Context) -> Voters {
-    let Context { shard, membership, now, .. } = *context;
-    let choice = &context.shared.choice;
-    let mut ranked = choice.rank(shard, membership, context.shared.node, now);
-    ranked.retain(|node| membership.is_replica(*node));
-    let needed = membership.complete_read_quorum(|_| false, &ranked).unwrap_or(ranked);
-    let is_spared = |&node: &NodeId| !needed.contains(&node) && choice.is_ready(shard, node, now);
-    membership.members().iter().copied().filter(is_spared).collect()
-}
-
-/// Keyed, so that nobody can find two values with one tag.
-fn fingerprint(nonce: Option<u128>, value: Option<&Value>, settings: &Settings) -> u128 {
-    let mut hasher = blake3::Hasher::new_keyed(&settings.digest_key);
-    if let Some(nonce) = nonce {
-        hasher.update(b"nonce").update(&nonce.to_le_bytes());
-    }
-    if let Some(Value::Hash(_)) = value {
-        hasher.update(b"hash");
-    }
-    let value = value.map(Value::as_bytes);
-    hasher.update(if value.is_some() { b"value" } else { b"tombstone" });
-    hasher.update(value.unwrap_or_default());
-    u128::from_le_bytes(*hasher.finalize().as_bytes().first_chunk().expect("32 bytes"))
 }

@@ -30,27 +30,13 @@ pub(super) struct Relay {
     is_in_doubt: bool,
     /// A refusal that another try would not change.
     verdict: Option<Outcome>,
-    start: Start,
     /// When [`Relay::on_timeout`] is due.
     pub due_at: Option<Micros>,
 }
 
-/// What was seen of the register after a versioned write began, and before any copy of it left.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum Start {
-    /// A floor below the write's version.
-    Ahead,
-    Unknown,
-}
-
 impl Relay {
     /// The first copy goes to `first`, if there is one.
-    pub fn begin(
-        operation: Operation,
-        start: Start,
-        first: Option<NodeId>,
-        context: &mut Context,
-    ) -> Relay {
+    pub fn begin(operation: Operation, first: Option<NodeId>, context: &mut Context) -> Relay {
         let mut relay = Relay {
             operation,
             awaited: Voters::default(),
@@ -60,7 +46,6 @@ impl Relay {
             lister: None,
             is_in_doubt: false,
             verdict: None,
-            start,
             due_at: None,
         };
         context.budgets[Hedged::Relay as usize].on_request(context.now);
@@ -97,9 +82,6 @@ impl Relay {
                     (self.verdict, self.due_at) = (Some(Outcome::Failed(Failure::NoQuorum)), None);
                     return;
                 }
-                if floor.version < self.operation.version() {
-                    self.start = Start::Ahead;
-                }
                 return self.send_copy(Some(from), context);
             }
             None if was_finding => {}
@@ -109,8 +91,10 @@ impl Relay {
             // It may have asked members that the shard has left long ago.
             Some(Outcome::Failed(Failure::Halted)) if is_outsider(from, context) => {}
             Some(outcome) => {
-                if let (Outcome::Written { .. }, Operation::Write(write)) =
-                    (&outcome, &self.operation)
+                if let (
+                    Outcome::Written { .. } | Outcome::Changed { .. },
+                    Operation::Write(write),
+                ) = (&outcome, &self.operation)
                 {
                     context.ranks.on_written(context.shard, write);
                 }
@@ -155,6 +139,12 @@ impl Relay {
         }
     }
 
+    pub fn on_uncertain(&self, context: &mut Context) {
+        if let Operation::Write(write) = &self.operation {
+            context.ranks.on_uncertain(write);
+        }
+    }
+
     pub fn lister(&self) -> Option<NodeId> {
         self.lister
     }
@@ -170,14 +160,7 @@ impl Relay {
     /// `None` while it is worth waiting.
     pub fn outcome(&self) -> Option<Outcome> {
         let is_known = match &self.verdict {
-            Some(verdict) if verdict.is_success() || !self.may_have_written() => true,
-            // One copy met a higher version, and another may have been in force before that. It
-            // makes no difference: this write began first, so it took effect and was replaced.
-            Some(Outcome::Stale { version })
-                if self.start == Start::Ahead && *version > self.operation.version() =>
-            {
-                return Some(Outcome::Written { existed: true });
-            }
+            Some(verdict) if self.is_final(verdict) => true,
             Some(_) => self.awaited.is_empty(),
             None => self.awaited.is_empty() && (self.due_at.is_none() || !self.may_repeat()),
         };
@@ -187,10 +170,17 @@ impl Relay {
     /// The most that can be said now.
     pub fn give_up(&self) -> Outcome {
         match &self.verdict {
-            Some(verdict) if verdict.is_success() || !self.may_have_written() => verdict.clone(),
+            Some(verdict) if self.is_final(verdict) => verdict.clone(),
             _ if self.may_have_written() => Outcome::Failed(Failure::Uncertain),
             _ => Outcome::Failed(Failure::NoQuorum),
         }
+    }
+
+    /// Whether no other copy can make this untrue. A version has one winner, but a higher version does not
+    /// show who that was.
+    fn is_final(&self, verdict: &Outcome) -> bool {
+        let has_lost = *verdict == Outcome::Stale { version: self.operation.version() };
+        verdict.is_success() || has_lost || !self.may_have_written()
     }
 
     /// The caller is never given an outcome of the wrong kind, whatever comes from the network.
@@ -202,7 +192,11 @@ impl Relay {
                 !record.as_ref().is_some_and(Record::is_bare)
             }
             (Operation::Write(write), Outcome::Floor(..)) => write.is_guess() || write.version == 0,
-            (write, Outcome::Written { .. } | Outcome::Stale { .. }) => write.is_write(),
+            (Operation::Write(write), Outcome::Written { .. } | Outcome::Changed { .. }) => {
+                matches!(write.command, Command::Put(_))
+                    == matches!(outcome, Outcome::Written { .. })
+            }
+            (write, Outcome::Stale { .. }) => write.is_write(),
             (Operation::List { .. }, Outcome::Listed(_)) | (_, Outcome::Failed(_)) => true,
             _ => false,
         }

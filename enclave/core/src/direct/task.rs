@@ -1,8 +1,8 @@
 //! One operation of a direct client, from its first calls to its outcome.
 //!
 //! A read peeks, and is relayed to a node only if that gives no answer. A versioned write peeks first, and
-//! is then relayed. So one that is behind is never sent, and if there has to be a second copy, the peek tells
-//! what a refusal of that copy means. Its coordinator is told of it at once, and makes its query meanwhile.
+//! is then relayed. So one that is behind is never sent. Its coordinator is told of it at once, and
+//! makes its query meanwhile.
 //! A listing has no limit on its length, so it is awaited past the deadline while its first node is alive.
 //! A plain write is relayed at once if its coordinator is vouched for, and otherwise peeks to find one alive.
 
@@ -10,7 +10,7 @@ use smallvec::SmallVec;
 
 use super::nodes::Way;
 use super::peek::Peek;
-use super::relay::{Relay, Start, choose_coordinator};
+use super::relay::{Relay, choose_coordinator};
 use super::{Ask, CallId, CallReply, Context};
 use crate::rank::Ranks;
 use crate::timing::{DEAD_CONNECTION, DEADLINE, INTERVAL};
@@ -107,8 +107,7 @@ impl Task {
             }
             (Operation::Read { .. }, Way::Through(node)) => {
                 context.counts.diverted += 1;
-                let relay =
-                    Relay::begin(self.operation.clone(), Start::Unknown, Some(node), context);
+                let relay = Relay::begin(self.operation.clone(), Some(node), context);
                 self.relay = Some(Box::new(relay));
             }
             (Operation::Read { key }, Way::Direct) => {
@@ -125,12 +124,7 @@ impl Task {
                     let mut guess = write.clone();
                     let named = self.last_epoch.filter(|last| last.era != 0).unwrap_or(latest);
                     context.ranks.guess(&mut guess, named);
-                    self.relay = Some(Box::new(Relay::begin(
-                        guess.into(),
-                        Start::Unknown,
-                        coordinator,
-                        context,
-                    )));
+                    self.relay = Some(Box::new(Relay::begin(guess.into(), coordinator, context)));
                     return None;
                 }
                 if let Some(node) = coordinator.filter(|_| write.version > 0) {
@@ -205,7 +199,7 @@ impl Task {
         } else if self.relay.is_none() && context.is_outdated() {
             return Some(Outcome::Failed(Failure::NoQuorum));
         }
-        let mut start = None;
+        let mut may_leave = false;
         match (&self.operation, &mut self.peek) {
             (Operation::Read { .. }, Some(peek)) => {
                 if let Verdict::Current(record) = peek.readings.verdict(context.membership) {
@@ -222,12 +216,11 @@ impl Task {
                 {
                     return Some(Contents::of(Some(record)).apply(version, command).outcome);
                 }
-                start = start_of(version, peek, context)
+                may_leave = is_placed(version, peek, context)
             }
             _ => {}
         }
-        let is_peeking =
-            start.is_none() && self.peek.as_ref().is_some_and(|it| it.due_at.is_some());
+        let is_peeking = !may_leave && self.peek.as_ref().is_some_and(|it| it.due_at.is_some());
         if !is_peeking && self.relay.is_none() && !self.is_over(context.now) {
             // A replica's late reply may still answer a read. A write has no more use for one.
             let is_read = matches!(self.operation, Operation::Read { .. });
@@ -242,8 +235,7 @@ impl Task {
             {
                 return Some(Outcome::Failed(Failure::NoQuorum));
             }
-            let start = start.unwrap_or(Start::Unknown);
-            self.relay = Some(Box::new(Relay::begin(operation, start, None, context)));
+            self.relay = Some(Box::new(Relay::begin(operation, None, context)));
             context.relayed.extend(self.relayed_read().cloned());
         }
         let outcome = self.relay.as_ref().and_then(|relay| relay.outcome());
@@ -258,7 +250,11 @@ impl Task {
             self.watch_at = self.watch_at.min(context.now.saturating_add(patience));
         }
         let is_over = self.is_over(context.now) && patience == 0;
-        outcome.or_else(|| is_over.then(give_up))
+        let outcome = outcome.or_else(|| is_over.then(give_up));
+        if let (Some(Outcome::Failed(Failure::Uncertain)), Some(relay)) = (&outcome, &self.relay) {
+            relay.on_uncertain(context);
+        }
+        outcome
     }
 
     pub fn read_key(&self) -> Option<&Key> {
@@ -293,16 +289,12 @@ impl Task {
     }
 }
 
-/// Where a write of this version stands, once its peek has shown that.
-fn start_of(version: u64, peek: &mut Peek, context: &mut Context) -> Option<Start> {
-    let floor = peek.readings.floor(context.membership)?;
-    if version == 0 {
-        Some(Start::Unknown)
-    } else if floor.version < version {
-        Some(Start::Ahead)
-    } else {
-        peek.need_value(context);
-        let is_current = matches!(peek.readings.verdict(context.membership), Verdict::Current(_));
-        is_current.then_some(Start::Unknown)
+/// Whether its peek has shown where a write of this version stands.
+fn is_placed(version: u64, peek: &mut Peek, context: &mut Context) -> bool {
+    let Some(floor) = peek.readings.floor(context.membership) else { return false };
+    if version == 0 || floor.version < version {
+        return true;
     }
+    peek.need_value(context);
+    matches!(peek.readings.verdict(context.membership), Verdict::Current(_))
 }

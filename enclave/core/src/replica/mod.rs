@@ -19,6 +19,7 @@ mod crossing;
 mod fenced;
 mod lives;
 mod logged;
+mod promises;
 mod pull;
 mod quota;
 mod rebuild;
@@ -47,9 +48,9 @@ use crate::table::Table;
 use crate::timing::MEMORY;
 use crate::unique::Unique;
 use crate::{
-    Action, Answer, Entry, Epoch, Finding, Incarnation, Inquiry, Key, Log, Membership, Message,
-    Micros, NodeId, Order, Outbox, Page, PasswordId, Peeked, Position, Pull, Record, Refusal,
-    Report, Roll, RoundId, Settings, ShardId, Source, Standing, Tag, serving_peers,
+    Action, Answer, Entry, Epoch, Finding, Incarnation, Inquiry, Key, Limits, Log, Membership,
+    Message, Micros, NodeId, Order, Outbox, Page, PasswordId, Peeked, Position, Pull, Record,
+    Refusal, Report, Roll, RoundId, Settings, ShardId, Source, Standing, Tag, serving_peers,
 };
 
 #[derive(Clone, Hash)]
@@ -175,6 +176,13 @@ impl Replica {
         } else if self.is_crossed_by(membership) {
             self.may_have_missed_moves = false;
         }
+        // Promises are given by the side that reads.
+        if let State::Serving(serving) | State::Crossing(Crossing { serving, .. }) = &mut self.state
+            && (membership.side() != self.membership.side()
+                || self.membership.may_move_twice_by(membership))
+        {
+            serving.promises.promise_up_to_limits();
+        }
         self.membership = Arc::new(membership.clone());
         match &mut self.state {
             State::Recovering(recovering) => recovering.on_new_membership(),
@@ -255,7 +263,7 @@ impl Replica {
                 let is_witnessed =
                     matches!((source, &pull), (Source::Serving { .. }, _) | (_, Pull::Enrol(_)));
                 let is_willing = pull != Pull::Sponsor || self.can_sponsor();
-                let mut page = self.offer(source).map(|table| serve(table, pull));
+                let mut page = self.offer(source).map(|table| serve(table, self.limits(), pull));
                 page.take_if(|_| !is_willing);
                 let page = page.map(|page| match self.roll().filter(|_| is_witnessed) {
                     Some(roll) => Page::WithRoll(roll, Box::new(page)),
@@ -289,9 +297,9 @@ impl Replica {
                 }
                 None
             }
-            Message::Settle { epoch, key, tag, .. } => {
+            Message::Settle { epoch, key, tag, limits, .. } => {
                 if let State::Serving(serving) = &mut self.state {
-                    serving.settle(epoch, &key, tag);
+                    serving.settle(epoch, &key, tag, limits);
                 }
                 None
             }
@@ -619,6 +627,10 @@ impl Replica {
         }
     }
 
+    fn limits(&self) -> Limits {
+        if let State::Serving(it) = &self.state { it.promises.limits } else { Limits::default() }
+    }
+
     fn lives(&mut self) -> Option<&mut Lives> {
         match &mut self.state {
             State::Serving(Serving { lives, .. })
@@ -758,9 +770,9 @@ impl Context<'_> {
     }
 }
 
-fn serve(table: &Table, pull: Pull) -> Page {
+fn serve(table: &Table, limits: Limits, pull: Pull) -> Page {
     match pull {
-        Pull::Fingerprints => Page::Fingerprints(table.fingerprints().collect()),
+        Pull::Fingerprints => Page::Fingerprints(table.fingerprints().collect(), limits),
         Pull::Index { buckets, after, pages } => transfer::index(table, &buckets, after, pages),
         Pull::Fetch { keys } => transfer::fetch(table, &keys),
         Pull::Enrol(_) | Pull::Sponsor => Page::Enrolled,

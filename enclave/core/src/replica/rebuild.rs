@@ -7,7 +7,7 @@ use std::sync::Arc;
 use super::logged::Logged;
 use super::transfer::Target;
 use crate::table::Table;
-use crate::{Epoch, Fingerprint, Log, Record, Settings, ShardId, Tag, Usage};
+use crate::{Epoch, Fingerprint, Limits, Log, Record, Settings, ShardId, Tag, Usage};
 
 /// A turn ends with the bucket in which it has been through this many pages' worth of registers. It
 /// holds the shard's lock, and a node answers no survey until it has had that.
@@ -25,6 +25,7 @@ pub(super) struct Rebuild {
     pub logged: Logged,
     /// Only a recovery leaves records to a checkpoint.
     pub may_defer: bool,
+    pub limits: Limits,
 }
 
 impl Rebuild {
@@ -39,6 +40,7 @@ impl Rebuild {
             on_disk: None,
             logged,
             may_defer: false,
+            limits: Limits::default(),
         }
     }
 
@@ -233,6 +235,10 @@ impl Target for Rebuild {
                 self.logged.keep(record, held, shard, log);
             }
         }
+    }
+
+    fn learn_limits(&mut self, limits: Limits) {
+        self.limits.raise_to(limits);
     }
 
     fn reuse_bucket(&mut self, bucket: u16, theirs: Fingerprint) -> bool {

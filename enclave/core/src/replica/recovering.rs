@@ -122,7 +122,10 @@ impl Recovering {
         // An earlier incarnation may have confirmed any record that is not settled yet.
         table.expose_unsettled();
         self.rebuild.logged.serve_in(self.epoch, context.me.shard, context.log);
-        Some(Serving::new(self.epoch, table, self.rebuild.logged, self.lives.take()))
+        let mut serving = Serving::new(self.epoch, table, self.rebuild.logged, self.lives.take());
+        serving.promises.limits = self.rebuild.limits;
+        serving.promises.promise_up_to_limits();
+        Some(serving)
     }
 
     fn copy(&mut self, peers: &[(NodeId, Report)], is_early: bool, context: &mut Context) {

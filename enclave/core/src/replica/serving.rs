@@ -2,6 +2,7 @@
 
 use super::lives::Lives;
 use super::logged::Logged;
+use super::promises::Promises;
 use super::pull::{Arrival, Progress, Puller};
 use super::quota::Quota;
 use super::rebuild::Rebuild;
@@ -12,8 +13,9 @@ use crate::register::Register;
 use crate::table::Table;
 use crate::timing::is_due;
 use crate::{
-    Answer, Content, Entry, Epoch, Era, Exposure, Log, MembershipNumber, Micros, NodeId, Peeked,
-    Period, Position, Reading, Record, Refusal, Report, Request, RoundId, ShardId, Tag,
+    Answer, Content, Entry, Epoch, Era, Exposure, Limits, Log, MembershipNumber, Micros, Newest,
+    NodeId, Peeked, Period, Position, Prepare, Reading, Record, Refusal, Report, Request, RoundId,
+    ShardId, Tag,
 };
 
 /// How often a replica compares itself with one of the others, to pick up writes that it missed.
@@ -30,6 +32,7 @@ pub(super) struct Serving {
     pub era: Era,
     table: Table,
     pub logged: Logged,
+    pub promises: Promises,
     pub quota: Quota,
     catch_up: Option<Transfer>,
     catch_up_at: Option<Micros>,
@@ -59,6 +62,7 @@ impl Serving {
             era: 0,
             table,
             logged,
+            promises: Promises::new(epoch),
             quota: Quota::default(),
             catch_up: None,
             catch_up_at: None,
@@ -98,7 +102,9 @@ impl Serving {
     ) -> Result<(Epoch, Answer, Position), Refusal> {
         let mut after = 0;
         let answer = match request {
-            Request::Store { epoch, .. } | Request::Confirm { epoch, .. }
+            Request::Store { epoch, .. }
+            | Request::RaiseLimits { epoch, .. }
+            | Request::Confirm { epoch, .. }
                 if epoch != self.epoch =>
             {
                 return Err(Refusal::Outdated);
@@ -127,10 +133,18 @@ impl Serving {
                 Answer::Read(Reading { exposed: Exposure::firm(have), ..Reading::default() })
             }
             Request::Compare { key, have, .. } => Answer::Read(read(self.table.get(&key), have)),
-            Request::Query { key, version, size_bytes } => {
-                self.query(&key, version, size_bytes as usize)
+            Request::Query { key, version, size_bytes, prepare } => {
+                // Only replicas' promises count, and every write quorum has one of each read quorum of those.
+                let prepare = prepare.filter(|_| !me.is_notary);
+                Answer::Newest(self.query(&key, version, size_bytes as usize, prepare.as_deref()))
             }
-            Request::Store { record, .. } => {
+            Request::Store { record, parent, .. }
+                if !(me.is_notary || self.promises.accept(&record, parent)) =>
+            {
+                Answer::Outbid(self.promises.promised(record.key(), record.tag().version))
+            }
+            Request::RaiseLimits { limits, .. } => self.store_limits(limits, me),
+            Request::Store { record, limits, .. } => {
                 // The reply says that this record or a higher one is on the disk.
                 if let Some(held) = self.table.newest(record.key())
                     && !record.outranks(Some(held))
@@ -140,7 +154,7 @@ impl Serving {
                 }
                 self.learn(&record, false, me.shard, log);
                 after = self.logged.position;
-                Answer::Stored { incarnation: me.incarnation, at_quota: self.quota.is_reached() }
+                self.store_limits(limits, me)
             }
             Request::Confirm { key, confirmation, .. } => {
                 if Tag::of(self.table.newest(&key)) < confirmation.tag {
@@ -159,7 +173,8 @@ impl Serving {
         Ok((self.epoch, answer, after))
     }
 
-    pub fn settle(&mut self, epoch: Epoch, key: &[u8], tag: Tag) {
+    pub fn settle(&mut self, epoch: Epoch, key: &[u8], tag: Tag, limits: Limits) {
+        self.promises.on_complete(epoch, limits);
         if epoch == self.epoch {
             self.table.settle(key, tag);
         }
@@ -211,6 +226,7 @@ impl Serving {
 
     /// Does the background work.
     pub fn poll(&mut self, peers: &[(NodeId, Report)], context: &mut Context) {
+        self.promises.poll(context.now);
         self.carry_on_copying(peers, context);
         self.lives.iter_mut().for_each(|lives| lives.compare(peers, context));
         self.catch_up(peers, context);
@@ -248,18 +264,40 @@ impl Serving {
         }
     }
 
-    fn query(&self, key: &[u8], version: u64, size_bytes: usize) -> Answer {
+    fn store_limits(&mut self, limits: Limits, me: Me) -> Answer {
+        self.learn_limits(limits);
+        Answer::Stored { incarnation: me.incarnation, at_quota: self.quota.is_reached() }
+    }
+
+    fn query(
+        &mut self,
+        key: &[u8],
+        version: u64,
+        size_bytes: usize,
+        prepare: Option<&Prepare>,
+    ) -> Newest {
         let register = self.table.get(key);
-        let newest = register.map(Register::newest);
-        let grows = newest.is_none_or(|it| size_bytes > it.size_bytes());
-        let blocker = newest.filter(|record| record.tag().version >= version.max(1));
-        Answer::Newest {
-            tag: Tag::of(newest),
-            is_settled: register.is_none_or(Register::is_settled),
-            has_value: newest.is_some_and(|record| record.content() != Content::Tombstone),
+        let mut is_settled = register.is_none_or(Register::is_settled);
+        let mut newest = register.map(Register::newest).cloned();
+        let grows = newest.as_ref().is_none_or(|it| size_bytes > it.size_bytes());
+        // The contest for a version goes on beneath a higher one, so that each contender learns who won.
+        if let Some(&since) = prepare.and_then(|prepare| prepare.attempts.first())
+            && Tag::of(newest.as_ref()).version > version
+            && let Some(accepted) = self.promises.accepted(key, version, since)
+        {
+            (newest, is_settled) = (accepted.cloned(), false);
+        }
+        let tag = Tag::of(newest.as_ref());
+        let promise = prepare.map(|prepare| self.promises.prepare(key, version, prepare, tag));
+        Newest {
+            tag,
+            is_settled,
+            has_value: newest.as_ref().is_some_and(|it| it.content() != Content::Tombstone),
             no_room: self.quota.is_reached() && grows,
-            blocker: blocker.cloned(),
+            record: newest.filter(|_| tag.version >= version.max(prepare.is_none().into())),
             era: self.era,
+            promise: promise.unwrap_or_default(),
+            promised: self.promises.promised(key, version),
         }
     }
 
@@ -333,6 +371,10 @@ fn in_turn(mut peers: Vec<NodeId>, last: Option<NodeId>) -> impl Iterator<Item =
 impl Target for Serving {
     fn known(&self) -> &Table {
         &self.table
+    }
+
+    fn learn_limits(&mut self, limits: Limits) {
+        self.promises.limits.raise_to(limits);
     }
 
     fn learn(&mut self, record: &Record, is_settled: bool, shard: ShardId, log: &dyn Log) {

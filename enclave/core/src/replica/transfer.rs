@@ -14,8 +14,8 @@ use crate::register::Register;
 use crate::table::Table;
 use crate::timing::GRANULE;
 use crate::{
-    Content, Fingerprint, Key, Log, MAX_HASH_BYTES, MAX_KEY_BYTES, MAX_VALUE_BYTES, Micros, NodeId,
-    Page, Pull, Record, Settings, ShardId, Summary, Tag,
+    Content, Fingerprint, Key, Limits, Log, MAX_HASH_BYTES, MAX_KEY_BYTES, MAX_VALUE_BYTES, Micros,
+    NodeId, Page, Pull, Record, Settings, ShardId, Summary, Tag,
 };
 
 /// A page stands for one short page for each time that its round trip takes this long.
@@ -27,6 +27,9 @@ pub(super) trait Target {
     fn known(&self) -> &Table;
 
     fn learn(&mut self, record: &Record, is_settled: bool, shard: ShardId, log: &dyn Log);
+
+    /// A gathering has no use for them, since no promise outlasts its epoch.
+    fn learn_limits(&mut self, _limits: Limits) {}
 
     /// Takes a whole bucket from the local disk, if the peer's fingerprint vouches for it.
     fn reuse_bucket(&mut self, _bucket: u16, _theirs: Fingerprint) -> bool {
@@ -117,7 +120,10 @@ impl Transfer {
         let (shard, log) = (arrival.shard, arrival.log);
         match self.puller.accept(arrival) {
             None | Some(Page::Enrolled | Page::WithRoll(..)) => {}
-            Some(Page::Fingerprints(theirs)) => self.compare(theirs, target),
+            Some(Page::Fingerprints(theirs, limits)) => {
+                target.learn_limits(limits);
+                self.compare(theirs, target)
+            }
             Some(Page::Index { mut summaries, finished, after }) => {
                 summaries.retain(|summary| target.wants(summary));
                 for summary in summaries {

@@ -1,6 +1,6 @@
 //! A write whose query was made before the write itself came.
 
-use pawl_core::{Failure, WriteName};
+use pawl_core::{Descent, Failure, Newest, Promise, WriteName};
 
 use super::*;
 
@@ -71,7 +71,15 @@ fn a_new_list_of_users_drops_an_announcement() {
 fn a_query_from_before_a_reset_does_not_answer_a_write_from_after_it() {
     let blocker = Some(record(999));
     let (tag, is_settled, has_value, no_room) = (record(999).tag(), true, true, false);
-    let mistake = Answer::Newest { tag, is_settled, has_value, no_room, blocker, era: 0 };
+    let mistake = Answer::Newest(Newest {
+        tag,
+        is_settled,
+        has_value,
+        no_room,
+        record: blocker,
+        promise: Promise::Given(Descent::Apart),
+        ..Newest::default()
+    });
     for early in [&[0, 1][..], &[]] {
         let mut rig = Rig::new(OUTSIDER);
         rig.coordinator.prepare(NAME, 1, versioned(1, None), rig.now, &mut rig.out);
@@ -87,8 +95,15 @@ fn a_query_from_before_a_reset_does_not_answer_a_write_from_after_it() {
 #[test]
 fn a_write_that_was_not_announced_is_refused_in_an_earlier_epoch_too() {
     let (tag, is_settled, has_value, no_room) = (record(999).tag(), true, true, false);
-    let higher =
-        Answer::Newest { tag, is_settled, has_value, no_room, blocker: Some(record(999)), era: 0 };
+    let higher = Answer::Newest(Newest {
+        tag,
+        is_settled,
+        has_value,
+        no_room,
+        record: Some(record(999)),
+        promise: Promise::Given(Descent::Apart),
+        ..Newest::default()
+    });
     for answer in [higher, unwritten(false)] {
         let mut rig = Rig::new(OUTSIDER);
         rig.submit(versioned(1, Some(2)));

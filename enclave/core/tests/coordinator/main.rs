@@ -14,8 +14,9 @@ mod writes;
 use std::sync::Arc;
 
 use pawl_core::{
-    Answer, Coordinator, Epoch, Exposure, Key, Membership, Message, Micros, NodeId, Operation,
-    Outcome, Reading, Record, Refusal, Request, RoundId, Settings, Stamp, Tag, Write,
+    Answer, Coordinator, Descent, Epoch, Exposure, Key, Membership, Message, Micros, Newest,
+    NodeId, Operation, Outcome, Promise, Reading, Record, Refusal, Request, RoundId, Settings,
+    Stamp, Tag, Write,
 };
 
 const MILLISECOND: Micros = 1_000;
@@ -141,12 +142,13 @@ fn unsettled() -> Answer {
 }
 
 fn unwritten(no_room: bool) -> Answer {
-    Answer::Newest {
+    Answer::Newest(Newest {
         tag: Tag::NONE,
         is_settled: true,
         has_value: false,
         no_room,
-        blocker: None,
-        era: 0,
-    }
+        record: None,
+        promise: Promise::Given(Descent::Apart),
+        ..Newest::default()
+    })
 }

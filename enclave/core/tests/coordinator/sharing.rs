@@ -1,6 +1,6 @@
 //! Requests of one register that share a round.
 
-use pawl_core::{Failure, Ticket};
+use pawl_core::{Descent, Failure, Newest, Promise, Ticket};
 
 use super::*;
 
@@ -56,7 +56,15 @@ fn healthy(request: &Request, found: u64) -> Answer {
     };
     let blocker = (found > 0 && found >= version).then(|| record(found));
     let tag = if found > 0 { record(found).tag() } else { Tag::NONE };
-    Answer::Newest { tag, is_settled: true, has_value: false, no_room: false, blocker, era: 0 }
+    Answer::Newest(Newest {
+        tag,
+        is_settled: true,
+        has_value: false,
+        no_room: false,
+        record: blocker,
+        promise: Promise::Given(Descent::Apart),
+        ..Newest::default()
+    })
 }
 
 fn set(version: u64, value: &str) -> Operation {

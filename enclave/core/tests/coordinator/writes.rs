@@ -1,4 +1,4 @@
-use pawl_core::{Content, Failure};
+use pawl_core::{Content, Descent, Failure, Newest, Promise};
 
 use super::*;
 
@@ -270,14 +270,15 @@ fn a_client_cannot_give_a_rank_that_would_wedge_the_register_or_be_of_another_ep
 #[test]
 fn a_guess_is_stored_only_if_it_is_the_highest_and_of_the_right_epoch() {
     let tag = Tag { epoch: 1, version: 0, counter: 7, writer: 1 };
-    let newest = Answer::Newest {
+    let newest = Answer::Newest(Newest {
         tag,
         is_settled: true,
         has_value: true,
         no_room: false,
-        blocker: None,
-        era: 0,
-    };
+        record: None,
+        promise: Promise::Given(Descent::Apart),
+        ..Newest::default()
+    });
     for (epoch, counter, is_stored) in [(1, 8, true), (1, 7, false), (0, 8, false)] {
         let mut rig = Rig::new(OUTSIDER);
         rig.submit(ranked("value", epoch, counter, true));
@@ -321,7 +322,15 @@ fn only_so_many_abandoned_writes_are_finished_at_once() {
 
 fn blocked_by(blocker: Record, is_settled: bool) -> Answer {
     let (tag, blocker) = (blocker.tag(), Some(blocker));
-    Answer::Newest { tag, is_settled, has_value: true, no_room: false, blocker, era: 0 }
+    Answer::Newest(Newest {
+        tag,
+        is_settled,
+        has_value: true,
+        no_room: false,
+        record: blocker,
+        promise: Promise::Given(Descent::Apart),
+        ..Newest::default()
+    })
 }
 
 /// Node 2 has just made a write, which every replica has stored, and begins another.

@@ -12,9 +12,9 @@ use std::cell::Cell;
 use std::sync::Arc;
 
 use pawl_core::{
-    Action, Answer, Cache, Confirmation, Content, Entry, Epoch, Key, Log, Membership, Message,
-    Micros, NodeId, Order, Position, Pull, QuorumRule, Record, Refusal, Replica, Report, Request,
-    Settings, ShardId, Source, Tag,
+    Action, Answer, Cache, Confirmation, Content, Entry, Epoch, Key, Limits, Log, Membership,
+    Message, Micros, NodeId, Order, Parent, Position, Pull, QuorumRule, Record, Refusal, Replica,
+    Report, Request, Settings, ShardId, Source, Tag,
 };
 
 const ME: NodeId = 0;
@@ -148,7 +148,16 @@ impl Rig {
     }
 
     fn store(&mut self, record: &Record) {
-        self.ask(1, Request::Store { epoch: EPOCH, record: record.clone() }).unwrap();
+        self.ask(
+            1,
+            Request::Store {
+                epoch: EPOCH,
+                record: record.clone(),
+                parent: Parent::None,
+                limits: Limits::default(),
+            },
+        )
+        .unwrap();
     }
 }
 

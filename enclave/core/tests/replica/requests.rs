@@ -1,4 +1,4 @@
-use pawl_core::{Exposure, Incarnation, Reading};
+use pawl_core::{Exposure, Incarnation, Limits, Newest, Parent, Reading};
 
 use super::*;
 
@@ -16,7 +16,12 @@ fn a_record_that_the_next_start_may_not_find_is_logged_again_before_a_store_is_a
     for (may_lack_records, counter) in [(false, 2), (true, 1), (true, 2), (true, 3)] {
         let mut rig = Rig::serving(ME, &[record(2)]);
         rig.disk.may_lack_records = may_lack_records;
-        let request = Request::Store { epoch: EPOCH, record: record(counter) };
+        let request = Request::Store {
+            epoch: EPOCH,
+            record: record(counter),
+            parent: Parent::None,
+            limits: Limits::default(),
+        };
         let store = Message::Request { round: 1, shard: 0, membership: 0, request };
         let after = rig.replica.receive(1, store, &rig.disk).unwrap().after;
         assert_eq!([after, rig.disk.appended.get()], [may_lack_records.into(); 2]);
@@ -54,8 +59,11 @@ fn at_the_quota_there_is_room_for_a_rewrite_that_is_no_larger() {
     rig.replica.set_at_quota(true);
     for (growth, has_room) in [(0, true), (1, false)] {
         let size_bytes = record(1).size_bytes() as u32 + growth;
-        let answer = rig.ask(1, Request::Query { key: Key::new(KEY), version: 0, size_bytes });
-        assert!(matches!(answer, Ok(Answer::Newest { no_room, .. }) if no_room != has_room));
+        let answer = rig
+            .ask(1, Request::Query { key: Key::new(KEY), version: 0, size_bytes, prepare: None });
+        assert!(
+            matches!(answer, Ok(Answer::Newest(Newest { no_room, .. })) if no_room != has_room)
+        );
     }
 }
 
@@ -65,7 +73,16 @@ fn at_the_quota_a_member_takes_the_writes_under_way_and_then_stops_growing() {
     let mut rig = Rig::serving(ME, &[]);
     let store = |rig: &mut Rig, record| {
         rig.replica.set_at_quota(true);
-        rig.ask(1, Request::Store { epoch: EPOCH, record }).is_ok()
+        rig.ask(
+            1,
+            Request::Store {
+                epoch: EPOCH,
+                record,
+                parent: Parent::None,
+                limits: Limits::default(),
+            },
+        )
+        .is_ok()
     };
     let taken = (0..1000).filter(|&key| store(&mut rig, large(key, 1))).count();
     assert!((32..100).contains(&taken), "it took {taken}");
@@ -95,7 +112,13 @@ fn a_peek_carries_a_large_value_only_if_it_is_wanted() {
 #[test]
 fn a_follow_up_is_promised_while_a_write_is_exposed_and_made_once_it_has_ended() {
     let key = || Key::new(KEY);
-    let settle = Message::Settle { shard: 0, epoch: EPOCH, key: key(), tag: tag(2) };
+    let settle = Message::Settle {
+        shard: 0,
+        epoch: EPOCH,
+        key: key(),
+        tag: tag(2),
+        limits: Limits::default(),
+    };
     for end in [settle, Message::Retract { shard: 0, key: key(), attempt: 2 }] {
         let mut rig = Rig::serving(ME, &[record(1)]);
         let is_settling = |rig: &Rig| rig.replica.peek(KEY, true).unwrap().is_settling;
@@ -125,10 +148,18 @@ fn only_reads_and_settles_are_urgent_and_only_requests_are_owed_a_reply() {
     let request = |request| Message::Request { round: 1, shard: 0, membership: 0, request };
     let kind = |message: Message| (message.may_hold_up_a_read(), message.expects_reply());
     assert_eq!(kind(request(read(0))), (true, true));
-    assert_eq!(kind(request(Request::Store { epoch: EPOCH, record: record(1) })), (false, true));
+    assert_eq!(
+        kind(request(Request::Store {
+            epoch: EPOCH,
+            record: record(1),
+            parent: Parent::None,
+            limits: Limits::default()
+        })),
+        (false, true)
+    );
     assert_eq!(kind(Message::Retract { shard: 0, key: Key::new(KEY), attempt: 1 }), (false, false));
     let (key, tag) = (Key::new(KEY), tag(1));
-    let settle = Message::Settle { shard: 0, epoch: EPOCH, key, tag };
+    let settle = Message::Settle { shard: 0, epoch: EPOCH, key, tag, limits: Limits::default() };
     assert_eq!(kind(settle), (true, false));
 }
 

@@ -14,8 +14,8 @@ use std::hash::{Hash, Hasher};
 use std::sync::Arc;
 
 use pawl_core::{
-    Electorate, Ledger, Membership, MembershipNumber, Message, Micros, NodeId, Pull, Report,
-    Request, Settings, ShardState, Standing,
+    Confirmation, Electorate, Ledger, Membership, MembershipNumber, Message, Micros, NodeId, Pull,
+    Report, Request, Settings, ShardState, Standing, Tag,
 };
 
 use self::clients::Client;
@@ -82,6 +82,7 @@ pub(crate) struct Envelope {
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Round {
     Read,
+    /// With any rounds that raise the limit, and the query that follows those.
     Query,
     Store,
     Confirm,
@@ -129,8 +130,12 @@ impl Script {
 
     /// Delivers to each of `nodes` in turn what is in flight to it for this round.
     pub fn deliver(&mut self, round: Round, nodes: &[NodeId]) {
+        let mut has_delivered = false;
         for &node in nodes {
-            self.exchange_all(|envelope| envelope.to == node && envelope.round() == round);
+            has_delivered |= self.exchange_all(|it| it.to == node && it.round() == round);
+        }
+        if has_delivered && round == Round::Query {
+            self.deliver(round, nodes);
         }
     }
 
@@ -358,7 +363,14 @@ impl Envelope {
             Message::Request {
                 request: Request::Read { .. } | Request::Compare { .. }, ..
             } => Round::Read,
-            Message::Request { request: Request::Query { .. }, .. } => Round::Query,
+            Message::Request {
+                request:
+                    Request::Query { .. }
+                    | Request::RaiseLimits { .. }
+                    | Request::Confirm { confirmation: Confirmation { tag: Tag::NONE, .. }, .. },
+                ..
+            }
+            | Message::Settle { tag: Tag::NONE, .. } => Round::Query,
             Message::Request { request: Request::Store { .. }, .. } => Round::Store,
             Message::Request { request: Request::Confirm { .. }, .. } => Round::Confirm,
             Message::Request { request: Request::List { .. }, .. } => Round::List,

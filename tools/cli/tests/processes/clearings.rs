@@ -7,7 +7,7 @@ use std::thread::{self, sleep};
 use std::time::Duration;
 
 use pawl_chaos::cluster::{Cluster, PATIENCE, Plan};
-use pawl_core::{Message, Record, Request, Tag};
+use pawl_core::{Limits, Message, Parent, Record, Request, Tag};
 use pawl_plan::OperatorFolder;
 use pawl_trust::{Identity, NodeFolder};
 use pawl_wire::{Channel, Frame, Hello, Lane};
@@ -202,7 +202,12 @@ fn while_heard<T: Send>(link: &mut Channel, command: impl FnOnce() -> T + Send) 
 fn store_late(cluster: &Cluster, link: &mut Channel) {
     let epoch = survey(&mut operator(cluster)).reports[0].standing.serving_epoch().unwrap();
     let tag = Tag { epoch, version: 0, counter: 1, writer: 1 };
-    let request = Request::Store { epoch, record: Record::new(b"key", tag, Some(b"late")) };
+    let request = Request::Store {
+        epoch,
+        record: Record::new(b"key", tag, Some(b"late")),
+        parent: Parent::None,
+        limits: Limits::default(),
+    };
     let message = Message::Request { round: 1, shard: 0, membership: 0, request };
     link.send(&Frame::Message(message)).unwrap();
     while !matches!(link.receive().unwrap(), Frame::Message(Message::Reply { reply: Ok(_), .. })) {}

@@ -1,0 +1,190 @@
+//! A write's first round: whom it asks, and what their replies add up to.
+
+use super::round::{Context, EpochCheck, Reply};
+use crate::timing::SLOW_ROUND;
+use crate::voters::Voters;
+use crate::{
+    Answer, Descent, Epoch, Era, Membership, NodeId, Period, Promise, Promised, Record, Request,
+    RoundId, Tag,
+};
+
+#[derive(Clone, Hash)]
+pub(super) struct Query {
+    request: Request,
+    /// A member whose newest record has a higher version tells it nothing.
+    highest_version: u64,
+    round: RoundId,
+    pub seen: Seen,
+    /// Members that are not asked, since they are ready for a store and the tag is known without them.
+    presumed: Voters,
+    /// Those that have been asked and have not replied.
+    awaited: Voters,
+}
+
+#[derive(Clone, Default, Hash)]
+pub(super) struct Seen {
+    pub epoch: Epoch,
+    era: Era,
+    pub heard: Voters,
+    /// The replicas whose newest records count.
+    pub told: Voters,
+    /// Those of them that have given their promise.
+    pub promisers: Voters,
+    pub is_outbid: bool,
+    pub is_over_limit: bool,
+    /// The highest of each figure.
+    pub promised: Promised,
+    pub without_room: Voters,
+    /// The members whose newest record is a bare tag, with that tag.
+    bare: Vec<(NodeId, Tag)>,
+    pub newest: Tag,
+    pub is_settled: bool,
+    pub has_value: bool,
+    /// The one with that tag, if the write may need it.
+    pub record: Option<Record>,
+    pub descent: Descent,
+}
+
+impl Query {
+    pub fn begin(
+        request: Request,
+        highest_version: u64,
+        seen: Seen,
+        context: &mut Context,
+    ) -> Query {
+        let (round, presumed, awaited) = (context.new_round(), presume(context), Voters::default());
+        let mut query = Query { request, highest_version, round, seen, presumed, awaited };
+        query.send(|query, node| !query.presumed.contains(node), context);
+        query.set_retry(context);
+        query
+    }
+
+    pub fn awaits(&self, round: RoundId) -> bool {
+        self.round == round
+    }
+
+    pub fn set_retry(&self, context: &mut Context) {
+        let patience = self.awaited.iter().map(|node| context.patience(node)).max();
+        let has_spare_replicas = self.presumed.iter().any(|it| context.membership.is_replica(it));
+        context.retry_in(patience.filter(|_| has_spare_replicas).unwrap_or(SLOW_ROUND));
+    }
+
+    pub fn is_up(&self, node: NodeId) -> bool {
+        self.seen.heard.contains(node) || self.presumed.contains(node)
+    }
+
+    pub fn has_heard_all(&self, membership: &Membership) -> bool {
+        membership.replicas().iter().all(|&node| self.seen.heard.contains(node))
+    }
+
+    /// For when the replies so far are not enough.
+    pub fn ask_more(&mut self, context: &mut Context) {
+        if self.awaited.is_empty() && !self.presumed.is_empty() {
+            self.ask_presumed(context);
+        }
+    }
+
+    pub fn retry(&mut self, context: &mut Context) {
+        let queued: Voters = self.awaited.iter().filter(|&it| context.is_queued_at(it)).collect();
+        if self.presumed.is_empty() {
+            self.send(|query, it| !(query.seen.heard.contains(it) || queued.contains(it)), context)
+        } else if queued != self.awaited {
+            self.ask_presumed(context);
+        }
+    }
+
+    pub fn hear(&mut self, Reply { from, answer, .. }: Reply, membership: &Membership) {
+        self.awaited.remove(from);
+        let Some((epoch, Answer::Newest(newest))) = answer else { return };
+        let seen = &mut self.seen;
+        match EpochCheck::advance(&mut seen.epoch, epoch) {
+            EpochCheck::Older => return,
+            EpochCheck::Same => {}
+            EpochCheck::Newer => *seen = Seen::new(epoch, None),
+        }
+        seen.heard.insert(from);
+        seen.era = if newest.era == 0 { seen.era } else { newest.era };
+        if newest.no_room {
+            seen.without_room.insert(from);
+        }
+        seen.promised.counter = seen.promised.counter.max(newest.promised.counter);
+        seen.promised.minimum = seen.promised.minimum.max(newest.promised.minimum);
+        let is_bare = |record: &Option<Record>| record.as_ref().is_some_and(Record::is_bare);
+        seen.bare.retain(|&(node, _)| node != from);
+        seen.bare.extend(is_bare(&newest.record).then_some((from, newest.tag)));
+        if membership.is_notary(from) || newest.tag.version > self.highest_version {
+            return;
+        }
+        seen.told.insert(from);
+        if newest.tag > seen.newest {
+            seen.descent = Descent::Unknown;
+        }
+        if (newest.tag, !is_bare(&newest.record), newest.is_settled)
+            > (seen.newest, !is_bare(&seen.record), seen.is_settled)
+        {
+            (seen.newest, seen.is_settled, seen.has_value, seen.record) =
+                (newest.tag, newest.is_settled, newest.has_value, newest.record);
+        }
+        match newest.promise {
+            Promise::None => {}
+            Promise::Outbid => seen.is_outbid = true,
+            Promise::OverLimit => seen.is_over_limit = true,
+            Promise::Given(descent) => {
+                seen.promisers.insert(from);
+                if newest.tag == seen.newest && descent != Descent::Unknown {
+                    seen.descent = descent;
+                }
+            }
+        }
+    }
+
+    fn send(&mut self, is_chosen: impl Fn(&Query, NodeId) -> bool, context: &mut Context) {
+        for &node in context.membership.members() {
+            if is_chosen(self, node) {
+                self.awaited.insert(node);
+                context.ask(node, self.round, self.request.clone());
+            }
+        }
+    }
+
+    /// Those that were asked first are late or have refused, so asking them again can wait a retry.
+    fn ask_presumed(&mut self, context: &mut Context) {
+        let presumed = std::mem::take(&mut self.presumed);
+        self.send(|_, node| presumed.contains(node), context);
+        context.retry_in(SLOW_ROUND);
+    }
+}
+
+impl Seen {
+    /// `record` is one that some member is known to have stored in that epoch.
+    pub fn new(epoch: Epoch, record: Option<Record>) -> Seen {
+        let newest = Tag::of(record.as_ref());
+        let has_value = record.as_ref().and_then(Record::value).is_some();
+        Seen { epoch, newest, has_value, record, ..Seen::default() }
+    }
+
+    pub fn period(&self) -> Period {
+        Period { epoch: self.epoch, era: self.era }
+    }
+
+    /// What a plain write must outrank.
+    pub fn floor(&self) -> Tag {
+        Tag { counter: self.newest.counter.max(self.promised.counter), ..self.newest }
+    }
+
+    pub fn is_lost(&self, membership: &Membership) -> bool {
+        membership.members().iter().all(|&node| self.bare.contains(&(node, self.newest)))
+    }
+}
+
+/// The members that a write need not ask: those that are ready, but for a read quorum of replicas.
+/// That is the one which this node's reads use, so that the query shares their packets.
+fn presume(context: &Context) -> Voters {
+    let Context { shard, membership, now, .. } = *context;
+    let choice = &context.shared.choice;
+    let mut ranked = choice.rank(shard, membership, context.shared.node, now);
+    ranked.retain(|node| membership.is_replica(*node));
+    let needed = membership.complete_read_quorum(|_| false, &ranked).unwrap_or(ranked);
+    let is_spared = |&node: &NodeId| !needed.contains(&node) && choice.is_ready(shard, node, now);
+    membership.members().iter().copied().filter(is_spared).collect()
+}

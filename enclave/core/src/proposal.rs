@@ -1,0 +1,113 @@
+//! What a coordinator and a member say to each other so that a change is atomic.
+//!
+//! A *change* is a write whose outcome depends on what the register holds. As in Paxos, it first has a read
+//! quorum promise to store nothing below its proposal, and builds on the highest record that they hold.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::{Epoch, Tag};
+
+/// The part of a tag that orders the records of one epoch and version.
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    Default,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    Hash,
+    BorshSerialize,
+    BorshDeserialize,
+)]
+pub struct Proposal {
+    pub counter: u64,
+    pub writer: u128,
+}
+
+/// A shard promises only counters below these. So a member that has lost its promises can keep them all, by
+/// refusing whatever is below. Versioned records have a limit of their own, so that they hold up no plain write.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub struct Limits([u64; 2]);
+
+/// The part of a query that asks for a promise.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub struct Prepare {
+    pub proposal: Proposal,
+    /// What this change has itself made complete, and in which epoch.
+    pub limits: (Epoch, Limits),
+    /// Its earlier attempts, lowest first.
+    pub attempts: Vec<Proposal>,
+}
+
+/// What a member has promised, for one version of one register.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub struct Promised {
+    /// It takes any record with a higher counter.
+    pub counter: u64,
+    /// The same, for the registers that it remembers no promise of.
+    pub minimum: u64,
+}
+
+/// What has become of a [`Prepare`].
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub enum Promise {
+    /// None was asked for, or the member is a notary.
+    #[default]
+    None,
+    /// With what the member knows of its newest record.
+    Given(Descent),
+    Outbid,
+    OverLimit,
+}
+
+/// Where a record comes from, as far as the attempts of one change are concerned.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub enum Descent {
+    #[default]
+    Unknown,
+    /// It is this attempt, or was built on it.
+    From(Proposal),
+    /// It was built on a record below them all.
+    Apart,
+    /// It was built on a blind write, which may have replaced one of them.
+    Overwritten,
+}
+
+/// What a record that is to be stored was built on.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub enum Parent {
+    /// Its coordinator is only finishing another's record.
+    Unknown,
+    /// It is a blind write.
+    None,
+    Record(Proposal),
+}
+
+impl Proposal {
+    /// A record of an earlier epoch is below every proposal of this one.
+    pub(crate) fn of(tag: Tag, epoch: Epoch) -> Proposal {
+        let proposal = Proposal { counter: tag.counter, writer: tag.writer };
+        if tag.epoch < epoch { Proposal::default() } else { proposal }
+    }
+
+    pub(crate) fn tag(self, epoch: Epoch, version: u64) -> Tag {
+        Tag { epoch, version, counter: self.counter, writer: self.writer }
+    }
+}
+
+impl Limits {
+    /// Only for the records that are versioned, or plain, as those of `version` are.
+    pub(crate) fn new(version: u64, limit: u64) -> Limits {
+        Limits(if version > 0 { [0, limit] } else { [limit, 0] })
+    }
+
+    pub(crate) fn of(self, version: u64) -> u64 {
+        self.0[usize::from(version > 0)]
+    }
+
+    pub(crate) fn raise_to(&mut self, other: Limits) {
+        self.0 = [0, 1].map(|index| self.0[index].max(other.0[index]));
+    }
+}

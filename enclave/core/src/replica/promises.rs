@@ -1,0 +1,204 @@
+//! A serving member's promises, and what it has lately been sent under them.
+//!
+//! All this lasts a second or two, and is never logged or copied. A member keeps the promises that it has
+//! forgotten by refusing every record below a *minimum*.
+
+use std::hash::{Hash, Hasher};
+
+use hashbrown::HashMap;
+use smallvec::SmallVec;
+
+use crate::timing::MEMORY;
+use crate::{
+    Descent, Epoch, Key, Limits, Micros, Parent, Prepare, Promise, Promised, Proposal, Record, Tag,
+};
+
+/// Past this many, the older entries are forgotten early.
+const MAX_RECENT: usize = 16_384;
+/// More than a register can take before a change's deadline.
+const MAX_TRAIL: usize = 8_192;
+
+#[derive(Clone, Default)]
+pub(super) struct Promises {
+    epoch: Epoch,
+    /// The highest that it has stored or copied.
+    pub limits: Limits,
+    complete_limits: Limits,
+    /// For plain records, and for versioned ones.
+    minimums: [Proposal; 2],
+    recent: HashMap<(Key, u64), Entry>,
+    /// Those that have not been used since `aged_at`.
+    older: HashMap<(Key, u64), Entry>,
+    aged_at: Micros,
+}
+
+/// Of one version of one register.
+#[derive(Clone, Hash)]
+struct Entry {
+    promised: Proposal,
+    /// The records that it has been sent, in rising order.
+    trail: SmallVec<[Sent; 1]>,
+    /// So many of them came before it was last among the older entries.
+    aged: usize,
+    /// The highest versioned record that it has taken. The table drops that when a higher version settles.
+    accepted: Option<Record>,
+    /// It may have taken others up to here, or stand for members that have.
+    forgotten: Proposal,
+}
+
+#[derive(Clone, Copy, Hash)]
+struct Sent {
+    proposal: Proposal,
+    parent: Parent,
+    is_accepted: bool,
+}
+
+impl Promises {
+    pub fn new(epoch: Epoch) -> Promises {
+        Promises { epoch, ..Promises::default() }
+    }
+
+    /// Keeps every promise that an earlier life, or a member of another side, can have made.
+    pub fn promise_up_to_limits(&mut self) {
+        let limit = |version| Proposal { counter: self.limits.of(version), writer: 0 };
+        self.minimums = [0, 1].map(|version| self.minimum(version).max(limit(version)));
+        for (&(_, version), entry) in self.recent.iter_mut().chain(&mut self.older) {
+            entry.promised = entry.promised.max(limit(version));
+            entry.forgotten = entry.promised;
+            entry.trail.iter_mut().for_each(|sent| sent.is_accepted = false);
+        }
+    }
+
+    pub fn on_complete(&mut self, epoch: Epoch, limits: Limits) {
+        if epoch == self.epoch {
+            self.complete_limits.raise_to(limits);
+        }
+    }
+
+    pub fn promised(&self, key: &[u8], version: u64) -> Promised {
+        let minimum = self.minimum(version).counter;
+        let counter = self.get(key, version).map_or(minimum, |entry| entry.promised.counter);
+        Promised { counter, minimum }
+    }
+
+    /// `newest` is the tag that the reply will give.
+    pub fn prepare(&mut self, key: &[u8], version: u64, prepare: &Prepare, newest: Tag) -> Promise {
+        let &Prepare { proposal, limits: (epoch, limits), ref attempts } = prepare;
+        self.on_complete(epoch, limits);
+        let (limit, newest) = (self.complete_limits.of(version), Proposal::of(newest, self.epoch));
+        let entry = self.entry(key, version);
+        if proposal < entry.promised {
+            Promise::Outbid
+        } else if proposal.counter >= limit {
+            Promise::OverLimit
+        } else {
+            entry.promised = proposal;
+            Promise::Given(entry.descent(newest, attempts))
+        }
+    }
+
+    /// Says whether a record may be stored and acknowledged. One that has been may be again, since every
+    /// higher promise was given with it in sight. To hold a higher record is not enough.
+    pub fn accept(&mut self, record: &Record, parent: Parent) -> bool {
+        let (key, tag) = (record.key(), record.tag());
+        let proposal = Proposal::of(tag, self.epoch);
+        if parent == Parent::None && self.get(key, tag.version).is_none() {
+            return proposal >= self.minimum(tag.version);
+        }
+        let entry = self.entry(key, tag.version);
+        let is_high_enough = proposal >= entry.promised;
+        if is_high_enough && tag.version > 0 {
+            (entry.promised, entry.accepted) = (proposal, Some(record.clone()));
+        }
+        let sent = entry.note(proposal, parent);
+        sent.is_accepted |= is_high_enough;
+        sent.is_accepted
+    }
+
+    /// The highest record of this version that it has taken, if it is sure to know of any from `since` on.
+    pub fn accepted(&self, key: &[u8], version: u64, since: Proposal) -> Option<Option<&Record>> {
+        let entry = self.get(key, version);
+        let forgotten = entry.map_or(self.minimum(version), |entry| entry.forgotten);
+        (version > 0 && forgotten < since).then(|| entry?.accepted.as_ref())
+    }
+
+    pub fn poll(&mut self, now: Micros) {
+        if now.abs_diff(self.aged_at) >= MEMORY {
+            self.aged_at = now;
+            self.forget_older();
+        }
+    }
+
+    fn forget_older(&mut self) {
+        let recent = std::mem::take(&mut self.recent);
+        for ((_, version), entry) in std::mem::replace(&mut self.older, recent) {
+            self.minimums[usize::from(version > 0)] = self.minimum(version).max(entry.promised);
+        }
+    }
+
+    fn minimum(&self, version: u64) -> Proposal {
+        self.minimums[usize::from(version > 0)]
+    }
+
+    fn get(&self, key: &[u8], version: u64) -> Option<&Entry> {
+        let name = (Key::new(key), version);
+        self.recent.get(&name).or_else(|| self.older.get(&name))
+    }
+
+    fn entry(&mut self, key: &[u8], version: u64) -> &mut Entry {
+        if self.recent.len() >= MAX_RECENT {
+            self.forget_older();
+        }
+        let (promised, trail) = (self.minimum(version), SmallVec::new());
+        let new = Entry { promised, trail, aged: 0, accepted: None, forgotten: promised };
+        let entry = self.recent.entry((Key::new(key), version));
+        entry.or_insert_with_key(|name| self.older.remove(name).map_or(new, Entry::renewed))
+    }
+}
+
+impl Entry {
+    fn renewed(mut self) -> Entry {
+        self.trail.drain(..self.aged.min(self.trail.len()));
+        Entry { aged: self.trail.len(), ..self }
+    }
+
+    fn note(&mut self, proposal: Proposal, parent: Parent) -> &mut Sent {
+        if self.trail.len() >= MAX_TRAIL {
+            self.trail.drain(..MAX_TRAIL / 2);
+        }
+        let index = self.find(proposal).unwrap_or_else(|index| {
+            self.trail.insert(index, Sent { proposal, parent, is_accepted: false });
+            index
+        });
+        if parent != Parent::Unknown {
+            self.trail[index].parent = parent;
+        }
+        &mut self.trail[index]
+    }
+
+    fn descent(&self, mut of: Proposal, attempts: &[Proposal]) -> Descent {
+        while attempts.first().is_some_and(|&first| of >= first) {
+            match self.find(of).map(|index| self.trail[index].parent) {
+                _ if attempts.contains(&of) => return Descent::From(of),
+                Ok(Parent::Record(parent)) if parent < of => of = parent,
+                Ok(Parent::None) => return Descent::Overwritten,
+                _ => return Descent::Unknown,
+            }
+        }
+        Descent::Apart
+    }
+
+    fn find(&self, proposal: Proposal) -> Result<usize, usize> {
+        self.trail.binary_search_by_key(&proposal, |sent| sent.proposal)
+    }
+}
+
+/// For the model checker, which must tell states apart.
+impl Hash for Promises {
+    fn hash<H: Hasher>(&self, state: &mut H) {
+        (self.limits, self.complete_limits, self.minimums).hash(state);
+        for entries in [&self.recent, &self.older] {
+            entries.iter().collect::<std::collections::BTreeMap<_, _>>().hash(state);
+        }
+    }
+}

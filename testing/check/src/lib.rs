@@ -1,8 +1,10 @@
 //! Records what Pawl's clients saw and decides whether it was linearizable.
 //!
 //! It shares no code with the store. Registers are independent, so each is decided alone, and
-//! without search: a register with a million operations costs a few sorts.
+//! without search: a register with a million operations costs a few sorts. Only conditional writes and
+//! hashes need a search, which is in [`changes`].
 
+pub mod changes;
 mod command;
 mod counterexample;
 mod history;

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 
+use pawl_check::changes::{self, Call, Command, Held, Reply};
 use pawl_check::{History, Initial, Kind, NIL, Op, Outcome, check};
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
@@ -21,6 +22,16 @@ fn agrees_on_registers_that_start_empty() {
 #[test]
 fn agrees_on_registers_of_unknown_contents() {
     agree(Initial::Unknown);
+}
+
+#[test]
+fn the_checker_of_changes_agrees_too() {
+    (0..HISTORIES).into_par_iter().for_each(|seed| {
+        let mut ops = generate(&mut StdRng::seed_from_u64(seed), Initial::Empty);
+        ops.retain(|op| op.kind != Kind::Read);
+        let verdict = changes::is_linearizable(&Vec::from_iter(ops.iter().map(as_call)));
+        assert_eq!(verdict, search(&ops, Initial::Empty), "seed {seed}: {ops:#?}");
+    });
 }
 
 fn agree(initial: Initial) {
@@ -86,7 +97,7 @@ fn search(ops: &[Op], initial: Initial) -> bool {
         Op { invoked_ns: op.invoked_ns + 1, completed_ns, ..*op }
     });
     let ops: Vec<Op> = shifted.collect();
-    let from = |ops: &[Op]| extend(ops, 0, 0, &BTreeSet::from([NIL]));
+    let from = |ops: &[Op]| extend(ops, 0, (0, NIL));
     if initial == Initial::Empty {
         return from(&ops);
     }
@@ -102,60 +113,36 @@ fn search(ops: &[Op], initial: Initial) -> bool {
     })
 }
 
-/// Tries each operation that could come next, on a register that has `in_force` at `version`.
-fn extend(ops: &[Op], placed: u32, version: u64, in_force: &BTreeSet<u64>) -> bool {
+/// Tries each operation that could come next, on a register that has this version and value.
+fn extend(ops: &[Op], placed: u32, state @ (version, value): (u64, u64)) -> bool {
     let left = || ops.iter().enumerate().filter(|(index, _)| placed & 1 << index == 0);
     let deadline = left().map(|(_, op)| op.completed_ns).min().unwrap_or(u64::MAX);
     if deadline == u64::MAX {
         return true;
     }
-    let contest = Contest::of(ops, version);
     left().filter(|(_, op)| op.invoked_ns <= deadline).any(|(index, op)| {
-        let then = |version, values: &_| extend(ops, placed | 1 << index, version, values);
-        let visible = in_force.contains(&op.value) && contest.may_show(op);
+        let (then, own) = (|state| extend(ops, placed | 1 << index, state), (op.version, op.value));
+        let is_taken = op.version > version || version == 0 || own == state;
         match (op.kind, op.outcome) {
-            (Kind::Read, _) => visible && then(version, in_force),
-            (Kind::VersionedRead, _) => visible && op.version == version && then(version, in_force),
-            (_, Outcome::Stale) => {
-                let rival = op.version > 0 && in_force.iter().any(|&value| value != op.value);
-                (op.version < version || op.version == version && rival) && then(version, in_force)
-            }
-            _ if op.version < version => false,
-            _ if op.version > version || version == 0 => {
-                (op.version == 0 || op.invoked_ns <= Contest::of(ops, op.version).shown)
-                    && then(op.version, &BTreeSet::from([op.value]))
-            }
-            _ if op.invoked_ns <= contest.shown => then(version, &(in_force | &[op.value].into())),
-            _ => visible && then(version, in_force),
+            (Kind::Read, _) => op.value == value && then(state),
+            (Kind::VersionedRead, _) => own == state && then(state),
+            (Kind::Write, Outcome::Stale) => !is_taken && then(state),
+            (Kind::Write, _) => is_taken && then(own),
         }
     })
 }
 
-/// The allowance for overlapping writes of one version.
-struct Contest {
-    shown: u64,
-    end: u64,
-    winner: Option<u64>,
-}
-
-impl Contest {
-    fn of(ops: &[Op], version: u64) -> Self {
-        let writes = || ops.iter().filter(|op| may_write(op) && op.version == version);
-        let answers = || {
-            ops.iter().filter(|op| op.outcome == Outcome::Ok).filter(|op| match op.kind {
-                Kind::Read => op.value != NIL && writes().any(|write| write.value == op.value),
-                _ => op.version == version,
-            })
-        };
-        let shown = answers().map(|op| op.completed_ns).min().unwrap_or(u64::MAX);
-        let contenders = writes().filter(|op| version > 0 && op.invoked_ns <= shown);
-        let end = contenders.map(|op| op.completed_ns).max().unwrap_or(u64::MAX);
-        Self { shown, end, winner: answers().find(|op| op.invoked_ns > end).map(|op| op.value) }
-    }
-
-    fn may_show(&self, op: &Op) -> bool {
-        op.invoked_ns <= self.end || self.winner.is_none_or(|value| value == op.value)
-    }
+fn as_call(&Op { kind, outcome, version, value, invoked_ns, completed_ns, .. }: &Op) -> Call {
+    let value = if value == NIL { Held::Nothing } else { Held::String(value) };
+    let put = Command::Put { version, value };
+    let (command, reply) = match outcome {
+        _ if kind != Kind::Write => (Command::Read, Reply::Read(version, value)),
+        Outcome::Ok => (put, Reply::Written),
+        Outcome::Stale => (put, Reply::Stale),
+        Outcome::Refused => (put, Reply::Refused),
+        Outcome::Uncertain => (put, Reply::Uncertain),
+    };
+    Call { command, reply, invoked_ns, completed_ns }
 }
 
 fn may_write(op: &Op) -> bool {

@@ -52,9 +52,10 @@ fn a_versioned_write_is_safe_to_send_again() {
 
 #[test]
 fn of_two_overlapping_values_for_a_version_one_wins() {
-    let both = [write(1, 10, Ok, 0, 9), write(1, 11, Ok, 1, 8), read(11, 2, 3), read(10, 4, 5)];
-    assert!(passes(&[&both[..], &[read(10, 10, 11), read(10, 12, 13)]].concat()));
-    assert!(!passes(&[&both[..], &[read(11, 10, 11), read(10, 12, 13)]].concat()));
+    let race = |first, second| [write(1, 10, first, 0, 9), write(1, 11, second, 1, 8)];
+    assert!(passes(&race(Stale, Ok)) && !passes(&race(Ok, Ok)) && !passes(&race(Stale, Stale)));
+    let seen = [&race(Uncertain, Uncertain)[..], &[read(11, 2, 3)]].concat();
+    assert!(passes(&seen) && !passes(&[&seen[..], &[read(10, 4, 5)]].concat()));
 }
 
 #[test]

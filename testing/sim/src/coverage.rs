@@ -39,6 +39,13 @@ marks! {
     /// Acknowledged while two or more of the shard's replicas were not serving.
     WrittenWithoutARack,
     Stale,
+    Changed,
+    ChangedNothing,
+    WrongType,
+    /// A member refused a record that was below a promise.
+    Outbid,
+    /// A change that had been outbid found that another had built on its attempt.
+    AttemptFound,
     Listed,
     Uncertain,
     RefusedNoQuorum,
@@ -132,7 +139,7 @@ impl Coverage {
         }
     }
 
-    pub(crate) fn merge(mut self, other: Coverage) -> Coverage {
+    pub fn merge(mut self, other: Coverage) -> Coverage {
         other.0.into_iter().for_each(|(mark, times)| self.add(mark, times));
         self
     }

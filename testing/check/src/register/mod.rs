@@ -18,6 +18,7 @@ use std::collections::HashMap;
 use serde::Serialize;
 
 use self::span::{NEVER, Span, Waiting};
+use self::versioned::Progress;
 use crate::{Initial, Kind, NIL, Op, Outcome};
 
 /// Why a register's history cannot be accepted.
@@ -72,13 +73,15 @@ fn decide_from(ops: &[Op], seed: Option<Event>) -> Result<(), Anomaly> {
     let versions: Vec<&[Event]> = rest.chunk_by(|a, b| a.version == b.version).collect();
     let deadlines = span::suffix_deadlines(versions.iter().map(|events| deadline(*events)));
 
-    // The deadline of `STALE` answers that no write placed so far explains.
-    let mut unexplained = deadline(plain.iter().filter(|event| event.role == Role::Stale));
+    let unexplained = deadline(plain.iter().filter(|event| event.role == Role::Stale));
     plain::place(plain, deadlines[0].min(unexplained), &mut nil_reads)?;
+    let mut orders = vec![Progress { unexplained, nil_reads: nil_reads.begun_by(0) }];
     for (events, &later) in versions.iter().zip(&deadlines[1..]) {
-        unexplained = versioned::place(events, later, unexplained, &mut nil_reads)?;
+        orders = versioned::place(events, later, &orders, &nil_reads);
     }
-    require(unexplained == NEVER && nil_reads.deadline() == NEVER)
+    require(
+        orders.iter().any(|it| it.unexplained.min(nil_reads.deadline_after(it.nil_reads)) == NEVER),
+    )
 }
 
 /// Splits the operations into events and `GET`s of nil, and drops those that say nothing.

@@ -42,9 +42,9 @@ impl Waiting {
         self.deadlines[self.placed]
     }
 
-    /// What the deadline would be after [`Self::place_until`].
-    pub fn deadline_after(&self, time: u64) -> u64 {
-        self.deadlines[self.begun_by(time)]
+    /// What the deadline would be with so many placed.
+    pub fn deadline_after(&self, placed: usize) -> u64 {
+        self.deadlines[placed]
     }
 
     /// Places all that began by `time`.
@@ -52,7 +52,8 @@ impl Waiting {
         self.placed = self.begun_by(time);
     }
 
-    fn begun_by(&self, time: u64) -> usize {
+    /// How many [`Self::place_until`] would leave placed.
+    pub fn begun_by(&self, time: u64) -> usize {
         self.spans.partition_point(|span| span.start <= time).max(self.placed)
     }
 }

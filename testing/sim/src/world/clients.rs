@@ -1,5 +1,7 @@
 //! Clients, who ask any node, in bursts so that their requests overlap.
 
+use pawl_check::NIL;
+use pawl_check::changes::{Command, FIELDS, Held, Test};
 use pawl_core::{
     BRIEF_WAIT, DEADLINE, Failure, MoveStage, NodeId, Operation, Outcome, QuorumRule, ShardId,
     ShardState, Ticket,
@@ -32,15 +34,37 @@ impl World {
     fn any_intent(&mut self, key: usize) -> Intent {
         match self.dice.below(20) {
             0 => Intent::List,
+            8..=10 if self.plan.has_changes => self.any_change(key, 0),
             1..=10 => Intent::Read,
             11 => self.oracle.last_versioned_write(key).unwrap_or(Intent::Read),
             _ => {
                 // Versions rise slowly and unevenly, so that writes tie and come late.
                 let version = self.agenda.now() * 8 / self.plan.calm_at + self.dice.span(6);
                 let version = if self.dice.chance(self.plan.versioned) { version } else { 0 };
+                if self.plan.has_changes && self.dice.chance(0.7) {
+                    return self.any_change(key, version);
+                }
                 self.oracle.new_write(version, self.dice.chance(0.15))
             }
         }
+    }
+
+    /// Most suit the kind of value that the register usually has.
+    fn any_change(&mut self, key: usize, version: u64) -> Intent {
+        let (new, old) = (self.oracle.new_value(), Test::Equals(self.oracle.last_value(key)));
+        let is_hash = (key + self.plan.nodes).is_multiple_of(2) != self.dice.chance(0.05);
+        Intent::Change(if version > 0 || (is_hash && self.dice.chance(0.1)) {
+            Command::Put { version, value: Held::Hash([new, NIL, new]) }
+        } else if is_hash {
+            let (field, value) = (self.dice.below(FIELDS), self.dice.pick(&[new, new, NIL]));
+            Command::SetField { field, value, overwrites: self.dice.chance(0.7) }
+        } else {
+            Command::PutIf {
+                test: self.dice.pick(&[Test::Always, Test::Absent, Test::Present, old, old]),
+                value: if self.dice.chance(0.2) { Held::Nothing } else { Held::String(new) },
+                returns_old: self.dice.chance(0.7),
+            }
+        })
     }
 
     /// Returns the ticket, unless the node cannot take requests now.
@@ -141,10 +165,10 @@ impl World {
                 assert!(self.coverage.count(Mark::Shed) < shed, "a few requests were too many");
                 Mark::Shed
             }
-            Outcome::Changed { .. }
-            | Outcome::Failed(Failure::WrongType | Failure::HashTooLarge) => {
-                panic!("every write is of a whole string")
-            }
+            Outcome::Changed { count: 0, .. } => Mark::ChangedNothing,
+            Outcome::Changed { .. } => Mark::Changed,
+            Outcome::Failed(Failure::WrongType) => Mark::WrongType,
+            Outcome::Failed(Failure::HashTooLarge) => panic!("every hash is small"),
             Outcome::Failed(Failure::Withdrawn) => panic!("nobody withdrew a write"),
             Outcome::Failed(Failure::Forbidden) | Outcome::Inspected { .. } => {
                 panic!("there are no users here")

@@ -91,7 +91,8 @@ struct World {
 impl World {
     fn new(seed: u64, is_traced: bool) -> World {
         let mut dice = Dice::new(seed);
-        let plan = Plan::draw(&mut dice);
+        // Every other thousand seeds have changes.
+        let plan = Plan::draw(seed / 1000 % 2 == 1, &mut dice);
         let settings = plan.settings(&mut dice);
         let mut world = World {
             machines: (0..plan.nodes as NodeId)

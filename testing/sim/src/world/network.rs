@@ -2,7 +2,9 @@
 
 use std::sync::Arc;
 
-use pawl_core::{Answer, Message, Micros, NodeId, Page, Refusal, Report, Request, ShardId};
+use pawl_core::{
+    Answer, Descent, Message, Micros, NodeId, Page, Promise, Refusal, Report, Request, ShardId,
+};
 
 use super::events::{Event, Stimulus};
 use super::{MILLISECOND, SECOND, World};
@@ -120,6 +122,12 @@ impl World {
             }
             Message::Request { request: Request::Store { record, .. }, .. } => {
                 self.lifts.on_store(record)
+            }
+            Message::Reply { reply: Ok((_, Answer::Outbid(_))), .. } => {
+                self.coverage.hit(Mark::Outbid)
+            }
+            Message::Reply { reply: Ok((_, Answer::Newest(newest))), .. } if matches!(newest.promise, Promise::Given(Descent::From(it)) if it.writer != newest.tag.writer) => {
+                self.coverage.hit(Mark::AttemptFound)
             }
             Message::Retract { .. } => self.coverage.hit(Mark::Retracted),
             Message::Reply { reply: Err(Refusal::Backlogged), .. } => {

@@ -37,6 +37,8 @@ pub struct Plan {
     /// The chance that a call brings new advice.
     pub advice: f64,
     pub versioned: f64,
+    /// Most writes have a condition, or change a hash.
+    pub has_changes: bool,
     pub faults: Vec<Fault>,
     pub fault_gap: Micros,
     pub downtime: Micros,
@@ -110,7 +112,7 @@ impl Layout {
 }
 
 impl Plan {
-    pub fn draw(dice: &mut Dice) -> Plan {
+    pub fn draw(has_changes: bool, dice: &mut Dice) -> Plan {
         let layout = Layout::draw(dice);
         let is_clone_safe = dice.chance(0.3);
         let has_leases = !is_clone_safe && dice.chance(0.4);
@@ -147,7 +149,8 @@ impl Plan {
             value_bytes: dice.pick(&[8, 400]),
             calm_at,
             request_gap: calm_at / dice.pick(&[4, 8, 16]),
-            versioned: dice.pick(&[0.0, 0.1, 0.9]),
+            versioned: dice.pick(if has_changes { &[0.0, 0.0, 0.1] } else { &[0.0, 0.1, 0.9] }),
+            has_changes,
             faults,
             fault_gap: calm_at / dice.pick(if has_moves { &[2, 8, 16] } else { &[1, 2, 8] }),
             downtime: dice.pick(&[1, 20, 1000]) * MILLISECOND,

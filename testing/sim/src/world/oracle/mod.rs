@@ -4,14 +4,16 @@
 //! writes, so it ends the shard's history and begins another, in which every earlier write counts
 //! as uncertain. Nothing else excuses a loss, apart from the operator's [`resets`].
 
+mod changes;
 mod resets;
 
 use std::sync::Arc;
 
+use pawl_check::changes::{Command, Reply, is_linearizable};
 use pawl_check::{History, Initial, Kind, NIL, Op};
 use pawl_core::{
     Epoch, Failure, Key, Membership, NodeId, Operation, Outcome, Record, Replica, Settings,
-    ShardId, Side, Tag, Ticket,
+    ShardId, Side, Tag, Ticket, Write,
 };
 
 use self::resets::Resets;
@@ -25,12 +27,15 @@ pub enum Intent {
         version: u64,
         value: u64,
     },
+    /// A conditional write, or one of a hash.
+    Change(Command),
     /// Of the bucket that the key is in.
     List,
 }
 
 pub struct Oracle {
     value_bytes: usize,
+    has_changes: bool,
     registers: Vec<Register>,
     /// By ticket.
     requests: Vec<Request>,
@@ -55,6 +60,8 @@ struct Request {
     intent: Intent,
     /// Uncertain until an outcome says otherwise.
     op: Op,
+    /// What it was told, if it was answered.
+    reply: Reply,
     /// Each register's `complete` when the request was made.
     floors: Vec<Tag>,
     is_open: bool,
@@ -66,7 +73,7 @@ struct Request {
 impl Oracle {
     /// Key `i` is `i` bytes long, since a key's length is all that a trace shows of it.
     pub fn new(settings: &Arc<Settings>, plan: &Plan) -> Oracle {
-        let &Plan { keys, value_bytes, .. } = plan;
+        let &Plan { keys, value_bytes, has_changes, .. } = plan;
         let shards = settings.memberships.len();
         let register = |index: usize| {
             let key = Key::new(&vec![b'k'; index]);
@@ -75,6 +82,7 @@ impl Oracle {
         };
         Oracle {
             value_bytes,
+            has_changes,
             registers: (0..keys).map(register).collect(),
             requests: Vec::new(),
             moment: 0,
@@ -84,7 +92,20 @@ impl Oracle {
     }
 
     pub fn new_write(&self, version: u64, is_delete: bool) -> Intent {
-        Intent::Write { version, value: if is_delete { NIL } else { self.moment + 1 } }
+        Intent::Write { version, value: if is_delete { NIL } else { self.new_value() } }
+    }
+
+    pub fn new_value(&self) -> u64 {
+        self.moment + 1
+    }
+
+    /// One that the register is likely to hold.
+    pub fn last_value(&self, key: usize) -> u64 {
+        let shows_it = |it: &&Request| {
+            let is_unmet = matches!(it.reply, Reply::Counted { count: 0, .. });
+            it.op.key == key as u32 && it.has_succeeded && !is_unmet
+        };
+        self.requests.iter().rfind(shows_it).map_or(NIL, |it| it.op.value)
     }
 
     /// For a client to send again.
@@ -122,6 +143,10 @@ impl Oracle {
                 let write = Operation::write(key, version, bytes.as_deref());
                 (Kind::Write, version, value, write)
             }
+            Intent::Change(command) => {
+                let (version, command) = changes::command_of(command, self.value_bytes);
+                (Kind::Write, version, self.moment, Write::of(key, version, command).into())
+            }
         };
         let op = Op {
             key: index as u32,
@@ -137,6 +162,7 @@ impl Oracle {
             node,
             intent,
             op,
+            reply: Reply::Written,
             floors,
             is_open: true,
             has_succeeded: false,
@@ -154,7 +180,7 @@ impl Oracle {
             return register.shard;
         }
         request.has_succeeded = !matches!(outcome, Outcome::Failed(_));
-        op.completed_ns = self.moment;
+        (op.completed_ns, request.reply) = (self.moment, changes::reply_of(outcome));
         op.outcome = match outcome {
             Outcome::Read(record) => {
                 let (tag, floor) = (Tag::of(record.as_ref()), request.floors[op.key as usize]);
@@ -181,7 +207,9 @@ impl Oracle {
                 }
                 pawl_check::Outcome::Refused
             }
-            Outcome::Written { .. } | Outcome::Changed { .. } => pawl_check::Outcome::Ok,
+            Outcome::Written { .. }
+            | Outcome::Changed { .. }
+            | Outcome::Failed(Failure::WrongType) => pawl_check::Outcome::Ok,
             Outcome::Stale { version } => {
                 assert!(*version >= op.version.max(1), "write {ticket} yielded to a lower version");
                 pawl_check::Outcome::Stale
@@ -254,6 +282,14 @@ impl Oracle {
 
     /// Refused writes are in the history, so the checker objects if one is ever read.
     pub fn check_histories(&self) {
+        if self.has_changes {
+            return (0..self.registers.len() as u32).for_each(|key| {
+                let requests = self.requests.iter().filter(|it| it.op.key == key && !it.is_past);
+                let calls = Vec::from_iter(requests.map(Request::as_call));
+                let lines = || String::from_iter(calls.iter().map(|call| format!("\n{call:?}")));
+                assert!(is_linearizable(&calls), "key {key} is not linearizable: {}", lines());
+            });
+        }
         let ops = self.requests.iter().filter(|it| !it.is_past).map(|request| request.op);
         let ops = ops.filter(|op| op.kind == Kind::Write || op.outcome == pawl_check::Outcome::Ok);
         let verdict = pawl_check::check(History { initial: Initial::Empty, ops: ops.collect() });

@@ -1,0 +1,231 @@
+//! Decides one register that has had conditional writes or hash commands, by a search of the orders.
+//!
+//! This is the search of Wing and Gong (1993), which remembers where it has been. Its cost grows quickly
+//! with the calls that overlap or are uncertain, so it suits a few clients at a time.
+
+use std::collections::{BTreeSet, HashMap, HashSet, VecDeque};
+
+use crate::NIL;
+
+/// Every hash in a history has some of so many fields.
+pub const FIELDS: usize = 3;
+/// Stands for every value that no call has seen or tested for.
+const UNSEEN: u64 = u64::MAX;
+
+/// What a register holds. Numbers name values, and [`NIL`] is a field that is not set.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Held {
+    Nothing,
+    String(u64),
+    Hash([u64; FIELDS]),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Command {
+    Read,
+    /// `SET` or `DEL` if the version is 0, and otherwise a versioned write.
+    Put {
+        version: u64,
+        value: Held,
+    },
+    PutIf {
+        test: Test,
+        value: Held,
+        returns_old: bool,
+    },
+    /// `HDEL` if the value is [`NIL`], and `HSETNX` unless it `overwrites`.
+    SetField {
+        field: usize,
+        value: u64,
+        overwrites: bool,
+    },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Test {
+    Always,
+    Absent,
+    Present,
+    Equals(u64),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Reply {
+    /// With the version.
+    Read(u64, Held),
+    Written,
+    /// `old` is [`NIL`] unless a string was asked for and found.
+    Counted {
+        count: u32,
+        old: u64,
+    },
+    Stale,
+    WrongType,
+    /// Nothing was written, and nothing will be.
+    Refused,
+    /// It may take effect once, at any time after it began.
+    Uncertain,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct Call {
+    pub command: Command,
+    pub reply: Reply,
+    pub invoked_ns: u64,
+    pub completed_ns: u64,
+}
+
+/// The version, and the value.
+type State = (u64, Held);
+
+/// How far an order has come through the calls that were answered.
+#[derive(Clone, PartialEq, Eq, Hash)]
+struct Point {
+    /// The first that cannot come next, since it began after an open one had ended.
+    unopened: usize,
+    /// Those before it that have not been placed.
+    open: Vec<usize>,
+    state: State,
+}
+
+/// Whether some order explains the calls of one register, which began empty.
+pub fn is_linearizable(calls: &[Call]) -> bool {
+    let mut calls = with_unseen_values_alike(calls);
+    calls.retain(|call| call.reply != Reply::Refused);
+    calls.sort_by_key(|call| call.invoked_ns);
+    let (uncertain, answered): (Vec<Call>, Vec<Call>) =
+        calls.into_iter().partition(|call| call.reply == Reply::Uncertain);
+
+    // Orders that spend fewer uncertain calls come first, so one that gets as far by spending more is dropped.
+    let start = Point { unopened: 0, open: Vec::new(), state: (0, Held::Nothing) };
+    let mut queue = VecDeque::from([(start, BTreeSet::new())]);
+    let mut reached: HashMap<Point, Vec<BTreeSet<usize>>> = HashMap::new();
+    while let Some((mut point, spent)) = queue.pop_front() {
+        let Some(deadline) = point.open_more(&answered) else { return true };
+        let ways = reached.entry(point.clone()).or_default();
+        if ways.iter().any(|way| way.is_subset(&spent)) {
+            continue;
+        }
+        ways.push(spent.clone());
+
+        let fitting = point.open.iter().filter_map(|&index| {
+            let (reply, state) = answered[index].command.apply(point.state);
+            (reply == answered[index].reply).then_some((index, state))
+        });
+        // A call that writes nothing, and fits here, may as well go here.
+        if let Some((index, _)) = fitting.clone().find(|(_, state)| state.is_none()) {
+            queue.push_front((point.after(index, None), spent));
+            continue;
+        }
+        for (index, state) in fitting.rev() {
+            queue.push_front((point.after(index, state), spent.clone()));
+        }
+        let mut tried = HashSet::new();
+        for (index, call) in uncertain.iter().take_while(|it| it.invoked_ns <= deadline).enumerate()
+        {
+            if let (_, Some(state)) = call.command.apply(point.state)
+                && !spent.contains(&index)
+                && tried.insert(call.command)
+            {
+                queue.push_back((Point { state, ..point.clone() }, &spent | &[index].into()));
+            }
+        }
+    }
+    false
+}
+
+/// That changes no verdict, and makes most uncertain calls interchangeable.
+fn with_unseen_values_alike(calls: &[Call]) -> Vec<Call> {
+    let mut seen = HashSet::from([NIL]);
+    for call in calls {
+        match call.reply {
+            Reply::Read(_, mut held) => seen.extend(held.values().iter()),
+            Reply::Counted { old, .. } => _ = seen.insert(old),
+            _ => {}
+        }
+        match call.command {
+            Command::PutIf { test: Test::Equals(value), .. } => _ = seen.insert(value),
+            Command::Put { version: 1.., mut value } => seen.extend(value.values().iter()),
+            _ => {}
+        }
+    }
+    let mut calls = calls.to_vec();
+    for call in &mut calls {
+        let written = match &mut call.command {
+            Command::Read => &mut [],
+            Command::Put { value, .. } | Command::PutIf { value, .. } => value.values(),
+            Command::SetField { value, .. } => std::slice::from_mut(value),
+        };
+        written.iter_mut().filter(|it| !seen.contains(it)).for_each(|it| *it = UNSEEN);
+    }
+    calls
+}
+
+impl Point {
+    /// Returns the first end of a call that has not been placed, or `None` if all have.
+    fn open_more(&mut self, calls: &[Call]) -> Option<u64> {
+        loop {
+            let deadline = self.open.iter().map(|&index| calls[index].completed_ns).min();
+            let next = calls.get(self.unopened);
+            if next.is_none_or(|next| deadline.is_some_and(|it| it < next.invoked_ns)) {
+                return deadline;
+            }
+            self.open.push(self.unopened);
+            self.unopened += 1;
+        }
+    }
+
+    fn after(&self, placed: usize, state: Option<State>) -> Point {
+        let open = self.open.iter().copied().filter(|&index| index != placed).collect();
+        Point { unopened: self.unopened, open, state: state.unwrap_or(self.state) }
+    }
+}
+
+impl Held {
+    fn values(&mut self) -> &mut [u64] {
+        match self {
+            Held::Nothing => &mut [],
+            Held::String(value) => std::slice::from_mut(value),
+            Held::Hash(values) => values,
+        }
+    }
+}
+
+impl Command {
+    /// The reply, and the new state if it writes.
+    fn apply(self, (in_force, held): State) -> (Reply, Option<State>) {
+        match (self, held) {
+            (Command::Read, _) => (Reply::Read(in_force, held), None),
+            (Command::Put { version, value }, _) if version > in_force || in_force == 0 => {
+                (Reply::Written, Some((version, value)))
+            }
+            (Command::Put { version, value }, _) if (version, value) == (in_force, held) => {
+                (Reply::Written, None)
+            }
+            (Command::Put { .. }, _) => (Reply::Stale, None),
+            _ if in_force > 0 => (Reply::Stale, None),
+            (Command::PutIf { test: Test::Equals(_), .. }, Held::Hash(_))
+            | (Command::PutIf { returns_old: true, .. }, Held::Hash(_))
+            | (Command::SetField { .. }, Held::String(_)) => (Reply::WrongType, None),
+            (Command::PutIf { test, value, returns_old }, _) => {
+                let passes = match test {
+                    Test::Always => true,
+                    Test::Absent => held == Held::Nothing,
+                    Test::Present => held != Held::Nothing,
+                    Test::Equals(expected) => held == Held::String(expected),
+                };
+                let old =
+                    if let (Held::String(old), true) = (held, returns_old) { old } else { NIL };
+                (Reply::Counted { count: passes.into(), old }, passes.then_some((0, value)))
+            }
+            (Command::SetField { field, value, overwrites }, _) => {
+                let mut fields = if let Held::Hash(fields) = held { fields } else { [NIL; FIELDS] };
+                let was_set = std::mem::replace(&mut fields[field], value) != NIL;
+                let counts = was_set == (value == NIL);
+                let held = if fields == [NIL; FIELDS] { Held::Nothing } else { Held::Hash(fields) };
+                let writes = counts || (was_set && overwrites);
+                (Reply::Counted { count: counts.into(), old: NIL }, writes.then_some((0, held)))
+            }
+        }
+    }
+}
